@@ -1,0 +1,12 @@
+cmake_minimum_required(VERSION 3.25)
+project(memtide VERSION 0.1.0 LANGUAGES CXX)
+
+include(cmake/build_options.cmake)
+include(cmake/dependencies.cmake)
+
+add_subdirectory(src)
+
+if(MEMTIDE_BUILD_TESTS)
+  enable_testing()
+  add_subdirectory(tests)
+endif()

@@ -1,0 +1,3 @@
+memtide_add_library(base
+  SOURCES mapped_region.cpp
+  DEPENDS fmt::fmt tl::expected Threads::Threads)

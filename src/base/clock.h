@@ -1,0 +1,18 @@
+// Time types. Timeouts and leases use the monotonic clock; only item expiry uses Unix time.
+#pragma once
+
+#include <chrono>
+#include <cstdint>
+
+namespace memtide {
+
+using Clock = std::chrono::steady_clock;
+using TimePoint = Clock::time_point;
+using Duration = Clock::duration;
+
+// Seconds since 1970. Unsigned, so it lasts until 2106.
+using UnixSeconds = uint32_t;
+
+inline double to_seconds(Duration duration) { return std::chrono::duration<double>(duration).count(); }
+
+}  // namespace memtide

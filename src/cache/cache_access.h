@@ -1,0 +1,50 @@
+// Executes one batch of a connection's operations, in order:
+//
+//   CacheAccess access(cache, worker_index, remote_items, now, unix_now);
+//   access.prepare(operations);
+//   for each operation:
+//     result = access.execute(operation);
+//     if (result.status == Status::kNeedsRemoteRead) {
+//       access.start_remote_reads(this and all later operations, reader, resume);
+//       return;  // `resume` makes a new CacheAccess and continues with this operation.
+//     }
+//   remote_items.clear();
+//
+// A CacheAccess delays the reuse of pages, so it must not exist across a system call or a wait. A worker
+// has at most one at a time. Not thread-safe.
+#pragma once
+
+#include <functional>
+#include <span>
+
+#include "cache/cache.h"
+#include "cache/operation.h"
+#include "cache/remote_items.h"
+
+namespace memtide {
+
+class CacheAccess {
+ public:
+  // `remote_items` belongs to the connection. It is default-constructible and has clear().
+  CacheAccess(Cache& cache, uint32_t worker_index, RemoteItems& remote_items, TimePoint now,
+              UnixSeconds unix_now);
+  ~CacheAccess();
+  CacheAccess(const CacheAccess&) = delete;
+  CacheAccess& operator=(const CacheAccess&) = delete;
+
+  // Sets each operation's hash and prefetches its index buckets and item. Best with 16 to 64 operations.
+  void prepare(std::span<Operation> operations);
+
+  // The result's views are valid until the next call on this object.
+  OperationResult execute(const Operation& operation);
+
+  // Reads the remote items that the prepared `operations` need, up to a bound on their bytes, in one round
+  // trip. `remote_items` must stay valid and unused until `on_complete` is called.
+  void start_remote_reads(std::span<const Operation> operations, PageReader& reader,
+                          std::function<void()> on_complete);
+
+  // Removes all items, now if `delay` is 0, and otherwise at that time.
+  void flush(ClientExpiry delay);
+};
+
+}  // namespace memtide

@@ -1,0 +1,62 @@
+// Snapshots of one tenant's cache for clients, operators and the tracker.
+#pragma once
+
+#include <array>
+#include <cstddef>
+#include <cstdint>
+
+namespace memtide {
+
+// Cumulative event counts.
+enum class Counter : uint8_t {
+  kGetHits,
+  kGetMisses,
+  kGetExpired,
+  kRemoteHits,          // Included in kGetHits.
+  kRemoteReadFailures,  // Unusable lender, timeout or fence.
+  kChecksumFailures,
+  kSetCommands,
+  kFlushCommands,
+  kTouchHits,
+  kTouchMisses,
+  kDeleteHits,
+  kDeleteMisses,
+  kIncrementHits,
+  kIncrementMisses,
+  kDecrementHits,
+  kDecrementMisses,
+  kCasHits,
+  kCasMisses,
+  kCasMismatches,
+  kStoreFailures,
+  kStoredItems,
+  kStoredBytes,  // Log bytes that clients wrote.
+  kEvictedItems,
+  kEvictedBytes,
+  kExpiredItems,
+  kRelocatedBytes,  // Rewritten within local memory.
+  kDemotedBytes,    // Packed for the remote tier.
+  kPromotedItems,
+  kLostRemotePages,  // Dropped with contents.
+  kCount,
+};
+
+struct CacheCounters {
+  std::array<uint64_t, static_cast<size_t>(Counter::kCount)> values{};
+
+  uint64_t operator[](Counter counter) const { return values[static_cast<size_t>(counter)]; }
+};
+
+struct CacheUsage {
+  uint32_t local_pages = 0;        // Held now, including index, free and not yet released pages.
+  uint32_t remote_pages = 0;       // Held now, including free and not yet released pages.
+  uint32_t index_pages = 0;        // Local pages that hold the index.
+  uint32_t free_local_pages = 0;   // Empty, beyond the cache's working reserve.
+  uint32_t free_remote_pages = 0;  // Empty, at usable lenders.
+  uint32_t min_local_pages = 0;    // With fewer local pages the index cannot cover the present items.
+  uint32_t max_remote_pages = 0;   // More cannot be indexed at the present item size and local pages.
+  uint64_t item_count = 0;
+  uint64_t live_bytes = 0;  // Log bytes of indexed items in both tiers.
+};
+
+}  // namespace memtide

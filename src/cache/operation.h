@@ -1,0 +1,91 @@
+// A single-key cache operation and its result. The text, meta and binary codecs all translate to these,
+// so each command's semantics exist once.
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <string_view>
+
+#include "base/clock.h"
+
+namespace memtide {
+
+inline constexpr size_t kMaxKeyBytes = 250;
+
+// An expiry as clients send it: 0 is never, a negative value has already passed, up to 30 days is
+// relative, and anything larger is a Unix time.
+using ClientExpiry = int64_t;
+
+enum class Opcode : uint8_t {
+  kNone,  // A command that does not use the cache but has a position in a batch.
+  kGet,
+  kTouch,  // A get that counts as a touch in the statistics. Both apply `new_expiry`.
+  kSet,
+  kAdd,
+  kReplace,
+  kAppend,
+  kPrepend,
+  kIncrement,
+  kDecrement,
+  kDelete,
+};
+
+// Parameters that plain gets and sets do not have. The letters are the meta protocol's flags.
+struct OperationOptions {
+  std::optional<uint64_t> expected_cas;           // C, and the `cas` command
+  std::optional<uint64_t> new_cas;                // E
+  std::optional<ClientExpiry> new_expiry;         // T on get, arithmetic and invalidation; touch and gat
+  std::optional<ClientExpiry> autovivify_expiry;  // N: create the item on a miss
+  std::optional<int64_t> recache_below_ttl;       // R
+  uint64_t delta = 1;                             // D
+  uint64_t initial_number = 0;                    // J
+  bool invalidates = false;                       // I: mark stale instead of deleting or refusing
+  bool removes_value_only = false;                // x
+  bool competes_for_recache = false;              // Set by mg: the caller can be told that it won.
+  bool skips_access_update = false;               // u, and the `me` command
+};
+
+struct Operation {
+  Opcode opcode = Opcode::kNone;
+  bool is_result_ignored = false;  // noreply: a delete then needs no remote read.
+  uint32_t client_flags = 0;
+  std::string_view key;  // 1 to kMaxKeyBytes bytes.
+  std::string_view value;
+  ClientExpiry expiry = 0;
+  const OperationOptions* options = nullptr;  // Null selects the defaults.
+  uint64_t hash = 0;                          // Set by CacheAccess::prepare.
+};
+
+// An item's fields. The views point into memory that the item does not own.
+struct Item {
+  std::string_view key;
+  std::string_view value;
+  uint64_t cas = 0;
+  uint32_t client_flags = 0;
+  UnixSeconds expiry = 0;  // 0 is never.
+  bool is_stale = false;
+  bool has_recache_winner = false;
+
+  bool is_expired(UnixSeconds now) const { return expiry != 0 && expiry <= now; }
+};
+
+enum class Status : uint8_t {
+  kOk,
+  kNotFound,
+  kNotStored,  // The precondition of add, replace, append or prepend is false.
+  kCasMismatch,
+  kNotANumber,
+  kTooLarge,         // The key's previous value has been removed, except for add, append and prepend.
+  kOutOfMemory,      // The key's previous value has been removed.
+  kNeedsRemoteRead,  // Nothing has changed. See CacheAccess::start_remote_reads.
+};
+
+struct OperationResult {
+  Status status = Status::kNotFound;
+  bool has_won_recache = false;  // W. `item.has_recache_winner` (Z) is then false.
+  bool was_accessed = false;     // h: the item had been read since it was stored or last aged.
+  // With kOk, except after a delete: the item as it now is. Arithmetic leaves the number in `value`.
+  Item item;
+};
+
+}  // namespace memtide

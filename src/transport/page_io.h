@@ -1,0 +1,88 @@
+// The borrower's view of one-sided page I/O. The cache depends on these interfaces only, so that tests
+// can delay, fail and corrupt operations, and so that a verbs transport could replace TCP.
+#pragma once
+
+#include <atomic>
+#include <functional>
+#include <memory>
+#include <span>
+#include <string>
+#include <utility>
+
+#include "base/clock.h"
+#include "base/types.h"
+
+namespace memtide {
+
+// One incarnation of a lending server. Owned by shared_ptr. Thread-safe.
+class Lender : public std::enable_shared_from_this<Lender> {
+ public:
+  Lender(Incarnation incarnation, std::string address)
+      : incarnation_(incarnation), address_(std::move(address)) {}
+
+  Incarnation get_incarnation() const { return incarnation_; }
+  const std::string& get_address() const { return address_; }
+
+  // Checked before each use of a page at this lender.
+  bool is_usable(TimePoint now) const {
+    return !is_suspect() && now < lease_deadline_.load(std::memory_order_relaxed);
+  }
+  bool is_suspect() const { return is_suspect_.load(std::memory_order_relaxed); }
+
+  // The tracker sets the deadline. The transport sets suspicion after a reset or a timeout, and clears it
+  // when the same incarnation answers again.
+  void set_lease_deadline(TimePoint deadline) { lease_deadline_.store(deadline, std::memory_order_relaxed); }
+  void set_suspect(bool is_suspect) { is_suspect_.store(is_suspect, std::memory_order_relaxed); }
+
+ private:
+  const Incarnation incarnation_;
+  const std::string address_;
+  std::atomic<TimePoint> lease_deadline_{TimePoint::min()};
+  std::atomic<bool> is_suspect_{false};
+};
+
+struct RemotePage {
+  std::shared_ptr<Lender> lender;
+  PageIndex page = 0;
+  Epoch epoch = 0;
+};
+
+// One read of part of a page.
+struct PageRead {
+  Lender* lender = nullptr;  // Valid only during PageReader::read.
+  PageIndex page = 0;
+  Epoch epoch = 0;
+  uint32_t offset = 0;
+  uint32_t length = 0;
+  char* destination = nullptr;
+  bool has_succeeded = false;
+};
+
+// Reads items for one worker thread. Not thread-safe.
+class PageReader {
+ public:
+  virtual ~PageReader() = default;
+
+  // Starts all `reads` in parallel. Calls `on_complete` once, on the same thread, after this call has
+  // returned and within the read timeout. The caller keeps `reads` and the destinations valid until then.
+  virtual void read(std::span<PageRead> reads, std::function<void()> on_complete) = 0;
+};
+
+// Transfers whole page images in the background. Thread-safe. A `try_` call returns false, and never
+// calls back, if the bounded transfer buffers are full. Otherwise it calls back exactly once, on another
+// thread, within a bounded time. Writes to one page take effect in the order of their calls, or fail.
+class PageTransfer {
+ public:
+  virtual ~PageTransfer() = default;
+
+  // Copies `image` before it returns.
+  virtual bool try_write(const RemotePage& page, std::span<const char> image,
+                         std::function<void(bool has_succeeded)> on_complete) = 0;
+
+  // Reads the first `length` bytes. `image` is null after a failure, and counts against the transfer
+  // buffers until it is destroyed.
+  virtual bool try_read(const RemotePage& page, uint32_t length,
+                        std::function<void(std::shared_ptr<const char[]> image)> on_complete) = 0;
+};
+
+}  // namespace memtide

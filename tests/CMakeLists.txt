@@ -1,0 +1,1 @@
+# One subdirectory for each component.
