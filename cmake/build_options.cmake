@@ -1,6 +1,7 @@
 # Compiler settings, and the functions that declare memtide's libraries and tests.
 
 option(MEMTIDE_BUILD_TESTS "Build the tests" ON)
+option(MEMTIDE_BUILD_FUZZERS "Build the libFuzzer targets; requires Clang" OFF)
 option(MEMTIDE_WARNINGS_AS_ERRORS "Treat compiler warnings as errors" OFF)
 set(MEMTIDE_SANITIZERS "" CACHE STRING "Value of -fsanitize, such as address,undefined or thread")
 
@@ -23,6 +24,9 @@ if(MEMTIDE_SANITIZERS)
   add_compile_options(-fsanitize=${MEMTIDE_SANITIZERS} -fno-sanitize-recover=all -fno-omit-frame-pointer)
   add_link_options(-fsanitize=${MEMTIDE_SANITIZERS})
 endif()
+if(MEMTIDE_BUILD_FUZZERS)
+  add_compile_options(-fsanitize=fuzzer-no-link)
+endif()
 
 # Declares the static library memtide_<name>. Headers are included by their path below src/.
 function(memtide_add_library name)
@@ -40,4 +44,28 @@ function(memtide_add_test name)
   target_link_libraries(${name}_test PRIVATE ${ARG_DEPENDS} GTest::gmock GTest::gtest_main)
   set_target_properties(${name}_test PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${CMAKE_BINARY_DIR}/tests)
   gtest_discover_tests(${name}_test DISCOVERY_MODE PRE_TEST PROPERTIES TIMEOUT 600)
+endfunction()
+
+# Declares the libFuzzer executable <name>_fuzzer if MEMTIDE_BUILD_FUZZERS is on. The target `fuzzers`
+# builds all of them, and `ctest -L fuzz` gives each a short seeded run. DICTIONARY is optional.
+function(memtide_add_fuzzer name)
+  if(NOT MEMTIDE_BUILD_FUZZERS)
+    return()
+  endif()
+  cmake_parse_arguments(PARSE_ARGV 1 ARG "" "DICTIONARY" "SOURCES;DEPENDS")
+  add_executable(${name}_fuzzer ${ARG_SOURCES})
+  target_include_directories(${name}_fuzzer PRIVATE ${PROJECT_SOURCE_DIR})
+  target_link_libraries(${name}_fuzzer PRIVATE ${ARG_DEPENDS})
+  target_link_options(${name}_fuzzer PRIVATE -fsanitize=fuzzer)
+  set_target_properties(${name}_fuzzer PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${CMAKE_BINARY_DIR}/fuzz)
+  if(NOT TARGET fuzzers)
+    add_custom_target(fuzzers)
+  endif()
+  add_dependencies(fuzzers ${name}_fuzzer)
+  set(arguments -seed=1 -runs=20000)
+  if(ARG_DICTIONARY)
+    list(APPEND arguments -dict=${CMAKE_CURRENT_SOURCE_DIR}/${ARG_DICTIONARY})
+  endif()
+  add_test(NAME ${name}_fuzzer COMMAND ${name}_fuzzer ${arguments})
+  set_tests_properties(${name}_fuzzer PROPERTIES LABELS fuzz TIMEOUT 600)
 endfunction()

@@ -1,0 +1,59 @@
+// The client-facing half of a server: a pool of worker threads, and one listening endpoint per tenant.
+// Any worker serves any tenant.
+//
+// Thread-safe, but no method may be called on a worker thread.
+#pragma once
+
+#include <cstdint>
+#include <functional>
+#include <memory>
+
+#include "base/result.h"
+#include "cache/cache.h"
+#include "frontend/endpoint_options.h"
+#include "transport/page_io.h"
+
+namespace boost::asio {
+class io_context;
+}
+
+namespace memtide {
+
+// Called once for each worker by the constructor of Frontend, before the worker's thread starts. The
+// reader is destroyed after the thread has stopped and before its io_context.
+using PageReaderFactory = std::function<std::unique_ptr<PageReader>(boost::asio::io_context&)>;
+
+// One tenant's listening socket and client connections.
+class TenantEndpoint {
+ public:
+  // Closes the socket and the connections, and waits for their pending remote reads. Afterwards no worker
+  // refers to the cache.
+  virtual ~TenantEndpoint() = default;
+
+  // Applies `options`, or changes nothing and returns an error. Open connections stay, unless the new
+  // allow list or the new credentials exclude them.
+  virtual Result<> update_options(const EndpointOptions& options) = 0;
+
+  virtual uint16_t get_port() const = 0;
+  virtual ConnectionCounters get_counters() const = 0;
+};
+
+class Frontend {
+ public:
+  // Starts `worker_count` threads. Each cache's CacheOptions::worker_count must be at least that.
+  Frontend(uint32_t worker_count, const PageReaderFactory& make_page_reader);
+  // Requires that all endpoints have been destroyed.
+  ~Frontend();
+  Frontend(const Frontend&) = delete;
+  Frontend& operator=(const Frontend&) = delete;
+
+  // Starts to serve `cache`. Fails if the address cannot be bound or a network cannot be parsed.
+  Result<std::unique_ptr<TenantEndpoint>> open_endpoint(const EndpointOptions& options,
+                                                        std::shared_ptr<Cache> cache);
+
+ private:
+  struct Parts;
+  std::unique_ptr<Parts> parts_;
+};
+
+}  // namespace memtide
