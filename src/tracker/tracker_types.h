@@ -1,0 +1,69 @@
+// Configuration of the tracker, and value types that its mechanism and its policy share.
+#pragma once
+
+#include <cstdint>
+#include <limits>
+#include <string>
+#include <vector>
+
+#include "base/clock.h"
+#include "base/tenant_id.h"
+#include "base/types.h"
+
+namespace memtide {
+
+inline constexpr uint32_t kUnlimitedPages = std::numeric_limits<uint32_t>::max();
+
+// Upper bounds of what the tracker sends and accepts.
+inline constexpr size_t kMaxControlMessageBytes = 8 * kMiB;
+inline constexpr size_t kMaxGossipBytes = 1350;   // 1,500 less IPv6, UDP and 100 bytes of authentication.
+inline constexpr size_t kMaxIdentityBytes = 560;  // Name, zone and both addresses of a server together.
+
+enum class TradingScope : uint8_t { kOff, kLocal, kFleet };
+
+// One incarnation of a server. Addresses are "host:port".
+struct NodeIdentity {
+  Incarnation incarnation = 0;
+  std::string name;
+  std::string peer_address;
+  std::string admin_address;
+  std::string zone;
+  uint32_t page_bytes = 0;
+};
+
+struct TenantSettings {
+  std::string name;  // Identifies the tenant across reloads.
+  uint32_t size_pages = 0;
+  uint32_t floor_pages = 0;  // kMinTenantPages is enforced if this is lower.
+  uint32_t max_remote_pages = kUnlimitedPages;
+  double weight = 1.0;
+};
+
+// Everything that a reload can change.
+struct TrackerSettings {
+  TradingScope scope = TradingScope::kFleet;
+  std::vector<std::string> seeds;
+  std::vector<TenantSettings> tenants;
+};
+
+// What a server advertises by gossip. Prices are weighted hits per second per page.
+struct Supply {
+  uint32_t idle_pages = 0;      // Lendable at almost no loss. Gossip spreads these offers first.
+  uint32_t lendable_pages = 0;  // Lendable to a high enough bid, including `idle_pages`.
+  float price = 0;              // Of the cheapest lendable page.
+};
+
+// Why pages move, for operators.
+struct TradeReason {
+  std::string text;  // A short phrase, such as "eviction pressure".
+  double gain = 0;   // The receiver's utility per page, or 0 if unknown.
+  double loss = 0;   // The giver's utility per page, or 0 if unknown.
+};
+
+// A tenant's utility as the policy sees it, in weighted hits per second per page.
+struct TenantPrices {
+  double gain = 0;  // From one more page.
+  double loss = 0;  // From one fewer.
+};
+
+}  // namespace memtide
