@@ -1,2 +1,5 @@
 add_subdirectory(base)
+add_subdirectory(config)
+add_subdirectory(http)
+add_subdirectory(launcher)
 add_subdirectory(memory)

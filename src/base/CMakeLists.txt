@@ -1,3 +1,7 @@
 memtide_add_library(base
-  SOURCES mapped_region.cpp
-  DEPENDS fmt::fmt tl::expected Threads::Threads)
+  SOURCES
+    address.cpp
+    file.cpp
+    mapped_region.cpp
+    units.cpp
+  DEPENDS absl::strings fmt::fmt tl::expected Threads::Threads)

@@ -3,7 +3,9 @@
 
 #include <fmt/core.h>
 
+#include <cerrno>
 #include <string>
+#include <system_error>
 #include <tl/expected.hpp>
 #include <utility>
 
@@ -17,5 +19,8 @@ template <typename... Args>
 tl::unexpected<std::string> make_error(fmt::format_string<Args...> format, Args&&... args) {
   return tl::unexpected<std::string>(fmt::format(format, std::forward<Args>(args)...));
 }
+
+// The message for the calling thread's errno.
+inline std::string describe_errno() { return std::generic_category().message(errno); }
 
 }  // namespace memtide

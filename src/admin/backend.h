@@ -1,0 +1,67 @@
+// What the admin interface needs from the server: snapshots, which hold no cache keys or values, and operator
+// commands. The admin thread makes every call, and a call may block while the control thread answers.
+#pragma once
+
+#include <map>
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "base/result.h"
+#include "cache/cache_statistics.h"
+#include "config/config.h"
+#include "tracker/snapshots.h"
+
+namespace memtide {
+
+struct CacheSnapshot {
+  CacheCounters counters;
+  CacheUsage usage;
+  uint64_t connection_count = 0;
+};
+
+// A counter that /metrics exports as memtide_<name>_total.
+struct NamedCounter {
+  std::string name;
+  std::string help;
+  uint64_t value = 0;
+};
+
+struct ServerSnapshot {
+  StatusSnapshot tracker;
+  std::map<std::string, CacheSnapshot> caches;  // By tenant name.
+  std::vector<NamedCounter> counters;           // Of the transport and the server.
+  bool last_reload_failed = false;
+};
+
+struct CurveSample {
+  double pages = 0;  // Local and remote.
+  double miss_ratio = 0;
+};
+
+class AdminBackend {
+ public:
+  virtual ~AdminBackend() = default;
+
+  // The configuration in force.
+  virtual std::shared_ptr<const Config> get_config() = 0;
+  // Called once a second.
+  virtual ServerSnapshot get_snapshot() = 0;
+  virtual LedgerSnapshot get_ledger() = 0;
+  // The servers of the fleet in every zone, with or without this one.
+  virtual std::vector<MemberSnapshot> get_members() = 0;
+  // The estimated miss ratio curve in ascending pages. Empty for an unknown tenant or without samples.
+  // Called once a second for each tenant that has gets and holds more or less than its size.
+  virtual std::vector<CurveSample> get_curve(const std::string& tenant) = 0;
+  // A bounded history, oldest first.
+  virtual std::vector<Trade> get_recent_trades() = 0;
+
+  // Takes back every page that is leased to another server.
+  virtual void recall_pages() = 0;
+  // A draining server lends nothing, and asks its borrowers to move their data and return its pages.
+  virtual void set_draining(bool is_draining) = 0;
+  // Lets `tenant` hold `page_count` pages in total, from idle memory, for `duration`. 0 pages cancel it.
+  virtual Result<> reserve_pages(const std::string& tenant, uint32_t page_count, Duration duration) = 0;
+};
+
+}  // namespace memtide

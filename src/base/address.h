@@ -1,0 +1,54 @@
+// Network addresses as they appear in configuration files and on command lines. Nothing here resolves names.
+#pragma once
+
+#include <array>
+#include <compare>
+#include <cstdint>
+#include <optional>
+#include <string>
+#include <string_view>
+
+#include "base/result.h"
+
+struct sockaddr;
+
+namespace memtide {
+
+struct HostPort {
+  std::string host;  // A host name in lower case, or an IP address without brackets.
+  uint16_t port = 0;
+
+  auto operator<=>(const HostPort&) const = default;
+};
+
+// Accepts "cache-017:7400", "10.0.0.1:7400" and "[::1]:7400". The port is 1 to 65535.
+Result<HostPort> parse_host_port(std::string_view text);
+std::string to_string(const HostPort& address);
+
+// An IPv6 address. An IPv4 address takes its IPv4-mapped form.
+using IpAddress = std::array<uint8_t, 16>;
+
+std::optional<IpAddress> parse_ip_address(std::string_view text);
+// `address` has the family AF_INET or AF_INET6, as Asio's endpoint.data() has.
+IpAddress get_ip_address(const sockaddr& address);
+
+bool is_loopback(const IpAddress& address);
+// True for "localhost", 127.0.0.0/8 and ::1.
+bool is_loopback(std::string_view host);
+// True for "0.0.0.0" and "::".
+bool is_wildcard(std::string_view host);
+
+// A CIDR block.
+struct Network {
+  IpAddress address{};
+  uint8_t prefix_length = 128;  // Counted in the IPv6 form.
+
+  bool contains(const IpAddress& candidate) const;
+  bool operator==(const Network&) const = default;
+};
+
+// Accepts "10.0.0.0/8", "fd00::/8" and single addresses.
+Result<Network> parse_network(std::string_view text);
+std::string to_string(const Network& network);
+
+}  // namespace memtide

@@ -1,0 +1,36 @@
+#include "config/config.h"
+
+#include <algorithm>
+#include <array>
+
+namespace memtide {
+
+uint32_t Config::to_pages(uint64_t bytes) const {
+  return static_cast<uint32_t>(std::min<uint64_t>(bytes / node.page_bytes, UINT32_MAX));
+}
+
+uint64_t Config::get_pool_bytes() const {
+  uint64_t pool_bytes = 0;
+  for (const TenantConfig& tenant : tenants) pool_bytes += tenant.size_bytes;
+  return pool_bytes;
+}
+
+Result<> check_reloadable(const Config& current, const Config& next) {
+  const auto changes = std::to_array<std::pair<std::string_view, bool>>({
+      {"name", current.node.name != next.node.name},
+      {"zone", current.node.zone != next.node.zone},
+      {"peer_listen", current.node.peer_listen != next.node.peer_listen},
+      {"admin_listen", current.node.admin_listen != next.node.admin_listen},
+      {"peer_advertise", current.node.peer_advertise != next.node.peer_advertise},
+      {"admin_advertise", current.node.admin_advertise != next.node.admin_advertise},
+      {"worker_threads", current.node.worker_threads != next.node.worker_threads},
+      {"page_size", current.node.page_bytes != next.node.page_bytes},
+      {"lease_term", current.trading.lease_term != next.trading.lease_term},
+  });
+  for (const auto& [key, is_changed] : changes) {
+    if (is_changed) return make_error("changing {} requires a restart", key);
+  }
+  return {};
+}
+
+}  // namespace memtide

@@ -1,0 +1,114 @@
+// One server's configuration as plain values. docs/configuration.md describes each key.
+//
+// A Config from load_config is valid: names and ports are unique, sizes and floors are whole pages, no
+// floor exceeds its size, and the files that it names have been read.
+#pragma once
+
+#include <chrono>
+#include <cstdint>
+#include <filesystem>
+#include <optional>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "base/address.h"
+#include "base/clock.h"
+#include "base/result.h"
+#include "base/trading_mode.h"
+#include "base/types.h"
+
+namespace memtide {
+
+// The longest node, tenant or zone name.
+inline constexpr size_t kMaxNameBytes = 128;
+
+inline constexpr uint16_t kDefaultAdminPort = 7401;
+
+struct NodeConfig {
+  std::string name;
+  std::string zone;
+  HostPort peer_listen;
+  HostPort admin_listen;
+  // Where others connect. load_config derives them from the listen addresses unless they are set.
+  HostPort peer_advertise;
+  HostPort admin_advertise;
+  std::vector<HostPort> seeds;
+  std::filesystem::path cluster_key_file;
+  std::filesystem::path secondary_cluster_key_file;
+  // The secrets in those files: none, one or two. The first one signs, and each one is accepted.
+  std::vector<std::string> cluster_keys;
+  uint32_t worker_threads = 1;  // load_config's default depends on the core count.
+  uint32_t page_bytes = kMiB;
+  std::string log_level = "info";  // "debug", "info", "warning" or "error", as spdlog names them.
+
+  bool operator==(const NodeConfig&) const = default;
+};
+
+struct TradingConfig {
+  TradingMode mode = TradingMode::kFleet;
+  Duration injected_latency{};
+  Duration injected_jitter{};
+  std::optional<uint64_t> max_bandwidth;  // Bytes per second, above zero.
+  Duration lease_term = std::chrono::seconds(5);
+  Duration read_timeout = std::chrono::milliseconds(50);
+
+  bool operator==(const TradingConfig&) const = default;
+};
+
+struct Credential {
+  std::string username;
+  std::string password;
+
+  bool operator==(const Credential&) const = default;
+};
+
+struct TenantConfig {
+  std::string name;
+  HostPort listen;
+  uint64_t size_bytes = 0;   // At least kMinTenantPages pages.
+  uint64_t floor_bytes = 0;  // May be less than kMinTenantPages pages, which the tenant keeps regardless.
+  double weight = 1;
+  std::optional<uint64_t> max_remote_bytes;
+  std::vector<Network> allow;  // Empty admits every address.
+  std::filesystem::path password_file;
+  std::vector<Credential> credentials;  // From password_file. Empty requires no authentication.
+  uint32_t max_connections = 16384;
+  uint64_t max_buffered_bytes = 64 * kMiB;  // Over all of the tenant's connections.
+
+  bool operator==(const TenantConfig&) const = default;
+};
+
+struct Config {
+  NodeConfig node;
+  TradingConfig trading;
+  std::vector<TenantConfig> tenants;
+
+  // Rounds down, and saturates.
+  uint32_t to_pages(uint64_t bytes) const;
+  // The sum of the tenants' sizes.
+  uint64_t get_pool_bytes() const;
+
+  bool operator==(const Config&) const = default;
+};
+
+// Reads and validates a TOML file. An error has the form "FILE:LINE: cause".
+Result<Config> load_config(const std::filesystem::path& path);
+
+// Like load_config, on `text`. `path` appears in errors, and relative paths start from its directory.
+Result<Config> parse_config(std::string_view text, const std::filesystem::path& path);
+
+// Returns TOML for `config`. Secrets appear only as the paths of their files.
+std::string format_config(const Config& config);
+
+// Fails, naming the key, if `next` changes a setting that only a restart can change: a [node] key other
+// than seeds, the cluster keys and log_level, or lease_term.
+Result<> check_reloadable(const Config& current, const Config& next);
+
+// Fails if the pool exceeds the memory of the machine or of the process's cgroup.
+Result<> check_pool_fits_memory(const Config& config);
+
+// Accepts "fleet", "local" and "off" in any letter case.
+Result<TradingMode> parse_trading_mode(const std::string& text);
+
+}  // namespace memtide

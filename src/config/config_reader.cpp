@@ -1,0 +1,276 @@
+// Reads and validates a configuration file.
+#include <absl/strings/ascii.h>
+#include <absl/strings/numbers.h>
+#include <fmt/format.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <array>
+#include <bit>
+#include <climits>
+#include <map>
+#include <thread>
+
+#include "base/file.h"
+#include "base/units.h"
+#include "config/config.h"
+#include "config/secrets.h"
+#include "config/table_reader.h"
+
+namespace memtide {
+namespace {
+
+constexpr uint64_t kMaxConfigBytes = 16 * kMiB;
+constexpr uint64_t kMaxPoolPages = uint64_t{1} << 24;
+constexpr uint32_t kMaxDefaultWorkerThreads = 8;
+constexpr uint16_t kDefaultPeerPort = 7400;
+
+Result<std::string> parse_name(const std::string& text) {
+  if (text.empty() || text.size() > kMaxNameBytes) {
+    return make_error("a name has 1 to {} bytes, but this one has {}", kMaxNameBytes, text.size());
+  }
+  return text;
+}
+
+Result<std::string> parse_log_level(const std::string& text) {
+  const std::string level = absl::AsciiStrToLower(text);
+  if (level == "debug" || level == "info" || level == "warning" || level == "error") return level;
+  return make_error(R"(invalid level "{}": expected "debug", "info", "warning" or "error")", text);
+}
+
+Result<HostPort> parse_connect_address(const std::string& text) {
+  Result<HostPort> address = parse_host_port(text);
+  if (address && is_wildcard(address->host))
+    return make_error("no server can connect to the wildcard address {}", text);
+  return address;
+}
+
+template <typename T>
+Result<T> parse_number(const std::string& text) {
+  T number{};
+  if constexpr (std::is_integral_v<T>) {
+    if (!absl::SimpleAtoi(text, &number))
+      return make_error(R"(expected a positive integer, but found "{}")", text);
+  } else if (!absl::SimpleAtod(text, &number)) {
+    return make_error(R"(expected a number, such as 1.5, but found "{}")", text);
+  }
+  return number;
+}
+
+// Returns a parser like `parse` that accepts only values from `min_text` to `max_text`.
+template <typename Parser>
+auto restrict_range(Parser parse, const std::string& min_text, const std::string& max_text) {
+  return [=](const std::string& text) -> decltype(parse(text)) {
+    auto value = parse(text);
+    if (!value || (*value >= *parse(min_text) && *value <= *parse(max_text))) return value;
+    return make_error("{} is out of range: expected {} to {}", text, min_text, max_text);
+  };
+}
+
+Result<uint32_t> parse_page_size(const std::string& text) {
+  return parse_size(text).and_then([&](uint64_t bytes) -> Result<uint32_t> {
+    if (std::has_single_bit(bytes) && bytes >= kMinPageBytes && bytes <= kMaxPageBytes)
+      return static_cast<uint32_t>(bytes);
+    return make_error("{} is not a power of two from {} to {}", text, format_size(kMinPageBytes),
+                      format_size(kMaxPageBytes));
+  });
+}
+
+std::string get_host_name() {
+  std::array<char, HOST_NAME_MAX + 1> name{};
+  gethostname(name.data(), HOST_NAME_MAX);
+  return absl::AsciiStrToLower(name.data());
+}
+
+bool hosts_overlap(const std::string& left, const std::string& right) {
+  const auto normalize_host = [](const std::string& host) {
+    return host == "localhost" ? "127.0.0.1" : host;
+  };
+  return normalize_host(left) == normalize_host(right) || is_wildcard(left) || is_wildcard(right);
+}
+
+class ConfigReader {
+ public:
+  ConfigReader(std::string_view text, const std::filesystem::path& path)
+      : file_(text, path.string()), directory_(path.parent_path()) {}
+
+  Result<Config> read_config() {
+    TableReader root(file_, file_.get_root(), "the top level", {"node", "trading", "tenant"});
+    read_node(root.get_table("node"));
+    read_trading(root.get_table("trading"));
+    for (const toml::table* table : root.get_tables("tenant")) read_tenant(*table);
+    if (config_.tenants.empty()) root.report_error("tenant", "at least one [[tenant]] table is required");
+    if (const auto& error = file_.get_error()) return tl::unexpected(*error);
+    return std::move(config_);
+  }
+
+ private:
+  struct Listener {
+    std::string host;
+    uint32_t line = 0;
+    std::string description;
+  };
+
+  void read_node(const toml::table& table) {
+    TableReader reader(file_, table, "[node]",
+                       {"name", "peer_listen", "admin_listen", "seeds", "peer_advertise", "admin_advertise",
+                        "cluster_key_file", "secondary_cluster_key_file", "worker_threads", "page_size",
+                        "zone", "log_level"});
+    NodeConfig& node = config_.node;
+    node.name = get_host_name();
+    node.peer_listen = {"127.0.0.1", kDefaultPeerPort};
+    node.admin_listen = {"127.0.0.1", kDefaultAdminPort};
+    node.worker_threads = std::clamp(std::thread::hardware_concurrency(), 1U, kMaxDefaultWorkerThreads);
+    reader.read_value("name", node.name, parse_name);
+    reader.read_value("zone", node.zone, parse_name);
+    reader.read_value("worker_threads", node.worker_threads,
+                      restrict_range(parse_number<uint32_t>, "1", "256"));
+    reader.read_value("page_size", node.page_bytes, parse_page_size);
+    reader.read_value("log_level", node.log_level, parse_log_level);
+    reader.read_list("seeds", node.seeds, parse_connect_address);
+    read_listen_address(reader, "peer_listen", node.peer_listen, "peer_listen");
+    read_listen_address(reader, "admin_listen", node.admin_listen, "admin_listen");
+
+    node.peer_advertise = node.peer_listen;
+    if (is_wildcard(node.peer_listen.host)) node.peer_advertise.host = get_host_name();
+    reader.read_value("peer_advertise", node.peer_advertise, parse_connect_address);
+    node.admin_advertise = node.admin_listen;
+    if (is_wildcard(node.admin_listen.host)) node.admin_advertise.host = node.peer_advertise.host;
+    reader.read_value("admin_advertise", node.admin_advertise, parse_connect_address);
+
+    read_cluster_key(reader, "cluster_key_file", node.cluster_key_file);
+    read_cluster_key(reader, "secondary_cluster_key_file", node.secondary_cluster_key_file);
+    if (reader.has_key("cluster_key_file")) return;
+    if (reader.has_key("secondary_cluster_key_file")) {
+      reader.report_error("secondary_cluster_key_file",
+                          "secondary_cluster_key_file requires cluster_key_file");
+    } else if (!is_loopback(node.peer_listen.host)) {
+      reader.report_error("peer_listen",
+                          "peer_listen {} is not a loopback address, so cluster_key_file is required",
+                          to_string(node.peer_listen));
+    }
+  }
+
+  void read_trading(const toml::table& table) {
+    TableReader reader(
+        file_, table, "[trading]",
+        {"mode", "injected_latency", "injected_jitter", "max_bandwidth", "lease_term", "read_timeout"});
+    TradingConfig& trading = config_.trading;
+    reader.read_value("mode", trading.mode, parse_trading_mode);
+    reader.read_value("injected_latency", trading.injected_latency,
+                      restrict_range(parse_duration, "0", "10s"));
+    reader.read_value("injected_jitter", trading.injected_jitter, restrict_range(parse_duration, "0", "10s"));
+    reader.read_value("max_bandwidth", trading.max_bandwidth, restrict_range(parse_rate, "1KiB/s", "1TiB/s"));
+    reader.read_value("lease_term", trading.lease_term, restrict_range(parse_duration, "100ms", "20s"));
+    reader.read_value("read_timeout", trading.read_timeout, restrict_range(parse_duration, "1ms", "10s"));
+  }
+
+  void read_tenant(const toml::table& table) {
+    TableReader reader(file_, table, "[[tenant]]",
+                       {"name", "listen", "size", "floor", "weight", "max_remote", "allow", "password_file",
+                        "max_connections", "max_buffered"});
+    reader.require_keys({"name", "listen", "size"});
+    TenantConfig& tenant = config_.tenants.emplace_back();
+    reader.read_value("name", tenant.name, parse_name);
+    if (const auto [first, is_new] = tenant_lines_.emplace(tenant.name, reader.get_line("name")); !is_new) {
+      reader.report_error("name", R"(duplicate tenant name "{}": line {} already has it)", tenant.name,
+                          first->second);
+    }
+    read_listen_address(reader, "listen", tenant.listen, fmt::format(R"(tenant "{}")", tenant.name));
+    read_tenant_memory(reader, tenant);
+    reader.read_value("weight", tenant.weight, restrict_range(parse_number<double>, "0.000001", "1000000"));
+    reader.read_value("max_connections", tenant.max_connections,
+                      restrict_range(parse_number<uint32_t>, "1", "1000000"));
+    reader.read_value("max_buffered", tenant.max_buffered_bytes, restrict_range(parse_size, "4MiB", "1TiB"));
+    reader.read_list("allow", tenant.allow, parse_network);
+    if (reader.has_key("allow") && tenant.allow.empty())
+      reader.report_error("allow", "allow is empty: list at least one network");
+    reader.read_value("password_file", tenant.credentials, [&](const std::string& text) {
+      tenant.password_file = directory_ / text;
+      return load_credentials(tenant.password_file);
+    });
+    if (!is_loopback(tenant.listen.host) && tenant.allow.empty() && tenant.credentials.empty()) {
+      reader.report_error(
+          "listen",
+          R"(tenant "{}" listens on {}, which is not a loopback address, so allow or password_file is required)",
+          tenant.name, to_string(tenant.listen));
+    }
+  }
+
+  // Rounds the size down and the floor up to whole pages.
+  void read_tenant_memory(TableReader& reader, TenantConfig& tenant) {
+    const uint64_t page_bytes = config_.node.page_bytes;
+    uint64_t size_bytes = 0;
+    reader.read_value("size", size_bytes, parse_size);
+    const uint64_t size_pages = size_bytes / page_bytes;
+    uint64_t floor_bytes = size_pages / 2 * page_bytes;
+    reader.read_value("floor", floor_bytes, parse_size);
+    reader.read_value("max_remote", tenant.max_remote_bytes, parse_size);
+    if (size_pages < kMinTenantPages) {
+      reader.report_error("size", R"(size {} of tenant "{}" is below the minimum of {} pages of {})",
+                          format_size(size_bytes), tenant.name, kMinTenantPages, format_size(page_bytes));
+    }
+    if (floor_bytes > size_bytes) {
+      reader.report_error("floor", R"(floor {} of tenant "{}" is above its size {})",
+                          format_size(floor_bytes), tenant.name, format_size(size_bytes));
+    }
+    pool_pages_ += size_pages;
+    if (pool_pages_ > kMaxPoolPages) {
+      reader.report_error("size",
+                          "the tenants' sizes add up to {} pages, above the limit of {}; raise page_size",
+                          pool_pages_, kMaxPoolPages);
+    }
+    tenant.size_bytes = size_pages * page_bytes;
+    tenant.floor_bytes = std::min((floor_bytes + page_bytes - 1) / page_bytes, size_pages) * page_bytes;
+  }
+
+  void read_listen_address(TableReader& reader, std::string_view key, HostPort& address,
+                           std::string description) {
+    reader.read_value(key, address, parse_host_port);
+    if (file_.get_error()) return;
+    std::vector<Listener>& listeners = listeners_by_port_[address.port];
+    for (const Listener& other : listeners) {
+      if (!hosts_overlap(other.host, address.host)) continue;
+      reader.report_error(key, "duplicate port {}: {} (line {}) already listens on it", address.port,
+                          other.description, other.line);
+    }
+    listeners.push_back({address.host, reader.get_line(key), std::move(description)});
+  }
+
+  void read_cluster_key(TableReader& reader, std::string_view key, std::filesystem::path& path) {
+    reader.read_value(key, path, [&](const std::string& text) {
+      return load_cluster_key(directory_ / text).map([&](std::string secret) {
+        config_.node.cluster_keys.push_back(std::move(secret));
+        return directory_ / text;
+      });
+    });
+  }
+
+  TomlFile file_;
+  std::filesystem::path directory_;
+  Config config_;
+  uint64_t pool_pages_ = 0;
+  std::map<std::string, uint32_t> tenant_lines_;
+  std::map<uint16_t, std::vector<Listener>> listeners_by_port_;
+};
+
+}  // namespace
+
+Result<TradingMode> parse_trading_mode(const std::string& text) {
+  for (const TradingMode mode : {TradingMode::kFleet, TradingMode::kLocal, TradingMode::kOff}) {
+    if (absl::AsciiStrToLower(text) == to_string(mode)) return mode;
+  }
+  return make_error(R"(invalid mode "{}": expected "fleet", "local" or "off")", text);
+}
+
+Result<Config> parse_config(std::string_view text, const std::filesystem::path& path) {
+  return ConfigReader(text, path).read_config();
+}
+
+Result<Config> load_config(const std::filesystem::path& path) {
+  return read_file(path, kMaxConfigBytes).and_then([&](const std::string& text) {
+    return parse_config(text, path);
+  });
+}
+
+}  // namespace memtide

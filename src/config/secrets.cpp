@@ -1,0 +1,55 @@
+#include "config/secrets.h"
+
+#include <absl/strings/ascii.h>
+#include <absl/strings/str_split.h>
+#include <absl/strings/strip.h>
+
+#include "base/file.h"
+
+namespace memtide {
+namespace {
+
+constexpr uint64_t kMaxSecretFileBytes = 64 * kKiB;
+constexpr size_t kMinClusterKeyBytes = 16;
+
+Result<std::string> read_secret_file(const std::filesystem::path& path) {
+  return read_file(path, kMaxSecretFileBytes).map([](const std::string& text) {
+    return std::string(absl::StripPrefix(text, "\ufeff"));
+  });
+}
+
+}  // namespace
+
+Result<std::string> load_cluster_key(const std::filesystem::path& path) {
+  Result<std::string> key = read_secret_file(path);
+  if (!key) return key;
+  absl::StripAsciiWhitespace(&*key);
+  if (key->size() < kMinClusterKeyBytes) {
+    return make_error(
+        "the key in {} has {} bytes, but needs at least {}; create one with `openssl rand -hex 32`",
+        path.string(), key->size(), kMinClusterKeyBytes);
+  }
+  return key;
+}
+
+Result<std::vector<Credential>> load_credentials(const std::filesystem::path& path) {
+  const Result<std::string> text = read_secret_file(path);
+  if (!text) return tl::unexpected(text.error());
+  std::vector<Credential> credentials;
+  size_t line_number = 0;
+  for (const auto raw_line : absl::StrSplit(*text, '\n')) {
+    ++line_number;
+    const std::string line(absl::StripAsciiWhitespace(raw_line));
+    if (line.empty() || line.starts_with('#')) continue;
+    const std::pair<std::string, std::string> fields = absl::StrSplit(line, absl::MaxSplits(':', 1));
+    // Text authentication separates the user from the password with a space.
+    if (fields.first.empty() || fields.second.empty() || fields.first.find(' ') != std::string::npos) {
+      return make_error("{}:{}: expected USER:PASSWORD, with no space in USER", path.string(), line_number);
+    }
+    credentials.push_back({fields.first, fields.second});
+  }
+  if (credentials.empty()) return make_error("{} has no USER:PASSWORD line", path.string());
+  return credentials;
+}
+
+}  // namespace memtide

@@ -1,0 +1,19 @@
+// Reads the files that hold a tenant's passwords and the cluster key. Errors never quote their contents.
+#pragma once
+
+#include <filesystem>
+#include <string>
+#include <vector>
+
+#include "base/result.h"
+#include "config/config.h"
+
+namespace memtide {
+
+// Returns the secret without surrounding whitespace.
+Result<std::string> load_cluster_key(const std::filesystem::path& path);
+
+// Each line is USER:PASSWORD, as for memcached's --auth-file. Skips empty lines and lines that start with #.
+Result<std::vector<Credential>> load_credentials(const std::filesystem::path& path);
+
+}  // namespace memtide

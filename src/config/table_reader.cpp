@@ -1,0 +1,147 @@
+#include "config/table_reader.h"
+
+#include <absl/strings/ascii.h>
+#include <absl/strings/str_split.h>
+#include <fmt/format.h>
+
+#include <algorithm>
+
+#include "base/text.h"
+
+namespace memtide {
+namespace {
+
+constexpr size_t kMaxQuotedLineBytes = 200;
+// toml++ recurses once for each part of a dotted key, without a limit of its own.
+constexpr ptrdiff_t kMaxDotsInKey = 32;
+
+std::string normalize_key(std::string_view key) {
+  std::string result = absl::AsciiStrToLower(std::string(key));
+  std::ranges::replace(result, '-', '_');
+  return result;
+}
+
+// The most dots in a run of characters that could be one dotted key, with quoted parts of any contents.
+ptrdiff_t count_key_dots(std::string_view line) {
+  const size_t start = line.find_first_not_of(" \t");
+  if (start == std::string_view::npos || line[start] == '#') return 0;
+  const size_t end = line[start] == '[' ? line.size() : line.rfind('=');
+  return end == std::string_view::npos ? 0 : std::count(line.begin(), line.begin() + end, '.');
+}
+
+// Explains a syntax error, with a hint for the two most common ones.
+std::string describe_syntax_error(const toml::parse_error& error, const std::vector<std::string>& lines) {
+  std::string description(error.description());
+  const size_t line_index = error.source().begin.line - 1;
+  if (line_index >= lines.size()) return description;
+  std::string line = lines[line_index].substr(0, kMaxQuotedLineBytes);
+  absl::StripAsciiWhitespace(&line);
+  if (line.find("\u201c") != std::string::npos || line.find("\u2018") != std::string::npos) {
+    description = "typographic quotes are not TOML; use \"";
+  } else if (line.find('=') != std::string::npos && line.find_first_of("\"'") == std::string::npos &&
+             description.find("redefine") == std::string::npos) {
+    description += "; names, addresses and values with a unit need quotes";
+  }
+  return fmt::format("{}\n    {}", escape_control_characters(description), escape_control_characters(line));
+}
+
+}  // namespace
+
+TomlFile::TomlFile(std::string_view text, std::string file_name) : file_name_(std::move(file_name)) {
+  if (text.starts_with("\xff\xfe") || text.starts_with("\xfe\xff")) {
+    report_error(1, "the file is UTF-16; save it as UTF-8");
+    return;
+  }
+  const std::vector<std::string> lines = absl::StrSplit(std::string(text), '\n');
+  for (uint32_t i = 0; i < lines.size(); ++i) {
+    if (count_key_dots(lines[i]) > kMaxDotsInKey) {
+      report_error(i + 1, fmt::format("a key is nested more than {} levels deep", kMaxDotsInKey));
+      return;
+    }
+  }
+  try {
+    root_ = toml::parse(text);
+  } catch (const toml::parse_error& error) {
+    report_error(error.source().begin.line, "invalid TOML: " + describe_syntax_error(error, lines));
+  }
+}
+
+void TomlFile::report_error(uint32_t line, std::string_view cause) {
+  if (!error_) error_ = fmt::format("{}:{}: {}", file_name_, std::max(line, 1U), cause);
+}
+
+TableReader::TableReader(TomlFile& file, const toml::table& table, std::string title,
+                         const std::vector<std::string_view>& known_keys)
+    : file_(file), header_line_(table.source().begin.line), title_(std::move(title)) {
+  for (const auto& [key, node] : table) {
+    const std::string name = normalize_key(key.str());
+    if (std::ranges::find(known_keys, name) == known_keys.end()) {
+      file_.report_error(
+          key.source().begin.line,
+          fmt::format(R"(unknown key "{}" in {}; expected one of: {})", escape_control_characters(key.str()),
+                      title_, fmt::join(known_keys, ", ")));
+    } else if (const auto [existing, is_new] = nodes_.emplace(name, &node); !is_new) {
+      const auto [first_line, second_line] =
+          std::minmax(existing->second->source().begin.line, node.source().begin.line);
+      file_.report_error(second_line, fmt::format(R"(duplicate key "{}": line {} has it in another spelling)",
+                                                  name, first_line));
+    }
+  }
+}
+
+void TableReader::require_keys(std::initializer_list<std::string_view> keys) {
+  for (const std::string_view key : keys) {
+    if (!has_key(key)) report_error(key, R"({} lacks the required key "{}")", title_, key);
+  }
+}
+
+uint32_t TableReader::get_line(std::string_view key) const {
+  const toml::node* node = find_node(key);
+  return node == nullptr ? header_line_ : node->source().begin.line;
+}
+
+const toml::table& TableReader::get_table(std::string_view key) {
+  static const toml::table kEmptyTable;
+  const toml::node* node = find_node(key);
+  if (node != nullptr && node->is_table()) return *node->as_table();
+  if (node != nullptr) report_error(key, "{0} must be a table, written [{0}]", key);
+  return kEmptyTable;
+}
+
+std::vector<const toml::table*> TableReader::get_tables(std::string_view key) {
+  std::vector<const toml::table*> tables;
+  for (const toml::node* node : find_elements(key)) {
+    if (node->is_table()) {
+      tables.push_back(node->as_table());
+    } else {
+      report_error(key, "each {0} must be a table, written [[{0}]]", key);
+    }
+  }
+  return tables;
+}
+
+const toml::node* TableReader::find_node(std::string_view key) const {
+  const auto entry = nodes_.find(key);
+  return entry == nodes_.end() ? nullptr : entry->second;
+}
+
+std::vector<const toml::node*> TableReader::find_elements(std::string_view key) const {
+  const toml::node* node = find_node(key);
+  if (node == nullptr) return {};
+  if (!node->is_array()) return {node};
+  std::vector<const toml::node*> elements;
+  for (const toml::node& element : *node->as_array()) elements.push_back(&element);
+  return elements;
+}
+
+Result<std::string> TableReader::get_text(const toml::node& node) {
+  if (const auto* integer = node.as_integer()) return std::to_string(integer->get());
+  if (const auto* number = node.as_floating_point()) return fmt::format("{}", number->get());
+  if (!node.is_string()) return make_error("expected a string or a number");
+  std::string text = node.as_string()->get();
+  absl::StripAsciiWhitespace(&text);
+  if (escape_control_characters(text) != text) return make_error("the value contains a control character");
+  return text;
+}
+
+}  // namespace memtide

@@ -1,0 +1,3 @@
+memtide_add_library(http
+  SOURCES client.cpp server.cpp
+  DEPENDS memtide_base Boost::headers)

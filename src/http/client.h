@@ -1,0 +1,34 @@
+// An HTTP client that sends many requests from the calling thread, with bounded concurrency.
+#pragma once
+
+#include <chrono>
+#include <span>
+#include <vector>
+
+#include "base/address.h"
+#include "base/clock.h"
+#include "base/result.h"
+#include "http/message.h"
+
+namespace memtide {
+
+struct HttpCall {
+  HostPort address;
+  HttpRequest request;
+};
+
+struct HttpClientOptions {
+  size_t max_concurrency = 256;
+  Duration timeout = std::chrono::seconds(5);  // For each call, from its start to the end of the response.
+};
+
+// Returns the response bodies in the order of `calls`. A status other than 200 is an error that quotes the
+// body. Errors do not name the address.
+std::vector<Result<std::string>> fetch_all(std::span<const HttpCall> calls,
+                                           const HttpClientOptions& options = {});
+
+inline Result<std::string> fetch_one(const HttpCall& call, const HttpClientOptions& options = {}) {
+  return std::move(fetch_all({&call, 1}, options).front());
+}
+
+}  // namespace memtide

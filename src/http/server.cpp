@@ -1,0 +1,191 @@
+#include "http/server.h"
+
+#include <absl/strings/ascii.h>
+#include <pthread.h>
+
+#include <boost/asio/io_context.hpp>
+#include <boost/asio/ip/tcp.hpp>
+#include <boost/asio/post.hpp>
+#include <boost/asio/steady_timer.hpp>
+#include <boost/beast/core/flat_buffer.hpp>
+#include <boost/beast/core/tcp_stream.hpp>
+#include <boost/beast/http.hpp>
+#include <deque>
+#include <optional>
+#include <thread>
+
+#include "base/types.h"
+
+namespace memtide {
+namespace {
+
+namespace asio = boost::asio;
+namespace beast = boost::beast;
+using asio::ip::tcp;
+
+constexpr size_t kMaxConnections = 64;
+constexpr uint32_t kMaxHeaderBytes = 16 * kKiB;
+constexpr uint64_t kMaxBodyBytes = 16 * kKiB;
+constexpr auto kIdleTimeout = std::chrono::seconds(30);
+constexpr auto kAcceptRetryDelay = std::chrono::milliseconds(100);
+
+class Connection : public std::enable_shared_from_this<Connection> {
+ public:
+  Connection(tcp::socket socket, const IpAddress& caller, const HttpServerOptions& options)
+      : stream_(std::move(socket)), caller_(caller), options_(options) {}
+
+  void read_request() {
+    auto& parser = parser_.emplace();
+    parser.header_limit(kMaxHeaderBytes);
+    parser.body_limit(kMaxBodyBytes);
+    stream_.expires_after(kIdleTimeout);
+    beast::http::async_read(stream_, buffer_, parser,
+                            [self = shared_from_this(), &parser](beast::error_code error, size_t) {
+                              error ? self->reject_request(error) : self->dispatch_request(parser.release());
+                            });
+  }
+
+  void close() { stream_.close(); }
+
+ private:
+  void reject_request(beast::error_code error) {
+    using HttpError = beast::http::error;
+    if (error.category() != make_error_code(HttpError::bad_method).category() ||
+        error == HttpError::end_of_stream)
+      return;
+    keep_alive_ = false;
+    is_head_request_ = false;
+    if (error == HttpError::body_limit || error == HttpError::header_limit) {
+      write_response(make_text_response(
+          kHttpPayloadTooLarge, fmt::format("the header or the body exceeds {} bytes", kMaxBodyBytes)));
+    } else {
+      write_response(make_text_response(kHttpBadRequest, "malformed request: " + error.message()));
+    }
+  }
+
+  void dispatch_request(beast::http::request<beast::http::string_body> message) {
+    keep_alive_ = message.keep_alive();
+    is_head_request_ = message.method() == beast::http::verb::head;
+    HttpRequest request{.method = is_head_request_ ? "GET" : std::string(message.method_string()),
+                        .target = std::string(message.target()),
+                        .body = std::move(message.body())};
+    for (const auto& field : message) {
+      request.headers.emplace(absl::AsciiStrToLower(std::string(field.name_string())), field.value());
+    }
+    const HttpResponder respond = [self = shared_from_this()](HttpResponse response) {
+      asio::post(self->stream_.get_executor(), [self, response = std::move(response)]() mutable {
+        self->write_response(std::move(response));
+      });
+    };
+    try {
+      options_.handle_request(request, caller_, respond);
+    } catch (const std::exception& exception) {
+      respond(make_text_response(kHttpInternalError, exception.what()));
+    }
+  }
+
+  void write_response(HttpResponse response) {
+    response_.result(response.status);
+    for (const auto& [name, value] : response.headers) response_.set(name, value);
+    response_.keep_alive(keep_alive_);
+    response_.content_length(response.body.size());
+    if (!is_head_request_) response_.body() = std::move(response.body);
+    stream_.expires_after(kIdleTimeout);
+    beast::http::async_write(stream_, response_,
+                             [self = shared_from_this()](beast::error_code error, size_t) {
+                               self->response_ = {};
+                               if (!error && self->keep_alive_) self->read_request();
+                             });
+  }
+
+  beast::tcp_stream stream_;
+  IpAddress caller_;
+  const HttpServerOptions& options_;
+  beast::flat_buffer buffer_;
+  std::optional<beast::http::request_parser<beast::http::string_body>> parser_;
+  beast::http::response<beast::http::string_body> response_;
+  bool keep_alive_ = false;
+  bool is_head_request_ = false;
+};
+
+class BeastServer final : public HttpServer {
+ public:
+  // Throws boost::system::system_error if it cannot listen.
+  explicit BeastServer(HttpServerOptions options)
+      : options_(std::move(options)),
+        acceptor_(context_, tcp::resolver(context_)
+                                .resolve(options_.listen.host, std::to_string(options_.listen.port))
+                                ->endpoint()),
+        thread_([this] {
+          pthread_setname_np(pthread_self(), "admin");
+          run_tick();
+          accept_connection();
+          context_.run();
+        }) {}
+  ~BeastServer() override { stop(); }
+
+  void stop() override {
+    context_.stop();
+    if (thread_.joinable()) thread_.join();
+  }
+
+ private:
+  void run_tick() {
+    options_.handle_tick();
+    tick_timer_.expires_after(options_.tick_interval);
+    tick_timer_.async_wait([this](beast::error_code) { run_tick(); });
+  }
+
+  void accept_connection() {
+    acceptor_.async_accept(caller_, [this](beast::error_code error, tcp::socket socket) {
+      if (error) {  // Without a delay, a shortage of file descriptors would spin.
+        retry_timer_.expires_after(kAcceptRetryDelay);
+        retry_timer_.async_wait([this](beast::error_code) { accept_connection(); });
+        return;
+      }
+      add_connection(std::move(socket));
+      accept_connection();
+    });
+  }
+
+  // At the limit, the oldest connection is closed, so that idle callers cannot block health checks.
+  void add_connection(tcp::socket socket) {
+    std::erase_if(connections_, [](const auto& connection) { return connection.expired(); });
+    if (connections_.size() == kMaxConnections) {
+      if (const auto oldest = connections_.front().lock()) oldest->close();
+      connections_.pop_front();
+    }
+    const auto connection =
+        std::make_shared<Connection>(std::move(socket), get_ip_address(*caller_.data()), options_);
+    connections_.push_back(connection);
+    connection->read_request();
+  }
+
+  HttpServerOptions options_;
+  asio::io_context context_{1};
+  tcp::acceptor acceptor_;
+  tcp::endpoint caller_;
+  asio::steady_timer tick_timer_{context_};
+  asio::steady_timer retry_timer_{context_};
+  std::deque<std::weak_ptr<Connection>> connections_;
+  std::thread thread_;
+};
+
+}  // namespace
+
+Result<std::unique_ptr<HttpServer>> HttpServer::start(HttpServerOptions options) {
+  const std::string address = to_string(options.listen);
+  try {
+    return std::make_unique<BeastServer>(std::move(options));
+  } catch (const boost::system::system_error& error) {
+    return make_error("cannot listen on {}: {}", address, error.code().message());
+  }
+}
+
+HttpResponse make_text_response(unsigned status, std::string_view text) {
+  return {status,
+          {{"content-type", "text/plain; charset=utf-8"}, {"x-content-type-options", "nosniff"}},
+          fmt::format("{}\n", text)};
+}
+
+}  // namespace memtide

@@ -1,0 +1,38 @@
+// An asynchronous HTTP/1.1 server on one thread, with bounded connections, request sizes and idle times.
+#pragma once
+
+#include <functional>
+#include <memory>
+
+#include "base/address.h"
+#include "base/clock.h"
+#include "base/result.h"
+#include "http/message.h"
+
+namespace memtide {
+
+// Completes a request. Call it once, on any thread, and destroy it before the server.
+using HttpResponder = std::function<void(HttpResponse)>;
+
+// Both callbacks run on the server's thread.
+struct HttpServerOptions {
+  HostPort listen;
+  // A HEAD request arrives as GET.
+  std::function<void(const HttpRequest&, const IpAddress& caller, HttpResponder)> handle_request;
+  // Runs at the start, and then every tick_interval.
+  std::function<void()> handle_tick = [] {};
+  Duration tick_interval = std::chrono::seconds(1);
+};
+
+class HttpServer {
+ public:
+  static Result<std::unique_ptr<HttpServer>> start(HttpServerOptions options);
+
+  virtual ~HttpServer() = default;
+  // Joins the thread, after which no callback runs. The destructor implies it.
+  virtual void stop() = 0;
+};
+
+HttpResponse make_text_response(unsigned status, std::string_view text);
+
+}  // namespace memtide
