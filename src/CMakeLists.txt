@@ -1,4 +1,5 @@
 add_subdirectory(base)
+add_subdirectory(cache)
 add_subdirectory(config)
 add_subdirectory(http)
 add_subdirectory(launcher)

@@ -1,1 +1,2 @@
 # One subdirectory for each component.
+add_subdirectory(cache)

@@ -14,14 +14,20 @@
 // has at most one at a time. Not thread-safe.
 #pragma once
 
+#include <atomic>
 #include <functional>
 #include <span>
 
 #include "cache/cache.h"
+#include "cache/commands.h"
 #include "cache/operation.h"
 #include "cache/remote_items.h"
+#include "mrc/key_event.h"
 
 namespace memtide {
+
+struct Storage;
+struct ThreadState;
 
 class CacheAccess {
  public:
@@ -45,6 +51,44 @@ class CacheAccess {
 
   // Removes all items, now if `delay` is 0, and otherwise at that time.
   void flush(ClientExpiry delay);
+
+ private:
+  struct Lookup;
+  enum class WriteStatus : uint8_t { kDone, kNeedsPage, kNeedsIndexSlot, kSourceDropped };
+
+  // What a write may do after waiting has not helped.
+  struct WriteLimits {
+    bool may_use_spare_page = false;
+    bool may_evict_entry = false;
+  };
+
+  // Sets `item` if the lookup's state is kFound.
+  Lookup find_item(const Operation& operation, bool may_read_remote, Item& item);
+  Lookup find_item_unlocked(const Operation& operation, Item& item);
+  void examine_remote_candidate(const Operation& operation, bool may_read_remote, Lookup& lookup, Item& item);
+  void record_hit(const Operation& operation, const Lookup& lookup, const Item& item);
+  void promote(const Operation& operation, const Lookup& lookup, const Item& item);
+  void record_key_event(const Operation& operation, KeyEvent::Kind kind, const Item* item);
+
+  OperationResult execute_plain_get(const Operation& operation);
+  OperationResult execute_command(const Operation& operation);
+  OperationResult finish_command(const Operation& operation, const Lookup& lookup, const Decision& decision);
+  bool wait_for_room(WriteStatus status, WriteLimits& limits);
+
+  // These require the shard's lock.
+  WriteStatus write_item(const Operation& operation, const Lookup& lookup, WriteLimits limits,
+                         Decision& decision);
+  void remove_entries(const Operation& operation, const Lookup& lookup,
+                      const std::atomic<uint64_t>* kept_slot);
+
+  Cache::Parts& parts_;
+  Storage& storage_;
+  ThreadState& state_;
+  RemoteItems& remote_items_;
+  const uint32_t worker_index_;
+  const TimePoint now_;
+  const UnixSeconds unix_now_;
+  NumberBuffer number_buffer_{};
 };
 
 }  // namespace memtide

@@ -1,0 +1,109 @@
+#include "cache/cache.h"
+
+#include <algorithm>
+
+#include "cache/cache_parts.h"
+
+namespace memtide {
+
+void Cache::Parts::schedule_flush(UnixSeconds time, UnixSeconds now) {
+  const std::scoped_lock lock(flush_mutex_);
+  flush_time_ = time;
+  flush_if_due(now);
+}
+
+void Cache::Parts::flush_if_due(UnixSeconds now) {
+  if (flush_time_ > now) return;
+  storage.remote_tier.drop_all_segments();
+  flush_time_ = kNoFlush;
+  estimator.clear();
+  storage.options.callbacks.request_maintenance();
+}
+
+Cache::Cache(const CacheOptions& options, std::span<const PageIndex> local_pages, const PageArena& arena,
+             PageTransfer& transfer, CurveEstimator& estimator)
+    : parts_(std::make_unique<Parts>(options, local_pages, arena, transfer, estimator)) {}
+
+Cache::~Cache() = default;
+
+void Cache::add_local_pages(std::span<const PageIndex> pages) {
+  parts_->storage.log.add_pages(pages);
+  parts_->storage.options.callbacks.request_maintenance();
+}
+
+void Cache::release_local_pages(uint32_t page_count) {
+  parts_->storage.log.request_release(page_count);
+  parts_->storage.options.callbacks.request_maintenance();
+}
+
+void Cache::add_remote_pages(std::span<const RemotePage> pages) {
+  parts_->storage.remote_tier.add_remote_pages(pages);
+  parts_->storage.options.callbacks.request_maintenance();
+}
+
+void Cache::release_remote_pages(Incarnation lender, uint32_t page_count) {
+  parts_->storage.remote_tier.release_remote_pages(lender, page_count);
+  parts_->storage.options.callbacks.request_maintenance();
+}
+
+void Cache::drop_remote_pages(Incarnation lender, std::span<const PageIndex> pages) {
+  parts_->storage.remote_tier.drop_remote_pages(lender, pages);
+  parts_->storage.options.callbacks.request_maintenance();
+}
+
+bool Cache::run_maintenance(TimePoint now, UnixSeconds unix_now) {
+  parts_->apply_due_flush(unix_now);
+  return parts_->maintenance.run_step(now, unix_now);
+}
+
+// Half of the ids are kept for segments that wait for a grace period or a sweep.
+uint32_t Cache::get_page_limit() const { return parts_->storage.format.get_segment_id_count() / 2; }
+
+uint32_t Cache::get_max_value_bytes() const { return parts_->max_value_bytes; }
+
+CacheUsage Cache::get_usage(TimePoint now) const {
+  const Storage& storage = parts_->storage;
+  const LogStatus log = storage.log.get_status();
+  const RemoteStatus remote = storage.remote_tier.get_status(now);
+  const auto subtract = [](uint32_t left, uint32_t right) { return left - std::min(left, right); };
+  const uint32_t unplaced_count = subtract(log.get_sealed_count(Queue::kOverflow), remote.upload_count);
+  CacheUsage usage{
+      .local_pages = log.page_count,
+      .remote_pages = remote.page_count,
+      .index_pages = storage.index.get_page_count(),
+      .free_local_pages = subtract(log.free_page_count, parts_->maintenance.get_reserve_pages(log)),
+      .free_remote_pages = subtract(remote.free_page_count, unplaced_count),
+      .max_remote_pages = subtract(get_page_limit(), log.page_count),
+      .item_count = storage.get_entry_count(),
+      .live_bytes = storage.get_live_bytes(),
+  };
+  if (usage.item_count == 0 || usage.live_bytes == 0) {
+    usage.min_local_pages = IndexKeeper::get_min_local_pages(storage.index.get_required_page_count(0));
+    return usage;
+  }
+  // Local items are evicted along with their entries, so only the remote ones set a lower bound.
+  const double pages_per_index_page = static_cast<double>(usage.live_bytes) /
+                                      static_cast<double>(usage.item_count) / IndexKeeper::kBytesPerEntry;
+  const double index_pages = remote.page_count / std::max(1.0, pages_per_index_page - 1);
+  usage.min_local_pages = IndexKeeper::get_min_local_pages(
+      std::max(storage.index.get_required_page_count(0), static_cast<uint32_t>(index_pages) + 1));
+  const double max_remote_pages =
+      IndexKeeper::get_max_index_pages(log.page_count) * (pages_per_index_page - 1);
+  usage.max_remote_pages =
+      static_cast<uint32_t>(std::clamp<double>(max_remote_pages, 0, usage.max_remote_pages));
+  return usage;
+}
+
+CacheCounters Cache::get_counters() const {
+  const Storage& storage = parts_->storage;
+  CacheCounters counters;
+  for (size_t index = 0; index < counters.values.size(); ++index) {
+    counters.values[index] = storage.sum_over_threads(
+        [index](const ThreadState& state) -> auto& { return state.counters[index]; });
+  }
+  counters.values[static_cast<size_t>(Counter::kLostRemotePages)] =
+      storage.remote_tier.get_status(TimePoint::min()).lost_page_count;
+  return counters;
+}
+
+}  // namespace memtide

@@ -1,0 +1,382 @@
+#include "cache/cache_access.h"
+
+#include <algorithm>
+#include <mutex>
+#include <utility>
+
+#include "cache/cache_parts.h"
+
+namespace memtide {
+namespace {
+
+// An item that keeps moving between remote pages is unreadable after this many round trips.
+constexpr uint32_t kMaxReadRounds = 3;
+
+constexpr uint32_t kMaxPrefetchBytes = 5 * kCacheLineBytes;
+
+// One in this many hits on a remote item of the highest frequency moves it home. Promotion leaves garbage in
+// a leased page, so only items that are read very often should get it.
+constexpr uint32_t kHitsPerPromotion = 32;
+
+}  // namespace
+
+struct CacheAccess::Lookup {
+  // In increasing precedence, where several candidates have the key's tag.
+  enum class State : uint8_t { kAbsent, kUnreadable, kNeedsRead, kExpired, kFound };
+
+  bool is_found() const { return state == State::kFound; }
+
+  State state = State::kAbsent;
+  bool is_remote = false;
+  IndexSlot* slot = nullptr;  // With kFound and kExpired.
+  IndexEntry entry = 0;
+};
+
+CacheAccess::CacheAccess(Cache& cache, uint32_t worker_index, RemoteItems& remote_items, TimePoint now,
+                         UnixSeconds unix_now)
+    : parts_(*cache.parts_),
+      storage_(parts_.storage),
+      state_(storage_.thread_states[worker_index]),
+      remote_items_(remote_items),
+      worker_index_(worker_index),
+      now_(now),
+      unix_now_(unix_now) {
+  parts_.apply_due_flush(unix_now);
+  storage_.epochs.enter_section(worker_index);
+}
+
+CacheAccess::~CacheAccess() {
+  storage_.epochs.leave_section(worker_index_);
+  if (state_.key_events.empty()) return;
+  parts_.estimator.record(state_.key_events, unix_now_);
+  state_.key_events.clear();
+}
+
+void CacheAccess::prepare(std::span<Operation> operations) {
+  Index& index = storage_.index;
+  for (Operation& operation : operations) {
+    if (operation.opcode == Opcode::kNone) continue;
+    operation.hash = storage_.hash_key(operation.key);
+    index.prefetch(operation.hash);
+    if (operation.opcode != Opcode::kGet) __builtin_prefetch(&index.get_lock(operation.hash), 1);
+  }
+  if (operations.size() == 1) return;
+  const IndexFormat& format = storage_.format;
+  for (const Operation& operation : operations) {
+    if (operation.opcode == Opcode::kNone) continue;
+    Candidates candidates = index.find(operation.hash);
+    if (!candidates.find_next()) continue;
+    const IndexEntry entry = candidates.get_entry();
+    const char* page = storage_.segments.get_address(format.get_segment(entry));
+    if (page == nullptr) continue;
+    const uint32_t bytes = operation.opcode == Opcode::kSet
+                               ? kCacheLineBytes
+                               : std::min(IndexFormat::get_size_bound(entry), kMaxPrefetchBytes);
+    const uint32_t start = format.get_offset(entry);
+    const uint32_t end = std::min(start + bytes, storage_.page_bytes);
+    for (uint32_t line = start & -kCacheLineBytes; line < end; line += kCacheLineBytes) {
+      __builtin_prefetch(page + line);
+    }
+  }
+}
+
+OperationResult CacheAccess::execute(const Operation& operation) {
+  OperationResult result = operation.opcode == Opcode::kGet && operation.options == nullptr
+                               ? execute_plain_get(operation)
+                               : execute_command(operation);
+  if (result.status != Status::kNeedsRemoteRead) remote_items_.reset_round_count();
+  return result;
+}
+
+void CacheAccess::start_remote_reads(std::span<const Operation> operations, PageReader& reader,
+                                     std::function<void()> on_complete) {
+  const IndexFormat& format = storage_.format;
+  remote_items_.start_round();
+  for (const Operation& operation : operations) {
+    if (remote_items_.is_full()) break;
+    if (!needs_current_item(operation)) continue;
+    for (Candidates candidates = storage_.index.find(operation.hash); candidates.find_next();) {
+      const IndexEntry entry = candidates.get_entry();
+      if (storage_.segments.get_address(format.get_segment(entry)) != nullptr) continue;
+      const Segment& segment = storage_.segments.get_segment(format.get_segment(entry));
+      if (segment.state != SegmentState::kRemote || !segment.remote_page.lender->is_usable(now_)) continue;
+      const uint32_t offset = format.get_offset(entry);
+      remote_items_.add_read(
+          segment.get_position(offset),
+          {.lender = segment.remote_page.lender.get(),
+           .page = segment.remote_page.page,
+           .epoch = segment.remote_page.epoch,
+           .offset = offset,
+           .length = std::min(IndexFormat::get_size_bound(entry), segment.used_bytes - offset)});
+    }
+  }
+  reader.read(remote_items_.allocate_destinations(), std::move(on_complete));
+}
+
+void CacheAccess::flush(ClientExpiry delay) {
+  state_.count(Counter::kFlushCommands);
+  parts_.schedule_flush(resolve_expiry(delay, unix_now_), unix_now_);
+}
+
+inline CacheAccess::Lookup CacheAccess::find_item(const Operation& operation, bool may_read_remote,
+                                                  Item& item) {
+  const IndexFormat& format = storage_.format;
+  Lookup result;
+  for (Candidates candidates = storage_.index.find(operation.hash); candidates.find_next();) {
+    Lookup lookup{.slot = &candidates.get_slot(), .entry = candidates.get_entry()};
+    if (const char* page = storage_.segments.get_address(format.get_segment(lookup.entry))) {
+      const Record record(page + format.get_offset(lookup.entry));
+      if (record.get_key() != operation.key) continue;
+      record.decode(item);
+      lookup.state = Lookup::State::kFound;
+    } else {
+      examine_remote_candidate(operation, may_read_remote, lookup, item);
+    }
+    if (lookup.is_found()) {
+      if (item.is_expired(unix_now_)) lookup.state = Lookup::State::kExpired;
+      return lookup;
+    }
+    result.state = std::max(result.state, lookup.state);
+  }
+  return result;
+}
+
+void CacheAccess::examine_remote_candidate(const Operation& operation, bool may_read_remote, Lookup& lookup,
+                                           Item& item) {
+  const Segment& segment = storage_.segments.get_segment(storage_.format.get_segment(lookup.entry));
+  if (segment.state != SegmentState::kRemote) return;
+  lookup.is_remote = true;
+  lookup.state = Lookup::State::kUnreadable;
+  if (!may_read_remote) return;
+  const uint32_t offset = storage_.format.get_offset(lookup.entry);
+  const auto bytes = remote_items_.find_bytes(segment.get_position(offset));
+  if (!bytes && remote_items_.get_round_count() < kMaxReadRounds &&
+      segment.remote_page.lender->is_usable(now_)) {
+    lookup.state = Lookup::State::kNeedsRead;
+  } else if (!bytes || bytes->empty()) {
+    state_.count(Counter::kRemoteReadFailures);
+  } else if (const auto record =
+                 Record::validate(*bytes, segment.get_checksum_seed(storage_.options.secret, offset))) {
+    lookup.state = record->get_key() == operation.key ? Lookup::State::kFound : Lookup::State::kAbsent;
+    record->decode(item);
+  } else {
+    state_.count(Counter::kChecksumFailures);
+  }
+}
+
+inline CacheAccess::Lookup CacheAccess::find_item_unlocked(const Operation& operation, Item& item) {
+  Lookup lookup = find_item(operation, /*may_read_remote=*/true, item);
+  if (lookup.state != Lookup::State::kAbsent) return lookup;
+  // A writer may have moved the entry past the search.
+  ShardLock& lock = storage_.index.get_lock(operation.hash);
+  const uint32_t version = lock.get_version();
+  if (version % 2 == 0 && !storage_.index.find(operation.hash).find_next() && lock.get_version() == version) {
+    return lookup;
+  }
+  const std::scoped_lock guard(lock);
+  return find_item(operation, /*may_read_remote=*/true, item);
+}
+
+inline void CacheAccess::record_key_event(const Operation& operation, KeyEvent::Kind kind, const Item* item) {
+  if (!parts_.estimator.is_sampled(operation.hash)) return;
+  state_.key_events.push_back(
+      {.hash = operation.hash,
+       .item_bytes = item != nullptr
+                         ? Record::get_encoded_size(*item, item->value.size()) + IndexKeeper::kBytesPerEntry
+                         : 0,
+       .expiry = item != nullptr ? item->expiry : 0,
+       .kind = kind});
+}
+
+// Counts the hit in the entry. A hot item's entry is saturated, so its hits write nothing.
+inline void CacheAccess::record_hit(const Operation& operation, const Lookup& lookup, const Item& item) {
+  record_key_event(operation, KeyEvent::Kind::kHit, &item);
+  if (lookup.is_remote) state_.count(Counter::kRemoteHits);
+  if (IndexEntry entry = lookup.entry; IndexFormat::get_frequency(entry) < kMaxFrequency) {
+    lookup.slot->compare_exchange_strong(entry, entry + 1);
+  } else if (lookup.is_remote && ++state_.promotion_candidate_count % kHitsPerPromotion == 0) {
+    promote(operation, lookup, item);
+  }
+}
+
+void CacheAccess::promote(const Operation& operation, const Lookup& lookup, const Item& item) {
+  const std::scoped_lock guard(storage_.index.get_lock(operation.hash));
+  Item current;
+  const Lookup locked = find_item(operation, /*may_read_remote=*/true, current);
+  if (!locked.is_found() || locked.entry != lookup.entry) return;
+  Decision decision{.action = Decision::Action::kWrite, .result = {.item = item}};
+  if (write_item(operation, locked, {}, decision) == WriteStatus::kDone)
+    state_.count(Counter::kPromotedItems);
+}
+
+inline OperationResult CacheAccess::execute_plain_get(const Operation& operation) {
+  OperationResult result;
+  const Lookup lookup = find_item_unlocked(operation, result.item);
+  if (lookup.is_found()) {
+    result.status = Status::kOk;
+    result.was_accessed = IndexFormat::get_frequency(lookup.entry) > 0;
+    state_.count(Counter::kGetHits);
+    record_hit(operation, lookup, result.item);
+  } else if (lookup.state == Lookup::State::kNeedsRead) {
+    result.status = Status::kNeedsRemoteRead;
+  } else {
+    state_.count(Counter::kGetMisses);
+    if (lookup.state == Lookup::State::kExpired) state_.count(Counter::kGetExpired);
+    record_key_event(operation, KeyEvent::Kind::kMiss, nullptr);
+  }
+  return result;
+}
+
+OperationResult CacheAccess::execute_command(const Operation& operation) {
+  Item current;
+  const auto decide_for = [&](const Lookup& lookup) {
+    return decide(operation, lookup.is_found() ? &current : nullptr, unix_now_, parts_.max_value_bytes,
+                  number_buffer_);
+  };
+  const bool is_read = !is_mutation(operation);
+  if (is_read) {  // Most gets with options change nothing, and so need no lock.
+    const Lookup lookup = find_item_unlocked(operation, current);
+    if (lookup.state == Lookup::State::kNeedsRead) return {.status = Status::kNeedsRemoteRead};
+    const Decision decision = decide_for(lookup);
+    if (decision.action == Decision::Action::kKeep) return finish_command(operation, lookup, decision);
+  }
+  WriteLimits limits;
+  for (bool has_room = true;;) {
+    std::unique_lock guard(storage_.index.get_lock(operation.hash));
+    const Lookup lookup = find_item(operation, needs_current_item(operation), current);
+    if (lookup.state == Lookup::State::kNeedsRead) return {.status = Status::kNeedsRemoteRead};
+    Decision decision = decide_for(lookup);
+    if (decision.action == Decision::Action::kWrite && !has_room) {
+      decision = {.action = Decision::Action::kRemove,
+                  .result = {.status = Status::kOutOfMemory},
+                  .counter = Counter::kStoreFailures};
+    }
+    WriteStatus status = WriteStatus::kDone;
+    if (decision.action == Decision::Action::kWrite) {
+      status = write_item(operation, lookup, limits, decision);
+    } else if (decision.action == Decision::Action::kRemove || !lookup.is_found()) {
+      // A value that this operation could not see must not return later.
+      remove_entries(operation, lookup, nullptr);
+    }
+    guard.unlock();
+    if (status == WriteStatus::kDone) return finish_command(operation, lookup, decision);
+    has_room = wait_for_room(status, limits);
+  }
+}
+
+OperationResult CacheAccess::finish_command(const Operation& operation, const Lookup& lookup,
+                                            const Decision& decision) {
+  OperationResult result = decision.result;
+  const Opcode opcode = operation.opcode;
+  if (decision.counter) state_.count(*decision.counter);
+  if (opcode >= Opcode::kSet && opcode <= Opcode::kPrepend) state_.count(Counter::kSetCommands);
+  result.was_accessed = lookup.is_found() && IndexFormat::get_frequency(lookup.entry) > 0;
+
+  const bool skips_access = operation.options != nullptr && operation.options->skips_access_update;
+  if ((opcode == Opcode::kGet || opcode == Opcode::kTouch) && !skips_access) {
+    if (lookup.state == Lookup::State::kExpired) state_.count(Counter::kGetExpired);
+    if (!lookup.is_found()) {
+      record_key_event(operation, KeyEvent::Kind::kMiss, nullptr);
+    } else if (result.status == Status::kOk) {
+      record_hit(operation, lookup, result.item);
+    }
+  }
+  if (decision.action == Decision::Action::kWrite) {
+    state_.count(Counter::kStoredItems);
+    state_.count(Counter::kStoredBytes, Record::get_encoded_size(result.item, result.item.value.size()));
+    record_key_event(operation, KeyEvent::Kind::kStore, &result.item);
+  } else if (decision.action == Decision::Action::kRemove ||
+             (opcode == Opcode::kDelete && !lookup.is_found())) {
+    record_key_event(operation, KeyEvent::Kind::kDelete, nullptr);
+  }
+  if (result.has_won_recache) result.item.has_recache_winner = false;
+  return result;
+}
+
+bool CacheAccess::wait_for_room(WriteStatus status, WriteLimits& limits) {
+  if (status == WriteStatus::kSourceDropped) return true;
+  bool has_room = true;
+  storage_.epochs.leave_section(worker_index_);
+  if (status == WriteStatus::kNeedsIndexSlot) {
+    parts_.maintenance.wait_for_index_room(now_, unix_now_);
+    limits.may_evict_entry = true;
+  } else {
+    const std::optional<SpareUse> spare_use = parts_.maintenance.wait_for_page(now_, unix_now_);
+    has_room = spare_use.has_value();
+    limits.may_use_spare_page = spare_use == SpareUse::kAllowed;
+  }
+  storage_.epochs.enter_section(worker_index_);
+  return has_room;
+}
+
+CacheAccess::WriteStatus CacheAccess::write_item(const Operation& operation, const Lookup& lookup,
+                                                 WriteLimits limits, Decision& decision) {
+  Index& index = storage_.index;
+  IndexSlot* slot = lookup.slot;
+  if (slot == nullptr) {
+    if (lookup.state == Lookup::State::kUnreadable) remove_entries(operation, lookup, nullptr);
+    slot = index.find_empty_slot(operation.hash);
+    if (slot == nullptr && !limits.may_evict_entry) return WriteStatus::kNeedsIndexSlot;
+    if (slot == nullptr) slot = &index.find_coldest_slot(operation.hash);
+  }
+
+  Item& item = decision.result.item;
+  const uint32_t record_bytes =
+      Record::get_encoded_size(item, item.value.size() + decision.value_suffix.size());
+  const Reservation space =
+      storage_.log.reserve_for_client(worker_index_, record_bytes, item.expiry,
+                                      limits.may_use_spare_page ? SpareUse::kAllowed : SpareUse::kForbidden);
+  if (!space) return WriteStatus::kNeedsPage;
+  if (decision.needs_new_cas) {
+    // Records are longer than 8 bytes, so positions stay distinct.
+    const uint64_t position = (space.segment->sequence * storage_.page_bytes) + space.offset;
+    item.cas = std::max<uint64_t>(1, (position / 8) & kCompactCasMask);
+  }
+  Record::encode(space.address, item, decision.value_suffix).decode(item);
+  state_.live_bytes.add(record_bytes);
+  state_.entry_count.add(1);
+
+  uint32_t frequency = IndexFormat::get_frequency(lookup.entry);
+  if (lookup.slot == nullptr) {
+    if (const auto ghost = index.remove_ghost(operation.hash)) {
+      state_.ghost_hits[static_cast<size_t>(*ghost)].add(1);
+      frequency = 1;
+    }
+  }
+  if (operation.opcode == Opcode::kTouch || operation.opcode == Opcode::kIncrement) {
+    frequency = std::min(frequency + 1, kMaxFrequency);  // These read the item, too.
+  }
+  const IndexEntry entry =
+      storage_.format.make_entry(operation.hash, space.segment->id, space.offset, record_bytes, frequency);
+  // The source is checked after the reservation: see Log::drop_local_segments.
+  if (lookup.is_found() && needs_current_item(operation) &&
+      storage_.segments.get_segment(storage_.format.get_segment(lookup.entry)).state ==
+          SegmentState::kDropped) {
+    storage_.account_removal(entry, state_);
+    return WriteStatus::kSourceDropped;
+  }
+  remove_entries(operation, lookup, slot);
+  if (const IndexEntry replaced = *slot) storage_.account_removal(replaced, state_);
+  slot->store(entry, std::memory_order_release);
+  return WriteStatus::kDone;
+}
+
+// Removes the key's entry, and unread, every entry with its tag that is not local: any of them may be an
+// older value of the key.
+void CacheAccess::remove_entries(const Operation& operation, const Lookup& lookup,
+                                 const IndexSlot* kept_slot) {
+  for (Candidates candidates = storage_.index.find(operation.hash); candidates.find_next();) {
+    IndexSlot& slot = candidates.get_slot();
+    const IndexEntry entry = candidates.get_entry();
+    if (&slot == kept_slot) continue;
+    if (&slot != lookup.slot) {
+      // Once the key's entry has been found, the others are other keys'.
+      if (lookup.slot != nullptr || lookup.state == Lookup::State::kAbsent) continue;
+      if (storage_.segments.get_address(storage_.format.get_segment(entry)) != nullptr) continue;
+    }
+    slot.store(0, std::memory_order_release);
+    storage_.account_removal(entry, state_);
+  }
+}
+
+}  // namespace memtide

@@ -1,0 +1,48 @@
+// The private state of a Cache, which cache.cpp and cache_access.cpp share.
+#pragma once
+
+#include <algorithm>
+#include <atomic>
+#include <mutex>
+
+#include "cache/cache.h"
+#include "cache/maintenance.h"
+#include "cache/storage.h"
+#include "mrc/curve_estimator.h"
+
+namespace memtide {
+
+struct Cache::Parts {
+  Parts(const CacheOptions& options, std::span<const PageIndex> local_pages, const PageArena& arena,
+        PageTransfer& transfer, CurveEstimator& curve_estimator)
+      : storage(options, local_pages, arena, transfer),
+        maintenance(storage),
+        estimator(curve_estimator),
+        max_value_bytes(std::min(storage.page_bytes, kMaxRecordBytes) - kMaxRecordOverheadBytes) {}
+
+  // Sets the time of the next flush, and carries it out if that time has come.
+  void schedule_flush(UnixSeconds time, UnixSeconds now);
+
+  // Every batch calls this first, so none sees an item after the time of its flush.
+  void apply_due_flush(UnixSeconds now) {
+    if (flush_time_ > now) return;
+    const std::scoped_lock lock(flush_mutex_);
+    flush_if_due(now);
+  }
+
+  Storage storage;
+  Maintenance maintenance;
+  CurveEstimator& estimator;
+  const uint32_t max_value_bytes;
+
+ private:
+  static constexpr UnixSeconds kNoFlush = UINT32_MAX;
+
+  // Requires the flush mutex.
+  void flush_if_due(UnixSeconds now);
+
+  std::mutex flush_mutex_;
+  std::atomic<UnixSeconds> flush_time_{kNoFlush};
+};
+
+}  // namespace memtide

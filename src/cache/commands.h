@@ -1,0 +1,41 @@
+// The semantics of every single-key command, as a pure function of the operation and the key's current
+// item. Tiers, locks and memory are CacheAccess's concern.
+#pragma once
+
+#include <array>
+#include <optional>
+#include <string_view>
+
+#include "cache/cache_statistics.h"
+#include "cache/operation.h"
+
+namespace memtide {
+
+// Room for the decimal digits of an arithmetic result.
+using NumberBuffer = std::array<char, 20>;
+
+struct Decision {
+  enum class Action : uint8_t { kKeep, kWrite, kRemove };
+
+  Action action = Action::kKeep;
+  // With kWrite, `result.item` is the item to store.
+  OperationResult result;
+  std::string_view value_suffix;  // Follows `result.item.value`.
+  bool needs_new_cas = false;
+  std::optional<Counter> counter;
+};
+
+UnixSeconds resolve_expiry(ClientExpiry expiry, UnixSeconds now);
+
+// False if the outcome is the same whatever the current item is, so that a remote item need not be read.
+bool needs_current_item(const Operation& operation);
+
+// True if the operation can change an existing item.
+bool is_mutation(const Operation& operation);
+
+// `current` is null if the key is absent, expired or unreadable. The decision's views point into the
+// operation, `current` and `number_buffer`.
+Decision decide(const Operation& operation, const Item* current, UnixSeconds now, uint32_t max_value_bytes,
+                NumberBuffer& number_buffer);
+
+}  // namespace memtide

@@ -1,0 +1,197 @@
+// The hash index over both tiers. It holds no keys: callers compare the key of each candidate.
+//
+// The table lives in the tenant's own pages and is divided into equal shards. An entry is in one of two
+// cache-line buckets of its shard. Each bucket also remembers fingerprints of its latest evicted keys (the
+// ghost queue), so that they cost no further cache miss. A resize migrates one shard at a time and needs
+// about two spare pages, whatever the table's size.
+//
+// Readers take no lock, and run in a read section (see ReadEpochs). Writers hold the shard's lock. A writer
+// can move an entry past a reader, so a reader confirms a miss with the shard's version.
+#pragma once
+
+#include <absl/functional/function_ref.h>
+
+#include <array>
+#include <atomic>
+#include <bit>
+#include <cstdint>
+#include <memory>
+#include <optional>
+#include <span>
+#include <vector>
+
+#include "cache/index_format.h"
+#include "memory/page_arena.h"
+
+namespace memtide {
+
+using IndexSlot = std::atomic<IndexEntry>;
+
+// The queue from which a ghost's item was evicted.
+enum class GhostKind : uint8_t { kProbation, kMain };
+
+struct alignas(kCacheLineBytes) Bucket {
+  static constexpr uint32_t kSlotCount = 7;
+
+  std::array<IndexSlot, kSlotCount> slots;
+  uint64_t ghosts;  // Guarded by the shard's lock.
+};
+
+// The slots of two buckets whose tag matched when they were read.
+class Candidates {
+ public:
+  Candidates(std::array<Bucket*, 2> buckets, uint64_t tag, uint64_t tag_unit)
+      : buckets_(buckets), tag_(tag), tag_unit_(tag_unit) {
+#pragma GCC unroll 7
+    for (uint32_t index = 0; index < Bucket::kSlotCount; ++index) {
+      mask_ |= static_cast<uint32_t>(matches(buckets[0]->slots[index])) << index;
+      mask_ |= static_cast<uint32_t>(matches(buckets[1]->slots[index])) << (index + 8);
+    }
+  }
+
+  // Advances to the next candidate. Returns false if there is none.
+  bool find_next() {
+    while (mask_ != 0) {
+      const int bit = std::countr_zero(mask_);
+      mask_ &= mask_ - 1;
+      slot_ = &buckets_[bit >> 3]->slots[bit & 7];
+      entry_ = *slot_;
+      if (matches(entry_)) return true;
+    }
+    return false;
+  }
+
+  IndexSlot& get_slot() const { return *slot_; }
+  IndexEntry get_entry() const { return entry_; }
+
+ private:
+  bool matches(IndexEntry entry) const { return (entry ^ tag_) < tag_unit_; }
+
+  std::array<Bucket*, 2> buckets_;
+  uint64_t tag_;
+  uint64_t tag_unit_;
+  uint32_t mask_ = 0;
+  IndexSlot* slot_ = nullptr;
+  IndexEntry entry_ = 0;
+};
+
+// A spin lock whose version is odd while it is held.
+class ShardLock {
+ public:
+  void lock() {
+    if (!try_lock()) wait_and_lock();
+  }
+  bool try_lock() { return (version_.fetch_or(1) & 1) == 0; }
+  void unlock() { version_.store(version_.load(std::memory_order_relaxed) + 1, std::memory_order_release); }
+  uint32_t get_version() const { return version_; }
+
+ private:
+  void wait_and_lock();
+
+  std::atomic<uint32_t> version_{0};
+};
+
+class Index {
+ public:
+  // `pages` has get_min_page_count pages.
+  Index(const IndexFormat& format, const PageArena& arena, std::span<const PageIndex> pages);
+
+  static uint32_t get_min_page_count(const IndexFormat& format, uint32_t page_bytes);
+
+  // The pages in which `entry_count` entries fit with almost no failed insertion.
+  uint32_t get_required_page_count(uint64_t entry_count) const;
+
+  // A table's page count is a multiple of this, since all shards have the same size.
+  uint32_t get_page_count_step() const { return std::max(1U, format_.get_shard_count() >> page_shift_); }
+
+  // The size of the table, or during a resize that of the new one.
+  uint32_t get_page_count() const { return page_count_; }
+
+  ShardLock& get_lock(uint64_t hash) { return get_shard_lock(format_.get_shard(hash)); }
+
+  void prefetch(uint64_t hash) const {
+    for (const Bucket* bucket : get_buckets(hash)) __builtin_prefetch(bucket);
+  }
+
+  Candidates find(uint64_t hash) const {
+    return {get_buckets(hash), format_.get_hash_tag(hash), format_.get_tag_unit()};
+  }
+
+  // The next four methods require the shard's lock.
+
+  // Returns an empty slot for `hash`, or null if moving other entries cannot make one.
+  IndexSlot* find_empty_slot(uint64_t hash);
+  IndexSlot& find_coldest_slot(uint64_t hash);
+  void add_ghost(uint64_t hash, GhostKind kind);
+  std::optional<GhostKind> remove_ghost(uint64_t hash);
+
+  // One thread at a time calls the remaining methods.
+
+  // Removes the entries of one shard for which `should_remove` returns true.
+  void sweep_shard(uint32_t shard, absl::FunctionRef<bool(IndexEntry)> should_remove);
+
+  // Requires that a grace period has elapsed since the previous resize ended.
+  void start_resize(uint32_t page_count);
+  bool is_resizing() const { return next_table_ != nullptr; }
+  // True if migrate_shard needs add_page first.
+  bool needs_page() const;
+  void add_page(PageIndex page);
+  // Moves the next shard to the new table, and calls `on_drop` for entries that do not fit. Returns the
+  // pages that are free after a grace period.
+  std::vector<PageIndex> migrate_shard(absl::FunctionRef<void(IndexEntry)> on_drop);
+
+ private:
+  struct Table {
+    uint32_t buckets_per_shard = 0;
+    std::atomic<uint32_t> migrated_shard_count{0};  // These shards are in `successor`.
+    const Table* successor = nullptr;
+    std::vector<Bucket*> page_addresses;  // Sized once; filled as pages are added.
+    std::vector<PageIndex> pages;
+    size_t released_page_count = 0;
+  };
+
+  ShardLock& get_shard_lock(uint32_t shard) { return locks_[shard & (locks_.size() - 1)]; }
+
+  const Table& get_table(uint32_t shard) const {
+    const Table* table = published_table_;
+    return shard < table->migrated_shard_count ? *table->successor : *table;
+  }
+
+  Bucket& get_bucket(const Table& table, uint32_t shard, uint32_t index) const {
+    const uint64_t position = (uint64_t{shard} * table.buckets_per_shard) + index;
+    return table.page_addresses[position >> page_shift_][position & ((uint64_t{1} << page_shift_) - 1)];
+  }
+
+  // Returns two different buckets.
+  std::array<Bucket*, 2> get_buckets(const Table& table, uint32_t shard, uint64_t tag) const {
+    const uint64_t count = table.buckets_per_shard;
+    const uint64_t first = ((tag >> 32) * count) >> 32;
+    const uint64_t mixed_tag = (format_.get_tag_value(tag) * 0x9E3779B97F4A7C15) >> 32;
+    uint64_t second = first + 1 + ((mixed_tag * (count - 1)) >> 32);
+    second -= second >= count ? count : 0;
+    return {&get_bucket(table, shard, first), &get_bucket(table, shard, second)};
+  }
+
+  std::array<Bucket*, 2> get_buckets(uint64_t hash) const {
+    const uint32_t shard = format_.get_shard(hash);
+    return get_buckets(get_table(shard), shard, format_.get_hash_tag(hash));
+  }
+
+  std::unique_ptr<Table> make_table(uint32_t page_count) const;
+  void append_page(Table& table, PageIndex page) const;
+  uint64_t get_ghost_fingerprint(uint64_t hash) const;
+  IndexSlot* find_empty_slot(const Table& table, uint32_t shard, uint64_t tag);
+  IndexSlot* vacate_slot(const Table& table, uint32_t shard, Bucket& bucket, int move_count);
+
+  const IndexFormat format_;
+  const PageArena& arena_;
+  const int page_shift_;  // log2 of the buckets in a page.
+  std::vector<ShardLock> locks_;
+  std::atomic<const Table*> published_table_;
+  std::atomic<uint32_t> page_count_;
+  std::unique_ptr<Table> table_;
+  std::unique_ptr<Table> next_table_;
+  std::unique_ptr<Table> previous_table_;  // Readers may still hold it.
+};
+
+}  // namespace memtide

@@ -1,0 +1,84 @@
+// How a key's hash selects an index shard, and how an entry packs into 64 bits:
+//
+//   tag | segment id | offset | size class (5) | frequency (2)
+//
+// The widths follow the tenant's configured size. Buckets are chosen from the tag alone, so a resize places
+// every entry without its key. Shard and tag together hold 33 to 38 bits of the hash for tenants of 32 MiB
+// and more. Immutable.
+#pragma once
+
+#include <algorithm>
+#include <bit>
+#include <cstdint>
+
+#include "base/types.h"
+
+namespace memtide {
+
+using SegmentId = uint32_t;
+
+// Zero is an empty slot.
+using IndexEntry = uint64_t;
+
+inline constexpr uint32_t kMaxFrequency = 3;
+
+class IndexFormat {
+ public:
+  IndexFormat(uint32_t page_bytes, uint32_t size_pages) : offset_bits_(std::countr_zero(page_bytes)) {
+    const uint64_t size_bytes = std::bit_ceil(uint64_t{page_bytes} * size_pages);
+    const uint64_t address_bytes = std::max(8 * size_bytes, std::min(64 * size_bytes, 4 * kGiB));
+    tag_shift_ = kAddressShift + std::countr_zero(address_bytes);
+    // A small tenant's index is one page, which has room for more shards than its size calls for.
+    const uint64_t min_shard_count = std::min<uint64_t>(256, page_bytes / kKiB);
+    shard_bits_ = std::countr_zero(std::max(size_bytes / kTenantBytesPerShard, min_shard_count));
+  }
+
+  uint32_t get_shard_count() const { return uint32_t{1} << shard_bits_; }
+  uint32_t get_segment_id_count() const { return uint32_t{1} << (tag_shift_ - kAddressShift - offset_bits_); }
+
+  uint32_t get_shard(uint64_t hash) const { return static_cast<uint32_t>(hash >> (64 - shard_bits_)); }
+
+  // A tag is nonzero and sits at its position in the entry.
+  uint64_t get_hash_tag(uint64_t hash) const {
+    return std::max(get_entry_tag(hash << shard_bits_), get_tag_unit());
+  }
+  uint64_t get_entry_tag(IndexEntry entry) const { return entry & -get_tag_unit(); }
+  uint64_t get_tag_unit() const { return uint64_t{1} << tag_shift_; }
+  uint64_t get_tag_value(uint64_t tag) const { return tag >> tag_shift_; }
+
+  IndexEntry make_entry(uint64_t hash, SegmentId segment, uint32_t offset, uint32_t record_bytes,
+                        uint32_t frequency) const {
+    const uint64_t address = (uint64_t{segment} << offset_bits_) | offset;
+    return get_hash_tag(hash) | (address << kAddressShift) | (get_size_class(record_bytes) << 2) | frequency;
+  }
+
+  SegmentId get_segment(IndexEntry entry) const {
+    return static_cast<SegmentId>((entry & (get_tag_unit() - 1)) >> (kAddressShift + offset_bits_));
+  }
+  uint32_t get_offset(IndexEntry entry) const {
+    return static_cast<uint32_t>(entry >> kAddressShift) & ((uint32_t{1} << offset_bits_) - 1);
+  }
+  static uint32_t get_frequency(IndexEntry entry) { return entry & kMaxFrequency; }
+
+  // An upper bound of the record's size: 32, 48, 64, 96, 128 and so on.
+  static uint32_t get_size_bound(IndexEntry entry) {
+    const uint32_t size_class = (entry >> 2) & 31;
+    return (32 + (16 * (size_class & 1))) << (size_class >> 1);
+  }
+
+ private:
+  static constexpr int kAddressShift = 7;
+  static constexpr uint64_t kTenantBytesPerShard = 128 * kKiB;
+
+  static uint64_t get_size_class(uint32_t record_bytes) {
+    const uint32_t last_byte = std::max(record_bytes, 32U) - 1;
+    const int top_bit = 31 - std::countl_zero(last_byte);
+    return (2 * top_bit) + ((last_byte >> (top_bit - 1)) & 1) - 9;
+  }
+
+  int offset_bits_;
+  int tag_shift_ = 0;
+  int shard_bits_ = 0;
+};
+
+}  // namespace memtide

@@ -1,0 +1,95 @@
+#include "cache/index_keeper.h"
+
+#include <algorithm>
+
+namespace memtide {
+namespace {
+
+// A resize leaves room for this many times the present entries.
+constexpr double kMinHeadroom = 1.08;
+constexpr double kMaxHeadroom = 2;
+// A full cache shrinks an index that has room for this many times its entries.
+constexpr double kShrinkHeadroom = 1.18;
+
+// A sweep reads the whole index, so it waits until this share of the segments has been dropped.
+constexpr uint32_t kSweepThresholdDivisor = 128;
+
+}  // namespace
+
+bool IndexKeeper::run_step(const LogStatus& log, const RemoteStatus& remote) {
+  if (storage_.index.is_resizing()) return run_resize_step(log);
+  if (!storage_.epochs.has_elapsed(grace_period_)) return true;
+  if (is_sweeping()) {
+    run_sweep_step();
+    return true;
+  }
+  if (log.dropped_segment_count > (log.page_count + remote.page_count) / kSweepThresholdDivisor) {
+    swept_segments_ = storage_.log.take_dropped_segments();
+    next_swept_shard_ = 0;
+    grace_period_ = storage_.epochs.start_grace_period();
+    return true;
+  }
+  const uint32_t page_count = choose_page_count(log, remote);
+  if (page_count == storage_.index.get_page_count()) return false;
+  storage_.index.start_resize(page_count);
+  return true;
+}
+
+uint32_t IndexKeeper::choose_page_count(const LogStatus& log, const RemoteStatus& remote) {
+  const Index& index = storage_.index;
+  const uint32_t step = index.get_page_count_step();
+  const uint32_t current = index.get_page_count();
+  const uint32_t local_pages = log.page_count - log.release_page_count;
+  const uint32_t limit =
+      std::max(index.get_required_page_count(0), get_max_index_pages(local_pages) / step * step);
+  const auto entry_count = static_cast<double>(storage_.get_entry_count());
+  const auto get_pages = [&](double headroom) {
+    return index.get_required_page_count(static_cast<uint64_t>(entry_count * headroom));
+  };
+  // How many times the present items the tenant's pages hold once its free ones have filled.
+  const double free_pages = log.free_page_count + remote.free_page_count;
+  const double used_pages = std::max(1.0, log.page_count + remote.page_count - free_pages - current);
+  const double growth = 1 + (free_pages / used_pages);
+
+  uint32_t target = current;
+  if (is_growth_requested_.exchange(false) || get_pages(1) > current) {
+    target = std::max(current + step, get_pages(std::clamp(growth, kMinHeadroom, kMaxHeadroom)));
+  } else if (get_pages(kShrinkHeadroom * growth) + step < current) {
+    target = get_pages(kMinHeadroom * growth) + step;
+  }
+  return std::min(target, limit);
+}
+
+bool IndexKeeper::run_resize_step(const LogStatus& log) {
+  Index& index = storage_.index;
+  if (index.needs_page()) {
+    // With nothing left to clean, the spare page is the only source.
+    const bool is_log_empty =
+        std::ranges::all_of(log.segment_counts, [](uint32_t count) { return count == 0; });
+    const auto page = storage_.log.allocate_page(is_log_empty ? SpareUse::kAllowed : SpareUse::kForbidden);
+    if (page) index.add_page(*page);
+    return page.has_value();
+  }
+  storage_.log.free_pages(index.migrate_shard(
+      [&](IndexEntry entry) { storage_.account_removal(entry, storage_.get_maintenance_state()); }));
+  if (!index.is_resizing()) {
+    grace_period_ = storage_.epochs.start_grace_period();
+    is_growth_requested_ = false;  // Requests so far were about the old table.
+  }
+  return true;
+}
+
+void IndexKeeper::run_sweep_step() {
+  storage_.index.sweep_shard(next_swept_shard_, [&](IndexEntry entry) {
+    if (storage_.segments.get_segment(storage_.format.get_segment(entry)).state != SegmentState::kDropped) {
+      return false;
+    }
+    storage_.account_removal(entry, storage_.get_maintenance_state());
+    return true;
+  });
+  if (++next_swept_shard_ < storage_.format.get_shard_count()) return;
+  storage_.log.free_swept_segments(swept_segments_);
+  swept_segments_.clear();
+}
+
+}  // namespace memtide

@@ -1,0 +1,49 @@
+// Decides the index's size, and sweeps out the entries of dropped segments, one shard per step.
+// One thread at a time calls it, except where noted.
+#pragma once
+
+#include <atomic>
+#include <vector>
+
+#include "cache/storage.h"
+
+namespace memtide {
+
+class IndexKeeper {
+ public:
+  // What an entry costs at the usual load factor, with its share of the ghost queue.
+  static constexpr uint32_t kBytesPerEntry = 11;
+
+  explicit IndexKeeper(Storage& storage) : storage_(storage) {}
+
+  // The index gets at most half of the local pages that are not needed as spare or open pages.
+  static uint32_t get_max_index_pages(uint32_t local_pages) { return std::max(4U, local_pages) / 2 - 1; }
+  static uint32_t get_min_local_pages(uint32_t index_pages) { return 2 * (index_pages + 1); }
+
+  // Returns true if more work is ready.
+  bool run_step(const LogStatus& log, const RemoteStatus& remote);
+
+  // True while a resize waits for the cleaner to free a page.
+  bool needs_page() const { return storage_.index.is_resizing() && storage_.index.needs_page(); }
+
+  // Thread-safe. Reports a failed insertion.
+  void request_growth() { is_growth_requested_ = true; }
+  // True while the index is being made larger or swept, or is about to be.
+  bool is_making_room() const {
+    return is_growth_requested_ || storage_.index.is_resizing() || is_sweeping();
+  }
+
+ private:
+  bool is_sweeping() const { return !swept_segments_.empty(); }
+  uint32_t choose_page_count(const LogStatus& log, const RemoteStatus& remote);
+  bool run_resize_step(const LogStatus& log);
+  void run_sweep_step();
+
+  Storage& storage_;
+  std::atomic<bool> is_growth_requested_{false};
+  uint64_t grace_period_ = 0;  // Follows the last resize, or precedes the current sweep.
+  std::vector<Segment*> swept_segments_;
+  uint32_t next_swept_shard_ = 0;
+};
+
+}  // namespace memtide

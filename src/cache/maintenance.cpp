@@ -1,0 +1,264 @@
+#include "cache/maintenance.h"
+
+#include <algorithm>
+#include <thread>
+
+namespace memtide {
+namespace {
+
+using std::chrono::milliseconds;
+
+// A stalled writer waits this long for an upload. Then the cleaner evicts instead of demoting for a while.
+constexpr Duration kMaxUploadWait = milliseconds(10);
+constexpr Duration kDemotionPause = milliseconds(20);
+constexpr Duration kMaxIndexWait = milliseconds(10);
+// Reached only if another worker is descheduled in a read section for this long.
+constexpr Duration kMaxPageWait = std::chrono::seconds(2);
+
+// A segment with this share of garbage is compacted before any live item is evicted. It bounds the bytes
+// copied for each byte freed to 4.
+constexpr double kMinGarbageShare = 0.2;
+constexpr uint32_t kGarbageSampleCount = 256;
+
+constexpr uint32_t kMaxReadBackCount = 3;
+constexpr uint32_t kUnproductiveCleaningsPerPenalty = 16;
+
+// Sealed overflow segments that may wait in local pages.
+uint32_t get_max_staged_count(const LogStatus& log) { return std::clamp(log.page_count / 16, 1U, 8U); }
+
+bool is_unclaimed(const Segment& segment) { return !segment.is_claimed(); }
+
+}  // namespace
+
+Maintenance::Maintenance(Storage& storage)
+    : storage_(storage), policy_(hash_integer(1, storage.options.secret)), index_keeper_(storage) {}
+
+bool Maintenance::run_step(TimePoint now, UnixSeconds unix_now) {
+  const std::scoped_lock lock(mutex_);
+  return run_locked_step(now, unix_now) == Activity::kWorking;
+}
+
+std::optional<SpareUse> Maintenance::wait_for_page(TimePoint now, UnixSeconds unix_now) {
+  const TimePoint start = Clock::now();
+  ++stalled_writer_count_;
+  std::optional<SpareUse> result;
+  for (Duration waited{}; !result && waited < kMaxPageWait; waited = Clock::now() - start) {
+    Activity activity = Activity::kWaitingForNetwork;
+    if (const std::unique_lock lock(mutex_, std::try_to_lock); lock) {
+      activity = run_locked_step(now + waited, unix_now);
+      if (activity == Activity::kWaitingForNetwork && waited > kMaxUploadWait) {
+        demotion_resume_time_ = now + waited + kDemotionPause;
+      }
+    }
+    const LogStatus log = storage_.log.get_status();
+    if (log.free_page_count > log.spare_page_count) {
+      result = SpareUse::kForbidden;
+      burst_pages_ = std::min(burst_pages_ + 1, std::min(log.page_count / 16, 64U));
+    } else if (activity == Activity::kIdle && log.free_page_count > 0) {
+      result = SpareUse::kAllowed;  // Nothing can be cleaned.
+    } else if (activity != Activity::kWorking || log.reclaiming_page_count > 0) {
+      std::this_thread::yield();
+    }
+  }
+  --stalled_writer_count_;
+  storage_.options.callbacks.request_maintenance();
+  return result;
+}
+
+void Maintenance::wait_for_index_room(TimePoint now, UnixSeconds unix_now) {
+  const TimePoint deadline = Clock::now() + kMaxIndexWait;
+  index_keeper_.request_growth();
+  for (bool is_making_room = true; is_making_room && Clock::now() < deadline;) {
+    if (const std::unique_lock lock(mutex_, std::try_to_lock); lock) {
+      run_locked_step(now, unix_now);
+      is_making_room = index_keeper_.is_making_room();
+    } else {
+      std::this_thread::yield();
+    }
+  }
+  storage_.options.callbacks.request_maintenance();
+}
+
+uint32_t Maintenance::get_reserve_pages(const LogStatus& log) const {
+  return log.spare_page_count + log.filling_head_count + std::min(log.page_count / 512, 16U) + burst_pages_;
+}
+
+Maintenance::Activity Maintenance::run_locked_step(TimePoint now, UnixSeconds unix_now) {
+  if (now >= next_decay_time_) {
+    next_decay_time_ = now + std::chrono::seconds(1);
+    burst_pages_ = burst_pages_ * 3 / 4;
+  }
+  const bool has_transfer_work = storage_.remote_tier.run_transfers(now);
+  storage_.get_maintenance_state().live_bytes.add(-storage_.log.reclaim(index_keeper_.needs_page()));
+  const Snapshot snapshot = take_snapshot(now, unix_now);
+  const bool has_index_work = index_keeper_.run_step(snapshot.log, snapshot.remote);
+  const bool has_started_read = start_read_back(snapshot);
+  const Activity activity = run_cleaner(snapshot);
+  if (has_transfer_work || has_index_work || has_started_read) return Activity::kWorking;
+  if (activity != Activity::kWorking && snapshot.log.has_deferred_work) {
+    std::this_thread::yield();  // A worker is still in its read section.
+    return Activity::kWorking;
+  }
+  return activity;
+}
+
+Maintenance::Snapshot Maintenance::take_snapshot(TimePoint now, UnixSeconds unix_now) {
+  Snapshot snapshot{now, unix_now, storage_.log.get_status(), storage_.remote_tier.get_status(now)};
+  const uint32_t staged_count = snapshot.log.get_sealed_count(Queue::kOverflow);
+  snapshot.unplaced_count = staged_count - std::min(staged_count, snapshot.remote.upload_count);
+  snapshot.can_demote = snapshot.remote.usable_page_count > 0 && now >= demotion_resume_time_.load();
+  // Cleaning a segment can start both a main and an overflow segment.
+  const uint32_t local_pages = snapshot.log.page_count - snapshot.log.release_page_count;
+  const uint32_t spare_page_count =
+      snapshot.remote.page_count > 0 && local_pages > 2 * kMinTenantPages ? 2 : 1;
+  if (spare_page_count != snapshot.log.spare_page_count) storage_.log.set_spare_page_count(spare_page_count);
+  return snapshot;
+}
+
+CleaningConditions Maintenance::get_conditions(const Snapshot& snapshot) const {
+  const LogStatus& log = snapshot.log;
+  const uint32_t unproductive_count = unproductive_counts_[cleaner_->is_remote() ? 1 : 0];
+  return {
+      .now = snapshot.unix_now,
+      // A remote item that survives has nowhere else to go, even while the network lags.
+      .can_demote = cleaner_->is_remote() ? snapshot.remote.usable_page_count > 0 : snapshot.can_demote,
+      .has_remote_room = snapshot.remote.free_page_count > snapshot.unplaced_count,
+      .has_local_room = log.free_page_count > get_reserve_pages(log) + log.release_page_count + 1,
+      .can_wait = log.reclaiming_page_count > 0 || (snapshot.can_demote && snapshot.remote.upload_count > 0),
+      .frequency_penalty = unproductive_count / kUnproductiveCleaningsPerPenalty,
+  };
+}
+
+Maintenance::Activity Maintenance::run_cleaner(const Snapshot& snapshot) {
+  if (!cleaner_) {
+    std::optional<SegmentImage> image = storage_.remote_tier.take_image();
+    if (!image) return start_local_cleaning(snapshot);
+    cleaner_.emplace(storage_, policy_, std::move(*image));
+  }
+  const SegmentCleaner::Progress progress = cleaner_->run_step(get_conditions(snapshot));
+  if (progress == SegmentCleaner::Progress::kWaiting) return Activity::kWaitingForNetwork;
+  if (progress == SegmentCleaner::Progress::kAdvanced) return Activity::kWorking;
+
+  uint32_t& unproductive_count = unproductive_counts_[cleaner_->is_remote() ? 1 : 0];
+  if (cleaner_->get_retained_bytes() < storage_.page_bytes / 10 * 9) {
+    unproductive_count = 0;
+  } else {
+    unproductive_count += stalled_writer_count_ > 0 ? 4 : 1;
+  }
+  cleaner_.reset();
+  const auto sum_ghost_hits = [&](size_t kind) {
+    return storage_.sum_over_threads(
+        [kind](const ThreadState& state) -> auto& { return state.ghost_hits[kind]; });
+  };
+  policy_.update({sum_ghost_hits(0), sum_ghost_hits(1)}, storage_.get_entry_count(),
+                 storage_.get_live_bytes());
+  return Activity::kWorking;
+}
+
+bool Maintenance::start_read_back(const Snapshot& snapshot) {
+  const RemoteStatus& remote = snapshot.remote;
+  RemoteTier& tier = storage_.remote_tier;
+  if (remote.page_count == 0 || remote.read_back_count >= kMaxReadBackCount) return false;
+  if (snapshot.unplaced_count > remote.free_page_count + remote.read_back_count) {
+    if (Segment* segment = find_garbage(snapshot, SegmentState::kRemote)) {
+      return tier.start_read_back(*segment, CleaningGoal::kCompact, snapshot.now);
+    }
+    if (Segment* segment = tier.find_oldest(snapshot.now)) {
+      return tier.start_read_back(*segment, CleaningGoal::kEvict, snapshot.now);
+    }
+  }
+  Segment* segment = tier.find_oldest_to_release(snapshot.now);
+  if (segment == nullptr) return false;
+  const LogStatus& log = snapshot.log;
+  const bool has_local_room = log.free_page_count > get_reserve_pages(log) + remote.read_back_count + 1;
+  // Evacuated items wait in local pages, so evacuation keeps pace with the uploads.
+  const bool is_paced =
+      remote.usable_page_count > 0
+          ? log.get_sealed_count(Queue::kOverflow) + remote.read_back_count < get_max_staged_count(log)
+          : remote.read_back_count == 0 && !cleaner_;
+  if (!has_local_room && (!is_paced || log.free_page_count < log.spare_page_count)) return false;
+  const bool has_room = has_local_room || remote.free_page_count > snapshot.unplaced_count;
+  const bool is_next_victim = !has_room && segment == tier.find_oldest(snapshot.now);
+  return tier.start_read_back(*segment, is_next_victim ? CleaningGoal::kEvict : CleaningGoal::kCompact,
+                              snapshot.now);
+}
+
+Maintenance::Activity Maintenance::start_local_cleaning(const Snapshot& snapshot) {
+  const LogStatus& log = snapshot.log;
+  const uint32_t urgent_pages = log.release_page_count + (index_keeper_.needs_page() ? 1 : 0);
+  const uint32_t staged_count = snapshot.can_demote ? log.get_sealed_count(Queue::kOverflow) : 0;
+  const uint32_t pending_pages = log.reclaiming_page_count + staged_count;
+  const Activity waiting = pending_pages > 0 ? Activity::kWaitingForNetwork : Activity::kIdle;
+  if (log.free_page_count + pending_pages >= get_reserve_pages(log) + urgent_pages) return waiting;
+  if (staged_count >= get_max_staged_count(log)) return waiting;
+  if (log.free_page_count < log.spare_page_count && pending_pages > 0) return waiting;
+
+  Segment* segment = find_garbage(snapshot, SegmentState::kLocal);
+  const CleaningGoal goal = segment != nullptr ? CleaningGoal::kCompact : CleaningGoal::kEvict;
+  if (segment == nullptr) segment = find_local_victim(snapshot);
+  if (segment == nullptr) {
+    const bool is_urgent = urgent_pages > 0 || stalled_writer_count_ > 0;
+    return is_urgent && pending_pages == 0 && storage_.log.seal_heads() ? Activity::kWorking : waiting;
+  }
+  if (!storage_.log.is_complete(*segment)) {
+    std::this_thread::yield();  // A worker is still writing to it.
+    return Activity::kWorking;
+  }
+  // Garbage in leased pages is reclaimed before a live item is evicted, too.
+  if (goal == CleaningGoal::kEvict && snapshot.can_demote && snapshot.remote.read_back_count == 0 &&
+      snapshot.remote.free_page_count <= snapshot.unplaced_count) {
+    Segment* garbage = find_garbage(snapshot, SegmentState::kRemote);
+    if (garbage != nullptr &&
+        storage_.remote_tier.start_read_back(*garbage, CleaningGoal::kCompact, snapshot.now)) {
+      return Activity::kWorking;
+    }
+  }
+  cleaner_.emplace(storage_, policy_, *segment, goal);
+  return Activity::kWorking;
+}
+
+// Samples evenly spaced ids, so that the cost does not grow with the tenant.
+Segment* Maintenance::find_garbage(const Snapshot& snapshot, SegmentState tier) {
+  const uint32_t id_count = storage_.segments.get_count();
+  Segment* best = nullptr;
+  double best_share = kMinGarbageShare;
+  const uint32_t stride = (id_count / kGarbageSampleCount) + 1;
+  for (SegmentId id = garbage_search_counts_[tier == SegmentState::kLocal ? 0 : 1]++ % stride; id < id_count;
+       id += stride) {
+    Segment& segment = storage_.segments.get_segment(id);
+    if (segment.state != tier || segment.is_claimed() || segment.write_offset <= storage_.page_bytes)
+      continue;
+    const double share = segment.get_garbage_share(snapshot.unix_now);
+    if (share < best_share) continue;
+    const bool is_readable = tier == SegmentState::kLocal
+                                 ? storage_.log.is_complete(segment)
+                                 : segment.remote_page.lender->is_usable(snapshot.now);
+    if (is_readable) {
+      best = &segment;
+      best_share = share;
+    }
+  }
+  return best;
+}
+
+Segment* Maintenance::find_local_victim(const Snapshot& snapshot) const {
+  const LogStatus& log = snapshot.log;
+  const auto find_oldest = [&](Queue queue) { return storage_.log.find_oldest(queue, is_unclaimed); };
+  if (snapshot.remote.usable_page_count == 0) {
+    if (Segment* stranded = find_oldest(Queue::kOverflow)) return stranded;
+  }
+  const uint32_t local_pages = log.get_segment_count(Queue::kProbation) + log.get_segment_count(Queue::kMain);
+  bool prefers_probation =
+      log.get_sealed_count(Queue::kProbation) >=
+      EvictionPolicy::get_probation_pages(local_pages, snapshot.remote.usable_page_count);
+  // A stalled writer does not wait for a long run of hot segments in one queue.
+  if (stalled_writer_count_ > 0 && unproductive_counts_[0] / 4 % 2 == 1)
+    prefers_probation = !prefers_probation;
+  for (const Queue queue : {prefers_probation ? Queue::kProbation : Queue::kMain,
+                            prefers_probation ? Queue::kMain : Queue::kProbation}) {
+    if (Segment* segment = find_oldest(queue)) return segment;
+  }
+  return snapshot.can_demote ? nullptr : find_oldest(Queue::kOverflow);
+}
+
+}  // namespace memtide

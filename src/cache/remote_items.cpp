@@ -1,0 +1,45 @@
+#include "cache/remote_items.h"
+
+namespace memtide {
+
+void RemoteItems::discard_reads() {
+  reads_.clear();
+  positions_.clear();
+  buffer_.reset();
+  total_bytes_ = 0;
+  search_start_ = 0;
+}
+
+void RemoteItems::start_round() {
+  discard_reads();
+  ++round_count_;
+}
+
+void RemoteItems::add_read(uint64_t position, const PageRead& read) {
+  positions_.push_back(position);
+  reads_.push_back(read);
+  total_bytes_ += read.length;
+}
+
+std::span<PageRead> RemoteItems::allocate_destinations() {
+  buffer_ = std::make_unique_for_overwrite<char[]>(total_bytes_);
+  char* destination = buffer_.get();
+  for (PageRead& read : reads_) {
+    read.destination = destination;
+    destination += read.length;
+  }
+  return reads_;
+}
+
+std::optional<std::span<const char>> RemoteItems::find_bytes(uint64_t position) {
+  for (size_t step = 0; step < positions_.size(); ++step) {
+    if (positions_[search_start_] == position) {
+      const PageRead& read = reads_[search_start_];
+      return std::span<const char>(read.destination, read.has_succeeded ? read.length : 0);
+    }
+    search_start_ = search_start_ + 1 < positions_.size() ? search_start_ + 1 : 0;
+  }
+  return std::nullopt;
+}
+
+}  // namespace memtide

@@ -1,0 +1,132 @@
+// A segment is one page's worth of records. The index addresses items by segment id, so a segment can move
+// from a local page to a leased one without an index update.
+//
+// Life cycle:  kFree -> kLocal [-> kRemote] -> cleaned: no entry refers to it -> grace period -> kFree
+//                                           -> kDropped -> grace period -> index sweep -> grace period ->
+//                                           kFree
+// An id is therefore never reused while an index entry or a reader refers to it.
+#pragma once
+
+#include <algorithm>
+#include <array>
+#include <atomic>
+#include <boost/intrusive/list.hpp>
+#include <cstdint>
+
+#include "base/clock.h"
+#include "base/hash.h"
+#include "base/mapped_region.h"
+#include "cache/index_format.h"
+#include "transport/page_io.h"
+
+namespace memtide {
+
+enum class SegmentState : uint8_t { kFree, kLocal, kRemote, kDropped };
+
+// Clients write to probation. Items that are read move to main. Items that leave both are packed, with
+// checksums, into overflow segments, which are uploaded to leased pages.
+enum class Queue : uint8_t { kProbation, kMain, kOverflow };
+inline constexpr size_t kQueueCount = 3;
+
+using SegmentHook =
+    boost::intrusive::list_base_hook<boost::intrusive::link_mode<boost::intrusive::normal_link>>;
+
+struct alignas(kCacheLineBytes) Segment : SegmentHook {
+  static constexpr uint32_t kExpirySampleCount = 8;
+
+  // The estimated share of `used_bytes` that is overwritten, deleted or expired. Requires a sealed segment.
+  double get_garbage_share(UnixSeconds now) const {
+    const auto expired_count = std::ranges::count_if(
+        expiry_samples, [now](UnixSeconds expiry) { return expiry != 0 && expiry <= now; });
+    const double dead_share =
+        std::min(1.0, static_cast<double>(dead_bytes) / std::max(1U, used_bytes.load()));
+    return 1 - ((1 - dead_share) * (1 - (static_cast<double>(expired_count) / kExpirySampleCount)));
+  }
+
+  bool is_claimed() const { return claimed_sequence == sequence; }
+  void set_claimed(bool is_claimed) { claimed_sequence = is_claimed ? sequence.load() : 0; }
+
+  // Binds a remote record's checksum to the tenant, this use of the page and the record's offset.
+  uint64_t get_checksum_seed(uint64_t secret, uint32_t offset) const {
+    return hash_integer(get_position(offset), secret);
+  }
+  // Identifies one record among all that the tenant ever wrote.
+  uint64_t get_position(uint32_t offset) const { return (sequence * kMaxPageBytes) + offset; }
+
+  // Read by workers. Constant while the segment is kLocal or kRemote, or as noted.
+  SegmentId id = 0;
+  Queue queue = Queue::kProbation;
+  std::atomic<SegmentState> state{SegmentState::kFree};
+  std::atomic<uint64_t> sequence{0};    // Never repeats, unlike the id.
+  std::atomic<uint32_t> used_bytes{0};  // Final one grace period after sealing.
+  PageIndex local_page = 0;             // Valid while kLocal.
+  RemotePage remote_page;               // Valid and constant while kRemote.
+  uint64_t size_bound_sum = 0;          // Overflow only: scales the size of an entry that is removed unread.
+
+  // Written by workers.
+  alignas(kCacheLineBytes) std::atomic<uint64_t> write_offset{0};  // Beyond the page once sealed.
+  std::atomic<uint32_t> dead_bytes{0};
+  std::array<std::atomic<UnixSeconds>, kExpirySampleCount> expiry_samples{};  // At evenly spaced offsets.
+
+  // Guarded by the Log's mutex.
+  uint64_t seal_grace_period = 0;
+  bool is_linked = false;  // Sealed, and in one of the Log's queues.
+
+  // Used by the maintenance thread only: `sequence` while the segment is being transferred or cleaned.
+  uint64_t claimed_sequence = 0;
+};
+
+using SegmentList = boost::intrusive::list<Segment>;
+
+// Maps ids to segments. Memory is committed only for ids that have been used. Lookups are thread-safe; one
+// thread at a time adds segments.
+class SegmentTable {
+ public:
+  explicit SegmentTable(uint32_t id_count)
+      : id_count_(id_count), segments_(id_count * sizeof(Segment)), addresses_(id_count * sizeof(char*)) {}
+  ~SegmentTable() { std::destroy_n(&get_segment(0), get_count()); }
+  SegmentTable(const SegmentTable&) = delete;
+  SegmentTable& operator=(const SegmentTable&) = delete;
+
+  uint32_t get_count() const { return count_; }
+  Segment& get_segment(SegmentId id) const { return reinterpret_cast<Segment*>(segments_.data())[id]; }
+
+  // Null unless the segment is kLocal. A dense array, because every hit reads it.
+  std::atomic_ref<char*> get_address(SegmentId id) const {
+    return std::atomic_ref(reinterpret_cast<char**>(addresses_.data())[id]);
+  }
+
+  // Returns null if all ids are in use.
+  Segment* add_segment() {
+    if (count_ == id_count_) return nullptr;
+    Segment* segment = std::construct_at(&get_segment(count_));
+    segment->id = count_;
+    ++count_;
+    return segment;
+  }
+
+ private:
+  const uint32_t id_count_;
+  MappedRegion segments_;
+  MappedRegion addresses_;
+  std::atomic<uint32_t> count_{0};
+};
+
+// Identifies one use of a segment id, for work that can outlast it.
+class SegmentHandle {
+ public:
+  explicit SegmentHandle(Segment& segment) : segment_(&segment), sequence_(segment.sequence) {}
+
+  Segment& get_segment() const { return *segment_; }
+  bool is_valid() const {
+    const SegmentState state = segment_->state;
+    return (state == SegmentState::kLocal || state == SegmentState::kRemote) &&
+           segment_->sequence == sequence_;
+  }
+
+ private:
+  Segment* segment_;
+  uint64_t sequence_;
+};
+
+}  // namespace memtide

@@ -1,0 +1,164 @@
+#include "cache/segment_cleaner.h"
+
+#include <array>
+#include <cstring>
+#include <mutex>
+#include <utility>
+
+namespace memtide {
+namespace {
+
+constexpr size_t kPrefetchRecordCount = 32;
+constexpr size_t kBatchesPerStep = 8;
+constexpr uint32_t kMaxBytesPerStep = 256 * kKiB;
+
+}  // namespace
+
+SegmentCleaner::SegmentCleaner(Storage& storage, EvictionPolicy& policy, Segment& segment, CleaningGoal goal)
+    : storage_(storage),
+      policy_(policy),
+      state_(storage.get_maintenance_state()),
+      handle_(segment),
+      goal_(goal),
+      queue_(segment.queue),
+      bytes_(storage.arena.get_page(segment.local_page), segment.used_bytes) {
+  segment.set_claimed(true);
+}
+
+SegmentCleaner::SegmentCleaner(Storage& storage, EvictionPolicy& policy, SegmentImage image)
+    : storage_(storage),
+      policy_(policy),
+      state_(storage.get_maintenance_state()),
+      handle_(image.handle),
+      goal_(image.goal),
+      queue_(Queue::kOverflow),
+      image_(std::move(image.bytes)),
+      bytes_(image_.get(), handle_.get_segment().used_bytes) {}
+
+SegmentCleaner::Progress SegmentCleaner::run_step(const CleaningConditions& conditions) {
+  if (!handle_.is_valid()) return finish(/*is_clean=*/false);
+  const uint32_t step_end = std::min<uint64_t>(bytes_.size(), offset_ + kMaxBytesPerStep);
+  for (size_t batch = 0; batch < kBatchesPerStep && offset_ < step_end; ++batch) {
+    std::array<PendingRecord, kPrefetchRecordCount> records;
+    size_t count = 0;
+    for (uint32_t offset = offset_; count < records.size() && offset < step_end; ++count) {
+      const std::optional<Record> record = read_record(offset);
+      if (!record) break;
+      const uint64_t hash = storage_.hash_key(record->get_key());
+      storage_.index.prefetch(hash);
+      __builtin_prefetch(&storage_.index.get_lock(hash), 1);
+      records[count] = {*record, offset, hash};
+      offset += get_stored_size(*record);
+    }
+    if (count == 0) {  // A corrupt record also hides the start of the next one.
+      state_.count(Counter::kChecksumFailures);
+      return finish(/*is_clean=*/false);
+    }
+    for (const PendingRecord& pending : std::span(records).first(count)) {
+      if (!clean_record(pending, conditions)) return Progress::kWaiting;
+      offset_ += get_stored_size(pending.record);
+    }
+  }
+  return offset_ < bytes_.size() ? Progress::kAdvanced : finish(/*is_clean=*/true);
+}
+
+std::optional<Record> SegmentCleaner::read_record(uint32_t offset) const {
+  if (!is_remote()) return Record(bytes_.data() + offset);
+  return Record::validate(bytes_.subspan(offset),
+                          handle_.get_segment().get_checksum_seed(storage_.options.secret, offset));
+}
+
+bool SegmentCleaner::clean_record(const PendingRecord& pending, const CleaningConditions& conditions) {
+  const IndexFormat& format = storage_.format;
+  const std::scoped_lock lock(storage_.index.get_lock(pending.hash));
+  Candidates candidates = storage_.index.find(pending.hash);
+  do {
+    if (!candidates.find_next()) return true;  // Overwritten or deleted.
+  } while (format.get_segment(candidates.get_entry()) != handle_.get_segment().id ||
+           format.get_offset(candidates.get_entry()) != pending.offset);
+
+  Item item;
+  pending.record.decode(item);
+  const uint32_t record_bytes = pending.record.get_size();
+  std::optional<IndexEntry> moved_entry;
+  if (item.is_expired(conditions.now)) {
+    state_.count(Counter::kExpiredItems);
+  } else {
+    const uint32_t frequency = IndexFormat::get_frequency(candidates.get_entry());
+    if (const auto destination = choose_destination(frequency, record_bytes, conditions)) {
+      moved_entry = copy_record(pending, item.expiry, *destination);
+      if (!moved_entry && conditions.can_wait) return false;
+    }
+    if (!moved_entry) {
+      const GhostKind kind = queue_ == Queue::kProbation ? GhostKind::kProbation : GhostKind::kMain;
+      storage_.index.add_ghost(pending.hash, kind);
+      policy_.record_eviction(kind, record_bytes);
+      state_.count(Counter::kEvictedItems);
+      state_.count(Counter::kEvictedBytes, record_bytes);
+    }
+  }
+  // The source is checked after the copy has its reservation: see Log::drop_local_segments.
+  if (moved_entry && !handle_.is_valid()) {
+    storage_.account_removal(*moved_entry, state_);
+    state_.entry_count.add(1);
+    return true;
+  }
+  candidates.get_slot().store(moved_entry.value_or(0), std::memory_order_release);
+  if (!moved_entry) state_.entry_count.add(-1);
+  return true;
+}
+
+std::optional<SegmentCleaner::Destination> SegmentCleaner::choose_destination(
+    uint32_t frequency, uint32_t record_bytes, const CleaningConditions& conditions) {
+  const bool is_overflow = queue_ == Queue::kOverflow;
+  const Queue cold_queue = conditions.can_demote ? Queue::kOverflow : Queue::kMain;
+  const Queue survivor_queue = is_overflow && !conditions.has_local_room ? cold_queue : Queue::kMain;
+  if (goal_ == CleaningGoal::kCompact) return Destination{is_overflow ? survivor_queue : queue_, frequency};
+  if (frequency >= conditions.frequency_penalty) {
+    if (const auto aged = policy_.age_item(frequency - conditions.frequency_penalty, record_bytes)) {
+      return Destination{survivor_queue, *aged};
+    }
+  }
+  if (is_overflow) return std::nullopt;
+  if (conditions.can_demote && (queue_ == Queue::kMain || frequency > 0 || conditions.has_remote_room)) {
+    return Destination{Queue::kOverflow, frequency};
+  }
+  const bool has_pass_left = conditions.can_demote || conditions.frequency_penalty == 0;
+  if (queue_ == Queue::kProbation && has_pass_left && policy_.admits_item(record_bytes)) {
+    return Destination{cold_queue, 0};
+  }
+  return std::nullopt;
+}
+
+std::optional<IndexEntry> SegmentCleaner::copy_record(const PendingRecord& pending, UnixSeconds expiry,
+                                                      Destination destination) {
+  const uint32_t record_bytes = pending.record.get_size();
+  const bool is_demotion = destination.queue == Queue::kOverflow;
+  const uint32_t stored_bytes = record_bytes + (is_demotion ? kChecksumBytes : 0);
+  const Reservation space = storage_.log.reserve_for_cleaner(destination.queue, stored_bytes, expiry);
+  if (!space) return std::nullopt;
+  std::memcpy(space.address, pending.record.data(), record_bytes);
+  const IndexEntry entry = storage_.format.make_entry(pending.hash, space.segment->id, space.offset,
+                                                      stored_bytes, destination.frequency);
+  if (is_demotion) {
+    const uint64_t checksum = pending.record.compute_checksum(
+        space.segment->get_checksum_seed(storage_.options.secret, space.offset));
+    std::memcpy(space.address + record_bytes, &checksum, kChecksumBytes);
+    space.segment->size_bound_sum += IndexFormat::get_size_bound(entry);
+  }
+  state_.count(is_demotion ? Counter::kDemotedBytes : Counter::kRelocatedBytes, stored_bytes);
+  state_.live_bytes.add(stored_bytes);  // The source's bytes are subtracted when its segment is freed.
+  if (is_demotion == is_remote()) retained_bytes_ += stored_bytes;
+  return entry;
+}
+
+SegmentCleaner::Progress SegmentCleaner::finish(bool is_clean) {
+  if (is_remote()) {
+    storage_.remote_tier.finish_segment(handle_, is_clean);
+  } else if (is_clean) {
+    storage_.log.free_cleaned_segment(handle_.get_segment());
+  }
+  return Progress::kFinished;
+}
+
+}  // namespace memtide

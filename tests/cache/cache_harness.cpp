@@ -1,0 +1,128 @@
+#include "tests/cache/cache_harness.h"
+
+#include <cstring>
+#include <numeric>
+#include <utility>
+
+namespace memtide {
+
+CacheHarness::CacheHarness(const HarnessOptions& options)
+    : arena_(options.page_bytes, options.local_pages),
+      network_(options.seed),
+      estimator_(uint64_t{options.page_bytes} * options.local_pages),
+      leased_pages_(kLenderCount) {
+  CacheOptions cache_options{
+      .size_pages = options.local_pages, .worker_count = options.worker_count, .secret = options.seed};
+  cache_options.callbacks.request_maintenance = [this] { is_maintenance_requested_ = true; };
+  cache_options.callbacks.return_local_pages = [this](const std::vector<PageIndex>& pages) {
+    const std::scoped_lock lock(mutex_);
+    for (const PageIndex page : pages) std::memset(arena_.get_page(page), 0xA5, arena_.get_page_bytes());
+    released_local_pages_.insert(released_local_pages_.end(), pages.begin(), pages.end());
+  };
+  cache_options.callbacks.return_remote_pages = [this](const std::vector<RemotePage>& pages) {
+    const std::scoped_lock lock(mutex_);
+    for (const RemotePage& page : pages) leased_pages_[page.lender->get_incarnation() - 1].erase(page.page);
+  };
+  std::vector<PageIndex> pages(options.local_pages);
+  std::iota(pages.begin(), pages.end(), 0);
+  cache_ = std::make_unique<Cache>(cache_options, pages, arena_, network_, estimator_);
+  for (Incarnation lender = 1; lender <= kLenderCount; ++lender) {
+    lenders_.push_back(std::make_shared<Lender>(lender, "lender"));
+    lenders_.back()->set_lease_deadline(TimePoint::max());
+    lease_pages(lender, options.remote_pages / kLenderCount);
+  }
+}
+
+void CacheHarness::lease_pages(Incarnation lender, uint32_t page_count) {
+  const std::scoped_lock tracker_lock(tracker_mutex_);
+  std::vector<RemotePage> pages;
+  {
+    const std::scoped_lock lock(mutex_);
+    for (PageIndex page = 0; pages.size() < page_count; ++page) {
+      if (!leased_pages_[lender - 1].try_emplace(page, next_epoch_).second) continue;
+      pages.push_back({lenders_[lender - 1], page, next_epoch_++});
+    }
+  }
+  cache_->add_remote_pages(pages);
+}
+
+void CacheHarness::recall_pages(Incarnation lender, uint32_t page_count) {
+  const std::scoped_lock tracker_lock(tracker_mutex_);
+  std::vector<PageIndex> pages;
+  {
+    const std::scoped_lock lock(mutex_);
+    std::map<PageIndex, Epoch>& leased = leased_pages_[lender - 1];
+    while (pages.size() < page_count && !leased.empty())
+      pages.push_back(leased.extract(leased.begin()).key());
+  }
+  cache_->drop_remote_pages(lender, pages);
+}
+
+void CacheHarness::restore_local_pages() {
+  std::unique_lock lock(mutex_);
+  const std::vector<PageIndex> pages = std::exchange(released_local_pages_, {});
+  lock.unlock();
+  cache_->add_local_pages(pages);
+}
+
+size_t CacheHarness::get_released_local_count() const {
+  const std::scoped_lock lock(mutex_);
+  return released_local_pages_.size();
+}
+
+void CacheHarness::settle() {
+  is_maintenance_requested_ = false;
+  while (run_maintenance_step() || network_.deliver_transfer()) {
+  }
+}
+
+void TestClient::start_batch(std::span<Operation> operations) {
+  operations_ = operations;
+  replies_.clear();
+}
+
+bool TestClient::resume_batch() {
+  reader_.deliver_reads();
+  CacheAccess access(harness_.get_cache(), worker_index_, remote_items_, harness_.get_time(),
+                     harness_.get_unix_time());
+  access.prepare(operations_);
+  for (; !operations_.empty(); operations_ = operations_.subspan(1)) {
+    const OperationResult result = access.execute(operations_.front());
+    if (result.status == Status::kNeedsRemoteRead) {
+      access.start_remote_reads(operations_, reader_, [] {});
+      return false;
+    }
+    const Item item = result.status == Status::kOk ? result.item : Item{};
+    replies_.push_back({result.status, std::string(item.value), item.cas, item.client_flags, item.expiry});
+  }
+  remote_items_.clear();
+  return true;
+}
+
+Reply TestClient::execute(Operation operation) {
+  start_batch({&operation, 1});
+  while (!resume_batch()) {
+  }
+  return std::move(replies_.front());
+}
+
+std::optional<std::string> TestClient::get(std::string_view key) {
+  Reply reply = execute({.opcode = Opcode::kGet, .key = key});
+  if (reply.status != Status::kOk) return std::nullopt;
+  return std::move(reply.value);
+}
+
+Status TestClient::set(std::string_view key, std::string_view value, ClientExpiry expiry) {
+  const Status status =
+      execute({.opcode = Opcode::kSet, .key = key, .value = value, .expiry = expiry}).status;
+  harness_.settle_if_requested();
+  return status;
+}
+
+void TestClient::flush(ClientExpiry delay) {
+  CacheAccess(harness_.get_cache(), worker_index_, remote_items_, harness_.get_time(),
+              harness_.get_unix_time())
+      .flush(delay);
+}
+
+}  // namespace memtide

@@ -1,0 +1,109 @@
+// A cache on a FakeNetwork, with the test in the roles of tracker, maintenance thread and connections.
+#pragma once
+
+#include <atomic>
+#include <memory>
+#include <mutex>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "cache/cache_access.h"
+#include "mrc/curve_estimator.h"
+#include "tests/cache/fake_network.h"
+
+namespace memtide {
+
+struct HarnessOptions {
+  uint32_t page_bytes = 16 * kKiB;
+  uint32_t local_pages = 16;
+  uint32_t remote_pages = 0;
+  uint32_t worker_count = 1;
+  uint64_t seed = 1;
+};
+
+// Thread-safe.
+class CacheHarness {
+ public:
+  static constexpr Incarnation kLenderCount = 2;  // Their incarnations start at 1.
+
+  explicit CacheHarness(const HarnessOptions& options);
+
+  Cache& get_cache() { return *cache_; }
+  FakeNetwork& get_network() { return network_; }
+  Lender& get_lender(Incarnation lender) { return *lenders_[lender - 1]; }
+  uint64_t get_counter(Counter counter) const { return cache_->get_counters()[counter]; }
+  CacheUsage get_usage() const { return cache_->get_usage(get_time()); }
+
+  TimePoint get_time() const { return TimePoint(std::chrono::milliseconds(milliseconds_)); }
+  UnixSeconds get_unix_time() const { return 1'800'000'000 + (milliseconds_ / 1000); }
+  void advance_time(std::chrono::milliseconds duration) { milliseconds_ += duration.count(); }
+
+  // Leases the lowest unleased pages, so that page numbers are reused.
+  void lease_pages(Incarnation lender, uint32_t page_count);
+  void recall_pages(Incarnation lender, uint32_t page_count);
+  // Released local pages are overwritten at once, as their next owner would. This adds them back.
+  void restore_local_pages();
+  size_t get_released_local_count() const;
+
+  bool run_maintenance_step() { return cache_->run_maintenance(get_time(), get_unix_time()); }
+  // Runs maintenance and delivers transfers until nothing is left to do.
+  void settle();
+  void settle_if_requested() {
+    if (is_maintenance_requested_.load(std::memory_order_relaxed)) settle();
+  }
+
+ private:
+  PageArena arena_;
+  FakeNetwork network_;
+  CurveEstimator estimator_;
+  std::vector<std::shared_ptr<Lender>> lenders_;
+  std::atomic<int64_t> milliseconds_{0};
+  std::atomic<bool> is_maintenance_requested_{false};
+
+  std::mutex tracker_mutex_;  // Keeps leases and recalls in order.
+  mutable std::mutex mutex_;
+  std::vector<PageIndex> released_local_pages_;
+  std::vector<std::map<PageIndex, Epoch>> leased_pages_;
+  Epoch next_epoch_ = 1;
+  std::unique_ptr<Cache> cache_;
+};
+
+// An OperationResult that owns its value.
+struct Reply {
+  Status status = Status::kNotFound;
+  std::string value;
+  uint64_t cas = 0;
+  uint32_t client_flags = 0;
+  UnixSeconds expiry = 0;
+};
+
+// One connection. Not thread-safe.
+class TestClient {
+ public:
+  explicit TestClient(CacheHarness& harness, uint32_t worker_index = 0)
+      : harness_(harness), worker_index_(worker_index), reader_(harness.get_network()) {}
+
+  // Starts a batch. `operations` and their bytes stay valid until it ends.
+  void start_batch(std::span<Operation> operations);
+  // Delivers pending reads, and executes until the batch ends or needs another round trip. Returns true if
+  // it has ended.
+  bool resume_batch();
+  const std::vector<Reply>& get_replies() const { return replies_; }
+
+  Reply execute(Operation operation);
+  std::optional<std::string> get(std::string_view key);
+  // Lets maintenance catch up afterwards.
+  Status set(std::string_view key, std::string_view value, ClientExpiry expiry = 0);
+  void flush(ClientExpiry delay = 0);
+
+ private:
+  CacheHarness& harness_;
+  const uint32_t worker_index_;
+  FakeReader reader_;
+  RemoteItems remote_items_;
+  std::span<Operation> operations_;
+  std::vector<Reply> replies_;
+};
+
+}  // namespace memtide

@@ -1,0 +1,174 @@
+// What the cache retains: memory use, reclamation order, eviction, and pages that come and go.
+#include <fmt/core.h>
+#include <gtest/gtest.h>
+
+#include "tests/cache/cache_harness.h"
+
+namespace memtide {
+namespace {
+
+std::string make_key(uint32_t index) { return fmt::format("key:{:026}", index); }
+std::string make_value(uint32_t index, size_t bytes) { return fmt::format("{:#<{}}", index, bytes); }
+
+void store_range(TestClient& client, uint32_t first, uint32_t count, size_t value_bytes,
+                 ClientExpiry expiry = 0) {
+  for (uint32_t index = first; index < first + count; ++index) {
+    ASSERT_EQ(client.set(make_key(index), make_value(index, value_bytes), expiry), Status::kOk);
+  }
+}
+
+uint32_t count_hits(TestClient& client, uint32_t first, uint32_t count, size_t value_bytes) {
+  uint32_t hit_count = 0;
+  for (uint32_t index = first; index < first + count; ++index) {
+    const auto value = client.get(make_key(index));
+    if (!value) continue;
+    EXPECT_EQ(*value, make_value(index, value_bytes));
+    ++hit_count;
+  }
+  return hit_count;
+}
+
+TEST(CapacityTest, EvictsNothingWhileTheIndexGrowsAndPagesAreFree) {
+  CacheHarness harness({.local_pages = 512});
+  TestClient client(harness);
+  store_range(client, 0, 100'000, 10);
+  EXPECT_EQ(count_hits(client, 0, 100'000, 10), 100'000);
+  EXPECT_EQ(harness.get_usage().item_count, 100'000);
+  EXPECT_EQ(harness.get_usage().live_bytes, 100'000 * 50);
+}
+
+TEST(CapacityTest, GrowsTheIndexWithoutAMaintenanceThread) {
+  CacheHarness harness({.local_pages = 128});
+  TestClient client(harness);
+  for (uint32_t index = 0; index < 10'000; ++index) {
+    client.execute({.opcode = Opcode::kSet, .key = make_key(index), .value = make_value(index, 10)});
+  }
+  EXPECT_GT(count_hits(client, 0, 10'000, 10), 9'900);
+}
+
+TEST(CapacityTest, KeysAndValuesFillMostOfThePages) {
+  CacheHarness harness({.page_bytes = 64 * kKiB, .local_pages = 256});
+  TestClient client(harness);
+  store_range(client, 0, 400'000, 50);
+  EXPECT_GT(count_hits(client, 0, 400'000, 50) * 80.0 / (16 * kMiB), 0.76);
+}
+
+TEST(CapacityTest, ShrinksTheIndexWhenItemsGetLarger) {
+  CacheHarness harness({.local_pages = 256});
+  TestClient client(harness);
+  store_range(client, 0, 100'000, 10);
+  const uint32_t index_pages = harness.get_usage().index_pages;
+  client.flush();
+  store_range(client, 0, 10'000, 1000);
+  EXPECT_LT(harness.get_usage().index_pages, index_pages / 4);
+}
+
+TEST(CapacityTest, ReclaimsOverwrittenBytesBeforeLiveOnes) {
+  for (const uint32_t remote_pages : {0, 96}) {
+    CacheHarness harness({.local_pages = 128 - remote_pages, .remote_pages = remote_pages});
+    TestClient client(harness);
+    store_range(client, 0, 4000, 200);
+    for (int round = 0; round < 100; ++round) store_range(client, 4000, 500, 200);
+    EXPECT_EQ(count_hits(client, 0, 4500, 200), 4500) << remote_pages;
+  }
+}
+
+TEST(CapacityTest, ReclaimsExpiredBytesBeforeLiveOnes) {
+  CacheHarness harness({.local_pages = 128});
+  TestClient client(harness);
+  store_range(client, 0, 4000, 200);
+  for (uint32_t round = 0; round < 50; ++round) {
+    store_range(client, 4000 + (round * 1000), 1000, 200, 1);
+    harness.advance_time(std::chrono::seconds(1));
+  }
+  EXPECT_EQ(count_hits(client, 0, 4000, 200), 4000);
+}
+
+TEST(CapacityTest, AScanDoesNotEvictItemsThatAreRead) {
+  CacheHarness harness({.local_pages = 128});
+  TestClient client(harness);
+  store_range(client, 0, 3000, 200);
+  for (int round = 0; round < 3; ++round) count_hits(client, 0, 3000, 200);
+  store_range(client, 3000, 30'000, 200);
+  EXPECT_EQ(count_hits(client, 0, 3000, 200), 3000);
+}
+
+TEST(CapacityTest, TheSmallestTenantStoresTheLargestValues) {
+  CacheHarness harness({.local_pages = kMinTenantPages});
+  TestClient client(harness);
+  const uint32_t value_bytes = harness.get_cache().get_max_value_bytes();
+  for (uint32_t index = 0; index < 20; ++index) {
+    store_range(client, index, 1, value_bytes);
+    EXPECT_EQ(count_hits(client, index, 1, value_bytes), 1);
+  }
+}
+
+TEST(CapacityTest, FillsRemotePagesBeforeEvicting) {
+  CacheHarness harness({.local_pages = 32, .remote_pages = 128});
+  TestClient client(harness);
+  store_range(client, 0, 8500, 200);
+  EXPECT_EQ(harness.get_counter(Counter::kEvictedItems), 0);
+  EXPECT_EQ(count_hits(client, 0, 8500, 200), 8500);
+  EXPECT_GT(harness.get_counter(Counter::kRemoteHits), 6500);
+}
+
+TEST(CapacityTest, PromotesOnlyRemoteItemsThatAreReadOften) {
+  CacheHarness harness({.local_pages = 32, .remote_pages = 128});
+  TestClient client(harness);
+  store_range(client, 0, 8000, 200);
+  count_hits(client, 0, 8000, 200);
+  EXPECT_EQ(harness.get_counter(Counter::kPromotedItems), 0);
+  for (int round = 0; round < 2000; ++round) count_hits(client, 0, 1, 200);
+  EXPECT_EQ(harness.get_counter(Counter::kPromotedItems), 1);
+}
+
+TEST(CapacityTest, ReleasesLocalPagesDownToTheMinimum) {
+  CacheHarness harness({.local_pages = 128});
+  TestClient client(harness);
+  store_range(client, 0, 50'000, 10);
+  harness.get_cache().release_local_pages(128 - kMinTenantPages);
+  harness.settle();
+  EXPECT_EQ(harness.get_released_local_count(), 128 - kMinTenantPages);
+  store_range(client, 0, 10, 10);
+  EXPECT_EQ(count_hits(client, 0, 10, 10), 10);
+}
+
+TEST(CapacityTest, EvacuatesALenderToAnotherWithoutLoss) {
+  CacheHarness harness({.local_pages = 32});
+  TestClient client(harness);
+  harness.lease_pages(1, 100);
+  store_range(client, 0, 7000, 200);
+  harness.lease_pages(2, 100);
+  harness.get_cache().release_remote_pages(1, 100);
+  harness.settle();
+  EXPECT_EQ(harness.get_usage().remote_pages, 100);
+  harness.get_lender(1).set_suspect(true);
+  EXPECT_EQ(count_hits(client, 0, 7000, 200), 7000);
+}
+
+TEST(CapacityTest, MovesRemoteItemsHomeWhenLocalPagesAreFree) {
+  CacheHarness harness({.local_pages = 160, .remote_pages = 100});
+  TestClient client(harness);
+  harness.get_cache().release_local_pages(128);
+  harness.settle();
+  store_range(client, 0, 7000, 200);
+  harness.restore_local_pages();
+  for (const Incarnation lender : {1, 2}) harness.get_cache().release_remote_pages(lender, 50);
+  harness.settle();
+  EXPECT_EQ(harness.get_usage().remote_pages, 0);
+  EXPECT_EQ(count_hits(client, 0, 7000, 200), 7000);
+}
+
+TEST(CapacityTest, EvictsInsteadOfBlockingWhenTheNetworkIsSilent) {
+  CacheHarness harness({.local_pages = 16, .remote_pages = 64});
+  TestClient client(harness);
+  for (uint32_t index = 0; index < 5000; ++index) {
+    const std::string value = make_value(index, 200);
+    ASSERT_EQ(client.execute({.opcode = Opcode::kSet, .key = make_key(index), .value = value}).status,
+              Status::kOk);
+  }
+  EXPECT_EQ(count_hits(client, 4900, 100, 200), 100);
+}
+
+}  // namespace
+}  // namespace memtide

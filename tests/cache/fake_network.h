@@ -1,0 +1,68 @@
+// Lenders in memory. Operations take effect when the test delivers them, and can fail or return wrong
+// bytes. It has no fence, so the borrower's own validation is all that protects a test's values.
+// Thread-safe.
+#pragma once
+
+#include <deque>
+#include <functional>
+#include <map>
+#include <mutex>
+#include <random>
+#include <string>
+#include <vector>
+
+#include "transport/page_io.h"
+
+namespace memtide {
+
+class FakeNetwork final : public PageTransfer {
+ public:
+  struct Faults {
+    double failure_rate = 0;
+    double corruption_rate = 0;  // A read returns a flipped bit.
+    double wrong_page_rate = 0;  // A read returns the same range of another page.
+    double refusal_rate = 0;     // The transfer buffers are full.
+  };
+
+  explicit FakeNetwork(uint64_t seed) : random_(seed) {}
+
+  void set_faults(const Faults& faults);
+
+  bool try_write(const RemotePage& page, std::span<const char> image,
+                 std::function<void(bool)> on_complete) override;
+  bool try_read(const RemotePage& page, uint32_t length,
+                std::function<void(std::shared_ptr<const char[]>)> on_complete) override;
+
+  // Completes the oldest transfer. Returns false if there is none.
+  bool deliver_transfer();
+  bool has_transfer() const;
+
+  // Reads what the page holds now.
+  bool read(Incarnation lender, PageIndex page, uint32_t offset, std::span<char> destination);
+
+ private:
+  bool draw(double rate);
+  bool enqueue(std::function<void()> transfer);
+
+  mutable std::recursive_mutex mutex_;
+  std::mt19937_64 random_;
+  Faults faults_;
+  std::map<std::pair<Incarnation, PageIndex>, std::string> pages_;
+  std::deque<std::function<void()>> transfers_;
+};
+
+// Holds one batch of item reads until the test delivers it. Not thread-safe.
+class FakeReader final : public PageReader {
+ public:
+  explicit FakeReader(FakeNetwork& network) : network_(network) {}
+
+  void read(std::span<PageRead> reads, std::function<void()> on_complete) override;
+  void deliver_reads();
+
+ private:
+  FakeNetwork& network_;
+  std::span<PageRead> reads_;
+  std::vector<Incarnation> lenders_;
+};
+
+}  // namespace memtide

@@ -1,0 +1,295 @@
+// Seeded comparison of the cache with a map, while pages come and go and remote operations finish late,
+// fail or return wrong bytes. A miss is always allowed; any value but the latest is not.
+#include <fmt/core.h>
+#include <gtest/gtest.h>
+
+#include <deque>
+#include <map>
+#include <random>
+#include <thread>
+
+#include "tests/cache/cache_harness.h"
+
+namespace memtide {
+namespace {
+
+constexpr FakeNetwork::Faults kFaults{
+    .failure_rate = 0.02, .corruption_rate = 0.02, .wrong_page_rate = 0.02, .refusal_rate = 0.05};
+constexpr uint32_t kLocalPages = 24;
+
+// Checks each reply, in the order of execution, against the latest acknowledged value.
+class Model {
+ public:
+  void check(const Operation& operation, const Reply& reply, UnixSeconds now) {
+    const std::string key(operation.key);
+    SCOPED_TRACE(fmt::format("opcode {} on {}", static_cast<int>(operation.opcode), key));
+    const auto found = items_.find(key);
+    const bool is_present =
+        found != items_.end() && (found->second.expiry == 0 || found->second.expiry > now);
+    const bool was_seen =
+        reply.status == Status::kCasMismatch || reply.status == Status::kNotANumber ||
+        (operation.opcode == Opcode::kAdd ? reply.status == Status::kNotStored
+                                          : reply.status == Status::kOk && needs_current_item(operation));
+    if (was_seen) {
+      ASSERT_TRUE(is_present);
+    }
+    if (reply.status == Status::kOk && operation.opcode != Opcode::kDelete) {
+      check_success(operation, reply, items_[key]);
+    } else if (operation.opcode == Opcode::kDelete ||
+               (!was_seen && operation.opcode != Opcode::kGet && reply.status != Status::kTooLarge)) {
+      items_.erase(key);  // A mutation that found nothing is as final as a delete.
+    }
+  }
+
+  uint64_t get_cas(const std::string& key) const { return items_.contains(key) ? items_.at(key).cas : 1; }
+  void clear() { items_.clear(); }
+  uint64_t get_hit_count() const { return hit_count_; }
+
+ private:
+  void check_success(const Operation& operation, const Reply& reply, Reply& item) {
+    std::string expected(operation.value);
+    if (operation.opcode == Opcode::kAppend) expected = item.value + expected;
+    if (operation.opcode == Opcode::kPrepend) expected += item.value;
+    if (operation.opcode == Opcode::kIncrement) expected = std::to_string(std::stoull(item.value) + 1);
+    if (operation.opcode == Opcode::kGet || operation.opcode == Opcode::kTouch) {
+      ++hit_count_;
+      expected = item.value;
+      ASSERT_EQ(std::tie(reply.cas, reply.client_flags), std::tie(item.cas, item.client_flags));
+      ASSERT_TRUE(operation.opcode == Opcode::kTouch || reply.expiry == item.expiry);
+    } else {
+      ASSERT_NE(reply.cas, item.cas);
+    }
+    if (operation.options != nullptr && operation.options->expected_cas) {
+      ASSERT_EQ(operation.options->expected_cas, item.cas);
+    }
+    ASSERT_EQ(reply.value, expected);
+    item = reply;
+  }
+
+  std::map<std::string, Reply> items_;
+  uint64_t hit_count_ = 0;
+};
+
+// A connection that sends random batches.
+class RandomClient {
+ public:
+  RandomClient(CacheHarness& harness, Model& model, uint32_t worker_index, uint64_t seed)
+      : harness_(harness), model_(model), client_(harness, worker_index), random_(seed) {}
+
+  // Runs until the next round trip, on keys that start with `key_prefix`.
+  void run_step(std::string_view key_prefix, uint32_t key_count) {
+    if (checked_count_ == operations_.size()) make_batch(key_prefix, key_count);
+    const UnixSeconds now = harness_.get_unix_time();
+    client_.resume_batch();
+    for (; checked_count_ < client_.get_replies().size(); ++checked_count_) {
+      model_.check(operations_[checked_count_], client_.get_replies()[checked_count_], now);
+    }
+  }
+
+ private:
+  void make_batch(std::string_view key_prefix, uint32_t key_count) {
+    static constexpr std::array kOpcodes{
+        Opcode::kGet,     Opcode::kGet,   Opcode::kGet,       Opcode::kGet,     Opcode::kGet,
+        Opcode::kSet,     Opcode::kSet,   Opcode::kSet,       Opcode::kReplace, Opcode::kAppend,
+        Opcode::kPrepend, Opcode::kTouch, Opcode::kIncrement, Opcode::kAdd,     Opcode::kDelete};
+    operations_.clear();
+    strings_.clear();
+    options_.clear();
+    for (size_t count = 1 + (random_() % 8); count > 0; --count) {
+      const uint64_t key_index = random_() % (random_() % 4 == 0 ? 8 : key_count);
+      const std::string& key = strings_.emplace_back(fmt::format("{}{}", key_prefix, key_index));
+      const size_t padding = random_() % 4 == 0 ? 0 : random_() % (random_() % 50 == 0 ? 6000 : 600);
+      Operation operation{.opcode = kOpcodes[random_() % kOpcodes.size()],
+                          .is_result_ignored = random_() % 2 == 0,
+                          .client_flags = static_cast<uint32_t>(random_() % 3),
+                          .key = key,
+                          .value = strings_.emplace_back(std::to_string(random_() % 1'000'000'000) +
+                                                         std::string(padding, 'x')),
+                          .expiry = random_() % 8 == 0 ? 2 : 0};
+      if (operation.opcode == Opcode::kTouch) {
+        operation.options = &options_.emplace_back(OperationOptions{.new_expiry = random_() % 4});
+      } else if (operation.opcode == Opcode::kSet && random_() % 4 == 0) {
+        operation.options = &options_.emplace_back(OperationOptions{.expected_cas = model_.get_cas(key)});
+      }
+      operations_.push_back(operation);
+    }
+    client_.start_batch(operations_);
+    checked_count_ = 0;
+  }
+
+  CacheHarness& harness_;
+  Model& model_;
+  TestClient client_;
+  std::mt19937_64 random_;
+  std::vector<Operation> operations_;
+  std::deque<std::string> strings_;
+  std::deque<OperationOptions> options_;
+  size_t checked_count_ = 0;
+};
+
+// Acts as the tracker and the transport.
+class RandomTrader {
+ public:
+  RandomTrader(CacheHarness& harness, uint64_t seed) : harness_(harness), random_(seed) {}
+
+  void trade_once() {
+    const Incarnation lender = 1 + (random_() % CacheHarness::kLenderCount);
+    const uint32_t page_count = 1 + (random_() % 8);
+    switch (random_() % 8) {
+      case 0:
+        harness_.recall_pages(lender, page_count);
+        break;
+      case 1:
+        harness_.get_cache().release_remote_pages(lender, page_count);
+        break;
+      case 2:
+        harness_.get_lender(lender).set_suspect(random_() % 4 == 0);
+        break;
+      case 3:
+        trade_local_pages();
+        break;
+      case 4:
+        harness_.advance_time(std::chrono::milliseconds(random_() % 400));
+        break;
+      default:
+        if (harness_.get_usage().remote_pages < 64) harness_.lease_pages(lender, page_count);
+    }
+  }
+
+  uint32_t get_requested_count() const { return requested_count_; }
+
+ private:
+  void trade_local_pages() {
+    if (requested_count_ == 0) {
+      requested_count_ = 1 + (random_() % (kLocalPages - kMinTenantPages));
+      harness_.get_cache().release_local_pages(requested_count_);
+    } else if (harness_.get_released_local_count() == requested_count_) {
+      harness_.restore_local_pages();
+      requested_count_ = 0;
+    }
+  }
+
+  CacheHarness& harness_;
+  std::mt19937_64 random_;
+  uint32_t requested_count_ = 0;
+};
+
+// After the faults end, every requested page is released, and a flush leaves no entry, byte or page behind.
+void expect_no_leak(CacheHarness& harness, const RandomTrader& trader) {
+  harness.get_network().set_faults({});
+  harness.advance_time(std::chrono::seconds(10));
+  for (const Incarnation lender : {1, 2}) {
+    harness.get_lender(lender).set_suspect(false);
+    harness.get_cache().release_remote_pages(lender, UINT32_MAX);
+  }
+  harness.settle();
+  EXPECT_EQ(harness.get_released_local_count(), trader.get_requested_count());
+  EXPECT_EQ(harness.get_usage().remote_pages, 0);
+  harness.restore_local_pages();
+  TestClient(harness).flush();
+  harness.settle();
+  EXPECT_EQ(harness.get_usage().item_count, 0);
+  EXPECT_EQ(harness.get_usage().live_bytes, 0);
+  harness.get_cache().release_local_pages(kLocalPages - 2);  // All but the index and the spare page.
+  harness.settle();
+  EXPECT_EQ(harness.get_released_local_count(), kLocalPages - 2);
+}
+
+class ModelTest : public testing::TestWithParam<uint64_t> {};
+
+TEST_P(ModelTest, InterleavedConnectionsSeeOnlyTheLatestValue) {
+  const uint64_t seed = GetParam();
+  CacheHarness harness({.local_pages = kLocalPages, .remote_pages = 48, .seed = seed});
+  harness.get_network().set_faults(kFaults);
+  Model model;
+  std::deque<RandomClient> clients;
+  for (uint64_t index = 0; index < 4; ++index) clients.emplace_back(harness, model, 0, (seed * 4) + index);
+  RandomTrader trader(harness, seed);
+  std::mt19937_64 random(seed);
+  for (int step = 0; step < 30'000 && !HasFailure(); ++step) {
+    clients[random() % clients.size()].run_step("key", 4000);
+    for (uint64_t count = random() % 4; count > 0; --count) harness.run_maintenance_step();
+    if (random() % 2 == 0) harness.get_network().deliver_transfer();
+    if (random() % 50 == 0) trader.trade_once();
+    if (random() % 10'000 == 0) {
+      TestClient(harness).flush();
+      model.clear();
+    }
+  }
+  EXPECT_GT(model.get_hit_count(), 5000);
+  EXPECT_GT(harness.get_counter(Counter::kRemoteHits), 500);
+  expect_no_leak(harness, trader);
+}
+
+TEST_P(ModelTest, ConcurrentWorkersSeeOnlyTheLatestValue) {
+  constexpr uint32_t kWorkerCount = 3;
+  const uint64_t seed = GetParam();
+  CacheHarness harness(
+      {.local_pages = kLocalPages, .remote_pages = 48, .worker_count = kWorkerCount, .seed = seed});
+  harness.get_network().set_faults(kFaults);
+  RandomTrader trader(harness, seed);
+  std::atomic<uint64_t> hit_count = 0;
+  {
+    const std::jthread maintenance([&](const std::stop_token& stop) {
+      while (!stop.stop_requested()) {
+        if (!harness.run_maintenance_step() && !harness.get_network().deliver_transfer())
+          std::this_thread::yield();
+      }
+    });
+    std::vector<std::jthread> workers;
+    for (uint32_t worker = 0; worker < kWorkerCount; ++worker) {
+      workers.emplace_back([&, worker] {
+        Model model;
+        RandomClient client(harness, model, worker, (seed * kWorkerCount) + worker);
+        for (int step = 0; step < 8000 && !HasFailure(); ++step) {
+          client.run_step(fmt::format("worker{}:", worker), 1300);
+          if (worker == 0 && step % 20 == 0) trader.trade_once();
+        }
+        hit_count += model.get_hit_count();
+      });
+    }
+  }
+  EXPECT_GT(hit_count, 3000);
+  expect_no_leak(harness, trader);
+}
+
+INSTANTIATE_TEST_SUITE_P(Seeds, ModelTest, testing::Range<uint64_t>(1, 9));
+
+// Workers race on one key while its segments are cleaned.
+TEST(ConcurrencyTest, NoIncrementIsLost) {
+  constexpr uint32_t kWorkerCount = 3;
+  constexpr uint32_t kIncrementCount = 5000;
+  CacheHarness harness({.local_pages = 64, .worker_count = kWorkerCount});
+  TestClient(harness).set("counter", "0");
+  {
+    std::vector<std::jthread> workers;
+    for (uint32_t worker = 0; worker < kWorkerCount; ++worker) {
+      workers.emplace_back([&, worker] {
+        TestClient client(harness, worker);
+        for (uint32_t count = 0; count < kIncrementCount; ++count) {
+          client.execute({.opcode = Opcode::kIncrement, .key = "counter"});
+          client.set(fmt::format("filler{}:{}", worker, count % 500), std::string(200, 'f'));
+        }
+      });
+    }
+  }
+  EXPECT_EQ(TestClient(harness).get("counter"), std::to_string(kWorkerCount * kIncrementCount));
+}
+
+// An append that read its source before a flush must not publish it afterwards.
+TEST(ConcurrencyTest, NoAppendCarriesAValueAcrossAFlush) {
+  CacheHarness harness({.local_pages = 64, .worker_count = 2});
+  const std::jthread appender([&](const std::stop_token& stop) {
+    TestClient client(harness, 1);
+    while (!stop.stop_requested()) client.execute({.opcode = Opcode::kAppend, .key = "key"});
+  });
+  TestClient client(harness);
+  for (int round = 0; round < 2000; ++round) {
+    client.set("key", "old");
+    client.flush();
+    for (int count = 0; count < 10; ++count) ASSERT_EQ(client.get("key"), std::nullopt);
+  }
+}
+
+}  // namespace
+}  // namespace memtide

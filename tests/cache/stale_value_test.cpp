@@ -1,0 +1,233 @@
+// One directed test for each known way in which a get could return an old or foreign value.
+#include <fmt/core.h>
+#include <gtest/gtest.h>
+
+#include <map>
+
+#include "cache/index_format.h"
+#include "cache/record.h"
+#include "tests/cache/cache_harness.h"
+
+namespace memtide {
+namespace {
+
+constexpr HarnessOptions kOptions{.local_pages = 16, .remote_pages = 64};
+constexpr std::string_view kKey = "key";
+
+class StaleValueTest : public testing::Test {
+ protected:
+  // Writes about `page_count` pages of other keys.
+  void write_filler(uint32_t page_count) {
+    for (uint32_t count = 0; count < page_count * 16; ++count) {
+      client_.set(fmt::format("filler{}", filler_count_++), std::string(980, 'f'));
+    }
+  }
+
+  bool is_remote(std::string_view key) {
+    Operation operation{.opcode = Opcode::kGet, .key = key};
+    TestClient probe(harness_);
+    probe.start_batch({&operation, 1});
+    return !probe.resume_batch();
+  }
+
+  void store_remote(std::string_view key, std::string_view value) {
+    client_.set(key, value);
+    write_filler(20);
+    ASSERT_TRUE(is_remote(key));
+  }
+
+  void set_suspect(bool is_suspect) {
+    for (const Incarnation lender : {1, 2}) harness_.get_lender(lender).set_suspect(is_suspect);
+  }
+
+  // Starts the read-back of every remote page, with room for all items to survive.
+  void start_evacuation() {
+    for (const Incarnation lender : {1, 2}) {
+      harness_.get_cache().release_remote_pages(lender, kOptions.remote_pages);
+    }
+    harness_.run_maintenance_step();
+    ASSERT_TRUE(harness_.get_network().has_transfer());
+  }
+
+  // Two keys that the index cannot tell apart.
+  static std::pair<std::string, std::string> find_colliding_keys() {
+    const IndexFormat format(kOptions.page_bytes, kOptions.local_pages);
+    std::map<std::pair<uint32_t, uint64_t>, std::string> keys;
+    for (uint32_t index = 0;; ++index) {
+      const std::string key = fmt::format("c{}", index);
+      const uint64_t hash = hash_bytes(key, kOptions.seed);
+      const auto [found, is_new] = keys.try_emplace({format.get_shard(hash), format.get_hash_tag(hash)}, key);
+      if (!is_new) return {found->second, key};
+    }
+  }
+
+  CacheHarness harness_{kOptions};
+  TestClient client_{harness_};
+  uint32_t filler_count_ = 0;
+};
+
+TEST_F(StaleValueTest, ASetLeavesNoRemoteEntryBehind) {
+  store_remote(kKey, "old");
+  client_.set(kKey, "new", 1);
+  EXPECT_EQ(client_.get(kKey), "new");
+  harness_.advance_time(std::chrono::seconds(2));
+  write_filler(20);  // Reclaims the expired local copy.
+  EXPECT_EQ(client_.get(kKey), std::nullopt);
+}
+
+TEST_F(StaleValueTest, ADeleteRemovesARemoteEntryWithOrWithoutReadingIt) {
+  for (const bool is_result_ignored : {false, true}) {
+    store_remote(kKey, "old");
+    client_.execute({.opcode = Opcode::kDelete, .is_result_ignored = is_result_ignored, .key = kKey});
+    EXPECT_EQ(client_.get(kKey), std::nullopt);
+  }
+}
+
+TEST_F(StaleValueTest, AFlushRemovesRemoteItemsAtItsTime) {
+  store_remote(kKey, "old");
+  client_.flush(5);
+  EXPECT_EQ(client_.get(kKey), "old");
+  harness_.advance_time(std::chrono::seconds(5));
+  EXPECT_EQ(client_.get(kKey), std::nullopt);
+  client_.set(kKey, "new");
+  EXPECT_EQ(client_.get(kKey), "new");
+}
+
+TEST_F(StaleValueTest, AnEvacuationDoesNotUndoANewerSetOrDelete) {
+  client_.set("deleted", "old");
+  store_remote(kKey, "old");
+  start_evacuation();
+  client_.execute({.opcode = Opcode::kSet, .key = kKey, .value = "new"});
+  client_.execute({.opcode = Opcode::kDelete, .key = "deleted"});
+  harness_.settle();
+  EXPECT_EQ(client_.get(kKey), "new");
+  EXPECT_EQ(client_.get("deleted"), std::nullopt);
+}
+
+TEST_F(StaleValueTest, AnEvacuationDoesNotUndoAFlush) {
+  store_remote(kKey, "old");
+  start_evacuation();
+  client_.flush();
+  harness_.settle();
+  EXPECT_EQ(client_.get(kKey), std::nullopt);
+}
+
+TEST_F(StaleValueTest, ALateAppendBuildsOnTheNewerValue) {
+  store_remote(kKey, "old");
+  Operation append{.opcode = Opcode::kAppend, .key = kKey, .value = "+"};
+  TestClient appender(harness_);
+  appender.start_batch({&append, 1});
+  ASSERT_FALSE(appender.resume_batch());
+  client_.set(kKey, "new");
+  ASSERT_TRUE(appender.resume_batch());
+  EXPECT_EQ(client_.get(kKey), "new+");
+}
+
+TEST_F(StaleValueTest, AGetDoesNotOvertakeAWaitingReplace) {
+  store_remote(kKey, "old");
+  std::array operations{Operation{.opcode = Opcode::kReplace, .key = kKey, .value = "new"},
+                        Operation{.opcode = Opcode::kGet, .key = kKey}};
+  client_.start_batch(operations);
+  ASSERT_FALSE(client_.resume_batch());
+  ASSERT_TRUE(client_.resume_batch());
+  EXPECT_EQ(client_.get_replies().at(1).value, "new");
+}
+
+TEST_F(StaleValueTest, KeysThatShareATagKeepTheirOwnValues) {
+  const auto [first, second] = find_colliding_keys();
+  client_.set(first, "first");
+  store_remote(second, "second");
+  ASSERT_TRUE(is_remote(first));
+  EXPECT_EQ(client_.get(first), "first");
+  EXPECT_EQ(client_.get(second), "second");
+  client_.set(second, "new");
+  EXPECT_EQ(client_.get(second), "new");
+  EXPECT_EQ(client_.get(first), std::nullopt);
+  client_.execute({.opcode = Opcode::kDelete, .key = second});
+  EXPECT_EQ(client_.get(second), std::nullopt);
+}
+
+TEST_F(StaleValueTest, AMutationThatCannotReadTheItemRemovesIt) {
+  const OperationOptions cas{.expected_cas = 1};
+  const OperationOptions touch{.new_expiry = 100};
+  for (const Operation& operation :
+       {Operation{.opcode = Opcode::kReplace}, Operation{.opcode = Opcode::kSet, .options = &cas},
+        Operation{.opcode = Opcode::kAppend}, Operation{.opcode = Opcode::kPrepend},
+        Operation{.opcode = Opcode::kIncrement}, Operation{.opcode = Opcode::kDecrement},
+        Operation{.opcode = Opcode::kTouch, .options = &touch},
+        Operation{.opcode = Opcode::kGet, .options = &touch}, Operation{.opcode = Opcode::kDelete}}) {
+    store_remote(kKey, "1");
+    set_suspect(true);
+    Operation keyed = operation;
+    keyed.key = kKey;
+    EXPECT_NE(client_.execute(keyed).status, Status::kOk);
+    set_suspect(false);
+    EXPECT_EQ(client_.get(kKey), std::nullopt) << static_cast<int>(operation.opcode);
+    client_.flush();
+  }
+}
+
+TEST_F(StaleValueTest, ItemsMissWithoutWaitingWhileTheirLenderIsUnusable) {
+  store_remote(kKey, "value");
+  set_suspect(true);
+  EXPECT_FALSE(is_remote(kKey));
+  set_suspect(false);
+  EXPECT_EQ(client_.get(kKey), "value");
+  for (const Incarnation lender : {1, 2}) harness_.get_lender(lender).set_lease_deadline(harness_.get_time());
+  EXPECT_EQ(client_.get(kKey), std::nullopt);
+}
+
+TEST_F(StaleValueTest, ASetThatIsTooLargeRemovesTheOldValue) {
+  store_remote(kKey, "old");
+  EXPECT_EQ(client_.set(kKey, std::string(kOptions.page_bytes, 'x')), Status::kTooLarge);
+  EXPECT_EQ(client_.get(kKey), std::nullopt);
+}
+
+TEST_F(StaleValueTest, EntriesOfADroppedSegmentAreSweptBeforeItsIdIsReused) {
+  for (int round = 0; round < 100; ++round) {
+    // Each round writes the same keys at the same offsets, first as an old and then as a new value.
+    client_.set(kKey, "old");
+    client_.set(kKey, "new");
+    EXPECT_EQ(client_.get(kKey), "new");
+    client_.flush();
+    harness_.settle();
+    EXPECT_EQ(harness_.get_usage().item_count, 0);
+  }
+}
+
+TEST_F(StaleValueTest, AReadOfAPageThatHasNewContentsIsNotTrusted) {
+  store_remote(kKey, "old");
+  Operation get{.opcode = Opcode::kGet, .key = kKey};
+  TestClient reader(harness_);
+  reader.start_batch({&get, 1});
+  ASSERT_FALSE(reader.resume_batch());
+  client_.flush();
+  store_remote(kKey, "new");
+  while (!reader.resume_batch()) {
+  }
+  EXPECT_EQ(reader.get_replies().at(0).value, "new");
+}
+
+TEST_F(StaleValueTest, ACorruptRemoteItemIsAMiss) {
+  const std::string value(200, 'v');
+  store_remote(kKey, value);
+  harness_.get_network().set_faults({.corruption_rate = 1});
+  for (int round = 0; round < 20; ++round) EXPECT_EQ(client_.get(kKey).value_or(value), value);
+  EXPECT_GT(harness_.get_counter(Counter::kChecksumFailures), 10);
+}
+
+TEST_F(StaleValueTest, AnItemKeepsItsCasTokenFlagsAndExpiryInEveryTier) {
+  const Reply stored = client_.execute(
+      {.opcode = Opcode::kSet, .client_flags = UINT32_MAX, .key = kKey, .value = "v", .expiry = 99});
+  write_filler(20);
+  ASSERT_TRUE(is_remote(kKey));
+  for (int count = 0; count < 2000; ++count) {
+    const Reply reply = client_.execute({.opcode = Opcode::kGet, .key = kKey});
+    ASSERT_EQ(std::tie(reply.cas, reply.client_flags, reply.expiry),
+              std::tie(stored.cas, stored.client_flags, stored.expiry));
+  }
+  EXPECT_FALSE(is_remote(kKey));
+}
+
+}  // namespace
+}  // namespace memtide
