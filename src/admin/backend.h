@@ -56,10 +56,11 @@ class AdminBackend {
   // A bounded history, oldest first.
   virtual std::vector<Trade> get_recent_trades() = 0;
 
-  // Takes back every page that is leased to another server.
-  virtual void recall_pages() = 0;
-  // A draining server lends nothing, and asks its borrowers to move their data and return its pages.
-  virtual void set_draining(bool is_draining) = 0;
+  // Takes back every page that is leased to another server. Returns their count.
+  virtual uint32_t recall_pages() = 0;
+  // Stops lending. Borrowers have `notice` to move their items; what remains then is recalled.
+  virtual void start_drain(Duration notice) = 0;
+  virtual void stop_drain() = 0;
   // Lets `tenant` hold `page_count` pages in total, from idle memory, for `duration`. 0 pages cancel it.
   virtual Result<> reserve_pages(const std::string& tenant, uint32_t page_count, Duration duration) = 0;
 };
