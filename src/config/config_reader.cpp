@@ -1,12 +1,10 @@
 // Reads and validates a configuration file.
 #include <absl/strings/ascii.h>
-#include <absl/strings/numbers.h>
 #include <fmt/format.h>
 #include <unistd.h>
 
 #include <algorithm>
 #include <array>
-#include <bit>
 #include <climits>
 #include <map>
 #include <thread>
@@ -16,6 +14,7 @@
 #include "config/config.h"
 #include "config/secrets.h"
 #include "config/table_reader.h"
+#include "config/value_parsers.h"
 
 namespace memtide {
 namespace {
@@ -43,37 +42,6 @@ Result<HostPort> parse_connect_address(const std::string& text) {
   if (address && is_wildcard(address->host))
     return make_error("no server can connect to the wildcard address {}", text);
   return address;
-}
-
-template <typename T>
-Result<T> parse_number(const std::string& text) {
-  T number{};
-  if constexpr (std::is_integral_v<T>) {
-    if (!absl::SimpleAtoi(text, &number))
-      return make_error(R"(expected a positive integer, but found "{}")", text);
-  } else if (!absl::SimpleAtod(text, &number)) {
-    return make_error(R"(expected a number, such as 1.5, but found "{}")", text);
-  }
-  return number;
-}
-
-// Returns a parser like `parse` that accepts only values from `min_text` to `max_text`.
-template <typename Parser>
-auto restrict_range(Parser parse, const std::string& min_text, const std::string& max_text) {
-  return [=](const std::string& text) -> decltype(parse(text)) {
-    auto value = parse(text);
-    if (!value || (*value >= *parse(min_text) && *value <= *parse(max_text))) return value;
-    return make_error("{} is out of range: expected {} to {}", text, min_text, max_text);
-  };
-}
-
-Result<uint32_t> parse_page_size(const std::string& text) {
-  return parse_size(text).and_then([&](uint64_t bytes) -> Result<uint32_t> {
-    if (std::has_single_bit(bytes) && bytes >= kMinPageBytes && bytes <= kMaxPageBytes)
-      return static_cast<uint32_t>(bytes);
-    return make_error("{} is not a power of two from {} to {}", text, format_size(kMinPageBytes),
-                      format_size(kMaxPageBytes));
-  });
 }
 
 std::string get_host_name() {
