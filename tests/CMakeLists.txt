@@ -1,2 +1,3 @@
 # One subdirectory for each component.
 add_subdirectory(cache)
+add_subdirectory(faults)

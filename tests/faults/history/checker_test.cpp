@@ -1,0 +1,260 @@
+#include <gmock/gmock.h>
+
+#include <algorithm>
+#include <random>
+
+#include "tests/faults/history/key_checker.h"
+#include "tests/faults/history/value_codec.h"
+
+namespace memtide::history {
+namespace {
+
+using ::testing::StartsWith;
+using enum Command;
+using enum Reply;
+
+constexpr Value kFirst{.digest = 11, .chunk_count = 1};
+constexpr Value kSecond{.digest = 22, .chunk_count = 1};
+constexpr Value kThird{.digest = 33, .chunk_count = 1};
+
+// Operations on a time line. Unless a test sets it, each has its own connection.
+class History {
+ public:
+  History& add_overlapping(int start_seconds, int end_seconds, Operation operation) {
+    operation.invoked_at = TimePoint(std::chrono::seconds(start_seconds));
+    operation.completed_at = TimePoint(std::chrono::seconds(end_seconds));
+    if (operation.connection_id == 0)
+      operation.connection_id = 1000 + static_cast<uint32_t>(operations_.size());
+    operations_.push_back(operation);
+    end_seconds_ = std::max(end_seconds_, end_seconds);
+    return *this;
+  }
+
+  // Starts after all earlier operations have completed.
+  History& add_next(const Operation& operation) {
+    return add_overlapping(end_seconds_ + 1, end_seconds_ + 2, operation);
+  }
+
+  bool is_linearizable() const {
+    KeyChecker checker;
+    std::vector<uint64_t> ids(operations_.size());
+    for (TimePoint now; now <= TimePoint(std::chrono::seconds(end_seconds_));
+         now += std::chrono::seconds(1)) {
+      for (size_t i = 0; i < operations_.size(); ++i) {
+        const Operation& operation = operations_[i];
+        if (operation.invoked_at == now) ids[i] = checker.record_invocation({.command = operation.command});
+        if (operation.completed_at == now && !checker.record_completion(ids[i], operation)) return false;
+      }
+    }
+    return true;
+  }
+
+ private:
+  std::vector<Operation> operations_;
+  int end_seconds_ = 0;
+};
+
+Operation make_write(Command command, Value value, Reply reply = kOk) {
+  return {.command = command, .reply = reply, .argument = value};
+}
+
+Operation make_hit(Value value) { return {.command = kGet, .reply = kOk, .observed = value}; }
+
+Operation make_gets(Value value, uint64_t cas_token) {
+  return {.command = kGets, .reply = kOk, .observed = value, .cas_token = cas_token};
+}
+
+Operation make_cas(Value value, Reply reply) {
+  return {.command = kCas, .reply = reply, .argument = value, .observed = kFirst, .cas_token = 7};
+}
+
+Operation make_increment(uint64_t delta, uint64_t result) {
+  return {.command = kIncrement, .reply = kOk, .argument = {delta}, .observed = {result}};
+}
+
+History start_with(Value value) { return History().add_next(make_write(kSet, value)); }
+
+TEST(KeyChecker, RejectsStaleAndUnwrittenValues) {
+  const History history = start_with(kFirst).add_next(make_write(kSet, kSecond));
+  EXPECT_TRUE(History(history).add_next(make_hit(kSecond)).is_linearizable());
+  EXPECT_FALSE(History(history).add_next(make_hit(kFirst)).is_linearizable());
+  EXPECT_FALSE(History(history).add_next(make_hit(kThird)).is_linearizable());
+  EXPECT_FALSE(History(history).add_next(make_hit({22, 1, /*flags=*/1})).is_linearizable());
+}
+
+TEST(KeyChecker, AcceptsValueAfterGetMiss) {
+  EXPECT_TRUE(start_with(kFirst).add_next({kGet, kAbsent}).add_next(make_hit(kFirst)).is_linearizable());
+}
+
+TEST(KeyChecker, RejectsResurrectionAfterRemovalOrReportedAbsence) {
+  std::vector<Operation> removals = {{kDelete, kOk},    {kDelete, kSuppressed}, {kFlushAll, kOk},
+                                     {kTouch, kOk, -1}, {kSet, kServerError},   make_write(kAdd, kSecond)};
+  for (const Command command :
+       {kGat, kGats, kReplace, kAppend, kPrepend, kCas, kIncrement, kDecrement, kTouch, kDelete}) {
+    removals.push_back({command, kAbsent});
+  }
+  for (const Operation& removal : removals) {
+    History history = start_with(kFirst).add_next(removal);
+    EXPECT_TRUE(history.is_linearizable()) << to_string(removal);
+    EXPECT_FALSE(history.add_next(make_hit(kFirst)).is_linearizable()) << to_string(removal);
+  }
+}
+
+TEST(KeyChecker, RejectsReportedPresenceOfDeletedItem) {
+  for (const Operation& operation :
+       {make_write(kReplace, kSecond), make_write(kAdd, kSecond, kExists), make_cas(kSecond, kExists),
+        Operation{kTouch, kOk}, Operation{kDelete, kOk}}) {
+    EXPECT_TRUE(start_with(kFirst).add_next(operation).is_linearizable()) << to_string(operation);
+    EXPECT_FALSE(start_with(kFirst).add_next({kDelete, kOk}).add_next(operation).is_linearizable());
+  }
+}
+
+TEST(KeyChecker, ConcurrentWritesTakeOneOrder) {
+  const History history = History()
+                              .add_overlapping(1, 4, make_write(kSet, kFirst))
+                              .add_overlapping(2, 3, make_write(kSet, kSecond));
+  EXPECT_TRUE(History(history).add_next(make_hit(kFirst)).is_linearizable());
+  EXPECT_TRUE(History(history).add_next(make_hit(kSecond)).is_linearizable());
+  EXPECT_FALSE(History(history).add_next(make_hit(kFirst)).add_next(make_hit(kSecond)).is_linearizable());
+}
+
+TEST(KeyChecker, RejectsLostIncrement) {
+  const History history = start_with({100}).add_overlapping(3, 6, make_increment(1, 101));
+  EXPECT_TRUE(History(history).add_overlapping(4, 5, make_increment(2, 103)).is_linearizable());
+  EXPECT_FALSE(History(history).add_overlapping(4, 5, make_increment(2, 102)).is_linearizable());
+}
+
+TEST(KeyChecker, RejectsLostConcatenation) {
+  const History history = start_with(kFirst)
+                              .add_overlapping(3, 6, make_write(kAppend, kSecond))
+                              .add_overlapping(4, 5, make_write(kPrepend, kThird, kSuppressed));
+  const Value appended = concatenate_values(kFirst, kSecond);
+  EXPECT_TRUE(History(history).add_next(make_hit(concatenate_values(kThird, appended))).is_linearizable());
+  EXPECT_FALSE(History(history).add_next(make_hit(concatenate_values(appended, kThird))).is_linearizable());
+  EXPECT_FALSE(History(history).add_next(make_hit(appended)).is_linearizable());
+}
+
+TEST(KeyChecker, AcceptsOneCasForEachToken) {
+  const History history =
+      start_with(kFirst).add_next(make_gets(kFirst, 7)).add_overlapping(5, 8, make_cas(kSecond, kOk));
+  EXPECT_TRUE(History(history).add_overlapping(6, 7, make_cas(kThird, kExists)).is_linearizable());
+  EXPECT_FALSE(History(history).add_overlapping(6, 7, make_cas(kThird, kOk)).is_linearizable());
+}
+
+TEST(KeyChecker, RejectsChangedCasToken) {
+  const History history = start_with(kFirst).add_next(make_gets(kFirst, 7));
+  EXPECT_FALSE(History(history).add_next(make_gets(kFirst, 8)).is_linearizable());
+  EXPECT_FALSE(History(history).add_next(make_cas(kSecond, kExists)).is_linearizable());
+}
+
+TEST(KeyChecker, RejectsReorderingWithinConnection) {
+  for (const uint32_t reader_connection : {1, 2}) {
+    const History history =
+        start_with(kFirst)
+            .add_overlapping(3, 6,
+                             {.command = kReplace, .reply = kOk, .connection_id = 1, .argument = kSecond})
+            .add_overlapping(4, 7, {.reply = kOk, .connection_id = reader_connection, .observed = kFirst});
+    EXPECT_EQ(history.is_linearizable(), reader_connection == 2);
+  }
+}
+
+TEST(KeyChecker, RejectsExpiredValue) {
+  const History history =
+      History().add_next({.command = kSet, .reply = kOk, .ttl_seconds = 5, .argument = kFirst});
+  EXPECT_TRUE(History(history).add_overlapping(7, 20, make_hit(kFirst)).is_linearizable());
+  EXPECT_FALSE(History(history).add_overlapping(9, 10, make_hit(kFirst)).is_linearizable());
+  EXPECT_TRUE(
+      History(history).add_next({kTouch, kOk}).add_overlapping(9, 10, make_hit(kFirst)).is_linearizable());
+}
+
+TEST(KeyChecker, LostWriteTakesEffectAtMostOnce) {
+  History history = start_with(kFirst).add_next(make_write(kSet, kSecond, kLost)).add_next(make_hit(kFirst));
+  EXPECT_TRUE(history.add_next(make_hit(kSecond)).is_linearizable());
+  EXPECT_FALSE(History(history).add_next(make_hit(kFirst)).is_linearizable());
+  EXPECT_FALSE(history.add_next(make_write(kSet, kThird)).add_next(make_hit(kSecond)).is_linearizable());
+}
+
+// Tries every permutation that respects real time.
+bool is_linearizable_by_brute_force(std::vector<Operation> operations, const ItemState& state) {
+  if (std::ranges::all_of(operations, [](const Operation& operation) { return operation.reply == kLost; })) {
+    return true;
+  }
+  for (size_t i = 0; i < operations.size(); ++i) {
+    std::vector<Operation> others = operations;
+    others.erase(others.begin() + static_cast<ptrdiff_t>(i));
+    const bool is_minimal = std::ranges::none_of(others, [&](const Operation& other) {
+      return other.reply != kLost && other.completed_at < operations[i].invoked_at;
+    });
+    for (const ItemState& next : apply_operation(state, operations[i])) {
+      if (is_minimal && is_linearizable_by_brute_force(others, next)) return true;
+    }
+  }
+  return false;
+}
+
+TEST(KeyChecker, AgreesWithBruteForce) {
+  constexpr int kHistoryCount = 5000;
+  std::mt19937 random(1);  // NOLINT(cert-msc32-c,cert-msc51-cpp)
+  int accepted_count = 0;
+  for (int round = 0; round < kHistoryCount; ++round) {
+    History history;
+    std::vector<Operation> operations;
+    for (int i = 0; i < 7; ++i) {
+      const Value value{.digest = random() % 3};
+      const std::array choices = {make_write(kSet, value),
+                                  make_write(kSet, value, kLost),
+                                  make_write(kAdd, value, kSuppressed),
+                                  make_write(kIncrement, {1}, kLost),
+                                  make_write(kSet, value),
+                                  make_hit(value),
+                                  make_increment(1, value.digest + 1),
+                                  Operation{kDelete, kAbsent}};
+      Operation operation = choices[random() % choices.size()];
+      // Invocations are at even times and completions at odd times, so that none coincide.
+      const auto start = static_cast<int>(2 * (random() % 8));
+      const auto end = start + 1 + static_cast<int>(2 * (random() % 4));
+      history.add_overlapping(start, end, operation);
+      operation.invoked_at = TimePoint(std::chrono::seconds(start));
+      operation.completed_at = TimePoint(std::chrono::seconds(end));
+      operations.push_back(operation);
+    }
+    const bool expected = is_linearizable_by_brute_force(operations, {});
+    ASSERT_EQ(history.is_linearizable(), expected) << "round " << round;
+    accepted_count += expected ? 1 : 0;
+  }
+  EXPECT_GT(accepted_count, kHistoryCount / 5);
+  EXPECT_LT(accepted_count, kHistoryCount * 4 / 5);
+}
+
+TEST(ValueCodec, DecodesConcatenatedChunksAndPaddedNumbers) {
+  std::string bytes;
+  append_chunk(bytes, {1, 2}, kFirst.digest, 45);
+  append_chunk(bytes, {1, 2}, kSecond.digest, 300);
+  EXPECT_EQ(decode_value(bytes, {1, 2}, 0), concatenate_values(kFirst, kSecond));
+  EXPECT_EQ(decode_value("99 ", {1, 2}, 5), (Value{99, 0, 5}));
+}
+
+TEST(ValueCodec, RejectsForeignValues) {
+  std::string bytes;
+  append_chunk(bytes, {1, 2}, kFirst.digest, 100);
+  EXPECT_THAT(decode_value(bytes, {0, 2}, 0).error(), StartsWith("foreign"));
+  EXPECT_THAT(decode_value(bytes, {1, 3}, 0).error(), StartsWith("foreign"));
+}
+
+TEST(ValueCodec, RejectsEveryBitFlipAndTruncation) {
+  std::string bytes;
+  append_chunk(bytes, {1, 2}, kFirst.digest, 61);
+  for (size_t offset = 0; offset < bytes.size(); ++offset) {
+    ASSERT_FALSE(decode_value(bytes.substr(0, offset), {1, 2}, 0)) << offset;
+    for (int bit = 0; bit < 8; ++bit) {
+      std::string corrupted = bytes;
+      corrupted[offset] = static_cast<char>(corrupted[offset] ^ (1 << bit));
+      const Result<Value> value = decode_value(corrupted, {1, 2}, 0);
+      ASSERT_FALSE(value) << offset;
+      EXPECT_THAT(value.error(), StartsWith("corrupt"));
+    }
+  }
+}
+
+}  // namespace
+}  // namespace memtide::history

@@ -1,0 +1,67 @@
+// Checks one key's history for linearizability while it is recorded, so memory does not grow with its length.
+//
+// The order of the calls is the real-time order: record an invocation before its request is sent, and a
+// completion after its reply has arrived. Operations of one connection must also take effect in request
+// order. The checker keeps every configuration that explains the history so far, and linearizes an operation
+// only when a completion requires it. Not thread-safe.
+#pragma once
+
+#include <cstdint>
+#include <string>
+#include <vector>
+
+#include "base/result.h"
+#include "tests/faults/history/model.h"
+
+namespace memtide::history {
+
+class KeyChecker {
+ public:
+  // Returns the id for record_completion.
+  uint64_t record_invocation(const Operation& operation);
+
+  // `operation` now has its reply. The error quotes the key's recent history. Operations that overlap a
+  // pending one are checked when that one completes. After an error, the key is no longer checked.
+  Result<> record_completion(uint64_t id, const Operation& operation);
+
+ private:
+  // Bit i stands for open_operations_[i].
+  using OperationMask = uint64_t;
+
+  struct Event {
+    uint64_t id = 0;
+    bool is_completion = false;
+    Operation operation;  // Of an invocation.
+  };
+
+  struct OpenOperation {
+    uint64_t id = 0;
+    Operation operation;
+    OperationMask predecessors = 0;  // Earlier open operations of the same connection.
+  };
+
+  struct Configuration {
+    ItemState state;
+    OperationMask linearized = 0;
+  };
+
+  Result<> open_operation(uint64_t id, const Operation& operation);
+  Result<> close_operation(uint64_t id);
+  std::vector<Configuration> linearize_through(OperationMask target) const;
+  // Does nothing if `configurations` has one that permits every history that `candidate` permits.
+  void insert_configuration(std::vector<Configuration>& configurations, const Configuration& candidate) const;
+  void release_operations(OperationMask operations);
+  std::string format_history() const;
+
+  uint64_t next_id_ = 0;
+  bool has_failed_ = false;
+  std::vector<Event> events_;  // Not yet checked, since the first one's reply is pending.
+  std::vector<OpenOperation> open_operations_;
+  OperationMask open_mask_ = 0;
+  OperationMask lost_mask_ = 0;  // These stay open until every configuration has linearized them.
+  std::vector<Configuration> configurations_{1};
+  std::vector<Operation> recent_operations_;  // A ring buffer, for error messages.
+  uint64_t closed_count_ = 0;
+};
+
+}  // namespace memtide::history

@@ -1,0 +1,138 @@
+// memtide-history: drives memcached endpoints and checks each key's history for linearizability.
+#include <CLI/CLI.hpp>
+#include <csignal>
+#include <deque>
+#include <iostream>
+#include <nlohmann/json.hpp>
+#include <thread>
+
+#include "base/units.h"
+#include "tests/faults/history/client.h"
+#include "tests/faults/history/stats_poller.h"
+#include "tests/faults/history/value_codec.h"
+
+namespace memtide::history {
+namespace {
+
+constexpr int kViolationExitCode = 1;
+constexpr int kErrorExitCode = 2;
+
+template <typename T>
+T get_value_or_throw(const std::string& option_name, Result<T> result) {
+  if (!result) throw CLI::ValidationError(option_name, result.error());
+  return std::move(*result);
+}
+
+void add_duration_option(CLI::App& app, const std::string& name, Duration& duration,
+                         const std::string& help) {
+  app.add_option_function<std::string>(
+         name,
+         [&duration, name](const std::string& text) {
+           duration = get_value_or_throw(name, parse_duration(text));
+         },
+         help)
+      ->default_str(format_duration(duration));
+}
+
+void add_options(CLI::App& app, Options& options) {
+  app.option_defaults()->always_capture_default();
+  app.add_option_function<std::vector<std::string>>(
+         "endpoints",
+         [&options](const std::vector<std::string>& texts) {
+           for (const std::string& text : texts) {
+             options.endpoints.push_back(get_value_or_throw("endpoints", parse_host_port(text)));
+           }
+         },
+         "HOST:PORT of each tenant. All tenants get the same key names")
+      ->required();
+  app.add_flag_callback(
+      "--cache-aside", [&options] { options.mix = Mix::kCacheAside; },
+      "Send uniform gets and set each missed key, instead of racing with every command");
+  app.add_option("--seed", options.seed, "Seed of the requests");
+  app.add_option("--clients", options.client_count, "Connections to each tenant")->check(CLI::Range(1, 64));
+  app.add_option("--pipeline", options.pipeline_depth, "Requests in each batch")->check(CLI::Range(1, 256));
+  app.add_option("--keys", options.key_count, "Keys of each tenant. Choose enough to exceed its local memory")
+      ->check(CLI::Range(100, 10'000'000));
+  app.add_option("--value-bytes", options.value_bytes, "Mean value size")
+      ->check(CLI::Range(kMinChunkBytes, 500'000U));
+  app.add_option("--filler-percent", options.filler_percent,
+                 "Share of unrecorded sets, which push recorded items to remote pages")
+      ->check(CLI::Range(0, 90));
+  app.add_option("--write-percent", options.write_percent, "Share of sets and deletes, with --cache-aside")
+      ->check(CLI::Range(0, 100));
+  app.add_option("--rate", options.rate,
+                 "Requests per second to each tenant, with latency counted from the schedule. 0 is unlimited")
+      ->check(CLI::NonNegativeNumber);
+  app.add_flag("!--no-ttls", options.uses_ttls, "Send no positive TTL. Required if server clocks step back");
+  add_duration_option(app, "--duration", options.duration, "Length of the run. SIGTERM ends it early");
+  add_duration_option(app, "--flush-interval", options.flush_interval,
+                      "Time between flush_all commands, which EMPTY the tenant. 0 sends none");
+  add_duration_option(app, "--reply-timeout", options.reply_timeout,
+                      "A connection is closed after this time");
+  add_duration_option(app, "--report-interval", options.report_interval, "Time between output lines");
+}
+
+// Prints one line for each interval until the duration has passed or one of `signals` arrives.
+void print_intervals(const Options& options, const sigset_t& signals, Report& report) {
+  const int64_t nanoseconds = options.report_interval / std::chrono::nanoseconds(1);
+  const timespec interval{.tv_sec = nanoseconds / 1'000'000'000, .tv_nsec = nanoseconds % 1'000'000'000};
+  const TimePoint deadline = Clock::now() + options.duration;
+  while (Clock::now() < deadline && sigtimedwait(&signals, nullptr, &interval) < 0) {
+    std::cout << report.take_interval() << '\n' << std::flush;
+  }
+}
+
+void run_clients(const Options& options, Report& report) {
+  sigset_t signals;
+  sigemptyset(&signals);
+  sigaddset(&signals, SIGINT);
+  sigaddset(&signals, SIGTERM);
+  pthread_sigmask(SIG_BLOCK, &signals, nullptr);
+
+  std::deque<TenantHistory> histories;
+  std::vector<std::jthread> threads;
+  for (const HostPort& endpoint : options.endpoints) {
+    TenantHistory& history =
+        histories.emplace_back(static_cast<uint32_t>(histories.size()), options.key_count);
+    for (uint32_t index = 0; index < options.client_count; ++index) {
+      threads.emplace_back([&, index](const std::stop_token& stop_token) {
+        Client(options, history, report, index).run_until_stopped(stop_token);
+      });
+    }
+    threads.emplace_back(poll_stats, endpoint, options.report_interval, std::ref(report));
+  }
+  print_intervals(options, signals, report);
+  for (std::jthread& thread : threads) thread.request_stop();
+}
+
+int run_recorder(int argument_count, char** arguments) {
+  CLI::App app(
+      "Records requests and replies, and checks each key's history for linearizability. Prints a JSON line "
+      "for "
+      "each interval and one with the totals. Exits with 1 on a violation, and with 2 if no get hit.");
+  Options options{.key_prefix = fmt::format("{:08x}:", std::random_device()())};
+  add_options(app, options);
+  try {
+    app.parse(argument_count, arguments);
+  } catch (const CLI::ParseError& error) {
+    return app.exit(error) == 0 ? 0 : kErrorExitCode;
+  }
+  Report report;
+  run_clients(options, report);
+  std::cout << report.take_interval() << '\n';
+  const nlohmann::json summary = report.get_summary();
+  std::cout << summary << '\n';
+  for (const nlohmann::json& violation : summary["violations"])
+    std::cerr << violation.get<std::string>() << '\n';
+  if (!summary["violations"].empty()) return kViolationExitCode;
+  if (summary["totals"].value("hits", uint64_t{0}) > 0) return 0;
+  std::cerr << "no get hit, so the run checked nothing\n";
+  return kErrorExitCode;
+}
+
+}  // namespace
+}  // namespace memtide::history
+
+int main(int argument_count, char** arguments) {  // NOLINT(bugprone-exception-escape)
+  return memtide::history::run_recorder(argument_count, arguments);
+}

@@ -1,0 +1,36 @@
+// The sequential specification of one cache key, written from the memcached protocol and not from the server.
+//
+// An item may be evicted at any time, so a report of absence is always legal. After a get's miss the value
+// may be seen again. After any other command's report of absence it may not. Every reply that is legal for an
+// absent item is also legal for a present one, so eviction needs no transition of its own.
+#pragma once
+
+#include <absl/container/inlined_vector.h>
+
+#include <chrono>
+
+#include "tests/faults/history/operation.h"
+
+namespace memtide::history {
+
+// Servers count expiry in whole seconds, on a clock that they may read once a second.
+inline constexpr auto kExpiryTolerance = std::chrono::milliseconds(1500);
+
+struct ItemState {
+  Value value;
+  uint64_t cas_token = 0;  // 0 until a reply has shown this version's token.
+  // An operation that is invoked later must not find the item. The default means absent.
+  TimePoint visible_until = TimePoint::min();
+
+  bool operator==(const ItemState&) const = default;
+};
+
+using ItemStates = absl::InlinedVector<ItemState, 2>;
+
+// The states that can follow `state`. Empty if the operation's reply is illegal in `state`.
+ItemStates apply_operation(const ItemState& state, const Operation& operation);
+
+// False if the operation is legal in every state and leaves the set of legal replies unchanged.
+bool constrains_history(const Operation& operation);
+
+}  // namespace memtide::history

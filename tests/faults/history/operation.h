@@ -1,0 +1,79 @@
+// One recorded request and its reply, for one key.
+#pragma once
+
+#include <cstdint>
+#include <string>
+#include <string_view>
+
+#include "base/clock.h"
+
+namespace memtide::history {
+
+enum class Command : uint8_t {
+  kGet,
+  kGets,
+  kGat,
+  kGats,
+  kSet,
+  kAdd,
+  kReplace,
+  kAppend,
+  kPrepend,
+  kCas,
+  kIncrement,
+  kDecrement,
+  kTouch,
+  kDelete,
+  kFlushAll,
+};
+
+enum class Reply : uint8_t {
+  kPending,
+  kOk,           // A value, a number, STORED, TOUCHED, DELETED or OK.
+  kAbsent,       // A miss, NOT_FOUND, or NOT_STORED for any command but add.
+  kExists,       // EXISTS, or NOT_STORED for add.
+  kServerError,  // SERVER_ERROR.
+  kSuppressed,   // Sent with noreply, and a later request on the connection was answered.
+  kLost,         // The connection failed. The operation may take effect at any later time, or never.
+};
+
+// The identity of an item's bytes and flags. It is a number, or a sequence of chunks with unique ids.
+struct Value {
+  uint64_t digest = 0;       // The number, or a polynomial hash of the chunk ids.
+  uint32_t chunk_count = 0;  // 0 for a number.
+  uint32_t flags = 0;
+
+  bool operator==(const Value&) const = default;
+};
+
+// The result has the flags of `first`.
+Value concatenate_values(const Value& first, const Value& second);
+
+struct Operation {
+  Command command = Command::kGet;
+  Reply reply = Reply::kPending;
+  int32_t ttl_seconds = 0;
+  uint32_t connection_id = 0;
+  Value argument;  // The value to write. For incr and decr, `digest` is the delta.
+  // The value or number in the reply. For cas, the value that came with `cas_token`.
+  Value observed;
+  uint64_t cas_token = 0;  // Returned by gets and gats, or sent by cas.
+  TimePoint invoked_at;
+  TimePoint completed_at;
+};
+
+// The command's name in the text protocol.
+std::string_view to_string(Command command);
+std::string to_string(const Operation& operation);
+
+inline bool is_retrieval(Command command) { return command <= Command::kGats; }
+inline bool is_plain_read(Command command) { return command <= Command::kGets; }
+inline bool is_storage(Command command) { return command >= Command::kSet && command <= Command::kCas; }
+inline bool is_arithmetic(Command command) {
+  return command == Command::kIncrement || command == Command::kDecrement;
+}
+inline bool returns_cas_token(Command command) {
+  return command == Command::kGets || command == Command::kGats;
+}
+
+}  // namespace memtide::history

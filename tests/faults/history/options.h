@@ -1,0 +1,35 @@
+// The settings of one recorder run. main.cpp describes each of them.
+#pragma once
+
+#include <chrono>
+#include <cstdint>
+#include <string>
+#include <vector>
+
+#include "base/address.h"
+#include "base/clock.h"
+
+namespace memtide::history {
+
+enum class Mix : uint8_t { kRaces, kCacheAside };
+
+struct Options {
+  std::vector<HostPort> endpoints;
+  Mix mix = Mix::kRaces;
+  uint64_t seed = 1;
+  std::string key_prefix;  // Differs between runs, since the checker assumes that each key starts absent.
+  uint32_t client_count = 4;
+  uint32_t pipeline_depth = 16;
+  uint32_t key_count = 20'000;
+  uint32_t value_bytes = 400;
+  uint32_t filler_percent = 10;
+  uint32_t write_percent = 0;
+  double rate = 0;
+  bool uses_ttls = true;
+  Duration duration = std::chrono::seconds(10);
+  Duration flush_interval{};
+  Duration reply_timeout = std::chrono::seconds(30);
+  Duration report_interval = std::chrono::seconds(1);
+};
+
+}  // namespace memtide::history

@@ -1,0 +1,119 @@
+#include "tests/faults/history/workload.h"
+
+#include "base/hash.h"
+#include "base/types.h"
+#include "tests/faults/history/value_codec.h"
+
+namespace memtide::history {
+namespace {
+
+// In the order of Command. A key that holds a number gets incr and decr in place of append and prepend.
+constexpr std::array kCommandWeights = {24, 14, 3, 2, 17, 6, 5, 5, 5, 10, 0, 0, 4, 3};
+
+constexpr uint32_t kNumberKeyStride = 4;
+// These keys are seldom written, so that they live long enough to be promoted, compacted and to expire.
+constexpr uint32_t kReadMostlyKeyStride = 7;
+constexpr uint32_t kFillerKeyCount = 256;
+constexpr uint32_t kOversizedBytes = 2 * kMiB;
+constexpr uint32_t kMaxDelta = 1'000'000;
+constexpr int kNumberShift = 8;  // Keeps numbers far from overflow.
+
+}  // namespace
+
+Workload::Workload(const Options& options, TenantHistory& history, uint32_t client_index)
+    : options_(options),
+      history_(history),
+      random_(hash_integer(client_index, hash_integer(history.get_tenant_index(), options.seed))),
+      command_distribution_(kCommandWeights.begin(), kCommandWeights.end()) {
+  if (client_index == 0 && options.flush_interval > Duration::zero()) {
+    next_flush_ = Clock::now() + options.flush_interval;
+  }
+}
+
+std::vector<Request> Workload::make_batch() {
+  std::vector<Request> batch;
+  batch.reserve(missed_keys_.size() + options_.pipeline_depth);
+  for (const uint32_t key_index : missed_keys_) batch.push_back(make_request(Command::kSet, key_index));
+  missed_keys_.clear();
+  for (uint32_t i = 0; i < options_.pipeline_depth; ++i) {
+    batch.push_back(options_.mix == Mix::kRaces ? make_racing_request(batch) : make_cache_aside_request());
+  }
+  return batch;
+}
+
+void Workload::report_miss(uint32_t key_index) {
+  if (options_.mix == Mix::kCacheAside) missed_keys_.push_back(key_index);
+}
+
+bool Workload::draw_percent(double percent) { return std::bernoulli_distribution(percent / 100)(random_); }
+
+uint32_t Workload::draw_below(uint32_t limit) { return static_cast<uint32_t>(random_() % limit); }
+
+uint32_t Workload::draw_racing_key(const std::vector<Request>& batch) {
+  if (draw_percent(15)) return history_.get_contended_key(random_());
+  if (!batch.empty() && batch.back().key_index < options_.key_count && draw_percent(10)) {
+    return batch.back().key_index;
+  }
+  const uint32_t key_index = draw_below(options_.key_count);
+  history_.get_contended_key(random_()) = key_index;
+  return key_index;
+}
+
+int32_t Workload::draw_ttl() {
+  if (draw_percent(1)) return -1;
+  if (!options_.uses_ttls || draw_percent(70)) return 0;
+  return draw_percent(30) ? 1 : 3600;
+}
+
+Request Workload::make_request(Command command, uint32_t key_index) {
+  Request request{.operation = {.command = command}, .key_index = key_index};
+  Value& argument = request.operation.argument;
+  if (is_arithmetic(command)) argument.digest = 1 + draw_below(kMaxDelta);
+  if (!is_storage(command)) return request;
+  argument = {.digest = random_() >> kNumberShift, .flags = static_cast<uint32_t>(random_())};
+  if (options_.mix == Mix::kRaces && key_index % kNumberKeyStride == 0) return request;
+  argument.chunk_count = 1;
+  request.chunk_bytes = options_.value_bytes;
+  if (options_.mix == Mix::kRaces) {
+    const bool is_concatenation = command == Command::kAppend || command == Command::kPrepend;
+    request.chunk_bytes = kMinChunkBytes + draw_below(is_concatenation ? 32 : 2 * options_.value_bytes);
+  }
+  return request;
+}
+
+Request Workload::make_racing_request(const std::vector<Request>& batch) {
+  if (next_flush_ != TimePoint::max() && draw_percent(1) && Clock::now() >= next_flush_) {
+    next_flush_ = Clock::now() + options_.flush_interval;
+    return {.operation = {.command = Command::kFlushAll}, .is_noreply = draw_percent(50)};
+  }
+  if (draw_percent(options_.filler_percent)) {
+    Request filler = make_request(Command::kSet, options_.key_count + draw_below(kFillerKeyCount));
+    filler.is_noreply = true;
+    return filler;
+  }
+  const uint32_t key_index = draw_racing_key(batch);
+  auto command = static_cast<Command>(command_distribution_(random_));
+  if (key_index % kReadMostlyKeyStride == 1 && draw_percent(90)) command = Command::kGets;
+  if (key_index % kNumberKeyStride == 0) {
+    if (command == Command::kAppend) command = Command::kIncrement;
+    if (command == Command::kPrepend) command = Command::kDecrement;
+  }
+  Request request = make_request(command, key_index);
+  if (!is_plain_read(command)) request.operation.ttl_seconds = draw_ttl();
+  if (command == Command::kSet && request.chunk_bytes > 0 && draw_percent(0.02)) {
+    request.chunk_bytes = kOversizedBytes;
+    request.is_oversized = true;
+  }
+  request.is_noreply = !is_retrieval(command) && !request.is_oversized && draw_percent(15);
+  request.extends_previous = is_plain_read(command) && !batch.empty() &&
+                             batch.back().operation.command == command && draw_percent(70);
+  return request;
+}
+
+Request Workload::make_cache_aside_request() {
+  Command command = Command::kGet;
+  if (draw_percent(options_.write_percent)) command = draw_percent(90) ? Command::kSet : Command::kDelete;
+  return make_request(command, draw_below(options_.key_count));
+}
+
+}  // namespace memtide::history

@@ -1,0 +1,47 @@
+// Chooses one client's requests. Not thread-safe.
+#pragma once
+
+#include <random>
+#include <vector>
+
+#include "tests/faults/history/options.h"
+#include "tests/faults/history/tenant_history.h"
+
+namespace memtide::history {
+
+struct Request {
+  Operation operation;
+  uint32_t key_index = 0;    // From Options::key_count upward, a filler key, which is not recorded.
+  uint32_t chunk_bytes = 0;  // Of a storage command. 0 sends a number.
+  bool is_noreply = false;
+  bool is_oversized = false;       // The server is expected to refuse the value.
+  bool extends_previous = false;   // A further key of the previous request's retrieval command.
+  std::vector<uint64_t> ids = {};  // From record_invocation: one, or one for each key of a flush_all.
+};
+
+class Workload {
+ public:
+  Workload(const Options& options, TenantHistory& history, uint32_t client_index);
+
+  std::vector<Request> make_batch();
+  // In the cache-aside mix, the next batch sets the key.
+  void report_miss(uint32_t key_index);
+
+ private:
+  bool draw_percent(double percent);
+  uint32_t draw_below(uint32_t limit);
+  uint32_t draw_racing_key(const std::vector<Request>& batch);
+  int32_t draw_ttl();
+  Request make_request(Command command, uint32_t key_index);
+  Request make_racing_request(const std::vector<Request>& batch);
+  Request make_cache_aside_request();
+
+  const Options& options_;
+  TenantHistory& history_;
+  std::mt19937_64 random_;
+  std::discrete_distribution<int> command_distribution_;
+  TimePoint next_flush_ = TimePoint::max();
+  std::vector<uint32_t> missed_keys_;
+};
+
+}  // namespace memtide::history
