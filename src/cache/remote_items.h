@@ -20,6 +20,8 @@ class RemoteItems {
     if (!reads_.empty()) discard_reads();
   }
 
+  size_t get_byte_count() const { return total_bytes_; }
+
   // The remaining methods are for the cache.
 
   // Starts the next round trip: discards the earlier results.

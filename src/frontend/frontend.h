@@ -10,7 +10,8 @@
 
 #include "base/result.h"
 #include "cache/cache.h"
-#include "frontend/endpoint_options.h"
+#include "config/config.h"
+#include "frontend/connection_counters.h"
 #include "transport/page_io.h"
 
 namespace boost::asio {
@@ -30,9 +31,9 @@ class TenantEndpoint {
   // refers to the cache.
   virtual ~TenantEndpoint() = default;
 
-  // Applies `options`, or changes nothing and returns an error. Open connections stay, unless the new
+  // Applies `config`, or changes nothing and returns an error. Open connections stay, unless the new
   // allow list or the new credentials exclude them.
-  virtual Result<> update_options(const EndpointOptions& options) = 0;
+  virtual Result<> update_config(const TenantConfig& config) = 0;
 
   virtual uint16_t get_port() const = 0;
   virtual ConnectionCounters get_counters() const = 0;
@@ -40,15 +41,16 @@ class TenantEndpoint {
 
 class Frontend {
  public:
-  // Starts `worker_count` threads. Each cache's CacheOptions::worker_count must be at least that.
-  Frontend(uint32_t worker_count, const PageReaderFactory& make_page_reader);
+  // Starts `node.worker_threads` workers. Each cache's CacheOptions::worker_count must be at least that.
+  // Raises the process's limit on file descriptors as far as it may.
+  Frontend(const NodeConfig& node, const PageReaderFactory& make_page_reader);
   // Requires that all endpoints have been destroyed.
   ~Frontend();
   Frontend(const Frontend&) = delete;
   Frontend& operator=(const Frontend&) = delete;
 
-  // Starts to serve `cache`. Fails if the address cannot be bound or a network cannot be parsed.
-  Result<std::unique_ptr<TenantEndpoint>> open_endpoint(const EndpointOptions& options,
+  // Starts to serve `cache`. Fails if the address cannot be bound. Port 0 selects a free port.
+  Result<std::unique_ptr<TenantEndpoint>> open_endpoint(const TenantConfig& config,
                                                         std::shared_ptr<Cache> cache);
 
  private:

@@ -1,0 +1,22 @@
+// A snapshot of one tenant's client connections, for `stats` and the admin interface.
+#pragma once
+
+#include <cstdint>
+
+namespace memtide {
+
+// Cumulative, except for the first two members.
+struct ConnectionCounters {
+  uint64_t open_connections = 0;
+  uint64_t buffered_bytes = 0;
+  uint64_t accepted_connections = 0;
+  uint64_t rejected_connections = 0;  // Over max_connections, or over the tenant's share of descriptors.
+  uint64_t denied_connections = 0;    // Not in the allow list.
+  uint64_t evicted_connections = 0;   // Closed because of max_buffered_bytes.
+  uint64_t authentication_commands = 0;
+  uint64_t authentication_failures = 0;
+  uint64_t bytes_read = 0;
+  uint64_t bytes_written = 0;
+};
+
+}  // namespace memtide

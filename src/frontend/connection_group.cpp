@@ -1,0 +1,199 @@
+#include "frontend/connection_group.h"
+
+#include <chrono>
+#include <utility>
+
+#include "frontend/worker.h"
+
+namespace memtide {
+namespace {
+
+using std::chrono_literals::operator""ms;
+
+constexpr Duration kStallTimeout = 1000ms;
+constexpr Duration kStallCheckInterval = 250ms;
+constexpr Duration kRetryInterval = 1ms;
+
+constexpr uint64_t kScarcityEighths = 4;
+constexpr uint64_t kEvictionEighths = 7;
+
+// The cost (see Connection::run_turn) after which the worker turns to other tenants.
+constexpr size_t kMaxCostPerRound = 2048;
+
+}  // namespace
+
+ConnectionGroup::Entry::Entry(ConnectionGroup& owner, std::unique_ptr<ClientSocket> socket)
+    : group(owner),
+      connection(std::move(socket), owner.context_, [this] { group.resume_connection(*this); }) {}
+
+ConnectionGroup::ConnectionGroup(Worker& worker, TenantState& tenant,
+                                 std::shared_ptr<const AccessPolicy> policy)
+    : worker_(worker),
+      context_{tenant, std::move(policy), worker.get_index(), worker.get_page_reader(), worker.get_batch()},
+      stall_timer_(worker.get_io_context()),
+      retry_timer_(worker.get_io_context()) {}
+
+void ConnectionGroup::add_connection(std::unique_ptr<ClientSocket> socket) {
+  const int descriptor = socket->get_descriptor();
+  Entry& entry = entries_.emplace_front(*this, std::move(socket));
+  entry.position = entries_.begin();
+  if (!worker_.watch_socket(descriptor, entry)) {
+    close_connection(entry);
+  }
+}
+
+void ConnectionGroup::handle_events(Entry& entry, uint32_t events) {
+  entry.connection.record_events(events);
+  schedule_connection(entry);
+}
+
+bool ConnectionGroup::run_connections() {
+  for (size_t cost = 0; cost < kMaxCostPerRound && !runnable_entries_.empty();) {
+    Entry& entry = runnable_entries_.front();
+    runnable_entries_.pop_front();
+    cost += run_connection(entry);
+  }
+  return !runnable_entries_.empty();
+}
+
+void ConnectionGroup::update_policy(std::shared_ptr<const AccessPolicy> policy) {
+  context_.policy = std::move(policy);
+  close_connections_if([](const Connection& connection) { return connection.is_excluded(); });
+}
+
+void ConnectionGroup::close_connections(std::function<void()> on_closed) {
+  close_connections_if([](const Connection&) { return true; });
+  if (entries_.empty()) {
+    on_closed();
+  } else {
+    on_closed_ = std::move(on_closed);
+  }
+}
+
+void ConnectionGroup::schedule_connection(Entry& entry) {
+  if (!entry.is_linked() && entry.connection.is_runnable()) {
+    runnable_entries_.push_back(entry);
+    worker_.schedule_group(*this);
+  }
+}
+
+void ConnectionGroup::resume_connection(Entry& entry) {
+  worker_.record_resumption();
+  if (!entry.connection.is_closed()) {
+    schedule_connection(entry);
+    return;
+  }
+  close_connection(entry);
+  if (entries_.empty() && on_closed_) {
+    std::exchange(on_closed_, nullptr)();
+  }
+}
+
+size_t ConnectionGroup::run_connection(Entry& entry) {
+  Connection& connection = entry.connection;
+  const bool is_scarce = exceeds_buffer_bound(kScarcityEighths);
+  const size_t previous_bytes = entry.accounted_bytes;
+  if (is_scarce && previous_bytes == 0) {
+    deferred_entries_.push_back(entry);
+    arm_retry_timer();
+    return 1;
+  }
+  const size_t cost = connection.run_turn(worker_.get_buffers(), Clock::now(), is_scarce);
+  if (connection.is_awaiting_remote()) {
+    worker_.record_suspension();
+  }
+  account_buffers(entry);
+  if (entry.accounted_bytes > previous_bytes) {
+    arm_stall_timer();
+    if (exceeds_buffer_bound(kEvictionEighths)) {
+      record_eviction();
+      connection.close();
+    }
+  }
+  if (connection.is_closed()) {
+    close_connection(entry);
+  } else if (connection.is_runnable()) {
+    runnable_entries_.push_back(entry);
+  }
+  return cost;
+}
+
+void ConnectionGroup::account_buffers(Entry& entry) {
+  const size_t buffered_bytes = entry.connection.get_buffered_bytes();
+  if (buffered_bytes != entry.accounted_bytes) {
+    context_.get_counters().buffered_bytes.add(buffered_bytes - entry.accounted_bytes);
+    entry.accounted_bytes = buffered_bytes;
+  }
+}
+
+void ConnectionGroup::close_connection(Entry& entry) {
+  entry.connection.close();
+  account_buffers(entry);
+  if (!entry.connection.is_awaiting_remote()) {
+    context_.get_counters().buffered_bytes.add(-entry.accounted_bytes);
+    entries_.erase(entry.position);
+  }
+}
+
+void ConnectionGroup::close_connections_if(const std::function<bool(const Connection&)>& predicate) {
+  for (auto position = entries_.begin(); position != entries_.end();) {
+    Entry& entry = *position++;
+    if (!entry.connection.is_closed() && predicate(entry.connection)) {
+      close_connection(entry);
+    }
+  }
+}
+
+// A worker that holds less than its share of one eighth of the bound does not read the other workers'
+// counters. Such workers together hold at most the eighth above kEvictionEighths.
+bool ConnectionGroup::exceeds_buffer_bound(uint64_t eighth_count) const {
+  const uint64_t eighth_bytes = context_.policy->get_config().max_buffered_bytes / 8;
+  const uint64_t own_bytes = context_.get_counters().buffered_bytes.get_value();
+  return own_bytes * context_.tenant.worker_counters.size() > eighth_bytes &&
+         context_.tenant.get_buffered_bytes() > eighth_count * eighth_bytes;
+}
+
+void ConnectionGroup::record_eviction() { context_.get_counters().evicted_connections.add(1); }
+
+void ConnectionGroup::arm_stall_timer() {
+  if (std::exchange(is_stall_timer_armed_, true)) {
+    return;
+  }
+  stall_timer_.expires_after(kStallCheckInterval);
+  stall_timer_.async_wait([this, lifetime = weak_from_this()](const boost::system::error_code&) {
+    if (lifetime.expired()) {
+      return;
+    }
+    is_stall_timer_armed_ = false;
+    if (exceeds_buffer_bound(kScarcityEighths)) {
+      close_connections_if([this, deadline = Clock::now() - kStallTimeout](const Connection& connection) {
+        const bool is_stalled =
+            connection.get_buffered_bytes() > 0 && connection.get_progress_time() < deadline;
+        if (is_stalled) {
+          record_eviction();
+        }
+        return is_stalled;
+      });
+    }
+    if (context_.get_counters().buffered_bytes.get_value() > 0) {
+      arm_stall_timer();
+    }
+  });
+}
+
+void ConnectionGroup::arm_retry_timer() {
+  if (std::exchange(is_retry_timer_armed_, true)) {
+    return;
+  }
+  retry_timer_.expires_after(kRetryInterval);
+  retry_timer_.async_wait([this, lifetime = weak_from_this()](const boost::system::error_code&) {
+    if (lifetime.expired()) {
+      return;
+    }
+    is_retry_timer_armed_ = false;
+    runnable_entries_.splice(runnable_entries_.begin(), deferred_entries_);
+    worker_.schedule_group(*this);
+  });
+}
+
+}  // namespace memtide

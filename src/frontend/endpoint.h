@@ -1,0 +1,63 @@
+// The implementation of TenantEndpoint. It accepts connections on the acceptor thread, admits or refuses
+// them, and gives each to the worker that has the fewest of this tenant's.
+#pragma once
+
+#include <atomic>
+#include <boost/asio/io_context.hpp>
+#include <boost/asio/ip/tcp.hpp>
+#include <boost/asio/steady_timer.hpp>
+#include <memory>
+#include <vector>
+
+#include "frontend/frontend.h"
+#include "frontend/worker.h"
+
+namespace memtide {
+
+// What the endpoints of a Frontend share.
+struct EndpointResources {
+  boost::asio::io_context acceptor_context{1};
+  std::vector<std::unique_ptr<Worker>> workers;
+  uint32_t page_bytes = 0;
+  uint32_t descriptor_budget = 0;  // For the client connections of all tenants.
+  std::atomic<uint32_t> open_connections{0};
+  size_t next_worker_index = 0;  // Breaks ties between workers. Used on the acceptor thread.
+};
+
+class Endpoint final : public TenantEndpoint {
+ public:
+  // Listens once update_config has succeeded.
+  Endpoint(EndpointResources& resources, const TenantConfig& config, std::shared_ptr<Cache> cache);
+  ~Endpoint() override;
+  Endpoint(const Endpoint&) = delete;
+  Endpoint& operator=(const Endpoint&) = delete;
+
+  Result<> update_config(const TenantConfig& config) override;
+  uint16_t get_port() const override { return port_; }
+  ConnectionCounters get_counters() const override { return tenant_.get_connection_counters(); }
+
+ private:
+  using Tcp = boost::asio::ip::tcp;
+
+  // Replaced when the address changes. Its pending handlers then find their weak_ptr expired.
+  struct Listener {
+    Tcp::acceptor acceptor;
+    boost::asio::steady_timer backoff_timer;
+  };
+
+  // These run on the acceptor thread.
+  Result<> listen_on(const Tcp::endpoint& address);
+  Result<> move_listener(const Tcp::endpoint& address);
+  void accept_next_connection();
+  void admit_connection(Tcp::socket socket);
+  size_t select_worker();
+
+  EndpointResources& resources_;
+  TenantState tenant_;
+  std::vector<std::shared_ptr<ConnectionGroup>> groups_;  // One per worker, and used on its thread.
+  std::shared_ptr<const AccessPolicy> policy_;
+  std::shared_ptr<Listener> listener_;
+  std::atomic<uint16_t> port_{0};
+};
+
+}  // namespace memtide

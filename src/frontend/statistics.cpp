@@ -1,0 +1,194 @@
+#include "frontend/statistics.h"
+
+#include <fmt/format.h>
+#include <sys/resource.h>
+#include <unistd.h>
+
+#include <ctime>
+#include <string>
+#include <utility>
+
+namespace memtide {
+namespace {
+
+// The cache has no slab classes. The per-class groups describe it as the single class 1.
+class StatisticsCollector {
+ public:
+  StatisticsCollector(const TenantState& tenant, const TenantConfig& config,
+                      std::vector<Statistic>& statistics)
+      : tenant_(tenant),
+        config_(config),
+        counters_(tenant.get_client_counters()),
+        usage_(tenant.cache->get_usage(Clock::now())),
+        statistics_(statistics) {}
+
+  void add_general_group() {
+    add_process_statistics();
+    add_connection_statistics();
+    add_command_statistics();
+    add_statistic("limit_maxbytes", config_.size_bytes);
+    add_statistic("bytes", usage_.live_bytes);
+    add_statistic("curr_items", usage_.item_count);
+    add_counter("total_items", Counter::kStoredItems);
+    add_counter("evictions", Counter::kEvictedItems);
+    add_counter("reclaimed", Counter::kExpiredItems);
+    add_statistic("memtide_version", MEMTIDE_PRODUCT_VERSION);
+    add_statistic("memtide_local_bytes", to_bytes(usage_.local_pages));
+    add_statistic("memtide_remote_bytes", to_bytes(usage_.remote_pages));
+    add_counter("memtide_remote_hits", Counter::kRemoteHits);
+    add_counter("memtide_remote_read_failures", Counter::kRemoteReadFailures);
+    add_statistic("memtide_buffered_bytes", counters_.connections.buffered_bytes);
+    add_statistic("memtide_denied_connections", counters_.connections.denied_connections);
+    add_statistic("memtide_evicted_connections", counters_.connections.evicted_connections);
+  }
+
+  void add_settings_group() {
+    const char* has_credentials = config_.credentials.empty() ? "no" : "yes";
+    add_statistic("maxbytes", config_.size_bytes);
+    add_statistic("maxconns", config_.max_connections);
+    add_statistic("tcpport", config_.listen.port);
+    add_statistic("udpport", 0);
+    add_statistic("inter", config_.listen.host);
+    add_statistic("verbosity", 0);
+    add_statistic("evictions", "on");
+    add_statistic("num_threads", tenant_.worker_counters.size());
+    add_statistic("cas_enabled", "yes");
+    add_statistic("binding_protocol", "auto-negotiate");
+    add_statistic("auth_enabled_sasl", has_credentials);
+    add_statistic("auth_enabled_ascii", has_credentials);
+    add_statistic("item_size_max", tenant_.cache->get_max_value_bytes());
+    add_statistic("flush_enabled", "yes");
+    add_statistic("lru_crawler", "no");
+    add_statistic("ssl_enabled", "no");
+    add_statistic("memtide_floor_bytes", config_.floor_bytes);
+    add_statistic("memtide_max_buffered_bytes", config_.max_buffered_bytes);
+  }
+
+  void add_items_group() {
+    if (usage_.item_count == 0) {
+      return;
+    }
+    add_statistic("items:1:number", usage_.item_count);
+    add_statistic("items:1:age", 0);  // Not tracked, but exporters require it.
+    add_statistic("items:1:mem_requested", usage_.live_bytes);
+    add_counter("items:1:evicted", Counter::kEvictedItems);
+    add_counter("items:1:outofmemory", Counter::kStoreFailures);
+    add_counter("items:1:reclaimed", Counter::kExpiredItems);
+  }
+
+  // A chunk is a page.
+  void add_slabs_group() {
+    const uint32_t page_count = usage_.local_pages + usage_.remote_pages;
+    const uint32_t free_page_count = usage_.free_local_pages + usage_.free_remote_pages;
+    add_statistic("1:chunk_size", tenant_.page_bytes);
+    add_statistic("1:chunks_per_page", 1);
+    add_statistic("1:total_pages", page_count);
+    add_statistic("1:total_chunks", page_count);
+    add_statistic("1:used_chunks", page_count - free_page_count);
+    add_statistic("1:free_chunks", free_page_count);
+    add_statistic("1:free_chunks_end", 0);
+    add_statistic("1:mem_requested", usage_.live_bytes);
+    add_hit_statistics("1:");
+    add_statistic("active_slabs", 1);
+    add_statistic("total_malloced", to_bytes(page_count));
+  }
+
+ private:
+  template <typename Value>
+  void add_statistic(std::string name, const Value& value) {
+    statistics_.push_back({std::move(name), fmt::to_string(value)});
+  }
+  void add_counter(std::string name, Counter counter) {
+    add_statistic(std::move(name), counters_.cache[counter]);
+  }
+  uint64_t to_bytes(uint32_t page_count) const { return uint64_t{page_count} * tenant_.page_bytes; }
+
+  void add_process_statistics() {
+    rusage usage{};
+    getrusage(RUSAGE_SELF, &usage);
+    add_statistic("pid", getpid());
+    add_statistic("uptime", static_cast<uint64_t>(to_seconds(Clock::now() - tenant_.start_time)));
+    add_statistic("time", std::time(nullptr));
+    add_statistic("version", kProtocolVersion);
+    add_statistic("libevent", "none");  // Exporters and dashboards expect the name.
+    add_statistic("pointer_size", 8 * sizeof(void*));
+    add_statistic("rusage_user", fmt::format("{}.{:06}", usage.ru_utime.tv_sec, usage.ru_utime.tv_usec));
+    add_statistic("rusage_system", fmt::format("{}.{:06}", usage.ru_stime.tv_sec, usage.ru_stime.tv_usec));
+    add_statistic("threads", tenant_.worker_counters.size());
+  }
+
+  void add_connection_statistics() {
+    const ConnectionCounters& connections = counters_.connections;
+    add_statistic("max_connections", config_.max_connections);
+    add_statistic("curr_connections", connections.open_connections);
+    add_statistic("total_connections", connections.accepted_connections);
+    add_statistic("rejected_connections", connections.rejected_connections);
+    add_statistic("connection_structures", connections.open_connections);
+    add_statistic("accepting_conns", connections.open_connections < config_.max_connections ? 1 : 0);
+    add_statistic("listen_disabled_num", 0);
+    add_statistic("auth_cmds", connections.authentication_commands);
+    add_statistic("auth_errors", connections.authentication_failures);
+    add_statistic("bytes_read", connections.bytes_read);
+    add_statistic("bytes_written", connections.bytes_written);
+  }
+
+  void add_command_statistics() {
+    const CacheCounters& cache = counters_.cache;
+    add_statistic("cmd_get", cache[Counter::kGetHits] + cache[Counter::kGetMisses]);
+    add_statistic("cmd_touch", cache[Counter::kTouchHits] + cache[Counter::kTouchMisses]);
+    add_counter("cmd_flush", Counter::kFlushCommands);
+    add_hit_statistics("");
+    add_counter("get_misses", Counter::kGetMisses);
+    add_counter("get_expired", Counter::kGetExpired);
+    add_counter("delete_misses", Counter::kDeleteMisses);
+    add_counter("incr_misses", Counter::kIncrementMisses);
+    add_counter("decr_misses", Counter::kDecrementMisses);
+    add_counter("cas_misses", Counter::kCasMisses);
+    add_counter("touch_misses", Counter::kTouchMisses);
+  }
+
+  // The counters that memcached reports both in total and per slab class.
+  void add_hit_statistics(const std::string& prefix) {
+    add_counter(prefix + "cmd_set", Counter::kSetCommands);
+    add_counter(prefix + "get_hits", Counter::kGetHits);
+    add_counter(prefix + "delete_hits", Counter::kDeleteHits);
+    add_counter(prefix + "incr_hits", Counter::kIncrementHits);
+    add_counter(prefix + "decr_hits", Counter::kDecrementHits);
+    add_counter(prefix + "cas_hits", Counter::kCasHits);
+    add_counter(prefix + "cas_badval", Counter::kCasMismatches);
+    add_counter(prefix + "touch_hits", Counter::kTouchHits);
+  }
+
+  const TenantState& tenant_;
+  const TenantConfig& config_;
+  const TenantCounters counters_;
+  const CacheUsage usage_;
+  std::vector<Statistic>& statistics_;
+};
+
+}  // namespace
+
+StatisticsOutcome collect_statistics(std::string_view group, TenantState& tenant, const TenantConfig& config,
+                                     std::vector<Statistic>& statistics) {
+  if (group == "reset") {
+    tenant.reset_client_counters();
+    return StatisticsOutcome::kReset;
+  }
+  StatisticsCollector collector(tenant, config, statistics);
+  if (group.empty()) {
+    collector.add_general_group();
+  } else if (group == "settings") {
+    collector.add_settings_group();
+  } else if (group == "items") {
+    collector.add_items_group();
+  } else if (group == "slabs") {
+    collector.add_slabs_group();
+  } else if (group == "sizes") {
+    statistics.push_back({"sizes_status", "disabled"});
+  } else {
+    return StatisticsOutcome::kUnknownGroup;
+  }
+  return StatisticsOutcome::kListed;
+}
+
+}  // namespace memtide

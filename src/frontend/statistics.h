@@ -1,0 +1,17 @@
+// The `stats` command for one tenant, under the names that memcached's monitoring tools read.
+#pragma once
+
+#include <string_view>
+#include <vector>
+
+#include "config/config.h"
+#include "frontend/tenant_state.h"
+#include "protocol/codec.h"
+
+namespace memtide {
+
+// Executes `stats GROUP`. The general statistics are the empty group.
+StatisticsOutcome collect_statistics(std::string_view group, TenantState& tenant, const TenantConfig& config,
+                                     std::vector<Statistic>& statistics);
+
+}  // namespace memtide

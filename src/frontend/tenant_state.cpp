@@ -1,0 +1,55 @@
+#include "frontend/tenant_state.h"
+
+#include <utility>
+
+namespace memtide {
+
+TenantState::TenantState(std::shared_ptr<Cache> tenant_cache, uint32_t worker_count, uint32_t bytes_per_page)
+    : cache(std::move(tenant_cache)), page_bytes(bytes_per_page), worker_counters(worker_count) {}
+
+uint64_t TenantState::get_buffered_bytes() const {
+  uint64_t total_bytes = 0;
+  for (const WorkerCounters& counters : worker_counters) {
+    total_bytes += counters.buffered_bytes.get_value();
+  }
+  return total_bytes;
+}
+
+ConnectionCounters TenantState::get_connection_counters() const {
+  ConnectionCounters total{.buffered_bytes = get_buffered_bytes(),
+                           .accepted_connections = accepted_connections.get_value(),
+                           .rejected_connections = rejected_connections.get_value(),
+                           .denied_connections = denied_connections.get_value()};
+  for (const WorkerCounters& counters : worker_counters) {
+    total.open_connections += counters.open_connections.load(std::memory_order_relaxed);
+    total.evicted_connections += counters.evicted_connections.get_value();
+    total.authentication_commands += counters.authentication_commands.get_value();
+    total.authentication_failures += counters.authentication_failures.get_value();
+    total.bytes_read += counters.bytes_read.get_value();
+    total.bytes_written += counters.bytes_written.get_value();
+  }
+  return total;
+}
+
+void TenantState::reset_client_counters() {
+  const std::scoped_lock lock(baseline_mutex_);
+  baseline_ = {cache->get_counters(), get_connection_counters()};
+}
+
+TenantCounters TenantState::get_client_counters() const {
+  const std::scoped_lock lock(baseline_mutex_);
+  TenantCounters counters{cache->get_counters(), get_connection_counters()};
+  for (size_t index = 0; index < counters.cache.values.size(); ++index) {
+    counters.cache.values[index] -= baseline_.cache.values[index];
+  }
+  for (const auto member :
+       {&ConnectionCounters::accepted_connections, &ConnectionCounters::rejected_connections,
+        &ConnectionCounters::denied_connections, &ConnectionCounters::evicted_connections,
+        &ConnectionCounters::authentication_commands, &ConnectionCounters::authentication_failures,
+        &ConnectionCounters::bytes_read, &ConnectionCounters::bytes_written}) {
+    counters.connections.*member -= baseline_.connections.*member;
+  }
+  return counters;
+}
+
+}  // namespace memtide

@@ -1,0 +1,61 @@
+// One worker thread. Its io_context runs timers, the PageReader and posted tasks. Client sockets are in an
+// epoll set of their own, nested in the io_context, because Asio's sockets cost an extra system call per
+// request and a read buffer per connection. Tenants with runnable connections take turns.
+//
+// Other threads may only post to the io_context.
+#pragma once
+
+#include <boost/asio/io_context.hpp>
+#include <boost/asio/posix/stream_descriptor.hpp>
+#include <cstdint>
+#include <memory>
+#include <thread>
+
+#include "frontend/connection_group.h"
+#include "frontend/frontend.h"
+
+namespace memtide {
+
+class Worker {
+ public:
+  Worker(uint32_t index, const PageReaderFactory& make_page_reader);
+  // Stops the thread. Requires that the worker has no ConnectionGroup.
+  ~Worker();
+  Worker(const Worker&) = delete;
+  Worker& operator=(const Worker&) = delete;
+
+  uint32_t get_index() const { return index_; }
+  boost::asio::io_context& get_io_context() { return io_context_; }
+  PageReader& get_page_reader() { return *page_reader_; }
+  RequestBatch& get_batch() { return batch_; }
+  WorkerBuffers& get_buffers() { return buffers_; }
+
+  // Reports the events of `descriptor` to `entry` until it is closed. Returns false on failure.
+  bool watch_socket(int descriptor, ConnectionGroup::Entry& entry);
+  void schedule_group(ConnectionGroup& group);
+
+  // While a connection awaits remote reads, the worker returns to the io_context after every round.
+  void record_suspension() { ++suspended_count_; }
+  void record_resumption() { --suspended_count_; }
+
+ private:
+  void serve_clients();
+  void poll_sockets();
+  void run_round();
+  void post_service();
+  void wait_for_sockets();
+
+  const uint32_t index_;
+  boost::asio::io_context io_context_{1};
+  boost::asio::posix::stream_descriptor epoll_set_;
+  std::unique_ptr<PageReader> page_reader_;
+  RequestBatch batch_;
+  WorkerBuffers buffers_;
+  IntrusiveQueue<ConnectionGroup> runnable_groups_;
+  size_t suspended_count_ = 0;
+  bool is_service_pending_ = false;  // serve_clients is posted or running.
+  bool is_waiting_ = false;
+  std::thread thread_;
+};
+
+}  // namespace memtide

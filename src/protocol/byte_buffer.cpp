@@ -1,0 +1,22 @@
+#include "protocol/byte_buffer.h"
+
+#include <cstring>
+#include <utility>
+
+namespace memtide {
+
+void ByteBuffer::make_room(size_t byte_count) {
+  const std::string_view contents = get_bytes();
+  if (contents.size() + byte_count <= capacity_) {
+    std::memmove(storage_.get(), contents.data(), contents.size());
+  } else {
+    capacity_ = contents.size() + std::max(byte_count, contents.size() / 2);
+    auto storage = std::make_unique_for_overwrite<char[]>(capacity_);
+    std::copy(contents.begin(), contents.end(), storage.get());
+    storage_ = std::move(storage);
+  }
+  begin_ = 0;
+  end_ = contents.size();
+}
+
+}  // namespace memtide

@@ -1,0 +1,54 @@
+#include "protocol/codec.h"
+
+#include <algorithm>
+
+#include "protocol/binary_codec.h"
+#include "protocol/meta_codec.h"
+#include "protocol/text_codec.h"
+
+namespace memtide {
+
+size_t decode_requests(DecoderState& state, std::string_view input, RequestBatch& batch,
+                       size_t max_batch_size) {
+  if (state.protocol == WireProtocol::kUnknown && !input.empty()) {
+    const bool is_binary = static_cast<uint8_t>(input.front()) == kBinaryRequestMagic;
+    state.protocol = is_binary ? WireProtocol::kBinary : WireProtocol::kText;
+  }
+  state.missing_bytes = 0;
+  DecodeContext context{state, input, batch};
+  bool has_progressed = true;
+  while (has_progressed && !context.input.empty() && batch.size() < max_batch_size && !state.is_closed) {
+    if (state.discard_bytes > 0) [[unlikely]] {
+      const size_t byte_count = std::min<uint64_t>(state.discard_bytes, context.input.size());
+      context.input.remove_prefix(byte_count);
+      state.discard_bytes -= byte_count;
+    } else if (state.protocol == WireProtocol::kBinary) {
+      has_progressed = decode_binary_request(context);
+    } else {
+      has_progressed = decode_text_requests(context, max_batch_size);
+    }
+  }
+  return input.size() - context.input.size();
+}
+
+void encode_reply(const Request& request, const Operation& operation, const OperationResult& result,
+                  UnixSeconds now, ByteBuffer& output) {
+  if (request.is_binary) {
+    encode_binary_reply(request, operation, result, output);
+  } else if (request.type >= RequestType::kMetaGet && request.type <= RequestType::kMetaDebug) {
+    encode_meta_reply(request, operation, result, now, output);
+  } else {
+    encode_text_reply(request, operation, result, output);
+  }
+}
+
+void encode_statistics(const Request& request, StatisticsOutcome outcome,
+                       std::span<const Statistic> statistics, ByteBuffer& output) {
+  if (request.is_binary) {
+    encode_binary_statistics(request, outcome, statistics, output);
+  } else {
+    encode_text_statistics(outcome, statistics, output);
+  }
+}
+
+}  // namespace memtide

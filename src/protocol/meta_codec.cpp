@@ -1,0 +1,375 @@
+#include "protocol/meta_codec.h"
+
+#include <absl/strings/escaping.h>
+#include <fmt/core.h>
+
+#include <bitset>
+#include <optional>
+
+#include "protocol/limits.h"
+
+namespace memtide {
+namespace {
+
+constexpr std::string_view kBadToken = "CLIENT_ERROR bad token in command line format";
+constexpr std::string_view kOpaqueTooLong = "CLIENT_ERROR opaque token too long";
+constexpr std::string_view kBadKeyEncoding = "CLIENT_ERROR error decoding key";
+constexpr OperationOptions kPlainGetOptions{.competes_for_recache = true};
+constexpr OperationOptions kDebugOptions{.skips_access_update = true};
+
+// Fills in a request and its operation from the key and the flags of a meta command. As in memcached,
+// every command accepts every flag and ignores those that do not apply to it.
+class MetaParser {
+ public:
+  MetaParser(RequestBatch& batch, RequestType type, std::string_view key, std::string_view flags)
+      : request{.type = type,
+                .encoded_key_bytes = static_cast<uint8_t>(key.size()),
+                .text = {key.data(), flags.data() + flags.size()}},
+        operation{.key = key},
+        batch_(batch),
+        flags_(flags) {}
+
+  // Returns the error line, or an empty view if all flags are valid.
+  std::string_view parse_flags() {
+    std::bitset<256> seen_flags;
+    for (auto token = take_short_token(flags_); !token.empty(); token = take_short_token(flags_)) {
+      const auto letter = static_cast<uint8_t>(token.front());
+      if (seen_flags[letter]) {
+        return "CLIENT_ERROR duplicate flag";
+      }
+      seen_flags[letter] = true;
+      if (const std::string_view error = parse_flag(token); !error.empty()) {
+        return error;
+      }
+    }
+    return {};
+  }
+
+  // Most commands have no options, so they are allocated on first use.
+  OperationOptions& get_options() {
+    if (options == nullptr) {
+      options = &batch_.add_options();
+      operation.options = options;
+    }
+    return *options;
+  }
+
+  Request request;
+  Operation operation;
+  OperationOptions* options = nullptr;
+  std::optional<char> mode;
+
+ private:
+  template <typename Integer>
+  static std::string_view parse_argument(std::string_view token, Integer& number,
+                                         std::string_view error = kBadToken) {
+    return parse_number(token.substr(1), number) ? std::string_view() : error;
+  }
+
+  std::string_view decode_base64_key() {
+    std::string& key = batch_.add_key_storage();
+    if (operation.key.size() % 4 != 0 ||
+        !absl::Base64Unescape({operation.key.data(), operation.key.size()}, &key) || key.empty()) {
+      return kBadKeyEncoding;
+    }
+    operation.key = key;
+    return {};
+  }
+
+  std::string_view parse_flag(std::string_view token) {
+    switch (token.front()) {
+        // clang-format off
+      case 'c': case 'f': case 'h': case 'k': case 'l': case 's': case 't': case 'L': case 'P': return {};
+      case 'q': request.is_quiet = true; return {};
+      case 'v': request.returns_value = true; return {};
+      case 'u': get_options().skips_access_update = true; return {};
+      case 'x': get_options().removes_value_only = true; return {};
+      case 'I': get_options().invalidates = true; return {};
+      // clang-format on
+      case 'b':
+        return decode_base64_key();
+      case 'O':
+        return token.size() > kMaxOpaqueTokenBytes ? kOpaqueTooLong : std::string_view();
+      case 'C':
+        return parse_argument(token, get_options().expected_cas.emplace());
+      case 'E':
+        return parse_argument(token, get_options().new_cas.emplace());
+      case 'N':
+        return parse_argument(token, get_options().autovivify_expiry.emplace());
+      case 'R':
+        return parse_argument(token, get_options().recache_below_ttl.emplace());
+      case 'T':
+        return parse_argument(token, request.type == RequestType::kMetaSet
+                                         ? operation.expiry
+                                         : get_options().new_expiry.emplace());
+      case 'F':
+        return parse_argument(token, operation.client_flags, kBadLineFormat);
+      case 'D':
+        return parse_argument(token, get_options().delta, "CLIENT_ERROR invalid numeric delta value");
+      case 'J':
+        return parse_argument(token, get_options().initial_number,
+                              "CLIENT_ERROR invalid numeric initial value");
+      case 'M':
+        mode = token.back();
+        return token.size() == 2 ? std::string_view() : "CLIENT_ERROR incorrect length for M token";
+      default:
+        return "CLIENT_ERROR invalid flag";
+    }
+  }
+
+  RequestBatch& batch_;
+  std::string_view flags_;
+};
+
+// Returns kNone for an invalid mode, as get_arithmetic_opcode does.
+Opcode get_storage_opcode(char mode) {
+  switch (mode) {
+    case 'S':
+      return Opcode::kSet;
+    case 'E':
+      return Opcode::kAdd;
+    case 'R':
+      return Opcode::kReplace;
+    case 'A':
+      return Opcode::kAppend;
+    case 'P':
+      return Opcode::kPrepend;
+    default:
+      return Opcode::kNone;
+  }
+}
+
+Opcode get_arithmetic_opcode(char mode) {
+  if (mode == 'I' || mode == '+') {
+    return Opcode::kIncrement;
+  }
+  return mode == 'D' || mode == '-' ? Opcode::kDecrement : Opcode::kNone;
+}
+
+bool add_parsed_request(DecodeContext& context, const CommandLine& line, const MetaParser& parser) {
+  context.input.remove_prefix(line.total_bytes);
+  context.batch.add_request(parser.request, parser.operation);
+  return true;
+}
+
+bool decode_get(DecodeContext& context, const CommandLine& line, std::string_view key,
+                std::string_view flags) {
+  MetaParser parser(context.batch, RequestType::kMetaGet, key, flags);
+  if (const std::string_view error = parser.parse_flags(); !error.empty()) {
+    return add_fixed_reply(context, line, error);
+  }
+  parser.operation.opcode = Opcode::kGet;
+  if (parser.options == nullptr) {
+    parser.operation.options = &kPlainGetOptions;
+  } else {
+    parser.options->competes_for_recache = true;
+    parser.operation.opcode = parser.options->new_expiry ? Opcode::kTouch : Opcode::kGet;
+  }
+  return add_parsed_request(context, line, parser);
+}
+
+bool decode_set(DecodeContext& context, const CommandLine& line, std::string_view key,
+                std::string_view flags) {
+  uint32_t value_bytes = 0;
+  if (!parse_value_length(take_short_token(flags), value_bytes)) {
+    return add_fixed_reply(context, line, kBadLineFormat);
+  }
+  MetaParser parser(context.batch, RequestType::kMetaSet, key, flags);
+  std::string_view error = parser.parse_flags();
+  Opcode& opcode = parser.operation.opcode;
+  opcode = get_storage_opcode(parser.mode.value_or('S'));
+  if (error.empty() && opcode == Opcode::kNone) {
+    error = "CLIENT_ERROR invalid mode for ms M token";
+  }
+  if (!error.empty()) {
+    context.state.discard_bytes = value_bytes + kLineEnd.size();
+    return add_fixed_reply(context, line, error);
+  }
+  if (parser.options != nullptr && parser.options->expected_cas) {
+    // With a token, replace is cas. Add ignores the token, and append and prepend ignore a token of 0.
+    opcode = opcode == Opcode::kReplace ? Opcode::kSet : opcode;
+    if (opcode == Opcode::kAdd || (opcode != Opcode::kSet && parser.options->expected_cas == 0)) {
+      parser.options->expected_cas.reset();
+    }
+  }
+  return add_storage_request(context, line, value_bytes, parser.request, parser.operation);
+}
+
+// Decodes md and ma.
+bool decode_update(DecodeContext& context, const CommandLine& line, RequestType type, std::string_view key,
+                   std::string_view flags) {
+  MetaParser parser(context.batch, type, key, flags);
+  if (const std::string_view error = parser.parse_flags(); !error.empty()) {
+    return add_fixed_reply(context, line,
+                           error == kOpaqueTooLong ? error : "CLIENT_ERROR invalid or duplicate flag");
+  }
+  if (type == RequestType::kMetaDelete) {
+    parser.operation.opcode = Opcode::kDelete;
+    return add_parsed_request(context, line, parser);
+  }
+  parser.operation.opcode = get_arithmetic_opcode(parser.mode.value_or('I'));
+  if (parser.operation.opcode == Opcode::kNone) {
+    return add_fixed_reply(context, line, "CLIENT_ERROR invalid mode for ma M token");
+  }
+  if (parser.options != nullptr && parser.options->expected_cas == 0) {
+    parser.options->expected_cas.reset();
+  }
+  return add_parsed_request(context, line, parser);
+}
+
+bool decode_debug(DecodeContext& context, const CommandLine& line, std::string_view key,
+                  std::string_view flags) {
+  MetaParser parser(context.batch, RequestType::kMetaDebug, key, flags);
+  if (!parser.parse_flags().empty()) {
+    return add_fixed_reply(context, line, kBadLineFormat);
+  }
+  parser.request.is_quiet = false;
+  parser.operation.opcode = Opcode::kGet;
+  parser.operation.options = &kDebugOptions;
+  return add_parsed_request(context, line, parser);
+}
+
+int64_t get_remaining_ttl(const Item& item, UnixSeconds now) {
+  return item.expiry == 0 ? -1 : std::max<int64_t>(int64_t{item.expiry} - now, 0);
+}
+
+// The flags that return a property of the item.
+std::string_view get_item_flags(RequestType type, Status status) {
+  if (type == RequestType::kMetaSet) {
+    return status == Status::kOk ? "cs" : "c";
+  }
+  if (status != Status::kOk || type == RequestType::kMetaDelete) {
+    return {};
+  }
+  return type == RequestType::kMetaGet ? "cfhlst" : "ct";
+}
+
+char* write_item_flag(char* cursor, char flag, const OperationResult& result, UnixSeconds now) {
+  *cursor++ = ' ';
+  *cursor++ = flag;
+  switch (flag) {
+    case 'c':
+      return write_number(cursor, result.status == Status::kOk ? result.item.cas : 0);
+    case 'f':
+      return write_number(cursor, result.item.client_flags);
+    case 'h':
+      return write_text(cursor, result.was_accessed ? "1" : "0");
+    case 's':
+      return write_number(cursor, result.item.value.size());
+    case 't':
+      return write_number(cursor, get_remaining_ttl(result.item, now));
+    default:  // The time of the last access is not recorded.
+      return write_text(cursor, "0");
+  }
+}
+
+// Writes the returned flags in the order of the request's flags.
+char* write_flags(char* cursor, const Request& request, const Operation& operation,
+                  const OperationResult& result, UnixSeconds now) {
+  const std::string_view encoded_key = request.text.substr(0, request.encoded_key_bytes);
+  const std::string_view item_flags = get_item_flags(request.type, result.status);
+  // The first byte of an ms length is a digit or a sign, which matches no flag.
+  std::string_view flags = request.text.substr(request.encoded_key_bytes);
+  for (auto token = take_short_token(flags); !token.empty(); token = take_short_token(flags)) {
+    const char flag = token.front();
+    if (flag == 'O') {
+      cursor = write_text(write_text(cursor, " "), token);
+    } else if (flag == 'k') {
+      cursor = write_text(write_text(cursor, " k"), encoded_key);
+      const bool is_base64 = operation.key.data() != encoded_key.data();
+      cursor = is_base64 ? write_text(cursor, " b") : cursor;
+    } else if (std::ranges::find(item_flags, flag) != item_flags.end()) {
+      cursor = write_item_flag(cursor, flag, result, now);
+    }
+  }
+  if (request.type == RequestType::kMetaGet && result.status == Status::kOk) {
+    cursor = result.item.has_recache_winner ? write_text(cursor, " Z") : cursor;
+    cursor = result.item.is_stale ? write_text(cursor, " X") : cursor;
+    cursor = result.has_won_recache ? write_text(cursor, " W") : cursor;
+  }
+  return cursor;
+}
+
+std::string_view get_return_code(RequestType type, Status status) {
+  switch (status) {
+    case Status::kOk:
+      return "HD";
+    case Status::kNotStored:
+      return "NS";
+    case Status::kCasMismatch:
+      return "EX";
+    default:
+      return type == RequestType::kMetaGet ? "EN" : "NF";
+  }
+}
+
+void encode_debug_reply(const Request& request, const OperationResult& result, UnixSeconds now,
+                        ByteBuffer& output) {
+  if (result.status != Status::kOk) {
+    append_line(output, "EN");
+    return;
+  }
+  const Item& item = result.item;
+  append_line(output,
+              fmt::format("ME {} exp={} la=0 cas={} fetch={} cls=1 size={}",
+                          request.text.substr(0, request.encoded_key_bytes), get_remaining_ttl(item, now),
+                          item.cas, result.was_accessed ? "yes" : "no", item.key.size() + item.value.size()));
+}
+
+}  // namespace
+
+bool decode_meta_command(DecodeContext& context, char letter, const CommandLine& line) {
+  if (letter == 'n') {
+    return add_fixed_reply(context, line, "MN");
+  }
+  std::string_view flags = line.arguments;
+  const std::string_view key = take_token(flags);
+  const bool is_known = letter == 'g' || letter == 's' || letter == 'd' || letter == 'a' || letter == 'e';
+  if (!is_known || (key.empty() && letter != 'e')) {
+    return add_fixed_reply(context, line, kUnknownCommand);
+  }
+  if (key.empty() || key.size() > kMaxKeyBytes) {
+    return add_fixed_reply(context, line, kBadLineFormat);
+  }
+  switch (letter) {
+    case 'g':
+      return decode_get(context, line, key, flags);
+    case 's':
+      return decode_set(context, line, key, flags);
+    case 'd':
+      return decode_update(context, line, RequestType::kMetaDelete, key, flags);
+    case 'a':
+      return decode_update(context, line, RequestType::kMetaArithmetic, key, flags);
+    default:
+      return decode_debug(context, line, key, flags);
+  }
+}
+
+void encode_meta_reply(const Request& request, const Operation& operation, const OperationResult& result,
+                       UnixSeconds now, ByteBuffer& output) {
+  if (request.type == RequestType::kMetaDebug) {
+    encode_debug_reply(request, result, now, output);
+    return;
+  }
+  if (const std::string_view error = get_error_line(result.status); !error.empty()) {
+    append_line(output, error);
+    return;
+  }
+  const Status quiet_status = request.type == RequestType::kMetaGet ? Status::kNotFound : Status::kOk;
+  if (request.is_quiet && result.status == quiet_status) {
+    return;
+  }
+  const bool has_value =
+      request.returns_value && result.status == Status::kOk &&
+      (request.type == RequestType::kMetaGet || request.type == RequestType::kMetaArithmetic);
+  const std::string_view value = has_value ? result.item.value : std::string_view();
+  // The key and the opaque token come from `text`. The length and each of six flags add a number.
+  constexpr size_t kMaxFramingBytes = 32 + 7 * (2 + kMaxNumberBytes);
+  char* cursor = output.reserve_tail(kMaxFramingBytes + request.text.size() + value.size());
+  cursor = has_value ? write_number(write_text(cursor, "VA "), static_cast<uint32_t>(value.size()))
+                     : write_text(cursor, get_return_code(request.type, result.status));
+  cursor = write_text(write_flags(cursor, request, operation, result, now), kLineEnd);
+  output.commit_tail(has_value ? write_text(write_text(cursor, value), kLineEnd) : cursor);
+}
+
+}  // namespace memtide

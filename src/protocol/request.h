@@ -1,0 +1,91 @@
+// Decoded requests. Each is an Operation for the cache, paired with a Request that says how to reply.
+// All views point into the decoder's input, into the batch, or at static text.
+#pragma once
+
+#include <cstdint>
+#include <span>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "cache/operation.h"
+
+namespace memtide {
+
+enum class RequestType : uint8_t {
+  // The reply is a function of the request and of the operation's result.
+  kTextGet,  // One key of a get or gat.
+  kTextGetWithCas,
+  kTextStore,
+  kTextArithmetic,
+  kTextTouch,
+  kTextDelete,
+  kTextFixedReply,  // `text` is the reply line.
+  kMetaGet,         // For meta commands, `text` is the key and the flags as sent.
+  kMetaSet,
+  kMetaDelete,
+  kMetaArithmetic,
+  kMetaDebug,
+  kBinary,
+  kBinaryFixedReply,  // `binary_status`, with `text` as the body.
+
+  // Control requests, which the session executes. Their opcode is kNone.
+  kFlush,         // The operation's `expiry` is the delay.
+  kStatistics,    // `text` names the group.
+  kAuthenticate,  // The operation's `key` is the user and its `value` the password.
+};
+
+struct Request {
+  RequestType type = RequestType::kTextFixedReply;
+  bool is_quiet = false;          // noreply, the meta flag q, or a quiet binary opcode.
+  bool ends_key_list = false;     // The last key of a text retrieval.
+  bool returns_value = false;     // The meta flag v.
+  uint8_t encoded_key_bytes = 0;  // The length of the key in a meta command's `text`.
+  bool is_binary = false;
+  uint8_t binary_opcode = 0;
+  uint16_t binary_status = 0;
+  uint32_t binary_opaque = 0;
+  std::string_view text;
+
+  bool is_control() const { return type >= RequestType::kFlush; }
+};
+
+// Reusable storage for up to kCapacity requests. Adding a request does not allocate. Not thread-safe.
+class RequestBatch {
+ public:
+  static constexpr size_t kCapacity = 4096;
+
+  RequestBatch();
+
+  size_t size() const { return requests_.size(); }
+  std::span<Operation> get_operations() { return operations_; }
+  std::span<const Request> get_requests() const { return requests_; }
+
+  void add_request(const Request& request, const Operation& operation = {}) {
+    requests_.push_back(request);
+    operations_.push_back(operation);
+  }
+  // Each may be called once per request. The result is valid until clear().
+  OperationOptions& add_options() { return options_.emplace_back(); }
+  std::string& add_key_storage();
+
+  void clear() {
+    requests_.clear();
+    operations_.clear();
+    options_.clear();
+    key_count_ = 0;
+  }
+
+ private:
+  std::vector<Request> requests_;
+  std::vector<Operation> operations_;
+  std::vector<OperationOptions> options_;
+  std::vector<std::string> keys_;  // Outlive clear(), so that their capacity is reused.
+  size_t key_count_ = 0;
+};
+
+// The operation that stands in for a storage command whose value is too large to buffer. A command that
+// would have overwritten the key's value removes it, so that no outdated value survives.
+Operation make_oversized_store_operation(const Operation& store);
+
+}  // namespace memtide

@@ -1,0 +1,392 @@
+#include "protocol/text_codec.h"
+
+#include <array>
+#include <string>
+
+#include "protocol/limits.h"
+#include "protocol/meta_codec.h"
+#include "protocol/text_syntax.h"
+
+namespace memtide {
+namespace {
+
+constexpr std::string_view kBadExpiry = "CLIENT_ERROR invalid exptime argument";
+
+// The arguments of a command other than a retrieval.
+struct Arguments {
+  explicit Arguments(std::string_view text) {
+    for (auto token = take_token(text); !token.empty() && count < tokens.size();
+         token = take_short_token(text)) {
+      tokens[count++] = token;
+    }
+    has_noreply = count > 0 && tokens[count - 1] == "noreply";
+  }
+
+  // True if there are `required_count` arguments and at most one more, for noreply.
+  bool has_count(size_t required_count) const {
+    return count == required_count || count == required_count + 1;
+  }
+
+  std::array<std::string_view, 7> tokens;  // One more than `cas` takes.
+  size_t count = 0;
+  bool has_noreply = false;
+};
+
+// Looks at one window per kMaxKeyBytes instead of at each key.
+bool has_oversized_key(std::string_view keys) {
+  while (keys.size() > kMaxKeyBytes) {
+    const size_t last_space = keys.rfind(' ', kMaxKeyBytes);
+    if (last_space == std::string_view::npos) {
+      return true;
+    }
+    keys.remove_prefix(last_space + 1);
+  }
+  return false;
+}
+
+bool has_too_many_keys(std::string_view keys) {
+  if (keys.size() <= 2 * kMaxKeysPerRequest) {
+    return false;
+  }
+  size_t key_count = 0;
+  while (!take_token(keys).empty()) {
+    ++key_count;
+  }
+  return key_count > kMaxKeysPerRequest;
+}
+
+bool decode_key_list(DecodeContext& context, size_t max_batch_size) {
+  DecoderState::KeyList& list = context.state.key_list;
+  Operation operation{.opcode = Opcode::kGet};
+  if (list.new_expiry) {
+    OperationOptions& options = context.batch.add_options();
+    options.new_expiry = list.new_expiry;
+    operation = {.opcode = Opcode::kTouch, .options = &options};
+  }
+  std::string_view keys = context.input.substr(0, list.remaining_bytes);
+  for (size_t room = max_batch_size - context.batch.size(); room > 0 && !keys.empty(); --room) {
+    operation.key = take_token(keys);
+    context.batch.add_request({.type = list.type, .ends_key_list = keys.empty()}, operation);
+  }
+  context.input.remove_prefix(list.remaining_bytes - keys.size() + (keys.empty() ? list.trailing_bytes : 0));
+  list.remaining_bytes = static_cast<uint32_t>(keys.size());
+  return true;
+}
+
+bool is_retrieval(std::string_view name) {
+  return name == "get" || name == "gets" || name == "gat" || name == "gats";
+}
+
+// Validates the whole line first, because an error cannot follow part of the values.
+bool decode_retrieval(DecodeContext& context, std::string_view name, const CommandLine& line,
+                      size_t max_batch_size) {
+  std::string_view keys = line.arguments;
+  while (keys.ends_with(' ')) {
+    keys.remove_suffix(1);
+  }
+  if (keys.empty()) {
+    return add_fixed_reply(context, line, kUnknownCommand);
+  }
+  DecoderState::KeyList& list = context.state.key_list;
+  list.new_expiry.reset();
+  if (name.starts_with("gat") && !parse_number(take_short_token(keys), list.new_expiry.emplace())) {
+    return add_fixed_reply(context, line, kBadExpiry);
+  }
+  if (keys.empty()) {
+    return add_fixed_reply(context, line, "END");
+  }
+  if (has_oversized_key(keys)) {
+    return add_fixed_reply(context, line, kBadLineFormat);
+  }
+  if (has_too_many_keys(keys)) {
+    return add_fixed_reply(context, line, "CLIENT_ERROR too many keys in one request");
+  }
+  const auto keys_offset = static_cast<size_t>(keys.data() - context.input.data());
+  list.type = name.ends_with('s') ? RequestType::kTextGetWithCas : RequestType::kTextGet;
+  list.remaining_bytes = static_cast<uint32_t>(keys.size());
+  list.trailing_bytes = static_cast<uint32_t>(line.total_bytes - keys_offset - keys.size());
+  context.input.remove_prefix(keys_offset);
+  return decode_key_list(context, max_batch_size);
+}
+
+bool decode_storage(DecodeContext& context, const CommandLine& line, Opcode opcode, bool has_cas = false) {
+  const Arguments arguments(line.arguments);
+  if (!arguments.has_count(has_cas ? 5 : 4)) {
+    return add_fixed_reply(context, line, kUnknownCommand);
+  }
+  Operation operation{
+      .opcode = opcode, .is_result_ignored = arguments.has_noreply, .key = arguments.tokens[0]};
+  uint32_t value_bytes = 0;
+  uint64_t cas = 0;
+  if (operation.key.size() > kMaxKeyBytes || !parse_number(arguments.tokens[1], operation.client_flags) ||
+      !parse_number(arguments.tokens[2], operation.expiry) ||
+      !parse_value_length(arguments.tokens[3], value_bytes) ||
+      (has_cas && !parse_number(arguments.tokens[4], cas))) {
+    return add_fixed_reply(context, line, kBadLineFormat, arguments.has_noreply);
+  }
+  if (has_cas) {
+    OperationOptions& options = context.batch.add_options();
+    options.expected_cas = cas;
+    operation.options = &options;
+  }
+  return add_storage_request(context, line, value_bytes,
+                             {.type = RequestType::kTextStore, .is_quiet = arguments.has_noreply}, operation);
+}
+
+// Adds a command whose first argument is a key and that has no data block.
+bool add_key_request(DecodeContext& context, const CommandLine& line, const Arguments& arguments,
+                     RequestType type, Opcode opcode, const OperationOptions* options = nullptr) {
+  context.input.remove_prefix(line.total_bytes);
+  context.batch.add_request({.type = type, .is_quiet = arguments.has_noreply},
+                            {.opcode = opcode,
+                             .is_result_ignored = arguments.has_noreply,
+                             .key = arguments.tokens[0],
+                             .options = options});
+  return true;
+}
+
+// Decodes incr, decr and touch, which take a key and a number.
+bool decode_numeric_update(DecodeContext& context, const CommandLine& line, Opcode opcode) {
+  const Arguments arguments(line.arguments);
+  if (!arguments.has_count(2)) {
+    return add_fixed_reply(context, line, kUnknownCommand);
+  }
+  if (arguments.tokens[0].size() > kMaxKeyBytes) {
+    return add_fixed_reply(context, line, kBadLineFormat, arguments.has_noreply);
+  }
+  OperationOptions& options = context.batch.add_options();
+  if (opcode == Opcode::kTouch) {
+    return parse_number(arguments.tokens[1], options.new_expiry.emplace())
+               ? add_key_request(context, line, arguments, RequestType::kTextTouch, opcode, &options)
+               : add_fixed_reply(context, line, kBadExpiry, arguments.has_noreply);
+  }
+  return parse_number(arguments.tokens[1], options.delta)
+             ? add_key_request(context, line, arguments, RequestType::kTextArithmetic, opcode, &options)
+             : add_fixed_reply(context, line, "CLIENT_ERROR invalid numeric delta argument",
+                               arguments.has_noreply);
+}
+
+bool decode_delete(DecodeContext& context, const CommandLine& line) {
+  Arguments arguments(line.arguments);
+  if (arguments.count < 1 || arguments.count > 3) {
+    return add_fixed_reply(context, line, kUnknownCommand);
+  }
+  arguments.has_noreply &= arguments.count > 1;
+  // Old clients send a hold time of 0.
+  const bool has_hold_time = arguments.tokens[1] == "0";
+  if (arguments.count != size_t{1} + has_hold_time + arguments.has_noreply) {
+    return add_fixed_reply(context, line,
+                           "CLIENT_ERROR bad command line format.  Usage: delete <key> [noreply]",
+                           arguments.has_noreply);
+  }
+  if (arguments.tokens[0].size() > kMaxKeyBytes) {
+    return add_fixed_reply(context, line, kBadLineFormat, arguments.has_noreply);
+  }
+  return add_key_request(context, line, arguments, RequestType::kTextDelete, Opcode::kDelete);
+}
+
+bool decode_flush(DecodeContext& context, const CommandLine& line) {
+  const Arguments arguments(line.arguments);
+  if (arguments.count > 2) {
+    return add_fixed_reply(context, line, kUnknownCommand);
+  }
+  Operation operation;
+  const bool has_delay = arguments.count > (arguments.has_noreply ? 1 : 0);
+  if (has_delay && !parse_number(arguments.tokens[0], operation.expiry)) {
+    return add_fixed_reply(context, line, kBadExpiry, arguments.has_noreply);
+  }
+  context.input.remove_prefix(line.total_bytes);
+  context.batch.add_request({.type = RequestType::kFlush, .is_quiet = arguments.has_noreply}, operation);
+  return true;
+}
+
+// The level is ignored: a tenant does not control the server's log.
+bool decode_verbosity(DecodeContext& context, const CommandLine& line) {
+  const Arguments arguments(line.arguments);
+  if (!arguments.has_count(1)) {
+    return add_fixed_reply(context, line, kUnknownCommand);
+  }
+  uint32_t level = 0;
+  return add_fixed_reply(context, line, parse_number(arguments.tokens[0], level) ? "OK" : kBadLineFormat,
+                         arguments.has_noreply);
+}
+
+bool decode_administration(DecodeContext& context, std::string_view name, const CommandLine& line) {
+  if (name == "flush_all") return decode_flush(context, line);
+  if (name == "verbosity") return decode_verbosity(context, line);
+  if (name == "version") {
+    static const std::string kVersionLine = "VERSION " + std::string(kProtocolVersion);
+    return add_fixed_reply(context, line, kVersionLine);
+  }
+  if (name == "stats") {
+    context.input.remove_prefix(line.total_bytes);
+    context.batch.add_request(
+        {.type = RequestType::kStatistics, .text = Arguments(line.arguments).tokens[0]});
+    return true;
+  }
+  // A web page can make a browser send an HTTP request, whose body must not run as commands.
+  if (name == "quit" || line.arguments.find(" HTTP/") != std::string_view::npos) {
+    context.state.is_closed = true;
+    return add_fixed_reply(context, line, {}, true);
+  }
+  return add_fixed_reply(context, line, kUnknownCommand);
+}
+
+bool close_with_error(DecodeContext& context, std::string_view error) {
+  context.state.is_closed = true;
+  context.batch.add_request({.text = error});
+  return true;
+}
+
+// The credentials are the value of a `set`: the user, a space and the password.
+bool decode_authentication(DecodeContext& context, std::string_view name, const CommandLine& line) {
+  if (name != "set") {
+    return add_fixed_reply(context, line, "CLIENT_ERROR unauthenticated");
+  }
+  uint32_t value_bytes = 0;
+  if (!parse_value_length(Arguments(line.arguments).tokens[3], value_bytes)) {
+    return add_fixed_reply(context, line, kBadLineFormat);
+  }
+  if (value_bytes > kMaxCredentialBytes) {
+    context.state.discard_bytes = value_bytes + kLineEnd.size();
+    return add_fixed_reply(context, line, "CLIENT_ERROR authentication failure");
+  }
+  const size_t request_bytes = line.total_bytes + value_bytes + kLineEnd.size();
+  if (!context.require_bytes(request_bytes)) {
+    return false;
+  }
+  std::string_view password = context.input.substr(line.total_bytes, value_bytes);
+  const std::string_view user = take_token(password);
+  skip_spaces(password);
+  context.input.remove_prefix(request_bytes);
+  context.batch.add_request({.type = RequestType::kAuthenticate}, {.key = user, .value = password});
+  return true;
+}
+
+bool decode_command(DecodeContext& context, std::string_view name, const CommandLine& line) {
+  if (name.size() == 2 && name.front() == 'm') return decode_meta_command(context, name.back(), line);
+  if (name == "set") return decode_storage(context, line, Opcode::kSet);
+  if (name == "add") return decode_storage(context, line, Opcode::kAdd);
+  if (name == "replace") return decode_storage(context, line, Opcode::kReplace);
+  if (name == "append") return decode_storage(context, line, Opcode::kAppend);
+  if (name == "prepend") return decode_storage(context, line, Opcode::kPrepend);
+  if (name == "cas") return decode_storage(context, line, Opcode::kSet, true);
+  if (name == "incr") return decode_numeric_update(context, line, Opcode::kIncrement);
+  if (name == "decr") return decode_numeric_update(context, line, Opcode::kDecrement);
+  if (name == "touch") return decode_numeric_update(context, line, Opcode::kTouch);
+  if (name == "delete") return decode_delete(context, line);
+  return decode_administration(context, name, line);
+}
+
+// `line_bytes` is a lower bound on the length of the line at the start of the input.
+bool exceeds_line_limit(const DecodeContext& context, size_t line_bytes) {
+  if (line_bytes <= kMaxLineBytes) [[likely]] {
+    return false;
+  }
+  std::string_view prefix = context.input.substr(0, kMaxLineBytes);
+  return line_bytes > kMaxRetrievalLineBytes || context.state.requires_authentication ||
+         !is_retrieval(take_token(prefix));
+}
+
+void encode_value(const Request& request, std::string_view key, const Item& item, ByteBuffer& output) {
+  constexpr size_t kMaxFramingBytes = 16 + 3 * kMaxNumberBytes;
+  char* cursor = output.reserve_tail(kMaxFramingBytes + key.size() + item.value.size());
+  cursor = write_text(write_text(cursor, "VALUE "), key);
+  cursor = write_number(write_text(cursor, " "), item.client_flags);
+  cursor = write_number(write_text(cursor, " "), static_cast<uint32_t>(item.value.size()));
+  if (request.type == RequestType::kTextGetWithCas) {
+    cursor = write_number(write_text(cursor, " "), item.cas);
+  }
+  cursor = write_text(write_text(cursor, kLineEnd), item.value);
+  output.commit_tail(write_text(cursor, kLineEnd));
+}
+
+std::string_view get_reply_line(const Request& request, const OperationResult& result) {
+  if (request.type == RequestType::kTextFixedReply) {
+    return request.text;
+  }
+  if (request.type == RequestType::kAuthenticate && result.status != Status::kOk) {
+    return "CLIENT_ERROR authentication failure";
+  }
+  switch (result.status) {
+    case Status::kOk:
+      break;
+    case Status::kNotFound:
+      return "NOT_FOUND";
+    case Status::kNotStored:
+      return "NOT_STORED";
+    case Status::kCasMismatch:
+      return "EXISTS";
+    default:
+      return get_error_line(result.status);
+  }
+  switch (request.type) {
+    case RequestType::kTextArithmetic:
+      return result.item.value;
+    case RequestType::kTextTouch:
+      return "TOUCHED";
+    case RequestType::kTextDelete:
+      return "DELETED";
+    case RequestType::kFlush:
+      return "OK";
+    default:
+      return "STORED";
+  }
+}
+
+}  // namespace
+
+bool decode_text_requests(DecodeContext& context, size_t max_batch_size) {
+  DecoderState& state = context.state;
+  if (state.key_list.remaining_bytes > 0) {
+    return decode_key_list(context, max_batch_size);
+  }
+  const size_t line_feed = context.input.find('\n', state.scanned_bytes);
+  const size_t line_bytes = std::min(line_feed, context.input.size());
+  if (exceeds_line_limit(context, line_bytes)) {
+    return close_with_error(context, "CLIENT_ERROR line too long");
+  }
+  if (line_feed == std::string_view::npos) {
+    state.scanned_bytes = static_cast<uint32_t>(line_bytes);
+    return false;
+  }
+  state.scanned_bytes = 0;
+  CommandLine line{.arguments = context.input.substr(0, line_bytes), .total_bytes = line_bytes + 1};
+  if (line.arguments.ends_with('\r')) {
+    line.arguments.remove_suffix(1);
+  }
+  const std::string_view name = take_short_token(line.arguments);
+  if (state.requires_authentication) [[unlikely]] {
+    return decode_authentication(context, name, line);
+  }
+  return is_retrieval(name) ? decode_retrieval(context, name, line, max_batch_size)
+                            : decode_command(context, name, line);
+}
+
+void encode_text_reply(const Request& request, const Operation& operation, const OperationResult& result,
+                       ByteBuffer& output) {
+  if (request.type == RequestType::kTextGet || request.type == RequestType::kTextGetWithCas) {
+    if (result.status == Status::kOk) {
+      encode_value(request, operation.key, result.item, output);
+    }
+    if (request.ends_key_list) {
+      output.append("END\r\n");
+    }
+  } else if (!request.is_quiet) {
+    append_line(output, get_reply_line(request, result));
+  }
+}
+
+void encode_text_statistics(StatisticsOutcome outcome, std::span<const Statistic> statistics,
+                            ByteBuffer& output) {
+  if (outcome != StatisticsOutcome::kListed) {
+    append_line(output, outcome == StatisticsOutcome::kReset ? "RESET" : kUnknownCommand);
+    return;
+  }
+  for (const Statistic& statistic : statistics) {
+    append_line(output, "STAT " + statistic.name + " " + statistic.value);
+  }
+  append_line(output, "END");
+}
+
+}  // namespace memtide

@@ -1,0 +1,133 @@
+// Tokens, numbers, data blocks and messages that the text and meta protocols share.
+#pragma once
+
+#include <algorithm>
+#include <charconv>
+#include <cstdint>
+#include <limits>
+#include <string_view>
+
+#include "protocol/byte_buffer.h"
+#include "protocol/decoder_state.h"
+
+namespace memtide {
+
+inline constexpr std::string_view kLineEnd = "\r\n";
+inline constexpr std::string_view kUnknownCommand = "ERROR";
+inline constexpr std::string_view kBadLineFormat = "CLIENT_ERROR bad command line format";
+inline constexpr std::string_view kBadDataChunk = "CLIENT_ERROR bad data chunk";
+inline constexpr std::string_view kValueTooLarge = "SERVER_ERROR object too large for cache";
+inline constexpr size_t kMaxNumberBytes = 20;
+
+// A complete command line at the start of the input.
+struct CommandLine {
+  std::string_view arguments;  // After the command's name, without the line end.
+  size_t total_bytes = 0;      // With the name and the line end.
+};
+
+inline void skip_spaces(std::string_view& text) {
+  while (text.starts_with(' ')) {
+    text.remove_prefix(1);
+  }
+}
+
+// Removes the first token from `text` and returns it. The result is empty if there is none.
+inline std::string_view take_token(std::string_view& text) {
+  skip_spaces(text);
+  const std::string_view token(text.data(), std::min(text.find(' '), text.size()));
+  text.remove_prefix(token.size());
+  return token;
+}
+
+// As take_token, and faster for tokens of a few bytes.
+inline std::string_view take_short_token(std::string_view& text) {
+  skip_spaces(text);
+  size_t length = 0;
+  while (length < text.size() && text[length] != ' ') {
+    ++length;
+  }
+  const std::string_view token(text.data(), length);
+  text.remove_prefix(length);
+  return token;
+}
+
+// Returns false unless all of `token` is a decimal number in the range of `Integer`.
+template <typename Integer>
+bool parse_number(std::string_view token, Integer& number) {
+  if (token.starts_with('+') && !token.starts_with("+-")) {
+    token.remove_prefix(1);
+  }
+  const char* end = token.data() + token.size();
+  const auto [parsed_end, error] = std::from_chars(token.data(), end, number);
+  return error == std::errc() && parsed_end == end;
+}
+
+inline bool parse_value_length(std::string_view token, uint32_t& length) {
+  return parse_number(token, length) && length <= std::numeric_limits<int32_t>::max() - kLineEnd.size();
+}
+
+// The write_ functions return the end of what they wrote. The caller has reserved the space.
+inline char* write_text(char* cursor, std::string_view text) {
+  return std::copy(text.begin(), text.end(), cursor);
+}
+
+template <typename Integer>
+char* write_number(char* cursor, Integer number) {
+  return std::to_chars(cursor, cursor + kMaxNumberBytes, number).ptr;
+}
+
+// Consumes `line` and adds a request that only replies with `reply`. Returns true, as a decoding step does.
+inline bool add_fixed_reply(DecodeContext& context, const CommandLine& line, std::string_view reply,
+                            bool is_quiet = false) {
+  context.input.remove_prefix(line.total_bytes);
+  context.batch.add_request({.is_quiet = is_quiet, .text = reply});
+  return true;
+}
+
+// Consumes `line` and its data block of `value_bytes`, and adds `operation` with that value, or an error.
+// Returns false if the block is incomplete.
+inline bool add_storage_request(DecodeContext& context, const CommandLine& line, uint32_t value_bytes,
+                                const Request& request, Operation operation) {
+  const bool hides_errors = request.is_quiet && request.type == RequestType::kTextStore;
+  const size_t block_bytes = value_bytes + kLineEnd.size();
+  if (value_bytes > context.state.max_value_bytes) {
+    context.input.remove_prefix(line.total_bytes);
+    context.state.discard_bytes = block_bytes;
+    context.batch.add_request({.is_quiet = hides_errors, .text = kValueTooLarge},
+                              make_oversized_store_operation(operation));
+    return true;
+  }
+  if (!context.require_bytes(line.total_bytes + block_bytes)) {
+    return false;
+  }
+  const std::string_view block = context.input.substr(line.total_bytes, block_bytes);
+  context.input.remove_prefix(line.total_bytes + block_bytes);
+  if (block.ends_with(kLineEnd)) {
+    operation.value = block.substr(0, value_bytes);
+    context.batch.add_request(request, operation);
+  } else {
+    context.batch.add_request({.is_quiet = hides_errors, .text = kBadDataChunk});
+  }
+  return true;
+}
+
+// Returns the error line for `status`, or an empty view if the status is not an error.
+inline std::string_view get_error_line(Status status) {
+  switch (status) {
+    case Status::kNotANumber:
+      return "CLIENT_ERROR cannot increment or decrement non-numeric value";
+    case Status::kTooLarge:
+      return kValueTooLarge;
+    case Status::kOutOfMemory:
+      return "SERVER_ERROR out of memory storing object";
+    default:
+      return {};
+  }
+}
+
+inline void append_line(ByteBuffer& output, std::string_view line) {
+  char* cursor = output.reserve_tail(line.size() + kLineEnd.size());
+  output.commit_tail(write_text(write_text(cursor, line), kLineEnd));
+}
+
+}  // namespace memtide
