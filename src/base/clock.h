@@ -14,5 +14,8 @@ using Duration = Clock::duration;
 using UnixSeconds = uint32_t;
 
 inline double to_seconds(Duration duration) { return std::chrono::duration<double>(duration).count(); }
+inline Duration to_duration(double seconds) {
+  return std::chrono::duration_cast<Duration>(std::chrono::duration<double>(seconds));
+}
 
 }  // namespace memtide

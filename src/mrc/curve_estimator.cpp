@@ -19,8 +19,9 @@ constexpr size_t kEventsPerApplication = 128;
 // Reached only if the thread that holds the queue is descheduled. Further events are dropped.
 constexpr size_t kMaxBufferedEvents = 16'384;
 
-// A new curve needs kMinCurveInterval, and either kEventsPerCurve or a share of the last one's window.
+// Between these intervals, a new curve needs kEventsPerCurve or a share of the last one's window.
 constexpr auto kMinCurveInterval = std::chrono::milliseconds(20);
+constexpr auto kMaxCurveInterval = std::chrono::seconds(2);
 constexpr size_t kEventsPerCurve = 64;
 constexpr double kWindowSharePerCurve = 1.0 / 16;
 
@@ -104,7 +105,7 @@ std::shared_ptr<const MissCurve> CurveEstimator::estimate_curve(TimePoint now, u
   apply_buffered_events();
   if (state.interval_start) {
     const Duration elapsed = now - *state.interval_start;
-    const bool is_outdated = state.interval_event_count >= kEventsPerCurve ||
+    const bool is_outdated = state.interval_event_count >= kEventsPerCurve || elapsed >= kMaxCurveInterval ||
                              to_seconds(elapsed) >= state.curve->window_seconds * kWindowSharePerCurve;
     if (elapsed < kMinCurveInterval || !is_outdated) return state.curve;
     state.history.add_interval(std::exchange(state.interval_counts, {}),

@@ -20,7 +20,7 @@ double get_bucket_limit(size_t bucket);
 // The bucket of a distance given as a multiple of the tenant's size, or kBucketCount beyond the last one.
 size_t find_bucket(double relative_distance);
 
-// All rates are per second, averaged over the last window_seconds and scaled up from the sample.
+// All rates are per second: a sampled share of the last window_seconds' traffic, times the present traffic.
 struct MissCurve {
   struct Point {
     uint64_t cache_bytes;

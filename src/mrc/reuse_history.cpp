@@ -17,13 +17,19 @@ constexpr double kMaxWindowSamples = 50'000;
 // Given kMinWindowSamples, a window starts where this share of the distances observed now had been filled.
 constexpr double kMinObservedShare = 0.75;
 constexpr double kMinWindowSamples = 300;
+// The traffic rate is averaged over at least this time and count, and while it is stable, over this share of
+// the window.
+constexpr double kMinTrafficSeconds = 0.5;
+constexpr double kMinTraffic = 1000;
+constexpr double kStableTrafficWindowShare = 0.125;
 
 // The log-likelihood ratio of two Poisson rates against a common one, or 0 if they are within kChangeFactor.
-double score_change(double old_count, double old_seconds, double new_count, double new_seconds) {
-  const double old_rate = old_count / old_seconds;
-  const double new_rate = new_count / new_seconds;
+double score_change(double old_count, double old_traffic, double new_count, double new_traffic) {
+  if (old_traffic < 1 || new_traffic < 1) return 0;
+  const double old_rate = old_count / old_traffic;
+  const double new_rate = new_count / new_traffic;
   if (std::max(old_rate, new_rate) <= kChangeFactor * std::min(old_rate, new_rate)) return 0;
-  const double common_rate = (old_count + new_count) / (old_seconds + new_seconds);
+  const double common_rate = (old_count + new_count) / (old_traffic + new_traffic);
   const auto get_term = [&](double count, double rate) {
     return count > 0 ? count * std::log(rate / common_rate) : 0;
   };
@@ -71,31 +77,31 @@ void ReuseHistory::merge_old_intervals() {
 
 void ReuseHistory::erase_before_change(const ShadowQueue& queue) {
   SeriesCounts totals{};
-  double total_seconds = 0;
+  double total_traffic = 0;
   for (const Interval& interval : intervals_) {
     for (size_t index = 0; index < kSeriesCount; ++index) totals[index] += interval.series[index];
-    total_seconds += interval.seconds;
+    total_traffic += interval.get_traffic();
   }
 
   SeriesCounts old_counts{};
-  double old_seconds = 0;
+  double old_traffic = 0;
   double best_score = kChangeLogLikelihood / sampling_rate_;  // The counts are scaled up from the sample.
   size_t best_split = 0;
   bool is_surge = false;
   for (size_t split = 1; split < intervals_.size(); ++split) {
-    old_seconds += intervals_[split - 1].seconds;
-    const double new_seconds = total_seconds - old_seconds;
+    old_traffic += intervals_[split - 1].get_traffic();
+    const double new_traffic = total_traffic - old_traffic;
     for (size_t index = 0; index < kSeriesCount; ++index)
       old_counts[index] += intervals_[split - 1].series[index];
     const auto is_rising = [&](size_t index) {
       const double new_count = totals[index] - old_counts[index];
-      return new_count / new_seconds > old_counts[index] / old_seconds &&
-             score_change(old_counts[index], old_seconds, new_count, new_seconds) * sampling_rate_ >
+      return new_count * old_traffic > old_counts[index] * new_traffic &&
+             score_change(old_counts[index], old_traffic, new_count, new_traffic) * sampling_rate_ >
                  kChangeLogLikelihood / 2;
     };
     for (size_t index = 0; index < kSeriesCount; ++index) {
       const double score =
-          score_change(old_counts[index], old_seconds, totals[index] - old_counts[index], new_seconds);
+          score_change(old_counts[index], old_traffic, totals[index] - old_counts[index], new_traffic);
       if (score <= best_score) continue;
       best_score = score;
       best_split = split;
@@ -124,18 +130,34 @@ MissCurve ReuseHistory::build_curve() const {
     window += *interval;
     curve.observed_bytes = std::min(interval->observed_bytes, observed_bytes_);
   }
-  if (window.seconds == 0) return curve;
-
   curve.window_seconds = window.seconds;
-  curve.rate_per_sample = 1 / (sampling_rate_ * window.seconds);
-  curve.get_rate = window.get_count / window.seconds;
-  curve.cold_miss_rate = window.counts.cold_misses / window.seconds;
-  curve.invalidated_miss_rate = window.counts.invalidated_misses / window.seconds;
-  curve.new_key_rate = window.counts.new_keys / window.seconds;
+  if (window.get_traffic() == 0) return curve;
+
+  const double rate_per_count = estimate_traffic_rate(window.seconds) / window.get_traffic();
+  curve.rate_per_sample = rate_per_count / sampling_rate_;
+  curve.get_rate = window.get_count * rate_per_count;
+  curve.cold_miss_rate = window.counts.cold_misses * rate_per_count;
+  curve.invalidated_miss_rate = window.counts.invalidated_misses * rate_per_count;
+  curve.new_key_rate = window.counts.new_keys * rate_per_count;
   for (size_t bucket = 0; bucket < kBucketCount; ++bucket) {
-    curve.reuse_rates[bucket] = static_cast<float>(window.counts.reuses[bucket] / window.seconds);
+    curve.reuse_rates[bucket] = static_cast<float>(window.counts.reuses[bucket] * rate_per_count);
   }
   return curve;
+}
+
+double ReuseHistory::estimate_traffic_rate(double window_seconds) const {
+  double traffic = 0;
+  double seconds = 0;
+  for (auto interval = intervals_.rbegin(); interval != intervals_.rend(); ++interval) {
+    if (seconds >= kMinTrafficSeconds && traffic >= kMinTraffic) {
+      const double ratio = (interval->get_traffic() / interval->seconds) / (traffic / seconds);
+      const bool is_stable = ratio < kChangeFactor && ratio > 1 / kChangeFactor;
+      if (!is_stable || seconds >= window_seconds * kStableTrafficWindowShare) break;
+    }
+    traffic += interval->get_traffic();
+    seconds += interval->seconds;
+  }
+  return traffic / seconds;
 }
 
 }  // namespace memtide

@@ -2,6 +2,8 @@
 //
 // No window is a constant in seconds. It is as long as possible, but excludes what preceded a significant
 // change of the workload, is limited in samples, and stays short while a surge is filling new distances.
+// Changes are detected in shares of the traffic, not in rates, so a burst or a stall keeps the history; the
+// shares are then scaled by the recent traffic rate.
 // Intervals merge as they age, so their number is logarithmic in the window's length. Not thread-safe.
 #pragma once
 
@@ -38,11 +40,14 @@ class ReuseHistory {
     uint32_t first_generation = 0;
     double observed_bytes = 0;  // At its start: the bytes accessed since the last surge began.
 
+    double get_traffic() const { return get_count + counts.new_keys; }
     // Appends `later`.
     Interval& operator+=(const Interval& later);
   };
 
   void merge_old_intervals();
+  // Recent gets and new keys per second.
+  double estimate_traffic_rate(double window_seconds) const;
   // Erases the intervals before the most significant change, if there is one. Detects a surge's start.
   void erase_before_change(const ShadowQueue& queue);
 
