@@ -1,0 +1,137 @@
+#include "tracker/market/curve_valuation.h"
+
+#include <algorithm>
+#include <cmath>
+#include <vector>
+
+namespace memtide {
+namespace {
+
+// The end of the curve is idle as far as it earns at most this share of the tenant's gets.
+constexpr double kIdleGetShare = 0.0002;
+// The density at the frontier is the mean from this share of observed_bytes up to all of them.
+constexpr double kFrontierStartShare = 0.6;
+constexpr double kMinFrontierSamples = 30;
+// Distances and the cache's eviction are both approximate. So memory up to kSlackFactor times a distance
+// keeps kSlackPriceShare of that distance's price.
+constexpr double kSlackFactor = 1.15;
+constexpr double kSlackPriceShare = 0.05;
+
+// A range of reuse distances.
+struct Span {
+  double first_bytes = 0;
+  double end_bytes = 0;
+  double hit_rate = 0;
+  double sample_count = 0;
+
+  double get_density() const { return hit_rate / (end_bytes - first_bytes); }
+};
+
+Span measure_frontier(const MissCurve& curve) {
+  const double first_measured_bytes = get_bucket_limit(0) * static_cast<double>(curve.tenant_bytes);
+  Span span{std::max(curve.observed_bytes * kFrontierStartShare, first_measured_bytes), curve.observed_bytes};
+  if (span.end_bytes > span.first_bytes) {
+    span.hit_rate = curve.get_avoided_miss_rate(span.first_bytes, span.end_bytes);
+    span.sample_count = span.hit_rate / curve.rate_per_sample;
+  }
+  return span;
+}
+
+std::vector<Span> get_measured_spans(const MissCurve& curve, double max_bytes) {
+  std::vector<Span> spans;
+  spans.reserve(kBucketCount);
+  double first_bytes = 0;
+  for (size_t bucket = 0; bucket < kBucketCount && first_bytes < max_bytes; ++bucket) {
+    const double end_bytes = get_bucket_limit(bucket) * static_cast<double>(curve.tenant_bytes);
+    const double hit_rate =
+        bucket > 0 ? curve.reuse_rates[bucket] : curve.get_rate * (1 - curve.get_miss_ratio(end_bytes));
+    spans.push_back({first_bytes, end_bytes, hit_rate, hit_rate / curve.rate_per_sample});
+    first_bytes = end_bytes;
+  }
+  return spans;
+}
+
+// Today's cold misses become reuses beyond the frontier once the workload has run for longer. Assumes that
+// the miss rate falls as 1 / (1 + hazard * distance), with the hazard measured at the frontier.
+void extrapolate_spans(const MissCurve& curve, std::vector<Span>& spans) {
+  const Span frontier = measure_frontier(curve);
+  const double origin = (frontier.first_bytes + frontier.end_bytes) / 2;
+  const double miss_rate = std::min(curve.cold_miss_rate, curve.new_key_rate) + (frontier.hit_rate / 2);
+  if (frontier.sample_count < 1 || curve.cold_miss_rate == 0) return;
+  const double hazard = frontier.get_density() / miss_rate;
+  const auto predict_miss_rate = [&](double bytes) { return miss_rate / (1 + (hazard * (bytes - origin))); };
+  // The prediction for a workload with few cold misses must not exceed them.
+  const double scale = std::min(
+      1.0, std::min(curve.cold_miss_rate, curve.new_key_rate) / predict_miss_rate(frontier.end_bytes));
+  for (Span& span : spans) {
+    if (span.end_bytes <= frontier.end_bytes) continue;
+    const double hit_rate =
+        scale * (predict_miss_rate(std::max(span.first_bytes, origin)) - predict_miss_rate(span.end_bytes));
+    if (hit_rate <= span.hit_rate) continue;
+    span.hit_rate = hit_rate;
+    span.sample_count = frontier.sample_count;
+  }
+}
+
+void erase_idle_spans(double get_rate, std::vector<Span>& spans) {
+  for (double budget = get_rate * kIdleGetShare; !spans.empty() && spans.back().hit_rate <= budget;) {
+    budget -= spans.back().hit_rate;
+    spans.pop_back();
+  }
+}
+
+// Pools adjacent spans until densities decrease, which yields the segments of the concave hull.
+std::vector<Span> compute_hull(const std::vector<Span>& spans) {
+  std::vector<Span> hull;
+  hull.reserve(spans.size());
+  for (Span span : spans) {
+    for (; !hull.empty() && hull.back().get_density() <= span.get_density(); hull.pop_back()) {
+      span.first_bytes = hull.back().first_bytes;
+      span.hit_rate += hull.back().hit_rate;
+      span.sample_count += hull.back().sample_count;
+    }
+    hull.push_back(span);
+  }
+  return hull;
+}
+
+}  // namespace
+
+uint32_t PageCapacity::count_pages(double bytes) const {
+  return static_cast<uint32_t>(
+      std::min<double>(std::ceil(bytes / bytes_per_page) + overhead_pages, max_pages));
+}
+
+Valuation evaluate_curve(const MissCurve& curve, const PageCapacity& capacity, double weight,
+                         const MarketOptions& options) {
+  Valuation valuation;
+  if (curve.rate_per_sample == 0) return valuation;
+  std::vector<Span> spans = get_measured_spans(curve, capacity.bytes_per_page * capacity.max_pages);
+  if (options.extrapolates_curve) extrapolate_spans(curve, spans);
+  erase_idle_spans(curve.get_rate, spans);
+
+  const std::vector<Span> hull = compute_hull(spans);
+  const auto get_prices = [&](const Span& span) {
+    const double price = span.get_density() * capacity.bytes_per_page * weight;
+    const double error_factor = 1 + (1 / std::sqrt(std::max(span.sample_count, 1.0)));
+    return std::pair<float, float>(price / error_factor, price * error_factor * options.margin);
+  };
+  for (const Span& span : hull) {
+    const auto [bid, ask] = get_prices(span);
+    valuation.bids.append_step(capacity.count_pages(span.end_bytes), bid);
+    valuation.asks.append_step(capacity.count_pages(span.end_bytes), ask);
+  }
+  for (const Span& span : hull) {
+    const auto [bid, ask] = get_prices(span);
+    const uint32_t end_page = capacity.count_pages(span.end_bytes * kSlackFactor);
+    valuation.bids.raise_prices(end_page, static_cast<float>(bid * kSlackPriceShare));
+    valuation.asks.raise_prices(end_page, static_cast<float>(ask * kSlackPriceShare));
+  }
+  return valuation;
+}
+
+bool has_frontier_evidence(const MissCurve& curve) {
+  return measure_frontier(curve).sample_count >= kMinFrontierSamples;
+}
+
+}  // namespace memtide

@@ -1,0 +1,29 @@
+// Derives a tenant's bids and asks from its miss ratio curve: the slopes of the curve's concave hull, so
+// that a tenant can cross a cliff, less or plus their sampling error.
+#pragma once
+
+#include <cstdint>
+
+#include "mrc/miss_curve.h"
+#include "tracker/market/market_options.h"
+#include "tracker/market/price_schedule.h"
+
+namespace memtide {
+
+// Converts between a tenant's pages and the curve's bytes.
+struct PageCapacity {
+  double bytes_per_page = 0;    // Live bytes that a page holds.
+  uint32_t overhead_pages = 0;  // Hold no live bytes.
+  uint32_t max_pages = 0;       // The most that the tenant could hold.
+
+  // The pages that hold `bytes`.
+  uint32_t count_pages(double bytes) const;
+};
+
+Valuation evaluate_curve(const MissCurve& curve, const PageCapacity& capacity, double weight,
+                         const MarketOptions& options);
+
+// Whether enough reuses were sampled near curve.observed_bytes to extrapolate from.
+bool has_frontier_evidence(const MissCurve& curve);
+
+}  // namespace memtide

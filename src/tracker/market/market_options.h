@@ -1,0 +1,27 @@
+// Alternatives of the market policy. The server uses the defaults. The simulator selects the others, whose
+// results are in journal/market.md.
+#pragma once
+
+#include <cstdint>
+
+namespace memtide {
+
+enum class LenderSelection : uint8_t {
+  kSticky,    // A current lender if one is about as cheap as any, else the better of two random ones.
+  kSampled,   // The same without the preference. Spreads a borrower over more lenders for no gain.
+  kCheapest,  // Always the best offer known. Concentrates requests on a few lenders.
+};
+
+struct MarketOptions {
+  // Borrow idle memory before a gain is measured.
+  bool uses_credit = true;
+  // Extend the curve to the distances that a surge has not reached yet.
+  bool extrapolates_curve = true;
+  LenderSelection lender_selection = LenderSelection::kSticky;
+  // A page moves only if the gain exceeds the loss by this factor, beyond the error of both estimates.
+  double margin = 1.2;
+  // A further factor that applies until the pages that a tenant gained last have had time to pay back.
+  double hold_margin = 1.25;
+};
+
+}  // namespace memtide

@@ -1,0 +1,233 @@
+#include "tracker/market/tenant_account.h"
+
+#include <algorithm>
+#include <cmath>
+
+#include "base/arithmetic.h"
+
+namespace memtide {
+namespace {
+
+constexpr double kFastFillSeconds = 0.05;
+constexpr double kSlowFillSeconds = 2;
+constexpr double kMinFillPagesPerSecond = 1.0 / 600;
+// Empty pages that the tenant would not fill within this time are idle, whatever its curve says.
+constexpr double kEmptyPageHorizonSeconds = 5;
+
+// Open segments and spare pages, without and with a remote tier.
+constexpr uint32_t kLocalOverheadPages = 3;
+constexpr uint32_t kRemoteOverheadPages = 5;
+// The cache compacts a segment rather than evict once less than this share of it is live.
+constexpr double kMinLiveShare = 0.8;
+
+// Credit covers kCreditFactor times the tenant's size, until the surge has touched kCreditEndFactor times it.
+constexpr double kCreditFactor = 3;
+constexpr double kCreditEndFactor = 4;
+constexpr double kMinNewItemsPerGet = 0.01;
+// Credit is priced by the tenant's turnover, so a surge can displace slow churn but not another surge.
+constexpr double kCreditPricePerTurnover = 1e-9;
+constexpr float kCreditMargin = 4;
+// The benefit of the doubt covers what a surge will reach within this time, until it has touched
+// kDoubtEndFactor times the tenant's size.
+constexpr double kDoubtHorizonSeconds = 30;
+constexpr double kDoubtEndFactor = 1.5;
+// A curve with a shorter window is no proof that pages are idle.
+constexpr double kMinIdleWindowSeconds = 0.5;
+
+constexpr double kMaxHoldSeconds = 3600;
+// Worthless remote pages are returned soon if they cause traffic. Otherwise a second wave may need them.
+constexpr Duration kChurningSurplusDelay = std::chrono::seconds(1);
+constexpr Duration kMinQuietSurplusDelay = std::chrono::seconds(30);
+
+uint32_t round_up_pages(double pages) {
+  return static_cast<uint32_t>(std::clamp(std::ceil(pages), 0.0, 1e9));
+}
+
+double get_written_live_bytes(const TenantReport& report) {
+  return static_cast<double>(report.usage.live_bytes + report.counters[Counter::kEvictedBytes]);
+}
+
+}  // namespace
+
+void TenantAccount::apply_report(const TenantReport& report, TimePoint now) {
+  const double seconds = to_seconds(now - report_time_);
+  if (report_.curve && seconds > 0) {
+    const auto stored_bytes =
+        static_cast<double>(report.counters[Counter::kStoredBytes] - report_.counters[Counter::kStoredBytes]);
+    const double rate =
+        std::clamp(get_written_live_bytes(report) - get_written_live_bytes(report_), 0.0, stored_bytes) /
+        seconds;
+    fast_fill_bytes_per_second_ =
+        std::lerp(rate, fast_fill_bytes_per_second_, std::exp(-seconds / kFastFillSeconds));
+    slow_fill_bytes_per_second_ =
+        std::lerp(rate, slow_fill_bytes_per_second_, std::exp(-seconds / kSlowFillSeconds));
+  }
+  report_ = report;
+  report_time_ = now;
+  is_valuation_outdated_ = true;
+}
+
+void TenantAccount::apply_state(const TenantState& state, uint32_t page_bytes, const MarketOptions& options,
+                                TimePoint now) {
+  const bool has_gained = state_.id != kNoTenant && state.local_pages + state.remote_pages > get_held_pages();
+  if (state.settings.weight != state_.settings.weight) evaluated_curve_.reset();
+  is_valuation_outdated_ |= !evaluated_curve_ || state.reserved_pages != state_.reserved_pages;
+  state_ = state;
+  page_bytes_ = page_bytes;
+  if (const float price = has_gained ? valuation_.bids.get_price(get_held_pages() - 1) : 0;
+      price > kIdlePrice) {
+    // A page has paid back when each of its items has been hit once.
+    const double payback_seconds = page_bytes_ / get_item_bytes() * state_.settings.weight / price;
+    hold_end_time_ = now + to_duration(std::min(payback_seconds, kMaxHoldSeconds));
+  }
+  if (!is_valuation_outdated_) return;
+  is_valuation_outdated_ = false;
+  update_valuation(options, now);
+  update_remote_times(now);
+}
+
+uint32_t TenantAccount::get_position() const {
+  return get_held_pages() + state_.incoming_pages + state_.requested_pages;
+}
+
+TenantPrices TenantAccount::get_prices() const {
+  const auto get_price = [&](uint32_t position) { return curve_valuation_.bids.get_price(position); };
+  return {get_price(get_held_pages()), get_price(subtract_saturating(get_held_pages(), 1U))};
+}
+
+double TenantAccount::get_fill_pages_per_second() const {
+  const double rate = std::max(fast_fill_bytes_per_second_, slow_fill_bytes_per_second_) / page_bytes_;
+  return rate >= kMinFillPagesPerSecond ? rate : 0;
+}
+
+uint32_t TenantAccount::get_headroom_pages() const {
+  return subtract_saturating(get_held_pages(), get_used_pages());
+}
+
+uint32_t TenantAccount::get_demand_pages(uint32_t noticed_pages) const {
+  const uint32_t target_pages = get_target_headroom_pages();
+  uint32_t demand_pages = 0;
+  if (target_pages > 0 || noticed_pages > 0) {
+    // Used pages include those under notice, and the position does not.
+    const uint32_t base_pages = std::min(get_used_pages(), get_held_pages() + noticed_pages);
+    demand_pages = subtract_saturating(base_pages + target_pages, get_position());
+    if (noticed_pages == 0 && demand_pages < target_pages / 4) demand_pages = 0;  // Batches requests.
+  }
+  return std::max(demand_pages, subtract_saturating(state_.reserved_pages, get_position()));
+}
+
+uint32_t TenantAccount::get_sellable_local_pages() const {
+  if (!report_.curve) return 0;
+  return subtract_saturating(state_.local_pages,
+                             std::max(state_.settings.floor_pages, report_.usage.min_local_pages));
+}
+
+uint32_t TenantAccount::get_remote_room_pages() const {
+  return subtract_saturating(std::min(state_.settings.max_remote_pages, report_.usage.max_remote_pages),
+                             state_.remote_pages + state_.requested_pages);
+}
+
+uint32_t TenantAccount::get_surplus_remote_pages(TimePoint now) const {
+  if (!surplus_start_time_) return 0;
+  const Duration delay = is_filling() && get_headroom_pages() <= get_target_headroom_pages()
+                             ? kChurningSurplusDelay
+                             : std::max(kMinQuietSurplusDelay, *surplus_start_time_ - *borrowing_start_time_);
+  if (now < *surplus_start_time_ + delay) return 0;
+  return std::min(state_.remote_pages,
+                  subtract_saturating(get_held_pages(), valuation_.asks.count_pages_above(0)));
+}
+
+// Pages that are not empty, less the garbage that the cache would compact before evicting.
+uint32_t TenantAccount::get_used_pages() const {
+  const CacheUsage& usage = report_.usage;
+  const uint32_t occupied_pages = subtract_saturating(usage.local_pages + usage.remote_pages,
+                                                      usage.free_local_pages + usage.free_remote_pages);
+  const uint32_t compacted_pages =
+      round_up_pages(static_cast<double>(usage.live_bytes) / kMinLiveShare / page_bytes_);
+  return std::min(occupied_pages, compacted_pages + usage.index_pages + kRemoteOverheadPages);
+}
+
+uint32_t TenantAccount::get_target_headroom_pages() const {
+  const double fill_rate = get_fill_pages_per_second();
+  return fill_rate > 0 ? 1 + round_up_pages(fill_rate * kLeadSeconds) : 0;
+}
+
+double TenantAccount::get_item_bytes() const {
+  const CacheUsage& usage = report_.usage;
+  return static_cast<double>(usage.live_bytes + 1) / static_cast<double>(usage.item_count + 1);
+}
+
+bool TenantAccount::is_filling() const {
+  const double items_per_second = get_fill_pages_per_second() * page_bytes_ / get_item_bytes();
+  return report_.curve && items_per_second > report_.curve->get_rate * kMinNewItemsPerGet;
+}
+
+PageCapacity TenantAccount::compute_capacity() const {
+  const CacheUsage& usage = report_.usage;
+  const uint32_t overhead_pages = state_.remote_pages > 0 ? kRemoteOverheadPages : kLocalOverheadPages;
+  const double live_pages = (static_cast<double>(usage.live_bytes) / page_bytes_) + usage.index_pages;
+  const double live_share = live_pages / std::max(1U, subtract_saturating(get_used_pages(), overhead_pages));
+  return {std::clamp(live_share, kMinLiveShare, 1.0) * page_bytes_, overhead_pages, report_.page_limit};
+}
+
+void TenantAccount::update_valuation(const MarketOptions& options, TimePoint now) {
+  if (!report_.curve) return;
+  const MissCurve& curve = *report_.curve;
+  const PageCapacity capacity = compute_capacity();
+  if (evaluated_curve_ != report_.curve) {
+    evaluated_curve_ = report_.curve;
+    curve_valuation_ = evaluate_curve(curve, capacity, state_.settings.weight, options);
+  }
+  valuation_ = curve_valuation_;
+  if (now < hold_end_time_) valuation_.asks.scale_prices(static_cast<float>(options.hold_margin));
+  if (curve.get_rate > 0 && curve.window_seconds < kMinIdleWindowSeconds) {
+    const double price_of_one_sample = curve.rate_per_sample * state_.settings.weight / get_held_pages();
+    valuation_.asks.raise_prices(get_held_pages(), static_cast<float>(price_of_one_sample));
+  }
+  if (options.uses_credit && is_filling()) add_credit(capacity);
+
+  const uint32_t fillable_pages = get_used_pages() + get_target_headroom_pages() +
+                                  round_up_pages(get_fill_pages_per_second() * kEmptyPageHorizonSeconds);
+  valuation_.bids.truncate(fillable_pages);
+  valuation_.asks.truncate(fillable_pages);
+  const uint32_t reserved_pages = std::min(state_.reserved_pages, report_.page_limit);
+  valuation_.bids.raise_prices(reserved_pages, kIdlePrice);
+  valuation_.asks.raise_prices(reserved_pages, kReservedPrice);
+}
+
+void TenantAccount::add_credit(const PageCapacity& capacity) {
+  const MissCurve& curve = *report_.curve;
+  const uint32_t size_pages = state_.settings.size_pages;
+  const double observed_sizes = curve.observed_bytes / page_bytes_ / size_pages;
+  const double turnover_per_second = get_fill_pages_per_second() / size_pages;
+  const auto raise_prices = [&](uint32_t end_page, double price, float margin) {
+    valuation_.bids.raise_prices(end_page, static_cast<float>(price));
+    valuation_.asks.raise_prices(end_page, static_cast<float>(price) * margin);
+  };
+
+  if (observed_sizes < kCreditEndFactor) {
+    raise_prices(
+        capacity.count_pages(kCreditFactor * size_pages * page_bytes_),
+        std::min<double>(turnover_per_second * kCreditPricePerTurnover, kIdlePrice / kCreditMargin / 2),
+        kCreditMargin);
+  }
+  if (observed_sizes < kDoubtEndFactor && !has_frontier_evidence(curve)) {
+    // The most that its own share could be worth: every new item is read again within it.
+    const double price = turnover_per_second * page_bytes_ / get_item_bytes() * state_.settings.weight;
+    const double reached_sizes = observed_sizes + (turnover_per_second * kDoubtHorizonSeconds);
+    raise_prices(round_up_pages(std::min(reached_sizes, 1.0) * size_pages), price, 1);
+  }
+}
+
+void TenantAccount::update_remote_times(TimePoint now) {
+  const auto track_start = [&](bool is_active, std::optional<TimePoint>& start_time) {
+    start_time = is_active ? std::optional(start_time.value_or(now)) : std::nullopt;
+  };
+  const bool is_borrowing = state_.remote_pages > 0;
+  // A small excess is within the valuation's noise.
+  const uint32_t valued_pages = valuation_.asks.count_pages_above(0);
+  track_start(is_borrowing, borrowing_start_time_);
+  track_start(is_borrowing && get_held_pages() > valued_pages + (valued_pages / 4), surplus_start_time_);
+}
+
+}  // namespace memtide

@@ -1,0 +1,76 @@
+// The market's view of one local tenant: how fast it fills pages, and what each page is worth to it.
+//
+// Its valuation is that of its curve, raised by credit, by the benefit of the doubt for its own share and by
+// a reservation, and cut off where pages would stay empty. Not thread-safe.
+#pragma once
+
+#include <cstdint>
+#include <memory>
+#include <optional>
+
+#include "mrc/tenant_report.h"
+#include "tracker/market/curve_valuation.h"
+#include "tracker/market/market_options.h"
+#include "tracker/market/price_schedule.h"
+#include "tracker/policy.h"
+
+namespace memtide {
+
+// Pages are acquired this far ahead of the fill, which covers a preemption's notice.
+inline constexpr double kLeadSeconds = 0.5;
+
+class TenantAccount {
+ public:
+  void apply_report(const TenantReport& report, TimePoint now);
+  // Takes over `state`, and revalues the pages if it or the report calls for that.
+  void apply_state(const TenantState& state, uint32_t page_bytes, const MarketOptions& options,
+                   TimePoint now);
+
+  const TenantState& get_state() const { return state_; }
+  const Valuation& get_valuation() const { return valuation_; }
+  // Pages held or on their way: the position of the next page in the valuation.
+  uint32_t get_position() const;
+  TenantPrices get_prices() const;
+
+  double get_fill_pages_per_second() const;
+  // Pages that the cache can fill before it evicts, without those on their way.
+  uint32_t get_headroom_pages() const;
+  // Pages to acquire now to stay ahead of the fill, replace `noticed_pages` and meet a reservation.
+  uint32_t get_demand_pages(uint32_t noticed_pages) const;
+  uint32_t get_sellable_local_pages() const;
+  // How many more remote pages the tenant may hold and index.
+  uint32_t get_remote_room_pages() const;
+  // Remote pages that have been worthless for long enough to return them unasked.
+  uint32_t get_surplus_remote_pages(TimePoint now) const;
+
+ private:
+  uint32_t get_held_pages() const { return state_.local_pages + state_.remote_pages; }
+  uint32_t get_used_pages() const;
+  uint32_t get_target_headroom_pages() const;
+  double get_item_bytes() const;
+  // Whether new items arrive fast enough, relative to gets, that more memory could matter.
+  bool is_filling() const;
+  PageCapacity compute_capacity() const;
+  void update_valuation(const MarketOptions& options, TimePoint now);
+  void add_credit(const PageCapacity& capacity);
+  void update_remote_times(TimePoint now);
+
+  TenantState state_;
+  uint32_t page_bytes_ = 1;
+  TenantReport report_;
+  TimePoint report_time_;
+  bool is_valuation_outdated_ = true;
+  // Growth of the live bytes, had nothing been evicted, as a fast and a slow moving average.
+  double fast_fill_bytes_per_second_ = 0;
+  double slow_fill_bytes_per_second_ = 0;
+
+  std::shared_ptr<const MissCurve> evaluated_curve_;
+  Valuation curve_valuation_;  // Of evaluated_curve_.
+  Valuation valuation_;
+
+  TimePoint hold_end_time_;
+  std::optional<TimePoint> borrowing_start_time_;
+  std::optional<TimePoint> surplus_start_time_;
+};
+
+}  // namespace memtide
