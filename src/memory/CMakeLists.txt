@@ -1,3 +1,3 @@
 memtide_add_library(memory
-  SOURCES page_arena.cpp
-  DEPENDS memtide_base)
+  SOURCES ledger.cpp page_arena.cpp
+  DEPENDS memtide_base absl::flat_hash_map)

@@ -109,7 +109,7 @@ class MarketView {
 
   virtual TimePoint get_time() const = 0;
   virtual const NodeIdentity& get_node() const = 0;
-  virtual TradingScope get_scope() const = 0;
+  virtual TradingMode get_scope() const = 0;
   // False unless the scope is kFleet and there is no drain or shrinking pool.
   virtual bool can_lend() const = 0;
   virtual uint32_t get_member_count() const = 0;

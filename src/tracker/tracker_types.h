@@ -8,6 +8,7 @@
 
 #include "base/clock.h"
 #include "base/tenant_id.h"
+#include "base/trading_mode.h"
 #include "base/types.h"
 
 namespace memtide {
@@ -19,7 +20,7 @@ inline constexpr size_t kMaxControlMessageBytes = 8 * kMiB;
 inline constexpr size_t kMaxGossipBytes = 1350;   // 1,500 less IPv6, UDP and 100 bytes of authentication.
 inline constexpr size_t kMaxIdentityBytes = 560;  // Name, zone and both addresses of a server together.
 
-enum class TradingScope : uint8_t { kOff, kLocal, kFleet };
+using TradingScope = TradingMode;
 
 // One incarnation of a server. Addresses are "host:port".
 struct NodeIdentity {
@@ -41,7 +42,7 @@ struct TenantSettings {
 
 // Everything that a reload can change.
 struct TrackerSettings {
-  TradingScope scope = TradingScope::kFleet;
+  TradingMode scope = TradingMode::kFleet;
   std::vector<std::string> seeds;
   std::vector<TenantSettings> tenants;
 };

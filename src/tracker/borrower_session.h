@@ -1,0 +1,116 @@
+// The borrower's record of one lender: the pages that its tenants hold there, their open requests, and
+// the deadline until which the pages may be used.
+#pragma once
+
+#include <absl/container/btree_map.h>
+
+#include <functional>
+#include <map>
+#include <span>
+#include <string>
+#include <vector>
+
+#include "tracker/local_pool.h"
+#include "tracker/policy.h"
+
+namespace memtide {
+
+// How a session reaches the policy and the server's other sessions.
+struct BorrowerCallbacks {
+  std::function<std::string(TenantId tenant, Incarnation lender)> get_bid;
+  std::function<void(const RequestOutcome& outcome)> report_outcome;
+  // How many more remote pages the tenant may hold.
+  std::function<uint32_t(TenantId tenant)> get_page_allowance;
+  std::function<void(TenantId tenant, uint32_t page_count)> report_gain;
+};
+
+class BorrowerSession {
+ public:
+  struct Holding {
+    struct NoticeStep {
+      uint32_t keep_pages = 0;
+      TimePoint release_time;
+    };
+
+    // Without the pages that the cache is vacating.
+    uint32_t get_retained_page_count() const { return pages.size() - releasing_pages; }
+    // Retained pages that the lender recalls.
+    uint32_t get_noticed_page_count() const;
+
+    absl::btree_map<PageIndex, Epoch> pages;
+    uint32_t releasing_pages = 0;
+    std::vector<NoticeStep> notice_steps;
+    TimePoint last_grant_time;
+  };
+  struct OpenRequest {
+    uint64_t id = 0;
+    uint32_t page_count = 0;
+    uint32_t granted_pages = 0;
+    TimePoint send_time;
+    TradeReason reason;
+  };
+
+  BorrowerSession(TrackerContext& context, const LocalPool& pool, const BorrowerCallbacks& callbacks,
+                  NodeIdentity lender, uint64_t id);
+
+  void apply_renewal(const wire::Renewal& renewal);
+  // Requires that the tenant has no open request.
+  void request_pages(TenantId tenant, uint32_t page_count, std::string bid, const TradeReason& reason);
+  // Tells the tenant's cache to vacate up to `page_count` pages. Returns the count.
+  uint32_t release_pages(TenantId tenant, uint32_t page_count, const TradeReason& reason);
+  void on_pages_released(TenantId tenant, std::span<const LeasedPage> pages);
+  // Drops and returns all pages of `tenant`, and discards its request.
+  void remove_tenant(TenantId tenant);
+  // Enforces request timeouts and notices.
+  void enforce_deadlines();
+  // Sends a heartbeat if one is due.
+  void flush_heartbeat();
+  // Drops all pages, fails all requests, and tells the lender.
+  void end_session(const std::string& cause);
+
+  uint64_t get_id() const { return id_; }
+  const NodeIdentity& get_lender() const { return lender_; }
+  const Supply& get_lender_supply() const { return lender_supply_; }
+  const std::map<TenantId, Holding>& get_holdings() const { return holdings_; }
+  const std::map<TenantId, OpenRequest>& get_requests() const { return requests_; }
+  bool is_expired(TimePoint now) const { return now >= deadline_; }
+  // True if a periodic heartbeat is due and there is nothing to renew.
+  bool is_unused() const;
+  TimePoint get_next_deadline() const;
+
+ private:
+  wire::Control make_message() const;
+  void extend_deadline(const wire::Renewal& renewal);
+  void apply_change(const wire::Change& change);
+  void apply_grant(const wire::Grant& grant);
+  void apply_notice(const wire::Notice& notice);
+  // Removes those of `pages` that the tenant holds with the same epoch, and returns them.
+  std::vector<LeasedPage> remove_pages(TenantId tenant, std::span<const LeasedPage> pages);
+  std::vector<LeasedPage> drop_pages(TenantId tenant, std::span<const LeasedPage> pages,
+                                     const std::string& cause);
+  void return_pages(TenantId tenant, std::vector<LeasedPage> pages);
+  void finish_request(TenantId tenant, const wire::Outcome* outcome);
+  TimePoint get_request_deadline(const OpenRequest& request) const;
+  void record_trade(TradeKind kind, TenantId tenant, uint32_t page_count, const TradeReason& reason);
+
+  TrackerContext& context_;
+  const LocalPool& pool_;
+  const BorrowerCallbacks& callbacks_;
+  NodeIdentity lender_;
+  uint64_t id_;
+  std::map<TenantId, Holding> holdings_;  // None is empty.
+  std::map<TenantId, OpenRequest> requests_;
+  uint64_t digest_ = 0;
+  TimePoint start_time_;
+  TimePoint deadline_;
+  TimePoint renewed_send_time_ = TimePoint::min();  // Of the latest heartbeat that the lender has answered.
+  TimePoint heartbeat_time_;                        // When the next heartbeat is due.
+  wire::Heartbeat heartbeat_;                       // The next one, with its requests, returns and flags.
+  uint64_t heartbeat_sequence_ = 0;
+  TimePoint last_send_time_;
+  uint64_t applied_sequence_ = 0;
+  uint64_t last_request_id_ = 0;
+  Supply lender_supply_;
+};
+
+}  // namespace memtide

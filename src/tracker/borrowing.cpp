@@ -1,0 +1,155 @@
+#include "tracker/borrowing.h"
+
+namespace memtide {
+
+Borrowing::Borrowing(TrackerContext& context, const LocalPool& pool, BorrowerCallbacks callbacks)
+    : context_(context), pool_(pool), callbacks_(std::move(callbacks)) {
+  callbacks_.get_page_allowance = [this](TenantId tenant) {
+    return subtract_saturating(get_page_limit(tenant), count_pages(tenant).held);
+  };
+  callbacks_.report_gain = [this](TenantId tenant, uint32_t page_count) {
+    replace_noticed_pages(tenant, page_count);
+  };
+}
+
+BorrowerSession* Borrowing::find_session(const wire::Control& message) {
+  const auto entry = sessions_.find(message.lender());
+  const bool is_current = message.borrower() == context_.node.incarnation && entry != sessions_.end() &&
+                          entry->second.get_id() == message.session();
+  return is_current ? &entry->second : nullptr;
+}
+
+void Borrowing::on_renewal(const wire::Control& message) {
+  if (BorrowerSession* session = find_session(message)) {
+    session->apply_renewal(message.renewal());
+  } else if (message.borrower() == context_.node.incarnation) {
+    // Another incarnation's session is left to expire: only that process knows that its pages are unused.
+    context_.refuse_session(message);
+  }
+}
+
+void Borrowing::on_close(const wire::Control& message) {
+  if (find_session(message) != nullptr) {
+    end_session(message.lender(), "the lender ended the session");
+  }
+}
+
+void Borrowing::on_pages_released(TenantId tenant, Incarnation lender, std::span<const LeasedPage> pages) {
+  if (const auto entry = sessions_.find(lender); entry != sessions_.end()) {
+    entry->second.on_pages_released(tenant, pages);
+  }
+}
+
+void Borrowing::end_session(Incarnation lender, const std::string& cause) {
+  sessions_.extract(lender).mapped().end_session(cause);
+}
+
+void Borrowing::enforce_deadlines() {
+  for (auto next = sessions_.begin(); next != sessions_.end();) {
+    auto& [lender, session] = *next++;
+    if (!session.is_expired(context_.now)) {
+      session.enforce_deadlines();
+      continue;
+    }
+    if (!session.get_holdings().empty()) {
+      context_.log_warning(fmt::format("the lease at '{}' has expired", session.get_lender().name));
+    }
+    end_session(lender, "lease expired");
+  }
+}
+
+TimePoint Borrowing::get_next_deadline() const {
+  TimePoint deadline = TimePoint::max();
+  for (const auto& [lender, session] : sessions_) {
+    deadline = std::min(deadline, session.get_next_deadline());
+  }
+  return deadline;
+}
+
+void Borrowing::flush_heartbeats() {
+  for (auto next = sessions_.begin(); next != sessions_.end();) {
+    auto& [lender, session] = *next++;
+    if (session.is_unused()) {
+      end_session(lender, "unused");
+    } else {
+      session.flush_heartbeat();
+    }
+  }
+}
+
+uint32_t Borrowing::request_pages(TenantId tenant, const NodeIdentity& lender, uint32_t page_count,
+                                  std::string bid, const TradeReason& reason) {
+  const PageCounts counts = count_pages(tenant);
+  page_count = std::min({page_count, kMaxRequestPages,
+                         subtract_saturating(get_page_limit(tenant), counts.held + counts.requested)});
+  if (page_count == 0 || bid.size() > kMaxBidBytes) {
+    return 0;
+  }
+  BorrowerSession& session =
+      sessions_.try_emplace(lender.incarnation, context_, pool_, callbacks_, lender, ++last_session_)
+          .first->second;
+  if (session.get_requests().contains(tenant)) {
+    return 0;
+  }
+  session.request_pages(tenant, page_count, std::move(bid), reason);
+  return page_count;
+}
+
+uint32_t Borrowing::release_pages(TenantId tenant, Incarnation lender, uint32_t page_count,
+                                  const TradeReason& reason) {
+  const auto entry = sessions_.find(lender);
+  return entry == sessions_.end() ? 0 : entry->second.release_pages(tenant, page_count, reason);
+}
+
+void Borrowing::replace_noticed_pages(TenantId tenant, uint32_t page_count) {
+  for (auto& [lender, session] : sessions_) {
+    if (const auto holding = session.get_holdings().find(tenant); holding != session.get_holdings().end()) {
+      page_count -=
+          session.release_pages(tenant, std::min(page_count, holding->second.get_noticed_page_count()),
+                                {.text = "recalled with notice, and replaced"});
+    }
+  }
+}
+
+void Borrowing::remove_tenant(TenantId tenant) {
+  for (auto& [lender, session] : sessions_) {
+    session.remove_tenant(tenant);
+  }
+}
+
+void Borrowing::release_excess_pages() {
+  for (const auto& [tenant, record] : pool_.get_tenants()) {
+    uint32_t excess_pages = subtract_saturating(count_pages(tenant).retained, get_page_limit(tenant));
+    for (auto& [lender, session] : sessions_) {
+      excess_pages -= session.release_pages(tenant, excess_pages, {.text = "reload"});
+    }
+  }
+}
+
+void Borrowing::shut_down() {
+  while (!sessions_.empty()) {
+    end_session(sessions_.begin()->first, "shutdown");
+  }
+}
+
+uint32_t Borrowing::get_page_limit(TenantId tenant) const {
+  const LocalTenant* record = pool_.find_tenant(tenant);
+  return record != nullptr && pool_.get_scope() == TradingMode::kFleet ? record->settings.max_remote_pages
+                                                                       : 0;
+}
+
+Borrowing::PageCounts Borrowing::count_pages(TenantId tenant) const {
+  PageCounts counts;
+  for (const auto& [lender, session] : sessions_) {
+    if (const auto holding = session.get_holdings().find(tenant); holding != session.get_holdings().end()) {
+      counts.held += holding->second.pages.size();
+      counts.retained += holding->second.get_retained_page_count();
+    }
+    if (const auto request = session.get_requests().find(tenant); request != session.get_requests().end()) {
+      counts.requested += subtract_saturating(request->second.page_count, request->second.granted_pages);
+    }
+  }
+  return counts;
+}
+
+}  // namespace memtide

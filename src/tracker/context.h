@@ -1,0 +1,52 @@
+// What the parts of one tracker share: its identity, the current time, randomness and its outputs.
+#pragma once
+
+#include <fmt/core.h>
+
+#include <algorithm>
+#include <deque>
+#include <random>
+#include <string>
+#include <vector>
+
+#include "tracker/effects.h"
+#include "tracker/messages.pb.h"
+#include "tracker/snapshots.h"
+
+namespace memtide {
+
+// `minuend` less `subtrahend`, or 0 if that is negative.
+inline uint32_t subtract_saturating(uint32_t minuend, uint32_t subtrahend) {
+  return minuend - std::min(minuend, subtrahend);
+}
+
+struct TrackerContext {
+  void emit_effect(Effect effect) { effects.push_back(std::move(effect)); }
+  void log_event(std::string text) { emit_effect(effect::Log{.text = std::move(text)}); }
+  void log_warning(std::string text) {
+    emit_effect(effect::Log{.is_warning = true, .text = std::move(text)});
+  }
+  // These add the protocol version and, to a control message, the sender.
+  void send_control(const std::string& address, wire::Control& message);
+  void send_gossip(const std::string& address, wire::Gossip& message);
+  // Answers `received` with the end of its session.
+  void refuse_session(const wire::Control& received);
+  // Sets the sequence number and the time. Ignores a trade of no pages.
+  void record_trade(Trade trade);
+  // Uniform in [0, bound).
+  size_t draw_index(size_t bound) { return random() % bound; }
+  // Uniform within a tenth of `interval`.
+  Duration add_jitter(Duration interval);
+
+  NodeIdentity node;
+  Duration lease_term;
+  TimePoint now;
+  std::mt19937_64 random;
+  Supply supply;
+  bool is_plan_due = false;  // Something has happened that the policy should act on.
+  std::vector<Effect> effects;
+  TrackerCounters counters;
+  std::deque<Trade> trades;
+};
+
+}  // namespace memtide

@@ -1,0 +1,49 @@
+// The parts of one tracker, and the Market through which the policy sees and drives them.
+#pragma once
+
+#include <memory>
+
+#include "tracker/borrowing.h"
+#include "tracker/gossip.h"
+#include "tracker/lending.h"
+#include "tracker/policy.h"
+#include "tracker/tracker.h"
+
+namespace memtide {
+
+struct Mechanism : Market {
+  Mechanism(const TrackerOptions& options, std::unique_ptr<MarketPolicy> market_policy, TimePoint now);
+
+  TimePoint get_time() const override { return context.now; }
+  const NodeIdentity& get_node() const override { return context.node; }
+  TradingMode get_scope() const override { return pool.get_scope(); }
+  bool can_lend() const override { return lending.can_lend(); }
+  uint32_t get_member_count() const override { return gossip.get_members().get_member_count(); }
+  std::vector<TenantState> get_tenants() const override;
+  std::vector<LentLease> get_lent_leases() const override;
+  std::vector<BorrowedLease> get_borrowed_leases() const override;
+  std::vector<Offer> get_offers() const override { return gossip.get_offer_cache().get_offers(); }
+
+  uint32_t transfer_pages(TenantId donor, TenantId receiver, uint32_t page_count,
+                          const TradeReason& reason) override;
+  uint32_t request_pages(TenantId tenant, Incarnation lender, uint32_t page_count, std::string bid,
+                         const TradeReason& reason) override;
+  uint32_t recall_pages(LeaseId lease, uint32_t page_count, TenantId receiver, Duration notice,
+                        const TradeReason& reason) override;
+  uint32_t return_pages(TenantId tenant, Incarnation lender, uint32_t page_count,
+                        const TradeReason& reason) override;
+
+  // The scans behind Tracker::get_status and Tracker::get_ledger.
+  StatusSnapshot make_status_snapshot(TimePoint now) const;
+  LedgerSnapshot make_ledger_snapshot(TimePoint now) const;
+
+  TrackerContext context;
+  std::unique_ptr<MarketPolicy> policy;
+  LocalPool pool;
+  Lending lending;
+  Borrowing borrowing;
+  Gossip gossip;
+  bool is_supply_stale = true;
+};
+
+}  // namespace memtide
