@@ -22,4 +22,13 @@ Result<std::string> read_file(const std::filesystem::path& path, uint64_t max_by
   return contents;
 }
 
+Result<> write_file(const std::filesystem::path& path, std::string_view contents) {
+  std::error_code ignored;  // Opening the file reports the cause.
+  std::filesystem::create_directories(path.parent_path(), ignored);
+  std::ofstream file(path, std::ios::binary);
+  file << contents << std::flush;
+  if (!file) return make_error("cannot write {}: {}", path.string(), describe_errno());
+  return {};
+}
+
 }  // namespace memtide

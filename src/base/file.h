@@ -1,9 +1,10 @@
-// Reads small files whole.
+// Reads and writes small files whole.
 #pragma once
 
 #include <cstdint>
 #include <filesystem>
 #include <string>
+#include <string_view>
 
 #include "base/result.h"
 
@@ -11,5 +12,8 @@ namespace memtide {
 
 // Fails, naming `path`, if the file cannot be read or holds more than `max_bytes`.
 Result<std::string> read_file(const std::filesystem::path& path, uint64_t max_bytes);
+
+// Replaces the file's contents, and creates it and its parent directories if they are missing.
+Result<> write_file(const std::filesystem::path& path, std::string_view contents);
 
 }  // namespace memtide
