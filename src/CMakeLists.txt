@@ -1,3 +1,4 @@
+add_subdirectory(admin)
 add_subdirectory(base)
 add_subdirectory(cache)
 add_subdirectory(config)
@@ -9,3 +10,6 @@ add_subdirectory(mrc)
 add_subdirectory(protocol)
 add_subdirectory(tracker)
 add_subdirectory(tracker/market)
+
+# The program depends on all of the above.
+add_subdirectory(cli)

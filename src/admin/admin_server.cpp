@@ -1,0 +1,176 @@
+#include "admin/admin_server.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+
+#include "admin/authorization.h"
+#include "admin/commands.h"
+#include "admin/dashboard_assets.h"
+#include "admin/fleet_proxy.h"
+#include "admin/history.h"
+#include "admin/metrics.h"
+#include "admin/reports.h"
+#include "base/text.h"
+#include "http/server.h"
+#include "http/target.h"
+
+namespace memtide {
+namespace {
+
+HttpResponse make_json_response(std::string body) {
+  return {.headers = {{"content-type", "application/json"},
+                      {"cache-control", "no-store"},
+                      {"x-content-type-options", "nosniff"}},
+          .body = std::move(body)};
+}
+
+HttpResponse make_json_response(const Result<std::string>& body, unsigned error_status) {
+  return body ? make_json_response(*body) : make_text_response(error_status, body.error());
+}
+
+FleetProxy::Callback make_proxy_callback(HttpResponder respond) {
+  return [respond = std::move(respond)](const Result<std::string>& body) {
+    respond(make_json_response(body, kHttpBadGateway));
+  };
+}
+
+// Routes requests. Apart from start and the destructor, everything runs on the HTTP server's thread.
+class AdminRouter final : public AdminServer {
+ public:
+  explicit AdminRouter(AdminBackend& backend) : backend_(backend), startup_config_(backend.get_config()) {}
+  ~AdminRouter() override {
+    if (server_) server_->stop();
+  }
+
+  Result<> start_listening() {
+    const auto record_history = [this] {
+      history_.record_snapshot(backend_.get_snapshot(), std::bind_front(&AdminBackend::get_curve, &backend_),
+                               Clock::now());
+    };
+    return HttpServer::start({.listen = get_node().admin_listen,
+                              .handle_request = std::bind_front(&AdminRouter::handle_request, this),
+                              .handle_tick = record_history})
+        .map([this](std::unique_ptr<HttpServer> server) { server_ = std::move(server); });
+  }
+
+ private:
+  // Use only the settings that a reload cannot change.
+  const NodeConfig& get_node() const { return startup_config_->node; }
+
+  void handle_request(const HttpRequest& request, const IpAddress& caller, const HttpResponder& respond) {
+    Result<HttpTarget> target = parse_target(request.target);
+    if (!target) {
+      respond(make_text_response(kHttpBadRequest, target.error()));
+    } else if (const Result<> addressed = check_addressee(request); !addressed) {
+      respond(make_text_response(kHttpMisdirectedRequest, addressed.error()));
+    } else if (const char* method = is_command_path(target->path) ? "POST" : "GET";
+               request.method != method) {
+      HttpResponse response =
+          make_text_response(kHttpMethodNotAllowed, fmt::format("expected the method {}", method));
+      response.headers["allow"] = method;
+      respond(std::move(response));
+    } else if (request.method == "POST") {
+      respond(handle_command(request, caller, target->path));
+    } else if (target->path == "/v1/fleet") {
+      const HostPort& listen = get_node().admin_listen;
+      proxy_.fetch_fleet_status({is_wildcard(listen.host) ? "localhost" : listen.host, listen.port},
+                                make_proxy_callback(respond));
+    } else if (const auto node = target->parameters.extract("node");
+               node && node.mapped() != get_node().name) {
+      forward_query(node.mapped(), *target, respond);
+    } else {
+      respond(handle_query(*target));
+    }
+  }
+
+  Result<> check_addressee(const HttpRequest& request) const {
+    if (request.headers.contains(kNodeHeader) && request.get_header(kNodeHeader) != get_node().name) {
+      return make_error("this address belongs to server {}; check admin_listen and admin_advertise",
+                        get_node().name);
+    }
+    // A web page can reach a loopback listener by rebinding its own DNS name.
+    if (is_loopback(get_node().admin_listen.host) && !has_loopback_host(request) &&
+        request.get_header("host") != to_string(get_node().admin_advertise)) {
+      return make_error("admin_listen is a loopback address, so the Host header must be one too");
+    }
+    return {};
+  }
+
+  HttpResponse handle_command(const HttpRequest& request, const IpAddress& caller, const std::string& path) {
+    const Result<> authorized = authorizer_.authorize_command(
+        request, caller, backend_.get_config()->node.cluster_keys, Clock::now());
+    if (!authorized) return make_text_response(kHttpForbidden, authorized.error());
+    const Result<std::string> result = execute_command(backend_, path, request.body);
+    if (result) spdlog::info("event=operator_command path={} result={}", path, *result);
+    return make_json_response(result, kHttpBadRequest);
+  }
+
+  // Contacts only addresses from the member list, and only for the dashboard's two documents.
+  void forward_query(const std::string& node, const HttpTarget& target, const HttpResponder& respond) {
+    if (target.path != "/v1/tenant" && target.path != "/v1/trades") {
+      respond(make_text_response(kHttpBadRequest, "only /v1/tenant and /v1/trades take the parameter node"));
+      return;
+    }
+    for (const MemberSnapshot& member : backend_.get_members()) {
+      if (member.node.name != node) continue;
+      if (const Result<HostPort> address = parse_host_port(member.node.admin_address)) {
+        proxy_.forward_call(make_member_call({node, *address}, to_string(target)),
+                            make_proxy_callback(respond));
+        return;
+      }
+    }
+    respond(make_text_response(kHttpNotFound,
+                               fmt::format(R"(unknown server "{}")", escape_control_characters(node))));
+  }
+
+  HttpResponse handle_query(HttpTarget& target) {
+    const std::string& path = target.path;
+    if (path == "/healthz") return make_text_response(kHttpOk, "ok");
+    if (path == "/metrics") {
+      return {.headers = {{"content-type", "text/plain; version=0.0.4; charset=utf-8"}},
+              .body = format_metrics(backend_.get_snapshot(), history_)};
+    }
+    if (path == "/v1/status")
+      return make_json_response(format_status(backend_.get_snapshot(), *backend_.get_config(), history_));
+    if (path == "/v1/ledger")
+      return make_json_response(
+          format_ledger(backend_.get_ledger(), backend_.get_snapshot().tracker.tenants));
+    if (path == "/v1/members")
+      return make_json_response(format_members(backend_.get_snapshot().tracker.node, backend_.get_members()));
+    if (path == "/v1/trades")
+      return make_json_response(format_trades(backend_.get_recent_trades(), Clock::now()));
+    if (path == "/v1/tenant") return describe_tenant(target.parameters["name"]);
+    if (path == "/v1/nonce")
+      return make_json_response(fmt::format(R"({{"nonce":"{}"}})", authorizer_.issue_nonce(Clock::now())));
+    return find_dashboard_asset(path).value_or(make_text_response(kHttpNotFound, "unknown path"));
+  }
+
+  HttpResponse describe_tenant(const std::string& name) {
+    const std::shared_ptr<const Config> config = backend_.get_config();
+    if (std::ranges::find(config->tenants, name, &TenantConfig::name) == config->tenants.end()) {
+      return make_text_response(kHttpNotFound,
+                                fmt::format(R"(unknown tenant "{}")", escape_control_characters(name)));
+    }
+    return make_json_response(
+        format_tenant_details(backend_.get_curve(name), history_.get_samples(name), Clock::now()));
+  }
+
+  AdminBackend& backend_;
+  std::shared_ptr<const Config> startup_config_;
+  History history_;
+  CommandAuthorizer authorizer_;
+  std::unique_ptr<HttpServer> server_;
+  FleetProxy proxy_;  // Holds responders, so it is destroyed before server_.
+};
+
+}  // namespace
+
+Result<std::unique_ptr<AdminServer>> AdminServer::start(AdminBackend& backend) {
+  auto router = std::make_unique<AdminRouter>(backend);
+  if (const Result<> started = router->start_listening(); !started)
+    return make_error("admin_listen: {}", started.error());
+  return router;
+}
+
+}  // namespace memtide

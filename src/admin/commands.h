@@ -1,0 +1,18 @@
+// The operator commands that change a server's state.
+#pragma once
+
+#include <string>
+#include <string_view>
+
+#include "admin/backend.h"
+#include "base/result.h"
+
+namespace memtide {
+
+bool is_command_path(std::string_view path);
+
+// Executes the command at `path` with the arguments in the JSON object `body`, and returns a JSON object.
+// The caller has authorized it.
+Result<std::string> execute_command(AdminBackend& backend, std::string_view path, std::string_view body);
+
+}  // namespace memtide

@@ -1,0 +1,71 @@
+// The three charts of the selected tenant.
+
+import {formatCount, formatDuration, formatPercent} from './format.js';
+
+const getColor = (name) => getComputedStyle(document.documentElement).getPropertyValue(`--${name}`).trim();
+const formatAge = (seconds) => (seconds === 0 ? 'now' : `−${formatDuration(-seconds)}`);
+
+// Memory axes count in one unit, so that their ticks are round numbers.
+function selectMemoryUnit(tenant) {
+  const [name, bytes] = tenant.size >= 2 ** 31 ? ['GiB', 2 ** 30] : ['MiB', 2 ** 20];
+  return {perPage: tenant.page_bytes / bytes, format: (value) => `${formatCount(value)} ${name}`};
+}
+
+function makeLine(label, colorName, data, options = {}) {
+  const color = getColor(colorName);
+  return {label, data, borderColor: color, backgroundColor: color, borderWidth: 2, pointRadius: 0, ...options};
+}
+
+// Replaces the contents of the chart on the canvas `id`. An axis has a `format` and Chart.js scale options.
+function drawChart(id, datasets, xAxis, yAxis) {
+  const makeScale = ({format, ...options}) =>
+    ({type: 'linear', grid: {color: getColor('line')}, ticks: {callback: format, maxTicksLimit: 6, maxRotation: 0}, ...options});
+  const chart = Chart.getChart(id) ?? new Chart(id, {type: 'line'});
+  chart.data.datasets = datasets;
+  chart.options = {
+    animation: false,
+    responsive: true,
+    maintainAspectRatio: false,
+    interaction: {mode: 'nearest', axis: 'x', intersect: false},
+    scales: {x: makeScale(xAxis), y: makeScale({beginAtZero: true, ...yAxis})},
+    plugins: {
+      legend: {position: 'bottom', onClick: null, labels: {boxWidth: 14, boxHeight: 2}},
+      tooltip: {callbacks: {
+        title: ([item]) => xAxis.format(item.parsed.x),
+        label: (item) => `${item.dataset.label}: ${yAxis.format(item.parsed.y)}`,
+      }},
+    },
+  };
+  chart.update();
+}
+
+function drawCurve(tenant, curve, unit) {
+  const heldPages = tenant.local_pages + tenant.remote_pages;
+  const points = curve.map((point) => ({x: point.pages * unit.perPage, y: point.miss_ratio}));
+  const makeMarker = (label, colorName, pages, options) =>
+    makeLine(label, colorName, [0, 1].map((y) => ({x: pages * unit.perPage, y})), options);
+  drawChart('curve-chart', [
+    makeLine('Estimate', 'local', points),
+    makeMarker('Held now', 'remote', heldPages),
+    makeMarker('Size', 'muted', tenant.size_pages, {borderDash: [5, 4], borderWidth: 1.5}),
+  ], {format: unit.format, min: 0, max: 2 * Math.max(heldPages, tenant.size_pages) * unit.perPage},
+  {format: formatPercent, max: 1});
+}
+
+export function drawTenantCharts(tenant, {curve, history}) {
+  const unit = selectMemoryUnit(tenant);
+  const makeSeries = (getValue) => history.map((sample) => ({x: -sample.age_seconds, y: getValue(sample)}));
+  const timeAxis = {format: formatAge, max: 0, min: -Math.max(10, history[0]?.age_seconds ?? 0)};
+  drawCurve(tenant, curve, unit);
+  drawChart('memory-chart', [
+    makeLine('Size', 'text', makeSeries(() => tenant.size_pages * unit.perPage), {borderDash: [5, 4], borderWidth: 1.5}),
+    makeLine('Local', 'local', makeSeries((sample) => sample.local_pages * unit.perPage), {fill: 'origin'}),
+    makeLine('With remote', 'remote', makeSeries((sample) => (sample.local_pages + sample.remote_pages) * unit.perPage), {fill: '-1'}),
+  ], timeAxis, {format: unit.format, grace: '5%'});
+  drawChart('misses-chart', [
+    makeLine('Measured', 'misses', makeSeries((sample) => sample.misses_per_second)),
+    makeLine('Estimate without trading', 'muted',
+      makeSeries((sample) => Math.max(0, sample.misses_per_second + sample.misses_avoided_per_second)),
+      {borderDash: [5, 4], borderWidth: 1.5}),
+  ], timeAxis, {format: formatCount});
+}

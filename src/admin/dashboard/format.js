@@ -1,0 +1,30 @@
+// Formats numbers for display.
+
+const compactFormat = new Intl.NumberFormat('en', {notation: 'compact', maximumSignificantDigits: 3});
+const SIZE_UNITS = ['B', 'KiB', 'MiB', 'GiB', 'TiB'];
+
+export const NO_VALUE = '–';
+
+export function formatCount(value) {
+  return compactFormat.format(Math.abs(value) < 0.005 ? 0 : value);
+}
+
+export function formatSize(bytes) {
+  if (bytes < 1) return '0';
+  const exponent = Math.min(Math.floor(Math.log2(bytes) / 10), SIZE_UNITS.length - 1);
+  const value = bytes / 1024 ** exponent;
+  return `${value >= 100 ? Math.round(value) : Number(value.toPrecision(3))} ${SIZE_UNITS[exponent]}`;
+}
+
+export function formatPercent(ratio) {
+  return ratio === null ? NO_VALUE : `${(100 * ratio).toFixed(1)}%`;
+}
+
+export function formatDuration(seconds) {
+  if (seconds < 120) return `${Math.round(seconds)} s`;
+  return seconds < 7200 ? `${Math.round(seconds / 60)} min` : `${(seconds / 3600).toFixed(1)} h`;
+}
+
+export function formatOwner(node, tenant) {
+  return tenant ? `${tenant} @ ${node}` : node;
+}

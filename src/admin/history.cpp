@@ -1,0 +1,108 @@
+#include "admin/history.h"
+
+#include <algorithm>
+#include <cmath>
+
+namespace memtide {
+namespace {
+
+constexpr size_t kMaxFineSamples = 300;
+constexpr size_t kMaxCoarseSamples = 360;
+constexpr auto kCoarseInterval = std::chrono::minutes(1);
+constexpr size_t kRateWindowSamples = 5;
+
+// The pages that affect the miss ratio. Borrowed pages that are still empty avoid no misses.
+uint32_t count_effective_pages(const TenantSnapshot& tenant, const CacheUsage& usage) {
+  const uint32_t held_pages = tenant.local_pages + tenant.remote_pages;
+  if (held_pages <= tenant.settings.size_pages) return held_pages;
+  return held_pages -
+         std::min(held_pages - tenant.settings.size_pages, usage.free_local_pages + usage.free_remote_pages);
+}
+
+}  // namespace
+
+TenantRates compute_rates(const TenantSample& first, const TenantSample& last) {
+  const double seconds = to_seconds(last.time - first.time);
+  if (seconds <= 0) return {};
+  return {.gets = static_cast<double>(last.gets - first.gets) / seconds,
+          .misses = static_cast<double>(last.misses - first.misses) / seconds,
+          .evictions = static_cast<double>(last.evictions - first.evictions) / seconds,
+          .misses_avoided =
+              ((last.misses_avoided - first.misses_avoided) - (last.misses_added - first.misses_added)) /
+              seconds};
+}
+
+double interpolate_miss_ratio(std::span<const CurveSample> curve, double pages) {
+  if (curve.empty()) return 0;
+  const auto above = std::ranges::upper_bound(curve, pages, {}, &CurveSample::pages);
+  if (above == curve.begin()) return curve.front().miss_ratio;
+  if (above == curve.end()) return curve.back().miss_ratio;
+  const CurveSample& below = *std::prev(above);
+  return std::lerp(below.miss_ratio, above->miss_ratio, (pages - below.pages) / (above->pages - below.pages));
+}
+
+void History::record_snapshot(const ServerSnapshot& snapshot, const CurveSource& get_curve, TimePoint now) {
+  std::erase_if(series_, [&](const auto& entry) { return !snapshot.caches.contains(entry.first); });
+  for (const TenantSnapshot& tenant : snapshot.tracker.tenants) {
+    const std::string& name = tenant.settings.name;
+    const auto cache = snapshot.caches.find(name);
+    if (cache == snapshot.caches.end()) continue;
+    const CacheCounters& counters = cache->second.counters;
+    TenantSample sample{.time = now,
+                        .gets = counters[Counter::kGetHits] + counters[Counter::kGetMisses],
+                        .misses = counters[Counter::kGetMisses],
+                        .evictions = counters[Counter::kEvictedItems],
+                        .local_pages = tenant.local_pages,
+                        .remote_pages = tenant.remote_pages};
+    TenantSample previous = get_latest_sample(name);
+    if (sample.gets < previous.gets || sample.misses < previous.misses ||
+        sample.evictions < previous.evictions) {
+      // Reloads have removed the tenant and added a new one with its name.
+      series_.erase(name);
+      previous = {};
+    }
+    double avoided = 0;
+    const uint32_t effective_pages = count_effective_pages(tenant, cache->second.usage);
+    if (sample.gets > previous.gets && effective_pages != tenant.settings.size_pages) {
+      const std::vector<CurveSample> curve = get_curve(name);
+      avoided = static_cast<double>(sample.gets - previous.gets) *
+                (interpolate_miss_ratio(curve, tenant.settings.size_pages) -
+                 interpolate_miss_ratio(curve, effective_pages));
+    }
+    sample.misses_avoided = previous.misses_avoided + std::max(avoided, 0.0);
+    sample.misses_added = previous.misses_added + std::max(-avoided, 0.0);
+    series_[name].append_sample(sample);
+  }
+}
+
+TenantSample History::get_latest_sample(const std::string& tenant) const {
+  const auto entry = series_.find(tenant);
+  return entry == series_.end() ? TenantSample() : entry->second.fine.back();
+}
+
+TenantRates History::get_recent_rates(const std::string& tenant) const {
+  const auto entry = series_.find(tenant);
+  if (entry == series_.end()) return {};
+  const std::deque<TenantSample>& samples = entry->second.fine;
+  return compute_rates(samples[samples.size() - std::min(samples.size(), kRateWindowSamples + 1)],
+                       samples.back());
+}
+
+std::vector<TenantSample> History::get_samples(const std::string& tenant) const {
+  const auto entry = series_.find(tenant);
+  if (entry == series_.end()) return {};
+  std::vector<TenantSample> samples(entry->second.coarse.begin(), entry->second.coarse.end());
+  samples.insert(samples.end(), entry->second.fine.begin(), entry->second.fine.end());
+  return samples;
+}
+
+void History::Series::append_sample(const TenantSample& sample) {
+  fine.push_back(sample);
+  if (fine.size() <= kMaxFineSamples) return;
+  if (coarse.empty() || fine.front().time - coarse.back().time >= kCoarseInterval)
+    coarse.push_back(fine.front());
+  if (coarse.size() > kMaxCoarseSamples) coarse.pop_front();
+  fine.pop_front();
+}
+
+}  // namespace memtide

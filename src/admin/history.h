@@ -1,0 +1,64 @@
+// Each tenant's recent traffic and memory, and the estimate of the misses that trading has avoided. Keeps a
+// sample for each second of the last 5 minutes, and for each minute of the last 6 hours. Not thread-safe.
+#pragma once
+
+#include <deque>
+#include <functional>
+#include <map>
+#include <span>
+#include <string>
+#include <vector>
+
+#include "admin/backend.h"
+
+namespace memtide {
+
+// The counts are cumulative.
+struct TenantSample {
+  TimePoint time;
+  uint64_t gets = 0;
+  uint64_t misses = 0;
+  uint64_t evictions = 0;
+  double misses_avoided = 0;  // While the tenant held more than its size.
+  double misses_added = 0;    // While it held less.
+  uint32_t local_pages = 0;
+  uint32_t remote_pages = 0;
+};
+
+// Events per second.
+struct TenantRates {
+  double gets = 0;
+  double misses = 0;
+  double evictions = 0;
+  double misses_avoided = 0;  // Less those added.
+};
+
+TenantRates compute_rates(const TenantSample& first, const TenantSample& last);
+
+// Linear between the samples of `curve`, and constant beyond its ends. 0 for an empty curve.
+double interpolate_miss_ratio(std::span<const CurveSample> curve, double pages);
+
+class History {
+ public:
+  using CurveSource = std::function<std::vector<CurveSample>(const std::string& tenant)>;
+
+  // Call it about once a second. Forgets tenants that are not in `snapshot`.
+  void record_snapshot(const ServerSnapshot& snapshot, const CurveSource& get_curve, TimePoint now);
+
+  // For a tenant without samples, these return zeros or nothing.
+  TenantSample get_latest_sample(const std::string& tenant) const;
+  TenantRates get_recent_rates(const std::string& tenant) const;
+  std::vector<TenantSample> get_samples(const std::string& tenant) const;
+
+ private:
+  struct Series {
+    std::deque<TenantSample> coarse;  // Older than `fine`.
+    std::deque<TenantSample> fine;    // Never empty.
+
+    void append_sample(const TenantSample& sample);
+  };
+
+  std::map<std::string, Series> series_;
+};
+
+}  // namespace memtide

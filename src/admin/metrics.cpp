@@ -1,0 +1,158 @@
+#include "admin/metrics.h"
+
+#include <prometheus/metric_family.h>
+#include <prometheus/text_serializer.h>
+
+#include <array>
+#include <map>
+
+#include "admin/reports.h"
+
+namespace memtide {
+namespace {
+
+using Labels = std::vector<prometheus::ClientMetric::Label>;
+
+template <typename Source>
+struct CounterDefinition {
+  Source source;
+  const char* name;
+  const char* help;
+};
+
+constexpr auto kCacheCounters = std::to_array<CounterDefinition<Counter>>({
+    {Counter::kGetHits, "tenant_hits", "Gets that found their key."},
+    {Counter::kGetMisses, "tenant_misses", "Gets that did not find their key."},
+    {Counter::kRemoteHits, "tenant_remote_hits", "Hits served from leased pages."},
+    {Counter::kRemoteReadFailures, "tenant_remote_read_failures",
+     "Remote reads that timed out or were fenced."},
+    {Counter::kChecksumFailures, "tenant_checksum_failures", "Remote items rejected by their checksum."},
+    {Counter::kSetCommands, "tenant_sets", "Storage commands."},
+    {Counter::kStoreFailures, "tenant_store_failures", "Storage commands that failed for size or memory."},
+    {Counter::kStoredBytes, "tenant_stored_bytes", "Bytes that clients wrote."},
+    {Counter::kEvictedItems, "tenant_evictions", "Live items evicted."},
+    {Counter::kEvictedBytes, "tenant_evicted_bytes", "Bytes of live items evicted."},
+    {Counter::kExpiredItems, "tenant_expirations", "Items reclaimed after their expiry."},
+    {Counter::kDemotedBytes, "tenant_demoted_bytes", "Bytes moved to leased pages."},
+    {Counter::kPromotedItems, "tenant_promotions", "Items moved back to local pages."},
+    {Counter::kLostRemotePages, "tenant_lost_pages", "Leased pages dropped with their contents."},
+});
+
+constexpr auto kTrackerCounters = std::to_array<CounterDefinition<uint64_t TrackerCounters::*>>({
+    {&TrackerCounters::transferred_pages, "transferred_pages", "Pages moved between local tenants."},
+    {&TrackerCounters::granted_pages, "granted_pages", "Pages leased to other servers."},
+    {&TrackerCounters::recalled_pages, "recalled_pages", "Lent pages fenced before their return."},
+    {&TrackerCounters::expired_pages, "expired_pages", "Lent pages reclaimed after a lease term."},
+    {&TrackerCounters::borrowed_pages, "borrowed_pages", "Pages leased from other servers."},
+    {&TrackerCounters::returned_pages, "returned_pages", "Borrowed pages returned."},
+    {&TrackerCounters::lost_pages, "lost_pages", "Borrowed pages dropped after a recall or a lease term."},
+    {&TrackerCounters::requests_sent, "lease_requests_sent", "Requests for pages sent."},
+    {&TrackerCounters::requests_received, "lease_requests_received", "Requests for pages received."},
+    {&TrackerCounters::requests_refused, "lease_requests_refused", "Requests answered with no page."},
+    {&TrackerCounters::reconciliations, "reconciliations", "Lease records compared after a digest mismatch."},
+    {&TrackerCounters::control_messages_sent, "control_messages_sent", "Lease messages sent."},
+    {&TrackerCounters::control_bytes_sent, "control_sent_bytes", "Bytes of lease messages sent."},
+    {&TrackerCounters::gossip_messages_sent, "gossip_messages_sent", "Gossip messages sent."},
+    {&TrackerCounters::gossip_bytes_sent, "gossip_sent_bytes", "Bytes of gossip messages sent."},
+    {&TrackerCounters::invalid_messages, "invalid_messages", "Malformed or incompatible peer messages."},
+});
+
+// Groups samples into families, and prefixes their names.
+class MetricSet {
+ public:
+  void add_gauge(const std::string& name, const std::string& help, double value, const Labels& labels = {}) {
+    add_metric(name, help, prometheus::MetricType::Gauge, labels).gauge.value = value;
+  }
+
+  template <typename Number>
+  void add_counter(const std::string& name, const std::string& help, Number value,
+                   const Labels& labels = {}) {
+    add_metric(name + "_total", help, prometheus::MetricType::Counter, labels).counter.value =
+        static_cast<double>(value);
+  }
+
+  std::string serialize_families() const { return prometheus::TextSerializer().Serialize(families_); }
+
+ private:
+  prometheus::ClientMetric& add_metric(const std::string& name, const std::string& help,
+                                       prometheus::MetricType type, const Labels& labels) {
+    const auto [entry, is_new] = family_indexes_.try_emplace(name, families_.size());
+    if (is_new) families_.push_back({.name = "memtide_" + name, .help = help, .type = type});
+    prometheus::ClientMetric& metric = families_[entry->second].metric.emplace_back();
+    metric.label = labels;
+    return metric;
+  }
+
+  std::vector<prometheus::MetricFamily> families_;
+  std::map<std::string, size_t> family_indexes_;
+};
+
+void add_server_metrics(MetricSet& metrics, const ServerSnapshot& snapshot) {
+  const StatusSnapshot& status = snapshot.tracker;
+  const double page_bytes = status.node.page_bytes;
+  metrics.add_gauge("info", "The server's identity.", 1,
+                    {{"node", status.node.name}, {"zone", status.node.zone}, {"version", MEMTIDE_VERSION}});
+  metrics.add_gauge("members", "Live servers that this server knows, including itself.", status.member_count);
+  metrics.add_gauge("page_bytes", "The page size.", page_bytes);
+  metrics.add_gauge("pool_bytes", "The sum of the tenants' sizes.", status.total_pages * page_bytes);
+  metrics.add_gauge("lent_bytes", "Memory leased to other servers.", status.lent_pages * page_bytes);
+  metrics.add_gauge("idle_bytes", "Memory that could be lent at almost no loss.",
+                    status.supply.idle_pages * page_bytes);
+  metrics.add_gauge("draining", "1 while the server is drained.", status.is_draining ? 1 : 0);
+  metrics.add_gauge("last_reload_failed", "1 if the latest reload was rejected.",
+                    snapshot.last_reload_failed ? 1 : 0);
+  for (const auto& counter : kTrackerCounters)
+    metrics.add_counter(counter.name, counter.help, status.counters.*counter.source);
+  for (const NamedCounter& counter : snapshot.counters)
+    metrics.add_counter(counter.name, counter.help, counter.value);
+}
+
+void add_tenant_metrics(MetricSet& metrics, const TenantSnapshot& tenant, double page_bytes,
+                        const TenantSample& sample) {
+  const Labels labels = {{"tenant", tenant.settings.name}};
+  const auto add_memory = [&](const char* name, const char* help, uint32_t page_count) {
+    metrics.add_gauge(name, help, page_count * page_bytes, labels);
+  };
+  add_memory("tenant_size_bytes", "The configured size.", tenant.settings.size_pages);
+  add_memory("tenant_floor_bytes", "Memory that is never lent.", tenant.settings.floor_pages);
+  add_memory("tenant_local_bytes", "Memory held on this server.", tenant.local_pages);
+  add_memory("tenant_remote_bytes", "Memory held on other servers.", tenant.remote_pages);
+  add_memory("tenant_lent_bytes", "The part of the size that other tenants hold.", count_lent_pages(tenant));
+  add_memory("tenant_borrowed_bytes", "Memory held of other tenants.", count_borrowed_pages(tenant));
+  add_memory("tenant_reserved_bytes", "The target of an active reservation.", tenant.reserved_pages);
+  metrics.add_gauge("tenant_marginal_utility", "Weighted hits per second from one more page.",
+                    tenant.prices.gain, labels);
+  metrics.add_gauge("tenant_marginal_loss", "Weighted hits per second lost with one page fewer.",
+                    tenant.prices.loss, labels);
+  metrics.add_counter("tenant_misses_avoided", "Estimated misses avoided by borrowing.",
+                      sample.misses_avoided, labels);
+  metrics.add_counter("tenant_misses_added", "Estimated misses added by lending.", sample.misses_added,
+                      labels);
+}
+
+void add_cache_metrics(MetricSet& metrics, const std::string& tenant, const CacheSnapshot& cache) {
+  const Labels labels = {{"tenant", tenant}};
+  metrics.add_gauge("tenant_items", "Items in both tiers.", static_cast<double>(cache.usage.item_count),
+                    labels);
+  metrics.add_gauge("tenant_live_bytes", "Bytes of items in both tiers.",
+                    static_cast<double>(cache.usage.live_bytes), labels);
+  metrics.add_gauge("tenant_connections", "Open client connections.",
+                    static_cast<double>(cache.connection_count), labels);
+  for (const auto& counter : kCacheCounters)
+    metrics.add_counter(counter.name, counter.help, cache.counters[counter.source], labels);
+}
+
+}  // namespace
+
+std::string format_metrics(const ServerSnapshot& snapshot, const History& history) {
+  MetricSet metrics;
+  add_server_metrics(metrics, snapshot);
+  for (const TenantSnapshot& tenant : snapshot.tracker.tenants) {
+    add_tenant_metrics(metrics, tenant, snapshot.tracker.node.page_bytes,
+                       history.get_latest_sample(tenant.settings.name));
+  }
+  for (const auto& [tenant, cache] : snapshot.caches) add_cache_metrics(metrics, tenant, cache);
+  return metrics.serialize_families();
+}
+
+}  // namespace memtide

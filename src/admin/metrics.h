@@ -1,0 +1,13 @@
+// The server's metrics in Prometheus's text format.
+#pragma once
+
+#include <string>
+
+#include "admin/backend.h"
+#include "admin/history.h"
+
+namespace memtide {
+
+std::string format_metrics(const ServerSnapshot& snapshot, const History& history);
+
+}  // namespace memtide

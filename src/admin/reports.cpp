@@ -1,0 +1,182 @@
+#include "admin/reports.h"
+
+#include <algorithm>
+#include <cmath>
+#include <nlohmann/json.hpp>
+
+namespace memtide {
+namespace {
+
+using nlohmann::json;
+
+std::string format_incarnation(Incarnation incarnation) { return fmt::format("{:016x}", incarnation); }
+
+// Shortens documents, whose estimates have no more precision than this.
+double round_estimate(double value) { return std::round(value * 1e4) / 1e4; }
+
+template <typename Range, typename Converter>
+json to_array(const Range& values, Converter convert) {
+  json array = json::array();
+  for (const auto& value : values) array.push_back(convert(value));
+  return array;
+}
+
+json describe_tenant(const TenantSnapshot& tenant, const History& history) {
+  const TenantRates rates = history.get_recent_rates(tenant.settings.name);
+  const TenantSample latest = history.get_latest_sample(tenant.settings.name);
+  return {{"name", tenant.settings.name},
+          {"weight", tenant.settings.weight},
+          {"size_pages", tenant.settings.size_pages},
+          {"floor_pages", tenant.settings.floor_pages},
+          {"local_pages", tenant.local_pages},
+          {"remote_pages", tenant.remote_pages},
+          {"lent_pages", count_lent_pages(tenant)},
+          {"borrowed_pages", count_borrowed_pages(tenant)},
+          {"reserved_pages", tenant.reserved_pages},
+          {"reserved_seconds", round_estimate(to_seconds(tenant.reservation_remaining))},
+          {"marginal_utility", tenant.prices.gain},
+          {"marginal_loss", tenant.prices.loss},
+          {"hit_ratio", rates.gets > 0 ? json(round_estimate(1 - rates.misses / rates.gets)) : json()},
+          {"gets_per_second", round_estimate(rates.gets)},
+          {"misses_per_second", round_estimate(rates.misses)},
+          {"evictions_per_second", round_estimate(rates.evictions)},
+          {"misses_avoided_per_second", round_estimate(rates.misses_avoided)},
+          {"misses_avoided", std::llround(latest.misses_avoided - latest.misses_added)}};
+}
+
+json describe_lease(const LeaseSnapshot& lease) {
+  return {{"node", lease.peer_node}, {"tenant", lease.tenant}, {"page_count", lease.page_count}};
+}
+
+std::string_view to_string(TradeKind kind) {
+  switch (kind) {
+    case TradeKind::kTransfer:
+      return "transfer";
+    case TradeKind::kLend:
+      return "lend";
+    case TradeKind::kRecall:
+      return "recall";
+    case TradeKind::kBorrow:
+      return "borrow";
+    case TradeKind::kReturn:
+      return "return";
+    case TradeKind::kLoss:
+      return "loss";
+  }
+  return "unknown";
+}
+
+}  // namespace
+
+std::string serialize_json(const json& document, int indent) {
+  return document.dump(indent, ' ', /*ensure_ascii=*/false, json::error_handler_t::replace);
+}
+
+uint32_t count_lent_pages(const TenantSnapshot& tenant) {
+  return tenant.settings.size_pages - std::min(tenant.settings.size_pages, tenant.local_pages);
+}
+
+uint32_t count_borrowed_pages(const TenantSnapshot& tenant) {
+  return tenant.local_pages - std::min(tenant.settings.size_pages, tenant.local_pages) + tenant.remote_pages;
+}
+
+std::string format_status(const ServerSnapshot& snapshot, const Config& config, const History& history) {
+  const StatusSnapshot& status = snapshot.tracker;
+  return serialize_json({
+      {"node", status.node.name},
+      {"incarnation", format_incarnation(status.node.incarnation)},
+      {"version", MEMTIDE_VERSION},
+      {"zone", status.node.zone},
+      {"mode", to_string(config.trading.mode)},
+      {"member_count", status.member_count},
+      {"page_bytes", config.node.page_bytes},
+      {"total_pages", status.total_pages},
+      {"lent_pages", status.lent_pages},
+      {"idle_pages", status.supply.idle_pages},
+      {"draining", status.is_draining},
+      {"drain_initial_pages", status.drain_initial_pages},
+      {"reloading", status.is_reloading},
+      {"last_reload_failed", snapshot.last_reload_failed},
+      {"tenants",
+       to_array(status.tenants, [&](const auto& tenant) { return describe_tenant(tenant, history); })},
+      {"lent", to_array(status.lent, describe_lease)},
+      {"borrowed", to_array(status.borrowed, describe_lease)},
+  });
+}
+
+std::string format_ledger(const LedgerSnapshot& ledger, std::span<const TenantSnapshot> tenants) {
+  const auto describe_floor = [](const TenantSnapshot& tenant) -> json {
+    return {{"name", tenant.settings.name}, {"floor_pages", tenant.settings.floor_pages}};
+  };
+  const auto describe_owned = [](const OwnedExtent& extent) -> json {
+    return {{"first_page", extent.first_page},
+            {"page_count", extent.page_count},
+            {"epoch", extent.epoch},
+            {"owner_node", extent.owner_node},
+            {"owner_incarnation", format_incarnation(extent.owner_incarnation)},
+            {"owner_tenant", extent.owner_tenant}};
+  };
+  const auto describe_borrowed = [&](const BorrowedExtent& extent) -> json {
+    return {{"first_page", extent.first_page},
+            {"page_count", extent.page_count},
+            {"epoch", extent.epoch},
+            {"lender_node", extent.lender_node},
+            {"lender_incarnation", format_incarnation(extent.lender_incarnation)},
+            {"owner_incarnation", format_incarnation(ledger.incarnation)},
+            {"tenant", extent.tenant}};
+  };
+  return serialize_json({{"node", ledger.node},
+                         {"incarnation", format_incarnation(ledger.incarnation)},
+                         {"total_pages", ledger.total_pages},
+                         {"tenants", to_array(tenants, describe_floor)},
+                         {"extents", to_array(ledger.extents, describe_owned)},
+                         {"borrowed", to_array(ledger.borrowed, describe_borrowed)}});
+}
+
+std::string format_members(const NodeIdentity& node, std::span<const MemberSnapshot> members) {
+  const auto describe_member = [](const MemberSnapshot& member) -> json {
+    return {
+        {"node", member.node.name},           {"incarnation", format_incarnation(member.node.incarnation)},
+        {"zone", member.node.zone},           {"peer", member.node.peer_address},
+        {"admin", member.node.admin_address}, {"suspect", member.is_suspect}};
+  };
+  return serialize_json({{"node", node.name},
+                         {"incarnation", format_incarnation(node.incarnation)},
+                         {"members", to_array(members, describe_member)}});
+}
+
+std::string format_trades(std::span<const Trade> trades, TimePoint now) {
+  const auto describe_trade = [&](const Trade& trade) -> json {
+    return {{"age_seconds", round_estimate(to_seconds(now - trade.time))},
+            {"kind", to_string(trade.kind)},
+            {"page_count", trade.page_count},
+            {"from_node", trade.from_node},
+            {"from_tenant", trade.from_tenant},
+            {"to_node", trade.to_node},
+            {"to_tenant", trade.to_tenant},
+            {"reason", trade.reason.text},
+            {"gain", trade.reason.gain},
+            {"loss", trade.reason.loss}};
+  };
+  return serialize_json({{"trades", to_array(trades, describe_trade)}});
+}
+
+std::string format_tenant_details(std::span<const CurveSample> curve, std::span<const TenantSample> samples,
+                                  TimePoint now) {
+  json history = json::array();
+  for (size_t i = 1; i < samples.size(); ++i) {
+    const TenantRates rates = compute_rates(samples[i - 1], samples[i]);
+    history.push_back({{"age_seconds", round_estimate(to_seconds(now - samples[i].time))},
+                       {"local_pages", samples[i].local_pages},
+                       {"remote_pages", samples[i].remote_pages},
+                       {"gets_per_second", round_estimate(rates.gets)},
+                       {"misses_per_second", round_estimate(rates.misses)},
+                       {"misses_avoided_per_second", round_estimate(rates.misses_avoided)}});
+  }
+  const auto describe_point = [](const CurveSample& point) -> json {
+    return {{"pages", round_estimate(point.pages)}, {"miss_ratio", round_estimate(point.miss_ratio)}};
+  };
+  return serialize_json({{"curve", to_array(curve, describe_point)}, {"history", std::move(history)}});
+}
+
+}  // namespace memtide

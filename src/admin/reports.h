@@ -1,0 +1,27 @@
+// The JSON documents of the admin interface. docs/operations.md describes their fields.
+#pragma once
+
+#include <nlohmann/json_fwd.hpp>
+#include <span>
+#include <string>
+
+#include "admin/backend.h"
+#include "admin/history.h"
+
+namespace memtide {
+
+// Replaces invalid UTF-8, which a peer's names may contain. A negative `indent` gives one line.
+std::string serialize_json(const nlohmann::json& document, int indent = -1);
+
+// Pages of the tenant's size that others hold, and pages that it holds of others, on any server.
+uint32_t count_lent_pages(const TenantSnapshot& tenant);
+uint32_t count_borrowed_pages(const TenantSnapshot& tenant);
+
+std::string format_status(const ServerSnapshot& snapshot, const Config& config, const History& history);
+std::string format_ledger(const LedgerSnapshot& ledger, std::span<const TenantSnapshot> tenants);
+std::string format_members(const NodeIdentity& node, std::span<const MemberSnapshot> members);
+std::string format_trades(std::span<const Trade> trades, TimePoint now);
+std::string format_tenant_details(std::span<const CurveSample> curve, std::span<const TenantSample> samples,
+                                  TimePoint now);
+
+}  // namespace memtide

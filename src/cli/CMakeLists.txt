@@ -1,0 +1,18 @@
+memtide_add_library(cli
+  SOURCES
+    audit_command.cpp
+    check_config_command.cpp
+    cluster_command.cpp
+    control_commands.cpp
+    fleet_view.cpp
+    ledger_audit.cpp
+    output.cpp
+    screen.cpp
+    status_commands.cpp
+  DEPENDS memtide_admin memtide_launcher)
+
+if(TARGET memtide_server)
+add_executable(memtide main.cpp)
+target_link_libraries(memtide PRIVATE memtide_cli memtide_server CLI11::CLI11)
+target_compile_definitions(memtide PRIVATE MEMTIDE_VERSION="${PROJECT_VERSION}")
+endif()

@@ -1,0 +1,71 @@
+// The subcommands of `memtide` that run outside a server. Each returns the process's exit code.
+#pragma once
+
+#include <chrono>
+#include <filesystem>
+#include <optional>
+#include <string>
+
+#include "base/address.h"
+#include "base/clock.h"
+#include "base/trading_mode.h"
+#include "base/types.h"
+#include "config/config.h"
+#include "http/client.h"
+
+namespace memtide {
+
+// How a command reaches the fleet and prints its result.
+struct ClientOptions {
+  HostPort admin_address{"127.0.0.1", kDefaultAdminPort};
+  HttpClientOptions http;
+  std::string cluster_key;
+  std::string node;  // The server to act on. Empty for the one at admin_address.
+  bool prints_json = false;
+};
+
+struct ClusterOptions {
+  uint32_t server_count = 0;
+  uint32_t tenants_per_server = 1;
+  uint64_t size_bytes = 64 * kMiB;
+  uint64_t page_bytes = kMiB;
+  uint32_t worker_threads = 1;
+  TradingMode mode = TradingMode::kFleet;
+  Duration injected_latency{};
+  std::string directory;
+  bool prints_json = false;
+};
+
+struct ViewOptions {
+  std::string sort_order = "misses";  // A key of get_sort_orders.
+  std::string filter;                 // A substring of a tenant's or a server's name.
+};
+
+struct TopOptions {
+  Duration interval = std::chrono::seconds(2);
+  uint32_t iteration_count = 0;  // 0 runs until interrupted.
+};
+
+struct DrainOptions {
+  Duration notice = std::chrono::minutes(5);
+  bool is_undo = false;
+  bool skips_wait = false;
+};
+
+struct ReserveOptions {
+  std::string tenant;
+  uint64_t size_bytes = 0;
+  std::optional<Duration> duration;
+};
+
+int run_check_config(const std::filesystem::path& path, bool prints_json);
+int run_cluster(const ClusterOptions& options);
+int run_status(const ClientOptions& client, const ViewOptions& view);
+int run_top(const ClientOptions& client, const ViewOptions& view, const TopOptions& options);
+// Reads mismatches again until they disappear or `settle_timeout` has passed.
+int run_audit(const ClientOptions& client, Duration settle_timeout);
+int run_recall(const ClientOptions& client);
+int run_drain(const ClientOptions& client, const DrainOptions& options);
+int run_reserve(const ClientOptions& client, const ReserveOptions& options);
+
+}  // namespace memtide

@@ -1,0 +1,208 @@
+// The `memtide` program: parses the command line and runs one subcommand.
+#include <CLI/CLI.hpp>
+#include <functional>
+
+#include "base/units.h"
+#include "cli/commands.h"
+#include "cli/fleet_view.h"
+#include "cli/output.h"
+#include "config/secrets.h"
+#include "server/run_server.h"
+
+namespace memtide {
+namespace {
+
+using std::chrono::milliseconds;
+using std::chrono::seconds;
+
+// Adds an option whose text `parse` turns into a Result for `target`.
+template <typename Target, typename Parser>
+CLI::Option* add_parsed_option(CLI::App& command, const std::string& name, const std::string& type_name,
+                               Target& target, Parser parse, const std::string& description) {
+  const auto assign_value = [name, parse, &target](const std::string& text) {
+    auto value = parse(text);
+    if (!value) throw CLI::ValidationError(name, value.error());
+    target = std::move(*value);
+  };
+  return command.add_option_function<std::string>(name, assign_value, description)->type_name(type_name);
+}
+
+// Also accepts the dashboard's URL.
+Result<HostPort> parse_admin_address(std::string_view text) {
+  constexpr std::string_view kScheme = "http://";
+  if (text.starts_with(kScheme)) text.remove_prefix(kScheme.size());
+  if (text.ends_with('/')) text.remove_suffix(1);
+  return parse_host_port(text);
+}
+
+Result<Duration> parse_interval(std::string_view text) {
+  Result<Duration> duration = parse_duration(text);
+  if (duration && (*duration < milliseconds(10) || *duration > std::chrono::hours(24))) {
+    return make_error("{} is out of range: expected 10ms to 24h", text);
+  }
+  return duration;
+}
+
+class CommandLine {
+ public:
+  CommandLine() {
+    app_.set_version_flag("--version", "memtide " MEMTIDE_VERSION);
+    app_.require_subcommand(0, 1);
+    add_server_commands();
+    add_cluster_command();
+    add_view_commands();
+    add_control_commands();
+  }
+
+  int run_command(int argc, char** argv) {
+    try {
+      app_.parse(argc, argv);
+    } catch (const CLI::ParseError& error) {
+      return app_.exit(error) == 0 ? kExitSuccess : kExitNoResult;
+    }
+    if (!selected_action_) return report_error(kExitNoResult, "a subcommand is required\n\n" + app_.help());
+    return selected_action_();
+  }
+
+ private:
+  CLI::App& add_command(const std::string& name, const std::string& description,
+                        std::function<int()> action) {
+    return *app_.add_subcommand(name, description)->callback([this, action = std::move(action)] {
+      selected_action_ = action;
+    });
+  }
+
+  // A command that reaches the fleet through the admin interface.
+  CLI::App& add_client_command(const std::string& name, const std::string& description,
+                               Duration default_timeout, const std::function<int()>& action) {
+    CLI::App& command = add_command(name, description, [this, default_timeout, action] {
+      if (config_) {
+        client_.admin_address = config_->node.admin_listen;
+        if (is_wildcard(client_.admin_address.host)) client_.admin_address.host = "localhost";
+        if (client_.cluster_key.empty() && !config_->node.cluster_keys.empty())
+          client_.cluster_key = config_->node.cluster_keys.front();
+      }
+      client_.admin_address = admin_address_.value_or(client_.admin_address);
+      client_.http.timeout = timeout_.value_or(default_timeout);
+      return action();
+    });
+    add_parsed_option(command, "--admin", "HOST:PORT", admin_address_, parse_admin_address,
+                      "The admin address of any server (default: 127.0.0.1:7401)");
+    add_parsed_option(command, "-c,--config", "FILE", config_, load_config,
+                      "Take the admin address and the cluster key from a server's configuration");
+    add_parsed_option(command, "--timeout", "DURATION", timeout_, parse_interval,
+                      fmt::format("For each request (default: {})", format_duration(default_timeout)));
+    command.add_flag("--json", client_.prints_json, "Print JSON");
+    return command;
+  }
+
+  CLI::App& add_control_command(const std::string& name, const std::string& description,
+                                const std::function<int()>& action) {
+    CLI::App& command = add_client_command(name, description, seconds(10), action);
+    command.add_option("--node", client_.node, "Act on this server of the fleet")->type_name("NAME");
+    add_parsed_option(command, "--key-file,--cluster-key-file", "FILE", client_.cluster_key, load_cluster_key,
+                      "The cluster key, if the fleet has one")
+        ->envname("MEMTIDE_KEY_FILE");
+    return command;
+  }
+
+  void add_server_commands() {
+    add_command("serve", "Run one server in the foreground", [this] { return run_server(config_path_); })
+        .add_option("-c,--config", config_path_, "The server's configuration")
+        ->type_name("FILE")
+        ->required();
+    CLI::App& check = add_command("check-config", "Validate a configuration file",
+                                  [this] { return run_check_config(config_path_, client_.prints_json); });
+    check.add_option("FILE", config_path_, "A server's configuration")->required();
+    check.add_flag("--json", client_.prints_json, "Print JSON");
+  }
+
+  void add_cluster_command() {
+    CLI::App& command = add_command("cluster", "Run a local fleet until interrupted",
+                                    [this] { return run_cluster(cluster_); });
+    command.add_option("--servers", cluster_.server_count, "The number of servers")
+        ->required()
+        ->check(CLI::Range(1, 5000));
+    command.add_option("--tenants", cluster_.tenants_per_server, "Tenants on each server (default: 1)")
+        ->check(CLI::Range(1, 5000));
+    command.add_option("--worker-threads", cluster_.worker_threads, "Threads of each server (default: 1)");
+    add_parsed_option(command, "--size", "SIZE", cluster_.size_bytes, parse_size,
+                      "Each tenant's size (default: 64MiB)");
+    add_parsed_option(command, "--page-size", "SIZE", cluster_.page_bytes, parse_size,
+                      "The page size (default: 1MiB)");
+    add_parsed_option(command, "--mode", "MODE", cluster_.mode, parse_trading_mode,
+                      "fleet (default), local or off");
+    add_parsed_option(command, "--injected-latency", "DURATION", cluster_.injected_latency, parse_duration,
+                      "Added to each page operation");
+    command.add_option("--directory", cluster_.directory, "Keep the configurations and logs here")
+        ->type_name("PATH");
+    command.add_flag("--json", cluster_.prints_json, "Print JSON");
+  }
+
+  void add_view_commands() {
+    CLI::App& status = add_client_command("status", "Show the fleet's servers and tenants",
+                                          milliseconds(1500), [this] { return run_status(client_, view_); });
+    CLI::App& top = add_client_command("top", "Show the fleet continuously", milliseconds(1500),
+                                       [this] { return run_top(client_, view_, top_); });
+    for (CLI::App* command : {&status, &top}) {
+      command->add_option("--sort", view_.sort_order, "The order of rows (default: misses)")
+          ->check(CLI::IsMember(get_sort_orders()))
+          ->excludes("--json");
+      command->add_option("--filter", view_.filter, "Show only tenants or servers whose name contains this")
+          ->excludes("--json");
+    }
+    add_parsed_option(top, "--interval", "DURATION", top_.interval, parse_interval,
+                      "Between updates (default: 2s)");
+    top.add_option("-n,--iterations", top_.iteration_count, "Exit after this many updates");
+    CLI::App& audit = add_client_command(
+        "audit", "Cross-check all ledgers; exit with 0 if exact, 1 on a violation, 2 if incomplete",
+        seconds(5), [this] { return run_audit(client_, settle_timeout_); });
+    add_parsed_option(audit, "--settle", "DURATION", settle_timeout_, parse_interval,
+                      "How long a mismatch must persist; above lease_term (default: 10s)");
+  }
+
+  void add_control_commands() {
+    add_control_command("recall", "Take back a server's lent pages at once",
+                        [this] { return run_recall(client_); });
+    CLI::App& drain =
+        add_control_command("drain", "Stop a server's lending, and let its borrowers move their data",
+                            [this] { return run_drain(client_, drain_); });
+    add_parsed_option(drain, "--notice", "DURATION", drain_.notice, parse_duration,
+                      "Recall what is still lent after this (default: 5m)");
+    drain.add_flag("--no-wait", drain_.skips_wait, "Return without following the progress");
+    drain.add_flag("--undo", drain_.is_undo, "Let the server lend again")->excludes("--notice");
+    CLI::App& reserve = add_control_command("reserve", "Let a tenant hold idle memory ahead of a surge",
+                                            [this] { return run_reserve(client_, reserve_); });
+    reserve.add_option("TENANT", reserve_.tenant, "The tenant's name")->required();
+    add_parsed_option(reserve, "SIZE", "SIZE", reserve_.size_bytes, parse_size,
+                      "The memory to hold in all, its own included; 0 cancels")
+        ->required();
+    add_parsed_option(reserve, "--for", "DURATION", reserve_.duration, parse_duration, "How long to hold it");
+  }
+
+  CLI::App app_{"A memcached-compatible cache fleet whose tenants borrow idle memory from other servers.",
+                "memtide"};
+  std::function<int()> selected_action_;
+  std::string config_path_;
+  std::optional<Config> config_;
+  std::optional<HostPort> admin_address_;
+  std::optional<Duration> timeout_;
+  Duration settle_timeout_ = seconds(10);
+  ClientOptions client_;
+  ClusterOptions cluster_;
+  ViewOptions view_;
+  TopOptions top_;
+  DrainOptions drain_;
+  ReserveOptions reserve_;
+};
+
+}  // namespace
+}  // namespace memtide
+
+int main(int argc, char** argv) {
+  try {
+    return memtide::CommandLine().run_command(argc, argv);
+  } catch (const std::exception& error) {
+    return memtide::report_error(memtide::kExitNoResult, error.what());
+  }
+}

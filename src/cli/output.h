@@ -1,0 +1,39 @@
+// Exit codes and terminal output that all commands share.
+#pragma once
+
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "admin/fleet_client.h"
+
+namespace memtide {
+
+inline constexpr int kExitSuccess = 0;
+inline constexpr int kExitFailure = 1;   // A violation, or a refused command.
+inline constexpr int kExitNoResult = 2;  // Invalid input, or an unreachable server.
+
+// Writes to standard output and flushes it.
+void print_text(std::string_view text);
+// Writes to standard error, and returns `exit_code`.
+int report_error(int exit_code, std::string_view message);
+
+// One line for each member.
+std::string describe_unreachable_members(const std::vector<UnreachableMember>& members);
+
+class TextTable {
+ public:
+  // The first `text_column_count` columns align left, and the others right.
+  TextTable(std::vector<std::string> titles, size_t text_column_count);
+
+  // Escapes control characters.
+  void add_row(std::vector<std::string> cells);
+  std::string format_rows() const;
+
+ private:
+  size_t text_column_count_;
+  std::vector<size_t> widths_;
+  std::vector<std::vector<std::string>> rows_;
+};
+
+}  // namespace memtide
