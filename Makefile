@@ -1,0 +1,79 @@
+# Entry points. Each target first installs the Debian packages that it lacks. CMake does the building.
+#
+#   make           build/bin/memtide, memtide-bench and memtide-sim
+#   make demo      a flash sale on a local fleet, with and without trading
+#   make test      all tests
+#   make fuzz      a short seeded run of each fuzzer
+#   make package   build/memtide_VERSION_ARCH.deb
+#   make lint      formatting and static analysis
+#   make format    reformats the C++ code
+
+BUILD_DIRECTORY ?= build
+CMAKE_OPTIONS ?=
+JOBS ?= $(shell packaging/count-jobs.sh)
+# Each pytest worker runs a fleet of its own.
+PYTEST_WORKERS ?= $(shell echo $$(($(JOBS) / 8)))
+# Debian's Python modules are installed for this interpreter.
+PYTHON := /usr/bin/python3
+
+INSTALL_PACKAGES := packaging/install-packages.sh
+CONFIGURE := cmake -S . -B $(BUILD_DIRECTORY) -G Ninja --log-level=WARNING $(CMAKE_OPTIONS)
+BUILD := cmake --build $(BUILD_DIRECTORY) --parallel $(JOBS)
+CPP_FILES = $(shell find src sim bench tests -name '*.h' -o -name '*.cpp')
+
+.PHONY: all demo test build-tests run-tests fuzz package lint format clean
+.NOTPARALLEL:
+
+all:
+	@$(INSTALL_PACKAGES) build
+	$(CONFIGURE) -DMEMTIDE_BUILD_TESTS=OFF
+	$(BUILD)
+
+demo: all
+	@$(INSTALL_PACKAGES) demo
+	$(BUILD_DIRECTORY)/bin/memtide-bench run bench/workloads/demo.toml
+
+test: build-tests run-tests
+
+build-tests:
+	@$(INSTALL_PACKAGES) build demo test package
+	$(CONFIGURE) -DMEMTIDE_BUILD_TESTS=ON
+	$(BUILD)
+
+# Runs both suites even if the first one fails.
+run-tests:
+	ctest --test-dir $(BUILD_DIRECTORY) --parallel $(JOBS) --output-on-failure --no-tests=error --progress; \
+	ctest_status=$$?; \
+	MEMTIDE_BINARY_DIRECTORY=$(abspath $(BUILD_DIRECTORY))/bin $(PYTHON) -m pytest -n $(PYTEST_WORKERS) \
+	&& exit $$ctest_status
+
+# Gives each fuzzer a short seeded run.
+fuzz:
+	@$(INSTALL_PACKAGES) build test sanitizers
+	cmake -S . -B $(BUILD_DIRECTORY)/fuzz -G Ninja --log-level=WARNING $(CMAKE_OPTIONS) \
+	  -DCMAKE_CXX_COMPILER=clang++-19 -DMEMTIDE_SANITIZERS=address,undefined -DMEMTIDE_BUILD_FUZZERS=ON
+	cmake --build $(BUILD_DIRECTORY)/fuzz --parallel $(JOBS) --target fuzzers
+	ctest --test-dir $(BUILD_DIRECTORY)/fuzz --parallel $(JOBS) --output-on-failure --no-tests=error -L fuzz
+
+package: all
+	@$(INSTALL_PACKAGES) package
+	cd $(BUILD_DIRECTORY) && cpack
+
+# clang-tidy reads the flags and the generated headers of a build with the tests and the fuzzers.
+lint:
+	@$(INSTALL_PACKAGES) build test lint sanitizers
+	@clang-format-19 --dry-run --Werror $(CPP_FILES)
+	$(PYTHON) -m flake8
+	$(PYTHON) -m mypy
+	shellcheck .ci/run packaging/*.sh packaging/debian/post* packaging/debian/pre*
+	cmake -S . -B $(BUILD_DIRECTORY)/lint -G Ninja --log-level=WARNING -DCMAKE_CXX_COMPILER=clang++-19 \
+	  -DMEMTIDE_BUILD_FUZZERS=ON
+	ninja -C $(BUILD_DIRECTORY)/lint -t targets all | grep -o '^[^/].*\.pb\.h' | xargs ninja -C $(BUILD_DIRECTORY)/lint
+	run-clang-tidy-19 -p $(BUILD_DIRECTORY)/lint -j $(JOBS) -quiet '\.cpp$$'
+
+format:
+	@$(INSTALL_PACKAGES) lint
+	@clang-format-19 -i $(CPP_FILES)
+
+clean:
+	rm -rf $(BUILD_DIRECTORY)

@@ -1,0 +1,51 @@
+# `cmake --install` and the Debian package. Only the package writes to /etc.
+
+include(GNUInstallDirs)
+
+foreach(program memtide memtide-bench memtide-sim)
+  if(TARGET ${program})
+  install(TARGETS ${program} COMPONENT runtime)
+  endif()
+endforeach()
+
+# The unit holds the program's absolute path, which is known only at installation.
+set(service_file ${CMAKE_CURRENT_BINARY_DIR}/memtide.service)
+install(CODE "
+  string(REGEX REPLACE \".*/_CPack_Packages/.*\" /usr prefix \"\${CMAKE_INSTALL_PREFIX}\")
+  set(MEMTIDE_INSTALLED_PROGRAM \"\${prefix}/${CMAKE_INSTALL_BINDIR}/memtide\")
+  configure_file(\"${CMAKE_CURRENT_SOURCE_DIR}/memtide.service.in\" \"${service_file}\" @ONLY)"
+  COMPONENT runtime)
+install(FILES ${service_file} DESTINATION lib/systemd/system COMPONENT runtime)
+install(FILES memtide.sysusers DESTINATION lib/sysusers.d RENAME memtide.conf COMPONENT runtime)
+
+set(manual_file ${CMAKE_CURRENT_BINARY_DIR}/memtide.1.gz)
+add_custom_command(OUTPUT ${manual_file}
+  COMMAND gzip -9 --no-name < ${CMAKE_CURRENT_SOURCE_DIR}/memtide.1 > ${manual_file}
+  DEPENDS memtide.1)
+add_custom_target(manual ALL DEPENDS ${manual_file})
+install(FILES ${manual_file} DESTINATION ${CMAKE_INSTALL_MANDIR}/man1 COMPONENT runtime)
+
+install(DIRECTORY ${PROJECT_SOURCE_DIR}/docs/ TYPE DOC COMPONENT runtime)
+install(FILES debian/copyright TYPE DOC COMPONENT runtime)
+install(FILES /usr/share/doc/libjs-chart.js/copyright TYPE DOC RENAME chart.js-copyright COMPONENT runtime OPTIONAL)
+install(FILES alerts.yml memtide.toml DESTINATION ${CMAKE_INSTALL_DATADIR}/memtide COMPONENT runtime)
+install(DIRECTORY ${PROJECT_SOURCE_DIR}/bench/workloads DESTINATION ${CMAKE_INSTALL_DATADIR}/memtide COMPONENT runtime)
+install(FILES memtide.toml DESTINATION /etc/memtide COMPONENT configuration EXCLUDE_FROM_ALL)
+
+set(CPACK_GENERATOR DEB)
+set(CPACK_DEB_COMPONENT_INSTALL ON)
+set(CPACK_COMPONENTS_GROUPING ALL_COMPONENTS_IN_ONE)
+set(CPACK_PACKAGE_CONTACT "The memtide project")
+set(CPACK_PACKAGE_DESCRIPTION_SUMMARY "memcached-compatible cache fleet that trades idle memory")
+set(CPACK_PACKAGE_DESCRIPTION "Tenants that are short on memory borrow idle memory from other servers.
+Applications use their ordinary memcached clients.")
+set(CPACK_STRIP_FILES ON)
+set(CPACK_DEBIAN_FILE_NAME DEB-DEFAULT)
+set(CPACK_DEBIAN_PACKAGE_SECTION net)
+set(CPACK_DEBIAN_PACKAGE_SHLIBDEPS ON)
+set(CPACK_DEBIAN_PACKAGE_DEPENDS "systemd | systemd-standalone-sysusers | systemd-sysusers")
+set(CPACK_DEBIAN_PACKAGE_SUGGESTS "gnuplot-nox, memcached, prometheus")
+set(CPACK_DEBIAN_PACKAGE_CONTROL_STRICT_PERMISSION ON)
+set(CPACK_DEBIAN_PACKAGE_CONTROL_EXTRA debian/conffiles debian/postinst debian/prerm)
+list(TRANSFORM CPACK_DEBIAN_PACKAGE_CONTROL_EXTRA PREPEND ${CMAKE_CURRENT_SOURCE_DIR}/)
+include(CPack)

@@ -1,0 +1,61 @@
+# Example Prometheus alert rules for the scrape job "memtide". operations.md says what to do about each.
+groups:
+  - name: memtide
+    rules:
+      - alert: MemtideServerDown
+        expr: up{job="memtide"} == 0
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.instance }} does not answer, so its tenants may have no cache."
+
+      - alert: MemtideFleetSplit
+        expr: memtide_members < 0.9 * scalar(count(memtide_members))
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} knows only {{ $value }} servers."
+
+      - alert: MemtideReloadRejected
+        expr: memtide_last_reload_failed == 1
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} rejected its configuration file and runs with the previous one."
+
+      - alert: MemtideTenantShortOfMemory
+        expr: >-
+          rate(memtide_tenant_misses_total[5m])
+            > 0.2 * (rate(memtide_tenant_misses_total[5m]) + rate(memtide_tenant_hits_total[5m]))
+          and rate(memtide_tenant_evictions_total[5m]) > 0
+          and memtide_tenant_marginal_utility > 0
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.tenant }} misses over 20% of its gets and would gain from more memory."
+
+      - alert: MemtideIdleMemoryLow
+        expr: sum(memtide_idle_bytes) / sum(memtide_pool_bytes) < 0.05
+        for: 30m
+        labels: {severity: warning}
+        annotations:
+          summary: "Under 5% of the fleet's memory is idle."
+
+      - alert: MemtideRemoteReadsFailing
+        expr: rate(memtide_tenant_remote_read_failures_total[5m]) > 0.01 * rate(memtide_tenant_remote_hits_total[5m])
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "Over 1% of the remote reads of {{ $labels.tenant }} fail."
+
+      - alert: MemtideChecksumFailures
+        expr: increase(memtide_tenant_checksum_failures_total[15m]) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.tenant }} received corrupt bytes from a lender, and answered with misses."
+
+      - alert: MemtideServerLeftDrained
+        expr: memtide_draining == 1
+        for: 6h
+        labels: {severity: info}
+        annotations:
+          summary: "{{ $labels.instance }} has been drained for 6 hours."

@@ -1,0 +1,49 @@
+"""Runs the project's programs, and waits for conditions."""
+
+import os
+import re
+import subprocess
+import time
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+from typing import Any, Callable, TypeVar
+
+T = TypeVar("T")
+
+SOURCE_DIRECTORY = Path(__file__).resolve().parents[2]
+BINARY_DIRECTORY = Path(os.environ.get("MEMTIDE_BINARY_DIRECTORY", SOURCE_DIRECTORY / "build/bin")).resolve()
+MEMTIDE = BINARY_DIRECTORY / "memtide"
+
+SANITIZER_REPORT = re.compile(r"(ERROR|WARNING|FATAL|SUMMARY): \w+Sanitizer|: runtime error: ")
+
+# The parent-death signal follows the thread that started a process, so one long-lived thread starts them all.
+_starter_thread = ThreadPoolExecutor(max_workers=1)
+
+
+def start_process(*arguments: object, **popen_options: Any) -> subprocess.Popen:
+    """Starts a process that the kernel kills if the test run dies."""
+    command = ["setpriv", "--pdeathsig", "KILL", *map(str, arguments)]
+    return _starter_thread.submit(subprocess.Popen, command, **popen_options).result()
+
+
+def assert_no_sanitizer_report(output: str) -> None:
+    report = SANITIZER_REPORT.search(output)
+    assert report is None, f"sanitizer report:\n{output[max(0, report.start() - 200):][:12000]}"
+
+
+def run_memtide(*arguments: object, expected_code: int | None = 0) -> subprocess.CompletedProcess[str]:
+    """Runs `memtide` to completion. Asserts its exit code unless `expected_code` is None."""
+    result = subprocess.run([MEMTIDE, *map(str, arguments)], capture_output=True, text=True, timeout=300)
+    assert_no_sanitizer_report(result.stderr)
+    assert expected_code in (None, result.returncode), (
+        f"memtide {arguments} exited with {result.returncode}:\n{result.stdout}{result.stderr}")
+    return result
+
+
+def wait_until(predicate: Callable[[], T | None], description: str = "the condition", timeout: float = 60) -> T:
+    """Returns the first true result of `predicate`, or fails after `timeout` seconds."""
+    deadline = time.monotonic() + timeout
+    while not (result := predicate()):
+        assert time.monotonic() < deadline, f"timed out after {timeout} s waiting for {description}"
+        time.sleep(0.05)
+    return result

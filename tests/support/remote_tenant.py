@@ -1,0 +1,41 @@
+"""A tenant whose data is mostly in pages leased from another server."""
+
+import itertools
+
+from support.fleet import Fleet, make_tenant
+from support.processes import wait_until
+
+MIB = 1 << 20
+SIZE_MIB = 8
+REMOTE_MIB = 24
+FILLER_VALUE = b"f" * 8000
+FILLER_BATCH_COUNT = 32
+
+
+class RemoteTenant:
+    """Adds two servers to `fleet` and starts it. `tenant_keys` add to the tenant's table."""
+
+    def __init__(self, fleet: Fleet, name: str = "shop", **tenant_keys: object) -> None:
+        self.name = name
+        # A read timeout is a miss. This one is long enough for a sanitizer build on a busy machine.
+        self.server = fleet.add_server(f"{name}-home", make_tenant(name, f"{SIZE_MIB}MiB", **tenant_keys),
+                                       trading={"read_timeout": "10s"})
+        self.lender = fleet.add_server(f"{name}-lender", make_tenant("archive", "256MiB", floor="8MiB"))
+        self.endpoint = self.server.get_endpoint(name)
+        self._filler_indexes = itertools.count()
+        fleet.start()
+        self.server.run_command("reserve", name, f"{SIZE_MIB + REMOTE_MIB}MiB", "--for", "1h")
+        wait_until(lambda: self.server.get_tenant_status(name)["remote_pages"] >= REMOTE_MIB, "remote pages")
+
+    def get_remote_hit_count(self) -> int:
+        return int(self.server.get_metric("tenant_remote_hits_total", self.name))
+
+    def demote_items(self) -> None:
+        """Writes filler until the items stored so far have left local memory for leased pages."""
+        client = self.server.connect(self.name)
+        for _ in range(3 * SIZE_MIB * MIB // (2 * FILLER_BATCH_COUNT * len(FILLER_VALUE))):
+            batch = {f"filler:{next(self._filler_indexes)}": FILLER_VALUE for _ in range(FILLER_BATCH_COUNT)}
+            assert client.set_many(batch) == []
+            # This round trip paces the writes, since a cache that outruns its page transfers evicts instead.
+            self.server.get_status()
+        client.close()
