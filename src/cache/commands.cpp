@@ -54,6 +54,7 @@ Decision decide_get(const Context& context) {
   if (context.current == nullptr) {
     if (!options.autovivify_expiry) return make_refusal(Status::kNotFound, miss_counter);
     Item item{.expiry = resolve_expiry(*options.autovivify_expiry, context.now), .has_recache_winner = true};
+    apply_new_expiry(context, item);
     Decision decision = make_write(context, item, miss_counter);
     decision.result.has_won_recache = true;
     return decision;
@@ -127,18 +128,19 @@ Decision decide_arithmetic(const Context& context, NumberBuffer& buffer) {
     if (!options.autovivify_expiry) return make_refusal(Status::kNotFound, counter);
     item.expiry = resolve_expiry(*options.autovivify_expiry, now);
   } else {
-    if (has_cas_mismatch(context)) return make_refusal(Status::kCasMismatch);
+    if (!current->value.empty() && has_cas_mismatch(context)) return make_refusal(Status::kCasMismatch);
     if (!absl::SimpleAtoi({current->value.data(), current->value.size()}, &number)) {
       return make_refusal(Status::kNotANumber);
     }
     number = is_increment ? number + options.delta : number - std::min(number, options.delta);
     counter = is_increment ? Counter::kIncrementHits : Counter::kDecrementHits;
-    item.client_flags = current->client_flags;
-    item.expiry = current->expiry;
+    item = *current;  // A stale number stays stale.
   }
   apply_new_expiry(context, item);
   item.value = {buffer.data(), std::to_chars(buffer.begin(), buffer.end(), number).ptr};
-  return make_write(context, item, counter);
+  Decision decision = make_write(context, item, counter);
+  decision.result.was_autovivified = current == nullptr;
+  return decision;
 }
 
 Decision decide_delete(const Context& context) {
@@ -196,7 +198,9 @@ Decision decide(const Operation& operation, const Item* current, UnixSeconds now
   Decision decision = decide_store(context);
   if (decision.result.item.value.size() + decision.value_suffix.size() > max_value_bytes) {
     const bool replaces_value = operation.opcode == Opcode::kSet || operation.opcode == Opcode::kReplace;
-    decision = make_refusal(Status::kTooLarge, Counter::kStoreFailures);
+    // As in memcached, an append or a prepend that would overflow the item is merely not stored.
+    const bool overflows_item = operation.value.size() <= max_value_bytes;
+    decision = make_refusal(overflows_item ? Status::kNotStored : Status::kTooLarge, Counter::kStoreFailures);
     if (replaces_value) decision.action = Action::kRemove;
   }
   return decision;

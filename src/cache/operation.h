@@ -82,8 +82,9 @@ enum class Status : uint8_t {
 
 struct OperationResult {
   Status status = Status::kNotFound;
-  bool has_won_recache = false;  // W. `item.has_recache_winner` (Z) is then false.
-  bool was_accessed = false;     // h: the item had been read since it was stored or last aged.
+  bool has_won_recache = false;   // W. `item.has_recache_winner` (Z) is then false.
+  bool was_accessed = false;      // h: the item had been read since it was stored or last aged.
+  bool was_autovivified = false;  // Arithmetic created the item.
   // With kOk, except after a delete: the item as it now is. Arithmetic leaves the number in `value`.
   Item item;
 };

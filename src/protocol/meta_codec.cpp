@@ -356,7 +356,7 @@ void encode_meta_reply(const Request& request, const Operation& operation, const
     return;
   }
   const Status quiet_status = request.type == RequestType::kMetaGet ? Status::kNotFound : Status::kOk;
-  if (request.is_quiet && result.status == quiet_status) {
+  if (request.is_quiet && result.status == quiet_status && !result.was_autovivified) {
     return;
   }
   const bool has_value =

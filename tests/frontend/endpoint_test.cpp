@@ -1,0 +1,266 @@
+// The frontend on real sockets: admission, reloads, backpressure and isolation.
+#include <fmt/core.h>
+#include <gmock/gmock.h>
+#include <sys/resource.h>
+
+#include <boost/asio/io_context.hpp>
+#include <boost/asio/steady_timer.hpp>
+#include <deque>
+#include <future>
+#include <thread>
+
+#include "frontend/frontend.h"
+#include "tests/frontend/session_client.h"
+#include "tests/frontend/tcp_client.h"
+
+namespace memtide {
+namespace {
+
+using std::chrono::milliseconds;
+using testing::HasSubstr;
+
+bool wait_until(const std::function<bool()>& condition) {
+  const TimePoint deadline = Clock::now() + std::chrono::seconds(60);
+  while (!condition()) {
+    if (Clock::now() > deadline) return false;
+    std::this_thread::sleep_for(milliseconds(2));
+  }
+  return true;
+}
+
+struct ReadGate {
+  std::atomic<bool> is_open{true};
+  std::atomic<int> started_count{0};
+};
+
+// Completes reads only while the gate is open.
+class GatedReader final : public PageReader {
+ public:
+  GatedReader(boost::asio::io_context& context, FakeNetwork& network, ReadGate& gate)
+      : timer_(context), reader_(network), gate_(gate) {}
+
+  // Supports one batch of reads at a time.
+  void read(std::span<PageRead> reads, std::function<void()> on_complete) override {
+    reader_.read(reads, {});
+    ++gate_.started_count;
+    poll_gate(std::move(on_complete));
+  }
+
+ private:
+  void poll_gate(std::function<void()> on_complete) {
+    timer_.expires_after(milliseconds(1));
+    timer_.async_wait([this, on_complete = std::move(on_complete)](const boost::system::error_code&) {
+      if (!gate_.is_open) return poll_gate(on_complete);
+      reader_.deliver_reads();
+      on_complete();
+    });
+  }
+
+  boost::asio::steady_timer timer_;
+  FakeReader reader_;
+  ReadGate& gate_;
+};
+
+// Two tenants on one worker.
+class EndpointTest : public testing::Test {
+ protected:
+  void store_remote_item() {
+    TestClient(harness_).set("remote", "r");
+    demote_all_items(harness_);
+  }
+
+  // Returns a request for `count` copies of a 500 KB value of the second tenant.
+  std::string make_large_retrieval(int count) {
+    TestClient(large_harness_).set("k", std::string(500'000, 'v'));
+    std::string request = "get";
+    for (int index = 0; index < count; ++index) request += " k";
+    return request + "\r\n";
+  }
+
+  TenantConfig config_{.name = "carts", .listen = {"127.0.0.1", 0}};
+  CacheHarness harness_{kTieredCache};
+  CacheHarness large_harness_{{.page_bytes = kMiB, .local_pages = 32}};
+  ReadGate gate_;
+  Frontend frontend_{NodeConfig{}, [this](boost::asio::io_context& context) {
+                       return std::make_unique<GatedReader>(context, harness_.get_network(), gate_);
+                     }};
+  std::unique_ptr<TenantEndpoint> endpoint_ = frontend_.open_endpoint(config_, share_cache(harness_)).value();
+  std::unique_ptr<TenantEndpoint> large_endpoint_ =
+      frontend_.open_endpoint(config_, share_cache(large_harness_)).value();
+  const uint16_t port_ = endpoint_->get_port();
+  const uint16_t large_port_ = large_endpoint_->get_port();
+};
+
+TEST_F(EndpointTest, FlushAffectsOneTenant) {
+  const TcpClient first(port_);
+  const TcpClient second(large_port_);
+  first.exchange("ms k 1\r\na\r\n");
+  EXPECT_EQ(second.exchange("mg k v\r\n"), "EN\r\n");
+  EXPECT_EQ(second.exchange("flush_all\r\n"), "OK\r\n");
+  EXPECT_EQ(first.exchange("mg k v\r\n"), "VA 1\r\na\r\n");
+}
+
+TEST_F(EndpointTest, AnswersEverythingSentBeforeAHalfClose) {
+  store_remote_item();
+  const TcpClient client(port_);
+  client.send_bytes("mg remote v\r\nmn\r\nget incomplete");
+  client.shut_down_sending();
+  EXPECT_EQ(client.receive_until_closed(), "VA 1\r\nr\r\nMN\r\n");
+  EXPECT_EQ(endpoint_->get_counters().open_connections, 0);
+}
+
+TEST_F(EndpointTest, LongPipelineOfMixedSizesKeepsItsOrder) {
+  std::string requests;
+  std::string expected;
+  for (size_t index = 0; index < 6000; ++index) {
+    const std::string value(index % 500 == 0 ? 700'000 : index % 3000, static_cast<char>('a' + (index % 26)));
+    requests += fmt::format("ms k {} q\r\n{}\r\nmg k v\r\n", value.size(), value);
+    expected += fmt::format("VA {}\r\n{}\r\n", value.size(), value);
+  }
+  const TcpClient client(large_port_);
+  const std::jthread sender([&] { client.send_bytes(requests + "mn\r\n"); });
+  EXPECT_TRUE(client.receive_until("MN\r\n") == expected + "MN\r\n");
+  EXPECT_TRUE(wait_until([&] { return large_endpoint_->get_counters().buffered_bytes == 0; }));
+}
+
+TEST_F(EndpointTest, RemoteReadDelaysNoOtherConnection) {
+  store_remote_item();
+  gate_.is_open = false;
+  const TcpClient suspended(port_);
+  suspended.send_bytes("mn\r\nmg remote v\r\n");
+  ASSERT_TRUE(wait_until([&] { return gate_.started_count == 1; }));
+  suspended.send_bytes("mg local v\r\n");
+  EXPECT_EQ(TcpClient(port_).exchange("ms local 1\r\nl\r\n"), "HD\r\n");
+  gate_.is_open = true;
+  EXPECT_EQ(suspended.receive_until("l\r\n"), "MN\r\nVA 1\r\nr\r\nVA 1\r\nl\r\n");
+}
+
+TEST_F(EndpointTest, RemovalWaitsForPendingRemoteReads) {
+  store_remote_item();
+  gate_.is_open = false;
+  const TcpClient client(port_);
+  client.send_bytes("mg remote v\r\n");
+  ASSERT_TRUE(wait_until([&] { return gate_.started_count == 1; }));
+  auto removal = std::async(std::launch::async, [&] { endpoint_.reset(); });
+  EXPECT_EQ(client.receive_until_closed(), "");
+  EXPECT_EQ(removal.wait_for(milliseconds(20)), std::future_status::timeout);
+  gate_.is_open = true;
+  removal.get();
+  EXPECT_EQ(TcpClient(large_port_).exchange("mn\r\n"), "MN\r\n");
+}
+
+TEST_F(EndpointTest, SlowReaderIsBackpressuredAndLosesNothing) {
+  const TcpClient reader(large_port_);
+  reader.send_bytes(make_large_retrieval(200));
+  ASSERT_TRUE(wait_until([&] { return large_endpoint_->get_counters().buffered_bytes > 1000; }));
+  EXPECT_EQ(TcpClient(large_port_).exchange("mn\r\n"), "MN\r\n");
+  EXPECT_LT(large_endpoint_->get_counters().buffered_bytes, kMiB);
+  EXPECT_EQ(reader.receive_until("END\r\n").size(), (200 * 500'020) + 5);
+}
+
+TEST_F(EndpointTest, StalledConnectionsAreEvictedWithinTheBufferBound) {
+  config_.max_buffered_bytes = 4 * kMiB;
+  ASSERT_TRUE(large_endpoint_->update_config(config_));
+  std::deque<TcpClient> stalled;
+  for (int index = 0; index < 7; ++index)
+    stalled.emplace_back(large_port_).send_bytes("set k 0 0 900000\r\npartial");
+  EXPECT_TRUE(wait_until([&] {
+    const ConnectionCounters counters = large_endpoint_->get_counters();
+    EXPECT_LE(counters.buffered_bytes, config_.max_buffered_bytes);
+    EXPECT_EQ(TcpClient(port_).exchange("mn\r\n"), "MN\r\n");
+    return counters.evicted_connections >= 3;
+  }));
+  EXPECT_EQ(TcpClient(large_port_).exchange("mn\r\n"), "MN\r\n");
+}
+
+TEST_F(EndpointTest, ConcurrentLargeWritesAboveTheBufferBoundAllSucceed) {
+  config_.max_buffered_bytes = 4 * kMiB;
+  ASSERT_TRUE(large_endpoint_->update_config(config_));
+  const std::string request = fmt::format("ms k 900000\r\n{}\r\n", std::string(900'000, 'v'));
+  std::vector<std::future<std::string>> replies(24);
+  for (auto& reply : replies) {
+    reply = std::async(std::launch::async, [&] { return TcpClient(large_port_).exchange(request); });
+  }
+  for (auto& reply : replies) EXPECT_EQ(reply.get(), "HD\r\n");
+}
+
+TEST_F(EndpointTest, EndlessPipelineStarvesNoOtherTenant) {
+  std::string pipeline;
+  for (int index = 0; index < 50'000; ++index) pipeline += "mg k q\r\n";
+  const std::jthread flood([&](const std::stop_token& stop) {
+    const TcpClient client(large_port_);
+    while (!stop.stop_requested() && client.send_bytes(pipeline)) {
+    }
+  });
+  ASSERT_TRUE(wait_until([&] { return large_endpoint_->get_counters().bytes_read > 0; }));
+  const TcpClient client(port_);
+  for (int index = 0; index < 50; ++index) ASSERT_EQ(client.exchange("mn\r\n"), "MN\r\n");
+  EXPECT_LT(large_endpoint_->get_counters().buffered_bytes, kMiB);
+}
+
+TEST_F(EndpointTest, ConnectionsAboveTheLimitAreRefused) {
+  config_.max_connections = 1;
+  ASSERT_TRUE(endpoint_->update_config(config_));
+  const TcpClient first(port_);
+  EXPECT_EQ(TcpClient(port_).receive_until_closed(), "ERROR Too many open connections\r\n");
+  EXPECT_EQ(endpoint_->get_counters().rejected_connections, 1);
+  EXPECT_EQ(TcpClient(large_port_).exchange("mn\r\n"), "MN\r\n");
+  EXPECT_EQ(first.exchange("quit\r\n"), "");
+  EXPECT_EQ(TcpClient(port_).exchange("mn\r\n"), "MN\r\n");
+}
+
+TEST_F(EndpointTest, AcceptsAgainAfterDescriptorsRanOut) {
+  EXPECT_EQ(TcpClient(port_).exchange("quit\r\n"), "");
+  const TcpClient client;
+  rlimit limit{};
+  getrlimit(RLIMIT_NOFILE, &limit);
+  const rlimit exhausted{.rlim_cur = 0, .rlim_max = limit.rlim_max};
+  ASSERT_EQ(setrlimit(RLIMIT_NOFILE, &exhausted), 0);
+  const bool is_connected = client.connect_to(port_);
+  std::this_thread::sleep_for(milliseconds(50));
+  setrlimit(RLIMIT_NOFILE, &limit);
+  ASSERT_TRUE(is_connected);
+  EXPECT_EQ(client.exchange("mn\r\n"), "MN\r\n");
+}
+
+TEST_F(EndpointTest, AllowListAppliesToNewAndOpenConnections) {
+  config_.allow = {parse_network("127.0.0.0/8").value()};
+  ASSERT_TRUE(endpoint_->update_config(config_));
+  const TcpClient client(port_);
+  EXPECT_EQ(client.exchange("mn\r\n"), "MN\r\n");
+  config_.allow = {parse_network("192.0.2.0/24").value()};
+  ASSERT_TRUE(endpoint_->update_config(config_));
+  EXPECT_EQ(client.receive_until_closed(), "");
+  EXPECT_THAT(TcpClient(port_).receive_until_closed(), HasSubstr("not in the allow list"));
+  EXPECT_EQ(endpoint_->get_counters().denied_connections, 1);
+}
+
+TEST_F(EndpointTest, ChangedCredentialsApplyToOpenConnections) {
+  const TcpClient kept(port_);
+  const TcpClient revoked(port_);
+  EXPECT_EQ(kept.exchange("mn\r\n"), "MN\r\n");
+  config_.credentials = {{"a", "1"}, {"b", "2"}};
+  ASSERT_TRUE(endpoint_->update_config(config_));
+  EXPECT_EQ(kept.exchange("mn\r\n"), "CLIENT_ERROR unauthenticated\r\n");
+  EXPECT_EQ(kept.exchange("set k 0 0 3\r\na 1\r\n"), "STORED\r\n");
+  EXPECT_EQ(revoked.exchange("set k 0 0 3\r\nb 2\r\n"), "STORED\r\n");
+  config_.credentials.pop_back();
+  ASSERT_TRUE(endpoint_->update_config(config_));
+  EXPECT_EQ(kept.exchange("mn\r\n"), "MN\r\n");
+  EXPECT_EQ(revoked.receive_until_closed(), "");
+}
+
+TEST_F(EndpointTest, AddressChangesOnlyIfItCanBeBound) {
+  const TcpClient client(port_);
+  EXPECT_EQ(client.exchange("mn\r\n"), "MN\r\n");
+  config_.listen.port = large_port_;
+  EXPECT_THAT(endpoint_->update_config(config_).error(), HasSubstr("Address already in use"));
+  EXPECT_EQ(TcpClient(port_).exchange("mn\r\n"), "MN\r\n");
+  large_endpoint_.reset();
+  ASSERT_TRUE(endpoint_->update_config(config_));
+  EXPECT_EQ(TcpClient(large_port_).exchange("ms k 1\r\nx\r\n"), "HD\r\n");
+  EXPECT_EQ(client.exchange("mg k v\r\n"), "VA 1\r\nx\r\n");
+}
+
+}  // namespace
+}  // namespace memtide

@@ -1,0 +1,79 @@
+#include "tests/frontend/session_client.h"
+
+#include <algorithm>
+#include <array>
+
+namespace memtide {
+
+void demote_all_items(CacheHarness& harness) {
+  // An item that has been read stays local for one more pass over the local pages per hit that it counts.
+  constexpr size_t kPassCount = 5;
+  constexpr size_t kValueBytes = 3900;
+  constexpr size_t kFillerCount =
+      kPassCount * kTieredCache.local_pages * kTieredCache.page_bytes / kValueBytes;
+  // Moving to new leases drops the previous filler, so that there is room and nothing is evicted.
+  for (const Incarnation lender : {1, 2}) {
+    harness.lease_pages(lender, (kPassCount + 1) * kTieredCache.local_pages);
+    harness.get_cache().release_remote_pages(3 - lender, UINT32_MAX);
+    harness.settle();
+  }
+  const std::string value(kValueBytes, 'f');
+  TestClient client(harness);
+  for (size_t index = 0; index < kFillerCount; ++index) {
+    client.set("filler:" + std::to_string(index), value);
+    client.get("filler:" +
+               std::to_string(index));  // Unread filler would not displace items that have been read.
+  }
+  for (size_t index = 0; index < kFillerCount; ++index) {
+    client.execute({.opcode = Opcode::kDelete, .key = "filler:" + std::to_string(index)});
+  }
+  harness.settle();
+}
+
+std::shared_ptr<Cache> share_cache(CacheHarness& harness) {
+  return {std::shared_ptr<void>(), &harness.get_cache()};
+}
+
+SessionClient::SessionClient(CacheHarness& harness, const TenantConfig& config)
+    : harness_(harness),
+      reader_(harness.get_network()),
+      tenant_(share_cache(harness), 1, kTieredCache.page_bytes),
+      context_{tenant_, std::make_shared<AccessPolicy>(config), 0, *this, batch_},
+      session_(context_, [] {}) {}
+
+std::string SessionClient::exchange(std::string_view request, size_t chunk_bytes) {
+  std::string replies;
+  ByteBuffer output;
+  while (!request.empty() && !is_closed()) {
+    input_.append(request.substr(0, chunk_bytes));
+    request.remove_prefix(std::min(chunk_bytes, request.size()));
+    do {
+      state_ = session_.process_requests(input_, output, harness_.get_time(), harness_.get_unix_time()).state;
+      reader_.deliver_reads();
+      harness_.settle_if_requested();
+      peak_output_bytes_ = std::max(peak_output_bytes_, output.size());
+      replies += output.get_bytes();
+      output.clear();
+    } while (state_ == Session::State::kYielded || state_ == Session::State::kAwaitsRemote);
+    peak_input_bytes_ = std::max(peak_input_bytes_, input_.size());
+  }
+  return replies;
+}
+
+void SessionClient::read(std::span<PageRead> reads, std::function<void()> on_complete) {
+  ++round_trip_count_;
+  reader_.read(reads, std::move(on_complete));
+}
+
+void PrintTo(Delivery delivery, std::ostream* stream) {
+  *stream << std::array{"Whole", "ByteByByte", "RemoteItems"}.at(static_cast<size_t>(delivery));
+}
+
+std::string ProtocolTest::exchange(std::string_view request) {
+  if (GetParam() == Delivery::kRemoteItems) {
+    demote_all_items(harness_);
+  }
+  return client_.exchange(request, GetParam() == Delivery::kByteByByte ? 1 : SIZE_MAX);
+}
+
+}  // namespace memtide

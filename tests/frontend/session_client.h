@@ -1,0 +1,69 @@
+// Drives a Session without sockets, on a cache whose items can be forced into the remote tier.
+#pragma once
+
+#include <gtest/gtest.h>
+
+#include <functional>
+#include <string>
+#include <string_view>
+
+#include "frontend/session.h"
+#include "tests/cache/cache_harness.h"
+
+namespace memtide {
+
+inline constexpr HarnessOptions kTieredCache{.page_bytes = 16 * kKiB, .local_pages = 32};
+
+// Moves every item of a kTieredCache to a lender, by writing and then deleting filler items.
+void demote_all_items(CacheHarness& harness);
+
+// A shared_ptr that does not own the harness's cache.
+std::shared_ptr<Cache> share_cache(CacheHarness& harness);
+
+// One connection.
+class SessionClient : private PageReader {
+ public:
+  explicit SessionClient(CacheHarness& harness, const TenantConfig& config = {});
+
+  // Delivers `request` in chunks of `chunk_bytes`, and returns the replies.
+  std::string exchange(std::string_view request, size_t chunk_bytes = SIZE_MAX);
+
+  bool is_closed() const { return state_ == Session::State::kClosed; }
+  size_t get_round_trip_count() const { return round_trip_count_; }
+  size_t get_peak_input_bytes() const { return peak_input_bytes_; }
+  size_t get_peak_output_bytes() const { return peak_output_bytes_; }
+
+ private:
+  void read(std::span<PageRead> reads, std::function<void()> on_complete) override;
+
+  CacheHarness& harness_;
+  FakeReader reader_;
+  TenantState tenant_;
+  RequestBatch batch_;
+  SessionContext context_;
+  Session session_;
+  Session::State state_ = Session::State::kNeedsInput;
+  ByteBuffer input_;
+  size_t round_trip_count_ = 0;
+  size_t peak_input_bytes_ = 0;
+  size_t peak_output_bytes_ = 0;
+};
+
+enum class Delivery : uint8_t { kWhole, kByteByByte, kRemoteItems };
+
+void PrintTo(Delivery delivery, std::ostream* stream);
+
+// Runs each test with whole requests, with single bytes, and with all items remote before each exchange.
+class ProtocolTest : public testing::TestWithParam<Delivery> {
+ protected:
+  std::string exchange(std::string_view request);
+
+  CacheHarness harness_{kTieredCache};
+  SessionClient client_{harness_};
+};
+
+inline auto get_all_deliveries() {
+  return testing::Values(Delivery::kWhole, Delivery::kByteByByte, Delivery::kRemoteItems);
+}
+
+}  // namespace memtide

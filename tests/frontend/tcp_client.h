@@ -1,0 +1,33 @@
+// A blocking TCP client on loopback. Every call gives up after a timeout.
+#pragma once
+
+#include <cstdint>
+#include <string>
+#include <string_view>
+
+namespace memtide {
+
+class TcpClient {
+ public:
+  // Creates the socket without connecting it.
+  TcpClient();
+  // Throws std::runtime_error if the connection is refused.
+  explicit TcpClient(uint16_t port);
+  ~TcpClient();
+  TcpClient(const TcpClient&) = delete;
+  TcpClient& operator=(const TcpClient&) = delete;
+
+  bool connect_to(uint16_t port) const;
+  // Returns false if the connection has failed.
+  bool send_bytes(std::string_view bytes) const;
+  void shut_down_sending() const;
+  // Reads until the bytes end with `suffix`, or until the stream ends. Throws on a timeout.
+  std::string receive_until(std::string_view suffix) const;
+  std::string receive_until_closed() const { return receive_until({}); }
+  std::string exchange(std::string_view request, std::string_view reply_suffix = "\r\n") const;
+
+ private:
+  int descriptor_;
+};
+
+}  // namespace memtide

@@ -1,0 +1,99 @@
+#include "tests/fuzz/codec_check.h"
+
+#include <cstdlib>
+#include <map>
+#include <string>
+
+#include "cache/commands.h"
+#include "protocol/codec.h"
+
+namespace memtide {
+namespace {
+
+constexpr UnixSeconds kNow = 1'800'000'000;
+constexpr uint32_t kMaxValueBytes = 300;
+
+// The commands' real semantics over a map.
+class ModelCache {
+ public:
+  OperationResult execute_operation(const Operation& operation) {
+    if (operation.opcode == Opcode::kNone) return {.status = Status::kOk};
+    if (operation.key.empty() || operation.key.size() > kMaxKeyBytes ||
+        operation.value.size() > kMaxValueBytes) {
+      std::abort();
+    }
+    const std::string key(operation.key);
+    const auto found = entries_.find(key);
+    Decision decision = decide(operation, found == entries_.end() ? nullptr : &found->second.item, kNow,
+                               kMaxValueBytes, number_);
+    if (decision.action == Decision::Action::kRemove) entries_.erase(key);
+    if (decision.action == Decision::Action::kWrite) {
+      Item& item = decision.result.item;
+      Entry& entry = entries_[key];
+      entry.value = std::string(item.value).append(decision.value_suffix);
+      item.key = entries_.find(key)->first;
+      item.value = entry.value;
+      item.cas = decision.needs_new_cas ? ++last_cas_ : item.cas;
+      entry.item = item;
+    }
+    return decision.result;
+  }
+
+ private:
+  struct Entry {
+    Item item;
+    std::string value;
+  };
+
+  std::map<std::string, Entry> entries_;
+  NumberBuffer number_{};
+  uint64_t last_cas_ = 0;
+};
+
+std::string serve_stream(std::string_view stream, bool is_protected, size_t chunk_bytes, size_t batch_size) {
+  static RequestBatch batch;
+  DecoderState state{.max_value_bytes = kMaxValueBytes,
+                     .requires_authentication = is_protected,
+                     .offers_authentication = is_protected};
+  ModelCache cache;
+  std::string replies;
+  std::vector<char> input;
+  for (size_t offset = 0; offset < stream.size() && !state.is_closed; offset += chunk_bytes) {
+    input.insert(input.end(), stream.begin() + offset,
+                 stream.begin() + std::min(offset + chunk_bytes, stream.size()));
+    input.shrink_to_fit();  // Exact sizes, here and for `output`, let ASan see every overrun.
+    do {
+      batch.clear();
+      const size_t consumed_bytes = decode_requests(state, {input.data(), input.size()}, batch, batch_size);
+      for (size_t index = 0; index < batch.size(); ++index) {
+        const Request& request = batch.get_requests()[index];
+        const Operation& operation = batch.get_operations()[index];
+        if (is_protected && operation.opcode != Opcode::kNone) std::abort();
+        ByteBuffer output;
+        if (request.type == RequestType::kStatistics) {
+          encode_statistics(request, StatisticsOutcome::kListed, {{{std::string(request.text), "1"}}},
+                            output);
+        } else {
+          encode_reply(request, operation, cache.execute_operation(operation), kNow, output);
+        }
+        replies += output.get_bytes();
+      }
+      input.erase(input.begin(), input.begin() + consumed_bytes);
+    } while (batch.size() == batch_size);
+  }
+  return replies;
+}
+
+}  // namespace
+
+void check_codec(std::string_view prefix, const uint8_t* data, size_t size) {
+  if (size == 0) return;
+  const std::string stream = std::string(prefix).append(data + 1, data + size);
+  const bool is_protected = data[0] >= 0xe0;
+  if (serve_stream(stream, is_protected, stream.size(), RequestBatch::kCapacity) !=
+      serve_stream(stream, is_protected, 1 + (data[0] % 32), 1 + (data[0] % 3))) {
+    std::abort();
+  }
+}
+
+}  // namespace memtide
