@@ -13,3 +13,4 @@ add_subdirectory(tracker/market)
 
 # The program depends on all of the above.
 add_subdirectory(cli)
+add_subdirectory(transport)

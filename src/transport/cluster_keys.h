@@ -1,0 +1,49 @@
+// The cluster's shared secrets, and message authentication with them.
+#pragma once
+
+#include <array>
+#include <initializer_list>
+#include <mutex>
+#include <optional>
+#include <string>
+#include <string_view>
+#include <vector>
+
+namespace memtide {
+
+inline constexpr size_t kMaxClusterKeys = 2;
+inline constexpr std::string_view kKeyMismatchMessage =
+    "the two servers have different cluster keys, or only one has a key: compare their cluster_key_file";
+
+// HMAC-SHA-256, truncated to 128 bits.
+using Mac = std::array<char, 16>;
+// One MAC for each of the sender's keys, so that peers agree if they have any key in common.
+using MacSet = std::array<Mac, kMaxClusterKeys>;
+// The concatenation of the parts is authenticated. The first part names the purpose.
+using MacInput = std::initializer_list<std::string_view>;
+
+Mac compute_mac(std::string_view key, MacInput input);
+// Compares in constant time.
+bool is_same_mac(const Mac& left, const Mac& right);
+
+// Thread-safe. A server without a key uses the empty key, which only other keyless servers accept.
+class ClusterKeys {
+ public:
+  explicit ClusterKeys(std::vector<std::string> keys) { replace_keys(std::move(keys)); }
+
+  // `keys` has at most kMaxClusterKeys elements.
+  void replace_keys(std::vector<std::string> keys);
+  bool contains_key(const std::string& key) const;
+
+  MacSet compute_macs(MacInput input) const;
+  // Returns the key that produced one of `macs`.
+  std::optional<std::string> find_signing_key(const MacSet& macs, MacInput input) const;
+
+ private:
+  std::vector<std::string> get_keys() const;
+
+  mutable std::mutex mutex_;
+  std::vector<std::string> keys_;
+};
+
+}  // namespace memtide

@@ -1,0 +1,46 @@
+// An io_context with a thread of its own, both created on first use: a server that neither lends nor
+// borrows pays for neither. Thread-safe.
+#pragma once
+
+#include <boost/asio/executor_work_guard.hpp>
+#include <boost/asio/io_context.hpp>
+#include <mutex>
+#include <string>
+#include <thread>
+
+namespace memtide {
+
+class EventLoop {
+ public:
+  // `thread_name` has at most 15 characters.
+  explicit EventLoop(std::string thread_name) : thread_name_(std::move(thread_name)) {}
+  ~EventLoop() { stop(); }
+  EventLoop(const EventLoop&) = delete;
+  EventLoop& operator=(const EventLoop&) = delete;
+
+  boost::asio::io_context& get_context() {
+    std::call_once(start_flag_, [this] {
+      thread_ = std::thread([this] {
+        pthread_setname_np(pthread_self(), thread_name_.c_str());
+        const auto work_guard = boost::asio::make_work_guard(context_);
+        context_.run();
+      });
+    });
+    return context_;
+  }
+
+  // Joins the thread. Pending and later handlers never run.
+  void stop() {
+    std::call_once(start_flag_, [] {});
+    context_.stop();
+    if (thread_.joinable()) thread_.join();
+  }
+
+ private:
+  const std::string thread_name_;
+  boost::asio::io_context context_{1};  // Opens its descriptors with the first socket or timer.
+  std::once_flag start_flag_;
+  std::thread thread_;
+};
+
+}  // namespace memtide

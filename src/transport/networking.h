@@ -1,0 +1,63 @@
+// The Asio vocabulary of the transport's implementation.
+#pragma once
+
+#include <boost/asio/as_tuple.hpp>
+#include <boost/asio/awaitable.hpp>
+#include <boost/asio/co_spawn.hpp>
+#include <boost/asio/io_context.hpp>
+#include <boost/asio/ip/tcp.hpp>
+#include <boost/asio/ip/udp.hpp>
+#include <boost/asio/post.hpp>
+#include <boost/asio/read.hpp>
+#include <boost/asio/steady_timer.hpp>
+#include <boost/asio/use_awaitable.hpp>
+#include <boost/asio/write.hpp>
+#include <exception>
+#include <functional>
+#include <optional>
+#include <span>
+#include <string>
+
+#include "base/clock.h"
+#include "base/result.h"
+
+namespace memtide {
+
+namespace asio = boost::asio;
+using ErrorCode = boost::system::error_code;
+using TcpSocket = asio::ip::tcp::socket;
+
+// Makes an operation awaitable with its error code as a value.
+inline constexpr auto kAwait = asio::as_tuple(asio::use_awaitable);
+
+// Starts `task`. An exception from it leaves io_context::run.
+void spawn_task(const asio::any_io_executor& executor, asio::awaitable<void> task);
+
+// Returns false if the timer was cancelled.
+asio::awaitable<bool> wait_for_timer(asio::steady_timer& timer, Duration duration);
+
+// Sets what every peer connection needs: no Nagle delay, and keepalives that remove the
+// connection of a vanished peer.
+void configure_peer_socket(TcpSocket& socket);
+
+// Makes the kernel reset the connection if sent data stays unacknowledged for `timeout`.
+void set_acknowledgement_timeout(TcpSocket& socket, Duration timeout);
+
+// Closes with a reset, which discards unsent data.
+void abort_socket(TcpSocket& socket);
+
+// Receives without waiting. Returns 0 if nothing has arrived, and nullopt if the connection has ended.
+std::optional<size_t> receive_available(TcpSocket& socket, std::span<char> buffer);
+// Sends without waiting. Returns the number of bytes sent, or nullopt if the connection has ended.
+std::optional<size_t> send_available(TcpSocket& socket, std::span<const char> bytes);
+
+template <typename Endpoint>
+std::string format_endpoint(const Endpoint& endpoint) {
+  const std::string host = endpoint.address().to_string();
+  return endpoint.address().is_v6() ? fmt::format("[{}]:{}", host, endpoint.port())
+                                    : fmt::format("{}:{}", host, endpoint.port());
+}
+
+std::string format_remote_endpoint(const TcpSocket& socket);
+
+}  // namespace memtide

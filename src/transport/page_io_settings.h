@@ -1,0 +1,21 @@
+// The reloadable settings of a borrower's page operations.
+#pragma once
+
+#include <atomic>
+#include <cstdint>
+
+#include "base/clock.h"
+
+namespace memtide {
+
+// Thread-safe.
+struct PageIoSettings {
+  // Counted from when the request is sent. The injected latency comes on top.
+  std::atomic<Duration> read_timeout{std::chrono::milliseconds(50)};
+  std::atomic<Duration> injected_latency{};
+  std::atomic<Duration> injected_jitter{};
+  // Bytes per second over the page transfers that this server starts. 0 is unlimited.
+  std::atomic<uint64_t> max_bandwidth{0};
+};
+
+}  // namespace memtide

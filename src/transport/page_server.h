@@ -1,0 +1,42 @@
+// Serves borrowers' page operations on threads that no tenant of this server uses. Item reads and page
+// transfers have separate threads, so that a transfer never delays a read.
+#pragma once
+
+#include <memory>
+#include <mutex>
+#include <vector>
+
+#include "transport/event_loop.h"
+#include "transport/handshake.h"
+#include "transport/networking.h"
+#include "transport/page_request_processor.h"
+
+namespace memtide {
+
+class PageServer {
+ public:
+  // Up to `read_thread_count` threads are started as connections arrive.
+  PageServer(PageFence& fence, uint32_t read_thread_count, EventLoop& transfer_loop);
+  ~PageServer();
+  PageServer(const PageServer&) = delete;
+  PageServer& operator=(const PageServer&) = delete;
+
+  // Moves an authenticated connection to its thread. Called on one thread only.
+  void add_connection(TcpSocket socket, const PeerSession& session);
+
+  // Thread-safe.
+  PageServerCounters get_counters() const;
+
+ private:
+  asio::awaitable<void> serve_connection(TcpSocket socket, Incarnation borrower);
+  void add_counters(const PageServerCounters& counters);
+
+  PageFence& fence_;
+  EventLoop& transfer_loop_;
+  std::vector<std::unique_ptr<EventLoop>> read_loops_;
+  size_t read_connection_count_ = 0;
+  mutable std::mutex counters_mutex_;
+  PageServerCounters counters_;
+};
+
+}  // namespace memtide

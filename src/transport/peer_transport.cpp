@@ -1,0 +1,124 @@
+#include "transport/peer_transport.h"
+
+#include "transport/control_channel.h"
+#include "transport/datagram_channel.h"
+#include "transport/page_server.h"
+#include "transport/peer_listener.h"
+#include "transport/tcp_page_reader.h"
+#include "transport/tcp_page_transfer.h"
+
+namespace memtide {
+namespace {
+
+// Absorbs the datagrams of a fleet that joins through one seed. The kernel caps it at rmem_max.
+constexpr int kDatagramBufferBytes = 2 * kMiB;
+
+struct PeerSockets {
+  asio::ip::tcp::acceptor stream;
+  asio::ip::udp::socket datagram;
+};
+
+// Throws boost::system::system_error.
+PeerSockets bind_peer_port(asio::io_context& context, const HostPort& listen) {
+  const auto candidates = asio::ip::tcp::resolver(context).resolve(listen.host, std::to_string(listen.port),
+                                                                   asio::ip::resolver_base::numeric_service);
+  // Peers resolve names in the family of their own port, so all servers must choose alike.
+  const auto ipv4 = std::find_if(candidates.begin(), candidates.end(), [](const auto& candidate) {
+    return candidate.endpoint().address().is_v4();
+  });
+  asio::ip::tcp::acceptor stream(context, (ipv4 == candidates.end() ? candidates.begin() : ipv4)->endpoint());
+  const asio::ip::tcp::endpoint bound = stream.local_endpoint();
+  asio::ip::udp::socket datagram(context, asio::ip::udp::endpoint(bound.address(), bound.port()));
+  datagram.set_option(asio::socket_base::receive_buffer_size(kDatagramBufferBytes));
+  return {std::move(stream), std::move(datagram)};
+}
+
+}  // namespace
+
+struct PeerTransport::Parts {
+  Parts(asio::io_context& context, const PageArena& arena, const TransportOptions& options,
+        PeerSockets sockets)
+      : port(sockets.stream.local_endpoint().port()),
+        keys(options.cluster_keys),
+        identity{.incarnation = options.incarnation, .page_bytes = arena.get_page_bytes(), .keys = &keys},
+        fence(arena),
+        resolver(context, sockets.datagram.local_endpoint().protocol()),
+        connector(identity, resolver),
+        monitor(context, connector, settings),
+        page_server(fence, options.page_server_threads, transfer_loop),
+        page_transfer(transfer_loop, connector, monitor, settings, arena.get_page_bytes()),
+        control(context, connector, keys, options.on_message),
+        datagrams(std::move(sockets.datagram), resolver, keys, options.on_datagram),
+        listener(std::move(sockets.stream), identity, [this](TcpSocket socket, PeerSession session) {
+          if (session.channel != Channel::kControl)
+            return page_server.add_connection(std::move(socket), session);
+          const auto executor = socket.get_executor();
+          spawn_task(executor, control.receive_messages(std::move(socket), std::move(session)));
+        }) {}
+
+  const uint16_t port;
+  ClusterKeys keys;
+  const PeerIdentity identity;
+  PageIoSettings settings;
+  PageFence fence;
+  AddressResolver resolver;
+  PeerConnector connector;
+  LenderMonitor monitor;
+  EventLoop transfer_loop{"page-transfers"};
+  PageServer page_server;
+  TcpPageTransfer page_transfer;
+  ControlChannel control;
+  DatagramChannel datagrams;
+  PeerListener listener;
+};
+
+Result<std::unique_ptr<PeerTransport>> PeerTransport::open(asio::io_context& control_loop,
+                                                           const PageArena& arena,
+                                                           const TransportOptions& options) {
+  try {
+    auto parts =
+        std::make_unique<Parts>(control_loop, arena, options, bind_peer_port(control_loop, options.listen));
+    return std::unique_ptr<PeerTransport>(new PeerTransport(std::move(parts)));
+  } catch (const boost::system::system_error& error) {
+    return make_error("cannot listen on peer_listen {} (TCP and UDP): {}", to_string(options.listen),
+                      error.code().message());
+  }
+}
+
+PeerTransport::PeerTransport(std::unique_ptr<Parts> parts) : parts_(std::move(parts)) {}
+
+PeerTransport::~PeerTransport() { parts_->transfer_loop.stop(); }
+
+void PeerTransport::send_message(const std::string& address, std::string message) {
+  parts_->control.send_message(address, std::move(message));
+}
+
+void PeerTransport::send_datagram(const std::string& address, std::string payload) {
+  parts_->datagrams.send_datagram(address, std::move(payload));
+}
+
+bool PeerTransport::has_unsent_messages() const { return parts_->control.has_unsent_messages(); }
+
+uint16_t PeerTransport::get_port() const { return parts_->port; }
+
+void PeerTransport::replace_cluster_keys(std::vector<std::string> keys) {
+  parts_->keys.replace_keys(std::move(keys));
+}
+
+PageIoSettings& PeerTransport::get_page_io_settings() { return parts_->settings; }
+
+PageFence& PeerTransport::get_fence() { return parts_->fence; }
+
+PageTransfer& PeerTransport::get_page_transfer() { return parts_->page_transfer; }
+
+std::unique_ptr<PageReader> PeerTransport::create_page_reader(asio::io_context& worker_loop) {
+  return std::make_unique<TcpPageReader>(worker_loop, parts_->connector, parts_->monitor, parts_->settings);
+}
+
+PageServerCounters PeerTransport::get_page_server_counters() const {
+  return parts_->page_server.get_counters();
+}
+
+uint64_t PeerTransport::get_suspicion_count() const { return parts_->monitor.get_suspicion_count(); }
+
+}  // namespace memtide

@@ -1,0 +1,71 @@
+// PageReader over TCP. Each worker has one connection to each lender that it reads from. All reads that
+// start in one iteration of the worker's loop leave in one send for each lender.
+//
+// Not thread-safe. Destroy it only after its loop has stopped for good.
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <memory>
+#include <vector>
+
+#include "transport/latency_injector.h"
+#include "transport/lender_monitor.h"
+#include "transport/page_io.h"
+
+namespace memtide {
+
+class TcpPageReader final : public PageReader {
+ public:
+  TcpPageReader(asio::io_context& context, const PeerConnector& connector, LenderMonitor& monitor,
+                const PageIoSettings& settings);
+
+  void read(std::span<PageRead> reads, std::function<void()> on_complete) override;
+
+ private:
+  struct Link;
+  using LinkPointer = std::shared_ptr<Link>;
+
+  // One call of read.
+  struct Batch {
+    size_t unfinished_count = 0;
+    std::function<void()> on_complete;
+  };
+
+  uint32_t allocate_batch(std::function<void()> on_complete);
+  void finish_read(uint32_t batch_index);
+  void complete_batches();
+
+  const LinkPointer& get_link(Lender& lender);
+  asio::awaitable<void> connect_link(LinkPointer link);
+  void flush_links();
+  void send_requests(const LinkPointer& link);
+  void wait_for_replies(const LinkPointer& link);
+  // Returns true if more may have arrived.
+  bool receive_replies(const LinkPointer& link);
+  bool parse_replies(Link& link, std::span<const char> bytes);
+  void fail_reads(Link& link, std::string_view cause);
+  void close_link(const LinkPointer& link);
+  void fail_link(const LinkPointer& link, std::string_view cause);
+
+  void schedule_check(TimePoint time);
+  void check_links();
+
+  asio::io_context& context_;
+  const PeerConnector& connector_;
+  LenderMonitor& monitor_;
+  const PageIoSettings& settings_;
+  LatencyInjector latency_injector_;
+
+  absl::flat_hash_map<const Lender*, LinkPointer> links_;  // A link keeps its lender alive.
+  std::vector<LinkPointer> unflushed_links_;
+  bool is_flush_scheduled_ = false;
+  std::vector<Batch> batches_;
+  std::vector<uint32_t> free_batches_;
+  std::vector<uint32_t> finished_batches_;
+  std::vector<char> receive_buffer_;
+  asio::steady_timer check_timer_;
+  TimePoint check_time_ = TimePoint::max();
+};
+
+}  // namespace memtide

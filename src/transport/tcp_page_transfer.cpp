@@ -1,0 +1,213 @@
+#include "transport/tcp_page_transfer.h"
+
+#include <deque>
+
+#include "transport/latency_injector.h"
+#include "transport/page_frames.h"
+
+namespace memtide {
+namespace {
+
+// Timeouts are counted in ticks, so a pause of this process counts as one and blames no lender.
+constexpr Duration kWatchInterval = std::chrono::milliseconds(250);
+constexpr int kStallTickLimit = 5;
+constexpr int kIdleTickLimit = 40;
+// Lets transfers make up for a late timer under max_bandwidth.
+constexpr Duration kBandwidthBurst = std::chrono::milliseconds(10);
+// Keeps the kernel's queue short, so that sent bytes are a measure of the lender's progress.
+constexpr int kMaxUnsentKernelBytes = 512 * kKiB;
+
+}  // namespace
+
+struct TcpPageTransfer::Transfer {
+  PageOperation request;
+  std::shared_ptr<char[]> buffer;  // A write releases it once the kernel has the bytes.
+  std::function<void(bool has_succeeded, std::shared_ptr<char[]> buffer)> on_complete;
+
+  bool is_write() const { return request.write_sequence != 0; }
+};
+
+struct TcpPageTransfer::Link {
+  Link(asio::io_context& context, const PageIoSettings& settings, std::shared_ptr<Lender> peer)
+      : lender(std::move(peer)),
+        socket(std::make_shared<TcpSocket>(context)),
+        wake_timer(context),
+        pacing_timer(context),
+        latency_injector(context, settings) {}
+
+  // An Asio completion condition that records a partial transfer of a frame as progress. A frame that
+  // leaves in one step proves only that the kernel had room for it.
+  auto track_progress(size_t frame_bytes) {
+    return [this, frame_bytes](const ErrorCode& error, size_t byte_count) -> size_t {
+      if (byte_count > 0 && byte_count < frame_bytes) tick_count = 0;
+      return error ? 0 : kMaxPageBytes;
+    };
+  }
+
+  const std::shared_ptr<Lender> lender;
+  const std::shared_ptr<TcpSocket> socket;
+  asio::steady_timer wake_timer;  // Cancelled when `unsent` grows.
+  asio::steady_timer pacing_timer;
+  LatencyInjector latency_injector;
+  std::deque<std::shared_ptr<Transfer>> unsent;
+  std::deque<std::shared_ptr<Transfer>> unanswered;
+  int tick_count = 0;  // Since the last progress.
+  bool is_closed = false;
+};
+
+TcpPageTransfer::TcpPageTransfer(EventLoop& loop, const PeerConnector& connector, LenderMonitor& monitor,
+                                 const PageIoSettings& settings, uint32_t page_bytes)
+    : loop_(loop),
+      connector_(connector),
+      monitor_(monitor),
+      settings_(settings),
+      buffers_(std::make_shared<TransferBufferPool>(page_bytes)) {}
+
+bool TcpPageTransfer::try_write(const RemotePage& page, std::span<const char> image,
+                                std::function<void(bool)> on_complete) {
+  std::shared_ptr<char[]> buffer = buffers_->try_acquire(page.lender->get_incarnation());
+  if (!buffer) return false;
+  std::ranges::copy(image, buffer.get());
+  const PageOperation request{.epoch = page.epoch,
+                              .write_sequence = ++last_write_sequence_,
+                              .page = page.page,
+                              .offset = 0,
+                              .length = static_cast<uint32_t>(image.size())};
+  auto report = [on_complete = std::move(on_complete)](bool has_succeeded, const auto&) {
+    on_complete(has_succeeded);
+  };
+  submit_transfer(page.lender,
+                  std::make_shared<Transfer>(Transfer{request, std::move(buffer), std::move(report)}));
+  return true;
+}
+
+bool TcpPageTransfer::try_read(const RemotePage& page, uint32_t length,
+                               std::function<void(std::shared_ptr<const char[]>)> on_complete) {
+  std::shared_ptr<char[]> buffer = buffers_->try_acquire(page.lender->get_incarnation());
+  if (!buffer) return false;
+  const PageOperation request{
+      .epoch = page.epoch, .write_sequence = 0, .page = page.page, .offset = 0, .length = length};
+  auto report = [on_complete = std::move(on_complete)](bool has_succeeded, std::shared_ptr<char[]> image) {
+    if (!has_succeeded) image.reset();
+    on_complete(std::move(image));
+  };
+  submit_transfer(page.lender,
+                  std::make_shared<Transfer>(Transfer{request, std::move(buffer), std::move(report)}));
+  return true;
+}
+
+void TcpPageTransfer::submit_transfer(std::shared_ptr<Lender> lender, std::shared_ptr<Transfer> transfer) {
+  asio::post(loop_.get_context(), [this, lender = std::move(lender), transfer = std::move(transfer)] {
+    const LinkPointer& link = get_link(lender);
+    if (link->unanswered.empty() && link->unsent.empty()) link->tick_count = 0;
+    link->unsent.push_back(transfer);
+    link->wake_timer.cancel();
+  });
+}
+
+const TcpPageTransfer::LinkPointer& TcpPageTransfer::get_link(const std::shared_ptr<Lender>& lender) {
+  LinkPointer& link = links_[lender.get()];
+  if (!link) {
+    asio::io_context& context = loop_.get_context();
+    link = std::make_shared<Link>(context, settings_, lender);
+    asio::post(context, [this, link] { spawn_task(link->socket->get_executor(), send_transfers(link)); });
+  }
+  return link;
+}
+
+asio::awaitable<void> TcpPageTransfer::send_transfers(LinkPointer link) {
+  TcpSocket& socket = *link->socket;
+  const std::optional<PeerSession> session = co_await connector_.connect(
+      link->socket, link->lender->get_address(), Channel::kPageTransfers, link->lender->get_incarnation());
+  if (!session) co_return close_link(link, "cannot connect");
+  setsockopt(socket.native_handle(), IPPROTO_TCP, TCP_NOTSENT_LOWAT, &kMaxUnsentKernelBytes, sizeof(int));
+  spawn_task(socket.get_executor(), receive_replies(link));
+  spawn_task(socket.get_executor(), watch_progress(link));
+
+  while (!link->is_closed) {
+    if (link->unsent.empty()) {
+      co_await wait_for_timer(link->wake_timer, std::chrono::hours(1));
+      continue;
+    }
+    const std::shared_ptr<Transfer> transfer = link->unsent.front();
+    if (const Duration delay = reserve_bandwidth(transfer->request.length); delay.count() > 0) {
+      co_await wait_for_timer(link->pacing_timer, delay);
+      if (link->is_closed) break;
+    }
+    link->unsent.pop_front();
+    if (link->unanswered.empty()) link->tick_count = 0;
+    link->unanswered.push_back(transfer);
+    const std::shared_ptr<char[]> image = transfer->is_write() ? std::move(transfer->buffer) : nullptr;
+    const std::array<asio::const_buffer, 2> frame = {
+        asio::buffer(&transfer->request, sizeof(PageOperation)),
+        asio::buffer(image.get(), image ? transfer->request.length.value() : 0)};
+    const auto [error, byte_count] =
+        co_await asio::async_write(socket, frame, link->track_progress(asio::buffer_size(frame)), kAwait);
+    if (error) close_link(link, "connection reset");
+  }
+}
+
+asio::awaitable<void> TcpPageTransfer::receive_replies(LinkPointer link) {
+  TcpSocket& socket = *link->socket;
+  while (true) {
+    char first_byte = 0;
+    const auto [peek_error, peeked_bytes] =
+        co_await socket.async_receive(asio::buffer(&first_byte, 1), TcpSocket::message_peek, kAwait);
+    if (peek_error || link->unanswered.empty()) break;
+
+    const std::shared_ptr<Transfer> transfer = link->unanswered.front();
+    std::shared_ptr<char[]> image = std::move(transfer->buffer);
+    char status = 0;
+    const std::array<asio::mutable_buffer, 2> reply = {
+        asio::buffer(image.get(), image ? transfer->request.length.value() : 0), asio::buffer(&status, 1)};
+    const auto [error, byte_count] =
+        co_await asio::async_read(socket, reply, link->track_progress(asio::buffer_size(reply)), kAwait);
+    if (error || link->is_closed) break;
+    link->unanswered.pop_front();
+    link->tick_count = 0;
+    transfer->buffer = std::move(image);
+    link->latency_injector.complete_operation(
+        [transfer, status] { transfer->on_complete(status == kPageStatusOk, std::move(transfer->buffer)); });
+  }
+  close_link(link, "connection reset");
+}
+
+asio::awaitable<void> TcpPageTransfer::watch_progress(LinkPointer link) {
+  asio::steady_timer timer(link->socket->get_executor());
+  while (!link->is_closed) {
+    co_await wait_for_timer(timer, kWatchInterval);
+    ++link->tick_count;
+    if (!link->unanswered.empty()) {
+      if (link->tick_count >= kStallTickLimit) close_link(link, "transfer timeout");
+    } else if (link->unsent.empty() && link->tick_count >= kIdleTickLimit) {
+      close_link(link, {});
+    }
+  }
+}
+
+// Fails all transfers. An empty `cause` means that the lender is not at fault.
+void TcpPageTransfer::close_link(const LinkPointer& link, std::string_view cause) {
+  if (std::exchange(link->is_closed, true)) return;
+  if (!cause.empty()) monitor_.report_failure(link->lender, cause);
+  abort_socket(*link->socket);
+  link->wake_timer.cancel();
+  link->pacing_timer.cancel();
+  links_.erase(link->lender.get());
+  for (auto* queue : {&link->unanswered, &link->unsent}) {
+    for (const auto& transfer : std::exchange(*queue, {})) {
+      transfer->buffer.reset();
+      transfer->on_complete(false, nullptr);
+    }
+  }
+}
+
+Duration TcpPageTransfer::reserve_bandwidth(size_t byte_count) {
+  const uint64_t bytes_per_second = settings_.max_bandwidth.load(std::memory_order_relaxed);
+  if (bytes_per_second == 0) return {};
+  const TimePoint now = Clock::now();
+  const TimePoint start_time = std::max(bandwidth_free_time_, now - kBandwidthBurst);
+  bandwidth_free_time_ = start_time + Duration(std::chrono::seconds(byte_count)) / bytes_per_second;
+  return start_time - now;
+}
+
+}  // namespace memtide

@@ -1,0 +1,52 @@
+// PageTransfer over TCP, with one pipelined connection to each lender, all on one thread.
+// Destroy it only after that loop has stopped.
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <memory>
+
+#include "transport/event_loop.h"
+#include "transport/lender_monitor.h"
+#include "transport/page_io.h"
+#include "transport/transfer_buffer_pool.h"
+
+namespace memtide {
+
+class TcpPageTransfer final : public PageTransfer {
+ public:
+  TcpPageTransfer(EventLoop& loop, const PeerConnector& connector, LenderMonitor& monitor,
+                  const PageIoSettings& settings, uint32_t page_bytes);
+
+  bool try_write(const RemotePage& page, std::span<const char> image,
+                 std::function<void(bool has_succeeded)> on_complete) override;
+  bool try_read(const RemotePage& page, uint32_t length,
+                std::function<void(std::shared_ptr<const char[]> image)> on_complete) override;
+
+ private:
+  struct Transfer;
+  struct Link;
+  using LinkPointer = std::shared_ptr<Link>;
+
+  void submit_transfer(std::shared_ptr<Lender> lender, std::shared_ptr<Transfer> transfer);
+  const LinkPointer& get_link(const std::shared_ptr<Lender>& lender);
+  asio::awaitable<void> send_transfers(LinkPointer link);
+  asio::awaitable<void> receive_replies(LinkPointer link);
+  asio::awaitable<void> watch_progress(LinkPointer link);
+  void close_link(const LinkPointer& link, std::string_view cause);
+  // Returns how long a transfer of `byte_count` must wait under max_bandwidth.
+  Duration reserve_bandwidth(size_t byte_count);
+
+  EventLoop& loop_;
+  const PeerConnector& connector_;
+  LenderMonitor& monitor_;
+  const PageIoSettings& settings_;
+  const std::shared_ptr<TransferBufferPool> buffers_;
+  std::atomic<uint64_t> last_write_sequence_{0};
+
+  // Only the loop's thread uses these.
+  absl::flat_hash_map<const Lender*, LinkPointer> links_;  // A link keeps its lender alive.
+  TimePoint bandwidth_free_time_;
+};
+
+}  // namespace memtide

@@ -1,0 +1,44 @@
+// Feeds arbitrary frames to both halves of the handshake and to the control decoder. Nothing may
+// authenticate, since the input does not know the key.
+#include <fuzzer/FuzzedDataProvider.h>
+
+#include "transport/control_frames.h"
+#include "transport/handshake.h"
+
+namespace memtide {
+namespace {
+
+template <typename Frame>
+Frame consume_frame(FuzzedDataProvider& input) {
+  std::array<char, sizeof(Frame)> bytes{};
+  input.ConsumeData(bytes.data(), bytes.size());
+  return load_frame<Frame>(bytes.data());
+}
+
+void fuzz_handshake(FuzzedDataProvider& input) {
+  static const ClusterKeys kKeys({"first key", "second key"});
+  const PeerIdentity identity{.incarnation = 1, .page_bytes = kMiB, .keys = &kKeys};
+
+  const ServerHandshake server(identity, consume_frame<Hello>(input));
+  Verdict verdict{};
+  if (server.check_hello() && server.check_proofs(consume_frame<MacSet>(input), verdict)) std::abort();
+
+  ClientHandshake client(identity, Channel::kControl, 0);
+  if (client.answer_challenge(consume_frame<Challenge>(input)) &&
+      client.check_verdict(consume_frame<Verdict>(input))) {
+    std::abort();
+  }
+
+  const std::string stream = input.ConsumeRemainingBytesAsString();
+  std::string_view remaining = stream;
+  if (ControlDecoder(compute_mac("session", {})).take_frame(remaining).value_or(std::nullopt)) std::abort();
+}
+
+}  // namespace
+}  // namespace memtide
+
+extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
+  FuzzedDataProvider input(data, size);
+  memtide::fuzz_handshake(input);
+  return 0;
+}

@@ -1,0 +1,106 @@
+// Control messages and datagrams between transports on loopback.
+#include <gmock/gmock.h>
+
+#include "tests/transport/test_peer.h"
+#include "transport/networking.h"
+
+namespace memtide {
+namespace {
+
+using testing::ElementsAre;
+using testing::HasSubstr;
+
+TEST(MessagingTest, DeliversMessagesInOrderWithTheSendersIncarnation) {
+  TestPeer sender({.incarnation = 1, .keys = {"key"}});
+  TestPeer receiver({.incarnation = 2, .keys = {"key"}});
+  const std::string large(4 * kMiB, 'x');
+  for (const std::string& message : {std::string("a"), large, std::string()}) {
+    sender.send_message(receiver.get_address(), message);
+  }
+  ASSERT_TRUE(wait_until([&] { return receiver.get_messages().size() == 3; }));
+  EXPECT_TRUE(receiver.get_messages() == std::vector<std::string>({"1:a", "1:" + large, "1:"}));
+}
+
+TEST(MessagingTest, ResolvesHostNames) {
+  TestPeer sender({.incarnation = 1});
+  TestPeer receiver({.incarnation = 2});
+  const std::string address = "localhost:" + std::to_string(receiver.get_transport().get_port());
+  sender.send_message("not an address", "lost");
+  sender.send_message(address, "message");
+  sender.send_datagram(address, "datagram");
+  ASSERT_TRUE(
+      wait_until([&] { return receiver.get_messages().size() + receiver.get_datagrams().size() == 2; }));
+  EXPECT_THAT(receiver.get_datagrams(), ElementsAre("datagram"));
+}
+
+TEST(MessagingTest, ReachesARestartedPeer) {
+  TestPeer sender({.incarnation = 1});
+  uint16_t port = 0;
+  for (const Incarnation incarnation : {2, 3}) {
+    TestPeer receiver({.incarnation = incarnation, .port = port});
+    port = receiver.get_transport().get_port();
+    sender.send_datagram(receiver.get_address(), "datagram");
+    EXPECT_TRUE(wait_until([&] {
+      sender.send_message(receiver.get_address(), "message");
+      return !receiver.get_messages().empty() && !receiver.get_datagrams().empty();
+    }));
+  }
+}
+
+TEST(MessagingTest, KeyRotationLosesNoMessage) {
+  TestPeer sender({.incarnation = 1, .keys = {"old"}});
+  TestPeer receiver({.incarnation = 2, .keys = {"old"}});
+  const std::vector<std::pair<TestPeer*, std::vector<std::string>>> steps = {{&sender, {"old"}},
+                                                                             {&receiver, {"new", "old"}},
+                                                                             {&sender, {"old", "new"}},
+                                                                             {&sender, {"new"}},
+                                                                             {&receiver, {"new"}}};
+  size_t sent_count = 0;
+  for (const auto& [peer, keys] : steps) {
+    peer->get_transport().replace_cluster_keys(keys);
+    sender.send_message(receiver.get_address(), "message");
+    sender.send_datagram(receiver.get_address(), "datagram");
+    ++sent_count;
+    ASSERT_TRUE(wait_until([&] {
+      return receiver.get_messages().size() == sent_count && receiver.get_datagrams().size() == sent_count;
+    }));
+  }
+}
+
+TEST(MessagingTest, RemovedKeyCutsOffAnEstablishedPeer) {
+  TestPeer outdated({.incarnation = 1, .keys = {"old"}});
+  TestPeer current({.incarnation = 3, .keys = {"new"}});
+  TestPeer receiver({.incarnation = 2, .keys = {"new", "old"}});
+  outdated.send_message(receiver.get_address(), "before");
+  ASSERT_TRUE(wait_until([&] { return receiver.get_messages().size() == 1; }));
+  receiver.get_transport().replace_cluster_keys({"new"});
+  for (size_t round = 1; round <= 20; ++round) {
+    outdated.send_message(receiver.get_address(), "after");
+    outdated.send_datagram(receiver.get_address(), "after");
+    current.send_datagram(receiver.get_address(), "marker");
+    ASSERT_TRUE(wait_until([&] { return receiver.get_datagrams().size() >= round; }));
+  }
+  EXPECT_THAT(receiver.get_messages(), ElementsAre("1:before"));
+  EXPECT_THAT(receiver.get_datagrams(), testing::Each("marker"));
+}
+
+TEST(MessagingTest, ClosesAConnectionThatNeverAuthenticates) {
+  TestPeer server({});
+  asio::io_context context;
+  TcpSocket socket(context);
+  socket.connect({asio::ip::address_v4::loopback(), server.get_transport().get_port()});
+  std::array<char, 1> buffer{};
+  EXPECT_TRUE(wait_until([&] { return !receive_available(socket, buffer); }));
+}
+
+TEST(MessagingTest, PortInUseIsNamed) {
+  TestPeer first({});
+  asio::io_context context;
+  const PageArena arena(kMinPageBytes, 1);
+  const auto second =
+      PeerTransport::open(context, arena, {.listen = parse_host_port(first.get_address()).value()});
+  EXPECT_THAT(second.error(), HasSubstr(first.get_address() + " (TCP and UDP): Address already in use"));
+}
+
+}  // namespace
+}  // namespace memtide

@@ -1,0 +1,192 @@
+// Page operations between a borrower and lenders on loopback.
+#include <gtest/gtest.h>
+
+#include <algorithm>
+#include <random>
+
+#include "tests/transport/test_peer.h"
+
+namespace memtide {
+namespace {
+
+using std::chrono::milliseconds;
+
+constexpr Incarnation kBorrower = 1;
+constexpr uint32_t kPageBytes = kMiB;
+
+std::string make_image(uint32_t seed) {
+  std::minstd_rand random(seed + 1);
+  std::string image(kPageBytes, '\0');
+  std::ranges::generate(image, [&] { return static_cast<char>(random()); });
+  return image;
+}
+
+// Blocks a loop while it exists. A lender whose control loop is blocked completes no handshake.
+class LoopPause {
+ public:
+  explicit LoopPause(boost::asio::io_context& loop) {
+    const auto paused = std::make_shared<std::promise<void>>();
+    boost::asio::post(loop, [paused, resumed = resume_.get_future().share()] {
+      paused->set_value();
+      resumed.wait();
+    });
+    paused->get_future().wait();
+  }
+
+ private:
+  std::promise<void> resume_;
+};
+
+struct TestLender {
+  explicit TestLender(Incarnation incarnation)
+      : peer(std::make_unique<TestPeer>(
+            TestPeerOptions{.incarnation = incarnation, .page_bytes = kPageBytes})),
+        handle(std::make_shared<Lender>(incarnation, peer->get_address())) {}
+
+  RemotePage grant_page(PageIndex page) const {
+    peer->get_transport().get_fence().grant_page({kBorrower, page, 7});
+    return {handle, page, 7};
+  }
+
+  std::unique_ptr<TestPeer> peer;
+  std::shared_ptr<Lender> handle;
+};
+
+class PageIoTest : public testing::Test {
+ protected:
+  PageIoSettings& get_settings() { return borrower_.get_transport().get_page_io_settings(); }
+
+  TestPeer borrower_{{.incarnation = kBorrower, .page_bytes = kPageBytes}};
+  TestLender lender_{2};
+  TestLender other_lender_{3};
+  RemotePage page_ = lender_.grant_page(5);
+};
+
+TEST_F(PageIoTest, ReadsBackWhatWasWritten) {
+  const std::string image = make_image(0);
+  ASSERT_TRUE(borrower_.write_page(page_, image));
+  EXPECT_EQ(borrower_.read_item(page_, 1000, 100), image.substr(1000, 100));
+  EXPECT_TRUE(borrower_.read_item(page_, 0, kPageBytes) == image);
+  EXPECT_TRUE(borrower_.read_page(page_, kPageBytes) == image);
+  EXPECT_EQ(lender_.peer->get_transport().get_page_server_counters().written_bytes, kPageBytes);
+}
+
+TEST_F(PageIoTest, EmptyBatchCompletes) {
+  borrower_.read_items({});
+  EXPECT_EQ(lender_.peer->get_transport().get_page_server_counters().read_count, 0);
+}
+
+TEST_F(PageIoTest, OneBatchSpansLendersAndExceedsTheSocketBuffers) {
+  const std::array pages = {page_, other_lender_.grant_page(9)};
+  const std::array images = {make_image(1), make_image(2)};
+  for (size_t index = 0; index < 2; ++index) ASSERT_TRUE(borrower_.write_page(pages[index], images[index]));
+  std::minstd_rand random(1);
+  std::vector<std::string> results(20000);
+  std::vector<PageRead> reads;
+  for (size_t index = 0; index < results.size(); ++index) {
+    const RemotePage& page = pages[index % 2];
+    results[index].resize(1 + (random() % 3000));
+    reads.push_back({page.lender.get(), page.page, page.epoch,
+                     static_cast<uint32_t>(random() % (kPageBytes / 2)),
+                     static_cast<uint32_t>(results[index].size()), results[index].data()});
+  }
+  borrower_.read_items(reads);
+  for (size_t index = 0; index < reads.size(); ++index) {
+    ASSERT_TRUE(reads[index].has_succeeded);
+    ASSERT_EQ(results[index], images[index % 2].substr(reads[index].offset, reads[index].length));
+  }
+}
+
+TEST_F(PageIoTest, RevokedPageFailsWithoutSuspicion) {
+  ASSERT_TRUE(borrower_.write_page(page_, "bytes"));
+  lender_.peer->get_transport().get_fence().revoke_page(page_.page);
+  EXPECT_EQ(borrower_.read_item(page_, 0, 5), std::nullopt);
+  EXPECT_EQ(borrower_.read_page(page_, 5), std::nullopt);
+  EXPECT_FALSE(borrower_.write_page(page_, "bytes"));
+  EXPECT_FALSE(lender_.handle->is_suspect());
+}
+
+TEST_F(PageIoTest, ResetMakesOnlyThatLenderSuspectAndARestartDoesNotClearIt) {
+  const RemotePage other_page = other_lender_.grant_page(0);
+  for (const RemotePage& page : {page_, other_page}) {
+    ASSERT_TRUE(borrower_.write_page(page, "bytes"));
+    ASSERT_EQ(borrower_.read_item(page, 0, 5), "bytes");
+  }
+  const uint16_t port = lender_.peer->get_transport().get_port();
+  lender_.peer.reset();
+  ASSERT_TRUE(wait_until([&] { return lender_.handle->is_suspect(); }));
+  EXPECT_EQ(borrower_.read_item(other_page, 0, 5), "bytes");
+
+  TestPeer restarted({.incarnation = 4, .page_bytes = kPageBytes, .port = port});
+  restarted.get_transport().get_fence().grant_page({kBorrower, page_.page, page_.epoch});
+  EXPECT_FALSE(borrower_.write_page(page_, "bytes"));
+  EXPECT_TRUE(lender_.handle->is_suspect());
+}
+
+TEST_F(PageIoTest, SilentLenderTimesOutAndRecovers) {
+  ASSERT_TRUE(borrower_.write_page(page_, "bytes"));
+  get_settings().read_timeout = milliseconds(20);
+  {
+    const LoopPause pause(lender_.peer->get_control_loop());
+    EXPECT_EQ(borrower_.read_item(page_, 0, 5), std::nullopt);
+    EXPECT_TRUE(lender_.handle->is_suspect());
+    get_settings().read_timeout = std::chrono::seconds(20);
+  }
+  ASSERT_TRUE(wait_until([&] { return !lender_.handle->is_suspect(); }));
+  EXPECT_EQ(borrower_.read_item(page_, 0, 5), "bytes");
+}
+
+TEST_F(PageIoTest, PausedBorrowerDoesNotBlameTheLender) {
+  const std::string image = make_image(3);
+  ASSERT_TRUE(borrower_.write_page(page_, image));
+  ASSERT_TRUE(borrower_.read_item(page_, 0, 5));
+  get_settings().read_timeout = milliseconds(10);
+  std::string bytes(100, '?');
+  PageRead read{lender_.handle.get(), page_.page, page_.epoch, 0, 100, bytes.data()};
+  std::promise<void> done;
+  boost::asio::post(borrower_.get_worker_loop(), [&] {
+    borrower_.get_reader().read({&read, 1}, [&] { done.set_value(); });
+    boost::asio::post(borrower_.get_worker_loop(), [&] {
+      wait_until([&] { return lender_.peer->get_transport().get_page_server_counters().read_count == 2; });
+      std::this_thread::sleep_for(milliseconds(200));
+    });
+  });
+  done.get_future().wait();
+  EXPECT_TRUE(read.has_succeeded);
+  EXPECT_FALSE(lender_.handle->is_suspect());
+}
+
+TEST_F(PageIoTest, SilentLenderLeavesBuffersForOthersAndItsTransfersFail) {
+  const LoopPause pause(lender_.peer->get_control_loop());
+  const auto failure_count = std::make_shared<std::atomic<int>>();
+  int accepted_count = 0;
+  while (borrower_.get_transport().get_page_transfer().try_write(
+      page_, "bytes", [failure_count](bool has_succeeded) { *failure_count += has_succeeded ? 0 : 1; })) {
+    ++accepted_count;
+  }
+  EXPECT_EQ(accepted_count, 4);
+  EXPECT_TRUE(borrower_.get_transport().get_page_transfer().try_write(other_lender_.grant_page(0), "bytes",
+                                                                      [](bool) {}));
+  EXPECT_TRUE(wait_until([&] { return *failure_count == accepted_count; }));
+  EXPECT_TRUE(lender_.handle->is_suspect());
+}
+
+TEST_F(PageIoTest, InjectedLatencyDelaysOperationsWithoutTimingThemOut) {
+  get_settings().injected_latency = milliseconds(100);
+  get_settings().injected_jitter = milliseconds(1);
+  const TimePoint start = Clock::now();
+  ASSERT_TRUE(borrower_.write_page(page_, "bytes"));
+  EXPECT_EQ(borrower_.read_item(page_, 0, 5), "bytes");
+  EXPECT_GE(Clock::now() - start, milliseconds(200));
+}
+
+TEST_F(PageIoTest, MaxBandwidthPacesTransfers) {
+  get_settings().max_bandwidth = 10 * kMiB;
+  const std::string image = make_image(4);
+  const TimePoint start = Clock::now();
+  for (int count = 0; count < 4; ++count) ASSERT_TRUE(borrower_.write_page(page_, image));
+  EXPECT_GE(Clock::now() - start, milliseconds(290));
+}
+
+}  // namespace
+}  // namespace memtide

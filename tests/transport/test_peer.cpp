@@ -1,0 +1,98 @@
+#include "tests/transport/test_peer.h"
+
+#include <boost/asio/use_future.hpp>
+
+namespace memtide {
+
+bool wait_until(const std::function<bool()>& condition) {
+  const TimePoint deadline = Clock::now() + std::chrono::seconds(20);
+  while (!condition()) {
+    if (Clock::now() > deadline) return false;
+    std::this_thread::sleep_for(std::chrono::milliseconds(1));
+  }
+  return true;
+}
+
+TestPeer::TestPeer(const TestPeerOptions& options) : arena_(options.page_bytes, kPageCount) {
+  const TransportOptions transport_options{.listen = {"127.0.0.1", options.port},
+                                           .incarnation = options.incarnation,
+                                           .cluster_keys = options.keys,
+                                           .on_message =
+                                               [this](Incarnation sender, std::string_view message) {
+                                                 const std::scoped_lock lock(mutex_);
+                                                 messages_.push_back(fmt::format("{}:{}", sender, message));
+                                               },
+                                           .on_datagram =
+                                               [this](std::string_view payload) {
+                                                 const std::scoped_lock lock(mutex_);
+                                                 datagrams_.emplace_back(payload);
+                                               }};
+  const auto open = [&] {
+    // The kernel chooses a free TCP port, whose UDP counterpart may be in use.
+    for (int attempt = 0; attempt < 10 && !transport_; ++attempt) {
+      if (auto opened = PeerTransport::open(get_control_loop(), arena_, transport_options))
+        transport_ = std::move(*opened);
+    }
+  };
+  boost::asio::post(get_control_loop(), boost::asio::use_future(open)).get();
+  if (!transport_) throw std::runtime_error("cannot bind a peer port");
+  // Tests that are not about the timeout must pass on a loaded machine.
+  transport_->get_page_io_settings().read_timeout = std::chrono::seconds(20);
+  reader_ = transport_->create_page_reader(get_worker_loop());
+}
+
+TestPeer::~TestPeer() {
+  worker_loop_.stop();
+  control_loop_.stop();
+}
+
+void TestPeer::send_message(const std::string& address, const std::string& message) {
+  boost::asio::post(get_control_loop(), [=, this] { transport_->send_message(address, message); });
+}
+
+void TestPeer::send_datagram(const std::string& address, const std::string& payload) {
+  boost::asio::post(get_control_loop(), [=, this] { transport_->send_datagram(address, payload); });
+}
+
+std::vector<std::string> TestPeer::get_messages() const {
+  const std::scoped_lock lock(mutex_);
+  return messages_;
+}
+
+std::vector<std::string> TestPeer::get_datagrams() const {
+  const std::scoped_lock lock(mutex_);
+  return datagrams_;
+}
+
+void TestPeer::read_items(std::span<PageRead> reads) {
+  const auto done = std::make_shared<std::promise<void>>();
+  boost::asio::post(get_worker_loop(),
+                    [this, reads, done] { reader_->read(reads, [done] { done->set_value(); }); });
+  done->get_future().get();
+}
+
+std::optional<std::string> TestPeer::read_item(const RemotePage& page, uint32_t offset, uint32_t length) {
+  std::string bytes(length, '?');
+  PageRead read{page.lender.get(), page.page, page.epoch, offset, length, bytes.data()};
+  read_items({&read, 1});
+  return read.has_succeeded ? std::optional(bytes) : std::nullopt;
+}
+
+bool TestPeer::write_page(const RemotePage& page, std::string_view image) {
+  const auto outcome = std::make_shared<std::promise<bool>>();
+  const auto report = [outcome](bool has_succeeded) { outcome->set_value(has_succeeded); };
+  return wait_until([&] { return transport_->get_page_transfer().try_write(page, image, report); }) &&
+         outcome->get_future().get();
+}
+
+std::optional<std::string> TestPeer::read_page(const RemotePage& page, uint32_t length) {
+  const auto outcome = std::make_shared<std::promise<std::optional<std::string>>>();
+  const auto report = [outcome, length](const std::shared_ptr<const char[]>& image) {
+    outcome->set_value(image ? std::optional(std::string(image.get(), length)) : std::nullopt);
+  };
+  if (!wait_until([&] { return transport_->get_page_transfer().try_read(page, length, report); }))
+    return std::nullopt;
+  return outcome->get_future().get();
+}
+
+}  // namespace memtide

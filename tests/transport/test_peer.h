@@ -1,0 +1,65 @@
+// A PeerTransport on a free loopback port, with the loops that a server would give it.
+#pragma once
+
+#include <boost/asio/post.hpp>
+#include <functional>
+#include <future>
+#include <mutex>
+#include <string>
+#include <vector>
+
+#include "transport/event_loop.h"
+#include "transport/peer_transport.h"
+
+namespace memtide {
+
+// Returns false if `condition` is still false after 20 s.
+bool wait_until(const std::function<bool()>& condition);
+
+struct TestPeerOptions {
+  Incarnation incarnation = 1;
+  std::vector<std::string> keys;
+  uint32_t page_bytes = kMinPageBytes;
+  uint16_t port = 0;
+};
+
+class TestPeer {
+ public:
+  static constexpr uint32_t kPageCount = 64;
+
+  explicit TestPeer(const TestPeerOptions& options);
+  ~TestPeer();
+  TestPeer(const TestPeer&) = delete;
+  TestPeer& operator=(const TestPeer&) = delete;
+
+  PeerTransport& get_transport() { return *transport_; }
+  std::string get_address() const { return "127.0.0.1:" + std::to_string(transport_->get_port()); }
+  // Handlers of the control loop, which accepts connections, and of the worker loop, which reads.
+  boost::asio::io_context& get_control_loop() { return control_loop_.get_context(); }
+  boost::asio::io_context& get_worker_loop() { return worker_loop_.get_context(); }
+  PageReader& get_reader() { return *reader_; }
+
+  void send_message(const std::string& address, const std::string& message);
+  void send_datagram(const std::string& address, const std::string& payload);
+  // Messages have the form "SENDER:BYTES".
+  std::vector<std::string> get_messages() const;
+  std::vector<std::string> get_datagrams() const;
+
+  // These wait for the outcome.
+  void read_items(std::span<PageRead> reads);
+  std::optional<std::string> read_item(const RemotePage& page, uint32_t offset, uint32_t length);
+  bool write_page(const RemotePage& page, std::string_view image);
+  std::optional<std::string> read_page(const RemotePage& page, uint32_t length);
+
+ private:
+  PageArena arena_;
+  EventLoop control_loop_{"control"};
+  EventLoop worker_loop_{"worker"};
+  mutable std::mutex mutex_;
+  std::vector<std::string> messages_;
+  std::vector<std::string> datagrams_;
+  std::unique_ptr<PeerTransport> transport_;
+  std::unique_ptr<PageReader> reader_;
+};
+
+}  // namespace memtide
