@@ -1,0 +1,49 @@
+// Samples a system from a background thread while a workload runs: tenants' memory, evictions and the
+// processes' resource usage. It polls less often when polls are slow, to stay below a fifth of a core.
+#pragma once
+
+#include <thread>
+#include <vector>
+
+#include "bench/report/results.h"
+#include "bench/systems/deployment.h"
+#include "bench/systems/probes.h"
+
+namespace memtide::bench {
+
+class Monitor {
+ public:
+  // Observes the tenants at `tenant_indexes`, from `start`. The references outlive the monitor.
+  Monitor(const Workload& workload, const Deployment& deployment, const std::vector<size_t>& tenant_indexes,
+          std::vector<pid_t> pids, TimePoint start);
+
+  // Stops sampling and adds the samples to `result`, whose tenants are those at tenant_indexes.
+  void finish_sampling(SystemResult& result);
+
+ private:
+  struct Observation {
+    const Tenant* tenant = nullptr;
+    HostPort address;
+    TenantResult samples;
+    uint64_t bytes_before_surge = 0;
+    ServerStats initial_stats;
+  };
+
+  void run_sampling(const std::stop_token& stop_token);
+  // Samples all tenants if `is_periodic`, and otherwise those that await their first remote page.
+  void sample_memory(bool is_periodic);
+  void sample_usage();
+  void sample_initial_stats();
+  double get_surge_seconds(const Observation& observation) const;
+
+  const Workload& workload_;
+  const Deployment& deployment_;
+  std::vector<pid_t> pids_;
+  TimePoint start_;
+  std::vector<Observation> observations_;
+  double initial_cpu_seconds_ = 0;
+  ProcessUsage peak_usage_;
+  std::jthread thread_;
+};
+
+}  // namespace memtide::bench
