@@ -21,6 +21,7 @@ class LruStack {
   // Erases least recently used keys until at most `capacity_bytes` remain.
   void evict_to_capacity(uint64_t capacity_bytes);
   bool contains(KeyId key) const { return key < slot_by_key_.size() && slot_by_key_[key] != 0; }
+  uint64_t get_total_bytes() const { return total_bytes_; }
 
  private:
   struct Slot {

@@ -25,6 +25,8 @@ class ExpiringLruCache {
 
   std::optional<uint64_t> get_distance(KeyId key) const { return stack_.get_distance(key); }
 
+  uint64_t get_used_bytes() const { return stack_.get_total_bytes(); }
+
   void set_capacity(uint64_t capacity_bytes) {
     capacity_bytes_ = capacity_bytes;
     stack_.evict_to_capacity(capacity_bytes_);
@@ -60,7 +62,7 @@ class ExpiringLruCache {
   std::deque<std::pair<KeyId, uint32_t>> expiry_queue_;
 };
 
-// Calls record_get(batch, distance) for each get. The distance is nullopt for a miss.
+// Calls record_get(batch, distance, used_bytes) for each get. The distance is nullopt for a miss.
 template <typename RecordGet>
 void replay_tenant(const Workload& workload, const Tenant& tenant, const std::vector<uint64_t>& capacities,
                    const RecordGet& record_get) {
@@ -72,7 +74,9 @@ void replay_tenant(const Workload& workload, const Tenant& tenant, const std::ve
     cache.advance_time(batch.seconds);
     while (next_phase <= batch.phase_index) cache.set_capacity(capacities[next_phase++]);
     for (const Request& request : batch.requests) {
-      if (request.operation == Operation::kGet) record_get(batch, cache.get_distance(request.key));
+      if (request.operation == Operation::kGet) {
+        record_get(batch, cache.get_distance(request.key), cache.get_used_bytes());
+      }
       cache.apply_request(request);
     }
   }
@@ -88,7 +92,7 @@ std::vector<UtilityCurve> measure_utility(const Workload& workload, const Tenant
   const uint64_t floor_pages = get_floor_pages(workload, tenant);
   std::vector<UtilityCurve> curves(phase_count, UtilityCurve(1));
   replay_tenant(workload, tenant, std::vector(phase_count, workload.get_total_bytes()),
-                [&](const Batch& batch, std::optional<uint64_t> distance) {
+                [&](const Batch& batch, std::optional<uint64_t> distance, uint64_t /*used_bytes*/) {
                   if (!distance) return;
                   const uint64_t pages = (*distance + workload.page_bytes - 1) / workload.page_bytes;
                   const uint64_t added_pages = std::max(pages, floor_pages) - floor_pages;
@@ -137,16 +141,16 @@ std::vector<std::vector<uint64_t>> choose_capacities(const Workload& workload,
 TenantResult count_misses(const Workload& workload, const Tenant& tenant,
                           const std::vector<uint64_t>& capacities) {
   TenantResult result = make_tenant_result(workload, tenant);
-  replay_tenant(workload, tenant, capacities, [&](const Batch& batch, std::optional<uint64_t> distance) {
+  const auto record_get = [&](const Batch& batch, std::optional<uint64_t> distance, uint64_t used_bytes) {
+    const size_t interval_index = get_interval_index(batch.seconds);
+    if (interval_index >= result.memory_bytes.size())
+      result.memory_bytes.resize(interval_index + 1, used_bytes);
     ++result.phases[batch.phase_index].gets;
     if (distance) return;
     ++result.phases[batch.phase_index].misses;
-    ++result.database_reads[get_interval_index(batch.seconds)];
-  });
-  for (size_t phase_index = 0; phase_index < capacities.size(); ++phase_index) {
-    result.memory_bytes.resize(get_interval_index(workload.phases[phase_index].end_seconds),
-                               capacities[phase_index]);
-  }
+    ++result.database_reads[interval_index];
+  };
+  replay_tenant(workload, tenant, capacities, record_get);
   return result;
 }
 
