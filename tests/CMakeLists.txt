@@ -1,4 +1,8 @@
 # One subdirectory for each component.
+add_subdirectory(admin)
+add_subdirectory(base)
+add_subdirectory(config)
+add_subdirectory(cli)
 add_subdirectory(cache)
 add_subdirectory(faults)
 add_subdirectory(frontend)

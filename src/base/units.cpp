@@ -44,7 +44,7 @@ std::string normalize_text(std::string_view text) {
   std::string result = absl::StrReplaceAll(std::string(text), {{"\u00a0", " "}, {"\u202f", " "}});
   absl::AsciiStrToLower(&result);
   absl::RemoveExtraAsciiWhitespace(&result);
-  return absl::StrReplaceAll(result, {{" /", "/"}, {"/ ", "/"}});
+  return absl::StrReplaceAll(result, {{" / ", "/"}, {" /", "/"}, {"/ ", "/"}});
 }
 
 void skip_spaces(std::string_view& text) {
@@ -84,7 +84,7 @@ std::string format_quantity(double value, std::initializer_list<Unit> units) {
   }
   const double scaled = value / selected->multiplier;
   if (std::abs(scaled) >= 100) return fmt::format("{:.0f}{}", scaled, selected->spellings);
-  return fmt::format("{:.3g}{}", std::round(scaled * 100) / 100, selected->spellings);
+  return fmt::format("{:.3g}{}", static_cast<double>(std::lround(scaled * 100)) / 100, selected->spellings);
 }
 
 }  // namespace

@@ -2,6 +2,7 @@
 #include <nlohmann/json.hpp>
 
 #include "admin/reports.h"
+#include "base/text_table.h"
 #include "base/units.h"
 #include "cli/commands.h"
 #include "cli/output.h"
@@ -27,15 +28,15 @@ std::string format_summary_json(const Config& config) {
 }
 
 std::string format_summary_text(const std::filesystem::path& path, const Config& config) {
-  TextTable table({"TENANT", "LISTEN", "SIZE", "FLOOR", "WEIGHT", "MAX REMOTE"}, 2);
+  std::vector<TextRow> rows = {{"TENANT", "LISTEN", "SIZE", "FLOOR", "WEIGHT", "MAX REMOTE"}};
   for (const TenantConfig& tenant : config.tenants) {
-    table.add_row({tenant.name, to_string(tenant.listen), format_size(tenant.size_bytes),
-                   format_size(tenant.floor_bytes), fmt::format("{}", tenant.weight),
-                   tenant.max_remote_bytes ? format_size(*tenant.max_remote_bytes) : "-"});
+    rows.push_back({tenant.name, to_string(tenant.listen), format_size(tenant.size_bytes),
+                    format_size(tenant.floor_bytes), fmt::format("{}", tenant.weight),
+                    tenant.max_remote_bytes ? format_size(*tenant.max_remote_bytes) : "-"});
   }
   return fmt::format("{} is valid: server {}, a pool of {}, trading mode {}\n\n{}", path.string(),
                      config.node.name, format_size(config.get_pool_bytes()), to_string(config.trading.mode),
-                     table.format_rows());
+                     format_text_table(rows, 2));
 }
 
 }  // namespace

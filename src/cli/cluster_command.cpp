@@ -4,6 +4,7 @@
 #include <nlohmann/json.hpp>
 
 #include "admin/reports.h"
+#include "base/text_table.h"
 #include "cli/commands.h"
 #include "cli/output.h"
 #include "launcher/local_fleet.h"
@@ -51,18 +52,19 @@ std::string format_endpoints_json(LocalFleet& fleet) {
 }
 
 std::string format_endpoints_text(LocalFleet& fleet) {
-  TextTable table({"SERVER", "ADMIN", "TENANT", "MEMCACHED ENDPOINT", "PID"}, 4);
+  std::vector<TextRow> rows = {{"SERVER", "ADMIN", "TENANT", "MEMCACHED ENDPOINT", "PID"}};
   for (size_t i = 0; i < fleet.get_server_count(); ++i) {
     const Config& config = fleet.get_config(i);
     for (const TenantConfig& tenant : config.tenants) {
-      table.add_row({config.node.name, to_string(config.node.admin_listen), tenant.name,
-                     to_string(tenant.listen), std::to_string(fleet.get_process(i).get_pid())});
+      rows.push_back({config.node.name, to_string(config.node.admin_listen), tenant.name,
+                      to_string(tenant.listen), std::to_string(fleet.get_process(i).get_pid())});
     }
   }
   return fmt::format(
       "{0}\nDashboard:  http://{1}/\nStatus:     memtide status --admin {1}\nFiles:      {2}\nPress Ctrl-C "
       "to stop the fleet.\n",
-      table.format_rows(), to_string(fleet.get_config(0).node.admin_listen), fleet.get_directory().string());
+      format_text_table(rows, 4), to_string(fleet.get_config(0).node.admin_listen),
+      fleet.get_directory().string());
 }
 
 // Returns after a termination signal, or when no server is left.

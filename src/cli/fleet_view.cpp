@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <nlohmann/json.hpp>
 
+#include "base/text_table.h"
 #include "base/units.h"
 #include "cli/output.h"
 
@@ -68,7 +69,7 @@ std::string format_summary(const std::vector<json>& servers, size_t unreachable_
       format_count(totals["misses_avoided"]));
 }
 
-std::vector<std::string> format_server_cells(const Row& row) {
+TextRow format_server_cells(const Row& row) {
   const json& server = *row.server;
   const double gets = sum_field(server, "tenants", "gets_per_second");
   const std::string zone = server.value("zone", "");
@@ -84,8 +85,8 @@ std::vector<std::string> format_server_cells(const Row& row) {
           format_count(sum_field(server, "tenants", "misses_avoided_per_second"))};
 }
 
-std::vector<std::string> format_tenant_cells(const Row& row) {
-  std::vector<std::string> cells = {row.fields->at("name"), row.get_node()};
+TextRow format_tenant_cells(const Row& row) {
+  TextRow cells = {row.fields->at("name"), row.get_node()};
   for (const char* key : {"size_pages", "floor_pages", "local_pages", "lent_pages", "borrowed_pages"})
     cells.push_back(format_bytes(row.get_bytes(key)));
   cells.push_back(format_hit_ratio(row.get_number("gets_per_second"), row.get_number("misses_per_second")));
@@ -95,12 +96,13 @@ std::vector<std::string> format_tenant_cells(const Row& row) {
 }
 
 template <typename Formatter>
-std::string format_table(TextTable table, std::vector<Row> rows, size_t max_row_count,
-                         Formatter format_cells) {
+std::string format_table(const TextRow& titles, size_t left_aligned_count, std::vector<Row> rows,
+                         size_t max_row_count, Formatter format_cells) {
   std::ranges::stable_sort(rows, std::greater(), &Row::sort_value);
   const size_t row_count = std::min(rows.size(), max_row_count);
-  for (size_t i = 0; i < row_count; ++i) table.add_row(format_cells(rows[i]));
-  return "\n" + table.format_rows() +
+  std::vector<TextRow> table = {titles};
+  for (size_t i = 0; i < row_count; ++i) table.push_back(format_cells(rows[i]));
+  return "\n" + format_text_table(table, left_aligned_count) +
          (row_count < rows.size() ? fmt::format("({} more)\n", rows.size() - row_count) : "");
 }
 
@@ -146,14 +148,13 @@ std::string format_fleet_view(const FleetDocuments& fleet, const ViewOptions& op
   unreachable.resize(std::min(unreachable.size(), line_budget / 4));
   line_budget -= unreachable.size();
   const size_t server_row_count = std::min(server_rows.size(), line_budget / 3);
-  const TextTable server_table(
-      {"SERVER", "ZONE", "TRADING", "POOL", "IDLE", "LENT", "BORROWED", "GETS/S", "HIT", "AVOIDED/S"}, 3);
-  const TextTable tenant_table({"TENANT", "SERVER", "SIZE", "FLOOR", "LOCAL", "LENT", "BORROWED", "HIT",
-                                "MISSES/S", "UTILITY", "AVOIDED/S"},
-                               2);
+  const TextRow server_titles = {"SERVER", "ZONE",     "TRADING", "POOL", "IDLE",
+                                 "LENT",   "BORROWED", "GETS/S",  "HIT",  "AVOIDED/S"};
+  const TextRow tenant_titles = {"TENANT",   "SERVER", "SIZE",     "FLOOR",   "LOCAL",    "LENT",
+                                 "BORROWED", "HIT",    "MISSES/S", "UTILITY", "AVOIDED/S"};
   return format_summary(servers, fleet.unreachable.size()) + describe_unreachable_members(unreachable) +
-         format_table(server_table, server_rows, server_row_count, format_server_cells) +
-         format_table(tenant_table, tenant_rows, line_budget - server_row_count, format_tenant_cells);
+         format_table(server_titles, 3, server_rows, server_row_count, format_server_cells) +
+         format_table(tenant_titles, 2, tenant_rows, line_budget - server_row_count, format_tenant_cells);
 }
 
 }  // namespace memtide

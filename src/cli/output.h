@@ -21,19 +21,4 @@ int report_error(int exit_code, std::string_view message);
 // One line for each member.
 std::string describe_unreachable_members(const std::vector<UnreachableMember>& members);
 
-class TextTable {
- public:
-  // The first `text_column_count` columns align left, and the others right.
-  TextTable(std::vector<std::string> titles, size_t text_column_count);
-
-  // Escapes control characters.
-  void add_row(std::vector<std::string> cells);
-  std::string format_rows() const;
-
- private:
-  size_t text_column_count_;
-  std::vector<size_t> widths_;
-  std::vector<std::vector<std::string>> rows_;
-};
-
 }  // namespace memtide

@@ -13,7 +13,7 @@ namespace {
 
 constexpr size_t kMaxQuotedLineBytes = 200;
 // toml++ recurses once for each part of a dotted key, without a limit of its own.
-constexpr ptrdiff_t kMaxDotsInKey = 32;
+constexpr ptrdiff_t kMaxDotsInKey = 256;
 
 std::string normalize_key(std::string_view key) {
   std::string result = absl::AsciiStrToLower(std::string(key));

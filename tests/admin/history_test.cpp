@@ -1,0 +1,65 @@
+#include "admin/history.h"
+
+#include <gtest/gtest.h>
+
+namespace memtide {
+namespace {
+
+using namespace std::chrono_literals;
+
+// A tenant of 100 pages with 1,000 gets and 300 misses in each second.
+class HistoryTest : public testing::Test {
+ protected:
+  void record_seconds(int second_count, uint32_t held_pages, uint32_t free_pages = 0) {
+    for (int i = 0; i < second_count; ++i) {
+      cache_.counters.values[static_cast<size_t>(Counter::kGetHits)] += 700;
+      cache_.counters.values[static_cast<size_t>(Counter::kGetMisses)] += 300;
+      cache_.usage.free_local_pages = free_pages;
+      ServerSnapshot snapshot{.caches = {{"shop", cache_}}};
+      snapshot.tracker.tenants = {
+          {.settings = {.name = "shop", .size_pages = 100}, .local_pages = held_pages}};
+      history_.record_snapshot(snapshot, get_curve, now_ += 1s);
+    }
+  }
+
+  static std::vector<CurveSample> get_curve(const std::string& /*tenant*/) {
+    return {{0, 1}, {100, 0.5}, {300, 0.1}};
+  }
+
+  History history_;
+  CacheSnapshot cache_;
+  TimePoint now_;
+};
+
+TEST_F(HistoryTest, BorrowingAvoidsMissesAndLendingAddsThem) {
+  record_seconds(10, 200);
+  EXPECT_DOUBLE_EQ(history_.get_recent_rates("shop").gets, 1000);
+  EXPECT_NEAR(history_.get_recent_rates("shop").misses_avoided, 200, 1e-6);
+  record_seconds(10, 80);
+  EXPECT_NEAR(history_.get_recent_rates("shop").misses_avoided, -100, 1e-6);
+  EXPECT_NEAR(history_.get_latest_sample("shop").misses_avoided, 2000, 1e-6);
+  EXPECT_NEAR(history_.get_latest_sample("shop").misses_added, 1000, 1e-6);
+}
+
+TEST_F(HistoryTest, EmptyBorrowedPagesAvoidNothing) {
+  record_seconds(10, 200, 150);
+  EXPECT_EQ(history_.get_latest_sample("shop").misses_avoided, 0);
+}
+
+TEST_F(HistoryTest, ARecreatedTenantStartsAgain) {
+  record_seconds(10, 200);
+  cache_ = {};
+  record_seconds(2, 100);
+  EXPECT_EQ(history_.get_samples("shop").size(), 2U);
+  EXPECT_DOUBLE_EQ(history_.get_recent_rates("shop").misses, 300);
+}
+
+TEST_F(HistoryTest, KeepsSixHoursInBoundedMemory) {
+  record_seconds(8 * 3600, 100);
+  const std::vector<TenantSample> samples = history_.get_samples("shop");
+  EXPECT_EQ(samples.size(), 660U);
+  EXPECT_GE(samples.back().time - samples.front().time, 6h);
+}
+
+}  // namespace
+}  // namespace memtide

@@ -1,0 +1,191 @@
+#include "config/config.h"
+
+#include <absl/strings/str_replace.h>
+#include <gmock/gmock.h>
+
+#include <fstream>
+
+#include "config/memory_limit.h"
+
+namespace memtide {
+namespace {
+
+using namespace std::chrono_literals;
+using testing::AllOf;
+using testing::ElementsAre;
+using testing::HasSubstr;
+using testing::Not;
+
+constexpr const char* kValidText = R"([node]
+name = "cache-017"
+peer_listen = "127.0.0.1:7400"
+admin_listen = "127.0.0.1:7401"
+seeds = ["cache-001:7400"]
+[trading]
+mode = "local"
+[[tenant]]
+name = "carts"
+listen = "127.0.0.1:11211"
+size = "32GiB"
+floor = "8GiB"
+[[tenant]]
+name = "search"
+listen = "127.0.0.1:11212"
+size = "65MiB"
+)";
+
+std::string replace_text(const char* original, const std::string& replacement) {
+  return absl::StrReplaceAll(kValidText, {{original, replacement}});
+}
+
+class ConfigTest : public testing::Test {
+ protected:
+  ConfigTest() : directory_(testing::TempDir() + fmt::format("memtide-config-{}", getpid())) {}
+  ~ConfigTest() override { std::filesystem::remove_all(directory_); }
+
+  void create_file(const std::string& name, std::string_view contents) {
+    std::filesystem::create_directories((directory_ / name).parent_path());
+    std::ofstream(directory_ / name) << contents;
+  }
+
+  Result<Config> parse_text(std::string_view text) { return parse_config(text, directory_ / "server.toml"); }
+
+  std::string get_error(std::string_view text) {
+    const Result<Config> config = parse_text(text);
+    return config ? "no error" : config.error();
+  }
+
+  std::filesystem::path directory_;
+};
+
+TEST_F(ConfigTest, AppliesDefaults) {
+  const Config config = parse_text(kValidText).value();
+  EXPECT_EQ(config.node.peer_advertise, config.node.peer_listen);
+  EXPECT_EQ(config.node.page_bytes, kMiB);
+  EXPECT_EQ(config.trading.mode, TradingMode::kLocal);
+  EXPECT_EQ(config.trading.lease_term, 5s);
+  EXPECT_EQ(config.tenants[0].floor_bytes, 8 * kGiB);
+  EXPECT_EQ(config.tenants[1].floor_bytes, 32 * kMiB);
+  EXPECT_EQ(config.get_pool_bytes(), 32 * kGiB + 65 * kMiB);
+}
+
+TEST_F(ConfigTest, RoundsTheSizeDownAndTheFloorUp) {
+  const Config config = parse_text(replace_text(R"("65MiB")", "'10.5M'\nfloor = '4.5M'")).value();
+  EXPECT_EQ(config.tenants[1].size_bytes, 10 * kMiB);
+  EXPECT_EQ(config.tenants[1].floor_bytes, 5 * kMiB);
+}
+
+TEST_F(ConfigTest, TypedVariantsEqualTheCleanFile) {
+  const Config expected = parse_text(kValidText).value();
+  for (const std::string& text :
+       {replace_text("\n", "\r\n"), "\ufeff" + std::string(kValidText), replace_text("\n", " \t\n\n"),
+        replace_text("32GiB", "32 gb"), replace_text("32GiB", " 32G "), replace_text("local", "LOCAL"),
+        replace_text("[node]", "[Node]"), replace_text("peer_listen", "Peer-Listen"),
+        replace_text("[[tenant]]", "[[TENANT]]"),
+        replace_text(R"(["cache-001:7400"])", "'CACHE-001:7400'")}) {
+    EXPECT_EQ(parse_text(text), expected) << text;
+  }
+}
+
+TEST_F(ConfigTest, ErrorsNameTheFileTheLineAndTheCause) {
+  struct Case {
+    const char* original;
+    const char* replacement;
+    int line;
+    const char* cause;
+  };
+  for (const Case& error : std::initializer_list<Case>{
+           {"floor =", "flor =", 12, R"(unknown key "flor" in [[tenant]])"},
+           {"[trading]", "[trade]", 6, R"(unknown key "trade")"},
+           {"8GiB", "33GiB", 12, R"(floor 33 GiB of tenant "carts" is above its size 32 GiB)"},
+           {"search", "carts", 14, R"(duplicate tenant name "carts": line 9)"},
+           {"11212", "11211", 15, R"(duplicate port 11211: tenant "carts" (line 10))"},
+           {"127.0.0.1:11212", "localhost:7401", 15, "duplicate port 7401: admin_listen (line 4)"},
+           {"65MiB", "3MiB", 16, "below the minimum of 4 pages"},
+           {"65MiB", "100TiB", 16, "raise page_size"},
+           {R"("65MiB")", "65", 16, R"(invalid size "65")"},
+           {R"("65MiB")", "65MiB", 16, "need quotes"},
+           {R"("65MiB")", "\u201c65MiB\u201d", 16, "typographic quotes"},
+           {R"(size = "65MiB")", "", 13, R"(lacks the required key "size")"},
+           {"floor =", "SIZE =", 12, R"(duplicate key "size": line 11)"},
+           {"127.0.0.1:11211", "0.0.0.0:11211", 10, "allow or password_file is required"},
+           {"127.0.0.1:7400", "0.0.0.0:7400", 3, "cluster_key_file is required"},
+           {R"(floor = "8GiB")", "allow = []", 12, "allow is empty"},
+           {R"(floor = "8GiB")", "allow = [\n'10.0.0.0/40']", 13, "invalid network"},
+           {R"(floor = "8GiB")", "weight = nan", 12, "out of range"},
+           {R"(floor = "8GiB")", "password_file = 'absent'", 12, "absent: No such file"},
+           {"local", "global", 7, R"(invalid mode "global")"},
+           {"seeds", "page_size = '3MiB'\nseeds", 5, "not a power of two"},
+           {"seeds", "worker_threads = 0\nseeds", 5, "out of range"},
+           {"carts", "a\\nb", 9, "control character"}}) {
+    EXPECT_THAT(get_error(replace_text(error.original, error.replacement)),
+                AllOf(HasSubstr(fmt::format("server.toml:{}: ", error.line)), HasSubstr(error.cause)));
+  }
+}
+
+TEST_F(ConfigTest, RefusesInputBeyondTheLimits) {
+  std::string dotted_key = "a";
+  for (int i = 0; i < 200'000; ++i) dotted_key += ".a";
+  for (const std::string& text :
+       {dotted_key + "= 1", "[" + dotted_key + "]", "a = " + std::string(200'000, '[')}) {
+    EXPECT_THAT(get_error(text), HasSubstr("nested"));
+  }
+  create_file("large.toml", std::string(17 * kMiB, '#'));
+  EXPECT_THAT(load_config(directory_ / "large.toml").error(), HasSubstr("size limit"));
+  EXPECT_THAT(load_config(directory_).error(), HasSubstr("Is a directory"));
+}
+
+TEST_F(ConfigTest, ReadsSecretsRelativeToTheFile) {
+  create_file("new.key", "\ufeff0123456789abcdef\r\n");
+  create_file("old.key", "fedcba9876543210");
+  create_file("users", "# Comment\r\nshop:pass:word\r\n\r\n");
+  const Config config =
+      parse_text(replace_text("seeds",
+                              "cluster_key_file = 'new.key'\nsecondary_cluster_key_file = 'old.key'\nseeds") +
+                 "password_file = 'users'")
+          .value();
+  EXPECT_THAT(config.node.cluster_keys, ElementsAre("0123456789abcdef", "fedcba9876543210"));
+  EXPECT_THAT(config.tenants[1].credentials, ElementsAre(Credential{"shop", "pass:word"}));
+  EXPECT_EQ(parse_text(format_config(config)), config);
+}
+
+TEST_F(ConfigTest, ErrorsDoNotQuoteSecrets) {
+  create_file("secret", "hunter2");
+  EXPECT_THAT(get_error(replace_text("seeds", "cluster_key_file = 'secret'\nseeds")),
+              AllOf(HasSubstr("needs at least 16"), Not(HasSubstr("hunter2"))));
+  EXPECT_THAT(get_error(std::string(kValidText) + "password_file = 'secret'"),
+              AllOf(HasSubstr("secret:1: expected USER:PASSWORD"), Not(HasSubstr("hunter2"))));
+}
+
+TEST_F(ConfigTest, WildcardListenersAdvertiseAReachableHost) {
+  const Config config =
+      parse_text(replace_text(R"("127.0.0.1:7401")", "'0.0.0.0:7401'\npeer_advertise = 'cache-017:9000'"))
+          .value();
+  EXPECT_EQ(config.node.admin_advertise, (HostPort{"cache-017", 7401}));
+}
+
+TEST_F(ConfigTest, OnlyLiveSettingsAreReloadable) {
+  const Config current = parse_text(kValidText).value();
+  EXPECT_TRUE(check_reloadable(current, parse_text(replace_text("local", "off")).value()));
+  EXPECT_EQ(check_reloadable(current, parse_text(replace_text("7401", "7402")).value()).error(),
+            "changing admin_listen requires a restart");
+}
+
+TEST_F(ConfigTest, ThePoolMustFitTheMemory) {
+  EXPECT_TRUE(check_pool_fits_memory({.tenants = {{.size_bytes = 64 * kMiB}}}));
+  EXPECT_THAT(check_pool_fits_memory({.tenants = {{.size_bytes = kGiB * kMiB}}}).error(),
+              HasSubstr("the pool of 1024 TiB"));
+}
+
+TEST_F(ConfigTest, TheLowestCgroupLimitApplies) {
+  EXPECT_EQ(read_cgroup_memory_limit(directory_), UINT64_MAX);
+  create_file("proc/self/cgroup", "4:memory:/legacy\n0::/system.slice/memtide.service\n");
+  create_file("sys/fs/cgroup/system.slice/memtide.service/memory.max", "max\n");
+  create_file("sys/fs/cgroup/system.slice/memory.max", "2000\n");
+  EXPECT_EQ(read_cgroup_memory_limit(directory_), 2000U);
+  create_file("sys/fs/cgroup/memory/legacy/memory.limit_in_bytes", "1000\n");
+  EXPECT_EQ(read_cgroup_memory_limit(directory_), 1000U);
+}
+
+}  // namespace
+}  // namespace memtide
