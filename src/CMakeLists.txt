@@ -8,9 +8,10 @@ add_subdirectory(launcher)
 add_subdirectory(memory)
 add_subdirectory(mrc)
 add_subdirectory(protocol)
+add_subdirectory(server)
 add_subdirectory(tracker)
 add_subdirectory(tracker/market)
+add_subdirectory(transport)
 
 # The program depends on all of the above.
 add_subdirectory(cli)
-add_subdirectory(transport)

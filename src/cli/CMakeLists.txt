@@ -11,8 +11,6 @@ memtide_add_library(cli
     status_commands.cpp
   DEPENDS memtide_admin memtide_launcher)
 
-if(TARGET memtide_server)
 add_executable(memtide main.cpp)
 target_link_libraries(memtide PRIVATE memtide_cli memtide_server CLI11::CLI11)
 target_compile_definitions(memtide PRIVATE MEMTIDE_VERSION="${PROJECT_VERSION}")
-endif()

@@ -1,0 +1,11 @@
+memtide_add_library(server
+  SOURCES
+    arena_populator.cpp
+    control_loop.cpp
+    effect_executor.cpp
+    maintenance_pool.cpp
+    run_server.cpp
+    running_tenant.cpp
+    server.cpp
+    tenant_set.cpp
+  DEPENDS memtide_admin memtide_frontend memtide_market memtide_tracker memtide_transport)

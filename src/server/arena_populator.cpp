@@ -1,0 +1,55 @@
+#include "server/arena_populator.h"
+
+#include <algorithm>
+#include <utility>
+
+namespace memtide {
+namespace {
+
+// Populating holds the address space's lock, which every mmap of the process waits for.
+constexpr uint64_t kChunkBytes = 2 * kMiB;
+
+}  // namespace
+
+void ArenaPopulator::populate_pages(PageIndex first_page, uint32_t page_count) {
+  const std::scoped_lock lock(mutex_);
+  mark_pages(first_page, page_count, true);
+  next_page_ = std::min(next_page_, first_page);
+  if (std::exchange(is_running_, true)) return;
+  thread_ = std::jthread([this](const std::stop_token& stop) { populate_pending_pages(stop); });
+}
+
+void ArenaPopulator::discard_pages(PageIndex first_page, uint32_t page_count) {
+  const std::scoped_lock lock(mutex_);
+  mark_pages(first_page, page_count, false);
+  arena_.discard(first_page, page_count);
+}
+
+void ArenaPopulator::mark_pages(PageIndex first_page, uint32_t page_count, bool is_pending) {
+  pending_pages_.resize(std::max<size_t>(pending_pages_.size(), first_page + page_count));
+  std::fill_n(pending_pages_.begin() + first_page, page_count, is_pending);
+}
+
+void ArenaPopulator::populate_pending_pages(const std::stop_token& stop) {
+  pthread_setname_np(pthread_self(), "populate");
+  const uint64_t chunk_pages = std::max<uint64_t>(1, kChunkBytes / arena_.get_page_bytes());
+  std::unique_lock lock(mutex_);
+  while (!stop.stop_requested() && next_page_ < pending_pages_.size()) {
+    const PageIndex first_page = next_page_;
+    uint32_t page_count = 0;
+    for (; page_count < chunk_pages && next_page_ < pending_pages_.size() && pending_pages_[next_page_];
+         ++page_count) {
+      pending_pages_[next_page_++] = false;
+    }
+    if (page_count == 0) {
+      ++next_page_;
+      continue;
+    }
+    lock.unlock();
+    arena_.populate(first_page, page_count);
+    lock.lock();
+  }
+  is_running_ = false;
+}
+
+}  // namespace memtide

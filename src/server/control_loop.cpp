@@ -1,0 +1,232 @@
+#include "server/control_loop.h"
+
+#include <unistd.h>
+
+#include <algorithm>
+#include <boost/asio/use_future.hpp>
+
+#include "base/log.h"
+#include "base/random.h"
+#include "tracker/market/market_policy.h"
+
+namespace memtide {
+namespace {
+
+// Of Cache::run_maintenance, and of retries to open an endpoint.
+constexpr Duration kUpkeepInterval = std::chrono::seconds(1);
+// A peer that does not get the last messages reclaims its pages after the lease term instead.
+constexpr Duration kShutdownTimeout = std::chrono::seconds(1);
+constexpr Duration kShutdownPollInterval = std::chrono::milliseconds(20);
+
+// A reload can grow the pool up to the machine's memory. Only address space is reserved for that.
+uint32_t get_max_page_count(const Config& config) {
+  const auto machine_bytes = static_cast<uint64_t>(sysconf(_SC_PHYS_PAGES) * sysconf(_SC_PAGESIZE));
+  return config.to_pages(std::max(machine_bytes, config.get_pool_bytes()));
+}
+
+// The size of the maintenance pool, and of the page server's.
+uint32_t get_background_thread_count(const Config& config) { return (config.node.worker_threads + 1) / 2; }
+
+TrackerOptions make_tracker_options(const Config& config, Incarnation incarnation) {
+  return {.node = {.incarnation = incarnation,
+                   .name = config.node.name,
+                   .peer_address = to_string(config.node.peer_advertise),
+                   .admin_address = to_string(config.node.admin_advertise),
+                   .zone = config.node.zone,
+                   .page_bytes = config.node.page_bytes},
+          .max_page_count = get_max_page_count(config),
+          .random_seed = generate_secret(),
+          .lease_term = config.trading.lease_term};
+}
+
+TrackerSettings make_tracker_settings(const Config& config) {
+  TrackerSettings settings{.scope = config.trading.mode};
+  for (const HostPort& seed : config.node.seeds) settings.seeds.push_back(to_string(seed));
+  for (const TenantConfig& tenant : config.tenants) {
+    settings.tenants.push_back({.name = tenant.name,
+                                .size_pages = config.to_pages(tenant.size_bytes),
+                                .floor_pages = config.to_pages(tenant.floor_bytes),
+                                .max_remote_pages = tenant.max_remote_bytes
+                                                        ? config.to_pages(*tenant.max_remote_bytes)
+                                                        : kUnlimitedPages,
+                                .weight = tenant.weight});
+  }
+  return settings;
+}
+
+}  // namespace
+
+ControlLoop::ControlLoop(std::shared_ptr<const Config> config)
+    : config_(std::move(config)),
+      incarnation_(generate_secret()),
+      start_time_(Clock::now()),
+      arena_(config_->node.page_bytes, get_max_page_count(*config_)),
+      tracker_(make_tracker_options(*config_, incarnation_), make_market_policy(generate_secret()),
+               start_time_),
+      maintenance_(get_background_thread_count(*config_)),
+      timer_(loop_.get_context()),
+      next_upkeep_time_(start_time_) {}
+
+Result<std::unique_ptr<ControlLoop>> ControlLoop::start(std::shared_ptr<const Config> config) {
+  std::unique_ptr<ControlLoop> control(new ControlLoop(std::move(config)));
+  Result<> opened;
+  control->run_and_wait([&] {
+    opened = control->open_components();
+    // No handler may run on components that are only partly open.
+    if (!opened) control->loop_.get_context().stop();
+  });
+  if (!opened) return tl::unexpected(opened.error());
+  return control;
+}
+
+ControlLoop::~ControlLoop() {
+  if (is_serving_) {
+    run_task([](const Context& context) { context.tracker.shut_down(context.now); });
+    const TimePoint deadline = Clock::now() + kShutdownTimeout;
+    do {
+      std::this_thread::sleep_for(kShutdownPollInterval);
+    } while (Clock::now() < deadline &&
+             run_task([](const Context& context) { return context.transport.has_unsent_messages(); }));
+  }
+  loop_.stop();
+}
+
+Result<> ControlLoop::reload_config(std::shared_ptr<const Config> next) {
+  return run_task([&](const Context&) {
+    return tenants_->check_reload(*config_, *next)
+        .and_then([&] { return apply_config(std::move(next)); })
+        .map([&] {
+          finish_step();
+          sync_endpoints();
+        });
+  });
+}
+
+void ControlLoop::run_and_wait(const std::function<void()>& step) {
+  boost::asio::post(loop_.get_context(), boost::asio::use_future(step)).get();
+}
+
+template <typename Step>
+void ControlLoop::post_step(Step step) {
+  boost::asio::post(loop_.get_context(), [this, step = std::move(step)] {
+    step(Clock::now());
+    finish_step();
+  });
+}
+
+Result<> ControlLoop::open_components() {
+  const NodeConfig& node = config_->node;
+  Result<std::unique_ptr<PeerTransport>> transport =
+      PeerTransport::open(loop_.get_context(), arena_,
+                          {.listen = node.peer_listen,
+                           .incarnation = incarnation_,
+                           .cluster_keys = node.cluster_keys,
+                           .page_server_threads = get_background_thread_count(*config_),
+                           .on_message =
+                               [this](Incarnation, std::string_view bytes) {
+                                 finish_peer_message(tracker_.on_control_message(bytes, Clock::now()));
+                               },
+                           .on_datagram =
+                               [this](std::string_view bytes) {
+                                 finish_peer_message(tracker_.on_gossip_message(bytes, Clock::now()));
+                               }});
+  if (!transport) return tl::unexpected(transport.error());
+  transport_ = std::move(*transport);
+  frontend_ = std::make_unique<Frontend>(node, [this](boost::asio::io_context& worker_loop) {
+    return transport_->create_page_reader(worker_loop);
+  });
+  tenants_ = std::make_unique<TenantSet>(TenantResources{arena_, transport_->get_page_transfer(), *frontend_,
+                                                         maintenance_, node.worker_threads, start_time_});
+  executor_ =
+      std::make_unique<EffectExecutor>(arena_, *transport_, *tenants_, static_cast<TenantObserver&>(*this));
+
+  if (Result<> applied = apply_config(config_); !applied) return applied;
+  finish_step();
+  Result<> listening = tenants_->sync_endpoints(*config_);
+  is_serving_ = listening.has_value();
+  return listening;
+}
+
+Result<> ControlLoop::apply_config(std::shared_ptr<const Config> config) {
+  if (Result<> configured = tracker_.configure(make_tracker_settings(*config), Clock::now()); !configured)
+    return configured;
+  config_ = std::move(config);
+  transport_->replace_cluster_keys(config_->node.cluster_keys);
+  PageIoSettings& settings = transport_->get_page_io_settings();
+  settings.read_timeout = config_->trading.read_timeout;
+  settings.injected_latency = config_->trading.injected_latency;
+  settings.injected_jitter = config_->trading.injected_jitter;
+  settings.max_bandwidth = config_->trading.max_bandwidth.value_or(0);
+  return {};
+}
+
+void ControlLoop::finish_peer_message(const Result<>& outcome) {
+  if (!outcome) log_event(LogLevel::kWarning, "invalid_peer_message", "error={:?}", outcome.error());
+  finish_step();
+}
+
+void ControlLoop::run_due_work() {
+  const TimePoint now = Clock::now();
+  if (now >= next_upkeep_time_) {
+    next_upkeep_time_ = now + kUpkeepInterval - ((now - start_time_) % kUpkeepInterval);
+    for (const auto& [id, tenant] : tenants_->get_tenants()) tenant->request_maintenance();
+    sync_endpoints();
+  }
+  for (const auto& [id, tenant] : tenants_->get_tenants()) {
+    if (now >= tenant->get_next_report_time()) tracker_.on_tenant_report(id, tenant->make_report(now), now);
+  }
+  if (now >= tracker_.get_next_tick()) tracker_.tick(now);
+}
+
+void ControlLoop::sync_endpoints() {
+  if (const Result<> synced = tenants_->sync_endpoints(*config_); !synced) {
+    log_event(LogLevel::kWarning, "tenant_not_listening", "error={:?} action=retry", synced.error());
+  }
+}
+
+void ControlLoop::finish_step() {
+  for (Effect& effect : tracker_.take_effects()) {
+    executor_->execute_effect(effect);
+    if (std::holds_alternative<effect::StartTenant>(effect)) next_upkeep_time_ = start_time_;
+  }
+  TimePoint wake_time = std::min(next_upkeep_time_, tracker_.get_next_tick());
+  for (const auto& [id, tenant] : tenants_->get_tenants())
+    wake_time = std::min(wake_time, tenant->get_next_report_time());
+  if (wake_time >= wake_time_) return;
+  wake_time_ = wake_time;
+  timer_.expires_at(wake_time);
+  timer_.async_wait([this](const boost::system::error_code& error) {
+    if (error) return;
+    wake_time_ = TimePoint::max();
+    run_due_work();
+    finish_step();
+  });
+}
+
+void ControlLoop::on_memory_pressure(TenantId tenant) {
+  post_step([this, tenant](TimePoint) {
+    if (RunningTenant* running = tenants_->find_tenant(tenant)) running->expedite_report();
+  });
+}
+
+void ControlLoop::on_local_pages_released(TenantId tenant, std::vector<PageIndex> pages) {
+  post_step([this, tenant, pages = std::move(pages)](TimePoint now) {
+    tracker_.on_local_pages_released(tenant, pages, now);
+  });
+}
+
+void ControlLoop::on_remote_pages_released(TenantId tenant, Incarnation lender,
+                                           std::vector<LeasedPage> pages) {
+  post_step([this, tenant, lender, pages = std::move(pages)](TimePoint now) {
+    tracker_.on_remote_pages_released(tenant, lender, pages, now);
+  });
+}
+
+void ControlLoop::on_tenant_stopped(TenantId tenant) {
+  post_step([this, tenant](TimePoint now) {
+    tracker_.on_tenant_stopped(tenant, now);
+    next_upkeep_time_ = start_time_;  // Its port is free now.
+  });
+}
+
+}  // namespace memtide

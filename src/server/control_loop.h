@@ -1,0 +1,91 @@
+// The thread that drives the tracker. It feeds the tracker peer messages, tenant events, reports and ticks,
+// and carries out the effects after each. Between deadlines it sleeps. It owns everything that the effects
+// act on.
+//
+// Thread-safe, but no method may be called on the control thread or on a worker.
+#pragma once
+
+#include <boost/asio/post.hpp>
+#include <boost/asio/steady_timer.hpp>
+#include <future>
+#include <memory>
+
+#include "config/config.h"
+#include "server/effect_executor.h"
+#include "tracker/tracker.h"
+#include "transport/event_loop.h"
+
+namespace memtide {
+
+class ControlLoop final : private TenantObserver {
+ public:
+  // What a task may use on the control thread.
+  struct Context {
+    Tracker& tracker;
+    const TenantSet& tenants;
+    const PeerTransport& transport;
+    TimePoint now;
+  };
+
+  // Returns once every tenant is served.
+  static Result<std::unique_ptr<ControlLoop>> start(std::shared_ptr<const Config> config);
+  // Returns all leases, gives those messages a moment to leave, and stops every thread.
+  ~ControlLoop() override;
+  ControlLoop(const ControlLoop&) = delete;
+  ControlLoop& operator=(const ControlLoop&) = delete;
+
+  // Applies `next`, which has passed check_reloadable, or changes nothing.
+  Result<> reload_config(std::shared_ptr<const Config> next);
+
+  // Returns task(context). The effects that it causes have been carried out by then.
+  template <typename Task>
+  auto run_task(Task task) {
+    std::packaged_task<std::invoke_result_t<Task, const Context&>()> packaged(
+        [&] { return task(Context{tracker_, *tenants_, *transport_, Clock::now()}); });
+    run_and_wait([&] {
+      packaged();
+      finish_step();
+    });
+    return packaged.get_future().get();
+  }
+
+ private:
+  explicit ControlLoop(std::shared_ptr<const Config> config);
+  void run_and_wait(const std::function<void()>& step);
+  template <typename Step>
+  void post_step(Step step);
+
+  // These run on the control thread.
+  Result<> open_components();
+  Result<> apply_config(std::shared_ptr<const Config> config);
+  void finish_peer_message(const Result<>& outcome);
+  void run_due_work();
+  void sync_endpoints();
+  // Carries out the effects, and sets the timer.
+  void finish_step();
+
+  void on_memory_pressure(TenantId tenant) override;
+  void on_local_pages_released(TenantId tenant, std::vector<PageIndex> pages) override;
+  void on_remote_pages_released(TenantId tenant, Incarnation lender, std::vector<LeasedPage> pages) override;
+  void on_tenant_stopped(TenantId tenant) override;
+
+  // In the order of their dependencies.
+  std::shared_ptr<const Config> config_;
+  const Incarnation incarnation_;
+  const TimePoint start_time_;
+  PageArena arena_;
+  EventLoop loop_{"control"};
+  Tracker tracker_;
+  std::unique_ptr<PeerTransport> transport_;
+  std::unique_ptr<Frontend> frontend_;
+  MaintenancePool maintenance_;
+  std::unique_ptr<TenantSet> tenants_;
+  std::unique_ptr<EffectExecutor> executor_;
+
+  boost::asio::steady_timer timer_;
+  TimePoint wake_time_ = TimePoint::max();
+  TimePoint next_upkeep_time_;
+  bool is_serving_ = false;
+};
+
+}  // namespace memtide

@@ -1,0 +1,63 @@
+// Carries out the tracker's effects on the caches, the arena and the transport. Used on the control thread.
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <unordered_map>
+
+#include "server/arena_populator.h"
+#include "server/tenant_set.h"
+#include "tracker/effects.h"
+#include "transport/peer_transport.h"
+
+namespace memtide {
+
+// The way back from a tenant to the tracker. Each is called on any thread.
+class TenantObserver {
+ public:
+  virtual ~TenantObserver() = default;
+
+  virtual void on_memory_pressure(TenantId tenant) = 0;
+  virtual void on_local_pages_released(TenantId tenant, std::vector<PageIndex> pages) = 0;
+  virtual void on_remote_pages_released(TenantId tenant, Incarnation lender,
+                                        std::vector<LeasedPage> pages) = 0;
+  virtual void on_tenant_stopped(TenantId tenant) = 0;
+};
+
+class EffectExecutor {
+ public:
+  EffectExecutor(const PageArena& arena, PeerTransport& transport, TenantSet& tenants,
+                 TenantObserver& observer)
+      : transport_(transport), tenants_(tenants), observer_(observer), populator_(arena) {}
+
+  void execute_effect(Effect& effect);
+
+ private:
+  void execute(effect::SendControl& effect);
+  void execute(effect::SendGossip& effect);
+  void execute(const effect::PopulatePages& effect);
+  void execute(const effect::DiscardPages& effect);
+  void execute(const effect::StartTenant& effect);
+  void execute(const effect::StopTenant& effect);
+  void execute(const effect::AddLocalPages& effect);
+  void execute(const effect::ReleaseLocalPages& effect);
+  void execute(const effect::AddRemotePages& effect);
+  void execute(const effect::ReleaseRemotePages& effect);
+  void execute(const effect::DropRemotePages& effect);
+  void execute(const effect::SetLeaseDeadline& effect);
+  void execute(const effect::RemoveLender& effect);
+  void execute(const effect::ExposePages& effect);
+  void execute(const effect::FencePages& effect);
+  static void execute(const effect::Log& effect);
+
+  // The tenant's usage is about to change, so this also expedites its report.
+  Cache& get_changing_cache(TenantId tenant);
+
+  PeerTransport& transport_;
+  TenantSet& tenants_;
+  TenantObserver& observer_;
+  ArenaPopulator populator_;
+  std::unordered_map<Incarnation, std::shared_ptr<Lender>> lenders_;
+};
+
+}  // namespace memtide

@@ -1,0 +1,80 @@
+#include "server/maintenance_pool.h"
+
+#include <algorithm>
+
+#include "base/clock.h"
+
+namespace memtide {
+namespace {
+
+constexpr Duration kTimeSlice = std::chrono::microseconds(500);
+
+}  // namespace
+
+MaintenancePool::~MaintenancePool() {
+  {
+    const std::scoped_lock lock(mutex_);
+    is_stopping_ = true;
+  }
+  job_queued_.notify_all();
+  for (std::thread& thread : threads_) thread.join();
+}
+
+void MaintenancePool::request_run(const std::shared_ptr<Job>& job) {
+  if (job->is_requested_.exchange(true)) return;
+  {
+    const std::scoped_lock lock(mutex_);
+    // A running job is queued again by its thread, which may have done so already.
+    if (job->is_running_ || job->is_cancelled_ || std::ranges::find(queue_, job) != queue_.end()) return;
+    queue_.push_back(job);
+    if (threads_.empty()) start_thread();
+  }
+  job_queued_.notify_one();
+}
+
+void MaintenancePool::cancel_job(Job& job) {
+  std::unique_lock lock(mutex_);
+  job.is_cancelled_ = true;
+  std::erase_if(queue_, [&](const auto& queued) { return queued.get() == &job; });
+  slice_finished_.wait(lock, [&] { return !job.is_running_; });
+}
+
+// Requires the mutex.
+void MaintenancePool::start_thread() {
+  if (is_stopping_ || threads_.size() == max_thread_count_) return;
+  threads_.emplace_back([this] {
+    pthread_setname_np(pthread_self(), "maintenance");
+    run_jobs();
+  });
+}
+
+void MaintenancePool::run_jobs() {
+  std::unique_lock lock(mutex_);
+  while (true) {
+    job_queued_.wait(lock, [this] { return is_stopping_ || !queue_.empty(); });
+    if (is_stopping_) return;
+    const std::shared_ptr<Job> job = std::move(queue_.front());
+    queue_.pop_front();
+    job->is_running_ = true;
+    ++running_count_;
+    lock.unlock();
+
+    job->is_requested_.exchange(false);  // Acquires what the requester wrote.
+    const TimePoint slice_end = Clock::now() + kTimeSlice;
+    bool has_more_work = job->run_step_();
+    while (has_more_work && Clock::now() < slice_end) has_more_work = job->run_step_();
+
+    lock.lock();
+    if (has_more_work && !queue_.empty() && running_count_ == threads_.size()) start_thread();
+    --running_count_;
+    job->is_running_ = false;
+    if (job->is_cancelled_) {
+      slice_finished_.notify_all();
+    } else if (has_more_work || job->is_requested_) {
+      job->is_requested_ = true;
+      queue_.push_back(job);
+    }
+  }
+}
+
+}  // namespace memtide

@@ -1,0 +1,59 @@
+// Runs the caches' background work. Jobs take turns in time slices, so one tenant's eviction cannot starve
+// another's. A further thread starts only when the present ones cannot keep up.
+//
+// Thread-safe.
+#pragma once
+
+#include <atomic>
+#include <condition_variable>
+#include <deque>
+#include <functional>
+#include <memory>
+#include <mutex>
+#include <thread>
+#include <vector>
+
+namespace memtide {
+
+class MaintenancePool {
+ public:
+  // Runs on at most one thread at a time.
+  class Job {
+   public:
+    // `run_step` returns true if more work is ready.
+    explicit Job(std::function<bool()> run_step) : run_step_(std::move(run_step)) {}
+
+   private:
+    friend class MaintenancePool;
+
+    const std::function<bool()> run_step_;
+    std::atomic<bool> is_requested_{false};  // A slice that has not started yet is due.
+    bool is_running_ = false;                // These two are under the pool's mutex.
+    bool is_cancelled_ = false;
+  };
+
+  explicit MaintenancePool(size_t max_thread_count) : max_thread_count_(max_thread_count) {}
+  ~MaintenancePool();
+  MaintenancePool(const MaintenancePool&) = delete;
+  MaintenancePool& operator=(const MaintenancePool&) = delete;
+
+  // Ensures that a step of `job` starts after this call. Takes no lock if one is already due.
+  void request_run(const std::shared_ptr<Job>& job);
+  // Waits for the current slice. The job never runs again.
+  void cancel_job(Job& job);
+
+ private:
+  void start_thread();
+  void run_jobs();
+
+  const size_t max_thread_count_;
+  std::mutex mutex_;
+  std::condition_variable job_queued_;
+  std::condition_variable slice_finished_;
+  std::deque<std::shared_ptr<Job>> queue_;
+  std::vector<std::thread> threads_;
+  size_t running_count_ = 0;
+  bool is_stopping_ = false;
+};
+
+}  // namespace memtide

@@ -1,0 +1,68 @@
+#include "server/run_server.h"
+
+#include <csignal>
+#include <cstring>
+
+#include "base/log.h"
+#include "base/units.h"
+#include "server/server.h"
+
+namespace memtide {
+namespace {
+
+constexpr int kExitFailure = 1;
+constexpr int kExitInvalidConfig = 2;
+
+// Threads inherit the mask, so only sigwait receives these signals.
+sigset_t block_control_signals() {
+  sigset_t signals;
+  sigemptyset(&signals);
+  for (const int number : {SIGHUP, SIGINT, SIGTERM}) sigaddset(&signals, number);
+  pthread_sigmask(SIG_BLOCK, &signals, nullptr);
+  return signals;
+}
+
+// A failure to start is read by a person at a terminal, so it is plain text.
+int report_failure(const std::string& error, int exit_code) {
+  fmt::print(stderr, "memtide: {}\n", error);
+  return exit_code;
+}
+
+Result<std::unique_ptr<Server>> start_server(const Config& config) {
+  try {
+    return check_pool_fits_memory(config).and_then([&] { return Server::start(config); });
+  } catch (const std::runtime_error& error) {
+    // The system refused address space, a thread or a file descriptor.
+    return make_error("cannot start the server: {}", error.what());
+  }
+}
+
+}  // namespace
+
+int run_server(const std::filesystem::path& config_path) {
+  const sigset_t signals = block_control_signals();
+  static_cast<void>(std::signal(SIGPIPE, SIG_IGN));
+
+  const Result<Config> config = load_config(config_path);
+  if (!config) return report_failure(config.error(), kExitInvalidConfig);
+  set_log_level(config->node.log_level);
+  const Result<std::unique_ptr<Server>> server = start_server(*config);
+  if (!server) return report_failure(server.error(), kExitFailure);
+  log_event(LogLevel::kInfo, "server_started", "node={:?} peer={} admin={} tenants={} pool={:?}",
+            config->node.name, to_string(config->node.peer_listen), to_string(config->node.admin_listen),
+            config->tenants.size(), format_size(config->get_pool_bytes()));
+
+  int signal_number = 0;
+  while (sigwait(&signals, &signal_number) == 0 && signal_number == SIGHUP) {
+    if (const Result<> reloaded = (*server)->reload_config(config_path)) {
+      log_event(LogLevel::kInfo, "config_reloaded", "path={:?}", config_path.string());
+    } else {
+      log_event(LogLevel::kError, "reload_rejected", "error={:?} action={:?}", reloaded.error(),
+                "the previous configuration stays in force");
+    }
+  }
+  log_event(LogLevel::kInfo, "server_stopping", "signal=SIG{}", sigabbrev_np(signal_number));
+  return 0;
+}
+
+}  // namespace memtide

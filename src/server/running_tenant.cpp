@@ -1,0 +1,80 @@
+#include "server/running_tenant.h"
+
+#include <ctime>
+
+#include "base/random.h"
+
+namespace memtide {
+namespace {
+
+constexpr Duration kMinReportInterval = std::chrono::milliseconds(5);
+constexpr Duration kActiveReportInterval = std::chrono::milliseconds(100);
+constexpr Duration kIdleReportInterval = std::chrono::seconds(1);
+
+}  // namespace
+
+RunningTenant::RunningTenant(const TenantResources& resources, const effect::StartTenant& start,
+                             CacheCallbacks callbacks)
+    : resources_(resources),
+      name_(start.settings.name),
+      estimator_(uint64_t{start.settings.size_pages} * resources.arena.get_page_bytes()),
+      job_(std::make_shared<MaintenancePool::Job>([this] {
+        return has_started_ &&
+               cache_->run_maintenance(Clock::now(), static_cast<UnixSeconds>(std::time(nullptr)));
+      })) {
+  callbacks.request_maintenance = [this] { request_maintenance(); };
+  callbacks.report_memory_pressure = [this, report = std::move(callbacks.report_memory_pressure)] {
+    if (!has_reported_pressure_.exchange(true)) report();
+  };
+  const CacheOptions options{.size_pages = start.settings.size_pages,
+                             .worker_count = resources.worker_count,
+                             .secret = generate_secret(),
+                             .callbacks = std::move(callbacks)};
+  cache_ = std::make_shared<Cache>(options, start.pages, resources.arena, resources.transfer, estimator_);
+  has_started_ = true;
+  request_maintenance();
+}
+
+RunningTenant::~RunningTenant() {
+  close_endpoint();
+  resources_.maintenance.cancel_job(*job_);
+}
+
+Result<> RunningTenant::apply_endpoint_config(const TenantConfig& config) {
+  if (endpoint_ && config == endpoint_config_) return {};
+  if (endpoint_) {
+    if (Result<> updated = endpoint_->update_config(config); !updated) return updated;
+  } else {
+    Result<std::unique_ptr<TenantEndpoint>> opened = resources_.frontend.open_endpoint(config, cache_);
+    if (!opened) return tl::unexpected(opened.error());
+    endpoint_ = std::move(*opened);
+  }
+  endpoint_config_ = config;
+  return {};
+}
+
+void RunningTenant::close_endpoint() { endpoint_.reset(); }
+
+uint64_t RunningTenant::get_connection_count() const {
+  return endpoint_ ? endpoint_->get_counters().open_connections : 0;
+}
+
+void RunningTenant::expedite_report() {
+  next_report_time_ = std::min(next_report_time_, last_report_time_ + kMinReportInterval);
+}
+
+TenantReport RunningTenant::make_report(TimePoint now) {
+  has_reported_pressure_ = false;
+  TenantReport report = make_tenant_report(estimator_, cache_->get_counters(), cache_->get_usage(now),
+                                           cache_->get_page_limit(), now);
+  const bool is_active = report.counters.values != reported_counters_.values;
+  // Due times are aligned, so that all tenants of a server report in one wake-up.
+  const Duration interval = is_active ? kActiveReportInterval : kIdleReportInterval;
+  next_report_time_ = now + interval - ((now - resources_.start_time) % interval);
+  last_report_time_ = now;
+  reported_counters_ = report.counters;
+  curve_ = report.curve;
+  return report;
+}
+
+}  // namespace memtide

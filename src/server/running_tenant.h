@@ -1,0 +1,72 @@
+// One tenant of a running server: its cache, its estimator, its maintenance job and its endpoint, and the
+// schedule of its reports to the tracker. Used on the control thread.
+#pragma once
+
+#include <atomic>
+#include <functional>
+#include <memory>
+#include <string>
+
+#include "cache/cache.h"
+#include "frontend/frontend.h"
+#include "mrc/tenant_report.h"
+#include "server/maintenance_pool.h"
+#include "tracker/effects.h"
+
+namespace memtide {
+
+// What all tenants share. Everything outlives them.
+struct TenantResources {
+  const PageArena& arena;
+  PageTransfer& transfer;
+  Frontend& frontend;
+  MaintenancePool& maintenance;
+  uint32_t worker_count;
+  TimePoint start_time;
+};
+
+class RunningTenant {
+ public:
+  // Supplies `callbacks.request_maintenance` itself. Calls `callbacks.report_memory_pressure` at most once
+  // between two reports.
+  RunningTenant(const TenantResources& resources, const effect::StartTenant& start, CacheCallbacks callbacks);
+  // Waits for the tenant's connections and transfers. May run on any thread but a worker.
+  ~RunningTenant();
+  RunningTenant(const RunningTenant&) = delete;
+  RunningTenant& operator=(const RunningTenant&) = delete;
+
+  const std::string& get_name() const { return name_; }
+  Cache& get_cache() const { return *cache_; }
+
+  // Opens or updates the endpoint, unless it already has `config`. After an error it is unchanged.
+  Result<> apply_endpoint_config(const TenantConfig& config);
+  void close_endpoint();
+  uint64_t get_connection_count() const;
+
+  void request_maintenance() { resources_.maintenance.request_run(job_); }
+
+  TimePoint get_next_report_time() const { return next_report_time_; }
+  // Makes the next report due as soon as the minimum interval allows.
+  void expedite_report();
+  TenantReport make_report(TimePoint now);
+  // As of the last report. Null before the first one.
+  const MissCurve* get_curve() const { return curve_.get(); }
+
+ private:
+  const TenantResources resources_;
+  const std::string name_;
+  CurveEstimator estimator_;
+  std::atomic<bool> has_reported_pressure_{false};
+  std::atomic<bool> has_started_{false};  // Set once `cache_` is.
+  std::shared_ptr<MaintenancePool::Job> job_;
+  std::shared_ptr<Cache> cache_;
+  std::unique_ptr<TenantEndpoint> endpoint_;
+  TenantConfig endpoint_config_;
+
+  TimePoint last_report_time_;
+  TimePoint next_report_time_;
+  CacheCounters reported_counters_;
+  std::shared_ptr<const MissCurve> curve_;
+};
+
+}  // namespace memtide

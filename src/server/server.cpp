@@ -1,0 +1,134 @@
+#include "server/server.h"
+
+#include "base/log.h"
+#include "server/control_loop.h"
+
+namespace memtide {
+namespace {
+
+using Context = ControlLoop::Context;
+
+std::vector<NamedCounter> get_transport_counters(const PeerTransport& transport) {
+  const PageServerCounters served = transport.get_page_server_counters();
+  return {
+      {"page_server_reads", "Reads served to borrowers.", served.read_count},
+      {"page_server_read_bytes", "Bytes sent to borrowers.", served.read_bytes},
+      {"page_server_writes", "Page images received from borrowers.", served.write_count},
+      {"page_server_written_bytes", "Bytes received from borrowers.", served.written_bytes},
+      {"page_server_fenced_operations", "Reads and writes that the fence refused.", served.fenced_count},
+      {"lender_suspicions", "Times that a lender became suspect after a reset or a timeout.",
+       transport.get_suspicion_count()},
+  };
+}
+
+}  // namespace
+
+Server::Server(std::shared_ptr<const Config> config, std::unique_ptr<ControlLoop> control)
+    : config_(std::move(config)), control_(std::move(control)) {}
+
+Server::~Server() { admin_.reset(); }
+
+Result<std::unique_ptr<Server>> Server::start(Config config) {
+  const auto shared_config = std::make_shared<const Config>(std::move(config));
+  Result<std::unique_ptr<ControlLoop>> control = ControlLoop::start(shared_config);
+  if (!control) return tl::unexpected(control.error());
+  std::unique_ptr<Server> server(new Server(shared_config, std::move(*control)));
+  Result<std::unique_ptr<AdminServer>> admin = AdminServer::start(*server);
+  if (!admin) return tl::unexpected(admin.error());
+  server->admin_ = std::move(*admin);
+  return server;
+}
+
+Result<> Server::reload_config(const std::filesystem::path& path) {
+  Result<> outcome =
+      load_config(path).and_then([this](Config config) { return apply_config(std::move(config)); });
+  last_reload_failed_ = !outcome;
+  return outcome;
+}
+
+Result<> Server::apply_config(Config config) {
+  const auto next = std::make_shared<const Config>(std::move(config));
+  return check_reloadable(*get_config(), *next)
+      .and_then([&] { return check_pool_fits_memory(*next); })
+      .and_then([&] { return control_->reload_config(next); })
+      .map([&] {
+        set_log_level(next->node.log_level);
+        const std::scoped_lock lock(config_mutex_);
+        config_ = next;
+      });
+}
+
+std::shared_ptr<const Config> Server::get_config() {
+  const std::scoped_lock lock(config_mutex_);
+  return config_;
+}
+
+ServerSnapshot Server::get_snapshot() {
+  return control_->run_task([this](const Context& context) {
+    ServerSnapshot snapshot{.tracker = context.tracker.get_status(context.now),
+                            .counters = get_transport_counters(context.transport),
+                            .last_reload_failed = last_reload_failed_};
+    for (const auto& [id, tenant] : context.tenants.get_tenants()) {
+      const Cache& cache = tenant->get_cache();
+      snapshot.caches[tenant->get_name()] = {cache.get_counters(), cache.get_usage(context.now),
+                                             tenant->get_connection_count()};
+    }
+    return snapshot;
+  });
+}
+
+LedgerSnapshot Server::get_ledger() {
+  return control_->run_task([](const Context& context) { return context.tracker.get_ledger(context.now); });
+}
+
+std::vector<MemberSnapshot> Server::get_members() {
+  return control_->run_task([](const Context& context) { return context.tracker.get_members(); });
+}
+
+std::vector<CurveSample> Server::get_curve(const std::string& tenant) {
+  const double page_bytes = get_config()->node.page_bytes;
+  return control_->run_task([&](const Context& context) {
+    std::vector<CurveSample> samples;
+    const RunningTenant* running = context.tenants.find_tenant(tenant);
+    const MissCurve* curve = running == nullptr ? nullptr : running->get_curve();
+    if (curve == nullptr || curve->get_rate <= 0) return samples;
+    for (const MissCurve::Point& point : curve->get_points()) {
+      samples.push_back({static_cast<double>(point.cache_bytes) / page_bytes, point.miss_ratio});
+    }
+    return samples;
+  });
+}
+
+std::vector<Trade> Server::get_recent_trades() {
+  return control_->run_task([](const Context& context) { return context.tracker.get_recent_trades(); });
+}
+
+uint32_t Server::recall_pages() {
+  const uint32_t page_count =
+      control_->run_task([](const Context& context) { return context.tracker.recall_all(context.now); });
+  log_event(LogLevel::kInfo, "operator_recall", "pages={}", page_count);
+  return page_count;
+}
+
+void Server::start_drain(Duration notice) {
+  control_->run_task([&](const Context& context) { context.tracker.start_drain(notice, context.now); });
+  log_event(LogLevel::kInfo, "drain_started", "notice_seconds={}", to_seconds(notice));
+}
+
+void Server::stop_drain() {
+  control_->run_task([](const Context& context) { context.tracker.stop_drain(context.now); });
+  log_event(LogLevel::kInfo, "drain_stopped", "node={:?}", get_config()->node.name);
+}
+
+Result<> Server::reserve_pages(const std::string& tenant, uint32_t page_count, Duration duration) {
+  return control_
+      ->run_task([&](const Context& context) {
+        return context.tracker.reserve(tenant, page_count, duration, context.now);
+      })
+      .map([&] {
+        log_event(LogLevel::kInfo, "reservation_set", "tenant={:?} pages={} seconds={}", tenant, page_count,
+                  to_seconds(duration));
+      });
+}
+
+}  // namespace memtide
