@@ -11,6 +11,11 @@ namespace {
 constexpr double kFastFillSeconds = 0.05;
 constexpr double kSlowFillSeconds = 2;
 constexpr double kMinFillPagesPerSecond = 1.0 / 600;
+// Pages are acquired ahead of the fill. The minimum covers a recall's notice. A large tenant can afford more,
+// and so sends fewer requests.
+constexpr double kMinLeadSeconds = 0.5;
+constexpr double kMaxLeadSeconds = 4;
+constexpr double kLeadSizeShare = 0.01;
 // Empty pages that the tenant would not fill within this time are idle, whatever its curve says.
 constexpr double kEmptyPageHorizonSeconds = 5;
 
@@ -111,7 +116,7 @@ uint32_t TenantAccount::get_demand_pages(uint32_t noticed_pages) const {
     // Used pages include those under notice, and the position does not.
     const uint32_t base_pages = std::min(get_used_pages(), get_held_pages() + noticed_pages);
     demand_pages = subtract_saturating(base_pages + target_pages, get_position());
-    if (noticed_pages == 0 && demand_pages < target_pages / 4) demand_pages = 0;  // Batches requests.
+    if (noticed_pages == 0 && demand_pages < target_pages / 3) demand_pages = 0;  // Batches requests.
   }
   return std::max(demand_pages, subtract_saturating(state_.reserved_pages, get_position()));
 }
@@ -149,7 +154,9 @@ uint32_t TenantAccount::get_used_pages() const {
 
 uint32_t TenantAccount::get_target_headroom_pages() const {
   const double fill_rate = get_fill_pages_per_second();
-  return fill_rate > 0 ? 1 + round_up_pages(fill_rate * kLeadSeconds) : 0;
+  if (fill_rate == 0) return 0;
+  return 1 + round_up_pages(std::clamp(state_.settings.size_pages * kLeadSizeShare,
+                                       fill_rate * kMinLeadSeconds, fill_rate * kMaxLeadSeconds));
 }
 
 double TenantAccount::get_item_bytes() const {

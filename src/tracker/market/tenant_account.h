@@ -16,9 +16,6 @@
 
 namespace memtide {
 
-// Pages are acquired this far ahead of the fill, which covers a preemption's notice.
-inline constexpr double kLeadSeconds = 0.5;
-
 class TenantAccount {
  public:
   void apply_report(const TenantReport& report, TimePoint now);
