@@ -1,0 +1,12 @@
+// `memtide-sim market`: a mass spike at production size, under the market and the reference allocators.
+#pragma once
+
+namespace CLI {
+class App;
+}
+
+namespace memtide::sim {
+
+void add_market_command(CLI::App& app);
+
+}  // namespace memtide::sim
