@@ -82,8 +82,8 @@ CacheUsage Cache::get_usage(TimePoint now) const {
     return usage;
   }
   // Local items are evicted along with their entries, so only the remote ones set a lower bound.
-  const double pages_per_index_page = static_cast<double>(usage.live_bytes) /
-                                      static_cast<double>(usage.item_count) / IndexKeeper::kBytesPerEntry;
+  const double pages_per_index_page =
+      static_cast<double>(usage.live_bytes) / static_cast<double>(usage.item_count) / kIndexBytesPerEntry;
   const double index_pages = remote.page_count / std::max(1.0, pages_per_index_page - 1);
   usage.min_local_pages = IndexKeeper::get_min_local_pages(
       std::max(storage.index.get_required_page_count(0), static_cast<uint32_t>(index_pages) + 1));

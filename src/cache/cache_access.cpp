@@ -14,9 +14,14 @@ constexpr uint32_t kMaxReadRounds = 3;
 
 constexpr uint32_t kMaxPrefetchBytes = 5 * kCacheLineBytes;
 
-// One in this many hits on a remote item of the highest frequency moves it home. Promotion leaves garbage in
+// One in this many repeated hits on a remote item moves it home. Promotion leaves garbage in
 // a leased page, so only items that are read very often should get it.
-constexpr uint32_t kHitsPerPromotion = 32;
+constexpr uint32_t kHitsPerPromotion = 128;
+
+bool returns_value(const Operation& operation) {
+  return operation.opcode == Opcode::kGet || operation.opcode == Opcode::kTouch ||
+         operation.opcode == Opcode::kIncrement || operation.opcode == Opcode::kDecrement;
+}
 
 }  // namespace
 
@@ -181,19 +186,20 @@ inline void CacheAccess::record_key_event(const Operation& operation, KeyEvent::
   if (!parts_.estimator.is_sampled(operation.hash)) return;
   state_.key_events.push_back(
       {.hash = operation.hash,
-       .item_bytes = item != nullptr
-                         ? Record::get_encoded_size(*item, item->value.size()) + IndexKeeper::kBytesPerEntry
-                         : 0,
+       .item_bytes =
+           item != nullptr ? Record::get_encoded_size(*item, item->value.size()) + kIndexBytesPerEntry : 0,
        .expiry = item != nullptr ? item->expiry : 0,
        .kind = kind});
 }
 
-// Counts the hit in the entry. A hot item's entry is saturated, so its hits write nothing.
+// Marks the hit in the entry. Only the first hit in each phase of a pass writes.
 inline void CacheAccess::record_hit(const Operation& operation, const Lookup& lookup, const Item& item) {
   record_key_event(operation, KeyEvent::Kind::kHit, &item);
   if (lookup.is_remote) state_.count(Counter::kRemoteHits);
-  if (IndexEntry entry = lookup.entry; IndexFormat::get_frequency(entry) < kMaxFrequency) {
-    lookup.slot->compare_exchange_strong(entry, entry + 1);
+  IndexEntry entry = lookup.entry;
+  const AccessPattern bit = 1U << storage_.segments.get_phase(storage_.format.get_segment(entry));
+  if ((entry & bit) == 0) {
+    lookup.slot->compare_exchange_strong(entry, entry | bit);
   } else if (lookup.is_remote && ++state_.promotion_candidate_count % kHitsPerPromotion == 0) {
     promote(operation, lookup, item);
   }
@@ -214,7 +220,7 @@ inline OperationResult CacheAccess::execute_plain_get(const Operation& operation
   const Lookup lookup = find_item_unlocked(operation, result.item);
   if (lookup.is_found()) {
     result.status = Status::kOk;
-    result.was_accessed = IndexFormat::get_frequency(lookup.entry) > 0;
+    result.was_accessed = IndexFormat::get_pattern(lookup.entry) != 0;
     state_.count(Counter::kGetHits);
     record_hit(operation, lookup, result.item);
   } else if (lookup.state == Lookup::State::kNeedsRead) {
@@ -270,7 +276,7 @@ OperationResult CacheAccess::finish_command(const Operation& operation, const Lo
   const Opcode opcode = operation.opcode;
   if (decision.counter) state_.count(*decision.counter);
   if (opcode >= Opcode::kSet && opcode <= Opcode::kPrepend) state_.count(Counter::kSetCommands);
-  result.was_accessed = lookup.is_found() && IndexFormat::get_frequency(lookup.entry) > 0;
+  result.was_accessed = lookup.is_found() && IndexFormat::get_pattern(lookup.entry) != 0;
 
   const bool skips_access = operation.options != nullptr && operation.options->skips_access_update;
   if ((opcode == Opcode::kGet || opcode == Opcode::kTouch) && !skips_access) {
@@ -336,18 +342,11 @@ CacheAccess::WriteStatus CacheAccess::write_item(const Operation& operation, con
   state_.live_bytes.add(record_bytes);
   state_.entry_count.add(1);
 
-  uint32_t frequency = IndexFormat::get_frequency(lookup.entry);
-  if (lookup.slot == nullptr) {
-    if (const auto ghost = index.remove_ghost(operation.hash)) {
-      state_.ghost_hits[static_cast<size_t>(*ghost)].add(1);
-      frequency = 1;
-    }
-  }
-  if (operation.opcode == Opcode::kTouch || operation.opcode == Opcode::kIncrement) {
-    frequency = std::min(frequency + 1, kMaxFrequency);  // These read the item, too.
-  }
+  AccessPattern pattern = IndexFormat::get_pattern(lookup.entry);
+  if (lookup.slot == nullptr && index.remove_ghost(operation.hash)) pattern = kReadBeforePass;
+  if (lookup.is_found() && returns_value(operation)) pattern |= 1;
   const IndexEntry entry =
-      storage_.format.make_entry(operation.hash, space.segment->id, space.offset, record_bytes, frequency);
+      storage_.format.make_entry(operation.hash, space.segment->id, space.offset, record_bytes, pattern);
   // The source is checked after the reservation: see Log::drop_local_segments.
   if (lookup.is_found() && needs_current_item(operation) &&
       storage_.segments.get_segment(storage_.format.get_segment(lookup.entry)).state ==

@@ -1,40 +1,134 @@
 #include "cache/eviction_policy.h"
 
 #include <algorithm>
+#include <bit>
 #include <cmath>
+#include <utility>
+#include <vector>
+
+#include "cache/index_format.h"
 
 namespace memtide {
+namespace {
+
+// The least share of the last queue's bytes that a pass evicts. A smaller one evicts more selectively and
+// copies more.
+constexpr double kMinEvictedShare = 0.35;
+
+// Densities are blurred by up to this share each way, so that the threshold can split a class.
+constexpr double kBlur = 0.15;
+
+constexpr double kUpdatesPerTurnover = 64;
+constexpr double kCellDecayTime = 0.25;  // In turnovers.
+
+// Probation admits everything if need be to make this share of the examined bytes come from the last queue.
+// Otherwise stale items there would never be measured, and never be replaced.
+constexpr double kMinLastQueueShare = 0.1;
+
+// An item leaves probation only if it is this many times denser than the marginal one.
+constexpr double kAdmissionMargin = 1.4;
+
+// The sampler's "early" period is itself an average over time, so it understates the factor at age 0.
+constexpr double kEarlyHitExponent = 2;
+constexpr double kMaxEarlyHitFactor = 3;
+
+// A sampled item survives whatever its worth, which costs too much for large ones.
+constexpr double kMaxSampledSizeRatio = 4;
+
+// Items of about one density.
+struct Group {
+  double density = 0;
+  double bytes = 0;
+};
+
+// Merges the parts of `groups` that `threshold` evicts.
+Group get_evicted_group(const std::vector<Group>& groups, double threshold) {
+  double bytes = 0;
+  double hit_rate = 0;
+  for (const Group& group : groups) {
+    const double share = std::clamp(0.5 + (((threshold / group.density) - 1) / (2 * kBlur)), 0.0, 1.0);
+    bytes += share * group.bytes;
+    hit_rate += share * group.bytes * group.density;
+  }
+  return {bytes > 0 ? hit_rate / bytes : 0, bytes};
+}
+
+}  // namespace
 
 uint32_t EvictionPolicy::get_probation_pages(uint32_t local_pages, uint32_t remote_pages) {
-  return std::max(1U, std::min((local_pages + remote_pages) / 10, local_pages / 2));
+  return std::max(1U, std::min((local_pages + remote_pages) / 8, local_pages / 2));
 }
 
-std::optional<uint32_t> EvictionPolicy::age_item(uint32_t frequency, uint32_t /*record_bytes*/) {
-  if (frequency == 0) return std::nullopt;
-  return frequency - 1;
-}
-
-bool EvictionPolicy::admits_item(uint32_t /*record_bytes*/) { return draw_uniform() < admission_rate_; }
-
-void EvictionPolicy::record_eviction(GhostKind kind, uint32_t record_bytes) {
-  evicted_bytes_[static_cast<size_t>(kind)] += record_bytes;
-  window_evicted_bytes_ += record_bytes;
-}
-
-void EvictionPolicy::update(std::array<int64_t, 2> ghost_hits, uint64_t entry_count, uint64_t live_bytes) {
-  if (entry_count == 0 || live_bytes == 0) return;
-  mean_record_bytes_ = static_cast<double>(live_bytes) / static_cast<double>(entry_count);
-  const double turnover = static_cast<double>(window_evicted_bytes_) / static_cast<double>(live_bytes);
-  window_evicted_bytes_ = 0;
-  for (size_t kind = 0; kind < 2; ++kind) {
-    ghost_hits_[kind] += static_cast<double>(ghost_hits[kind] - last_ghost_hits_[kind]);
-    ghost_hits_[kind] *= std::exp(-2 * turnover);
-    evicted_bytes_[kind] *= std::exp(-2 * turnover);
+bool EvictionPolicy::keeps_item(uint64_t hash, AccessPattern pattern, bool is_probation,
+                                uint32_t record_bytes, uint32_t penalty) {
+  const uint32_t bytes = record_bytes + kIndexBytesPerEntry;
+  examined_bytes_ += bytes;
+  if (!is_probation) {
+    Cell& cell = cells_[pattern][std::min<int>(std::bit_width(bytes), kSizeBucketCount - 1)];
+    cell.bytes += static_cast<float>(bytes);
+    cell.item_count += 1;
   }
-  last_ghost_hits_ = ghost_hits;
-  const bool is_probation_better =
-      ghost_hits_[0] * evicted_bytes_[1] > 1.2 * ghost_hits_[1] * evicted_bytes_[0];
-  admission_rate_ = std::clamp(admission_rate_ + ((is_probation_better ? 2 : -2) * turnover), 0.03, 0.9);
+  const ItemClass item_class = get_item_class(pattern, is_probation);
+  sampler_.end_sample(hash, pattern);
+  const double draw = static_cast<double>(random_()) / std::minstd_rand::max();
+  if (penalty == 0) {
+    if (bytes < kMaxSampledSizeRatio * mean_item_bytes_ && sampler_.try_start_sample(hash, item_class))
+      return true;
+    if (is_probation && draw < exploration_rate_) return true;
+  }
+  const double threshold = is_probation ? admission_threshold_ : retention_threshold_;
+  const double hit_rate = hit_rates_[item_class] * (1 + (kBlur * ((2 * draw) - 1)));
+  return hit_rate > threshold * static_cast<double>(uint64_t{bytes} << std::min(penalty, 32U));
+}
+
+void EvictionPolicy::update(uint32_t cleaned_bytes, uint64_t entry_count, uint64_t live_bytes,
+                            PatternReader read_pattern) {
+  if (entry_count == 0 || live_bytes == 0) return;
+  pending_turnovers_ += static_cast<double>(cleaned_bytes) / static_cast<double>(live_bytes);
+  if (pending_turnovers_ * kUpdatesPerTurnover < 1 && retention_threshold_ > 0) return;
+  const double turnovers = std::min(1.0, std::exchange(pending_turnovers_, 0));
+  sampler_.advance_time(turnovers, entry_count, read_pattern);
+  hit_rates_ = sampler_.estimate_hit_rates();
+  mean_item_bytes_ =
+      (static_cast<double>(live_bytes) / static_cast<double>(entry_count)) + kIndexBytesPerEntry;
+  update_thresholds();
+  const auto decay = static_cast<float>(std::exp(-turnovers / kCellDecayTime));
+  examined_bytes_ *= decay;
+  for (auto& row : cells_) {
+    for (Cell& cell : row) cell = {cell.bytes * decay, cell.item_count * decay};
+  }
+}
+
+void EvictionPolicy::update_thresholds() {
+  std::vector<Group> groups;
+  double total_bytes = 0;
+  for (AccessPattern pattern = 0; pattern < kAccessPatternCount; ++pattern) {
+    const double hit_rate = hit_rates_[get_item_class(pattern, /*is_probation=*/false)];
+    for (const Cell& cell : cells_[pattern]) {
+      if (cell.item_count < 0.01) continue;
+      groups.push_back({hit_rate * cell.item_count / cell.bytes, cell.bytes});
+      total_bytes += cell.bytes;
+    }
+  }
+  exploration_rate_ = 1 - (total_bytes / (kMinLastQueueShare * std::max(1.0, examined_bytes_)));
+  if (groups.empty()) return;
+
+  // More memory would keep the evicted items a little longer, so the marginal density is theirs at the
+  // start of the pass that they do not get. No item whose next pass would earn less is kept.
+  const double early_hit_factor =
+      std::clamp(std::pow(sampler_.estimate_early_hit_factor(), kEarlyHitExponent), 1.0, kMaxEarlyHitFactor);
+  double low = std::ranges::min(groups, {}, &Group::density).density * (1 - kBlur);
+  double high = std::ranges::max(groups, {}, &Group::density).density * (1 + kBlur);
+  while (high > low * 1.01) {
+    const double middle = std::sqrt(low * high);
+    const Group evicted = get_evicted_group(groups, middle);
+    const bool is_too_low =
+        evicted.bytes < kMinEvictedShare * total_bytes || middle < early_hit_factor * evicted.density;
+    (is_too_low ? low : high) = middle;
+  }
+  retention_threshold_ = high;
+  admission_threshold_ =
+      std::min(high, kAdmissionMargin * early_hit_factor * get_evicted_group(groups, high).density);
 }
 
 }  // namespace memtide

@@ -1,17 +1,16 @@
 // Decides which items survive the cleaning of their segment. It sees only numbers, never the log.
 //
-// The queues are those of S3-FIFO: a short probation queue filters items that are never read, and the main
-// and overflow queues reinsert items that were read since their last pass. An unread item leaves probation
-// for the main queue only while ghost hits show that such items are worth more than the main queue's coldest.
-// Not thread-safe.
+// An item's worth is its hit density: the measured hit rate of its class, divided by its size. Items below a
+// threshold are evicted. The thresholds follow the density of the items that the last queue (overflow, or
+// main without remote pages) evicts. The policy therefore acts like LFU where popularity is stable, like LRU
+// where it moves, and keeps part of a loop. See journal/eviction_policy.md. Not thread-safe.
 #pragma once
 
 #include <array>
 #include <cstdint>
-#include <optional>
 #include <random>
 
-#include "cache/index.h"
+#include "cache/hit_rate_sampler.h"
 
 namespace memtide {
 
@@ -21,25 +20,38 @@ class EvictionPolicy {
 
   static uint32_t get_probation_pages(uint32_t local_pages, uint32_t remote_pages);
 
-  // Returns the frequency with which an item stays for another pass, or nothing if it does not.
-  std::optional<uint32_t> age_item(uint32_t frequency, uint32_t record_bytes);
-  // Whether an unread item moves on from probation although other items are then evicted.
-  bool admits_item(uint32_t record_bytes);
+  // Whether an item gets another pass. Each unit of `penalty` doubles the threshold.
+  bool keeps_item(uint64_t hash, AccessPattern pattern, bool is_probation, uint32_t record_bytes,
+                  uint32_t penalty);
 
-  void record_eviction(GhostKind kind, uint32_t record_bytes);
-  // Called after each cleaned segment, with cumulative ghost hits.
-  void update(std::array<int64_t, 2> ghost_hits, uint64_t entry_count, uint64_t live_bytes);
+  // Reports a read item that starts another pass without a call to keeps_item.
+  void restart_pass(uint64_t hash, AccessPattern pattern) { sampler_.end_sample(hash, pattern); }
+
+  // Called after each cleaned segment.
+  void update(uint32_t cleaned_bytes, uint64_t entry_count, uint64_t live_bytes, PatternReader read_pattern);
 
  private:
-  double draw_uniform() { return static_cast<double>(random_()) / std::minstd_rand::max(); }
+  static constexpr int kSizeBucketCount = 21;  // Powers of two.
+
+  void update_thresholds();
 
   std::minstd_rand random_;
-  double mean_record_bytes_ = 256;
-  double admission_rate_ = 0.1;
-  std::array<int64_t, 2> last_ghost_hits_{};
-  std::array<double, 2> ghost_hits_{};
-  std::array<double, 2> evicted_bytes_{};
-  uint64_t window_evicted_bytes_ = 0;
+  HitRateSampler sampler_;
+  std::array<double, kItemClassCount> hit_rates_ = sampler_.estimate_hit_rates();
+  double retention_threshold_ = 0;  // For the last queue.
+  double admission_threshold_ = 0;  // For probation.
+
+  double exploration_rate_ = 1;
+  double examined_bytes_ = 0;  // In both queues. Decays as `cells_` does.
+  double pending_turnovers_ = 0;
+  // What recently reached the end of the last queue, by access pattern and size.
+  struct Cell {
+    float bytes = 0;
+    float item_count = 0;
+  };
+  std::array<std::array<Cell, kSizeBucketCount>, kAccessPatternCount> cells_{};
+
+  double mean_item_bytes_ = 256;
 };
 
 }  // namespace memtide

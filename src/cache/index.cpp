@@ -16,9 +16,9 @@ constexpr int kMaxMovesPerInsertion = 2;
 constexpr double kMaxLoadFactor = 0.97;
 constexpr double kShardImbalanceSigmas = 4;
 
-// A bucket's ghosts form a FIFO queue of 12-bit values: an 11-bit fingerprint and the GhostKind.
-constexpr int kGhostBits = 12;
-constexpr int kGhostsPerBucket = 5;
+// A bucket's ghosts form a FIFO queue of nonzero fingerprints.
+constexpr int kGhostBits = 10;
+constexpr int kGhostsPerBucket = 6;
 constexpr uint64_t kGhostMask = (uint64_t{1} << kGhostBits) - 1;
 
 uint32_t get_empty_slot_mask(const Bucket& bucket) {
@@ -108,30 +108,30 @@ IndexSlot* Index::vacate_slot(const Table& table, uint32_t shard, Bucket& bucket
 }
 
 IndexSlot& Index::find_coldest_slot(uint64_t hash) {
-  return *std::ranges::min_element(get_buckets(hash)[0]->slots, {},
-                                   [](const IndexSlot& slot) { return IndexFormat::get_frequency(slot); });
+  return *std::ranges::min_element(get_buckets(hash)[0]->slots, {}, [](const IndexSlot& slot) {
+    return std::popcount(IndexFormat::get_pattern(slot));
+  });
 }
 
 uint64_t Index::get_ghost_fingerprint(uint64_t hash) const {
-  return std::max<uint64_t>(1, format_.get_tag_value(format_.get_hash_tag(hash)) & (kGhostMask >> 1));
+  return std::max<uint64_t>(1, format_.get_tag_value(format_.get_hash_tag(hash)) & kGhostMask);
 }
 
-void Index::add_ghost(uint64_t hash, GhostKind kind) {
+void Index::add_ghost(uint64_t hash) {
   uint64_t& ghosts = get_buckets(hash)[0]->ghosts;
-  ghosts = (ghosts << kGhostBits) | (get_ghost_fingerprint(hash) << 1) | static_cast<uint64_t>(kind);
+  ghosts = (ghosts << kGhostBits) | get_ghost_fingerprint(hash);
 }
 
-std::optional<GhostKind> Index::remove_ghost(uint64_t hash) {
+bool Index::remove_ghost(uint64_t hash) {
   uint64_t& ghosts = get_buckets(hash)[0]->ghosts;
   const uint64_t fingerprint = get_ghost_fingerprint(hash);
   for (int shift = 0; shift < kGhostsPerBucket * kGhostBits; shift += kGhostBits) {
-    const uint64_t ghost = (ghosts >> shift) & kGhostMask;
-    if (ghost >> 1 == fingerprint) {
+    if (((ghosts >> shift) & kGhostMask) == fingerprint) {
       ghosts &= ~(kGhostMask << shift);
-      return static_cast<GhostKind>(ghost & 1);
+      return true;
     }
   }
-  return std::nullopt;
+  return false;
 }
 
 void Index::sweep_shard(uint32_t shard, absl::FunctionRef<bool(IndexEntry)> should_remove) {

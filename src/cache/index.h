@@ -16,7 +16,6 @@
 #include <bit>
 #include <cstdint>
 #include <memory>
-#include <optional>
 #include <span>
 #include <vector>
 
@@ -26,9 +25,6 @@
 namespace memtide {
 
 using IndexSlot = std::atomic<IndexEntry>;
-
-// The queue from which a ghost's item was evicted.
-enum class GhostKind : uint8_t { kProbation, kMain };
 
 struct alignas(kCacheLineBytes) Bucket {
   static constexpr uint32_t kSlotCount = 7;
@@ -122,8 +118,9 @@ class Index {
   // Returns an empty slot for `hash`, or null if moving other entries cannot make one.
   IndexSlot* find_empty_slot(uint64_t hash);
   IndexSlot& find_coldest_slot(uint64_t hash);
-  void add_ghost(uint64_t hash, GhostKind kind);
-  std::optional<GhostKind> remove_ghost(uint64_t hash);
+  void add_ghost(uint64_t hash);
+  // Returns true if the key was evicted recently.
+  bool remove_ghost(uint64_t hash);
 
   // One thread at a time calls the remaining methods.
 

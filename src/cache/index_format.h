@@ -1,9 +1,9 @@
 // How a key's hash selects an index shard, and how an entry packs into 64 bits:
 //
-//   tag | segment id | offset | size class (5) | frequency (2)
+//   tag | segment id | offset | size class (5) | access pattern (4)
 //
 // The widths follow the tenant's configured size. Buckets are chosen from the tag alone, so a resize places
-// every entry without its key. Shard and tag together hold 33 to 38 bits of the hash for tenants of 32 MiB
+// every entry without its key. Shard and tag together hold 33 to 35 bits of the hash for tenants of 32 MiB
 // and more. Immutable.
 #pragma once
 
@@ -12,6 +12,7 @@
 #include <cstdint>
 
 #include "base/types.h"
+#include "cache/access_pattern.h"
 
 namespace memtide {
 
@@ -20,16 +21,17 @@ using SegmentId = uint32_t;
 // Zero is an empty slot.
 using IndexEntry = uint64_t;
 
-inline constexpr uint32_t kMaxFrequency = 3;
+// What an entry costs at the usual load factor, with its share of the ghost queue.
+inline constexpr uint32_t kIndexBytesPerEntry = 11;
 
 class IndexFormat {
  public:
   IndexFormat(uint32_t page_bytes, uint32_t size_pages) : offset_bits_(std::countr_zero(page_bytes)) {
     const uint64_t size_bytes = std::bit_ceil(uint64_t{page_bytes} * size_pages);
-    const uint64_t address_bytes = std::max(8 * size_bytes, std::min(64 * size_bytes, 4 * kGiB));
+    const uint64_t address_bytes = std::max(8 * size_bytes, std::min(64 * size_bytes, 2 * kGiB));
     tag_shift_ = kAddressShift + std::countr_zero(address_bytes);
     // A small tenant's index is one page, which has room for more shards than its size calls for.
-    const uint64_t min_shard_count = std::min<uint64_t>(256, page_bytes / kKiB);
+    const uint64_t min_shard_count = std::min<uint64_t>(512, page_bytes / kKiB);
     shard_bits_ = std::countr_zero(std::max(size_bytes / kTenantBytesPerShard, min_shard_count));
   }
 
@@ -47,9 +49,10 @@ class IndexFormat {
   uint64_t get_tag_value(uint64_t tag) const { return tag >> tag_shift_; }
 
   IndexEntry make_entry(uint64_t hash, SegmentId segment, uint32_t offset, uint32_t record_bytes,
-                        uint32_t frequency) const {
+                        AccessPattern pattern) const {
     const uint64_t address = (uint64_t{segment} << offset_bits_) | offset;
-    return get_hash_tag(hash) | (address << kAddressShift) | (get_size_class(record_bytes) << 2) | frequency;
+    return get_hash_tag(hash) | (address << kAddressShift) |
+           (get_size_class(record_bytes) << kAccessPatternBits) | pattern;
   }
 
   SegmentId get_segment(IndexEntry entry) const {
@@ -58,16 +61,16 @@ class IndexFormat {
   uint32_t get_offset(IndexEntry entry) const {
     return static_cast<uint32_t>(entry >> kAddressShift) & ((uint32_t{1} << offset_bits_) - 1);
   }
-  static uint32_t get_frequency(IndexEntry entry) { return entry & kMaxFrequency; }
+  static AccessPattern get_pattern(IndexEntry entry) { return entry % kAccessPatternCount; }
 
   // An upper bound of the record's size: 32, 48, 64, 96, 128 and so on.
   static uint32_t get_size_bound(IndexEntry entry) {
-    const uint32_t size_class = (entry >> 2) & 31;
+    const uint32_t size_class = (entry >> kAccessPatternBits) & 31;
     return (32 + (16 * (size_class & 1))) << (size_class >> 1);
   }
 
  private:
-  static constexpr int kAddressShift = 7;
+  static constexpr int kAddressShift = kAccessPatternBits + 5;
   static constexpr uint64_t kTenantBytesPerShard = 128 * kKiB;
 
   static uint64_t get_size_class(uint32_t record_bytes) {

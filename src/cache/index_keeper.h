@@ -11,9 +11,6 @@ namespace memtide {
 
 class IndexKeeper {
  public:
-  // What an entry costs at the usual load factor, with its share of the ghost queue.
-  static constexpr uint32_t kBytesPerEntry = 11;
-
   explicit IndexKeeper(Storage& storage) : storage_(storage) {}
 
   // The index gets at most half of the local pages that are not needed as spare or open pages.

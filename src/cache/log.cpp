@@ -26,6 +26,7 @@ Log::Log(const CacheOptions& options, const PageArena& arena, SegmentTable& segm
       segments_(segments),
       epochs_(epochs),
       page_bytes_(arena.get_page_bytes()),
+      filling_offset_(page_bytes_ / 4 * 3),
       client_head_count_(std::clamp(options.size_pages / kPagesPerClientHead, 1U, options.worker_count)),
       heads_(kQueueCount - 1 + client_head_count_),
       page_count_(static_cast<uint32_t>(free_pages.size()) + index_page_count),
@@ -42,7 +43,7 @@ Reservation Log::reserve(Head& head, uint32_t bytes, UnixSeconds expiry, SpareUs
       if (offset + bytes <= page_bytes_) {
         const auto start = static_cast<uint32_t>(offset);
         if (expiry != 0) sample_expiry(*segment, start, bytes, expiry);
-        if (start < page_bytes_ / 2 && start + bytes >= page_bytes_ / 2) callbacks_.request_maintenance();
+        if (start < filling_offset_ && start + bytes >= filling_offset_) callbacks_.request_maintenance();
         return {segment, start, arena_.get_page(segment->local_page) + start};
       }
       if (offset <= page_bytes_) segment->used_bytes = offset;  // The first reservation that does not fit.
@@ -91,6 +92,7 @@ Segment* Log::open_segment(Queue queue) {
   segment->write_offset = 0;
   segment->dead_bytes = 0;
   std::ranges::fill(segment->expiry_samples, 0);
+  segments_.get_phase(segment->id) = 0;
   segment->local_page = free_pages_.back();
   free_pages_.pop_back();
   segments_.get_address(segment->id) = arena_.get_page(segment->local_page);
@@ -140,13 +142,14 @@ LogStatus Log::get_status() const {
                    .reclaiming_page_count = reclaiming_page_count_,
                    .release_page_count = release_page_count_,
                    .dropped_segment_count = static_cast<uint32_t>(dropped_segments_.size()),
-                   .has_deferred_work = !deferred_.empty()};
+                   .has_deferred_work = !deferred_.empty(),
+                   .next_sequence = next_sequence_};
   for (size_t index = 0; index < kQueueCount; ++index) status.sealed_counts[index] = queues_[index].size();
   status.segment_counts = status.sealed_counts;
   for (const Head& head : heads_) {
     const Segment* segment = head.segment;
     if (segment != nullptr) ++status.segment_counts[static_cast<size_t>(head.queue)];
-    if (head.queue == Queue::kProbation && (segment == nullptr || segment->write_offset >= page_bytes_ / 2)) {
+    if (head.queue == Queue::kProbation && (segment == nullptr || segment->write_offset >= filling_offset_)) {
       ++status.filling_head_count;
     }
   }
@@ -179,7 +182,7 @@ bool Log::is_complete(const Segment& segment) const {
 }
 
 void Log::unlink(Segment& segment) {
-  SegmentList& list = queues_[static_cast<size_t>(segment.queue)];
+  SegmentList& list = queues_[static_cast<size_t>(segment.queue.load())];
   list.erase(list.iterator_to(segment));
   segment.is_linked = false;
 }

@@ -42,6 +42,7 @@ struct LogStatus {
   uint32_t filling_head_count = 0;     // Client heads that will need a page soon.
   uint32_t dropped_segment_count = 0;  // Waiting for an index sweep.
   bool has_deferred_work = false;
+  uint64_t next_sequence = 0;
   std::array<uint32_t, kQueueCount> segment_counts{};
   std::array<uint32_t, kQueueCount> sealed_counts{};
 
@@ -133,6 +134,7 @@ class Log {
   SegmentTable& segments_;
   ReadEpochs& epochs_;
   const uint32_t page_bytes_;
+  const uint32_t filling_offset_;  // From here on, a segment needs a successor soon.
   const uint32_t client_head_count_;
   std::vector<Head> heads_;  // Main, overflow, then the clients'.
 

@@ -8,18 +8,18 @@ namespace {
 
 using std::chrono::milliseconds;
 
-// A stalled writer waits this long for an upload. Then the cleaner evicts instead of demoting for a while.
-constexpr Duration kMaxUploadWait = milliseconds(10);
+// After a writer has waited in vain for an upload, the cleaner evicts instead of demoting for this long.
 constexpr Duration kDemotionPause = milliseconds(20);
 constexpr Duration kMaxIndexWait = milliseconds(10);
 // Reached only if another worker is descheduled in a read section for this long.
 constexpr Duration kMaxPageWait = std::chrono::seconds(2);
 
 // A segment with this share of garbage is compacted before any live item is evicted. It bounds the bytes
-// copied for each byte freed to 4.
-constexpr double kMinGarbageShare = 0.2;
+// copied for each byte freed to 7.
+constexpr double kMinGarbageShare = 0.125;
 constexpr uint32_t kGarbageSampleCount = 256;
 
+constexpr uint32_t kPhaseUpdateCount = 256;  // Segments, each time one is started.
 constexpr uint32_t kMaxReadBackCount = 3;
 constexpr uint32_t kUnproductiveCleaningsPerPenalty = 16;
 
@@ -46,7 +46,7 @@ std::optional<SpareUse> Maintenance::wait_for_page(TimePoint now, UnixSeconds un
     Activity activity = Activity::kWaitingForNetwork;
     if (const std::unique_lock lock(mutex_, std::try_to_lock); lock) {
       activity = run_locked_step(now + waited, unix_now);
-      if (activity == Activity::kWaitingForNetwork && waited > kMaxUploadWait) {
+      if (activity == Activity::kWaitingForNetwork && waited > storage_.options.max_upload_wait) {
         demotion_resume_time_ = now + waited + kDemotionPause;
       }
     }
@@ -91,6 +91,7 @@ Maintenance::Activity Maintenance::run_locked_step(TimePoint now, UnixSeconds un
   const bool has_transfer_work = storage_.remote_tier.run_transfers(now);
   storage_.get_maintenance_state().live_bytes.add(-storage_.log.reclaim(index_keeper_.needs_page()));
   const Snapshot snapshot = take_snapshot(now, unix_now);
+  if (snapshot.log.next_sequence != phase_update_sequence_) update_phases(snapshot);
   const bool has_index_work = index_keeper_.run_step(snapshot.log, snapshot.remote);
   const bool has_started_read = start_read_back(snapshot);
   const Activity activity = run_cleaner(snapshot);
@@ -115,6 +116,25 @@ Maintenance::Snapshot Maintenance::take_snapshot(TimePoint now, UnixSeconds unix
   return snapshot;
 }
 
+// A pass is measured in sequence numbers, from the newest segment to its queue's oldest.
+void Maintenance::update_phases(const Snapshot& snapshot) {
+  const uint64_t newest = phase_update_sequence_ = snapshot.log.next_sequence;
+  const auto get_age = [&](const Segment* segment) {
+    return segment != nullptr ? newest - std::min(newest, segment->sequence.load()) : 0;
+  };
+  const std::array pass_lengths{get_age(storage_.log.find_oldest(Queue::kProbation, is_unclaimed)),
+                                get_age(storage_.log.find_oldest(Queue::kMain, is_unclaimed)),
+                                get_age(storage_.remote_tier.find_oldest(snapshot.now))};
+  const uint32_t id_count = storage_.segments.get_count();
+  for (uint32_t count = std::min(id_count, kPhaseUpdateCount); count > 0; --count) {
+    const Segment& segment = storage_.segments.get_segment(next_phase_update_id_++ % id_count);
+    const uint64_t pass_length = pass_lengths[static_cast<size_t>(segment.queue.load())] + 1;
+    const auto phase = static_cast<uint8_t>(
+        std::min<uint64_t>(get_age(&segment) * kPassPhaseCount / pass_length, kPassPhaseCount - 1));
+    if (storage_.segments.get_phase(segment.id) != phase) storage_.segments.get_phase(segment.id) = phase;
+  }
+}
+
 CleaningConditions Maintenance::get_conditions(const Snapshot& snapshot) const {
   const LogStatus& log = snapshot.log;
   const uint32_t unproductive_count = unproductive_counts_[cleaner_->is_remote() ? 1 : 0];
@@ -125,7 +145,7 @@ CleaningConditions Maintenance::get_conditions(const Snapshot& snapshot) const {
       .has_remote_room = snapshot.remote.free_page_count > snapshot.unplaced_count,
       .has_local_room = log.free_page_count > get_reserve_pages(log) + log.release_page_count + 1,
       .can_wait = log.reclaiming_page_count > 0 || (snapshot.can_demote && snapshot.remote.upload_count > 0),
-      .frequency_penalty = unproductive_count / kUnproductiveCleaningsPerPenalty,
+      .penalty = unproductive_count / kUnproductiveCleaningsPerPenalty,
   };
 }
 
@@ -143,26 +163,25 @@ Maintenance::Activity Maintenance::run_cleaner(const Snapshot& snapshot) {
   if (cleaner_->get_retained_bytes() < storage_.page_bytes / 10 * 9) {
     unproductive_count = 0;
   } else {
-    unproductive_count += stalled_writer_count_ > 0 ? 4 : 1;
+    unproductive_count += stalled_writer_count_ > 0 ? 3 : 1;
   }
+  policy_.update(cleaner_->get_cleaned_bytes(), storage_.get_entry_count(), storage_.get_live_bytes(),
+                 [&](uint64_t hash) -> std::optional<AccessPattern> {
+                   Candidates candidates = storage_.index.find(hash);
+                   if (!candidates.find_next()) return std::nullopt;
+                   return IndexFormat::get_pattern(candidates.get_entry());
+                 });
   cleaner_.reset();
-  const auto sum_ghost_hits = [&](size_t kind) {
-    return storage_.sum_over_threads(
-        [kind](const ThreadState& state) -> auto& { return state.ghost_hits[kind]; });
-  };
-  policy_.update({sum_ghost_hits(0), sum_ghost_hits(1)}, storage_.get_entry_count(),
-                 storage_.get_live_bytes());
   return Activity::kWorking;
 }
 
 bool Maintenance::start_read_back(const Snapshot& snapshot) {
   const RemoteStatus& remote = snapshot.remote;
   RemoteTier& tier = storage_.remote_tier;
+  if (remote.read_back_count == 0) is_compacting_remote_ = false;
   if (remote.page_count == 0 || remote.read_back_count >= kMaxReadBackCount) return false;
   if (snapshot.unplaced_count > remote.free_page_count + remote.read_back_count) {
-    if (Segment* segment = find_garbage(snapshot, SegmentState::kRemote)) {
-      return tier.start_read_back(*segment, CleaningGoal::kCompact, snapshot.now);
-    }
+    if (start_remote_compaction(snapshot)) return true;
     if (Segment* segment = tier.find_oldest(snapshot.now)) {
       return tier.start_read_back(*segment, CleaningGoal::kEvict, snapshot.now);
     }
@@ -181,6 +200,16 @@ bool Maintenance::start_read_back(const Snapshot& snapshot) {
   const bool is_next_victim = !has_room && segment == tier.find_oldest(snapshot.now);
   return tier.start_read_back(*segment, is_next_victim ? CleaningGoal::kEvict : CleaningGoal::kCompact,
                               snapshot.now);
+}
+
+bool Maintenance::start_remote_compaction(const Snapshot& snapshot) {
+  Segment* segment = find_garbage(snapshot, SegmentState::kRemote);
+  if (segment == nullptr ||
+      !storage_.remote_tier.start_read_back(*segment, CleaningGoal::kCompact, snapshot.now)) {
+    return false;
+  }
+  is_compacting_remote_ = true;
+  return true;
 }
 
 Maintenance::Activity Maintenance::start_local_cleaning(const Snapshot& snapshot) {
@@ -205,13 +234,12 @@ Maintenance::Activity Maintenance::start_local_cleaning(const Snapshot& snapshot
     return Activity::kWorking;
   }
   // Garbage in leased pages is reclaimed before a live item is evicted, too.
-  if (goal == CleaningGoal::kEvict && snapshot.can_demote && snapshot.remote.read_back_count == 0 &&
-      snapshot.remote.free_page_count <= snapshot.unplaced_count) {
-    Segment* garbage = find_garbage(snapshot, SegmentState::kRemote);
-    if (garbage != nullptr &&
-        storage_.remote_tier.start_read_back(*garbage, CleaningGoal::kCompact, snapshot.now)) {
+  const RemoteStatus& remote = snapshot.remote;
+  if (goal == CleaningGoal::kEvict && snapshot.can_demote &&
+      remote.free_page_count <= snapshot.unplaced_count) {
+    if (remote.read_back_count < kMaxReadBackCount && start_remote_compaction(snapshot))
       return Activity::kWorking;
-    }
+    if (remote.read_back_count > 0 && is_compacting_remote_) return Activity::kWaitingForNetwork;
   }
   cleaner_.emplace(storage_, policy_, *segment, goal);
   return Activity::kWorking;
@@ -223,8 +251,7 @@ Segment* Maintenance::find_garbage(const Snapshot& snapshot, SegmentState tier) 
   Segment* best = nullptr;
   double best_share = kMinGarbageShare;
   const uint32_t stride = (id_count / kGarbageSampleCount) + 1;
-  for (SegmentId id = garbage_search_counts_[tier == SegmentState::kLocal ? 0 : 1]++ % stride; id < id_count;
-       id += stride) {
+  for (SegmentId id = hash_integer(++garbage_search_count_, 0) % stride; id < id_count; id += stride) {
     Segment& segment = storage_.segments.get_segment(id);
     if (segment.state != tier || segment.is_claimed() || segment.write_offset <= storage_.page_bytes)
       continue;
@@ -248,12 +275,12 @@ Segment* Maintenance::find_local_victim(const Snapshot& snapshot) const {
     if (Segment* stranded = find_oldest(Queue::kOverflow)) return stranded;
   }
   const uint32_t local_pages = log.get_segment_count(Queue::kProbation) + log.get_segment_count(Queue::kMain);
-  bool prefers_probation =
-      log.get_sealed_count(Queue::kProbation) >=
+  const uint32_t probation_pages =
       EvictionPolicy::get_probation_pages(local_pages, snapshot.remote.usable_page_count);
-  // A stalled writer does not wait for a long run of hot segments in one queue.
-  if (stalled_writer_count_ > 0 && unproductive_counts_[0] / 4 % 2 == 1)
-    prefers_probation = !prefers_probation;
+  bool prefers_probation = log.get_sealed_count(Queue::kProbation) >= probation_pages;
+
+  // A long run of surviving segments in one queue must not keep the other from freeing pages.
+  if (unproductive_counts_[0] % 2 == 1) prefers_probation = !prefers_probation;
   for (const Queue queue : {prefers_probation ? Queue::kProbation : Queue::kMain,
                             prefers_probation ? Queue::kMain : Queue::kProbation}) {
     if (Segment* segment = find_oldest(queue)) return segment;

@@ -47,9 +47,11 @@ class Maintenance {
 
   Activity run_locked_step(TimePoint now, UnixSeconds unix_now);
   Snapshot take_snapshot(TimePoint now, UnixSeconds unix_now);
+  void update_phases(const Snapshot& snapshot);
   CleaningConditions get_conditions(const Snapshot& snapshot) const;
   Activity run_cleaner(const Snapshot& snapshot);
   bool start_read_back(const Snapshot& snapshot);
+  bool start_remote_compaction(const Snapshot& snapshot);
   Activity start_local_cleaning(const Snapshot& snapshot);
   Segment* find_garbage(const Snapshot& snapshot, SegmentState tier);
   Segment* find_local_victim(const Snapshot& snapshot) const;
@@ -64,7 +66,10 @@ class Maintenance {
   IndexKeeper index_keeper_;
   std::optional<SegmentCleaner> cleaner_;
   TimePoint next_decay_time_;
-  std::array<uint32_t, 2> garbage_search_counts_{};  // Local, remote.
+  uint64_t phase_update_sequence_ = 0;
+  uint32_t next_phase_update_id_ = 0;
+  uint64_t garbage_search_count_ = 0;
+  bool is_compacting_remote_ = false;
   std::array<uint32_t, 2> unproductive_counts_{};  // Consecutive cleanings that freed little: local, remote.
 };
 

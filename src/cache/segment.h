@@ -55,7 +55,7 @@ struct alignas(kCacheLineBytes) Segment : SegmentHook {
 
   // Read by workers. Constant while the segment is kLocal or kRemote, or as noted.
   SegmentId id = 0;
-  Queue queue = Queue::kProbation;
+  std::atomic<Queue> queue{Queue::kProbation};
   std::atomic<SegmentState> state{SegmentState::kFree};
   std::atomic<uint64_t> sequence{0};    // Never repeats, unlike the id.
   std::atomic<uint32_t> used_bytes{0};  // Final one grace period after sealing.
@@ -83,7 +83,10 @@ using SegmentList = boost::intrusive::list<Segment>;
 class SegmentTable {
  public:
   explicit SegmentTable(uint32_t id_count)
-      : id_count_(id_count), segments_(id_count * sizeof(Segment)), addresses_(id_count * sizeof(char*)) {}
+      : id_count_(id_count),
+        segments_(id_count * sizeof(Segment)),
+        addresses_(id_count * sizeof(char*)),
+        phases_(id_count) {}
   ~SegmentTable() { std::destroy_n(&get_segment(0), get_count()); }
   SegmentTable(const SegmentTable&) = delete;
   SegmentTable& operator=(const SegmentTable&) = delete;
@@ -94,6 +97,11 @@ class SegmentTable {
   // Null unless the segment is kLocal. A dense array, because every hit reads it.
   std::atomic_ref<char*> get_address(SegmentId id) const {
     return std::atomic_ref(reinterpret_cast<char**>(addresses_.data())[id]);
+  }
+
+  // Which third of its pass the segment is in, and so which access bit a read sets.
+  std::atomic_ref<uint8_t> get_phase(SegmentId id) const {
+    return std::atomic_ref(reinterpret_cast<uint8_t*>(phases_.data())[id]);
   }
 
   // Returns null if all ids are in use.
@@ -109,6 +117,7 @@ class SegmentTable {
   const uint32_t id_count_;
   MappedRegion segments_;
   MappedRegion addresses_;
+  MappedRegion phases_;
   std::atomic<uint32_t> count_{0};
 };
 

@@ -84,15 +84,13 @@ bool SegmentCleaner::clean_record(const PendingRecord& pending, const CleaningCo
   if (item.is_expired(conditions.now)) {
     state_.count(Counter::kExpiredItems);
   } else {
-    const uint32_t frequency = IndexFormat::get_frequency(candidates.get_entry());
-    if (const auto destination = choose_destination(frequency, record_bytes, conditions)) {
+    const AccessPattern pattern = IndexFormat::get_pattern(candidates.get_entry());
+    if (const auto destination = choose_destination(pending, pattern, conditions)) {
       moved_entry = copy_record(pending, item.expiry, *destination);
       if (!moved_entry && conditions.can_wait) return false;
     }
     if (!moved_entry) {
-      const GhostKind kind = queue_ == Queue::kProbation ? GhostKind::kProbation : GhostKind::kMain;
-      storage_.index.add_ghost(pending.hash, kind);
-      policy_.record_eviction(kind, record_bytes);
+      storage_.index.add_ghost(pending.hash);
       state_.count(Counter::kEvictedItems);
       state_.count(Counter::kEvictedBytes, record_bytes);
     }
@@ -109,25 +107,25 @@ bool SegmentCleaner::clean_record(const PendingRecord& pending, const CleaningCo
 }
 
 std::optional<SegmentCleaner::Destination> SegmentCleaner::choose_destination(
-    uint32_t frequency, uint32_t record_bytes, const CleaningConditions& conditions) {
+    const PendingRecord& pending, AccessPattern pattern, const CleaningConditions& conditions) {
   const bool is_overflow = queue_ == Queue::kOverflow;
-  const Queue cold_queue = conditions.can_demote ? Queue::kOverflow : Queue::kMain;
-  const Queue survivor_queue = is_overflow && !conditions.has_local_room ? cold_queue : Queue::kMain;
-  if (goal_ == CleaningGoal::kCompact) return Destination{is_overflow ? survivor_queue : queue_, frequency};
-  if (frequency >= conditions.frequency_penalty) {
-    if (const auto aged = policy_.age_item(frequency - conditions.frequency_penalty, record_bytes)) {
-      return Destination{survivor_queue, *aged};
-    }
+  // Items that are being read stay local, unless they are remote already and no local page is free.
+  const bool is_local =
+      is_overflow ? conditions.has_local_room : was_read_in_pass(pattern) && conditions.penalty == 0;
+  const Queue queue = is_local || !conditions.can_demote ? Queue::kMain : Queue::kOverflow;
+  if (goal_ == CleaningGoal::kCompact) return Destination{is_overflow ? queue : queue_, pattern};
+  if (queue_ == Queue::kMain && conditions.can_demote) {  // The overflow queue continues the pass.
+    if (!was_read_in_pass(pattern)) return Destination{queue, pattern};
+    policy_.restart_pass(pending.hash, pattern);
+    return Destination{queue, start_next_pass(pattern)};
   }
-  if (is_overflow) return std::nullopt;
-  if (conditions.can_demote && (queue_ == Queue::kMain || frequency > 0 || conditions.has_remote_room)) {
-    return Destination{Queue::kOverflow, frequency};
-  }
-  const bool has_pass_left = conditions.can_demote || conditions.frequency_penalty == 0;
-  if (queue_ == Queue::kProbation && has_pass_left && policy_.admits_item(record_bytes)) {
-    return Destination{cold_queue, 0};
-  }
-  return std::nullopt;
+  const bool is_probation = queue_ == Queue::kProbation;
+  const uint32_t penalty = is_probation && conditions.can_demote ? 0 : conditions.penalty;
+  const bool is_kept =
+      policy_.keeps_item(pending.hash, pattern, is_probation, pending.record.get_size(), penalty);
+  if (!is_kept && !(conditions.can_demote && conditions.has_remote_room)) return std::nullopt;
+  // Probation is too short to count as a pass of history.
+  return Destination{queue, start_next_pass(pattern) | (is_probation ? pattern & kReadBeforePass : 0)};
 }
 
 std::optional<IndexEntry> SegmentCleaner::copy_record(const PendingRecord& pending, UnixSeconds expiry,
@@ -139,7 +137,7 @@ std::optional<IndexEntry> SegmentCleaner::copy_record(const PendingRecord& pendi
   if (!space) return std::nullopt;
   std::memcpy(space.address, pending.record.data(), record_bytes);
   const IndexEntry entry = storage_.format.make_entry(pending.hash, space.segment->id, space.offset,
-                                                      stored_bytes, destination.frequency);
+                                                      stored_bytes, destination.pattern);
   if (is_demotion) {
     const uint64_t checksum = pending.record.compute_checksum(
         space.segment->get_checksum_seed(storage_.options.secret, space.offset));

@@ -16,11 +16,11 @@ namespace memtide {
 // The state of the tiers, which can change between the steps of one cleaning.
 struct CleaningConditions {
   UnixSeconds now = 0;
-  bool can_demote = false;         // The overflow queue leads to usable remote pages.
-  bool has_remote_room = false;    // Demoting evicts nothing.
-  bool has_local_room = false;     // Moving a remote item home evicts nothing.
-  bool can_wait = false;           // A local page will become free without this cleaning.
-  uint32_t frequency_penalty = 0;  // Raised while cleanings free no space, because every item is being read.
+  bool can_demote = false;       // The overflow queue leads to usable remote pages.
+  bool has_remote_room = false;  // Demoting evicts nothing.
+  bool has_local_room = false;   // Moving a remote item home evicts nothing.
+  bool can_wait = false;         // A local page will become free without this cleaning.
+  uint32_t penalty = 0;          // Raised while cleanings free no space, because every item is being read.
 };
 
 class SegmentCleaner {
@@ -35,13 +35,14 @@ class SegmentCleaner {
   Progress run_step(const CleaningConditions& conditions);
 
   bool is_remote() const { return image_ != nullptr; }
+  uint32_t get_cleaned_bytes() const { return offset_; }
   // The bytes that stayed in the segment's tier.
   uint32_t get_retained_bytes() const { return retained_bytes_; }
 
  private:
   struct Destination {
     Queue queue;
-    uint32_t frequency;
+    AccessPattern pattern;
   };
 
   struct PendingRecord {
@@ -56,7 +57,7 @@ class SegmentCleaner {
   std::optional<Record> read_record(uint32_t offset) const;
   // Returns false if it has to wait for a free page.
   bool clean_record(const PendingRecord& pending, const CleaningConditions& conditions);
-  std::optional<Destination> choose_destination(uint32_t frequency, uint32_t record_bytes,
+  std::optional<Destination> choose_destination(const PendingRecord& pending, AccessPattern pattern,
                                                 const CleaningConditions& conditions);
   std::optional<IndexEntry> copy_record(const PendingRecord& pending, UnixSeconds expiry,
                                         Destination destination);

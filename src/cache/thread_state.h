@@ -29,7 +29,7 @@ struct alignas(kCacheLineBytes) ThreadState {
   std::array<ThreadCounter, static_cast<size_t>(Counter::kCount)> counters;
   ThreadCounter entry_count;  // This thread's net change; only the sum over threads is meaningful.
   ThreadCounter live_bytes;   // Likewise.
-  std::array<ThreadCounter, 2> ghost_hits;  // By GhostKind.
+
   uint32_t promotion_candidate_count = 0;
   std::vector<KeyEvent> key_events;
 };

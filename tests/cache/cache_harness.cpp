@@ -11,8 +11,10 @@ CacheHarness::CacheHarness(const HarnessOptions& options)
       network_(options.seed),
       estimator_(uint64_t{options.page_bytes} * options.local_pages),
       leased_pages_(kLenderCount) {
-  CacheOptions cache_options{
-      .size_pages = options.local_pages, .worker_count = options.worker_count, .secret = options.seed};
+  CacheOptions cache_options{.size_pages = options.local_pages,
+                             .worker_count = options.worker_count,
+                             .secret = options.seed,
+                             .max_upload_wait = std::chrono::microseconds(100)};
   cache_options.callbacks.request_maintenance = [this] { is_maintenance_requested_ = true; };
   cache_options.callbacks.return_local_pages = [this](const std::vector<PageIndex>& pages) {
     const std::scoped_lock lock(mutex_);

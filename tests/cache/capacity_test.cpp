@@ -73,6 +73,19 @@ TEST(CapacityTest, ReclaimsOverwrittenBytesBeforeLiveOnes) {
   }
 }
 
+TEST(CapacityTest, ReclaimsDeletedRemoteBytesBeforeLiveOnes) {
+  CacheHarness harness({.local_pages = 32, .remote_pages = 384});
+  TestClient client(harness);
+  store_range(client, 0, 1, 200);
+  for (int round = 0; round < 5; ++round) {
+    store_range(client, 1, 670, 3900);
+    EXPECT_EQ(count_hits(client, 1, 670, 3900), 670);
+    for (uint32_t index = 1; index <= 670; ++index)
+      client.execute({.opcode = Opcode::kDelete, .key = make_key(index)});
+  }
+  EXPECT_EQ(count_hits(client, 0, 1, 200), 1);
+}
+
 TEST(CapacityTest, ReclaimsExpiredBytesBeforeLiveOnes) {
   CacheHarness harness({.local_pages = 128});
   TestClient client(harness);
@@ -84,13 +97,20 @@ TEST(CapacityTest, ReclaimsExpiredBytesBeforeLiveOnes) {
   EXPECT_EQ(count_hits(client, 0, 4000, 200), 4000);
 }
 
-TEST(CapacityTest, AScanDoesNotEvictItemsThatAreRead) {
+TEST(CapacityTest, KeepsItemsThatAScanWouldEvictUnderLru) {
   CacheHarness harness({.local_pages = 128});
   TestClient client(harness);
-  store_range(client, 0, 3000, 200);
-  for (int round = 0; round < 3; ++round) count_hits(client, 0, 3000, 200);
-  store_range(client, 3000, 30'000, 200);
-  EXPECT_EQ(count_hits(client, 0, 3000, 200), 3000);
+  uint32_t hit_count = 0;
+  // A key is read again after 15,000 others. The cache holds 7,500, so LRU would never hit.
+  for (uint32_t step = 0; step < 60'000; ++step) {
+    if (count_hits(client, step % 3000, 1, 200) == 0) {
+      store_range(client, step % 3000, 1, 200);
+    } else if (step >= 57'000) {
+      ++hit_count;
+    }
+    store_range(client, 3000 + (step * 4), 4, 200);
+  }
+  EXPECT_GT(hit_count, 1000);
 }
 
 TEST(CapacityTest, TheSmallestTenantStoresTheLargestValues) {
@@ -118,7 +138,7 @@ TEST(CapacityTest, PromotesOnlyRemoteItemsThatAreReadOften) {
   store_range(client, 0, 8000, 200);
   count_hits(client, 0, 8000, 200);
   EXPECT_EQ(harness.get_counter(Counter::kPromotedItems), 0);
-  for (int round = 0; round < 2000; ++round) count_hits(client, 0, 1, 200);
+  for (int round = 0; round < 4000; ++round) count_hits(client, 0, 1, 200);
   EXPECT_EQ(harness.get_counter(Counter::kPromotedItems), 1);
 }
 

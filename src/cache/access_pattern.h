@@ -1,0 +1,26 @@
+// Four bits of an index entry that say when its item was read. A pass is the time from entering a queue to
+// being cleaned. One bit for each third of the current pass gives both recency and a frequency in which a
+// burst counts once; the history bit reaches one pass further back.
+#pragma once
+
+#include <cstdint>
+
+namespace memtide {
+
+using AccessPattern = uint32_t;
+
+inline constexpr int kAccessPatternBits = 4;
+inline constexpr AccessPattern kAccessPatternCount = 1U << kAccessPatternBits;
+
+inline constexpr uint32_t kPassPhaseCount = 3;
+inline constexpr AccessPattern kReadInPass = (1U << kPassPhaseCount) - 1;  // Bit 0 is the earliest phase.
+// Read in the previous pass, or evicted recently and stored again.
+inline constexpr AccessPattern kReadBeforePass = 1U << kPassPhaseCount;
+
+inline bool was_read_in_pass(AccessPattern pattern) { return (pattern & kReadInPass) != 0; }
+
+inline AccessPattern start_next_pass(AccessPattern pattern) {
+  return was_read_in_pass(pattern) ? kReadBeforePass : 0;
+}
+
+}  // namespace memtide

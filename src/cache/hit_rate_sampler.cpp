@@ -1,0 +1,125 @@
+#include "cache/hit_rate_sampler.h"
+
+#include <algorithm>
+#include <bit>
+#include <cmath>
+#include <utility>
+
+namespace memtide {
+namespace {
+
+// A sampled item survives whatever its worth, so a small tenant has few samples.
+constexpr uint64_t kEntriesPerClassSample = 256;
+constexpr uint64_t kMinSamplesPerClass = 4;
+constexpr uint64_t kMaxSamplesPerClass = 256;
+
+constexpr double kPollsPerTurnover = 16;
+
+// In turnovers.
+constexpr double kEarlyAge = 0.2;
+constexpr double kMaxSampleAge = 2;
+constexpr double kDecayTime = 1;
+
+// The weight of the fixed ranking, in hits.
+constexpr double kPriorHitCount = 2;
+
+double get_prior_rank(ItemClass item_class) {
+  const AccessPattern pattern = item_class % kAccessPatternCount;
+  return 0.3 + std::popcount(pattern & kReadInPass) + (0.1 * (pattern & kReadInPass)) +
+         ((pattern & kReadBeforePass) != 0 ? 0.7 : 0);
+}
+
+}  // namespace
+
+bool HitRateSampler::try_start_sample(uint64_t hash, ItemClass item_class) {
+  if (classes_[item_class].sample_count >= samples_per_class_) return false;
+  Sample& sample = get_slot(hash);
+  if (sample.hash != 0) return false;
+  sample = {.hash = hash, .start_time = time_, .item_class = item_class};
+  ++classes_[item_class].sample_count;
+  return true;
+}
+
+// Accounts for the time since the sample was last polled. A read is taken to be in the middle of it.
+void HitRateSampler::observe(Sample& sample, bool was_read) {
+  const auto age = static_cast<float>(time_ - sample.start_time);
+  const double hit_count = was_read ? 1 : 0;
+  const double observed_time = (age - sample.polled_age) * (was_read ? 0.5 : 1);
+  ClassCounts& counts = classes_[sample.item_class];
+  counts.hit_count += hit_count;
+  counts.observed_time += observed_time;
+  if (sample.polled_age < kEarlyAge) {
+    counts.early_hit_count += hit_count;
+    counts.early_observed_time += observed_time;
+  }
+  sample.polled_age = age;
+}
+
+void HitRateSampler::finish(Sample& sample, bool was_read) {
+  observe(sample, was_read);
+  --classes_[sample.item_class].sample_count;
+  sample = {};
+}
+
+void HitRateSampler::advance_time(double turnovers, uint64_t entry_count, PatternReader read_pattern) {
+  time_ += turnovers;
+  const double decay = std::exp(-turnovers / kDecayTime);
+  for (ClassCounts& counts : classes_) {
+    counts.hit_count *= decay;
+    counts.observed_time *= decay;
+    counts.early_hit_count *= decay;
+    counts.early_observed_time *= decay;
+  }
+
+  const double poll_share = std::min(1.0, turnovers * kPollsPerTurnover);
+  for (auto count = std::llround(std::ceil(poll_share * samples_.size())); count > 0; --count) {
+    Sample& sample = samples_[next_polled_index_++ & (samples_.size() - 1)];
+    if (sample.hash == 0) continue;
+    const std::optional<AccessPattern> pattern = read_pattern(sample.hash);
+    const bool was_read = pattern && was_read_in_pass(*pattern);
+    if (!pattern || was_read || time_ - sample.start_time > kMaxSampleAge) {
+      finish(sample, was_read);
+    } else {
+      observe(sample, /*was_read=*/false);
+    }
+  }
+
+  samples_per_class_ =
+      std::clamp(entry_count / kEntriesPerClassSample, kMinSamplesPerClass, kMaxSamplesPerClass);
+  const size_t slot_count = std::bit_ceil(size_t{samples_per_class_} * kItemClassCount);
+  if (slot_count <= samples_.size()) return;
+  for (const Sample& sample : std::exchange(samples_, std::vector<Sample>(slot_count))) {
+    if (sample.hash != 0) get_slot(sample.hash) = sample;
+  }
+}
+
+std::array<double, kItemClassCount> HitRateSampler::estimate_hit_rates() const {
+  double hit_count = 1;
+  double ranked_time = 1;
+  for (ItemClass item_class = 0; item_class < kItemClassCount; ++item_class) {
+    hit_count += classes_[item_class].hit_count;
+    ranked_time += classes_[item_class].observed_time * get_prior_rank(item_class);
+  }
+  std::array<double, kItemClassCount> rates{};
+  for (ItemClass item_class = 0; item_class < kItemClassCount; ++item_class) {
+    const ClassCounts& counts = classes_[item_class];
+    const double prior_rate = get_prior_rank(item_class) * hit_count / ranked_time;
+    rates[item_class] =
+        (counts.hit_count + kPriorHitCount) / (counts.observed_time + (kPriorHitCount / prior_rate));
+  }
+  return rates;
+}
+
+double HitRateSampler::estimate_early_hit_factor() const {
+  double hit_count = 4 * kPriorHitCount;
+  double expected_count = hit_count;
+  for (AccessPattern pattern = 0; pattern < kAccessPatternCount; ++pattern) {
+    const ClassCounts& counts = classes_[get_item_class(pattern, /*is_probation=*/false)];
+    if (counts.observed_time <= 0) continue;
+    hit_count += counts.early_hit_count;
+    expected_count += counts.early_observed_time * counts.hit_count / counts.observed_time;
+  }
+  return hit_count / expected_count;
+}
+
+}  // namespace memtide
