@@ -160,7 +160,7 @@ Maintenance::Activity Maintenance::run_cleaner(const Snapshot& snapshot) {
   if (progress == SegmentCleaner::Progress::kAdvanced) return Activity::kWorking;
 
   uint32_t& unproductive_count = unproductive_counts_[cleaner_->is_remote() ? 1 : 0];
-  if (cleaner_->get_retained_bytes() < storage_.page_bytes / 10 * 9) {
+  if (cleaner_->get_retained_bytes() < cleaner_->get_cleaned_bytes() * 0.9) {
     unproductive_count = 0;
   } else {
     unproductive_count += stalled_writer_count_ > 0 ? 3 : 1;
