@@ -5,6 +5,7 @@ include(cmake/build_options.cmake)
 include(cmake/dependencies.cmake)
 
 add_subdirectory(src)
+add_subdirectory(sim)
 add_subdirectory(bench)
 
 if(MEMTIDE_BUILD_TESTS)

@@ -216,7 +216,7 @@ std::vector<LeasedPage> BorrowerSession::remove_pages(TenantId tenant, std::span
     }
   }
   // As in the cache, a dropped page counts towards a pending release.
-  holding.releasing_pages = subtract_saturating(holding.releasing_pages, removed.size());
+  holding.releasing_pages = subtract_saturating<uint32_t>(holding.releasing_pages, removed.size());
   if (holding.pages.empty()) {
     holdings_.erase(entry);
   }

@@ -9,16 +9,12 @@
 #include <string>
 #include <vector>
 
+#include "base/arithmetic.h"
 #include "tracker/effects.h"
 #include "tracker/messages.pb.h"
 #include "tracker/snapshots.h"
 
 namespace memtide {
-
-// `minuend` less `subtrahend`, or 0 if that is negative.
-inline uint32_t subtract_saturating(uint32_t minuend, uint32_t subtrahend) {
-  return minuend - std::min(minuend, subtrahend);
-}
 
 struct TrackerContext {
   void emit_effect(Effect effect) { effects.push_back(std::move(effect)); }

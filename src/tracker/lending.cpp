@@ -108,7 +108,7 @@ void Lending::route_pages(std::vector<PageBatch> batches) {
       continue;
     }
     Order& order = entry->second;
-    order.awaited_pages = subtract_saturating(order.awaited_pages, batch.pages.size());
+    order.awaited_pages = subtract_saturating<uint32_t>(order.awaited_pages, batch.pages.size());
     order.held_pages.insert(order.held_pages.end(), batch.pages.begin(), batch.pages.end());
   }
 }

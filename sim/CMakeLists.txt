@@ -1,0 +1,8 @@
+memtide_add_library(sim
+  SOURCES fault_injector.cpp fault_scenario.cpp fleet.cpp model_cache.cpp promise_checker.cpp
+          random_policy.cpp server_process.cpp synthetic_workload.cpp
+  DEPENDS memtide_market memtide_tracker)
+target_include_directories(memtide_sim PUBLIC ${PROJECT_SOURCE_DIR})
+
+add_executable(memtide-sim faults_command.cpp main.cpp)
+target_link_libraries(memtide-sim PRIVATE memtide_sim CLI11::CLI11 nlohmann_json::nlohmann_json)

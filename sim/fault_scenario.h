@@ -1,0 +1,34 @@
+// One run of the fault simulator: a small random fleet trades through random faults, which then heal.
+#pragma once
+
+#include <functional>
+#include <map>
+#include <optional>
+#include <string>
+
+#include "base/clock.h"
+
+namespace memtide::sim {
+
+enum class PolicyKind : uint8_t { kProduction, kRandom };
+
+struct ScenarioOptions {
+  uint64_t seed = 0;
+  PolicyKind policy = PolicyKind::kProduction;
+  Duration fault_duration = std::chrono::seconds(30);
+  // Gets a line for each fault and each trade, if set.
+  std::function<void(const std::string&)> trace;
+};
+
+struct ScenarioResult {
+  std::optional<std::string> violation;
+  uint64_t message_digest = 0;  // Of all messages in order: equal for equal runs.
+  // From healing until ownership is exact for good. It is 0 in runs that keep trading after healing.
+  Duration recovery_time{};
+  std::map<std::string, uint64_t> fault_counts;
+  std::map<std::string, uint64_t> event_counts;
+};
+
+ScenarioResult run_fault_scenario(const ScenarioOptions& options);
+
+}  // namespace memtide::sim

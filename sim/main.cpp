@@ -1,0 +1,12 @@
+// memtide-sim: deterministic simulations that link the production tracker, ledger and market policy.
+#include <CLI/CLI.hpp>
+
+#include "sim/faults_command.h"
+
+int main(int argc, char** argv) {
+  CLI::App app("Deterministic simulations of a memtide fleet", "memtide-sim");
+  app.require_subcommand(1);
+  memtide::sim::add_faults_command(app);
+  CLI11_PARSE(app, argc, argv);
+  return 0;
+}
