@@ -8,11 +8,11 @@
 namespace memtide {
 namespace {
 
-using std::chrono_literals::operator""ms;
+using std::chrono::milliseconds;
 
-constexpr Duration kStallTimeout = 1000ms;
-constexpr Duration kStallCheckInterval = 250ms;
-constexpr Duration kRetryInterval = 1ms;
+constexpr Duration kStallTimeout = milliseconds(1000);
+constexpr Duration kStallCheckInterval = milliseconds(250);
+constexpr Duration kRetryInterval = milliseconds(1);
 
 constexpr uint64_t kScarcityEighths = 4;
 constexpr uint64_t kEvictionEighths = 7;

@@ -15,7 +15,7 @@
 #include "transport/page_io.h"
 
 namespace boost::asio {
-class io_context;
+class io_context;  // NOLINT(readability-identifier-naming)
 }
 
 namespace memtide {

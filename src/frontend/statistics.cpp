@@ -69,7 +69,7 @@ class StatisticsCollector {
       return;
     }
     add_statistic("items:1:number", usage_.item_count);
-    add_statistic("items:1:age", 0);  // Not tracked, but exporters require it.
+    add_statistic("items:1:age", 0);  // Not tracked. Monitoring tools expect the name.
     add_statistic("items:1:mem_requested", usage_.live_bytes);
     add_counter("items:1:evicted", Counter::kEvictedItems);
     add_counter("items:1:outofmemory", Counter::kStoreFailures);
@@ -87,7 +87,6 @@ class StatisticsCollector {
     add_statistic("1:used_chunks", page_count - free_page_count);
     add_statistic("1:free_chunks", free_page_count);
     add_statistic("1:free_chunks_end", 0);
-    add_statistic("1:mem_requested", usage_.live_bytes);
     add_hit_statistics("1:");
     add_statistic("active_slabs", 1);
     add_statistic("total_malloced", to_bytes(page_count));
@@ -110,7 +109,6 @@ class StatisticsCollector {
     add_statistic("uptime", static_cast<uint64_t>(to_seconds(Clock::now() - tenant_.start_time)));
     add_statistic("time", std::time(nullptr));
     add_statistic("version", kProtocolVersion);
-    add_statistic("libevent", "none");  // Exporters and dashboards expect the name.
     add_statistic("pointer_size", 8 * sizeof(void*));
     add_statistic("rusage_user", fmt::format("{}.{:06}", usage.ru_utime.tv_sec, usage.ru_utime.tv_usec));
     add_statistic("rusage_system", fmt::format("{}.{:06}", usage.ru_stime.tv_sec, usage.ru_stime.tv_usec));

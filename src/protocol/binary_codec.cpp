@@ -123,26 +123,34 @@ void add_command(DecodeContext& context, Request request, uint64_t cas, const Bo
   switch (traits.command) {
     case BinaryCommand::kQuit:
       context.state.is_closed = true;
-      return add_fixed_reply(batch, request, kBinaryOk);
+      add_fixed_reply(batch, request, kBinaryOk);
+      break;
     case BinaryCommand::kNoop:
-      return add_fixed_reply(batch, request, kBinaryOk);
+      add_fixed_reply(batch, request, kBinaryOk);
+      break;
     case BinaryCommand::kVersion:
-      return add_fixed_reply(batch, request, {kBinaryOk.code, kProtocolVersion});
+      add_fixed_reply(batch, request, {kBinaryOk.code, kProtocolVersion});
+      break;
     case BinaryCommand::kSaslListMechanisms:
-      return add_fixed_reply(batch, request, {kBinaryOk.code, "PLAIN"});
+      add_fixed_reply(batch, request, {kBinaryOk.code, "PLAIN"});
+      break;
     case BinaryCommand::kSaslAuthenticate:
       request.type = RequestType::kAuthenticate;
-      return batch.add_request(request, parse_credentials(body));
+      batch.add_request(request, parse_credentials(body));
+      break;
     case BinaryCommand::kFlush:
       request.type = RequestType::kFlush;
-      return batch.add_request(request,
-                               {.expiry = body.extras.empty() ? 0 : load_integer<uint32_t>(body.extras, 0)});
+      batch.add_request(request,
+                        {.expiry = body.extras.empty() ? 0 : load_integer<uint32_t>(body.extras, 0)});
+      break;
     case BinaryCommand::kStatistics:
       request.type = RequestType::kStatistics;
       request.text = body.key;
-      return batch.add_request(request);
+      batch.add_request(request);
+      break;
     default:
-      return batch.add_request(request, make_operation(traits, cas, body, batch));
+      batch.add_request(request, make_operation(traits, cas, body, batch));
+      break;
   }
 }
 
@@ -160,9 +168,9 @@ void encode_packet(const Request& request, uint16_t status, const Body& body, ui
                             .cas = cas};
   char* cursor = output.reserve_tail(sizeof(header) + body_bytes);
   std::memcpy(cursor, &header, sizeof(header));
-  cursor = std::ranges::copy(body.extras, cursor + sizeof(header)).out;
-  cursor = std::ranges::copy(body.key, cursor).out;
-  output.commit_tail(std::ranges::copy(body.value, cursor).out);
+  cursor = write_bytes(cursor + sizeof(header), body.extras);
+  cursor = write_bytes(cursor, body.key);
+  output.commit_tail(write_bytes(cursor, body.value));
 }
 
 void encode_status(const Request& request, const BinaryStatus& status, ByteBuffer& output) {

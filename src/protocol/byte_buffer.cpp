@@ -1,5 +1,6 @@
 #include "protocol/byte_buffer.h"
 
+#include <algorithm>
 #include <cstring>
 #include <utility>
 
@@ -12,7 +13,7 @@ void ByteBuffer::make_room(size_t byte_count) {
   } else {
     capacity_ = contents.size() + std::max(byte_count, contents.size() / 2);
     auto storage = std::make_unique_for_overwrite<char[]>(capacity_);
-    std::copy(contents.begin(), contents.end(), storage.get());
+    write_bytes(storage.get(), contents);
     storage_ = std::move(storage);
   }
   begin_ = 0;

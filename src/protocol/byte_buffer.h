@@ -2,12 +2,16 @@
 // an empty one allocates nothing. Not thread-safe.
 #pragma once
 
-#include <algorithm>
 #include <cstddef>
 #include <memory>
 #include <string_view>
 
 namespace memtide {
+
+// Copies `bytes` to `cursor` and returns their end. GCC 12 compiles std::ranges::copy to a byte loop.
+inline char* write_bytes(char* cursor, std::string_view bytes) {
+  return cursor + bytes.copy(cursor, bytes.size());
+}
 
 class ByteBuffer {
  public:
@@ -26,9 +30,7 @@ class ByteBuffer {
   // Extends the contents to `end`, which lies within the reserved tail.
   void commit_tail(const char* end) { end_ = static_cast<size_t>(end - storage_.get()); }
 
-  void append(std::string_view bytes) {
-    commit_tail(std::copy(bytes.begin(), bytes.end(), reserve_tail(bytes.size())));
-  }
+  void append(std::string_view bytes) { commit_tail(write_bytes(reserve_tail(bytes.size()), bytes)); }
 
   // Removes the first `byte_count` bytes.
   void consume(size_t byte_count) {

@@ -24,7 +24,7 @@ class MetaParser {
   MetaParser(RequestBatch& batch, RequestType type, std::string_view key, std::string_view flags)
       : request{.type = type,
                 .encoded_key_bytes = static_cast<uint8_t>(key.size()),
-                .text = {key.data(), flags.data() + flags.size()}},
+                .text = {key.begin(), flags.end()}},
         operation{.key = key},
         batch_(batch),
         flags_(flags) {}
@@ -253,13 +253,13 @@ char* write_item_flag(char* cursor, char flag, const OperationResult& result, Un
     case 'f':
       return write_number(cursor, result.item.client_flags);
     case 'h':
-      return write_text(cursor, result.was_accessed ? "1" : "0");
+      return write_bytes(cursor, result.was_accessed ? "1" : "0");
     case 's':
       return write_number(cursor, result.item.value.size());
     case 't':
       return write_number(cursor, get_remaining_ttl(result.item, now));
     default:  // The time of the last access is not recorded.
-      return write_text(cursor, "0");
+      return write_bytes(cursor, "0");
   }
 }
 
@@ -273,19 +273,19 @@ char* write_flags(char* cursor, const Request& request, const Operation& operati
   for (auto token = take_short_token(flags); !token.empty(); token = take_short_token(flags)) {
     const char flag = token.front();
     if (flag == 'O') {
-      cursor = write_text(write_text(cursor, " "), token);
+      cursor = write_bytes(write_bytes(cursor, " "), token);
     } else if (flag == 'k') {
-      cursor = write_text(write_text(cursor, " k"), encoded_key);
+      cursor = write_bytes(write_bytes(cursor, " k"), encoded_key);
       const bool is_base64 = operation.key.data() != encoded_key.data();
-      cursor = is_base64 ? write_text(cursor, " b") : cursor;
+      cursor = is_base64 ? write_bytes(cursor, " b") : cursor;
     } else if (std::ranges::find(item_flags, flag) != item_flags.end()) {
       cursor = write_item_flag(cursor, flag, result, now);
     }
   }
   if (request.type == RequestType::kMetaGet && result.status == Status::kOk) {
-    cursor = result.item.has_recache_winner ? write_text(cursor, " Z") : cursor;
-    cursor = result.item.is_stale ? write_text(cursor, " X") : cursor;
-    cursor = result.has_won_recache ? write_text(cursor, " W") : cursor;
+    cursor = result.item.has_recache_winner ? write_bytes(cursor, " Z") : cursor;
+    cursor = result.item.is_stale ? write_bytes(cursor, " X") : cursor;
+    cursor = result.has_won_recache ? write_bytes(cursor, " W") : cursor;
   }
   return cursor;
 }
@@ -366,10 +366,10 @@ void encode_meta_reply(const Request& request, const Operation& operation, const
   // The key and the opaque token come from `text`. The length and each of six flags add a number.
   constexpr size_t kMaxFramingBytes = 32 + 7 * (2 + kMaxNumberBytes);
   char* cursor = output.reserve_tail(kMaxFramingBytes + request.text.size() + value.size());
-  cursor = has_value ? write_number(write_text(cursor, "VA "), static_cast<uint32_t>(value.size()))
-                     : write_text(cursor, get_return_code(request.type, result.status));
-  cursor = write_text(write_flags(cursor, request, operation, result, now), kLineEnd);
-  output.commit_tail(has_value ? write_text(write_text(cursor, value), kLineEnd) : cursor);
+  cursor = has_value ? write_number(write_bytes(cursor, "VA "), static_cast<uint32_t>(value.size()))
+                     : write_bytes(cursor, get_return_code(request.type, result.status));
+  cursor = write_bytes(write_flags(cursor, request, operation, result, now), kLineEnd);
+  output.commit_tail(has_value ? write_bytes(write_bytes(cursor, value), kLineEnd) : cursor);
 }
 
 }  // namespace memtide

@@ -10,6 +10,11 @@ RequestBatch::RequestBatch() {
   keys_.reserve(kCapacity);
 }
 
+void RequestBatch::add_slot() {
+  requests_.emplace_back();
+  operations_.emplace_back();
+}
+
 std::string& RequestBatch::add_key_storage() {
   if (key_count_ == keys_.size()) {
     keys_.emplace_back();

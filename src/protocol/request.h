@@ -57,26 +57,32 @@ class RequestBatch {
 
   RequestBatch();
 
-  size_t size() const { return requests_.size(); }
-  std::span<Operation> get_operations() { return operations_; }
-  std::span<const Request> get_requests() const { return requests_; }
+  size_t size() const { return size_; }
+  std::span<Operation> get_operations() { return {operations_.data(), size_}; }
+  std::span<const Request> get_requests() const { return {requests_.data(), size_}; }
 
-  void add_request(const Request& request, const Operation& operation = {}) {
-    requests_.push_back(request);
-    operations_.push_back(operation);
+  // Inlined, so that the arguments are built in place.
+  [[gnu::always_inline]] void add_request(const Request& request, const Operation& operation = {}) {
+    if (size_ == requests_.size()) [[unlikely]] {
+      add_slot();
+    }
+    requests_[size_] = request;
+    operations_[size_++] = operation;
   }
   // Each may be called once per request. The result is valid until clear().
   OperationOptions& add_options() { return options_.emplace_back(); }
   std::string& add_key_storage();
 
   void clear() {
-    requests_.clear();
-    operations_.clear();
+    size_ = 0;
     options_.clear();
     key_count_ = 0;
   }
 
  private:
+  void add_slot();
+
+  size_t size_ = 0;
   std::vector<Request> requests_;
   std::vector<Operation> operations_;
   std::vector<OperationOptions> options_;

@@ -174,7 +174,7 @@ bool decode_delete(DecodeContext& context, const CommandLine& line) {
   arguments.has_noreply &= arguments.count > 1;
   // Old clients send a hold time of 0.
   const bool has_hold_time = arguments.tokens[1] == "0";
-  if (arguments.count != size_t{1} + has_hold_time + arguments.has_noreply) {
+  if (arguments.count != 1U + (has_hold_time ? 1 : 0) + (arguments.has_noreply ? 1 : 0)) {
     return add_fixed_reply(context, line,
                            "CLIENT_ERROR bad command line format.  Usage: delete <key> [noreply]",
                            arguments.has_noreply);
@@ -291,14 +291,14 @@ bool exceeds_line_limit(const DecodeContext& context, size_t line_bytes) {
 void encode_value(const Request& request, std::string_view key, const Item& item, ByteBuffer& output) {
   constexpr size_t kMaxFramingBytes = 16 + 3 * kMaxNumberBytes;
   char* cursor = output.reserve_tail(kMaxFramingBytes + key.size() + item.value.size());
-  cursor = write_text(write_text(cursor, "VALUE "), key);
-  cursor = write_number(write_text(cursor, " "), item.client_flags);
-  cursor = write_number(write_text(cursor, " "), static_cast<uint32_t>(item.value.size()));
+  cursor = write_bytes(write_bytes(cursor, "VALUE "), key);
+  cursor = write_number(write_bytes(cursor, " "), item.client_flags);
+  cursor = write_number(write_bytes(cursor, " "), static_cast<uint32_t>(item.value.size()));
   if (request.type == RequestType::kTextGetWithCas) {
-    cursor = write_number(write_text(cursor, " "), item.cas);
+    cursor = write_number(write_bytes(cursor, " "), item.cas);
   }
-  cursor = write_text(write_text(cursor, kLineEnd), item.value);
-  output.commit_tail(write_text(cursor, kLineEnd));
+  cursor = write_bytes(write_bytes(cursor, kLineEnd), item.value);
+  output.commit_tail(write_bytes(cursor, kLineEnd));
 }
 
 std::string_view get_reply_line(const Request& request, const OperationResult& result) {

@@ -34,7 +34,7 @@ inline void skip_spaces(std::string_view& text) {
 // Removes the first token from `text` and returns it. The result is empty if there is none.
 inline std::string_view take_token(std::string_view& text) {
   skip_spaces(text);
-  const std::string_view token(text.data(), std::min(text.find(' '), text.size()));
+  const std::string_view token = text.substr(0, text.find(' '));
   text.remove_prefix(token.size());
   return token;
 }
@@ -46,7 +46,7 @@ inline std::string_view take_short_token(std::string_view& text) {
   while (length < text.size() && text[length] != ' ') {
     ++length;
   }
-  const std::string_view token(text.data(), length);
+  const std::string_view token = text.substr(0, length);
   text.remove_prefix(length);
   return token;
 }
@@ -57,20 +57,15 @@ bool parse_number(std::string_view token, Integer& number) {
   if (token.starts_with('+') && !token.starts_with("+-")) {
     token.remove_prefix(1);
   }
-  const char* end = token.data() + token.size();
-  const auto [parsed_end, error] = std::from_chars(token.data(), end, number);
-  return error == std::errc() && parsed_end == end;
+  const auto [parsed_end, error] = std::from_chars(token.begin(), token.end(), number);
+  return error == std::errc() && parsed_end == token.end();
 }
 
 inline bool parse_value_length(std::string_view token, uint32_t& length) {
   return parse_number(token, length) && length <= std::numeric_limits<int32_t>::max() - kLineEnd.size();
 }
 
-// The write_ functions return the end of what they wrote. The caller has reserved the space.
-inline char* write_text(char* cursor, std::string_view text) {
-  return std::copy(text.begin(), text.end(), cursor);
-}
-
+// Returns the end of what it wrote. The caller has reserved kMaxNumberBytes.
 template <typename Integer>
 char* write_number(char* cursor, Integer number) {
   return std::to_chars(cursor, cursor + kMaxNumberBytes, number).ptr;
@@ -127,7 +122,7 @@ inline std::string_view get_error_line(Status status) {
 
 inline void append_line(ByteBuffer& output, std::string_view line) {
   char* cursor = output.reserve_tail(line.size() + kLineEnd.size());
-  output.commit_tail(write_text(write_text(cursor, line), kLineEnd));
+  output.commit_tail(write_bytes(write_bytes(cursor, line), kLineEnd));
 }
 
 }  // namespace memtide

@@ -50,7 +50,10 @@ class GatedReader final : public PageReader {
   void poll_gate(std::function<void()> on_complete) {
     timer_.expires_after(milliseconds(1));
     timer_.async_wait([this, on_complete = std::move(on_complete)](const boost::system::error_code&) {
-      if (!gate_.is_open) return poll_gate(on_complete);
+      if (!gate_.is_open) {
+        poll_gate(on_complete);
+        return;
+      }
       reader_.deliver_reads();
       on_complete();
     });
