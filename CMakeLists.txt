@@ -7,6 +7,7 @@ include(cmake/dependencies.cmake)
 add_subdirectory(src)
 add_subdirectory(sim)
 add_subdirectory(bench)
+add_subdirectory(packaging)
 
 if(MEMTIDE_BUILD_TESTS)
   enable_testing()

@@ -9,7 +9,7 @@ memtide_add_library(admin
     history.cpp
     metrics.cpp
     reports.cpp
-  DEPENDS memtide_config memtide_http nlohmann_json::nlohmann_json OpenSSL::Crypto prometheus-cpp::core spdlog::spdlog)
+  DEPENDS memtide_config memtide_http nlohmann_json::nlohmann_json OpenSSL::Crypto prometheus-cpp::core)
 target_compile_definitions(memtide_admin PRIVATE MEMTIDE_VERSION="${PROJECT_VERSION}")
 
 find_file(MEMTIDE_CHART_LIBRARY chart.min.js PATHS /usr/share/javascript/chart.js REQUIRED

@@ -1,7 +1,5 @@
 #include "admin/admin_server.h"
 
-#include <spdlog/spdlog.h>
-
 #include <algorithm>
 
 #include "admin/authorization.h"
@@ -11,6 +9,7 @@
 #include "admin/history.h"
 #include "admin/metrics.h"
 #include "admin/reports.h"
+#include "base/log.h"
 #include "base/text.h"
 #include "http/server.h"
 #include "http/target.h"
@@ -100,9 +99,13 @@ class AdminRouter final : public AdminServer {
   HttpResponse handle_command(const HttpRequest& request, const IpAddress& caller, const std::string& path) {
     const Result<> authorized = authorizer_.authorize_command(
         request, caller, backend_.get_config()->node.cluster_keys, Clock::now());
-    if (!authorized) return make_text_response(kHttpForbidden, authorized.error());
+    if (!authorized) {
+      log_event(LogLevel::kWarning, "operator_command_refused", "path={} error={:?}", path,
+                authorized.error());
+      return make_text_response(kHttpForbidden, authorized.error());
+    }
     const Result<std::string> result = execute_command(backend_, path, request.body);
-    if (result) spdlog::info("event=operator_command path={} result={}", path, *result);
+    if (result) log_event(LogLevel::kInfo, "operator_command", "path={} arguments={:?}", path, request.body);
     return make_json_response(result, kHttpBadRequest);
   }
 

@@ -5,7 +5,7 @@
 // Defines `symbol` as the first character of the file at `path`, followed by the rest and a null byte.
 #define MEMTIDE_EMBED_FILE(symbol, path)                                                 \
   asm(".pushsection .rodata\n" #symbol ":\n.incbin \"" path "\"\n.byte 0\n.popsection"); \
-  extern "C" __attribute__((visibility("hidden"))) const char symbol[]
+  extern "C" __attribute__((visibility("hidden"))) const char(symbol)[]
 
 // NOLINTBEGIN(modernize-avoid-c-arrays): only the assembler knows the sizes.
 MEMTIDE_EMBED_FILE(memtide_index_html, MEMTIDE_DASHBOARD_DIRECTORY "/index.html");

@@ -32,7 +32,7 @@ Result<std::string> parse_name(const std::string& text) {
 }
 
 Result<std::string> parse_log_level(const std::string& text) {
-  const std::string level = absl::AsciiStrToLower(text);
+  std::string level = absl::AsciiStrToLower(text);
   if (level == "debug" || level == "info" || level == "warning" || level == "error") return level;
   return make_error(R"(invalid level "{}": expected "debug", "info", "warning" or "error")", text);
 }

@@ -49,7 +49,7 @@ class TableReader {
 
   // Sets `target` to the result of `parse` on the text of the string or number at `key`, if there is one.
   template <typename Target, typename Parser>
-  void read_value(std::string_view key, Target& target, Parser parse) {
+  void read_value(std::string_view key, Target& target, const Parser& parse) {
     if (const toml::node* node = find_node(key)) {
       if (auto value = parse_node(key, *node, parse)) target = std::move(*value);
     }
@@ -57,7 +57,7 @@ class TableReader {
 
   // Appends each element of the array at `key`. A single value counts as an array of one.
   template <typename T, typename Parser>
-  void read_list(std::string_view key, std::vector<T>& target, Parser parse) {
+  void read_list(std::string_view key, std::vector<T>& target, const Parser& parse) {
     for (const toml::node* node : find_elements(key)) {
       if (auto value = parse_node(key, *node, parse)) target.push_back(std::move(*value));
     }

@@ -34,7 +34,7 @@ constexpr int kSignalExitCodeBase = 128;
 // Unlike fork, vfork takes the same time however large the parent is. posix_spawn cannot set
 // PR_SET_PDEATHSIG.
 [[gnu::noinline]] pid_t spawn_child(char* const* arguments, int log_descriptor, pid_t parent_pid) {
-  const pid_t pid = vfork();
+  const pid_t pid = vfork();  // NOLINT(bugprone-unsafe-functions)
   if (pid == 0) execute_child(arguments, log_descriptor, parent_pid);
   return pid;
 }
