@@ -67,7 +67,7 @@ bool TcpPageTransfer::try_write(const RemotePage& page, std::span<const char> im
                                 std::function<void(bool)> on_complete) {
   std::shared_ptr<char[]> buffer = buffers_->try_acquire(page.lender->get_incarnation());
   if (!buffer) return false;
-  std::ranges::copy(image, buffer.get());
+  std::memcpy(buffer.get(), image.data(), image.size());
   const PageOperation request{.epoch = page.epoch,
                               .write_sequence = ++last_write_sequence_,
                               .page = page.page,

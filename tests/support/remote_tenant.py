@@ -39,3 +39,10 @@ class RemoteTenant:
             # This round trip paces the writes, since a cache that outruns its page transfers evicts instead.
             self.server.get_status()
         client.close()
+
+    def store_remote_items(self) -> dict[str, bytes]:
+        """Stores and demotes about half of the tenant's size in items, and returns them."""
+        items = {f"remote:{index}": b"%04d" % index * 1000 for index in range(1000)}
+        assert self.server.connect(self.name).set_many(items) == []
+        self.demote_items()
+        return items

@@ -1,0 +1,1 @@
+memtide_add_test(server SOURCES maintenance_pool_test.cpp DEPENDS memtide_server)

@@ -1,0 +1,139 @@
+"""SIGHUP."""
+
+import signal
+import socket
+
+import pytest
+
+from support.fleet import make_tenant, split_address
+from support.processes import wait_until
+from support.verified_load import VerifiedLoad
+
+ITEMS = {f"key{index}": f"value{index}".encode() for index in range(100)}
+
+
+@pytest.fixture
+def server(fleet):
+    """A server whose tenant "carts" holds ITEMS on an open connection, before and after the test."""
+    server = fleet.add_server("a", make_tenant("carts", "16MiB"), make_tenant("search", "32MiB"))
+    fleet.start()
+    client = server.connect("carts")
+    assert client.set_many(ITEMS) == []
+    yield server
+    assert client.get_many(ITEMS) == ITEMS
+    fleet.wait_until_exact()
+
+
+def get_sizes(server):
+    return {tenant["name"]: tenant["size_pages"] for tenant in server.get_status()["tenants"]}
+
+
+def is_listening(endpoint):
+    with socket.socket() as probe:
+        return probe.connect_ex(endpoint) == 0
+
+
+def wait_for_rejection(server):
+    wait_until(lambda: server.get_status()["last_reload_failed"])
+    return wait_until(lambda: [line for line in server.read_log().splitlines() if "reload_rejected" in line])[-1]
+
+
+def test_adds_and_removes_a_tenant(server):
+    removed_endpoint = server.get_endpoint("search")
+    removed_client = server.connect("search")
+    assert removed_client.set("key", b"value")
+    server.config["tenant"][1] = make_tenant("pricing", "8MiB")
+    server.reload()
+    wait_until(lambda: get_sizes(server) == {"carts": 16, "pricing": 8} and server.get_status()["total_pages"] == 24)
+    wait_until(lambda: is_listening(server.get_endpoint("pricing")) and not is_listening(removed_endpoint))
+    assert server.connect("pricing").set("key", b"value")
+
+
+def test_new_tenant_on_a_removed_tenants_port_starts_empty(server):
+    assert server.connect("search").set("key", b"value")
+    server.get_tenant_config("search")["name"] = "pricing"
+    server.reload()
+    wait_until(lambda: get_sizes(server) == {"carts": 16, "pricing": 32} and not server.get_status()["reloading"])
+    wait_until(lambda: is_listening(server.get_endpoint("pricing")))
+    assert server.connect("pricing").get("key") is None
+
+
+def test_two_tenants_exchange_ports(fleet, server):
+    server.config["tenant"].append(make_tenant("pricing", "8MiB"))
+    server.reload()
+    wait_until(lambda: is_listening(server.get_endpoint("pricing")))
+    for name in ("search", "pricing"):
+        assert server.connect(name).set("owner", name)
+    search, pricing = server.get_tenant_config("search"), server.get_tenant_config("pricing")
+    search["listen"], pricing["listen"] = pricing["listen"], search["listen"]
+    server.reload()
+    wait_until(lambda: server.read_log().count("config_reloaded") == 2)
+    assert [server.connect(name).get("owner") for name in ("search", "pricing")] == [b"search", b"pricing"]
+
+
+def test_resizes_tenants_under_load(server):
+    with VerifiedLoad(server, "search", working_set_mib=24) as load:
+        for size_mib in (8, 96, 12):
+            batch_count = load.get_batch_count()
+            wait_until(lambda: load.get_batch_count() > batch_count + 100)
+            server.get_tenant_config("search").update(size=f"{size_mib}MiB", weight=size_mib)
+            server.reload()
+            wait_until(lambda: get_sizes(server)["search"] == size_mib
+                       and server.get_status()["total_pages"] == 16 + size_mib)
+            assert server.get_tenant_status("search")["weight"] == size_mib
+
+
+def test_invalid_file_is_rejected_until_it_is_corrected(server):
+    server.config_path.write_text(server.config_path.read_text() + "\nsise = 1\n")
+    server.send_signal(signal.SIGHUP)
+    assert "sise" in wait_for_rejection(server)
+    server.reload()
+    wait_until(lambda: not server.get_status()["last_reload_failed"])
+
+
+def test_unusable_port_rejects_the_whole_file(fleet, server):
+    address = fleet.reserve_address()
+    server.get_tenant_config("search")["size"] = "64MiB"
+    server.config["tenant"].append(make_tenant("pricing", "8MiB", listen=address))
+    with socket.create_server(split_address(address)):
+        server.reload()
+        assert f"{address}: Address already in use" in wait_for_rejection(server)
+    assert get_sizes(server) == {"carts": 16, "search": 32}
+
+
+def test_setting_that_needs_a_restart_is_rejected(server):
+    server.config["node"]["worker_threads"] += 1
+    server.reload()
+    assert "worker_threads" in wait_for_rejection(server)
+
+
+def test_growth_beyond_the_index_is_rejected(server):
+    server.get_tenant_config("carts")["size"] = "600MiB"
+    server.reload()
+    assert "can grow to at most" in wait_for_rejection(server)
+
+
+def test_raised_floor_recalls_pages(remote_tenant):
+    remote_tenant.lender.get_tenant_config("archive")["floor"] = "256MiB"
+    remote_tenant.lender.reload()
+    wait_until(lambda: remote_tenant.lender.get_tenant_status("archive")["floor_pages"] == 256)
+    assert remote_tenant.lender.get_tenant_status("archive")["local_pages"] == 256
+    wait_until(lambda: remote_tenant.server.get_tenant_status("shop")["remote_pages"] == 0)
+
+
+@pytest.mark.parametrize("role", ["server", "lender"])
+def test_trading_mode_ends_and_resumes_leases(fleet, remote_tenant, role):
+    server = getattr(remote_tenant, role)
+    for mode in ("local", "fleet"):
+        server.config["trading"]["mode"] = mode
+        server.reload()
+        wait_until(lambda: (remote_tenant.lender.get_status()["lent_pages"] > 0) == (mode == "fleet"))
+        fleet.wait_until_exact()
+
+
+def test_removed_tenant_returns_its_leases(fleet, remote_tenant):
+    remote_tenant.demote_items()
+    remote_tenant.server.config["tenant"] = [make_tenant("other", "8MiB")]
+    remote_tenant.server.reload()
+    wait_until(lambda: remote_tenant.lender.get_status()["lent_pages"] == 0)
+    fleet.wait_until_exact()
