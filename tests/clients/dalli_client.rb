@@ -19,6 +19,6 @@ else
     add: client.add("item:1", "ignored"),
     fetch: client.fetch("absent") { "computed" },
     gat: client.gat("item:2", 100),
-    delete: [client.delete("item:3"), client.delete("item:3")]
+    delete: [client.delete("item:3"), client.get("item:3")]
   )
 end

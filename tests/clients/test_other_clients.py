@@ -50,7 +50,7 @@ def test_dalli(remote_tenant):
     remote_tenant.demote_items()
     assert run_dalli("read", address) == {
         "has_all_items": True, "counter": 42, "cas": 7, "add": False, "fetch": "computed", "gat": {"index": 2},
-        "delete": [True, False]}
+        "delete": [True, None]}
     assert remote_tenant.get_remote_hit_count() >= 180
 
 
