@@ -36,6 +36,7 @@ class StatisticsCollector {
     add_statistic("memtide_local_bytes", to_bytes(usage_.local_pages));
     add_statistic("memtide_remote_bytes", to_bytes(usage_.remote_pages));
     add_counter("memtide_remote_hits", Counter::kRemoteHits);
+    add_counter("memtide_demoted_bytes", Counter::kDemotedBytes);
     add_counter("memtide_remote_read_failures", Counter::kRemoteReadFailures);
     add_statistic("memtide_buffered_bytes", counters_.connections.buffered_bytes);
     add_statistic("memtide_denied_connections", counters_.connections.denied_connections);
