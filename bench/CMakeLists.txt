@@ -31,5 +31,16 @@ memtide_add_library(bench_systems
     systems/server_group.cpp
   DEPENDS memtide_bench_load memtide_bench_optimum memtide_launcher)
 
-add_executable(memtide-bench main.cpp workload_commands.cpp)
-target_link_libraries(memtide-bench PRIVATE memtide_bench_systems CLI11::CLI11)
+memtide_add_library(bench_throughput
+  SOURCES
+    throughput/canned_server.cpp
+    throughput/measurement.cpp
+    throughput/round_client.cpp
+    throughput/round_session.cpp
+    throughput/setup_runner.cpp
+    throughput/suites.cpp
+    throughput/wire_codec.cpp
+  DEPENDS memtide_bench_systems)
+
+add_executable(memtide-bench main.cpp throughput_commands.cpp workload_commands.cpp)
+target_link_libraries(memtide-bench PRIVATE memtide_bench_throughput CLI11::CLI11)

@@ -17,6 +17,7 @@ using CommandTable = std::map<const CLI::App*, Command>;
 inline constexpr const char* kDefaultOutputDirectory = "bench-results";
 
 void add_workload_commands(CLI::App& app, CommandTable& commands);
+void add_throughput_commands(CLI::App& app, CommandTable& commands);
 
 // Adds an option whose text `parse` converts to `target`.
 template <typename Target, typename Parser>

@@ -9,6 +9,7 @@ int main(int argc, char** argv) {
   app.require_subcommand(1);
   memtide::bench::CommandTable commands;
   memtide::bench::add_workload_commands(app, commands);
+  memtide::bench::add_throughput_commands(app, commands);
   try {
     app.parse(argc, argv);
   } catch (const CLI::ParseError& error) {

@@ -1,0 +1,20 @@
+// The roofline of the data path benchmark: a server that stores nothing. It answers get and mg with the
+// value that the Dataset defines for the key, and acknowledges set. It spends one epoll event, one read and
+// one write on a round, which is the least that a server on sockets can.
+#pragma once
+
+#include <cstdint>
+#include <string>
+#include <string_view>
+
+#include "base/result.h"
+
+namespace memtide::bench {
+
+// Appends the replies to the complete requests at the start of `input`, and returns the requests' size.
+size_t answer_requests(std::string_view input, uint32_t value_bytes, std::string& output);
+
+// Serves 127.0.0.1:`port` until the process is killed.
+Result<> run_canned_server(uint16_t port, unsigned thread_count, uint32_t value_bytes);
+
+}  // namespace memtide::bench
