@@ -4,5 +4,7 @@ memtide_add_library(sim
   DEPENDS memtide_market memtide_tracker)
 target_include_directories(memtide_sim PUBLIC ${PROJECT_SOURCE_DIR})
 
+add_subdirectory(scale)
+
 add_executable(memtide-sim faults_command.cpp main.cpp)
-target_link_libraries(memtide-sim PRIVATE memtide_sim CLI11::CLI11 nlohmann_json::nlohmann_json)
+target_link_libraries(memtide-sim PRIVATE memtide_sim memtide_sim_scale CLI11::CLI11 nlohmann_json::nlohmann_json)

@@ -2,11 +2,13 @@
 #include <CLI/CLI.hpp>
 
 #include "sim/faults_command.h"
+#include "sim/scale/market_command.h"
 
 int main(int argc, char** argv) {
   CLI::App app("Deterministic simulations of a memtide fleet", "memtide-sim");
   app.require_subcommand(1);
   memtide::sim::add_faults_command(app);
+  memtide::sim::add_market_command(app);
   CLI11_PARSE(app, argc, argv);
   return 0;
 }

@@ -20,8 +20,6 @@ inline constexpr size_t kMaxControlMessageBytes = 8 * kMiB;
 inline constexpr size_t kMaxGossipBytes = 1350;   // 1,500 less IPv6, UDP and 100 bytes of authentication.
 inline constexpr size_t kMaxIdentityBytes = 560;  // Name, zone and both addresses of a server together.
 
-using TradingScope = TradingMode;
-
 // One incarnation of a server. Addresses are "host:port".
 struct NodeIdentity {
   Incarnation incarnation = 0;
