@@ -163,9 +163,9 @@ void FaultInjector::reload_server(size_t server) {
       *existing = tenant;
     }
   } while (random_.draw_boolean(0.5));
-  settings.scope = random_.draw_boolean(0.8)   ? TradingMode::kFleet
-                   : random_.draw_boolean(0.5) ? TradingMode::kLocal
-                                               : TradingMode::kOff;
+  settings.mode = random_.draw_boolean(0.8)   ? TradingMode::kFleet
+                  : random_.draw_boolean(0.5) ? TradingMode::kLocal
+                                              : TradingMode::kOff;
   fleet_.reload_server(server, std::move(settings));
 }
 

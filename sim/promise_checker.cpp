@@ -61,17 +61,17 @@ void check_settings(const ServerProcess& process, const TrackerSettings& setting
   const std::string& name = status.node.name;
   require_condition(!status.is_reloading && status.tenants.size() == settings.tenants.size(),
                     "{}: the reload is incomplete", name);
-  require_condition(status.lent_pages == 0 || (settings.scope == TradingMode::kFleet && !status.is_draining),
+  require_condition(status.lent_pages == 0 || (settings.mode == TradingMode::kFleet && !status.is_draining),
                     "{}: {} pages are lent despite the mode or a drain", name, status.lent_pages);
   uint32_t total_pages = 0;
   uint32_t cached_pages = 0;
   for (const TenantSnapshot& tenant : status.tenants) {
     const auto expected = std::ranges::find(settings.tenants, tenant.settings.name, &TenantSettings::name);
-    const uint32_t max_remote_pages = settings.scope == TradingMode::kFleet ? expected->max_remote_pages : 0;
+    const uint32_t max_remote_pages = settings.mode == TradingMode::kFleet ? expected->max_remote_pages : 0;
     require_condition(tenant.settings.size_pages == expected->size_pages &&
                           tenant.settings.floor_pages == expected->floor_pages &&
                           tenant.remote_pages <= max_remote_pages &&
-                          (settings.scope != TradingMode::kOff || tenant.local_pages == expected->size_pages),
+                          (settings.mode != TradingMode::kOff || tenant.local_pages == expected->size_pages),
                       "{}: the settings of tenant '{}' are not in force", name, expected->name);
     total_pages += expected->size_pages;
     cached_pages += process.get_tenants().at(tenant.id).cache.get_local_page_count();

@@ -40,7 +40,7 @@ TrackerOptions make_tracker_options(const Config& config, Incarnation incarnatio
 }
 
 TrackerSettings make_tracker_settings(const Config& config) {
-  TrackerSettings settings{.scope = config.trading.mode};
+  TrackerSettings settings{.mode = config.trading.mode};
   for (const HostPort& seed : config.node.seeds) settings.seeds.push_back(to_string(seed));
   for (const TenantConfig& tenant : config.tenants) {
     settings.tenants.push_back({.name = tenant.name,

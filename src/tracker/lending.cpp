@@ -259,7 +259,7 @@ void Lending::shut_down() {
 }
 
 bool Lending::can_lend() const {
-  return pool_.get_scope() == TradingMode::kFleet && !is_draining_ && !is_shut_down_ &&
+  return pool_.get_mode() == TradingMode::kFleet && !is_draining_ && !is_shut_down_ &&
          pool_.get_required_page_count() == 0;
 }
 

@@ -61,7 +61,7 @@ void LocalPool::apply_settings(const TrackerSettings& settings) {
     context_.emit_effect(effect::StopTenant{.tenant = tenant});
     stopping_tenants_.insert(tenants_.extract(tenant));
   }
-  scope_ = settings.scope;
+  mode_ = settings.mode;
   target_page_count_ = 0;
   std::vector<const TenantSettings*> added;
   for (const TenantSettings& tenant : settings.tenants) {
@@ -116,7 +116,7 @@ void LocalPool::start_tenant(const TenantSettings& settings, uint32_t page_count
 
 void LocalPool::apply_floor(const LocalTenant& tenant) {
   const TenantSettings& settings = tenant.settings;
-  const uint32_t floor_pages = scope_ == TradingMode::kOff ? settings.size_pages : settings.floor_pages;
+  const uint32_t floor_pages = mode_ == TradingMode::kOff ? settings.size_pages : settings.floor_pages;
   ledger_.set_floor(tenant.owner, std::max(floor_pages, kMinTenantPages));
 }
 

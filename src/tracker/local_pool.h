@@ -74,7 +74,7 @@ class LocalPool {
   Ledger& get_ledger() { return ledger_; }
   const Ledger& get_ledger() const { return ledger_; }
   OwnerId get_escrow() const { return escrow_; }
-  TradingMode get_scope() const { return scope_; }
+  TradingMode get_mode() const { return mode_; }
   const std::map<TenantId, LocalTenant>& get_tenants() const { return tenants_; }
   // Removed tenants whose caches still exist.
   const std::map<TenantId, LocalTenant>& get_stopping_tenants() const { return stopping_tenants_; }
@@ -97,7 +97,7 @@ class LocalPool {
   TrackerContext& context_;
   Ledger ledger_;
   OwnerId escrow_;
-  TradingMode scope_ = TradingMode::kOff;
+  TradingMode mode_ = TradingMode::kOff;
   uint32_t target_page_count_ = 0;  // The sum of the tenants' sizes.
   TenantId last_tenant_ = kNoTenant;
   std::map<TenantId, LocalTenant> tenants_;

@@ -99,7 +99,7 @@ std::vector<BorrowedLease> Mechanism::get_borrowed_leases() const {
 
 uint32_t Mechanism::transfer_pages(TenantId donor, TenantId receiver, uint32_t page_count,
                                    const TradeReason& reason) {
-  if (pool.get_scope() == TradingMode::kOff || donor == receiver || pool.find_tenant(receiver) == nullptr) {
+  if (pool.get_mode() == TradingMode::kOff || donor == receiver || pool.find_tenant(receiver) == nullptr) {
     return 0;
   }
   page_count = pool.release_pages(donor, page_count, {.tenant = receiver});

@@ -16,7 +16,7 @@ struct Mechanism : Market {
 
   TimePoint get_time() const override { return context.now; }
   const NodeIdentity& get_node() const override { return context.node; }
-  TradingMode get_scope() const override { return pool.get_scope(); }
+  TradingMode get_mode() const override { return pool.get_mode(); }
   bool can_lend() const override { return lending.can_lend(); }
   uint32_t get_member_count() const override { return gossip.get_members().get_member_count(); }
   std::vector<TenantState> get_tenants() const override;

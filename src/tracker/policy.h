@@ -1,5 +1,5 @@
 // The boundary between the tracker's mechanism and its market policy. The policy decides which pages
-// should move. The mechanism moves them and enforces floors, max_remote, the trading scope, zones and
+// should move. The mechanism moves them and enforces floors, max_remote, the trading mode, zones and
 // drains, by reducing or refusing an action. No policy can break a promise.
 //
 // Bids and quotes are serialized Protobuf messages of the policy, opaque to the mechanism.
@@ -109,8 +109,8 @@ class MarketView {
 
   virtual TimePoint get_time() const = 0;
   virtual const NodeIdentity& get_node() const = 0;
-  virtual TradingMode get_scope() const = 0;
-  // False unless the scope is kFleet and there is no drain or shrinking pool.
+  virtual TradingMode get_mode() const = 0;
+  // False unless the mode is kFleet and there is no drain or shrinking pool.
   virtual bool can_lend() const = 0;
   virtual uint32_t get_member_count() const = 0;
   virtual std::vector<TenantState> get_tenants() const = 0;
@@ -146,7 +146,7 @@ class MarketPolicy {
   virtual void on_request_outcome(const RequestOutcome& outcome, TimePoint now) = 0;
 
   // Acts, and returns the latest time of the next call. It is also called on the tick after a report, an
-  // outcome, a notice, a loss of remote pages, a reload or an operator's command, in every scope.
+  // outcome, a notice, a loss of remote pages, a reload or an operator's command, in every mode.
   virtual TimePoint plan_trades(Market& market) = 0;
   // Called only while can_lend() is true.
   virtual RequestAnswer answer_request(const PageRequest& request, const MarketView& view) = 0;

@@ -57,7 +57,7 @@ void append_borrowed_extents(const NodeIdentity& lender, const std::string& tena
 StatusSnapshot Mechanism::make_status_snapshot(TimePoint now) const {
   StatusSnapshot status{
       .node = context.node,
-      .scope = pool.get_scope(),
+      .mode = pool.get_mode(),
       .member_count = get_member_count(),
       .total_pages = pool.get_ledger().get_total_page_count(),
       .lent_pages = lending.get_lent_page_count(),

@@ -50,7 +50,7 @@ struct TrackerCounters {
 // Costs time in proportion to tenants and leases, not pages.
 struct StatusSnapshot {
   NodeIdentity node;
-  TradingMode scope = TradingMode::kFleet;
+  TradingMode mode = TradingMode::kFleet;
   uint32_t member_count = 0;  // Includes this server.
   uint32_t total_pages = 0;
   uint32_t lent_pages = 0;

@@ -65,7 +65,7 @@ Result<> Tracker::configure(const TrackerSettings& settings, TimePoint now) {
   parts.pool.apply_settings(settings);
   parts.gossip.set_seeds(settings.seeds);
   parts.borrowing.release_excess_pages();
-  if (settings.scope != TradingMode::kFleet) {
+  if (settings.mode != TradingMode::kFleet) {
     parts.lending.recall_any_pages(kUnlimitedPages, Duration::zero(), {.text = "reload"});
   }
   parts.end_step_and_plan();
@@ -197,7 +197,7 @@ Result<> Tracker::reserve(std::string_view tenant_name, uint32_t page_count, Dur
   if (tenant == nullptr) {
     return make_error("this server has no tenant named '{}'", tenant_name);
   }
-  if (page_count > 0 && parts_->pool.get_scope() == TradingMode::kOff) {
+  if (page_count > 0 && parts_->pool.get_mode() == TradingMode::kOff) {
     return make_error("tenant '{}' cannot reserve memory while the trading mode is \"off\"", tenant_name);
   }
   parts_->begin_step(now);

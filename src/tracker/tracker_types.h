@@ -40,7 +40,7 @@ struct TenantSettings {
 
 // Everything that a reload can change.
 struct TrackerSettings {
-  TradingMode scope = TradingMode::kFleet;
+  TradingMode mode = TradingMode::kFleet;
   std::vector<std::string> seeds;
   std::vector<TenantSettings> tenants;
 };

@@ -96,7 +96,7 @@ TradeReason explain_purchase(float bid, float ask) {
 TimePoint UtilityMarketPolicy::plan_trades(Market& market) {
   const TimePoint now = market.get_time();
   update_accounts(market);
-  if (market.get_scope() == TradingMode::kOff) return now + kIdlePlanInterval;
+  if (market.get_mode() == TradingMode::kOff) return now + kIdlePlanInterval;
 
   const std::vector<BorrowedLease> leases = market.get_borrowed_leases();
   std::vector<Tenant*> buyers;
@@ -208,7 +208,7 @@ void UtilityMarketPolicy::acquire_pages(Market& market, Tenant& buyer, uint32_t 
                                         std::span<const BorrowedLease> leases) {
   const TenantAccount& account = buyer.account;
   std::vector<LenderCandidate> candidates;
-  if (market.get_scope() == TradingMode::kFleet && account.get_remote_room_pages() > 0) {
+  if (market.get_mode() == TradingMode::kFleet && account.get_remote_room_pages() > 0) {
     candidates = buyer.selector.list_candidates(account.get_state().id, leases, market.get_offers(),
                                                 market.get_time());
   }
