@@ -22,10 +22,11 @@ Lot get_next_lot(const Seller& seller) {
   if (remaining_pages == 0) return {};
   const uint32_t held_pages = seller.held_pages - seller.sold_pages;
   const PriceSchedule::Step step = seller.asks->find_step(held_pages - 1);
-  if (seller.sold_pages < seller.capped_pages && step.price > seller.price_cap) {
+  const float price = step.price * seller.price_factor;
+  if (seller.sold_pages < seller.capped_pages && price > seller.price_cap) {
     return {seller.price_cap, std::min(remaining_pages, seller.capped_pages - seller.sold_pages)};
   }
-  return {step.price, std::min(remaining_pages, held_pages - step.first_page)};
+  return {price, std::min(remaining_pages, held_pages - step.first_page)};
 }
 
 }  // namespace

@@ -17,6 +17,7 @@ struct Seller {
   const PriceSchedule* asks = nullptr;
   uint32_t held_pages = 0;  // Its position in `asks`.
   uint32_t sellable_pages = 0;
+  float price_factor = 1;  // Multiplies `asks`.
   // Its first capped_pages sales cost at most price_cap, whatever it asks.
   uint32_t capped_pages = 0;
   float price_cap = kInfinitePrice;

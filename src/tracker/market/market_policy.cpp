@@ -25,6 +25,8 @@ constexpr double kUrgentFillSeconds = 0.05;
 constexpr Duration kActivePlanInterval = milliseconds(100);
 constexpr Duration kIdlePlanInterval = milliseconds(500);
 constexpr uint32_t kMaxRequestsPerPlan = 4;
+// A borrower gives up its remote pages before its local ones, which are faster and hold its index.
+constexpr float kBorrowerLocalPriceFactor = 1.5F;
 // Limits the traffic of returning remote pages and of exchanging them for local ones.
 constexpr Duration kReturnInterval = milliseconds(250);
 constexpr uint32_t kMaxReturnPages = 64;
@@ -70,7 +72,10 @@ class UtilityMarketPolicy final : public MarketPolicy {
                      std::span<const BorrowedLease> leases);
   // Returns the page count bought.
   uint32_t buy_local_pages(Market& market, const TenantAccount& buyer, uint32_t page_count,
-                           float remote_price);
+                           std::span<const LenderCandidate> candidates);
+  // Caps the prices of `sellers` for a buyer that holds less than its size.
+  void prefer_own_share(std::span<Seller> sellers, float bid,
+                        std::span<const LenderCandidate> candidates) const;
   void request_remote_pages(Market& market, Tenant& buyer, uint32_t page_count,
                             std::span<const LenderCandidate> candidates);
   // Returns worthless remote pages, and those that idle local pages can replace.
@@ -182,12 +187,12 @@ std::vector<Seller> UtilityMarketPolicy::list_sellers(const MarketView& view, Te
   sellers.reserve(tenants_.size() + leases.size());
   for (const auto& [id, tenant] : tenants_) {
     const TenantState& state = tenant.account.get_state();
-    // A borrower gives up its remote pages before it lends its local ones.
-    if (id == buyer || (buyer == kNoTenant && state.remote_pages > 0)) continue;
+    if (id == buyer) continue;
     sellers.push_back({.tenant = id,
                        .asks = &tenant.account.get_valuation().asks,
                        .held_pages = state.local_pages + state.remote_pages,
-                       .sellable_pages = tenant.account.get_sellable_local_pages()});
+                       .sellable_pages = tenant.account.get_sellable_local_pages(),
+                       .price_factor = state.remote_pages > 0 ? kBorrowerLocalPriceFactor : 1});
   }
   if (lease_bids_.size() > 2 * leases.size()) lease_bids_.clear();  // Drops the entries of ended leases.
   for (LentLease& lease : leases) {
@@ -212,12 +217,12 @@ void UtilityMarketPolicy::acquire_pages(Market& market, Tenant& buyer, uint32_t 
     candidates = buyer.selector.list_candidates(account.get_state().id, leases, market.get_offers(),
                                                 market.get_time());
   }
-  page_count -= buy_local_pages(market, account, page_count, find_lowest_price(candidates));
+  page_count -= buy_local_pages(market, account, page_count, candidates);
   request_remote_pages(market, buyer, std::min(page_count, account.get_remote_room_pages()), candidates);
 }
 
 uint32_t UtilityMarketPolicy::buy_local_pages(Market& market, const TenantAccount& buyer, uint32_t page_count,
-                                              float remote_price) {
+                                              std::span<const LenderCandidate> candidates) {
   const TenantState& state = buyer.get_state();
   const float bid = get_next_bid(buyer);
   const uint32_t lent_pages = bid > kIdlePrice ? subtract_saturating(state.settings.size_pages,
@@ -225,22 +230,11 @@ uint32_t UtilityMarketPolicy::buy_local_pages(Market& market, const TenantAccoun
                                                : 0;
   std::vector<Seller> sellers = list_sellers(market, state.id);
   if (lent_pages > 0) {
-    // Its own share comes first. A holder can replace those pages at the remote price, and a reservation
-    // applies only to idle memory.
     page_count = std::min(page_count, lent_pages);
-    for (Seller& seller : sellers) {
-      const bool is_reserved =
-          seller.held_pages > 0 && seller.asks->get_price(seller.held_pages - 1) >= kReservedPrice;
-      if (seller.lease) {
-        seller.capped_pages = lent_pages;
-      } else if (const TenantState& holder = tenants_.at(seller.tenant).account.get_state(); is_reserved) {
-        seller.capped_pages = subtract_saturating(holder.local_pages, holder.settings.size_pages);
-      }
-      seller.price_cap = is_reserved ? std::min(remote_price, kIdlePrice) : remote_price;
-    }
+    prefer_own_share(sellers, bid, candidates);
   }
   const Order order{&buyer.get_valuation().bids, buyer.get_position(), page_count,
-                    remote_price * kPriceTolerance};
+                    find_lowest_price(candidates) * kPriceTolerance};
   if (run_auction(order, sellers) == 0) return 0;
 
   const bool is_starved = lent_pages > 0 && buyer.get_headroom_pages() == 0;
@@ -265,6 +259,29 @@ uint32_t UtilityMarketPolicy::buy_local_pages(Market& market, const TenantAccoun
   }
   update_accounts(market);
   return bought_pages;
+}
+
+void UtilityMarketPolicy::prefer_own_share(std::span<Seller> sellers, float bid,
+                                           std::span<const LenderCandidate> candidates) const {
+  const float remote_price = find_lowest_price(candidates);
+  uint32_t idle_pages = 0;
+  for (const LenderCandidate& candidate : candidates) {
+    if (candidate.price < kIdlePrice) idle_pages += candidate.idle_pages;
+  }
+  for (Seller& seller : sellers) {
+    if (seller.held_pages > 0 && seller.asks->get_price(seller.held_pages - 1) >= kReservedPrice) {
+      // A reservation applies only to idle memory, and so not to the buyer's share.
+      const uint32_t own_pages =
+          seller.lease ? 0 : tenants_.at(seller.tenant).account.get_state().settings.size_pages;
+      seller.capped_pages = subtract_saturating(seller.held_pages, own_pages);
+      seller.price_cap = std::min(remote_price, kIdlePrice);
+    } else if (seller.lease) {
+      // The borrower rather than the buyer goes elsewhere: if it bids less, or if it will find idle pages.
+      seller.capped_pages = std::max(
+          idle_pages / 2, subtract_saturating(seller.held_pages, seller.asks->count_pages_above(bid)));
+      seller.price_cap = remote_price;
+    }
+  }
 }
 
 void UtilityMarketPolicy::request_remote_pages(Market& market, Tenant& buyer, uint32_t page_count,

@@ -8,14 +8,20 @@
 namespace memtide {
 namespace {
 
-constexpr double kFastFillSeconds = 0.05;
-constexpr double kSlowFillSeconds = 2;
+// The fill rate is averaged over at least this time, or less if it jumps, and at least this many items.
+constexpr double kFillSeconds = 0.25;
+constexpr double kJumpFillSeconds = 0.05;
+constexpr double kFillItemCount = 5;
+// A tenant that fills more slowly has almost no misses to save, and acquires nothing.
 constexpr double kMinFillPagesPerSecond = 1.0 / 600;
+constexpr double kMinNewItemsPerGet = 0.001;
 // Pages are acquired ahead of the fill. The minimum covers a recall's notice. A large tenant can afford more,
 // and so sends fewer requests.
 constexpr double kMinLeadSeconds = 0.5;
 constexpr double kMaxLeadSeconds = 4;
 constexpr double kLeadSizeShare = 0.01;
+// On credit, the lead is at most this share of the used pages, so a burst of writes takes few pages.
+constexpr double kMaxCreditLeadShare = 0.0625;
 // Empty pages that the tenant would not fill within this time are idle, whatever its curve says.
 constexpr double kEmptyPageHorizonSeconds = 5;
 
@@ -28,20 +34,21 @@ constexpr double kMinLiveShare = 0.8;
 // Credit covers kCreditFactor times the tenant's size, until the surge has touched kCreditEndFactor times it.
 constexpr double kCreditFactor = 3;
 constexpr double kCreditEndFactor = 4;
-constexpr double kMinNewItemsPerGet = 0.01;
+constexpr double kMinCreditNewItemsPerGet = 0.01;
 // Credit is priced by the tenant's turnover, so a surge can displace slow churn but not another surge.
 constexpr double kCreditPricePerTurnover = 1e-9;
 constexpr float kCreditMargin = 4;
-// The benefit of the doubt covers what a surge will reach within this time, until it has touched
-// kDoubtEndFactor times the tenant's size.
-constexpr double kDoubtHorizonSeconds = 30;
+// A surge gets the benefit of the doubt for its own share if it is too fast to wait for evidence, until it
+// has touched kDoubtEndFactor times the tenant's size.
+constexpr double kMinDoubtTurnoverPerSecond = 1.0 / 120;
 constexpr double kDoubtEndFactor = 1.5;
 // A curve with a shorter window is no proof that pages are idle.
 constexpr double kMinIdleWindowSeconds = 0.5;
 
 constexpr double kMaxHoldSeconds = 3600;
-// Worthless remote pages are returned soon if they cause traffic. Otherwise a second wave may need them.
-constexpr Duration kChurningSurplusDelay = std::chrono::seconds(1);
+// Worthless remote pages are returned soon if they are empty or cause traffic. Otherwise a second wave may
+// need their items.
+constexpr Duration kMinSurplusDelay = std::chrono::seconds(1);
 constexpr Duration kMinQuietSurplusDelay = std::chrono::seconds(30);
 
 uint32_t round_up_pages(double pages) {
@@ -62,10 +69,10 @@ void TenantAccount::apply_report(const TenantReport& report, TimePoint now) {
     const double rate =
         std::clamp(get_written_live_bytes(report) - get_written_live_bytes(report_), 0.0, stored_bytes) /
         seconds;
-    fast_fill_bytes_per_second_ =
-        std::lerp(rate, fast_fill_bytes_per_second_, std::exp(-seconds / kFastFillSeconds));
-    slow_fill_bytes_per_second_ =
-        std::lerp(rate, slow_fill_bytes_per_second_, std::exp(-seconds / kSlowFillSeconds));
+    const double mean_seconds =
+        std::max(rate > 2 * fill_bytes_per_second_ ? kJumpFillSeconds : kFillSeconds,
+                 kFillItemCount * get_item_bytes() / std::max({rate, fill_bytes_per_second_, 1.0}));
+    fill_bytes_per_second_ = std::lerp(rate, fill_bytes_per_second_, std::exp(-seconds / mean_seconds));
   }
   report_ = report;
   report_time_ = now;
@@ -101,7 +108,7 @@ TenantPrices TenantAccount::get_prices() const {
 }
 
 double TenantAccount::get_fill_pages_per_second() const {
-  const double rate = std::max(fast_fill_bytes_per_second_, slow_fill_bytes_per_second_) / page_bytes_;
+  const double rate = fill_bytes_per_second_ / page_bytes_;
   return rate >= kMinFillPagesPerSecond ? rate : 0;
 }
 
@@ -110,7 +117,10 @@ uint32_t TenantAccount::get_headroom_pages() const {
 }
 
 uint32_t TenantAccount::get_demand_pages(uint32_t noticed_pages) const {
-  const uint32_t target_pages = get_target_headroom_pages();
+  uint32_t target_pages = get_target_headroom_pages();
+  if (valuation_.bids.get_price(get_position()) < kIdlePrice) {
+    target_pages = std::min(target_pages, 1 + round_up_pages(get_used_pages() * kMaxCreditLeadShare));
+  }
   uint32_t demand_pages = 0;
   if (target_pages > 0 || noticed_pages > 0) {
     // Used pages include those under notice, and the position does not.
@@ -134,12 +144,18 @@ uint32_t TenantAccount::get_remote_room_pages() const {
 
 uint32_t TenantAccount::get_surplus_remote_pages(TimePoint now) const {
   if (!surplus_start_time_) return 0;
-  const Duration delay = is_filling() && get_headroom_pages() <= get_target_headroom_pages()
-                             ? kChurningSurplusDelay
-                             : std::max(kMinQuietSurplusDelay, *surplus_start_time_ - *borrowing_start_time_);
-  if (now < *surplus_start_time_ + delay) return 0;
-  return std::min(state_.remote_pages,
-                  subtract_saturating(get_held_pages(), valuation_.asks.count_pages_above(0)));
+  const Duration elapsed = now - *surplus_start_time_;
+  if (elapsed < kMinSurplusDelay) return 0;
+  const uint32_t surplus_pages = std::min(
+      state_.remote_pages, subtract_saturating(get_held_pages(), valuation_.asks.count_pages_above(0)));
+  const bool is_churning =
+      is_filling(kMinCreditNewItemsPerGet) && get_headroom_pages() <= get_target_headroom_pages();
+  const bool has_waited =
+      elapsed >= std::max(kMinQuietSurplusDelay, *surplus_start_time_ - *borrowing_start_time_);
+  return is_churning || has_waited
+             ? surplus_pages
+             : std::min(surplus_pages,
+                        subtract_saturating(get_headroom_pages(), get_target_headroom_pages()));
 }
 
 // Pages that are not empty, less the garbage that the cache would compact before evicting.
@@ -154,7 +170,7 @@ uint32_t TenantAccount::get_used_pages() const {
 
 uint32_t TenantAccount::get_target_headroom_pages() const {
   const double fill_rate = get_fill_pages_per_second();
-  if (fill_rate == 0) return 0;
+  if (!is_filling(kMinNewItemsPerGet)) return 0;
   return 1 + round_up_pages(std::clamp(state_.settings.size_pages * kLeadSizeShare,
                                        fill_rate * kMinLeadSeconds, fill_rate * kMaxLeadSeconds));
 }
@@ -164,9 +180,9 @@ double TenantAccount::get_item_bytes() const {
   return static_cast<double>(usage.live_bytes + 1) / static_cast<double>(usage.item_count + 1);
 }
 
-bool TenantAccount::is_filling() const {
+bool TenantAccount::is_filling(double min_new_items_per_get) const {
   const double items_per_second = get_fill_pages_per_second() * page_bytes_ / get_item_bytes();
-  return report_.curve && items_per_second > report_.curve->get_rate * kMinNewItemsPerGet;
+  return report_.curve && items_per_second > report_.curve->get_rate * min_new_items_per_get;
 }
 
 PageCapacity TenantAccount::compute_capacity() const {
@@ -191,7 +207,7 @@ void TenantAccount::update_valuation(const MarketOptions& options, TimePoint now
     const double price_of_one_sample = curve.rate_per_sample * state_.settings.weight / get_held_pages();
     valuation_.asks.raise_prices(get_held_pages(), static_cast<float>(price_of_one_sample));
   }
-  if (options.uses_credit && is_filling()) add_credit(capacity);
+  if (options.uses_credit && is_filling(kMinCreditNewItemsPerGet)) add_credit(capacity);
 
   const uint32_t fillable_pages = get_used_pages() + get_target_headroom_pages() +
                                   round_up_pages(get_fill_pages_per_second() * kEmptyPageHorizonSeconds);
@@ -218,11 +234,11 @@ void TenantAccount::add_credit(const PageCapacity& capacity) {
         std::min<double>(turnover_per_second * kCreditPricePerTurnover, kIdlePrice / kCreditMargin / 2),
         kCreditMargin);
   }
-  if (observed_sizes < kDoubtEndFactor && !has_frontier_evidence(curve)) {
+  if (turnover_per_second > kMinDoubtTurnoverPerSecond && observed_sizes < kDoubtEndFactor &&
+      !has_frontier_evidence(curve)) {
     // The most that its own share could be worth: every new item is read again within it.
     const double price = turnover_per_second * page_bytes_ / get_item_bytes() * state_.settings.weight;
-    const double reached_sizes = observed_sizes + (turnover_per_second * kDoubtHorizonSeconds);
-    raise_prices(round_up_pages(std::min(reached_sizes, 1.0) * size_pages), price, 1);
+    raise_prices(size_pages, price, 1);
   }
 }
 

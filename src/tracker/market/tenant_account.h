@@ -45,8 +45,7 @@ class TenantAccount {
   uint32_t get_used_pages() const;
   uint32_t get_target_headroom_pages() const;
   double get_item_bytes() const;
-  // Whether new items arrive fast enough, relative to gets, that more memory could matter.
-  bool is_filling() const;
+  bool is_filling(double min_new_items_per_get) const;
   PageCapacity compute_capacity() const;
   void update_valuation(const MarketOptions& options, TimePoint now);
   void add_credit(const PageCapacity& capacity);
@@ -57,9 +56,7 @@ class TenantAccount {
   TenantReport report_;
   TimePoint report_time_;
   bool is_valuation_outdated_ = true;
-  // Growth of the live bytes, had nothing been evicted, as a fast and a slow moving average.
-  double fast_fill_bytes_per_second_ = 0;
-  double slow_fill_bytes_per_second_ = 0;
+  double fill_bytes_per_second_ = 0;  // Growth of the live bytes, had nothing been evicted.
 
   std::shared_ptr<const MissCurve> evaluated_curve_;
   Valuation curve_valuation_;  // Of evaluated_curve_.
