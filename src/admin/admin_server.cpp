@@ -104,9 +104,7 @@ class AdminRouter final : public AdminServer {
                 authorized.error());
       return make_text_response(kHttpForbidden, authorized.error());
     }
-    const Result<std::string> result = execute_command(backend_, path, request.body);
-    if (result) log_event(LogLevel::kInfo, "operator_command", "path={} arguments={:?}", path, request.body);
-    return make_json_response(result, kHttpBadRequest);
+    return make_json_response(execute_command(backend_, path, request.body), kHttpBadRequest);
   }
 
   // Contacts only addresses from the member list, and only for the dashboard's two documents.

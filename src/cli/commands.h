@@ -47,7 +47,7 @@ struct TopOptions {
 };
 
 struct DrainOptions {
-  Duration notice = std::chrono::minutes(5);
+  Duration notice = std::chrono::minutes(1);
   bool is_undo = false;
   bool skips_wait = false;
 };

@@ -140,9 +140,9 @@ class CommandLine {
   }
 
   void add_view_commands() {
-    CLI::App& status = add_client_command("status", "Show the fleet's servers and tenants",
-                                          milliseconds(1500), [this] { return run_status(client_, view_); });
-    CLI::App& top = add_client_command("top", "Show the fleet continuously", milliseconds(1500),
+    CLI::App& status = add_client_command("status", "Show the fleet's servers and tenants", seconds(1),
+                                          [this] { return run_status(client_, view_); });
+    CLI::App& top = add_client_command("top", "Show the fleet continuously", seconds(1),
                                        [this] { return run_top(client_, view_, top_); });
     for (CLI::App* command : {&status, &top}) {
       command->add_option("--sort", view_.sort_order, "The order of rows (default: misses)")
@@ -168,7 +168,7 @@ class CommandLine {
         add_control_command("drain", "Stop a server's lending, and let its borrowers move their data",
                             [this] { return run_drain(client_, drain_); });
     add_parsed_option(drain, "--notice", "DURATION", drain_.notice, parse_duration,
-                      "Recall what is still lent after this (default: 5m)");
+                      "Recall what is still lent after this (default: 1m)");
     drain.add_flag("--no-wait", drain_.skips_wait, "Return without following the progress");
     drain.add_flag("--undo", drain_.is_undo, "Let the server lend again")->excludes("--notice");
     CLI::App& reserve = add_control_command("reserve", "Let a tenant hold idle memory ahead of a surge",

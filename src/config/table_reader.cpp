@@ -29,7 +29,7 @@ ptrdiff_t count_key_dots(std::string_view line) {
   return end == std::string_view::npos ? 0 : std::count(line.begin(), line.begin() + end, '.');
 }
 
-// Explains a syntax error, with a hint for the two most common ones.
+// Explains a syntax error, with a hint for the common ones.
 std::string describe_syntax_error(const toml::parse_error& error, const std::vector<std::string>& lines) {
   std::string description(error.description());
   const size_t line_index = error.source().begin.line - 1;
@@ -38,6 +38,10 @@ std::string describe_syntax_error(const toml::parse_error& error, const std::vec
   absl::StripAsciiWhitespace(&line);
   if (line.find("\u201c") != std::string::npos || line.find("\u2018") != std::string::npos) {
     description = "typographic quotes are not TOML; use \"";
+  } else if (line.find("\u00a0") != std::string::npos) {
+    description += "; the line contains a no-break space (U+00A0), which is not TOML whitespace";
+  } else if (line.find('\r') != std::string::npos) {
+    description = "lines must end with LF or CRLF, not with CR alone";
   } else if (line.find('=') != std::string::npos && line.find_first_of("\"'") == std::string::npos &&
              description.find("redefine") == std::string::npos) {
     description += "; names, addresses and values with a unit need quotes";

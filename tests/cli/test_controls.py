@@ -13,9 +13,19 @@ def test_recall_takes_back_every_lent_page(fleet, remote_tenant):
     fleet.wait_until_exact()
 
 
-def test_drain_returns_the_pages_and_can_be_undone(fleet, remote_tenant):
+def test_drain_moves_the_borrower_to_another_lender(fleet, remote_tenant):
+    spare = fleet.add_server("spare", make_tenant("archive", "256MiB"))
+    fleet.start()
+    result = json.loads(remote_tenant.lender.run_command("drain", "--notice", "1h", "--json").stdout)
+    assert result == {"node": "shop-lender", "draining": True, "lent_pages": 0}
+    assert spare.get_status()["lent_pages"] >= 24
+    assert remote_tenant.lender.get_metric("recalled_pages_total") == 0
+
+
+def test_drain_shows_progress_and_can_be_undone(fleet, remote_tenant):
     lender = remote_tenant.lender
-    assert "shop-lender: drained" in lender.run_command("drain").stdout
+    lines = lender.run_command("drain", "--notice", "5s").stdout.splitlines()
+    assert "MiB still lent" in lines[0] and "shop-lender: drained" in lines[-1]
     assert (lender.get_status()["draining"], lender.get_status()["lent_pages"]) == (True, 0)
     assert "draining" in remote_tenant.server.run_command("status").stdout
     lender.run_command("drain", "--undo")

@@ -106,6 +106,8 @@ TEST_F(ConfigTest, ErrorsNameTheFileTheLineAndTheCause) {
            {R"("65MiB")", "65", 16, R"(invalid size "65")"},
            {R"("65MiB")", "65MiB", 16, "need quotes"},
            {R"("65MiB")", "\u201c65MiB\u201d", 16, "typographic quotes"},
+           {"floor =", "floor =\u00a0", 12, "no-break space"},
+           {"\n", "\r", 1, "not with CR alone"},
            {R"(size = "65MiB")", "", 13, R"(lacks the required key "size")"},
            {"floor =", "SIZE =", 12, R"(duplicate key "size": line 11)"},
            {"127.0.0.1:11211", "0.0.0.0:11211", 10, "allow or password_file is required"},

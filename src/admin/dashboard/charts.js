@@ -19,7 +19,7 @@ function makeLine(label, colorName, data, options = {}) {
 // Replaces the contents of the chart on the canvas `id`. An axis has a `format` and Chart.js scale options.
 function drawChart(id, datasets, xAxis, yAxis) {
   const makeScale = ({format, ...options}) =>
-    ({type: 'linear', grid: {color: getColor('line')}, ticks: {callback: format, maxTicksLimit: 6, maxRotation: 0}, ...options});
+    ({type: 'linear', grid: {color: getColor('line')}, ticks: {callback: format, maxTicksLimit: 7, maxRotation: 0, includeBounds: false}, ...options});
   const chart = Chart.getChart(id) ?? new Chart(id, {type: 'line'});
   chart.data.datasets = datasets;
   chart.options = {

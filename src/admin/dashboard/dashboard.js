@@ -10,6 +10,7 @@ const MAX_NAMED_SERVERS = 10;
 const getElement = (id) => document.getElementById(id);
 const sumField = (rows, key) => rows.reduce((sum, row) => sum + row[key], 0);
 const formatOptionalSize = (bytes) => (bytes ? formatSize(bytes) : NO_VALUE);
+const formatOptionalCount = (count) => (count ? formatCount(count) : NO_VALUE);
 
 let fleet = {servers: [], tenants: [], leases: [], unreachable: [], maxTenantBytes: 0};
 let selection = null;  // The tenant that the user chose. Until then, the table's first row is shown.
@@ -75,6 +76,8 @@ const tradeTable = new Table(getElement('trades'), {
     {title: 'From', key: 'from'},
     {title: 'To', key: 'to'},
     {title: 'Memory', key: 'bytes', format: formatSize},
+    {title: 'Gain', key: 'gain', format: formatOptionalCount, help: 'The receiver’s utility per page'},
+    {title: 'Loss', key: 'loss', format: formatOptionalCount, help: 'The giver’s utility per page'},
     {title: 'Reason', key: 'reason'},
   ],
 });
@@ -185,8 +188,6 @@ async function renderSelection() {
       from: formatOwner(trade.from_node, trade.from_tenant),
       to: formatOwner(trade.to_node, trade.to_tenant),
       bytes: trade.page_count * tenant.page_bytes,
-      reason: trade.gain || trade.loss ?
-        `${trade.reason} (gain ${formatCount(trade.gain)}, loss ${formatCount(trade.loss)})` : trade.reason,
     })));
   } catch (error) {
     showProblem(`Cannot read ${formatOwner(tenant.node, tenant.name)}: ${error.message}`);

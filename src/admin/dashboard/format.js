@@ -6,7 +6,7 @@ const SIZE_UNITS = ['B', 'KiB', 'MiB', 'GiB', 'TiB'];
 export const NO_VALUE = '–';
 
 export function formatCount(value) {
-  return compactFormat.format(Math.abs(value) < 0.005 ? 0 : value);
+  return compactFormat.format(Math.round(100 * value) / 100 || 0);
 }
 
 export function formatSize(bytes) {
