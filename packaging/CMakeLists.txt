@@ -2,11 +2,7 @@
 
 include(GNUInstallDirs)
 
-foreach(program memtide memtide-bench memtide-sim)
-  if(TARGET ${program})
-  install(TARGETS ${program} COMPONENT runtime)
-  endif()
-endforeach()
+install(TARGETS memtide memtide-bench memtide-sim COMPONENT runtime)
 
 # The unit holds the program's absolute path, which is known only at installation.
 set(service_file ${CMAKE_CURRENT_BINARY_DIR}/memtide.service)
