@@ -23,9 +23,10 @@ constexpr size_t kBytesPerCostUnit = 256;
 }  // namespace
 
 Connection::Connection(std::unique_ptr<ClientSocket> socket, const SessionContext& context,
-                       std::function<void()> on_resume)
+                       WorkerBuffers& buffers, std::function<void()> on_resume)
     : socket_(std::move(socket)),
       context_(context),
+      buffers_(buffers),
       on_resume_(std::move(on_resume)),
       session_(context, [this] {
         state_ = Session::State::kYielded;
@@ -46,23 +47,23 @@ bool Connection::is_runnable() const {
   return is_sending_ ? is_writable_ : is_readable_ || state_ == Session::State::kYielded;
 }
 
-size_t Connection::run_turn(WorkerBuffers& buffers, TimePoint now, bool is_memory_scarce) {
+size_t Connection::run_turn(TimePoint now, bool is_memory_scarce) {
   if (is_sending_) {
     const size_t pending_bytes = output_.size();
     send_output(output_);
     return kTurnCost + (pending_bytes - output_.size()) / kBytesPerCostUnit;
   }
   const bool was_buffering = !input_.empty();
-  ByteBuffer& input = select_input_buffer(buffers.input);
+  ByteBuffer& input = select_input_buffer();
   if (state_ == Session::State::kNeedsInput && !receive_input(input, is_memory_scarce)) {
-    buffers.input.clear();
+    buffers_.input.clear();
     close();
     return kTurnCost;
   }
-  ByteBuffer& output = buffers.output;
+  ByteBuffer& output = buffers_.output;
   if (!output_.empty()) {
     output.append(output_.get_bytes());
-    output_.release();
+    buffers_.pool.recycle_buffer(output_);
   }
   const size_t input_bytes = input.size();
   const Session::Progress progress =
@@ -77,6 +78,7 @@ size_t Connection::run_turn(WorkerBuffers& buffers, TimePoint now, bool is_memor
     send_output(output);
   }
   if (!output.empty()) {
+    output_ = buffers_.pool.take_buffer(output.size());
     output_.append(output.get_bytes());
     output.clear();
   }
@@ -94,17 +96,17 @@ bool Connection::is_excluded() const {
          (!context_.policy->allows_address(socket_->get_address()) || session_.has_revoked_credential());
 }
 
-ByteBuffer& Connection::select_input_buffer(ByteBuffer& shared_input) {
+ByteBuffer& Connection::select_input_buffer() {
   if (input_.empty()) {
-    return shared_input;
+    return buffers_.input;
   }
   if (state_ != Session::State::kNeedsInput ||
       input_.size() + session_.get_missing_bytes() > kMaxMovedInputBytes) {
     return input_;
   }
-  shared_input.append(input_.get_bytes());
+  buffers_.input.append(input_.get_bytes());
   input_.release();
-  return shared_input;
+  return buffers_.input;
 }
 
 // Returns false at the end of the stream or on an error.
@@ -129,20 +131,20 @@ bool Connection::receive_input(ByteBuffer& input, bool is_memory_scarce) {
 void Connection::retain_input(ByteBuffer& input) {
   if (input.empty()) {
     if (&input == &input_) {
-      input_.release();
+      buffers_.pool.recycle_buffer(input_);
     }
     return;
   }
   // Room for the whole request is reserved now, so that an admitted request can always complete.
   const size_t missing_bytes = state_ == Session::State::kNeedsInput ? session_.get_missing_bytes() : 0;
   const size_t reserved_bytes = input.size() + (missing_bytes > 0 ? missing_bytes + kMinReadBytes : 0);
-  const bool is_oversized =
-      state_ == Session::State::kNeedsInput && input_.capacity() > 2 * (reserved_bytes + kReadBytes);
-  if (&input != &input_ || is_oversized) {
-    ByteBuffer retained;
-    retained.reserve_tail(reserved_bytes);
+  const bool fits =
+      input_.capacity() >= reserved_bytes && input_.capacity() <= 2 * (reserved_bytes + kReadBytes);
+  if (&input != &input_ || (state_ == Session::State::kNeedsInput && !fits)) {
+    ByteBuffer retained = buffers_.pool.take_buffer(reserved_bytes);
     retained.append(input.get_bytes());
     input.clear();
+    buffers_.pool.recycle_buffer(input_);
     input_ = std::move(retained);
   }
 }
@@ -165,7 +167,9 @@ void Connection::send_output(ByteBuffer& output) {
   is_sending_ = !output.empty();
   is_writable_ = !is_sending_;
   if (!is_sending_) {
-    output_.release();
+    if (&output == &output_) {
+      buffers_.pool.recycle_buffer(output_);
+    }
     if (state_ == Session::State::kClosed) {
       close();
     }

@@ -10,21 +10,23 @@
 #include <functional>
 #include <memory>
 
+#include "frontend/buffer_pool.h"
 #include "frontend/client_socket.h"
 #include "frontend/session.h"
 
 namespace memtide {
 
-// Shared by all connections of a worker. Empty between turns.
+// Shared by all connections of a worker.
 struct WorkerBuffers {
-  ByteBuffer input;
+  ByteBuffer input;  // Both are empty between turns.
   ByteBuffer output;
+  BufferPool pool;
 };
 
 class Connection {
  public:
   // `on_resume` is called when remote reads have completed, after which the connection is runnable.
-  Connection(std::unique_ptr<ClientSocket> socket, const SessionContext& context,
+  Connection(std::unique_ptr<ClientSocket> socket, const SessionContext& context, WorkerBuffers& buffers,
              std::function<void()> on_resume);
 
   // Records the epoll `events` of the socket.
@@ -34,7 +36,7 @@ class Connection {
   bool is_runnable() const;
   // Returns the turn's cost, in units of about one small request. With `is_memory_scarce`, it reads little
   // more than the rest of the current request.
-  size_t run_turn(WorkerBuffers& buffers, TimePoint now, bool is_memory_scarce);
+  size_t run_turn(TimePoint now, bool is_memory_scarce);
 
   // Closes the socket. The object must live on while is_awaiting_remote().
   void close();
@@ -50,13 +52,14 @@ class Connection {
   TimePoint get_progress_time() const { return progress_time_; }
 
  private:
-  ByteBuffer& select_input_buffer(ByteBuffer& shared_input);
+  ByteBuffer& select_input_buffer();
   bool receive_input(ByteBuffer& input, bool is_memory_scarce);
   void retain_input(ByteBuffer& input);
   void send_output(ByteBuffer& output);
 
   std::unique_ptr<ClientSocket> socket_;
   const SessionContext& context_;
+  WorkerBuffers& buffers_;
   std::function<void()> on_resume_;
   Session session_;
   Session::State state_ = Session::State::kNeedsInput;

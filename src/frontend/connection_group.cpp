@@ -23,8 +23,9 @@ constexpr size_t kMaxCostPerRound = 2048;
 }  // namespace
 
 ConnectionGroup::Entry::Entry(ConnectionGroup& owner, std::unique_ptr<ClientSocket> socket)
-    : group(owner),
-      connection(std::move(socket), owner.context_, [this] { group.resume_connection(*this); }) {}
+    : group(owner), connection(std::move(socket), owner.context_, owner.worker_.get_buffers(), [this] {
+        group.resume_connection(*this);
+      }) {}
 
 ConnectionGroup::ConnectionGroup(Worker& worker, TenantState& tenant,
                                  std::shared_ptr<const AccessPolicy> policy)
@@ -98,7 +99,7 @@ size_t ConnectionGroup::run_connection(Entry& entry) {
     arm_retry_timer();
     return 1;
   }
-  const size_t cost = connection.run_turn(worker_.get_buffers(), Clock::now(), is_scarce);
+  const size_t cost = connection.run_turn(Clock::now(), is_scarce);
   if (connection.is_awaiting_remote()) {
     worker_.record_suspension();
   }
@@ -177,6 +178,8 @@ void ConnectionGroup::arm_stall_timer() {
     }
     if (context_.get_counters().buffered_bytes.get_value() > 0) {
       arm_stall_timer();
+    } else {
+      worker_.get_buffers().pool.release_buffers();
     }
   });
 }

@@ -10,6 +10,7 @@ SIZE_MIB = 8
 REMOTE_MIB = 24
 FILLER_VALUE = b"f" * 8000
 FILLER_BATCH_COUNT = 32
+FILLER_CONNECTION_COUNT = 4
 
 
 class RemoteTenant:
@@ -32,13 +33,15 @@ class RemoteTenant:
 
     def demote_items(self) -> None:
         """Writes filler until the items stored so far have left local memory for leased pages."""
-        client = self.server.connect(self.name)
-        for _ in range(3 * SIZE_MIB * MIB // (2 * FILLER_BATCH_COUNT * len(FILLER_VALUE))):
+        # Each worker fills a page of its own, which is demoted only once it is full.
+        clients = [self.server.connect(self.name) for _ in range(FILLER_CONNECTION_COUNT)]
+        for index in range(3 * SIZE_MIB * MIB // (2 * FILLER_BATCH_COUNT * len(FILLER_VALUE))):
             batch = {f"filler:{next(self._filler_indexes)}": FILLER_VALUE for _ in range(FILLER_BATCH_COUNT)}
-            assert client.set_many(batch) == []
+            assert clients[index % len(clients)].set_many(batch) == []
             # This round trip paces the writes, since a cache that outruns its page transfers evicts instead.
             self.server.get_status()
-        client.close()
+        for client in clients:
+            client.close()
 
     def store_remote_items(self) -> dict[str, bytes]:
         """Stores and demotes about half of the tenant's size in items, and returns them."""

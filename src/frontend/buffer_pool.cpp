@@ -1,0 +1,49 @@
+#include "frontend/buffer_pool.h"
+
+#include <utility>
+
+#include "base/types.h"
+
+namespace memtide {
+namespace {
+
+constexpr size_t kMinPooledBytes = 64 * kKiB;
+constexpr size_t kMaxTotalBytes = 8 * kMiB;
+
+}  // namespace
+
+ByteBuffer BufferPool::take_buffer(size_t byte_count) {
+  for (size_t index = byte_count >= kMinPooledBytes ? buffers_.size() : 0; index-- > 0;) {
+    const size_t capacity = buffers_[index].capacity();
+    if (capacity >= byte_count && capacity <= byte_count + byte_count / 2) {
+      ByteBuffer buffer = std::move(buffers_[index]);
+      buffers_.erase(buffers_.begin() + index);
+      total_bytes_ -= capacity;
+      return buffer;
+    }
+  }
+  ByteBuffer buffer;
+  buffer.reserve_tail(byte_count);
+  return buffer;
+}
+
+void BufferPool::recycle_buffer(ByteBuffer& buffer) {
+  if (buffer.capacity() < kMinPooledBytes) {
+    buffer.release();
+    return;
+  }
+  buffer.clear();
+  total_bytes_ += buffer.capacity();
+  buffers_.push_back(std::exchange(buffer, {}));
+  while (total_bytes_ > kMaxTotalBytes) {
+    total_bytes_ -= buffers_.front().capacity();
+    buffers_.erase(buffers_.begin());
+  }
+}
+
+void BufferPool::release_buffers() {
+  buffers_.clear();
+  total_bytes_ = 0;
+}
+
+}  // namespace memtide
