@@ -72,11 +72,15 @@ def test_drain_moves_items_and_can_be_undone(fleet, remote_tenant):
     items = remote_tenant.store_remote_items()
     spare = add_lender(fleet, "spare")
     fleet.start()
+    client = borrower.connect("shop")
+    hit_count = len(client.get_many(items))
+    remote_hit_count = remote_tenant.get_remote_hit_count()
+    assert remote_hit_count > 0
 
     lender.run_command("drain")
     assert lender.get_status()["lent_pages"] == 0
-    hits = borrower.connect("shop").get_many(items)
-    assert hits.items() <= items.items() and len(hits) >= 0.9 * len(items)
+    hits = client.get_many(items)
+    assert hits.items() <= items.items() and len(hits) >= hit_count - 0.1 * remote_hit_count
 
     lender.run_command("drain", "--undo")
     spare.run_command("drain")

@@ -10,3 +10,11 @@ memtide_add_test(transport
 memtide_add_fuzzer(handshake SOURCES handshake_fuzzer.cpp DEPENDS memtide_transport)
 memtide_add_fuzzer(datagram SOURCES datagram_fuzzer.cpp DEPENDS memtide_transport)
 memtide_add_fuzzer(page_request SOURCES page_request_fuzzer.cpp DEPENDS memtide_transport)
+
+find_package(benchmark QUIET)
+if(benchmark_FOUND)
+  add_executable(page_io_benchmark EXCLUDE_FROM_ALL page_io_benchmark.cpp test_peer.cpp)
+  target_include_directories(page_io_benchmark PRIVATE ${PROJECT_SOURCE_DIR})
+  target_link_libraries(page_io_benchmark PRIVATE memtide_transport benchmark::benchmark_main)
+  set_target_properties(page_io_benchmark PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${CMAKE_BINARY_DIR}/tests)
+endif()
