@@ -13,3 +13,6 @@ target_link_libraries(memtide-history PRIVATE
   fault_socket history_checker CLI11::CLI11 nlohmann_json::nlohmann_json)
 
 memtide_add_test(history_checker SOURCES history/checker_test.cpp DEPENDS history_checker)
+
+add_executable(memtide-fault-proxy proxy/main.cpp proxy/proxy.cpp)
+target_link_libraries(memtide-fault-proxy PRIVATE fault_socket memtide_transport nlohmann_json::nlohmann_json)

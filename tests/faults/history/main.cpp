@@ -48,6 +48,7 @@ void add_options(CLI::App& app, Options& options) {
   app.add_flag_callback(
       "--cache-aside", [&options] { options.mix = Mix::kCacheAside; },
       "Send uniform gets and set each missed key, instead of racing with every command");
+  app.add_flag("--preload", options.preloads_keys, "Set every key once before the other requests");
   app.add_option("--seed", options.seed, "Seed of the requests");
   app.add_option("--clients", options.client_count, "Connections to each tenant")->check(CLI::Range(1, 64));
   app.add_option("--pipeline", options.pipeline_depth, "Requests in each batch")->check(CLI::Range(1, 256));

@@ -26,6 +26,7 @@ struct Options {
   uint32_t write_percent = 0;
   double rate = 0;
   bool uses_ttls = true;
+  bool preloads_keys = false;
   Duration duration = std::chrono::seconds(10);
   Duration flush_interval{};
   Duration reply_timeout = std::chrono::seconds(30);

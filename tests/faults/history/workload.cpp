@@ -24,7 +24,8 @@ Workload::Workload(const Options& options, TenantHistory& history, uint32_t clie
     : options_(options),
       history_(history),
       random_(hash_integer(client_index, hash_integer(history.get_tenant_index(), options.seed))),
-      command_distribution_(kCommandWeights.begin(), kCommandWeights.end()) {
+      command_distribution_(kCommandWeights.begin(), kCommandWeights.end()),
+ next_preloaded_key_(options.preloads_keys ? client_index : options.key_count) {
   if (client_index == 0 && options.flush_interval > Duration::zero()) {
     next_flush_ = Clock::now() + options.flush_interval;
   }
@@ -33,6 +34,11 @@ Workload::Workload(const Options& options, TenantHistory& history, uint32_t clie
 std::vector<Request> Workload::make_batch() {
   std::vector<Request> batch;
   batch.reserve(missed_keys_.size() + options_.pipeline_depth);
+  for (; next_preloaded_key_ < options_.key_count && batch.size() < options_.pipeline_depth;
+       next_preloaded_key_ += options_.client_count) {
+    batch.push_back(make_request(Command::kSet, next_preloaded_key_));
+  }
+  if (!batch.empty()) return batch;
   for (const uint32_t key_index : missed_keys_) batch.push_back(make_request(Command::kSet, key_index));
   missed_keys_.clear();
   for (uint32_t i = 0; i < options_.pipeline_depth; ++i) {

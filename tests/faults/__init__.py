@@ -1,0 +1,1 @@
+"""Fault tests and measurements on real processes. docs/guarantees.md describes them."""

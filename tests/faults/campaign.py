@@ -1,0 +1,75 @@
+"""Injects random overlapping faults under racing clients until enough operations have been checked."""
+
+import argparse
+import random
+import statistics
+import tempfile
+import time
+from contextlib import ExitStack
+from pathlib import Path
+
+from faults import injections
+from faults.history_run import HistoryRun
+from faults.racing_fleet import RacingFleet
+from support.fleet import Server
+
+# Of the lease term.
+FAULT_DURATIONS = [0.02, 0.1, 0.3, 0.9, 1.1, 1.6]
+
+
+def choose_faults(fleet: RacingFleet, generator: random.Random) -> list[tuple[injections.Injection, Server]]:
+    if generator.random() < 0.04:
+        return [(injections.kill_all_seeds, fleet.seeds[0])]
+    lender_injections = [*injections.SERVER_INJECTIONS, injections.surge_tenant]
+    return [(generator.choice(lender_injections if server in fleet.lenders else injections.SERVER_INJECTIONS), server)
+            for server in generator.sample(fleet.servers, generator.choice([1, 1, 2, 3]))]
+
+
+def run_round(fleet: RacingFleet, generator: random.Random, lease_term_seconds: float) -> float:
+    """Returns the seconds from healing until ownership is exact."""
+    faults = choose_faults(fleet, generator)
+    seconds = generator.choice(FAULT_DURATIONS) * lease_term_seconds
+    print(f"{seconds:4.1f} s of", *(f"{inject.__name__}({server.name})" for inject, server in faults), flush=True)
+    with ExitStack() as stack:
+        for inject, server in faults:
+            stack.enter_context(inject(fleet, server))
+        time.sleep(seconds)
+    recovery_seconds = fleet.measure_recovery()
+    time.sleep(generator.uniform(0, 2))
+    return recovery_seconds
+
+
+def print_summary(fleet: RacingFleet, history: HistoryRun, recovery_seconds: list[float]) -> None:
+    window = history.get_window()
+    print(f"No violation in {window.counts['operations']:,} operations, {len(recovery_seconds)} rounds of faults "
+          f"and {fleet.ledger_checker.snapshot_count:,} ledger snapshots")
+    print(f"Hit ratio {window.get_hit_ratio():.1%}; remote share of hits {window.get_remote_share():.1%}")
+    print(f"Ownership exact after healing: median {statistics.median(recovery_seconds):.2f} s, "
+          f"maximum {max(recovery_seconds):.2f} s")
+    print(dict(window.counts))
+
+
+def run_campaign() -> None:
+    parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.ArgumentDefaultsHelpFormatter)
+    parser.add_argument("--operations", type=int, default=100_000_000, help="operations to record")
+    parser.add_argument("--seed", type=int, default=1, help="seed of the faults and the requests")
+    parser.add_argument("--lease-term", type=float, default=5, help="in seconds")
+    arguments = parser.parse_args()
+    generator = random.Random(arguments.seed)
+    directory = Path(tempfile.mkdtemp(prefix="memtide-campaign-"))
+    print(f"Server logs are in {directory}")
+    recovery_seconds: list[float] = []
+    with RacingFleet(directory, arguments.lease_term) as fleet:
+        fleet.start()
+        with fleet.start_clients(seed=arguments.seed, flush_interval="20s", report_interval="250ms") as history:
+            history.wait_for_count("server_memtide_remote_hits", 10_000)
+            counts = history.get_window().counts
+            while not recovery_seconds or (counts["operations"] < arguments.operations and not counts["violations"]):
+                recovery_seconds.append(run_round(fleet, generator, arguments.lease_term))
+                counts = history.get_window().counts
+                print(f"    exact after {recovery_seconds[-1]:.2f} s; {counts['operations']:,} operations")
+    print_summary(fleet, history, recovery_seconds)
+
+
+if __name__ == "__main__":
+    run_campaign()

@@ -1,0 +1,95 @@
+"""Removes each safety check in turn from a temporary copy of the tree, and requires its tests to fail."""
+
+import argparse
+import os
+import shutil
+import subprocess
+import sys
+import tempfile
+from dataclasses import dataclass
+from pathlib import Path
+
+from support.processes import SOURCE_DIRECTORY
+
+TEST_FAILURE_EXIT_CODE = 1  # Of GoogleTest and of pytest.
+
+
+@dataclass(frozen=True)
+class Mutation:
+    name: str
+    path: str
+    original: str
+    replacement: str
+    # Each must fail: the CMake target of a unit test, or a pytest id below tests/faults.
+    tests: list[str]
+
+
+MUTATIONS = [
+    Mutation("fence", "src/transport/page_fence.cpp",
+             "entry.borrower == capability.borrower && entry.epoch == capability.epoch &&", "",
+             ["transport_test", "test_faults.py::test_delayed_writes_miss_recalled_pages"]),
+    Mutation("checksum", "src/cache/record.h",
+             "checksum != record.compute_checksum(checksum_seed)", "false",
+             ["cache_test", "test_faults.py::test_corrupted_pages_become_misses"]),
+    Mutation("compare-and-swap", "src/cache/segment_cleaner.cpp",
+             "format.get_segment(candidates.get_entry()) != handle_.get_segment().id ||\n"
+             "           format.get_offset(candidates.get_entry()) != pending.offset", "false",
+             ["cache_test", "test_faults.py::test_flush_removes_remote_items"]),
+    Mutation("floor", "src/memory/ledger.cpp",
+             "record.page_count - std::min(record.page_count, record.floor_pages)", "record.page_count",
+             ["ledger_test"]),
+]
+
+
+def copy_tree(destination: Path) -> None:
+    for name in ("CMakeLists.txt", "setup.cfg"):
+        shutil.copy(SOURCE_DIRECTORY / name, destination)
+    for name in ("bench", "cmake", "packaging", "sim", "src", "tests"):
+        shutil.copytree(SOURCE_DIRECTORY / name, destination / name)
+
+
+def run_tests(tree: Path, tests: list[str], job_count: int) -> dict[str, int]:
+    """Builds what `tests` need, and returns their exit codes. The output goes to stderr."""
+    unit_tests = [test for test in tests if "::" not in test]
+    subprocess.run(["cmake", "--build", "build", "--parallel", str(job_count), "--target", "memtide",
+                    "memtide-history", "memtide-fault-proxy", *unit_tests], cwd=tree, stdout=sys.stderr, check=True)
+    environment = os.environ | {"MEMTIDE_BINARY_DIRECTORY": str(tree / "build/bin")}
+    commands = {test: [f"build/tests/{test}", "--gtest_brief=1"] if test in unit_tests
+                else [sys.executable, "-m", "pytest", "-q", f"tests/faults/{test}"] for test in tests}
+    return {test: subprocess.run(command, cwd=tree, env=environment, stdout=sys.stderr).returncode
+            for test, command in commands.items()}
+
+
+def check_mutation(tree: Path, mutation: Mutation, job_count: int) -> bool:
+    path = tree / mutation.path
+    source = path.read_text()
+    if source.count(mutation.original) != 1:
+        sys.exit(f"{mutation.path} must contain {mutation.original!r} exactly once; update MUTATIONS")
+    path.write_text(source.replace(mutation.original, mutation.replacement))
+    exit_codes = run_tests(tree, mutation.tests, job_count)
+    path.write_text(source)
+    # A negative code is a crash of the test, which also detects the mutation.
+    detections = {test: code == TEST_FAILURE_EXIT_CODE or code < 0 for test, code in exit_codes.items()}
+    for test, is_detected in detections.items():
+        print(f"without the {mutation.name}: {test} {'fails' if is_detected else 'DOES NOT FAIL'}", flush=True)
+    return all(detections.values())
+
+
+def check_mutations() -> int:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("--jobs", type=int, default=len(os.sched_getaffinity(0)), help="parallel compilers")
+    arguments = parser.parse_args()
+    with tempfile.TemporaryDirectory(prefix="memtide-mutation-") as directory:
+        tree = Path(directory)
+        copy_tree(tree)
+        subprocess.run(["cmake", "-S", ".", "-B", "build", "-G", "Ninja"], cwd=tree, stdout=sys.stderr, check=True)
+        all_tests = sorted({test for mutation in MUTATIONS for test in mutation.tests})
+        exit_codes = run_tests(tree, all_tests, arguments.jobs)
+        if any(exit_codes.values()):
+            sys.exit(f"tests fail without a mutation: {exit_codes}")
+        print("with every check: all of these tests pass", flush=True)
+        return 0 if all([check_mutation(tree, mutation, arguments.jobs) for mutation in MUTATIONS]) else 1
+
+
+if __name__ == "__main__":
+    sys.exit(check_mutations())

@@ -1,0 +1,160 @@
+#include "tests/faults/proxy/proxy.h"
+
+#include <netinet/in.h>
+#include <sys/socket.h>
+
+#include <algorithm>
+#include <random>
+#include <thread>
+
+#include "tests/faults/history/value_codec.h"
+#include "transport/handshake.h"
+
+namespace memtide::fault_proxy {
+namespace {
+
+constexpr size_t kBufferBytes = 256 * kKiB;
+
+sockaddr_in make_loopback_address(uint16_t port) {
+  return {.sin_family = AF_INET, .sin_port = htons(port), .sin_addr = {htonl(INADDR_LOOPBACK)}};
+}
+
+Result<Socket> bind_loopback(int type, uint16_t port) {
+  Socket result(socket(AF_INET, type, 0));
+  const int enabled = 1;
+  setsockopt(result.get_descriptor(), SOL_SOCKET, SO_REUSEADDR, &enabled, sizeof(enabled));
+  const sockaddr_in address = make_loopback_address(port);
+  if (bind(result.get_descriptor(), reinterpret_cast<const sockaddr*>(&address), sizeof(address)) != 0 ||
+      (type == SOCK_STREAM && listen(result.get_descriptor(), SOMAXCONN) != 0)) {
+    return make_error("cannot listen on port {}: {}", port, describe_errno());
+  }
+  return result;
+}
+
+// Wakes a blocked receive, and makes close send RST.
+void prepare_reset(const Socket& socket) {
+  const linger abortive{.l_onoff = 1, .l_linger = 0};
+  setsockopt(socket.get_descriptor(), SOL_SOCKET, SO_LINGER, &abortive, sizeof(abortive));
+  shutdown(socket.get_descriptor(), SHUT_RD);
+}
+
+// Flips one bit in a value, or in the record header and key before it. Returns the count of changed values.
+uint64_t corrupt_values(std::span<char> bytes, double probability, std::minstd_rand& random) {
+  // A key of memtide-history and a record header together are longer than this.
+  constexpr size_t kPrecedingBytes = 16;
+  const std::string_view text(bytes.data(), bytes.size());
+  uint64_t count = 0;
+  for (size_t offset = text.find(history::kChunkMarker, kPrecedingBytes);
+       offset != std::string_view::npos && offset + history::kMinChunkBytes <= text.size();
+       offset = text.find(history::kChunkMarker, offset + 1)) {
+    if (!std::bernoulli_distribution(probability)(random)) continue;
+    char& byte = bytes[offset - kPrecedingBytes + (random() % (kPrecedingBytes + history::kMinChunkBytes))];
+    byte = static_cast<char>(byte ^ (1 << (random() % 8)));
+    ++count;
+  }
+  return count;
+}
+
+}  // namespace
+
+Result<> Proxy::start_routes(std::vector<Route> routes) {
+  routes_ = std::move(routes);
+  for (const Route& route : routes_) {
+    Result<Socket> socket = bind_loopback(SOCK_DGRAM, route.advertised_port);
+    if (!socket) return tl::unexpected(socket.error());
+    datagram_sockets_.push_back(std::move(*socket));
+  }
+  for (int index = 0; index < std::ssize(routes_); ++index) {
+    Result<Socket> listener = bind_loopback(SOCK_STREAM, routes_[index].advertised_port);
+    if (!listener) return tl::unexpected(listener.error());
+    std::thread(&Proxy::accept_connections, this, std::move(*listener), index).detach();
+    std::thread(&Proxy::forward_datagrams, this, index).detach();
+  }
+  return {};
+}
+
+size_t Proxy::reset_connections(int server_index) {
+  const std::scoped_lock guard(mutex_);
+  size_t count = 0;
+  for (const std::weak_ptr<Connection>& entry : connections_) {
+    const std::shared_ptr<Connection> connection = entry.lock();
+    if (!connection || (connection->server_index != server_index &&
+                        links_.find_server(connection->client_incarnation) != server_index)) {
+      continue;
+    }
+    connection->is_reset = true;
+    prepare_reset(connection->client);
+    prepare_reset(connection->server);
+    ++count;
+  }
+  return count;
+}
+
+void Proxy::accept_connections(const Socket& listener, int server_index) {
+  while (true) {
+    const int descriptor = accept(listener.get_descriptor(), nullptr, nullptr);
+    if (descriptor >= 0)
+      std::thread(&Proxy::serve_connection, this, Socket(descriptor), server_index).detach();
+  }
+}
+
+void Proxy::serve_connection(Socket client, int server_index) {
+  Hello hello{};
+  if (recv(client.get_descriptor(), &hello, sizeof(hello), MSG_PEEK | MSG_WAITALL) != sizeof(hello)) return;
+  client.disable_nagle();
+  Result<Socket> server = Socket::connect_tcp({"127.0.0.1", routes_[server_index].server_port}, {});
+  if (!server) {
+    links_.wait_until_unblocked({server_index, links_.find_server(hello.client_incarnation)});
+    return;
+  }
+  const std::shared_ptr<Connection> connection(
+      new Connection{std::move(client), std::move(*server), hello.client_incarnation, server_index});
+  {
+    const std::scoped_lock guard(mutex_);
+    std::erase_if(connections_, [](const std::weak_ptr<Connection>& entry) { return entry.expired(); });
+    connections_.push_back(connection);
+  }
+  const std::jthread replies([&] { forward_stream(*connection, /*is_toward_server=*/false); });
+  forward_stream(*connection, /*is_toward_server=*/true);
+}
+
+void Proxy::forward_stream(Connection& connection, bool is_toward_server) {
+  const Socket& input = is_toward_server ? connection.client : connection.server;
+  const Socket& output = is_toward_server ? connection.server : connection.client;
+  std::vector<char> buffer(kBufferBytes);
+  std::minstd_rand random(static_cast<uint32_t>(connection.client_incarnation));
+  while (true) {
+    const size_t byte_count = input.receive_some(buffer);
+    Link link{links_.find_server(connection.client_incarnation), connection.server_index};
+    if (!is_toward_server) std::swap(link.source, link.destination);
+    const LinkFault fault = links_.wait_until_unblocked(link);
+    if (connection.is_reset) return;
+    std::this_thread::sleep_for(fault.delay);
+    if (fault.corruption_probability > 0) {
+      corrupted_value_count_ +=
+          corrupt_values({buffer.data(), byte_count}, fault.corruption_probability, random);
+    }
+    if (byte_count == 0 || !output.send_all({buffer.data(), byte_count})) break;
+  }
+  shutdown(output.get_descriptor(), SHUT_RDWR);
+}
+
+// A datagram leaves from its sender's advertised port, so that a reply to its source passes the proxy too.
+void Proxy::forward_datagrams(int server_index) {
+  const sockaddr_in destination = make_loopback_address(routes_[server_index].server_port);
+  std::vector<char> buffer(UINT16_MAX);
+  while (true) {
+    sockaddr_in source{};
+    socklen_t source_bytes = sizeof(source);
+    const ssize_t byte_count =
+        recvfrom(datagram_sockets_[server_index].get_descriptor(), buffer.data(), buffer.size(), 0,
+                 reinterpret_cast<sockaddr*>(&source), &source_bytes);
+    const auto route = std::ranges::find(routes_, ntohs(source.sin_port), &Route::server_port);
+    const auto source_index = static_cast<int>(route - routes_.begin());
+    if (byte_count < 0 || route == routes_.end() || links_.is_blocked({source_index, server_index})) continue;
+    sendto(datagram_sockets_[source_index].get_descriptor(), buffer.data(), static_cast<size_t>(byte_count),
+           0, reinterpret_cast<const sockaddr*>(&destination), sizeof(destination));
+  }
+}
+
+}  // namespace memtide::fault_proxy

@@ -1,0 +1,53 @@
+// Forwards the peer traffic of servers on loopback. Each server advertises its port at the proxy.
+//
+// A connection's source is the incarnation in its Hello, and a datagram's is its source port. The threads are
+// detached, so a Proxy lives until the process exits. Thread-safe.
+#pragma once
+
+#include <atomic>
+#include <memory>
+#include <vector>
+
+#include "tests/faults/proxy/links.h"
+#include "tests/faults/socket.h"
+
+namespace memtide::fault_proxy {
+
+struct Route {
+  uint16_t advertised_port = 0;
+  uint16_t server_port = 0;
+};
+
+class Proxy {
+ public:
+  // A route's index is its server's index.
+  Result<> start_routes(std::vector<Route> routes);
+
+  Links& get_links() { return links_; }
+  uint64_t get_corrupted_value_count() const { return corrupted_value_count_; }
+  // Resets both ends of each connection from or to the server, and returns the connection count.
+  size_t reset_connections(int server_index);
+
+ private:
+  struct Connection {
+    Socket client;
+    Socket server;
+    Incarnation client_incarnation = 0;
+    int server_index = 0;
+    std::atomic<bool> is_reset = false;
+  };
+
+  void accept_connections(const Socket& listener, int server_index);
+  void serve_connection(Socket client, int server_index);
+  void forward_stream(Connection& connection, bool is_toward_server);
+  void forward_datagrams(int server_index);
+
+  std::vector<Route> routes_;
+  std::vector<Socket> datagram_sockets_;
+  Links links_;
+  std::atomic<uint64_t> corrupted_value_count_ = 0;
+  std::mutex mutex_;
+  std::vector<std::weak_ptr<Connection>> connections_;
+};
+
+}  // namespace memtide::fault_proxy

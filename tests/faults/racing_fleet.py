@@ -1,0 +1,26 @@
+"""The fleet and the load that the fault tests and the campaign share."""
+
+from pathlib import Path
+
+from faults.fault_fleet import FaultFleet
+from faults.history_run import HistoryRun
+
+KEY_COUNT = 30_000
+
+
+class RacingFleet(FaultFleet):
+    """Three tenants need about ten times their size, and any two of the three lenders can supply that."""
+
+    def __init__(self, directory: Path, lease_term_seconds: float) -> None:
+        super().__init__(directory, page_bytes=32 * 1024, lease_term=f"{lease_term_seconds}s")
+        self.borrowers = [self.add_proxied_server(*(self.make_tenant(name, 40, 24) for name in names))
+                          for names in (["carts", "search"], ["carts"])]
+        self.lenders = [self.add_proxied_server(self.make_tenant("idle", 900, 100)) for _ in range(3)]
+        self.seeds = self.lenders[:2]
+        self.endpoints = [tenant["listen"] for server in self.borrowers for tenant in server.config["tenant"]]
+
+    def __enter__(self) -> "RacingFleet":
+        return self
+
+    def start_clients(self, **options: object) -> HistoryRun:
+        return HistoryRun(*self.endpoints, keys=KEY_COUNT, **options)

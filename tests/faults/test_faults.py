@@ -1,0 +1,108 @@
+"""Each fault once, under racing clients, with every history and every polled ledger checked."""
+
+import time
+from contextlib import ExitStack
+
+import pytest
+
+from faults import injections
+from faults.fault_fleet import find_busiest_lender
+from faults.racing_fleet import RacingFleet
+from support.processes import wait_until
+
+LEASE_TERM_SECONDS = 1
+WITHIN_TERM = 0.3 * LEASE_TERM_SECONDS
+BEYOND_TERM = 2 * LEASE_TERM_SECONDS
+
+
+@pytest.fixture
+def racing_fleet(tmp_path):
+    with RacingFleet(tmp_path, LEASE_TERM_SECONDS) as fleet:
+        fleet.start()
+        yield fleet
+
+
+@pytest.fixture
+def history(racing_fleet):
+    with racing_fleet.start_clients(preload=True, clients=3) as run:
+        wait_for_remote_majority(run)
+        yield run
+
+
+def wait_for_remote_majority(history):
+    def has_remote_majority():
+        start_time = time.monotonic()
+        history.wait_for_count("server_get_hits", 10_000)
+        return history.get_window(start_time).get_remote_share() > 0.5
+
+    wait_until(has_remote_majority, "most hits to be remote")
+
+
+def check_recovery(fleet, history):
+    fleet.measure_recovery()
+    wait_for_remote_majority(history)
+
+
+@pytest.mark.parametrize("inject, role, seconds", [
+    (injections.kill_server, "lender", BEYOND_TERM),
+    (injections.restart_server, "lender", 0),
+    (injections.restart_server, "borrower", 0),
+    (injections.terminate_server, "lender", 0),
+    (injections.pause_server, "lender", WITHIN_TERM),
+    (injections.pause_server, "lender", BEYOND_TERM),
+    (injections.pause_server, "borrower", BEYOND_TERM),
+    (injections.reset_connections, "lender", WITHIN_TERM),
+    (injections.block_both_ways, "lender", WITHIN_TERM),
+    (injections.block_both_ways, "borrower", BEYOND_TERM),
+    (injections.block_outgoing, "lender", BEYOND_TERM),
+    (injections.block_incoming, "lender", BEYOND_TERM),
+    (injections.delay_below_read_timeout, "lender", WITHIN_TERM),
+    (injections.delay_above_read_timeout, "lender", LEASE_TERM_SECONDS),
+    (injections.recall_pages, "lender", WITHIN_TERM),
+    (injections.drain_server, "lender", WITHIN_TERM),
+    (injections.reserve_memory, "borrower", LEASE_TERM_SECONDS),
+    (injections.reload_tenants, "lender", WITHIN_TERM),
+    (injections.reload_tenants, "borrower", WITHIN_TERM),
+    (injections.surge_tenant, "lender", 0),
+])
+def test_promises_hold(racing_fleet, history, inject, role, seconds):
+    server = find_busiest_lender(racing_fleet.lenders) if role == "lender" else racing_fleet.borrowers[0]
+    with inject(racing_fleet, server):
+        time.sleep(seconds)
+    check_recovery(racing_fleet, history)
+    if role == "lender":
+        assert history.get_window().counts["failed_connections"] == 0
+
+
+def test_corrupted_pages_become_misses(racing_fleet, history):
+    with injections.corrupt_pages(racing_fleet, find_busiest_lender(racing_fleet.lenders)):
+        wait_until(lambda: racing_fleet.proxy.get_corrupted_value_count() > 1000, "1000 corrupted values")
+    check_recovery(racing_fleet, history)
+    assert history.get_window().counts["server_memtide_checksum_failures"] > 0
+
+
+def test_fleet_trades_without_seeds(racing_fleet, history):
+    survivor = racing_fleet.lenders[-1]
+    with injections.kill_all_seeds(racing_fleet, survivor):
+        survivor.run_command("recall")
+        wait_until(lambda: survivor.get_status()["member_count"] == 3, "the seeds to be removed")
+        wait_until(lambda: survivor.get_status()["lent_pages"] > 0, "a new lease")
+    check_recovery(racing_fleet, history)
+
+
+def test_flush_removes_remote_items(racing_fleet):
+    with racing_fleet.start_clients(flush_interval="1s") as history:
+        history.wait_for_count("flushes", 6)
+        history.wait_for_count("server_memtide_remote_hits", 10_000)
+
+
+def test_delayed_writes_miss_recalled_pages(racing_fleet, history):
+    """The proxy delivers page writes after the lender's own tenant has filled the pages that they address."""
+    lender = find_busiest_lender(racing_fleet.lenders)
+    with ExitStack() as surge:
+        with injections.block_incoming(racing_fleet, lender):
+            time.sleep(WITHIN_TERM)
+            lender.run_command("recall")
+            surge.enter_context(injections.surge_tenant(racing_fleet, lender))
+        racing_fleet.measure_recovery()
+    check_recovery(racing_fleet, history)

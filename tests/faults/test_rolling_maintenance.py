@@ -1,0 +1,64 @@
+"""A key rotation, then a drain and a restart of every server, under load."""
+
+from faults.fault_fleet import count_leased_pages
+from faults.history_run import HistoryRun
+from faults.hit_retention import measure_retention
+from faults.racing_fleet import KEY_COUNT, RacingFleet
+from support.processes import wait_until
+
+MIN_KEPT_SHARE = 0.9
+
+
+def configure_keys(server, key_paths):
+    node = server.config["node"]
+    node.pop("secondary_cluster_key_file", None)
+    node.update(zip(["cluster_key_file", "secondary_cluster_key_file"], map(str, key_paths)))
+
+
+def rotate_key(fleet, old_path, new_path):
+    for key_paths in ([old_path, new_path], [new_path, old_path], [new_path]):
+        for server in fleet.servers:
+            reload_count = server.get_metric("reloads_total")
+            configure_keys(server, key_paths)
+            server.reload()
+            wait_until(lambda: server.get_metric("reloads_total") > reload_count, f"the reload of {server.name}")
+            assert not server.get_status()["last_reload_failed"]
+
+
+def drain_and_restart(fleet, server):
+    server.run_command("drain")
+    server.stop()
+    fleet.start_server(server)
+    fleet.measure_recovery()
+
+
+def check_retention(event, retention, page_count):
+    kept_share = retention.get_kept_share(page_count)
+    print(f"{event}: {kept_share:.2%} of the hits of {page_count} pages kept, {retention.extra_misses} extra misses")
+    assert kept_share >= MIN_KEPT_SHARE
+
+
+def test_rolling_maintenance_keeps_values_and_hits(tmp_path):
+    key_paths = [tmp_path / "old.key", tmp_path / "new.key"]
+    for path in key_paths:
+        path.touch(mode=0o600)
+        path.write_text(path.stem * 16)
+    with RacingFleet(tmp_path, lease_term_seconds=5) as fleet:
+        for server in fleet.servers:
+            configure_keys(server, key_paths[:1])
+        fleet.start()
+        reader = fleet.borrowers[-1]
+        with (HistoryRun(*fleet.endpoints[:-1], keys=KEY_COUNT // 2, clients=2, preload=True),
+              HistoryRun(fleet.endpoints[-1], cache_aside=True, keys=KEY_COUNT, clients=2) as reads):
+            with measure_retention(reads, KEY_COUNT, [reader]) as retention:
+                rotate_key(fleet, *key_paths)
+            check_retention("key rotation", retention, reader.get_tenant_status("carts")["remote_pages"])
+            for lender in sorted(fleet.lenders, key=lambda server: -count_leased_pages(server, reader)):
+                with measure_retention(reads, KEY_COUNT, [reader]) as retention:
+                    page_count = count_leased_pages(lender, reader)
+                    drain_and_restart(fleet, lender)
+                if page_count > 0:
+                    check_retention(f"drain of {lender.name}", retention, page_count)
+            for borrower in fleet.borrowers:
+                drain_and_restart(fleet, borrower)
+            reads.wait_for_count("server_memtide_remote_hits", KEY_COUNT)
