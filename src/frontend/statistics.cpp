@@ -38,6 +38,7 @@ class StatisticsCollector {
     add_counter("memtide_remote_hits", Counter::kRemoteHits);
     add_counter("memtide_demoted_bytes", Counter::kDemotedBytes);
     add_counter("memtide_remote_read_failures", Counter::kRemoteReadFailures);
+    add_counter("memtide_checksum_failures", Counter::kChecksumFailures);
     add_statistic("memtide_buffered_bytes", counters_.connections.buffered_bytes);
     add_statistic("memtide_denied_connections", counters_.connections.denied_connections);
     add_statistic("memtide_evicted_connections", counters_.connections.evicted_connections);

@@ -21,7 +21,7 @@ uint64_t KeyChecker::record_invocation(const Operation& operation) {
 
 Result<> KeyChecker::record_completion(uint64_t id, const Operation& operation) {
   if (has_failed_) return {};
-  std::find_if(events_.rbegin(), events_.rend(), [&](const Event& event) {
+  std::ranges::find_if(events_.rbegin(), events_.rend(), [&](const Event& event) {
     return event.id == id;
   })->operation = operation;
   if (operation.reply != Reply::kLost && constrains_history(operation)) {
