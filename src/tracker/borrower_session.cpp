@@ -11,6 +11,11 @@ constexpr int kHeartbeatsPerTerm = 5;
 constexpr int kRetriesPerTerm = 20;  // While the latest heartbeat has no answer.
 constexpr Duration kRequestTimeout = 3s;
 constexpr Duration kUnansweredRequestTimeout = 1s;  // While the lender has not answered at all.
+// If no replacement comes, 1/16 of the noticed pages is vacated, then 1/8 of the rest, and so on. A small
+// share suffices for a tenant at its page limit to borrow again, and a drain need not wait for the notice.
+constexpr Duration kReplacementTimeout = 2s;
+constexpr Duration kReplacementRetryInterval = 500ms;
+constexpr uint32_t kInitialReleaseShift = 4;
 
 std::vector<LeasedPage> list_pages(const BorrowerSession::Holding& holding) {
   std::vector<LeasedPage> pages;
@@ -144,6 +149,10 @@ void BorrowerSession::apply_notice(const wire::Notice& notice) {
   if (holding == holdings_.end()) {
     return;
   }
+  if (holding->second.get_noticed_page_count() == 0) {
+    holding->second.replacement_deadline = context_.now + kReplacementTimeout;
+    holding->second.replacement_timeout_count = 0;
+  }
   holding->second.notice_steps.clear();
   for (const wire::Notice::Step& step : notice.steps()) {
     // The first half of the notice is for finding other pages, and the second for moving the items.
@@ -265,12 +274,34 @@ void BorrowerSession::enforce_deadlines() {
     }
   }
   for (auto& [tenant, holding] : holdings_) {
-    auto& steps = holding.notice_steps;
-    for (; !steps.empty() && context_.now >= steps.front().release_time; steps.erase(steps.begin())) {
-      release_pages(tenant, subtract_saturating(holding.get_retained_page_count(), steps.front().keep_pages),
-                    {.text = "recalled with notice"});
-    }
+    enforce_notice(tenant, holding);
   }
+}
+
+void BorrowerSession::enforce_notice(TenantId tenant, Holding& holding) {
+  auto& steps = holding.notice_steps;
+  for (; !steps.empty() && context_.now >= steps.front().release_time; steps.erase(steps.begin())) {
+    release_pages(tenant, subtract_saturating(holding.get_retained_page_count(), steps.front().keep_pages),
+                  {.text = "recalled with notice"});
+  }
+  if (holding.get_noticed_page_count() > 0 && context_.now >= holding.replacement_deadline) {
+    const uint32_t shift = subtract_saturating(kInitialReleaseShift, holding.replacement_timeout_count++);
+    release_pages(tenant, std::max(holding.get_noticed_page_count() >> shift, 1U),
+                  {.text = "recalled with notice, and no replacement found"});
+    holding.replacement_deadline = context_.now + kReplacementRetryInterval;
+  }
+}
+
+uint32_t BorrowerSession::replace_noticed_pages(TenantId tenant, uint32_t page_count) {
+  const auto entry = holdings_.find(tenant);
+  if (entry == holdings_.end() || page_count == 0) {
+    return 0;
+  }
+  Holding& holding = entry->second;
+  holding.replacement_deadline = context_.now + kReplacementTimeout;
+  holding.replacement_timeout_count = 0;
+  return release_pages(tenant, std::min(page_count, holding.get_noticed_page_count()),
+                       {.text = "recalled with notice, and replaced"});
 }
 
 TimePoint BorrowerSession::get_next_deadline() const {
@@ -281,6 +312,9 @@ TimePoint BorrowerSession::get_next_deadline() const {
   for (const auto& [tenant, holding] : holdings_) {
     if (!holding.notice_steps.empty()) {
       deadline = std::min(deadline, holding.notice_steps.front().release_time);
+    }
+    if (holding.get_noticed_page_count() > 0) {
+      deadline = std::min(deadline, holding.replacement_deadline);
     }
   }
   return deadline;

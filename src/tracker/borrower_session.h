@@ -40,6 +40,9 @@ class BorrowerSession {
     absl::btree_map<PageIndex, Epoch> pages;
     uint32_t releasing_pages = 0;
     std::vector<NoticeStep> notice_steps;
+    // Without a replacement by this time, a share of the noticed pages is vacated anyway.
+    TimePoint replacement_deadline;
+    uint32_t replacement_timeout_count = 0;  // Since the latest replacement.
     TimePoint last_grant_time;
   };
   struct OpenRequest {
@@ -58,6 +61,8 @@ class BorrowerSession {
   void request_pages(TenantId tenant, uint32_t page_count, std::string bid, const TradeReason& reason);
   // Tells the tenant's cache to vacate up to `page_count` pages. Returns the count.
   uint32_t release_pages(TenantId tenant, uint32_t page_count, const TradeReason& reason);
+  // Vacates up to `page_count` of the pages under notice, since the tenant has gained others.
+  uint32_t replace_noticed_pages(TenantId tenant, uint32_t page_count);
   void on_pages_released(TenantId tenant, std::span<const LeasedPage> pages);
   // Drops and returns all pages of `tenant`, and discards its request.
   void remove_tenant(TenantId tenant);
@@ -84,6 +89,7 @@ class BorrowerSession {
   void apply_change(const wire::Change& change);
   void apply_grant(const wire::Grant& grant);
   void apply_notice(const wire::Notice& notice);
+  void enforce_notice(TenantId tenant, Holding& holding);
   // Removes those of `pages` that the tenant holds with the same epoch, and returns them.
   std::vector<LeasedPage> remove_pages(TenantId tenant, std::span<const LeasedPage> pages);
   std::vector<LeasedPage> drop_pages(TenantId tenant, std::span<const LeasedPage> pages,

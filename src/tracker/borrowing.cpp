@@ -103,11 +103,7 @@ uint32_t Borrowing::release_pages(TenantId tenant, Incarnation lender, uint32_t 
 
 void Borrowing::replace_noticed_pages(TenantId tenant, uint32_t page_count) {
   for (auto& [lender, session] : sessions_) {
-    if (const auto holding = session.get_holdings().find(tenant); holding != session.get_holdings().end()) {
-      page_count -=
-          session.release_pages(tenant, std::min(page_count, holding->second.get_noticed_page_count()),
-                                {.text = "recalled with notice, and replaced"});
-    }
+    page_count -= session.replace_noticed_pages(tenant, page_count);
   }
 }
 

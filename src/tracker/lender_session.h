@@ -61,6 +61,7 @@ class LenderSession {
   void send_close();
 
   uint64_t get_id() const { return id_; }
+  const std::string& get_borrower_address() const { return borrower_address_; }
   const std::string& get_borrower_name() const { return borrower_name_; }
   const std::map<TenantId, Lease>& get_leases() const { return leases_; }
   uint32_t get_page_count() const;

@@ -10,11 +10,7 @@ Mechanism::Mechanism(const TrackerOptions& options, std::unique_ptr<MarketPolicy
               .random = std::mt19937_64(options.random_seed)},
       policy(std::move(market_policy)),
       pool(context, options.max_page_count),
-      lending(context, pool,
-              [this](const PageRequest& request) {
-                is_supply_stale = true;
-                return policy->answer_request(request, *this);
-              }),
+      lending(context, pool, [this](const PageRequest& request) { return answer_request(request); }),
       borrowing(
           context, pool,
           {.get_bid =
@@ -25,6 +21,17 @@ Mechanism::Mechanism(const TrackerOptions& options, std::unique_ptr<MarketPolicy
            .report_outcome =
                [this](const RequestOutcome& outcome) { policy->on_request_outcome(outcome, context.now); }}),
       gossip(context) {}
+
+RequestAnswer Mechanism::answer_request(const PageRequest& request) {
+  // A delayed request of a dead server would leave its pages unused for a whole term.
+  const Incarnation borrower = request.lease.borrower;
+  if (gossip.get_members().has_departed(lending.get_sessions().at(borrower).get_borrower_address(),
+                                        borrower)) {
+    return {};
+  }
+  is_supply_stale = true;
+  return policy->answer_request(request, *this);
+}
 
 std::vector<TenantState> Mechanism::get_tenants() const {
   std::vector<TenantState> states;

@@ -33,6 +33,7 @@ struct Mechanism : Market {
   uint32_t return_pages(TenantId tenant, Incarnation lender, uint32_t page_count,
                         const TradeReason& reason) override;
 
+  RequestAnswer answer_request(const PageRequest& request);
   // The scans behind Tracker::get_status and Tracker::get_ledger.
   StatusSnapshot make_status_snapshot(TimePoint now) const;
   LedgerSnapshot make_ledger_snapshot(TimePoint now) const;

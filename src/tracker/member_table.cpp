@@ -104,6 +104,8 @@ void MemberTable::store_record(Record& record, Record value) {
   value.hash =
       hash_integer(value.node.incarnation, (value.version * wire::Member::State_ARRAYSIZE) + value.state);
   value.change_time = context_.now;
+  value.previous_incarnation = value.node.incarnation == record.node.incarnation ? record.previous_incarnation
+                                                                                 : record.node.incarnation;
   bucket_digests_.at(get_bucket_index(value.node.peer_address)) +=
       (value.is_alive() ? value.hash : 0) - (record.is_alive() ? record.hash : 0);
   set_membership(record, false);
@@ -138,6 +140,16 @@ void MemberTable::expire_suspects() {
 const MemberTable::Record* MemberTable::find_member(Incarnation incarnation) const {
   const auto entry = members_by_incarnation_.find(incarnation);
   return entry == members_by_incarnation_.end() || entry->second == &get_self() ? nullptr : entry->second;
+}
+
+bool MemberTable::has_departed(const std::string& address, Incarnation incarnation) const {
+  const auto entry = records_by_address_.find(address);
+  if (entry == records_by_address_.end()) {
+    return false;
+  }
+  const Record& record = *entry->second;
+  return record.node.incarnation == incarnation ? !record.is_alive()
+                                                : record.previous_incarnation == incarnation;
 }
 
 const MemberTable::Record* MemberTable::draw_record(

@@ -33,6 +33,7 @@ class MemberTable {
     uint32_t hash = 0;
     bool is_member = false;  // Alive, or down for so short a time that it may still refute that.
     TimePoint change_time;
+    Incarnation previous_incarnation = 0;  // The one that `node` has replaced.
   };
 
   explicit MemberTable(TrackerContext& context);
@@ -47,6 +48,8 @@ class MemberTable {
   const std::deque<Record>& get_records() const { return records_; }
   // Null unless `incarnation` is another current member.
   const Record* find_member(Incarnation incarnation) const;
+  // True if `incarnation` is reported down, has left, or has been replaced at `address`.
+  bool has_departed(const std::string& address, Incarnation incarnation) const;
   // A random record other than this server's that satisfies `predicate`, or null.
   const Record* draw_record(const std::function<bool(const Record&)>& predicate) const;
   uint32_t get_member_count() const { return member_count_; }

@@ -6,7 +6,7 @@ namespace memtide {
 namespace {
 
 constexpr size_t kMaxOffers = 32;
-constexpr size_t kReservedIdleOffers = 24;
+constexpr ptrdiff_t kMaxIdleOffers = 24;
 constexpr Duration kMaxOfferAge = std::chrono::seconds(15);
 
 bool has_pages(const Supply& supply) { return supply.lendable_pages > 0 || supply.idle_pages > 0; }
@@ -18,26 +18,33 @@ void OfferCache::merge_offers(const wire::Probe& probe) {
     const Offer offer{.lender = encoded.lender(),
                       .supply = decode_supply(encoded.supply()),
                       .time = context_.now - std::chrono::milliseconds(encoded.age_ms())};
-    const auto known = std::ranges::find(offers_, offer.lender, &Offer::lender);
-    if (known != offers_.end() && offer.time >= known->time) {
-      *known = offer;
-    } else if (known == offers_.end() && has_pages(offer.supply)) {
-      offers_.push_back(offer);
+    auto known = std::ranges::find(offers_, offer.lender, &Offer::lender);
+    if (known == offers_.end()) {
+      if (!has_pages(offer.supply)) {
+        continue;
+      }
+      known = offers_.insert(known, {offer, TimePoint::min()});
+    }
+    if (offer.supply.idle_pages > 0) {
+      known->idle_expiry = std::max(known->idle_expiry, offer.time + kMaxOfferAge);
+    }
+    if (offer.time > known->time) {
+      *known = {offer, known->idle_expiry};
     }
   }
+  trim_entries();
+}
+
+void OfferCache::trim_entries() {
+  std::erase_if(offers_, [&](const Offer& offer) { return !is_current(offer); });
   std::ranges::stable_sort(offers_, std::greater(), &Offer::time);
-  std::vector<Offer> reserved;
-  std::vector<Offer> others;
-  for (const Offer& offer : offers_) {
-    if (is_current(offer)) {
-      (offer.supply.idle_pages > 0 && reserved.size() < kReservedIdleOffers ? reserved : others)
-          .push_back(offer);
-    }
-  }
-  others.resize(std::min(others.size(), kMaxOffers - reserved.size()));
-  offers_.clear();
-  std::ranges::merge(reserved, others, std::back_inserter(offers_), std::greater(), &Offer::time,
-                     &Offer::time);
+  const auto is_idle = [](const Offer& offer) { return offer.supply.idle_pages > 0; };
+  const auto is_withdrawal = [&](const Entry& entry) { return context_.now < entry.idle_expiry; };
+  const auto others = std::ranges::stable_partition(offers_, is_idle).begin();
+  const auto kept_others =
+      offers_.erase(offers_.begin() + std::min(others - offers_.begin(), kMaxIdleOffers), others);
+  std::stable_partition(kept_others, offers_.end(), is_withdrawal);
+  offers_.resize(std::min(offers_.size(), kMaxOffers));
 }
 
 void OfferCache::refresh_offer(Incarnation lender, const Supply& supply) {

@@ -54,7 +54,7 @@ struct BorrowedLease {
   Incarnation lender = 0;
   uint32_t page_count = 0;  // Without those that it is vacating or that are under notice.
   // The lender recalls these. The mechanism vacates one for each page that the tenant gains elsewhere, and
-  // the rest when half of the notice has passed.
+  // the rest when half of the notice has passed, or gradually after 2 s with no gain.
   uint32_t noticed_pages = 0;
   TimePoint last_grant_time;
   Supply lender_supply;  // From the latest renewal.

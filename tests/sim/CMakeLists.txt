@@ -1,0 +1,1 @@
+memtide_add_test(fault_scenario SOURCES fault_scenario_test.cpp DEPENDS memtide_sim)

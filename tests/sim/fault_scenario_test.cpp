@@ -1,0 +1,38 @@
+#include "sim/fault_scenario.h"
+
+#include <gtest/gtest.h>
+
+namespace memtide::sim {
+namespace {
+
+class FaultScenarioTest : public testing::TestWithParam<PolicyKind> {};
+
+TEST_P(FaultScenarioTest, PromisesHoldForFixedSeeds) {
+  std::map<std::string, uint64_t> event_counts;
+  for (uint64_t seed = 1; seed <= 40; ++seed) {
+    const ScenarioResult result = run_fault_scenario({.seed = seed, .policy = GetParam()});
+    EXPECT_EQ(result.violation, std::nullopt) << "seed " << seed;
+    for (const auto& [name, count] : result.event_counts) {
+      event_counts[name] += count;
+    }
+  }
+  for (const auto& [name, count] : event_counts) {
+    EXPECT_GT(count, 0) << name;
+  }
+}
+
+TEST_P(FaultScenarioTest, SeedReproducesTheRun) {
+  const auto get_digest = [](uint64_t seed) {
+    return run_fault_scenario({.seed = seed, .policy = GetParam()}).message_digest;
+  };
+  EXPECT_EQ(get_digest(7), get_digest(7));
+  EXPECT_NE(get_digest(7), get_digest(8));
+}
+
+INSTANTIATE_TEST_SUITE_P(Policies, FaultScenarioTest,
+                         testing::Values(PolicyKind::kProduction, PolicyKind::kRandom), [](const auto& test) {
+                           return test.param == PolicyKind::kRandom ? "Random" : "Production";
+                         });
+
+}  // namespace
+}  // namespace memtide::sim
