@@ -12,11 +12,20 @@ namespace {
 // An item that keeps moving between remote pages is unreadable after this many round trips.
 constexpr uint32_t kMaxReadRounds = 3;
 
+constexpr size_t kPrefetchGroupSize = 32;
 constexpr uint32_t kMaxPrefetchBytes = 5 * kCacheLineBytes;
 
 // One in this many repeated hits on a remote item moves it home. Promotion leaves garbage in
 // a leased page, so only items that are read very often should get it.
 constexpr uint32_t kHitsPerPromotion = 128;
+
+// A get that changes nothing if it finds an item that is not stale.
+bool is_plain_get(const Operation& operation) {
+  const OperationOptions* options = operation.options;
+  return operation.opcode == Opcode::kGet &&
+         (options == nullptr ||
+          !(options->new_expiry || options->recache_below_ttl || options->skips_access_update));
+}
 
 bool returns_value(const Operation& operation) {
   return operation.opcode == Opcode::kGet || operation.opcode == Opcode::kTouch ||
@@ -48,6 +57,7 @@ CacheAccess::CacheAccess(Cache& cache, uint32_t worker_index, RemoteItems& remot
       unix_now_(unix_now) {
   parts_.apply_due_flush(unix_now);
   storage_.epochs.enter_section(worker_index);
+  layout_version_ = storage_.index.get_layout_version();
 }
 
 CacheAccess::~CacheAccess() {
@@ -58,37 +68,50 @@ CacheAccess::~CacheAccess() {
 }
 
 void CacheAccess::prepare(std::span<Operation> operations) {
+  for (size_t first = 0; first < operations.size(); first += kPrefetchGroupSize) {
+    prefetch_group(operations.subspan(first, std::min(kPrefetchGroupSize, operations.size() - first)));
+  }
+}
+
+// Two loops, so that the cache misses of each overlap: first the buckets, then the records.
+void CacheAccess::prefetch_group(std::span<Operation> operations) {
   Index& index = storage_.index;
-  for (Operation& operation : operations) {
+  std::array<BucketPair, kPrefetchGroupSize> buckets;  // NOLINT(*-member-init): set before use.
+  for (size_t position = 0; position < operations.size(); ++position) {
+    Operation& operation = operations[position];
     if (operation.opcode == Opcode::kNone) continue;
     operation.hash = storage_.hash_key(operation.key);
-    index.prefetch(operation.hash);
+    buckets[position] = index.prefetch(operation.hash);
     if (operation.opcode != Opcode::kGet) __builtin_prefetch(&index.get_lock(operation.hash), 1);
   }
-  if (operations.size() == 1) return;
   const IndexFormat& format = storage_.format;
-  for (const Operation& operation : operations) {
+  for (size_t position = 0; position < operations.size(); ++position) {
+    Operation& operation = operations[position];
+    operation.likely_slot = nullptr;
     if (operation.opcode == Opcode::kNone) continue;
-    Candidates candidates = index.find(operation.hash);
+    Candidates candidates = index.find(operation.hash, buckets[position]);
     if (!candidates.find_next()) continue;
     const IndexEntry entry = candidates.get_entry();
-    const char* page = storage_.segments.get_address(format.get_segment(entry));
-    if (page == nullptr) continue;
+    const SegmentId segment = format.get_segment(entry);
+    const char* page = storage_.segments.get_address(segment);
+    if (page == nullptr) {
+      __builtin_prefetch(&storage_.segments.get_segment(segment));
+      continue;
+    }
+    operation.likely_slot = &candidates.get_slot();
     const uint32_t bytes = operation.opcode == Opcode::kSet
                                ? kCacheLineBytes
                                : std::min(IndexFormat::get_size_bound(entry), kMaxPrefetchBytes);
-    const uint32_t start = format.get_offset(entry);
-    const uint32_t end = std::min(start + bytes, storage_.page_bytes);
-    for (uint32_t line = start & -kCacheLineBytes; line < end; line += kCacheLineBytes) {
-      __builtin_prefetch(page + line);
+    const uintptr_t start = reinterpret_cast<uintptr_t>(page) + format.get_offset(entry);
+    for (uintptr_t line = start & -kCacheLineBytes; line < start + bytes; line += kCacheLineBytes) {
+      __builtin_prefetch(reinterpret_cast<const void*>(line));  // NOLINT(performance-no-int-to-ptr)
     }
   }
 }
 
 OperationResult CacheAccess::execute(const Operation& operation) {
-  OperationResult result = operation.opcode == Opcode::kGet && operation.options == nullptr
-                               ? execute_plain_get(operation)
-                               : execute_command(operation);
+  OperationResult result;
+  if (!is_plain_get(operation) || !try_local_hit(operation, result)) result = execute_command(operation);
   if (result.status != Status::kNeedsRemoteRead) remote_items_.reset_round_count();
   return result;
 }
@@ -193,7 +216,8 @@ inline void CacheAccess::record_key_event(const Operation& operation, KeyEvent::
 }
 
 // Marks the hit in the entry. Only the first hit in each phase of a pass writes.
-inline void CacheAccess::record_hit(const Operation& operation, const Lookup& lookup, const Item& item) {
+[[gnu::always_inline]] inline void CacheAccess::record_hit(const Operation& operation, const Lookup& lookup,
+                                                           const Item& item) {
   record_key_event(operation, KeyEvent::Kind::kHit, &item);
   if (lookup.is_remote) state_.count(Counter::kRemoteHits);
   IndexEntry entry = lookup.entry;
@@ -215,22 +239,24 @@ void CacheAccess::promote(const Operation& operation, const Lookup& lookup, cons
     state_.count(Counter::kPromotedItems);
 }
 
-inline OperationResult CacheAccess::execute_plain_get(const Operation& operation) {
-  OperationResult result;
-  const Lookup lookup = find_item_unlocked(operation, result.item);
-  if (lookup.is_found()) {
-    result.status = Status::kOk;
-    result.was_accessed = IndexFormat::get_pattern(lookup.entry) != 0;
-    state_.count(Counter::kGetHits);
-    record_hit(operation, lookup, result.item);
-  } else if (lookup.state == Lookup::State::kNeedsRead) {
-    result.status = Status::kNeedsRemoteRead;
-  } else {
-    state_.count(Counter::kGetMisses);
-    if (lookup.state == Lookup::State::kExpired) state_.count(Counter::kGetExpired);
-    record_key_event(operation, KeyEvent::Kind::kMiss, nullptr);
-  }
-  return result;
+// The common case, without the general path's branches and copies. Returns false to leave it to that path.
+[[gnu::always_inline]] inline bool CacheAccess::try_local_hit(const Operation& operation,
+                                                              OperationResult& result) {
+  const IndexFormat& format = storage_.format;
+  if (operation.likely_slot == nullptr || storage_.index.get_layout_version() != layout_version_)
+    return false;
+  const IndexEntry entry = *operation.likely_slot;
+  if (entry == 0) return false;
+  const char* page = storage_.segments.get_address(format.get_segment(entry));
+  if (page == nullptr) return false;
+  Item& item = result.item;
+  Record(page + format.get_offset(entry)).decode(item);
+  if (item.key != operation.key || item.is_stale || item.is_expired(unix_now_)) return false;
+  result.status = Status::kOk;
+  result.was_accessed = IndexFormat::get_pattern(entry) != 0;
+  state_.count(Counter::kGetHits);
+  record_hit(operation, {.slot = operation.likely_slot, .entry = entry}, item);
+  return true;
 }
 
 OperationResult CacheAccess::execute_command(const Operation& operation) {
@@ -262,7 +288,7 @@ OperationResult CacheAccess::execute_command(const Operation& operation) {
       status = write_item(operation, lookup, limits, decision);
     } else if (decision.action == Decision::Action::kRemove || !lookup.is_found()) {
       // A value that this operation could not see must not return later.
-      remove_entries(operation, lookup, nullptr);
+      remove_entries(operation, lookup);
     }
     guard.unlock();
     if (status == WriteStatus::kDone) return finish_command(operation, lookup, decision);
@@ -320,7 +346,7 @@ CacheAccess::WriteStatus CacheAccess::write_item(const Operation& operation, con
   Index& index = storage_.index;
   IndexSlot* slot = lookup.slot;
   if (slot == nullptr) {
-    if (lookup.state == Lookup::State::kUnreadable) remove_entries(operation, lookup, nullptr);
+    remove_entries(operation, lookup);
     slot = index.find_empty_slot(operation.hash);
     if (slot == nullptr && !limits.may_evict_entry) return WriteStatus::kNeedsIndexSlot;
     if (slot == nullptr) slot = &index.find_coldest_slot(operation.hash);
@@ -354,27 +380,22 @@ CacheAccess::WriteStatus CacheAccess::write_item(const Operation& operation, con
     storage_.account_removal(entry, state_);
     return WriteStatus::kSourceDropped;
   }
-  remove_entries(operation, lookup, slot);
   if (const IndexEntry replaced = *slot) storage_.account_removal(replaced, state_);
   slot->store(entry, std::memory_order_release);
   return WriteStatus::kDone;
 }
 
-// Removes the key's entry, and unread, every entry with its tag that is not local: any of them may be an
-// older value of the key.
-void CacheAccess::remove_entries(const Operation& operation, const Lookup& lookup,
-                                 const IndexSlot* kept_slot) {
-  for (Candidates candidates = storage_.index.find(operation.hash); candidates.find_next();) {
-    IndexSlot& slot = candidates.get_slot();
-    const IndexEntry entry = candidates.get_entry();
-    if (&slot == kept_slot) continue;
-    if (&slot != lookup.slot) {
-      // Once the key's entry has been found, the others are other keys'.
-      if (lookup.slot != nullptr || lookup.state == Lookup::State::kAbsent) continue;
-      if (storage_.segments.get_address(storage_.format.get_segment(entry)) != nullptr) continue;
+// Removes the key's entry. If that has not been found, it removes every entry with the key's tag that is not
+// local, unread: any of them may be the key's. A key therefore never has two entries.
+void CacheAccess::remove_entries(const Operation& operation, const Lookup& lookup) {
+  const auto remove_entry = [&](IndexSlot& slot) { storage_.account_removal(slot.exchange(0), state_); };
+  if (lookup.slot != nullptr) {
+    remove_entry(*lookup.slot);
+  } else if (lookup.state == Lookup::State::kUnreadable) {
+    for (Candidates candidates = storage_.index.find(operation.hash); candidates.find_next();) {
+      const SegmentId segment = storage_.format.get_segment(candidates.get_entry());
+      if (storage_.segments.get_address(segment) == nullptr) remove_entry(candidates.get_slot());
     }
-    slot.store(0, std::memory_order_release);
-    storage_.account_removal(entry, state_);
   }
 }
 

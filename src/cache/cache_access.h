@@ -14,7 +14,6 @@
 // has at most one at a time. Not thread-safe.
 #pragma once
 
-#include <atomic>
 #include <functional>
 #include <span>
 
@@ -62,6 +61,8 @@ class CacheAccess {
     bool may_evict_entry = false;
   };
 
+  void prefetch_group(std::span<Operation> operations);
+
   // Sets `item` if the lookup's state is kFound.
   Lookup find_item(const Operation& operation, bool may_read_remote, Item& item);
   Lookup find_item_unlocked(const Operation& operation, Item& item);
@@ -70,7 +71,7 @@ class CacheAccess {
   void promote(const Operation& operation, const Lookup& lookup, const Item& item);
   void record_key_event(const Operation& operation, KeyEvent::Kind kind, const Item* item);
 
-  OperationResult execute_plain_get(const Operation& operation);
+  bool try_local_hit(const Operation& operation, OperationResult& result);
   OperationResult execute_command(const Operation& operation);
   OperationResult finish_command(const Operation& operation, const Lookup& lookup, const Decision& decision);
   bool wait_for_room(WriteStatus status, WriteLimits& limits);
@@ -78,14 +79,14 @@ class CacheAccess {
   // These require the shard's lock.
   WriteStatus write_item(const Operation& operation, const Lookup& lookup, WriteLimits limits,
                          Decision& decision);
-  void remove_entries(const Operation& operation, const Lookup& lookup,
-                      const std::atomic<uint64_t>* kept_slot);
+  void remove_entries(const Operation& operation, const Lookup& lookup);
 
   Cache::Parts& parts_;
   Storage& storage_;
   ThreadState& state_;
   RemoteItems& remote_items_;
   const uint32_t worker_index_;
+  uint64_t layout_version_ = 0;  // Of the index when the operations were prepared.
   const TimePoint now_;
   const UnixSeconds unix_now_;
   NumberBuffer number_buffer_{};

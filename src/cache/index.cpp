@@ -47,6 +47,7 @@ Index::Index(const IndexFormat& format, const PageArena& arena, std::span<const 
     : format_(format),
       arena_(arena),
       page_shift_(std::countr_zero(arena.get_page_bytes() / sizeof(Bucket))),
+      page_mask_((uint64_t{1} << page_shift_) - 1),
       locks_(std::min(format.get_shard_count(), kMaxLockCount)),
       page_count_(static_cast<uint32_t>(pages.size())),
       table_(make_table(page_count_)) {
@@ -187,6 +188,7 @@ std::vector<PageIndex> Index::migrate_shard(absl::FunctionRef<void(IndexEntry)> 
       }
     }
     table_->migrated_shard_count = shard + 1;
+    ++layout_version_;
   }
   const bool is_last = shard + 1 == format_.get_shard_count();
   const size_t end =

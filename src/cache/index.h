@@ -11,6 +11,10 @@
 
 #include <absl/functional/function_ref.h>
 
+#ifdef __SSE2__
+#include <emmintrin.h>
+#endif
+
 #include <array>
 #include <atomic>
 #include <bit>
@@ -33,17 +37,17 @@ struct alignas(kCacheLineBytes) Bucket {
   uint64_t ghosts;  // Guarded by the shard's lock.
 };
 
+// The two buckets that can hold an entry.
+using BucketPair = std::array<Bucket*, 2>;
+
 // The slots of two buckets whose tag matched when they were read.
 class Candidates {
  public:
-  Candidates(std::array<Bucket*, 2> buckets, uint64_t tag, uint64_t tag_unit)
-      : buckets_(buckets), tag_(tag), tag_unit_(tag_unit) {
-#pragma GCC unroll 7
-    for (uint32_t index = 0; index < Bucket::kSlotCount; ++index) {
-      mask_ |= static_cast<uint32_t>(matches(buckets[0]->slots[index])) << index;
-      mask_ |= static_cast<uint32_t>(matches(buckets[1]->slots[index])) << (index + 8);
-    }
-  }
+  [[gnu::always_inline]] Candidates(BucketPair buckets, uint64_t tag, uint64_t tag_unit)
+      : buckets_(buckets),
+        tag_(tag),
+        tag_unit_(tag_unit),
+        mask_(filter_slots(*buckets[0]) | (filter_slots(*buckets[1]) << 8)) {}
 
   // Advances to the next candidate. Returns false if there is none.
   bool find_next() {
@@ -63,10 +67,32 @@ class Candidates {
  private:
   bool matches(IndexEntry entry) const { return (entry ^ tag_) < tag_unit_; }
 
-  std::array<Bucket*, 2> buckets_;
+  // Returns a bit for each slot that may match. find_next reads the slot again, atomically.
+  [[gnu::always_inline]] uint32_t filter_slots(const Bucket& bucket) const {
+#if defined(__SSE2__) && !defined(__SANITIZE_THREAD__)
+    // Compares the upper halves of four slots at a time.
+    const auto* words = reinterpret_cast<const float*>(&bucket);
+    const __m128i tag = _mm_set1_epi32(static_cast<int>(tag_ >> 32));
+    const __m128i tag_mask = _mm_set1_epi32(static_cast<int>(-tag_unit_ >> 32));
+    const auto compare = [&](int first) {
+      const __m128 halves = _mm_shuffle_ps(_mm_load_ps(words + first), _mm_load_ps(words + first + 4), 0xDD);
+      return _mm_movemask_ps(
+          _mm_castsi128_ps(_mm_cmpeq_epi32(_mm_and_si128(_mm_castps_si128(halves), tag_mask), tag)));
+    };
+    return (compare(0) | (compare(8) << 4)) & ((1U << Bucket::kSlotCount) - 1);
+#else
+    uint32_t mask = 0;
+    for (uint32_t index = 0; index < Bucket::kSlotCount; ++index) {
+      mask |= static_cast<uint32_t>(matches(bucket.slots[index])) << index;
+    }
+    return mask;
+#endif
+  }
+
+  BucketPair buckets_;
   uint64_t tag_;
   uint64_t tag_unit_;
-  uint32_t mask_ = 0;
+  uint32_t mask_;
   IndexSlot* slot_ = nullptr;
   IndexEntry entry_ = 0;
 };
@@ -105,13 +131,25 @@ class Index {
 
   ShardLock& get_lock(uint64_t hash) { return get_shard_lock(format_.get_shard(hash)); }
 
-  void prefetch(uint64_t hash) const {
-    for (const Bucket* bucket : get_buckets(hash)) __builtin_prefetch(bucket);
+  [[gnu::always_inline]] BucketPair get_buckets(uint64_t hash) const {
+    const uint32_t shard = format_.get_shard(hash);
+    return get_buckets(get_table(shard), shard, format_.get_hash_tag(hash));
   }
 
-  Candidates find(uint64_t hash) const {
-    return {get_buckets(hash), format_.get_hash_tag(hash), format_.get_tag_unit()};
+  [[gnu::always_inline]] BucketPair prefetch(uint64_t hash) const {
+    const BucketPair buckets = get_buckets(hash);
+    __builtin_prefetch(buckets[0]);
+    __builtin_prefetch(buckets[1]);
+    return buckets;
   }
+
+  [[gnu::always_inline]] Candidates find(uint64_t hash, BucketPair buckets) const {
+    return {buckets, format_.get_hash_tag(hash), format_.get_tag_unit()};
+  }
+  [[gnu::always_inline]] Candidates find(uint64_t hash) const { return find(hash, get_buckets(hash)); }
+
+  // A bucket or slot that was found after this call is current for as long as the result stays the same.
+  uint64_t get_layout_version() const { return layout_version_; }
 
   // The next four methods require the shard's lock.
 
@@ -156,22 +194,17 @@ class Index {
 
   Bucket& get_bucket(const Table& table, uint32_t shard, uint32_t index) const {
     const uint64_t position = (uint64_t{shard} * table.buckets_per_shard) + index;
-    return table.page_addresses[position >> page_shift_][position & ((uint64_t{1} << page_shift_) - 1)];
+    return table.page_addresses[position >> page_shift_][position & page_mask_];
   }
 
   // Returns two different buckets.
-  std::array<Bucket*, 2> get_buckets(const Table& table, uint32_t shard, uint64_t tag) const {
+  [[gnu::always_inline]] BucketPair get_buckets(const Table& table, uint32_t shard, uint64_t tag) const {
     const uint64_t count = table.buckets_per_shard;
     const uint64_t first = ((tag >> 32) * count) >> 32;
     const uint64_t mixed_tag = (format_.get_tag_value(tag) * 0x9E3779B97F4A7C15) >> 32;
     uint64_t second = first + 1 + ((mixed_tag * (count - 1)) >> 32);
     second -= second >= count ? count : 0;
     return {&get_bucket(table, shard, first), &get_bucket(table, shard, second)};
-  }
-
-  std::array<Bucket*, 2> get_buckets(uint64_t hash) const {
-    const uint32_t shard = format_.get_shard(hash);
-    return get_buckets(get_table(shard), shard, format_.get_hash_tag(hash));
   }
 
   std::unique_ptr<Table> make_table(uint32_t page_count) const;
@@ -183,8 +216,10 @@ class Index {
   const IndexFormat format_;
   const PageArena& arena_;
   const int page_shift_;  // log2 of the buckets in a page.
+  const uint64_t page_mask_;
   std::vector<ShardLock> locks_;
   std::atomic<const Table*> published_table_;
+  std::atomic<uint64_t> layout_version_{0};
   std::atomic<uint32_t> page_count_;
   std::unique_ptr<Table> table_;
   std::unique_ptr<Table> next_table_;

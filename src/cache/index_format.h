@@ -30,13 +30,16 @@ class IndexFormat {
     const uint64_t size_bytes = std::bit_ceil(uint64_t{page_bytes} * size_pages);
     const uint64_t address_bytes = std::max(8 * size_bytes, std::min(64 * size_bytes, 2 * kGiB));
     tag_shift_ = kAddressShift + std::countr_zero(address_bytes);
+    tag_unit_ = uint64_t{1} << tag_shift_;
+    offset_mask_ = page_bytes - 1;
+    segment_mask_ = static_cast<uint32_t>(address_bytes / page_bytes) - 1;
     // A small tenant's index is one page, which has room for more shards than its size calls for.
     const uint64_t min_shard_count = std::min<uint64_t>(512, page_bytes / kKiB);
     shard_bits_ = std::countr_zero(std::max(size_bytes / kTenantBytesPerShard, min_shard_count));
   }
 
   uint32_t get_shard_count() const { return uint32_t{1} << shard_bits_; }
-  uint32_t get_segment_id_count() const { return uint32_t{1} << (tag_shift_ - kAddressShift - offset_bits_); }
+  uint32_t get_segment_id_count() const { return segment_mask_ + 1; }
 
   uint32_t get_shard(uint64_t hash) const { return static_cast<uint32_t>(hash >> (64 - shard_bits_)); }
 
@@ -45,7 +48,7 @@ class IndexFormat {
     return std::max(get_entry_tag(hash << shard_bits_), get_tag_unit());
   }
   uint64_t get_entry_tag(IndexEntry entry) const { return entry & -get_tag_unit(); }
-  uint64_t get_tag_unit() const { return uint64_t{1} << tag_shift_; }
+  uint64_t get_tag_unit() const { return tag_unit_; }
   uint64_t get_tag_value(uint64_t tag) const { return tag >> tag_shift_; }
 
   IndexEntry make_entry(uint64_t hash, SegmentId segment, uint32_t offset, uint32_t record_bytes,
@@ -56,10 +59,10 @@ class IndexFormat {
   }
 
   SegmentId get_segment(IndexEntry entry) const {
-    return static_cast<SegmentId>((entry & (get_tag_unit() - 1)) >> (kAddressShift + offset_bits_));
+    return static_cast<SegmentId>(entry >> kAddressShift >> offset_bits_) & segment_mask_;
   }
   uint32_t get_offset(IndexEntry entry) const {
-    return static_cast<uint32_t>(entry >> kAddressShift) & ((uint32_t{1} << offset_bits_) - 1);
+    return static_cast<uint32_t>(entry >> kAddressShift) & offset_mask_;
   }
   static AccessPattern get_pattern(IndexEntry entry) { return entry % kAccessPatternCount; }
 
@@ -82,6 +85,9 @@ class IndexFormat {
   int offset_bits_;
   int tag_shift_ = 0;
   int shard_bits_ = 0;
+  uint32_t offset_mask_ = 0;
+  uint32_t segment_mask_ = 0;
+  uint64_t tag_unit_ = 0;
 };
 
 }  // namespace memtide

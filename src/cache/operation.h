@@ -2,6 +2,7 @@
 // so each command's semantics exist once.
 #pragma once
 
+#include <atomic>
 #include <cstdint>
 #include <optional>
 #include <string_view>
@@ -53,7 +54,9 @@ struct Operation {
   std::string_view value;
   ClientExpiry expiry = 0;
   const OperationOptions* options = nullptr;  // Null selects the defaults.
-  uint64_t hash = 0;                          // Set by CacheAccess::prepare.
+  // Set by CacheAccess::prepare.
+  uint64_t hash = 0;
+  std::atomic<uint64_t>* likely_slot = nullptr;
 };
 
 // An item's fields. The views point into memory that the item does not own.

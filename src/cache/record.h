@@ -83,7 +83,7 @@ class Record {
            get_value_bytes();
   }
 
-  void decode(Item& item) const {
+  [[gnu::always_inline]] void decode(Item& item) const {
     item.key = get_key();
     std::memcpy(&item.cas, data_ + 2, 8);
     item.cas >>= 16;
