@@ -17,9 +17,10 @@ constexpr double kMaxWindowSamples = 50'000;
 // Given kMinWindowSamples, a window starts where this share of the distances observed now had been filled.
 constexpr double kMinObservedShare = 0.75;
 constexpr double kMinWindowSamples = 300;
-// The traffic rate is averaged over at least this time and count, and while it is stable, over this share of
-// the window.
+// The traffic rate is averaged over at least this time, the longer one below kMinTraffic requests, and while
+// it is stable, over this share of the window.
 constexpr double kMinTrafficSeconds = 0.5;
+constexpr double kMinSparseTrafficSeconds = 5;
 constexpr double kMinTraffic = 1000;
 constexpr double kStableTrafficWindowShare = 0.125;
 
@@ -149,9 +150,10 @@ double ReuseHistory::estimate_traffic_rate(double window_seconds) const {
   double traffic = 0;
   double seconds = 0;
   for (auto interval = intervals_.rbegin(); interval != intervals_.rend(); ++interval) {
-    if (seconds >= kMinTrafficSeconds && traffic >= kMinTraffic) {
-      const double ratio = (interval->get_traffic() / interval->seconds) / (traffic / seconds);
-      const bool is_stable = ratio < kChangeFactor && ratio > 1 / kChangeFactor;
+    if (seconds >= (traffic >= kMinTraffic ? kMinTrafficSeconds : kMinSparseTrafficSeconds)) {
+      const double expected_traffic = traffic / seconds * interval->seconds;
+      const bool is_stable = interval->get_traffic() <= expected_traffic * kChangeFactor &&
+                             interval->get_traffic() >= expected_traffic / kChangeFactor;
       if (!is_stable || seconds >= window_seconds * kStableTrafficWindowShare) break;
     }
     traffic += interval->get_traffic();

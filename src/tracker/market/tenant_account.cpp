@@ -20,7 +20,7 @@ constexpr double kMinNewItemsPerGet = 0.001;
 constexpr double kMinLeadSeconds = 0.5;
 constexpr double kMaxLeadSeconds = 4;
 constexpr double kLeadSizeShare = 0.01;
-// On credit, the lead is at most this share of the used pages, so a burst of writes takes few pages.
+// Writes that follow no miss are often a short burst. Credit leads them by this share of the used pages.
 constexpr double kMaxCreditLeadShare = 0.0625;
 // Empty pages that the tenant would not fill within this time are idle, whatever its curve says.
 constexpr double kEmptyPageHorizonSeconds = 5;
@@ -32,16 +32,19 @@ constexpr uint32_t kRemoteOverheadPages = 5;
 constexpr double kMinLiveShare = 0.8;
 
 // Credit covers kCreditFactor times the tenant's size, until the surge has touched kCreditEndFactor times it.
-constexpr double kCreditFactor = 3;
-constexpr double kCreditEndFactor = 4;
+constexpr double kCreditFactor = 4;
+constexpr double kCreditEndFactor = 5;
 constexpr double kMinCreditNewItemsPerGet = 0.01;
 // Credit is priced by the tenant's turnover, so a surge can displace slow churn but not another surge.
 constexpr double kCreditPricePerTurnover = 1e-9;
 constexpr float kCreditMargin = 4;
 // A surge gets the benefit of the doubt for its own share if it is too fast to wait for evidence, until it
 // has touched kDoubtEndFactor times the tenant's size.
-constexpr double kMinDoubtTurnoverPerSecond = 1.0 / 120;
+constexpr double kMinDoubtTurnoverPerSecond = 1.0 / 60;
 constexpr double kDoubtEndFactor = 1.5;
+// Such a surge asks this share of the most that its borrowed pages could be worth. So pages of a negligible
+// measured gain are taken before the first pass of a loop is discarded.
+constexpr double kCreditAskShare = 0.01;
 // A curve with a shorter window is no proof that pages are idle.
 constexpr double kMinIdleWindowSeconds = 0.5;
 
@@ -49,7 +52,7 @@ constexpr double kMaxHoldSeconds = 3600;
 // Worthless remote pages are returned soon if they are empty or cause traffic. Otherwise a second wave may
 // need their items.
 constexpr Duration kMinSurplusDelay = std::chrono::seconds(1);
-constexpr Duration kMinQuietSurplusDelay = std::chrono::seconds(30);
+constexpr Duration kMinQuietSurplusDelay = std::chrono::seconds(60);
 
 uint32_t round_up_pages(double pages) {
   return static_cast<uint32_t>(std::clamp(std::ceil(pages), 0.0, 1e9));
@@ -118,7 +121,8 @@ uint32_t TenantAccount::get_headroom_pages() const {
 
 uint32_t TenantAccount::get_demand_pages(uint32_t noticed_pages) const {
   uint32_t target_pages = get_target_headroom_pages();
-  if (valuation_.bids.get_price(get_position()) < kIdlePrice) {
+  if (target_pages > 0 && valuation_.bids.get_price(get_position()) < kIdlePrice &&
+      report_.curve->cold_miss_rate < report_.curve->new_key_rate / 2) {
     target_pages = std::min(target_pages, 1 + round_up_pages(get_used_pages() * kMaxCreditLeadShare));
   }
   uint32_t demand_pages = 0;
@@ -223,23 +227,21 @@ void TenantAccount::add_credit(const PageCapacity& capacity) {
   const uint32_t size_pages = state_.settings.size_pages;
   const double observed_sizes = curve.observed_bytes / page_bytes_ / size_pages;
   const double turnover_per_second = get_fill_pages_per_second() / size_pages;
-  const auto raise_prices = [&](uint32_t end_page, double price, float margin) {
-    valuation_.bids.raise_prices(end_page, static_cast<float>(price));
-    valuation_.asks.raise_prices(end_page, static_cast<float>(price) * margin);
-  };
+  if (observed_sizes >= kCreditEndFactor) return;
+  const uint32_t credit_pages = capacity.count_pages(kCreditFactor * size_pages * page_bytes_);
+  const float credit_price = std::min(static_cast<float>(turnover_per_second * kCreditPricePerTurnover),
+                                      kIdlePrice / kCreditMargin / 2);
+  valuation_.bids.raise_prices(credit_pages, credit_price);
+  valuation_.asks.raise_prices(credit_pages, credit_price * kCreditMargin);
+  if (turnover_per_second < kMinDoubtTurnoverPerSecond || has_frontier_evidence(curve)) return;
 
-  if (observed_sizes < kCreditEndFactor) {
-    raise_prices(
-        capacity.count_pages(kCreditFactor * size_pages * page_bytes_),
-        std::min<double>(turnover_per_second * kCreditPricePerTurnover, kIdlePrice / kCreditMargin / 2),
-        kCreditMargin);
-  }
-  if (turnover_per_second > kMinDoubtTurnoverPerSecond && observed_sizes < kDoubtEndFactor &&
-      !has_frontier_evidence(curve)) {
-    // The most that its own share could be worth: every new item is read again within it.
-    const double price = turnover_per_second * page_bytes_ / get_item_bytes() * state_.settings.weight;
-    raise_prices(size_pages, price, 1);
-  }
+  // The most that a page of its own share could be worth: every new item is read again within that share.
+  const auto max_price =
+      static_cast<float>(turnover_per_second * page_bytes_ / get_item_bytes() * state_.settings.weight);
+  valuation_.asks.raise_prices(credit_pages, static_cast<float>(max_price / kCreditFactor * kCreditAskShare));
+  if (observed_sizes >= kDoubtEndFactor) return;
+  valuation_.bids.raise_prices(size_pages, max_price);
+  valuation_.asks.raise_prices(size_pages, max_price);
 }
 
 void TenantAccount::update_remote_times(TimePoint now) {
