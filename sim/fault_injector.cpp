@@ -180,7 +180,7 @@ void FaultInjector::run_operator_command(size_t server) {
       tracker.start_drain(random_.draw_duration({}, kMaxDrainNotice), now);
     } else if (command == 1) {
       record_fault("recall", server);
-      tracker.recall_all(now);
+      tracker.recall_lent_pages(kUnlimitedPages, now);
     } else {
       const std::string& tenant =
           random_.draw_element(fleet_.get_server_options(server).settings.tenants).name;

@@ -104,8 +104,14 @@ std::vector<Trade> Server::get_recent_trades() {
 }
 
 uint32_t Server::recall_pages() {
-  const uint32_t page_count =
-      control_->run_task([](const Context& context) { return context.tracker.recall_all(context.now); });
+  // A step's effects run after the whole step, so a small first step makes the first pages usable sooner.
+  constexpr uint32_t kFirstStepPages = 256;
+  uint32_t page_count = 0;
+  for (const uint32_t max_page_count : {kFirstStepPages, kUnlimitedPages}) {
+    page_count += control_->run_task([&](const Context& context) {
+      return context.tracker.recall_lent_pages(max_page_count, context.now);
+    });
+  }
   log_event(LogLevel::kInfo, "operator_recall", "pages={}", page_count);
   return page_count;
 }

@@ -171,10 +171,10 @@ void Tracker::on_tenant_stopped(TenantId tenant, TimePoint now) {
   parts_->end_step_and_plan();
 }
 
-uint32_t Tracker::recall_all(TimePoint now) {
+uint32_t Tracker::recall_lent_pages(uint32_t max_page_count, TimePoint now) {
   parts_->begin_step(now);
   const uint32_t page_count =
-      parts_->lending.recall_any_pages(kUnlimitedPages, Duration::zero(), {.text = "operator recall"});
+      parts_->lending.recall_any_pages(max_page_count, Duration::zero(), {.text = "operator recall"});
   parts_->end_step_and_plan();
   return page_count;
 }

@@ -55,8 +55,8 @@ class Tracker {
                                 TimePoint now);
   void on_tenant_stopped(TenantId tenant, TimePoint now);
 
-  // Takes back all lent pages at once, and returns their count. Lending may resume afterwards.
-  uint32_t recall_all(TimePoint now);
+  // Takes back up to `max_page_count` lent pages at once, and returns their count. Lending may resume.
+  uint32_t recall_lent_pages(uint32_t max_page_count, TimePoint now);
   // Stops lending. Borrowers have `notice` to move their items; what remains then is recalled.
   void start_drain(Duration notice, TimePoint now);
   void stop_drain(TimePoint now);

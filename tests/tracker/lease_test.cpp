@@ -283,7 +283,7 @@ TEST_F(ReclaimStormTest, RecallFromManyBorrowersTakesOneStep) {
     fleet.get_process(borrower)->set_paused(borrower % 10 == 0);
   }
   run_step(0, [&](Tracker& tracker, TimePoint now) {
-    EXPECT_EQ(tracker.recall_all(now), kBorrowerCount * kLeasePages);
+    EXPECT_EQ(tracker.recall_lent_pages(kUnlimitedPages, now), kBorrowerCount * kLeasePages);
   });
   EXPECT_EQ(get_cache(0).get_local_page_count(), 262144);
   run_for(1ms);
