@@ -177,7 +177,7 @@ void FaultInjector::run_operator_command(size_t server) {
       tracker.stop_drain(now);
     } else if (command == 0) {
       record_fault("drain", server);
-      tracker.start_drain(random_.draw_duration({}, kMaxDrainNotice), now);
+      tracker.start_drain(random_.draw_boolean(0.2) ? 0s : random_.draw_duration({}, kMaxDrainNotice), now);
     } else if (command == 1) {
       record_fault("recall", server);
       tracker.recall_lent_pages(kUnlimitedPages, now);

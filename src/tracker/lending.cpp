@@ -10,6 +10,8 @@ using namespace std::chrono_literals;
 // With kMaxPreemptionNotice, this stays below the borrower's request timeout.
 constexpr Duration kOrderTimeout = 1s;
 constexpr Duration kEndedSessionRetention = 10min;
+// A step's effects run after the whole step, so a drain without notice recalls this much in each.
+constexpr uint32_t kDrainStepPages = 1024;
 
 }  // namespace
 
@@ -187,6 +189,9 @@ uint32_t Lending::recall_any_pages(uint32_t page_count, Duration notice, const T
   uint32_t recalled_pages = 0;
   for (const auto& [borrower, session] : sessions_) {
     for (const auto& [tenant, lease] : session.get_leases()) {
+      if (recalled_pages == page_count || lease.pages.empty()) {
+        continue;
+      }
       recalled_pages += recall_pages({.borrower = borrower, .tenant = tenant}, page_count - recalled_pages,
                                      {}, notice, reason);
     }
@@ -195,6 +200,9 @@ uint32_t Lending::recall_any_pages(uint32_t page_count, Duration notice, const T
 }
 
 void Lending::enforce_deadlines() {
+  if (is_drain_immediate_) {
+    is_drain_immediate_ = recall_any_pages(kDrainStepPages, Duration::zero(), {.text = "drain"}) > 0;
+  }
   for (auto next = sessions_.begin(); next != sessions_.end();) {
     auto& [borrower, session] = *next++;
     if (context_.now < session.get_expiry()) {
@@ -217,7 +225,7 @@ void Lending::enforce_deadlines() {
 }
 
 TimePoint Lending::get_next_deadline() const {
-  TimePoint deadline = TimePoint::max();
+  TimePoint deadline = is_drain_immediate_ ? context_.now : TimePoint::max();
   for (const auto& [borrower, session] : sessions_) {
     deadline = std::min(deadline, session.get_next_deadline());
   }
@@ -240,11 +248,13 @@ void Lending::start_drain(Duration notice) {
     drain_initial_page_count_ = get_lent_page_count();
   }
   is_draining_ = true;
-  recall_any_pages(kUnlimitedPages, notice, {.text = "drain"});
+  is_drain_immediate_ = notice <= Duration::zero();
+  recall_any_pages(is_drain_immediate_ ? kDrainStepPages : kUnlimitedPages, notice, {.text = "drain"});
 }
 
 void Lending::stop_drain() {
   is_draining_ = false;
+  is_drain_immediate_ = false;
   for (auto& [borrower, session] : sessions_) {
     session.cancel_notices({});
   }

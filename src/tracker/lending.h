@@ -72,6 +72,7 @@ class Lending {
   std::map<uint64_t, Order> orders_;
   uint64_t last_order_ = 0;
   bool is_draining_ = false;
+  bool is_drain_immediate_ = false;  // A drain without notice may have pages left to recall.
   bool is_shut_down_ = false;
   uint32_t drain_initial_page_count_ = 0;
 };

@@ -187,6 +187,16 @@ TEST_F(LeaseTest, DrainRefusesRequestsAndReportsProgress) {
   EXPECT_EQ(get_cache(1).get_dropped_page_count(), 0);
 }
 
+TEST_F(LeaseTest, OperatorRecallTakesBackAllPages) {
+  borrow_pages(1, 0, 20);
+  borrow_pages(2, 0, 5);
+  run_step(0, [](Tracker& tracker, TimePoint now) {
+    EXPECT_EQ(tracker.recall_lent_pages(3, now), 3);
+    EXPECT_EQ(tracker.recall_lent_pages(kUnlimitedPages, now), 22);
+  });
+  EXPECT_EQ(get_cache(0).get_local_page_count(), kSizePages);
+}
+
 TEST_F(LeaseTest, UndoneDrainKeepsTheLease) {
   borrow_pages(1, 0, 20);
   run_step(0, [](Tracker& tracker, TimePoint now) { tracker.start_drain(10s, now); });
@@ -269,7 +279,7 @@ TEST_F(LeaseTest, MalformedAndIncompatibleMessagesAreErrors) {
 
 using ReclaimStormTest = ScriptedFleetTest;
 
-TEST_F(ReclaimStormTest, RecallFromManyBorrowersTakesOneStep) {
+TEST_F(ReclaimStormTest, RecallFromManyBorrowersWaitsForNone) {
   constexpr uint32_t kBorrowerCount = 200;
   constexpr uint32_t kLeasePages = 205;
   checks_steps = false;
@@ -282,11 +292,12 @@ TEST_F(ReclaimStormTest, RecallFromManyBorrowersTakesOneStep) {
     borrow_pages(borrower, 0, kLeasePages);
     fleet.get_process(borrower)->set_paused(borrower % 10 == 0);
   }
-  run_step(0, [&](Tracker& tracker, TimePoint now) {
-    EXPECT_EQ(tracker.recall_lent_pages(kUnlimitedPages, now), kBorrowerCount * kLeasePages);
-  });
-  EXPECT_EQ(get_cache(0).get_local_page_count(), 262144);
+  const uint32_t initial_pages = get_cache(0).get_local_page_count();
+  ASSERT_EQ(initial_pages, 262144 - (kBorrowerCount * kLeasePages));
+  run_step(0, [](Tracker& tracker, TimePoint now) { tracker.start_drain(0s, now); });
+  EXPECT_GT(get_cache(0).get_local_page_count(), initial_pages);
   run_for(1ms);
+  EXPECT_EQ(get_cache(0).get_local_page_count(), 262144);
   EXPECT_EQ(get_cache(1).get_remote_page_count(), 0);
 }
 
