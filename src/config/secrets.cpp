@@ -33,11 +33,15 @@ Result<std::string> load_cluster_key(const std::filesystem::path& path) {
 }
 
 Result<std::vector<Credential>> load_credentials(const std::filesystem::path& path) {
-  const Result<std::string> text = read_secret_file(path);
-  if (!text) return tl::unexpected(text.error());
+  return read_secret_file(path).and_then(
+      [&](const std::string& text) { return parse_credentials(text, path); });
+}
+
+Result<std::vector<Credential>> parse_credentials(const std::string& text,
+                                                  const std::filesystem::path& path) {
   std::vector<Credential> credentials;
   size_t line_number = 0;
-  for (const auto raw_line : absl::StrSplit(*text, '\n')) {
+  for (const auto raw_line : absl::StrSplit(text, '\n')) {
     ++line_number;
     const std::string line(absl::StripAsciiWhitespace(raw_line));
     if (line.empty() || line.starts_with('#')) continue;

@@ -13,7 +13,10 @@ namespace memtide {
 // Returns the secret without surrounding whitespace.
 Result<std::string> load_cluster_key(const std::filesystem::path& path);
 
-// Each line is USER:PASSWORD, as for memcached's --auth-file. Skips empty lines and lines that start with #.
 Result<std::vector<Credential>> load_credentials(const std::filesystem::path& path);
+
+// Each line is USER:PASSWORD, as for memcached's --auth-file. Skips empty lines and lines that start with #.
+// `path` appears in errors.
+Result<std::vector<Credential>> parse_credentials(const std::string& text, const std::filesystem::path& path);
 
 }  // namespace memtide

@@ -20,12 +20,6 @@ constexpr uint64_t kMaxLogBytes = 64 * kMiB;
 constexpr auto kPollInterval = std::chrono::milliseconds(25);
 constexpr auto kStopTimeout = std::chrono::seconds(10);
 
-std::vector<size_t> make_indexes(size_t count) {
-  std::vector<size_t> indexes(count);
-  std::iota(indexes.begin(), indexes.end(), 0);
-  return indexes;
-}
-
 std::string read_log_tail(const std::filesystem::path& path) {
   const std::string log = read_file(path, kMaxLogBytes).value_or("");
   return log.substr(log.size() - std::min(log.size(), kQuotedLogBytes));
@@ -66,23 +60,10 @@ std::filesystem::path LocalFleet::get_log_path(size_t index) const {
 }
 
 Result<> LocalFleet::wait_until_joined(Duration timeout) {
-  return poll_servers(
-      make_indexes(get_server_count()), "/v1/status", timeout, [this](const std::string& body) {
-        const auto status = nlohmann::json::parse(body, nullptr, /*allow_exceptions=*/false);
-        return status.is_object() && status.value("member_count", size_t{0}) >= get_server_count();
-      });
-}
-
-Result<> LocalFleet::restart_server(size_t index) {
-  processes_[index] = ChildProcess();
-  return start_process(index).and_then(
-      [&] { return poll_servers({index}, "/healthz", options_.start_timeout, accept_any_body); });
-}
-
-Result<> LocalFleet::reload_server(size_t index, Config config) {
-  if (auto assigned = assign_ports(config); !assigned) return assigned;
-  options_.servers[index] = std::move(config);
-  return write_config(index).map([&] { processes_[index].send_signal(SIGHUP); });
+  return poll_servers("/v1/status", timeout, [this](const std::string& body) {
+    const auto status = nlohmann::json::parse(body, nullptr, /*allow_exceptions=*/false);
+    return status.is_object() && status.value("member_count", size_t{0}) >= get_server_count();
+  });
 }
 
 Result<> LocalFleet::prepare_directory() {
@@ -137,12 +118,14 @@ Result<> LocalFleet::start_all_processes() {
     if (auto started = write_config(index).and_then([&] { return start_process(index); }); !started)
       return started;
   }
-  return poll_servers(make_indexes(get_server_count()), "/healthz", options_.start_timeout, accept_any_body);
+  return poll_servers("/healthz", options_.start_timeout, accept_any_body);
 }
 
-Result<> LocalFleet::poll_servers(std::vector<size_t> indexes, const std::string& target, Duration timeout,
+Result<> LocalFleet::poll_servers(const std::string& target, Duration timeout,
                                   const std::function<bool(const std::string&)>& is_ready) {
   const TimePoint deadline = Clock::now() + timeout;
+  std::vector<size_t> indexes(get_server_count());
+  std::iota(indexes.begin(), indexes.end(), 0);
   while (true) {
     std::vector<HttpCall> calls;
     calls.reserve(indexes.size());

@@ -43,10 +43,6 @@ class LocalFleet {
 
   // Waits until every server counts all others as members.
   Result<> wait_until_joined(Duration timeout);
-  // Kills the server if it runs, starts it on the same addresses, and waits for /healthz.
-  Result<> restart_server(size_t index);
-  // Rewrites the server's file and sends SIGHUP. New tenants with port 0 get a free port.
-  Result<> reload_server(size_t index, Config config);
 
  private:
   explicit LocalFleet(LocalFleetOptions options) : options_(std::move(options)) {}
@@ -56,8 +52,8 @@ class LocalFleet {
   Result<> write_config(size_t index) const;
   Result<> start_process(size_t index);
   Result<> start_all_processes();
-  // Polls `target` on the servers at `indexes` until each one's response satisfies `is_ready`.
-  Result<> poll_servers(std::vector<size_t> indexes, const std::string& target, Duration timeout,
+  // Polls `target` on all servers until each one's response satisfies `is_ready`.
+  Result<> poll_servers(const std::string& target, Duration timeout,
                         const std::function<bool(const std::string&)>& is_ready);
 
   LocalFleetOptions options_;

@@ -1,15 +1,23 @@
-// The configuration reader. A file that it accepts is written and read again without a change.
+// The readers of configuration and password files. An accepted configuration survives a round trip.
 #include <absl/strings/ascii.h>
 #include <absl/strings/match.h>
 
 #include <cstdlib>
 
 #include "config/config.h"
+#include "config/secrets.h"
 
 namespace memtide {
 namespace {
 
-void check_text(const std::string& text) {
+void check_credentials(const std::string& text) {
+  for (const Credential& credential :
+       parse_credentials(text, "passwords").value_or(std::vector<Credential>())) {
+    if (!absl::StrContains(text, credential.username + ":" + credential.password)) std::abort();
+  }
+}
+
+void check_config(const std::string& text) {
   const Result<Config> config = parse_config(text, "fuzz.toml");
   if (config && parse_config(format_config(*config), "fuzz.toml") != config) std::abort();
 }
@@ -19,9 +27,10 @@ void check_text(const std::string& text) {
 
 extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
   const std::string text(reinterpret_cast<const char*>(data), size);
+  memtide::check_credentials(text);
   // These keys would open arbitrary files.
   if (absl::StrContains(absl::AsciiStrToLower(text), "file")) return -1;
-  memtide::check_text(text);
-  memtide::check_text("[[tenant]]\nname = 'a'\nlisten = 'localhost:1'\nsize = '64M'\n" + text);
+  memtide::check_config(text);
+  memtide::check_config("[[tenant]]\nname = 'a'\nlisten = 'localhost:1'\nsize = '64M'\n" + text);
   return 0;
 }
