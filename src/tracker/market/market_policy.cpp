@@ -25,6 +25,11 @@ constexpr double kUrgentFillSeconds = 0.05;
 constexpr Duration kActivePlanInterval = milliseconds(100);
 constexpr Duration kIdlePlanInterval = milliseconds(500);
 constexpr uint32_t kMaxRequestsPerPlan = 4;
+// A tenant that found no pages tries again when it has written this share of its size, or after this time.
+constexpr double kRetryFillShare = 0.01;
+constexpr double kMaxRetrySeconds = 1;
+// The supply is recomputed after this time, or after a trade.
+constexpr Duration kSupplyInterval = milliseconds(200);
 // A borrower gives up its remote pages before its local ones, which are faster and hold its index.
 constexpr float kBorrowerLocalPriceFactor = 1.5F;
 // Limits the traffic of returning remote pages and of exchanging them for local ones.
@@ -42,6 +47,7 @@ class UtilityMarketPolicy final : public MarketPolicy {
   void on_request_outcome(const RequestOutcome& outcome, TimePoint now) override {
     if (const auto found = tenants_.find(outcome.tenant); found != tenants_.end()) {
       found->second.selector.record_outcome(outcome, now, random_);
+      found->second.retry_time = now;
     }
   }
   TenantPrices get_prices(TenantId tenant) const override {
@@ -58,6 +64,9 @@ class UtilityMarketPolicy final : public MarketPolicy {
     TenantAccount account;
     LenderSelector selector;
     TimePoint next_return_time;
+    // After an attempt that acquired nothing, the next one waits for this time, an outcome or a higher bid.
+    TimePoint retry_time;
+    float failed_bid = 0;
   };
   struct ParsedBid {
     std::string bytes;
@@ -86,6 +95,8 @@ class UtilityMarketPolicy final : public MarketPolicy {
   std::mt19937_64 random_;
   std::map<TenantId, Tenant> tenants_;
   std::map<LeaseId, ParsedBid> lease_bids_;
+  Supply supply_;
+  TimePoint supply_end_time_;
 };
 
 float get_next_bid(const TenantAccount& account) {
@@ -120,8 +131,19 @@ TimePoint UtilityMarketPolicy::plan_trades(Market& market) {
     const uint32_t demand_pages =
         std::min(account.get_demand_pages(noticed_pages),
                  subtract_saturating(account.get_valuation().bids.count_pages_above(0), old_position));
-    if (demand_pages > 0) acquire_pages(market, *buyer, demand_pages, leases);
-    is_active |= account.get_position() > old_position;
+    const float bid = get_next_bid(account);
+    if (demand_pages > 0 && (now >= buyer->retry_time || bid > 2 * buyer->failed_bid)) {
+      acquire_pages(market, *buyer, demand_pages, leases);
+      const bool has_acquired = account.get_position() > old_position;
+      is_active |= has_acquired;
+      buyer->failed_bid = bid;
+      buyer->retry_time =
+          has_acquired
+              ? now
+              : now + to_duration(std::min(kMaxRetrySeconds, kRetryFillShare *
+                                                                 account.get_state().settings.size_pages /
+                                                                 account.get_fill_pages_per_second()));
+    }
     if (account.get_state().remote_pages > 0 && now >= buyer->next_return_time) {
       buyer->next_return_time = now + kReturnInterval;
       reduce_remote_pages(market, account, leases);
@@ -138,6 +160,7 @@ RequestAnswer UtilityMarketPolicy::answer_request(const PageRequest& request, co
   run_auction({&bid.valuation.bids, 0, request.page_count, bid.price_limit}, sellers);
 
   RequestAnswer answer{.quote = encode_quote(compute_supply(sellers).price)};
+  supply_end_time_ = {};
   float highest_ask = 0;
   for (const Seller& seller : sellers) {
     if (seller.sold_pages == 0) continue;
@@ -165,9 +188,12 @@ std::string UtilityMarketPolicy::get_bid(TenantId tenant, Incarnation lender, co
 }
 
 Supply UtilityMarketPolicy::get_supply(const MarketView& view) {
-  update_accounts(view);
-  const Supply supply = compute_supply(list_sellers(view, kNoTenant));
-  return supply.lendable_pages > 0 ? supply : Supply{};
+  if (view.get_time() >= supply_end_time_) {
+    update_accounts(view);
+    supply_ = compute_supply(list_sellers(view, kNoTenant));
+    supply_end_time_ = view.get_time() + kSupplyInterval;
+  }
+  return supply_.lendable_pages > 0 ? supply_ : Supply{};
 }
 
 void UtilityMarketPolicy::update_accounts(const MarketView& view) {
@@ -216,6 +242,9 @@ void UtilityMarketPolicy::acquire_pages(Market& market, Tenant& buyer, uint32_t 
   if (market.get_mode() == TradingMode::kFleet && account.get_remote_room_pages() > 0) {
     candidates = buyer.selector.list_candidates(account.get_state().id, leases, market.get_offers(),
                                                 market.get_time());
+    std::erase_if(candidates, [bid = account.get_remote_bid()](const LenderCandidate& candidate) {
+      return candidate.price >= bid;
+    });
   }
   page_count -= buy_local_pages(market, account, page_count, candidates);
   request_remote_pages(market, buyer, std::min(page_count, account.get_remote_room_pages()), candidates);
@@ -236,6 +265,7 @@ uint32_t UtilityMarketPolicy::buy_local_pages(Market& market, const TenantAccoun
   const Order order{&buyer.get_valuation().bids, buyer.get_position(), page_count,
                     find_lowest_price(candidates) * kPriceTolerance};
   if (run_auction(order, sellers) == 0) return 0;
+  supply_end_time_ = {};
 
   const bool is_starved = lent_pages > 0 && buyer.get_headroom_pages() == 0;
   auto urgent_pages =
@@ -290,7 +320,7 @@ void UtilityMarketPolicy::request_remote_pages(Market& market, Tenant& buyer, ui
   const Valuation& valuation = account.get_valuation();
   const float price_limit = find_lowest_price(candidates) * kPriceTolerance;
   for (uint32_t request = 0; request < kMaxRequestsPerPlan && page_count > 0; ++request) {
-    const float bid = get_next_bid(account);
+    const float bid = account.get_remote_bid();
     const std::optional<LenderCandidate> candidate =
         buyer.selector.choose_lender(candidates, std::min(price_limit, std::nextafter(bid, -1.0F)),
                                      account.get_state(), options_.lender_selection, random_);

@@ -37,7 +37,13 @@ constexpr double kCreditEndFactor = 5;
 constexpr double kMinCreditNewItemsPerGet = 0.01;
 // Credit is priced by the tenant's turnover, so a surge can displace slow churn but not another surge.
 constexpr double kCreditPricePerTurnover = 1e-9;
+constexpr double kMaxTurnoverPerSecond = 20;
 constexpr float kCreditMargin = 4;
+// Items just written to a tenant's own share have had no time to be read. Until its gets begin, it asks
+// this multiple of its peak credit price, which decays with this time constant.
+constexpr float kUnreadCreditMargin = 16;
+constexpr double kPeakFillSeconds = 1;
+static_assert(kMaxTurnoverPerSecond * kCreditPricePerTurnover * kUnreadCreditMargin < kIdlePrice);
 // A surge gets the benefit of the doubt for its own share if it is too fast to wait for evidence, until it
 // has touched kDoubtEndFactor times the tenant's size.
 constexpr double kMinDoubtTurnoverPerSecond = 1.0 / 60;
@@ -76,6 +82,8 @@ void TenantAccount::apply_report(const TenantReport& report, TimePoint now) {
         std::max(rate > 2 * fill_bytes_per_second_ ? kJumpFillSeconds : kFillSeconds,
                  kFillItemCount * get_item_bytes() / std::max({rate, fill_bytes_per_second_, 1.0}));
     fill_bytes_per_second_ = std::lerp(rate, fill_bytes_per_second_, std::exp(-seconds / mean_seconds));
+    peak_fill_bytes_per_second_ =
+        std::max(fill_bytes_per_second_, peak_fill_bytes_per_second_ * std::exp(-seconds / kPeakFillSeconds));
   }
   report_ = report;
   report_time_ = now;
@@ -121,8 +129,7 @@ uint32_t TenantAccount::get_headroom_pages() const {
 
 uint32_t TenantAccount::get_demand_pages(uint32_t noticed_pages) const {
   uint32_t target_pages = get_target_headroom_pages();
-  if (target_pages > 0 && valuation_.bids.get_price(get_position()) < kIdlePrice &&
-      report_.curve->cold_miss_rate < report_.curve->new_key_rate / 2) {
+  if (target_pages > 0 && valuation_.bids.get_price(get_position()) < kIdlePrice && is_preloading()) {
     target_pages = std::min(target_pages, 1 + round_up_pages(get_used_pages() * kMaxCreditLeadShare));
   }
   uint32_t demand_pages = 0;
@@ -133,6 +140,13 @@ uint32_t TenantAccount::get_demand_pages(uint32_t noticed_pages) const {
     if (noticed_pages == 0 && demand_pages < target_pages / 3) demand_pages = 0;  // Batches requests.
   }
   return std::max(demand_pages, subtract_saturating(state_.reserved_pages, get_position()));
+}
+
+float TenantAccount::get_remote_bid() const {
+  const bool opens_tier =
+      state_.remote_pages + state_.requested_pages == 0 && get_position() >= state_.reserved_pages;
+  return valuation_.bids.get_price(get_position() +
+                                   (opens_tier ? kRemoteOverheadPages - kLocalOverheadPages : 0));
 }
 
 uint32_t TenantAccount::get_sellable_local_pages() const {
@@ -189,6 +203,10 @@ bool TenantAccount::is_filling(double min_new_items_per_get) const {
   return report_.curve && items_per_second > report_.curve->get_rate * min_new_items_per_get;
 }
 
+bool TenantAccount::is_preloading() const {
+  return report_.curve->cold_miss_rate < report_.curve->new_key_rate / 2;
+}
+
 PageCapacity TenantAccount::compute_capacity() const {
   const CacheUsage& usage = report_.usage;
   const uint32_t overhead_pages = state_.remote_pages > 0 ? kRemoteOverheadPages : kLocalOverheadPages;
@@ -211,6 +229,10 @@ void TenantAccount::update_valuation(const MarketOptions& options, TimePoint now
     const double price_of_one_sample = curve.rate_per_sample * state_.settings.weight / get_held_pages();
     valuation_.asks.raise_prices(get_held_pages(), static_cast<float>(price_of_one_sample));
   }
+  if (curve.get_rate < curve.new_key_rate) {
+    valuation_.asks.raise_prices(state_.settings.size_pages,
+                                 get_credit_price(peak_fill_bytes_per_second_) * kUnreadCreditMargin);
+  }
   if (options.uses_credit && is_filling(kMinCreditNewItemsPerGet)) add_credit(capacity);
 
   const uint32_t fillable_pages = get_used_pages() + get_target_headroom_pages() +
@@ -222,6 +244,11 @@ void TenantAccount::update_valuation(const MarketOptions& options, TimePoint now
   valuation_.asks.raise_prices(reserved_pages, kReservedPrice);
 }
 
+float TenantAccount::get_credit_price(double fill_bytes_per_second) const {
+  const double turnover_per_second = fill_bytes_per_second / page_bytes_ / state_.settings.size_pages;
+  return static_cast<float>(std::min(turnover_per_second, kMaxTurnoverPerSecond) * kCreditPricePerTurnover);
+}
+
 void TenantAccount::add_credit(const PageCapacity& capacity) {
   const MissCurve& curve = *report_.curve;
   const uint32_t size_pages = state_.settings.size_pages;
@@ -229,8 +256,7 @@ void TenantAccount::add_credit(const PageCapacity& capacity) {
   const double turnover_per_second = get_fill_pages_per_second() / size_pages;
   if (observed_sizes >= kCreditEndFactor) return;
   const uint32_t credit_pages = capacity.count_pages(kCreditFactor * size_pages * page_bytes_);
-  const float credit_price = std::min(static_cast<float>(turnover_per_second * kCreditPricePerTurnover),
-                                      kIdlePrice / kCreditMargin / 2);
+  const float credit_price = get_credit_price(fill_bytes_per_second_);
   valuation_.bids.raise_prices(credit_pages, credit_price);
   valuation_.asks.raise_prices(credit_pages, credit_price * kCreditMargin);
   if (turnover_per_second < kMinDoubtTurnoverPerSecond || has_frontier_evidence(curve)) return;
@@ -238,7 +264,10 @@ void TenantAccount::add_credit(const PageCapacity& capacity) {
   // The most that a page of its own share could be worth: every new item is read again within that share.
   const auto max_price =
       static_cast<float>(turnover_per_second * page_bytes_ / get_item_bytes() * state_.settings.weight);
-  valuation_.asks.raise_prices(credit_pages, static_cast<float>(max_price / kCreditFactor * kCreditAskShare));
+  if (!is_preloading()) {
+    valuation_.asks.raise_prices(credit_pages,
+                                 static_cast<float>(max_price / kCreditFactor * kCreditAskShare));
+  }
   if (observed_sizes >= kDoubtEndFactor) return;
   valuation_.bids.raise_prices(size_pages, max_price);
   valuation_.asks.raise_prices(size_pages, max_price);

@@ -34,6 +34,8 @@ class TenantAccount {
   uint32_t get_headroom_pages() const;
   // Pages to acquire now to stay ahead of the fill, replace `noticed_pages` and meet a reservation.
   uint32_t get_demand_pages(uint32_t noticed_pages) const;
+  // The bid for the next remote page. The first one must also pay for the remote tier's overhead.
+  float get_remote_bid() const;
   uint32_t get_sellable_local_pages() const;
   // How many more remote pages the tenant may hold and index.
   uint32_t get_remote_room_pages() const;
@@ -46,6 +48,9 @@ class TenantAccount {
   uint32_t get_target_headroom_pages() const;
   double get_item_bytes() const;
   bool is_filling(double min_new_items_per_get) const;
+  // Whether most new items are written without a preceding miss.
+  bool is_preloading() const;
+  float get_credit_price(double fill_bytes_per_second) const;
   PageCapacity compute_capacity() const;
   void update_valuation(const MarketOptions& options, TimePoint now);
   void add_credit(const PageCapacity& capacity);
@@ -56,6 +61,7 @@ class TenantAccount {
   TenantReport report_;
   TimePoint report_time_;
   bool is_valuation_outdated_ = true;
+  double peak_fill_bytes_per_second_ = 0;
   double fill_bytes_per_second_ = 0;  // Growth of the live bytes, had nothing been evicted.
 
   std::shared_ptr<const MissCurve> evaluated_curve_;
