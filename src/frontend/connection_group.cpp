@@ -189,14 +189,17 @@ void ConnectionGroup::arm_retry_timer() {
     return;
   }
   retry_timer_.expires_after(kRetryInterval);
-  retry_timer_.async_wait([this, lifetime = weak_from_this()](const boost::system::error_code&) {
-    if (lifetime.expired()) {
-      return;
-    }
-    is_retry_timer_armed_ = false;
-    runnable_entries_.splice(runnable_entries_.begin(), deferred_entries_);
-    worker_.schedule_group(*this);
-  });
+  worker_.record_suspension();
+  retry_timer_.async_wait(
+      [this, &worker = worker_, lifetime = weak_from_this()](const boost::system::error_code&) {
+        worker.record_resumption();
+        if (lifetime.expired()) {
+          return;
+        }
+        is_retry_timer_armed_ = false;
+        runnable_entries_.splice(runnable_entries_.begin(), deferred_entries_);
+        worker_.schedule_group(*this);
+      });
 }
 
 }  // namespace memtide

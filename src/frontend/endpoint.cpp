@@ -26,6 +26,13 @@ auto run_on(asio::io_context& context, Function function) {
   return asio::post(context, asio::use_future(std::move(function))).get();
 }
 
+void run_on(Worker& worker, std::function<void()> function) {
+  std::packaged_task<void()> task(std::move(function));
+  std::future<void> completion = task.get_future();
+  worker.post_task([task = std::move(task)]() mutable { task(); });
+  completion.get();
+}
+
 // The line is informative only, so a failure to send it is ignored.
 void refuse_connection(asio::ip::tcp::socket& socket, std::string_view line) {
   send(socket.native_handle(), line.data(), line.size(), MSG_DONTWAIT | MSG_NOSIGNAL);
@@ -45,11 +52,11 @@ Endpoint::Endpoint(EndpointResources& resources, const TenantConfig& config, std
 Endpoint::~Endpoint() {
   run_on(resources_.acceptor_context, [this] { listener_.reset(); });
   for (size_t index = 0; index < groups_.size(); ++index) {
-    asio::io_context& context = resources_.workers[index]->get_io_context();
+    Worker& worker = *resources_.workers[index];
     std::promise<void> closed;
-    run_on(context, [&] { groups_[index]->close_connections([&closed] { closed.set_value(); }); });
+    run_on(worker, [&] { groups_[index]->close_connections([&closed] { closed.set_value(); }); });
     closed.get_future().wait();
-    run_on(context, [&] { groups_[index].reset(); });
+    run_on(worker, [&] { groups_[index].reset(); });
   }
 }
 
@@ -70,7 +77,7 @@ Result<> Endpoint::update_config(const TenantConfig& config) {
     }
     policy_ = std::make_shared<AccessPolicy>(config);
     for (size_t index = 0; index < groups_.size(); ++index) {
-      run_on(resources_.workers[index]->get_io_context(), [&] { groups_[index]->update_policy(policy_); });
+      run_on(*resources_.workers[index], [&] { groups_[index]->update_policy(policy_); });
     }
     return {};
   });
@@ -157,10 +164,9 @@ void Endpoint::admit_connection(Tcp::socket socket) {
   auto client = std::make_unique<ClientSocket>(socket.release(), address,
                                                tenant_.worker_counters[index].open_connections,
                                                resources_.open_connections);
-  asio::post(resources_.workers[index]->get_io_context(),
-             [group = groups_[index].get(), client = std::move(client)]() mutable {
-               group->add_connection(std::move(client));
-             });
+  resources_.workers[index]->post_task([group = groups_[index].get(), client = std::move(client)]() mutable {
+    group->add_connection(std::move(client));
+  });
 }
 
 size_t Endpoint::select_worker() {

@@ -2,24 +2,33 @@
 
 #include <pthread.h>
 #include <sys/epoll.h>
+#include <sys/eventfd.h>
+#include <unistd.h>
 
 #include <array>
-#include <boost/asio/post.hpp>
+#include <cerrno>
+#include <chrono>
+#include <system_error>
 #include <utility>
 
 namespace memtide {
 namespace {
 
 constexpr int kMaxEventsPerPoll = 256;
-// Rounds between returns to the io_context, each of which costs a system call.
-constexpr int kMaxRoundsPerService = 8;
+// The longest wait in the worker's own epoll set, and the time after which it visits the io_context.
+constexpr std::chrono::milliseconds kServiceInterval{5};
 
 }  // namespace
 
 Worker::Worker(uint32_t index, const PageReaderFactory& make_page_reader)
     : index_(index),
       epoll_set_(io_context_, epoll_create1(EPOLL_CLOEXEC)),
+      interrupt_descriptor_(eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK)),
       page_reader_(make_page_reader(io_context_)) {
+  epoll_event event{.events = EPOLLIN, .data = {.ptr = nullptr}};
+  if (epoll_ctl(epoll_set_.native_handle(), EPOLL_CTL_ADD, interrupt_descriptor_, &event) != 0) {
+    throw std::system_error(errno, std::system_category(), "cannot create a worker's eventfd");
+  }
   wait_for_sockets();
   thread_ = std::thread([this] {
     pthread_setname_np(pthread_self(), "worker");
@@ -30,6 +39,7 @@ Worker::Worker(uint32_t index, const PageReaderFactory& make_page_reader)
 Worker::~Worker() {
   io_context_.stop();
   thread_.join();
+  close(interrupt_descriptor_);
 }
 
 bool Worker::watch_socket(int descriptor, ConnectionGroup::Entry& entry) {
@@ -46,32 +56,41 @@ void Worker::schedule_group(ConnectionGroup& group) {
 
 void Worker::serve_clients() {
   is_service_pending_ = true;
-  bool is_busy = true;
-  for (int round = 0; round < kMaxRoundsPerService && is_busy; ++round) {
-    poll_sockets();
-    is_busy = !runnable_groups_.empty();
+  const TimePoint deadline = Clock::now() + kServiceInterval;
+  bool is_active = true;
+  for (bool may_continue = true; may_continue;) {
+    const bool may_block = runnable_groups_.empty() && suspended_count_ == 0;
+    may_continue = poll_sockets(may_block ? static_cast<int>(kServiceInterval.count()) : 0);
+    is_active = !runnable_groups_.empty();
     run_round();
-    if (suspended_count_ > 0) {
-      is_busy = !runnable_groups_.empty();
-      break;
-    }
+    may_continue = may_continue && is_active && suspended_count_ == 0 && Clock::now() < deadline;
   }
   is_service_pending_ = false;
-  if (is_busy) {
+  if (!runnable_groups_.empty() || (is_active && suspended_count_ == 0)) {
     post_service();
   } else {
     wait_for_sockets();
   }
 }
 
-void Worker::poll_sockets() {
+bool Worker::poll_sockets(int timeout_milliseconds) {
   std::array<epoll_event, kMaxEventsPerPoll> events;
-  const int event_count = epoll_wait(epoll_set_.native_handle(), events.data(), kMaxEventsPerPoll, 0);
+  const int event_count =
+      epoll_wait(epoll_set_.native_handle(), events.data(), kMaxEventsPerPoll, timeout_milliseconds);
+  bool is_interrupted = false;
   for (int index = 0; index < event_count; ++index) {
-    auto& entry = *static_cast<ConnectionGroup::Entry*>(events[index].data.ptr);
-    entry.group.handle_events(entry, events[index].events);
+    if (auto* entry = static_cast<ConnectionGroup::Entry*>(events[index].data.ptr)) {
+      entry->group.handle_events(*entry, events[index].events);
+    } else {
+      eventfd_t interrupt_count = 0;
+      eventfd_read(interrupt_descriptor_, &interrupt_count);
+      is_interrupted = true;
+    }
   }
+  return !is_interrupted;
 }
+
+void Worker::interrupt_poll() const { eventfd_write(interrupt_descriptor_, 1); }
 
 void Worker::run_round() {
   IntrusiveQueue<ConnectionGroup> groups;

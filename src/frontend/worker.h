@@ -2,14 +2,20 @@
 // epoll set of their own, nested in the io_context, because Asio's sockets cost an extra system call per
 // request and a read buffer per connection. Tenants with runnable connections take turns.
 //
-// Other threads may only post to the io_context.
+// A wakeup through both sets costs a third more than a direct one. So a worker with recent requests, and
+// no connection that depends on the io_context, blocks in its own set, and visits the io_context every few
+// milliseconds.
+//
+// Other threads may only call post_task.
 #pragma once
 
 #include <boost/asio/io_context.hpp>
 #include <boost/asio/posix/stream_descriptor.hpp>
+#include <boost/asio/post.hpp>
 #include <cstdint>
 #include <memory>
 #include <thread>
+#include <utility>
 
 #include "frontend/connection_group.h"
 #include "frontend/frontend.h"
@@ -30,17 +36,26 @@ class Worker {
   RequestBatch& get_batch() { return batch_; }
   WorkerBuffers& get_buffers() { return buffers_; }
 
+  // Runs `task` on the worker's thread without delay. Tasks run in order.
+  template <typename Task>
+  void post_task(Task task) {
+    boost::asio::post(io_context_, std::move(task));
+    interrupt_poll();
+  }
+
   // Reports the events of `descriptor` to `entry` until it is closed. Returns false on failure.
   bool watch_socket(int descriptor, ConnectionGroup::Entry& entry);
   void schedule_group(ConnectionGroup& group);
 
-  // While a connection awaits remote reads, the worker returns to the io_context after every round.
+  // While connections await a handler of the io_context, the worker returns to it after every round.
   void record_suspension() { ++suspended_count_; }
   void record_resumption() { --suspended_count_; }
 
  private:
   void serve_clients();
-  void poll_sockets();
+  // Returns false if post_task interrupted the poll.
+  bool poll_sockets(int timeout_milliseconds);
+  void interrupt_poll() const;
   void run_round();
   void post_service();
   void wait_for_sockets();
@@ -48,6 +63,7 @@ class Worker {
   const uint32_t index_;
   boost::asio::io_context io_context_{1};
   boost::asio::posix::stream_descriptor epoll_set_;
+  const int interrupt_descriptor_;  // An eventfd in epoll_set_.
   std::unique_ptr<PageReader> page_reader_;
   RequestBatch batch_;
   WorkerBuffers buffers_;
