@@ -18,6 +18,7 @@ class RemoteTenant:
 
     def __init__(self, fleet: Fleet, name: str = "shop", **tenant_keys: object) -> None:
         self.name = name
+        self._fleet = fleet
         # A read timeout is a miss. This one is long enough for a sanitizer build on a busy machine.
         self.server = fleet.add_server(f"{name}-home", make_tenant(name, f"{SIZE_MIB}MiB", **tenant_keys),
                                        trading={"read_timeout": "10s"})
@@ -31,15 +32,22 @@ class RemoteTenant:
     def get_remote_hit_count(self) -> int:
         return int(self.server.get_metric("tenant_remote_hits_total", self.name))
 
+    def _get_unwritten_page_count(self) -> float:
+        """Returns the pages that the tenant has packed for demotion, minus the fleet's page writes."""
+        packed_count = self.server.get_metric("tenant_demoted_bytes_total", self.name) / MIB
+        servers = self._fleet.get_running_servers()
+        return packed_count - sum(server.get_metric("page_server_writes_total") for server in servers)
+
     def demote_items(self) -> None:
         """Writes filler until the items stored so far have left local memory for leased pages."""
+        initial_count = self._get_unwritten_page_count()
         # Each worker fills a page of its own, which is demoted only once it is full.
         clients = [self.server.connect(self.name) for _ in range(FILLER_CONNECTION_COUNT)]
         for index in range(3 * SIZE_MIB * MIB // (2 * FILLER_BATCH_COUNT * len(FILLER_VALUE))):
             batch = {f"filler:{next(self._filler_indexes)}": FILLER_VALUE for _ in range(FILLER_BATCH_COUNT)}
             assert clients[index % len(clients)].set_many(batch) == []
-            # This round trip paces the writes, since a cache that outruns its page transfers evicts instead.
-            self.server.get_status()
+            # A cache that outruns its page transfers evicts instead of demoting.
+            wait_until(lambda: self._get_unwritten_page_count() < initial_count + 1, "page uploads")
         for client in clients:
             client.close()
 
