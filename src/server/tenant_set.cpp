@@ -81,7 +81,7 @@ Result<> TenantSet::check_reload(const Config& current, const Config& next) cons
   return {};
 }
 
-Result<> TenantSet::sync_endpoints(const Config& config) {
+Result<> TenantSet::sync_endpoints(const Config& config) const {
   const auto apply_configs = [&] {
     std::vector<std::pair<RunningTenant*, std::string>> failures;
     for (const TenantConfig& tenant : config.tenants) {

@@ -31,7 +31,7 @@ class TenantSet {
   Result<> check_reload(const Config& current, const Config& next) const;
   // Opens or updates each endpoint that differs from `config`, and returns the first error. A port can
   // still be held by a tenant that is stopping, so a later call may succeed.
-  Result<> sync_endpoints(const Config& config);
+  Result<> sync_endpoints(const Config& config) const;
 
  private:
   const TenantResources resources_;

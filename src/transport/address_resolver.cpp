@@ -27,15 +27,22 @@ std::optional<Result<Endpoint>> AddressResolver::resolve_literal(const std::stri
 }
 
 void AddressResolver::resolve(const std::string& address, Callback callback) {
-  if (auto literal = resolve_literal(address)) return callback(std::move(*literal));
+  if (auto literal = resolve_literal(address)) {
+    callback(std::move(*literal));
+    return;
+  }
   Entry& entry = entries_[address];
   if (!entry.is_resolving && Clock::now() >= entry.refresh_time) {
     entry.is_resolving = true;
     start_lookup(address);
   }
-  if (entry.endpoint) return callback(*entry.endpoint);
+  if (entry.endpoint) {
+    callback(*entry.endpoint);
+    return;
+  }
   if (!entry.is_resolving || entry.waiters.size() >= kMaxWaitersPerName) {
-    return callback(make_error("the host name of {} is not resolved", address));
+    callback(make_error("the host name of {} is not resolved", address));
+    return;
   }
   entry.waiters.push_back(std::move(callback));
 }
@@ -70,9 +77,11 @@ void AddressResolver::start_lookup(const std::string& address) {
       protocol_, parsed.host, std::to_string(parsed.port),
       asio::ip::resolver_base::v4_mapped | asio::ip::resolver_base::numeric_service,
       [this, address](const ErrorCode& error, const asio::ip::udp::resolver::results_type& results) {
-        if (error)
-          return finish_lookup(address, make_error("cannot resolve {}: {}", address, error.message()));
-        finish_lookup(address, results.begin()->endpoint());
+        if (error) {
+          finish_lookup(address, make_error("cannot resolve {}: {}", address, error.message()));
+        } else {
+          finish_lookup(address, results.begin()->endpoint());
+        }
       });
 }
 

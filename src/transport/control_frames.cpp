@@ -19,7 +19,7 @@ void ControlEncoder::append_frame(std::string_view payload, std::string& output)
 
 Result<std::optional<std::string_view>> ControlDecoder::take_frame(std::string_view& input) {
   if (input.size() < sizeof(Wire32)) return std::nullopt;
-  const size_t payload_bytes = load_frame<Wire32>(input.data());
+  const size_t payload_bytes = load_frame<Wire32>(input);
   if (payload_bytes > kMaxControlPayloadBytes) {
     return make_error("a control message of {} bytes exceeds the limit of {}", payload_bytes,
                       kMaxControlPayloadBytes);
@@ -27,7 +27,7 @@ Result<std::optional<std::string_view>> ControlDecoder::take_frame(std::string_v
   const size_t mac_offset = sizeof(Wire32) + payload_bytes;
   if (input.size() < mac_offset + sizeof(Mac)) return std::nullopt;
   const std::string_view payload = input.substr(sizeof(Wire32), payload_bytes);
-  if (!is_same_mac(load_frame<Mac>(&input[mac_offset]),
+  if (!is_same_mac(load_frame<Mac>(input.substr(mac_offset)),
                    compute_frame_mac(session_key_, sequence_++, payload))) {
     return make_error("a control message has an invalid MAC");
   }

@@ -25,7 +25,10 @@ void DatagramChannel::send_datagram(const std::string& address, std::string payl
   }
   resolver_.resolve(address,
                     [this, payload = std::move(payload)](const Result<Endpoint>& destination) mutable {
-                      if (destination) return send_payload(*destination, std::move(payload));
+                      if (destination) {
+                        send_payload(*destination, std::move(payload));
+                        return;
+                      }
                       log_event(LogLevel::kWarning, "peer_unresolved", "error={:?}", destination.error());
                     });
 }

@@ -23,7 +23,7 @@ DecodedDatagram DatagramCodec::decode(std::string_view datagram) {
       datagram.size() > kDatagramOverheadBytes + kMaxDatagramPayloadBytes) {
     return {};
   }
-  const auto header = load_frame<DatagramHeader>(datagram.data());
+  const auto header = load_frame<DatagramHeader>(datagram);
   if (header.magic != kPeerMagic) return {};
   if (header.kind == DatagramKind::kRefusal) {
     if (header.receiver_token != token_) return {};
@@ -34,7 +34,7 @@ DecodedDatagram DatagramCodec::decode(std::string_view datagram) {
   Refusal refusal = Refusal::kNone;
   if (header.min_version > versions_.max || header.max_version < versions_.min) {
     refusal = Refusal::kVersion;
-  } else if (!keys_.find_signing_key(load_frame<MacSet>(&datagram[signed_bytes.size()]),
+  } else if (!keys_.find_signing_key(load_frame<MacSet>(datagram.substr(signed_bytes.size())),
                                      {kDatagramPurpose, signed_bytes})) {
     refusal = Refusal::kKey;
   }

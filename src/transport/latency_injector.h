@@ -24,7 +24,10 @@ class LatencyInjector {
         jitter.count() > 0) {
       delay += Duration(std::uniform_int_distribution<Duration::rep>(0, jitter.count())(random_));
     }
-    if (delay.count() == 0) return on_complete();
+    if (delay.count() == 0) {
+      on_complete();
+      return;
+    }
     auto timer = std::make_unique<asio::steady_timer>(context_, delay);
     asio::steady_timer& pending = *timer;
     pending.async_wait([timer = std::move(timer), on_complete = std::move(on_complete)](const ErrorCode&) {

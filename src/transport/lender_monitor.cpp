@@ -14,7 +14,7 @@ constexpr Duration kMaxProbeInterval = std::chrono::milliseconds(500);
 void LenderMonitor::report_failure(const std::shared_ptr<Lender>& lender, std::string_view cause) {
   {
     const std::scoped_lock lock(mutex_);
-    if (lender->is_suspect()) return;
+    if (!lender->is_usable(Clock::now())) return;
     lender->set_suspect(true);
   }
   ++suspicion_count_;

@@ -18,6 +18,7 @@ class LenderMonitor {
   LenderMonitor(asio::io_context& context, const PeerConnector& connector, const PageIoSettings& settings)
       : context_(context), connector_(connector), settings_(settings) {}
 
+  // Ignores a lender without a valid lease, whose idle connections may end for any reason.
   void report_failure(const std::shared_ptr<Lender>& lender, std::string_view cause);
 
   // How often a lender has become suspect.

@@ -68,6 +68,8 @@ class PageReader {
   virtual void read(std::span<PageRead> reads, std::function<void()> on_complete) = 0;
 };
 
+using PageImage = std::shared_ptr<const char[]>;  // NOLINT(modernize-avoid-c-arrays)
+
 // Transfers whole page images in the background. Thread-safe. A `try_` call returns false, and never
 // calls back, if the bounded transfer buffers are full. Otherwise it calls back exactly once, on another
 // thread, within a bounded time. Writes to one page take effect in the order of their calls, or fail.
@@ -82,7 +84,7 @@ class PageTransfer {
   // Reads the first `length` bytes. `image` is null after a failure, and counts against the transfer
   // buffers until it is destroyed.
   virtual bool try_read(const RemotePage& page, uint32_t length,
-                        std::function<void(std::shared_ptr<const char[]> image)> on_complete) = 0;
+                        std::function<void(PageImage image)> on_complete) = 0;
 };
 
 }  // namespace memtide

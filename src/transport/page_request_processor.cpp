@@ -80,7 +80,7 @@ char PageRequestProcessor::finish_request() {
 void PageRequestProcessor::prefetch_reads(std::span<const char> input) {
   const size_t request_count = std::min(input.size() / sizeof(PageOperation), kPrefetchDepth);
   for (; prefetched_count_ < request_count; ++prefetched_count_) {
-    const auto request = load_frame<PageOperation>(&input[prefetched_count_ * sizeof(PageOperation)]);
+    const auto request = load_frame<PageOperation>(input.subspan(prefetched_count_ * sizeof(PageOperation)));
     if (request.write_sequence != 0) break;
     fence_.prefetch_read(request.page, request.offset, request.length);
   }

@@ -1,5 +1,9 @@
 #include "transport/peer_listener.h"
 
+#include <unistd.h>
+
+#include <algorithm>
+
 #include "base/log.h"
 #include "transport/peer_connection.h"
 
@@ -26,7 +30,8 @@ asio::awaitable<void> PeerListener::accept_connections() {
       co_await wait_for_timer(retry_timer, kAcceptRetryInterval);
       continue;
     }
-    if (unauthenticated_.size() >= kMaxUnauthenticatedConnections) {
+    if (unauthenticated_.size() >=
+        std::min<size_t>(kMaxUnauthenticatedConnections, sysconf(_SC_OPEN_MAX) / 8)) {
       abort_socket(*unauthenticated_.begin()->second);
       unauthenticated_.erase(unauthenticated_.begin());
     }

@@ -10,7 +10,7 @@
 
 namespace memtide {
 
-// Beyond this, the oldest connection that is still in its handshake is closed.
+// Beyond this, or an eighth of the descriptor limit, the oldest connection still in its handshake is closed.
 inline constexpr size_t kMaxUnauthenticatedConnections = 1024;
 
 class PeerListener {

@@ -1,5 +1,7 @@
 #include "transport/peer_transport.h"
 
+#include <algorithm>
+
 #include "transport/control_channel.h"
 #include "transport/datagram_channel.h"
 #include "transport/page_server.h"
@@ -20,13 +22,13 @@ struct PeerSockets {
 
 // Throws boost::system::system_error.
 PeerSockets bind_peer_port(asio::io_context& context, const HostPort& listen) {
-  const auto candidates = asio::ip::tcp::resolver(context).resolve(listen.host, std::to_string(listen.port),
-                                                                   asio::ip::resolver_base::numeric_service);
+  const auto results = asio::ip::tcp::resolver(context).resolve(listen.host, std::to_string(listen.port),
+                                                                asio::ip::resolver_base::numeric_service);
+  const std::vector<asio::ip::tcp::endpoint> candidates(results.begin(), results.end());
   // Peers resolve names in the family of their own port, so all servers must choose alike.
-  const auto ipv4 = std::find_if(candidates.begin(), candidates.end(), [](const auto& candidate) {
-    return candidate.endpoint().address().is_v4();
-  });
-  asio::ip::tcp::acceptor stream(context, (ipv4 == candidates.end() ? candidates.begin() : ipv4)->endpoint());
+  const auto ipv4 =
+      std::ranges::find_if(candidates, [](const auto& endpoint) { return endpoint.address().is_v4(); });
+  asio::ip::tcp::acceptor stream(context, ipv4 == candidates.end() ? candidates.front() : *ipv4);
   const asio::ip::tcp::endpoint bound = stream.local_endpoint();
   asio::ip::udp::socket datagram(context, asio::ip::udp::endpoint(bound.address(), bound.port()));
   datagram.set_option(asio::socket_base::receive_buffer_size(kDatagramBufferBytes));
@@ -50,11 +52,17 @@ struct PeerTransport::Parts {
         control(context, connector, keys, options.on_message),
         datagrams(std::move(sockets.datagram), resolver, keys, options.on_datagram),
         listener(std::move(sockets.stream), identity, [this](TcpSocket socket, PeerSession session) {
-          if (session.channel != Channel::kControl)
-            return page_server.add_connection(std::move(socket), session);
-          const auto executor = socket.get_executor();
-          spawn_task(executor, control.receive_messages(std::move(socket), std::move(session)));
+          dispatch_connection(std::move(socket), std::move(session));
         }) {}
+
+  void dispatch_connection(TcpSocket socket, PeerSession session) {
+    if (session.channel == Channel::kControl) {
+      const auto executor = socket.get_executor();
+      spawn_task(executor, control.receive_messages(std::move(socket), std::move(session)));
+    } else {
+      page_server.add_connection(std::move(socket), session);
+    }
+  }
 
   const uint16_t port;
   ClusterKeys keys;

@@ -21,7 +21,7 @@
 #include "transport/page_request_processor.h"
 
 namespace boost::asio {
-class io_context;
+class io_context;  // NOLINT(readability-identifier-naming)
 }
 
 namespace memtide {

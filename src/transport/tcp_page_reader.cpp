@@ -43,10 +43,14 @@ TcpPageReader::TcpPageReader(asio::io_context& context, const PeerConnector& con
       check_timer_(context) {}
 
 void TcpPageReader::read(std::span<PageRead> reads, std::function<void()> on_complete) {
+  if (reads.empty()) {
+    asio::post(context_, std::move(on_complete));
+    return;
+  }
   const uint32_t batch_index = allocate_batch(std::move(on_complete));
+  batches_[batch_index].unfinished_count = reads.size();
   for (PageRead& read : reads) {
     read.has_succeeded = false;
-    if (read.lender->is_suspect()) continue;
     const LinkPointer& link = get_link(*read.lender);
     const PageOperation request{.epoch = read.epoch,
                                 .write_sequence = 0,
@@ -56,9 +60,7 @@ void TcpPageReader::read(std::span<PageRead> reads, std::function<void()> on_com
     link->unsent_requests += get_frame_bytes(request);
     link->pending.push_back({&read, batch_index, TimePoint::max()});
     if (link->unflushed_count++ == 0) unflushed_links_.push_back(link);
-    ++batches_[batch_index].unfinished_count;
   }
-  if (batches_[batch_index].unfinished_count == 0) finished_batches_.push_back(batch_index);
   if (!std::exchange(is_flush_scheduled_, true)) asio::post(context_, [this] { flush_links(); });
 }
 
@@ -79,14 +81,11 @@ void TcpPageReader::finish_read(uint32_t batch_index) {
 
 // The last step of each handler, because a callback may call read.
 void TcpPageReader::complete_batches() {
-  const size_t finished_count = finished_batches_.size();
-  for (size_t index = 0; index < finished_count; ++index) {
-    const uint32_t batch_index = finished_batches_[index];
+  for (const uint32_t batch_index : finished_batches_) {
     free_batches_.push_back(batch_index);
     latency_injector_.complete_operation(std::exchange(batches_[batch_index].on_complete, nullptr));
   }
-  finished_batches_.erase(finished_batches_.begin(),
-                          finished_batches_.begin() + static_cast<ptrdiff_t>(finished_count));
+  finished_batches_.clear();
 }
 
 const TcpPageReader::LinkPointer& TcpPageReader::get_link(Lender& lender) {
@@ -138,7 +137,10 @@ void TcpPageReader::send_requests(const LinkPointer& link) {
     return;
   }
   const std::optional<size_t> sent_bytes = send_available(*link->socket, link->unsent_requests);
-  if (!sent_bytes) return fail_link(link, "connection reset");
+  if (!sent_bytes) {
+    fail_link(link, "connection reset");
+    return;
+  }
   link->unsent_requests.erase(0, *sent_bytes);
   if (link->unsent_requests.empty()) return;
   link->is_waiting_to_send = true;

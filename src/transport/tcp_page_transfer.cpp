@@ -21,8 +21,8 @@ constexpr int kMaxUnsentKernelBytes = 512 * kKiB;
 
 struct TcpPageTransfer::Transfer {
   PageOperation request;
-  std::shared_ptr<char[]> buffer;  // A write releases it once the kernel has the bytes.
-  std::function<void(bool has_succeeded, std::shared_ptr<char[]> buffer)> on_complete;
+  TransferBuffer buffer;  // A write releases it once the kernel has the bytes.
+  std::function<void(bool has_succeeded, TransferBuffer buffer)> on_complete;
 
   bool is_write() const { return request.write_sequence != 0; }
 };
@@ -65,7 +65,7 @@ TcpPageTransfer::TcpPageTransfer(EventLoop& loop, const PeerConnector& connector
 
 bool TcpPageTransfer::try_write(const RemotePage& page, std::span<const char> image,
                                 std::function<void(bool)> on_complete) {
-  std::shared_ptr<char[]> buffer = buffers_->try_acquire(page.lender->get_incarnation());
+  TransferBuffer buffer = buffers_->try_acquire(page.lender->get_incarnation());
   if (!buffer) return false;
   std::memcpy(buffer.get(), image.data(), image.size());
   const PageOperation request{.epoch = page.epoch,
@@ -82,12 +82,12 @@ bool TcpPageTransfer::try_write(const RemotePage& page, std::span<const char> im
 }
 
 bool TcpPageTransfer::try_read(const RemotePage& page, uint32_t length,
-                               std::function<void(std::shared_ptr<const char[]>)> on_complete) {
-  std::shared_ptr<char[]> buffer = buffers_->try_acquire(page.lender->get_incarnation());
+                               std::function<void(PageImage)> on_complete) {
+  TransferBuffer buffer = buffers_->try_acquire(page.lender->get_incarnation());
   if (!buffer) return false;
   const PageOperation request{
       .epoch = page.epoch, .write_sequence = 0, .page = page.page, .offset = 0, .length = length};
-  auto report = [on_complete = std::move(on_complete)](bool has_succeeded, std::shared_ptr<char[]> image) {
+  auto report = [on_complete = std::move(on_complete)](bool has_succeeded, TransferBuffer image) {
     if (!has_succeeded) image.reset();
     on_complete(std::move(image));
   };
@@ -137,7 +137,7 @@ asio::awaitable<void> TcpPageTransfer::send_transfers(LinkPointer link) {
     link->unsent.pop_front();
     if (link->unanswered.empty()) link->tick_count = 0;
     link->unanswered.push_back(transfer);
-    const std::shared_ptr<char[]> image = transfer->is_write() ? std::move(transfer->buffer) : nullptr;
+    const TransferBuffer image = transfer->is_write() ? std::move(transfer->buffer) : nullptr;
     const std::array<asio::const_buffer, 2> frame = {
         asio::buffer(&transfer->request, sizeof(PageOperation)),
         asio::buffer(image.get(), image ? transfer->request.length.value() : 0)};
@@ -156,7 +156,7 @@ asio::awaitable<void> TcpPageTransfer::receive_replies(LinkPointer link) {
     if (peek_error || link->unanswered.empty()) break;
 
     const std::shared_ptr<Transfer> transfer = link->unanswered.front();
-    std::shared_ptr<char[]> image = std::move(transfer->buffer);
+    TransferBuffer image = std::move(transfer->buffer);
     char status = 0;
     const std::array<asio::mutable_buffer, 2> reply = {
         asio::buffer(image.get(), image ? transfer->request.length.value() : 0), asio::buffer(&status, 1)};

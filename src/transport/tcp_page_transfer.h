@@ -21,7 +21,7 @@ class TcpPageTransfer final : public PageTransfer {
   bool try_write(const RemotePage& page, std::span<const char> image,
                  std::function<void(bool has_succeeded)> on_complete) override;
   bool try_read(const RemotePage& page, uint32_t length,
-                std::function<void(std::shared_ptr<const char[]> image)> on_complete) override;
+                std::function<void(PageImage image)> on_complete) override;
 
  private:
   struct Transfer;

@@ -15,7 +15,7 @@ TransferBufferPool::TransferBufferPool(uint32_t page_bytes)
       holders_(std::max(kPoolBytes / page_bytes, kMinBufferCount)),
       memory_(holders_.size() * page_bytes) {}
 
-std::shared_ptr<char[]> TransferBufferPool::try_acquire(Incarnation lender) {
+TransferBuffer TransferBufferPool::try_acquire(Incarnation lender) {
   const std::scoped_lock lock(mutex_);
   if (std::ranges::count(holders_, lender) >= std::ranges::count(holders_, Incarnation{0})) return nullptr;
   const auto index = static_cast<size_t>(std::ranges::find(holders_, Incarnation{0}) - holders_.begin());

@@ -13,13 +13,15 @@
 
 namespace memtide {
 
+using TransferBuffer = std::shared_ptr<char[]>;  // NOLINT(modernize-avoid-c-arrays)
+
 class TransferBufferPool : public std::enable_shared_from_this<TransferBufferPool> {
  public:
   // Has 8 MiB, and at least two buffers. They become resident when they are first used.
   explicit TransferBufferPool(uint32_t page_bytes);
 
   // Returns a buffer of one page, or null. It returns to the pool when it is destroyed.
-  std::shared_ptr<char[]> try_acquire(Incarnation lender);
+  TransferBuffer try_acquire(Incarnation lender);
 
  private:
   const uint32_t page_bytes_;

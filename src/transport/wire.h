@@ -5,6 +5,7 @@
 #include <boost/endian/arithmetic.hpp>
 #include <cstdint>
 #include <cstring>
+#include <span>
 #include <string_view>
 #include <type_traits>
 
@@ -33,10 +34,10 @@ std::string_view get_frame_bytes(const Frame& frame) {
 
 // `bytes` holds at least sizeof(Frame) bytes.
 template <typename Frame>
-Frame load_frame(const char* bytes) {
+Frame load_frame(std::span<const char> bytes) {
   static_assert(alignof(Frame) == 1 && std::is_trivially_copyable_v<Frame>);
   Frame frame;
-  std::memcpy(&frame, bytes, sizeof(frame));
+  std::memcpy(&frame, bytes.data(), sizeof(frame));
   return frame;
 }
 

@@ -12,7 +12,7 @@ template <typename Frame>
 Frame consume_frame(FuzzedDataProvider& input) {
   std::array<char, sizeof(Frame)> bytes{};
   input.ConsumeData(bytes.data(), bytes.size());
-  return load_frame<Frame>(bytes.data());
+  return load_frame<Frame>(bytes);
 }
 
 void fuzz_handshake(FuzzedDataProvider& input) {

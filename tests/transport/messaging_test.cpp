@@ -1,5 +1,6 @@
 // Control messages and datagrams between transports on loopback.
 #include <gmock/gmock.h>
+#include <sys/resource.h>
 
 #include "tests/transport/test_peer.h"
 #include "transport/networking.h"
@@ -91,6 +92,27 @@ TEST(MessagingTest, ClosesAConnectionThatNeverAuthenticates) {
   socket.connect({asio::ip::address_v4::loopback(), server.get_transport().get_port()});
   std::array<char, 1> buffer{};
   EXPECT_TRUE(wait_until([&] { return !receive_available(socket, buffer); }));
+}
+
+TEST(MessagingTest, SilentConnectionsDoNotLockOutAPeer) {
+  rlimit descriptor_limit{};
+  getrlimit(RLIMIT_NOFILE, &descriptor_limit);
+  const rlimit low_limit{.rlim_cur = 512, .rlim_max = descriptor_limit.rlim_max};
+  TestPeer sender({.incarnation = 1});
+  TestPeer receiver({.incarnation = 2});
+  ASSERT_EQ(setrlimit(RLIMIT_NOFILE, &low_limit), 0);
+  asio::io_context context;
+  std::vector<TcpSocket> sockets;
+  // Both ends of all of them would not fit the limit.
+  while (sockets.size() < 300) {
+    sockets.emplace_back(context).connect(
+        {asio::ip::address_v4::loopback(), receiver.get_transport().get_port()});
+  }
+  sender.send_message(receiver.get_address(), "message");
+  EXPECT_TRUE(wait_until([&] { return !receiver.get_messages().empty(); }));
+  std::array<char, 1> buffer{};
+  EXPECT_EQ(receive_available(sockets.front(), buffer), std::nullopt);
+  setrlimit(RLIMIT_NOFILE, &descriptor_limit);
 }
 
 TEST(MessagingTest, PortInUseIsNamed) {

@@ -50,7 +50,10 @@ class ReadLoop {
       : fleet_(fleet), reads_(batch_size), items_(batch_size * kItemBytes), random_(seed) {}
 
   void read_batches(int batch_count, std::latch& finished) {
-    if (batch_count == 0) return finished.count_down();
+    if (batch_count == 0) {
+      finished.count_down();
+      return;
+    }
     for (size_t index = 0; index < reads_.size(); ++index) {
       const RemotePage& page = fleet_.pages[random_() % fleet_.pages.size()];
       const auto offset = static_cast<uint32_t>(random_() % (kPageBytes - kItemBytes));

@@ -41,7 +41,9 @@ struct TestLender {
   explicit TestLender(Incarnation incarnation)
       : peer(std::make_unique<TestPeer>(
             TestPeerOptions{.incarnation = incarnation, .page_bytes = kPageBytes})),
-        handle(std::make_shared<Lender>(incarnation, peer->get_address())) {}
+        handle(std::make_shared<Lender>(incarnation, peer->get_address())) {
+    handle->set_lease_deadline(TimePoint::max());
+  }
 
   RemotePage grant_page(PageIndex page) const {
     peer->get_transport().get_fence().grant_page({kBorrower, page, 7});

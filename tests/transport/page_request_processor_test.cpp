@@ -50,6 +50,7 @@ class PageRequestProcessorTest : public testing::Test {
 };
 
 TEST_F(PageRequestProcessorTest, RepliesDoNotDependOnHowBytesAreSplit) {
+  const std::string expected = kOk + "world" + kOk + kOk + "hello" + kOk;
   uint64_t sequence = 0;
   for (size_t chunk_bytes = 1; chunk_bytes < 100; ++chunk_bytes) {
     const std::string requests =
@@ -58,7 +59,7 @@ TEST_F(PageRequestProcessorTest, RepliesDoNotDependOnHowBytesAreSplit) {
     for (size_t offset = 0; offset < requests.size(); offset += chunk_bytes) {
       replies += process(connection_, requests.substr(offset, chunk_bytes), 1 + (chunk_bytes % 7)).value();
     }
-    EXPECT_EQ(replies, kOk + "world" + kOk + kOk + "hello" + kOk) << chunk_bytes;
+    EXPECT_EQ(replies, expected) << chunk_bytes;
   }
 }
 

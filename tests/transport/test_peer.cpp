@@ -87,7 +87,7 @@ bool TestPeer::write_page(const RemotePage& page, std::string_view image) {
 
 std::optional<std::string> TestPeer::read_page(const RemotePage& page, uint32_t length) {
   const auto outcome = std::make_shared<std::promise<std::optional<std::string>>>();
-  const auto report = [outcome, length](const std::shared_ptr<const char[]>& image) {
+  const auto report = [outcome, length](const PageImage& image) {
     outcome->set_value(image ? std::optional(std::string(image.get(), length)) : std::nullopt);
   };
   if (!wait_until([&] { return transport_->get_page_transfer().try_read(page, length, report); }))
