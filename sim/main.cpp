@@ -8,7 +8,7 @@ int main(int argc, char** argv) {
   CLI::App app("Deterministic simulations of a memtide fleet", "memtide-sim");
   app.require_subcommand(1);
   memtide::sim::add_faults_command(app);
-  memtide::sim::add_market_command(app);
+  memtide::sim::scale::add_market_command(app);
   CLI11_PARSE(app, argc, argv);
   return 0;
 }

@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <cmath>
 
-namespace memtide::sim {
+namespace memtide::sim::scale {
 namespace {
 
 // The logarithm of the rate has this standard deviation, and this correlation from one second to the next.
@@ -113,4 +113,4 @@ void FluidCache::evict_to_capacity() {
   cold_bytes_ = std::max(0.0, cold_bytes_ - excess_bytes);
 }
 
-}  // namespace memtide::sim
+}  // namespace memtide::sim::scale

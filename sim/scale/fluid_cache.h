@@ -10,7 +10,7 @@
 
 #include "sim/scale/scenario.h"
 
-namespace memtide::sim {
+namespace memtide::sim::scale {
 
 class FluidCache {
  public:
@@ -63,4 +63,4 @@ class FluidCache {
   Totals totals_;
 };
 
-}  // namespace memtide::sim
+}  // namespace memtide::sim::scale

@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <cmath>
 
-namespace memtide::sim {
+namespace memtide::sim::scale {
 namespace {
 
 constexpr double kClassGrowthFactor = 1.4;
@@ -51,4 +51,4 @@ KeyPopulation::Coverage KeyPopulation::compute_coverage(double request_count) co
   return coverage;
 }
 
-}  // namespace memtide::sim
+}  // namespace memtide::sim::scale

@@ -4,7 +4,7 @@
 #include <cstdint>
 #include <vector>
 
-namespace memtide::sim {
+namespace memtide::sim::scale {
 
 class KeyPopulation {
  public:
@@ -32,4 +32,4 @@ class KeyPopulation {
   std::vector<Coverage> table_;  // At request counts that grow geometrically from first_request_count_.
 };
 
-}  // namespace memtide::sim
+}  // namespace memtide::sim::scale

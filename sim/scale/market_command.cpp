@@ -16,7 +16,7 @@
 #include "sim/scale/reference_allocators.h"
 #include "sim/scale/tracker_fleet.h"
 
-namespace memtide::sim {
+namespace memtide::sim::scale {
 namespace {
 
 struct CommandOptions {
@@ -150,4 +150,4 @@ void add_market_command(CLI::App& app) {
   command.callback([options] { run_market_command(*options); });
 }
 
-}  // namespace memtide::sim
+}  // namespace memtide::sim::scale

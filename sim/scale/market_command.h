@@ -5,8 +5,8 @@ namespace CLI {
 class App;
 }
 
-namespace memtide::sim {
+namespace memtide::sim::scale {
 
 void add_market_command(CLI::App& app);
 
-}  // namespace memtide::sim
+}  // namespace memtide::sim::scale

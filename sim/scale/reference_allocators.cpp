@@ -5,7 +5,7 @@
 
 #include "sim/scale/fluid_cache.h"
 
-namespace memtide::sim {
+namespace memtide::sim::scale {
 namespace {
 
 constexpr double kBroadcastRoundsPerSecond = 1000;
@@ -103,4 +103,4 @@ RunResult run_reference_allocator(const Scenario& scenario, ReferenceAllocator a
   return result;
 }
 
-}  // namespace memtide::sim
+}  // namespace memtide::sim::scale

@@ -7,7 +7,7 @@
 #include "sim/scale/run_result.h"
 #include "sim/scale/scenario.h"
 
-namespace memtide::sim {
+namespace memtide::sim::scale {
 
 enum class ReferenceAllocator : uint8_t {
   kStatic,
@@ -20,4 +20,4 @@ enum class ReferenceAllocator : uint8_t {
 
 RunResult run_reference_allocator(const Scenario& scenario, ReferenceAllocator allocator);
 
-}  // namespace memtide::sim
+}  // namespace memtide::sim::scale

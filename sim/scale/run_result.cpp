@@ -4,7 +4,7 @@
 
 #include "sim/scale/scenario.h"
 
-namespace memtide::sim {
+namespace memtide::sim::scale {
 
 void PageFlow::record_change(double seconds, double page_delta) {
   if (seconds < kSpikeStartSeconds) return;
@@ -30,4 +30,4 @@ void RunResult::add_tenant(double tenant_misses, const PageFlow& flow) {
   reversed_pages += flow.get_reversed_pages();
 }
 
-}  // namespace memtide::sim
+}  // namespace memtide::sim::scale

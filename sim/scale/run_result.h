@@ -3,7 +3,7 @@
 
 #include <cstdint>
 
-namespace memtide::sim {
+namespace memtide::sim::scale {
 
 // Follows one tenant's page count.
 class PageFlow {
@@ -48,4 +48,4 @@ struct RunResult {
   void add_tenant(double tenant_misses, const PageFlow& flow);
 };
 
-}  // namespace memtide::sim
+}  // namespace memtide::sim::scale

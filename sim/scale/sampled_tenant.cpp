@@ -8,7 +8,7 @@
 
 #include "base/hash.h"
 
-namespace memtide::sim {
+namespace memtide::sim::scale {
 namespace {
 
 constexpr double kWarmUpStepSeconds = 300;
@@ -162,4 +162,4 @@ void SampledTenant::apply_page_change(ptrdiff_t page_delta) {
   flow_.record_change(seconds_, static_cast<double>(page_delta));
 }
 
-}  // namespace memtide::sim
+}  // namespace memtide::sim::scale

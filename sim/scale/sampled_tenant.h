@@ -13,7 +13,7 @@
 #include "sim/scale/run_result.h"
 #include "tracker/effects.h"
 
-namespace memtide::sim {
+namespace memtide::sim::scale {
 
 inline TimePoint to_time_point(double seconds) { return TimePoint(to_duration(kWarmUpSeconds + seconds)); }
 
@@ -64,4 +64,4 @@ class SampledTenant {
   PageFlow flow_;
 };
 
-}  // namespace memtide::sim
+}  // namespace memtide::sim::scale

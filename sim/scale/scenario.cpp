@@ -5,7 +5,7 @@
 #include <numeric>
 #include <random>
 
-namespace memtide::sim {
+namespace memtide::sim::scale {
 
 Scenario make_scenario(const ScenarioOptions& options) {
   constexpr double kTenantBytes = double{kTenantPages} * kPageBytes;
@@ -44,4 +44,4 @@ Scenario make_scenario(const ScenarioOptions& options) {
   return scenario;
 }
 
-}  // namespace memtide::sim
+}  // namespace memtide::sim::scale

@@ -8,7 +8,7 @@
 #include "base/types.h"
 #include "sim/scale/key_population.h"
 
-namespace memtide::sim {
+namespace memtide::sim::scale {
 
 inline constexpr uint32_t kPageBytes = kMiB;
 // 7.5 tenants to a server make 256 GB.
@@ -55,4 +55,4 @@ struct Scenario {
 // Every cache starts full: of its working set, 40% to 100% of its size, and of items that nobody reads.
 Scenario make_scenario(const ScenarioOptions& options);
 
-}  // namespace memtide::sim
+}  // namespace memtide::sim::scale

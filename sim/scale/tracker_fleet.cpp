@@ -17,7 +17,7 @@
 #include "tracker/market/market_policy.h"
 #include "tracker/tracker.h"
 
-namespace memtide::sim {
+namespace memtide::sim::scale {
 namespace {
 
 constexpr uint64_t kStepsPerSecond = 50;
@@ -234,4 +234,4 @@ RunResult run_tracker_fleet(const Scenario& scenario, const FleetOptions& option
   return result;
 }
 
-}  // namespace memtide::sim
+}  // namespace memtide::sim::scale

@@ -13,7 +13,7 @@
 #include "sim/scale/scenario.h"
 #include "tracker/market/market_options.h"
 
-namespace memtide::sim {
+namespace memtide::sim::scale {
 
 struct FleetOptions {
   TradingMode mode = TradingMode::kFleet;
@@ -27,4 +27,4 @@ struct FleetOptions {
 
 RunResult run_tracker_fleet(const Scenario& scenario, const FleetOptions& options);
 
-}  // namespace memtide::sim
+}  // namespace memtide::sim::scale
