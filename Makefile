@@ -29,8 +29,10 @@ all:
 	$(CONFIGURE) -DMEMTIDE_BUILD_TESTS=OFF
 	$(BUILD)
 
-demo: all
-	@$(INSTALL_PACKAGES) demo
+demo:
+	@$(INSTALL_PACKAGES) build demo
+	$(CONFIGURE) -DMEMTIDE_BUILD_TESTS=OFF
+	$(BUILD) --target memtide memtide-bench
 	$(BUILD_DIRECTORY)/bin/memtide-bench run bench/workloads/demo.toml
 
 test: build-tests run-tests
@@ -38,7 +40,7 @@ test: build-tests run-tests
 build-tests:
 	@$(INSTALL_PACKAGES) build demo test package
 	$(CONFIGURE) -DMEMTIDE_BUILD_TESTS=ON
-	$(BUILD)
+	$(BUILD) -- -k 0
 
 # Runs both suites even if the first one fails.
 run-tests:

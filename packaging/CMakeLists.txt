@@ -2,6 +2,10 @@
 
 include(GNUInstallDirs)
 
+# Package directories get these permissions whatever the umask is.
+set(CMAKE_INSTALL_DEFAULT_DIRECTORY_PERMISSIONS
+  OWNER_READ OWNER_WRITE OWNER_EXECUTE GROUP_READ GROUP_EXECUTE WORLD_READ WORLD_EXECUTE)
+
 install(TARGETS memtide memtide-bench memtide-sim COMPONENT runtime)
 
 # The unit holds the program's absolute path, which is known only at installation.

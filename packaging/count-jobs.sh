@@ -2,7 +2,7 @@
 # Prints how many compiler jobs the cores and the available memory allow.
 set -euo pipefail
 
-readonly bytes_per_job=$((1400 * 1024 * 1024))
+readonly bytes_per_job=$((1024 * 1024 * 1024))
 
 memory_bytes=$(($(awk '/^MemAvailable:/ { print $2 }' /proc/meminfo) * 1024))
 for file in /sys/fs/cgroup/memory.max /sys/fs/cgroup/memory/memory.limit_in_bytes; do
