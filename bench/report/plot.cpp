@@ -47,6 +47,18 @@ Series sum_group(const SystemResult& system, const std::string& group, std::vect
   return total;
 }
 
+// Averages over up to three intervals within each phase, so that a surge keeps its sharp edges.
+Series smooth_series(const Series& series, const std::vector<Phase>& phases) {
+  Series smoothed = series;
+  for (const Phase& phase : phases) {
+    const size_t end = std::min(get_interval_index(phase.end_seconds), series.size());
+    for (size_t index = get_interval_index(phase.start_seconds) + 1; index + 1 < end; ++index) {
+      smoothed[index] = (series[index - 1] + series[index] + series[index + 1]) / 3;
+    }
+  }
+  return smoothed;
+}
+
 class Panel {
  public:
   explicit Panel(size_t interval_count) : interval_count_(interval_count) {}
@@ -85,8 +97,8 @@ std::string format_row(const RunResult& run, const std::string& group, size_t te
   }
   for (const SystemResult& system : run.systems) {
     const std::string style = "lines " + get_line_style(system.name);
-    reads.add_series(sum_group(system, group, &TenantResult::database_reads, 1 / kIntervalSeconds),
-                     system.name, style);
+    const Series read_rates = sum_group(system, group, &TenantResult::database_reads, 1 / kIntervalSeconds);
+    reads.add_series(smooth_series(read_rates, run.phases), system.name, style);
     memory.add_series(sum_group(system, group, &TenantResult::memory_bytes, 1.0 / kMiB), system.name, style);
   }
   const std::string label = tenant_count == 1 ? group : fmt::format("{} ({} tenants)", group, tenant_count);
@@ -125,8 +137,8 @@ std::string format_plot_script(const RunResult& run, const std::filesystem::path
   for (const Phase& phase : run.phases) {
     script += fmt::format(
         "set arrow from {0}, graph 0 to {0}, graph 1 nohead lc rgb '#999999' dt 3\n"
-        "set label {1} at {0}, graph 1 offset 0.5, 0.2 textcolor rgb '#777777' font ',9'\n",
-        phase.start_seconds, quote_text(phase.name));
+        "set label {1} at {2}, graph 1 center offset 0, 0.3 textcolor rgb '#777777' font ',9'\n",
+        phase.start_seconds, quote_text(phase.name), (phase.start_seconds + phase.end_seconds) / 2);
   }
   script += fmt::format("set multiplot layout {},2\n", row_count);
   for (const auto& [group, tenant_count] : groups) script += format_row(run, group, tenant_count);

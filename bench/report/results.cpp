@@ -51,8 +51,11 @@ bool has_consistent_sizes(const RunResult& result) {
              return tenant.phases.size() == result.phases.size();
            });
   };
-  return !result.phases.empty() && result.interval_seconds == kIntervalSeconds &&
-         std::ranges::all_of(result.systems, is_consistent);
+  const auto is_valid = [](const Phase& phase) {
+    return phase.start_seconds >= 0 && phase.end_seconds > phase.start_seconds && phase.end_seconds < 1e9;
+  };
+  return !result.phases.empty() && std::ranges::all_of(result.phases, is_valid) &&
+         result.interval_seconds == kIntervalSeconds && std::ranges::all_of(result.systems, is_consistent);
 }
 
 }  // namespace

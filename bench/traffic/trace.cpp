@@ -5,17 +5,16 @@
 #include <absl/strings/match.h>
 #include <absl/strings/numbers.h>
 #include <absl/strings/str_replace.h>
-#include <absl/strings/strip.h>
 #include <csv.h>
 
 #include <algorithm>
-#include <array>
-#include <boost/iostreams/filter/zstd.hpp>
-#include <boost/iostreams/filtering_stream.hpp>
 #include <cmath>
 #include <fstream>
 #include <optional>
 #include <string>
+
+#include "base/text.h"
+#include "bench/traffic/zstd_buffer.h"
 
 namespace memtide::bench {
 namespace {
@@ -23,6 +22,7 @@ namespace {
 constexpr size_t kMaxLineBytes = 64 * 1024;
 constexpr size_t kMaxTitleLines = 50;
 constexpr size_t kMaxRequests = 500'000'000;
+constexpr std::string_view kByteOrderMark = "\xEF\xBB\xBF";
 constexpr std::string_view kDelimiters = ",;\t|";
 
 // Splits single lines into unquoted, trimmed fields.
@@ -112,10 +112,10 @@ class TraceBuilder {
     const auto is_empty = [](const std::string& field) { return field.empty(); };
     if (std::ranges::all_of(fields, is_empty) || fields == header_->fields) return {};
     const size_t column_count = header_->fields.size();
+    const auto extra_fields = fields.begin() + static_cast<ptrdiff_t>(std::min(column_count, fields.size()));
     const size_t last_column =
         std::max({header_->key_column, header_->size_column, header_->operation_column}).value_or(0);
-    if (fields.size() <= last_column ||
-        !std::all_of(fields.begin() + std::ssize(fields) - count_extra(fields), fields.end(), is_empty)) {
+    if (fields.size() <= last_column || !std::all_of(extra_fields, fields.end(), is_empty)) {
       return make_error("the row has {} fields, but the header has {}", fields.size(), column_count);
     }
     return add_row(fields, *header_);
@@ -125,10 +125,6 @@ class TraceBuilder {
   Trace take_trace() { return std::move(trace_); }
 
  private:
-  ptrdiff_t count_extra(const std::vector<std::string>& fields) const {
-    return std::max<ptrdiff_t>(0, std::ssize(fields) - std::ssize(header_->fields));
-  }
-
   Result<> add_row(const std::vector<std::string>& fields, const Header& header) {
     const std::string& key = fields[header.key_column.value_or(0)];
     if (key.empty()) return make_error("the key is empty");
@@ -152,27 +148,32 @@ class TraceBuilder {
   Trace trace_;
 };
 
+// Reads up to an LF, a CRLF or a CR. Returns false at the end of `input`.
+Result<bool> read_line(std::streambuf& input, std::string& line) try {
+  line.clear();
+  for (int byte = input.sbumpc(); byte != EOF; byte = input.sbumpc()) {
+    if (byte == '\r' && input.sgetc() == '\n') input.sbumpc();
+    if (byte == '\r' || byte == '\n') return true;
+    if (line.size() == kMaxLineBytes) return make_error("the line exceeds {} bytes", kMaxLineBytes);
+    line += static_cast<char>(byte);
+  }
+  return !line.empty();
+} catch (const std::ios::failure& error) {
+  return make_error("cannot read or decompress the file: {}", error.what());
+}
+
 }  // namespace
 
-Result<Trace> parse_trace(std::istream& input, std::string_view source_name) {
+Result<Trace> parse_trace(std::streambuf& input, std::string_view source_name) {
   TraceBuilder builder;
-  std::vector<char> buffer(kMaxLineBytes + 1);
   size_t line_number = 1;
-  for (; input.getline(buffer.data(), std::ssize(buffer)); ++line_number) {
-    absl::string_view line(buffer.data(), static_cast<size_t>(input.gcount()) - (input.eof() ? 0 : 1));
-    absl::ConsumePrefix(&line, "\xEF\xBB\xBF");
-    absl::ConsumeSuffix(&line, "\r");
-    if (absl::StrContains(line, '\r')) {
-      return make_error("{}:{}: lines must end with LF or CRLF, not CR", source_name, line_number);
+  for (std::string line; builder.has_header() || line_number <= kMaxTitleLines; ++line_number) {
+    const Result<bool> has_line = read_line(input, line);
+    if (has_line && !*has_line) break;
+    if (line.starts_with(kByteOrderMark)) line.erase(0, kByteOrderMark.size());
+    if (const Result<> added = has_line.and_then([&](bool) { return builder.add_line(line); }); !added) {
+      return make_error("{}:{}: {}", source_name, line_number, escape_control_characters(added.error()));
     }
-    if (const auto added = builder.add_line({line.data(), line.size()}); !added) {
-      return make_error("{}:{}: {}", source_name, line_number, added.error());
-    }
-    if (!builder.has_header() && line_number == kMaxTitleLines) break;
-  }
-  if (input.bad()) return make_error("{}:{}: cannot read or decompress the file", source_name, line_number);
-  if (input.fail() && !input.eof()) {
-    return make_error("{}:{}: the line exceeds {} bytes", source_name, line_number, kMaxLineBytes);
   }
   if (!builder.has_header()) {
     return make_error("{}:1: no header row with a 'key' column in the first {} lines; a trace is UTF-8 CSV",
@@ -186,11 +187,10 @@ Result<Trace> parse_trace(std::istream& input, std::string_view source_name) {
 Result<Trace> load_trace(const std::filesystem::path& path) {
   std::ifstream file(path, std::ios::binary);
   if (!file) return make_error("cannot open {}: {}", path.string(), describe_errno());
-  if (!absl::EqualsIgnoreCase(path.extension().string(), ".zst")) return parse_trace(file, path.string());
-  boost::iostreams::filtering_istream decompressed;
-  decompressed.push(boost::iostreams::zstd_decompressor());
-  decompressed.push(file);
-  return parse_trace(decompressed, path.string());
+  if (!absl::EqualsIgnoreCase(path.extension().string(), ".zst"))
+    return parse_trace(*file.rdbuf(), path.string());
+  ZstdBuffer buffer(file);
+  return parse_trace(buffer, path.string());
 }
 
 }  // namespace memtide::bench

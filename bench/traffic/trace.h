@@ -4,7 +4,7 @@
 
 #include <cstdint>
 #include <filesystem>
-#include <istream>
+#include <streambuf>
 #include <string_view>
 #include <vector>
 
@@ -23,6 +23,6 @@ struct Trace {
 Result<Trace> load_trace(const std::filesystem::path& path);
 
 // Like load_trace, on uncompressed `input`. `source_name` appears in errors.
-Result<Trace> parse_trace(std::istream& input, std::string_view source_name);
+Result<Trace> parse_trace(std::streambuf& input, std::string_view source_name);
 
 }  // namespace memtide::bench

@@ -24,6 +24,7 @@ constexpr uint64_t kMaxWorkloadBytes = 4 * kMiB;
 constexpr size_t kMaxTenants = 20'000;
 constexpr size_t kMaxPhases = 64;
 constexpr double kMaxKeysPerTenant = 2e9;  // Leaves half of KeyId's range for the variance of arrivals.
+constexpr double kMaxTenantSeconds = 1e7;  // Bounds the memory of the time series.
 constexpr size_t kSizeQuantileCount = 1024;
 
 std::vector<std::string_view> add_traffic_keys(std::vector<std::string_view> keys) {
@@ -126,6 +127,11 @@ class WorkloadReader {
       if (!file_.get_error()) read_group(*table);
     }
     check_servers_used(root);
+    if (!file_.get_error() &&
+        workload_.get_duration_seconds() * workload_.tenants.size() > kMaxTenantSeconds) {
+      root.report_error("phase", "the duration times the tenant count exceeds {:.0f} tenant-seconds",
+                        kMaxTenantSeconds);
+    }
     if (const auto& error = file_.get_error()) return tl::unexpected(*error);
     workload_.fingerprint = compute_fingerprint();
     return std::move(workload_);

@@ -1,0 +1,14 @@
+memtide_add_test(bench
+  SOURCES
+    cache_aside_session_test.cpp
+    optimum_test.cpp
+    report_test.cpp
+    request_stream_test.cpp
+    round_session_test.cpp
+    trace_test.cpp
+    workload_test.cpp
+  DEPENDS memtide_bench_throughput)
+
+memtide_add_fuzzer(bench_workload SOURCES workload_fuzzer.cpp DEPENDS memtide_bench_traffic DICTIONARY workload.dict)
+memtide_add_fuzzer(bench_trace SOURCES trace_fuzzer.cpp DEPENDS memtide_bench_traffic)
+memtide_add_fuzzer(bench_reply SOURCES reply_fuzzer.cpp DEPENDS memtide_bench_throughput DICTIONARY reply.dict)
