@@ -14,6 +14,7 @@ inline constexpr AccessPattern kAccessPatternCount = 1U << kAccessPatternBits;
 
 inline constexpr uint32_t kPassPhaseCount = 3;
 inline constexpr AccessPattern kReadInPass = (1U << kPassPhaseCount) - 1;  // Bit 0 is the earliest phase.
+inline constexpr AccessPattern kReadLateInPass = 1U << (kPassPhaseCount - 1);
 // Read in the previous pass, or evicted recently and stored again.
 inline constexpr AccessPattern kReadBeforePass = 1U << kPassPhaseCount;
 

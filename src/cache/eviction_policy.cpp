@@ -13,7 +13,7 @@ namespace {
 
 // The least share of the last queue's bytes that a pass evicts. A smaller one evicts more selectively and
 // copies more.
-constexpr double kMinEvictedShare = 0.35;
+constexpr double kMinEvictedShare = 0.3;
 
 // Densities are blurred by up to this share each way, so that the threshold can split a class.
 constexpr double kBlur = 0.15;
@@ -26,11 +26,23 @@ constexpr double kCellDecayTime = 0.25;  // In turnovers.
 constexpr double kMinLastQueueShare = 0.1;
 
 // An item leaves probation only if it is this many times denser than the marginal one.
-constexpr double kAdmissionMargin = 1.4;
+constexpr double kAdmissionMargin = 1.2;
 
 // The sampler's "early" period is itself an average over time, so it understates the factor at age 0.
 constexpr double kEarlyHitExponent = 2;
+constexpr double kLoopEarlyHitFactor = 0.7;
+constexpr double kMinEarlyHitFactor = 1.2;  // More than kBlur, so that a class is evicted whole.
 constexpr double kMaxEarlyHitFactor = 3;
+
+// If the marginal item is read less often than this per turnover, any newer item may replace it.
+constexpr double kNegligibleHitRate = 0.02;
+
+// When traffic moves to other keys, as in a sale, the measured rates describe items that nobody reads any
+// more. Recency alone decides while recent reads are below the first share of the prediction, and for
+// kRecencyTurnovers after they were below the second.
+constexpr double kSuspectedShiftRatio = 0.45;
+constexpr double kShiftRatio = 0.27;
+constexpr double kRecencyTurnovers = 0.5;
 
 // A sampled item survives whatever its worth, which costs too much for large ones.
 constexpr double kMaxSampledSizeRatio = 4;
@@ -74,7 +86,10 @@ bool EvictionPolicy::keeps_item(uint64_t hash, AccessPattern pattern, bool is_pr
   if (penalty == 0) {
     if (bytes < kMaxSampledSizeRatio * mean_item_bytes_ && sampler_.try_start_sample(hash, item_class))
       return true;
-    if (is_probation && draw < exploration_rate_) return true;
+    if (is_probation && !has_probation_surplus_ && draw < exploration_rate_) return true;
+    if (recency_turnovers_ > 0 || is_shift_suspected_) {
+      return is_probation ? pattern != 0 || !has_probation_surplus_ : (pattern & kReadLateInPass) != 0;
+    }
   }
   const double threshold = is_probation ? admission_threshold_ : retention_threshold_;
   const double hit_rate = hit_rates_[item_class] * (1 + (kBlur * ((2 * draw) - 1)));
@@ -92,6 +107,11 @@ void EvictionPolicy::update(uint32_t cleaned_bytes, uint64_t entry_count, uint64
   mean_item_bytes_ =
       (static_cast<double>(live_bytes) / static_cast<double>(entry_count)) + kIndexBytesPerEntry;
   update_thresholds();
+  recency_turnovers_ -= turnovers;
+  const double recent_hit_ratio = sampler_.get_recent_hit_ratio(hit_rates_);
+  if (recent_hit_ratio < kShiftRatio) recency_turnovers_ = kRecencyTurnovers;
+  is_shift_suspected_ = recent_hit_ratio < kSuspectedShiftRatio;
+  if (admission_threshold_ * mean_item_bytes_ < kNegligibleHitRate) exploration_rate_ = 1;
   const auto decay = static_cast<float>(std::exp(-turnovers / kCellDecayTime));
   examined_bytes_ *= decay;
   for (auto& row : cells_) {
@@ -111,12 +131,20 @@ void EvictionPolicy::update_thresholds() {
     }
   }
   exploration_rate_ = 1 - (total_bytes / (kMinLastQueueShare * std::max(1.0, examined_bytes_)));
-  if (groups.empty()) return;
+  // Until an item has ended a pass in the last queue, unread items of the usual size stand in.
+  if (groups.empty()) {
+    total_bytes = 1;
+    groups.push_back({hit_rates_[get_item_class(0, /*is_probation=*/false)] / mean_item_bytes_, total_bytes});
+  }
 
   // More memory would keep the evicted items a little longer, so the marginal density is theirs at the
   // start of the pass that they do not get. No item whose next pass would earn less is kept.
-  const double early_hit_factor =
-      std::clamp(std::pow(sampler_.estimate_early_hit_factor(), kEarlyHitExponent), 1.0, kMaxEarlyHitFactor);
+  const double measured_factor = std::pow(sampler_.estimate_early_hit_factor(), kEarlyHitExponent);
+  // Evicting all of a class evicts it oldest first. Keeping a random part pays only in a loop, where the hit
+  // rate rises with age.
+  const double early_hit_factor = measured_factor < kLoopEarlyHitFactor
+                                      ? 1
+                                      : std::clamp(measured_factor, kMinEarlyHitFactor, kMaxEarlyHitFactor);
   double low = std::ranges::min(groups, {}, &Group::density).density * (1 - kBlur);
   double high = std::ranges::max(groups, {}, &Group::density).density * (1 + kBlur);
   while (high > low * 1.01) {

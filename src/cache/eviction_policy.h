@@ -24,6 +24,9 @@ class EvictionPolicy {
   bool keeps_item(uint64_t hash, AccessPattern pattern, bool is_probation, uint32_t record_bytes,
                   uint32_t penalty);
 
+  // With a surplus, probation is so long that its unread items have had a fair chance.
+  void set_probation_surplus(bool has_surplus) { has_probation_surplus_ = has_surplus; }
+
   // Reports a read item that starts another pass without a call to keeps_item.
   void restart_pass(uint64_t hash, AccessPattern pattern) { sampler_.end_sample(hash, pattern); }
 
@@ -41,6 +44,9 @@ class EvictionPolicy {
   double retention_threshold_ = 0;  // For the last queue.
   double admission_threshold_ = 0;  // For probation.
 
+  bool has_probation_surplus_ = false;
+  bool is_shift_suspected_ = false;
+  double recency_turnovers_ = 0;  // While positive, recency alone decides.
   double exploration_rate_ = 1;
   double examined_bytes_ = 0;  // In both queues. Decays as `cells_` does.
   double pending_turnovers_ = 0;

@@ -19,6 +19,7 @@ constexpr double kPollsPerTurnover = 16;
 constexpr double kEarlyAge = 0.2;
 constexpr double kMaxSampleAge = 2;
 constexpr double kDecayTime = 1;
+constexpr double kRecentDecayTime = 0.05;
 
 // The weight of the fixed ranking, in hits.
 constexpr double kPriorHitCount = 2;
@@ -48,6 +49,8 @@ void HitRateSampler::observe(Sample& sample, bool was_read) {
   ClassCounts& counts = classes_[sample.item_class];
   counts.hit_count += hit_count;
   counts.observed_time += observed_time;
+  counts.recent_hit_count += hit_count;
+  counts.recent_observed_time += observed_time;
   if (sample.polled_age < kEarlyAge) {
     counts.early_hit_count += hit_count;
     counts.early_observed_time += observed_time;
@@ -64,7 +67,10 @@ void HitRateSampler::finish(Sample& sample, bool was_read) {
 void HitRateSampler::advance_time(double turnovers, uint64_t entry_count, PatternReader read_pattern) {
   time_ += turnovers;
   const double decay = std::exp(-turnovers / kDecayTime);
+  const double recent_decay = std::exp(-turnovers / kRecentDecayTime);
   for (ClassCounts& counts : classes_) {
+    counts.recent_hit_count *= recent_decay;
+    counts.recent_observed_time *= recent_decay;
     counts.hit_count *= decay;
     counts.observed_time *= decay;
     counts.early_hit_count *= decay;
@@ -108,6 +114,18 @@ std::array<double, kItemClassCount> HitRateSampler::estimate_hit_rates() const {
         (counts.hit_count + kPriorHitCount) / (counts.observed_time + (kPriorHitCount / prior_rate));
   }
   return rates;
+}
+
+double HitRateSampler::get_recent_hit_ratio(const std::array<double, kItemClassCount>& hit_rates) const {
+  double hit_count = 2 * kPriorHitCount;
+  double expected_count = hit_count;
+  for (ItemClass item_class = 0; item_class < kItemClassCount; ++item_class) {
+    // Samples of a hot class are read at once and then missing until the next cleaning, so they are noisy.
+    const double weight = std::min(1.0, 1 / hit_rates[item_class]);
+    hit_count += weight * classes_[item_class].recent_hit_count;
+    expected_count += weight * classes_[item_class].recent_observed_time * hit_rates[item_class];
+  }
+  return hit_count / expected_count;
 }
 
 double HitRateSampler::estimate_early_hit_factor() const {

@@ -46,6 +46,10 @@ class HitRateSampler {
   // lose their popularity.
   double estimate_early_hit_factor() const;
 
+  // The reads of the last moments, divided by those that `hit_rates` predicts. Far below 1 if the traffic has
+  // moved to other keys.
+  double get_recent_hit_ratio(const std::array<double, kItemClassCount>& hit_rates) const;
+
  private:
   struct Sample {
     uint64_t hash = 0;  // 0 if the slot is empty.
@@ -59,6 +63,8 @@ class HitRateSampler {
     double observed_time = 0;    // Decays.
     double early_hit_count = 0;  // The part of `hit_count` at the start of a pass.
     double early_observed_time = 0;
+    double recent_hit_count = 0;  // Decays faster.
+    double recent_observed_time = 0;
     uint32_t sample_count = 0;
   };
 

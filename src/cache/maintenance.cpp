@@ -21,7 +21,7 @@ constexpr uint32_t kGarbageSampleCount = 256;
 
 constexpr uint32_t kPhaseUpdateCount = 256;  // Segments, each time one is started.
 constexpr uint32_t kMaxReadBackCount = 3;
-constexpr uint32_t kUnproductiveCleaningsPerPenalty = 16;
+constexpr uint32_t kStalledCleaningsPerPenalty = 6;
 
 // Sealed overflow segments that may wait in local pages.
 uint32_t get_max_staged_count(const LogStatus& log) { return std::clamp(log.page_count / 16, 1U, 8U); }
@@ -137,7 +137,9 @@ void Maintenance::update_phases(const Snapshot& snapshot) {
 
 CleaningConditions Maintenance::get_conditions(const Snapshot& snapshot) const {
   const LogStatus& log = snapshot.log;
-  const uint32_t unproductive_count = unproductive_counts_[cleaner_->is_remote() ? 1 : 0];
+  const size_t tier = cleaner_->is_remote() ? 1 : 0;
+  const uint32_t lap_count =
+      unproductive_counts_[tier] / (cleaner_->is_remote() ? snapshot.remote.page_count + 1 : log.page_count);
   return {
       .now = snapshot.unix_now,
       // A remote item that survives has nowhere else to go, even while the network lags.
@@ -145,7 +147,7 @@ CleaningConditions Maintenance::get_conditions(const Snapshot& snapshot) const {
       .has_remote_room = snapshot.remote.free_page_count > snapshot.unplaced_count,
       .has_local_room = log.free_page_count > get_reserve_pages(log) + log.release_page_count + 1,
       .can_wait = log.reclaiming_page_count > 0 || (snapshot.can_demote && snapshot.remote.upload_count > 0),
-      .penalty = unproductive_count / kUnproductiveCleaningsPerPenalty,
+      .penalty = lap_count + (stalled_counts_[tier] / kStalledCleaningsPerPenalty),
   };
 }
 
@@ -159,11 +161,11 @@ Maintenance::Activity Maintenance::run_cleaner(const Snapshot& snapshot) {
   if (progress == SegmentCleaner::Progress::kWaiting) return Activity::kWaitingForNetwork;
   if (progress == SegmentCleaner::Progress::kAdvanced) return Activity::kWorking;
 
-  uint32_t& unproductive_count = unproductive_counts_[cleaner_->is_remote() ? 1 : 0];
+  const size_t tier = cleaner_->is_remote() ? 1 : 0;
   if (cleaner_->get_retained_bytes() < cleaner_->get_cleaned_bytes() * 0.9) {
-    unproductive_count = 0;
+    unproductive_counts_[tier] = stalled_counts_[tier] = 0;
   } else {
-    unproductive_count += stalled_writer_count_ > 0 ? 3 : 1;
+    ++(stalled_writer_count_ > 0 ? stalled_counts_ : unproductive_counts_)[tier];
   }
   policy_.update(cleaner_->get_cleaned_bytes(), storage_.get_entry_count(), storage_.get_live_bytes(),
                  [&](uint64_t hash) -> std::optional<AccessPattern> {
@@ -268,7 +270,7 @@ Segment* Maintenance::find_garbage(const Snapshot& snapshot, SegmentState tier) 
   return best;
 }
 
-Segment* Maintenance::find_local_victim(const Snapshot& snapshot) const {
+Segment* Maintenance::find_local_victim(const Snapshot& snapshot) {
   const LogStatus& log = snapshot.log;
   const auto find_oldest = [&](Queue queue) { return storage_.log.find_oldest(queue, is_unclaimed); };
   if (snapshot.remote.usable_page_count == 0) {
@@ -279,8 +281,9 @@ Segment* Maintenance::find_local_victim(const Snapshot& snapshot) const {
       EvictionPolicy::get_probation_pages(local_pages, snapshot.remote.usable_page_count);
   bool prefers_probation = log.get_sealed_count(Queue::kProbation) >= probation_pages;
 
-  // A long run of surviving segments in one queue must not keep the other from freeing pages.
-  if (unproductive_counts_[0] % 2 == 1) prefers_probation = !prefers_probation;
+  policy_.set_probation_surplus(log.get_sealed_count(Queue::kProbation) > 2 * probation_pages);
+  // A stalled writer does not wait for a long run of surviving segments in one queue.
+  if (stalled_writer_count_ > 0 && stalled_counts_[0] % 2 == 1) prefers_probation = !prefers_probation;
   for (const Queue queue : {prefers_probation ? Queue::kProbation : Queue::kMain,
                             prefers_probation ? Queue::kMain : Queue::kProbation}) {
     if (Segment* segment = find_oldest(queue)) return segment;

@@ -54,7 +54,7 @@ class Maintenance {
   bool start_remote_compaction(const Snapshot& snapshot);
   Activity start_local_cleaning(const Snapshot& snapshot);
   Segment* find_garbage(const Snapshot& snapshot, SegmentState tier);
-  Segment* find_local_victim(const Snapshot& snapshot) const;
+  Segment* find_local_victim(const Snapshot& snapshot);
 
   Storage& storage_;
   std::atomic<uint32_t> stalled_writer_count_{0};
@@ -70,7 +70,9 @@ class Maintenance {
   uint32_t next_phase_update_id_ = 0;
   uint64_t garbage_search_count_ = 0;
   bool is_compacting_remote_ = false;
-  std::array<uint32_t, 2> unproductive_counts_{};  // Consecutive cleanings that freed little: local, remote.
+  // Consecutive local and remote cleanings that freed little, without and with a writer waiting.
+  std::array<uint32_t, 2> unproductive_counts_{};
+  std::array<uint32_t, 2> stalled_counts_{};
 };
 
 }  // namespace memtide
