@@ -67,4 +67,4 @@ pages that are still empty are left out, or a reservation would claim savings be
 
 The first default notice of `memtide drain` was 5 minutes, on the assumption that the notice is only an upper bound. The
 first test of it hung: a borrower with no other lender kept its pages for half of the notice, even empty ones. The
-default is now 1 minute.
+default became 1 minute, and borrowers now vacate within seconds when no replacement comes.

@@ -7,7 +7,6 @@
   asm(".pushsection .rodata\n" #symbol ":\n.incbin \"" path "\"\n.byte 0\n.popsection"); \
   extern "C" __attribute__((visibility("hidden"))) const char(symbol)[]
 
-// NOLINTBEGIN(modernize-avoid-c-arrays): only the assembler knows the sizes.
 MEMTIDE_EMBED_FILE(memtide_index_html, MEMTIDE_DASHBOARD_DIRECTORY "/index.html");
 MEMTIDE_EMBED_FILE(memtide_dashboard_css, MEMTIDE_DASHBOARD_DIRECTORY "/dashboard.css");
 MEMTIDE_EMBED_FILE(memtide_dashboard_js, MEMTIDE_DASHBOARD_DIRECTORY "/dashboard.js");
@@ -15,7 +14,6 @@ MEMTIDE_EMBED_FILE(memtide_charts_js, MEMTIDE_DASHBOARD_DIRECTORY "/charts.js");
 MEMTIDE_EMBED_FILE(memtide_format_js, MEMTIDE_DASHBOARD_DIRECTORY "/format.js");
 MEMTIDE_EMBED_FILE(memtide_table_js, MEMTIDE_DASHBOARD_DIRECTORY "/table.js");
 MEMTIDE_EMBED_FILE(memtide_chart_library_js, MEMTIDE_CHART_LIBRARY);
-// NOLINTEND(modernize-avoid-c-arrays)
 
 namespace memtide {
 namespace {
