@@ -97,9 +97,9 @@ void FaultInjector::degrade_network() {
 
 void FaultInjector::partition_network(size_t server, bool is_one_way) {
   record_fault(is_one_way ? "one-way partition" : "two-way partition", server);
-  std::vector<bool> is_inside;
-  for (size_t index = 0; index < fleet_.get_server_count(); ++index) {
-    is_inside.push_back(index == server || random_.draw_boolean(0.3));
+  std::vector<bool> is_inside(fleet_.get_server_count());
+  for (size_t index = 0; index < is_inside.size(); ++index) {
+    is_inside[index] = index == server || random_.draw_boolean(0.3);
   }
   const bool blocks_outbound = random_.draw_boolean(0.5);
   for (size_t from = 0; from < is_inside.size(); ++from) {

@@ -42,9 +42,11 @@ void check_ledger(const ServerProcess& process, const LedgerSnapshot& ledger) {
 void check_caches(const ServerProcess& process, const LedgerSnapshot& ledger) {
   for (const auto& [id, tenant] : process.get_tenants()) {
     for (const auto& [lender, remote] : tenant.cache.get_remote_pages()) {
-      for (const LeasedPage& page :
-           process.can_use_lender(lender) ? std::span(remote.pages) : std::span<const LeasedPage>()) {
-        const auto covers_page = [&, &lender = lender, &tenant = tenant](const BorrowedExtent& extent) {
+      if (!process.can_use_lender(lender)) {
+        continue;
+      }
+      for (const LeasedPage& page : remote.pages) {
+        const auto covers_page = [&](const BorrowedExtent& extent) {
           return extent.epoch == page.epoch && page.page - extent.first_page < extent.page_count &&
                  extent.lender_incarnation == lender && extent.tenant == tenant.name;
         };

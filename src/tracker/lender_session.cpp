@@ -34,9 +34,11 @@ uint32_t LenderSession::Lease::get_noticed_page_count() const {
                          [](uint32_t sum, const Notice& notice) { return sum + notice.page_count; });
 }
 
-LenderSession::LenderSession(TrackerContext& context, LocalPool& pool, const wire::Control& message)
+LenderSession::LenderSession(TrackerContext& context, LocalPool& pool,
+                             std::vector<Incarnation>& changed_borrowers, const wire::Control& message)
     : context_(context),
       pool_(pool),
+      changed_borrowers_(changed_borrowers),
       borrower_(message.borrower()),
       id_(message.session()),
       borrower_address_(message.sender_address()),
@@ -51,7 +53,7 @@ std::vector<PageBatch> LenderSession::apply_heartbeat(const wire::Heartbeat& hea
   heartbeat_sequence_ = heartbeat.sequence();
   heartbeat_send_time_ = heartbeat.send_time();
   expiry_ = context_.now + context_.lease_term + (context_.lease_term / kTermMarginDivisor);
-  is_renewal_due_ = true;
+  schedule_renewal();
   acknowledge_changes(heartbeat.applied_sequence());
   if (heartbeat.needs_retransmission()) {
     sent_sequence_ = heartbeat.applied_sequence();
@@ -283,9 +285,15 @@ std::vector<PageBatch> LenderSession::end_session() {
   return batches;
 }
 
+void LenderSession::schedule_renewal() {
+  if (!std::exchange(is_renewal_due_, true)) {
+    changed_borrowers_.push_back(borrower_);
+  }
+}
+
 LenderSession::PendingChange& LenderSession::append_change() {
   ++last_sequence_;
-  is_renewal_due_ = true;
+  schedule_renewal();
   return changes_.emplace_back();
 }
 

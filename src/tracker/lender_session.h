@@ -33,8 +33,10 @@ class LenderSession {
     std::string bid;
   };
 
-  // `message` is the session's first heartbeat.
-  LenderSession(TrackerContext& context, LocalPool& pool, const wire::Control& message);
+  // `message` is the session's first heartbeat. The session adds its borrower to `changed_borrowers` when
+  // a renewal becomes due, which includes every change that makes get_next_deadline() earlier.
+  LenderSession(TrackerContext& context, LocalPool& pool, std::vector<Incarnation>& changed_borrowers,
+                const wire::Control& message);
 
   // False for a stale or repeated heartbeat, which must then be ignored.
   bool is_new_heartbeat(const wire::Heartbeat& heartbeat) const;
@@ -77,6 +79,7 @@ class LenderSession {
   };
 
   wire::Control make_message() const;
+  void schedule_renewal();
   PendingChange& append_change();
   void acknowledge_changes(uint64_t sequence);
   void announce_notices(TenantId tenant, const Lease& lease);
@@ -88,6 +91,7 @@ class LenderSession {
 
   TrackerContext& context_;
   LocalPool& pool_;
+  std::vector<Incarnation>& changed_borrowers_;
   Incarnation borrower_;
   uint64_t id_;
   std::string borrower_address_;

@@ -31,10 +31,10 @@ LenderSession* Lending::find_or_open_session(const wire::Control& message) {
   }
   const auto ended = ended_sessions_.find(borrower);
   if ((ended != ended_sessions_.end() && message.session() <= ended->second.id) ||
-      message.heartbeat().applied_sequence() != 0) {
+      message.heartbeat().applied_sequence() != 0 || message.heartbeat().sequence() == 0) {
     return nullptr;
   }
-  return &sessions_.try_emplace(borrower, context_, pool_, message).first->second;
+  return &sessions_.try_emplace(borrower, context_, pool_, changed_borrowers_, message).first->second;
 }
 
 void Lending::on_heartbeat(const wire::Control& message) {
@@ -203,10 +203,15 @@ void Lending::enforce_deadlines() {
   if (is_drain_immediate_) {
     is_drain_immediate_ = recall_any_pages(kDrainStepPages, Duration::zero(), {.text = "drain"}) > 0;
   }
+  if (context_.now < session_deadline_) {
+    return;
+  }
+  session_deadline_ = TimePoint::max();
   for (auto next = sessions_.begin(); next != sessions_.end();) {
     auto& [borrower, session] = *next++;
     if (context_.now < session.get_expiry()) {
       route_pages(session.enforce_notices());
+      session_deadline_ = std::min(session_deadline_, session.get_next_deadline());
       continue;
     }
     if (const uint32_t page_count = session.get_page_count(); page_count > 0) {
@@ -225,10 +230,7 @@ void Lending::enforce_deadlines() {
 }
 
 TimePoint Lending::get_next_deadline() const {
-  TimePoint deadline = is_drain_immediate_ ? context_.now : TimePoint::max();
-  for (const auto& [borrower, session] : sessions_) {
-    deadline = std::min(deadline, session.get_next_deadline());
-  }
+  TimePoint deadline = is_drain_immediate_ ? context_.now : session_deadline_;
   for (const auto& [id, order] : orders_) {
     deadline = std::min(deadline, order.deadline);
   }
@@ -236,9 +238,13 @@ TimePoint Lending::get_next_deadline() const {
 }
 
 void Lending::flush_renewals() {
-  for (auto& [borrower, session] : sessions_) {
-    session.flush_renewal();
+  for (const Incarnation borrower : changed_borrowers_) {
+    if (const auto entry = sessions_.find(borrower); entry != sessions_.end()) {
+      entry->second.flush_renewal();
+      session_deadline_ = std::min(session_deadline_, entry->second.get_next_deadline());
+    }
   }
+  changed_borrowers_.clear();
 }
 
 void Lending::start_drain(Duration notice) {

@@ -69,6 +69,9 @@ class Lending {
   RequestHandler answer_request_;
   std::map<Incarnation, LenderSession> sessions_;
   std::map<Incarnation, EndedSession> ended_sessions_;  // So that a delayed heartbeat cannot reopen one.
+  // These two let a heartbeat cost nothing for each other session.
+  std::vector<Incarnation> changed_borrowers_;
+  TimePoint session_deadline_ = TimePoint::max();  // No session has an earlier deadline.
   std::map<uint64_t, Order> orders_;
   uint64_t last_order_ = 0;
   bool is_draining_ = false;

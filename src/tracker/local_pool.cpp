@@ -72,7 +72,7 @@ void LocalPool::apply_settings(const TrackerSettings& settings) {
   }
   // The pool grows by the net amount only, so that a reload never needs the old and the new memory at
   // once. The exception is the kMinTenantPages with which each new tenant starts.
-  uint32_t growth = subtract_saturating<uint32_t>(
+  auto growth = subtract_saturating<uint32_t>(
       target_page_count_, ledger_.get_total_page_count() + (added.size() * kMinTenantPages));
   for (const TenantSettings* tenant : added) {
     const uint32_t extra_pages = std::min(growth, tenant->size_pages - kMinTenantPages);

@@ -57,7 +57,7 @@ class LocalPool {
   // Tells the cache of `donor` to vacate up to `page_count` pages above its floor. Returns the count.
   uint32_t release_pages(TenantId donor, uint32_t page_count, PageDestination destination);
   // Moves vacated pages to escrow, except those that the tenant's floor now needs.
-  std::vector<PageBatch> accept_released_pages(TenantId tenant, std::span<const PageIndex> pages);
+  std::vector<PageBatch> accept_released_pages(TenantId donor, std::span<const PageIndex> pages);
   void on_tenant_stopped(TenantId tenant);
   // Gives pages in escrow to unmet floors, then to a shrinking pool, and then to `receiver` if it exists.
   void distribute_pages(std::span<const PageIndex> pages, TenantId receiver = kNoTenant);

@@ -1,5 +1,7 @@
 #include "tracker/offer_cache.h"
 
+#include <tuple>
+
 #include "tracker/wire.h"
 
 namespace memtide {
@@ -37,13 +39,13 @@ void OfferCache::merge_offers(const wire::Probe& probe) {
 
 void OfferCache::trim_entries() {
   std::erase_if(offers_, [&](const Offer& offer) { return !is_current(offer); });
-  std::ranges::stable_sort(offers_, std::greater(), &Offer::time);
-  const auto is_idle = [](const Offer& offer) { return offer.supply.idle_pages > 0; };
-  const auto is_withdrawal = [&](const Entry& entry) { return context_.now < entry.idle_expiry; };
-  const auto others = std::ranges::stable_partition(offers_, is_idle).begin();
-  const auto kept_others =
-      offers_.erase(offers_.begin() + std::min(others - offers_.begin(), kMaxIdleOffers), others);
-  std::stable_partition(kept_others, offers_.end(), is_withdrawal);
+  std::ranges::sort(offers_, std::greater(), [&](const Entry& entry) {
+    return std::tuple(entry.supply.idle_pages > 0, context_.now < entry.idle_expiry, entry.time,
+                      entry.lender);
+  });
+  const auto others =
+      std::ranges::find(offers_, 0U, [](const Offer& offer) { return offer.supply.idle_pages; });
+  offers_.erase(offers_.begin() + std::min(others - offers_.begin(), kMaxIdleOffers), others);
   offers_.resize(std::min(offers_.size(), kMaxOffers));
 }
 
