@@ -61,7 +61,8 @@ def run_campaign() -> None:
     recovery_seconds: list[float] = []
     with RacingFleet(directory, arguments.lease_term) as fleet:
         fleet.start()
-        with fleet.start_clients(seed=arguments.seed, flush_interval="20s", report_interval="250ms") as history:
+        with fleet.start_clients(seed=arguments.seed, pipeline=48, flush_interval="20s",
+                                 report_interval="250ms") as history:
             history.wait_for_count("server_memtide_remote_hits", 10_000)
             counts = history.get_window().counts
             while not recovery_seconds or (counts["operations"] < arguments.operations and not counts["violations"]):

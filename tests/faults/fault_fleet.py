@@ -6,7 +6,7 @@ import signal
 import threading
 import time
 from collections.abc import Iterator
-from contextlib import AbstractContextManager, ExitStack, contextmanager
+from contextlib import AbstractContextManager, ExitStack, contextmanager, redirect_stdout
 from pathlib import Path
 
 from faults.fault_proxy import FaultProxy, Link
@@ -43,6 +43,8 @@ class FaultFleet(Fleet):
             self._poller.join()
         with ExitStack() as stack:
             stack.callback(self.proxy.close)
+            if exception[0] is None:
+                stack.enter_context(redirect_stdout(None))  # Fleet prints the servers' logs.
             super().__exit__(*exception)
         if self._ledger_error:
             raise self._ledger_error

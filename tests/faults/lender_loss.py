@@ -13,7 +13,7 @@ PAGE_BYTES = 1024 * 1024
 LENDER_COUNT = 4
 KEY_COUNT = 300_000
 # Seconds from the fault. The lease term is 5 s.
-WINDOWS = {"before": (-3, 0), "first 0.5 s": (0, 0.5), "0.5 s to 8 s": (0.5, 8)}
+WINDOWS = {"before": (-3, 0), "first 0.5 s": (0, 0.5), "0.5 s to 5 s": (0.5, 5), "5 s to 10 s": (5, 10)}
 
 
 def print_windows(history: HistoryRun, fault_time: float) -> None:

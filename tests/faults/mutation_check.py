@@ -37,7 +37,7 @@ MUTATIONS = [
              ["cache_test", "test_faults.py::test_flush_removes_remote_items"]),
     Mutation("floor", "src/memory/ledger.cpp",
              "record.page_count - std::min(record.page_count, record.floor_pages)", "record.page_count",
-             ["ledger_test"]),
+             ["ledger_test", "fault_scenario_test"]),
 ]
 
 

@@ -16,7 +16,7 @@ from faults.history_run import HistoryRun
 from support.fleet import Server
 from support.processes import wait_until
 
-DONOR_FLOOR_PAGES = 64
+DONOR_FLOOR_PAGES = 512  # Enough for its index.
 BORROWER_PAGES = 16
 VALUES_PER_PAGE = 15
 # With this latency and rate, a borrower is waiting for a read most of the time.
@@ -74,9 +74,9 @@ def run_storm(fleet: FaultFleet, donor: Server, borrowers: list[Server]) -> None
 
 
 def measure_storm(fleet: FaultFleet, lent_pages: int, borrower_count: int) -> None:
-    donor = fleet.add_proxied_server(fleet.make_tenant("donor", lent_pages + DONOR_FLOOR_PAGES, DONOR_FLOOR_PAGES),
-                                     worker_threads=4)
     lease_pages = math.ceil(lent_pages / borrower_count)
+    donor_pages = lease_pages * borrower_count + DONOR_FLOOR_PAGES
+    donor = fleet.add_proxied_server(fleet.make_tenant("donor", donor_pages, DONOR_FLOOR_PAGES), worker_threads=4)
     tenant = fleet.make_tenant("carts", BORROWER_PAGES, BORROWER_PAGES)
     tenant["max_remote"] = fleet.format_pages(lease_pages)
     borrowers = [fleet.add_proxied_server(tenant, worker_threads=1) for _ in range(borrower_count)]
@@ -85,9 +85,9 @@ def measure_storm(fleet: FaultFleet, lent_pages: int, borrower_count: int) -> No
         server.run_command("reserve", "--node", server.name, "carts", fleet.format_pages(BORROWER_PAGES + lease_pages),
                            "--for", "1h")
     with start_load(fleet, borrowers, lease_pages, clients=1, pipeline=1, rate=REQUESTS_PER_SECOND) as history:
-        wait_until(lambda: donor.get_status()["lent_pages"] == lent_pages, "all pages to be lent")
         hit_count = 5 * REQUESTS_PER_SECOND * borrower_count
         wait_until(lambda: history.get_window().counts["hits"] > hit_count, "the borrowers' reads", timeout=300)
+        wait_until(lambda: donor.get_status()["lent_pages"] >= lent_pages, f"{lent_pages} lent pages")
         window = history.get_window(time.monotonic() - 2)
         print(f"Before the recall: hit ratio {window.get_hit_ratio():.1%}, remote {window.get_remote_share():.1%}")
         run_storm(fleet, donor, borrowers)
