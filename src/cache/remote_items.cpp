@@ -3,8 +3,9 @@
 namespace memtide {
 
 void RemoteItems::discard_reads() {
-  reads_.clear();
-  positions_.clear();
+  // Frees the storage too, since an idle connection keeps its RemoteItems.
+  reads_ = std::vector<PageRead>();
+  positions_ = std::vector<uint64_t>();
   buffer_.reset();
   total_bytes_ = 0;
   search_start_ = 0;
@@ -16,6 +17,8 @@ void RemoteItems::start_round() {
 }
 
 void RemoteItems::add_read(uint64_t position, const PageRead& read) {
+  positions_.reserve(kInitialReadCapacity);
+  reads_.reserve(kInitialReadCapacity);
   positions_.push_back(position);
   reads_.push_back(read);
   total_bytes_ += read.length;

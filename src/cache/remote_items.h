@@ -20,7 +20,7 @@ class RemoteItems {
     if (!reads_.empty()) discard_reads();
   }
 
-  size_t get_byte_count() const { return total_bytes_; }
+  size_t get_byte_count() const { return total_bytes_ + reads_.capacity() * sizeof(PageRead); }
 
   // The remaining methods are for the cache.
 
@@ -40,6 +40,7 @@ class RemoteItems {
 
  private:
   static constexpr size_t kMaxRoundBytes = 2 * kMiB;
+  static constexpr size_t kInitialReadCapacity = 24;
 
   void discard_reads();
 
