@@ -8,8 +8,8 @@
 namespace memtide {
 namespace {
 
-// The lender waits this fraction of the term longer than the borrower, which covers unequal clock rates.
-constexpr int kTermMarginDivisor = 5;
+// The longest that `duration` on the borrower's clock can take on the lender's.
+Duration add_clock_margin(Duration duration) { return duration + (duration / 5); }
 
 std::vector<PageIndex> join_batches(const std::vector<PageBatch>& batches) {
   std::vector<PageIndex> pages;
@@ -49,10 +49,20 @@ bool LenderSession::is_new_heartbeat(const wire::Heartbeat& heartbeat) const {
          heartbeat.applied_sequence() >= last_sequence_ - changes_.size();
 }
 
-std::vector<PageBatch> LenderSession::apply_heartbeat(const wire::Heartbeat& heartbeat) {
+void LenderSession::renew_term(const wire::Heartbeat& heartbeat) {
+  // The borrower's term starts when it sends. The interval on its clock since its previous heartbeat bounds
+  // that time, so a heartbeat that was delayed in the network does not prolong a dead borrower's lease.
+  const uint64_t interval = static_cast<uint64_t>(heartbeat.send_time()) - heartbeat_send_time_;
+  const bool is_bounded = heartbeat_sequence_ > 0 && std::cmp_less(interval, context_.lease_term.count());
+  term_start_ =
+      is_bounded ? std::min(context_.now, term_start_ + add_clock_margin(Duration(interval))) : context_.now;
+  expiry_ = term_start_ + add_clock_margin(context_.lease_term);
   heartbeat_sequence_ = heartbeat.sequence();
   heartbeat_send_time_ = heartbeat.send_time();
-  expiry_ = context_.now + context_.lease_term + (context_.lease_term / kTermMarginDivisor);
+}
+
+std::vector<PageBatch> LenderSession::apply_heartbeat(const wire::Heartbeat& heartbeat) {
+  renew_term(heartbeat);
   schedule_renewal();
   acknowledge_changes(heartbeat.applied_sequence());
   if (heartbeat.needs_retransmission()) {

@@ -79,6 +79,7 @@ class LenderSession {
   };
 
   wire::Control make_message() const;
+  void renew_term(const wire::Heartbeat& heartbeat);
   void schedule_renewal();
   PendingChange& append_change();
   void acknowledge_changes(uint64_t sequence);
@@ -98,6 +99,7 @@ class LenderSession {
   std::string borrower_name_;
   std::map<TenantId, Lease> leases_;
   uint64_t digest_ = 0;
+  TimePoint term_start_;  // The borrower sent its latest heartbeat no later than this.
   TimePoint expiry_;
   uint64_t heartbeat_sequence_ = 0;
   int64_t heartbeat_send_time_ = 0;

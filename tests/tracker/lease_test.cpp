@@ -234,6 +234,21 @@ TEST_F(LeaseTest, DelayedRequestOfReplacedIncarnationIsRefused) {
   EXPECT_EQ(get_status(0).counters.requests_refused, 1);
 }
 
+TEST_F(LeaseTest, DelayedHeartbeatDoesNotProlongTheLeaseOfDeadBorrower) {
+  borrow_pages(1, 0, 20);
+  std::string heartbeat;
+  filter_control = [&](const wire::Control& message) { return !message.SerializeToString(&heartbeat); };
+  run_for(1200ms);
+  fleet.crash_server(1);
+  run_for(4s);
+  run_step(0,
+           [&](Tracker& tracker, TimePoint now) { EXPECT_TRUE(tracker.on_control_message(heartbeat, now)); });
+  run_for(1s);
+  EXPECT_EQ(get_status(0).lent_pages, 20);
+  run_for(1500ms);
+  EXPECT_EQ(get_status(0).lent_pages, 0);
+}
+
 TEST_F(LeaseTest, RequestToDeadLenderTimesOut) {
   isolate_server(0);
   borrow_pages(1, 0, 20);
