@@ -98,8 +98,7 @@ CacheCounters Cache::get_counters() const {
   const Storage& storage = parts_->storage;
   CacheCounters counters;
   for (size_t index = 0; index < counters.values.size(); ++index) {
-    counters.values[index] = storage.sum_over_threads(
-        [index](const ThreadState& state) -> auto& { return state.counters[index]; });
+    counters.values[index] = storage.get_counter(static_cast<Counter>(index));
   }
   counters.values[static_cast<size_t>(Counter::kLostRemotePages)] =
       storage.remote_tier.get_status(TimePoint::min()).lost_page_count;

@@ -37,13 +37,6 @@ constexpr double kMaxEarlyHitFactor = 3;
 // If the marginal item is read less often than this per turnover, any newer item may replace it.
 constexpr double kNegligibleHitRate = 0.02;
 
-// When traffic moves to other keys, as in a sale, the measured rates describe items that nobody reads any
-// more. Recency alone decides while recent reads are below the first share of the prediction, and for
-// kRecencyTurnovers after they were below the second.
-constexpr double kSuspectedShiftRatio = 0.45;
-constexpr double kShiftRatio = 0.27;
-constexpr double kRecencyTurnovers = 0.5;
-
 // A sampled item survives whatever its worth, which costs too much for large ones.
 constexpr double kMaxSampledSizeRatio = 4;
 
@@ -87,7 +80,7 @@ bool EvictionPolicy::keeps_item(uint64_t hash, AccessPattern pattern, bool is_pr
     if (bytes < kMaxSampledSizeRatio * mean_item_bytes_ && sampler_.try_start_sample(hash, item_class))
       return true;
     if (is_probation && !has_probation_surplus_ && draw < exploration_rate_) return true;
-    if (recency_turnovers_ > 0 || is_shift_suspected_) {
+    if (shift_detector_.is_shifting()) {
       return is_probation ? pattern != 0 || !has_probation_surplus_ : (pattern & kReadLateInPass) != 0;
     }
   }
@@ -96,8 +89,8 @@ bool EvictionPolicy::keeps_item(uint64_t hash, AccessPattern pattern, bool is_pr
   return hit_rate > threshold * static_cast<double>(uint64_t{bytes} << std::min(penalty, 32U));
 }
 
-void EvictionPolicy::update(uint32_t cleaned_bytes, uint64_t entry_count, uint64_t live_bytes,
-                            PatternReader read_pattern) {
+void EvictionPolicy::update(uint32_t cleaned_bytes, const TenantTotals& totals, PatternReader read_pattern) {
+  const auto& [entry_count, live_bytes, hit_count, miss_count] = totals;
   if (entry_count == 0 || live_bytes == 0) return;
   pending_turnovers_ += static_cast<double>(cleaned_bytes) / static_cast<double>(live_bytes);
   if (pending_turnovers_ * kUpdatesPerTurnover < 1 && retention_threshold_ > 0) return;
@@ -107,10 +100,7 @@ void EvictionPolicy::update(uint32_t cleaned_bytes, uint64_t entry_count, uint64
   mean_item_bytes_ =
       (static_cast<double>(live_bytes) / static_cast<double>(entry_count)) + kIndexBytesPerEntry;
   update_thresholds();
-  recency_turnovers_ -= turnovers;
-  const double recent_hit_ratio = sampler_.get_recent_hit_ratio(hit_rates_);
-  if (recent_hit_ratio < kShiftRatio) recency_turnovers_ = kRecencyTurnovers;
-  is_shift_suspected_ = recent_hit_ratio < kSuspectedShiftRatio;
+  shift_detector_.update(turnovers, hit_count, miss_count, sampler_.get_recent_hit_ratio(hit_rates_));
   if (admission_threshold_ * mean_item_bytes_ < kNegligibleHitRate) exploration_rate_ = 1;
   const auto decay = static_cast<float>(std::exp(-turnovers / kCellDecayTime));
   examined_bytes_ *= decay;

@@ -11,8 +11,16 @@
 #include <random>
 
 #include "cache/hit_rate_sampler.h"
+#include "cache/shift_detector.h"
 
 namespace memtide {
+
+struct TenantTotals {
+  uint64_t entry_count = 0;
+  uint64_t live_bytes = 0;
+  uint64_t hit_count = 0;   // Cumulative.
+  uint64_t miss_count = 0;  // Cumulative.
+};
 
 class EvictionPolicy {
  public:
@@ -31,7 +39,7 @@ class EvictionPolicy {
   void restart_pass(uint64_t hash, AccessPattern pattern) { sampler_.end_sample(hash, pattern); }
 
   // Called after each cleaned segment.
-  void update(uint32_t cleaned_bytes, uint64_t entry_count, uint64_t live_bytes, PatternReader read_pattern);
+  void update(uint32_t cleaned_bytes, const TenantTotals& totals, PatternReader read_pattern);
 
  private:
   static constexpr int kSizeBucketCount = 21;  // Powers of two.
@@ -45,8 +53,7 @@ class EvictionPolicy {
   double admission_threshold_ = 0;  // For probation.
 
   bool has_probation_surplus_ = false;
-  bool is_shift_suspected_ = false;
-  double recency_turnovers_ = 0;  // While positive, recency alone decides.
+  ShiftDetector shift_detector_;
   double exploration_rate_ = 1;
   double examined_bytes_ = 0;  // In both queues. Decays as `cells_` does.
   double pending_turnovers_ = 0;

@@ -167,7 +167,9 @@ Maintenance::Activity Maintenance::run_cleaner(const Snapshot& snapshot) {
   } else {
     ++(stalled_writer_count_ > 0 ? stalled_counts_ : unproductive_counts_)[tier];
   }
-  policy_.update(cleaner_->get_cleaned_bytes(), storage_.get_entry_count(), storage_.get_live_bytes(),
+  policy_.update(cleaner_->get_cleaned_bytes(),
+                 {storage_.get_entry_count(), storage_.get_live_bytes(),
+                  storage_.get_counter(Counter::kGetHits), storage_.get_counter(Counter::kGetMisses)},
                  [&](uint64_t hash) -> std::optional<AccessPattern> {
                    Candidates candidates = storage_.index.find(hash);
                    if (!candidates.find_next()) return std::nullopt;

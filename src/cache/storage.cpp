@@ -1,9 +1,19 @@
 #include "cache/storage.h"
 
 #include <algorithm>
+#include <functional>
 #include <utility>
 
 namespace memtide {
+namespace {
+
+uint64_t sum_over_threads(const std::vector<ThreadState>& states, auto get_thread_counter) {
+  int64_t sum = 0;
+  for (const ThreadState& state : states) sum += std::invoke(get_thread_counter, state).get_value();
+  return std::max<int64_t>(sum, 0);  // The threads' values are not read at one instant.
+}
+
+}  // namespace
 
 Storage::Storage(CacheOptions cache_options, std::span<const PageIndex> local_pages,
                  const PageArena& page_arena, PageTransfer& transfer)
@@ -19,19 +29,17 @@ Storage::Storage(CacheOptions cache_options, std::span<const PageIndex> local_pa
       remote_tier(options.callbacks, arena, log, transfer),
       thread_states(options.worker_count + 1) {}
 
-int64_t Storage::sum_over_threads(absl::FunctionRef<const ThreadCounter&(const ThreadState&)> select) const {
-  int64_t sum = 0;
-  for (const ThreadState& state : thread_states) sum += select(state).get_value();
-  return std::max<int64_t>(sum, 0);  // The threads' values are not read at one instant.
+uint64_t Storage::get_counter(Counter counter) const {
+  return sum_over_threads(thread_states, [counter](const ThreadState& state) -> auto& {
+    return state.counters[static_cast<size_t>(counter)];
+  });
 }
 
 uint64_t Storage::get_entry_count() const {
-  return sum_over_threads([](const ThreadState& state) -> auto& { return state.entry_count; });
+  return sum_over_threads(thread_states, &ThreadState::entry_count);
 }
 
-uint64_t Storage::get_live_bytes() const {
-  return sum_over_threads([](const ThreadState& state) -> auto& { return state.live_bytes; });
-}
+uint64_t Storage::get_live_bytes() const { return sum_over_threads(thread_states, &ThreadState::live_bytes); }
 
 void Storage::account_removal(IndexEntry entry, ThreadState& state) const {
   Segment& segment = segments.get_segment(format.get_segment(entry));

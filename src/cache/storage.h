@@ -24,7 +24,7 @@ struct Storage {
   uint64_t hash_key(std::string_view key) const { return hash_bytes(key, options.secret); }
 
   ThreadState& get_maintenance_state() { return thread_states.back(); }
-  int64_t sum_over_threads(absl::FunctionRef<const ThreadCounter&(const ThreadState&)> select) const;
+  uint64_t get_counter(Counter counter) const;
   uint64_t get_entry_count() const;
   uint64_t get_live_bytes() const;
 

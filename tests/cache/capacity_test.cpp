@@ -101,16 +101,16 @@ TEST(CapacityTest, KeepsItemsThatAScanWouldEvictUnderLru) {
   CacheHarness harness({.local_pages = 128});
   TestClient client(harness);
   uint32_t hit_count = 0;
-  // A key is read again after 15,000 others. The cache holds 7,500, so LRU would never hit.
+  // A key is read again after 9,000 others. The cache holds 7,500, so LRU would never hit.
   for (uint32_t step = 0; step < 60'000; ++step) {
     if (count_hits(client, step % 3000, 1, 200) == 0) {
       store_range(client, step % 3000, 1, 200);
     } else if (step >= 57'000) {
       ++hit_count;
     }
-    store_range(client, 3000 + (step * 4), 4, 200);
+    store_range(client, 3000 + (step * 2), 2, 200);
   }
-  EXPECT_GT(hit_count, 1000);
+  EXPECT_GT(hit_count, 1500);
 }
 
 TEST(CapacityTest, TheSmallestTenantStoresTheLargestValues) {
