@@ -19,9 +19,9 @@ struct MarketOptions {
   bool extrapolates_curve = true;
   LenderSelection lender_selection = LenderSelection::kSticky;
   // A page moves only if the gain exceeds the loss by this factor, beyond the error of both estimates.
-  double margin = 1.2;
+  double margin = 1.25;
   // A further factor that applies until the pages that a tenant gained last have had time to pay back.
-  double hold_margin = 1.25;
+  double hold_margin = 2;
 };
 
 }  // namespace memtide

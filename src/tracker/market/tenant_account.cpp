@@ -129,7 +129,7 @@ uint32_t TenantAccount::get_headroom_pages() const {
 
 uint32_t TenantAccount::get_demand_pages(uint32_t noticed_pages) const {
   uint32_t target_pages = get_target_headroom_pages();
-  if (target_pages > 0 && valuation_.bids.get_price(get_position()) < kIdlePrice && is_preloading()) {
+  if (target_pages > 0 && get_bid() < kIdlePrice && is_preloading()) {
     target_pages = std::min(target_pages, 1 + round_up_pages(get_used_pages() * kMaxCreditLeadShare));
   }
   uint32_t demand_pages = 0;
@@ -139,7 +139,8 @@ uint32_t TenantAccount::get_demand_pages(uint32_t noticed_pages) const {
     demand_pages = subtract_saturating(base_pages + target_pages, get_position());
     if (noticed_pages == 0 && demand_pages < target_pages / 3) demand_pages = 0;  // Batches requests.
   }
-  return std::max(demand_pages, subtract_saturating(state_.reserved_pages, get_position()));
+  demand_pages = std::max(demand_pages, subtract_saturating(state_.reserved_pages, get_position()));
+  return std::min(demand_pages, subtract_saturating(valuation_.bids.count_pages_above(0), get_position()));
 }
 
 float TenantAccount::get_remote_bid() const {

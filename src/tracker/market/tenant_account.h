@@ -34,6 +34,7 @@ class TenantAccount {
   uint32_t get_headroom_pages() const;
   // Pages to acquire now to stay ahead of the fill, replace `noticed_pages` and meet a reservation.
   uint32_t get_demand_pages(uint32_t noticed_pages) const;
+  float get_bid() const { return valuation_.bids.get_price(get_position()); }
   // The bid for the next remote page. The first one must also pay for the remote tier's overhead.
   float get_remote_bid() const;
   uint32_t get_sellable_local_pages() const;

@@ -1,0 +1,62 @@
+// The market for one server's pages. Its sellers are the server's tenants and the remote tenants that lease
+// pages here. Its buyers are its tenants and remote requests. Not thread-safe.
+#pragma once
+
+#include <cstdint>
+#include <map>
+#include <span>
+#include <string>
+#include <vector>
+
+#include "tracker/market/auction.h"
+#include "tracker/market/lender_selector.h"
+#include "tracker/market/market_options.h"
+#include "tracker/market/tenant_account.h"
+#include "tracker/policy.h"
+
+namespace memtide {
+
+class LocalMarket {
+ public:
+  explicit LocalMarket(const MarketOptions& options) : options_(options) {}
+
+  void apply_report(TenantId tenant, const TenantReport& report, TimePoint now) {
+    accounts_[tenant].apply_report(report, now);
+  }
+  // Brings the accounts up to date with the mechanism. References to those of current tenants stay valid.
+  void update_accounts(const MarketView& view);
+  const std::map<TenantId, TenantAccount>& get_accounts() const { return accounts_; }
+
+  // Buys up to `page_count` pages that cost about as much as at `alternatives` or less. Returns the count.
+  uint32_t buy_pages(Market& market, const TenantAccount& buyer, uint32_t page_count,
+                     std::span<const LenderCandidate> alternatives);
+  // Buys up to `page_count` idle pages to replace remote pages that earn hits. Returns the count.
+  uint32_t buy_replacement_pages(Market& market, const TenantAccount& buyer, uint32_t page_count);
+  RequestAnswer answer_request(const PageRequest& request, const MarketView& view);
+  Supply get_supply(const MarketView& view);
+
+ private:
+  struct ParsedBid {
+    std::string bytes;
+    PriceSchedule asks;
+  };
+
+  // The holders of this server's pages other than `buyer`. The result points into this object.
+  std::vector<Seller> list_sellers(const MarketView& view, TenantId buyer);
+  // Caps the prices of `sellers` for a buyer that holds less than its size.
+  void prefer_own_share(std::span<Seller> sellers, float bid,
+                        std::span<const LenderCandidate> alternatives) const;
+  // Moves the pages that `sellers` sold, up to `urgent_pages` of them without notice. Returns the count.
+  uint32_t settle_sales(Market& market, std::span<const Seller> sellers, TenantId buyer,
+                        uint32_t urgent_pages, const TradeReason& reason);
+
+  const MarketOptions options_;
+  std::map<TenantId, TenantAccount> accounts_;
+  std::map<LeaseId, ParsedBid> lease_bids_;
+  Supply supply_;
+  TimePoint supply_end_time_;
+};
+
+TradeReason explain_purchase(float bid, float ask);
+
+}  // namespace memtide

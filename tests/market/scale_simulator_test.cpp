@@ -1,0 +1,39 @@
+#include <gtest/gtest.h>
+
+#include "sim/scale/fluid_cache.h"
+#include "sim/scale/reference_allocators.h"
+#include "sim/scale/tracker_fleet.h"
+
+namespace memtide::sim::scale {
+namespace {
+
+TEST(FluidCacheTest, MatchesAnLruCacheOnUniformKeys) {
+  constexpr uint32_t kItemBytes = 64 * kKiB;
+  constexpr double kTenantItems = double{kTenantPages} * kPageBytes / kItemBytes;
+  const TenantProfile profile{
+      .item_bytes = kItemBytes, .base = {{1000, 0}, 1}, .spike = {{{4 * kTenantItems, 0}, 5e3}}};
+  FluidCache cache(profile);
+  cache.advance_to(kSpikeStartSeconds + 600);
+  const FluidCache::Totals before = cache.get_totals();
+  cache.advance_to(kSpikeStartSeconds + 700);
+  const double miss_ratio =
+      (cache.get_totals().misses - before.misses) / (cache.get_totals().spike_gets - before.spike_gets);
+  EXPECT_NEAR(miss_ratio, 0.75, 0.005);
+  EXPECT_NEAR(cache.compute_utility(kTenantPages), 5e3 / (4 * kTenantPages), 0.001);
+}
+
+TEST(ScaleSimulatorTest, MarketCapturesTheCentralGainWithAnyThreadCount) {
+  const Scenario scenario =
+      make_scenario({.server_count = 4, .spike_seconds = 900, .placement = Placement::kCorrelated});
+  const double static_misses = run_reference_allocator(scenario, ReferenceAllocator::kStatic).misses;
+  const double central_gain =
+      static_misses - run_reference_allocator(scenario, ReferenceAllocator::kCentral).misses;
+  ASSERT_GT(central_gain, 0.1 * static_misses);
+  const RunResult result = run_tracker_fleet(scenario, {.shadow_key_limit = 6144});
+  EXPECT_GT(static_misses - result.misses, 0.97 * central_gain);
+  EXPECT_LT(result.moved_pages, 1.2 * result.net_pages);
+  EXPECT_EQ(run_tracker_fleet(scenario, {.shadow_key_limit = 6144, .thread_count = 2}).misses, result.misses);
+}
+
+}  // namespace
+}  // namespace memtide::sim::scale

@@ -1,0 +1,157 @@
+#include "tests/market/test_fleet.h"
+
+#include <gtest/gtest.h>
+
+#include <algorithm>
+#include <random>
+
+#include "base/hash.h"
+#include "tracker/market/market_policy.h"
+
+namespace memtide {
+namespace {
+
+constexpr Duration kReportInterval = std::chrono::milliseconds(20);
+constexpr uint32_t kItemBytes = kMiB / kItemsPerPage;
+constexpr uint32_t kOverheadPages = 3;
+constexpr uint32_t kPageLimit = 16 * kTestTenantPages;
+
+// Keys depend on the arguments only, so a test's result is independent of the tests before it.
+uint64_t get_first_key(uint64_t pattern, uint64_t page_count) { return (pattern << 56) + (page_count << 32); }
+
+}  // namespace
+
+KeySource make_uniform_keys(uint64_t page_count) {
+  return [page_count, random = std::mt19937_64(page_count)]() mutable {
+    return get_first_key(1, page_count) + (random() % (page_count * kItemsPerPage));
+  };
+}
+
+KeySource make_loop_keys(uint64_t page_count) {
+  return [page_count, position = uint64_t{0}]() mutable {
+    return get_first_key(2, page_count) + (position++ % (page_count * kItemsPerPage));
+  };
+}
+
+KeySource make_scan_keys() {
+  return [key = get_first_key(3, 0)]() mutable { return key++; };
+}
+
+TestTenant::TestTenant(size_t server_index) : server_index_(server_index) {
+  for (uint64_t key = 0; key < (kTestTenantPages - kOverheadPages) * kItemsPerPage; ++key) {
+    positions_[key] = items_.insert(items_.begin(), key);
+  }
+}
+
+void TestTenant::set_traffic(uint32_t gets_per_second, KeySource keys) {
+  gets_per_second_ = gets_per_second;
+  keys_ = std::move(keys);
+}
+
+TenantReport TestTenant::serve_requests(const sim::ModelCache& pages, Duration duration, TimePoint now) {
+  usage_.local_pages = pages.get_local_page_count();
+  usage_.remote_pages = pages.get_remote_page_count();
+  const size_t max_item_count = (get_pages() - kOverheadPages) * kItemsPerPage;
+  evict_items(max_item_count);
+  for (auto remaining = duration * gets_per_second_ / std::chrono::seconds(1); remaining > 0; --remaining) {
+    get_key(keys_());
+    evict_items(max_item_count);
+  }
+  const auto free_pages = static_cast<uint32_t>((max_item_count - items_.size()) / kItemsPerPage);
+  usage_.free_remote_pages = std::min(free_pages, usage_.remote_pages);
+  usage_.free_local_pages = free_pages - usage_.free_remote_pages;
+  usage_.max_remote_pages = kPageLimit - usage_.local_pages;
+  usage_.item_count = items_.size();
+  usage_.live_bytes = items_.size() * kItemBytes;
+  return make_tenant_report(estimator_, counters_, usage_, kPageLimit, now);
+}
+
+double TestTenant::get_miss_ratio() const {
+  return get_increase(Counter::kGetMisses) /
+         (get_increase(Counter::kGetMisses) + get_increase(Counter::kGetHits));
+}
+
+double TestTenant::get_evicted_share() const {
+  return get_increase(Counter::kEvictedBytes) / get_increase(Counter::kStoredBytes);
+}
+
+void TestTenant::get_key(uint64_t key) {
+  const auto record_event = [&](KeyEvent::Kind kind, uint32_t item_bytes) {
+    const KeyEvent event{hash_integer(key, server_index_), item_bytes, 0, kind};
+    if (estimator_.is_sampled(event.hash)) estimator_.record({&event, 1}, 1);
+  };
+  if (const auto found = positions_.find(key); found != positions_.end()) {
+    items_.splice(items_.begin(), items_, found->second);
+    count(Counter::kGetHits, 1);
+    record_event(KeyEvent::Kind::kHit, kItemBytes);
+    return;
+  }
+  positions_[key] = items_.insert(items_.begin(), key);
+  count(Counter::kGetMisses, 1);
+  count(Counter::kStoredBytes, kItemBytes);
+  record_event(KeyEvent::Kind::kMiss, 0);
+  record_event(KeyEvent::Kind::kStore, kItemBytes);
+}
+
+void TestTenant::evict_items(size_t max_item_count) {
+  for (; items_.size() > max_item_count; items_.pop_back()) {
+    positions_.erase(items_.back());
+    count(Counter::kEvictedBytes, kItemBytes);
+  }
+}
+
+TestFleet::TestFleet(TradingMode mode)
+    : mode_(mode),
+      fleet_({.seed = 1, .make_policy = [](size_t, uint64_t seed) { return make_market_policy(seed); }}) {}
+
+TestTenant& TestFleet::add_tenant(size_t server_index, double weight, uint32_t max_remote_pages) {
+  servers_.resize(server_index + 1, {mode_, {sim::get_server_address(0)}});
+  servers_[server_index].tenants.push_back(
+      {std::to_string(tenants_.size()), kTestTenantPages, kTestFloorPages, max_remote_pages, weight});
+  return *tenants_.emplace_back(std::make_unique<TestTenant>(server_index));
+}
+
+TestTenant& TestFleet::add_donor(size_t server_index) {
+  TestTenant& donor = add_tenant(server_index);
+  donor.set_traffic(2000, make_uniform_keys(kTestTenantPages / 4));
+  return donor;
+}
+
+void TestFleet::run_for(Duration duration) {
+  while (fleet_.get_server_count() < servers_.size()) {
+    fleet_.start_server(fleet_.add_server({.settings = servers_[fleet_.get_server_count()]}));
+  }
+  for (Duration elapsed{}; elapsed < duration; elapsed += kReportInterval) {
+    fleet_.get_events().run_for(kReportInterval);
+    for (size_t server = 0; server < servers_.size(); ++server) {
+      sim::ServerProcess* process = fleet_.get_process(server);
+      if (process == nullptr) continue;
+      process->run_step([&](Tracker& tracker, TimePoint now) {
+        for (const auto& [id, tenant] : process->get_tenants()) {
+          tracker.on_tenant_report(
+              id, tenants_[std::stoul(tenant.name)]->serve_requests(tenant.cache, kReportInterval, now), now);
+        }
+      });
+    }
+  }
+}
+
+void TestFleet::reserve_pages(const TestTenant& tenant, uint32_t page_count) {
+  const auto index =
+      std::ranges::find(tenants_, &tenant, &std::unique_ptr<TestTenant>::get) - tenants_.begin();
+  fleet_.get_process(tenant.get_server_index())->run_step([&](Tracker& tracker, TimePoint now) {
+    EXPECT_TRUE(tracker.reserve(std::to_string(index), page_count, std::chrono::hours(1), now));
+  });
+}
+
+uint64_t TestFleet::count_moved_pages() {
+  uint64_t page_count = 0;
+  for (size_t server = 0; server < servers_.size(); ++server) {
+    const sim::ServerProcess& process = *fleet_.get_process(server);
+    const TrackerCounters counters = process.get_tracker().get_status(process.get_local_time()).counters;
+    page_count += counters.transferred_pages + counters.granted_pages;
+  }
+  return page_count;
+}
+
+}  // namespace memtide

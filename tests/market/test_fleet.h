@@ -1,0 +1,86 @@
+// A small simulated fleet of the production tracker, policy and estimator, whose tenants are LRU caches that
+// serve real key sequences. Each tenant starts full of items that are never read.
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <functional>
+#include <list>
+#include <memory>
+#include <vector>
+
+#include "mrc/tenant_report.h"
+#include "sim/fleet.h"
+
+namespace memtide {
+
+inline constexpr uint32_t kTestTenantPages = 64;
+inline constexpr uint32_t kTestFloorPages = 16;
+inline constexpr uint64_t kItemsPerPage = 64;
+
+// Returns the next key.
+using KeySource = std::function<uint64_t()>;
+
+// Sources of another kind or page count have other keys.
+KeySource make_uniform_keys(uint64_t page_count);
+KeySource make_loop_keys(uint64_t page_count);
+KeySource make_scan_keys();
+
+class TestTenant {
+ public:
+  explicit TestTenant(size_t server_index);
+
+  void set_traffic(uint32_t gets_per_second, KeySource keys);
+  // Serves the gets of `duration` with the pages of `pages`, and reports.
+  TenantReport serve_requests(const sim::ModelCache& pages, Duration duration, TimePoint now);
+  // Starts a new period for get_miss_ratio and get_evicted_share.
+  void reset_statistics() { baseline_ = counters_; }
+
+  size_t get_server_index() const { return server_index_; }
+  uint32_t get_local_pages() const { return usage_.local_pages; }
+  uint32_t get_remote_pages() const { return usage_.remote_pages; }
+  uint32_t get_pages() const { return usage_.local_pages + usage_.remote_pages; }
+  double get_miss_ratio() const;
+  double get_evicted_share() const;
+
+ private:
+  void count(Counter counter, uint64_t amount) { counters_.values[static_cast<size_t>(counter)] += amount; }
+  double get_increase(Counter counter) const {
+    return static_cast<double>(counters_[counter] - baseline_[counter]);
+  }
+  void get_key(uint64_t key);
+  void evict_items(size_t max_item_count);
+
+  size_t server_index_;
+  CurveEstimator estimator_{kTestTenantPages * kMiB};
+  std::list<uint64_t> items_;  // Most recently used first.
+  absl::flat_hash_map<uint64_t, std::list<uint64_t>::iterator> positions_;
+  uint32_t gets_per_second_ = 0;
+  KeySource keys_;
+  CacheCounters counters_;
+  CacheCounters baseline_;
+  CacheUsage usage_;
+};
+
+class TestFleet {
+ public:
+  explicit TestFleet(TradingMode mode = TradingMode::kFleet);
+
+  // Tenants are added in the order of their servers, and before the first run_for.
+  TestTenant& add_tenant(size_t server_index, double weight = 1, uint32_t max_remote_pages = kUnlimitedPages);
+  // Adds a tenant that reads a quarter of its size.
+  TestTenant& add_donor(size_t server_index);
+  void run_for(Duration duration);
+  void reserve_pages(const TestTenant& tenant, uint32_t page_count);
+  void crash_server(size_t server_index) { fleet_.crash_server(server_index); }
+  // Local transfers and grants in the whole fleet.
+  uint64_t count_moved_pages();
+
+ private:
+  TradingMode mode_;
+  sim::Fleet fleet_;
+  std::vector<TrackerSettings> servers_;
+  std::vector<std::unique_ptr<TestTenant>> tenants_;  // A tenant's name is its index.
+};
+
+}  // namespace memtide
