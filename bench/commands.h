@@ -5,6 +5,7 @@
 #include <functional>
 #include <map>
 #include <string>
+#include <type_traits>
 
 #include "base/result.h"
 
@@ -21,9 +22,10 @@ void add_throughput_commands(CLI::App& app, CommandTable& commands);
 
 // Adds an option whose text `parse` converts to `target`.
 template <typename Target, typename Parser>
-CLI::Option* add_parsed_option(CLI::App& app, const std::string& name, Target& target, Parser parse,
+CLI::Option* add_parsed_option(CLI::App& app, const std::string& name, Target& target, const Parser& parse,
                                const std::string& description) {
-  const auto store_value = [&target, parse, name](const std::string& text) {
+  const auto store_value = [&target, parse = std::decay_t<const Parser&>(parse),
+                            name](const std::string& text) {
     const auto value = parse(text);
     if (!value) throw CLI::ValidationError(name, value.error());
     target = *value;

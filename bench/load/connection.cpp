@@ -30,12 +30,12 @@ Connection::Connection(asio::io_context& io_context, Endpoints endpoints)
 
 template <typename Handler>
 auto Connection::guard_handler(Handler handler) {
-  return
-      [this, handler, generation = generation_](const boost::system::error_code& error, auto result) -> void {
-        if (generation != generation_) return;
-        if (error) return fail_connection(error.message());
-        handler(result);
-      };
+  return [this, handler, generation = generation_](const boost::system::error_code& error,
+                                                   const auto& result) -> void {
+    if (generation != generation_) return;
+    if (error) return fail_connection(error.message());
+    handler(result);
+  };
 }
 
 void Connection::start_connecting() {

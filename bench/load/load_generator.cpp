@@ -115,8 +115,8 @@ Result<std::unique_ptr<LoadGenerator>> LoadGenerator::start(const Workload& work
     workers.push_back(std::make_unique<Worker>(workload));
   }
   // The busiest tenant goes first, each to the least loaded worker.
-  std::ranges::stable_sort(indexes, std::greater{},
-                           [&](size_t index) { return count_requests(workload, workload.tenants[index]); });
+  std::ranges::sort(indexes, std::greater{},
+                    [&](size_t index) { return count_requests(workload, workload.tenants[index]); });
   const uint32_t run_id = std::random_device()();
   std::map<HostPort, uint32_t> tenant_counts;
   for (const size_t index : indexes) {

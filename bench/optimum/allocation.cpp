@@ -1,7 +1,7 @@
 #include "bench/optimum/allocation.h"
 
 #include <algorithm>
-#include <functional>
+#include <tuple>
 
 namespace memtide::bench {
 namespace {
@@ -34,7 +34,9 @@ uint64_t allocate_along_hulls(const std::vector<UtilityCurve>& curves, uint64_t 
                               uint32_t exact_pages, std::vector<uint32_t>& pages) {
   std::vector<HullSegment> segments;
   for (size_t index = 0; index < curves.size(); ++index) append_hull(curves[index], index, segments);
-  std::ranges::stable_sort(segments, std::greater{}, &HullSegment::slope);
+  std::ranges::sort(segments, {}, [](const HullSegment& segment) {
+    return std::tuple(-segment.slope, segment.tenant_index, segment.first_page);
+  });
   for (const HullSegment& segment : segments) {
     if (budget_pages <= exact_pages) break;
     if (segment.first_page != pages[segment.tenant_index] || segment.page_count > budget_pages) continue;

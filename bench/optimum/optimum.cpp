@@ -42,7 +42,10 @@ class ExpiringLruCache {
 
   // A get that misses stores its key, as a cache-aside client does.
   void apply_request(const Request& request) {
-    if (request.operation == Operation::kDelete) return stack_.erase_key(request.key);
+    if (request.operation == Operation::kDelete) {
+      stack_.erase_key(request.key);
+      return;
+    }
     const bool is_stored = request.operation == Operation::kSet || !stack_.contains(request.key);
     if (is_stored && tenant_.ttl_seconds != 0) {
       if (request.key >= expiry_by_key_.size()) expiry_by_key_.resize(size_t{request.key} + 1);

@@ -24,6 +24,9 @@ inline constexpr std::string_view kExactAudit = "exact";
 // The resolution of all time series.
 inline constexpr double kIntervalSeconds = 0.25;
 
+// Requests that are sent later than this indicate an overloaded server or machine.
+inline constexpr double kMaxTolerableDelaySeconds = 0.5;
+
 inline size_t get_interval_index(double seconds) { return static_cast<size_t>(seconds / kIntervalSeconds); }
 
 struct Counters {

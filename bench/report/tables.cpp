@@ -9,7 +9,6 @@
 namespace memtide::bench {
 namespace {
 
-constexpr double kSendDelayWarningSeconds = 0.5;
 constexpr size_t kMaxListedTenants = 8;
 
 std::string format_ratio(std::optional<double> ratio) { return ratio ? fmt::format("{:.3f}", *ratio) : "-"; }
@@ -103,7 +102,7 @@ std::string format_notes(const RunResult& run, const SystemResult& system) {
   if (!system.first_error.empty()) add_note("first connection error: " + system.first_error);
   if (total.failed_mutations != 0)
     add_note(fmt::format("{} sets and deletes failed", total.failed_mutations));
-  if (system.max_send_delay_seconds > kSendDelayWarningSeconds) {
+  if (system.max_send_delay_seconds > kMaxTolerableDelaySeconds) {
     add_note(fmt::format("requests were sent up to {} late; if the machine is overloaded, use --slowdown",
                          format_seconds(system.max_send_delay_seconds)));
   }

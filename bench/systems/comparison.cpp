@@ -135,6 +135,7 @@ class Comparison {
 
   Result<> start_memcached(Participant& participant) const {
     std::vector<MemcachedOptions> servers;
+    servers.reserve(workload_.tenants.size());
     for (const Tenant& tenant : workload_.tenants) {
       servers.push_back({tenant.size_bytes / kMiB, workload_.worker_threads, tenant.connection_count});
     }
@@ -207,7 +208,10 @@ class Comparison {
   }
 
   void add_result(SystemResult system) {
-    if (const std::filesystem::path path = get_cache_path(system.name); !path.empty()) {
+    // A run on an overloaded machine is no baseline for later ones.
+    const bool is_reusable =
+        system.first_error.empty() && system.max_send_delay_seconds <= kMaxTolerableDelaySeconds;
+    if (const std::filesystem::path path = get_cache_path(system.name); !path.empty() && is_reusable) {
       RunResult cached = make_run_result(workload_);
       cached.systems = {system};
       if (const Result<> saved = save_results(cached, path); !saved)

@@ -334,7 +334,7 @@ class WorkloadReader {
   void check_servers_used(TableReader& root) const {
     std::vector<bool> is_used(workload_.server_count);
     for (const Tenant& tenant : workload_.tenants) is_used[tenant.server_index] = true;
-    if (const auto unused = std::find(is_used.begin(), is_used.end(), false); unused != is_used.end()) {
+    if (const auto unused = std::ranges::find(is_used, false); unused != is_used.end()) {
       root.report_error("servers", "server {} has no tenant", unused - is_used.begin());
     }
   }

@@ -75,7 +75,7 @@ class TableReader {
 
   template <typename Parser>
   std::invoke_result_t<Parser, std::string> parse_node(std::string_view key, const toml::node& node,
-                                                       Parser parse) {
+                                                       const Parser& parse) {
     auto value = get_text(node).and_then(parse);
     if (!value) file_.report_error(node.source().begin.line, fmt::format("{}: {}", key, value.error()));
     return value;

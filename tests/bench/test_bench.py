@@ -143,6 +143,8 @@ def test_drive_reconnects_after_a_server_dies(bench, servers):
 class StaleHandler(socketserver.StreamRequestHandler):
     """Acknowledges every mutation, but keeps each key's first value."""
 
+    disable_nagle_algorithm = True
+
     def handle(self):
         values = {}
         for command, *arguments in map(bytes.split, self.rfile):

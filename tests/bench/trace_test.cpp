@@ -36,6 +36,7 @@ TEST(TraceTest, ReadsEachSpellingOfTheSameTrace) {
   for (const char* text :
        {"key,value_size,operation\na,100,get\nb,20,set\na,100,delete\n",
         "\xEF\xBB\xBFkey,value_size,operation\r\na,100,get\r\nb,20,set\r\na,100,delete",
+        "key,value_size,operation\ra,100,get\rb,20,set\ra,100,delete\r",
         "Export of Monday\n\nKey;Value Size;OPERATION\na;100;GET\n;;\n\nb;20.0;replace\na;;Delete\n",
         "time\toperation\tkey\tvalue-size\n1\tgets\ta\t1e2\n2\tadd\tb\t20\n3\tdelete\ta\t7\n",
         "\"key\", \"value_size\", \"operation\"\n\"a,1\", 100, get\n\"a,2\", 20, set,\n\"a,1\", 0, delete\n",

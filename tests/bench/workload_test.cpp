@@ -42,6 +42,7 @@ TEST(WorkloadTest, ExpandsGroupsOverTheirServers) {
   EXPECT_EQ(workload.name, "sale");
   EXPECT_EQ(workload.get_total_bytes(), 224 * kMiB);
   std::vector<std::pair<std::string, uint32_t>> placement;
+  placement.reserve(workload.tenants.size());
   for (const Tenant& tenant : workload.tenants) placement.emplace_back(tenant.name, tenant.server_index);
   const decltype(placement) expected = {{"shop-0", 0}, {"shop-1", 1}, {"shop-2", 3},
                                         {"shop-3", 0}, {"shop-4", 1}, {"archive", 2}};
@@ -92,8 +93,8 @@ TEST(WorkloadTest, FingerprintIgnoresSpellingButNotMeaning) {
 TEST(WorkloadTest, ValueSizesFollowTheLogNormalDistribution) {
   const Workload workload =
       make_single_tenant_workload("rate = 1\nkeys = 1\nvalue_size = '1000B'\nvalue_sigma = 1");
-  std::vector<uint32_t> sizes;
-  for (KeyId key = 0; key < 20'000; ++key) sizes.push_back(get_value_bytes(workload.tenants[0], key));
+  std::vector<uint32_t> sizes(20'000);
+  for (KeyId key = 0; key < sizes.size(); ++key) sizes[key] = get_value_bytes(workload.tenants[0], key);
   std::ranges::sort(sizes);
   EXPECT_NEAR(sizes[10'000], 1000, 40);
   EXPECT_NEAR(sizes[16'827], 2718, 150);  // One standard deviation above the median.
