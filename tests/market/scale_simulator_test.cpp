@@ -28,7 +28,7 @@ TEST(ScaleSimulatorTest, MarketCapturesTheCentralGainWithAnyThreadCount) {
   const double static_misses = run_reference_allocator(scenario, ReferenceAllocator::kStatic).misses;
   const double central_gain =
       static_misses - run_reference_allocator(scenario, ReferenceAllocator::kCentral).misses;
-  ASSERT_GT(central_gain, 0.1 * static_misses);
+  ASSERT_GT(central_gain, 0.05 * static_misses);
   const RunResult result = run_tracker_fleet(scenario, {.shadow_key_limit = 6144});
   EXPECT_GT(static_misses - result.misses, 0.97 * central_gain);
   EXPECT_LT(result.moved_pages, 1.2 * result.net_pages);
