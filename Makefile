@@ -21,7 +21,7 @@ CONFIGURE := cmake -S . -B $(BUILD_DIRECTORY) -G Ninja --log-level=WARNING $(CMA
 BUILD := cmake --build $(BUILD_DIRECTORY) --parallel $(JOBS)
 CPP_FILES = $(shell find src sim bench tests -name '*.h' -o -name '*.cpp')
 
-.PHONY: all demo test build-tests run-tests fuzz package lint format clean
+.PHONY: all demo test build-tests run-tests fuzz package lint lint-format lint-scripts lint-cpp format clean
 .NOTPARALLEL:
 
 all:
@@ -61,13 +61,21 @@ package: all
 	@$(INSTALL_PACKAGES) package
 	cd $(BUILD_DIRECTORY) && cpack
 
-# clang-tidy reads the flags and the generated headers of a build with the tests and the fuzzers.
-lint:
-	@$(INSTALL_PACKAGES) build test lint sanitizers
+lint: lint-format lint-scripts lint-cpp
+
+lint-format:
+	@$(INSTALL_PACKAGES) lint
 	@clang-format-19 --dry-run --Werror $(CPP_FILES)
+
+lint-scripts:
+	@$(INSTALL_PACKAGES) test lint
 	$(PYTHON) -m flake8
 	$(PYTHON) -m mypy
 	shellcheck .ci/run packaging/*.sh packaging/debian/post* packaging/debian/pre*
+
+# clang-tidy reads the flags and the generated headers of a build with the tests and the fuzzers.
+lint-cpp:
+	@$(INSTALL_PACKAGES) build test lint sanitizers
 	cmake -S . -B $(BUILD_DIRECTORY)/lint -G Ninja --log-level=WARNING -DCMAKE_CXX_COMPILER=clang++-19 \
 	  -DMEMTIDE_BUILD_FUZZERS=ON
 	ninja -C $(BUILD_DIRECTORY)/lint -t targets all | grep -o '^[^/].*\.pb\.h' | xargs ninja -C $(BUILD_DIRECTORY)/lint
