@@ -26,6 +26,15 @@ constexpr uint32_t kStalledCleaningsPerPenalty = 6;
 // Sealed overflow segments that may wait in local pages.
 uint32_t get_max_staged_count(const LogStatus& log) { return std::clamp(log.page_count / 16, 1U, 8U); }
 
+// A worker's read section takes microseconds, unless the worker has been descheduled.
+void back_off(uint32_t wait_count) {
+  if (wait_count < 16) {
+    std::this_thread::yield();
+  } else {
+    std::this_thread::sleep_for(std::chrono::microseconds(20));
+  }
+}
+
 bool is_unclaimed(const Segment& segment) { return !segment.is_claimed(); }
 
 }  // namespace
@@ -34,14 +43,22 @@ Maintenance::Maintenance(Storage& storage)
     : storage_(storage), policy_(hash_integer(1, storage.options.secret)), index_keeper_(storage) {}
 
 bool Maintenance::run_step(TimePoint now, UnixSeconds unix_now) {
-  const std::scoped_lock lock(mutex_);
-  return run_locked_step(now, unix_now) == Activity::kWorking;
+  std::unique_lock lock(mutex_);
+  const Activity activity = run_locked_step(now, unix_now);
+  lock.unlock();
+  if (activity == Activity::kWaitingForWorker) {
+    back_off(wait_count_++);
+    return true;
+  }
+  wait_count_ = 0;
+  return activity == Activity::kWorking;
 }
 
 std::optional<SpareUse> Maintenance::wait_for_page(TimePoint now, UnixSeconds unix_now) {
   const TimePoint start = Clock::now();
   ++stalled_writer_count_;
   std::optional<SpareUse> result;
+  uint32_t wait_count = 0;
   for (Duration waited{}; !result && waited < kMaxPageWait; waited = Clock::now() - start) {
     Activity activity = Activity::kWaitingForNetwork;
     if (const std::unique_lock lock(mutex_, std::try_to_lock); lock) {
@@ -53,11 +70,11 @@ std::optional<SpareUse> Maintenance::wait_for_page(TimePoint now, UnixSeconds un
     const LogStatus log = storage_.log.get_status();
     if (log.free_page_count > log.spare_page_count) {
       result = SpareUse::kForbidden;
-      burst_pages_ = std::min(burst_pages_ + 1, std::min(log.page_count / 16, 64U));
+      burst_pages_ = std::min(burst_pages_ + 1, std::min((log.page_count + 96) / 128, 32U));
     } else if (activity == Activity::kIdle && log.free_page_count > 0) {
       result = SpareUse::kAllowed;  // Nothing can be cleaned.
-    } else if (activity != Activity::kWorking || log.reclaiming_page_count > 0) {
-      std::this_thread::yield();
+    } else if (activity != Activity::kWorking) {
+      back_off(wait_count++);
     }
   }
   --stalled_writer_count_;
@@ -96,11 +113,8 @@ Maintenance::Activity Maintenance::run_locked_step(TimePoint now, UnixSeconds un
   const bool has_started_read = start_read_back(snapshot);
   const Activity activity = run_cleaner(snapshot);
   if (has_transfer_work || has_index_work || has_started_read) return Activity::kWorking;
-  if (activity != Activity::kWorking && snapshot.log.has_deferred_work) {
-    std::this_thread::yield();  // A worker is still in its read section.
-    return Activity::kWorking;
-  }
-  return activity;
+  return activity != Activity::kWorking && snapshot.log.has_deferred_work ? Activity::kWaitingForWorker
+                                                                          : activity;
 }
 
 Maintenance::Snapshot Maintenance::take_snapshot(TimePoint now, UnixSeconds unix_now) {
@@ -233,10 +247,7 @@ Maintenance::Activity Maintenance::start_local_cleaning(const Snapshot& snapshot
     const bool is_urgent = urgent_pages > 0 || stalled_writer_count_ > 0;
     return is_urgent && pending_pages == 0 && storage_.log.seal_heads() ? Activity::kWorking : waiting;
   }
-  if (!storage_.log.is_complete(*segment)) {
-    std::this_thread::yield();  // A worker is still writing to it.
-    return Activity::kWorking;
-  }
+  if (!storage_.log.is_complete(*segment)) return Activity::kWaitingForWorker;
   // Garbage in leased pages is reclaimed before a live item is evicted, too.
   const RemoteStatus& remote = snapshot.remote;
   if (goal == CleaningGoal::kEvict && snapshot.can_demote &&

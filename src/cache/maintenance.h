@@ -33,7 +33,7 @@ class Maintenance {
   uint32_t get_reserve_pages(const LogStatus& log) const;
 
  private:
-  enum class Activity : uint8_t { kIdle, kWaitingForNetwork, kWorking };
+  enum class Activity : uint8_t { kIdle, kWaitingForNetwork, kWaitingForWorker, kWorking };
 
   // The state of both tiers at the start of a step.
   struct Snapshot {
@@ -57,6 +57,7 @@ class Maintenance {
   Segment* find_local_victim(const Snapshot& snapshot);
 
   Storage& storage_;
+  std::atomic<uint32_t> wait_count_{0};  // Consecutive run_step calls that waited for a worker.
   std::atomic<uint32_t> stalled_writer_count_{0};
   std::atomic<uint32_t> burst_pages_{0};                           // Added to the reserve when writers stall.
   std::atomic<TimePoint> demotion_resume_time_{TimePoint::min()};  // Until then the network lags.
