@@ -33,8 +33,11 @@ auto Connection::guard_handler(Handler handler) {
   return [this, handler, generation = generation_](const boost::system::error_code& error,
                                                    const auto& result) -> void {
     if (generation != generation_) return;
-    if (error) return fail_connection(error.message());
-    handler(result);
+    if (error) {
+      fail_connection(error.message());
+    } else {
+      handler(result);
+    }
   };
 }
 

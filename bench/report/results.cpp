@@ -34,9 +34,9 @@ nlohmann::json format_summary(const Summary& summary) {
           {"failed_gets", summary.measured.failed_gets},
           {"wrong_values", summary.wrong_values},
           {"peak_reads_per_second", summary.peak_reads_per_second},
-          {"ratio_to_static", to_value(summary.ratio_to_static)},
+          {"ratio_to_baseline", to_value(summary.ratio_to_baseline)},
           {"gain_captured", to_value(summary.gain_captured)},
-          {"tenants_worse_than_static", summary.worse_tenants},
+          {"worse_tenants", summary.worse_tenants},
           {"median_first_added_page_seconds", to_value(summary.first_added_page_seconds)},
           {"median_first_remote_page_seconds", to_value(summary.first_remote_page_seconds)},
           {"evicted_share", to_value(summary.evicted_share)},
@@ -128,6 +128,7 @@ Result<> merge_results(RunResult& total, RunResult part) {
 
 Result<> save_results(const RunResult& result, const std::filesystem::path& path) {
   nlohmann::json document = result;
+  document["baseline"] = get_baseline_name(result);
   for (const SystemResult& system : result.systems) {
     document["summary"][system.name] = format_summary(summarize_system(result, system));
   }

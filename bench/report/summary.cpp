@@ -6,7 +6,7 @@
 namespace memtide::bench {
 namespace {
 
-// A tenant is worse than static if it exceeds both margins, which separate a loss from noise.
+// A tenant is worse than under the baseline if it exceeds both margins, which separate a loss from noise.
 constexpr double kWorseRelativeMargin = 1.01;
 constexpr double kWorseMissRatioMargin = 0.001;
 
@@ -81,26 +81,32 @@ std::optional<double> find_donor_miss_ratio_rise(const RunResult& run, const Sys
   return max_rise;
 }
 
-void compare_with_static(const RunResult& run, const SystemResult& system, Summary& summary) {
-  const SystemResult* baseline = find_reference(run, kStaticSystem, system);
+void compare_with_baseline(const RunResult& run, const SystemResult& system, Summary& summary) {
+  const SystemResult* baseline = find_reference(run, get_baseline_name(run), system);
   if (baseline == nullptr) return;
   const auto reads = static_cast<double>(summary.measured.get_database_reads());
-  const double static_reads = count_database_reads(run, *baseline);
-  if (static_reads > 0) summary.ratio_to_static = reads / static_reads;
+  const double baseline_reads = count_database_reads(run, *baseline);
+  if (baseline_reads > 0) summary.ratio_to_baseline = reads / baseline_reads;
   if (const SystemResult* optimum = find_reference(run, kOptimumSystem, system)) {
-    const double possible_gain = static_reads - count_database_reads(run, *optimum);
-    if (possible_gain > 0) summary.gain_captured = (static_reads - reads) / possible_gain;
+    const double possible_gain = baseline_reads - count_database_reads(run, *optimum);
+    if (possible_gain > 0) summary.gain_captured = (baseline_reads - reads) / possible_gain;
   }
   for (size_t index = 0; index < system.tenants.size(); ++index) {
     const double ratio = get_miss_ratio(sum_measured_phases(run, system.tenants[index]));
-    const double static_ratio = get_miss_ratio(sum_measured_phases(run, baseline->tenants[index]));
-    if (ratio > static_ratio * kWorseRelativeMargin && ratio > static_ratio + kWorseMissRatioMargin) {
+    const double baseline_ratio = get_miss_ratio(sum_measured_phases(run, baseline->tenants[index]));
+    if (ratio > baseline_ratio * kWorseRelativeMargin && ratio > baseline_ratio + kWorseMissRatioMargin) {
       summary.worse_tenants.push_back(system.tenants[index].name);
     }
   }
 }
 
 }  // namespace
+
+std::string_view get_baseline_name(const RunResult& run) {
+  const bool has_only_off =
+      run.find_system(kStaticSystem) == nullptr && run.find_system(kOffSystem) != nullptr;
+  return has_only_off ? kOffSystem : kStaticSystem;
+}
 
 Counters sum_measured_phases(const RunResult& run, const TenantResult& tenant) {
   Counters total;
@@ -121,7 +127,7 @@ Summary summarize_system(const RunResult& run, const SystemResult& system) {
   summary.first_remote_page_seconds = find_median_delay(system, &TenantResult::first_remote_page_seconds);
   summary.evicted_share = compute_evicted_share(system);
   summary.donor_miss_ratio_rise = find_donor_miss_ratio_rise(run, system);
-  compare_with_static(run, system, summary);
+  compare_with_baseline(run, system, summary);
   return summary;
 }
 

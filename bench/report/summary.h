@@ -14,7 +14,7 @@ struct Summary {
   Counters measured;          // Over the measured phases.
   uint64_t wrong_values = 0;  // Over all phases.
   double peak_reads_per_second = 0;
-  std::optional<double> ratio_to_static;
+  std::optional<double> ratio_to_baseline;
   std::optional<double> gain_captured;
   std::vector<std::string> worse_tenants;
   std::optional<double> first_added_page_seconds;   // Median over the surging tenants that got one.
@@ -22,6 +22,9 @@ struct Summary {
   std::optional<double> evicted_share;
   std::optional<double> donor_miss_ratio_rise;  // The largest, against "off" or else "static".
 };
+
+// The system that ratios and gains refer to: "static", or "off" if only that one ran.
+std::string_view get_baseline_name(const RunResult& run);
 
 Summary summarize_system(const RunResult& run, const SystemResult& system);
 

@@ -26,7 +26,7 @@ std::string format_seconds(std::optional<double> seconds) {
 }
 
 std::string format_worse_count(const Summary& summary) {
-  return summary.ratio_to_static ? std::to_string(summary.worse_tenants.size()) : "-";
+  return summary.ratio_to_baseline ? std::to_string(summary.worse_tenants.size()) : "-";
 }
 
 std::string format_audit(const SystemResult& system) {
@@ -34,12 +34,13 @@ std::string format_audit(const SystemResult& system) {
 }
 
 std::string format_reads_table(const RunResult& run) {
-  std::vector<TextRow> rows = {{"system", "database reads", "vs static", "gain captured", "peak reads/s",
-                                "failed gets", "tenants worse", "wrong values"}};
+  std::vector<TextRow> rows = {{"system", "database reads", fmt::format("vs {}", get_baseline_name(run)),
+                                "gain captured", "peak reads/s", "failed gets", "tenants worse",
+                                "wrong values"}};
   for (const SystemResult& system : run.systems) {
     const Summary summary = summarize_system(run, system);
     rows.push_back({system.name, std::to_string(summary.measured.get_database_reads()),
-                    format_ratio(summary.ratio_to_static), format_percent(summary.gain_captured),
+                    format_ratio(summary.ratio_to_baseline), format_percent(summary.gain_captured),
                     format_count(summary.peak_reads_per_second), std::to_string(summary.measured.failed_gets),
                     format_worse_count(summary), std::to_string(summary.wrong_values)});
   }
@@ -82,6 +83,19 @@ std::string format_resource_table(const RunResult& run) {
   return rows.size() > 1 ? "\n" + format_text_table(rows) : "";
 }
 
+// Failed gets and late requests add database reads that the cache's size did not cause.
+std::string format_overload_note(const RunResult& run) {
+  std::vector<std::string> names;
+  for (const SystemResult& system : run.systems) {
+    if (system.max_send_delay_seconds > kMaxTolerableDelaySeconds || !system.first_error.empty())
+      names.push_back(system.name);
+  }
+  if (names.empty()) return "";
+  return escape_control_characters(
+             fmt::format("{}: late or failed requests on {}", run.workload, fmt::join(names, ", "))) +
+         '\n';
+}
+
 std::string format_notes(const RunResult& run, const SystemResult& system) {
   std::string text;
   const auto add_note = [&](const std::string& note) {
@@ -110,7 +124,8 @@ std::string format_notes(const RunResult& run, const SystemResult& system) {
   if (system.name == kFleetSystem && !worse.empty()) {
     const bool is_truncated = worse.size() > kMaxListedTenants;
     worse.resize(std::min(worse.size(), kMaxListedTenants));
-    add_note(fmt::format("worse than static: {}{}", fmt::join(worse, ", "), is_truncated ? ", ..." : ""));
+    add_note(fmt::format("worse than {}: {}{}", get_baseline_name(run), fmt::join(worse, ", "),
+                         is_truncated ? ", ..." : ""));
   }
   return text;
 }
@@ -157,25 +172,28 @@ std::string format_comparison(const RunResult& run) {
 std::string format_suite(const std::vector<RunResult>& runs) {
   const std::vector<std::string_view> names = {kFleetSystem, kLocalSystem, kOffSystem, kPooledSystem,
                                                kOptimumSystem};
-  std::vector<TextRow> rows = {{"workload", "purpose"}};
+  std::vector<TextRow> rows = {{"workload", "purpose", "baseline"}};
   rows.front().insert(rows.front().end(), names.begin(), names.end());
   rows.front().insert(rows.front().end(),
                       {"gain captured", "worse", "first remote", "evicted", "donor misses", "correct"});
+  std::string notes;
   for (const RunResult& run : runs) {
+    notes += format_overload_note(run);
     const auto find_summary = [&](std::string_view name) {
       const SystemResult* system = run.find_system(name);
       return system == nullptr ? Summary() : summarize_system(run, *system);
     };
-    TextRow& row = rows.emplace_back(TextRow{run.workload, run.purpose});
-    for (const std::string_view name : names) row.push_back(format_ratio(find_summary(name).ratio_to_static));
+    TextRow& row = rows.emplace_back(TextRow{run.workload, run.purpose, std::string(get_baseline_name(run))});
+    for (const std::string_view name : names)
+      row.push_back(format_ratio(find_summary(name).ratio_to_baseline));
     const Summary fleet = find_summary(kFleetSystem);
     row.insert(row.end(),
                {format_percent(fleet.gain_captured), format_worse_count(fleet),
                 format_seconds(fleet.first_remote_page_seconds), format_percent(fleet.evicted_share),
                 format_points(fleet.donor_miss_ratio_rise), is_correct(run) ? "yes" : "NO"});
   }
-  return "Database reads relative to static memcached, then the figures of fleet\n\n" +
-         format_text_table(rows, 2);
+  return "Database reads relative to the baseline, then the figures of fleet\n\n" +
+         format_text_table(rows, 3) + notes;
 }
 
 }  // namespace memtide::bench

@@ -55,7 +55,7 @@ TEST(LatencyHistogramTest, QuantilesAreWithinTwoPercent) {
 TEST_F(ReportTest, ComparesTheMeasuredPhasesWithStatic) {
   const Summary summary = summarize_system(run_, run_.systems[0]);
   EXPECT_EQ(summary.measured.get_database_reads(), 400);
-  EXPECT_EQ(summary.ratio_to_static, 0.4);
+  EXPECT_EQ(summary.ratio_to_baseline, 0.4);
   EXPECT_EQ(summary.gain_captured, 0.75);
   EXPECT_EQ(summary.peak_reads_per_second, 250);
   EXPECT_THAT(summary.worse_tenants, ElementsAre("archive"));
@@ -63,10 +63,24 @@ TEST_F(ReportTest, ComparesTheMeasuredPhasesWithStatic) {
   EXPECT_THAT(format_comparison(run_), testing::ContainsRegex("fleet +400 +0.400 +75.0%"));
 }
 
+TEST_F(ReportTest, ComparesWithOffOnlyIfStaticDidNotRun) {
+  run_.systems.push_back(make_system("off", 700, 100));
+  EXPECT_EQ(summarize_system(run_, run_.systems[0]).ratio_to_baseline, 0.4);
+  run_.systems.erase(run_.systems.begin() + 1);
+  EXPECT_EQ(summarize_system(run_, run_.systems[0]).ratio_to_baseline, 0.5);
+  EXPECT_THAT(format_comparison(run_), HasSubstr("vs off"));
+}
+
 TEST_F(ReportTest, DoesNotCompareDifferentSetsOfTenants) {
   run_.systems[0].tenants.pop_back();
-  EXPECT_EQ(summarize_system(run_, run_.systems[0]).ratio_to_static, std::nullopt);
+  EXPECT_EQ(summarize_system(run_, run_.systems[0]).ratio_to_baseline, std::nullopt);
   EXPECT_THAT(format_comparison(run_), HasSubstr("fleet: the results cover 1 of 2 tenants"));
+}
+
+TEST_F(ReportTest, SuiteTableNamesOverloadedSystems) {
+  EXPECT_THAT(format_suite({run_}), testing::Not(HasSubstr("late")));
+  run_.systems[1].max_send_delay_seconds = 1;
+  EXPECT_THAT(format_suite({run_}), HasSubstr("test: late or failed requests on static"));
 }
 
 TEST_F(ReportTest, WrongValueInAnyPhaseOrFailedAuditIsIncorrect) {

@@ -98,7 +98,7 @@ def test_run_sends_the_same_requests_to_every_system(bench):
     assert len({figures["gets"] for figures in summary.values()}) == 1
     assert all(figures["wrong_values"] == figures["failed_gets"] == 0 for figures in summary.values())
     assert summary["pooled"]["database_reads"] < summary["static"]["database_reads"]
-    assert summary["optimum"]["ratio_to_static"] < 0.5
+    assert summary["optimum"]["ratio_to_baseline"] < 0.5
 
     fleet, _, off, static = results["systems"][:4]
     assert fleet["audit"] == "exact"
