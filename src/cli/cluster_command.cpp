@@ -1,5 +1,6 @@
 // `memtide cluster`.
 #include <algorithm>
+#include <bit>
 #include <csignal>
 #include <nlohmann/json.hpp>
 
@@ -13,21 +14,40 @@ namespace memtide {
 namespace {
 
 constexpr auto kJoinTimeout = std::chrono::seconds(120);
+constexpr uint64_t kDefaultTenantBytes = 64 * kMiB;
+constexpr uint64_t kDefaultFleetBytes = 2 * kGiB;
+
+uint64_t count_tenants(const ClusterOptions& options) {
+  return uint64_t{options.server_count} * options.tenants_per_server;
+}
+
+uint64_t select_tenant_bytes(const ClusterOptions& options) {
+  const uint64_t share_bytes =
+      std::min(kDefaultTenantBytes, std::bit_floor(kDefaultFleetBytes / count_tenants(options)));
+  return options.size_bytes.value_or(std::max(share_bytes, uint64_t{kMinTenantPages} * options.page_bytes));
+}
+
+// Each server checks only its own pool, but all of them share this machine.
+Result<> check_fleet_fits_memory(const ClusterOptions& options) {
+  const uint64_t tenant_bytes =
+      std::min(select_tenant_bytes(options), UINT64_MAX / 2 / count_tenants(options));
+  return check_pool_fits_memory({.tenants = {{.size_bytes = tenant_bytes * count_tenants(options)}}});
+}
 
 std::vector<Config> make_configs(const ClusterOptions& options) {
+  const uint64_t size_bytes = select_tenant_bytes(options);
   std::vector<Config> configs(options.server_count);
   const size_t digit_count = std::to_string(options.server_count - 1).size();
   size_t tenant_index = 0;
   for (size_t i = 0; i < configs.size(); ++i) {
-    configs[i].node = {
-        .name = fmt::format("server-{:0{}}", i, digit_count),
-        .worker_threads = options.worker_threads,
-        .page_bytes = static_cast<uint32_t>(std::min<uint64_t>(options.page_bytes, UINT32_MAX))};
+    configs[i].node = {.name = fmt::format("server-{:0{}}", i, digit_count),
+                       .worker_threads = options.worker_threads,
+                       .page_bytes = options.page_bytes};
     configs[i].trading = {.mode = options.mode, .injected_latency = options.injected_latency};
     for (uint32_t j = 0; j < options.tenants_per_server; ++j) {
       configs[i].tenants.push_back({.name = fmt::format("tenant-{}", tenant_index++),
-                                    .size_bytes = options.size_bytes,
-                                    .floor_bytes = options.size_bytes / 2});
+                                    .size_bytes = size_bytes,
+                                    .floor_bytes = size_bytes / 2});
     }
   }
   return configs;
@@ -88,6 +108,8 @@ int supervise_fleet(LocalFleet& fleet, const sigset_t& signals) {
 }  // namespace
 
 int run_cluster(const ClusterOptions& options) {
+  if (const Result<> fits = check_fleet_fits_memory(options); !fits)
+    return report_error(kExitNoResult, fits.error() + "; lower --size or --servers");
   sigset_t signals;
   sigemptyset(&signals);
   for (const int signal_number : {SIGINT, SIGTERM, SIGHUP, SIGCHLD}) sigaddset(&signals, signal_number);

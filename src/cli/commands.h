@@ -27,8 +27,8 @@ struct ClientOptions {
 struct ClusterOptions {
   uint32_t server_count = 0;
   uint32_t tenants_per_server = 1;
-  uint64_t size_bytes = 64 * kMiB;
-  uint64_t page_bytes = kMiB;
+  std::optional<uint64_t> size_bytes;  // Of each tenant.
+  uint32_t page_bytes = kMiB;
   uint32_t worker_threads = 1;
   TradingMode mode = TradingMode::kFleet;
   Duration injected_latency{};

@@ -7,6 +7,7 @@
 #include "cli/fleet_view.h"
 #include "cli/output.h"
 #include "config/secrets.h"
+#include "config/value_parsers.h"
 #include "server/run_server.h"
 
 namespace memtide {
@@ -127,8 +128,8 @@ class CommandLine {
         ->check(CLI::Range(1, 5000));
     command.add_option("--worker-threads", cluster_.worker_threads, "Threads of each server (default: 1)");
     add_parsed_option(command, "--size", "SIZE", cluster_.size_bytes, parse_size,
-                      "Each tenant's size (default: 64MiB)");
-    add_parsed_option(command, "--page-size", "SIZE", cluster_.page_bytes, parse_size,
+                      "Each tenant's size (default: 64MiB, or less in a large fleet)");
+    add_parsed_option(command, "--page-size", "SIZE", cluster_.page_bytes, parse_page_size,
                       "The page size (default: 1MiB)");
     add_parsed_option(command, "--mode", "MODE", cluster_.mode, parse_trading_mode,
                       "fleet (default), local or off");

@@ -37,3 +37,7 @@ def test_serves_until_it_exits(tmp_path, signal_number, exit_code):
 
 def test_reports_why_a_server_cannot_start():
     assert "below the minimum" in run_memtide("cluster", "--servers", 2, "--size", "1MiB", expected_code=1).stderr
+
+
+def test_refuses_a_fleet_beyond_the_memory():
+    assert "lower --size" in run_memtide("cluster", "--servers", 2, "--size", "1000TiB", expected_code=2).stderr

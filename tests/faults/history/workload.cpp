@@ -25,7 +25,7 @@ Workload::Workload(const Options& options, TenantHistory& history, uint32_t clie
       history_(history),
       random_(hash_integer(client_index, hash_integer(history.get_tenant_index(), options.seed))),
       command_distribution_(kCommandWeights.begin(), kCommandWeights.end()),
- next_preloaded_key_(options.preloads_keys ? client_index : options.key_count) {
+      next_preloaded_key_(options.preloads_keys ? client_index : options.key_count) {
   if (client_index == 0 && options.flush_interval > Duration::zero()) {
     next_flush_ = Clock::now() + options.flush_interval;
   }
