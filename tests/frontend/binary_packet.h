@@ -1,6 +1,7 @@
 // Builds and splits packets of the binary protocol, independently of the codec.
 #pragma once
 
+#include <absl/strings/escaping.h>
 #include <fmt/core.h>
 
 #include <cstdint>
@@ -52,8 +53,9 @@ struct Packet {
   }
 
   std::string describe() const {
-    return fmt::format("opcode={:#x} status={:#x} extras={}:{} key={} value={:?} cas={} opaque={}", opcode,
-                       status, extras.size(), decode_big_endian(extras), key, value, cas, opaque);
+    return fmt::format("opcode={:#x} status={:#x} extras={}:{} key={} value={} cas={} opaque={}", opcode,
+                       status, extras.size(), decode_big_endian(extras), key, absl::CHexEscape(value), cas,
+                       opaque);
   }
 };
 
