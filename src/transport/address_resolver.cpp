@@ -1,96 +1,107 @@
 #include "transport/address_resolver.h"
 
+#include <deque>
+#include <mutex>
+#include <thread>
+#include <unordered_map>
+
 #include "base/address.h"
 
 namespace memtide {
 namespace {
 
-using Endpoint = asio::ip::udp::endpoint;
-
-// Short, because a replaced machine may keep its name.
+// Short, because a replaced machine may keep its name. A name is refreshed only when it is used.
 constexpr Duration kRefreshInterval = std::chrono::seconds(5);
 constexpr Duration kRetryInterval = std::chrono::seconds(1);
-constexpr size_t kMaxWaitersPerName = 64;
+constexpr size_t kMaxLookupThreads = 8;
+// The wait for a first lookup polls, so that a lookup thread never refers to a loop that may be gone.
+constexpr Duration kMinPollInterval = std::chrono::microseconds(250);
+constexpr Duration kMaxPollInterval = std::chrono::milliseconds(1024);
 
 }  // namespace
 
-// Returns nullopt for a host name.
-std::optional<Result<Endpoint>> AddressResolver::resolve_literal(const std::string& address) const {
+class AddressResolver::HostCache : public std::enable_shared_from_this<HostCache> {
+ public:
+  HostCache(const asio::ip::udp& protocol, HostLookup look_up_host)
+      : protocol_(protocol), look_up_host_(std::move(look_up_host)) {}
+
+  std::optional<Result<asio::ip::address>> find_address(const std::string& host) {
+    const std::scoped_lock lock(mutex_);
+    Entry& entry = entries_[host];
+    if (Clock::now() >= entry.refresh_time) {
+      entry.refresh_time = TimePoint::max();
+      queue_.push_back(host);
+      if (thread_count_ < kMaxLookupThreads) {
+        std::thread([cache = shared_from_this()] { cache->look_up_queued_hosts(); }).detach();
+        ++thread_count_;
+      }
+    }
+    return entry.answer;
+  }
+
+ private:
+  struct Entry {
+    std::optional<Result<asio::ip::address>> answer;
+    TimePoint refresh_time;  // The maximum during a lookup.
+  };
+
+  void look_up_queued_hosts() {
+    std::unique_lock lock(mutex_);
+    while (!queue_.empty()) {
+      const std::string host = std::move(queue_.front());
+      queue_.pop_front();
+      lock.unlock();
+      Result<asio::ip::address> answer = look_up_host_(host, protocol_);
+      lock.lock();
+      Entry& entry = entries_[host];
+      entry.refresh_time = Clock::now() + (answer ? kRefreshInterval : kRetryInterval);
+      if (answer || !entry.answer || !*entry.answer) entry.answer = std::move(answer);
+    }
+    --thread_count_;
+  }
+
+  const asio::ip::udp protocol_;
+  const HostLookup look_up_host_;
+  std::mutex mutex_;
+  std::unordered_map<std::string, Entry> entries_;
+  std::deque<std::string> queue_;
+  size_t thread_count_ = 0;
+};
+
+AddressResolver::AddressResolver(const asio::ip::udp& protocol, HostLookup look_up_host)
+    : protocol_(protocol), hosts_(std::make_shared<HostCache>(protocol, std::move(look_up_host))) {}
+
+std::optional<Result<AddressResolver::Endpoint>> AddressResolver::try_resolve(const std::string& address) {
   const Result<HostPort> parsed = parse_host_port(address);
   if (!parsed) return tl::unexpected(parsed.error());
-  const std::optional<IpAddress> bytes = parse_ip_address(parsed->host);
-  if (!bytes) return std::nullopt;
-  const asio::ip::address_v6 ip(*bytes);
-  if (protocol_ == asio::ip::udp::v6()) return Endpoint(ip, parsed->port);
-  if (ip.is_v4_mapped()) return Endpoint(asio::ip::make_address_v4(asio::ip::v4_mapped, ip), parsed->port);
-  return make_error("{} is an IPv6 address, but peer_listen is an IPv4 address", address);
+  if (const std::optional<IpAddress> bytes = parse_ip_address(parsed->host)) {
+    const asio::ip::address_v6 ip(*bytes);
+    if (protocol_ == asio::ip::udp::v6()) return Endpoint(ip, parsed->port);
+    if (ip.is_v4_mapped()) return Endpoint(asio::ip::make_address_v4(asio::ip::v4_mapped, ip), parsed->port);
+    return make_error("{} is an IPv6 address, but peer_listen is an IPv4 address", address);
+  }
+  const std::optional<Result<asio::ip::address>> answer = hosts_->find_address(parsed->host);
+  if (!answer) return std::nullopt;
+  return answer->map([&](const asio::ip::address& ip) { return Endpoint(ip, parsed->port); });
 }
 
-void AddressResolver::resolve(const std::string& address, Callback callback) {
-  if (auto literal = resolve_literal(address)) {
-    callback(std::move(*literal));
-    return;
-  }
-  Entry& entry = entries_[address];
-  if (!entry.is_resolving && Clock::now() >= entry.refresh_time) {
-    entry.is_resolving = true;
-    start_lookup(address);
-  }
-  if (entry.endpoint) {
-    callback(*entry.endpoint);
-    return;
-  }
-  if (!entry.is_resolving || entry.waiters.size() >= kMaxWaitersPerName) {
-    callback(make_error("the host name of {} is not resolved", address));
-    return;
-  }
-  entry.waiters.push_back(std::move(callback));
-}
-
-asio::awaitable<Result<Endpoint>> AddressResolver::resolve_async(std::string address) {
-  if (auto literal = resolve_literal(address)) co_return std::move(*literal);
-  // The control loop gets only the shared state: this coroutine's loop may be destroyed before it answers.
-  struct Query {
-    std::mutex mutex;
-    std::optional<Result<Endpoint>> result;
-  };
-  const auto query = std::make_shared<Query>();
-  asio::post(resolver_.get_executor(), [this, address, query] {
-    resolve(address, [query](Result<Endpoint> result) {
-      const std::scoped_lock lock(query->mutex);
-      query->result = std::move(result);
-    });
-  });
+asio::awaitable<Result<AddressResolver::Endpoint>> AddressResolver::resolve(std::string address) {
   asio::steady_timer timer(co_await asio::this_coro::executor);
-  for (Duration interval = std::chrono::microseconds(100); interval < std::chrono::seconds(1);
-       interval *= 2) {
+  for (Duration interval = kMinPollInterval;; interval *= 2) {
+    if (std::optional<Result<Endpoint>> answer = try_resolve(address)) co_return std::move(*answer);
+    if (interval > kMaxPollInterval) co_return make_error("timed out resolving the host name of {}", address);
     co_await wait_for_timer(timer, interval);
-    const std::scoped_lock lock(query->mutex);
-    if (query->result) co_return *query->result;
   }
-  co_return make_error("timed out resolving the host name of {}", address);
 }
 
-void AddressResolver::start_lookup(const std::string& address) {
-  const HostPort parsed = parse_host_port(address).value();
-  resolver_.async_resolve(
-      protocol_, parsed.host, std::to_string(parsed.port),
-      asio::ip::resolver_base::v4_mapped | asio::ip::resolver_base::numeric_service,
-      [this, address](const ErrorCode& error, const asio::ip::udp::resolver::results_type& results) {
-        if (error) {
-          finish_lookup(address, make_error("cannot resolve {}: {}", address, error.message()));
-        } else {
-          finish_lookup(address, results.begin()->endpoint());
-        }
-      });
-}
-
-void AddressResolver::finish_lookup(const std::string& address, const Result<Endpoint>& result) {
-  Entry& entry = entries_[address];
-  entry.is_resolving = false;
-  entry.refresh_time = Clock::now() + (result ? kRefreshInterval : kRetryInterval);
-  if (result) entry.endpoint = *result;
-  for (const Callback& waiter : std::exchange(entry.waiters, {})) waiter(result);
+Result<asio::ip::address> AddressResolver::look_up_system_host(const std::string& host,
+                                                               const asio::ip::udp& protocol) {
+  asio::io_context context;
+  ErrorCode error;
+  const auto results =
+      asio::ip::udp::resolver(context).resolve(protocol, host, "", asio::ip::resolver_base::v4_mapped, error);
+  if (error) return make_error("cannot resolve {}: {}", host, error.message());
+  return results.begin()->endpoint().address();
 }
 
 }  // namespace memtide

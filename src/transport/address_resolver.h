@@ -1,46 +1,41 @@
-// Turns "host:port" into an endpoint without blocking a loop. Names are cached; an old answer stays in use
-// while it is refreshed, so an outage of the name service does not cut off known peers.
+// Turns "host:port" into an endpoint without blocking a loop. Names are looked up on short-lived threads, so
+// one slow name does not delay the others. An old answer stays in use until a new one arrives, so an outage
+// of the name service does not cut off known peers.
+//
+// Thread-safe. The destructor does not wait for lookups.
 #pragma once
 
-#include <absl/container/flat_hash_map.h>
-
+#include <functional>
+#include <memory>
 #include <string>
-#include <vector>
 
 #include "transport/networking.h"
 
 namespace memtide {
 
-// Runs on the control loop.
 class AddressResolver {
  public:
-  using Callback = std::function<void(Result<asio::ip::udp::endpoint>)>;
+  using Endpoint = asio::ip::udp::endpoint;
+  // Blocks. It may still run after the resolver has been destroyed.
+  using HostLookup =
+      std::function<Result<asio::ip::address>(const std::string& host, const asio::ip::udp& protocol)>;
 
   // Answers use `protocol`'s address family, which is that of the peer port.
-  AddressResolver(asio::io_context& context, const asio::ip::udp& protocol)
-      : protocol_(protocol), resolver_(context) {}
+  explicit AddressResolver(const asio::ip::udp& protocol, HostLookup look_up_host = look_up_system_host);
 
-  // Calls `callback` at once for an IP address or a cached name.
-  void resolve(const std::string& address, Callback callback);
-
-  // Like resolve, from a coroutine on any loop.
-  asio::awaitable<Result<asio::ip::udp::endpoint>> resolve_async(std::string address);
+  // Returns nullopt while the first lookup of a name is pending.
+  std::optional<Result<Endpoint>> try_resolve(const std::string& address);
+  // Waits for that lookup, for about 2 s at most.
+  asio::awaitable<Result<Endpoint>> resolve(std::string address);
 
  private:
-  struct Entry {
-    std::optional<asio::ip::udp::endpoint> endpoint;
-    TimePoint refresh_time;
-    bool is_resolving = false;
-    std::vector<Callback> waiters;
-  };
+  class HostCache;
 
-  std::optional<Result<asio::ip::udp::endpoint>> resolve_literal(const std::string& address) const;
-  void start_lookup(const std::string& address);
-  void finish_lookup(const std::string& address, const Result<asio::ip::udp::endpoint>& result);
+  static Result<asio::ip::address> look_up_system_host(const std::string& host,
+                                                       const asio::ip::udp& protocol);
 
   const asio::ip::udp protocol_;
-  asio::ip::udp::resolver resolver_;
-  absl::flat_hash_map<std::string, Entry> entries_;
+  const std::shared_ptr<HostCache> hosts_;  // Shared with the lookup threads.
 };
 
 }  // namespace memtide

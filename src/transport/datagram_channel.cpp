@@ -23,14 +23,20 @@ void DatagramChannel::send_datagram(const std::string& address, std::string payl
               payload.size(), kMaxDatagramPayloadBytes);
     return;
   }
-  resolver_.resolve(address,
-                    [this, payload = std::move(payload)](const Result<Endpoint>& destination) mutable {
-                      if (destination) {
-                        send_payload(*destination, std::move(payload));
-                        return;
-                      }
-                      log_event(LogLevel::kWarning, "peer_unresolved", "error={:?}", destination.error());
-                    });
+  if (const auto destination = resolver_.try_resolve(address); destination && *destination) {
+    send_payload(**destination, std::move(payload));
+  } else {
+    spawn_task(socket_.get_executor(), resolve_and_send(address, std::move(payload)));
+  }
+}
+
+asio::awaitable<void> DatagramChannel::resolve_and_send(std::string address, std::string payload) {
+  const Result<Endpoint> destination = co_await resolver_.resolve(address);
+  if (destination) {
+    send_payload(*destination, std::move(payload));
+  } else {
+    log_event(LogLevel::kWarning, "peer_unresolved", "error={:?}", destination.error());
+  }
 }
 
 void DatagramChannel::send_payload(const Endpoint& destination, std::string payload) {

@@ -35,6 +35,7 @@ class DatagramChannel {
     std::string payload;
   };
 
+  asio::awaitable<void> resolve_and_send(std::string address, std::string payload);
   void send_payload(const Endpoint& destination, std::string payload);
   void send_bytes(const Endpoint& destination, std::string_view bytes);
   asio::awaitable<void> receive_datagrams();

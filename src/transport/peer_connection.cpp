@@ -51,7 +51,7 @@ std::nullopt_t log_refusal(const std::string& address, const std::string& error)
 asio::awaitable<std::optional<PeerSession>> PeerConnector::connect(std::shared_ptr<TcpSocket> socket,
                                                                    std::string address, Channel channel,
                                                                    Incarnation incarnation) const {
-  const auto resolved = co_await resolver_.resolve_async(address);
+  const auto resolved = co_await resolver_.resolve(address);
   if (!resolved) co_return log_refusal(address, resolved.error());
 
   const HandshakeDeadline deadline(socket);

@@ -44,7 +44,7 @@ struct PeerTransport::Parts {
         keys(options.cluster_keys),
         identity{.incarnation = options.incarnation, .page_bytes = arena.get_page_bytes(), .keys = &keys},
         fence(arena),
-        resolver(context, sockets.datagram.local_endpoint().protocol()),
+        resolver(sockets.datagram.local_endpoint().protocol()),
         connector(identity, resolver),
         monitor(context, connector, settings),
         page_server(fence, options.page_server_threads, transfer_loop),

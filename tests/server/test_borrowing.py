@@ -2,10 +2,11 @@
 
 import signal
 import time
+from pathlib import Path
 
 import pytest
 
-from support.fleet import make_tenant
+from support.fleet import make_tenant, split_address
 from support.processes import wait_until
 from support.verified_load import VerifiedLoad
 
@@ -21,6 +22,11 @@ def add_lender(fleet, name="lender", node=None):
 def wait_for_remote_hits(borrower, hit_count=1000):
     target = borrower.get_metric("tenant_remote_hits_total", "shop") + hit_count
     wait_until(lambda: borrower.get_metric("tenant_remote_hits_total", "shop") >= target, "remote hits")
+
+
+def has_ipv6_loopback():
+    addresses = Path("/proc/net/if_inet6")
+    return addresses.exists() and f"{1:032x}" in addresses.read_text()
 
 
 def get_lender_names(borrower):
@@ -55,6 +61,19 @@ def test_lender_paused_within_the_term_keeps_its_pages(fleet):
         lender.send_signal(signal.SIGCONT)
         wait_for_remote_hits(borrower)
     assert borrower.get_metric("lost_pages_total") == 0
+
+
+@pytest.mark.parametrize("listen_host, advertised_host", [("127.0.0.1", "localhost"), ("[::1]", "[::1]")])
+def test_borrows_through_host_names_and_ipv6(fleet, listen_host, advertised_host):
+    if listen_host == "[::1]" and not has_ipv6_loopback():
+        pytest.skip("the loopback interface has no IPv6 address")
+    borrower, _ = add_borrower(fleet), add_lender(fleet)
+    for server in fleet.servers:
+        port = split_address(server.peer_address)[1]
+        server.config["node"].update(peer_listen=f"{listen_host}:{port}", peer_advertise=f"{advertised_host}:{port}")
+    fleet.start()
+    with VerifiedLoad(borrower, "shop", working_set_mib=32):
+        wait_for_remote_hits(borrower)
 
 
 def test_recall_under_load(fleet):

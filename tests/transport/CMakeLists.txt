@@ -1,5 +1,6 @@
 memtide_add_test(transport
   SOURCES
+    address_resolver_test.cpp
     authentication_test.cpp
     messaging_test.cpp
     page_io_test.cpp
