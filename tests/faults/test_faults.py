@@ -6,7 +6,8 @@ from contextlib import ExitStack
 import pytest
 
 from faults import injections
-from faults.fault_fleet import find_busiest_lender
+from faults.fault_fleet import FaultFleet, find_busiest_lender, get_first_endpoint
+from faults.history_run import HistoryRun
 from faults.racing_fleet import RacingFleet
 from support.processes import wait_until
 
@@ -96,13 +97,30 @@ def test_flush_removes_remote_items(racing_fleet):
         history.wait_for_count("server_memtide_remote_hits", 10_000)
 
 
-def test_delayed_writes_miss_recalled_pages(racing_fleet, history):
-    """The proxy delivers page writes after the lender's own tenant has filled the pages that they address."""
-    lender = find_busiest_lender(racing_fleet.lenders)
-    with ExitStack() as surge:
-        with injections.block_incoming(racing_fleet, lender):
-            time.sleep(WITHIN_TERM)
-            lender.run_command("recall")
-            surge.enter_context(injections.surge_tenant(racing_fleet, lender))
-        racing_fleet.measure_recovery()
-    check_recovery(racing_fleet, history)
+def test_delayed_writes_miss_recalled_pages(tmp_path):
+    """The proxy delivers page writes after the lender's own tenant has filled the pages that they address.
+
+    Such a write would destroy keys along with values, so that the tenant would miss although its items fit.
+    """
+    value_bytes = 2000
+    with FaultFleet(tmp_path, page_bytes=32 * 1024) as fleet, ExitStack() as stack:
+        borrower = fleet.add_proxied_server(fleet.make_tenant("carts", 40, 40))
+        lender = fleet.add_proxied_server(fleet.make_tenant("idle", 900, 100))
+        fleet.start()
+        borrower.run_command("reserve", "carts", fleet.format_pages(840), "--for", "1h")
+        wait_until(lambda: lender.get_status()["lent_pages"] == 800, "the reserved pages")
+        # The borrower is still writing to empty pages when the link is blocked.
+        writes = stack.enter_context(HistoryRun(get_first_endpoint(borrower), cache_aside=True, preload=True,
+                                                clients=1, keys=10_000, value_bytes=value_bytes, rate=4000))
+        writes.wait_for_count("operations", 2000)
+        key_count = 900 * fleet.page_bytes // value_bytes * 85 // 100
+        with injections.block_incoming(fleet, lender):
+            writes.wait_for_count("operations", 1000)
+            lender.run_command("drain", "--notice", "0s")
+            reads = stack.enter_context(HistoryRun(get_first_endpoint(lender), cache_aside=True, preload=True,
+                                                   clients=1, keys=key_count, value_bytes=value_bytes))
+            reads.wait_for_count("hits", 1)
+        fleet.measure_recovery()
+        reads.wait_for_count("hits", 2 * key_count)
+        writes.wait_for_count("hits", 1)
+    assert reads.get_window().counts["misses"] == 0
