@@ -4,6 +4,7 @@
 #include <functional>
 #include <tuple>
 
+#include "base/hash.h"
 #include "tracker/market/bid_codec.h"
 
 namespace memtide {
@@ -13,6 +14,10 @@ namespace {
 constexpr double kQuoteSeconds = 0.5;
 constexpr uint32_t kMaxBackoffDoublings = 4;
 constexpr Duration kContactRetention = std::chrono::seconds(10);
+// With fewer idle offers than this, gossip has delivered about all of them. With more, a random sample.
+constexpr ptrdiff_t kMinSampledIdleOffers = 24;
+// The servers that pursue one such offer in a second, on average.
+constexpr uint32_t kServersPerOffer = 16;
 
 // Limits what one lender's failure costs: the lease exceeds the tenant's size and half of its remote pages.
 bool is_concentrated(const LenderCandidate& candidate, const TenantState& tenant) {
@@ -106,6 +111,19 @@ void LenderSelector::record_outcome(const RequestOutcome& outcome, TimePoint now
   }
   const double jitter = std::uniform_real_distribution(0.5, 1.5)(random);
   contact.quote_end_time = now + to_duration(kQuoteSeconds * jitter * (1U << contact.refusal_count));
+}
+
+void thin_idle_offers(std::vector<Offer>& offers, uint32_t member_count, uint32_t demand_pages,
+                      uint64_t buyer_seed, TimePoint now) {
+  const auto idle_count =
+      std::ranges::count_if(offers, [](const Offer& offer) { return offer.supply.idle_pages > 0; });
+  if (idle_count >= kMinSampledIdleOffers) return;
+  const auto second = static_cast<uint64_t>(now.time_since_epoch() / std::chrono::seconds(1));
+  std::erase_if(offers, [&](const Offer& offer) {
+    const uint64_t server_count = std::max(kServersPerOffer, offer.supply.idle_pages / demand_pages);
+    return offer.supply.idle_pages > 0 && hash_integer(offer.lender + second, buyer_seed) % member_count >=
+                                              server_count * static_cast<uint64_t>(idle_count);
+  });
 }
 
 float find_lowest_price(std::span<const LenderCandidate> candidates) {

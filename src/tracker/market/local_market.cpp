@@ -16,7 +16,9 @@ constexpr Duration kRecallNotice = std::chrono::milliseconds(400);
 constexpr double kUrgentFillSeconds = 0.05;
 // The supply is recomputed after this time, or after a trade.
 constexpr Duration kSupplyInterval = std::chrono::milliseconds(200);
-// A borrower gives up its remote pages before its local ones, which are faster and hold its index.
+// A borrower gives up its remote pages before its local ones, which are faster and hold its index. So it
+// prices a local page as if it had this many remote pages fewer, and higher by this factor.
+constexpr uint32_t kBorrowerReservePages = 16;
 constexpr float kBorrowerLocalPriceFactor = 1.5F;
 
 float find_highest_sold_price(std::span<const Seller> sellers) {
@@ -116,11 +118,12 @@ std::vector<Seller> LocalMarket::list_sellers(const MarketView& view, TenantId b
   for (const auto& [id, account] : accounts_) {
     const TenantState& state = account.get_state();
     if (id == buyer) continue;
-    sellers.push_back({.tenant = id,
-                       .asks = &account.get_valuation().asks,
-                       .held_pages = state.local_pages + state.remote_pages,
-                       .sellable_pages = account.get_sellable_local_pages(),
-                       .price_factor = state.remote_pages > 0 ? kBorrowerLocalPriceFactor : 1});
+    sellers.push_back(
+        {.tenant = id,
+         .asks = &account.get_valuation().asks,
+         .held_pages = state.local_pages + subtract_saturating(state.remote_pages, kBorrowerReservePages),
+         .sellable_pages = account.get_sellable_local_pages(),
+         .price_factor = state.remote_pages > 0 ? kBorrowerLocalPriceFactor : 1});
   }
   if (lease_bids_.size() > 2 * leases.size()) lease_bids_.clear();  // Drops the entries of ended leases.
   for (LentLease& lease : leases) {

@@ -18,6 +18,8 @@ struct MarketOptions {
   // Extend the curve to the distances that a surge has not reached yet.
   bool extrapolates_curve = true;
   LenderSelection lender_selection = LenderSelection::kSticky;
+  // Ignore some offers when few servers of a large fleet have idle pages left.
+  bool thins_offers = true;
   // A page moves only if the gain exceeds the loss by this factor, beyond the error of both estimates.
   double margin = 1.25;
   // A further factor that applies until the pages that a tenant gained last have had time to pay back.

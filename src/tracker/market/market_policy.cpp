@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "base/arithmetic.h"
+#include "base/hash.h"
 #include "tracker/market/bid_codec.h"
 #include "tracker/market/lender_selector.h"
 #include "tracker/market/local_market.h"
@@ -27,7 +28,7 @@ constexpr uint32_t kMaxReturnPages = 64;
 class UtilityMarketPolicy final : public MarketPolicy {
  public:
   UtilityMarketPolicy(uint64_t random_seed, const MarketOptions& options)
-      : lender_selection_(options.lender_selection), random_(random_seed), local_market_(options) {}
+      : options_(options), random_(random_seed), local_market_(options) {}
 
   void on_tenant_report(TenantId tenant, const TenantReport& report, TimePoint now) override {
     local_market_.apply_report(tenant, report, now);
@@ -64,7 +65,7 @@ class UtilityMarketPolicy final : public MarketPolicy {
   // Returns worthless remote pages, and those that idle local pages can replace.
   void reduce_remote_pages(Market& market, const TenantAccount& account, std::vector<BorrowedLease> leases);
 
-  const LenderSelection lender_selection_;
+  const MarketOptions options_;
   std::mt19937_64 random_;
   LocalMarket local_market_;
   std::map<TenantId, Buyer> buyers_;
@@ -108,7 +109,7 @@ std::string UtilityMarketPolicy::get_bid(TenantId tenant, Incarnation lender, co
 uint32_t return_noticed_pages(Market& market, const TenantAccount& account, uint32_t noticed_pages,
                               std::span<const BorrowedLease> leases) {
   const TenantId tenant = account.get_state().id;
-  const uint32_t valued_pages = account.get_valuation().asks.count_pages_above(0);
+  const uint32_t valued_pages = account.get_valued_pages();
   const uint32_t held_pages = account.get_state().local_pages + account.get_state().remote_pages;
   const uint32_t page_count =
       subtract_saturating(noticed_pages, subtract_saturating(valued_pages, held_pages));
@@ -138,7 +139,11 @@ void UtilityMarketPolicy::acquire_pages(Market& market, const TenantAccount& acc
 
   std::vector<LenderCandidate> candidates;
   if (market.get_mode() == TradingMode::kFleet && account.get_remote_room_pages() > 0) {
-    candidates = buyer.selector.list_candidates(state.id, leases, market.get_offers(), now);
+    std::vector<Offer> offers = market.get_offers();
+    if (options_.thins_offers)
+      thin_idle_offers(offers, market.get_member_count(), demand_pages,
+                       hash_integer(state.id, market.get_node().incarnation), now);
+    candidates = buyer.selector.list_candidates(state.id, leases, offers, now);
     std::erase_if(candidates, [remote_bid = account.get_remote_bid()](const LenderCandidate& candidate) {
       return candidate.price >= remote_bid;
     });
@@ -164,7 +169,7 @@ void UtilityMarketPolicy::request_remote_pages(Market& market, const TenantAccou
     const float bid = account.get_remote_bid();
     const std::optional<LenderCandidate> candidate =
         selector.choose_lender(candidates, std::min(price_limit, std::nextafter(bid, -1.0F)),
-                               account.get_state(), lender_selection_, random_);
+                               account.get_state(), options_.lender_selection, random_);
     if (!candidate) return;
     const uint32_t count = std::min(
         {page_count, kMaxRequestPages, candidate->idle_pages > 0 ? candidate->idle_pages : page_count});

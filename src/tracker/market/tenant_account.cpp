@@ -34,7 +34,7 @@ constexpr double kMinLiveShare = 0.8;
 // Credit covers kCreditFactor times the tenant's size, until the surge has touched kCreditEndFactor times it.
 constexpr double kCreditFactor = 4;
 constexpr double kCreditEndFactor = 5;
-constexpr double kMinCreditNewItemsPerGet = 0.01;
+constexpr double kMinCreditNewItemsPerGet = 0.05;
 // Credit is priced by the tenant's turnover, so a surge can displace slow churn but not another surge.
 constexpr double kCreditPricePerTurnover = 1e-9;
 constexpr double kMaxTurnoverPerSecond = 20;
@@ -54,7 +54,14 @@ constexpr double kCreditAskShare = 0.01;
 // A curve with a shorter window is no proof that pages are idle.
 constexpr double kMinIdleWindowSeconds = 0.5;
 
+// A wrong move takes the payback time to undo, so the hold margin is reduced where that time is short.
+constexpr double kFullHoldMarginSeconds = 120;
+constexpr double kMinHoldMarginExponent = 0.25;
 constexpr double kMaxHoldSeconds = 3600;
+// Idle pages up to this multiple of the valued ones are sold last, so that donors keep a safety distance from
+// their working sets while others have more to spare.
+constexpr double kSafetyFactor = 1.5;
+constexpr float kSafetyPrice = 1e-15F;
 // Worthless remote pages are returned soon if they are empty or cause traffic. Otherwise a second wave may
 // need their items.
 constexpr Duration kMinSurplusDelay = std::chrono::seconds(1);
@@ -75,9 +82,10 @@ void TenantAccount::apply_report(const TenantReport& report, TimePoint now) {
   if (report_.curve && seconds > 0) {
     const auto stored_bytes =
         static_cast<double>(report.counters[Counter::kStoredBytes] - report_.counters[Counter::kStoredBytes]);
-    const double rate =
-        std::clamp(get_written_live_bytes(report) - get_written_live_bytes(report_), 0.0, stored_bytes) /
-        seconds;
+    // Growth counts from a high-water mark, since cleaning makes the live bytes fluctuate by up to a page.
+    const double written_bytes = get_written_live_bytes(report);
+    const double rate = std::clamp(written_bytes - written_bytes_mark_, 0.0, stored_bytes) / seconds;
+    written_bytes_mark_ = std::clamp(written_bytes_mark_, written_bytes, written_bytes + page_bytes_);
     const double mean_seconds =
         std::max(rate > 2 * fill_bytes_per_second_ ? kJumpFillSeconds : kFillSeconds,
                  kFillItemCount * get_item_bytes() / std::max({rate, fill_bytes_per_second_, 1.0}));
@@ -92,17 +100,12 @@ void TenantAccount::apply_report(const TenantReport& report, TimePoint now) {
 
 void TenantAccount::apply_state(const TenantState& state, uint32_t page_bytes, const MarketOptions& options,
                                 TimePoint now) {
-  const bool has_gained = state_.id != kNoTenant && state.local_pages + state.remote_pages > get_held_pages();
+  const uint32_t old_held_pages = state_.id != kNoTenant ? get_held_pages() : state.local_pages;
   if (state.settings.weight != state_.settings.weight) evaluated_curve_.reset();
   is_valuation_outdated_ |= !evaluated_curve_ || state.reserved_pages != state_.reserved_pages;
   state_ = state;
   page_bytes_ = page_bytes;
-  if (const float price = has_gained ? valuation_.bids.get_price(get_held_pages() - 1) : 0;
-      price > kIdlePrice) {
-    // A page has paid back when each of its items has been hit once.
-    const double payback_seconds = page_bytes_ / get_item_bytes() * state_.settings.weight / price;
-    hold_end_time_ = now + to_duration(std::min(payback_seconds, kMaxHoldSeconds));
-  }
+  update_hold(old_held_pages, now);
   if (!is_valuation_outdated_) return;
   is_valuation_outdated_ = false;
   update_valuation(options, now);
@@ -112,6 +115,8 @@ void TenantAccount::apply_state(const TenantState& state, uint32_t page_bytes, c
 uint32_t TenantAccount::get_position() const {
   return get_held_pages() + state_.incoming_pages + state_.requested_pages;
 }
+
+uint32_t TenantAccount::get_valued_pages() const { return valuation_.asks.count_pages_above(kSafetyPrice); }
 
 TenantPrices TenantAccount::get_prices() const {
   const auto get_price = [&](uint32_t position) { return curve_valuation_.bids.get_price(position); };
@@ -165,8 +170,8 @@ uint32_t TenantAccount::get_surplus_remote_pages(TimePoint now) const {
   if (!surplus_start_time_) return 0;
   const Duration elapsed = now - *surplus_start_time_;
   if (elapsed < kMinSurplusDelay) return 0;
-  const uint32_t surplus_pages = std::min(
-      state_.remote_pages, subtract_saturating(get_held_pages(), valuation_.asks.count_pages_above(0)));
+  const uint32_t surplus_pages =
+      std::min(state_.remote_pages, subtract_saturating(get_held_pages(), get_valued_pages()));
   const bool is_churning =
       is_filling(kMinCreditNewItemsPerGet) && get_headroom_pages() <= get_target_headroom_pages();
   const bool has_waited =
@@ -216,6 +221,18 @@ PageCapacity TenantAccount::compute_capacity() const {
   return {std::clamp(live_share, kMinLiveShare, 1.0) * page_bytes_, overhead_pages, report_.page_limit};
 }
 
+void TenantAccount::update_hold(uint32_t old_held_pages, TimePoint now) {
+  if (get_held_pages() <= hold_base_pages_) hold_end_time_ = now;  // The gained pages are gone again.
+  if (get_held_pages() <= old_held_pages) return;
+  const float price = valuation_.bids.get_price(get_held_pages() - 1);
+  if (price <= kIdlePrice) return;
+  if (now >= hold_end_time_) hold_base_pages_ = old_held_pages;
+  // A page has paid back when each of its items has been hit once.
+  const double payback_seconds = page_bytes_ / get_item_bytes() * state_.settings.weight / price;
+  hold_end_time_ = now + to_duration(std::min(payback_seconds, kMaxHoldSeconds));
+  hold_margin_exponent_ = std::clamp(payback_seconds / kFullHoldMarginSeconds, kMinHoldMarginExponent, 1.0);
+}
+
 void TenantAccount::update_valuation(const MarketOptions& options, TimePoint now) {
   if (!report_.curve) return;
   const MissCurve& curve = *report_.curve;
@@ -225,7 +242,8 @@ void TenantAccount::update_valuation(const MarketOptions& options, TimePoint now
     curve_valuation_ = evaluate_curve(curve, capacity, state_.settings.weight, options);
   }
   valuation_ = curve_valuation_;
-  if (now < hold_end_time_) valuation_.asks.scale_prices(static_cast<float>(options.hold_margin));
+  if (now < hold_end_time_)
+    valuation_.asks.scale_prices(static_cast<float>(std::pow(options.hold_margin, hold_margin_exponent_)));
   if (curve.get_rate > 0 && curve.window_seconds < kMinIdleWindowSeconds) {
     const double price_of_one_sample = curve.rate_per_sample * state_.settings.weight / get_held_pages();
     valuation_.asks.raise_prices(get_held_pages(), static_cast<float>(price_of_one_sample));
@@ -235,6 +253,9 @@ void TenantAccount::update_valuation(const MarketOptions& options, TimePoint now
                                  get_credit_price(peak_fill_bytes_per_second_) * kUnreadCreditMargin);
   }
   if (options.uses_credit && is_filling(kMinCreditNewItemsPerGet)) add_credit(capacity);
+
+  valuation_.asks.raise_prices(round_up_pages(curve_valuation_.asks.count_pages_above(0) * kSafetyFactor),
+                               kSafetyPrice);
 
   const uint32_t fillable_pages = get_used_pages() + get_target_headroom_pages() +
                                   round_up_pages(get_fill_pages_per_second() * kEmptyPageHorizonSeconds);
@@ -280,7 +301,7 @@ void TenantAccount::update_remote_times(TimePoint now) {
   };
   const bool is_borrowing = state_.remote_pages > 0;
   // A small excess is within the valuation's noise.
-  const uint32_t valued_pages = valuation_.asks.count_pages_above(0);
+  const uint32_t valued_pages = get_valued_pages();
   track_start(is_borrowing, borrowing_start_time_);
   track_start(is_borrowing && get_held_pages() > valued_pages + (valued_pages / 4), surplus_start_time_);
 }

@@ -27,6 +27,8 @@ class TenantAccount {
   const Valuation& get_valuation() const { return valuation_; }
   // Pages held or on their way: the position of the next page in the valuation.
   uint32_t get_position() const;
+  // The positions that earn hits or are under credit or a reservation.
+  uint32_t get_valued_pages() const;
   TenantPrices get_prices() const;
 
   double get_fill_pages_per_second() const;
@@ -53,6 +55,7 @@ class TenantAccount {
   bool is_preloading() const;
   float get_credit_price(double fill_bytes_per_second) const;
   PageCapacity compute_capacity() const;
+  void update_hold(uint32_t old_held_pages, TimePoint now);
   void update_valuation(const MarketOptions& options, TimePoint now);
   void add_credit(const PageCapacity& capacity);
   void update_remote_times(TimePoint now);
@@ -62,6 +65,7 @@ class TenantAccount {
   TenantReport report_;
   TimePoint report_time_;
   bool is_valuation_outdated_ = true;
+  double written_bytes_mark_ = 0;
   double peak_fill_bytes_per_second_ = 0;
   double fill_bytes_per_second_ = 0;  // Growth of the live bytes, had nothing been evicted.
 
@@ -69,6 +73,9 @@ class TenantAccount {
   Valuation curve_valuation_;  // Of evaluated_curve_.
   Valuation valuation_;
 
+  // Until hold_end_time_, the hold margin protects the pages above hold_base_pages_.
+  uint32_t hold_base_pages_ = 0;
+  double hold_margin_exponent_ = 1;
   TimePoint hold_end_time_;
   std::optional<TimePoint> borrowing_start_time_;
   std::optional<TimePoint> surplus_start_time_;
