@@ -1,0 +1,70 @@
+# The lease protocol
+
+## Problem
+
+A lender and a borrower must agree on which pages are leased, over a network that loses, repeats and reorders messages,
+while either may pause or crash. Both sides' records must satisfy promise 2 at every instant, and agree within 10 s of
+healing. The cache vacates pages by count, asynchronously, and chooses the pages itself.
+
+## Decisions
+
+Only the chosen designs were built. The alternatives were rejected by reasoning and have no numbers.
+
+| Question | Chosen | Rejected |
+| --- | --- | --- |
+| Reliability | An ordered, retransmitted log from the lender; unreliable heartbeats with a digest from the borrower | A log in each direction doubles the state, and reconciliation is needed anyway. With one log it is the ordinary path for a lost return, so it is exercised: 66,430 times in 20,000 runs. |
+| Epochs | One counter for the server; a transfer's pages share its value | A counter for each page breaks extents apart, and must outlive a shrunk pool |
+| Digest during changes | The lender subtracts the deltas of unacknowledged changes | Comparing only when all is acknowledged could starve under continuous trading |
+| Notice | "Keep at most K pages by this time" | "Return N pages" counts returns twice when they cross the notice |
+| Pages in transit | An escrow owner in the ledger | Passing a preempted page through a tenant's cache, which would vacate the same quarantined page again |
+| Shrinking | Gaps in the page indexes | Renumbering needs an indirection in the page server |
+
+## Failures and wrong guesses
+
+**Delayed messages of dead servers.** I assumed that healing plus the lender's 6 s bounds recovery. The simulator delays
+messages by up to 9 s, also past the healing, and found two ways to exceed 10 s:
+
+1. Seed 2805 (1 of 6,000 runs): the first request of a server that had restarted arrived 7 s after healing. The lender
+   granted 18 pages to nobody for 6 s. Now it refuses a request if gossip says that the incarnation is down or replaced.
+   Letting the new incarnation close the old session was rejected: it is unsafe if two processes share an address.
+2. Seed 2544 (1 of the next 20,000 runs): a delayed heartbeat of a crashed borrower renewed its lease from the time of
+   arrival. Now the lender bounds the send time by the interval since the previous heartbeat on the borrower's clock,
+   plus 20%. That needs no assumption beyond the one on clock rates.
+
+The simulator's limits were not changed. The longest recovery in 20,000 runs fell from 10.0 s to 6.8 s with the second
+fix. The seeds reproduce only at the commits before the fixes.
+
+**The first recalled page waited for the last.** Effects run after a step, and recalling 41,000 pages from 200 sessions
+in one step took 8.3 to 11 ms, against a target of 10 ms for the first page. A drain without notice now recalls 1,024
+pages in a step, and an operator's recall starts with a step of 256.
+
+**A drain took half of its notice.** The borrower vacated a noticed page only when it gained a replacement or at half of
+the notice. With empty pages it asks for no replacement, so a drain with the default notice took 30 s. It now vacates
+1/16 after 2 s without a gain, and doubles the share every 500 ms. A small first share lets a tenant at `max_remote`
+borrow again without losing the rest.
+
+**Scans in each step.** Each step scanned all sessions twice, for due renewals and for the next deadline. That was about
+30% of the control thread's samples with 200 borrowers. A list of changed sessions and a lower bound on the deadline took
+the thread from 3.1-3.6% to 2.3-2.6% of a core, on an overloaded machine. What remains is one wakeup, one read, one write
+and two MACs for each heartbeat: the tracker's own functions are 15% of the samples, and the kernel 40%.
+
+- Keeping an OpenSSL MAC context for each thread gained nothing measurable (2.3-2.7%), and was reverted.
+- Four heartbeats in a term instead of five would save a fifth, but shortens the partition that a lease survives. Not done.
+
+## Do the checks fail?
+
+Each safeguard was removed in turn, and the simulator run with both policies.
+
+| Removed | Runs with a violation | Reported as |
+| --- | --- | --- |
+| Fence | 198 of 200 | A page reassigned while accessible |
+| Quarantine | 153 of 200 | Promise 2 |
+| Lender's margin, made -20% | 66 of 200 | Promise 2 |
+| Lender's margin, made 0 | 7 of 200 | Promise 2 |
+| Reconciliation | 22 of 200 | Promise 3 |
+| Retransmission | 10 of 200 | Promise 3 |
+| The ledger's floor, capped at 4 pages | 1 of 200 | Promise 4 |
+| Borrower's term counted from receipt instead of sending | 0 of 1,200 | Only by `DelayedRenewalCountsFromItsHeartbeat` |
+
+The floor is rarely broken without the ledger's check, because routing gives vacated pages to a tenant below its floor
+first. `LedgerTest.FloorRefusesTransferAndShrinkage` tests the check directly.
