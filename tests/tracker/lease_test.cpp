@@ -249,6 +249,23 @@ TEST_F(LeaseTest, DelayedHeartbeatDoesNotProlongTheLeaseOfDeadBorrower) {
   EXPECT_EQ(get_status(0).lent_pages, 0);
 }
 
+TEST_F(LeaseTest, DelayedRenewalCountsFromItsHeartbeat) {
+  borrow_pages(1, 0, 20);
+  std::string renewal;
+  filter_control = [&](const wire::Control& message) {
+    return !message.has_renewal() || !message.SerializeToString(&renewal);
+  };
+  run_for(1200ms);
+  isolate_server(1);
+  run_for(3s);
+  run_step(1,
+           [&](Tracker& tracker, TimePoint now) { EXPECT_TRUE(tracker.on_control_message(renewal, now)); });
+  run_for(1s);
+  EXPECT_EQ(get_cache(1).get_remote_page_count(), 20);
+  run_for(1s);
+  EXPECT_EQ(get_cache(1).get_remote_page_count(), 0);
+}
+
 TEST_F(LeaseTest, RequestToDeadLenderTimesOut) {
   isolate_server(0);
   borrow_pages(1, 0, 20);
