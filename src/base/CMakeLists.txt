@@ -1,3 +1,5 @@
+# Not libspdlog.so: Debian 12's exports its own copies of fmt functions, which override those of libfmt and
+# abort when {:?} meets truncated UTF-8.
 memtide_add_library(base
   SOURCES
     address.cpp
@@ -5,4 +7,4 @@ memtide_add_library(base
     log.cpp
     mapped_region.cpp
     units.cpp
-  DEPENDS absl::strings fmt::fmt spdlog::spdlog tl::expected Threads::Threads)
+  DEPENDS absl::strings fmt::fmt spdlog::spdlog_header_only tl::expected Threads::Threads)
