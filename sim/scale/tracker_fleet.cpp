@@ -216,12 +216,13 @@ RunResult run_tracker_fleet(const Scenario& scenario, const FleetOptions& option
     next_index = 0;
   });
   const auto run_steps = [&] {
-    for (; step <= last_step; barrier.arrive_and_wait()) {
+    while (step <= last_step) {
       for (uint32_t index = next_index++; index < servers.size(); index = next_index++) {
         if (step == 0) servers[index] = std::make_unique<ScaleServer>(scenario, index, options);
         servers[index]->run_step(get_seconds());
         if (step % kStepsPerSecond == 0) servers[index]->sample_counters(get_seconds());
       }
+      barrier.arrive_and_wait();
     }
   };
   {

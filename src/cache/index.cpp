@@ -108,6 +108,7 @@ IndexSlot* Index::vacate_slot(const Table& table, uint32_t shard, Bucket& bucket
   return nullptr;
 }
 
+// NOLINTNEXTLINE(readability-make-member-function-const): the caller modifies the slot.
 IndexSlot& Index::find_coldest_slot(uint64_t hash) {
   return *std::ranges::min_element(get_buckets(hash)[0]->slots, {}, [](const IndexSlot& slot) {
     return std::popcount(IndexFormat::get_pattern(slot));

@@ -112,6 +112,7 @@ TEST(CurveEstimatorThreadTest, ConcurrentWorkersAllContribute) {
   estimator.estimate_curve(now, 0);
   {
     std::vector<std::jthread> workers;
+    workers.reserve(kWorkerCount);
     for (uint64_t worker = 0; worker < kWorkerCount; ++worker) {
       workers.emplace_back([&estimator, worker] {
         for (uint64_t index = 0; index < kKeysPerWorker; ++index) {
