@@ -26,9 +26,14 @@ This cannot find races between clients on one key. The history checker in tests/
 
 ## Open loop, with a bounded window
 
-A purely open loop turns a backlog into misses: every get for a key that is sent before its first miss is answered misses
-too. At most 512 requests are therefore outstanding on a connection. The rest wait, their wait counts as latency, and they
-fail after 2 s.
+At most 512 requests are outstanding on a connection. The rest wait, their wait counts as latency, and they fail after 2 s.
+
+Wrong guess: that this window makes repeated misses on one key negligible. It does for independent Zipf draws, but real
+traces repeat a new key within a few rows, and batching puts those rows into one multi-get. On the Twitter trace, a fleet
+that evicted nothing had 821,000 misses against the optimum's 498,000, which read as 38% of the gain captured. Modelling
+batches in the optimum would have left the repeats across batches, whose number depends on the machine's latency. The
+client now coalesces them, for every system, and reports their count. This hides the stampede that a slower cache causes
+for clients that do not coalesce; the `coalesced` column shows its size. Afterwards the same fleet had 499,775.
 
 Wrong guess: that the generator would be the bottleneck of a five-system demo on 2 cores. The first demo had 2.6 million
 requests of 2 KiB for each system. With two memcached systems at 3.3 times that rate, 370,000 and 460,000 gets timed out.
@@ -53,7 +58,8 @@ such a result is never cached.
 | Equal anonymous RSS (chosen) | Needs memtide to start first |
 
 In the demo this gave static memcached 471 MiB of `-m`, and anonymous RSS of 489 MiB against the fleet's 494 MiB. The
-remaining 1% is buffers that memtide allocates after the prefill, which a concurrent run cannot know in advance.
+remaining 1% is buffers that memtide allocates after the prefill, which a concurrent run cannot know in advance. On
+busier workloads it reached 5%, so the report says when it exceeds 3%, and published figures need a sequential run.
 
 ## The optimum
 

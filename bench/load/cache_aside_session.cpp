@@ -32,7 +32,7 @@ void CacheAsideSession::submit_requests(std::span<const Request> requests, const
       submit_set(request.key, schedule);
       continue;
     }
-    pending_.push_back({request, schedule});
+    pending_.push_back({request, schedule, state_.last_version});
     if (request.operation == Operation::kGet) {
       if (key_count++ == 0) output_ += "get";
       state_.format.append_key(output_ += ' ', request.key);
@@ -96,7 +96,7 @@ bool CacheAsideSession::process_reply(const TextReply& reply, TimePoint now) {
   if (!is_applied) count_failure(operation, pending.schedule);
   // A refused set must remove the previous value.
   if (is_applied || operation == Operation::kSet) {
-    get_acknowledged_version(pending.request.key) = is_applied ? pending.version : 0;
+    get_versions(pending.request.key).acknowledged = is_applied ? pending.version : 0;
   }
   pending_.pop_front();
   return true;
@@ -128,16 +128,21 @@ void CacheAsideSession::verify_hit(const PendingRequest& get, std::string_view v
     return;
   }
   const uint32_t version = ItemFormat::get_version(value);
-  if (version != get_acknowledged_version(key) && !state_.indeterminate_versions.contains(version)) {
+  if (version != get_versions(key).acknowledged && !state_.indeterminate_versions.contains(version)) {
     ++get_counters(get.schedule).stale_values;
   }
 }
 
 void CacheAsideSession::complete_miss(TimePoint now) {
   const PendingRequest get = complete_get(now);
+  if (get_versions(get.request.key).last_fill > get.version) {
+    ++get_counters(get.schedule).coalesced_misses;
+    return;
+  }
   ++get_counters(get.schedule).misses;
   ++state_.result.database_reads[get.schedule.interval_index];
   submit_set(get.request.key, get.schedule);
+  get_versions(get.request.key).last_fill = state_.last_version;
 }
 
 CacheAsideSession::PendingRequest CacheAsideSession::complete_get(TimePoint now) {
@@ -176,9 +181,9 @@ Counters& CacheAsideSession::get_counters(const Schedule& schedule) {
                                                          : state_.result.phases[schedule.phase_index];
 }
 
-uint32_t& CacheAsideSession::get_acknowledged_version(KeyId key) {
-  if (key >= state_.acknowledged_versions.size()) state_.acknowledged_versions.resize(size_t{key} + 1);
-  return state_.acknowledged_versions[key];
+KeyVersions& CacheAsideSession::get_versions(KeyId key) {
+  if (key >= state_.versions.size()) state_.versions.resize(size_t{key} + 1);
+  return state_.versions[key];
 }
 
 }  // namespace memtide::bench

@@ -1,5 +1,6 @@
 // The client side of one pipelined text protocol connection, without a socket: requests in, bytes out, and
-// replies verified and counted. A miss is followed by a set. Not thread-safe.
+// replies verified and counted. A miss is followed by a set, and gets of the same key that were already in
+// flight share its database read. Not thread-safe.
 //
 // Every set carries a new version, and all requests for one key use one session. Replies arrive in order, so
 // a hit must carry the version that was acknowledged last. The exception is a set that was in flight when a
@@ -25,6 +26,11 @@
 
 namespace memtide::bench {
 
+struct KeyVersions {
+  uint32_t acknowledged = 0;  // Zero if the key must miss.
+  uint32_t last_fill = 0;     // Of the last set that followed a miss.
+};
+
 // The state that all sessions of one tenant share.
 struct TenantState {
   const Tenant& tenant;
@@ -32,7 +38,7 @@ struct TenantState {
   TenantResult result;
   std::vector<LatencyHistogram>& get_latencies;  // For each phase.
   Counters prefill_counters;
-  std::vector<uint32_t> acknowledged_versions;  // For each key. Zero if it must miss.
+  std::vector<KeyVersions> versions;  // For each key.
   absl::flat_hash_set<uint32_t> indeterminate_versions;
   uint32_t last_version = 0;
 };
@@ -69,7 +75,7 @@ class CacheAsideSession {
   struct PendingRequest {
     Request request;
     Schedule schedule;
-    uint32_t version = 0;        // Of a set.
+    uint32_t version = 0;        // A set's own. For a get, the last one sent before it.
     bool is_end_marker = false;  // Stands for the END line after the keys of a multi-get.
   };
 
@@ -81,7 +87,7 @@ class CacheAsideSession {
   PendingRequest complete_get(TimePoint now);
   void count_failure(Operation operation, const Schedule& schedule);
   Counters& get_counters(const Schedule& schedule);
-  uint32_t& get_acknowledged_version(KeyId key);
+  KeyVersions& get_versions(KeyId key);
 
   TenantState& state_;
   std::string output_;

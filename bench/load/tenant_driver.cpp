@@ -5,8 +5,7 @@
 namespace memtide::bench {
 namespace {
 
-// For each connection. A get that is sent before an earlier miss on its key is answered misses too, so a
-// larger window would turn a backlog into database reads.
+// For each connection. It bounds the buffers, and the time between a miss and its fill.
 constexpr size_t kMaxPendingRequests = 512;
 constexpr size_t kPrefillChunkBytes = 64 * kKiB;
 

@@ -32,8 +32,9 @@ inline size_t get_interval_index(double seconds) { return static_cast<size_t>(se
 struct Counters {
   uint64_t gets = 0;
   uint64_t misses = 0;
-  uint64_t failed_gets = 0;  // No reply, or an error reply.
-  uint64_t sets = 0;         // Includes the sets that follow misses.
+  uint64_t coalesced_misses = 0;  // Not in `misses`: sent before an earlier miss on the key was filled.
+  uint64_t failed_gets = 0;       // No reply, or an error reply.
+  uint64_t sets = 0;              // Includes the sets that follow misses.
   uint64_t deletes = 0;
   uint64_t failed_mutations = 0;
   uint64_t stale_values = 0;

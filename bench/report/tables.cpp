@@ -9,6 +9,7 @@
 namespace memtide::bench {
 namespace {
 
+constexpr double kMaxMemoryRatio = 1.03;
 constexpr size_t kMaxListedTenants = 8;
 
 std::string format_ratio(std::optional<double> ratio) { return ratio ? fmt::format("{:.3f}", *ratio) : "-"; }
@@ -35,14 +36,16 @@ std::string format_audit(const SystemResult& system) {
 
 std::string format_reads_table(const RunResult& run) {
   std::vector<TextRow> rows = {{"system", "database reads", fmt::format("vs {}", get_baseline_name(run)),
-                                "gain captured", "peak reads/s", "failed gets", "tenants worse",
+                                "gain captured", "peak reads/s", "coalesced", "failed gets", "tenants worse",
                                 "wrong values"}};
   for (const SystemResult& system : run.systems) {
     const Summary summary = summarize_system(run, system);
     rows.push_back({system.name, std::to_string(summary.measured.get_database_reads()),
                     format_ratio(summary.ratio_to_baseline), format_percent(summary.gain_captured),
-                    format_count(summary.peak_reads_per_second), std::to_string(summary.measured.failed_gets),
-                    format_worse_count(summary), std::to_string(summary.wrong_values)});
+                    format_count(summary.peak_reads_per_second),
+                    std::to_string(summary.measured.coalesced_misses),
+                    std::to_string(summary.measured.failed_gets), format_worse_count(summary),
+                    std::to_string(summary.wrong_values)});
   }
   return format_text_table(rows);
 }
@@ -119,6 +122,14 @@ std::string format_notes(const RunResult& run, const SystemResult& system) {
   if (system.max_send_delay_seconds > kMaxTolerableDelaySeconds) {
     add_note(fmt::format("requests were sent up to {} late; if the machine is overloaded, use --slowdown",
                          format_seconds(system.max_send_delay_seconds)));
+  }
+  if (const SystemResult* fleet = run.find_system(kFleetSystem);
+      fleet != nullptr && system.name == kStaticSystem) {
+    const double ratio =
+        static_cast<double>(fleet->peak_private_bytes) / std::max<double>(system.peak_private_bytes, 1);
+    if (ratio > kMaxMemoryRatio)
+      add_note(fmt::format("fleet had {} more memory; a sequential, uncached run matches them",
+                           format_percent(ratio - 1)));
   }
   std::vector<std::string> worse = summarize_system(run, system).worse_tenants;
   if (system.name == kFleetSystem && !worse.empty()) {

@@ -75,6 +75,16 @@ TEST_F(CacheAsideSessionTest, CountsAndFillsTheKeysThatAReplySkips) {
   EXPECT_THAT(session_.get_output(), HasSubstr("set " + format_key(3)));
 }
 
+TEST_F(CacheAsideSessionTest, GetsInFlightShareOneDatabaseRead) {
+  submit_requests({{1}, {1}});
+  exchange_messages({{1}}, "END\r\nEND\r\n");
+  EXPECT_EQ(get_counters().misses, 1);
+  EXPECT_EQ(get_counters().coalesced_misses, 2);
+  EXPECT_EQ(get_counters().sets, 1);
+  exchange_messages({{1}}, "STORED\r\nEND\r\n");
+  EXPECT_EQ(get_counters().misses, 2);
+}
+
 TEST_F(CacheAsideSessionTest, AcceptsRepliesSplitAtAnyByte) {
   submit_requests({{1, Operation::kSet}, {1}, {1, Operation::kDelete}});
   std::string buffered;
