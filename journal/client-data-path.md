@@ -28,6 +28,10 @@ scheduler places the worker; that was not confirmed. A worker now blocks in its 
 coming and no connection awaits Asio. The cost: an eventfd for posted tasks, and timers up to 10 ms late on a
 busy worker. An idle worker waits in Asio and does not wake.
 
+With 1 million keys (`memtide-bench throughput core --scale 0.5`), unpipelined gets reach 0.81 to 0.94 of the
+canned server. memtide's own code is 7% of that profile, and half of it waits for the index bucket and the
+item. Prefetching across connections could hide at most that half, and was not built.
+
 ## Suspending a connection
 
 Keeping the decoded batch during a remote read would need a batch and an input buffer for each suspended
