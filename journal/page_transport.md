@@ -1,0 +1,89 @@
+# Page transport
+
+## Problem
+
+A remote hit should cost one round trip, batched remote reads should cost less CPU than memcached's local
+ones, and a recall must never wait for a borrower. All figures are from real processes on loopback, on a
+32-core VM that other jobs kept at a load average of 50 to 170. Ratios from alternating runs are usable; tail
+latencies are not.
+
+## Frames and the fence
+
+Options for a read whose page is recalled while its reply is on the way:
+
+| Option | Why not |
+| --- | --- |
+| Send from the arena | A slow borrower prolongs the send, and with it the recall. |
+| Copy the whole reply first | 1 MiB for each connection: 200 MiB at a donor whose 200 borrowers evacuate. |
+| Status first, then the bytes | The lender cannot take back its "ok" in mid-stream. |
+| **Bytes first, status last** (chosen) | A fenced read wastes its length in zeros, which is rare. |
+
+Each reply then has a length that the borrower knows, and the lender copies in steps of 128 KiB, each under the
+page's lock. The processor sees only spans, so a fuzzer drives the real fence. Writes pass through the same
+buffer instead of being received into the page. That is one more copy, and 1.44 to 1.62 GiB/s remain
+(`page_io_benchmark`, 1 and 8 lenders, three runs each).
+
+A reset does not stop the lender from processing what it has already buffered, so a write on an abandoned
+connection can be overtaken by its retry. Each write carries a borrower-wide sequence number, and every step
+checks it. Closing the old connection when a new one arrives was the alternative: it orders connections by their
+arrival at the lender, which a delayed handshake reverses.
+
+## What each optimization gains
+
+`page_io_benchmark`, 8 lenders, 64 connections, 16 reads of 192 B in a batch. CPU of borrower and lenders for
+each read, three alternating runs:
+
+| Variant | CPU per read | p50 of a batch |
+| --- | --- | --- |
+| As shipped | 0.87, 1.30, 1.10 us | 0.5 ms |
+| No prefetch at the lender | 1.39, 1.34, 1.38 us | 0.5 to 0.6 ms |
+| One send per batch and lender, not per loop iteration | 18.5, 9.9, 20.0 us | 7.9 to 10 ms |
+
+Batching across connections is nearly everything. I expected the parser and the fence's locks to matter, but
+they are about 5% of the profile; waking and sleeping threads is about 30%. So the extra `epoll_ctl` and
+`epoll_wait` calls of Asio stayed.
+
+Not built: a spinning lender would halve an idle round trip, but costs a core on every donor. Allowing one batch
+in flight for each lender would enlarge batches, but adds up to a round trip to each hit.
+
+One read, p50 of three runs, with all cores busy: 20 to 24 us, 94 to 111 us with 50 us injected, and 572 to
+589 us with 500 us injected. With idle cores, which sleep deeply, one run gave 98, 208 and 696 us. The timer's
+wake-up is the excess, so the achieved delay is 20 to 100 us above the configured one.
+
+End to end (`memtide-bench throughput remote --scale 0.25`, saturated multi-gets of 32, 44% of the hits on 8
+lenders), borrower and lenders spend 1.66 us per key and memcached 2.28 us: 1.39x (1.34 to 1.40). At 5,000
+single gets a second memtide spends more (0.74x), since each remote hit wakes two more threads.
+
+A 1 GiB tenant that received unique 32 KB values demoted 1.29 GB/s to 4 lenders, and a paced 1.1 GB/s to one,
+with no eviction (one run each).
+
+## What did not help
+
+In the benchmark's 32 KB case 12% of the profile was page faults, and I blamed glibc's trimming of per-batch
+buffers. Raising `trim_threshold` and `mmap_threshold` to 4 MiB changed nothing that the noise let through: 52
+and 53 us per key against 45 and 47. It was not adopted.
+
+## Timeouts
+
+- A timed-out connection is closed, not kept. After a partition it would sit in TCP's backoff, and time out again
+  once a probe had cleared the suspicion.
+- A handshake outlives the read that started it. It takes three round trips, so on a 20 ms network a timeout of
+  50 ms would otherwise never let a connection form.
+- The probe ends with an empty read under the read timeout. With a handshake alone, a slow lender would alternate
+  between suspect and trusted, and each period would make gets wait.
+- The reader waits for readiness and then receives, rather than posting a receive. The timeout handler can then
+  drain the socket itself, and a borrower that was paused blames nobody.
+- Transfers count timer ticks without progress instead of elapsed time, for the same reason.
+
+Packets between two servers were dropped with nftables in a network namespace, under load (one run each):
+
+| Partition | Slowest batch | Next slowest | Remote hits resume | Audit exact | Pages lost |
+| --- | --- | --- | --- | --- | --- |
+| 2 s | 50 ms | 7 ms | 0.06 s | 0.23 s | 0 |
+| 3.5 s | 51 ms | 7 ms | 0.58 s | 0.60 s | 0 |
+| 14 s | 52 ms | 14 ms | 0.05 s | 0.07 s | 48 |
+
+## Open
+
+A lender's own p99 under 89,000 remote reads a second was 4.4 ms against 2.0 ms without them. At a load average
+above 100 that measures the run queue. It needs a quiet machine.
