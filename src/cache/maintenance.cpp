@@ -70,7 +70,7 @@ std::optional<SpareUse> Maintenance::wait_for_page(TimePoint now, UnixSeconds un
     const LogStatus log = storage_.log.get_status();
     if (log.free_page_count > log.spare_page_count) {
       result = SpareUse::kForbidden;
-      burst_pages_ = std::min(burst_pages_ + 1, std::min((log.page_count + 96) / 128, 32U));
+      burst_pages_ = std::min({burst_pages_ + 1, (log.page_count + 96) / 128, 32U});
     } else if (activity == Activity::kIdle && log.free_page_count > 0) {
       result = SpareUse::kAllowed;  // Nothing can be cleaned.
     } else if (activity != Activity::kWorking) {

@@ -237,6 +237,7 @@ TEST_P(ModelTest, ConcurrentWorkersSeeOnlyTheLatestValue) {
       }
     });
     std::vector<std::jthread> workers;
+    workers.reserve(kWorkerCount);
     for (uint32_t worker = 0; worker < kWorkerCount; ++worker) {
       workers.emplace_back([&, worker] {
         Model model;
@@ -263,6 +264,7 @@ TEST(ConcurrencyTest, NoIncrementIsLost) {
   TestClient(harness).set("counter", "0");
   {
     std::vector<std::jthread> workers;
+    workers.reserve(kWorkerCount);
     for (uint32_t worker = 0; worker < kWorkerCount; ++worker) {
       workers.emplace_back([&, worker] {
         TestClient client(harness, worker);
