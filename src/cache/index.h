@@ -9,6 +9,7 @@
 // can move an entry past a reader, so a reader confirms a miss with the shard's version.
 #pragma once
 
+#include <absl/base/config.h>
 #include <absl/functional/function_ref.h>
 
 #ifdef __SSE2__
@@ -69,7 +70,7 @@ class Candidates {
 
   // Returns a bit for each slot that may match. find_next reads the slot again, atomically.
   [[gnu::always_inline]] uint32_t filter_slots(const Bucket& bucket) const {
-#if defined(__SSE2__) && !defined(__SANITIZE_THREAD__)
+#if defined(__SSE2__) && !defined(ABSL_HAVE_THREAD_SANITIZER)
     // Compares the upper halves of four slots at a time.
     const auto* words = reinterpret_cast<const float*>(&bucket);
     const __m128i tag = _mm_set1_epi32(static_cast<int>(tag_ >> 32));
