@@ -14,11 +14,13 @@
 // has at most one at a time. Not thread-safe.
 #pragma once
 
+#include <atomic>
 #include <functional>
 #include <span>
 
 #include "cache/cache.h"
 #include "cache/commands.h"
+#include "cache/index_format.h"
 #include "cache/operation.h"
 #include "cache/remote_items.h"
 #include "mrc/key_event.h"
@@ -52,7 +54,18 @@ class CacheAccess {
   void flush(ClientExpiry delay);
 
  private:
-  struct Lookup;
+  struct Lookup {
+    // In increasing precedence, where several candidates have the key's tag.
+    enum class State : uint8_t { kAbsent, kUnreadable, kNeedsRead, kExpired, kFound };
+
+    bool is_found() const { return state == State::kFound; }
+
+    State state = State::kAbsent;
+    bool is_remote = false;
+    std::atomic<IndexEntry>* slot = nullptr;  // With kFound and kExpired.
+    IndexEntry entry = 0;                     // Unless kAbsent.
+  };
+
   enum class WriteStatus : uint8_t { kDone, kNeedsPage, kNeedsIndexSlot, kSourceDropped };
 
   // What a write may do after waiting has not helped.

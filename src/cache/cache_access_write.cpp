@@ -1,0 +1,94 @@
+// The part of CacheAccess that changes the log and the index.
+#include <algorithm>
+
+#include "cache/cache_access.h"
+#include "cache/cache_parts.h"
+
+namespace memtide {
+namespace {
+
+bool returns_value(const Operation& operation) {
+  return operation.opcode == Opcode::kGet || operation.opcode == Opcode::kTouch ||
+         operation.opcode == Opcode::kIncrement || operation.opcode == Opcode::kDecrement;
+}
+
+}  // namespace
+
+bool CacheAccess::wait_for_room(WriteStatus status, WriteLimits& limits) {
+  if (status == WriteStatus::kSourceDropped) return true;
+  bool has_room = true;
+  storage_.epochs.leave_section(worker_index_);
+  if (status == WriteStatus::kNeedsIndexSlot) {
+    parts_.maintenance.wait_for_index_room(now_, unix_now_);
+    limits.may_evict_entry = true;
+  } else {
+    const std::optional<SpareUse> spare_use = parts_.maintenance.wait_for_page(now_, unix_now_);
+    has_room = spare_use.has_value();
+    limits.may_use_spare_page = spare_use == SpareUse::kAllowed;
+  }
+  storage_.epochs.enter_section(worker_index_);
+  return has_room;
+}
+
+CacheAccess::WriteStatus CacheAccess::write_item(const Operation& operation, const Lookup& lookup,
+                                                 WriteLimits limits, Decision& decision) {
+  Index& index = storage_.index;
+  IndexSlot* slot = lookup.slot;
+  if (slot == nullptr) {
+    remove_entries(operation, lookup);
+    slot = index.find_empty_slot(operation.hash);
+    if (slot == nullptr && !limits.may_evict_entry) return WriteStatus::kNeedsIndexSlot;
+    if (slot == nullptr) {
+      slot = &index.find_coldest_slot(operation.hash);
+      state_.count(Counter::kEvictedItems);
+    }
+  }
+
+  Item& item = decision.result.item;
+  const uint32_t record_bytes =
+      Record::get_encoded_size(item, item.value.size() + decision.value_suffix.size());
+  const Reservation space =
+      storage_.log.reserve_for_client(worker_index_, record_bytes, item.expiry,
+                                      limits.may_use_spare_page ? SpareUse::kAllowed : SpareUse::kForbidden);
+  if (!space) return WriteStatus::kNeedsPage;
+  if (decision.needs_new_cas) {
+    // Records are longer than 8 bytes, so positions stay distinct.
+    const uint64_t position = (space.segment->sequence * storage_.page_bytes) + space.offset;
+    item.cas = std::max<uint64_t>(1, (position / 8) & kCompactCasMask);
+  }
+  Record::encode(space.address, item, decision.value_suffix).decode(item);
+  state_.live_bytes.add(record_bytes);
+  state_.entry_count.add(1);
+
+  AccessPattern pattern = IndexFormat::get_pattern(lookup.entry);
+  if (lookup.slot == nullptr && index.remove_ghost(operation.hash)) pattern = kReadBeforePass;
+  if (lookup.is_found() && returns_value(operation)) pattern |= 1;
+  const IndexEntry entry =
+      storage_.format.make_entry(operation.hash, space.segment->id, space.offset, record_bytes, pattern);
+  // The source is checked after the reservation: see Log::drop_local_segments.
+  if (lookup.is_found() && needs_current_item(operation) &&
+      storage_.segments.get_segment(storage_.format.get_segment(lookup.entry)).state ==
+          SegmentState::kDropped) {
+    storage_.account_removal(entry, state_);
+    return WriteStatus::kSourceDropped;
+  }
+  if (const IndexEntry replaced = *slot) storage_.account_removal(replaced, state_);
+  slot->store(entry, std::memory_order_release);
+  return WriteStatus::kDone;
+}
+
+// Removes the key's entry. If that has not been found, it removes every entry with the key's tag that is not
+// local, unread: any of them may be the key's. A key therefore never has two entries.
+void CacheAccess::remove_entries(const Operation& operation, const Lookup& lookup) {
+  const auto remove_entry = [&](IndexSlot& slot) { storage_.account_removal(slot.exchange(0), state_); };
+  if (lookup.slot != nullptr) {
+    remove_entry(*lookup.slot);
+  } else if (lookup.state == Lookup::State::kUnreadable) {
+    for (Candidates candidates = storage_.index.find(operation.hash); candidates.find_next();) {
+      const SegmentId segment = storage_.format.get_segment(candidates.get_entry());
+      if (storage_.segments.get_address(segment) == nullptr) remove_entry(candidates.get_slot());
+    }
+  }
+}
+
+}  // namespace memtide
