@@ -3,7 +3,7 @@
 // An item's worth is its hit density: the measured hit rate of its class, divided by its size. Items below a
 // threshold are evicted. The thresholds follow the density of the items that the last queue (overflow, or
 // main without remote pages) evicts. The policy therefore acts like LFU where popularity is stable, like LRU
-// where it moves, and keeps part of a loop. See journal/eviction_policy.md. Not thread-safe.
+// where it moves, and keeps part of a loop. See journal/eviction-policy.md. Not thread-safe.
 #pragma once
 
 #include <array>

@@ -1,0 +1,60 @@
+# The cache's log and index
+
+Problem: one cache over local and leased pages, in which any page can change owner, key and value bytes are 75% of RSS
+with 80-byte items, a remote item costs at most 12 B at home, and a hit writes nothing shared.
+
+The 75% target leaves about 24 B an item for header, index and ghost queue together.
+
+## Options that were worked through on paper and not built
+
+| Option | Why not |
+| --- | --- |
+| Aligned 16 B header with an expiry that `touch` updates in place | 17.5 B + 9.4 B index + 2 B ghost = 29 B. The packed header has 10 B, and `touch` rewrites the record. |
+| A CAS counter | One more contended cache line for each set. The token is the record's log position, from a random start. |
+| Extendible or linear hashing | Uniform hashing splits all subtables together, so the load swings between 45% and 90%: over 12 B an item. |
+| The index outside the pool, charged with `MADV_DONTNEED` | Splits huge pages, and khugepaged can make the pages resident again. |
+| At most one entry for each hash, with no key comparison on a set | With 35 hash bits, two hot keys that collide would evict each other for good, and a million keys would lose about 15. |
+| Uploading a segment unchanged | No index updates, but hot items and garbage would go remote, and local records would need room for checksums. |
+| Validating a hit after the copy (seqlock) | A reader could briefly read a page that another tenant owns, and TSan could not check the code. |
+| Replying out of order around a remote read | Needs per-key dependency tracking. Suspending the connection and looking keys up again needs none. |
+
+## What was built, and measured
+
+Measured with `memtide-bench throughput memory` on an 8-core VM, 1 GiB tenant, 30 B keys:
+
+| Version | 50 B | 200 B | 1,000 B |
+| --- | --- | --- | --- |
+| Free-page reserve that grows by a page for each stalled writer, up to 64 | 73.5% | 85.6% | 89.6% |
+| Up to 1/128 of the tenant | 77.2% | 89.2% | 95.0% |
+
+The wrong guess was that a larger reserve is nearly free. A saturating writer stalls whatever the reserve is, so the
+reserve always grew to its limit.
+
+## The path of a hit
+
+Instructions for each key of a 32-key multi-get, with decoding and encoding, from callgrind:
+
+| Change | Multi-get | `mg` |
+| --- | --- | --- |
+| SSE2 bucket probe, and a separate path for plain local hits | 930 | 1,330 |
+| Also probing once: the prefetch stage leaves the slot, which a layout version validates | 730 | 1,130 |
+
+With scalar probes, `Index::find` was 34% of the in-process profile. What remains is memory latency: the two prefetch
+loops are 18% of the whole server's CPU time, the rest of user space 13%, and the kernel 68%.
+
+Failed: prefetching records a fixed distance ahead of execution, to overlap the misses with encoding. In-process
+nanoseconds a key over 3 million keys, 5 runs on each of two VMs: two loops 67-203, distance 8 101-247, distance 16
+85-234. The medians were no better on either VM, so the simpler loops stay.
+
+## Bugs that the tests found
+
+- Garbage was sampled from 64 consecutive segments, which missed runs of expired ones: 187 of 4,000 live items were
+  evicted. A stride with a counter as its start then always sampled the same parity. The start is now hashed.
+- While remote compaction was in flight, probation went on evicting. The cleaner now waits for it.
+- A tenant of 4 or 5 pages with uploads pending copied one surviving item from page to page for 2 s, since a nearly
+  empty segment counted as progress. Progress is now relative to the bytes cleaned.
+
+## Known cost
+
+A tenant has about 3.5 pages that hold no items. That is nothing at production size, and 10% to 20% of a test tenant of
+16 to 32 pages. Segments smaller than a page would remove it, but values of up to 1 MiB would then need chaining.

@@ -1,0 +1,62 @@
+# Eviction policy
+
+Problem: the fewest database reads from a given memory, in a log whose only eviction step is "clean the oldest segment",
+with no list update on a hit, and the same quality when four fifths of the pages are remote.
+
+Method: the real cache on an in-memory network, with 64 KiB pages and 16 MiB (8 to 32 MiB for the traces), replaying 0.6
+to 5 million cache-aside requests. Each figure is misses divided by those of an ideal LRU cache with the same bytes an
+item and no page overhead. All memory is local unless stated. The policy was tuned on these workloads.
+`tests/cache/eviction_test.cpp` has smaller versions of six of them.
+
+| Policy | Zipf 0.7 | Zipf 0.99 | Varied sizes | Drift | Loop | Periodic shift | Carts | Twitter 8 MiB | Junk, then Zipf | New hot set |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 1. S3-FIFO | 0.88 | 0.83 | 0.84 | 1.89 | 1.00 | 1.96 | 7.30 | 0.94 | | |
+| 2. 2-bit CLOCK | 0.96 | 0.95 | 0.96 | 1.38 | 1.00 | 1.30 | 1.78 | 0.98 | | |
+| 3. S3-FIFO, admission tuned by ghost hits | 0.89 | 0.89 | 0.85 | 1.42 | 1.00 | 1.36 | 2.22 | 0.95 | | |
+| 4. 3, with aging by size | 0.89 | 0.89 | 0.62 | 1.42 | 0.99 | 1.35 | 2.21 | 0.90 | | |
+| 5. Sampled hit density, evicting 35% a pass | 0.90 | 0.88 | 0.59 | 1.08 | 0.29 | 1.17 | 1.73 | 0.86 | | |
+| 6. 5, with thresholds from the marginal density | 0.93 | 0.87 | 0.61 | 0.99 | 0.31 | 1.09 | 0.90 | 0.86 | 1.20 | 2.10 |
+| 7. 6, evicting whole classes | 0.92 | 0.90 | 0.61 | 0.99 | 0.31 | 1.01 | 0.83 | 0.87 | 1.00 | 2.20 |
+| 8. 7, with shift detection (chosen) | 0.91 | 0.89 | 0.60 | 0.99 | 0.30 | 1.00 | 0.95 | 0.87 | 1.00 | 1.02 |
+| 8, four fifths remote | 0.93 | 0.86 | 0.59 | 1.00 | 0.35 | 1.00 | 1.12 | 0.88 | 1.00 | 1.04 |
+
+Policy 3 is commit 779ecee; 1 and 2 are that commit with its admission rate fixed at 0 and 1. Bytes copied for each byte
+written fell from 1.9 (policy 3) to 0.8, and from 2.4 to 1.5 with remote pages.
+
+## What was learned
+
+**S3-FIFO was the plan, and it is the wrong default for a sale.** A counter keeps an item for up to three passes after
+its last read, so wherever popularity moves, dead items hold the memory. Tuning admission did not help, since the loss
+is in the main queue.
+
+**Hit density needs recency in the index.** Two more bits record in which third of its pass an item was read. They cost
+two tag bits. Hit rates come from up to 256 sampled items of each class, polled in the index, so workers do nothing.
+With a quarter as many samples, the periodic shift was 1.43 instead of 1.17.
+
+**A fixed evicted share is wrong where items age.** Evicting 20%, 35% and 50% a pass gave 2.17, 1.72 and 1.50 on carts.
+The marginal value of memory is the hit rate of the evicted items at the moment of eviction, so the threshold is now
+their mean density times the measured ratio of early to average hit rate.
+
+**Failed: one threshold from both queues.** Probation then protected a stale main queue that was never cleaned and so
+never measured: drift went to 2.3-3.8 with remote pages. The thresholds come from the last queue only, and probation
+admits enough to keep that queue turning.
+
+**Failed: splitting a class at random.** Old junk and new unread items share a class, so junk survived as often as they
+did. Real fleets showed it first: donors that shrank missed 5-6% where LRU missed nothing. A class is now split only if
+the hit rate rises with age, as in a loop.
+
+**The first fourteen workloads missed the main case.** A cache full of valuable items that meets a new hot set missed 2.1
+times as often as LRU, because the rates decay over a whole turnover. Detecting the shift from the samples alone
+triggered by chance (varied sizes 0.82, loop 0.45). Also requiring a rise of the miss ratio fixed the first, but a loop
+triggers in every lap (0.60). A pause after each detection ended real shifts too early (1.33). A budget of time spent
+shifting keeps both (0.30 and 1.02).
+
+**Promotion.** Promoting 1 in 32 repeated remote hits, against 1 in 128 with a lower compaction threshold: the
+e-commerce trace at 24 MiB went from 1.02 to 0.95, and the write-heavy workload from 1.14 to 1.10. The two changes were
+measured together. Letting an overwritten remote item keep its access bits then gave 1.02, against 1.00 locally.
+
+## What is left
+
+A working set that is read once in more than about 1.5 turnovers, amid a scan, is mostly lost, as under LRU. Carts with
+remote pages miss 1.12 times as often as LRU and 1.17 times as often as locally: their curve is steep, and checksums and
+two more overhead pages cost 4% of the capacity.
