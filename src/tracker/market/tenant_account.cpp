@@ -30,6 +30,8 @@ constexpr uint32_t kLocalOverheadPages = 3;
 constexpr uint32_t kRemoteOverheadPages = 5;
 // The cache compacts a segment rather than evict once less than this share of it is live.
 constexpr double kMinLiveShare = 0.8;
+// The live share is averaged over the eviction of this share of the cache.
+constexpr double kLiveShareTurnovers = 0.1;
 
 // Credit covers kCreditFactor times the tenant's size, until the surge has touched kCreditEndFactor times it.
 constexpr double kCreditFactor = 4;
@@ -93,8 +95,11 @@ void TenantAccount::apply_report(const TenantReport& report, TimePoint now) {
     peak_fill_bytes_per_second_ =
         std::max(fill_bytes_per_second_, peak_fill_bytes_per_second_ * std::exp(-seconds / kPeakFillSeconds));
   }
+  const uint64_t evicted_bytes =
+      report.counters[Counter::kEvictedBytes] - report_.counters[Counter::kEvictedBytes];
   report_ = report;
   report_time_ = now;
+  update_live_share(static_cast<double>(evicted_bytes));
   is_valuation_outdated_ = true;
 }
 
@@ -134,8 +139,11 @@ uint32_t TenantAccount::get_headroom_pages() const {
 
 uint32_t TenantAccount::get_demand_pages(uint32_t noticed_pages) const {
   uint32_t target_pages = get_target_headroom_pages();
-  if (target_pages > 0 && get_bid() < kIdlePrice && is_preloading()) {
-    target_pages = std::min(target_pages, 1 + round_up_pages(get_used_pages() * kMaxCreditLeadShare));
+  if (target_pages > 0 && is_preloading()) {
+    const uint32_t earning_pages =
+        subtract_saturating(valuation_.bids.count_pages_above(kIdlePrice), get_used_pages());
+    target_pages = std::min(
+        target_pages, std::max(earning_pages, 1 + round_up_pages(get_used_pages() * kMaxCreditLeadShare)));
   }
   uint32_t demand_pages = 0;
   if (target_pages > 0 || noticed_pages > 0) {
@@ -214,11 +222,18 @@ bool TenantAccount::is_preloading() const {
 }
 
 PageCapacity TenantAccount::compute_capacity() const {
+  return {live_share_ * page_bytes_, state_.remote_pages > 0 ? kRemoteOverheadPages : kLocalOverheadPages,
+          report_.page_limit};
+}
+
+// Garbage accumulates while memory suffices, so only an evicting cache shows how much of it is unavoidable.
+void TenantAccount::update_live_share(double evicted_bytes) {
   const CacheUsage& usage = report_.usage;
-  const uint32_t overhead_pages = state_.remote_pages > 0 ? kRemoteOverheadPages : kLocalOverheadPages;
   const double live_pages = (static_cast<double>(usage.live_bytes) / page_bytes_) + usage.index_pages;
-  const double live_share = live_pages / std::max(1U, subtract_saturating(get_used_pages(), overhead_pages));
-  return {std::clamp(live_share, kMinLiveShare, 1.0) * page_bytes_, overhead_pages, report_.page_limit};
+  const uint32_t data_pages =
+      std::max(1U, subtract_saturating(get_used_pages(), compute_capacity().overhead_pages));
+  const double weight = std::min(1.0, evicted_bytes / page_bytes_ / data_pages / kLiveShareTurnovers);
+  live_share_ = std::lerp(live_share_, std::clamp(live_pages / data_pages, kMinLiveShare, 1.0), weight);
 }
 
 void TenantAccount::update_hold(uint32_t old_held_pages, TimePoint now) {

@@ -55,6 +55,7 @@ class TenantAccount {
   bool is_preloading() const;
   float get_credit_price(double fill_bytes_per_second) const;
   PageCapacity compute_capacity() const;
+  void update_live_share(double evicted_bytes);
   void update_hold(uint32_t old_held_pages, TimePoint now);
   void update_valuation(const MarketOptions& options, TimePoint now);
   void add_credit(const PageCapacity& capacity);
@@ -65,6 +66,7 @@ class TenantAccount {
   TenantReport report_;
   TimePoint report_time_;
   bool is_valuation_outdated_ = true;
+  double live_share_ = 1;  // Of the bytes in its pages, when it evicts.
   double written_bytes_mark_ = 0;
   double peak_fill_bytes_per_second_ = 0;
   double fill_bytes_per_second_ = 0;  // Growth of the live bytes, had nothing been evicted.
