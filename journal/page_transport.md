@@ -4,7 +4,7 @@
 
 A remote hit should cost one round trip, batched remote reads should cost less CPU than memcached's local
 ones, and a recall must never wait for a borrower. All figures are from real processes on loopback, on a
-32-core VM that other jobs kept at a load average of 50 to 170. Ratios from alternating runs are usable; tail
+32-core VM that other jobs kept at a load average of 24 to 170. Ratios from alternating runs are usable; tail
 latencies are not.
 
 ## Frames and the fence
@@ -43,11 +43,11 @@ Batching across connections is nearly everything. I expected the parser and the 
 they are about 5% of the profile; waking and sleeping threads is about 30%. So the extra `epoll_ctl` and
 `epoll_wait` calls of Asio stayed.
 
-Not built: a spinning lender would halve an idle round trip, but costs a core on every donor. Allowing one batch
+Not built: a spinning lender would shorten an idle round trip, but costs a core on every donor. Allowing one batch
 in flight for each lender would enlarge batches, but adds up to a round trip to each hit.
 
 One read, p50 of three runs, with all cores busy: 20 to 24 us, 94 to 111 us with 50 us injected, and 572 to
-589 us with 500 us injected. With idle cores, which sleep deeply, one run gave 98, 208 and 696 us. The timer's
+589 us with 500 us injected. With some cores idle, and so slow to wake, one run gave 98, 208 and 696 us. The timer's
 wake-up is the excess, so the achieved delay is 20 to 100 us above the configured one.
 
 End to end (`memtide-bench throughput remote --scale 0.25`, saturated multi-gets of 32, 44% of the hits on 8

@@ -23,6 +23,13 @@ Measured in a fleet of 1,000 idle processes with three tenants each, over 10 s a
 core, 20 wake-ups a second. One of them had 22 descriptors and 13.8 MiB resident beyond its pool, of which
 10.9 MiB were the shared binary and libraries.
 
+## Shared transfer buffers
+
+A cache is woken when its own transfer ends, but not when another tenant frees a buffer. A tenant that was refused
+one and had no writes waited for the once-a-second round. A refusal now schedules a retry within 5 ms. Draining a
+lender of eight idle tenants with 24 pages each took 0.46, 0.36 and 0.89 s before, and 0.28, 0.26 and 0.27 s after
+(alternating runs). A list of waiters in the buffer pool would be exact, but would have to outlive tenants.
+
 ## Reloads
 
 A new tenant starts only when the tracker has freed its pages, which is after the reload has been accepted. So its

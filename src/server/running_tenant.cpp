@@ -18,19 +18,23 @@ RunningTenant::RunningTenant(const TenantResources& resources, const effect::Sta
     : resources_(resources),
       name_(start.settings.name),
       estimator_(uint64_t{start.settings.size_pages} * resources.arena.get_page_bytes()),
+      on_pressure_(std::move(callbacks.report_memory_pressure)),
+      transfer_(resources.transfer,
+                [this] {
+                  needs_transfer_retry_ = true;
+                  report_pressure();
+                }),
       job_(std::make_shared<MaintenancePool::Job>([this] {
         return has_started_ &&
                cache_->run_maintenance(Clock::now(), static_cast<UnixSeconds>(std::time(nullptr)));
       })) {
   callbacks.request_maintenance = [this] { request_maintenance(); };
-  callbacks.report_memory_pressure = [this, report = std::move(callbacks.report_memory_pressure)] {
-    if (!has_reported_pressure_.exchange(true)) report();
-  };
+  callbacks.report_memory_pressure = [this] { report_pressure(); };
   const CacheOptions options{.size_pages = start.settings.size_pages,
                              .worker_count = resources.worker_count,
                              .secret = generate_secret(),
                              .callbacks = std::move(callbacks)};
-  cache_ = std::make_shared<Cache>(options, start.pages, resources.arena, resources.transfer, estimator_);
+  cache_ = std::make_shared<Cache>(options, start.pages, resources.arena, transfer_, estimator_);
   has_started_ = true;
   request_maintenance();
 }
@@ -59,12 +63,17 @@ uint64_t RunningTenant::get_connection_count() const {
   return endpoint_ ? endpoint_->get_counters().open_connections : 0;
 }
 
+void RunningTenant::report_pressure() {
+  if (!has_reported_pressure_.exchange(true)) on_pressure_();
+}
+
 void RunningTenant::expedite_report() {
   next_report_time_ = std::min(next_report_time_, last_report_time_ + kMinReportInterval);
 }
 
 TenantReport RunningTenant::make_report(TimePoint now) {
   has_reported_pressure_ = false;
+  if (needs_transfer_retry_.exchange(false)) request_maintenance();
   TenantReport report = make_tenant_report(estimator_, cache_->get_counters(), cache_->get_usage(now),
                                            cache_->get_page_limit(), now);
   const bool is_active = report.counters.values != reported_counters_.values;

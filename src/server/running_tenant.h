@@ -11,6 +11,7 @@
 #include "frontend/frontend.h"
 #include "mrc/tenant_report.h"
 #include "server/maintenance_pool.h"
+#include "server/observed_page_transfer.h"
 #include "tracker/effects.h"
 
 namespace memtide {
@@ -53,10 +54,16 @@ class RunningTenant {
   const MissCurve* get_curve() const { return curve_.get(); }
 
  private:
+  // Thread-safe.
+  void report_pressure();
+
   const TenantResources resources_;
   const std::string name_;
   CurveEstimator estimator_;
+  const std::function<void()> on_pressure_;
   std::atomic<bool> has_reported_pressure_{false};
+  std::atomic<bool> needs_transfer_retry_{false};  // The retry comes with the next report.
+  ObservedPageTransfer transfer_;
   std::atomic<bool> has_started_{false};  // Set once `cache_` is.
   std::shared_ptr<MaintenancePool::Job> job_;
   std::shared_ptr<Cache> cache_;
