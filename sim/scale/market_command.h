@@ -1,7 +1,7 @@
 // `memtide-sim market`: a mass spike at production size, under the market and the reference allocators.
 #pragma once
 
-namespace CLI {
+namespace CLI {  // NOLINT(readability-identifier-naming)
 class App;
 }
 
