@@ -1,6 +1,7 @@
 // memtide-bench exits with 0, with 1 after a wrong value or a failed audit, or with 2 if it cannot run.
 #include <fmt/core.h>
 
+#include "base/descriptor_limit.h"
 #include "bench/commands.h"
 
 int main(int argc, char** argv) {
@@ -15,6 +16,7 @@ int main(int argc, char** argv) {
   } catch (const CLI::ParseError& error) {
     return app.exit(error) == 0 ? 0 : 2;
   }
+  memtide::raise_descriptor_limit();
   const memtide::Result<bool> is_correct = commands.at(app.get_subcommands().front())();
   if (is_correct) return *is_correct ? 0 : 1;
   fmt::print(stderr, "memtide-bench: {}\n", is_correct.error());

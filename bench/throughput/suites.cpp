@@ -139,7 +139,7 @@ void add_remote_setups(const Setup& base, std::vector<Setup>& setups) {
                              int latency_microseconds) -> Setup& {
     Setup& setup = setups.emplace_back(base);
     setup.memory_bytes = 256 * kMiB;
-    setup.dataset = make_dataset(value_bytes < kKiB ? 380 * kMiB : 480 * kMiB, value_bytes);
+    setup.dataset = make_dataset(value_bytes < kKiB ? 445 * kMiB : 480 * kMiB, value_bytes);
     setup.lender_count = lender_count;
     setup.has_roofline = false;
     setup.injected_latency = std::chrono::microseconds(latency_microseconds);

@@ -1,13 +1,13 @@
 #include "frontend/frontend.h"
 
 #include <pthread.h>
-#include <sys/resource.h>
 
 #include <algorithm>
 #include <boost/asio/executor_work_guard.hpp>
 #include <thread>
 #include <utility>
 
+#include "base/descriptor_limit.h"
 #include "frontend/endpoint.h"
 
 namespace memtide {
@@ -17,13 +17,8 @@ namespace {
 constexpr rlim_t kMaxReservedDescriptors = 4096;
 
 // Returns the number of descriptors for client connections.
-uint32_t raise_descriptor_limit() {
-  rlimit limit{};
-  getrlimit(RLIMIT_NOFILE, &limit);
-  limit.rlim_cur = limit.rlim_max;
-  setrlimit(RLIMIT_NOFILE, &limit);
-  getrlimit(RLIMIT_NOFILE, &limit);
-  const rlim_t descriptor_count = std::min<rlim_t>(limit.rlim_cur, INT32_MAX);
+uint32_t allot_client_descriptors() {
+  const rlim_t descriptor_count = std::min<rlim_t>(raise_descriptor_limit(), INT32_MAX);
   return static_cast<uint32_t>(descriptor_count - std::min(descriptor_count / 4, kMaxReservedDescriptors));
 }
 
@@ -38,7 +33,7 @@ Frontend::Frontend(const NodeConfig& node, const PageReaderFactory& make_page_re
     : parts_(std::make_unique<Parts>()) {
   EndpointResources& resources = parts_->resources;
   resources.page_bytes = node.page_bytes;
-  resources.descriptor_budget = raise_descriptor_limit();
+  resources.descriptor_budget = allot_client_descriptors();
   for (uint32_t index = 0; index < node.worker_threads; ++index) {
     resources.workers.push_back(std::make_unique<Worker>(index, make_page_reader));
   }

@@ -1,9 +1,10 @@
 #include "launcher/port_reservations.h"
 
 #include <netinet/in.h>
-#include <sys/resource.h>
 #include <sys/socket.h>
 #include <unistd.h>
+
+#include "base/descriptor_limit.h"
 
 namespace memtide {
 namespace {
@@ -19,12 +20,7 @@ bool is_udp_port_in_use(const sockaddr_in& address) {
 
 }  // namespace
 
-PortReservations::PortReservations() {
-  rlimit limit{};
-  getrlimit(RLIMIT_NOFILE, &limit);
-  limit.rlim_cur = limit.rlim_max;
-  setrlimit(RLIMIT_NOFILE, &limit);
-}
+PortReservations::PortReservations() { raise_descriptor_limit(); }
 
 PortReservations::~PortReservations() {
   for (const int descriptor : descriptors_) close(descriptor);
