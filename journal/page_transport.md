@@ -87,3 +87,8 @@ Packets between two servers were dropped with nftables in a network namespace, u
 
 A lender's own p99 under 89,000 remote reads a second was 4.4 ms against 2.0 ms without them. At a load average
 above 100 that measures the run queue. It needs a quiet machine.
+
+The benchmark's 32 KB case, half gets and half overwrites on a small tenant, demotes only 310 to 420 MB/s and misses
+15 to 22% while leased pages are free. No read failed and no lender was suspect in the run that I watched. The
+likely cause is the cache's switch to eviction after a writer has waited 10 ms for an upload, which a busy machine
+provokes. That is not confirmed.

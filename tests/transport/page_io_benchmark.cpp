@@ -1,4 +1,4 @@
-// Measures the page transport alone, between peers in one process on loopback:
+// Measures the page transport alone, between peers in one process on loopback. It needs libbenchmark-dev:
 //
 //   cmake --build build --target page_io_benchmark && build/tests/page_io_benchmark
 //
