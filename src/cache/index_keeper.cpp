@@ -54,8 +54,8 @@ uint32_t IndexKeeper::choose_page_count(const LogStatus& log, const RemoteStatus
   uint32_t target = current;
   if (is_growth_requested_.exchange(false) || get_pages(1) > current) {
     target = std::max(current + step, get_pages(std::clamp(growth, kMinHeadroom, kMaxHeadroom)));
-  } else if (get_pages(kShrinkHeadroom * growth) + step < current) {
-    target = get_pages(kMinHeadroom * growth) + step;
+  } else if (get_pages(kShrinkHeadroom * growth) < current) {
+    target = get_pages(kMinHeadroom * growth);
   }
   return std::min(target, limit);
 }
