@@ -1,6 +1,7 @@
 #include "sim/scale/sampled_tenant.h"
 
 #include <absl/container/flat_hash_set.h>
+#include <boost/random/poisson_distribution.hpp>
 
 #include <algorithm>
 #include <array>
@@ -144,7 +145,9 @@ void SampledTenant::add_to_result(RunResult& result) const {
 void SampledTenant::send_requests(KeySample& sample, double request_count) {
   if (request_count <= 0) return;
   const auto sample_space = static_cast<uint64_t>(sampling_rate_ * kSampleSpace);
-  for (auto count = std::poisson_distribution(request_count * sample.request_share)(random_); count > 0;
+  // std::poisson_distribution calls lgamma, which writes a global variable.
+  const double mean_count = request_count * sample.request_share;
+  for (int count = mean_count > 0 ? boost::random::poisson_distribution<>(mean_count)(random_) : 0; count > 0;
        --count) {
     const auto [first_key, key_count] = sample.key_ranges[sample.class_distribution(random_)];
     const uint64_t bits = hash_integer(first_key + (random_() % key_count), profile_.seed);
