@@ -1,0 +1,56 @@
+# The fault suite
+
+The problem: show the four promises on real processes, with an oracle that shares no code with the server, over 100
+million operations, and without privileges. [docs/guarantees.md](../docs/guarantees.md) has the current figures.
+
+## What the requirements promise, and where each is checked
+
+| Promise | Check |
+| --- | --- |
+| No older, foreign or corrupt value | Every key's history, in every test and measurement |
+| One borrower for each page; floors | Polled ledgers, in every test and measurement |
+| Exact ownership within 30 s | `measure_recovery` after every fault |
+| Herding promises no page twice | 200 borrowers at one donor in `reclaim_storm`. Bouncing is the market simulator's job |
+| A reclaim storm, mid-read | `reclaim_storm`, `donor_surge` |
+| Borrowers stop trusting a lost lender at once | `lender_loss` |
+| Database reads against the optimum | Not here: `memtide-bench` |
+
+## The checker
+
+- **Online, not from a file.** 100 million operations of 80 bytes are 8 GB. Each key instead has a lock, whose order
+  is the real-time order, and a queue that is checked up to the first pending reply. No clocks are compared, except
+  for TTLs. The offline design was not built.
+- **A general search, not version numbers.** Unique versions check sets and gets cheaply, but not `append`, `incr`,
+  `cas` or `noreply`. The checker keeps every configuration (item state, linearized operations) and linearizes
+  lazily. Few operations overlap on one key, so the sets stay small.
+- **Eviction needs no transition.** Whatever is legal for an absent item is legal for a present one. The price is
+  that two racing `add` commands may both be stored, and that lost data is never a violation. So the tests also
+  require that most hits are remote before and after each fault, and a run without hits fails.
+- Debian's memcached passed 1.4 million operations before any memtide server ran, which tested the model.
+
+## The proxy
+
+Network namespaces and nftables need root. A proxy at `peer_advertise` does not, but on loopback every source
+address is 127.0.0.1. It reads the client's incarnation from the handshake, and matches a datagram's source port.
+It holds blocked stream bytes and delivers them later even if the sender has closed the connection, which a real
+network may also do. It does not model packet loss within a stream, or a connect that gets no answer.
+
+## Failures found
+
+No history was illegal, and no ledger broke a promise.
+
+| Failure | Cause | Outcome |
+| --- | --- | --- |
+| A drain under load still had 103 of 533 pages lent after 5 s, and in one run had not finished after 110 s, with idle memory elsewhere | A borrower that held more than it bid for asked for no replacement, so it kept its pages for half of the notice | Fixed in the tracker: pages without a replacement are vacated from 2 s on |
+| The campaign stopped at once under ThreadSanitizer | Clang 19 does not define `__SANITIZE_THREAD__`, so the index used vector loads on atomic slots | Fixed in the index |
+| After the loss of a lender with 40% of the remote pages, the hit ratio stays near 80% for a lease term | Pages at a suspect lender still count as held, so the tenant borrows no replacement until the term ends | Not changed. It matters only when a tenant refills within seconds, as test tenants do |
+
+## Wrong guesses in the tests
+
+- The first test of delayed writes passed with the fence removed. A page write that lands on the lender's own items
+  destroys their keys too, so it shows as misses, not as wrong values. With a check for misses it still failed in
+  only 1 of 3 and 1 of 5 runs: a borrower with full pages reads one back before it writes, so the blocked request
+  was usually a read. With a borrower that is filling empty pages, it fails in 6 of 6. The mutation check found this.
+- No real-process test is required to fail without the ledger's floor check, since the market policy respects floors
+  by itself. The simulator's random policy and the ledger's unit test do fail.
+- The storm's donor could lend only 40,934 of 41,000 pages. Its index needs 130 pages, and its floor was 64.
