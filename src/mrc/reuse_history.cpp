@@ -136,6 +136,10 @@ MissCurve ReuseHistory::build_curve() const {
 
   const double rate_per_count = estimate_traffic_rate(window.seconds) / window.get_traffic();
   curve.rate_per_sample = rate_per_count / sampling_rate_;
+  if (window.counts.new_key_bytes > 0) {
+    curve.retained_share =
+        std::min(1.0, (observed_bytes_ - curve.observed_bytes) / window.counts.new_key_bytes);
+  }
   curve.get_rate = window.get_count * rate_per_count;
   curve.cold_miss_rate = window.counts.cold_misses * rate_per_count;
   curve.invalidated_miss_rate = window.counts.invalidated_misses * rate_per_count;

@@ -47,7 +47,10 @@ void ShadowQueue::apply_event(const KeyEvent& event, UnixSeconds now, ReuseCount
     if (is_resident) move_to_head(event, entry);
   } else {
     if (event.kind == kMiss) counts.cold_misses += sample_weight_;
-    if (event.kind == kStore) counts.new_keys += sample_weight_;
+    if (event.kind == kStore) {
+      counts.new_keys += sample_weight_;
+      counts.new_key_bytes += sample_weight_ * static_cast<float>(event.item_bytes);
+    }
     if (event.kind == kHit) {
       // The key is older than all that the queue holds.
       const Position oldest = find_position(generations_.front().first_number);

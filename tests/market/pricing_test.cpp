@@ -6,6 +6,7 @@
 #include <initializer_list>
 #include <random>
 #include <utility>
+#include <vector>
 
 #include "tracker/market/auction.h"
 #include "tracker/market/bid_codec.h"
@@ -49,9 +50,9 @@ class AuctionTest : public testing::Test {
  protected:
   const PriceSchedule tenant_asks_ = make_schedule({{50, 9}, {90, 2}});
   const PriceSchedule lease_asks_ = make_schedule({{20, 4}});
-  std::array<Seller, 2> sellers_{
-      {{.tenant = 1, .asks = &tenant_asks_, .held_pages = 100, .sellable_pages = 70},
-       {.lease = LeaseId{}, .asks = &lease_asks_, .held_pages = 20, .sellable_pages = 20}}};
+  std::vector<Seller> sellers_{
+      {.tenant = 1, .asks = &tenant_asks_, .held_pages = 100, .sellable_pages = 70},
+      {.lease = LeaseId{}, .asks = &lease_asks_, .held_pages = 20, .sellable_pages = 20}};
 };
 
 TEST_F(AuctionTest, BuysTheCheapestPagesWhileTheBidIsHigher) {
@@ -59,15 +60,21 @@ TEST_F(AuctionTest, BuysTheCheapestPagesWhileTheBidIsHigher) {
   EXPECT_EQ(run_auction({&bids, 0, 200}, sellers_), 55);
   EXPECT_EQ(sellers_[0].sold_pages, 50);
   EXPECT_EQ(sellers_[1].sold_pages, 5);
-  EXPECT_EQ(compute_supply(sellers_).price, 4);
+  EXPECT_EQ(compute_supply(sellers_, 1).price, 4);
 }
 
 TEST_F(AuctionTest, StopsAtThePriceLimitAndAtTheFloor) {
   const PriceSchedule bids = make_schedule({{200, 100}});
-  EXPECT_EQ(compute_supply(sellers_).idle_pages, 10);
+  EXPECT_EQ(compute_supply(sellers_, 1).idle_pages, 10);
   EXPECT_EQ(run_auction({&bids, 0, 200, 0}, sellers_), 10);
   EXPECT_EQ(run_auction({&bids, 0, 200}, sellers_), 80);
-  EXPECT_EQ(compute_supply(sellers_).lendable_pages, 0);
+  EXPECT_EQ(compute_supply(sellers_, 1).lendable_pages, 0);
+}
+
+TEST_F(AuctionTest, SupplyIgnoresARemainderBelowOneLot) {
+  EXPECT_EQ(compute_supply(sellers_, 10).price, 0);
+  EXPECT_EQ(compute_supply(sellers_, 11).price, 2);
+  EXPECT_EQ(compute_supply(sellers_, 11).idle_pages, 0);
 }
 
 TEST_F(AuctionTest, PriceCapAppliesToItsPagesOnly) {

@@ -53,7 +53,7 @@ uint32_t run_auction(const Order& order, std::span<Seller> sellers) {
   return bought_pages;
 }
 
-Supply compute_supply(std::span<const Seller> sellers) {
+Supply compute_supply(std::vector<Seller> sellers, uint32_t lot_pages) {
   Supply supply{.price = kInfinitePrice};
   for (const Seller& seller : sellers) {
     const auto count_pages_up_to = [&](float price) {
@@ -63,7 +63,15 @@ Supply compute_supply(std::span<const Seller> sellers) {
     };
     supply.idle_pages += count_pages_up_to(kIdlePrice);
     supply.lendable_pages += count_pages_up_to(kReservedPrice / 2);
-    supply.price = std::min(supply.price, get_next_lot(seller).price);
+  }
+  if (supply.idle_pages < lot_pages) supply.idle_pages = 0;
+  for (uint32_t page_count = 0; page_count < std::min(lot_pages, supply.lendable_pages);) {
+    Seller& seller =
+        *std::ranges::min_element(sellers, {}, [](const Seller& other) { return get_next_lot(other).price; });
+    const Lot lot = get_next_lot(seller);
+    supply.price = lot.price;
+    seller.sold_pages += lot.page_count;
+    page_count += lot.page_count;
   }
   return supply;
 }

@@ -4,6 +4,7 @@
 #include <cstdint>
 #include <optional>
 #include <span>
+#include <vector>
 
 #include "tracker/market/price_schedule.h"
 #include "tracker/policy.h"
@@ -36,7 +37,8 @@ struct Order {
 // from local tenants before leases, and from the seller with the most pages at that price. Returns the count.
 uint32_t run_auction(const Order& order, std::span<Seller> sellers);
 
-// What the sellers have left. The price is infinite if that is nothing.
-Supply compute_supply(std::span<const Seller> sellers);
+// What the sellers have left. The price is that of the last of `lot_pages` pages, and infinite if there are
+// none. Fewer idle pages than that count as none, so that a small remainder attracts no requests.
+Supply compute_supply(std::vector<Seller> sellers, uint32_t lot_pages);
 
 }  // namespace memtide

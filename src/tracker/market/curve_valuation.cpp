@@ -56,13 +56,13 @@ std::vector<Span> get_measured_spans(const MissCurve& curve, double max_bytes) {
 void extrapolate_spans(const MissCurve& curve, std::vector<Span>& spans) {
   const Span frontier = measure_frontier(curve);
   const double origin = (frontier.first_bytes + frontier.end_bytes) / 2;
-  const double miss_rate = std::min(curve.cold_miss_rate, curve.new_key_rate) + (frontier.hit_rate / 2);
-  if (frontier.sample_count < 1 || curve.cold_miss_rate == 0) return;
+  const double cold_miss_rate = std::min(curve.cold_miss_rate, curve.new_key_rate) * curve.retained_share;
+  const double miss_rate = cold_miss_rate + (frontier.hit_rate / 2);
+  if (frontier.sample_count < 1 || cold_miss_rate == 0) return;
   const double hazard = frontier.get_density() / miss_rate;
   const auto predict_miss_rate = [&](double bytes) { return miss_rate / (1 + (hazard * (bytes - origin))); };
   // The prediction for a workload with few cold misses must not exceed them.
-  const double scale = std::min(
-      1.0, std::min(curve.cold_miss_rate, curve.new_key_rate) / predict_miss_rate(frontier.end_bytes));
+  const double scale = std::min(1.0, cold_miss_rate / predict_miss_rate(frontier.end_bytes));
   for (Span& span : spans) {
     if (span.end_bytes <= frontier.end_bytes) continue;
     const double hit_rate =

@@ -16,6 +16,8 @@ constexpr Duration kRecallNotice = std::chrono::milliseconds(400);
 constexpr double kUrgentFillSeconds = 0.05;
 // The supply is recomputed after this time, or after a trade.
 constexpr Duration kSupplyInterval = std::chrono::milliseconds(200);
+// Offers and quotes state the price of one such share of the pool, about the size of a request.
+constexpr uint32_t kLotsPerPool = 1024;
 // A borrower gives up its remote pages before its local ones, which are faster and hold its index. So it
 // prices a local page as if it had this many remote pages fewer, and higher by this factor.
 constexpr uint32_t kBorrowerReservePages = 16;
@@ -88,7 +90,7 @@ RequestAnswer LocalMarket::answer_request(const PageRequest& request, const Mark
   std::erase_if(sellers, [&](const Seller& seller) { return seller.lease == request.lease; });
   run_auction({&bid.valuation.bids, 0, request.page_count, bid.price_limit}, sellers);
 
-  RequestAnswer answer{.quote = encode_quote(compute_supply(sellers).price)};
+  RequestAnswer answer{.quote = encode_quote(compute_supply(sellers, get_lot_pages()).price)};
   supply_end_time_ = {};
   for (const Seller& seller : sellers) {
     if (seller.sold_pages == 0) continue;
@@ -105,10 +107,16 @@ RequestAnswer LocalMarket::answer_request(const PageRequest& request, const Mark
 Supply LocalMarket::get_supply(const MarketView& view) {
   if (view.get_time() >= supply_end_time_) {
     update_accounts(view);
-    supply_ = compute_supply(list_sellers(view, kNoTenant));
+    supply_ = compute_supply(list_sellers(view, kNoTenant), get_lot_pages());
     supply_end_time_ = view.get_time() + kSupplyInterval;
   }
   return supply_.lendable_pages > 0 ? supply_ : Supply{};
+}
+
+uint32_t LocalMarket::get_lot_pages() const {
+  uint32_t pool_pages = 0;
+  for (const auto& [id, account] : accounts_) pool_pages += account.get_state().settings.size_pages;
+  return std::max(1U, pool_pages / kLotsPerPool);
 }
 
 std::vector<Seller> LocalMarket::list_sellers(const MarketView& view, TenantId buyer) {

@@ -41,6 +41,7 @@ class LocalMarket {
     PriceSchedule asks;
   };
 
+  uint32_t get_lot_pages() const;
   // The holders of this server's pages other than `buyer`. The result points into this object.
   std::vector<Seller> list_sellers(const MarketView& view, TenantId buyer);
   // Caps the prices of `sellers` for a buyer that holds less than its size.
