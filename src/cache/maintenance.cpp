@@ -160,6 +160,7 @@ CleaningConditions Maintenance::get_conditions(const Snapshot& snapshot) const {
       .can_demote = cleaner_->is_remote() ? snapshot.remote.usable_page_count > 0 : snapshot.can_demote,
       .has_remote_room = snapshot.remote.free_page_count > snapshot.unplaced_count,
       .has_local_room = log.free_page_count > get_reserve_pages(log) + log.release_page_count + 1,
+      .is_shrinking = log.release_page_count > 0,
       .can_wait = log.reclaiming_page_count > 0 || (snapshot.can_demote && snapshot.remote.upload_count > 0),
       .penalty = lap_count + (stalled_counts_[tier] / kStalledCleaningsPerPenalty),
   };

@@ -19,6 +19,7 @@ struct CleaningConditions {
   bool can_demote = false;       // The overflow queue leads to usable remote pages.
   bool has_remote_room = false;  // Demoting evicts nothing.
   bool has_local_room = false;   // Moving a remote item home evicts nothing.
+  bool is_shrinking = false;     // Pages are being released.
   bool can_wait = false;         // A local page will become free without this cleaning.
   uint32_t penalty = 0;          // Raised while cleanings free no space, because every item is being read.
 };
