@@ -14,6 +14,8 @@ namespace {
 constexpr double kQuoteSeconds = 0.5;
 constexpr uint32_t kMaxBackoffDoublings = 4;
 constexpr Duration kContactRetention = std::chrono::seconds(10);
+constexpr float kPriceTolerance = 1.5F;
+constexpr float kNegligibleBidShare = 0.02F;
 // With fewer idle offers than this, gossip has delivered about all of them. With more, a random sample.
 constexpr ptrdiff_t kMinSampledIdleOffers = 24;
 // The servers that pursue one such offer in a second, on average.
@@ -124,6 +126,12 @@ void thin_idle_offers(std::vector<Offer>& offers, uint32_t member_count, uint32_
     return offer.supply.idle_pages > 0 && hash_integer(offer.lender + second, buyer_seed) % member_count >=
                                               server_count * static_cast<uint64_t>(idle_count);
   });
+}
+
+float compute_price_limit(std::span<const LenderCandidate> candidates, float bid) {
+  const float lowest_price = find_lowest_price(candidates);
+  // No donor loses any hits while idle pages exist.
+  return std::max(lowest_price * kPriceTolerance, lowest_price > kIdlePrice ? bid * kNegligibleBidShare : 0);
 }
 
 float find_lowest_price(std::span<const LenderCandidate> candidates) {

@@ -17,8 +17,6 @@
 namespace memtide {
 
 inline constexpr size_t kMaxLendersPerTenant = 32;
-// Prices within this factor count as equal, so that locality and current lenders decide between them.
-inline constexpr float kPriceTolerance = 1.5F;
 
 struct LenderCandidate {
   Incarnation lender = 0;
@@ -60,5 +58,7 @@ void thin_idle_offers(std::vector<Offer>& offers, uint32_t member_count, uint32_
 
 // The lowest price among `candidates`, or infinity.
 float find_lowest_price(std::span<const LenderCandidate> candidates);
+// Prices up to this count as equal to the lowest one, so that locality and current lenders decide.
+float compute_price_limit(std::span<const LenderCandidate> candidates, float bid);
 
 }  // namespace memtide

@@ -18,6 +18,11 @@ constexpr double kUrgentFillSeconds = 0.05;
 constexpr Duration kSupplyInterval = std::chrono::milliseconds(200);
 // Offers and quotes state the price of one such share of the pool, about the size of a request.
 constexpr uint32_t kLotsPerPool = 1024;
+// A lender with many recent requests states a higher price, which sends its borrowers elsewhere.
+constexpr double kRequestDecaySeconds = 1;
+constexpr double kUncongestedRequestCount = 16;
+constexpr double kRequestsPerPriceDoubling = 8;
+constexpr double kMaxPriceDoublings = 6;
 // A borrower gives up its remote pages before its local ones, which are faster and hold its index. So it
 // prices a local page as if it had this many remote pages fewer, and higher by this factor.
 constexpr uint32_t kBorrowerReservePages = 16;
@@ -58,7 +63,7 @@ uint32_t LocalMarket::buy_pages(Market& market, const TenantAccount& buyer, uint
     page_count = std::min(page_count, lent_pages);
     prefer_own_share(sellers, bid, alternatives);
   }
-  const float price_limit = find_lowest_price(alternatives) * kPriceTolerance;
+  const float price_limit = compute_price_limit(alternatives, bid);
   if (run_auction({&buyer.get_valuation().bids, buyer.get_position(), page_count, price_limit}, sellers) == 0)
     return 0;
 
@@ -90,7 +95,9 @@ RequestAnswer LocalMarket::answer_request(const PageRequest& request, const Mark
   std::erase_if(sellers, [&](const Seller& seller) { return seller.lease == request.lease; });
   run_auction({&bid.valuation.bids, 0, request.page_count, bid.price_limit}, sellers);
 
-  RequestAnswer answer{.quote = encode_quote(compute_supply(sellers, get_lot_pages()).price)};
+  recent_request_count_ = get_recent_request_count(view.get_time()) + 1;
+  last_request_time_ = view.get_time();
+  RequestAnswer answer{.quote = encode_quote(compute_offer(sellers, view.get_time()).price)};
   supply_end_time_ = {};
   for (const Seller& seller : sellers) {
     if (seller.sold_pages == 0) continue;
@@ -107,16 +114,24 @@ RequestAnswer LocalMarket::answer_request(const PageRequest& request, const Mark
 Supply LocalMarket::get_supply(const MarketView& view) {
   if (view.get_time() >= supply_end_time_) {
     update_accounts(view);
-    supply_ = compute_supply(list_sellers(view, kNoTenant), get_lot_pages());
+    supply_ = compute_offer(list_sellers(view, kNoTenant), view.get_time());
     supply_end_time_ = view.get_time() + kSupplyInterval;
   }
   return supply_.lendable_pages > 0 ? supply_ : Supply{};
 }
 
-uint32_t LocalMarket::get_lot_pages() const {
+double LocalMarket::get_recent_request_count(TimePoint now) const {
+  return recent_request_count_ * std::exp(-to_seconds(now - last_request_time_) / kRequestDecaySeconds);
+}
+
+Supply LocalMarket::compute_offer(std::vector<Seller> sellers, TimePoint now) const {
   uint32_t pool_pages = 0;
   for (const auto& [id, account] : accounts_) pool_pages += account.get_state().settings.size_pages;
-  return std::max(1U, pool_pages / kLotsPerPool);
+  Supply supply = compute_supply(std::move(sellers), std::max(1U, pool_pages / kLotsPerPool));
+  const double excess_request_count = get_recent_request_count(now) - kUncongestedRequestCount;
+  supply.price *= static_cast<float>(
+      std::exp2(std::clamp(excess_request_count / kRequestsPerPriceDoubling, 0.0, kMaxPriceDoublings)));
+  return supply;
 }
 
 std::vector<Seller> LocalMarket::list_sellers(const MarketView& view, TenantId buyer) {

@@ -41,7 +41,9 @@ class LocalMarket {
     PriceSchedule asks;
   };
 
-  uint32_t get_lot_pages() const;
+  double get_recent_request_count(TimePoint now) const;
+  // The supply to state in gossip and quotes.
+  Supply compute_offer(std::vector<Seller> sellers, TimePoint now) const;
   // The holders of this server's pages other than `buyer`. The result points into this object.
   std::vector<Seller> list_sellers(const MarketView& view, TenantId buyer);
   // Caps the prices of `sellers` for a buyer that holds less than its size.
@@ -56,6 +58,8 @@ class LocalMarket {
   std::map<LeaseId, ParsedBid> lease_bids_;
   Supply supply_;
   TimePoint supply_end_time_;
+  double recent_request_count_ = 0;  // As of last_request_time_.
+  TimePoint last_request_time_;
 };
 
 TradeReason explain_purchase(float bid, float ask);

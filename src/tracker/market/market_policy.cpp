@@ -164,7 +164,7 @@ void UtilityMarketPolicy::request_remote_pages(Market& market, const TenantAccou
                                                std::span<const LenderCandidate> candidates) {
   LenderSelector& selector = buyers_[account.get_state().id].selector;
   const Valuation& valuation = account.get_valuation();
-  const float price_limit = find_lowest_price(candidates) * kPriceTolerance;
+  const float price_limit = compute_price_limit(candidates, account.get_remote_bid());
   for (uint32_t request = 0; request < kMaxRequestsPerPlan && page_count > 0; ++request) {
     const float bid = account.get_remote_bid();
     const std::optional<LenderCandidate> candidate =
