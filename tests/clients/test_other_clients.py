@@ -73,7 +73,7 @@ def test_twemproxy_with_two_shards(fleet):
     config_path.write_text(f"shop:\n  listen: {address}\n  distribution: ketama\n  hash: md5\n  servers:\n" + "".join(
         "    - %s:%d:1 %s\n" % (*shard.endpoint, shard.name) for shard in shards))
     proxy = start_process("/usr/sbin/nutcracker", "--conf-file", config_path, "--stats-addr", "127.0.0.1",
-                          "--stats-port", fleet.reserve_port())
+                          "--stats-port", fleet.reserve_port(), "--output", fleet.directory / "twemproxy.log")
     try:
         wait_until(lambda: is_listening(split_address(address)), "twemproxy")
         client = Client(split_address(address), default_noreply=False, timeout=60)
