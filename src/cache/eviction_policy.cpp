@@ -84,6 +84,9 @@ bool EvictionPolicy::keeps_item(uint64_t hash, AccessPattern pattern, bool is_pr
       return is_probation ? pattern != 0 || !has_probation_surplus_ : (pattern & kReadLateInPass) != 0;
     }
   }
+  // These have gone unread for long. By density, small items that nobody reads would outlast larger, newer
+  // ones.
+  if (pattern == 0 && (!is_probation || has_probation_surplus_) && !is_looping_) return false;
   const double threshold = is_probation ? admission_threshold_ : retention_threshold_;
   const double hit_rate = hit_rates_[item_class] * (1 + (kBlur * ((2 * draw) - 1)));
   return hit_rate > threshold * static_cast<double>(uint64_t{bytes} << std::min(penalty, 32U));
@@ -132,9 +135,9 @@ void EvictionPolicy::update_thresholds() {
   const double measured_factor = std::pow(sampler_.estimate_early_hit_factor(), kEarlyHitExponent);
   // Evicting all of a class evicts it oldest first. Keeping a random part pays only in a loop, where the hit
   // rate rises with age.
-  const double early_hit_factor = measured_factor < kLoopEarlyHitFactor
-                                      ? 1
-                                      : std::clamp(measured_factor, kMinEarlyHitFactor, kMaxEarlyHitFactor);
+  is_looping_ = measured_factor < kLoopEarlyHitFactor;
+  const double early_hit_factor =
+      is_looping_ ? 1 : std::clamp(measured_factor, kMinEarlyHitFactor, kMaxEarlyHitFactor);
   double low = std::ranges::min(groups, {}, &Group::density).density * (1 - kBlur);
   double high = std::ranges::max(groups, {}, &Group::density).density * (1 + kBlur);
   while (high > low * 1.01) {

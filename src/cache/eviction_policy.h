@@ -35,6 +35,8 @@ class EvictionPolicy {
   // With a surplus, probation is so long that its unread items have had a fair chance.
   void set_probation_surplus(bool has_surplus) { has_probation_surplus_ = has_surplus; }
 
+  bool is_shifting() const { return shift_detector_.is_shifting(); }
+
   // Reports a read item that starts another pass without a call to keeps_item.
   void restart_pass(uint64_t hash, AccessPattern pattern) { sampler_.end_sample(hash, pattern); }
 
@@ -54,6 +56,7 @@ class EvictionPolicy {
 
   bool has_probation_surplus_ = false;
   ShiftDetector shift_detector_;
+  bool is_looping_ = false;
   double exploration_rate_ = 1;
   double examined_bytes_ = 0;  // In both queues. Decays as `cells_` does.
   double pending_turnovers_ = 0;

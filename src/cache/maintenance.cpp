@@ -295,7 +295,13 @@ Segment* Maintenance::find_local_victim(const Snapshot& snapshot) {
       EvictionPolicy::get_probation_pages(local_pages, snapshot.remote.usable_page_count);
   bool prefers_probation = log.get_sealed_count(Queue::kProbation) >= probation_pages;
 
-  policy_.set_probation_surplus(log.get_sealed_count(Queue::kProbation) > 2 * probation_pages);
+  policy_.set_probation_surplus(log.get_sealed_count(Queue::kProbation) > 2 * probation_pages &&
+                                !snapshot.can_demote);
+  if (policy_.is_shifting() && prefers_probation) {  // The older segment goes first, as under LRU.
+    const Segment* main = find_oldest(Queue::kMain);
+    const Segment* probation = find_oldest(Queue::kProbation);
+    prefers_probation = main == nullptr || (probation != nullptr && probation->sequence < main->sequence);
+  }
   // A stalled writer does not wait for a long run of surviving segments in one queue.
   if (stalled_writer_count_ > 0 && stalled_counts_[0] % 2 == 1) prefers_probation = !prefers_probation;
   for (const Queue queue : {prefers_probation ? Queue::kProbation : Queue::kMain,

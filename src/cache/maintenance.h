@@ -71,6 +71,7 @@ class Maintenance {
   uint32_t next_phase_update_id_ = 0;
   uint64_t garbage_search_count_ = 0;
   bool is_compacting_remote_ = false;
+
   // Consecutive local and remote cleanings that freed little, without and with a writer waiting.
   std::array<uint32_t, 2> unproductive_counts_{};
   std::array<uint32_t, 2> stalled_counts_{};

@@ -153,6 +153,21 @@ TEST(CapacityTest, ReleasesLocalPagesDownToTheMinimum) {
   EXPECT_EQ(count_hits(client, 0, 10, 10), 10);
 }
 
+TEST(CapacityTest, AShrinkingTenantEvictsOldUnreadItemsBeforeLargerNewOnes) {
+  for (const uint32_t remote_pages : {0, 64}) {
+    CacheHarness harness({.local_pages = 400, .remote_pages = remote_pages});
+    TestClient client(harness);
+    for (uint32_t first = 10'000; first < 20'000; first += 10) {
+      store_range(client, first, 5, 20);
+      store_range(client, first + 5, 5, 500);
+    }
+    store_range(client, 0, 3000, 500);  // 100 pages.
+    harness.get_cache().release_local_pages(400 - 120 + remote_pages);
+    harness.settle();
+    EXPECT_GT(count_hits(client, 0, 3000, 500), 2970) << remote_pages;
+  }
+}
+
 TEST(CapacityTest, EvacuatesALenderToAnotherWithoutLoss) {
   CacheHarness harness({.local_pages = 32});
   TestClient client(harness);
