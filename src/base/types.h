@@ -1,6 +1,8 @@
 // Identifiers and byte units that all components share.
 #pragma once
 
+#include <algorithm>
+#include <bit>
 #include <cstddef>
 #include <cstdint>
 
@@ -17,6 +19,12 @@ inline constexpr uint32_t kMaxPageBytes = 16 * kMiB;
 
 // The fewest local pages with which a tenant's cache works.
 inline constexpr uint32_t kMinTenantPages = 4;
+
+// The fewest local pages for a tenant that starts with a size of `size_pages`. Its empty index takes 1/1024
+// of that size, rounded up to a power of two, and an index may fill only half of the local pages.
+constexpr uint32_t get_min_tenant_pages(uint32_t size_pages) {
+  return std::max(kMinTenantPages, 2 * ((std::bit_ceil(size_pages) / 1024) + 1));
+}
 
 // Position of a page in one server's arena.
 using PageIndex = uint32_t;

@@ -43,7 +43,7 @@ struct CacheOptions {
 
 class Cache {
  public:
-  // Starts with `local_pages`, at least kMinTenantPages of them. The references outlive the cache.
+  // Starts with `local_pages`, at least get_min_tenant_pages of them. The references outlive the cache.
   Cache(const CacheOptions& options, std::span<const PageIndex> local_pages, const PageArena& arena,
         PageTransfer& transfer, CurveEstimator& estimator);
   // Requires that no CacheAccess exists and that run_maintenance is not running. Transfers may be pending.

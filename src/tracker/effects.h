@@ -37,7 +37,7 @@ struct DiscardPages {
   uint32_t page_count = 0;
 };
 
-// Construct the tenant's Cache with `pages`, at least kMinTenantPages of them.
+// Construct the tenant's Cache with `pages`, at least get_min_tenant_pages of them.
 struct StartTenant {
   TenantId tenant = kNoTenant;
   TenantSettings settings;

@@ -45,7 +45,7 @@ Result<> LocalPool::validate_settings(const TrackerSettings& settings) {
                         tenant.name, tenant.size_pages, tenant.floor_pages, kMinTenantPages);
     }
     total_pages += tenant.size_pages;
-    initial_pages += find_tenant(tenant.name) == nullptr ? kMinTenantPages : 0;
+    initial_pages += find_tenant(tenant.name) == nullptr ? get_min_tenant_pages(tenant.size_pages) : 0;
   }
   const uint64_t peak_pages = std::max(total_pages, ledger_.get_total_page_count() + initial_pages);
   const uint32_t max_pages = ledger_.get_total_page_count() + ledger_.get_growth_limit();
@@ -64,20 +64,23 @@ void LocalPool::apply_settings(const TrackerSettings& settings) {
   mode_ = settings.mode;
   target_page_count_ = 0;
   std::vector<const TenantSettings*> added;
+  uint32_t initial_pages = 0;
   for (const TenantSettings& tenant : settings.tenants) {
     target_page_count_ += tenant.size_pages;
     if (find_tenant(tenant.name) == nullptr) {
       added.push_back(&tenant);
+      initial_pages += get_min_tenant_pages(tenant.size_pages);
     }
   }
   // The pool grows by the net amount only, so that a reload never needs the old and the new memory at
-  // once. The exception is the kMinTenantPages with which each new tenant starts.
-  auto growth = subtract_saturating<uint32_t>(
-      target_page_count_, ledger_.get_total_page_count() + (added.size() * kMinTenantPages));
+  // once. The exception is the minimum with which each new tenant starts.
+  auto growth =
+      subtract_saturating<uint32_t>(target_page_count_, ledger_.get_total_page_count() + initial_pages);
   for (const TenantSettings* tenant : added) {
-    const uint32_t extra_pages = std::min(growth, tenant->size_pages - kMinTenantPages);
+    const uint32_t min_pages = get_min_tenant_pages(tenant->size_pages);
+    const uint32_t extra_pages = std::min(growth, tenant->size_pages - min_pages);
     growth -= extra_pages;
-    start_tenant(*tenant, kMinTenantPages + extra_pages);
+    start_tenant(*tenant, min_pages + extra_pages);
   }
   for (auto& [id, tenant] : tenants_) {
     const uint32_t old_size = tenant.settings.size_pages;

@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "cache/index_format.h"
+#include "cache/index_keeper.h"
 #include "cache/record.h"
 
 namespace memtide {
@@ -22,6 +23,16 @@ TEST(IndexFormatTest, HoldsTheLastAddressOfTenantsUpTo256GiB) {
     EXPECT_EQ(IndexFormat::get_pattern(entry), kReadBeforePass);
     EXPECT_EQ(format.get_entry_tag(entry), format.get_hash_tag(hash));
     EXPECT_GE(std::countr_zero(format.get_shard_count()) + std::countl_zero(format.get_tag_unit()) + 1, 33);
+  }
+}
+
+TEST(IndexFormatTest, TheEmptyIndexFitsTheInitialPagesOfEveryTenant) {
+  for (uint32_t page_bytes = kMinPageBytes; page_bytes <= kMaxPageBytes; page_bytes *= 2) {
+    for (uint32_t size_pages = kMinTenantPages; size_pages <= 1U << 24; size_pages += size_pages / 3) {
+      const uint32_t index_pages = Index::get_min_page_count(IndexFormat(page_bytes, size_pages), page_bytes);
+      ASSERT_EQ(get_min_tenant_pages(size_pages), IndexKeeper::get_min_local_pages(index_pages));
+      ASSERT_LE(get_min_tenant_pages(size_pages), size_pages);
+    }
   }
 }
 

@@ -58,6 +58,20 @@ def test_new_tenant_on_a_removed_tenants_port_starts_empty(server):
     assert server.connect("pricing").get("key") is None
 
 
+def test_new_tenant_starts_with_the_pages_that_its_index_needs(fleet):
+    server = fleet.add_server("a", make_tenant("search", "256MiB"), node={"page_size": "16KiB"})
+    fleet.start()
+    server.get_tenant_config("search")["name"] = "pricing"
+    server.reload()
+    wait_until(lambda: server.is_healthy() and get_sizes(server) == {"pricing": 16384}
+               and not server.get_status()["reloading"])
+    wait_until(lambda: is_listening(server.get_endpoint("pricing")))
+    client = server.connect("pricing")
+    assert client.set_many(ITEMS) == []
+    assert client.get_many(ITEMS) == ITEMS
+    fleet.wait_until_exact()
+
+
 def test_two_tenants_exchange_ports(fleet, server):
     server.config["tenant"].append(make_tenant("pricing", "8MiB"))
     server.reload()
