@@ -73,7 +73,7 @@ bool Log::replace_segment(Head& head, const Segment* full_segment, SpareUse spar
 }
 
 bool Log::has_free_page(SpareUse spare_use) const {
-  return free_pages_.size() > (spare_use == SpareUse::kAllowed ? 0 : spare_page_count_);
+  return free_pages_.size() > (spare_use == SpareUse::kAllowed ? 0 : kSparePageCount);
 }
 
 Segment* Log::open_segment(Queue queue) {
@@ -129,16 +129,11 @@ void Log::request_release(uint32_t page_count) {
   release_page_count_ += page_count;
 }
 
-void Log::set_spare_page_count(uint32_t page_count) {
-  const std::scoped_lock lock(mutex_);
-  spare_page_count_ = page_count;
-}
-
 LogStatus Log::get_status() const {
   const std::scoped_lock lock(mutex_);
   LogStatus status{.page_count = page_count_,
                    .free_page_count = static_cast<uint32_t>(free_pages_.size()),
-                   .spare_page_count = spare_page_count_,
+
                    .reclaiming_page_count = reclaiming_page_count_,
                    .release_page_count = release_page_count_,
                    .dropped_segment_count = static_cast<uint32_t>(dropped_segments_.size()),
@@ -262,7 +257,7 @@ int64_t Log::reclaim(bool defers_release) {
     }
   }
   if (release_page_count_ > 0 && !defers_release && has_free_page(SpareUse::kForbidden)) {
-    const auto count = std::min<uint32_t>(release_page_count_, free_pages_.size() - spare_page_count_);
+    const auto count = std::min<uint32_t>(release_page_count_, free_pages_.size() - kSparePageCount);
     // The front has been free the longest, and is still contiguous in a tenant that never filled.
     std::vector<PageIndex> pages(free_pages_.begin(), free_pages_.begin() + count);
     free_pages_.erase(free_pages_.begin(), free_pages_.begin() + count);

@@ -30,13 +30,14 @@ struct Reservation {
   explicit operator bool() const { return segment != nullptr; }
 };
 
-// Spare pages are kept for the cleaner, which needs room for survivors before it can free a page.
+// A spare page is kept for the cleaner, which needs room for survivors before it can free a page.
+inline constexpr uint32_t kSparePageCount = 1;
 enum class SpareUse : uint8_t { kForbidden, kAllowed };
 
 struct LogStatus {
   uint32_t page_count = 0;
   uint32_t free_page_count = 0;
-  uint32_t spare_page_count = 0;
+
   uint32_t reclaiming_page_count = 0;  // Free after a grace period.
   uint32_t release_page_count = 0;     // Still to be given up.
   uint32_t filling_head_count = 0;     // Client heads that will need a page soon.
@@ -67,7 +68,7 @@ class Log {
 
   void add_pages(std::span<const PageIndex> pages);
   void request_release(uint32_t page_count);
-  void set_spare_page_count(uint32_t page_count);
+
   LogStatus get_status() const;
 
   // Pages for the index. Freed ones are reused after a grace period.
@@ -140,7 +141,7 @@ class Log {
 
   alignas(kCacheLineBytes) mutable std::mutex mutex_;
   uint32_t page_count_;
-  uint32_t spare_page_count_ = 1;
+
   uint32_t release_page_count_ = 0;
   uint32_t reclaiming_page_count_ = 0;
   uint64_t next_sequence_;

@@ -68,7 +68,7 @@ std::optional<SpareUse> Maintenance::wait_for_page(TimePoint now, UnixSeconds un
       }
     }
     const LogStatus log = storage_.log.get_status();
-    if (log.free_page_count > log.spare_page_count) {
+    if (log.free_page_count > kSparePageCount) {
       result = SpareUse::kForbidden;
       burst_pages_ = std::min({burst_pages_ + 1, (log.page_count + 96) / 128, 32U});
     } else if (activity == Activity::kIdle && log.free_page_count > 0) {
@@ -97,7 +97,7 @@ void Maintenance::wait_for_index_room(TimePoint now, UnixSeconds unix_now) {
 }
 
 uint32_t Maintenance::get_reserve_pages(const LogStatus& log) const {
-  return log.spare_page_count + log.filling_head_count + std::min(log.page_count / 512, 16U) + burst_pages_;
+  return kSparePageCount + log.filling_head_count + std::min(log.page_count / 512, 16U) + burst_pages_;
 }
 
 Maintenance::Activity Maintenance::run_locked_step(TimePoint now, UnixSeconds unix_now) {
@@ -122,11 +122,7 @@ Maintenance::Snapshot Maintenance::take_snapshot(TimePoint now, UnixSeconds unix
   const uint32_t staged_count = snapshot.log.get_sealed_count(Queue::kOverflow);
   snapshot.unplaced_count = staged_count - std::min(staged_count, snapshot.remote.upload_count);
   snapshot.can_demote = snapshot.remote.usable_page_count > 0 && now >= demotion_resume_time_.load();
-  // Cleaning a segment can start both a main and an overflow segment.
-  const uint32_t local_pages = snapshot.log.page_count - snapshot.log.release_page_count;
-  const uint32_t spare_page_count =
-      snapshot.remote.page_count > 0 && local_pages > 2 * kMinTenantPages ? 2 : 1;
-  if (spare_page_count != snapshot.log.spare_page_count) storage_.log.set_spare_page_count(spare_page_count);
+
   return snapshot;
 }
 
@@ -160,7 +156,7 @@ CleaningConditions Maintenance::get_conditions(const Snapshot& snapshot) const {
       .can_demote = cleaner_->is_remote() ? snapshot.remote.usable_page_count > 0 : snapshot.can_demote,
       .has_remote_room = snapshot.remote.free_page_count > snapshot.unplaced_count,
       .has_local_room = log.free_page_count > get_reserve_pages(log) + log.release_page_count + 1,
-      .is_shrinking = log.release_page_count > 0,
+
       .can_wait = log.reclaiming_page_count > 0 || (snapshot.can_demote && snapshot.remote.upload_count > 0),
       .penalty = lap_count + (stalled_counts_[tier] / kStalledCleaningsPerPenalty),
   };
@@ -214,7 +210,7 @@ bool Maintenance::start_read_back(const Snapshot& snapshot) {
       remote.usable_page_count > 0
           ? log.get_sealed_count(Queue::kOverflow) + remote.read_back_count < get_max_staged_count(log)
           : remote.read_back_count == 0 && !cleaner_;
-  if (!has_local_room && (!is_paced || log.free_page_count < log.spare_page_count)) return false;
+  if (!has_local_room && (!is_paced || log.free_page_count < kSparePageCount)) return false;
   const bool has_room = has_local_room || remote.free_page_count > snapshot.unplaced_count;
   const bool is_next_victim = !has_room && segment == tier.find_oldest(snapshot.now);
   return tier.start_read_back(*segment, is_next_victim ? CleaningGoal::kEvict : CleaningGoal::kCompact,
@@ -239,7 +235,7 @@ Maintenance::Activity Maintenance::start_local_cleaning(const Snapshot& snapshot
   const Activity waiting = pending_pages > 0 ? Activity::kWaitingForNetwork : Activity::kIdle;
   if (log.free_page_count + pending_pages >= get_reserve_pages(log) + urgent_pages) return waiting;
   if (staged_count >= get_max_staged_count(log)) return waiting;
-  if (log.free_page_count < log.spare_page_count && pending_pages > 0) return waiting;
+  if (log.free_page_count < kSparePageCount && pending_pages > 0) return waiting;
 
   Segment* segment = find_garbage(snapshot, SegmentState::kLocal);
   const CleaningGoal goal = segment != nullptr ? CleaningGoal::kCompact : CleaningGoal::kEvict;

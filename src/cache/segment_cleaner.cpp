@@ -55,7 +55,10 @@ SegmentCleaner::Progress SegmentCleaner::run_step(const CleaningConditions& cond
       return finish(/*is_clean=*/false);
     }
     for (const PendingRecord& pending : std::span(records).first(count)) {
-      if (!clean_record(pending, conditions)) return Progress::kWaiting;
+      if (!clean_record(pending, conditions)) {
+        return std::exchange(is_out_of_pages_, true) ? Progress::kWaiting : Progress::kAdvanced;
+      }
+      is_out_of_pages_ = false;
       offset_ += get_stored_size(pending.record);
     }
   }
@@ -87,7 +90,12 @@ bool SegmentCleaner::clean_record(const PendingRecord& pending, const CleaningCo
     const AccessPattern pattern = IndexFormat::get_pattern(candidates.get_entry());
     if (const auto destination = choose_destination(pending, pattern, conditions)) {
       moved_entry = copy_record(pending, item.expiry, *destination);
-      if (!moved_entry && conditions.can_wait) return false;
+      // The attempt has sealed a segment, whose upload `conditions` shows only in the next step.
+      if (!moved_entry && (conditions.can_wait || !is_out_of_pages_)) return false;
+      if (!moved_entry && conditions.can_demote) {  // The other queue has taken the spare page.
+        const Queue queue = destination->queue == Queue::kOverflow ? Queue::kMain : Queue::kOverflow;
+        moved_entry = copy_record(pending, item.expiry, {queue, destination->pattern});
+      }
     }
     if (!moved_entry) {
       storage_.index.add_ghost(pending.hash);
@@ -121,10 +129,9 @@ std::optional<SegmentCleaner::Destination> SegmentCleaner::choose_destination(
   }
   const bool is_probation = queue_ == Queue::kProbation;
   const uint32_t penalty = is_probation && conditions.can_demote ? 0 : conditions.penalty;
-  // A tenant shrinks because its oldest unread items are cold. Readmitted, they would outlive newer ones.
+
   const bool is_kept =
-      policy_.keeps_item(pending.hash, pattern, is_probation, pending.record.get_size(), penalty) &&
-      !(conditions.is_shrinking && pattern == 0);
+      policy_.keeps_item(pending.hash, pattern, is_probation, pending.record.get_size(), penalty);
   if (!is_kept && !(conditions.can_demote && conditions.has_remote_room)) return std::nullopt;
   // Probation is too short to count as a pass of history.
   return Destination{queue, start_next_pass(pattern) | (is_probation ? pattern & kReadBeforePass : 0)};

@@ -19,9 +19,9 @@ struct CleaningConditions {
   bool can_demote = false;       // The overflow queue leads to usable remote pages.
   bool has_remote_room = false;  // Demoting evicts nothing.
   bool has_local_room = false;   // Moving a remote item home evicts nothing.
-  bool is_shrinking = false;     // Pages are being released.
-  bool can_wait = false;         // A local page will become free without this cleaning.
-  uint32_t penalty = 0;          // Raised while cleanings free no space, because every item is being read.
+
+  bool can_wait = false;  // A local page will become free without this cleaning.
+  uint32_t penalty = 0;   // Raised while cleanings free no space, because every item is being read.
 };
 
 class SegmentCleaner {
@@ -74,6 +74,7 @@ class SegmentCleaner {
   const std::span<const char> bytes_;
   uint32_t offset_ = 0;
   uint32_t retained_bytes_ = 0;
+  bool is_out_of_pages_ = false;  // The record at `offset_` has found no room once.
 };
 
 }  // namespace memtide
