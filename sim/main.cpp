@@ -1,6 +1,7 @@
 // memtide-sim: deterministic simulations that link the production tracker, ledger and market policy.
 #include <CLI/CLI.hpp>
 
+#include "sim/curve_command.h"
 #include "sim/faults_command.h"
 #include "sim/scale/market_command.h"
 
@@ -9,6 +10,7 @@ int main(int argc, char** argv) {
   app.require_subcommand(1);
   memtide::sim::add_faults_command(app);
   memtide::sim::scale::add_market_command(app);
+  memtide::sim::add_curve_command(app);
   CLI11_PARSE(app, argc, argv);
   return 0;
 }

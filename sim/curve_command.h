@@ -1,0 +1,12 @@
+// `memtide-sim curve`: the error of the miss ratio curve estimator on a trace.
+#pragma once
+
+namespace CLI {
+class App;
+}  // namespace CLI
+
+namespace memtide::sim {
+
+void add_curve_command(CLI::App& app);
+
+}  // namespace memtide::sim
