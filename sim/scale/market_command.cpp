@@ -136,7 +136,7 @@ void add_market_command(CLI::App& app) {
              {{"fleet", TradingMode::kFleet}, {"local", TradingMode::kLocal}, {"off", TradingMode::kOff}});
   command.add_flag("!--no-credit", market.uses_credit, "Wait for measured gain before borrowing");
   command.add_flag("!--no-extrapolation", market.extrapolates_curve, "Bid from measured reuses only");
-  command.add_flag("!--no-thinning", market.thins_offers, "Pursue every offer of idle pages");
+  command.add_flag("!--no-thinning", market.thins_offers, "Pursue every offer");
   add_choice(command, "--lenders", market.lender_selection, "Lender selection",
              {{"sticky", LenderSelection::kSticky},
               {"sampled", LenderSelection::kSampled},

@@ -1,6 +1,7 @@
 #include "tracker/market/lender_selector.h"
 
 #include <algorithm>
+#include <cmath>
 #include <functional>
 #include <tuple>
 
@@ -16,10 +17,13 @@ constexpr uint32_t kMaxBackoffDoublings = 4;
 constexpr Duration kContactRetention = std::chrono::seconds(10);
 constexpr float kPriceTolerance = 1.5F;
 constexpr float kNegligibleBidShare = 0.02F;
-// With fewer idle offers than this, gossip has delivered about all of them. With more, a random sample.
-constexpr ptrdiff_t kMinSampledIdleOffers = 24;
-// The servers that pursue one such offer in a second, on average.
-constexpr uint32_t kServersPerOffer = 16;
+// The factor by which the servers that know an offer multiply, unless newer offers displace it.
+constexpr double kGossipGrowthPerSecond = 50;
+// The servers that pursue an offer in one second, or more if it has idle pages for this many requests of
+// each.
+constexpr uint32_t kServersPerOffer = 20;
+constexpr uint32_t kRequestsPerPursuer = 4;
+constexpr uint32_t kMinThinnedMemberCount = 64;
 
 // Limits what one lender's failure costs: the lease exceeds the tenant's size and half of its remote pages.
 bool is_concentrated(const LenderCandidate& candidate, const TenantState& tenant) {
@@ -115,16 +119,17 @@ void LenderSelector::record_outcome(const RequestOutcome& outcome, TimePoint now
   contact.quote_end_time = now + to_duration(kQuoteSeconds * jitter * (1U << contact.refusal_count));
 }
 
-void thin_idle_offers(std::vector<Offer>& offers, uint32_t member_count, uint32_t demand_pages,
-                      uint64_t buyer_seed, TimePoint now) {
-  const auto idle_count =
-      std::ranges::count_if(offers, [](const Offer& offer) { return offer.supply.idle_pages > 0; });
-  if (idle_count >= kMinSampledIdleOffers) return;
+void thin_offers(std::vector<Offer>& offers, uint32_t member_count, uint32_t demand_pages,
+                 uint64_t buyer_seed, TimePoint now) {
+  if (member_count < kMinThinnedMemberCount) return;
   const auto second = static_cast<uint64_t>(now.time_since_epoch() / std::chrono::seconds(1));
   std::erase_if(offers, [&](const Offer& offer) {
-    const uint64_t server_count = std::max(kServersPerOffer, offer.supply.idle_pages / demand_pages);
-    return offer.supply.idle_pages > 0 && hash_integer(offer.lender + second, buyer_seed) % member_count >=
-                                              server_count * static_cast<uint64_t>(idle_count);
+    const double informed_count =
+        std::clamp<double>(std::pow(kGossipGrowthPerSecond, to_seconds(now - offer.time)), 1, member_count);
+    const uint32_t pursuer_count =
+        std::max(kServersPerOffer, offer.supply.idle_pages / demand_pages / kRequestsPerPursuer);
+    return hash_integer(offer.lender + second, buyer_seed) % static_cast<uint64_t>(informed_count) >=
+           pursuer_count;
   });
 }
 

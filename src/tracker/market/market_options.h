@@ -18,7 +18,7 @@ struct MarketOptions {
   // Extend the curve to the distances that a surge has not reached yet.
   bool extrapolates_curve = true;
   LenderSelection lender_selection = LenderSelection::kSticky;
-  // Ignore some offers when few servers of a large fleet have idle pages left.
+  // Ignore some of the offers that many other servers know too.
   bool thins_offers = true;
   // A page moves only if the gain exceeds the loss by this factor, beyond the error of both estimates.
   double margin = 1.25;

@@ -19,11 +19,24 @@ namespace {
 constexpr Duration kMaxPlanInterval = std::chrono::milliseconds(500);
 constexpr uint32_t kMaxRequestsPerPlan = 4;
 // A tenant that found no pages tries again when it has written this share of its size, or after this time.
-constexpr double kRetryFillShare = 0.01;
-constexpr double kMaxRetrySeconds = 1;
+constexpr double kRetryFillShare = 0.002;
+constexpr double kMaxRetrySeconds = 20;
+constexpr double kMaxReservationRetrySeconds = 0.5;
+// A refusal shows that other servers compete. Offers are then thinned for this long, as if every buyer asked
+// for at least 1 / kDemandsPerSize of its size.
+constexpr Duration kThinningDuration = std::chrono::seconds(30);
+constexpr uint32_t kDemandsPerSize = 128;
 // Limits the traffic of returning remote pages and of exchanging them for local ones.
 constexpr Duration kReturnInterval = std::chrono::milliseconds(250);
 constexpr uint32_t kMaxReturnPages = 64;
+
+Duration compute_retry_delay(const TenantAccount& account) {
+  const TenantState& state = account.get_state();
+  const double fill_seconds =
+      kRetryFillShare * state.settings.size_pages / account.get_fill_pages_per_second();
+  return to_duration(
+      std::min(state.reserved_pages > 0 ? kMaxReservationRetrySeconds : kMaxRetrySeconds, fill_seconds));
+}
 
 class UtilityMarketPolicy final : public MarketPolicy {
  public:
@@ -36,7 +49,10 @@ class UtilityMarketPolicy final : public MarketPolicy {
   void on_request_outcome(const RequestOutcome& outcome, TimePoint now) override {
     Buyer& buyer = buyers_[outcome.tenant];
     buyer.selector.record_outcome(outcome, now, random_);
-    buyer.retry_time = now;
+    const auto found = local_market_.get_accounts().find(outcome.tenant);
+    const bool is_refused = outcome.granted_pages == 0 && found != local_market_.get_accounts().end();
+    if (is_refused) thinning_end_time_ = now + kThinningDuration;
+    buyer.retry_time = now + (is_refused ? compute_retry_delay(found->second) : Duration::zero());
   }
   RequestAnswer answer_request(const PageRequest& request, const MarketView& view) override {
     return local_market_.answer_request(request, view);
@@ -53,9 +69,9 @@ class UtilityMarketPolicy final : public MarketPolicy {
   struct Buyer {
     LenderSelector selector;
     TimePoint next_return_time;
-    // After an attempt that acquired nothing, the next one waits for this time, an outcome or a higher bid.
+    // After an attempt that acquired nothing, the next one waits for this time, a notice or a higher bid.
     TimePoint retry_time;
-    float failed_bid = 0;
+    float last_bid = 0;
   };
 
   // Covers the tenant's demand from this server and then from others.
@@ -69,6 +85,7 @@ class UtilityMarketPolicy final : public MarketPolicy {
   std::mt19937_64 random_;
   LocalMarket local_market_;
   std::map<TenantId, Buyer> buyers_;
+  TimePoint thinning_end_time_;
 };
 
 TimePoint UtilityMarketPolicy::plan_trades(Market& market) {
@@ -135,14 +152,16 @@ void UtilityMarketPolicy::acquire_pages(Market& market, const TenantAccount& acc
   noticed_pages -= return_noticed_pages(market, account, noticed_pages, leases);
   uint32_t demand_pages = account.get_demand_pages(noticed_pages);
   const float bid = account.get_bid();
-  if (demand_pages == 0 || (now < buyer.retry_time && bid <= 2 * buyer.failed_bid)) return;
+  if (demand_pages == 0 || (now < buyer.retry_time && bid <= 2 * buyer.last_bid && noticed_pages == 0))
+    return;
 
   std::vector<LenderCandidate> candidates;
   if (market.get_mode() == TradingMode::kFleet && account.get_remote_room_pages() > 0) {
     std::vector<Offer> offers = market.get_offers();
-    if (options_.thins_offers)
-      thin_idle_offers(offers, market.get_member_count(), demand_pages,
-                       hash_integer(state.id, market.get_node().incarnation), now);
+    if (options_.thins_offers && now < thinning_end_time_)
+      thin_offers(offers, market.get_member_count(),
+                  std::max(demand_pages, state.settings.size_pages / kDemandsPerSize),
+                  hash_integer(state.id, market.get_node().incarnation), now);
     candidates = buyer.selector.list_candidates(state.id, leases, offers, now);
     std::erase_if(candidates, [remote_bid = account.get_remote_bid()](const LenderCandidate& candidate) {
       return candidate.price >= remote_bid;
@@ -151,12 +170,8 @@ void UtilityMarketPolicy::acquire_pages(Market& market, const TenantAccount& acc
   const uint32_t old_position = account.get_position();
   demand_pages -= local_market_.buy_pages(market, account, demand_pages, candidates);
   request_remote_pages(market, account, std::min(demand_pages, account.get_remote_room_pages()), candidates);
-  if (account.get_position() > old_position) return;
-
-  const double retry_seconds =
-      kRetryFillShare * state.settings.size_pages / account.get_fill_pages_per_second();
-  buyer.retry_time = now + to_duration(std::min(kMaxRetrySeconds, retry_seconds));
-  buyer.failed_bid = bid;
+  buyer.last_bid = bid;
+  if (account.get_position() == old_position) buyer.retry_time = now + compute_retry_delay(account);
 }
 
 void UtilityMarketPolicy::request_remote_pages(Market& market, const TenantAccount& account,

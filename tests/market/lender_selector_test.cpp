@@ -1,0 +1,85 @@
+#include "tracker/market/lender_selector.h"
+
+#include <gtest/gtest.h>
+
+#include <chrono>
+#include <vector>
+
+#include "tracker/market/bid_codec.h"
+
+namespace memtide {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr TenantId kTenant = 1;
+constexpr Supply kIdleSupply{.idle_pages = 100, .lendable_pages = 100};
+
+class LenderSelectorTest : public testing::Test {
+ protected:
+  // Returns 0 if no lender is chosen.
+  Incarnation choose_lender() {
+    const std::vector<LenderCandidate> candidates =
+        selector_.list_candidates(kTenant, leases_, offers_, now_);
+    const TenantState tenant{.id = kTenant, .settings = {.size_pages = 1000}};
+    return selector_.choose_lender(candidates, 1, tenant, LenderSelection::kSticky, random_)
+        .value_or(LenderCandidate{})
+        .lender;
+  }
+
+  LenderSelector selector_;
+  std::mt19937_64 random_{1};
+  TimePoint now_{1h};
+  std::vector<BorrowedLease> leases_{
+      {.tenant = kTenant, .lender = 1, .page_count = 10, .lender_supply = kIdleSupply}};
+  std::vector<Offer> offers_{{.lender = 1000, .supply = kIdleSupply}};
+};
+
+TEST_F(LenderSelectorTest, WaitsForACurrentLenderAndAvoidsItAfterARefusal) {
+  EXPECT_EQ(choose_lender(), 1);
+  selector_.record_request(1, 1);
+  EXPECT_EQ(choose_lender(), 0);
+  selector_.record_outcome({.lender = 1, .quote = encode_quote(5)}, now_, random_);
+  EXPECT_EQ(choose_lender(), 1000);
+  now_ += 2s;
+  EXPECT_EQ(choose_lender(), 1);
+}
+
+TEST_F(LenderSelectorTest, AvoidsALenderThatIsRecallingOrHoldsTooMuch) {
+  leases_[0].noticed_pages = 1;
+  EXPECT_EQ(choose_lender(), 1000);
+  leases_[0].noticed_pages = 0;
+  leases_[0].page_count = 2000;
+  offers_.push_back({.lender = 1001, .supply = kIdleSupply});
+  int concentrated_count = 0;
+  for (int attempt = 0; attempt < 100; ++attempt) concentrated_count += choose_lender() == 1 ? 1 : 0;
+  EXPECT_LT(concentrated_count, 25);
+}
+
+TEST_F(LenderSelectorTest, AddsNoLenderBeyondTheLimit) {
+  leases_.clear();
+  for (Incarnation lender = 1; lender < kMaxLendersPerTenant; ++lender)
+    leases_.push_back({kTenant, lender, 10});
+  EXPECT_EQ(choose_lender(), 1000);
+  leases_.push_back({kTenant, kMaxLendersPerTenant, 10});
+  EXPECT_EQ(choose_lender(), 0);
+}
+
+TEST(ThinOffersTest, PursuersOfAnOldOfferDoNotGrowWithTheFleet) {
+  const auto count_pursuers = [](uint32_t member_count, Duration age) {
+    const TimePoint now(1h);
+    size_t pursuer_count = 0;
+    for (uint64_t buyer = 0; buyer < member_count; ++buyer) {
+      std::vector<Offer> offers{{.lender = 7, .supply = kIdleSupply, .time = now - age}};
+      thin_offers(offers, member_count, 10, buyer, now);
+      pursuer_count += offers.size();
+    }
+    return pursuer_count;
+  };
+  EXPECT_NEAR(count_pursuers(100, 5s), 20, 12);
+  EXPECT_NEAR(count_pursuers(1000, 5s), 20, 12);
+  EXPECT_EQ(count_pursuers(1000, 500ms), 1000);
+}
+
+}  // namespace
+}  // namespace memtide
