@@ -58,8 +58,8 @@ TEST_F(MarketPolicyTest, LoopHitsFromItsSecondPass) {
 }
 
 TEST_F(MarketPolicyTest, LoopBeyondTheCreditCrossesItsCliff) {
-  start_donors(12);
-  shop_.set_traffic(2 * kSaleGetsPerSecond, make_loop_keys(6 * kTestTenantPages));
+  start_donors(14);
+  shop_.set_traffic(2 * kSaleGetsPerSecond, make_loop_keys(7 * kTestTenantPages));
   fleet_.run_for(12s);
   EXPECT_LT(measure_miss_ratio(shop_), 0.01);
 }

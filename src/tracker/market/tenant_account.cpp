@@ -27,15 +27,15 @@ constexpr double kEmptyPageHorizonSeconds = 5;
 
 // Open segments and spare pages, without and with a remote tier.
 constexpr uint32_t kLocalOverheadPages = 3;
-constexpr uint32_t kRemoteOverheadPages = 5;
+constexpr uint32_t kRemoteOverheadPages = 4;
 // The cache compacts a segment rather than evict once less than this share of it is live.
-constexpr double kMinLiveShare = 0.8;
+constexpr double kMinLiveShare = 0.875;
 // The live share is averaged over the eviction of this share of the cache.
 constexpr double kLiveShareTurnovers = 0.1;
 
 // Credit covers kCreditFactor times the tenant's size, until the surge has touched kCreditEndFactor times it.
-constexpr double kCreditFactor = 4;
-constexpr double kCreditEndFactor = 5;
+constexpr double kCreditFactor = 5;
+constexpr double kCreditEndFactor = 6;
 constexpr double kMinCreditNewItemsPerGet = 0.05;
 // Credit is priced by the tenant's turnover, so a surge can displace slow churn but not another surge.
 constexpr double kCreditPricePerTurnover = 1e-9;
