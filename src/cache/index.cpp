@@ -167,6 +167,14 @@ void Index::start_resize(uint32_t page_count) {
   page_count_ = page_count;
 }
 
+uint32_t Index::get_peak_page_count() const {
+  const size_t held_count =
+      table_->pages.size() - table_->released_page_count + (is_resizing() ? next_table_->pages.size() : 0);
+  const uint32_t page_count = std::max<uint32_t>(held_count, page_count_);
+  // One shard is in both tables at once, and each table has a partly used page.
+  return page_count + (page_count / format_.get_shard_count()) + 2;
+}
+
 bool Index::needs_page() const {
   const uint64_t end = uint64_t{table_->migrated_shard_count + 1} * next_table_->buckets_per_shard;
   return end > next_table_->pages.size() << page_shift_;

@@ -169,6 +169,8 @@ class Index {
   // Requires that a grace period has elapsed since the previous resize ended.
   void start_resize(uint32_t page_count);
   bool is_resizing() const { return next_table_ != nullptr; }
+  // An upper bound of the pages held at once by the rest of this resize, or by one that shrinks the table.
+  uint32_t get_peak_page_count() const;
   // True if migrate_shard needs add_page first.
   bool needs_page() const;
   void add_page(PageIndex page);

@@ -35,6 +35,13 @@ bool IndexKeeper::run_step(const LogStatus& log, const RemoteStatus& remote) {
   return true;
 }
 
+uint32_t IndexKeeper::get_retained_page_count() const {
+  const Index& index = storage_.index;
+  if (needs_page()) return UINT32_MAX;
+  const bool may_resize = index.is_resizing() || index.get_page_count() > index.get_required_page_count(0);
+  return may_resize ? index.get_peak_page_count() + 1 : 0;  // The log keeps a spare page.
+}
+
 uint32_t IndexKeeper::choose_page_count(const LogStatus& log, const RemoteStatus& remote) {
   const Index& index = storage_.index;
   const uint32_t step = index.get_page_count_step();

@@ -23,6 +23,9 @@ class IndexKeeper {
   // True while a resize waits for the cleaner to free a page.
   bool needs_page() const { return storage_.index.is_resizing() && storage_.index.needs_page(); }
 
+  // The local pages that a release must leave for now, so that a resize can always finish.
+  uint32_t get_retained_page_count() const;
+
   // Thread-safe. Reports a failed insertion.
   void request_growth() { is_growth_requested_ = true; }
   // True while the index is being made larger or swept, or is about to be.

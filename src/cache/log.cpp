@@ -239,7 +239,7 @@ void Log::defer(std::optional<PageIndex> page, Segment* segment) {
   if (page) ++reclaiming_page_count_;
 }
 
-int64_t Log::reclaim(bool defers_release) {
+int64_t Log::reclaim(uint32_t min_page_count) {
   const std::scoped_lock lock(mutex_);
   int64_t live_bytes = 0;
   for (; !deferred_.empty() && epochs_.has_elapsed(deferred_.front().grace_period); deferred_.pop_front()) {
@@ -256,8 +256,9 @@ int64_t Log::reclaim(bool defers_release) {
       free_segments_.push_back(segment);
     }
   }
-  if (release_page_count_ > 0 && !defers_release && has_free_page(SpareUse::kForbidden)) {
-    const auto count = std::min<uint32_t>(release_page_count_, free_pages_.size() - kSparePageCount);
+  if (release_page_count_ > 0 && page_count_ > min_page_count && has_free_page(SpareUse::kForbidden)) {
+    const auto count = std::min({release_page_count_, page_count_ - min_page_count,
+                                 static_cast<uint32_t>(free_pages_.size()) - kSparePageCount});
     // The front has been free the longest, and is still contiguous in a tenant that never filled.
     std::vector<PageIndex> pages(free_pages_.begin(), free_pages_.begin() + count);
     free_pages_.erase(free_pages_.begin(), free_pages_.begin() + count);

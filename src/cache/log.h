@@ -98,9 +98,9 @@ class Log {
   std::vector<Segment*> take_dropped_segments();
   void free_swept_segments(std::span<Segment* const> segments);
 
-  // Frees what has passed its grace period, and gives up requested pages unless `defers_release`. Returns
-  // the bytes that the freed segments still counted as live.
-  int64_t reclaim(bool defers_release);
+  // Frees what has passed its grace period, and gives up requested pages as long as `min_page_count` remain.
+  // Returns the bytes that the freed segments still counted as live.
+  int64_t reclaim(uint32_t min_page_count);
 
  private:
   // The open segment to which one kind of writer appends.

@@ -106,7 +106,8 @@ Maintenance::Activity Maintenance::run_locked_step(TimePoint now, UnixSeconds un
     burst_pages_ = burst_pages_ * 3 / 4;
   }
   const bool has_transfer_work = storage_.remote_tier.run_transfers(now);
-  storage_.get_maintenance_state().live_bytes.add(-storage_.log.reclaim(index_keeper_.needs_page()));
+  storage_.get_maintenance_state().live_bytes.add(
+      -storage_.log.reclaim(index_keeper_.get_retained_page_count()));
   const Snapshot snapshot = take_snapshot(now, unix_now);
   if (snapshot.log.next_sequence != phase_update_sequence_) update_phases(snapshot);
   const bool has_index_work = index_keeper_.run_step(snapshot.log, snapshot.remote);

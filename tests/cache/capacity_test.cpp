@@ -168,6 +168,27 @@ TEST(CapacityTest, AShrinkingTenantEvictsOldUnreadItemsBeforeLargerNewOnes) {
   }
 }
 
+TEST(CapacityTest, ReleasesLocalPagesAtAnyStepOfAnIndexResize) {
+  constexpr uint32_t kLocalPages = 128;
+  for (uint32_t step_count = 0; step_count < 40; step_count += 3) {
+    CacheHarness harness({.local_pages = kLocalPages});
+    TestClient client(harness);
+    store_range(client, 0, 15'000, 1);
+    const uint32_t index_pages = harness.get_usage().index_pages;
+    for (uint32_t index = 15'000; harness.get_usage().index_pages == index_pages; ++index) {
+      client.execute({.opcode = Opcode::kSet, .key = make_key(index), .value = "v"});
+      harness.run_maintenance_step();
+    }
+    for (uint32_t step = 0; step < step_count; ++step) harness.run_maintenance_step();
+    client.flush();
+    harness.get_cache().release_local_pages(kLocalPages - kMinTenantPages);
+    harness.settle();
+    ASSERT_EQ(harness.get_released_local_count(), kLocalPages - kMinTenantPages) << step_count;
+    store_range(client, 0, 10, 10);
+    EXPECT_EQ(count_hits(client, 0, 10, 10), 10);
+  }
+}
+
 TEST(CapacityTest, EvacuatesALenderToAnotherWithoutLoss) {
   CacheHarness harness({.local_pages = 32});
   TestClient client(harness);
