@@ -38,6 +38,9 @@ struct CacheOptions {
   uint64_t secret = 0;        // Random. Seeds key hashes, checksums and CAS tokens.
   // How long a writer without a free page waits for the network before items are evicted instead.
   Duration max_upload_wait = std::chrono::milliseconds(10);
+  // How long it waits in all before its write fails. Reached only if another worker is descheduled in a read
+  // section for this long.
+  Duration max_page_wait = std::chrono::seconds(2);
   CacheCallbacks callbacks;
 };
 

@@ -11,8 +11,6 @@ using std::chrono::milliseconds;
 // After a writer has waited in vain for an upload, the cleaner evicts instead of demoting for this long.
 constexpr Duration kDemotionPause = milliseconds(20);
 constexpr Duration kMaxIndexWait = milliseconds(10);
-// Reached only if another worker is descheduled in a read section for this long.
-constexpr Duration kMaxPageWait = std::chrono::seconds(2);
 
 // A segment with this share of garbage is compacted before any live item is evicted. It bounds the bytes
 // copied for each byte freed to 7.
@@ -59,7 +57,7 @@ std::optional<SpareUse> Maintenance::wait_for_page(TimePoint now, UnixSeconds un
   ++stalled_writer_count_;
   std::optional<SpareUse> result;
   uint32_t wait_count = 0;
-  for (Duration waited{}; !result && waited < kMaxPageWait; waited = Clock::now() - start) {
+  for (Duration waited{}; !result && waited < storage_.options.max_page_wait; waited = Clock::now() - start) {
     Activity activity = Activity::kWaitingForNetwork;
     if (const std::unique_lock lock(mutex_, std::try_to_lock); lock) {
       activity = run_locked_step(now + waited, unix_now);

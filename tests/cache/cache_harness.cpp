@@ -14,7 +14,8 @@ CacheHarness::CacheHarness(const HarnessOptions& options)
   CacheOptions cache_options{.size_pages = options.local_pages,
                              .worker_count = options.worker_count,
                              .secret = options.seed,
-                             .max_upload_wait = std::chrono::microseconds(100)};
+                             .max_upload_wait = std::chrono::microseconds(100),
+                             .max_page_wait = options.max_page_wait};
   cache_options.callbacks.request_maintenance = [this] { is_maintenance_requested_ = true; };
   cache_options.callbacks.return_local_pages = [this](const std::vector<PageIndex>& pages) {
     const std::scoped_lock lock(mutex_);

@@ -20,6 +20,7 @@ struct HarnessOptions {
   uint32_t remote_pages = 0;
   uint32_t worker_count = 1;
   uint64_t seed = 1;
+  Duration max_page_wait = std::chrono::seconds(2);
 };
 
 // Thread-safe.

@@ -183,6 +183,40 @@ TEST_F(StaleValueTest, ASetThatIsTooLargeRemovesTheOldValue) {
   EXPECT_EQ(client_.get(kKey), std::nullopt);
 }
 
+TEST_F(StaleValueTest, ASetThatFindsNoMemoryRemovesTheOldValue) {
+  for (const bool is_old_value_remote : {false, true}) {
+    CacheHarness harness({.local_pages = 16,
+                          .remote_pages = 64,
+                          .worker_count = 2,
+                          .max_page_wait = std::chrono::milliseconds(50)});
+    TestClient client(harness);
+    const std::string large_value(harness.get_cache().get_max_value_bytes(), 'x');
+    client.set(kKey, "old");
+    for (int index = 0; is_old_value_remote && index < 30; ++index) {
+      client.set(fmt::format("filler{}", index), large_value);
+    }
+    ASSERT_EQ(client.get(kKey), "old");
+    ASSERT_EQ(harness.get_counter(Counter::kRemoteHits), is_old_value_remote ? 1 : 0);
+    {
+      // No page is reclaimed while another worker stays in its read section.
+      RemoteItems remote_items;
+      const CacheAccess stalled_access(harness.get_cache(), 1, remote_items, harness.get_time(),
+                                       harness.get_unix_time());
+      const auto set_large_value = [&](std::string_view key) {
+        return client.execute({.opcode = Opcode::kSet, .key = key, .value = large_value}).status;
+      };
+      while (set_large_value("other") == Status::kOk) {
+      }
+      ASSERT_EQ(client.get(kKey), "old");
+      EXPECT_EQ(set_large_value(kKey), Status::kOutOfMemory);
+      EXPECT_EQ(client.get(kKey), std::nullopt);
+    }
+    harness.settle();
+    EXPECT_EQ(client.get(kKey), std::nullopt);
+    EXPECT_EQ(client.set(kKey, large_value), Status::kOk);
+  }
+}
+
 TEST_F(StaleValueTest, EntriesOfADroppedSegmentAreSweptBeforeItsIdIsReused) {
   for (int round = 0; round < 100; ++round) {
     // Each round writes the same keys at the same offsets, first as an old and then as a new value.
