@@ -59,6 +59,10 @@ bool Cache::run_maintenance(TimePoint now, UnixSeconds unix_now) {
 // Half of the ids are kept for segments that wait for a grace period or a sweep.
 uint32_t Cache::get_page_limit() const { return parts_->storage.format.get_segment_id_count() / 2; }
 
+uint32_t Cache::get_min_page_count() const {
+  return get_min_tenant_pages(parts_->storage.options.size_pages);
+}
+
 uint32_t Cache::get_max_value_bytes() const { return parts_->max_value_bytes; }
 
 CacheUsage Cache::get_usage(TimePoint now) const {

@@ -55,7 +55,7 @@ class Cache {
   Cache& operator=(const Cache&) = delete;
 
   void add_local_pages(std::span<const PageIndex> pages);
-  // Vacates `page_count` more pages, empty and cold ones first. kMinTenantPages must remain.
+  // Vacates `page_count` more pages, empty and cold ones first. get_min_page_count must remain.
   void release_local_pages(uint32_t page_count);
 
   void add_remote_pages(std::span<const RemotePage> pages);
@@ -72,6 +72,8 @@ class Cache {
 
   // The most pages, local and remote, that the index can address: at least 4 times size_pages.
   uint32_t get_page_limit() const;
+  // The fewest local pages with which the index works.
+  uint32_t get_min_page_count() const;
   // The largest value that can be stored under any key.
   uint32_t get_max_value_bytes() const;
   CacheUsage get_usage(TimePoint now) const;

@@ -28,6 +28,17 @@ Result<> check_bindable(const TenantConfig& tenant) {
   }
 }
 
+// The index's geometry follows the size with which the tenant started.
+Result<> check_resizable(const Cache& cache, const TenantConfig& tenant, uint64_t page_bytes) {
+  const uint64_t allowed_bytes = std::clamp(tenant.size_bytes, cache.get_min_page_count() * page_bytes,
+                                            cache.get_page_limit() * page_bytes);
+  if (allowed_bytes == tenant.size_bytes) return {};
+  return make_error(
+      "tenant {:?} can {} {} while it runs, not to {}: rename it, which empties it, or restart the server",
+      tenant.name, tenant.size_bytes > allowed_bytes ? "grow to at most" : "shrink to no less than",
+      format_size(allowed_bytes), format_size(tenant.size_bytes));
+}
+
 bool uses_port(const Config& config, uint16_t port) {
   return std::ranges::any_of(config.tenants,
                              [&](const TenantConfig& tenant) { return tenant.listen.port == port; });
@@ -64,15 +75,10 @@ RunningTenant* TenantSet::find_tenant(const std::string& name) const {
 
 Result<> TenantSet::check_reload(const Config& current, const Config& next) const {
   for (TenantConfig tenant : next.tenants) {
-    const RunningTenant* running = find_tenant(tenant.name);
-    const uint64_t max_bytes = running == nullptr
-                                   ? UINT64_MAX
-                                   : uint64_t{running->get_cache().get_page_limit()} * next.node.page_bytes;
-    if (tenant.size_bytes > max_bytes) {
-      return make_error(
-          "tenant {:?} can grow to at most {} while it runs, not to {}: rename it, which empties it, or "
-          "restart the server",
-          tenant.name, format_size(max_bytes), format_size(tenant.size_bytes));
+    if (const RunningTenant* running = find_tenant(tenant.name)) {
+      if (Result<> resizable = check_resizable(running->get_cache(), tenant, next.node.page_bytes);
+          !resizable)
+        return resizable;
     }
     // A port that this server holds will be free in time, so only the host is in question.
     if (uses_port(current, tenant.listen.port)) tenant.listen.port = 0;

@@ -27,7 +27,7 @@ class TenantSet {
   const std::map<TenantId, std::unique_ptr<RunningTenant>>& get_tenants() const { return tenants_; }
 
   // Fails if a reload from `current` to `next` needs a port that is unusable, or a size that a running
-  // tenant's index cannot address.
+  // tenant's index cannot work with.
   Result<> check_reload(const Config& current, const Config& next) const;
   // Opens or updates each endpoint that differs from `config`, and returns the first error. A port can
   // still be held by a tenant that is stopping, so a later call may succeed.

@@ -127,6 +127,18 @@ def test_growth_beyond_the_index_is_rejected(server):
     assert "can grow to at most" in wait_for_rejection(server)
 
 
+def test_shrinking_below_the_empty_index_is_rejected(fleet):
+    server = fleet.add_server("a", make_tenant("search", "256MiB"), node={"page_size": "16KiB"})
+    fleet.start()
+    server.get_tenant_config("search")["size"] = "128KiB"
+    server.reload()
+    assert "can shrink to no less than 544 KiB" in wait_for_rejection(server)
+    server.get_tenant_config("search")["size"] = "544KiB"
+    server.reload()
+    wait_until(lambda: server.get_status()["total_pages"] == 34)
+    assert server.connect("search").set("key", b"value")
+
+
 def test_raised_floor_recalls_pages(remote_tenant):
     remote_tenant.lender.get_tenant_config("archive")["floor"] = "256MiB"
     remote_tenant.lender.reload()
