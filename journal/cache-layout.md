@@ -10,7 +10,7 @@ The 75% target leaves about 24 B an item for header, index and ghost queue toget
 | Option | Why not |
 | --- | --- |
 | Aligned 16 B header with an expiry that `touch` updates in place | 17.5 B + 9.4 B index + 2 B ghost = 29 B. The packed header has 10 B, and `touch` rewrites the record. |
-| A CAS counter | One more contended cache line for each set. The token is the record's log position, from a random start. |
+| A CAS counter | One more contended cache line for each set. The token is the record's log position, from a random start. With several open segments that was not monotonic, so `ms` with `I` refused older tokens; each shard lock now also keeps its last token as a lower bound. |
 | Extendible or linear hashing | Uniform hashing splits all subtables together, so the load swings between 45% and 90%: over 12 B an item. |
 | The index outside the pool, charged with `MADV_DONTNEED` | Splits huge pages, and khugepaged can make the pages resident again. |
 | At most one entry for each hash, with no key comparison on a set | With 35 hash bits, two hot keys that collide would evict each other for good, and a million keys would lose about 15. |

@@ -52,9 +52,11 @@ CacheAccess::WriteStatus CacheAccess::write_item(const Operation& operation, con
                                       limits.may_use_spare_page ? SpareUse::kAllowed : SpareUse::kForbidden);
   if (!space) return WriteStatus::kNeedsPage;
   if (decision.needs_new_cas) {
-    // Records are longer than 8 bytes, so positions stay distinct.
+    // Records are longer than 8 bytes, so positions stay distinct. With several open segments, a later write
+    // can have a lower position.
     const uint64_t position = (space.segment->sequence * storage_.page_bytes) + space.offset;
-    item.cas = std::max<uint64_t>(1, (position / 8) & kCompactCasMask);
+    item.cas =
+        std::max<uint64_t>(1, index.get_lock(operation.hash).take_cas_token(position / 8) & kCompactCasMask);
   }
   Record::encode(space.address, item, decision.value_suffix).decode(item);
   state_.live_bytes.add(record_bytes);

@@ -16,6 +16,7 @@
 #include <emmintrin.h>
 #endif
 
+#include <algorithm>
 #include <array>
 #include <atomic>
 #include <bit>
@@ -98,7 +99,8 @@ class Candidates {
   IndexEntry entry_ = 0;
 };
 
-// A spin lock whose version is odd while it is held.
+// A spin lock whose version is odd while it is held. It also orders the CAS tokens of its keys, since a write
+// already owns its cache line.
 class ShardLock {
  public:
   void lock() {
@@ -108,10 +110,16 @@ class ShardLock {
   void unlock() { version_.store(version_.load(std::memory_order_relaxed) + 1, std::memory_order_release); }
   uint32_t get_version() const { return version_; }
 
+  // Requires the lock. Returns at least `min_token`, and more than any earlier call.
+  uint64_t take_cas_token(uint64_t min_token) {
+    return last_cas_token_ = std::max(min_token, last_cas_token_ + 1);
+  }
+
  private:
   void wait_and_lock();
 
   std::atomic<uint32_t> version_{0};
+  uint64_t last_cas_token_ = 0;
 };
 
 class Index {

@@ -217,6 +217,18 @@ TEST_F(StaleValueTest, ASetThatFindsNoMemoryRemovesTheOldValue) {
   }
 }
 
+TEST_F(StaleValueTest, AKeysCasTokensIncreaseWhicheverWorkerWrites) {
+  CacheHarness harness({.local_pages = 256, .worker_count = 2});
+  std::array clients = {TestClient(harness, 0), TestClient(harness, 1)};
+  uint64_t previous_cas = 0;
+  for (uint32_t index = 0; index < 10; ++index) {
+    TestClient& client = clients[index % 2];
+    if (index % 3 == 0) client.execute({.opcode = Opcode::kDelete, .key = kKey});
+    const uint64_t cas = client.execute({.opcode = Opcode::kSet, .key = kKey, .value = "value"}).cas;
+    EXPECT_GT(cas, std::exchange(previous_cas, cas)) << index;
+  }
+}
+
 TEST_F(StaleValueTest, EntriesOfADroppedSegmentAreSweptBeforeItsIdIsReused) {
   for (int round = 0; round < 100; ++round) {
     // Each round writes the same keys at the same offsets, first as an old and then as a new value.
