@@ -64,8 +64,8 @@ void CacheAccess::prefetch_group(std::span<Operation> operations) {
     Operation& operation = operations[position];
     if (operation.opcode == Opcode::kNone) continue;
     operation.hash = storage_.hash_key(operation.key);
-    buckets[position] = index.prefetch(operation.hash);
-    if (operation.opcode != Opcode::kGet) __builtin_prefetch(&index.get_lock(operation.hash), 1);
+    buckets[position] = operation.opcode == Opcode::kGet ? index.prefetch(operation.hash)
+                                                         : index.prefetch_for_update(operation.hash);
   }
   const IndexFormat& format = storage_.format;
   for (size_t position = 0; position < operations.size(); ++position) {
@@ -73,22 +73,24 @@ void CacheAccess::prefetch_group(std::span<Operation> operations) {
     operation.likely_slot = nullptr;
     if (operation.opcode == Opcode::kNone) continue;
     Candidates candidates = index.find(operation.hash, buckets[position]);
-    if (!candidates.find_next()) continue;
+    if (!candidates.find_next()) {
+      __builtin_prefetch(&index.get_lock(operation.hash));  // Its version confirms the miss.
+      continue;
+    }
     const IndexEntry entry = candidates.get_entry();
     const SegmentId segment = format.get_segment(entry);
     const char* page = storage_.segments.get_address(segment);
-    if (page == nullptr) {
-      __builtin_prefetch(&storage_.segments.get_segment(segment));
-      continue;
+    if (page == nullptr || operation.opcode != Opcode::kGet) {
+      const Segment& descriptor = storage_.segments.get_segment(segment);
+      __builtin_prefetch(&descriptor);
+      if (operation.opcode != Opcode::kGet) prefetch_for_write(&descriptor.dead_bytes);
     }
+    if (page == nullptr) continue;
     operation.likely_slot = &candidates.get_slot();
     const uint32_t bytes = operation.opcode == Opcode::kSet
                                ? kCacheLineBytes
                                : std::min(IndexFormat::get_size_bound(entry), kMaxPrefetchBytes);
-    const uintptr_t start = reinterpret_cast<uintptr_t>(page) + format.get_offset(entry);
-    for (uintptr_t line = start & -kCacheLineBytes; line < start + bytes; line += kCacheLineBytes) {
-      __builtin_prefetch(reinterpret_cast<const void*>(line));  // NOLINT(performance-no-int-to-ptr)
-    }
+    prefetch_range<PrefetchIntent::kRead>(page, format.get_offset(entry), bytes);
   }
 }
 

@@ -25,6 +25,7 @@
 #include <span>
 #include <vector>
 
+#include "base/prefetch.h"
 #include "cache/index_format.h"
 #include "memory/page_arena.h"
 
@@ -100,8 +101,8 @@ class Candidates {
 };
 
 // A spin lock whose version is odd while it is held. It also orders the CAS tokens of its keys, since a write
-// already owns its cache line.
-class ShardLock {
+// already owns its cache line. No other lock shares that line, so a prefetch of it lasts until the write.
+class alignas(kCacheLineBytes) ShardLock {
  public:
   void lock() {
     if (!try_lock()) wait_and_lock();
@@ -149,6 +150,15 @@ class Index {
     const BucketPair buckets = get_buckets(hash);
     __builtin_prefetch(buckets[0]);
     __builtin_prefetch(buckets[1]);
+    return buckets;
+  }
+
+  // Also prefetches the shard's lock.
+  [[gnu::always_inline]] BucketPair prefetch_for_update(uint64_t hash) {
+    const BucketPair buckets = get_buckets(hash);
+    prefetch_for_write(buckets[0]);
+    prefetch_for_write(buckets[1]);
+    prefetch_for_write(&get_lock(hash));
     return buckets;
   }
 

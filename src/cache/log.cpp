@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "base/hash.h"
+#include "base/prefetch.h"
 
 namespace memtide {
 namespace {
@@ -13,6 +14,9 @@ constexpr uint32_t kPagesPerClientHead = 128;
 
 // The tracker hears of pressure this many pages before eviction starts.
 constexpr size_t kPressureFreePages = 8;
+
+// The next atomic operation waits for a record's stores, so their cache lines are fetched this far ahead.
+constexpr uint32_t kAppendPrefetchDistance = 1024;
 
 // CAS tokens are log positions. A random start keeps a token from matching after a restart.
 constexpr uint64_t kFirstPositionRange = uint64_t{1} << 46;
@@ -44,7 +48,11 @@ Reservation Log::reserve(Head& head, uint32_t bytes, UnixSeconds expiry, SpareUs
         const auto start = static_cast<uint32_t>(offset);
         if (expiry != 0) sample_expiry(*segment, start, bytes, expiry);
         if (start < filling_offset_ && start + bytes >= filling_offset_) callbacks_.request_maintenance();
-        return {segment, start, arena_.get_page(segment->local_page) + start};
+        char* page = arena_.get_page(segment->local_page);
+        if (bytes < kAppendPrefetchDistance) {
+          prefetch_range<PrefetchIntent::kWrite>(page, start + kAppendPrefetchDistance, bytes);
+        }
+        return {segment, start, page + start};
       }
       if (offset <= page_bytes_) segment->used_bytes = offset;  // The first reservation that does not fit.
     }

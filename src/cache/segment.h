@@ -64,9 +64,10 @@ struct alignas(kCacheLineBytes) Segment : SegmentHook {
   uint64_t size_bound_sum = 0;          // Overflow only: scales the size of an entry that is removed unread.
 
   // Written by workers.
-  alignas(kCacheLineBytes) std::atomic<uint64_t> write_offset{0};  // Beyond the page once sealed.
-  std::atomic<uint32_t> dead_bytes{0};
+  alignas(kCacheLineBytes) std::atomic<uint64_t> write_offset{0};             // Beyond the page once sealed.
   std::array<std::atomic<UnixSeconds>, kExpirySampleCount> expiry_samples{};  // At evenly spaced offsets.
+  // Apart from write_offset: any worker adds to it, also while another appends.
+  alignas(kCacheLineBytes) std::atomic<uint32_t> dead_bytes{0};
 
   // Guarded by the Log's mutex.
   uint64_t seal_grace_period = 0;

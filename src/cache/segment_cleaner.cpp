@@ -9,6 +9,9 @@ namespace memtide {
 namespace {
 
 constexpr size_t kPrefetchRecordCount = 32;
+// A record's header gives the next one's address, so the scan cannot overlap its own cache misses.
+constexpr uint32_t kScanPrefetchDistance = 4 * kKiB;
+constexpr uint32_t kMaxPrefetchedRecordBytes = 512;
 constexpr size_t kBatchesPerStep = 8;
 constexpr uint32_t kMaxBytesPerStep = 256 * kKiB;
 
@@ -45,9 +48,12 @@ SegmentCleaner::Progress SegmentCleaner::run_step(const CleaningConditions& cond
       const std::optional<Record> record = read_record(offset);
       if (!record) break;
       const uint64_t hash = storage_.hash_key(record->get_key());
-      storage_.index.prefetch(hash);
-      __builtin_prefetch(&storage_.index.get_lock(hash), 1);
+      storage_.index.prefetch_for_update(hash);
       records[count] = {*record, offset, hash};
+      if (record->get_size() < kMaxPrefetchedRecordBytes) {
+        prefetch_range<PrefetchIntent::kRead>(bytes_.data(), offset + kScanPrefetchDistance,
+                                              record->get_size());
+      }
       offset += get_stored_size(*record);
     }
     if (count == 0) {  // A corrupt record also hides the start of the next one.
