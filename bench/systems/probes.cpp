@@ -8,6 +8,7 @@
 #include <fstream>
 #include <nlohmann/json.hpp>
 
+#include "base/types.h"
 #include "http/client.h"
 
 namespace memtide::bench {
@@ -33,6 +34,15 @@ ProcessUsage measure_processes(std::span<const pid_t> pids) {
     }
   }
   return usage;
+}
+
+uint64_t measure_peak_resident_bytes(pid_t pid) {
+  std::ifstream status(fmt::format("/proc/{}/status", pid));
+  for (std::string word; status >> word && word != "VmHWM:";) {
+  }
+  uint64_t peak_kib = 0;
+  status >> peak_kib;
+  return peak_kib * kKiB;
 }
 
 Result<ServerStats> fetch_stats(const HostPort& address) {

@@ -23,6 +23,9 @@ struct ProcessUsage {
 // Returns the sum over `pids`. A process that has exited counts as zero.
 ProcessUsage measure_processes(std::span<const pid_t> pids);
 
+// The most that has been resident since the process started.
+uint64_t measure_peak_resident_bytes(pid_t pid);
+
 using ServerStats = std::map<std::string, uint64_t, std::less<>>;
 
 // Returns the integer values in the reply to `stats`.

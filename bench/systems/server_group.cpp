@@ -11,7 +11,7 @@ namespace memtide::bench {
 namespace {
 
 constexpr auto kStartTimeout = std::chrono::seconds(120);
-constexpr auto kAuditTimeout = std::chrono::seconds(120);
+constexpr auto kAdminCommandTimeout = std::chrono::seconds(120);
 constexpr auto kPollInterval = std::chrono::milliseconds(10);
 constexpr size_t kQuotedLogBytes = 2000;
 constexpr uint32_t kSpareMemcachedConnections = 256;
@@ -41,13 +41,17 @@ Result<> run_program(const std::vector<std::string>& arguments, const std::files
   });
 }
 
-std::string audit_fleet(const std::filesystem::path& executable, const HostPort& admin_address,
-                        const std::filesystem::path& log_path) {
+Result<> run_admin_command(const std::filesystem::path& executable, const std::string& command,
+                           const HostPort& admin_address, const std::filesystem::path& log_path) {
   const std::filesystem::path program =
       executable.empty() ? std::filesystem::read_symlink("/proc/self/exe").replace_filename("memtide")
                          : executable;
-  const Result<> audit =
-      run_program({program, "audit", "--admin", to_string(admin_address)}, log_path, kAuditTimeout);
+  return run_program({program, command, "--admin", to_string(admin_address)}, log_path, kAdminCommandTimeout);
+}
+
+std::string audit_fleet(const std::filesystem::path& executable, const HostPort& admin_address,
+                        const std::filesystem::path& log_path) {
+  const Result<> audit = run_admin_command(executable, "audit", admin_address, log_path);
   return audit ? std::string(kExactAudit) : audit.error();
 }
 

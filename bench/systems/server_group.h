@@ -22,8 +22,11 @@ struct MemcachedOptions {
 Result<> run_program(const std::vector<std::string>& arguments, const std::filesystem::path& log_path,
                      Duration timeout);
 
-// Runs `memtide audit`. Returns kExactAudit, or the cause of the failure. An empty `executable` selects the
-// one beside this program.
+// Runs `memtide COMMAND --admin ADDRESS`. An empty `executable` selects the one beside this program.
+Result<> run_admin_command(const std::filesystem::path& executable, const std::string& command,
+                           const HostPort& admin_address, const std::filesystem::path& log_path);
+
+// Runs `memtide audit`. Returns kExactAudit, or the cause of the failure.
 std::string audit_fleet(const std::filesystem::path& executable, const HostPort& admin_address,
                         const std::filesystem::path& log_path);
 

@@ -90,8 +90,13 @@ Cells format_cells(const CaseResult& result) {
       {"CPU us/key", format_medians(result, systems, get_cpu_microseconds_per_key, format_decimal)},
       {"vs memcached", format_efficiency_ratio(result, kMemcachedServer)}};
   if (suite == "latency" || suite == "remote") {
-    for (const auto& [title, quantile] : {std::pair("p50 us", 0.5), {"p99 us", 0.99}, {"p99.9 us", 0.999}}) {
-      cells.emplace_back(title, format_medians(result, systems, make_latency_metric(quantile), format_whole));
+    // Where half of the hits are remote, p25 is a local hit and p75 a remote one.
+    const auto percentiles =
+        suite == "remote" ? std::vector<double>{25, 75, 99} : std::vector<double>{50, 99, 99.9};
+    for (const double percentile : percentiles) {
+      cells.emplace_back(
+          fmt::format("p{:g} us", percentile),
+          format_medians(result, systems, make_latency_metric(percentile / 100), format_whole));
     }
   } else if (result.setup.has_roofline) {
     cells.emplace_back("vs canned", format_efficiency_ratio(result, kCannedServer));
@@ -111,6 +116,18 @@ Cells format_cells(const CaseResult& result) {
                        format_medians(result, {kMemtideServer}, get_remote_rate, format_count));
     cells.emplace_back("overflow MB/s",
                        format_medians(result, {kMemtideServer}, get_overflow_rate, format_whole));
+    const Metric get_index_cost = [](const Measurement& run) {
+      return run.index_bytes / std::max<double>(run.item_count, 1);
+    };
+    cells.emplace_back("index B/item",
+                       format_medians(result, {kMemtideServer}, get_index_cost, format_decimal));
+  }
+  if (suite == "connections" || suite == "remote" || suite == "size" || suite == "values") {
+    const Metric get_excess_mib = [&](const Measurement& run) {
+      return (static_cast<double>(run.peak_resident_bytes) - result.setup.memory_bytes) / kMiB;
+    };
+    cells.emplace_back("peak RSS - pool, MiB",
+                       format_medians(result, {kMemtideServer}, get_excess_mib, format_whole));
   }
   cells.emplace_back("hits", format_medians(result, caches, get_hit_ratio, format_share));
   cells.emplace_back("wrong", std::to_string(count_wrong_values(result)));
@@ -126,10 +143,16 @@ nlohmann::json format_measurement(const Measurement& run) {
           {"misses", counters.misses},
           {"failures", counters.failures},
           {"wrong_values", counters.wrong_values},
+          {"p25_microseconds", make_latency_metric(0.25)(run)},
           {"p50_microseconds", make_latency_metric(0.5)(run)},
+          {"p75_microseconds", make_latency_metric(0.75)(run)},
           {"p99_microseconds", make_latency_metric(0.99)(run)},
           {"p999_microseconds", make_latency_metric(0.999)(run)},
           {"resident_bytes", run.resident_bytes},
+          {"peak_resident_bytes", run.peak_resident_bytes},
+          {"index_bytes", run.index_bytes},
+          {"item_count", run.item_count},
+          {"evicted_items", run.evicted_items},
           {"remote_hits", run.remote_hits},
           {"demoted_bytes", run.demoted_bytes}};
 }

@@ -17,9 +17,14 @@ inline constexpr const char* kCannedServer = "canned";
 // One timed run of one case against one system.
 struct Measurement {
   RoundResult load;
-  double cpu_seconds = 0;       // Of all of the system's processes, lenders included.
-  uint64_t resident_bytes = 0;  // Of the server that received the load.
-  uint64_t remote_hits = 0;     // At the borrower.
+  double cpu_seconds = 0;  // Of all of the system's processes, lenders included.
+  // The rest describes the first server, which is the borrower.
+  uint64_t resident_bytes = 0;
+  uint64_t peak_resident_bytes = 0;  // Since the server started.
+  uint64_t index_bytes = 0;
+  uint64_t item_count = 0;
+  uint64_t evicted_items = 0;
+  uint64_t remote_hits = 0;
   uint64_t demoted_bytes = 0;
 };
 

@@ -3,6 +3,7 @@
 #include <absl/strings/escaping.h>
 
 #include <algorithm>
+#include <limits>
 
 namespace memtide::bench {
 namespace {
@@ -27,7 +28,8 @@ RoundSession::RoundSession(const Dataset& dataset, const LoadShape& shape, uint3
       engine_(engine),
       counters_(counters),
       zipf_(dataset.key_count, shape.alpha),
-      next_prefill_key_(connection_index) {}
+      next_prefill_key_(uint64_t{connection_index} + (shape.adds_keys ? dataset.key_count : 0)),
+      prefill_end_key_(shape.adds_keys ? std::numeric_limits<KeyId>::max() : dataset.key_count) {}
 
 bool RoundSession::start_round() {
   next_slot_ = 0;
@@ -57,7 +59,7 @@ bool RoundSession::start_round() {
 void RoundSession::choose_keys() {
   slots_.clear();
   if (shape_.is_prefill) {
-    for (; slots_.size() < shape_.depth && next_prefill_key_ < dataset_.key_count;
+    for (; slots_.size() < shape_.depth && next_prefill_key_ < prefill_end_key_;
          next_prefill_key_ += shape_.connection_count) {
       slots_.push_back({static_cast<KeyId>(next_prefill_key_)});
     }

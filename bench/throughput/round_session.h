@@ -45,6 +45,7 @@ struct LoadShape {
   uint32_t connection_count = 64;
   double keys_per_second = 0;  // Open loop at this rate, or closed loop if it is 0.
   bool is_prefill = false;     // Visits each key once, in order.
+  bool adds_keys = false;      // A prefill starts after the dataset's last key, and has no end.
   bool fills_misses = false;   // The round after a miss sets the key.
 };
 
@@ -96,6 +97,7 @@ class RoundSession {
   bool is_in_text_retrieval_ = false;  // Its END line is outstanding.
   size_t retrieval_end_slot_ = 0;
   uint64_t next_prefill_key_;
+  uint64_t prefill_end_key_;
   std::vector<KeyId> missed_keys_;
   std::string output_;
   std::string key_buffer_;

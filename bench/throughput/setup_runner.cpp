@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <future>
+#include <thread>
 
 #include "base/units.h"
 #include "bench/systems/probes.h"
@@ -18,23 +19,25 @@ constexpr auto kPrefillTimeout = std::chrono::hours(1);
 constexpr double kWarmHitRatio = 0.999;
 constexpr int kMaxWarmupRuns = 20;
 constexpr int kMeasurementsPerWarmup = 5;
-constexpr uint32_t kLenderDatasetDivisor = 100;
+constexpr auto kResidentPollInterval = std::chrono::milliseconds(100);
 
 struct System {
   std::string name;
   std::unique_ptr<ServerGroup> servers;
   HostPort address;
   HostPort lender_address;  // Of the first lender's tenant.
+  HostPort lender_admin_address;
 };
 
-// The lenders' idle memory is 1.5 times the borrower's size.
 std::vector<Config> make_memtide_configs(const Setup& setup) {
   const HostPort any_port{"127.0.0.1", 0};
   std::vector<Config> configs(1 + setup.lender_count);
   for (size_t index = 0; index < configs.size(); ++index) {
     const uint64_t size_bytes =
         index == 0 ? setup.memory_bytes
-                   : std::max(2 * setup.memory_bytes / setup.lender_count / kMiB, uint64_t{8}) * kMiB;
+                   : std::max(setup.lender_memory_factor * setup.memory_bytes / setup.lender_count / kMiB,
+                              uint64_t{8}) *
+                         kMiB;
     configs[index] = {
         .node = {.name = fmt::format("server-{}", index),
                  .peer_listen = any_port,
@@ -49,13 +52,21 @@ std::vector<Config> make_memtide_configs(const Setup& setup) {
   return configs;
 }
 
+// memtide makes its pool resident in the background, which is no part of a request's cost.
+void wait_until_resident(const std::vector<pid_t>& pids) {
+  for (uint64_t previous_bytes = 0;;) {
+    const uint64_t resident_bytes = measure_processes(pids).resident_bytes;
+    if (resident_bytes < previous_bytes + kMiB) return;
+    previous_bytes = resident_bytes;
+    std::this_thread::sleep_for(kResidentPollInterval);
+  }
+}
+
 class SetupRunner {
  public:
   SetupRunner(const Setup& setup, const ThroughputOptions& options)
       : setup_(setup),
         options_(options),
-        lender_dataset_{std::max(setup.dataset.key_count / kLenderDatasetDivisor, 1U),
-                        setup.dataset.value_bytes},
         client_threads_(options.client_threads != 0 ? options.client_threads
                                                     : std::clamp(std::thread::hardware_concurrency() / 2, 1U,
                                                                  2 * setup.server_threads)) {}
@@ -83,10 +94,8 @@ class SetupRunner {
  private:
   bool is_applicable(const std::string& system_name) const {
     if (system_name == kCannedServer) return setup_.has_roofline;
-    return system_name == kMemtideServer || !has_lender_cases();
+    return system_name == kMemtideServer || !setup_.cases.front().targets_lender;
   }
-
-  bool has_lender_cases() const { return setup_.cases.front().borrower_keys_per_second.has_value(); }
 
   Result<> start_servers(System& system) const {
     const auto store_address = [&](const std::vector<HostPort>& addresses) {
@@ -106,8 +115,10 @@ class SetupRunner {
     }
     return system.servers->start_memtide(options_.executable, make_memtide_configs(setup_))
         .map([&](const std::vector<Config>& configs) {
+          const Config& lender = configs[std::min<size_t>(1, setup_.lender_count)];
           system.address = configs.front().tenants.front().listen;
-          system.lender_address = configs.back().tenants.front().listen;
+          system.lender_address = lender.tenants.front().listen;
+          system.lender_admin_address = lender.node.admin_listen;
         });
   }
 
@@ -134,9 +145,7 @@ class SetupRunner {
                system.servers->list_pids().front(), setup_.server_threads, format_size(setup_.memory_bytes),
                format_count(setup_.dataset.key_count), setup_.dataset.value_bytes);
     if (system.name == kCannedServer) return {};
-    if (has_lender_cases()) {
-      if (auto filled = prefill_tenant(system.lender_address, lender_dataset_); !filled) return filled;
-    }
+    wait_until_resident(system.servers->list_pids());
     return prefill_tenant(system.address, setup_.dataset);
   }
 
@@ -179,41 +188,61 @@ class SetupRunner {
     return {};
   }
 
-  Result<Measurement> measure_system(const System& system, const Case& definition) const {
-    const bool is_lender = definition.borrower_keys_per_second.has_value();
-    auto client =
-        RoundClient::connect(is_lender ? system.lender_address : system.address,
-                             is_lender ? lender_dataset_ : setup_.dataset, definition.shape, client_threads_);
-    const Result<RoundResult> warmup = client.and_then([&](const auto& connected) {
-      return connected->run_load(options_.duration / kMeasurementsPerWarmup);
+  // Runs the case's background load and its recall.
+  Result<> disturb_system(const System& system, const Case& definition) const {
+    auto recall = std::async(std::launch::async, [&]() -> Result<> {
+      if (!definition.has_recall || system.name != kMemtideServer) return {};
+      std::this_thread::sleep_for(options_.duration / 4);
+      return run_admin_command(options_.executable, "recall", system.lender_admin_address,
+                               system.servers->get_directory() / "recall.log");
     });
-    if (!warmup) return tl::unexpected(warmup.error());
+    if (!definition.background) return recall.get();
+    return apply_load(system.address, setup_.dataset, *definition.background, options_.duration)
+        .and_then([&](const RoundResult&) { return recall.get(); });
+  }
 
-    auto borrower_load = std::async(std::launch::async, [&]() -> Result<RoundResult> {
-      const double rate = definition.borrower_keys_per_second.value_or(0);
-      if (rate == 0) return RoundResult();
-      return apply_load(system.address, setup_.dataset,
-                        {.depth = 32, .is_multi_get = true, .keys_per_second = rate}, options_.duration);
-    });
+  // Returns a client for the case's own load, after its warm-up.
+  Result<std::unique_ptr<RoundClient>> prepare_client(const System& system, const Case& definition) const {
+    const HostPort& address = definition.targets_lender ? system.lender_address : system.address;
+    Dataset dataset = setup_.dataset;
+    if (definition.local_key_count != 0) {
+      dataset.key_count = std::min(dataset.key_count, definition.local_key_count);
+      const Result<> filled = system.name == kCannedServer ? Result<>() : prefill_tenant(address, dataset);
+      if (!filled) return tl::unexpected(filled.error());
+    }
+    auto client = RoundClient::connect(address, dataset, definition.shape, client_threads_);
+    if (!client) return client;
+    const Result<RoundResult> warmup = (*client)->run_load(options_.duration / kMeasurementsPerWarmup);
+    if (!warmup) return tl::unexpected(warmup.error());
+    return client;
+  }
+
+  Result<Measurement> measure_system(const System& system, const Case& definition) const {
+    const auto client = prepare_client(system, definition);
+    if (!client) return tl::unexpected(client.error());
     const std::vector<pid_t> pids = system.servers->list_pids();
     ServerStats initial_stats = fetch_stats(system.address).value_or(ServerStats());
+    auto disturbance = std::async(std::launch::async, [&] { return disturb_system(system, definition); });
     const double initial_cpu_seconds = measure_processes(pids).cpu_seconds;
     Result<RoundResult> load = (*client)->run_load(options_.duration);
     const double cpu_seconds = measure_processes(pids).cpu_seconds - initial_cpu_seconds;
     ServerStats stats = fetch_stats(system.address).value_or(initial_stats);
-    return borrower_load.get()
-        .and_then([&](const RoundResult&) { return load; })
-        .map([&](RoundResult result) {
-          return Measurement{std::move(result), cpu_seconds,
-                             measure_processes({pids.data(), 1}).resident_bytes,
-                             stats["memtide_remote_hits"] - initial_stats["memtide_remote_hits"],
-                             stats["memtide_demoted_bytes"] - initial_stats["memtide_demoted_bytes"]};
-        });
+    const auto get_increase = [&](const char* name) { return stats[name] - initial_stats[name]; };
+    return disturbance.get().and_then([&] { return load; }).map([&](RoundResult result) {
+      return Measurement{.load = std::move(result),
+                         .cpu_seconds = cpu_seconds,
+                         .resident_bytes = measure_processes({pids.data(), 1}).resident_bytes,
+                         .peak_resident_bytes = measure_peak_resident_bytes(pids.front()),
+                         .index_bytes = stats["hash_bytes"],
+                         .item_count = stats["curr_items"],
+                         .evicted_items = get_increase("evictions"),
+                         .remote_hits = get_increase("memtide_remote_hits"),
+                         .demoted_bytes = get_increase("memtide_demoted_bytes")};
+    });
   }
 
   const Setup& setup_;
   const ThroughputOptions& options_;
-  Dataset lender_dataset_;
   unsigned client_threads_;
   std::vector<System> systems_;
 };
@@ -221,7 +250,20 @@ class SetupRunner {
 }  // namespace
 
 Result<std::vector<CaseResult>> run_setup(const Setup& setup, const ThroughputOptions& options) {
-  return SetupRunner(setup, options).run_cases();
+  if (!setup.restarts_servers) return SetupRunner(setup, options).run_cases();
+  ThroughputOptions single_repeat = options;
+  single_repeat.repeat_count = 1;
+  Result<std::vector<CaseResult>> results = SetupRunner(setup, single_repeat).run_cases();
+  for (unsigned repeat = 1; results && repeat < options.repeat_count; ++repeat) {
+    Result<std::vector<CaseResult>> repeated = SetupRunner(setup, single_repeat).run_cases();
+    if (!repeated) return repeated;
+    for (size_t index = 0; index < repeated->size(); ++index) {
+      for (auto& [system, runs] : (*repeated)[index].measurements) {
+        (*results)[index].measurements[system].push_back(std::move(runs.front()));
+      }
+    }
+  }
+  return results;
 }
 
 }  // namespace memtide::bench

@@ -11,6 +11,7 @@ constexpr double kZipfAlpha = 0.99;
 constexpr double kHotAlpha = 1.5;  // Ten keys take three quarters of the requests.
 constexpr uint32_t kPipelineDepth = 16;
 constexpr uint32_t kLenderCount = 8;
+constexpr uint32_t kLocalKeyCount = 2000;
 
 const LoadShape kSingleGet;
 const LoadShape kMultiGet32{.depth = 32, .is_multi_get = true};
@@ -29,6 +30,27 @@ LoadShape with_rate(LoadShape shape, double keys_per_second) {
 // Returns as many keys as have `total_bytes` of key and value.
 Dataset make_dataset(uint64_t total_bytes, uint32_t value_bytes) {
   return {static_cast<uint32_t>(total_bytes / (kDatasetKeyBytes + value_bytes)), value_bytes};
+}
+
+LoadShape make_new_key_sets(uint32_t depth) {
+  return {
+      .steps = {{Verb::kSet}}, .depth = depth, .connection_count = 16, .is_prefill = true, .adds_keys = true};
+}
+
+// Unpipelined gets of local items, while `background` runs.
+Case make_disturbed_case(std::string name, std::optional<LoadShape> background) {
+  return {.name = std::move(name),
+          .shape = with_rate(kSingleGet, 20'000),
+          .local_key_count = kLocalKeyCount,
+          .background = std::move(background)};
+}
+
+Setup make_borrower_setup(Setup setup, uint32_t lender_count, uint32_t value_bytes) {
+  setup.memory_bytes = 256 * kMiB;
+  setup.dataset = make_dataset(value_bytes < kKiB ? 445 * kMiB : 480 * kMiB, value_bytes);
+  setup.lender_count = lender_count;
+  setup.has_roofline = false;
+  return setup;
 }
 
 void add_core_setups(const Setup& base, std::vector<Setup>& setups) {
@@ -132,31 +154,47 @@ void add_latency_setups(const Setup& base, std::vector<Setup>& setups) {
                                      {"get at 30% of memcached's maximum", shape, 0.3},
                                      {"get at 70% of memcached's maximum", shape, 0.7},
                                      {"10% sets at 20k/s", with_rate({.set_share = 0.1}, 20'000)}};
+
+  Setup& growing = setups.emplace_back(base);
+  growing.dataset.key_count = 200'000;
+  growing.restarts_servers = true;
+  growing.cases = {
+      make_disturbed_case("get while the index grows", with_rate(make_new_key_sets(32), 500'000))};
+
+  LoadShape cache_aside = with_rate(kMultiGet32, 200'000);
+  cache_aside.fills_misses = true;
+  Setup& trading = setups.emplace_back(make_borrower_setup(base, 2, 200));
+  trading.cases = {make_disturbed_case("get during a recall and new trades", cache_aside)};
+  trading.cases.front().has_recall = true;
 }
 
 void add_remote_setups(const Setup& base, std::vector<Setup>& setups) {
-  const auto add_setup = [&](uint32_t lender_count, uint32_t value_bytes,
-                             int latency_microseconds) -> Setup& {
-    Setup& setup = setups.emplace_back(base);
-    setup.memory_bytes = 256 * kMiB;
-    setup.dataset = make_dataset(value_bytes < kKiB ? 445 * kMiB : 480 * kMiB, value_bytes);
-    setup.lender_count = lender_count;
-    setup.has_roofline = false;
-    setup.injected_latency = std::chrono::microseconds(latency_microseconds);
-    return setup;
-  };
+  const LoadShape remote_load = with_rate(kMultiGet32, 200'000);
   for (const int latency : {0, 50, 500}) {
-    Setup& setup = add_setup(kLenderCount, 200, latency);
-    setup.cases = {{fmt::format("+{} us, get at 5k/s", latency), with_rate(kSingleGet, 5'000)},
-                   {fmt::format("+{} us, multi-get of 32 at 1k/s", latency), with_rate(kMultiGet32, 32'000)},
-                   {fmt::format("+{} us, multi-get of 32, saturated", latency),
-                    {.depth = 32, .is_multi_get = true, .connection_count = 256}}};
+    Setup& setup = setups.emplace_back(make_borrower_setup(base, kLenderCount, 200));
+    setup.injected_latency = std::chrono::microseconds(latency);
+    setup.cases = {
+        {fmt::format("+{} us, get at 5k/s", latency), with_rate(kSingleGet, 5'000)},
+        {fmt::format("+{} us, multi-get of 32 at 1k/s", latency), with_rate(kMultiGet32, 32'000)},
+        {fmt::format("+{} us, multi-get of 32, saturated", latency),
+         {.depth = 32, .is_multi_get = true, .connection_count = 256}},
+        make_disturbed_case(fmt::format("+{} us, local get beside remote hits", latency), remote_load)};
   }
-  add_setup(kLenderCount, 32'000, 0).cases = {
+  setups.emplace_back(make_borrower_setup(base, kLenderCount, 32'000)).cases = {
       {"overflow: 32 KB mg/ms", {.protocol = Protocol::kMeta, .depth = 4, .set_share = 0.5}}};
-  const LoadShape own_load = with_rate(kSingleGet, 20'000);
-  add_setup(1, 200, 0).cases = {{"lender's own gets, borrower idle", own_load, 0, 0},
-                                {"lender's own gets, borrower at 200k keys/s", own_load, 0, 200'000}};
+  for (const uint32_t value_bytes : {1000, 32'000}) {
+    Setup& setup = setups.emplace_back(make_borrower_setup(base, kLenderCount, value_bytes));
+    setup.memory_bytes = kGiB;
+    setup.dataset = make_dataset(kGiB, value_bytes);
+    setup.lender_memory_factor = 5;
+    setup.restarts_servers = true;
+    setup.cases = {{fmt::format("overflow: new {} KB items", value_bytes / 1000),
+                    make_new_key_sets(128'000 / value_bytes)}};
+  }
+  Setup& lending = setups.emplace_back(make_borrower_setup(base, 1, 200));
+  lending.cases = {make_disturbed_case("lender's own gets, borrower idle", std::nullopt),
+                   make_disturbed_case("lender's own gets, borrower at 200k keys/s", remote_load)};
+  for (Case& entry : lending.cases) entry.targets_lender = true;
 }
 
 void add_size_setups(const Setup& base, std::vector<Setup>& setups) {
