@@ -279,7 +279,7 @@ OperationResult CacheAccess::execute_command(const Operation& operation) {
     }
     guard.unlock();
     if (status == WriteStatus::kDone) return finish_command(operation, lookup, decision);
-    has_room = wait_for_room(status, limits);
+    has_room = wait_for_room(operation, status, limits);
   }
 }
 

@@ -87,7 +87,7 @@ class CacheAccess {
   bool try_local_hit(const Operation& operation, OperationResult& result);
   OperationResult execute_command(const Operation& operation);
   OperationResult finish_command(const Operation& operation, const Lookup& lookup, const Decision& decision);
-  bool wait_for_room(WriteStatus status, WriteLimits& limits);
+  bool wait_for_room(const Operation& operation, WriteStatus status, WriteLimits& limits);
 
   // These require the shard's lock.
   WriteStatus write_item(const Operation& operation, const Lookup& lookup, WriteLimits limits,

@@ -14,13 +14,14 @@ bool returns_value(const Operation& operation) {
 
 }  // namespace
 
-bool CacheAccess::wait_for_room(WriteStatus status, WriteLimits& limits) {
+bool CacheAccess::wait_for_room(const Operation& operation, WriteStatus status, WriteLimits& limits) {
   if (status == WriteStatus::kSourceDropped) return true;
   bool has_room = true;
+  const uint32_t bucket_count = storage_.index.get_shard_bucket_count(operation.hash);
   storage_.epochs.leave_section(worker_index_);
   if (status == WriteStatus::kNeedsIndexSlot) {
-    parts_.maintenance.wait_for_index_room(now_, unix_now_);
-    limits.may_evict_entry = true;
+    limits.may_evict_entry =
+        !parts_.maintenance.wait_for_index_room(operation.hash, bucket_count, now_, unix_now_);
   } else {
     const std::optional<SpareUse> spare_use = parts_.maintenance.wait_for_page(now_, unix_now_);
     has_room = spare_use.has_value();

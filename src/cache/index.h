@@ -139,6 +139,10 @@ class Index {
   // The size of the table, or during a resize that of the new one.
   uint32_t get_page_count() const { return page_count_; }
 
+  uint32_t get_shard_bucket_count(uint64_t hash) const {
+    return get_table(format_.get_shard(hash)).buckets_per_shard;
+  }
+
   ShardLock& get_lock(uint64_t hash) { return get_shard_lock(format_.get_shard(hash)); }
 
   [[gnu::always_inline]] BucketPair get_buckets(uint64_t hash) const {

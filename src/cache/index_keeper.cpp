@@ -8,6 +8,10 @@ namespace {
 // A resize leaves room for this many times the present entries.
 constexpr double kMinHeadroom = 1.08;
 constexpr double kMaxHeadroom = 2;
+// Writers go on filling the shards that a resize has not reached. So a cache with free pages starts one
+// when the index has room only for this share of the items that those pages will hold.
+constexpr double kEarlyGrowthShare = 0.3;
+constexpr double kMaxEarlyHeadroom = 1.3;
 // A full cache shrinks an index that has room for this many times its entries.
 constexpr double kShrinkHeadroom = 1.18;
 
@@ -59,7 +63,8 @@ uint32_t IndexKeeper::choose_page_count(const LogStatus& log, const RemoteStatus
   const double growth = 1 + (free_pages / used_pages);
 
   uint32_t target = current;
-  if (is_growth_requested_.exchange(false) || get_pages(1) > current) {
+  if (is_growth_requested_.exchange(false) ||
+      get_pages(std::min(1 + ((growth - 1) * kEarlyGrowthShare), kMaxEarlyHeadroom)) > current) {
     target = std::max(current + step, get_pages(std::clamp(growth, kMinHeadroom, kMaxHeadroom)));
   } else if (get_pages(kShrinkHeadroom * growth) < current) {
     target = get_pages(kMinHeadroom * growth);

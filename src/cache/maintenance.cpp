@@ -10,7 +10,8 @@ using std::chrono::milliseconds;
 
 // After a writer has waited in vain for an upload, the cleaner evicts instead of demoting for this long.
 constexpr Duration kDemotionPause = milliseconds(20);
-constexpr Duration kMaxIndexWait = milliseconds(10);
+// After this a writer evicts an entry, so it must outlast a descheduled maintenance thread.
+constexpr Duration kMaxIndexWait = milliseconds(200);
 
 // A segment with this share of garbage is compacted before any live item is evicted. It bounds the bytes
 // copied for each byte freed to 7.
@@ -80,18 +81,28 @@ std::optional<SpareUse> Maintenance::wait_for_page(TimePoint now, UnixSeconds un
   return result;
 }
 
-void Maintenance::wait_for_index_room(TimePoint now, UnixSeconds unix_now) {
+bool Maintenance::wait_for_index_room(uint64_t hash, uint32_t bucket_count, TimePoint now,
+                                      UnixSeconds unix_now) {
   const TimePoint deadline = Clock::now() + kMaxIndexWait;
+  const Index& index = storage_.index;
   index_keeper_.request_growth();
-  for (bool is_making_room = true; is_making_room && Clock::now() < deadline;) {
-    if (const std::unique_lock lock(mutex_, std::try_to_lock); lock) {
-      run_locked_step(now, unix_now);
-      is_making_room = index_keeper_.is_making_room();
-    } else {
+  bool has_grown = false;
+  for (bool is_making_room = true; is_making_room && !has_grown && Clock::now() < deadline;) {
+    const std::unique_lock lock(mutex_, std::try_to_lock);
+    if (!lock) {
       std::this_thread::yield();
+    } else if (index.get_shard_bucket_count(hash) > bucket_count) {
+      has_grown = true;
+    } else {
+      // The end of a resize discards the request, even if the full shard was already in the new table.
+      const bool was_resizing = index.is_resizing();
+      index_keeper_.request_growth();
+      run_locked_step(now, unix_now);
+      is_making_room = was_resizing || index_keeper_.is_making_room();
     }
   }
   storage_.options.callbacks.request_maintenance();
+  return has_grown;
 }
 
 uint32_t Maintenance::get_reserve_pages(const LogStatus& log) const {

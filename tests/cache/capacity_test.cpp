@@ -43,7 +43,7 @@ TEST(CapacityTest, GrowsTheIndexWithoutAMaintenanceThread) {
   for (uint32_t index = 0; index < 10'000; ++index) {
     client.execute({.opcode = Opcode::kSet, .key = make_key(index), .value = make_value(index, 10)});
   }
-  EXPECT_GT(count_hits(client, 0, 10'000, 10), 9'900);
+  EXPECT_EQ(count_hits(client, 0, 10'000, 10), 10'000);
 }
 
 TEST(CapacityTest, KeysAndValuesFillMostOfThePages) {
