@@ -183,6 +183,18 @@ TEST(MarketModeTest, IdleLocalPagesComeFirstAndReplaceRemoteOnes) {
   EXPECT_GT(shop.get_local_pages(), 80);
 }
 
+TEST(MarketModeTest, ScanReturnsLocalPagesToTheirOwner) {
+  TestFleet fleet;
+  TestTenant& scanner = fleet.add_tenant(0);
+  const TestTenant& donor = fleet.add_donor(0);
+  fleet.run_for(5s);
+  scanner.set_traffic(kSaleGetsPerSecond, make_scan_keys());
+  fleet.run_for(2s);
+  ASSERT_GT(scanner.get_pages(), kTestTenantPages);
+  fleet.run_for(8s);
+  EXPECT_EQ(donor.get_pages(), kTestTenantPages);
+}
+
 struct Restriction {
   TradingMode mode;
   uint32_t max_remote_pages;

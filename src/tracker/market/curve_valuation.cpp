@@ -12,6 +12,8 @@ constexpr double kIdleGetShare = 0.0002;
 // The density at the frontier is the mean from this share of observed_bytes up to all of them.
 constexpr double kFrontierStartShare = 0.6;
 constexpr double kMinFrontierSamples = 30;
+// Fewer cold misses are no surge. Extrapolating them would put a price on all of a donor's cold pages.
+constexpr double kMinExtrapolatedGetShare = 0.01;
 // Distances and the cache's eviction are both approximate. So memory up to kSlackFactor times a distance
 // keeps kSlackPriceShare of that distance's price.
 constexpr double kSlackFactor = 1.15;
@@ -58,7 +60,7 @@ void extrapolate_spans(const MissCurve& curve, std::vector<Span>& spans) {
   const double origin = (frontier.first_bytes + frontier.end_bytes) / 2;
   const double cold_miss_rate = std::min(curve.cold_miss_rate, curve.new_key_rate) * curve.retained_share;
   const double miss_rate = cold_miss_rate + (frontier.hit_rate / 2);
-  if (frontier.sample_count < 1 || cold_miss_rate == 0) return;
+  if (frontier.sample_count < 1 || cold_miss_rate <= curve.get_rate * kMinExtrapolatedGetShare) return;
   const double hazard = frontier.get_density() / miss_rate;
   const auto predict_miss_rate = [&](double bytes) { return miss_rate / (1 + (hazard * (bytes - origin))); };
   // The prediction for a workload with few cold misses must not exceed them.

@@ -28,6 +28,10 @@ constexpr double kMaxPriceDoublings = 6;
 constexpr uint32_t kBorrowerReservePages = 16;
 constexpr float kBorrowerLocalPriceFactor = 1.5F;
 
+uint32_t count_lent_pages(const TenantState& state) {
+  return subtract_saturating(state.settings.size_pages, state.local_pages + state.incoming_pages);
+}
+
 float find_highest_sold_price(std::span<const Seller> sellers) {
   return sellers.empty() ? 0 : std::ranges::max(sellers, {}, &Seller::sold_price).sold_price;
 }
@@ -55,8 +59,7 @@ uint32_t LocalMarket::buy_pages(Market& market, const TenantAccount& buyer, uint
                                 std::span<const LenderCandidate> alternatives) {
   const TenantState& state = buyer.get_state();
   const float bid = buyer.get_bid();
-  const uint32_t lent_pages =
-      subtract_saturating(state.settings.size_pages, state.local_pages + state.incoming_pages);
+  const uint32_t lent_pages = count_lent_pages(state);
   const bool needs_own_share = lent_pages > 0 && bid > kIdlePrice;
   std::vector<Seller> sellers = list_sellers(market, state.id);
   if (needs_own_share) {
@@ -86,6 +89,19 @@ uint32_t LocalMarket::buy_replacement_pages(Market& market, const TenantAccount&
   std::erase_if(sellers, [](const Seller& seller) { return seller.lease.has_value(); });
   if (run_auction({&bids, position, page_count, 0}, sellers) == 0) return 0;
   return settle_sales(market, sellers, state.id, 0, {"replaces remote pages"});
+}
+
+void LocalMarket::return_local_pages(Market& market, const TenantAccount& holder, uint32_t page_count,
+                                     const TradeReason& reason) {
+  const TenantState& state = holder.get_state();
+  page_count = std::min({page_count, holder.get_sellable_local_pages(),
+                         subtract_saturating(state.local_pages, state.settings.size_pages)});
+  if (page_count == 0) return;
+  for (const auto& [id, owner] : accounts_) {
+    const uint32_t count = std::min(page_count, count_lent_pages(owner.get_state()));
+    if (count > 0) page_count -= market.transfer_pages(state.id, id, count, reason);
+  }
+  update_accounts(market);
 }
 
 RequestAnswer LocalMarket::answer_request(const PageRequest& request, const MarketView& view) {

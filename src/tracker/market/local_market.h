@@ -32,6 +32,9 @@ class LocalMarket {
                      std::span<const LenderCandidate> alternatives);
   // Buys up to `page_count` idle pages to replace remote pages that earn hits. Returns the count.
   uint32_t buy_replacement_pages(Market& market, const TenantAccount& buyer, uint32_t page_count);
+  // Gives up to `page_count` of the pages that `holder` has beyond its size to tenants below theirs.
+  void return_local_pages(Market& market, const TenantAccount& holder, uint32_t page_count,
+                          const TradeReason& reason);
   RequestAnswer answer_request(const PageRequest& request, const MarketView& view);
   Supply get_supply(const MarketView& view);
 

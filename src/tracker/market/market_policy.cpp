@@ -78,8 +78,8 @@ class UtilityMarketPolicy final : public MarketPolicy {
   void acquire_pages(Market& market, const TenantAccount& account, std::span<const BorrowedLease> leases);
   void request_remote_pages(Market& market, const TenantAccount& account, uint32_t page_count,
                             std::span<const LenderCandidate> candidates);
-  // Returns worthless remote pages, and those that idle local pages can replace.
-  void reduce_remote_pages(Market& market, const TenantAccount& account, std::vector<BorrowedLease> leases);
+  // Returns worthless borrowed pages, remote ones first, and remote pages that idle local ones can replace.
+  void return_borrowed_pages(Market& market, const TenantAccount& account, std::vector<BorrowedLease> leases);
 
   const MarketOptions options_;
   std::mt19937_64 random_;
@@ -102,9 +102,9 @@ TimePoint UtilityMarketPolicy::plan_trades(Market& market) {
   for (const TenantAccount* account : accounts) {
     acquire_pages(market, *account, leases);
     TimePoint& next_return_time = buyers_[account->get_state().id].next_return_time;
-    if (account->get_state().remote_pages > 0 && now >= next_return_time) {
+    if (account->get_borrowed_pages() > 0 && now >= next_return_time) {
       next_return_time = now + kReturnInterval;
-      reduce_remote_pages(market, *account, leases);
+      return_borrowed_pages(market, *account, leases);
     }
   }
   return now + kMaxPlanInterval;
@@ -204,13 +204,15 @@ void UtilityMarketPolicy::request_remote_pages(Market& market, const TenantAccou
   }
 }
 
-void UtilityMarketPolicy::reduce_remote_pages(Market& market, const TenantAccount& account,
-                                              std::vector<BorrowedLease> leases) {
+void UtilityMarketPolicy::return_borrowed_pages(Market& market, const TenantAccount& account,
+                                                std::vector<BorrowedLease> leases) {
   const TenantId tenant = account.get_state().id;
-  const uint32_t max_pages = std::min(account.get_state().remote_pages, kMaxReturnPages);
-  uint32_t page_count = std::min(account.get_surplus_remote_pages(market.get_time()), max_pages);
+  uint32_t page_count = std::min(account.get_surplus_pages(market.get_time()), kMaxReturnPages);
   const TradeReason reason{page_count > 0 ? "pages earn no hits" : "replaced by local pages"};
-  if (page_count == 0) page_count = local_market_.buy_replacement_pages(market, account, max_pages);
+  if (page_count == 0) {
+    page_count = local_market_.buy_replacement_pages(
+        market, account, std::min(account.get_state().remote_pages, kMaxReturnPages));
+  }
   if (page_count == 0) return;
 
   std::erase_if(leases, [&](const BorrowedLease& lease) { return lease.tenant != tenant; });
@@ -220,6 +222,7 @@ void UtilityMarketPolicy::reduce_remote_pages(Market& market, const TenantAccoun
     if (count > 0) page_count -= market.return_pages(tenant, lease.lender, count, reason);
   }
   local_market_.update_accounts(market);
+  local_market_.return_local_pages(market, account, page_count, reason);
 }
 
 }  // namespace

@@ -4,6 +4,7 @@
 #include <cmath>
 
 #include "base/arithmetic.h"
+#include "tracker/market/credit.h"
 
 namespace memtide {
 namespace {
@@ -12,9 +13,11 @@ namespace {
 constexpr double kFillSeconds = 0.25;
 constexpr double kJumpFillSeconds = 0.05;
 constexpr double kFillItemCount = 5;
+constexpr double kPeakFillDecaySeconds = 1;
 // A tenant that fills more slowly has almost no misses to save, and acquires nothing.
 constexpr double kMinFillPagesPerSecond = 1.0 / 600;
 constexpr double kMinNewItemsPerGet = 0.001;
+constexpr double kMinCreditNewItemsPerGet = 0.05;
 // Pages are acquired ahead of the fill. The minimum covers a recall's notice. A large tenant can afford more,
 // and so sends fewer requests.
 constexpr double kMinLeadSeconds = 0.5;
@@ -33,26 +36,6 @@ constexpr double kMinLiveShare = 0.875;
 // The live share is averaged over the eviction of this share of the cache.
 constexpr double kLiveShareTurnovers = 0.1;
 
-// Credit covers kCreditFactor times the tenant's size, until the surge has touched kCreditEndFactor times it.
-constexpr double kCreditFactor = 5;
-constexpr double kCreditEndFactor = 6;
-constexpr double kMinCreditNewItemsPerGet = 0.05;
-// Credit is priced by the tenant's turnover, so a surge can displace slow churn but not another surge.
-constexpr double kCreditPricePerTurnover = 1e-9;
-constexpr double kMaxTurnoverPerSecond = 20;
-constexpr float kCreditMargin = 4;
-// Items just written to a tenant's own share have had no time to be read. Until its gets begin, it asks
-// this multiple of its peak credit price, which decays with this time constant.
-constexpr float kUnreadCreditMargin = 16;
-constexpr double kPeakFillSeconds = 1;
-static_assert(kMaxTurnoverPerSecond * kCreditPricePerTurnover * kUnreadCreditMargin < kIdlePrice);
-// A surge gets the benefit of the doubt for its own share if it is too fast to wait for evidence, until it
-// has touched kDoubtEndFactor times the tenant's size.
-constexpr double kMinDoubtTurnoverPerSecond = 1.0 / 60;
-constexpr double kDoubtEndFactor = 1.5;
-// Such a surge asks this share of the most that its borrowed pages could be worth. So pages of a negligible
-// measured gain are taken before the first pass of a loop is discarded.
-constexpr double kCreditAskShare = 0.01;
 // A curve with a shorter window is no proof that pages are idle.
 constexpr double kMinIdleWindowSeconds = 0.5;
 
@@ -64,7 +47,7 @@ constexpr double kMaxHoldSeconds = 3600;
 // their working sets while others have more to spare.
 constexpr double kSafetyFactor = 1.5;
 constexpr float kSafetyPrice = 1e-15F;
-// Worthless remote pages are returned soon if they are empty or cause traffic. Otherwise a second wave may
+// Worthless borrowed pages are returned soon if they are empty or cause traffic. Otherwise a second wave may
 // need their items.
 constexpr Duration kMinSurplusDelay = std::chrono::seconds(1);
 constexpr Duration kMinQuietSurplusDelay = std::chrono::seconds(60);
@@ -92,8 +75,8 @@ void TenantAccount::apply_report(const TenantReport& report, TimePoint now) {
         std::max(rate > 2 * fill_bytes_per_second_ ? kJumpFillSeconds : kFillSeconds,
                  kFillItemCount * get_item_bytes() / std::max({rate, fill_bytes_per_second_, 1.0}));
     fill_bytes_per_second_ = std::lerp(rate, fill_bytes_per_second_, std::exp(-seconds / mean_seconds));
-    peak_fill_bytes_per_second_ =
-        std::max(fill_bytes_per_second_, peak_fill_bytes_per_second_ * std::exp(-seconds / kPeakFillSeconds));
+    peak_fill_bytes_per_second_ = std::max(
+        fill_bytes_per_second_, peak_fill_bytes_per_second_ * std::exp(-seconds / kPeakFillDecaySeconds));
   }
   const uint64_t evicted_bytes =
       report.counters[Counter::kEvictedBytes] - report_.counters[Counter::kEvictedBytes];
@@ -114,11 +97,15 @@ void TenantAccount::apply_state(const TenantState& state, uint32_t page_bytes, c
   if (!is_valuation_outdated_) return;
   is_valuation_outdated_ = false;
   update_valuation(options, now);
-  update_remote_times(now);
+  update_borrowing_times(now);
 }
 
 uint32_t TenantAccount::get_position() const {
   return get_held_pages() + state_.incoming_pages + state_.requested_pages;
+}
+
+uint32_t TenantAccount::get_borrowed_pages() const {
+  return state_.remote_pages + subtract_saturating(state_.local_pages, state_.settings.size_pages);
 }
 
 uint32_t TenantAccount::get_valued_pages() const { return valuation_.asks.count_pages_above(kSafetyPrice); }
@@ -139,7 +126,7 @@ uint32_t TenantAccount::get_headroom_pages() const {
 
 uint32_t TenantAccount::get_demand_pages(uint32_t noticed_pages) const {
   uint32_t target_pages = get_target_headroom_pages();
-  if (target_pages > 0 && is_preloading()) {
+  if (target_pages > 0 && is_preloading(*report_.curve)) {
     const uint32_t earning_pages =
         subtract_saturating(valuation_.bids.count_pages_above(kIdlePrice), get_used_pages());
     target_pages = std::min(
@@ -174,12 +161,12 @@ uint32_t TenantAccount::get_remote_room_pages() const {
                              state_.remote_pages + state_.requested_pages);
 }
 
-uint32_t TenantAccount::get_surplus_remote_pages(TimePoint now) const {
+uint32_t TenantAccount::get_surplus_pages(TimePoint now) const {
   if (!surplus_start_time_) return 0;
   const Duration elapsed = now - *surplus_start_time_;
   if (elapsed < kMinSurplusDelay) return 0;
   const uint32_t surplus_pages =
-      std::min(state_.remote_pages, subtract_saturating(get_held_pages(), get_valued_pages()));
+      std::min(get_borrowed_pages(), subtract_saturating(get_held_pages(), get_valued_pages()));
   const bool is_churning =
       is_filling(kMinCreditNewItemsPerGet) && get_headroom_pages() <= get_target_headroom_pages();
   const bool has_waited =
@@ -215,10 +202,6 @@ double TenantAccount::get_item_bytes() const {
 bool TenantAccount::is_filling(double min_new_items_per_get) const {
   const double items_per_second = get_fill_pages_per_second() * page_bytes_ / get_item_bytes();
   return report_.curve && items_per_second > report_.curve->get_rate * min_new_items_per_get;
-}
-
-bool TenantAccount::is_preloading() const {
-  return report_.curve->cold_miss_rate < report_.curve->new_key_rate / 2;
 }
 
 PageCapacity TenantAccount::compute_capacity() const {
@@ -257,18 +240,22 @@ void TenantAccount::update_valuation(const MarketOptions& options, TimePoint now
     curve_valuation_ = evaluate_curve(curve, capacity, state_.settings.weight, options);
   }
   valuation_ = curve_valuation_;
-  if (now < hold_end_time_)
+  if (now < hold_end_time_) {
     valuation_.asks.scale_prices(static_cast<float>(std::pow(options.hold_margin, hold_margin_exponent_)));
+  }
   if (curve.get_rate > 0 && curve.window_seconds < kMinIdleWindowSeconds) {
     const double price_of_one_sample = curve.rate_per_sample * state_.settings.weight / get_held_pages();
     valuation_.asks.raise_prices(get_held_pages(), static_cast<float>(price_of_one_sample));
   }
-  if (curve.get_rate < curve.new_key_rate) {
-    valuation_.asks.raise_prices(state_.settings.size_pages,
-                                 get_credit_price(peak_fill_bytes_per_second_) * kUnreadCreditMargin);
-  }
-  if (options.uses_credit && is_filling(kMinCreditNewItemsPerGet)) add_credit(capacity);
-
+  const double size_bytes = static_cast<double>(state_.settings.size_pages) * page_bytes_;
+  const FillState fill{.size_pages = state_.settings.size_pages,
+                       .size_bytes = size_bytes,
+                       .weighted_items_per_page = page_bytes_ / get_item_bytes() * state_.settings.weight,
+                       .turnover_per_second = fill_bytes_per_second_ / size_bytes,
+                       .peak_turnover_per_second = peak_fill_bytes_per_second_ / size_bytes};
+  protect_unread_items(curve, fill, valuation_);
+  if (options.uses_credit && is_filling(kMinCreditNewItemsPerGet))
+    add_credit(curve, fill, capacity, valuation_);
   valuation_.asks.raise_prices(round_up_pages(curve_valuation_.asks.count_pages_above(0) * kSafetyFactor),
                                kSafetyPrice);
 
@@ -281,40 +268,11 @@ void TenantAccount::update_valuation(const MarketOptions& options, TimePoint now
   valuation_.asks.raise_prices(reserved_pages, kReservedPrice);
 }
 
-float TenantAccount::get_credit_price(double fill_bytes_per_second) const {
-  const double turnover_per_second = fill_bytes_per_second / page_bytes_ / state_.settings.size_pages;
-  return static_cast<float>(std::min(turnover_per_second, kMaxTurnoverPerSecond) * kCreditPricePerTurnover);
-}
-
-void TenantAccount::add_credit(const PageCapacity& capacity) {
-  const MissCurve& curve = *report_.curve;
-  const uint32_t size_pages = state_.settings.size_pages;
-  const double observed_sizes = curve.observed_bytes / page_bytes_ / size_pages;
-  const double turnover_per_second = get_fill_pages_per_second() / size_pages;
-  if (observed_sizes >= kCreditEndFactor) return;
-  const uint32_t credit_pages = capacity.count_pages(kCreditFactor * size_pages * page_bytes_);
-  const float credit_price = get_credit_price(fill_bytes_per_second_);
-  valuation_.bids.raise_prices(credit_pages, credit_price);
-  valuation_.asks.raise_prices(credit_pages, credit_price * kCreditMargin);
-  if (turnover_per_second < kMinDoubtTurnoverPerSecond || has_frontier_evidence(curve)) return;
-
-  // The most that a page of its own share could be worth: every new item is read again within that share.
-  const auto max_price =
-      static_cast<float>(turnover_per_second * page_bytes_ / get_item_bytes() * state_.settings.weight);
-  if (!is_preloading()) {
-    valuation_.asks.raise_prices(credit_pages,
-                                 static_cast<float>(max_price / kCreditFactor * kCreditAskShare));
-  }
-  if (observed_sizes >= kDoubtEndFactor) return;
-  valuation_.bids.raise_prices(size_pages, max_price);
-  valuation_.asks.raise_prices(size_pages, max_price);
-}
-
-void TenantAccount::update_remote_times(TimePoint now) {
+void TenantAccount::update_borrowing_times(TimePoint now) {
   const auto track_start = [&](bool is_active, std::optional<TimePoint>& start_time) {
     start_time = is_active ? std::optional(start_time.value_or(now)) : std::nullopt;
   };
-  const bool is_borrowing = state_.remote_pages > 0;
+  const bool is_borrowing = get_borrowed_pages() > 0;
   // A small excess is within the valuation's noise.
   const uint32_t valued_pages = get_valued_pages();
   track_start(is_borrowing, borrowing_start_time_);

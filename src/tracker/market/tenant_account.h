@@ -42,8 +42,10 @@ class TenantAccount {
   uint32_t get_sellable_local_pages() const;
   // How many more remote pages the tenant may hold and index.
   uint32_t get_remote_room_pages() const;
-  // Remote pages that have been worthless for long enough to return them unasked.
-  uint32_t get_surplus_remote_pages(TimePoint now) const;
+  // Remote pages, and local ones beyond its size.
+  uint32_t get_borrowed_pages() const;
+  // Borrowed pages that have been worthless for long enough to return them unasked.
+  uint32_t get_surplus_pages(TimePoint now) const;
 
  private:
   uint32_t get_held_pages() const { return state_.local_pages + state_.remote_pages; }
@@ -51,15 +53,11 @@ class TenantAccount {
   uint32_t get_target_headroom_pages() const;
   double get_item_bytes() const;
   bool is_filling(double min_new_items_per_get) const;
-  // Whether most new items are written without a preceding miss.
-  bool is_preloading() const;
-  float get_credit_price(double fill_bytes_per_second) const;
   PageCapacity compute_capacity() const;
   void update_live_share(double evicted_bytes);
   void update_hold(uint32_t old_held_pages, TimePoint now);
   void update_valuation(const MarketOptions& options, TimePoint now);
-  void add_credit(const PageCapacity& capacity);
-  void update_remote_times(TimePoint now);
+  void update_borrowing_times(TimePoint now);
 
   TenantState state_;
   uint32_t page_bytes_ = 1;
