@@ -27,12 +27,8 @@ def fill_donor(donor: Server, megabytes_per_second: float) -> Window:
     return history.get_window(end_time=end_time)
 
 
-def print_fill(name: str, window: Window) -> None:
-    print(f"{name}: {window.counts['server_evictions']} of {DONOR_KEY_COUNT} items evicted; "
-          f"set p50 / p99 / p99.9 / max {format_latencies(window.update_latencies_us)} ms")
-
-
-def measure_surge(fleet: FaultFleet, donor: Server, megabytes_per_second: float) -> None:
+def measure_surge(fleet: FaultFleet, megabytes_per_second: float) -> None:
+    donor = fleet.add_proxied_server(fleet.make_tenant("donor", DONOR_PAGES, 64))
     idle_servers = [fleet.add_proxied_server(fleet.make_tenant("idle", 640, 64)) for _ in range(2)]
     borrowers = [fleet.add_proxied_server(fleet.make_tenant("carts", 32, 32)) for _ in range(4)]
     fleet.start()
@@ -49,7 +45,8 @@ def measure_surge(fleet: FaultFleet, donor: Server, megabytes_per_second: float)
             window = fill_donor(donor, megabytes_per_second)
             recalled_pages = lent_pages - donor.get_status()["lent_pages"]
         fleet.measure_recovery()
-    print_fill("Donor that has lent", window)
+    print(f"The donor evicted {window.counts['server_evictions']} of {DONOR_KEY_COUNT} items; "
+          f"set p50 / p99 / p99.9 / max {format_latencies(window.update_latencies_us)} ms")
     print(f"It recalled {recalled_pages} of {lent_pages} lent pages. Borrowers had {retention.extra_misses} extra "
           f"misses, and kept {retention.get_kept_share(recalled_pages):.2%} of the hits of those pages")
 
@@ -58,14 +55,8 @@ def measure_donor_surge() -> None:
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.ArgumentDefaultsHelpFormatter)
     parser.add_argument("--fill-rate", type=float, default=100, help="of the donor, in MB/s")
     arguments = parser.parse_args()
-    for has_borrowers in (False, True):
-        with tempfile.TemporaryDirectory() as directory, FaultFleet(Path(directory), PAGE_BYTES) as fleet:
-            donor = fleet.add_proxied_server(fleet.make_tenant("donor", DONOR_PAGES, 64))
-            if has_borrowers:
-                measure_surge(fleet, donor, arguments.fill_rate)
-            else:
-                fleet.start()
-                print_fill("Donor alone", fill_donor(donor, arguments.fill_rate))
+    with tempfile.TemporaryDirectory() as directory, FaultFleet(Path(directory), PAGE_BYTES) as fleet:
+        measure_surge(fleet, arguments.fill_rate)
 
 
 if __name__ == "__main__":

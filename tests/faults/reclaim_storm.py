@@ -4,6 +4,7 @@ import argparse
 import http.client
 import json
 import math
+import mmap
 import socket
 import tempfile
 import time
@@ -48,6 +49,11 @@ def time_recall(donor: Server) -> list[float]:
     return times
 
 
+def get_resident_bytes(server: Server) -> int:
+    assert server.process
+    return int(Path(f"/proc/{server.process.pid}/statm").read_text().split()[1]) * mmap.PAGESIZE
+
+
 def start_load(fleet: FaultFleet, servers: list[Server], page_count: int, **options: object) -> HistoryRun:
     """Fills nine tenths of `page_count` pages of each server, and then reads them."""
     return HistoryRun(*map(get_first_endpoint, servers), cache_aside=True, preload=True, report_interval="1s",
@@ -81,6 +87,8 @@ def measure_storm(fleet: FaultFleet, lent_pages: int, borrower_count: int) -> No
     tenant["max_remote"] = fleet.format_pages(lease_pages)
     borrowers = [fleet.add_proxied_server(tenant, worker_threads=1) for _ in range(borrower_count)]
     fleet.start()
+    wait_until(lambda: get_resident_bytes(donor) >= donor_pages * fleet.page_bytes, "the donor's pool to be resident",
+               timeout=600)
     for server in borrowers:
         server.run_command("reserve", "--node", server.name, "carts", fleet.format_pages(BORROWER_PAGES + lease_pages),
                            "--for", "1h")
@@ -89,6 +97,7 @@ def measure_storm(fleet: FaultFleet, lent_pages: int, borrower_count: int) -> No
         wait_until(lambda: history.get_window().counts["hits"] > hit_count, "the borrowers' reads", timeout=300)
         wait_until(lambda: donor.get_status()["lent_pages"] >= lent_pages, f"{lent_pages} lent pages")
         window = history.get_window(time.monotonic() - 2)
+        assert window.get_remote_share() > 0.5, "the borrowers are not reading from the donor"
         print(f"Before the recall: hit ratio {window.get_hit_ratio():.1%}, remote {window.get_remote_share():.1%}")
         run_storm(fleet, donor, borrowers)
     print(f"No violation in {history.get_window().counts['operations']:,} operations of the borrowers")
