@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <thread>
+#include <utility>
 
 namespace memtide {
 namespace {
@@ -12,6 +13,9 @@ using std::chrono::milliseconds;
 constexpr Duration kDemotionPause = milliseconds(20);
 // After this a writer evicts an entry, so it must outlast a descheduled maintenance thread.
 constexpr Duration kMaxIndexWait = milliseconds(200);
+
+// One attempt uses at most this much of max_page_wait, so that a pause of the process fails no write.
+constexpr Duration kMaxCountedAttempt = milliseconds(10);
 
 // A segment with this share of garbage is compacted before any live item is evicted. It bounds the bytes
 // copied for each byte freed to 7.
@@ -58,7 +62,8 @@ std::optional<SpareUse> Maintenance::wait_for_page(TimePoint now, UnixSeconds un
   ++stalled_writer_count_;
   std::optional<SpareUse> result;
   uint32_t wait_count = 0;
-  for (Duration waited{}; !result && waited < storage_.options.max_page_wait; waited = Clock::now() - start) {
+  Duration waited{};
+  for (Duration counted{}; !result && counted < storage_.options.max_page_wait;) {
     Activity activity = Activity::kWaitingForNetwork;
     if (const std::unique_lock lock(mutex_, std::try_to_lock); lock) {
       activity = run_locked_step(now + waited, unix_now);
@@ -75,6 +80,8 @@ std::optional<SpareUse> Maintenance::wait_for_page(TimePoint now, UnixSeconds un
     } else if (activity != Activity::kWorking) {
       back_off(wait_count++);
     }
+    const Duration previous = std::exchange(waited, Clock::now() - start);
+    counted += std::min(waited - previous, kMaxCountedAttempt);
   }
   --stalled_writer_count_;
   storage_.options.callbacks.request_maintenance();

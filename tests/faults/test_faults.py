@@ -75,6 +75,23 @@ def test_promises_hold(racing_fleet, history, inject, role, seconds):
         assert history.get_window().counts["failed_connections"] == 0
 
 
+def test_pause_fails_no_waiting_write(tmp_path):
+    """The pause outlasts the 2 s for which a write waits for a page. Slow uploads keep the writers waiting."""
+    with FaultFleet(tmp_path, page_bytes=32 * 1024, injected_latency="8ms") as fleet:
+        borrower = fleet.add_proxied_server(fleet.make_tenant("carts", 40, 40))
+        lender = fleet.add_proxied_server(fleet.make_tenant("idle", 900, 100))
+        fleet.start()
+        borrower.run_command("reserve", "carts", fleet.format_pages(840), "--for", "1h")
+        wait_until(lambda: lender.get_status()["lent_pages"] == 800, "the reserved pages")
+        with HistoryRun(get_first_endpoint(borrower), cache_aside=True, preload=True, keys=2000, value_bytes=8000,
+                        write_percent=90) as writes:
+            writes.wait_for_count("operations", 200)
+            with fleet.pause_server(borrower):
+                time.sleep(2.2)
+            writes.wait_for_count("hits", 1)
+    assert writes.get_window().counts["server_errors"] == 0
+
+
 def test_corrupted_pages_become_misses(racing_fleet, history):
     with injections.corrupt_pages(racing_fleet, find_busiest_lender(racing_fleet.lenders)):
         wait_until(lambda: racing_fleet.proxy.get_corrupted_value_count() > 1000, "1000 corrupted values")
