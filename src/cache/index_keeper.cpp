@@ -63,11 +63,17 @@ uint32_t IndexKeeper::choose_page_count(const LogStatus& log, const RemoteStatus
   const double growth = 1 + (free_pages / used_pages);
 
   uint32_t target = current;
-  if (is_growth_requested_.exchange(false) ||
+  const bool has_overflowed = is_growth_requested_.exchange(false);
+  if (has_overflowed) overflow_ = {current, entry_count};
+  if (has_overflowed ||
       get_pages(std::min(1 + ((growth - 1) * kEarlyGrowthShare), kMaxEarlyHeadroom)) > current) {
     target = std::max(current + step, get_pages(std::clamp(growth, kMinHeadroom, kMaxHeadroom)));
   } else if (get_pages(kShrinkHeadroom * growth) < current) {
     target = get_pages(kMinHeadroom * growth);
+    // A size that has overflowed with about these entries would overflow again.
+    if (entry_count * kShrinkHeadroom > overflow_.entry_count) {
+      target = std::max(target, std::min(current, overflow_.page_count + step));
+    }
   }
   return std::min(target, limit);
 }

@@ -34,6 +34,12 @@ class IndexKeeper {
   }
 
  private:
+  // The index at the latest failed insertion.
+  struct Overflow {
+    uint32_t page_count = 0;
+    double entry_count = 0;
+  };
+
   bool is_sweeping() const { return !swept_segments_.empty(); }
   uint32_t choose_page_count(const LogStatus& log, const RemoteStatus& remote);
   bool run_resize_step(const LogStatus& log);
@@ -41,6 +47,7 @@ class IndexKeeper {
 
   Storage& storage_;
   std::atomic<bool> is_growth_requested_{false};
+  Overflow overflow_;
   uint64_t grace_period_ = 0;  // Follows the last resize, or precedes the current sweep.
   std::vector<Segment*> swept_segments_;
   uint32_t next_swept_shard_ = 0;

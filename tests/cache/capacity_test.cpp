@@ -63,6 +63,22 @@ TEST(CapacityTest, ShrinksTheIndexWhenItemsGetLarger) {
   EXPECT_LT(harness.get_usage().index_pages, index_pages / 4);
 }
 
+TEST(CapacityTest, DoesNotShrinkTheIndexBackToASizeThatOverflowed) {
+  // About 4 items for each shard of 14 slots, so that one insertion in 20,000 fails.
+  CacheHarness harness({.page_bytes = 64 * kKiB, .local_pages = 1024});
+  TestClient client(harness);
+  const std::string value(32'000, 'v');
+  uint32_t max_index_pages = 0;
+  for (uint32_t index = 0; index < 60'000; ++index) {
+    client.execute({.opcode = Opcode::kSet, .key = make_key(index), .value = value});
+    do {
+      ASSERT_GE(harness.get_usage().index_pages, max_index_pages) << index;
+      if (index > 5000) max_index_pages = harness.get_usage().index_pages;
+    } while (harness.run_maintenance_step());
+  }
+  EXPECT_EQ(max_index_pages, 2);
+}
+
 TEST(CapacityTest, ReclaimsOverwrittenBytesBeforeLiveOnes) {
   for (const uint32_t remote_pages : {0, 96}) {
     CacheHarness harness({.local_pages = 128 - remote_pages, .remote_pages = remote_pages});
