@@ -68,7 +68,7 @@ size_t Connection::run_turn(TimePoint now, bool is_memory_scarce) {
   const size_t input_bytes = input.size();
   const Session::Progress progress =
       session_.process_requests(input, output, now, static_cast<UnixSeconds>(std::time(nullptr)));
-  const size_t copied_bytes = input_bytes - input.size() + output.size();
+  const size_t copied_bytes = input_bytes - input.size() + output.size() + progress.work_bytes;
   state_ = progress.state;
   if (progress.request_count > 0 || !was_buffering) {
     progress_time_ = now;

@@ -10,6 +10,8 @@ namespace {
 
 // Requests whose memory accesses are prefetched together.
 constexpr size_t kGroupSize = 64;
+// Collecting statistics takes about as long as copying this much.
+constexpr size_t kControlRequestWorkBytes = 16 * kKiB;
 
 }  // namespace
 
@@ -21,10 +23,10 @@ Session::Session(const SessionContext& context, std::function<void()> on_remote_
 Session::Progress Session::process_requests(ByteBuffer& input, ByteBuffer& output, TimePoint now,
                                             UnixSeconds unix_now) {
   Progress total{.state = State::kYielded};
-  while (total.state == State::kYielded && total.request_count < kMaxRequestsPerCall &&
-         output.size() < kMaxOutputBytes) {
+  work_bytes_ = 0;
+  while (total.state == State::kYielded && total.request_count < kMaxRequestsPerCall && has_budget(output)) {
     const Progress group = process_group(input, output, now, unix_now);
-    total = {group.state, total.request_count + group.request_count};
+    total = {group.state, total.request_count + group.request_count, work_bytes_};
   }
   if (total.state == State::kNeedsInput) {
     remote_items_.clear();
@@ -55,10 +57,11 @@ Session::Progress Session::process_group(ByteBuffer& input, ByteBuffer& output, 
   if (!operations.empty()) {
     CacheAccess access(*context_.tenant.cache, context_.worker_index, remote_items_, now, unix_now);
     access.prepare(operations);
-    for (; index < operations.size() && output.size() < kMaxOutputBytes; ++index) {
+    for (; index < operations.size() && has_budget(output); ++index) {
       if (requests[index].is_control()) [[unlikely]] {
         if (requests[index].type != RequestType::kFlush) break;
         access.flush(operations[index].expiry);
+        work_bytes_ += kMaxOutputBytes;  // Its cost grows with the tenant's pages.
         encode_reply(requests[index], operations[index], {.status = Status::kOk}, unix_now, output);
         continue;
       }
@@ -68,6 +71,9 @@ Session::Progress Session::process_group(ByteBuffer& input, ByteBuffer& output, 
         state = State::kAwaitsRemote;
         break;
       }
+      // A short request, such as touch or append, can copy a whole item.
+      const Opcode opcode = operations[index].opcode;
+      if (opcode != Opcode::kGet && opcode != Opcode::kSet) work_bytes_ += result.item.value.size();
       encode_reply(requests[index], operations[index], result, unix_now, output);
     }
   }
@@ -75,6 +81,7 @@ Session::Progress Session::process_group(ByteBuffer& input, ByteBuffer& output, 
   if (index < operations.size() && requests[index].is_control() &&
       requests[index].type != RequestType::kFlush) {
     execute_control_request(requests[index], operations[index], output);
+    work_bytes_ += kControlRequestWorkBytes;
     ++index;
   }
 

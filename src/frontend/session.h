@@ -40,9 +40,11 @@ class Session {
   struct Progress {
     State state = State::kNeedsInput;
     size_t request_count = 0;
+    size_t work_bytes = 0;  // Work in the cache that the input and the output do not show, in copied bytes.
   };
 
-  // One call ends once the output or the executed requests reach these. One reply may exceed the first.
+  // One call ends once the output plus `work_bytes`, or the executed requests, reach these. One request may
+  // exceed the first.
   static constexpr size_t kMaxOutputBytes = 256 * kKiB;
   static constexpr size_t kMaxRequestsPerCall = 1024;
 
@@ -59,6 +61,7 @@ class Session {
   bool has_revoked_credential() const;
 
  private:
+  bool has_budget(const ByteBuffer& output) const { return output.size() + work_bytes_ < kMaxOutputBytes; }
   Progress process_group(ByteBuffer& input, ByteBuffer& output, TimePoint now, UnixSeconds unix_now);
   void start_remote_reads(CacheAccess& access, std::string_view undecoded_input, size_t first_index);
   void execute_control_request(const Request& request, const Operation& operation, ByteBuffer& output);
@@ -68,6 +71,7 @@ class Session {
   std::function<void()> on_remote_complete_;
   DecoderState decoder_;
   RemoteItems remote_items_;
+  size_t work_bytes_ = 0;  // Of the current call.
   std::optional<CredentialDigest> credential_;
 };
 

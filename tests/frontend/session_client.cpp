@@ -49,6 +49,7 @@ std::string SessionClient::exchange(std::string_view request, size_t chunk_bytes
     request.remove_prefix(std::min(chunk_bytes, request.size()));
     do {
       state_ = session_.process_requests(input_, output, harness_.get_time(), harness_.get_unix_time()).state;
+      ++call_count_;
       reader_.deliver_reads();
       harness_.settle_if_requested();
       peak_output_bytes_ = std::max(peak_output_bytes_, output.size());

@@ -30,6 +30,7 @@ class SessionClient : private PageReader {
 
   bool is_closed() const { return state_ == Session::State::kClosed; }
   size_t get_round_trip_count() const { return round_trip_count_; }
+  size_t get_call_count() const { return call_count_; }
   size_t get_peak_input_bytes() const { return peak_input_bytes_; }
   size_t get_peak_output_bytes() const { return peak_output_bytes_; }
 
@@ -45,6 +46,7 @@ class SessionClient : private PageReader {
   Session::State state_ = Session::State::kNeedsInput;
   ByteBuffer input_;
   size_t round_trip_count_ = 0;
+  size_t call_count_ = 0;
   size_t peak_input_bytes_ = 0;
   size_t peak_output_bytes_ = 0;
 };

@@ -240,6 +240,22 @@ TEST_F(TextLimitTest, OutputIsBoundedWithinOneRequest) {
   EXPECT_LT(client_.get_peak_output_bytes(), Session::kMaxOutputBytes + 2 * block.size());
 }
 
+TEST(TextSessionTest, ShortRequestsThatAreExpensiveYieldToOtherConnections) {
+  constexpr size_t kValueBytes = 16'000;
+  constexpr size_t kRequestCount = 500;
+  for (const std::string_view command :
+       {"touch k 100\r\n", "append k 0 0 0\r\n\r\n", "flush_all\r\n", "stats reset\r\n"}) {
+    CacheHarness harness(kTieredCache);
+    SessionClient client(harness);
+    client.exchange("set k 0 0 16000\r\n" + std::string(kValueBytes, 'v') + "\r\n");
+    std::string pipeline;
+    for (size_t index = 0; index < kRequestCount; ++index) pipeline += command;
+    EXPECT_EQ(std::ranges::count(client.exchange(pipeline), '\n'), kRequestCount);
+    EXPECT_GE(client.get_call_count(), kRequestCount * kValueBytes / (Session::kMaxOutputBytes + kValueBytes))
+        << command;
+  }
+}
+
 TEST_F(TextLimitTest, ThousandRemoteKeysTakeOneRoundTrip) {
   std::string request = "get";
   std::string expected;
