@@ -10,8 +10,8 @@ from xml.etree import ElementTree
 import pytest
 
 from support.fleet import make_tenant
-from support.processes import (BINARY_DIRECTORY, SOURCE_DIRECTORY, assert_no_sanitizer_report, run_memtide,
-                               start_process, wait_until)
+from support.processes import (BINARY_DIRECTORY, SOURCE_DIRECTORY, assert_no_sanitizer_report, is_sanitizer_build,
+                               run_memtide, start_process, wait_until)
 
 WORKLOAD = """
 servers = 2
@@ -101,8 +101,10 @@ def test_run_sends_the_same_requests_to_every_system(bench):
     assert summary["optimum"]["database_reads"] < 0.5 * summary["off"]["database_reads"]
 
     fleet, _, off, static = results["systems"][:4]
+    assert summary["optimum"]["ratio_to_baseline"] == pytest.approx(
+        summary["optimum"]["database_reads"] / summary["static"]["database_reads"])
     # memcached gets as much memory as memtide uses. In a sanitizer build, that is enough for the whole loop.
-    if static["configured_bytes"] < 2 * fleet["configured_bytes"]:
+    if not is_sanitizer_build():
         assert summary["pooled"]["database_reads"] < summary["static"]["database_reads"]
         assert summary["optimum"]["ratio_to_baseline"] < 0.5
     assert fleet["audit"] == "exact"

@@ -26,6 +26,11 @@ def start_process(*arguments: object, **popen_options: Any) -> subprocess.Popen:
     return _starter_thread.submit(subprocess.Popen, command, **popen_options).result()
 
 
+def is_sanitizer_build() -> bool:
+    """Returns whether `memtide` was built with AddressSanitizer or ThreadSanitizer."""
+    return re.search(rb"__[at]san_init", MEMTIDE.read_bytes()) is not None
+
+
 def assert_no_sanitizer_report(output: str) -> None:
     report = SANITIZER_REPORT.search(output)
     assert report is None, f"sanitizer report:\n{output[max(0, report.start() - 200):][:12000]}"
