@@ -26,7 +26,7 @@ fan-out would count the local server many times. Each request therefore names th
 other server refuses it.
 
 Measured on real processes, with `memtide cluster --servers 1000 --tenants 3 --size 256KiB --page-size 16KiB`, on 32
-cores with a load average of 67 from other work:
+cores at a load average of 67:
 
 | | Result |
 | --- | --- |

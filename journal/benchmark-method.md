@@ -1,8 +1,8 @@
 # How memtide is measured
 
 The figure that matters is database reads during a surge, relative to static memcached at equal resident memory. This
-entry records why `memtide-bench` measures it as it does. All numbers are from real processes on one 32-core VM that
-other builds kept at a load average of 15 to 140, so they justify choices of method and are not product figures.
+entry records why `memtide-bench` measures it as it does. All numbers are from real processes on one busy 32-core VM at
+a load average of 15 to 140, so they justify choices of method and are not product figures.
 
 ## Same requests for every system
 

@@ -3,7 +3,7 @@
 Problem: 4x memcached's keys per CPU second on multi-gets, unpipelined gets within 10% of a canned-reply
 server, and 10,000 connections that hold almost no memory, with requests that may wait for remote pages.
 
-All figures are measured on real processes over loopback, on a 32-core EPYC VM that ran other work (load 10 to
+All figures are measured on real processes over loopback, on a busy 32-core EPYC VM (load average 10 to
 150). Single runs vary by 30% or more; only the interleaved medians below are reliable to about 10%.
 
 ## Readiness: Asio's sockets, a nested epoll set, or blocking in that set

@@ -1,7 +1,7 @@
 # Continuous integration
 
 `.ci/run` builds four times (release, ASan with UBSan, TSan, fuzzers) and runs clang-tidy on every file. All times below
-are from 32 cores that other builds and benchmarks kept at a load average of 60 to 140, so they are upper bounds.
+are from a busy 32-core VM at a load average of 60 to 140, so they are upper bounds.
 
 | Step | Time |
 | --- | --- |
@@ -21,4 +21,5 @@ starts, since a server that is starved of CPU time misses its timeouts.
 - `std::poisson_distribution` is not thread-safe: it calls `lgamma`, which writes `signgam`.
 - As a user other than root, Chromium needs `chromium-sandbox`, and twemproxy cannot open its default log file.
 - The benchmark gives memcached as much memory as memtide's processes use. Under a sanitizer that was 66 to 117 MiB
-  instead of 21, so a test that expected static memcached to miss failed. It now also compares with trading off.
+  instead of 21, so a test that expected static memcached to miss failed. It now also compares with trading off,
+  and only a sanitizer build skips the comparison with static memcached.

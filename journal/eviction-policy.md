@@ -8,7 +8,7 @@ to 5 million cache-aside requests. Each figure is misses divided by those of an 
 item and no page overhead. All memory is local unless stated. The policy was tuned on these workloads.
 `tests/cache/eviction_test.cpp` has smaller versions of six of them.
 
-| Policy | Zipf 0.7 | Zipf 0.99 | Varied sizes | Drift | Loop | Periodic shift | Carts | Twitter 8 MiB | Junk, then Zipf | New hot set |
+| Policy | Zipf 0.7 | Zipf 0.99 | Varied sizes | Drift | Loop | Periodic shift | Carts | Twitter 8 MiB | Unread data, then Zipf | New hot set |
 | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
 | 1. S3-FIFO | 0.88 | 0.83 | 0.84 | 1.89 | 1.00 | 1.96 | 7.30 | 0.94 | | |
 | 2. 2-bit CLOCK | 0.96 | 0.95 | 0.96 | 1.38 | 1.00 | 1.30 | 1.78 | 0.98 | | |
@@ -41,7 +41,7 @@ their mean density times the measured ratio of early to average hit rate.
 never measured: drift went to 2.3-3.8 with remote pages. The thresholds come from the last queue only, and probation
 admits enough to keep that queue turning.
 
-**Failed: splitting a class at random.** Old junk and new unread items share a class, so junk survived as often as they
+**Failed: splitting a class at random.** Old unread data and new unread items share a class, so unread data survived as often as they
 did. Real fleets showed it first: donors that shrank missed 5-6% where LRU missed nothing. A class is now split only if
 the hit rate rises with age, as in a loop.
 
@@ -51,7 +51,7 @@ triggered by chance (varied sizes 0.82, loop 0.45). Also requiring a rise of the
 triggers in every lap (0.60). A pause after each detection ended real shifts too early (1.33). A budget of time spent
 shifting keeps both (0.30 and 1.02).
 
-**Preferring small items kept junk.** A donor with a 20 MiB working set that shrank from 72 to 24 pages missed 4.5% of its
+**Preferring small items kept unread data.** A donor with a 20 MiB working set that shrank from 72 to 24 pages missed 4.5% of its
 gets, although its live bytes exceeded the working set: small items that nobody read had the higher density of their
 class. Evicting never-read items whatever their size gave 0.2%, and 0.0% instead of 5.4% with 14 of 26 pages remote. The
 workload with varied sizes went from 0.60 to 0.61. This was diagnosed on the held-out workload `large_values`.

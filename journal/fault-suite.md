@@ -3,7 +3,7 @@
 The problem: show the four promises on real processes, with an oracle that shares no code with the server, over 100
 million operations, and without privileges. [docs/guarantees.md](../docs/guarantees.md) has the current figures.
 
-## What the requirements promise, and where each is checked
+## Where each promise is checked
 
 | Promise | Check |
 | --- | --- |

@@ -26,7 +26,7 @@ add_custom_target(manual ALL DEPENDS ${manual_file})
 install(FILES ${manual_file} DESTINATION ${CMAKE_INSTALL_MANDIR}/man1 COMPONENT runtime)
 
 install(DIRECTORY ${PROJECT_SOURCE_DIR}/docs/ TYPE DOC COMPONENT runtime)
-install(FILES debian/copyright TYPE DOC COMPONENT runtime)
+install(FILES debian/copyright ${PROJECT_SOURCE_DIR}/CHANGELOG.md TYPE DOC COMPONENT runtime)
 install(FILES /usr/share/doc/libjs-chart.js/copyright TYPE DOC RENAME chart.js-copyright COMPONENT runtime OPTIONAL)
 install(FILES alerts.yml memtide.toml DESTINATION ${CMAKE_INSTALL_DATADIR}/memtide COMPONENT runtime)
 install(DIRECTORY ${PROJECT_SOURCE_DIR}/bench/workloads DESTINATION ${CMAKE_INSTALL_DATADIR}/memtide COMPONENT runtime)

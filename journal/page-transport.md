@@ -4,7 +4,7 @@
 
 A remote hit should cost one round trip, batched remote reads should cost less CPU than memcached's local
 ones, and a recall must never wait for a borrower. All figures are from real processes on loopback, on a
-32-core VM that other jobs kept at a load average of 24 to 170. Ratios from alternating runs are usable; tail
+busy 32-core VM at a load average of 24 to 170. Ratios from alternating runs are usable; tail
 latencies are not.
 
 ## Frames and the fence
