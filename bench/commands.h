@@ -4,8 +4,6 @@
 #include <CLI/CLI.hpp>
 #include <functional>
 #include <map>
-#include <string>
-#include <type_traits>
 
 #include "base/result.h"
 
@@ -19,18 +17,5 @@ inline constexpr const char* kDefaultOutputDirectory = "bench-results";
 
 void add_workload_commands(CLI::App& app, CommandTable& commands);
 void add_throughput_commands(CLI::App& app, CommandTable& commands);
-
-// Adds an option whose text `parse` converts to `target`.
-template <typename Target, typename Parser>
-CLI::Option* add_parsed_option(CLI::App& app, const std::string& name, Target& target, const Parser& parse,
-                               const std::string& description) {
-  const auto store_value = [&target, parse = std::decay_t<const Parser&>(parse),
-                            name](const std::string& text) {
-    const auto value = parse(text);
-    if (!value) throw CLI::ValidationError(name, value.error());
-    target = *value;
-  };
-  return app.add_option_function<std::string>(name, store_value, description);
-}
 
 }  // namespace memtide::bench

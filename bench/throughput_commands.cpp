@@ -3,6 +3,7 @@
 #include <memory>
 
 #include "base/file.h"
+#include "base/parsed_option.h"
 #include "bench/commands.h"
 #include "bench/throughput/canned_server.h"
 #include "bench/throughput/setup_runner.h"
@@ -83,8 +84,8 @@ void add_throughput_options(CLI::App& command, Arguments& arguments) {
       ->delimiter(',')
       ->allow_extra_args(false)
       ->check(CLI::IsMember(std::vector(options.systems)));
-  add_parsed_option(command, "--duration", options.duration, restrict_range(parse_duration, "10ms", "1h"),
-                    "Of one measurement [1s]");
+  add_parsed_option(command, "--duration", "DURATION", options.duration,
+                    restrict_range(parse_duration, "10ms", "1h"), "Of one measurement [1s]");
   command.add_option("--repeats", options.repeat_count)->check(CLI::Range(1, 100))->capture_default_str();
   command.add_option("--server-threads", arguments.server_threads)
       ->check(CLI::Range(1, 256))
@@ -94,7 +95,7 @@ void add_throughput_options(CLI::App& command, Arguments& arguments) {
       ->check(CLI::Range(1, 256));
   command.add_option("--scale", arguments.scale, "Multiplies memory sizes and key counts")
       ->check(CLI::Range(0.001, 8.0));
-  add_parsed_option(command, "--max-memory", arguments.max_memory_bytes, parse_size,
+  add_parsed_option(command, "--max-memory", "SIZE", arguments.max_memory_bytes, parse_size,
                     "Skip larger tenants [4GiB]");
   command.add_option("--memtide", options.executable, "The memtide program [beside this one]");
   command.add_option("--output-directory", arguments.output_directory, "For results and logs")

@@ -4,6 +4,7 @@
 #include <thread>
 
 #include "base/file.h"
+#include "base/parsed_option.h"
 #include "bench/commands.h"
 #include "bench/report/plot.h"
 #include "bench/report/summary.h"
@@ -150,8 +151,8 @@ void add_load_options(CLI::App& command, ComparisonOptions& options) {
   command.add_option("--threads", options.load.thread_count, "Load generator threads for each system")
       ->check(CLI::Range(1, 256))
       ->capture_default_str();
-  add_parsed_option(command, "--timeout", options.load.timeout, restrict_range(parse_duration, "10ms", "1h"),
-                    "Time after which a request fails [2s]");
+  add_parsed_option(command, "--timeout", "DURATION", options.load.timeout,
+                    restrict_range(parse_duration, "10ms", "1h"), "Time after which a request fails [2s]");
   command.add_option("--memtide", options.executable, "The memtide program [beside this one]");
 }
 
@@ -190,18 +191,13 @@ void add_configure_options(CLI::App& command, Arguments& arguments) {
   command.add_option("--first-port", layout.first_port)->check(CLI::Range(1, 65535))->capture_default_str();
   command.add_option("--cluster-key-file", layout.cluster_key_file, "Its path on the hosts");
   add_parsed_option(
-      command, "--allow", layout.allow,
+      command, "--allow", "NETWORK", layout.allow,
       [](const std::string& text) {
         return parse_network(text).map([](Network network) { return std::vector{network}; });
       },
       "The network of the load generators");
-  const std::map<std::string, TradingMode> modes = {
-      {"fleet", TradingMode::kFleet}, {"local", TradingMode::kLocal}, {"off", TradingMode::kOff}};
-  command
-      .add_option_function<std::string>(
-          "--mode", [&arguments, modes](const std::string& name) { arguments.mode = modes.at(name); },
-          "Trading mode [fleet]")
-      ->check(CLI::IsMember(modes));
+  add_parsed_option(command, "--mode", "MODE", arguments.mode, parse_trading_mode,
+                    "fleet, local or off [fleet]");
   add_output_options(command, arguments, /*has_plot=*/false);
 }
 

@@ -7,10 +7,10 @@
 #include <string>
 #include <vector>
 
+#include "base/parsed_option.h"
 #include "base/text_table.h"
 #include "base/types.h"
 #include "base/units.h"
-#include "bench/commands.h"
 #include "sim/curve_accuracy.h"
 
 namespace memtide::sim {
@@ -49,8 +49,8 @@ void add_curve_command(CLI::App& app) {
   CLI::App& command =
       *app.add_subcommand("curve", "Compare estimated with exact miss ratio curves on a trace");
   command.add_option("trace", options->trace_path, "CSV or .csv.zst file, as for memtide-bench")->required();
-  bench::add_parsed_option(command, "--size", options->accuracy.tenant_bytes, parse_size,
-                           "Tenant size [32MiB]");
+  add_parsed_option(command, "--size", "SIZE", options->accuracy.tenant_bytes, parse_size,
+                    "Tenant size [32MiB]");
   command
       .add_option("--value-bytes", options->accuracy.default_value_bytes, "For a trace without value sizes")
       ->capture_default_str()

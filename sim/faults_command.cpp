@@ -3,11 +3,11 @@
 #include <fmt/core.h>
 
 #include <CLI/CLI.hpp>
-#include <atomic>
 #include <mutex>
 #include <nlohmann/json.hpp>
 #include <thread>
 
+#include "base/parallel.h"
 #include "sim/fault_scenario.h"
 
 namespace memtide::sim {
@@ -49,33 +49,27 @@ struct Summary {
 Summary run_seeds(const FaultsOptions& options) {
   Summary summary;
   std::mutex mutex;
-  std::atomic<uint64_t> next_run = 0;
   const uint64_t run_count = options.seed_count * options.policies.size();
-  const auto run_jobs = [&] {
-    for (uint64_t run = next_run++; run < run_count; run = next_run++) {
-      const std::string& policy = options.policies[run % options.policies.size()];
-      ScenarioOptions scenario{.seed = options.first_seed + (run / options.policies.size()),
-                               .policy = policy == "random" ? PolicyKind::kRandom : PolicyKind::kProduction,
-                               .fault_duration = std::chrono::seconds(options.fault_seconds)};
-      if (options.prints_trace) {
-        scenario.trace = [](const std::string& line) { fmt::print(stderr, "{}\n", line); };
-      }
-      const ScenarioResult result = run_fault_scenario(scenario);
-      const std::scoped_lock lock(mutex);
-      summary.add_result(result);
-      if (result.violation) {
-        summary.violations.insert(fmt::format("--first-seed {} --seeds 1 --policy {}: {}", scenario.seed,
-                                              policy, *result.violation));
-      }
-      if (summary.run_count % kProgressInterval == 0) {
-        fmt::print(stderr, "{} of {} runs, {} violations\n", summary.run_count, run_count,
-                   summary.violations.size());
-      }
+  run_in_parallel(run_count, options.prints_trace ? 1 : options.job_count, [&](size_t run) {
+    const std::string& policy = options.policies[run % options.policies.size()];
+    ScenarioOptions scenario{.seed = options.first_seed + (run / options.policies.size()),
+                             .policy = policy == "random" ? PolicyKind::kRandom : PolicyKind::kProduction,
+                             .fault_duration = std::chrono::seconds(options.fault_seconds)};
+    if (options.prints_trace) {
+      scenario.trace = [](const std::string& line) { fmt::print(stderr, "{}\n", line); };
     }
-  };
-  std::vector<std::jthread> threads(options.prints_trace ? 1 : options.job_count);
-  std::ranges::generate(threads, [&] { return std::jthread(run_jobs); });
-  threads.clear();
+    const ScenarioResult result = run_fault_scenario(scenario);
+    const std::scoped_lock lock(mutex);
+    summary.add_result(result);
+    if (result.violation) {
+      summary.violations.insert(
+          fmt::format("--first-seed {} --seeds 1 --policy {}: {}", scenario.seed, policy, *result.violation));
+    }
+    if (summary.run_count % kProgressInterval == 0) {
+      fmt::print(stderr, "{} of {} runs, {} violations\n", summary.run_count, run_count,
+                 summary.violations.size());
+    }
+  });
   return summary;
 }
 

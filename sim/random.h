@@ -2,9 +2,9 @@
 #pragma once
 
 #include <cstdint>
-#include <random>
 
 #include "base/clock.h"
+#include "base/random_engine.h"
 
 namespace memtide::sim {
 
@@ -18,7 +18,7 @@ class Random {
     return low + (engine_() % (uint64_t{high} - low + 1));
   }
   // In [0, 1).
-  double draw_fraction() { return static_cast<double>(engine_() >> 11) * 0x1p-53; }
+  double draw_fraction() { return sample_uniform(engine_); }
   bool draw_boolean(double probability) { return probability > 0 && draw_fraction() < probability; }
   Duration draw_duration(Duration low, Duration high) {
     return low + Duration(engine_() % ((high - low).count() + 1));
@@ -27,7 +27,7 @@ class Random {
   auto& draw_element(auto& elements) { return elements[engine_() % elements.size()]; }
 
  private:
-  std::mt19937_64 engine_;
+  RandomEngine engine_;
 };
 
 }  // namespace memtide::sim

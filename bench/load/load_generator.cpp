@@ -6,8 +6,8 @@
 #include <random>
 
 #include "base/hash.h"
+#include "base/parallel.h"
 #include "bench/load/tenant_driver.h"
-#include "bench/parallel.h"
 
 namespace memtide::bench {
 namespace {

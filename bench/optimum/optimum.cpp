@@ -4,9 +4,9 @@
 #include <deque>
 #include <numeric>
 
+#include "base/parallel.h"
 #include "bench/optimum/allocation.h"
 #include "bench/optimum/lru_stack.h"
-#include "bench/parallel.h"
 #include "bench/traffic/request_stream.h"
 
 namespace memtide::bench {

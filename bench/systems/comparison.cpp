@@ -27,12 +27,7 @@ struct Participant {
   std::unique_ptr<LoadGenerator> generator;
 };
 
-std::optional<TradingMode> find_trading_mode(std::string_view system_name) {
-  for (const TradingMode mode : {TradingMode::kFleet, TradingMode::kLocal, TradingMode::kOff}) {
-    if (system_name == to_string(mode)) return mode;
-  }
-  return std::nullopt;
-}
+bool is_memtide_system(const std::string& system_name) { return parse_trading_mode(system_name).has_value(); }
 
 // Prints each participant's database reads per second until all `results` are ready.
 void show_progress(const Workload& workload, const std::vector<Participant>& participants, TimePoint start,
@@ -113,7 +108,7 @@ class Comparison {
     fmt::print(stderr, "Starting and prefilling {}\n", name);
     Participant participant{.name = name,
                             .servers = std::make_unique<ServerGroup>(options_.log_directory / name)};
-    const std::optional<TradingMode> mode = find_trading_mode(name);
+    const Result<TradingMode> mode = parse_trading_mode(name);
     if (auto started = mode ? start_memtide(participant, *mode) : start_memcached(participant); !started) {
       return started;
     }
@@ -183,7 +178,7 @@ class Comparison {
         run_participants(workload_, participants_, options_.load, Clock::now() + kStartDelay);
     for (size_t index = 0; index < results.size(); ++index) {
       const Participant& participant = participants_[index];
-      if (find_trading_mode(participant.name)) record_memtide_memory(results[index].peak_private_bytes);
+      if (is_memtide_system(participant.name)) record_memtide_memory(results[index].peak_private_bytes);
       if (participant.name == kFleetSystem) {
         results[index].audit =
             audit_fleet(options_.executable, participant.deployment.admin_addresses.front(),
@@ -196,7 +191,7 @@ class Comparison {
 
   // Returns an empty path for a system that is not cached.
   std::filesystem::path get_cache_path(const std::string& name) const {
-    if (options_.cache_directory.empty() || find_trading_mode(name)) return {};
+    if (options_.cache_directory.empty() || is_memtide_system(name)) return {};
     return options_.cache_directory / fmt::format("{}-{}-{}.json", workload_.name, result_.fingerprint, name);
   }
 

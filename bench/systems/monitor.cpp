@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <set>
+#include "base/arithmetic.h"
 
 namespace memtide::bench {
 namespace {
@@ -133,7 +134,7 @@ void Monitor::finish_sampling(SystemResult& result) {
     ServerStats stats = fetch_stats(observation.address).value_or(ServerStats());
     // A server that restarted has smaller counters.
     const auto get_increase = [&](const char* name) {
-      return stats[name] - std::min(stats[name], observation.initial_stats[name]);
+      return subtract_saturating(stats[name], observation.initial_stats[name]);
     };
     tenant.stored_items = get_increase("total_items");
     tenant.evicted_items = get_increase("evictions");

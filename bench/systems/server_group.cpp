@@ -43,9 +43,7 @@ Result<> run_program(const std::vector<std::string>& arguments, const std::files
 
 Result<> run_admin_command(const std::filesystem::path& executable, const std::string& command,
                            const HostPort& admin_address, const std::filesystem::path& log_path) {
-  const std::filesystem::path program =
-      executable.empty() ? std::filesystem::read_symlink("/proc/self/exe").replace_filename("memtide")
-                         : executable;
+  const std::filesystem::path program = find_memtide_program(executable);
   return run_program({program, command, "--admin", to_string(admin_address)}, log_path, kAdminCommandTimeout);
 }
 

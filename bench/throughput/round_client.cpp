@@ -4,8 +4,8 @@
 #include <boost/asio/steady_timer.hpp>
 #include <list>
 
+#include "base/parallel.h"
 #include "bench/load/connection.h"
-#include "bench/parallel.h"
 
 namespace memtide::bench {
 namespace {

@@ -4,14 +4,10 @@
 #include <algorithm>
 #include <cmath>
 #include <cstdint>
-#include <random>
+
+#include "base/random_engine.h"
 
 namespace memtide::bench {
-
-using RandomEngine = std::mt19937_64;
-
-// Returns a value in [0, 1).
-inline double sample_uniform(RandomEngine& engine) { return static_cast<double>(engine() >> 11) * 0x1p-53; }
 
 inline double sample_exponential(RandomEngine& engine, double mean) {
   return -mean * std::log(1 - sample_uniform(engine));

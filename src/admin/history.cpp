@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include "base/arithmetic.h"
 
 namespace memtide {
 namespace {
@@ -84,8 +85,7 @@ TenantRates History::get_recent_rates(const std::string& tenant) const {
   const auto entry = series_.find(tenant);
   if (entry == series_.end()) return {};
   const std::deque<TenantSample>& samples = entry->second.fine;
-  return compute_rates(samples[samples.size() - std::min(samples.size(), kRateWindowSamples + 1)],
-                       samples.back());
+  return compute_rates(samples[subtract_saturating(samples.size(), kRateWindowSamples + 1)], samples.back());
 }
 
 std::vector<TenantSample> History::get_samples(const std::string& tenant) const {

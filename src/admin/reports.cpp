@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <cmath>
 #include <nlohmann/json.hpp>
+#include "base/arithmetic.h"
 
 namespace memtide {
 namespace {
@@ -73,11 +74,11 @@ std::string serialize_json(const json& document, int indent) {
 }
 
 uint32_t count_lent_pages(const TenantSnapshot& tenant) {
-  return tenant.settings.size_pages - std::min(tenant.settings.size_pages, tenant.local_pages);
+  return subtract_saturating(tenant.settings.size_pages, tenant.local_pages);
 }
 
 uint32_t count_borrowed_pages(const TenantSnapshot& tenant) {
-  return tenant.local_pages - std::min(tenant.settings.size_pages, tenant.local_pages) + tenant.remote_pages;
+  return subtract_saturating(tenant.local_pages, tenant.settings.size_pages) + tenant.remote_pages;
 }
 
 std::string format_status(const ServerSnapshot& snapshot, const Config& config, const History& history) {

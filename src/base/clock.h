@@ -3,6 +3,7 @@
 
 #include <chrono>
 #include <cstdint>
+#include <ctime>
 
 namespace memtide {
 
@@ -12,6 +13,8 @@ using Duration = Clock::duration;
 
 // Seconds since 1970. Unsigned, so it lasts until 2106.
 using UnixSeconds = uint32_t;
+
+inline UnixSeconds get_unix_time() { return static_cast<UnixSeconds>(std::time(nullptr)); }
 
 inline double to_seconds(Duration duration) { return std::chrono::duration<double>(duration).count(); }
 inline Duration to_duration(double seconds) {

@@ -132,8 +132,6 @@ std::string format_duration(Duration duration) {
       {{" ns", 1}, {" us", 1e3}, {" ms", 1e6}, {" s", 1e9}, {" min", 60e9}, {" h", 3600e9}});
 }
 
-std::string format_rate(uint64_t bytes_per_second) { return format_size(bytes_per_second) + "/s"; }
-
 std::string format_count(double count) {
   return format_quantity(count, {{"", 1}, {"k", 1e3}, {"M", 1e6}, {"G", 1e9}});
 }

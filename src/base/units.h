@@ -23,10 +23,9 @@ Result<Duration> parse_duration(std::string_view text);
 // ("10Gbit/s", "10Gbps").
 Result<uint64_t> parse_rate(std::string_view text);
 
-// These round to about three significant digits: "1.5 GiB", "50 us", "1 GiB/s", "2.7k".
+// These round to about three significant digits: "1.5 GiB", "50 us", "2.7k".
 std::string format_size(uint64_t bytes);
 std::string format_duration(Duration duration);
-std::string format_rate(uint64_t bytes_per_second);
 std::string format_count(double count);
 
 }  // namespace memtide

@@ -3,32 +3,23 @@
 #pragma once
 
 #include <array>
-#include <atomic>
 #include <cstdint>
 #include <vector>
 
+#include "base/single_writer_counter.h"
 #include "base/types.h"
 #include "cache/cache_statistics.h"
 #include "mrc/key_event.h"
 
 namespace memtide {
 
-// A sum with a single writer, which therefore needs no read-modify-write instruction.
-class ThreadCounter {
- public:
-  void add(int64_t amount) { value_.store(get_value() + amount, std::memory_order_relaxed); }
-  int64_t get_value() const { return value_.load(std::memory_order_relaxed); }
-
- private:
-  std::atomic<int64_t> value_{0};
-};
-
 struct alignas(kCacheLineBytes) ThreadState {
   void count(Counter counter, int64_t amount = 1) { counters[static_cast<size_t>(counter)].add(amount); }
 
-  std::array<ThreadCounter, static_cast<size_t>(Counter::kCount)> counters;
-  ThreadCounter entry_count;  // This thread's net change; only the sum over threads is meaningful.
-  ThreadCounter live_bytes;   // Likewise.
+  std::array<SingleWriterCounter<int64_t>, static_cast<size_t>(Counter::kCount)> counters;
+  SingleWriterCounter<int64_t>
+      entry_count;  // This thread's net change; only the sum over threads is meaningful.
+  SingleWriterCounter<int64_t> live_bytes;  // Likewise.
 
   uint32_t promotion_candidate_count = 0;
   std::vector<KeyEvent> key_events;

@@ -5,6 +5,7 @@
 #include <nlohmann/json.hpp>
 
 #include "admin/reports.h"
+#include "base/signals.h"
 #include "base/text_table.h"
 #include "cli/commands.h"
 #include "cli/output.h"
@@ -110,10 +111,7 @@ int supervise_fleet(LocalFleet& fleet, const sigset_t& signals) {
 int run_cluster(const ClusterOptions& options) {
   if (const Result<> fits = check_fleet_fits_memory(options); !fits)
     return report_error(kExitNoResult, fits.error() + "; lower --size or --servers");
-  sigset_t signals;
-  sigemptyset(&signals);
-  for (const int signal_number : {SIGINT, SIGTERM, SIGHUP, SIGCHLD}) sigaddset(&signals, signal_number);
-  pthread_sigmask(SIG_BLOCK, &signals, nullptr);
+  const sigset_t signals = block_signals({SIGINT, SIGTERM, SIGHUP, SIGCHLD});
 
   const auto fleet = LocalFleet::start({.directory = options.directory, .servers = make_configs(options)});
   if (!fleet) return report_error(kExitFailure, fleet.error());

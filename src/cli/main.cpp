@@ -2,6 +2,7 @@
 #include <CLI/CLI.hpp>
 #include <functional>
 
+#include "base/parsed_option.h"
 #include "base/units.h"
 #include "cli/commands.h"
 #include "cli/fleet_view.h"
@@ -15,18 +16,6 @@ namespace {
 
 using std::chrono::milliseconds;
 using std::chrono::seconds;
-
-// Adds an option whose text `parse` turns into a Result for `target`.
-template <typename Target, typename Parser>
-CLI::Option* add_parsed_option(CLI::App& command, const std::string& name, const std::string& type_name,
-                               Target& target, Parser parse, const std::string& description) {
-  const auto assign_value = [name, parse, &target](const std::string& text) {
-    auto value = parse(text);
-    if (!value) throw CLI::ValidationError(name, value.error());
-    target = std::move(*value);
-  };
-  return command.add_option_function<std::string>(name, assign_value, description)->type_name(type_name);
-}
 
 // Also accepts the dashboard's URL.
 Result<HostPort> parse_admin_address(std::string_view text) {

@@ -9,6 +9,7 @@
 #include <array>
 #include <csignal>
 
+#include "base/signals.h"
 #include "cli/output.h"
 
 namespace memtide {
@@ -24,10 +25,7 @@ constexpr size_t kDefaultLineCount = 24;
 bool Screen::is_terminal_available() { return isatty(STDIN_FILENO) == 1 && isatty(STDOUT_FILENO) == 1; }
 
 Screen::Screen() {
-  sigset_t signals;
-  sigemptyset(&signals);
-  for (const int signal_number : {SIGINT, SIGTERM, SIGHUP}) sigaddset(&signals, signal_number);
-  pthread_sigmask(SIG_BLOCK, &signals, nullptr);
+  const sigset_t signals = block_signals({SIGINT, SIGTERM, SIGHUP});
   signal_descriptor_ = signalfd(-1, &signals, SFD_CLOEXEC);
   tcgetattr(STDIN_FILENO, &original_settings_);
   termios settings = original_settings_;

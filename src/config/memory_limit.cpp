@@ -31,6 +31,10 @@ uint64_t read_hierarchy_limit(const std::filesystem::path& mount_point, std::fil
 
 }  // namespace
 
+uint64_t get_machine_memory_bytes() {
+  return static_cast<uint64_t>(sysconf(_SC_PHYS_PAGES)) * sysconf(_SC_PAGESIZE);
+}
+
 uint64_t read_cgroup_memory_limit(const std::filesystem::path& root) {
   const std::string memberships = read_file(root / "proc/self/cgroup", kMaxKernelFileBytes).value_or("");
   const std::filesystem::path mount_point = root / "sys/fs/cgroup";
@@ -50,7 +54,7 @@ uint64_t read_cgroup_memory_limit(const std::filesystem::path& root) {
 }
 
 Result<> check_pool_fits_memory(const Config& config) {
-  const uint64_t machine_bytes = static_cast<uint64_t>(sysconf(_SC_PHYS_PAGES)) * sysconf(_SC_PAGESIZE);
+  const uint64_t machine_bytes = get_machine_memory_bytes();
   const uint64_t available_bytes = std::min(machine_bytes, read_cgroup_memory_limit("/"));
   const uint64_t pool_bytes = config.get_pool_bytes();
   const uint64_t overhead_bytes = pool_bytes / 50 + 24 * kMiB;

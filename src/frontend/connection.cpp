@@ -4,7 +4,6 @@
 #include <sys/socket.h>
 
 #include <cerrno>
-#include <ctime>
 #include <utility>
 
 namespace memtide {
@@ -66,8 +65,7 @@ size_t Connection::run_turn(TimePoint now, bool is_memory_scarce) {
     buffers_.pool.recycle_buffer(output_);
   }
   const size_t input_bytes = input.size();
-  const Session::Progress progress =
-      session_.process_requests(input, output, now, static_cast<UnixSeconds>(std::time(nullptr)));
+  const Session::Progress progress = session_.process_requests(input, output, now, get_unix_time());
   const size_t copied_bytes = input_bytes - input.size() + output.size() + progress.work_bytes;
   state_ = progress.state;
   if (progress.request_count > 0 || !was_buffering) {

@@ -33,7 +33,7 @@ class StatisticsCollector {
     add_counter("evictions", Counter::kEvictedItems);
     add_counter("reclaimed", Counter::kExpiredItems);
     add_statistic("hash_bytes", to_bytes(usage_.index_pages));
-    add_statistic("memtide_version", MEMTIDE_PRODUCT_VERSION);
+    add_statistic("memtide_version", MEMTIDE_VERSION);
     add_statistic("memtide_local_bytes", to_bytes(usage_.local_pages));
     add_statistic("memtide_remote_bytes", to_bytes(usage_.remote_pages));
     add_counter("memtide_remote_hits", Counter::kRemoteHits);

@@ -8,30 +8,21 @@
 #include <vector>
 
 #include "base/clock.h"
+#include "base/single_writer_counter.h"
 #include "cache/cache.h"
 #include "frontend/connection_counters.h"
 
 namespace memtide {
 
-// A counter that one thread writes and any thread reads, so that an update needs no locked instruction.
-class SingleWriterCounter {
- public:
-  void add(uint64_t amount) { value_.store(get_value() + amount, std::memory_order_relaxed); }
-  uint64_t get_value() const { return value_.load(std::memory_order_relaxed); }
-
- private:
-  std::atomic<uint64_t> value_{0};
-};
-
 // One worker's share of a tenant's counters.
 struct alignas(kCacheLineBytes) WorkerCounters {
-  std::atomic<uint32_t> open_connections{0};  // The acceptor increments it and the worker decrements it.
-  SingleWriterCounter buffered_bytes;         // Decreases by unsigned wraparound.
-  SingleWriterCounter evicted_connections;
-  SingleWriterCounter authentication_commands;
-  SingleWriterCounter authentication_failures;
-  SingleWriterCounter bytes_read;
-  SingleWriterCounter bytes_written;
+  std::atomic<uint32_t> open_connections{0};     // The acceptor increments it and the worker decrements it.
+  SingleWriterCounter<uint64_t> buffered_bytes;  // Decreases by unsigned wraparound.
+  SingleWriterCounter<uint64_t> evicted_connections;
+  SingleWriterCounter<uint64_t> authentication_commands;
+  SingleWriterCounter<uint64_t> authentication_failures;
+  SingleWriterCounter<uint64_t> bytes_read;
+  SingleWriterCounter<uint64_t> bytes_written;
 };
 
 struct TenantCounters {
@@ -55,9 +46,9 @@ class TenantState {
   const TimePoint start_time = Clock::now();
   std::vector<WorkerCounters> worker_counters;
   // Written by the acceptor.
-  SingleWriterCounter accepted_connections;
-  SingleWriterCounter rejected_connections;
-  SingleWriterCounter denied_connections;
+  SingleWriterCounter<uint64_t> accepted_connections;
+  SingleWriterCounter<uint64_t> rejected_connections;
+  SingleWriterCounter<uint64_t> denied_connections;
 
  private:
   mutable std::mutex baseline_mutex_;

@@ -2,11 +2,11 @@
 
 #include <csignal>
 #include <cstdlib>
-#include <fstream>
 #include <nlohmann/json.hpp>
 #include <numeric>
 #include <thread>
 
+#include "base/arithmetic.h"
 #include "base/file.h"
 #include "base/units.h"
 #include "http/client.h"
@@ -22,17 +22,20 @@ constexpr auto kStopTimeout = std::chrono::seconds(10);
 
 std::string read_log_tail(const std::filesystem::path& path) {
   const std::string log = read_file(path, kMaxLogBytes).value_or("");
-  return log.substr(log.size() - std::min(log.size(), kQuotedLogBytes));
+  return log.substr(subtract_saturating(log.size(), kQuotedLogBytes));
 }
 
 bool accept_any_body(const std::string& /*body*/) { return true; }
 
 }  // namespace
 
+std::filesystem::path find_memtide_program(const std::filesystem::path& executable) {
+  return executable.empty() ? std::filesystem::read_symlink("/proc/self/exe").replace_filename("memtide")
+                            : executable;
+}
+
 Result<std::unique_ptr<LocalFleet>> LocalFleet::start(LocalFleetOptions options) {
-  if (options.executable.empty()) {
-    options.executable = std::filesystem::read_symlink("/proc/self/exe").replace_filename("memtide");
-  }
+  options.executable = find_memtide_program(options.executable);
   std::unique_ptr<LocalFleet> fleet(new LocalFleet(std::move(options)));
   return fleet->prepare_directory().and_then([&] { return fleet->start_all_processes(); }).map([&] {
     return std::move(fleet);
@@ -93,10 +96,7 @@ Result<> LocalFleet::assign_ports(Config& config) {
 }
 
 Result<> LocalFleet::write_config(size_t index) const {
-  std::ofstream file(get_config_path(index));
-  file << format_config(get_config(index)) << std::flush;
-  if (!file) return make_error("cannot write {}: {}", get_config_path(index).string(), describe_errno());
-  return {};
+  return write_file(get_config_path(index), format_config(get_config(index)));
 }
 
 Result<> LocalFleet::start_process(size_t index) {

@@ -14,6 +14,9 @@
 
 namespace memtide {
 
+// Returns `executable` or, if that is empty, the `memtide` beside the running program.
+std::filesystem::path find_memtide_program(const std::filesystem::path& executable);
+
 struct LocalFleetOptions {
   // The `memtide` program. By default, the one beside the running program.
   std::filesystem::path executable;

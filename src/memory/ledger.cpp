@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <stdexcept>
+#include "base/arithmetic.h"
 
 namespace memtide {
 
@@ -93,7 +94,7 @@ void Ledger::set_quarantined(std::span<const PageIndex> pages, bool is_quarantin
 
 uint32_t Ledger::get_spare_page_count(OwnerId owner) const {
   const Owner& record = owners_.at(owner);
-  return record.page_count - std::min(record.page_count, record.floor_pages);
+  return subtract_saturating(record.page_count, record.floor_pages);
 }
 
 std::vector<PageIndex> Ledger::find_pages(OwnerId owner) const {

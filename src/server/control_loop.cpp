@@ -1,12 +1,11 @@
 #include "server/control_loop.h"
 
-#include <unistd.h>
-
 #include <algorithm>
 #include <boost/asio/use_future.hpp>
 
 #include "base/log.h"
 #include "base/random.h"
+#include "config/memory_limit.h"
 #include "tracker/market/market_policy.h"
 
 namespace memtide {
@@ -20,8 +19,7 @@ constexpr Duration kShutdownPollInterval = std::chrono::milliseconds(20);
 
 // A reload can grow the pool up to the machine's memory. Only address space is reserved for that.
 uint32_t get_max_page_count(const Config& config) {
-  const auto machine_bytes = static_cast<uint64_t>(sysconf(_SC_PHYS_PAGES) * sysconf(_SC_PAGESIZE));
-  return config.to_pages(std::max(machine_bytes, config.get_pool_bytes()));
+  return config.to_pages(std::max(get_machine_memory_bytes(), config.get_pool_bytes()));
 }
 
 // The size of the maintenance pool, and of the page server's.

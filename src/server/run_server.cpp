@@ -4,6 +4,7 @@
 #include <cstring>
 
 #include "base/log.h"
+#include "base/signals.h"
 #include "base/units.h"
 #include "server/server.h"
 
@@ -12,15 +13,6 @@ namespace {
 
 constexpr int kExitFailure = 1;
 constexpr int kExitInvalidConfig = 2;
-
-// Threads inherit the mask, so only sigwait receives these signals.
-sigset_t block_control_signals() {
-  sigset_t signals;
-  sigemptyset(&signals);
-  for (const int number : {SIGHUP, SIGINT, SIGTERM}) sigaddset(&signals, number);
-  pthread_sigmask(SIG_BLOCK, &signals, nullptr);
-  return signals;
-}
 
 // A failure to start is read by a person at a terminal, so it is plain text.
 int report_failure(const std::string& error, int exit_code) {
@@ -40,7 +32,7 @@ Result<std::unique_ptr<Server>> start_server(const Config& config) {
 }  // namespace
 
 int run_server(const std::filesystem::path& config_path) {
-  const sigset_t signals = block_control_signals();
+  const sigset_t signals = block_signals({SIGHUP, SIGINT, SIGTERM});
   static_cast<void>(std::signal(SIGPIPE, SIG_IGN));
 
   const Result<Config> config = load_config(config_path);

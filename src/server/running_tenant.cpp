@@ -1,7 +1,5 @@
 #include "server/running_tenant.h"
 
-#include <ctime>
-
 #include "base/random.h"
 
 namespace memtide {
@@ -24,10 +22,8 @@ RunningTenant::RunningTenant(const TenantResources& resources, const effect::Sta
                   needs_transfer_retry_ = true;
                   report_pressure();
                 }),
-      job_(std::make_shared<MaintenancePool::Job>([this] {
-        return has_started_ &&
-               cache_->run_maintenance(Clock::now(), static_cast<UnixSeconds>(std::time(nullptr)));
-      })) {
+      job_(std::make_shared<MaintenancePool::Job>(
+          [this] { return has_started_ && cache_->run_maintenance(Clock::now(), get_unix_time()); })) {
   callbacks.request_maintenance = [this] { request_maintenance(); };
   callbacks.report_memory_pressure = [this] { report_pressure(); };
   const CacheOptions options{.size_pages = start.settings.size_pages,

@@ -52,7 +52,6 @@ TEST(UnitsTest, FormatsThreeSignificantDigits) {
   EXPECT_EQ(format_size(1536 * kMiB), "1.5 GiB");
   EXPECT_EQ(format_duration(50us), "50 us");
   EXPECT_EQ(format_duration(90min), "1.5 h");
-  EXPECT_EQ(format_rate(kGiB), "1 GiB/s");
   EXPECT_EQ(format_count(-2712), "-2.71k");
   EXPECT_EQ(format_count(-0.0001), "0");
 }

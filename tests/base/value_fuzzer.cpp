@@ -9,7 +9,7 @@ namespace {
 
 void check_text(std::string_view text) {
   if (const auto size = parse_size(text); size && !parse_size(format_size(*size))) std::abort();
-  if (const auto rate = parse_rate(text); rate && !parse_rate(format_rate(*rate))) std::abort();
+  if (const auto rate = parse_rate(text); rate && !parse_rate(format_size(*rate) + "/s")) std::abort();
   if (const auto duration = parse_duration(text); duration && *duration < Duration::zero()) std::abort();
   if (const auto address = parse_host_port(text); address && parse_host_port(to_string(*address)) != address)
     std::abort();

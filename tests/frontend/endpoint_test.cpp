@@ -12,21 +12,13 @@
 #include "frontend/frontend.h"
 #include "tests/frontend/session_client.h"
 #include "tests/frontend/tcp_client.h"
+#include "tests/support/wait_until.h"
 
 namespace memtide {
 namespace {
 
 using std::chrono::milliseconds;
 using testing::HasSubstr;
-
-bool wait_until(const std::function<bool()>& condition) {
-  const TimePoint deadline = Clock::now() + std::chrono::seconds(60);
-  while (!condition()) {
-    if (Clock::now() > deadline) return false;
-    std::this_thread::sleep_for(milliseconds(2));
-  }
-  return true;
-}
 
 struct ReadGate {
   std::atomic<bool> is_open{true};

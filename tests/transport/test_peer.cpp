@@ -4,15 +4,6 @@
 
 namespace memtide {
 
-bool wait_until(const std::function<bool()>& condition) {
-  const TimePoint deadline = Clock::now() + std::chrono::seconds(20);
-  while (!condition()) {
-    if (Clock::now() > deadline) return false;
-    std::this_thread::sleep_for(std::chrono::milliseconds(1));
-  }
-  return true;
-}
-
 TestPeer::TestPeer(const TestPeerOptions& options) : arena_(options.page_bytes, kPageCount) {
   const TransportOptions transport_options{.listen = {"127.0.0.1", options.port},
                                            .incarnation = options.incarnation,

@@ -8,13 +8,11 @@
 #include <string>
 #include <vector>
 
+#include "tests/support/wait_until.h"
 #include "transport/event_loop.h"
 #include "transport/peer_transport.h"
 
 namespace memtide {
-
-// Returns false if `condition` is still false after 20 s.
-bool wait_until(const std::function<bool()>& condition);
 
 struct TestPeerOptions {
   Incarnation incarnation = 1;

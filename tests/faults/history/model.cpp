@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <optional>
+#include "base/arithmetic.h"
 
 namespace memtide::history {
 namespace {
@@ -40,7 +41,7 @@ std::optional<ItemState> apply_arithmetic(const ItemState& state, const Operatio
   Value value = state.value;
   const uint64_t delta = operation.argument.digest;
   value.digest = operation.command == Command::kIncrement ? value.digest + delta
-                                                          : value.digest - std::min(value.digest, delta);
+                                                          : subtract_saturating(value.digest, delta);
   if (operation.reply == Reply::kOk && operation.observed.digest != value.digest) return std::nullopt;
   return ItemState{.value = value, .visible_until = state.visible_until};
 }

@@ -7,7 +7,7 @@
 #include <thread>
 #include <vector>
 
-namespace memtide::bench {
+namespace memtide {
 
 // Calls task(index) for each index below `task_count`, on up to `thread_count` threads, and waits for all.
 template <typename Task>
@@ -21,4 +21,4 @@ void run_in_parallel(size_t task_count, size_t thread_count, const Task& task) {
   }
 }
 
-}  // namespace memtide::bench
+}  // namespace memtide
