@@ -38,6 +38,11 @@ CacheAccess::WriteStatus CacheAccess::write_item(const Operation& operation, con
   if (slot == nullptr) {
     remove_entries(operation, lookup);
     slot = index.find_empty_slot(operation.hash);
+    if (slot ==
+        nullptr) {  // A sweep takes time in proportion to the index, so the write does not wait for it.
+      slot = index.find_replaceable_slot(operation.hash,
+                                         [&](IndexEntry entry) { return storage_.is_dropped(entry); });
+    }
     if (slot == nullptr && !limits.may_evict_entry) return WriteStatus::kNeedsIndexSlot;
     if (slot == nullptr) {
       slot = &index.find_coldest_slot(operation.hash);
@@ -69,9 +74,7 @@ CacheAccess::WriteStatus CacheAccess::write_item(const Operation& operation, con
   const IndexEntry entry =
       storage_.format.make_entry(operation.hash, space.segment->id, space.offset, record_bytes, pattern);
   // The source is checked after the reservation: see Log::drop_local_segments.
-  if (lookup.is_found() && needs_current_item(operation) &&
-      storage_.segments.get_segment(storage_.format.get_segment(lookup.entry)).state ==
-          SegmentState::kDropped) {
+  if (lookup.is_found() && needs_current_item(operation) && storage_.is_dropped(lookup.entry)) {
     storage_.account_removal(entry, state_);
     return WriteStatus::kSourceDropped;
   }

@@ -108,6 +108,16 @@ IndexSlot* Index::vacate_slot(const Table& table, uint32_t shard, Bucket& bucket
   return nullptr;
 }
 
+IndexSlot* Index::find_replaceable_slot(uint64_t hash,
+                                        absl::FunctionRef<bool(IndexEntry)> is_replaceable) const {
+  for (Bucket* bucket : get_buckets(hash)) {
+    for (IndexSlot& slot : bucket->slots) {
+      if (is_replaceable(slot)) return &slot;
+    }
+  }
+  return nullptr;
+}
+
 // NOLINTNEXTLINE(readability-make-member-function-const): the caller modifies the slot.
 IndexSlot& Index::find_coldest_slot(uint64_t hash) {
   return *std::ranges::min_element(get_buckets(hash)[0]->slots, {}, [](const IndexSlot& slot) {

@@ -174,10 +174,12 @@ class Index {
   // A bucket or slot that was found after this call is current for as long as the result stays the same.
   uint64_t get_layout_version() const { return layout_version_; }
 
-  // The next four methods require the shard's lock.
+  // The next five methods require the shard's lock.
 
   // Returns an empty slot for `hash`, or null if moving other entries cannot make one.
   IndexSlot* find_empty_slot(uint64_t hash);
+  // Returns a slot for `hash` whose entry `is_replaceable` accepts, or null. Requires that none is empty.
+  IndexSlot* find_replaceable_slot(uint64_t hash, absl::FunctionRef<bool(IndexEntry)> is_replaceable) const;
   IndexSlot& find_coldest_slot(uint64_t hash);
   void add_ghost(uint64_t hash);
   // Returns true if the key was evicted recently.

@@ -99,9 +99,7 @@ bool IndexKeeper::run_resize_step(const LogStatus& log) {
 
 void IndexKeeper::run_sweep_step() {
   storage_.index.sweep_shard(next_swept_shard_, [&](IndexEntry entry) {
-    if (storage_.segments.get_segment(storage_.format.get_segment(entry)).state != SegmentState::kDropped) {
-      return false;
-    }
+    if (!storage_.is_dropped(entry)) return false;
     storage_.account_removal(entry, storage_.get_maintenance_state());
     return true;
   });

@@ -32,6 +32,10 @@ struct Storage {
   // the maintenance mutex.
   void account_removal(IndexEntry entry, ThreadState& state) const;
 
+  bool is_dropped(IndexEntry entry) const {
+    return segments.get_segment(format.get_segment(entry)).state == SegmentState::kDropped;
+  }
+
   const CacheOptions options;
   const PageArena& arena;
   const uint32_t page_bytes;

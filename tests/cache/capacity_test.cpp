@@ -79,6 +79,22 @@ TEST(CapacityTest, DoesNotShrinkTheIndexBackToASizeThatOverflowed) {
   EXPECT_EQ(max_index_pages, 2);
 }
 
+TEST(CapacityTest, ASetAfterFlushingAFullIndexDoesNotWaitForTheSweep) {
+  CacheHarness harness({.local_pages = 16, .remote_pages = 128});
+  TestClient client(harness);
+  for (uint32_t index = 0; index < 20'000; ++index) client.set(std::to_string(index), "");
+  ASSERT_GT(harness.get_counter(Counter::kEvictedItems), 0);
+  const uint64_t entry_count = harness.get_usage().item_count;
+  client.flush();
+  for (uint32_t index = 0; index < 100; ++index) {
+    client.execute({.opcode = Opcode::kSet, .key = make_key(index), .value = make_value(index, 2)});
+  }
+  EXPECT_GE(harness.get_usage().item_count, entry_count);  // The flushed entries still count.
+  harness.settle();
+  EXPECT_EQ(harness.get_usage().item_count, 100);
+  EXPECT_EQ(count_hits(client, 0, 100, 2), 100);
+}
+
 TEST(CapacityTest, ReclaimsOverwrittenBytesBeforeLiveOnes) {
   for (const uint32_t remote_pages : {0, 96}) {
     CacheHarness harness({.local_pages = 128 - remote_pages, .remote_pages = remote_pages});
