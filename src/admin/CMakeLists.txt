@@ -9,7 +9,8 @@ memtide_add_library(admin
     history.cpp
     metrics.cpp
     reports.cpp
-  DEPENDS memtide_config memtide_http nlohmann_json::nlohmann_json OpenSSL::Crypto prometheus-cpp::core)
+  DEPENDS memtide_config memtide_http memtide_tracker nlohmann_json::nlohmann_json OpenSSL::Crypto
+          prometheus-cpp::core)
 target_compile_definitions(memtide_admin PRIVATE MEMTIDE_VERSION="${PROJECT_VERSION}")
 
 find_file(MEMTIDE_CHART_LIBRARY chart.min.js PATHS /usr/share/javascript/chart.js REQUIRED

@@ -7,8 +7,8 @@
 #include <string>
 #include <vector>
 
+#include "base/cache_statistics.h"
 #include "base/result.h"
-#include "cache/cache_statistics.h"
 #include "config/config.h"
 #include "tracker/snapshots.h"
 

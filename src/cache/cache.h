@@ -10,11 +10,11 @@
 #include <span>
 #include <vector>
 
+#include "base/cache_statistics.h"
 #include "base/clock.h"
 #include "base/types.h"
-#include "cache/cache_statistics.h"
 #include "memory/page_arena.h"
-#include "transport/page_io.h"
+#include "memory/page_io.h"
 
 namespace memtide {
 

@@ -6,7 +6,7 @@
 #include <optional>
 #include <string_view>
 
-#include "cache/cache_statistics.h"
+#include "base/cache_statistics.h"
 #include "cache/operation.h"
 
 namespace memtide {

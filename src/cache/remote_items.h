@@ -8,7 +8,7 @@
 #include <span>
 #include <vector>
 
-#include "transport/page_io.h"
+#include "memory/page_io.h"
 
 namespace memtide {
 

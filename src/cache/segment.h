@@ -17,7 +17,7 @@
 #include "base/hash.h"
 #include "base/mapped_region.h"
 #include "cache/index_format.h"
-#include "transport/page_io.h"
+#include "memory/page_io.h"
 
 namespace memtide {
 

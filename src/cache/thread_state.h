@@ -6,9 +6,9 @@
 #include <cstdint>
 #include <vector>
 
+#include "base/cache_statistics.h"
 #include "base/single_writer_counter.h"
 #include "base/types.h"
-#include "cache/cache_statistics.h"
 #include "mrc/key_event.h"
 
 namespace memtide {

@@ -12,7 +12,7 @@
 #include "cache/cache.h"
 #include "config/config.h"
 #include "frontend/connection_counters.h"
-#include "transport/page_io.h"
+#include "memory/page_io.h"
 
 namespace boost::asio {
 class io_context;  // NOLINT(readability-identifier-naming)

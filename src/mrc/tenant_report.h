@@ -3,8 +3,8 @@
 
 #include <memory>
 
+#include "base/cache_statistics.h"
 #include "base/clock.h"
-#include "cache/cache_statistics.h"
 #include "mrc/curve_estimator.h"
 #include "mrc/miss_curve.h"
 

@@ -5,7 +5,7 @@
 #include <functional>
 #include <utility>
 
-#include "transport/page_io.h"
+#include "memory/page_io.h"
 
 namespace memtide {
 

@@ -6,7 +6,7 @@
 #include <memory>
 #include <string_view>
 
-#include "transport/page_io.h"
+#include "memory/page_io.h"
 #include "transport/page_io_settings.h"
 #include "transport/peer_connection.h"
 

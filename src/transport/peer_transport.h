@@ -15,8 +15,8 @@
 #include "base/address.h"
 #include "base/result.h"
 #include "memory/page_arena.h"
+#include "memory/page_io.h"
 #include "transport/page_fence.h"
-#include "transport/page_io.h"
 #include "transport/page_io_settings.h"
 #include "transport/page_request_processor.h"
 

@@ -9,9 +9,9 @@
 #include <memory>
 #include <vector>
 
+#include "memory/page_io.h"
 #include "transport/latency_injector.h"
 #include "transport/lender_monitor.h"
-#include "transport/page_io.h"
 
 namespace memtide {
 

@@ -6,9 +6,9 @@
 
 #include <memory>
 
+#include "memory/page_io.h"
 #include "transport/event_loop.h"
 #include "transport/lender_monitor.h"
-#include "transport/page_io.h"
 #include "transport/transfer_buffer_pool.h"
 
 namespace memtide {

@@ -11,7 +11,7 @@
 #include <string>
 #include <vector>
 
-#include "transport/page_io.h"
+#include "memory/page_io.h"
 
 namespace memtide {
 
