@@ -174,7 +174,7 @@ void add_run_options(CLI::App& command, Arguments& arguments) {
       ->check(CLI::IsMember(kSystemNames));
   command.add_flag_function(
       "--concurrent,!--sequential", [&options](int64_t count) { options.is_concurrent = count > 0; },
-      "Run the systems at once, or one after another [as the workload says]");
+      "Run the systems at once, or one after another [the workload's execution]");
   command.add_option("--cache-directory", options.cache_directory,
                      "Reuse the results of static, pooled and optimum");
   add_load_options(command, options);

@@ -64,7 +64,7 @@ CurveAccuracy measure_curve_accuracy(const bench::Trace& trace, const CurveAccur
       const uint64_t hash = hash_integer(request.key, options.seed);
       const std::array<KeyEvent, 2> events{
           {{hash, 0, 0, KeyEvent::Kind::kMiss}, {hash, item_bytes, 0, KeyEvent::Kind::kStore}}};
-      if (estimator.is_sampled(hash)) estimator.record(events, 1);
+      if (estimator.is_sampled(hash)) estimator.record_events(events, 1);
     }
     const auto curve = estimator.estimate_curve(
         TimePoint(to_duration(static_cast<double>(tick) * kTickSeconds)), tick * kRequestsPerTick);

@@ -1,4 +1,5 @@
 // Simulated time: runs actions in the order of their times, and of their scheduling at equal times.
+// Not thread-safe.
 #pragma once
 
 #include <algorithm>

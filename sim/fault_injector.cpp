@@ -185,7 +185,7 @@ void FaultInjector::run_operator_command(size_t server) {
       const std::string& tenant =
           random_.draw_element(fleet_.get_server_options(server).settings.tenants).name;
       const uint32_t page_count = random_.draw_integer(0, 200);
-      if (tracker.reserve(tenant, page_count, random_.draw_duration({}, kMaxFaultDuration), now)) {
+      if (tracker.reserve_pages(tenant, page_count, random_.draw_duration({}, kMaxFaultDuration), now)) {
         record_fault("reserve", server);
       }
     }

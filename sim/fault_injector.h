@@ -1,4 +1,4 @@
-// Injects random faults and operator commands into a simulated fleet.
+// Injects random faults and operator commands into a simulated fleet. Not thread-safe.
 #pragma once
 
 #include <functional>
@@ -20,7 +20,7 @@ class FaultInjector {
   FaultInjector(Fleet& fleet, std::function<void(const std::string&)> trace);
 
   void inject_random_fault();
-  // Repairs the network, and resumes and restarts all servers except the seeds that were lost for good.
+  // Repairs the network, and resumes and restarts all servers except the seeds that were permanently lost.
   void heal_faults();
 
   bool are_seeds_lost() const { return are_seeds_lost_; }

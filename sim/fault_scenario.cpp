@@ -138,7 +138,7 @@ class FaultScenario {
     }
   }
 
-  // No server lists a dead incarnation. While a seed lives, each lists all running servers.
+  // No server lists a dead incarnation. While a seed is running, each lists all running servers.
   void check_membership() const {
     std::set<Incarnation> running;
     for (const ServerProcess* process : list_processes()) {

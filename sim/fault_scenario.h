@@ -23,7 +23,7 @@ struct ScenarioOptions {
 struct ScenarioResult {
   std::optional<std::string> violation;
   uint64_t message_digest = 0;  // Of all messages in order: equal for equal runs.
-  // From healing until ownership is exact for good. It is 0 in runs that keep trading after healing.
+  // From healing until ownership is permanently exact. It is 0 in runs that keep trading after healing.
   Duration recovery_time{};
   std::map<std::string, uint64_t> fault_counts;
   std::map<std::string, uint64_t> event_counts;

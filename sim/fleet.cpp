@@ -58,7 +58,7 @@ void Fleet::reload_server(size_t server, TrackerSettings settings) {
   Host& host = servers_.at(server);
   host.options.settings = std::move(settings);
   host.process->run_step([settings = host.options.settings](Tracker& tracker, TimePoint now) {
-    require_success(tracker.configure(settings, now));
+    require_success(tracker.apply_settings(settings, now));
   });
 }
 

@@ -1,4 +1,4 @@
-// The pages of one simulated tenant. It follows the contract of Cache, and holds no items.
+// The pages of one simulated tenant. It follows the contract of Cache, and holds no items. Not thread-safe.
 #pragma once
 
 #include <map>

@@ -1,4 +1,4 @@
-// The simulated network between servers, which are numbered from 0.
+// The simulated network between servers, which are numbered from 0. Not thread-safe.
 #pragma once
 
 #include <functional>

@@ -1,5 +1,5 @@
 // Checks a simulated fleet against promises 2, 3 and 4, from four independent records: the lender's ledger,
-// its fence table, the borrower's tracker and the borrower's caches. Throws Violation.
+// its fence table, the borrower's tracker and the borrower's caches. Throws Violation. Not thread-safe.
 #pragma once
 
 #include <map>

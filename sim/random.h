@@ -1,4 +1,5 @@
 // Seeded random draws. They avoid the standard distributions, whose results differ between libraries.
+// Not thread-safe.
 #pragma once
 
 #include <cstdint>

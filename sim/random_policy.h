@@ -1,5 +1,5 @@
 // A market policy that acts at random, with counts and identities that are often invalid. The promises
-// must hold under it, because the mechanism alone is responsible for them.
+// must hold under it, because the mechanism alone is responsible for them. Not thread-safe.
 #pragma once
 
 #include <memory>

@@ -72,7 +72,7 @@ void ServerProcess::schedule_tick() {
     if (generation == process.tick_generation_) {
       process.run_step([&process](Tracker& tracker, TimePoint now) {
         process.scheduled_tick_ = TimePoint::max();
-        tracker.tick(now);
+        tracker.run_tick(now);
       });
     }
   });

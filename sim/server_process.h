@@ -1,6 +1,6 @@
 // One incarnation of a simulated server: the production tracker, with models of the caches, the fence
 // table and the clock. It carries out effects as the real server does, and throws Violation for one that
-// would let two users reach a page.
+// would let two users reach a page. Not thread-safe.
 #pragma once
 
 #include <functional>

@@ -1,5 +1,6 @@
 // Tenant reports that make the production policy trade in the fault simulator: each tenant switches at
 // random between idling and surging. They are plausible, not accurate; safety must not depend on them.
+// Not thread-safe.
 #pragma once
 
 #include <map>

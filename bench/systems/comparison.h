@@ -17,7 +17,7 @@ inline const std::vector<std::string> kSystemNames = {"fleet", "local", "off", "
 
 struct ComparisonOptions {
   std::vector<std::string> systems = kSystemNames;
-  std::optional<bool> is_concurrent;  // Default: as the workload says.
+  std::optional<bool> is_concurrent;  // Default: the workload's `execution`.
   std::filesystem::path executable;   // Of memtide. Default: the one beside this program.
   std::filesystem::path log_directory;
   // If set, results of static, pooled and optimum are stored here and reused for the same workload.

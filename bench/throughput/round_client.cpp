@@ -124,8 +124,10 @@ RoundClient::RoundClient(const Dataset& dataset, LoadShape shape)
 
 RoundClient::~RoundClient() = default;
 
-Result<std::unique_ptr<RoundClient>> RoundClient::connect(const HostPort& address, const Dataset& dataset,
-                                                          const LoadShape& shape, unsigned thread_count) {
+Result<std::unique_ptr<RoundClient>> RoundClient::open_connections(const HostPort& address,
+                                                                   const Dataset& dataset,
+                                                                   const LoadShape& shape,
+                                                                   unsigned thread_count) {
   const Result<Endpoints> endpoints = resolve_address(address);
   if (!endpoints) return tl::unexpected(endpoints.error());
   std::unique_ptr<RoundClient> client(new RoundClient(dataset, shape));

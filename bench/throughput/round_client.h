@@ -21,8 +21,9 @@ struct RoundResult {
 class RoundClient {
  public:
   // Opens the connections and completes one sequence of steps on each.
-  static Result<std::unique_ptr<RoundClient>> connect(const HostPort& address, const Dataset& dataset,
-                                                      const LoadShape& shape, unsigned thread_count);
+  static Result<std::unique_ptr<RoundClient>> open_connections(const HostPort& address,
+                                                               const Dataset& dataset, const LoadShape& shape,
+                                                               unsigned thread_count);
   ~RoundClient();
 
   // Sends rounds for `duration`, or until a prefill ends. Only counters.wrong_values includes earlier rounds.

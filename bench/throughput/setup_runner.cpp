@@ -124,7 +124,7 @@ class SetupRunner {
 
   Result<RoundResult> apply_load(const HostPort& address, const Dataset& dataset, const LoadShape& shape,
                                  Duration duration) const {
-    return RoundClient::connect(address, dataset, shape, client_threads_)
+    return RoundClient::open_connections(address, dataset, shape, client_threads_)
         .and_then([&](const std::unique_ptr<RoundClient>& client) { return client->run_load(duration); })
         .and_then([](RoundResult result) -> Result<RoundResult> {
           if (result.counters.wrong_values == 0) return result;
@@ -210,7 +210,7 @@ class SetupRunner {
       const Result<> filled = system.name == kCannedServer ? Result<>() : prefill_tenant(address, dataset);
       if (!filled) return tl::unexpected(filled.error());
     }
-    auto client = RoundClient::connect(address, dataset, definition.shape, client_threads_);
+    auto client = RoundClient::open_connections(address, dataset, definition.shape, client_threads_);
     if (!client) return client;
     const Result<RoundResult> warmup = (*client)->run_load(options_.duration / kMeasurementsPerWarmup);
     if (!warmup) return tl::unexpected(warmup.error());

@@ -17,12 +17,12 @@ const LoadShape kSingleGet;
 const LoadShape kMultiGet32{.depth = 32, .is_multi_get = true};
 const LoadShape kHalfSets{.protocol = Protocol::kMeta, .depth = kPipelineDepth, .set_share = 0.5};
 
-LoadShape with_alpha(LoadShape shape, double alpha) {
+LoadShape copy_with_alpha(LoadShape shape, double alpha) {
   shape.alpha = alpha;
   return shape;
 }
 
-LoadShape with_rate(LoadShape shape, double keys_per_second) {
+LoadShape copy_with_rate(LoadShape shape, double keys_per_second) {
   shape.keys_per_second = keys_per_second;
   return shape;
 }
@@ -40,7 +40,7 @@ LoadShape make_new_key_sets(uint32_t depth) {
 // Unpipelined gets of local items, while `background` runs.
 Case make_disturbed_case(std::string name, std::optional<LoadShape> background) {
   return {.name = std::move(name),
-          .shape = with_rate(kSingleGet, 20'000),
+          .shape = copy_with_rate(kSingleGet, 20'000),
           .local_key_count = kLocalKeyCount,
           .background = std::move(background)};
 }
@@ -57,7 +57,7 @@ void add_core_setups(const Setup& base, std::vector<Setup>& setups) {
   const auto add_setup = [&](Setup setup, const std::vector<Case>& cases) {
     for (const Case& entry : cases) {
       setup.cases.push_back({entry.name + ", uniform", entry.shape});
-      setup.cases.push_back({entry.name + ", Zipf", with_alpha(entry.shape, kZipfAlpha)});
+      setup.cases.push_back({entry.name + ", Zipf", copy_with_alpha(entry.shape, kZipfAlpha)});
     }
     setups.push_back(std::move(setup));
   };
@@ -133,9 +133,10 @@ void add_thread_setups(const Setup& base, std::vector<Setup>& setups) {
     setup.server_threads = count;
     setup.cases = {
         {fmt::format("{} threads, multi-get of 32, uniform", count), kMultiGet32},
-        {fmt::format("{} threads, multi-get of 32, hot keys", count), with_alpha(kMultiGet32, kHotAlpha)},
+        {fmt::format("{} threads, multi-get of 32, hot keys", count),
+         copy_with_alpha(kMultiGet32, kHotAlpha)},
         {fmt::format("{} threads, mg/ms, uniform", count), kHalfSets},
-        {fmt::format("{} threads, mg/ms, hot keys", count), with_alpha(kHalfSets, kHotAlpha)}};
+        {fmt::format("{} threads, mg/ms, hot keys", count), copy_with_alpha(kHalfSets, kHotAlpha)}};
   }
 }
 
@@ -149,19 +150,19 @@ void add_memory_setups(const Setup& base, std::vector<Setup>& setups) {
 }
 
 void add_latency_setups(const Setup& base, std::vector<Setup>& setups) {
-  const LoadShape shape = with_alpha(kSingleGet, kZipfAlpha);
-  setups.emplace_back(base).cases = {{"get at 20k/s", with_rate(shape, 20'000)},
+  const LoadShape shape = copy_with_alpha(kSingleGet, kZipfAlpha);
+  setups.emplace_back(base).cases = {{"get at 20k/s", copy_with_rate(shape, 20'000)},
                                      {"get at 30% of memcached's maximum", shape, 0.3},
                                      {"get at 70% of memcached's maximum", shape, 0.7},
-                                     {"10% sets at 20k/s", with_rate({.set_share = 0.1}, 20'000)}};
+                                     {"10% sets at 20k/s", copy_with_rate({.set_share = 0.1}, 20'000)}};
 
   Setup& growing = setups.emplace_back(base);
   growing.dataset.key_count = 200'000;
   growing.restarts_servers = true;
   growing.cases = {
-      make_disturbed_case("get while the index grows", with_rate(make_new_key_sets(32), 500'000))};
+      make_disturbed_case("get while the index grows", copy_with_rate(make_new_key_sets(32), 500'000))};
 
-  LoadShape cache_aside = with_rate(kMultiGet32, 200'000);
+  LoadShape cache_aside = copy_with_rate(kMultiGet32, 200'000);
   cache_aside.fills_misses = true;
   Setup& trading = setups.emplace_back(make_borrower_setup(base, 2, 200));
   trading.cases = {make_disturbed_case("get during a recall and new trades", cache_aside)};
@@ -169,13 +170,13 @@ void add_latency_setups(const Setup& base, std::vector<Setup>& setups) {
 }
 
 void add_remote_setups(const Setup& base, std::vector<Setup>& setups) {
-  const LoadShape remote_load = with_rate(kMultiGet32, 200'000);
+  const LoadShape remote_load = copy_with_rate(kMultiGet32, 200'000);
   for (const int latency : {0, 50, 500}) {
     Setup& setup = setups.emplace_back(make_borrower_setup(base, kLenderCount, 200));
     setup.injected_latency = std::chrono::microseconds(latency);
     setup.cases = {
-        {fmt::format("+{} us, get at 5k/s", latency), with_rate(kSingleGet, 5'000)},
-        {fmt::format("+{} us, multi-get of 32 at 1k/s", latency), with_rate(kMultiGet32, 32'000)},
+        {fmt::format("+{} us, get at 5k/s", latency), copy_with_rate(kSingleGet, 5'000)},
+        {fmt::format("+{} us, multi-get of 32 at 1k/s", latency), copy_with_rate(kMultiGet32, 32'000)},
         {fmt::format("+{} us, multi-get of 32, saturated", latency),
          {.depth = 32, .is_multi_get = true, .connection_count = 256}},
         make_disturbed_case(fmt::format("+{} us, local get beside remote hits", latency), remote_load)};

@@ -32,7 +32,7 @@ class RequestStream {
   // The arguments outlive the stream.
   RequestStream(const std::vector<Phase>& phases, const Tenant& tenant);
 
-  // The keys to store before the first phase, oldest first: keys that nobody reads, then the first phase's
+  // The keys to store before the first phase, oldest first: keys that are never read, then the first phase's
   // keys from the least to the most popular.
   std::vector<KeyId> list_prefill_keys() const;
 

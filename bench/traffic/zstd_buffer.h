@@ -1,5 +1,5 @@
 // A stream buffer that decompresses zstd frames. Unlike Boost.Iostreams' filter, it fails on a truncated
-// file: reading throws std::ios::failure.
+// file: reading throws std::ios::failure. Not thread-safe.
 #pragma once
 
 #include <zstd.h>

@@ -155,7 +155,7 @@ void SampledTenant::send_requests(KeySample& sample, double request_count) {
     // A miss and its fill have the same effect on the curve as a hit.
     const std::array<KeyEvent, 2> events{
         {{hash, 0, 0, KeyEvent::Kind::kMiss}, {hash, profile_.item_bytes, 0, KeyEvent::Kind::kStore}}};
-    if (estimator_.is_sampled(hash)) estimator_.record(events, 1);
+    if (estimator_.is_sampled(hash)) estimator_.record_events(events, 1);
   }
 }
 

@@ -109,7 +109,7 @@ ScaleServer::ScaleServer(const Scenario& scenario, uint32_t index, const FleetOp
   const auto page_count = static_cast<uint32_t>(settings.tenants.size()) * kTenantPages;
   tracker_ = std::make_unique<Tracker>(TrackerOptions{node, page_count, random_seed},
                                        make_market_policy(random_seed, options.market), get_time());
-  require_success(tracker_->configure(settings, get_time()));
+  require_success(tracker_->apply_settings(settings, get_time()));
   apply_effects();
 }
 
@@ -139,7 +139,7 @@ void ScaleServer::tick_tracker() {
       run_timed([&] { tracker_->on_tenant_report(entry.first, entry.second.make_report(), get_time()); });
     }
   }
-  run_timed([&] { tracker_->tick(get_time()); });
+  run_timed([&] { tracker_->run_tick(get_time()); });
   apply_effects();
 }
 

@@ -1,5 +1,5 @@
 // An anonymous memory mapping. It reads as zeros and becomes resident only where it is written, so a
-// table can be sized for its limit and never move.
+// table can be sized for its limit and never move. Callers synchronize access to its bytes.
 #pragma once
 
 #include <cstddef>

@@ -36,7 +36,7 @@ constexpr auto kDurationUnits =
                          {" h hr hrs hour hours ", 3600e9},
                          {" d day days ", 86400e9}});
 
-// Leaves room to add or double a result without overflow.
+// Leaves space to add or double a result without overflow.
 constexpr double kMaxQuantity = 0x1p61;
 
 // Lower case without surrounding spaces. A no-break space counts as a space.

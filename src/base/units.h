@@ -1,4 +1,4 @@
-// Sizes, durations and rates as people type and read them. Parsing ignores letter case and the spaces
+// Sizes, durations and rates in human-readable form. Parsing ignores letter case and the spaces
 // around the number and the unit.
 #pragma once
 

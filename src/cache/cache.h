@@ -20,7 +20,7 @@ namespace memtide {
 
 class CurveEstimator;
 
-// Called on any thread, possibly under the cache's locks: a callback only hands its work to another thread.
+// Called on any thread, possibly under the cache's locks: a callback only posts its work to another thread.
 struct CacheCallbacks {
   // The cache has work for run_maintenance.
   std::function<void()> request_maintenance = [] {};

@@ -46,11 +46,11 @@ CacheAccess::CacheAccess(Cache& cache, uint32_t worker_index, RemoteItems& remot
 CacheAccess::~CacheAccess() {
   storage_.epochs.leave_section(worker_index_);
   if (state_.key_events.empty()) return;
-  parts_.estimator.record(state_.key_events, unix_now_);
+  parts_.estimator.record_events(state_.key_events, unix_now_);
   state_.key_events.clear();
 }
 
-void CacheAccess::prepare(std::span<Operation> operations) {
+void CacheAccess::prepare_operations(std::span<Operation> operations) {
   for (size_t first = 0; first < operations.size(); first += kPrefetchGroupSize) {
     prefetch_group(operations.subspan(first, std::min(kPrefetchGroupSize, operations.size() - first)));
   }
@@ -94,7 +94,7 @@ void CacheAccess::prefetch_group(std::span<Operation> operations) {
   }
 }
 
-OperationResult CacheAccess::execute(const Operation& operation) {
+OperationResult CacheAccess::execute_operation(const Operation& operation) {
   OperationResult result;
   if (!is_plain_get(operation) || !try_local_hit(operation, result)) result = execute_command(operation);
   if (result.status != Status::kNeedsRemoteRead) remote_items_.reset_round_count();
@@ -126,8 +126,8 @@ void CacheAccess::start_remote_reads(std::span<const Operation> operations, Page
   reader.read(remote_items_.allocate_destinations(), std::move(on_complete));
 }
 
-void CacheAccess::flush(ClientExpiry delay) {
-  state_.count(Counter::kFlushCommands);
+void CacheAccess::flush_items(ClientExpiry delay) {
+  state_.add_count(Counter::kFlushCommands);
   parts_.schedule_flush(resolve_expiry(delay, unix_now_), unix_now_);
 }
 
@@ -140,7 +140,7 @@ inline CacheAccess::Lookup CacheAccess::find_item(const Operation& operation, bo
     if (const char* page = storage_.segments.get_address(format.get_segment(lookup.entry))) {
       const Record record(page + format.get_offset(lookup.entry));
       if (record.get_key() != operation.key) continue;
-      record.decode(item);
+      record.decode_item(item);
       lookup.state = Lookup::State::kFound;
     } else {
       examine_remote_candidate(operation, may_read_remote, lookup, item);
@@ -167,13 +167,13 @@ void CacheAccess::examine_remote_candidate(const Operation& operation, bool may_
       segment.remote_page.lender->is_usable(now_)) {
     lookup.state = Lookup::State::kNeedsRead;
   } else if (!bytes || bytes->empty()) {
-    state_.count(Counter::kRemoteReadFailures);
+    state_.add_count(Counter::kRemoteReadFailures);
   } else if (const auto record =
-                 Record::validate(*bytes, segment.get_checksum_seed(storage_.options.secret, offset))) {
+                 Record::parse_verified(*bytes, segment.get_checksum_seed(storage_.options.secret, offset))) {
     lookup.state = record->get_key() == operation.key ? Lookup::State::kFound : Lookup::State::kAbsent;
-    record->decode(item);
+    record->decode_item(item);
   } else {
-    state_.count(Counter::kChecksumFailures);
+    state_.add_count(Counter::kChecksumFailures);
   }
 }
 
@@ -204,24 +204,24 @@ inline void CacheAccess::record_key_event(const Operation& operation, KeyEvent::
 [[gnu::always_inline]] inline void CacheAccess::record_hit(const Operation& operation, const Lookup& lookup,
                                                            const Item& item) {
   record_key_event(operation, KeyEvent::Kind::kHit, &item);
-  if (lookup.is_remote) state_.count(Counter::kRemoteHits);
+  if (lookup.is_remote) state_.add_count(Counter::kRemoteHits);
   IndexEntry entry = lookup.entry;
   const AccessPattern bit = 1U << storage_.segments.get_phase(storage_.format.get_segment(entry));
   if ((entry & bit) == 0) {
     lookup.slot->compare_exchange_strong(entry, entry | bit);
   } else if (lookup.is_remote && ++state_.promotion_candidate_count % kHitsPerPromotion == 0) {
-    promote(operation, lookup, item);
+    promote_item(operation, lookup, item);
   }
 }
 
-void CacheAccess::promote(const Operation& operation, const Lookup& lookup, const Item& item) {
+void CacheAccess::promote_item(const Operation& operation, const Lookup& lookup, const Item& item) {
   const std::scoped_lock guard(storage_.index.get_lock(operation.hash));
   Item current;
   const Lookup locked = find_item(operation, /*may_read_remote=*/true, current);
   if (!locked.is_found() || locked.entry != lookup.entry) return;
   Decision decision{.action = Decision::Action::kWrite, .result = {.item = item}};
   if (write_item(operation, locked, {}, decision) == WriteStatus::kDone) {
-    state_.count(Counter::kPromotedItems);
+    state_.add_count(Counter::kPromotedItems);
   }
 }
 
@@ -237,11 +237,11 @@ void CacheAccess::promote(const Operation& operation, const Lookup& lookup, cons
   const char* page = storage_.segments.get_address(format.get_segment(entry));
   if (page == nullptr) return false;
   Item& item = result.item;
-  Record(page + format.get_offset(entry)).decode(item);
+  Record(page + format.get_offset(entry)).decode_item(item);
   if (item.key != operation.key || item.is_stale || item.is_expired(unix_now_)) return false;
   result.status = Status::kOk;
   result.was_accessed = IndexFormat::get_pattern(entry) != 0;
-  state_.count(Counter::kGetHits);
+  state_.add_count(Counter::kGetHits);
   record_hit(operation, {.slot = operation.likely_slot, .entry = entry}, item);
   return true;
 }
@@ -249,8 +249,8 @@ void CacheAccess::promote(const Operation& operation, const Lookup& lookup, cons
 OperationResult CacheAccess::execute_command(const Operation& operation) {
   Item current;
   const auto decide_for = [&](const Lookup& lookup) {
-    return decide(operation, lookup.is_found() ? &current : nullptr, unix_now_, parts_.max_value_bytes,
-                  number_buffer_);
+    return decide_action(operation, lookup.is_found() ? &current : nullptr, unix_now_, parts_.max_value_bytes,
+                         number_buffer_);
   };
   const bool is_read = !is_mutation(operation);
   if (is_read) {  // Most gets with options change nothing, and so need no lock.
@@ -260,12 +260,12 @@ OperationResult CacheAccess::execute_command(const Operation& operation) {
     if (decision.action == Decision::Action::kKeep) return finish_command(operation, lookup, decision);
   }
   WriteLimits limits;
-  for (bool has_room = true;;) {
+  for (bool has_space = true;;) {
     std::unique_lock guard(storage_.index.get_lock(operation.hash));
     const Lookup lookup = find_item(operation, needs_current_item(operation), current);
     if (lookup.state == Lookup::State::kNeedsRead) return {.status = Status::kNeedsRemoteRead};
     Decision decision = decide_for(lookup);
-    if (decision.action == Decision::Action::kWrite && !has_room) {
+    if (decision.action == Decision::Action::kWrite && !has_space) {
       decision = {.action = Decision::Action::kRemove,
                   .result = {.status = Status::kOutOfMemory},
                   .counter = Counter::kStoreFailures};
@@ -279,7 +279,7 @@ OperationResult CacheAccess::execute_command(const Operation& operation) {
     }
     guard.unlock();
     if (status == WriteStatus::kDone) return finish_command(operation, lookup, decision);
-    has_room = wait_for_room(operation, status, limits);
+    has_space = wait_for_space(operation, status, limits);
   }
 }
 
@@ -287,13 +287,13 @@ OperationResult CacheAccess::finish_command(const Operation& operation, const Lo
                                             const Decision& decision) {
   OperationResult result = decision.result;
   const Opcode opcode = operation.opcode;
-  if (decision.counter) state_.count(*decision.counter);
-  if (opcode >= Opcode::kSet && opcode <= Opcode::kPrepend) state_.count(Counter::kSetCommands);
+  if (decision.counter) state_.add_count(*decision.counter);
+  if (opcode >= Opcode::kSet && opcode <= Opcode::kPrepend) state_.add_count(Counter::kSetCommands);
   result.was_accessed = lookup.is_found() && IndexFormat::get_pattern(lookup.entry) != 0;
 
   const bool skips_access = operation.options != nullptr && operation.options->skips_access_update;
   if ((opcode == Opcode::kGet || opcode == Opcode::kTouch) && !skips_access) {
-    if (lookup.state == Lookup::State::kExpired) state_.count(Counter::kGetExpired);
+    if (lookup.state == Lookup::State::kExpired) state_.add_count(Counter::kGetExpired);
     if (!lookup.is_found()) {
       record_key_event(operation, KeyEvent::Kind::kMiss, nullptr);
     } else if (result.status == Status::kOk) {
@@ -301,8 +301,8 @@ OperationResult CacheAccess::finish_command(const Operation& operation, const Lo
     }
   }
   if (decision.action == Decision::Action::kWrite) {
-    state_.count(Counter::kStoredItems);
-    state_.count(Counter::kStoredBytes, Record::get_encoded_size(result.item, result.item.value.size()));
+    state_.add_count(Counter::kStoredItems);
+    state_.add_count(Counter::kStoredBytes, Record::get_encoded_size(result.item, result.item.value.size()));
     record_key_event(operation, KeyEvent::Kind::kStore, &result.item);
   } else if (decision.action == Decision::Action::kRemove ||
              (opcode == Opcode::kDelete && !lookup.is_found())) {

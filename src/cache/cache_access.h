@@ -1,9 +1,9 @@
 // Executes one batch of a connection's operations, in order:
 //
 //   CacheAccess access(cache, worker_index, remote_items, now, unix_now);
-//   access.prepare(operations);
+//   access.prepare_operations(operations);
 //   for each operation:
-//     result = access.execute(operation);
+//     result = access.execute_operation(operation);
 //     if (result.status == Status::kNeedsRemoteRead) {
 //       access.start_remote_reads(this and all later operations, reader, resume);
 //       return;  // `resume` makes a new CacheAccess and continues with this operation.
@@ -40,10 +40,10 @@ class CacheAccess {
   CacheAccess& operator=(const CacheAccess&) = delete;
 
   // Sets each operation's hash and prefetches its index buckets and item. Best with 16 to 64 operations.
-  void prepare(std::span<Operation> operations);
+  void prepare_operations(std::span<Operation> operations);
 
   // The result's views are valid until the next call on this object.
-  OperationResult execute(const Operation& operation);
+  OperationResult execute_operation(const Operation& operation);
 
   // Reads the remote items that the prepared `operations` need, up to a bound on their bytes, in one round
   // trip. `remote_items` must stay valid and unused until `on_complete` is called.
@@ -51,7 +51,7 @@ class CacheAccess {
                           std::function<void()> on_complete);
 
   // Removes all items, now if `delay` is 0, and otherwise at that time.
-  void flush(ClientExpiry delay);
+  void flush_items(ClientExpiry delay);
 
  private:
   struct Lookup {
@@ -81,13 +81,13 @@ class CacheAccess {
   Lookup find_item_unlocked(const Operation& operation, Item& item);
   void examine_remote_candidate(const Operation& operation, bool may_read_remote, Lookup& lookup, Item& item);
   void record_hit(const Operation& operation, const Lookup& lookup, const Item& item);
-  void promote(const Operation& operation, const Lookup& lookup, const Item& item);
+  void promote_item(const Operation& operation, const Lookup& lookup, const Item& item);
   void record_key_event(const Operation& operation, KeyEvent::Kind kind, const Item* item);
 
   bool try_local_hit(const Operation& operation, OperationResult& result);
   OperationResult execute_command(const Operation& operation);
   OperationResult finish_command(const Operation& operation, const Lookup& lookup, const Decision& decision);
-  bool wait_for_room(const Operation& operation, WriteStatus status, WriteLimits& limits);
+  bool wait_for_space(const Operation& operation, WriteStatus status, WriteLimits& limits);
 
   // These require the shard's lock.
   WriteStatus write_item(const Operation& operation, const Lookup& lookup, WriteLimits limits,

@@ -14,21 +14,21 @@ bool returns_value(const Operation& operation) {
 
 }  // namespace
 
-bool CacheAccess::wait_for_room(const Operation& operation, WriteStatus status, WriteLimits& limits) {
+bool CacheAccess::wait_for_space(const Operation& operation, WriteStatus status, WriteLimits& limits) {
   if (status == WriteStatus::kSourceDropped) return true;
-  bool has_room = true;
+  bool has_space = true;
   const uint32_t bucket_count = storage_.index.get_shard_bucket_count(operation.hash);
   storage_.epochs.leave_section(worker_index_);
   if (status == WriteStatus::kNeedsIndexSlot) {
     limits.may_evict_entry =
-        !parts_.maintenance.wait_for_index_room(operation.hash, bucket_count, now_, unix_now_);
+        !parts_.maintenance.wait_for_index_space(operation.hash, bucket_count, now_, unix_now_);
   } else {
     const std::optional<SpareUse> spare_use = parts_.maintenance.wait_for_page(now_, unix_now_);
-    has_room = spare_use.has_value();
+    has_space = spare_use.has_value();
     limits.may_use_spare_page = spare_use == SpareUse::kAllowed;
   }
   storage_.epochs.enter_section(worker_index_);
-  return has_room;
+  return has_space;
 }
 
 CacheAccess::WriteStatus CacheAccess::write_item(const Operation& operation, const Lookup& lookup,
@@ -46,7 +46,7 @@ CacheAccess::WriteStatus CacheAccess::write_item(const Operation& operation, con
     if (slot == nullptr && !limits.may_evict_entry) return WriteStatus::kNeedsIndexSlot;
     if (slot == nullptr) {
       slot = &index.find_coldest_slot(operation.hash);
-      state_.count(Counter::kEvictedItems);
+      state_.add_count(Counter::kEvictedItems);
     }
   }
 
@@ -64,7 +64,7 @@ CacheAccess::WriteStatus CacheAccess::write_item(const Operation& operation, con
     item.cas =
         std::max<uint64_t>(1, index.get_lock(operation.hash).take_cas_token(position / 8) & kCompactCasMask);
   }
-  Record::encode(space.address, item, decision.value_suffix).decode(item);
+  Record::encode_item(space.address, item, decision.value_suffix).decode_item(item);
   state_.live_bytes.add(record_bytes);
   state_.entry_count.add(1);
 

@@ -178,8 +178,8 @@ bool is_mutation(const Operation& operation) {
   return get_options(operation).new_expiry.has_value();
 }
 
-Decision decide(const Operation& operation, const Item* current, UnixSeconds now, uint32_t max_value_bytes,
-                NumberBuffer& number_buffer) {
+Decision decide_action(const Operation& operation, const Item* current, UnixSeconds now,
+                       uint32_t max_value_bytes, NumberBuffer& number_buffer) {
   const Context context{operation, get_options(operation), current, now};
   switch (operation.opcode) {
     case Opcode::kNone:

@@ -11,7 +11,7 @@
 
 namespace memtide {
 
-// Room for the decimal digits of an arithmetic result.
+// Space for the decimal digits of an arithmetic result.
 using NumberBuffer = std::array<char, 20>;
 
 struct Decision {
@@ -35,7 +35,7 @@ bool is_mutation(const Operation& operation);
 
 // `current` is null if the key is absent, expired or unreadable. The decision's views point into the
 // operation, `current` and `number_buffer`.
-Decision decide(const Operation& operation, const Item* current, UnixSeconds now, uint32_t max_value_bytes,
-                NumberBuffer& number_buffer);
+Decision decide_action(const Operation& operation, const Item* current, UnixSeconds now,
+                       uint32_t max_value_bytes, NumberBuffer& number_buffer);
 
 }  // namespace memtide

@@ -84,7 +84,7 @@ bool EvictionPolicy::keeps_item(uint64_t hash, AccessPattern pattern, bool is_pr
       return is_probation ? pattern != 0 || !has_probation_surplus_ : (pattern & kReadLateInPass) != 0;
     }
   }
-  // These have gone unread for long. By density, small items that nobody reads would outlast larger, newer
+  // These have gone unread for long. By density, small items that are never read would outlast larger, newer
   // ones.
   if (pattern == 0 && (!is_probation || has_probation_surplus_) && !is_looping_) return false;
   const double threshold = is_probation ? admission_threshold_ : retention_threshold_;
@@ -92,7 +92,8 @@ bool EvictionPolicy::keeps_item(uint64_t hash, AccessPattern pattern, bool is_pr
   return hit_rate > threshold * static_cast<double>(uint64_t{bytes} << std::min(penalty, 32U));
 }
 
-void EvictionPolicy::update(uint32_t cleaned_bytes, const TenantTotals& totals, PatternReader read_pattern) {
+void EvictionPolicy::record_cleaning(uint32_t cleaned_bytes, const TenantTotals& totals,
+                                     PatternReader read_pattern) {
   const auto& [entry_count, live_bytes, hit_count, miss_count] = totals;
   if (entry_count == 0 || live_bytes == 0) return;
   pending_turnovers_ += static_cast<double>(cleaned_bytes) / static_cast<double>(live_bytes);
@@ -103,7 +104,7 @@ void EvictionPolicy::update(uint32_t cleaned_bytes, const TenantTotals& totals, 
   mean_item_bytes_ =
       (static_cast<double>(live_bytes) / static_cast<double>(entry_count)) + kIndexBytesPerEntry;
   update_thresholds();
-  shift_detector_.update(turnovers, hit_count, miss_count, sampler_.get_recent_hit_ratio(hit_rates_));
+  shift_detector_.record_counts(turnovers, hit_count, miss_count, sampler_.get_recent_hit_ratio(hit_rates_));
   if (admission_threshold_ * mean_item_bytes_ < kNegligibleHitRate) exploration_rate_ = 1;
   const auto decay = static_cast<float>(std::exp(-turnovers / kCellDecayTime));
   examined_bytes_ *= decay;

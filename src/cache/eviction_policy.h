@@ -41,7 +41,7 @@ class EvictionPolicy {
   void restart_pass(uint64_t hash, AccessPattern pattern) { sampler_.end_sample(hash, pattern); }
 
   // Called after each cleaned segment.
-  void update(uint32_t cleaned_bytes, const TenantTotals& totals, PatternReader read_pattern);
+  void record_cleaning(uint32_t cleaned_bytes, const TenantTotals& totals, PatternReader read_pattern);
 
  private:
   static constexpr int kSizeBucketCount = 21;  // Powers of two.

@@ -42,7 +42,7 @@ bool HitRateSampler::try_start_sample(uint64_t hash, ItemClass item_class) {
 }
 
 // Accounts for the time since the sample was last polled. A read is taken to be in the middle of it.
-void HitRateSampler::observe(Sample& sample, bool was_read) {
+void HitRateSampler::record_observation(Sample& sample, bool was_read) {
   const auto age = static_cast<float>(time_ - sample.start_time);
   const double hit_count = was_read ? 1 : 0;
   const double observed_time = (age - sample.polled_age) * (was_read ? 0.5 : 1);
@@ -58,8 +58,8 @@ void HitRateSampler::observe(Sample& sample, bool was_read) {
   sample.polled_age = age;
 }
 
-void HitRateSampler::finish(Sample& sample, bool was_read) {
-  observe(sample, was_read);
+void HitRateSampler::finish_sample(Sample& sample, bool was_read) {
+  record_observation(sample, was_read);
   --classes_[sample.item_class].sample_count;
   sample = {};
 }
@@ -84,9 +84,9 @@ void HitRateSampler::advance_time(double turnovers, uint64_t entry_count, Patter
     const std::optional<AccessPattern> pattern = read_pattern(sample.hash);
     const bool was_read = pattern && was_read_in_pass(*pattern);
     if (!pattern || was_read || time_ - sample.start_time > kMaxSampleAge) {
-      finish(sample, was_read);
+      finish_sample(sample, was_read);
     } else {
-      observe(sample, /*was_read=*/false);
+      record_observation(sample, /*was_read=*/false);
     }
   }
 

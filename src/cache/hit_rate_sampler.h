@@ -34,7 +34,7 @@ class HitRateSampler {
   // Ends the item's sample, if it has one, before its access pattern is reset.
   void end_sample(uint64_t hash, AccessPattern pattern) {
     Sample& sample = get_slot(hash);
-    if (sample.hash == hash) finish(sample, was_read_in_pass(pattern));
+    if (sample.hash == hash) finish_sample(sample, was_read_in_pass(pattern));
   }
 
   void advance_time(double turnovers, uint64_t entry_count, PatternReader read_pattern);
@@ -69,8 +69,8 @@ class HitRateSampler {
   };
 
   Sample& get_slot(uint64_t hash) { return samples_[hash & (samples_.size() - 1)]; }
-  void observe(Sample& sample, bool was_read);
-  void finish(Sample& sample, bool was_read);
+  void record_observation(Sample& sample, bool was_read);
+  void finish_sample(Sample& sample, bool was_read);
 
   std::vector<Sample> samples_{1};
   std::array<ClassCounts, kItemClassCount> classes_{};

@@ -33,7 +33,7 @@ class IndexFormat {
     tag_unit_ = uint64_t{1} << tag_shift_;
     offset_mask_ = page_bytes - 1;
     segment_mask_ = static_cast<uint32_t>(address_bytes / page_bytes) - 1;
-    // A small tenant's index is one page, which has room for more shards than its size calls for.
+    // A small tenant's index is one page, which has space for more shards than its size calls for.
     const uint64_t min_shard_count = std::min<uint64_t>(512, page_bytes / kKiB);
     shard_bits_ = std::countr_zero(std::max(size_bytes / kTenantBytesPerShard, min_shard_count));
   }
@@ -43,7 +43,7 @@ class IndexFormat {
 
   uint32_t get_shard(uint64_t hash) const { return static_cast<uint32_t>(hash >> (64 - shard_bits_)); }
 
-  // A tag is nonzero and sits at its position in the entry.
+  // A tag is nonzero and is stored at its position in the entry.
   uint64_t get_hash_tag(uint64_t hash) const {
     return std::max(get_entry_tag(hash << shard_bits_), get_tag_unit());
   }

@@ -5,14 +5,14 @@
 namespace memtide {
 namespace {
 
-// A resize leaves room for this many times the present entries.
+// A resize leaves space for this many times the present entries.
 constexpr double kMinHeadroom = 1.08;
 constexpr double kMaxHeadroom = 2;
 // Writers go on filling the shards that a resize has not reached. So a cache with free pages starts one
-// when the index has room only for this share of the items that those pages will hold.
+// when the index has space only for this share of the items that those pages will hold.
 constexpr double kEarlyGrowthShare = 0.3;
 constexpr double kMaxEarlyHeadroom = 1.3;
-// A full cache shrinks an index that has room for this many times its entries.
+// A full cache shrinks an index that has space for this many times its entries.
 constexpr double kShrinkHeadroom = 1.18;
 
 // A sweep reads the whole index, so it waits until this share of the segments has been dropped.

@@ -29,7 +29,7 @@ class IndexKeeper {
   // Thread-safe. Reports a failed insertion.
   void request_growth() { is_growth_requested_ = true; }
   // True while the index is being made larger or swept, or is about to be.
-  bool is_making_room() const {
+  bool is_freeing_slots() const {
     return is_growth_requested_ || storage_.index.is_resizing() || is_sweeping();
   }
 

@@ -12,7 +12,7 @@ namespace {
 // An open segment wastes half a page on average, so only large tenants get a head for each worker.
 constexpr uint32_t kPagesPerClientHead = 128;
 
-// The tracker hears of pressure this many pages before eviction starts.
+// Pressure is reported to the tracker this many pages before eviction starts.
 constexpr size_t kPressureFreePages = 8;
 
 // The next atomic operation waits for a record's stores, so their cache lines are fetched this far ahead.
@@ -39,7 +39,7 @@ Log::Log(const CacheOptions& options, const PageArena& arena, SegmentTable& segm
   for (const Queue queue : {Queue::kMain, Queue::kOverflow}) get_cleaner_head(queue).queue = queue;
 }
 
-Reservation Log::reserve(Head& head, uint32_t bytes, UnixSeconds expiry, SpareUse spare_use) {
+Reservation Log::reserve_record(Head& head, uint32_t bytes, UnixSeconds expiry, SpareUse spare_use) {
   while (true) {
     Segment* segment = head.segment;
     if (segment != nullptr) {
@@ -70,7 +70,7 @@ void Log::sample_expiry(Segment& segment, uint32_t offset, uint32_t bytes, UnixS
 bool Log::replace_segment(Head& head, const Segment* full_segment, SpareUse spare_use) {
   const std::scoped_lock lock(mutex_);
   if (head.segment != full_segment) return true;
-  seal(head);
+  seal_segment(head);
   if (!has_free_page(spare_use)) return false;
   head.segment = open_segment(head.queue);
   if (head.queue == Queue::kProbation) {
@@ -108,7 +108,7 @@ Segment* Log::open_segment(Queue queue) {
   return segment;
 }
 
-void Log::seal(Head& head) {
+void Log::seal_segment(Head& head) {
   Segment* segment = head.segment.exchange(nullptr);
   if (segment == nullptr) return;
   const uint64_t offset = segment->write_offset.fetch_add(page_bytes_ + 1);
@@ -122,7 +122,7 @@ bool Log::seal_heads() {
   const std::scoped_lock lock(mutex_);
   const bool has_open_segment =
       std::ranges::any_of(heads_, [](const Head& head) { return head.segment != nullptr; });
-  for (Head& head : heads_) seal(head);
+  for (Head& head : heads_) seal_segment(head);
   return has_open_segment;
 }
 
@@ -169,7 +169,7 @@ std::optional<PageIndex> Log::allocate_page(SpareUse spare_use) {
 
 void Log::free_pages(std::span<const PageIndex> pages) {
   const std::scoped_lock lock(mutex_);
-  for (const PageIndex page : pages) defer(page, nullptr);
+  for (const PageIndex page : pages) defer_reclamation(page, nullptr);
 }
 
 Segment* Log::find_oldest(Queue queue, absl::FunctionRef<bool(const Segment&)> is_eligible) const {
@@ -184,7 +184,7 @@ bool Log::is_complete(const Segment& segment) const {
   return segment.is_linked && epochs_.has_elapsed(segment.seal_grace_period);
 }
 
-void Log::unlink(Segment& segment) {
+void Log::unlink_segment(Segment& segment) {
   SegmentList& list = queues_[static_cast<size_t>(segment.queue.load())];
   list.erase(list.iterator_to(segment));
   segment.is_linked = false;
@@ -192,10 +192,10 @@ void Log::unlink(Segment& segment) {
 
 void Log::convert_to_remote(Segment& segment) {
   const std::scoped_lock lock(mutex_);
-  unlink(segment);
+  unlink_segment(segment);
   segment.state = SegmentState::kRemote;
   segments_.get_address(segment.id) = nullptr;
-  defer(segment.local_page, nullptr);
+  defer_reclamation(segment.local_page, nullptr);
 }
 
 void Log::free_cleaned_segment(Segment& segment) {
@@ -203,32 +203,32 @@ void Log::free_cleaned_segment(Segment& segment) {
   if (segment.state == SegmentState::kDropped) return;
   std::optional<PageIndex> page;
   if (segment.is_linked) {
-    unlink(segment);
+    unlink_segment(segment);
     page = segment.local_page;
   }
-  defer(page, &segment);
+  defer_reclamation(page, &segment);
 }
 
-void Log::drop(Segment& segment) {
+void Log::mark_dropped(Segment& segment) {
   segment.state = SegmentState::kDropped;
   segments_.get_address(segment.id) = nullptr;
   dropped_segments_.push_back(&segment);
   if (segment.is_linked) {
-    unlink(segment);
-    defer(segment.local_page, nullptr);
+    unlink_segment(segment);
+    defer_reclamation(segment.local_page, nullptr);
   }
 }
 
 void Log::drop_segment(Segment& segment) {
   const std::scoped_lock lock(mutex_);
-  drop(segment);
+  mark_dropped(segment);
 }
 
 void Log::drop_local_segments() {
   const std::scoped_lock lock(mutex_);
-  for (Head& head : heads_) seal(head);
+  for (Head& head : heads_) seal_segment(head);
   for (SegmentList& list : queues_) {
-    while (!list.empty()) drop(list.front());
+    while (!list.empty()) mark_dropped(list.front());
   }
 }
 
@@ -239,15 +239,15 @@ std::vector<Segment*> Log::take_dropped_segments() {
 
 void Log::free_swept_segments(std::span<Segment* const> segments) {
   const std::scoped_lock lock(mutex_);
-  for (Segment* segment : segments) defer(std::nullopt, segment);
+  for (Segment* segment : segments) defer_reclamation(std::nullopt, segment);
 }
 
-void Log::defer(std::optional<PageIndex> page, Segment* segment) {
+void Log::defer_reclamation(std::optional<PageIndex> page, Segment* segment) {
   deferred_.push_back({epochs_.start_grace_period(), page, segment});
   if (page) ++reclaiming_page_count_;
 }
 
-int64_t Log::reclaim(uint32_t min_page_count) {
+int64_t Log::reclaim_pages(uint32_t min_page_count) {
   const std::scoped_lock lock(mutex_);
   int64_t live_bytes = 0;
   for (; !deferred_.empty() && epochs_.has_elapsed(deferred_.front().grace_period); deferred_.pop_front()) {

@@ -1,8 +1,8 @@
 // The tenant's local pages and the queues of segments in them. It allocates, appends and reclaims, and
 // decides nothing about eviction.
 //
-// Thread-safe. Appending takes the mutex only to start a segment. Memory is reclaimed only by reclaim(), so
-// the thread that calls it can read segments outside a read section.
+// Thread-safe. Appending takes the mutex only to start a segment. Memory is reclaimed only by
+// reclaim_pages(), so the thread that calls it can read segments outside a read section.
 #pragma once
 
 #include <absl/functional/function_ref.h>
@@ -30,7 +30,7 @@ struct Reservation {
   explicit operator bool() const { return segment != nullptr; }
 };
 
-// A spare page is kept for the cleaner, which needs room for survivors before it can free a page.
+// A spare page is kept for the cleaner, which needs space for survivors before it can free a page.
 inline constexpr uint32_t kSparePageCount = 1;
 enum class SpareUse : uint8_t { kForbidden, kAllowed };
 
@@ -60,10 +60,11 @@ class Log {
   // Reserves `bytes` in a probation segment. Fails if no page is free.
   Reservation reserve_for_client(uint32_t worker_index, uint32_t bytes, UnixSeconds expiry,
                                  SpareUse spare_use) {
-    return reserve(heads_[kQueueCount - 1 + (worker_index % client_head_count_)], bytes, expiry, spare_use);
+    return reserve_record(heads_[kQueueCount - 1 + (worker_index % client_head_count_)], bytes, expiry,
+                          spare_use);
   }
   Reservation reserve_for_cleaner(Queue queue, uint32_t bytes, UnixSeconds expiry) {
-    return reserve(get_cleaner_head(queue), bytes, expiry, SpareUse::kAllowed);
+    return reserve_record(get_cleaner_head(queue), bytes, expiry, SpareUse::kAllowed);
   }
 
   void add_pages(std::span<const PageIndex> pages);
@@ -93,14 +94,14 @@ class Log {
   // its source dropped.
   void drop_local_segments();
 
-  // Hands the dropped segments to an index sweep. It starts after a grace period, since a worker may still
+  // Passes the dropped segments to an index sweep. It starts after a grace period, since a worker may still
   // be publishing an entry for one of them.
   std::vector<Segment*> take_dropped_segments();
   void free_swept_segments(std::span<Segment* const> segments);
 
   // Frees what has passed its grace period, and gives up requested pages as long as `min_page_count` remain.
   // Returns the bytes that the freed segments still counted as live.
-  int64_t reclaim(uint32_t min_page_count);
+  int64_t reclaim_pages(uint32_t min_page_count);
 
  private:
   // The open segment to which one kind of writer appends.
@@ -118,17 +119,17 @@ class Log {
   Head& get_cleaner_head(Queue queue) {
     return heads_[(static_cast<size_t>(queue) + kQueueCount - 1) % kQueueCount];
   }
-  Reservation reserve(Head& head, uint32_t bytes, UnixSeconds expiry, SpareUse spare_use);
+  Reservation reserve_record(Head& head, uint32_t bytes, UnixSeconds expiry, SpareUse spare_use);
   bool replace_segment(Head& head, const Segment* full_segment, SpareUse spare_use);
   void sample_expiry(Segment& segment, uint32_t offset, uint32_t bytes, UnixSeconds expiry) const;
 
   // These require the mutex.
   bool has_free_page(SpareUse spare_use) const;
   Segment* open_segment(Queue queue);
-  void seal(Head& head);
-  void unlink(Segment& segment);
-  void drop(Segment& segment);
-  void defer(std::optional<PageIndex> page, Segment* segment);
+  void seal_segment(Head& head);
+  void unlink_segment(Segment& segment);
+  void mark_dropped(Segment& segment);
+  void defer_reclamation(std::optional<PageIndex> page, Segment* segment);
 
   const CacheCallbacks& callbacks_;
   const PageArena& arena_;

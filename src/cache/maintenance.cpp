@@ -88,13 +88,13 @@ std::optional<SpareUse> Maintenance::wait_for_page(TimePoint now, UnixSeconds un
   return result;
 }
 
-bool Maintenance::wait_for_index_room(uint64_t hash, uint32_t bucket_count, TimePoint now,
-                                      UnixSeconds unix_now) {
+bool Maintenance::wait_for_index_space(uint64_t hash, uint32_t bucket_count, TimePoint now,
+                                       UnixSeconds unix_now) {
   const TimePoint deadline = Clock::now() + kMaxIndexWait;
   const Index& index = storage_.index;
   index_keeper_.request_growth();
   bool has_grown = false;
-  for (bool is_making_room = true; is_making_room && !has_grown && Clock::now() < deadline;) {
+  for (bool is_freeing_slots = true; is_freeing_slots && !has_grown && Clock::now() < deadline;) {
     const std::unique_lock lock(mutex_, std::try_to_lock);
     if (!lock) {
       std::this_thread::yield();
@@ -105,7 +105,7 @@ bool Maintenance::wait_for_index_room(uint64_t hash, uint32_t bucket_count, Time
       const bool was_resizing = index.is_resizing();
       index_keeper_.request_growth();
       run_locked_step(now, unix_now);
-      is_making_room = was_resizing || index_keeper_.is_making_room();
+      is_freeing_slots = was_resizing || index_keeper_.is_freeing_slots();
     }
   }
   storage_.options.callbacks.request_maintenance();
@@ -123,7 +123,7 @@ Maintenance::Activity Maintenance::run_locked_step(TimePoint now, UnixSeconds un
   }
   const bool has_transfer_work = storage_.remote_tier.run_transfers(now);
   storage_.get_maintenance_state().live_bytes.add(
-      -storage_.log.reclaim(index_keeper_.get_retained_page_count()));
+      -storage_.log.reclaim_pages(index_keeper_.get_retained_page_count()));
   const Snapshot snapshot = take_snapshot(now, unix_now);
   if (snapshot.log.next_sequence != phase_update_sequence_) update_phases(snapshot);
   const bool has_index_work = index_keeper_.run_step(snapshot.log, snapshot.remote);
@@ -171,8 +171,8 @@ CleaningConditions Maintenance::get_conditions(const Snapshot& snapshot) const {
       .now = snapshot.unix_now,
       // A remote item that survives has nowhere else to go, even while the network lags.
       .can_demote = cleaner_->is_remote() ? snapshot.remote.usable_page_count > 0 : snapshot.can_demote,
-      .has_remote_room = snapshot.remote.free_page_count > snapshot.unplaced_count,
-      .has_local_room = log.free_page_count > get_reserve_pages(log) + log.release_page_count + 1,
+      .has_remote_space = snapshot.remote.free_page_count > snapshot.unplaced_count,
+      .has_local_space = log.free_page_count > get_reserve_pages(log) + log.release_page_count + 1,
 
       .can_wait = log.reclaiming_page_count > 0 || (snapshot.can_demote && snapshot.remote.upload_count > 0),
       .penalty = lap_count + (stalled_counts_[tier] / kStalledCleaningsPerPenalty),
@@ -195,14 +195,15 @@ Maintenance::Activity Maintenance::run_cleaner(const Snapshot& snapshot) {
   } else {
     ++(stalled_writer_count_ > 0 ? stalled_counts_ : unproductive_counts_)[tier];
   }
-  policy_.update(cleaner_->get_cleaned_bytes(),
-                 {storage_.get_entry_count(), storage_.get_live_bytes(),
-                  storage_.get_counter(Counter::kGetHits), storage_.get_counter(Counter::kGetMisses)},
-                 [&](uint64_t hash) -> std::optional<AccessPattern> {
-                   Candidates candidates = storage_.index.find(hash);
-                   if (!candidates.find_next()) return std::nullopt;
-                   return IndexFormat::get_pattern(candidates.get_entry());
-                 });
+  policy_.record_cleaning(
+      cleaner_->get_cleaned_bytes(),
+      {storage_.get_entry_count(), storage_.get_live_bytes(), storage_.get_counter(Counter::kGetHits),
+       storage_.get_counter(Counter::kGetMisses)},
+      [&](uint64_t hash) -> std::optional<AccessPattern> {
+        Candidates candidates = storage_.index.find(hash);
+        if (!candidates.find_next()) return std::nullopt;
+        return IndexFormat::get_pattern(candidates.get_entry());
+      });
   cleaner_.reset();
   return Activity::kWorking;
 }
@@ -221,15 +222,15 @@ bool Maintenance::start_read_back(const Snapshot& snapshot) {
   Segment* segment = tier.find_oldest_to_release(snapshot.now);
   if (segment == nullptr) return false;
   const LogStatus& log = snapshot.log;
-  const bool has_local_room = log.free_page_count > get_reserve_pages(log) + remote.read_back_count + 1;
+  const bool has_local_space = log.free_page_count > get_reserve_pages(log) + remote.read_back_count + 1;
   // Evacuated items wait in local pages, so evacuation keeps pace with the uploads.
   const bool is_paced =
       remote.usable_page_count > 0
           ? log.get_sealed_count(Queue::kOverflow) + remote.read_back_count < get_max_staged_count(log)
           : remote.read_back_count == 0 && !cleaner_;
-  if (!has_local_room && (!is_paced || log.free_page_count < kSparePageCount)) return false;
-  const bool has_room = has_local_room || remote.free_page_count > snapshot.unplaced_count;
-  const bool is_next_victim = !has_room && segment == tier.find_oldest(snapshot.now);
+  if (!has_local_space && (!is_paced || log.free_page_count < kSparePageCount)) return false;
+  const bool has_space = has_local_space || remote.free_page_count > snapshot.unplaced_count;
+  const bool is_next_victim = !has_space && segment == tier.find_oldest(snapshot.now);
   return tier.start_read_back(*segment, is_next_victim ? CleaningGoal::kEvict : CleaningGoal::kCompact,
                               snapshot.now);
 }
@@ -301,7 +302,7 @@ Segment* Maintenance::find_local_victim(const Snapshot& snapshot) {
   const LogStatus& log = snapshot.log;
   const auto find_oldest = [&](Queue queue) { return storage_.log.find_oldest(queue, is_unclaimed); };
   if (snapshot.remote.usable_page_count == 0) {
-    if (Segment* stranded = find_oldest(Queue::kOverflow)) return stranded;
+    if (Segment* overflow = find_oldest(Queue::kOverflow)) return overflow;
   }
   const uint32_t local_pages = log.get_segment_count(Queue::kProbation) + log.get_segment_count(Queue::kMain);
   const uint32_t probation_pages =

@@ -27,7 +27,7 @@ class Maintenance {
   // Returns how a page can be had, or nothing if none has become free within a bounded time.
   std::optional<SpareUse> wait_for_page(TimePoint now, UnixSeconds unix_now);
   // Works for a bounded time on making the shard of `hash` larger than `bucket_count`. Returns true if it is.
-  bool wait_for_index_room(uint64_t hash, uint32_t bucket_count, TimePoint now, UnixSeconds unix_now);
+  bool wait_for_index_space(uint64_t hash, uint32_t bucket_count, TimePoint now, UnixSeconds unix_now);
 
   // The free pages that the tenant keeps for itself.
   uint32_t get_reserve_pages(const LogStatus& log) const;

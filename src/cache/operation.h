@@ -54,7 +54,7 @@ struct Operation {
   std::string_view value;
   ClientExpiry expiry = 0;
   const OperationOptions* options = nullptr;  // Null selects the defaults.
-  // Set by CacheAccess::prepare.
+  // Set by CacheAccess::prepare_operations.
   uint64_t hash = 0;
   std::atomic<uint64_t>* likely_slot = nullptr;
 };

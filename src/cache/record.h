@@ -38,7 +38,7 @@ class Record {
   }
 
   // Writes `item` with `value_suffix` appended to its value.
-  static Record encode(char* destination, const Item& item, std::string_view value_suffix) {
+  static Record encode_item(char* destination, const Item& item, std::string_view value_suffix) {
     const uint32_t header = make_header(item, item.value.size() + value_suffix.size());
     char* output = destination;
     const auto write = [&output](const void* source, size_t length) {
@@ -61,7 +61,7 @@ class Record {
   }
 
   // Returns the record at the start of untrusted `bytes` if it is whole and its checksum matches.
-  static std::optional<Record> validate(std::span<const char> bytes, uint64_t checksum_seed) {
+  static std::optional<Record> parse_verified(std::span<const char> bytes, uint64_t checksum_seed) {
     if (bytes.size() < kRecordKeyOffset + kChecksumBytes) return std::nullopt;
     const Record record(bytes.data());
     if (record.get_size() > bytes.size() - kChecksumBytes) return std::nullopt;
@@ -83,7 +83,7 @@ class Record {
            get_value_bytes();
   }
 
-  [[gnu::always_inline]] void decode(Item& item) const {
+  [[gnu::always_inline]] void decode_item(Item& item) const {
     item.key = get_key();
     std::memcpy(&item.cas, data_ + 2, 8);
     item.cas >>= 16;

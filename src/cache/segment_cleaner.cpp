@@ -39,7 +39,7 @@ SegmentCleaner::SegmentCleaner(Storage& storage, EvictionPolicy& policy, Segment
       bytes_(image_.get(), handle_.get_segment().used_bytes) {}
 
 SegmentCleaner::Progress SegmentCleaner::run_step(const CleaningConditions& conditions) {
-  if (!handle_.is_valid()) return finish(/*is_clean=*/false);
+  if (!handle_.is_valid()) return finish_cleaning(/*is_clean=*/false);
   const uint32_t step_end = std::min<uint64_t>(bytes_.size(), offset_ + kMaxBytesPerStep);
   for (size_t batch = 0; batch < kBatchesPerStep && offset_ < step_end; ++batch) {
     std::array<PendingRecord, kPrefetchRecordCount> records;
@@ -57,8 +57,8 @@ SegmentCleaner::Progress SegmentCleaner::run_step(const CleaningConditions& cond
       offset += get_stored_size(*record);
     }
     if (count == 0) {  // A corrupt record also hides the start of the next one.
-      state_.count(Counter::kChecksumFailures);
-      return finish(/*is_clean=*/false);
+      state_.add_count(Counter::kChecksumFailures);
+      return finish_cleaning(/*is_clean=*/false);
     }
     for (const PendingRecord& pending : std::span(records).first(count)) {
       if (!clean_record(pending, conditions)) {
@@ -68,13 +68,13 @@ SegmentCleaner::Progress SegmentCleaner::run_step(const CleaningConditions& cond
       offset_ += get_stored_size(pending.record);
     }
   }
-  return offset_ < bytes_.size() ? Progress::kAdvanced : finish(/*is_clean=*/true);
+  return offset_ < bytes_.size() ? Progress::kAdvanced : finish_cleaning(/*is_clean=*/true);
 }
 
 std::optional<Record> SegmentCleaner::read_record(uint32_t offset) const {
   if (!is_remote()) return Record(bytes_.data() + offset);
-  return Record::validate(bytes_.subspan(offset),
-                          handle_.get_segment().get_checksum_seed(storage_.options.secret, offset));
+  return Record::parse_verified(bytes_.subspan(offset),
+                                handle_.get_segment().get_checksum_seed(storage_.options.secret, offset));
 }
 
 bool SegmentCleaner::clean_record(const PendingRecord& pending, const CleaningConditions& conditions) {
@@ -87,11 +87,11 @@ bool SegmentCleaner::clean_record(const PendingRecord& pending, const CleaningCo
            format.get_offset(candidates.get_entry()) != pending.offset);
 
   Item item;
-  pending.record.decode(item);
+  pending.record.decode_item(item);
   const uint32_t record_bytes = pending.record.get_size();
   std::optional<IndexEntry> moved_entry;
   if (item.is_expired(conditions.now)) {
-    state_.count(Counter::kExpiredItems);
+    state_.add_count(Counter::kExpiredItems);
   } else {
     const AccessPattern pattern = IndexFormat::get_pattern(candidates.get_entry());
     if (const auto destination = choose_destination(pending, pattern, conditions)) {
@@ -105,8 +105,8 @@ bool SegmentCleaner::clean_record(const PendingRecord& pending, const CleaningCo
     }
     if (!moved_entry) {
       storage_.index.add_ghost(pending.hash);
-      state_.count(Counter::kEvictedItems);
-      state_.count(Counter::kEvictedBytes, record_bytes);
+      state_.add_count(Counter::kEvictedItems);
+      state_.add_count(Counter::kEvictedBytes, record_bytes);
     }
   }
   // The source is checked after the copy has its reservation: see Log::drop_local_segments.
@@ -125,7 +125,7 @@ std::optional<SegmentCleaner::Destination> SegmentCleaner::choose_destination(
   const bool is_overflow = queue_ == Queue::kOverflow;
   // Items that are being read stay local, unless they are remote already and no local page is free.
   const bool is_local =
-      is_overflow ? conditions.has_local_room : was_read_in_pass(pattern) && conditions.penalty == 0;
+      is_overflow ? conditions.has_local_space : was_read_in_pass(pattern) && conditions.penalty == 0;
   const Queue queue = is_local || !conditions.can_demote ? Queue::kMain : Queue::kOverflow;
   if (goal_ == CleaningGoal::kCompact) return Destination{is_overflow ? queue : queue_, pattern};
   if (queue_ == Queue::kMain && conditions.can_demote) {  // The overflow queue continues the pass.
@@ -138,7 +138,7 @@ std::optional<SegmentCleaner::Destination> SegmentCleaner::choose_destination(
 
   const bool is_kept =
       policy_.keeps_item(pending.hash, pattern, is_probation, pending.record.get_size(), penalty);
-  if (!is_kept && !(conditions.can_demote && conditions.has_remote_room)) return std::nullopt;
+  if (!is_kept && !(conditions.can_demote && conditions.has_remote_space)) return std::nullopt;
   // Probation is too short to count as a pass of history.
   return Destination{queue, start_next_pass(pattern) | (is_probation ? pattern & kReadBeforePass : 0)};
 }
@@ -159,13 +159,13 @@ std::optional<IndexEntry> SegmentCleaner::copy_record(const PendingRecord& pendi
     std::memcpy(space.address + record_bytes, &checksum, kChecksumBytes);
     space.segment->size_bound_sum += IndexFormat::get_size_bound(entry);
   }
-  state_.count(is_demotion ? Counter::kDemotedBytes : Counter::kRelocatedBytes, stored_bytes);
+  state_.add_count(is_demotion ? Counter::kDemotedBytes : Counter::kRelocatedBytes, stored_bytes);
   state_.live_bytes.add(stored_bytes);  // The source's bytes are subtracted when its segment is freed.
   if (is_demotion == is_remote()) retained_bytes_ += stored_bytes;
   return entry;
 }
 
-SegmentCleaner::Progress SegmentCleaner::finish(bool is_clean) {
+SegmentCleaner::Progress SegmentCleaner::finish_cleaning(bool is_clean) {
   if (is_remote()) {
     storage_.remote_tier.finish_segment(handle_, is_clean);
   } else if (is_clean) {

@@ -16,9 +16,9 @@ namespace memtide {
 // The state of the tiers, which can change between the steps of one cleaning.
 struct CleaningConditions {
   UnixSeconds now = 0;
-  bool can_demote = false;       // The overflow queue leads to usable remote pages.
-  bool has_remote_room = false;  // Demoting evicts nothing.
-  bool has_local_room = false;   // Moving a remote item home evicts nothing.
+  bool can_demote = false;        // The overflow queue leads to usable remote pages.
+  bool has_remote_space = false;  // Demoting evicts nothing.
+  bool has_local_space = false;   // Moving a remote item home evicts nothing.
 
   bool can_wait = false;  // A local page will become free without this cleaning.
   uint32_t penalty = 0;   // Raised while cleanings free no space, because every item is being read.
@@ -62,7 +62,7 @@ class SegmentCleaner {
                                                 const CleaningConditions& conditions);
   std::optional<IndexEntry> copy_record(const PendingRecord& pending, UnixSeconds expiry,
                                         Destination destination);
-  Progress finish(bool is_clean);
+  Progress finish_cleaning(bool is_clean);
 
   Storage& storage_;
   EvictionPolicy& policy_;
@@ -74,7 +74,7 @@ class SegmentCleaner {
   const std::span<const char> bytes_;
   uint32_t offset_ = 0;
   uint32_t retained_bytes_ = 0;
-  bool is_out_of_pages_ = false;  // The record at `offset_` has found no room once.
+  bool is_out_of_pages_ = false;  // The record at `offset_` has found no space once.
 };
 
 }  // namespace memtide

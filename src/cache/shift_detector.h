@@ -1,5 +1,5 @@
 // Detects that a tenant's traffic has moved to other keys, as it does when a sale starts. Measured hit rates
-// then describe items that nobody reads any more. Two signs must agree, because each alone is common: the
+// then describe items that are no longer read. Two signs must agree, because each alone is common: the
 // miss ratio rises, and sampled items get far fewer reads than predicted. Time is in turnovers (see
 // HitRateSampler). Not thread-safe.
 #pragma once
@@ -13,7 +13,8 @@ namespace memtide {
 class ShiftDetector {
  public:
   // The counts are cumulative.
-  void update(double turnovers, uint64_t hit_count, uint64_t miss_count, double recent_sample_hit_ratio) {
+  void record_counts(double turnovers, uint64_t hit_count, uint64_t miss_count,
+                     double recent_sample_hit_ratio) {
     const auto new_hits = static_cast<double>(hit_count - last_hit_count_);
     const auto new_misses = static_cast<double>(miss_count - last_miss_count_);
     last_hit_count_ = hit_count;

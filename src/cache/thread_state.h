@@ -14,7 +14,7 @@
 namespace memtide {
 
 struct alignas(kCacheLineBytes) ThreadState {
-  void count(Counter counter, int64_t amount = 1) { counters[static_cast<size_t>(counter)].add(amount); }
+  void add_count(Counter counter, int64_t amount = 1) { counters[static_cast<size_t>(counter)].add(amount); }
 
   std::array<SingleWriterCounter<int64_t>, static_cast<size_t>(Counter::kCount)> counters;
   SingleWriterCounter<int64_t>

@@ -22,7 +22,7 @@ struct FleetAudit {
   AuditResult result;
 };
 
-Result<FleetAudit> read_and_audit(const ClientOptions& client) {
+Result<FleetAudit> audit_fleet_once(const ClientOptions& client) {
   return fetch_fleet_documents(client.admin_address, "/v1/ledger", client.http)
       .and_then([](const FleetDocuments& fleet) {
         std::set<std::string> unreachable_nodes;
@@ -36,14 +36,14 @@ Result<FleetAudit> read_and_audit(const ClientOptions& client) {
 
 // Keeps the mismatches that every read shows. There is at least one reread of a mismatch.
 Result<FleetAudit> audit_until_settled(const ClientOptions& client, Duration settle_timeout) {
-  Result<FleetAudit> audit = read_and_audit(client);
+  Result<FleetAudit> audit = audit_fleet_once(client);
   const TimePoint deadline = Clock::now() + settle_timeout;
   Duration delay = kFirstRereadDelay;
   for (bool is_final_read = false; audit && !audit->result.mismatches.empty() && !is_final_read;) {
     std::this_thread::sleep_for(std::exchange(delay, std::min<Duration>(2 * delay, kMaxRereadDelay)));
     is_final_read = Clock::now() >= deadline;
     AuditResult previous = std::move(audit->result);
-    audit = read_and_audit(client);
+    audit = audit_fleet_once(client);
     if (!audit) break;
     audit->result.mismatches = intersect_violations(previous.mismatches, audit->result.mismatches);
     audit->result.definite.merge(previous.definite);
@@ -79,8 +79,8 @@ std::string format_audit_text(const FleetAudit& audit, const Violations& violati
                             pages.empty() ? "" : format_pages(pages) + " ", violation.description)) +
             '\n';
   }
-  const char* verdict = !violations.empty() ? "violated" : audit.unreachable.empty() ? "exact" : "incomplete";
-  return text + fmt::format("{}: {} servers, {} pages, {} of them leased between servers\n", verdict,
+  const char* outcome = !violations.empty() ? "violated" : audit.unreachable.empty() ? "exact" : "incomplete";
+  return text + fmt::format("{}: {} servers, {} pages, {} of them leased between servers\n", outcome,
                             audit.server_count, audit.result.total_pages, audit.result.leased_pages);
 }
 

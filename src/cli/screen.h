@@ -1,4 +1,4 @@
-// Takes over the terminal for a full-screen view, and restores it on destruction.
+// Takes over the terminal for a full-screen view, and restores it on destruction. Not thread-safe.
 #pragma once
 
 #include <termios.h>

@@ -50,7 +50,7 @@ std::string get_host_name() {
   return absl::AsciiStrToLower(name.data());
 }
 
-bool hosts_overlap(const std::string& left, const std::string& right) {
+bool do_hosts_overlap(const std::string& left, const std::string& right) {
   const auto normalize_host = [](const std::string& host) {
     return host == "localhost" ? "127.0.0.1" : host;
   };
@@ -198,7 +198,7 @@ class ConfigReader {
     if (file_.get_error()) return;
     std::vector<Listener>& listeners = listeners_by_port_[address.port];
     for (const Listener& other : listeners) {
-      if (!hosts_overlap(other.host, address.host)) continue;
+      if (!do_hosts_overlap(other.host, address.host)) continue;
       reader.report_error(key, "duplicate port {}: {} (line {}) already listens on it", address.port,
                           other.description, other.line);
     }

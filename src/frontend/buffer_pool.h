@@ -11,7 +11,7 @@ namespace memtide {
 
 class BufferPool {
  public:
-  // Returns an empty buffer with room for `byte_count` bytes, and at most half as much again.
+  // Returns an empty buffer with space for `byte_count` bytes, and at most half as much again.
   ByteBuffer take_buffer(size_t byte_count);
   // Leaves `buffer` without storage.
   void recycle_buffer(ByteBuffer& buffer);

@@ -1,4 +1,5 @@
 // An accepted socket on its way from the acceptor to a worker, and then owned by a connection.
+// One thread uses it at a time.
 #pragma once
 
 #include <unistd.h>

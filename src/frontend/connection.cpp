@@ -133,7 +133,7 @@ void Connection::retain_input(ByteBuffer& input) {
     }
     return;
   }
-  // Room for the whole request is reserved now, so that an admitted request can always complete.
+  // Space for the whole request is reserved now, so that an admitted request can always complete.
   const size_t missing_bytes = state_ == Session::State::kNeedsInput ? session_.get_missing_bytes() : 0;
   const size_t reserved_bytes = input.size() + (missing_bytes > 0 ? missing_bytes + kMinReadBytes : 0);
   const bool fits =

@@ -22,11 +22,11 @@ constexpr Duration kAcceptBackoff = std::chrono::milliseconds(20);
 constexpr uint64_t kHeldPerFreeDescriptor = 4;
 
 template <typename Function>
-auto run_on(asio::io_context& context, Function function) {
+auto run_and_wait(asio::io_context& context, Function function) {
   return asio::post(context, asio::use_future(std::move(function))).get();
 }
 
-void run_on(Worker& worker, std::function<void()> function) {
+void run_and_wait(Worker& worker, std::function<void()> function) {
   std::packaged_task<void()> task(std::move(function));
   std::future<void> completion = task.get_future();
   worker.post_task([task = std::move(task)]() mutable { task(); });
@@ -50,13 +50,13 @@ Endpoint::Endpoint(EndpointResources& resources, const TenantConfig& config, std
 }
 
 Endpoint::~Endpoint() {
-  run_on(resources_.acceptor_context, [this] { listener_.reset(); });
+  run_and_wait(resources_.acceptor_context, [this] { listener_.reset(); });
   for (size_t index = 0; index < groups_.size(); ++index) {
     Worker& worker = *resources_.workers[index];
     std::promise<void> closed;
-    run_on(worker, [&] { groups_[index]->close_connections([&closed] { closed.set_value(); }); });
+    run_and_wait(worker, [&] { groups_[index]->close_connections([&closed] { closed.set_value(); }); });
     closed.get_future().wait();
-    run_on(worker, [&] { groups_[index].reset(); });
+    run_and_wait(worker, [&] { groups_[index].reset(); });
   }
 }
 
@@ -69,7 +69,7 @@ Result<> Endpoint::update_config(const TenantConfig& config) {
     return make_error("tenant \"{}\" cannot resolve {}: {}", config.name, to_string(config.listen),
                       error.message());
   }
-  const Result<> result = run_on(context, [&]() -> Result<> {
+  const Result<> result = run_and_wait(context, [&]() -> Result<> {
     if (!listener_ || config.listen != policy_->get_config().listen) {
       if (Result<> moved = move_listener(*addresses.begin()); !moved) {
         return moved;
@@ -77,7 +77,7 @@ Result<> Endpoint::update_config(const TenantConfig& config) {
     }
     policy_ = std::make_shared<AccessPolicy>(config);
     for (size_t index = 0; index < groups_.size(); ++index) {
-      run_on(*resources_.workers[index], [&] { groups_[index]->update_policy(policy_); });
+      run_and_wait(*resources_.workers[index], [&] { groups_[index]->update_policy(policy_); });
     }
     return {};
   });
@@ -88,7 +88,7 @@ Result<> Endpoint::update_config(const TenantConfig& config) {
   return {};
 }
 
-Result<> Endpoint::listen_on(const Tcp::endpoint& address) {
+Result<> Endpoint::open_listener(const Tcp::endpoint& address) {
   asio::io_context& context = resources_.acceptor_context;
   try {
     Tcp::acceptor acceptor(context, address, /*reuse_addr=*/true);
@@ -103,13 +103,13 @@ Result<> Endpoint::listen_on(const Tcp::endpoint& address) {
 
 Result<> Endpoint::move_listener(const Tcp::endpoint& address) {
   if (!listener_ || address.port() != port_) {
-    return listen_on(address);
+    return open_listener(address);
   }
   // A wildcard and a specific address cannot listen on one port at the same time.
   const Tcp::endpoint previous_address = listener_->acceptor.local_endpoint();
   listener_.reset();
-  Result<> result = listen_on(address);
-  if (!result && !listen_on(previous_address)) {
+  Result<> result = open_listener(address);
+  if (!result && !open_listener(previous_address)) {
     return make_error("{}, and the previous address is lost", result.error());
   }
   return result;

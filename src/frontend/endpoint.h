@@ -46,7 +46,7 @@ class Endpoint final : public TenantEndpoint {
   };
 
   // These run on the acceptor thread.
-  Result<> listen_on(const Tcp::endpoint& address);
+  Result<> open_listener(const Tcp::endpoint& address);
   Result<> move_listener(const Tcp::endpoint& address);
   void accept_next_connection();
   void admit_connection(Tcp::socket socket);

@@ -17,7 +17,7 @@ namespace {
 constexpr rlim_t kMaxReservedDescriptors = 4096;
 
 // Returns the number of descriptors for client connections.
-uint32_t allot_client_descriptors() {
+uint32_t compute_descriptor_budget() {
   const rlim_t descriptor_count = std::min<rlim_t>(raise_descriptor_limit(), INT32_MAX);
   return static_cast<uint32_t>(descriptor_count - std::min(descriptor_count / 4, kMaxReservedDescriptors));
 }
@@ -33,7 +33,7 @@ Frontend::Frontend(const NodeConfig& node, const PageReaderFactory& make_page_re
     : parts_(std::make_unique<Parts>()) {
   EndpointResources& resources = parts_->resources;
   resources.page_bytes = node.page_bytes;
-  resources.descriptor_budget = allot_client_descriptors();
+  resources.descriptor_budget = compute_descriptor_budget();
   for (uint32_t index = 0; index < node.worker_threads; ++index) {
     resources.workers.push_back(std::make_unique<Worker>(index, make_page_reader));
   }

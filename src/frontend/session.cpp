@@ -56,16 +56,16 @@ Session::Progress Session::process_group(ByteBuffer& input, ByteBuffer& output, 
   size_t index = 0;
   if (!operations.empty()) {
     CacheAccess access(*context_.tenant.cache, context_.worker_index, remote_items_, now, unix_now);
-    access.prepare(operations);
+    access.prepare_operations(operations);
     for (; index < operations.size() && has_budget(output); ++index) {
       if (requests[index].is_control()) [[unlikely]] {
         if (requests[index].type != RequestType::kFlush) break;
-        access.flush(operations[index].expiry);
+        access.flush_items(operations[index].expiry);
         work_bytes_ += kMaxOutputBytes;  // Its cost grows with the tenant's pages.
         encode_reply(requests[index], operations[index], {.status = Status::kOk}, unix_now, output);
         continue;
       }
-      const OperationResult result = access.execute(operations[index]);
+      const OperationResult result = access.execute_operation(operations[index]);
       if (result.status == Status::kNeedsRemoteRead) {
         start_remote_reads(access, input.get_bytes().substr(decoded_bytes), index);
         state = State::kAwaitsRemote;
@@ -105,7 +105,7 @@ void Session::start_remote_reads(CacheAccess& access, std::string_view undecoded
   decode_requests(decoder_, undecoded_input, batch, RequestBatch::kCapacity);
   const std::span<Operation> operations = batch.get_operations();
   for (size_t index = prepared_count; index < operations.size(); index += kGroupSize) {
-    access.prepare(operations.subspan(index, std::min(kGroupSize, operations.size() - index)));
+    access.prepare_operations(operations.subspan(index, std::min(kGroupSize, operations.size() - index)));
   }
   access.start_remote_reads(operations.subspan(first_index), context_.page_reader, on_remote_complete_);
 }
@@ -113,7 +113,7 @@ void Session::start_remote_reads(CacheAccess& access, std::string_view undecoded
 void Session::execute_control_request(const Request& request, const Operation& operation,
                                       ByteBuffer& output) {
   if (request.type == RequestType::kAuthenticate) {
-    const Status status = authenticate(operation) ? Status::kOk : Status::kNotStored;
+    const Status status = authenticate_client(operation) ? Status::kOk : Status::kNotStored;
     encode_reply(request, {}, {.status = status}, 0, output);
     return;
   }
@@ -123,7 +123,7 @@ void Session::execute_control_request(const Request& request, const Operation& o
   encode_statistics(request, outcome, statistics, output);
 }
 
-bool Session::authenticate(const Operation& credentials) {
+bool Session::authenticate_client(const Operation& credentials) {
   const CredentialDigest digest = compute_credential_digest(credentials.key, credentials.value);
   const bool is_accepted = context_.policy->accepts_credential(digest);
   context_.get_counters().authentication_commands.add(1);

@@ -65,7 +65,7 @@ class Session {
   Progress process_group(ByteBuffer& input, ByteBuffer& output, TimePoint now, UnixSeconds unix_now);
   void start_remote_reads(CacheAccess& access, std::string_view undecoded_input, size_t first_index);
   void execute_control_request(const Request& request, const Operation& operation, ByteBuffer& output);
-  bool authenticate(const Operation& credentials);
+  bool authenticate_client(const Operation& credentials);
 
   const SessionContext& context_;
   std::function<void()> on_remote_complete_;

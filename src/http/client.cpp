@@ -46,32 +46,32 @@ class Exchange : public std::enable_shared_from_this<Exchange> {
   void start() {
     resolver_.async_resolve(address_.host, std::to_string(address_.port), tcp::resolver::numeric_service,
                             [self = shared_from_this()](beast::error_code error, const auto& endpoints) {
-                              error ? self->finish(error) : self->connect(endpoints);
+                              error ? self->finish_exchange(error) : self->connect_socket(endpoints);
                             });
   }
 
  private:
-  void connect(const tcp::resolver::results_type& endpoints) {
+  void connect_socket(const tcp::resolver::results_type& endpoints) {
     stream_.expires_after(timeout_);
     stream_.async_connect(endpoints,
                           [self = shared_from_this()](beast::error_code error, const tcp::endpoint&) {
-                            error ? self->finish(error) : self->write_request();
+                            error ? self->finish_exchange(error) : self->write_request();
                           });
   }
 
   void write_request() {
     beast::http::async_write(stream_, request_, [self = shared_from_this()](beast::error_code error, size_t) {
-      error ? self->finish(error) : self->read_response();
+      error ? self->finish_exchange(error) : self->read_response();
     });
   }
 
   void read_response() {
     beast::http::async_read(
         stream_, buffer_, parser_,
-        [self = shared_from_this()](beast::error_code error, size_t) { self->finish(error); });
+        [self = shared_from_this()](beast::error_code error, size_t) { self->finish_exchange(error); });
   }
 
-  void finish(beast::error_code error) { callback_(take_result(error)); }
+  void finish_exchange(beast::error_code error) { callback_(take_result(error)); }
 
   Result<std::string> take_result(beast::error_code error) {
     if (error == beast::error::timeout) return make_error("no response within {}", format_duration(timeout_));

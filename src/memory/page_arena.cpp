@@ -23,11 +23,11 @@ PageArena::PageArena(uint32_t page_bytes, uint32_t max_page_count)
   madvise(region_.data(), region_.size(), MADV_DONTDUMP);
 }
 
-void PageArena::populate(PageIndex first_page, uint32_t page_count) const {
+void PageArena::populate_pages(PageIndex first_page, uint32_t page_count) const {
   madvise(get_page(first_page), uint64_t{page_count} * page_bytes_, MADV_POPULATE_WRITE);
 }
 
-void PageArena::discard(PageIndex first_page, uint32_t page_count) const {
+void PageArena::discard_pages(PageIndex first_page, uint32_t page_count) const {
   madvise(get_page(first_page), uint64_t{page_count} * page_bytes_, MADV_DONTNEED);
 }
 

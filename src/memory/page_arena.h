@@ -19,10 +19,10 @@ class PageArena {
   char* get_page(PageIndex page) const { return base_ + (uint64_t{page} * page_bytes_); }
 
   // Makes pages resident without changing their contents, so that no request pays for the first touch.
-  void populate(PageIndex first_page, uint32_t page_count) const;
+  void populate_pages(PageIndex first_page, uint32_t page_count) const;
 
   // Returns the memory of pages that nothing uses to the kernel.
-  void discard(PageIndex first_page, uint32_t page_count) const;
+  void discard_pages(PageIndex first_page, uint32_t page_count) const;
 
  private:
   uint32_t page_bytes_;

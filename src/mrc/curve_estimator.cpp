@@ -74,7 +74,7 @@ CurveEstimator::CurveEstimator(uint64_t tenant_bytes, size_t key_limit)
 
 CurveEstimator::~CurveEstimator() = default;
 
-void CurveEstimator::record(std::span<const KeyEvent> events, UnixSeconds now) {
+void CurveEstimator::record_events(std::span<const KeyEvent> events, UnixSeconds now) {
   const uint64_t salt = generation_salt_.load(std::memory_order_relaxed);
   std::unique_lock buffer_lock(state_->buffer_mutex, std::defer_lock);
   std::vector<KeyEvent>& buffer = state_->buffered_events;

@@ -31,7 +31,7 @@ class CurveEstimator {
   uint32_t get_threshold() const { return threshold_.load(std::memory_order_relaxed); }
 
   // `events` are those for which is_sampled was true, in the order of their execution.
-  void record(std::span<const KeyEvent> events, UnixSeconds now);
+  void record_events(std::span<const KeyEvent> events, UnixSeconds now);
   // Removes all keys, as flush_all does.
   void clear();
 

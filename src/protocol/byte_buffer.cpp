@@ -6,7 +6,7 @@
 
 namespace memtide {
 
-void ByteBuffer::make_room(size_t byte_count) {
+void ByteBuffer::ensure_capacity(size_t byte_count) {
   const std::string_view contents = get_bytes();
   if (contents.size() + byte_count <= capacity_) {
     std::memmove(storage_.get(), contents.data(), contents.size());

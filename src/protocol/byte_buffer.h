@@ -23,7 +23,7 @@ class ByteBuffer {
   // Returns the end of the contents, with at least `byte_count` writable bytes after it. Invalidates views.
   char* reserve_tail(size_t byte_count) {
     if (capacity_ - end_ < byte_count) [[unlikely]] {
-      make_room(byte_count);
+      ensure_capacity(byte_count);
     }
     return storage_.get() + end_;
   }
@@ -44,7 +44,7 @@ class ByteBuffer {
   void release() { *this = ByteBuffer(); }
 
  private:
-  void make_room(size_t byte_count);
+  void ensure_capacity(size_t byte_count);
 
   std::unique_ptr<char[]> storage_;
   size_t capacity_ = 0;

@@ -64,7 +64,8 @@ bool decode_key_list(DecodeContext& context, size_t max_batch_size) {
     operation = {.opcode = Opcode::kTouch, .options = &options};
   }
   std::string_view keys = context.input.substr(0, list.remaining_bytes);
-  for (size_t room = max_batch_size - context.batch.size(); room > 0 && !keys.empty(); --room) {
+  for (size_t free_slots = max_batch_size - context.batch.size(); free_slots > 0 && !keys.empty();
+       --free_slots) {
     operation.key = take_token(keys);
     context.batch.add_request({.type = list.type, .ends_key_list = keys.empty()}, operation);
   }

@@ -22,7 +22,7 @@ void ArenaPopulator::populate_pages(PageIndex first_page, uint32_t page_count) {
 void ArenaPopulator::discard_pages(PageIndex first_page, uint32_t page_count) {
   const std::scoped_lock lock(mutex_);
   mark_pages(first_page, page_count, false);
-  arena_.discard(first_page, page_count);
+  arena_.discard_pages(first_page, page_count);
 }
 
 void ArenaPopulator::mark_pages(PageIndex first_page, uint32_t page_count, bool is_pending) {
@@ -46,7 +46,7 @@ void ArenaPopulator::populate_pending_pages(const std::stop_token& stop) {
       continue;
     }
     lock.unlock();
-    arena_.populate(first_page, page_count);
+    arena_.populate_pages(first_page, page_count);
     lock.lock();
   }
   is_running_ = false;

@@ -146,7 +146,8 @@ Result<> ControlLoop::open_components() {
 }
 
 Result<> ControlLoop::apply_config(std::shared_ptr<const Config> config) {
-  if (Result<> configured = tracker_.configure(make_tracker_settings(*config), Clock::now()); !configured)
+  if (Result<> configured = tracker_.apply_settings(make_tracker_settings(*config), Clock::now());
+      !configured)
     return configured;
   config_ = std::move(config);
   transport_->replace_cluster_keys(config_->node.cluster_keys);
@@ -173,7 +174,7 @@ void ControlLoop::run_due_work() {
   for (const auto& [id, tenant] : tenants_->get_tenants()) {
     if (now >= tenant->get_next_report_time()) tracker_.on_tenant_report(id, tenant->make_report(now), now);
   }
-  if (now >= tracker_.get_next_tick()) tracker_.tick(now);
+  if (now >= tracker_.get_next_tick()) tracker_.run_tick(now);
 }
 
 void ControlLoop::sync_endpoints() {

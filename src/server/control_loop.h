@@ -29,7 +29,7 @@ class ControlLoop final : private TenantObserver {
 
   // Returns once every tenant is served.
   static Result<std::unique_ptr<ControlLoop>> start(std::shared_ptr<const Config> config);
-  // Returns all leases, gives those messages a moment to leave, and stops every thread.
+  // Returns all leases, waits up to 1 s for those messages to be sent, and stops every thread.
   ~ControlLoop() override;
   ControlLoop(const ControlLoop&) = delete;
   ControlLoop& operator=(const ControlLoop&) = delete;

@@ -7,7 +7,7 @@
 namespace memtide {
 
 void EffectExecutor::execute_effect(Effect& effect) {
-  std::visit([this](auto& alternative) { this->execute(alternative); }, effect);
+  std::visit([this](auto& alternative) { this->apply_effect(alternative); }, effect);
 }
 
 Cache& EffectExecutor::get_changing_cache(TenantId tenant) {
@@ -16,23 +16,23 @@ Cache& EffectExecutor::get_changing_cache(TenantId tenant) {
   return running.get_cache();
 }
 
-void EffectExecutor::execute(effect::SendControl& effect) {
+void EffectExecutor::apply_effect(effect::SendControl& effect) {
   transport_.send_message(effect.address, std::move(effect.bytes));
 }
 
-void EffectExecutor::execute(effect::SendGossip& effect) {
+void EffectExecutor::apply_effect(effect::SendGossip& effect) {
   transport_.send_datagram(effect.address, std::move(effect.bytes));
 }
 
-void EffectExecutor::execute(const effect::PopulatePages& effect) {
+void EffectExecutor::apply_effect(const effect::PopulatePages& effect) {
   populator_.populate_pages(effect.first_page, effect.page_count);
 }
 
-void EffectExecutor::execute(const effect::DiscardPages& effect) {
+void EffectExecutor::apply_effect(const effect::DiscardPages& effect) {
   populator_.discard_pages(effect.first_page, effect.page_count);
 }
 
-void EffectExecutor::execute(const effect::StartTenant& effect) {
+void EffectExecutor::apply_effect(const effect::StartTenant& effect) {
   TenantObserver* const observer = &observer_;
   const TenantId tenant = effect.tenant;
   const auto return_remote_pages = [=](const std::vector<RemotePage>& pages) {
@@ -52,7 +52,7 @@ void EffectExecutor::execute(const effect::StartTenant& effect) {
             effect.settings.size_pages);
 }
 
-void EffectExecutor::execute(const effect::StopTenant& effect) {
+void EffectExecutor::apply_effect(const effect::StopTenant& effect) {
   log_event(LogLevel::kInfo, "tenant_stopping", "tenant={:?}",
             tenants_.get_tenants().at(effect.tenant)->get_name());
   tenants_.stop_tenant(effect.tenant, [observer = &observer_, tenant = effect.tenant] {
@@ -60,15 +60,15 @@ void EffectExecutor::execute(const effect::StopTenant& effect) {
   });
 }
 
-void EffectExecutor::execute(const effect::AddLocalPages& effect) {
+void EffectExecutor::apply_effect(const effect::AddLocalPages& effect) {
   get_changing_cache(effect.tenant).add_local_pages(effect.pages);
 }
 
-void EffectExecutor::execute(const effect::ReleaseLocalPages& effect) {
+void EffectExecutor::apply_effect(const effect::ReleaseLocalPages& effect) {
   get_changing_cache(effect.tenant).release_local_pages(effect.page_count);
 }
 
-void EffectExecutor::execute(const effect::AddRemotePages& effect) {
+void EffectExecutor::apply_effect(const effect::AddRemotePages& effect) {
   const std::shared_ptr<Lender>& lender = lenders_.at(effect.lender);
   std::vector<RemotePage> pages;
   pages.reserve(effect.pages.size());
@@ -76,35 +76,35 @@ void EffectExecutor::execute(const effect::AddRemotePages& effect) {
   get_changing_cache(effect.tenant).add_remote_pages(pages);
 }
 
-void EffectExecutor::execute(const effect::ReleaseRemotePages& effect) {
+void EffectExecutor::apply_effect(const effect::ReleaseRemotePages& effect) {
   get_changing_cache(effect.tenant).release_remote_pages(effect.lender, effect.page_count);
 }
 
-void EffectExecutor::execute(const effect::DropRemotePages& effect) {
+void EffectExecutor::apply_effect(const effect::DropRemotePages& effect) {
   get_changing_cache(effect.tenant).drop_remote_pages(effect.lender, effect.pages);
 }
 
-void EffectExecutor::execute(const effect::SetLeaseDeadline& effect) {
+void EffectExecutor::apply_effect(const effect::SetLeaseDeadline& effect) {
   std::shared_ptr<Lender>& lender = lenders_[effect.lender];
   if (!lender) lender = std::make_shared<Lender>(effect.lender, effect.address);
   lender->set_lease_deadline(effect.deadline);
 }
 
-void EffectExecutor::execute(const effect::RemoveLender& effect) {
+void EffectExecutor::apply_effect(const effect::RemoveLender& effect) {
   if (const auto removed = lenders_.extract(effect.lender))
     removed.mapped()->set_lease_deadline(TimePoint::min());
 }
 
-void EffectExecutor::execute(const effect::ExposePages& effect) {
+void EffectExecutor::apply_effect(const effect::ExposePages& effect) {
   for (const PageIndex page : effect.pages)
     transport_.get_fence().grant_page({effect.borrower, page, effect.epoch});
 }
 
-void EffectExecutor::execute(const effect::FencePages& effect) {
+void EffectExecutor::apply_effect(const effect::FencePages& effect) {
   for (const PageIndex page : effect.pages) transport_.get_fence().revoke_page(page);
 }
 
-void EffectExecutor::execute(const effect::Log& effect) {
+void EffectExecutor::apply_effect(const effect::Log& effect) {
   log_event(effect.is_warning ? LogLevel::kWarning : LogLevel::kInfo,
             effect.is_warning ? "tracker_warning" : "tracker", "message={:?}", effect.text);
 }

@@ -12,7 +12,7 @@
 
 namespace memtide {
 
-// The way back from a tenant to the tracker. Each is called on any thread.
+// A tenant's callbacks to the tracker. Each is called on any thread.
 class TenantObserver {
  public:
   virtual ~TenantObserver() = default;
@@ -33,22 +33,22 @@ class EffectExecutor {
   void execute_effect(Effect& effect);
 
  private:
-  void execute(effect::SendControl& effect);
-  void execute(effect::SendGossip& effect);
-  void execute(const effect::PopulatePages& effect);
-  void execute(const effect::DiscardPages& effect);
-  void execute(const effect::StartTenant& effect);
-  void execute(const effect::StopTenant& effect);
-  void execute(const effect::AddLocalPages& effect);
-  void execute(const effect::ReleaseLocalPages& effect);
-  void execute(const effect::AddRemotePages& effect);
-  void execute(const effect::ReleaseRemotePages& effect);
-  void execute(const effect::DropRemotePages& effect);
-  void execute(const effect::SetLeaseDeadline& effect);
-  void execute(const effect::RemoveLender& effect);
-  void execute(const effect::ExposePages& effect);
-  void execute(const effect::FencePages& effect);
-  static void execute(const effect::Log& effect);
+  void apply_effect(effect::SendControl& effect);
+  void apply_effect(effect::SendGossip& effect);
+  void apply_effect(const effect::PopulatePages& effect);
+  void apply_effect(const effect::DiscardPages& effect);
+  void apply_effect(const effect::StartTenant& effect);
+  void apply_effect(const effect::StopTenant& effect);
+  void apply_effect(const effect::AddLocalPages& effect);
+  void apply_effect(const effect::ReleaseLocalPages& effect);
+  void apply_effect(const effect::AddRemotePages& effect);
+  void apply_effect(const effect::ReleaseRemotePages& effect);
+  void apply_effect(const effect::DropRemotePages& effect);
+  void apply_effect(const effect::SetLeaseDeadline& effect);
+  void apply_effect(const effect::RemoveLender& effect);
+  void apply_effect(const effect::ExposePages& effect);
+  void apply_effect(const effect::FencePages& effect);
+  static void apply_effect(const effect::Log& effect);
 
   // The tenant's usage is about to change, so this also expedites its report.
   Cache& get_changing_cache(TenantId tenant);

@@ -25,7 +25,7 @@ void MaintenancePool::request_run(const std::shared_ptr<Job>& job) {
   {
     const std::scoped_lock lock(mutex_);
     // A running job is queued again by its thread, which may have done so already.
-    if (job->is_running_ || job->is_cancelled_ || std::ranges::find(queue_, job) != queue_.end()) return;
+    if (job->is_running_ || job->is_canceled_ || std::ranges::find(queue_, job) != queue_.end()) return;
     queue_.push_back(job);
     if (threads_.empty()) start_thread();
   }
@@ -34,7 +34,7 @@ void MaintenancePool::request_run(const std::shared_ptr<Job>& job) {
 
 void MaintenancePool::cancel_job(Job& job) {
   std::unique_lock lock(mutex_);
-  job.is_cancelled_ = true;
+  job.is_canceled_ = true;
   std::erase_if(queue_, [&](const auto& queued) { return queued.get() == &job; });
   slice_finished_.wait(lock, [&] { return !job.is_running_; });
 }
@@ -68,7 +68,7 @@ void MaintenancePool::run_jobs() {
     if (has_more_work && !queue_.empty() && running_count_ == threads_.size()) start_thread();
     --running_count_;
     job->is_running_ = false;
-    if (job->is_cancelled_) {
+    if (job->is_canceled_) {
       slice_finished_.notify_all();
     } else if (has_more_work || job->is_requested_) {
       job->is_requested_ = true;

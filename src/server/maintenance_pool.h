@@ -29,7 +29,7 @@ class MaintenancePool {
     const std::function<bool()> run_step_;
     std::atomic<bool> is_requested_{false};  // A slice that has not started yet is due.
     bool is_running_ = false;                // These two are under the pool's mutex.
-    bool is_cancelled_ = false;
+    bool is_canceled_ = false;
   };
 
   explicit MaintenancePool(size_t max_thread_count) : max_thread_count_(max_thread_count) {}

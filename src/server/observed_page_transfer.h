@@ -1,5 +1,5 @@
 // One tenant's view of the shared page transfers. A cache that is refused a buffer gets no callback when
-// another tenant frees one, so its owner is told and makes it try again. Thread-safe.
+// another tenant frees one, so its owner is notified and schedules a retry. Thread-safe.
 #pragma once
 
 #include <functional>

@@ -14,7 +14,7 @@ namespace {
 constexpr int kExitFailure = 1;
 constexpr int kExitInvalidConfig = 2;
 
-// A failure to start is read by a person at a terminal, so it is plain text.
+// A startup error is for a terminal, so it is plain text instead of a log line.
 int report_failure(const std::string& error, int exit_code) {
   fmt::print(stderr, "memtide: {}\n", error);
   return exit_code;

@@ -129,7 +129,7 @@ void Server::stop_drain() {
 Result<> Server::reserve_pages(const std::string& tenant, uint32_t page_count, Duration duration) {
   return control_
       ->run_task([&](const Context& context) {
-        return context.tracker.reserve(tenant, page_count, duration, context.now);
+        return context.tracker.reserve_pages(tenant, page_count, duration, context.now);
       })
       .map([&] {
         log_event(LogLevel::kInfo, "reservation_set", "tenant={:?} pages={} seconds={}", tenant, page_count,

@@ -1,5 +1,5 @@
 // The borrower's record of one lender: the pages that its tenants hold there, their open requests, and
-// the deadline until which the pages may be used.
+// the deadline until which the pages may be used. Not thread-safe.
 #pragma once
 
 #include <absl/container/btree_map.h>
@@ -70,7 +70,7 @@ class BorrowerSession {
   void enforce_deadlines();
   // Sends a heartbeat if one is due.
   void flush_heartbeat();
-  // Drops all pages, fails all requests, and tells the lender.
+  // Drops all pages, fails all requests, and notifies the lender.
   void end_session(const std::string& cause);
 
   uint64_t get_id() const { return id_; }

@@ -1,4 +1,5 @@
 // The borrower's side of all leases: opens and ends sessions, and enforces each tenant's max_remote.
+// Not thread-safe.
 #pragma once
 
 #include <map>

@@ -1,4 +1,5 @@
 // What the parts of one tracker share: its identity, the current time, randomness and its outputs.
+// Not thread-safe.
 #pragma once
 
 #include <fmt/core.h>

@@ -27,7 +27,7 @@ struct SendGossip {
   std::string bytes;
 };
 
-// PageArena::populate (which may run in the background) and PageArena::discard.
+// PageArena::populate_pages (which may run in the background) and PageArena::discard_pages.
 struct PopulatePages {
   PageIndex first_page = 0;
   uint32_t page_count = 0;

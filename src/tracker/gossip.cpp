@@ -21,7 +21,7 @@ constexpr size_t kLeaveFanout = 8;
 constexpr Duration kBudgetInterval = 2500us;
 constexpr int kBudgetBurst = 128;
 constexpr int kMaxRecordDatagrams = 16;  // In answer to one summary.
-// Leaves room for the protocol version and for the tag and length of each enclosing field.
+// Leaves space for the protocol version and for the tag and length of each enclosing field.
 constexpr size_t kMaxPayloadBytes = kMaxGossipBytes - 32;
 constexpr size_t kFieldOverheadBytes = 10;
 
@@ -199,7 +199,7 @@ void Gossip::on_summary(const wire::Summary& summary) {
       wire::Member member = record->encode_member();
       const size_t member_bytes = member.ByteSizeLong() + 3;
       if (payload_bytes + member_bytes > kMaxPayloadBytes) {
-        // The first datagram is outside the budget, so that a busy seed still names peers to each newcomer.
+        // The first datagram is outside the budget, so that a busy seed still names peers to each new member.
         context_.send_gossip(summary.sender_address(), message);
         if (++datagram_count == kMaxRecordDatagrams || !consume_budget()) {
           return;

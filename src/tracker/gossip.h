@@ -1,6 +1,7 @@
 // The gossip protocol. In each round a server probes one random member. The probe and its reply detect
 // failures, exchange offers and compare digests of the member table. Where a bucket differs, each side
 // sends the hashes of its records, and the other answers with the records that are not among them.
+// Not thread-safe.
 #pragma once
 
 #include <string>
@@ -20,7 +21,7 @@ class Gossip {
   // Does nothing before get_next_round().
   void run_round();
   TimePoint get_next_round() const { return next_round_; }
-  // Tells a few members that this server has left. They tell the others.
+  // Notifies a few members that this server has left. Gossip spreads it to the others.
   void leave_fleet();
 
   const MemberTable& get_members() const { return members_; }

@@ -1,5 +1,6 @@
 // The lender's record of one borrower: its leases, and the ordered log of changes that the borrower has
 // not acknowledged yet. Every page that it takes back is fenced and left in escrow for the caller.
+// Not thread-safe.
 #pragma once
 
 #include <absl/container/btree_set.h>

@@ -1,5 +1,5 @@
 // The lender's side of all leases: opens and ends sessions, fills requests as pages become free, and
-// routes the pages that come back.
+// routes the pages that come back. Not thread-safe.
 #pragma once
 
 #include <functional>

@@ -196,22 +196,22 @@ void LocalPool::on_tenant_stopped(TenantId tenant) {
 void LocalPool::distribute_pages(std::span<const PageIndex> pages, TenantId receiver) {
   for (const auto& [id, tenant] : tenants_) {
     const uint32_t floor_pages = ledger_.get_floor(tenant.owner);
-    give_pages(pages, subtract_saturating(floor_pages, ledger_.get_page_count(tenant.owner)), id);
+    assign_pages(pages, subtract_saturating(floor_pages, ledger_.get_page_count(tenant.owner)), id);
   }
   discard_pages(pages, get_surplus_page_count());
   if (tenants_.contains(receiver)) {
-    give_pages(pages, kUnlimitedPages, receiver);
+    assign_pages(pages, kUnlimitedPages, receiver);
   }
   const auto get_deficit = [&](const auto& entry) {
     return subtract_saturating(entry.second.settings.size_pages, get_retained_page_count(entry.second));
   };
   while (!pages.empty()) {
     const auto smallest = std::ranges::max_element(tenants_, {}, get_deficit);
-    give_pages(pages, std::max(get_deficit(*smallest), 1U), smallest->first);
+    assign_pages(pages, std::max(get_deficit(*smallest), 1U), smallest->first);
   }
 }
 
-void LocalPool::give_pages(std::span<const PageIndex>& pages, uint32_t page_count, TenantId receiver) {
+void LocalPool::assign_pages(std::span<const PageIndex>& pages, uint32_t page_count, TenantId receiver) {
   std::vector<PageIndex> given = take_pages(pages, page_count);
   if (!given.empty()) {
     ledger_.transfer_pages(given, escrow_, tenants_.at(receiver).owner).value();

@@ -1,7 +1,8 @@
 // The local tenants and the movement of pages among them, including the moves that a reload requires.
 //
-// A page that changes hands passes through the ledger's escrow owner, where no cache and no borrower
+// A page that changes owner passes through the ledger's escrow owner, where no cache and no borrower
 // uses it. It stays there beyond one call only while a request waits for its quarantine to end.
+// Not thread-safe.
 #pragma once
 
 #include <deque>
@@ -90,7 +91,7 @@ class LocalPool {
   void apply_floor(const LocalTenant& tenant);
   std::vector<PageIndex> grow_pool(uint32_t page_count, OwnerId owner);
   // These two consume the first `page_count` of `pages`, or all of them if there are fewer.
-  void give_pages(std::span<const PageIndex>& pages, uint32_t page_count, TenantId receiver);
+  void assign_pages(std::span<const PageIndex>& pages, uint32_t page_count, TenantId receiver);
   void discard_pages(std::span<const PageIndex>& pages, uint32_t page_count);
   uint32_t get_surplus_page_count() const;
 

@@ -1,4 +1,4 @@
-// The parts of one tracker, and the Market through which the policy sees and drives them.
+// The parts of one tracker, and the Market through which the policy sees and drives them. Not thread-safe.
 #pragma once
 
 #include <memory>

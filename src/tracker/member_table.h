@@ -3,7 +3,7 @@
 // Of two records for an address, the one with the higher (version, state, incarnation) wins, so replicas
 // converge in any order of merges. Only a server raises its own version: it does so to refute a report
 // that it is down, or a record of an earlier incarnation. Records of former members are kept, so that a
-// partition of any length can merge.
+// partition of any length can merge. Not thread-safe.
 #pragma once
 
 #include <absl/container/flat_hash_map.h>

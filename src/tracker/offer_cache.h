@@ -1,5 +1,6 @@
-// The freshest supply offers that this server has heard. Peers merge their caches in each gossip exchange,
+// The freshest supply offers that this server has received. Peers merge their caches in each gossip exchange,
 // so each cache is a changing random sample of the fleet, whose size does not depend on the fleet's.
+// Not thread-safe.
 #pragma once
 
 #include <vector>

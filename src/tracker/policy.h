@@ -3,6 +3,7 @@
 // drains, by reducing or refusing an action. No policy can break a promise.
 //
 // Bids and quotes are serialized Protobuf messages of the policy, opaque to the mechanism.
+// The tracker makes all calls on its own thread.
 #pragma once
 
 #include <chrono>

@@ -51,7 +51,7 @@ Tracker::Tracker(const TrackerOptions& options, std::unique_ptr<MarketPolicy> po
 
 Tracker::~Tracker() = default;
 
-Result<> Tracker::configure(const TrackerSettings& settings, TimePoint now) {
+Result<> Tracker::apply_settings(const TrackerSettings& settings, TimePoint now) {
   Parts& parts = *parts_;
   auto validity =
       validate_identity(parts.context.node).and_then([&] { return parts.pool.validate_settings(settings); });
@@ -83,7 +83,7 @@ TimePoint Tracker::get_next_tick() const {
   return std::min({next_plan, parts.next_deadline, parts.gossip.get_next_round()});
 }
 
-void Tracker::tick(TimePoint now) {
+void Tracker::run_tick(TimePoint now) {
   Parts& parts = *parts_;
   if (parts.is_shut_down) {
     return;
@@ -191,8 +191,8 @@ void Tracker::stop_drain(TimePoint now) {
   parts_->end_step_and_plan();
 }
 
-Result<> Tracker::reserve(std::string_view tenant_name, uint32_t page_count, Duration duration,
-                          TimePoint now) {
+Result<> Tracker::reserve_pages(std::string_view tenant_name, uint32_t page_count, Duration duration,
+                                TimePoint now) {
   LocalTenant* tenant = parts_->pool.find_tenant(tenant_name);
   if (tenant == nullptr) {
     return make_error("this server has no tenant named '{}'", tenant_name);

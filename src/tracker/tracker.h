@@ -37,12 +37,12 @@ class Tracker {
   Tracker& operator=(const Tracker&) = delete;
 
   // Applies the first settings or a reload. After an error nothing has changed.
-  Result<> configure(const TrackerSettings& settings, TimePoint now);
+  Result<> apply_settings(const TrackerSettings& settings, TimePoint now);
 
   std::vector<Effect> take_effects();
   // When tick is next due. It may be in the past. An early tick is harmless.
   TimePoint get_next_tick() const;
-  void tick(TimePoint now);
+  void run_tick(TimePoint now);
 
   // Messages from authenticated peers. An error describes a malformed or incompatible message.
   Result<> on_control_message(std::string_view bytes, TimePoint now);
@@ -61,7 +61,7 @@ class Tracker {
   void start_drain(Duration notice, TimePoint now);
   void stop_drain(TimePoint now);
   // Lets the tenant hold `page_count` pages in all, if they are idle, for `duration`. 0 pages cancels.
-  Result<> reserve(std::string_view tenant_name, uint32_t page_count, Duration duration, TimePoint now);
+  Result<> reserve_pages(std::string_view tenant_name, uint32_t page_count, Duration duration, TimePoint now);
   // Ends all leases in both directions and leaves the fleet. The caller sends the resulting messages and
   // exits; it need not wait for replies.
   void shut_down(TimePoint now);

@@ -56,7 +56,7 @@ struct Supply {
 struct TradeReason {
   std::string text;  // A short phrase, such as "eviction pressure".
   double gain = 0;   // The receiver's utility per page, or 0 if unknown.
-  double loss = 0;   // The giver's utility per page, or 0 if unknown.
+  double loss = 0;   // The donor's utility per page, or 0 if unknown.
 };
 
 // A tenant's utility as the policy sees it, in weighted hits per second per page.

@@ -14,7 +14,7 @@ namespace {
 constexpr Duration kRefreshInterval = std::chrono::seconds(5);
 constexpr Duration kRetryInterval = std::chrono::seconds(1);
 constexpr size_t kMaxLookupThreads = 8;
-// The wait for a first lookup polls, so that a lookup thread never refers to a loop that may be gone.
+// The wait for a first lookup polls, so that a lookup thread never refers to a loop that may be destroyed.
 constexpr Duration kMinPollInterval = std::chrono::microseconds(250);
 constexpr Duration kMaxPollInterval = std::chrono::milliseconds(1024);
 
@@ -85,7 +85,7 @@ std::optional<Result<AddressResolver::Endpoint>> AddressResolver::try_resolve(co
   return answer->map([&](const asio::ip::address& ip) { return Endpoint(ip, parsed->port); });
 }
 
-asio::awaitable<Result<AddressResolver::Endpoint>> AddressResolver::resolve(std::string address) {
+asio::awaitable<Result<AddressResolver::Endpoint>> AddressResolver::resolve_address(std::string address) {
   asio::steady_timer timer(co_await asio::this_coro::executor);
   for (Duration interval = kMinPollInterval;; interval *= 2) {
     if (std::optional<Result<Endpoint>> answer = try_resolve(address)) co_return std::move(*answer);

@@ -26,7 +26,7 @@ class AddressResolver {
   // Returns nullopt while the first lookup of a name is pending.
   std::optional<Result<Endpoint>> try_resolve(const std::string& address);
   // Waits for that lookup, for about 2 s at most.
-  asio::awaitable<Result<Endpoint>> resolve(std::string address);
+  asio::awaitable<Result<Endpoint>> resolve_address(std::string address);
 
  private:
   class HostCache;

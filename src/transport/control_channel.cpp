@@ -19,7 +19,7 @@ struct ControlChannel::Link {
   explicit Link(asio::io_context& context) : wake_timer(context) {}
 
   std::shared_ptr<TcpSocket> socket;
-  asio::steady_timer wake_timer;  // Expires when the link is idle; cancelled when there is something to do.
+  asio::steady_timer wake_timer;  // Expires when the link is idle; canceled when there is something to do.
   std::vector<std::string> queue;
   size_t unsent_bytes = 0;
 };
@@ -50,7 +50,7 @@ asio::awaitable<void> ControlChannel::run_link(std::string address, std::shared_
   do {
     link->socket = std::make_shared<TcpSocket>(context_);
     const std::optional<PeerSession> session =
-        co_await connector_.connect(link->socket, address, Channel::kControl, 0);
+        co_await connector_.connect_peer(link->socket, address, Channel::kControl, 0);
     if (!session) break;
     set_acknowledgement_timeout(*link->socket, kAcknowledgementTimeout);
     // The receiver never sends, so a readable socket means that the connection has ended.

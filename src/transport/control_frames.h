@@ -1,6 +1,6 @@
 // Framing of control messages on an authenticated connection: length, payload, MAC. The MAC covers the
 // frame's position in the stream under the session key, so a frame cannot be replayed, reordered or moved
-// to another connection.
+// to another connection. Not thread-safe.
 #pragma once
 
 #include <optional>

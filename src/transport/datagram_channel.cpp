@@ -31,7 +31,7 @@ void DatagramChannel::send_datagram(const std::string& address, std::string payl
 }
 
 asio::awaitable<void> DatagramChannel::resolve_and_send(std::string address, std::string payload) {
-  const Result<Endpoint> destination = co_await resolver_.resolve(address);
+  const Result<Endpoint> destination = co_await resolver_.resolve_address(address);
   if (destination) {
     send_payload(*destination, std::move(payload));
   } else {
@@ -65,7 +65,7 @@ asio::awaitable<void> DatagramChannel::receive_datagrams() {
 }
 
 void DatagramChannel::handle_datagram(const Endpoint& source, std::string_view datagram) {
-  const DecodedDatagram decoded = codec_.decode(datagram);
+  const DecodedDatagram decoded = codec_.decode_datagram(datagram);
   if (!decoded.reply.empty()) send_bytes(source, decoded.reply);
   if (!decoded.error.empty()) {
     log_event(LogLevel::kWarning, "peer_refused", "peer={:?} error={:?}", format_endpoint(source),

@@ -15,10 +15,10 @@ DatagramCodec::DatagramCodec(const ClusterKeys& keys, VersionRange versions)
     : keys_(keys), versions_(versions), token_(generate_secret()) {}
 
 std::string DatagramCodec::encode_payload(uint64_t receiver_token, std::string_view payload) {
-  return encode({.kind = DatagramKind::kPayload, .receiver_token = receiver_token}, payload);
+  return encode_datagram({.kind = DatagramKind::kPayload, .receiver_token = receiver_token}, payload);
 }
 
-DecodedDatagram DatagramCodec::decode(std::string_view datagram) {
+DecodedDatagram DatagramCodec::decode_datagram(std::string_view datagram) {
   if (datagram.size() < kDatagramOverheadBytes ||
       datagram.size() > kDatagramOverheadBytes + kMaxDatagramPayloadBytes) {
     return {};
@@ -48,7 +48,7 @@ DecodedDatagram DatagramCodec::decode(std::string_view datagram) {
   return {.is_accepted = true, .header = header, .payload = signed_bytes.substr(sizeof(header))};
 }
 
-std::string DatagramCodec::encode(DatagramHeader header, std::string_view payload) {
+std::string DatagramCodec::encode_datagram(DatagramHeader header, std::string_view payload) {
   header.magic = kPeerMagic;
   header.min_version = versions_.min;
   header.max_version = versions_.max;
@@ -62,11 +62,11 @@ std::string DatagramCodec::encode(DatagramHeader header, std::string_view payloa
 }
 
 std::string DatagramCodec::encode_reply(const DatagramHeader& request, Refusal refusal) {
-  return encode({.kind = refusal == Refusal::kNone ? DatagramKind::kToken : DatagramKind::kRefusal,
-                 .refusal = refusal,
-                 .receiver_token = request.sender_token,
-                 .answered_counter = request.counter},
-                {});
+  return encode_datagram({.kind = refusal == Refusal::kNone ? DatagramKind::kToken : DatagramKind::kRefusal,
+                          .refusal = refusal,
+                          .receiver_token = request.sender_token,
+                          .answered_counter = request.counter},
+                         {});
 }
 
 std::string DatagramCodec::describe_refusal(Refusal refusal, const DatagramHeader& header) const {

@@ -3,7 +3,7 @@
 // Each server has a random token. A datagram names the tokens of its sender and its receiver and has a
 // counter, all under the MAC. The receiver accepts it only if the receiver token is its own and the counter
 // is above every earlier one from that sender token. A recorded datagram is therefore useless at any other
-// server, after a restart, and a second time. A sender that names a wrong token is told the right one.
+// server, after a restart, and a second time. A sender that names a wrong token is sent the current one.
 //
 // Not thread-safe.
 #pragma once
@@ -56,10 +56,10 @@ class DatagramCodec {
   // The counter of the datagram that was encoded last.
   uint64_t get_counter() const { return counter_; }
 
-  DecodedDatagram decode(std::string_view datagram);
+  DecodedDatagram decode_datagram(std::string_view datagram);
 
  private:
-  std::string encode(DatagramHeader header, std::string_view payload);
+  std::string encode_datagram(DatagramHeader header, std::string_view payload);
   std::string encode_reply(const DatagramHeader& request, Refusal refusal);
   std::string describe_refusal(Refusal refusal, const DatagramHeader& header) const;
   bool record_counter(const DatagramHeader& header);

@@ -83,10 +83,10 @@ Result<MacSet> ClientHandshake::answer_challenge(const Challenge& challenge) {
   });
 }
 
-Result<PeerSession> ClientHandshake::check_verdict(const Verdict& verdict) const {
+Result<PeerSession> ClientHandshake::check_outcome(const Outcome& outcome) const {
   const std::optional<std::string> key = keys_.find_signing_key(
-      {verdict.proof, verdict.proof}, {kServerPurpose, get_transcript(hello_, challenge_)});
-  if (verdict.refusal != Refusal::kNone || !key) return make_error("{}", kKeyMismatchMessage);
+      {outcome.proof, outcome.proof}, {kServerPurpose, get_transcript(hello_, challenge_)});
+  if (outcome.refusal != Refusal::kNone || !key) return make_error("{}", kKeyMismatchMessage);
   return make_session(hello_, challenge_, challenge_.server_incarnation, *key);
 }
 
@@ -105,14 +105,14 @@ ServerHandshake::ServerHandshake(const PeerIdentity& identity, const Hello& hell
 
 Result<> ServerHandshake::check_hello() const { return check_compatible(hello_, challenge_); }
 
-Result<PeerSession> ServerHandshake::check_proofs(const MacSet& proofs, Verdict& verdict) const {
+Result<PeerSession> ServerHandshake::check_proofs(const MacSet& proofs, Outcome& outcome) const {
   const std::string transcript = get_transcript(hello_, challenge_);
   const std::optional<std::string> key = keys_.find_signing_key(proofs, {kClientPurpose, transcript});
   if (!key) {
-    verdict = {.refusal = Refusal::kKey};
+    outcome = {.refusal = Refusal::kKey};
     return make_error("{}", kKeyMismatchMessage);
   }
-  verdict = {.refusal = Refusal::kNone, .proof = compute_mac(*key, {kServerPurpose, transcript})};
+  outcome = {.refusal = Refusal::kNone, .proof = compute_mac(*key, {kServerPurpose, transcript})};
   return make_session(hello_, challenge_, hello_.client_incarnation, *key);
 }
 

@@ -3,9 +3,9 @@
 //   client -> server   Hello       versions, channel, page size, both incarnations, nonce
 //   server -> client   Challenge   refusal or chosen version, page size, incarnation, nonce
 //   client -> server   MacSet      proves a cluster key over both frames
-//   server -> client   Verdict     refusal, or the server's proof under the same key
+//   server -> client   Outcome     refusal, or the server's proof under the same key
 //
-// The layouts of Hello and Challenge are the same in every protocol version.
+// The layouts of Hello and Challenge are the same in every protocol version. Not thread-safe.
 #pragma once
 
 #include <string>
@@ -40,7 +40,7 @@ struct Challenge {
   std::array<Wire64, 2> nonce;
 };
 
-struct Verdict {
+struct Outcome {
   Refusal refusal;
   Mac proof;
 };
@@ -68,7 +68,7 @@ class ClientHandshake {
 
   const Hello& get_hello() const { return hello_; }
   Result<MacSet> answer_challenge(const Challenge& challenge);
-  Result<PeerSession> check_verdict(const Verdict& verdict) const;
+  Result<PeerSession> check_outcome(const Outcome& outcome) const;
 
  private:
   const ClusterKeys& keys_;
@@ -84,8 +84,8 @@ class ServerHandshake {
   const Challenge& get_challenge() const { return challenge_; }
   Result<> check_hello() const;
 
-  // Fills `verdict`, which is sent in either case.
-  Result<PeerSession> check_proofs(const MacSet& proofs, Verdict& verdict) const;
+  // Fills `outcome`, which is sent in either case.
+  Result<PeerSession> check_proofs(const MacSet& proofs, Outcome& outcome) const;
 
  private:
   const ClusterKeys& keys_;

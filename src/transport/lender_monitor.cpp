@@ -40,7 +40,7 @@ asio::awaitable<void> LenderMonitor::probe_until_reachable(std::weak_ptr<Lender>
 asio::awaitable<bool> LenderMonitor::probe_lender(std::string address, Incarnation incarnation) {
   const auto socket = std::make_shared<TcpSocket>(context_);
   const std::optional<PeerSession> session =
-      co_await connector_.connect(socket, address, Channel::kItemReads, incarnation);
+      co_await connector_.connect_peer(socket, address, Channel::kItemReads, incarnation);
   if (!session) co_return false;
 
   // An empty read, which needs no lease. A lender that is slower than the read timeout stays suspect.

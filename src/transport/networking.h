@@ -33,7 +33,7 @@ inline constexpr auto kAwait = asio::as_tuple(asio::use_awaitable);
 // Starts `task`. An exception from it leaves io_context::run.
 void spawn_task(const asio::any_io_executor& executor, asio::awaitable<void> task);
 
-// Returns false if the timer was cancelled.
+// Returns false if the timer was canceled.
 asio::awaitable<bool> wait_for_timer(asio::steady_timer& timer, Duration duration);
 
 // Sets what every peer connection needs: no Nagle delay, and keepalives that remove the

@@ -48,10 +48,10 @@ std::nullopt_t log_refusal(const std::string& address, const std::string& error)
 
 }  // namespace
 
-asio::awaitable<std::optional<PeerSession>> PeerConnector::connect(std::shared_ptr<TcpSocket> socket,
-                                                                   std::string address, Channel channel,
-                                                                   Incarnation incarnation) const {
-  const auto resolved = co_await resolver_.resolve(address);
+asio::awaitable<std::optional<PeerSession>> PeerConnector::connect_peer(std::shared_ptr<TcpSocket> socket,
+                                                                        std::string address, Channel channel,
+                                                                        Incarnation incarnation) const {
+  const auto resolved = co_await resolver_.resolve_address(address);
   if (!resolved) co_return log_refusal(address, resolved.error());
 
   const HandshakeDeadline deadline(socket);
@@ -68,11 +68,11 @@ asio::awaitable<std::optional<PeerSession>> PeerConnector::connect(std::shared_p
   const Result<MacSet> proofs = handshake.answer_challenge(challenge);
   if (!proofs) co_return log_refusal(address, proofs.error());
 
-  Verdict verdict{};
+  Outcome outcome{};
   error = co_await send_frame(*socket, *proofs);
-  if (!error) error = co_await receive_frame(*socket, verdict);
+  if (!error) error = co_await receive_frame(*socket, outcome);
   if (error) co_return log_unreachable(address, error);
-  Result<PeerSession> session = handshake.check_verdict(verdict);
+  Result<PeerSession> session = handshake.check_outcome(outcome);
   if (!session) co_return log_refusal(address, session.error());
   co_return std::move(*session);
 }
@@ -94,9 +94,9 @@ asio::awaitable<std::optional<PeerSession>> accept_handshake(std::shared_ptr<Tcp
   MacSet proofs{};
   if (!error) error = co_await receive_frame(*socket, proofs);
   if (error) co_return log_unreachable(address, error);
-  Verdict verdict{};
-  Result<PeerSession> session = handshake.check_proofs(proofs, verdict);
-  error = co_await send_frame(*socket, verdict);
+  Outcome outcome{};
+  Result<PeerSession> session = handshake.check_proofs(proofs, outcome);
+  error = co_await send_frame(*socket, outcome);
   if (!session) co_return log_refusal(address, session.error());
   if (error) co_return log_unreachable(address, error);
   co_return std::move(*session);

@@ -20,8 +20,9 @@ class PeerConnector {
       : identity_(identity), resolver_(resolver) {}
 
   // Connects `socket`, on whose loop this runs. `incarnation` 0 accepts any server. Logs a failure.
-  asio::awaitable<std::optional<PeerSession>> connect(std::shared_ptr<TcpSocket> socket, std::string address,
-                                                      Channel channel, Incarnation incarnation) const;
+  asio::awaitable<std::optional<PeerSession>> connect_peer(std::shared_ptr<TcpSocket> socket,
+                                                           std::string address, Channel channel,
+                                                           Incarnation incarnation) const;
 
  private:
   const PeerIdentity identity_;

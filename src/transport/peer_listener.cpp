@@ -36,12 +36,12 @@ asio::awaitable<void> PeerListener::accept_connections() {
       unauthenticated_.erase(unauthenticated_.begin());
     }
     unauthenticated_.emplace(connection_number, socket);
-    spawn_task(acceptor_.get_executor(), authenticate(socket, connection_number));
+    spawn_task(acceptor_.get_executor(), authenticate_peer(socket, connection_number));
   }
 }
 
-asio::awaitable<void> PeerListener::authenticate(std::shared_ptr<TcpSocket> socket,
-                                                 uint64_t connection_number) {
+asio::awaitable<void> PeerListener::authenticate_peer(std::shared_ptr<TcpSocket> socket,
+                                                      uint64_t connection_number) {
   std::optional<PeerSession> session = co_await accept_handshake(socket, identity_);
   unauthenticated_.erase(connection_number);
   if (session && socket->is_open()) on_authenticated_(std::move(*socket), std::move(*session));

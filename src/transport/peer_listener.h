@@ -21,7 +21,7 @@ class PeerListener {
 
  private:
   asio::awaitable<void> accept_connections();
-  asio::awaitable<void> authenticate(std::shared_ptr<TcpSocket> socket, uint64_t connection_number);
+  asio::awaitable<void> authenticate_peer(std::shared_ptr<TcpSocket> socket, uint64_t connection_number);
 
   asio::ip::tcp::acceptor acceptor_;
   const PeerIdentity identity_;

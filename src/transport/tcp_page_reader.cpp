@@ -102,7 +102,7 @@ const TcpPageReader::LinkPointer& TcpPageReader::get_link(Lender& lender) {
 }
 
 asio::awaitable<void> TcpPageReader::connect_link(LinkPointer link) {
-  const std::optional<PeerSession> session = co_await connector_.connect(
+  const std::optional<PeerSession> session = co_await connector_.connect_peer(
       link->socket, link->lender->get_address(), Channel::kItemReads, link->lender->get_incarnation());
   if (link->state == Link::State::kClosed) co_return;
   if (session) {

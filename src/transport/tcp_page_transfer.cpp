@@ -8,7 +8,7 @@
 namespace memtide {
 namespace {
 
-// Timeouts are counted in ticks, so a pause of this process counts as one and blames no lender.
+// Timeouts are counted in ticks, so a pause of this process counts as one and makes no lender suspect.
 constexpr Duration kWatchInterval = std::chrono::milliseconds(250);
 constexpr int kStallTickLimit = 5;
 constexpr int kIdleTickLimit = 40;
@@ -36,7 +36,7 @@ struct TcpPageTransfer::Link {
         latency_injector(context, settings) {}
 
   // An Asio completion condition that records a partial transfer of a frame as progress. A frame that
-  // leaves in one step proves only that the kernel had room for it.
+  // leaves in one step proves only that the kernel had space for it.
   auto track_progress(size_t frame_bytes) {
     return [this, frame_bytes](const ErrorCode& error, size_t byte_count) -> size_t {
       if (byte_count > 0 && byte_count < frame_bytes) tick_count = 0;
@@ -117,7 +117,7 @@ const TcpPageTransfer::LinkPointer& TcpPageTransfer::get_link(const std::shared_
 
 asio::awaitable<void> TcpPageTransfer::send_transfers(LinkPointer link) {
   TcpSocket& socket = *link->socket;
-  const std::optional<PeerSession> session = co_await connector_.connect(
+  const std::optional<PeerSession> session = co_await connector_.connect_peer(
       link->socket, link->lender->get_address(), Channel::kPageTransfers, link->lender->get_incarnation());
   if (!session) co_return close_link(link, "cannot connect");
   setsockopt(socket.native_handle(), IPPROTO_TCP, TCP_NOTSENT_LOWAT, &kMaxUnsentKernelBytes, sizeof(int));

@@ -10,10 +10,10 @@
 
 namespace memtide::bench {
 
-// Five lines: one server, and the phases "calm" and "sale" of 10 s each.
+// Five lines: one server, and the phases "base" and "sale" of 10 s each.
 inline const std::string kWorkloadPreamble = R"(servers = 1
 page_size = "16KiB"
-phase = [{ name = "calm", duration = "10s" },
+phase = [{ name = "base", duration = "10s" },
          { name = "sale", duration = "10s" }]
 measure_from = "sale"
 )";

@@ -6,7 +6,7 @@ extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
   using namespace memtide;
   const std::string text(reinterpret_cast<const char*>(data), size);
   const std::string valid_start =
-      "servers = 1\nphase = [{name = 'calm', duration = '1s'}, {name = 'sale', duration = '1s'}]\n"
+      "servers = 1\nphase = [{name = 'base', duration = '1s'}, {name = 'sale', duration = '1s'}]\n"
       "[[tenant]]\nname = 'shop'\nsize = '4MiB'\nrate = 100\nkeys = 10\n";
   for (const std::string& document : {text, valid_start + text}) {
     // A directory is no trace, so the input cannot make the reader open a file.

@@ -11,7 +11,7 @@ namespace {
 using testing::HasSubstr;
 
 const std::string kGroupWorkload = R"(servers = 4
-phase = [{ name = "calm", duration = "2s" }, { name = "big-sale", duration = "1m" }]
+phase = [{ name = "base", duration = "2s" }, { name = "big-sale", duration = "1m" }]
 measure_from = "big-sale"
 [[tenant]]
 name = "shop"
@@ -116,7 +116,7 @@ TEST(WorkloadTest, ErrorsNameTheLineAndTheCause) {
       {"keys = 7", "keys = 7\nwrites = 0.6\ndeletes = 0.6", "test.toml:21: the sum of writes and deletes"},
       {"rate = 10\n", "rate = nan\n", "test.toml:19: rate: nan is out of range"},
       {"rate = 10\n", "rate = 1e8\npattern = 'scan'\n", "test.toml:15: the tenant could use more than"},
-      {"\"calm\"", "\"Big_Sale\"", R"(test.toml:2: duplicate phase name "big_sale")"}};
+      {"\"base\"", "\"Big_Sale\"", R"(test.toml:2: duplicate phase name "big_sale")"}};
   for (const auto& [original, replacement, expected] : cases) {
     EXPECT_THAT(get_error(absl::StrReplaceAll(kGroupWorkload, {{original, replacement}})),
                 HasSubstr(expected));

@@ -73,7 +73,7 @@ size_t CacheHarness::get_released_local_count() const {
   return released_local_pages_.size();
 }
 
-void CacheHarness::settle() {
+void CacheHarness::finish_maintenance() {
   is_maintenance_requested_ = false;
   while (run_maintenance_step() || network_.deliver_transfer()) {
   }
@@ -88,9 +88,9 @@ bool TestClient::resume_batch() {
   reader_.deliver_reads();
   CacheAccess access(harness_.get_cache(), worker_index_, remote_items_, harness_.get_time(),
                      harness_.get_unix_time());
-  access.prepare(operations_);
+  access.prepare_operations(operations_);
   for (; !operations_.empty(); operations_ = operations_.subspan(1)) {
-    const OperationResult result = access.execute(operations_.front());
+    const OperationResult result = access.execute_operation(operations_.front());
     if (result.status == Status::kNeedsRemoteRead) {
       access.start_remote_reads(operations_, reader_, [] {});
       return false;
@@ -102,7 +102,7 @@ bool TestClient::resume_batch() {
   return true;
 }
 
-Reply TestClient::execute(Operation operation) {
+Reply TestClient::execute_operation(Operation operation) {
   start_batch({&operation, 1});
   while (!resume_batch()) {
   }
@@ -110,22 +110,22 @@ Reply TestClient::execute(Operation operation) {
 }
 
 std::optional<std::string> TestClient::get(std::string_view key) {
-  Reply reply = execute({.opcode = Opcode::kGet, .key = key});
+  Reply reply = execute_operation({.opcode = Opcode::kGet, .key = key});
   if (reply.status != Status::kOk) return std::nullopt;
   return std::move(reply.value);
 }
 
 Status TestClient::set(std::string_view key, std::string_view value, ClientExpiry expiry) {
   const Status status =
-      execute({.opcode = Opcode::kSet, .key = key, .value = value, .expiry = expiry}).status;
-  harness_.settle_if_requested();
+      execute_operation({.opcode = Opcode::kSet, .key = key, .value = value, .expiry = expiry}).status;
+  harness_.finish_requested_maintenance();
   return status;
 }
 
-void TestClient::flush(ClientExpiry delay) {
+void TestClient::flush_items(ClientExpiry delay) {
   CacheAccess(harness_.get_cache(), worker_index_, remote_items_, harness_.get_time(),
               harness_.get_unix_time())
-      .flush(delay);
+      .flush_items(delay);
 }
 
 }  // namespace memtide

@@ -49,9 +49,9 @@ class CacheHarness {
 
   bool run_maintenance_step() { return cache_->run_maintenance(get_time(), get_unix_time()); }
   // Runs maintenance and delivers transfers until nothing is left to do.
-  void settle();
-  void settle_if_requested() {
-    if (is_maintenance_requested_.load(std::memory_order_relaxed)) settle();
+  void finish_maintenance();
+  void finish_requested_maintenance() {
+    if (is_maintenance_requested_.load(std::memory_order_relaxed)) finish_maintenance();
   }
 
  private:
@@ -92,11 +92,11 @@ class TestClient {
   bool resume_batch();
   const std::vector<Reply>& get_replies() const { return replies_; }
 
-  Reply execute(Operation operation);
+  Reply execute_operation(Operation operation);
   std::optional<std::string> get(std::string_view key);
   // Lets maintenance catch up afterwards.
   Status set(std::string_view key, std::string_view value, ClientExpiry expiry = 0);
-  void flush(ClientExpiry delay = 0);
+  void flush_items(ClientExpiry delay = 0);
 
  private:
   CacheHarness& harness_;

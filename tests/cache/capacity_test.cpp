@@ -41,7 +41,8 @@ TEST(CapacityTest, GrowsTheIndexWithoutAMaintenanceThread) {
   CacheHarness harness({.local_pages = 128});
   TestClient client(harness);
   for (uint32_t index = 0; index < 10'000; ++index) {
-    client.execute({.opcode = Opcode::kSet, .key = make_key(index), .value = make_value(index, 10)});
+    client.execute_operation(
+        {.opcode = Opcode::kSet, .key = make_key(index), .value = make_value(index, 10)});
   }
   EXPECT_EQ(count_hits(client, 0, 10'000, 10), 10'000);
 }
@@ -58,7 +59,7 @@ TEST(CapacityTest, ShrinksTheIndexWhenItemsGetLarger) {
   TestClient client(harness);
   store_range(client, 0, 100'000, 10);
   const uint32_t index_pages = harness.get_usage().index_pages;
-  client.flush();
+  client.flush_items();
   store_range(client, 0, 10'000, 1000);
   EXPECT_LT(harness.get_usage().index_pages, index_pages / 4);
 }
@@ -70,7 +71,7 @@ TEST(CapacityTest, DoesNotShrinkTheIndexBackToASizeThatOverflowed) {
   const std::string value(32'000, 'v');
   uint32_t max_index_pages = 0;
   for (uint32_t index = 0; index < 60'000; ++index) {
-    client.execute({.opcode = Opcode::kSet, .key = make_key(index), .value = value});
+    client.execute_operation({.opcode = Opcode::kSet, .key = make_key(index), .value = value});
     do {
       ASSERT_GE(harness.get_usage().index_pages, max_index_pages) << index;
       if (index > 5000) max_index_pages = harness.get_usage().index_pages;
@@ -85,12 +86,12 @@ TEST(CapacityTest, ASetAfterFlushingAFullIndexDoesNotWaitForTheSweep) {
   for (uint32_t index = 0; index < 20'000; ++index) client.set(std::to_string(index), "");
   ASSERT_GT(harness.get_counter(Counter::kEvictedItems), 0);
   const uint64_t entry_count = harness.get_usage().item_count;
-  client.flush();
+  client.flush_items();
   for (uint32_t index = 0; index < 100; ++index) {
-    client.execute({.opcode = Opcode::kSet, .key = make_key(index), .value = make_value(index, 2)});
+    client.execute_operation({.opcode = Opcode::kSet, .key = make_key(index), .value = make_value(index, 2)});
   }
   EXPECT_GE(harness.get_usage().item_count, entry_count);  // The flushed entries still count.
-  harness.settle();
+  harness.finish_maintenance();
   EXPECT_EQ(harness.get_usage().item_count, 100);
   EXPECT_EQ(count_hits(client, 0, 100, 2), 100);
 }
@@ -113,7 +114,7 @@ TEST(CapacityTest, ReclaimsDeletedRemoteBytesBeforeLiveOnes) {
     store_range(client, 1, 670, 3900);
     EXPECT_EQ(count_hits(client, 1, 670, 3900), 670);
     for (uint32_t index = 1; index <= 670; ++index)
-      client.execute({.opcode = Opcode::kDelete, .key = make_key(index)});
+      client.execute_operation({.opcode = Opcode::kDelete, .key = make_key(index)});
   }
   EXPECT_EQ(count_hits(client, 0, 1, 200), 1);
 }
@@ -179,7 +180,7 @@ TEST(CapacityTest, ReleasesLocalPagesDownToTheMinimum) {
   TestClient client(harness);
   store_range(client, 0, 50'000, 10);
   harness.get_cache().release_local_pages(128 - kMinTenantPages);
-  harness.settle();
+  harness.finish_maintenance();
   EXPECT_EQ(harness.get_released_local_count(), 128 - kMinTenantPages);
   store_range(client, 0, 10, 10);
   EXPECT_EQ(count_hits(client, 0, 10, 10), 10);
@@ -195,7 +196,7 @@ TEST(CapacityTest, AShrinkingTenantEvictsOldUnreadItemsBeforeLargerNewOnes) {
     }
     store_range(client, 0, 3000, 500);  // 100 pages.
     harness.get_cache().release_local_pages(400 - 120 + remote_pages);
-    harness.settle();
+    harness.finish_maintenance();
     EXPECT_GT(count_hits(client, 0, 3000, 500), 2970) << remote_pages;
   }
 }
@@ -208,13 +209,13 @@ TEST(CapacityTest, ReleasesLocalPagesAtAnyStepOfAnIndexResize) {
     store_range(client, 0, 15'000, 1);
     const uint32_t index_pages = harness.get_usage().index_pages;
     for (uint32_t index = 15'000; harness.get_usage().index_pages == index_pages; ++index) {
-      client.execute({.opcode = Opcode::kSet, .key = make_key(index), .value = "v"});
+      client.execute_operation({.opcode = Opcode::kSet, .key = make_key(index), .value = "v"});
       harness.run_maintenance_step();
     }
     for (uint32_t step = 0; step < step_count; ++step) harness.run_maintenance_step();
-    client.flush();
+    client.flush_items();
     harness.get_cache().release_local_pages(kLocalPages - kMinTenantPages);
-    harness.settle();
+    harness.finish_maintenance();
     ASSERT_EQ(harness.get_released_local_count(), kLocalPages - kMinTenantPages) << step_count;
     store_range(client, 0, 10, 10);
     EXPECT_EQ(count_hits(client, 0, 10, 10), 10);
@@ -228,7 +229,7 @@ TEST(CapacityTest, EvacuatesALenderToAnotherWithoutLoss) {
   store_range(client, 0, 7000, 200);
   harness.lease_pages(2, 100);
   harness.get_cache().release_remote_pages(1, 100);
-  harness.settle();
+  harness.finish_maintenance();
   EXPECT_EQ(harness.get_usage().remote_pages, 100);
   harness.get_lender(1).set_suspect(true);
   EXPECT_EQ(count_hits(client, 0, 7000, 200), 7000);
@@ -238,11 +239,11 @@ TEST(CapacityTest, MovesRemoteItemsHomeWhenLocalPagesAreFree) {
   CacheHarness harness({.local_pages = 160, .remote_pages = 100});
   TestClient client(harness);
   harness.get_cache().release_local_pages(128);
-  harness.settle();
+  harness.finish_maintenance();
   store_range(client, 0, 7000, 200);
   harness.restore_local_pages();
   for (const Incarnation lender : {1, 2}) harness.get_cache().release_remote_pages(lender, 50);
-  harness.settle();
+  harness.finish_maintenance();
   EXPECT_EQ(harness.get_usage().remote_pages, 0);
   EXPECT_EQ(count_hits(client, 0, 7000, 200), 7000);
 }
@@ -252,8 +253,9 @@ TEST(CapacityTest, EvictsInsteadOfBlockingWhenTheNetworkIsSilent) {
   TestClient client(harness);
   for (uint32_t index = 0; index < 5000; ++index) {
     const std::string value = make_value(index, 200);
-    ASSERT_EQ(client.execute({.opcode = Opcode::kSet, .key = make_key(index), .value = value}).status,
-              Status::kOk);
+    ASSERT_EQ(
+        client.execute_operation({.opcode = Opcode::kSet, .key = make_key(index), .value = value}).status,
+        Status::kOk);
   }
   EXPECT_EQ(count_hits(client, 4900, 100, 200), 100);
 }

@@ -79,7 +79,7 @@ double count_cache_misses(const Workload& workload, uint32_t local_pages) {
     const bool is_hit = client.get(name).has_value();
     if (!is_hit) client.set(name, std::string(workload.get_value_bytes(key), 'v'));
     harness.advance_time(std::chrono::milliseconds(1));
-    harness.settle_if_requested();
+    harness.finish_requested_maintenance();
     return is_hit;
   });
 }

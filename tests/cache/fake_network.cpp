@@ -9,21 +9,21 @@ void FakeNetwork::set_faults(const Faults& faults) {
   faults_ = faults;
 }
 
-bool FakeNetwork::draw(double rate) { return rate > 0 && std::bernoulli_distribution(rate)(random_); }
+bool FakeNetwork::draw_boolean(double rate) { return rate > 0 && std::bernoulli_distribution(rate)(random_); }
 
-bool FakeNetwork::enqueue(std::function<void()> transfer) {
+bool FakeNetwork::enqueue_operation(std::function<void()> transfer) {
   const std::scoped_lock lock(mutex_);
-  if (draw(faults_.refusal_rate)) return false;
+  if (draw_boolean(faults_.refusal_rate)) return false;
   transfers_.push_back(std::move(transfer));
   return true;
 }
 
 bool FakeNetwork::try_write(const RemotePage& page, std::span<const char> image,
                             std::function<void(bool)> on_complete) {
-  return enqueue([this, page, bytes = std::string(image.begin(), image.end()),
-                  on_complete = std::move(on_complete)]() mutable {
+  return enqueue_operation([this, page, bytes = std::string(image.begin(), image.end()),
+                            on_complete = std::move(on_complete)]() mutable {
     std::unique_lock lock(mutex_);
-    const bool has_failed = draw(faults_.failure_rate);
+    const bool has_failed = draw_boolean(faults_.failure_rate);
     if (has_failed) bytes.resize(bytes.size() / 2);
     pages_[{page.lender->get_incarnation(), page.page}] = std::move(bytes);
     lock.unlock();
@@ -33,7 +33,7 @@ bool FakeNetwork::try_write(const RemotePage& page, std::span<const char> image,
 
 bool FakeNetwork::try_read(const RemotePage& page, uint32_t length,
                            std::function<void(std::shared_ptr<const char[]>)> on_complete) {
-  return enqueue([this, page, length, on_complete = std::move(on_complete)] {
+  return enqueue_operation([this, page, length, on_complete = std::move(on_complete)] {
     auto image = std::make_shared_for_overwrite<char[]>(length);
     if (!read(page.lender->get_incarnation(), page.page, 0, {image.get(), length})) image.reset();
     on_complete(std::move(image));
@@ -58,13 +58,13 @@ bool FakeNetwork::has_transfer() const {
 bool FakeNetwork::read(Incarnation lender, PageIndex page, uint32_t offset, std::span<char> destination) {
   const std::scoped_lock lock(mutex_);
   auto found = pages_.find({lender, page});
-  if (found == pages_.end() || draw(faults_.failure_rate)) return false;
-  if (draw(faults_.wrong_page_rate)) {
+  if (found == pages_.end() || draw_boolean(faults_.failure_rate)) return false;
+  if (draw_boolean(faults_.wrong_page_rate)) {
     found = std::next(pages_.begin(), static_cast<ptrdiff_t>(random_() % pages_.size()));
   }
   if (offset + destination.size() > found->second.size()) return false;
   found->second.copy(destination.data(), destination.size(), offset);
-  if (draw(faults_.corruption_rate)) destination[random_() % destination.size()] ^= 1;
+  if (draw_boolean(faults_.corruption_rate)) destination[random_() % destination.size()] ^= 1;
   return true;
 }
 

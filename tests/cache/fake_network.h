@@ -41,8 +41,8 @@ class FakeNetwork final : public PageTransfer {
   bool read(Incarnation lender, PageIndex page, uint32_t offset, std::span<char> destination);
 
  private:
-  bool draw(double rate);
-  bool enqueue(std::function<void()> transfer);
+  bool draw_boolean(double rate);
+  bool enqueue_operation(std::function<void()> transfer);
 
   mutable std::recursive_mutex mutex_;
   std::mt19937_64 random_;

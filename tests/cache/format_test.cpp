@@ -51,7 +51,7 @@ TEST(RecordTest, HoldsTheLargestItemWithEveryOptionalField) {
   std::vector<char> bytes(kMaxRecordBytes - kChecksumBytes);
   ASSERT_EQ(Record::get_encoded_size(item, value.size()), bytes.size());
   Item copy;
-  Record::encode(bytes.data(), item, {}).decode(copy);
+  Record::encode_item(bytes.data(), item, {}).decode_item(copy);
   EXPECT_EQ(std::tie(copy.key, copy.value, copy.cas, copy.client_flags, copy.expiry),
             std::tie(item.key, item.value, item.cas, item.client_flags, item.expiry));
   EXPECT_TRUE(copy.is_stale && copy.has_recache_winner);

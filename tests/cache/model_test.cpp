@@ -20,7 +20,7 @@ constexpr uint32_t kLocalPages = 24;
 // Checks each reply, in the order of execution, against the latest acknowledged value.
 class Model {
  public:
-  void check(const Operation& operation, const Reply& reply, UnixSeconds now) {
+  void check_result(const Operation& operation, const Reply& reply, UnixSeconds now) {
     const std::string key(operation.key);
     SCOPED_TRACE(fmt::format("opcode {} on {}", static_cast<int>(operation.opcode), key));
     const auto found = items_.find(key);
@@ -82,7 +82,7 @@ class RandomClient {
     const UnixSeconds now = harness_.get_unix_time();
     client_.resume_batch();
     for (; checked_count_ < client_.get_replies().size(); ++checked_count_) {
-      model_.check(operations_[checked_count_], client_.get_replies()[checked_count_], now);
+      model_.check_result(operations_[checked_count_], client_.get_replies()[checked_count_], now);
     }
   }
 
@@ -182,16 +182,16 @@ void expect_no_leak(CacheHarness& harness, const RandomTrader& trader) {
     harness.get_lender(lender).set_suspect(false);
     harness.get_cache().release_remote_pages(lender, UINT32_MAX);
   }
-  harness.settle();
+  harness.finish_maintenance();
   EXPECT_EQ(harness.get_released_local_count(), trader.get_requested_count());
   EXPECT_EQ(harness.get_usage().remote_pages, 0);
   harness.restore_local_pages();
-  TestClient(harness).flush();
-  harness.settle();
+  TestClient(harness).flush_items();
+  harness.finish_maintenance();
   EXPECT_EQ(harness.get_usage().item_count, 0);
   EXPECT_EQ(harness.get_usage().live_bytes, 0);
   harness.get_cache().release_local_pages(kLocalPages - 2);  // All but the index and the spare page.
-  harness.settle();
+  harness.finish_maintenance();
   EXPECT_EQ(harness.get_released_local_count(), kLocalPages - 2);
 }
 
@@ -212,7 +212,7 @@ TEST_P(ModelTest, InterleavedConnectionsSeeOnlyTheLatestValue) {
     if (random() % 2 == 0) harness.get_network().deliver_transfer();
     if (random() % 50 == 0) trader.trade_once();
     if (random() % 10'000 == 0) {
-      TestClient(harness).flush();
+      TestClient(harness).flush_items();
       model.clear();
     }
   }
@@ -269,7 +269,7 @@ TEST(ConcurrencyTest, NoIncrementIsLost) {
       workers.emplace_back([&, worker] {
         TestClient client(harness, worker);
         for (uint32_t count = 0; count < kIncrementCount; ++count) {
-          client.execute({.opcode = Opcode::kIncrement, .key = "counter"});
+          client.execute_operation({.opcode = Opcode::kIncrement, .key = "counter"});
           client.set(fmt::format("filler{}:{}", worker, count % 500), std::string(200, 'f'));
         }
       });
@@ -283,12 +283,12 @@ TEST(ConcurrencyTest, NoAppendCarriesAValueAcrossAFlush) {
   CacheHarness harness({.local_pages = 64, .worker_count = 2});
   const std::jthread appender([&](const std::stop_token& stop) {
     TestClient client(harness, 1);
-    while (!stop.stop_requested()) client.execute({.opcode = Opcode::kAppend, .key = "key"});
+    while (!stop.stop_requested()) client.execute_operation({.opcode = Opcode::kAppend, .key = "key"});
   });
   TestClient client(harness);
   for (int round = 0; round < 2000; ++round) {
     client.set("key", "old");
-    client.flush();
+    client.flush_items();
     for (int count = 0; count < 10; ++count) ASSERT_EQ(client.get("key"), std::nullopt);
   }
 }

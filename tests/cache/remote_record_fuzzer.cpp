@@ -13,15 +13,15 @@ namespace {
 constexpr uint64_t kSeed = 7;
 
 void check_record(std::span<const char> bytes) {
-  const std::optional<Record> record = Record::validate(bytes, kSeed);
+  const std::optional<Record> record = Record::parse_verified(bytes, kSeed);
   if (!record) return;
   Item item;
-  record->decode(item);
+  record->decode_item(item);
   if (item.value.data() + item.value.size() + kChecksumBytes > bytes.data() + bytes.size()) std::abort();
 
   std::vector<char> encoded(Record::get_encoded_size(item, item.value.size()));
   Item copy;
-  Record::encode(encoded.data(), item, {}).decode(copy);
+  Record::encode_item(encoded.data(), item, {}).decode_item(copy);
   if (copy.key != item.key || copy.value != item.value || copy.cas != item.cas ||
       copy.client_flags != item.client_flags || copy.expiry != item.expiry ||
       copy.is_stale != item.is_stale) {
@@ -36,7 +36,7 @@ void check_input(std::vector<char> bytes) {
   if (record.get_size() + kChecksumBytes > bytes.size()) return;
   const uint64_t checksum = record.compute_checksum(kSeed);
   std::memcpy(bytes.data() + record.get_size(), &checksum, kChecksumBytes);
-  if (!Record::validate(bytes, kSeed) || Record::validate(bytes, kSeed + 1)) std::abort();
+  if (!Record::parse_verified(bytes, kSeed) || Record::parse_verified(bytes, kSeed + 1)) std::abort();
   check_record(bytes);
 }
 

@@ -40,7 +40,7 @@ class StaleValueTest : public testing::Test {
     for (const Incarnation lender : {1, 2}) harness_.get_lender(lender).set_suspect(is_suspect);
   }
 
-  // Starts the read-back of every remote page, with room for all items to survive.
+  // Starts the read-back of every remote page, with space for all items to survive.
   void start_evacuation() {
     for (const Incarnation lender : {1, 2}) {
       harness_.get_cache().release_remote_pages(lender, kOptions.remote_pages);
@@ -78,14 +78,15 @@ TEST_F(StaleValueTest, ASetLeavesNoRemoteEntryBehind) {
 TEST_F(StaleValueTest, ADeleteRemovesARemoteEntryWithOrWithoutReadingIt) {
   for (const bool is_result_ignored : {false, true}) {
     store_remote(kKey, "old");
-    client_.execute({.opcode = Opcode::kDelete, .is_result_ignored = is_result_ignored, .key = kKey});
+    client_.execute_operation(
+        {.opcode = Opcode::kDelete, .is_result_ignored = is_result_ignored, .key = kKey});
     EXPECT_EQ(client_.get(kKey), std::nullopt);
   }
 }
 
 TEST_F(StaleValueTest, AFlushRemovesRemoteItemsAtItsTime) {
   store_remote(kKey, "old");
-  client_.flush(5);
+  client_.flush_items(5);
   EXPECT_EQ(client_.get(kKey), "old");
   harness_.advance_time(std::chrono::seconds(5));
   EXPECT_EQ(client_.get(kKey), std::nullopt);
@@ -97,9 +98,9 @@ TEST_F(StaleValueTest, AnEvacuationDoesNotUndoANewerSetOrDelete) {
   client_.set("deleted", "old");
   store_remote(kKey, "old");
   start_evacuation();
-  client_.execute({.opcode = Opcode::kSet, .key = kKey, .value = "new"});
-  client_.execute({.opcode = Opcode::kDelete, .key = "deleted"});
-  harness_.settle();
+  client_.execute_operation({.opcode = Opcode::kSet, .key = kKey, .value = "new"});
+  client_.execute_operation({.opcode = Opcode::kDelete, .key = "deleted"});
+  harness_.finish_maintenance();
   EXPECT_EQ(client_.get(kKey), "new");
   EXPECT_EQ(client_.get("deleted"), std::nullopt);
 }
@@ -107,8 +108,8 @@ TEST_F(StaleValueTest, AnEvacuationDoesNotUndoANewerSetOrDelete) {
 TEST_F(StaleValueTest, AnEvacuationDoesNotUndoAFlush) {
   store_remote(kKey, "old");
   start_evacuation();
-  client_.flush();
-  harness_.settle();
+  client_.flush_items();
+  harness_.finish_maintenance();
   EXPECT_EQ(client_.get(kKey), std::nullopt);
 }
 
@@ -143,7 +144,7 @@ TEST_F(StaleValueTest, KeysThatShareATagKeepTheirOwnValues) {
   client_.set(second, "new");
   EXPECT_EQ(client_.get(second), "new");
   EXPECT_EQ(client_.get(first), std::nullopt);
-  client_.execute({.opcode = Opcode::kDelete, .key = second});
+  client_.execute_operation({.opcode = Opcode::kDelete, .key = second});
   EXPECT_EQ(client_.get(second), std::nullopt);
 }
 
@@ -160,10 +161,10 @@ TEST_F(StaleValueTest, AMutationThatCannotReadTheItemRemovesIt) {
     set_suspect(true);
     Operation keyed = operation;
     keyed.key = kKey;
-    EXPECT_NE(client_.execute(keyed).status, Status::kOk);
+    EXPECT_NE(client_.execute_operation(keyed).status, Status::kOk);
     set_suspect(false);
     EXPECT_EQ(client_.get(kKey), std::nullopt) << static_cast<int>(operation.opcode);
-    client_.flush();
+    client_.flush_items();
   }
 }
 
@@ -203,7 +204,7 @@ TEST_F(StaleValueTest, ASetThatFindsNoMemoryRemovesTheOldValue) {
       const CacheAccess stalled_access(harness.get_cache(), 1, remote_items, harness.get_time(),
                                        harness.get_unix_time());
       const auto set_large_value = [&](std::string_view key) {
-        return client.execute({.opcode = Opcode::kSet, .key = key, .value = large_value}).status;
+        return client.execute_operation({.opcode = Opcode::kSet, .key = key, .value = large_value}).status;
       };
       while (set_large_value("other") == Status::kOk) {
       }
@@ -211,7 +212,7 @@ TEST_F(StaleValueTest, ASetThatFindsNoMemoryRemovesTheOldValue) {
       EXPECT_EQ(set_large_value(kKey), Status::kOutOfMemory);
       EXPECT_EQ(client.get(kKey), std::nullopt);
     }
-    harness.settle();
+    harness.finish_maintenance();
     EXPECT_EQ(client.get(kKey), std::nullopt);
     EXPECT_EQ(client.set(kKey, large_value), Status::kOk);
   }
@@ -223,8 +224,9 @@ TEST_F(StaleValueTest, AKeysCasTokensIncreaseWhicheverWorkerWrites) {
   uint64_t previous_cas = 0;
   for (uint32_t index = 0; index < 10; ++index) {
     TestClient& client = clients[index % 2];
-    if (index % 3 == 0) client.execute({.opcode = Opcode::kDelete, .key = kKey});
-    const uint64_t cas = client.execute({.opcode = Opcode::kSet, .key = kKey, .value = "value"}).cas;
+    if (index % 3 == 0) client.execute_operation({.opcode = Opcode::kDelete, .key = kKey});
+    const uint64_t cas =
+        client.execute_operation({.opcode = Opcode::kSet, .key = kKey, .value = "value"}).cas;
     EXPECT_GT(cas, std::exchange(previous_cas, cas)) << index;
   }
 }
@@ -235,8 +237,8 @@ TEST_F(StaleValueTest, EntriesOfADroppedSegmentAreSweptBeforeItsIdIsReused) {
     client_.set(kKey, "old");
     client_.set(kKey, "new");
     EXPECT_EQ(client_.get(kKey), "new");
-    client_.flush();
-    harness_.settle();
+    client_.flush_items();
+    harness_.finish_maintenance();
     EXPECT_EQ(harness_.get_usage().item_count, 0);
   }
 }
@@ -247,7 +249,7 @@ TEST_F(StaleValueTest, AReadOfAPageThatHasNewContentsIsNotTrusted) {
   TestClient reader(harness_);
   reader.start_batch({&get, 1});
   ASSERT_FALSE(reader.resume_batch());
-  client_.flush();
+  client_.flush_items();
   store_remote(kKey, "new");
   while (!reader.resume_batch()) {
   }
@@ -263,12 +265,12 @@ TEST_F(StaleValueTest, ACorruptRemoteItemIsAMiss) {
 }
 
 TEST_F(StaleValueTest, AnItemKeepsItsCasTokenFlagsAndExpiryInEveryTier) {
-  const Reply stored = client_.execute(
+  const Reply stored = client_.execute_operation(
       {.opcode = Opcode::kSet, .client_flags = UINT32_MAX, .key = kKey, .value = "v", .expiry = 99});
   write_filler(20);
   ASSERT_TRUE(is_remote(kKey));
   for (int count = 0; count < 2000; ++count) {
-    const Reply reply = client_.execute({.opcode = Opcode::kGet, .key = kKey});
+    const Reply reply = client_.execute_operation({.opcode = Opcode::kGet, .key = kKey});
     ASSERT_EQ(std::tie(reply.cas, reply.client_flags, reply.expiry),
               std::tie(stored.cas, stored.client_flags, stored.expiry));
   }

@@ -14,7 +14,7 @@ using testing::Field;
 class AuthenticationTest : public testing::Test {
  protected:
   std::vector<Packet> exchange_packet(const Packet& request) {
-    return split_responses(client_.exchange(request.encode_request()));
+    return split_responses(client_.send_request(request.encode_request()));
   }
 
   CacheHarness harness_{kTieredCache};
@@ -23,19 +23,19 @@ class AuthenticationTest : public testing::Test {
 
 TEST_F(AuthenticationTest, TextCommandsAreRefusedUntilThePasswordIsRight) {
   for (const char* line : {"get k\r\n", "mg k v\r\n", "stats\r\n", "flush_all\r\n", "delete k\r\n"}) {
-    EXPECT_EQ(client_.exchange(line), "CLIENT_ERROR unauthenticated\r\n");
+    EXPECT_EQ(client_.send_request(line), "CLIENT_ERROR unauthenticated\r\n");
   }
   for (const std::string& token :
        {"ann secret"s, "bob secre"s, "bob secret "s, "bobsecret"s, ""s, std::string(9999, 'x')}) {
-    EXPECT_EQ(client_.exchange(fmt::format("set k 0 0 {}\r\n{}\r\n", token.size(), token), 3),
+    EXPECT_EQ(client_.send_request(fmt::format("set k 0 0 {}\r\n{}\r\n", token.size(), token), 3),
               "CLIENT_ERROR authentication failure\r\n");
   }
-  EXPECT_EQ(client_.exchange("set k 0 0 13\r\nann two words\r\nget k\r\nset k 0 0 1\r\nx\r\nget k\r\n"),
+  EXPECT_EQ(client_.send_request("set k 0 0 13\r\nann two words\r\nget k\r\nset k 0 0 1\r\nx\r\nget k\r\n"),
             "STORED\r\nEND\r\nSTORED\r\nVALUE k 0 1\r\nx\r\nEND\r\n");
 }
 
 TEST_F(AuthenticationTest, UnauthenticatedClientCannotSendLongLines) {
-  EXPECT_EQ(client_.exchange("get " + std::string(9000, ' ')), "CLIENT_ERROR line too long\r\n");
+  EXPECT_EQ(client_.send_request("get " + std::string(9000, ' ')), "CLIENT_ERROR line too long\r\n");
 }
 
 TEST_F(AuthenticationTest, SaslPlainAuthenticates) {

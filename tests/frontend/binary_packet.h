@@ -52,14 +52,14 @@ struct Packet {
            encode_big_endian(cas, 8) + extras + key + value;
   }
 
-  std::string describe() const {
+  std::string describe_packet() const {
     return fmt::format("opcode={:#x} status={:#x} extras={}:{} key={} value={} cas={} opaque={}", opcode,
                        status, extras.size(), decode_big_endian(extras), key, absl::CHexEscape(value), cas,
                        opaque);
   }
 };
 
-inline void PrintTo(const Packet& packet, std::ostream* stream) { *stream << packet.describe(); }
+inline void PrintTo(const Packet& packet, std::ostream* stream) { *stream << packet.describe_packet(); }
 
 // Stops at an incomplete packet, or at one that is not a response.
 inline std::vector<Packet> split_responses(std::string_view bytes) {

@@ -15,7 +15,7 @@ class BinaryProtocolTest : public ProtocolTest {
   std::vector<Packet> exchange_packets(const std::vector<Packet>& requests) {
     std::string bytes;
     for (const Packet& request : requests) bytes += request.encode_request();
-    return split_responses(exchange(bytes));
+    return split_responses(send_request(bytes));
   }
 
   uint64_t store_value(const std::string& value, uint32_t flags = 0, uint32_t expiry = 0) {
@@ -74,15 +74,14 @@ TEST_P(BinaryProtocolTest, StatisticsEndWithAnEmptyPacket) {
   const std::vector<Packet> replies = exchange_packets({{.opcode = 0x10}});
   EXPECT_THAT(replies, Contains(Packet{.opcode = 0x10, .key = "version", .value = "1.6.27"}));
   EXPECT_EQ(replies.back(), Packet{.opcode = 0x10});
-  EXPECT_THAT(exchange_packets({{.opcode = 0x10, .key = "nonsense"}}),
-              ElementsAre(Field(&Packet::status, 1)));
+  EXPECT_THAT(exchange_packets({{.opcode = 0x10, .key = "unknown"}}), ElementsAre(Field(&Packet::status, 1)));
 }
 
 TEST_P(BinaryProtocolTest, MalformedPacketEndsTheSession) {
   for (const Packet& request : {Packet{.opcode = 0x00}, Packet{.opcode = 0x00, .key = std::string(251, 'k')},
                                 Packet{.opcode = 0x01, .key = "k"}, Packet{.opcode = 0x0a, .value = "x"}}) {
     SessionClient client(harness_);
-    EXPECT_THAT(split_responses(client.exchange(request.encode_request())),
+    EXPECT_THAT(split_responses(client.send_request(request.encode_request())),
                 ElementsAre(Field(&Packet::status, 4)));
     EXPECT_TRUE(client.is_closed());
   }

@@ -28,7 +28,7 @@ class ReplyNormalizer {
     if (dialect == Dialect::kBinary) {
       for (Packet packet : split_responses(bytes)) {
         packet.cas = get_ordinal(packet.cas);
-        replies.push_back(packet.describe());
+        replies.push_back(packet.describe_packet());
       }
     } else {
       for (const auto line : absl::StrSplit(bytes, "\r\n"))
@@ -96,10 +96,10 @@ class DifferentialTest : public testing::TestWithParam<std::tuple<Dialect, bool>
   std::string exchange_with_reference(Dialect dialect, const std::string& commands) {
     if (dialect == Dialect::kBinary) {
       const std::string marker = get_end_marker(dialect);
-      return reference_.exchange(commands + marker, "\x81" + marker.substr(1));
+      return reference_.send_request(commands + marker, "\x81" + marker.substr(1));
     }
-    return reference_.exchange(commands + get_end_marker(dialect),
-                               reference_inspector_.exchange("version\r\n"));
+    return reference_.send_request(commands + get_end_marker(dialect),
+                                   reference_inspector_.send_request("version\r\n"));
   }
 
   static std::string get_end_marker(Dialect dialect) {
@@ -138,8 +138,8 @@ TEST_P(DifferentialTest, RepliesAgreeWithMemcached) {
   std::mt19937_64 random(seed);
   const std::string inspection = "gets " + absl::StrJoin(CommandGenerator::list_keys(), " ") + "\r\n";
   for (int round = 0; round < kRoundCount; ++round) {
-    const std::string items = inspector_.exchange(inspection);
-    const std::string reference_items = reference_inspector_.exchange(inspection, "END\r\n");
+    const std::string items = inspector_.send_request(inspection);
+    const std::string reference_items = reference_inspector_.send_request(inspection, "END\r\n");
     ASSERT_NO_FATAL_FAILURE(compare_replies(Dialect::kText, items, reference_items))
         << "before round " << round;
     if (is_remote) demote_all_items(harness_);
@@ -154,7 +154,7 @@ TEST_P(DifferentialTest, RepliesAgreeWithMemcached) {
     std::string actual;
     for (size_t offset = 0, size = 0; offset < stream.size(); offset += size) {
       size = 1 + random() % max_chunk_bytes;
-      actual += client_.exchange(std::string_view(stream).substr(offset, size));
+      actual += client_.send_request(std::string_view(stream).substr(offset, size));
     }
     ASSERT_NO_FATAL_FAILURE(compare_replies(dialect, actual, expected))
         << "round " << round << ": " << testing::PrintToString(commands);

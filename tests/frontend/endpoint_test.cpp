@@ -89,10 +89,10 @@ class EndpointTest : public testing::Test {
 TEST_F(EndpointTest, FlushAffectsOneTenant) {
   const TcpClient first(port_);
   const TcpClient second(large_port_);
-  first.exchange("ms k 1\r\na\r\n");
-  EXPECT_EQ(second.exchange("mg k v\r\n"), "EN\r\n");
-  EXPECT_EQ(second.exchange("flush_all\r\n"), "OK\r\n");
-  EXPECT_EQ(first.exchange("mg k v\r\n"), "VA 1\r\na\r\n");
+  first.send_request("ms k 1\r\na\r\n");
+  EXPECT_EQ(second.send_request("mg k v\r\n"), "EN\r\n");
+  EXPECT_EQ(second.send_request("flush_all\r\n"), "OK\r\n");
+  EXPECT_EQ(first.send_request("mg k v\r\n"), "VA 1\r\na\r\n");
 }
 
 TEST_F(EndpointTest, AnswersEverythingSentBeforeAHalfClose) {
@@ -125,7 +125,7 @@ TEST_F(EndpointTest, RemoteReadDelaysNoOtherConnection) {
   suspended.send_bytes("mn\r\nmg remote v\r\n");
   ASSERT_TRUE(wait_until([&] { return gate_.started_count == 1; }));
   suspended.send_bytes("mg local v\r\n");
-  EXPECT_EQ(TcpClient(port_).exchange("ms local 1\r\nl\r\n"), "HD\r\n");
+  EXPECT_EQ(TcpClient(port_).send_request("ms local 1\r\nl\r\n"), "HD\r\n");
   gate_.is_open = true;
   EXPECT_EQ(suspended.receive_until("l\r\n"), "MN\r\nVA 1\r\nr\r\nVA 1\r\nl\r\n");
 }
@@ -141,14 +141,14 @@ TEST_F(EndpointTest, RemovalWaitsForPendingRemoteReads) {
   EXPECT_EQ(removal.wait_for(milliseconds(20)), std::future_status::timeout);
   gate_.is_open = true;
   removal.get();
-  EXPECT_EQ(TcpClient(large_port_).exchange("mn\r\n"), "MN\r\n");
+  EXPECT_EQ(TcpClient(large_port_).send_request("mn\r\n"), "MN\r\n");
 }
 
 TEST_F(EndpointTest, SlowReaderIsBackpressuredAndLosesNothing) {
   const TcpClient reader(large_port_);
   reader.send_bytes(make_large_retrieval(200));
   ASSERT_TRUE(wait_until([&] { return large_endpoint_->get_counters().buffered_bytes > 1000; }));
-  EXPECT_EQ(TcpClient(large_port_).exchange("mn\r\n"), "MN\r\n");
+  EXPECT_EQ(TcpClient(large_port_).send_request("mn\r\n"), "MN\r\n");
   EXPECT_LT(large_endpoint_->get_counters().buffered_bytes, kMiB);
   EXPECT_EQ(reader.receive_until("END\r\n").size(), (200 * 500'020) + 5);
 }
@@ -162,10 +162,10 @@ TEST_F(EndpointTest, StalledConnectionsAreEvictedWithinTheBufferBound) {
   EXPECT_TRUE(wait_until([&] {
     const ConnectionCounters counters = large_endpoint_->get_counters();
     EXPECT_LE(counters.buffered_bytes, config_.max_buffered_bytes);
-    EXPECT_EQ(TcpClient(port_).exchange("mn\r\n"), "MN\r\n");
+    EXPECT_EQ(TcpClient(port_).send_request("mn\r\n"), "MN\r\n");
     return counters.evicted_connections >= 3;
   }));
-  EXPECT_EQ(TcpClient(large_port_).exchange("mn\r\n"), "MN\r\n");
+  EXPECT_EQ(TcpClient(large_port_).send_request("mn\r\n"), "MN\r\n");
 }
 
 TEST_F(EndpointTest, ConcurrentLargeWritesAboveTheBufferBoundAllSucceed) {
@@ -174,7 +174,7 @@ TEST_F(EndpointTest, ConcurrentLargeWritesAboveTheBufferBoundAllSucceed) {
   const std::string request = fmt::format("ms k 900000\r\n{}\r\n", std::string(900'000, 'v'));
   std::vector<std::future<std::string>> replies(24);
   for (auto& reply : replies) {
-    reply = std::async(std::launch::async, [&] { return TcpClient(large_port_).exchange(request); });
+    reply = std::async(std::launch::async, [&] { return TcpClient(large_port_).send_request(request); });
   }
   for (auto& reply : replies) EXPECT_EQ(reply.get(), "HD\r\n");
 }
@@ -189,7 +189,7 @@ TEST_F(EndpointTest, EndlessPipelineStarvesNoOtherTenant) {
   });
   ASSERT_TRUE(wait_until([&] { return large_endpoint_->get_counters().bytes_read > 0; }));
   const TcpClient client(port_);
-  for (int index = 0; index < 50; ++index) ASSERT_EQ(client.exchange("mn\r\n"), "MN\r\n");
+  for (int index = 0; index < 50; ++index) ASSERT_EQ(client.send_request("mn\r\n"), "MN\r\n");
   EXPECT_LT(large_endpoint_->get_counters().buffered_bytes, kMiB);
 }
 
@@ -199,13 +199,13 @@ TEST_F(EndpointTest, ConnectionsAboveTheLimitAreRefused) {
   const TcpClient first(port_);
   EXPECT_EQ(TcpClient(port_).receive_until_closed(), "ERROR Too many open connections\r\n");
   EXPECT_EQ(endpoint_->get_counters().rejected_connections, 1);
-  EXPECT_EQ(TcpClient(large_port_).exchange("mn\r\n"), "MN\r\n");
-  EXPECT_EQ(first.exchange("quit\r\n"), "");
-  EXPECT_EQ(TcpClient(port_).exchange("mn\r\n"), "MN\r\n");
+  EXPECT_EQ(TcpClient(large_port_).send_request("mn\r\n"), "MN\r\n");
+  EXPECT_EQ(first.send_request("quit\r\n"), "");
+  EXPECT_EQ(TcpClient(port_).send_request("mn\r\n"), "MN\r\n");
 }
 
 TEST_F(EndpointTest, AcceptsAgainAfterDescriptorsRanOut) {
-  EXPECT_EQ(TcpClient(port_).exchange("quit\r\n"), "");
+  EXPECT_EQ(TcpClient(port_).send_request("quit\r\n"), "");
   const TcpClient client;
   rlimit limit{};
   getrlimit(RLIMIT_NOFILE, &limit);
@@ -215,14 +215,14 @@ TEST_F(EndpointTest, AcceptsAgainAfterDescriptorsRanOut) {
   std::this_thread::sleep_for(milliseconds(50));
   setrlimit(RLIMIT_NOFILE, &limit);
   ASSERT_TRUE(is_connected);
-  EXPECT_EQ(client.exchange("mn\r\n"), "MN\r\n");
+  EXPECT_EQ(client.send_request("mn\r\n"), "MN\r\n");
 }
 
 TEST_F(EndpointTest, AllowListAppliesToNewAndOpenConnections) {
   config_.allow = {parse_network("127.0.0.0/8").value()};
   ASSERT_TRUE(endpoint_->update_config(config_));
   const TcpClient client(port_);
-  EXPECT_EQ(client.exchange("mn\r\n"), "MN\r\n");
+  EXPECT_EQ(client.send_request("mn\r\n"), "MN\r\n");
   config_.allow = {parse_network("192.0.2.0/24").value()};
   ASSERT_TRUE(endpoint_->update_config(config_));
   EXPECT_EQ(client.receive_until_closed(), "");
@@ -233,28 +233,28 @@ TEST_F(EndpointTest, AllowListAppliesToNewAndOpenConnections) {
 TEST_F(EndpointTest, ChangedCredentialsApplyToOpenConnections) {
   const TcpClient kept(port_);
   const TcpClient revoked(port_);
-  EXPECT_EQ(kept.exchange("mn\r\n"), "MN\r\n");
+  EXPECT_EQ(kept.send_request("mn\r\n"), "MN\r\n");
   config_.credentials = {{"a", "1"}, {"b", "2"}};
   ASSERT_TRUE(endpoint_->update_config(config_));
-  EXPECT_EQ(kept.exchange("mn\r\n"), "CLIENT_ERROR unauthenticated\r\n");
-  EXPECT_EQ(kept.exchange("set k 0 0 3\r\na 1\r\n"), "STORED\r\n");
-  EXPECT_EQ(revoked.exchange("set k 0 0 3\r\nb 2\r\n"), "STORED\r\n");
+  EXPECT_EQ(kept.send_request("mn\r\n"), "CLIENT_ERROR unauthenticated\r\n");
+  EXPECT_EQ(kept.send_request("set k 0 0 3\r\na 1\r\n"), "STORED\r\n");
+  EXPECT_EQ(revoked.send_request("set k 0 0 3\r\nb 2\r\n"), "STORED\r\n");
   config_.credentials.pop_back();
   ASSERT_TRUE(endpoint_->update_config(config_));
-  EXPECT_EQ(kept.exchange("mn\r\n"), "MN\r\n");
+  EXPECT_EQ(kept.send_request("mn\r\n"), "MN\r\n");
   EXPECT_EQ(revoked.receive_until_closed(), "");
 }
 
 TEST_F(EndpointTest, AddressChangesOnlyIfItCanBeBound) {
   const TcpClient client(port_);
-  EXPECT_EQ(client.exchange("mn\r\n"), "MN\r\n");
+  EXPECT_EQ(client.send_request("mn\r\n"), "MN\r\n");
   config_.listen.port = large_port_;
   EXPECT_THAT(endpoint_->update_config(config_).error(), HasSubstr("Address already in use"));
-  EXPECT_EQ(TcpClient(port_).exchange("mn\r\n"), "MN\r\n");
+  EXPECT_EQ(TcpClient(port_).send_request("mn\r\n"), "MN\r\n");
   large_endpoint_.reset();
   ASSERT_TRUE(endpoint_->update_config(config_));
-  EXPECT_EQ(TcpClient(large_port_).exchange("ms k 1\r\nx\r\n"), "HD\r\n");
-  EXPECT_EQ(client.exchange("mg k v\r\n"), "VA 1\r\nx\r\n");
+  EXPECT_EQ(TcpClient(large_port_).send_request("ms k 1\r\nx\r\n"), "HD\r\n");
+  EXPECT_EQ(client.send_request("mg k v\r\n"), "VA 1\r\nx\r\n");
 }
 
 }  // namespace

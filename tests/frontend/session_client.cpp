@@ -11,11 +11,11 @@ void demote_all_items(CacheHarness& harness) {
   constexpr size_t kValueBytes = 3900;
   constexpr size_t kFillerCount =
       kPassCount * kTieredCache.local_pages * kTieredCache.page_bytes / kValueBytes;
-  // Moving to new leases drops the previous filler, so that there is room and nothing is evicted.
+  // Moving to new leases drops the previous filler, so that there is space and nothing is evicted.
   for (const Incarnation lender : {1, 2}) {
     harness.lease_pages(lender, (kPassCount + 1) * kTieredCache.local_pages);
     harness.get_cache().release_remote_pages(3 - lender, UINT32_MAX);
-    harness.settle();
+    harness.finish_maintenance();
   }
   const std::string value(kValueBytes, 'f');
   TestClient client(harness);
@@ -25,9 +25,9 @@ void demote_all_items(CacheHarness& harness) {
                std::to_string(index));  // Unread filler would not displace items that have been read.
   }
   for (size_t index = 0; index < kFillerCount; ++index) {
-    client.execute({.opcode = Opcode::kDelete, .key = "filler:" + std::to_string(index)});
+    client.execute_operation({.opcode = Opcode::kDelete, .key = "filler:" + std::to_string(index)});
   }
-  harness.settle();
+  harness.finish_maintenance();
 }
 
 std::shared_ptr<Cache> share_cache(CacheHarness& harness) {
@@ -41,7 +41,7 @@ SessionClient::SessionClient(CacheHarness& harness, const TenantConfig& config)
       context_{tenant_, std::make_shared<AccessPolicy>(config), 0, *this, batch_},
       session_(context_, [] {}) {}
 
-std::string SessionClient::exchange(std::string_view request, size_t chunk_bytes) {
+std::string SessionClient::send_request(std::string_view request, size_t chunk_bytes) {
   std::string replies;
   ByteBuffer output;
   while (!request.empty() && !is_closed()) {
@@ -51,7 +51,7 @@ std::string SessionClient::exchange(std::string_view request, size_t chunk_bytes
       state_ = session_.process_requests(input_, output, harness_.get_time(), harness_.get_unix_time()).state;
       ++call_count_;
       reader_.deliver_reads();
-      harness_.settle_if_requested();
+      harness_.finish_requested_maintenance();
       peak_output_bytes_ = std::max(peak_output_bytes_, output.size());
       replies += output.get_bytes();
       output.clear();
@@ -70,11 +70,11 @@ void PrintTo(Delivery delivery, std::ostream* stream) {
   *stream << std::array{"Whole", "ByteByByte", "RemoteItems"}.at(static_cast<size_t>(delivery));
 }
 
-std::string ProtocolTest::exchange(std::string_view request) {
+std::string ProtocolTest::send_request(std::string_view request) {
   if (GetParam() == Delivery::kRemoteItems) {
     demote_all_items(harness_);
   }
-  return client_.exchange(request, GetParam() == Delivery::kByteByByte ? 1 : SIZE_MAX);
+  return client_.send_request(request, GetParam() == Delivery::kByteByByte ? 1 : SIZE_MAX);
 }
 
 }  // namespace memtide

@@ -26,7 +26,7 @@ class SessionClient : private PageReader {
   explicit SessionClient(CacheHarness& harness, const TenantConfig& config = {});
 
   // Delivers `request` in chunks of `chunk_bytes`, and returns the replies.
-  std::string exchange(std::string_view request, size_t chunk_bytes = SIZE_MAX);
+  std::string send_request(std::string_view request, size_t chunk_bytes = SIZE_MAX);
 
   bool is_closed() const { return state_ == Session::State::kClosed; }
   size_t get_round_trip_count() const { return round_trip_count_; }
@@ -58,7 +58,7 @@ void PrintTo(Delivery delivery, std::ostream* stream);
 // Runs each test with whole requests, with single bytes, and with all items remote before each exchange.
 class ProtocolTest : public testing::TestWithParam<Delivery> {
  protected:
-  std::string exchange(std::string_view request);
+  std::string send_request(std::string_view request);
 
   CacheHarness harness_{kTieredCache};
   SessionClient client_{harness_};

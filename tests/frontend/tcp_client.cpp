@@ -55,7 +55,7 @@ std::string TcpClient::receive_until(std::string_view suffix) const {
   return bytes;
 }
 
-std::string TcpClient::exchange(std::string_view request, std::string_view reply_suffix) const {
+std::string TcpClient::send_request(std::string_view request, std::string_view reply_suffix) const {
   send_bytes(request);
   return receive_until(reply_suffix);
 }

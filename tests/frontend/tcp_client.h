@@ -24,7 +24,7 @@ class TcpClient {
   // Reads until the bytes end with `suffix`, or until the stream ends. Throws on a timeout.
   std::string receive_until(std::string_view suffix) const;
   std::string receive_until_closed() const { return receive_until({}); }
-  std::string exchange(std::string_view request, std::string_view reply_suffix = "\r\n") const;
+  std::string send_request(std::string_view request, std::string_view reply_suffix = "\r\n") const;
 
  private:
   int descriptor_;

@@ -16,7 +16,7 @@ using testing::MatchesRegex;
 class TextProtocolTest : public ProtocolTest {
  protected:
   std::string fetch_cas(std::string_view key) {
-    const std::string reply = exchange(fmt::format("gets {}\r\n", key));
+    const std::string reply = send_request(fmt::format("gets {}\r\n", key));
     const std::string line = reply.substr(0, reply.find('\r'));
     return line.substr(line.rfind(' ') + 1);
   }
@@ -25,21 +25,22 @@ class TextProtocolTest : public ProtocolTest {
 INSTANTIATE_TEST_SUITE_P(, TextProtocolTest, get_all_deliveries(), testing::PrintToStringParamName());
 
 TEST_P(TextProtocolTest, ExpiryAboveThirtyDaysIsAUnixTime) {
-  EXPECT_EQ(exchange("set a 0 2592001 1\r\nx\r\nset b 0 2592000 1\r\nx\r\nset c 0 2200000000 1\r\nx\r\n"),
+  EXPECT_EQ(send_request("set a 0 2592001 1\r\nx\r\nset b 0 2592000 1\r\nx\r\nset c 0 2200000000 1\r\nx\r\n"),
             "STORED\r\nSTORED\r\nSTORED\r\n");
-  EXPECT_EQ(exchange("get a b c\r\n"), "VALUE b 0 1\r\nx\r\nVALUE c 0 1\r\nx\r\nEND\r\n");
-  EXPECT_EQ(exchange("touch b 2592001\r\ngat 2200000000 c\r\n"), "TOUCHED\r\nVALUE c 0 1\r\nx\r\nEND\r\n");
-  EXPECT_EQ(exchange("get b c\r\n"), "VALUE c 0 1\r\nx\r\nEND\r\n");
+  EXPECT_EQ(send_request("get a b c\r\n"), "VALUE b 0 1\r\nx\r\nVALUE c 0 1\r\nx\r\nEND\r\n");
+  EXPECT_EQ(send_request("touch b 2592001\r\ngat 2200000000 c\r\n"),
+            "TOUCHED\r\nVALUE c 0 1\r\nx\r\nEND\r\n");
+  EXPECT_EQ(send_request("get b c\r\n"), "VALUE c 0 1\r\nx\r\nEND\r\n");
 }
 
 TEST_P(TextProtocolTest, ItemsExpireAtTheirTime) {
-  exchange(fmt::format("set a 0 10 1\r\nx\r\nset b 0 {} 1\r\nx\r\nset c 0 10 1\r\nx\r\n",
-                       harness_.get_unix_time() + 10));
+  send_request(fmt::format("set a 0 10 1\r\nx\r\nset b 0 {} 1\r\nx\r\nset c 0 10 1\r\nx\r\n",
+                           harness_.get_unix_time() + 10));
   harness_.advance_time(seconds(9));
-  EXPECT_EQ(exchange("get a b\r\ntouch c 0\r\n"),
+  EXPECT_EQ(send_request("get a b\r\ntouch c 0\r\n"),
             "VALUE a 0 1\r\nx\r\nVALUE b 0 1\r\nx\r\nEND\r\nTOUCHED\r\n");
   harness_.advance_time(seconds(1));
-  EXPECT_EQ(exchange("get a b c\r\nadd a 0 0 1\r\ny\r\n"), "VALUE c 0 1\r\nx\r\nEND\r\nSTORED\r\n");
+  EXPECT_EQ(send_request("get a b c\r\nadd a 0 0 1\r\ny\r\n"), "VALUE c 0 1\r\nx\r\nEND\r\nSTORED\r\n");
 }
 
 TEST_P(TextProtocolTest, NegativeExpiryRemovesTheValue) {
@@ -47,33 +48,33 @@ TEST_P(TextProtocolTest, NegativeExpiryRemovesTheValue) {
                                        {"replace k 0 -1 1\r\ny\r\n", "STORED\r\n"},
                                        {"touch k -1\r\n", "TOUCHED\r\n"},
                                        {"gat -1 k\r\n", "VALUE k 0 1\r\nx\r\nEND\r\n"}}) {
-    exchange("set k 0 0 1\r\nx\r\n");
-    EXPECT_EQ(exchange(request), reply);
-    EXPECT_EQ(exchange("get k\r\n"), "END\r\n") << request;
+    send_request("set k 0 0 1\r\nx\r\n");
+    EXPECT_EQ(send_request(request), reply);
+    EXPECT_EQ(send_request("get k\r\n"), "END\r\n") << request;
   }
 }
 
 TEST_P(TextProtocolTest, NoreplySuppressesEveryOutcome) {
-  exchange("set k 0 0 1\r\nx\r\n");
+  send_request("set k 0 0 1\r\nx\r\n");
   EXPECT_EQ(
-      exchange(
+      send_request(
           "add k 0 0 1 noreply\r\ny\r\nreplace absent 0 0 1 noreply\r\ny\r\ncas k 0 0 1 0 noreply\r\ny\r\n"
           "incr k 1 noreply\r\ndecr absent 1 noreply\r\ntouch absent 1 noreply\r\nincr k z noreply\r\n"
           "delete absent noreply\r\ndelete absent 0 noreply\r\nverbosity 1 noreply\r\n"
           "append k 0 0 1 noreply\r\nz\r\nprepend k 0 0 1 noreply\r\nw\r\nget k\r\n"),
       "VALUE k 0 3\r\nwxz\r\nEND\r\n");
-  EXPECT_EQ(exchange("flush_all noreply\r\nflush_all 0 noreply\r\nget k\r\n"), "END\r\n");
+  EXPECT_EQ(send_request("flush_all noreply\r\nflush_all 0 noreply\r\nget k\r\n"), "END\r\n");
 }
 
 TEST_P(TextProtocolTest, OversizedValueIsDiscardedUnbuffered) {
   const std::string block = fmt::format("0 0 {}\r\n{}\r\n", 2 * kMiB, std::string(2 * kMiB, 'v'));
   for (const auto& [command, keeps_value] :
        {std::pair{"set", false}, {"replace", false}, {"add", true}, {"append", true}}) {
-    exchange("set k 0 0 1\r\nx\r\n");
-    exchange("mn\r\n");
-    EXPECT_EQ(client_.exchange(fmt::format("{} k {}", command, block), 1000),
+    send_request("set k 0 0 1\r\nx\r\n");
+    send_request("mn\r\n");
+    EXPECT_EQ(client_.send_request(fmt::format("{} k {}", command, block), 1000),
               "SERVER_ERROR object too large for cache\r\n");
-    EXPECT_EQ(exchange("get k\r\n"), keeps_value ? "VALUE k 0 1\r\nx\r\nEND\r\n" : "END\r\n") << command;
+    EXPECT_EQ(send_request("get k\r\n"), keeps_value ? "VALUE k 0 1\r\nx\r\nEND\r\n" : "END\r\n") << command;
   }
   EXPECT_LT(client_.get_peak_input_bytes(), 100);
 }
@@ -81,123 +82,125 @@ TEST_P(TextProtocolTest, OversizedValueIsDiscardedUnbuffered) {
 TEST_P(TextProtocolTest, LargestValueFitsUnderTheLongestKey) {
   const std::string key(kMaxKeyBytes, 'k');
   const std::string value(harness_.get_cache().get_max_value_bytes(), 'v');
-  EXPECT_EQ(exchange(fmt::format("set {} 1 100 {}\r\n{}\r\n", key, value.size(), value)), "STORED\r\n");
-  EXPECT_EQ(exchange(fmt::format("get {}\r\n", key)),
+  EXPECT_EQ(send_request(fmt::format("set {} 1 100 {}\r\n{}\r\n", key, value.size(), value)), "STORED\r\n");
+  EXPECT_EQ(send_request(fmt::format("get {}\r\n", key)),
             fmt::format("VALUE {} 1 {}\r\n{}\r\nEND\r\n", key, value.size(), value));
-  EXPECT_EQ(exchange(fmt::format("append {} 0 0 1\r\nx\r\n", key)), "NOT_STORED\r\n");
+  EXPECT_EQ(send_request(fmt::format("append {} 0 0 1\r\nx\r\n", key)), "NOT_STORED\r\n");
 }
 
 TEST_P(TextProtocolTest, FlagsAndValuesAreOpaque) {
   const std::string value("\r\nEND\r\n\0\x80", 9);
-  exchange("set k 4294967295 0 9\r\n" + value + "\r\nset empty 0 0 0\r\n\r\n");
-  EXPECT_EQ(exchange("get k empty\r\n"),
+  send_request("set k 4294967295 0 9\r\n" + value + "\r\nset empty 0 0 0\r\n\r\n");
+  EXPECT_EQ(send_request("get k empty\r\n"),
             "VALUE k 4294967295 9\r\n" + value + "\r\nVALUE empty 0 0\r\n\r\nEND\r\n");
 }
 
 TEST_P(TextProtocolTest, IncrementWrapsAndDecrementStopsAtZero) {
-  exchange("set k 7 0 20\r\n18446744073709551615\r\nset big 0 0 20\r\n18446744073709551616\r\n");
-  EXPECT_EQ(exchange("incr k 2\r\n"), "1\r\n");
-  EXPECT_EQ(exchange("decr k 9\r\nget k\r\n"), "0\r\nVALUE k 7 1\r\n0\r\nEND\r\n");
-  EXPECT_EQ(exchange("incr big 1\r\n"), "CLIENT_ERROR cannot increment or decrement non-numeric value\r\n");
-  EXPECT_EQ(exchange("incr k -1\r\n"), "CLIENT_ERROR invalid numeric delta argument\r\n");
+  send_request("set k 7 0 20\r\n18446744073709551615\r\nset big 0 0 20\r\n18446744073709551616\r\n");
+  EXPECT_EQ(send_request("incr k 2\r\n"), "1\r\n");
+  EXPECT_EQ(send_request("decr k 9\r\nget k\r\n"), "0\r\nVALUE k 7 1\r\n0\r\nEND\r\n");
+  EXPECT_EQ(send_request("incr big 1\r\n"),
+            "CLIENT_ERROR cannot increment or decrement non-numeric value\r\n");
+  EXPECT_EQ(send_request("incr k -1\r\n"), "CLIENT_ERROR invalid numeric delta argument\r\n");
 }
 
 TEST_P(TextProtocolTest, OversizedKeyIsAnErrorOnAnOpenConnection) {
   const std::string key(kMaxKeyBytes + 1, 'k');
-  exchange("set a 0 0 1\r\nx\r\n");
+  send_request("set a 0 0 1\r\nx\r\n");
   for (const char* pattern :
        {"get {}", "get a {} a", "gats 1 a {}", "set {} 0 0 1", "cas {} 0 0 1 1", "delete {}", "incr {} 1",
         "touch {} 1", "mg {} v", "ms {} 1", "md {}", "ma {}", "me {}"}) {
-    EXPECT_EQ(exchange(fmt::format(fmt::runtime(pattern), key) + "\r\n"),
+    EXPECT_EQ(send_request(fmt::format(fmt::runtime(pattern), key) + "\r\n"),
               "CLIENT_ERROR bad command line format\r\n")
         << pattern;
   }
-  EXPECT_EQ(exchange("get a\r\n"), "VALUE a 0 1\r\nx\r\nEND\r\n");
+  EXPECT_EQ(send_request("get a\r\n"), "VALUE a 0 1\r\nx\r\nEND\r\n");
 }
 
 TEST_P(TextProtocolTest, GetOfTwentyThousandKeysReturnsHitsInOrder) {
-  exchange("set key7 0 0 1\r\nx\r\nset key19998 0 0 1\r\ny\r\n");
+  send_request("set key7 0 0 1\r\nx\r\nset key19998 0 0 1\r\ny\r\n");
   std::string request = "get";
   for (int index = 0; index < 19'999; ++index) request += fmt::format(" key{}", index);
-  EXPECT_EQ(exchange(request + " key7\r\n"),
+  EXPECT_EQ(send_request(request + " key7\r\n"),
             "VALUE key7 0 1\r\nx\r\nVALUE key19998 0 1\r\ny\r\nVALUE key7 0 1\r\nx\r\nEND\r\n");
 }
 
 TEST_P(TextProtocolTest, VersionHasThreeBareNumbers) {
-  EXPECT_EQ(exchange("version\r\n"), "VERSION 1.6.27\r\n");
-  EXPECT_THAT(exchange("stats\r\n"),
+  EXPECT_EQ(send_request("version\r\n"), "VERSION 1.6.27\r\n");
+  EXPECT_THAT(send_request("stats\r\n"),
               AllOf(HasSubstr("STAT version 1.6.27\r\n"), HasSubstr("STAT memtide_version ")));
 }
 
 TEST_P(TextProtocolTest, AppendChangesTheCasTokenAndTouchDoesNot) {
-  exchange("set k 0 0 1\r\nx\r\n");
+  send_request("set k 0 0 1\r\nx\r\n");
   const std::string first_cas = fetch_cas("k");
-  exchange("touch k 100\r\ngat 200 k\r\n");
+  send_request("touch k 100\r\ngat 200 k\r\n");
   EXPECT_EQ(fetch_cas("k"), first_cas);
-  exchange("append k 0 0 1\r\ny\r\n");
-  EXPECT_EQ(exchange(fmt::format("cas k 0 0 1 {}\r\nz\r\n", first_cas)), "EXISTS\r\n");
-  EXPECT_EQ(exchange(fmt::format("cas k 0 0 1 {0}\r\nz\r\ncas k 0 0 1 {0}\r\nw\r\n", fetch_cas("k"))),
+  send_request("append k 0 0 1\r\ny\r\n");
+  EXPECT_EQ(send_request(fmt::format("cas k 0 0 1 {}\r\nz\r\n", first_cas)), "EXISTS\r\n");
+  EXPECT_EQ(send_request(fmt::format("cas k 0 0 1 {0}\r\nz\r\ncas k 0 0 1 {0}\r\nw\r\n", fetch_cas("k"))),
             "STORED\r\nEXISTS\r\n");
-  EXPECT_EQ(exchange("cas absent 0 0 1 1\r\nz\r\ngat 100 k absent\r\n"),
+  EXPECT_EQ(send_request("cas absent 0 0 1 1\r\nz\r\ngat 100 k absent\r\n"),
             "NOT_FOUND\r\nVALUE k 0 1\r\nz\r\nEND\r\n");
 }
 
 TEST_P(TextProtocolTest, BadDataChunkStoresNothing) {
-  EXPECT_EQ(exchange("set k 0 0 1\r\nxyz\r\nget k\r\n"), "CLIENT_ERROR bad data chunk\r\nERROR\r\nEND\r\n");
+  EXPECT_EQ(send_request("set k 0 0 1\r\nxyz\r\nget k\r\n"),
+            "CLIENT_ERROR bad data chunk\r\nERROR\r\nEND\r\n");
 }
 
 TEST_P(TextProtocolTest, NumbersOutOfRangeAreErrors) {
   for (const char* line : {"set k 4294967296 0 1", "set k -1 0 1", "set k 0 0 -1", "set k 0 0 4294967296",
                            "set k 0 1e3 1", "cas k 0 0 1 18446744073709551616"}) {
-    EXPECT_EQ(exchange(std::string(line) + "\r\n"), "CLIENT_ERROR bad command line format\r\n") << line;
+    EXPECT_EQ(send_request(std::string(line) + "\r\n"), "CLIENT_ERROR bad command line format\r\n") << line;
   }
 }
 
 TEST_P(TextProtocolTest, AcceptsBareLineFeedsAndRepeatedSpaces) {
-  EXPECT_EQ(exchange(" set  k 0  0 1 \nx\r\nget  k  k \n"),
+  EXPECT_EQ(send_request(" set  k 0  0 1 \nx\r\nget  k  k \n"),
             "STORED\r\nVALUE k 0 1\r\nx\r\nVALUE k 0 1\r\nx\r\nEND\r\n");
 }
 
 TEST_P(TextProtocolTest, FlushIsABarrierAndMayBeDelayed) {
-  exchange("set a 0 0 1\r\nx\r\n");
-  EXPECT_EQ(exchange("get a\r\nflush_all\r\nset b 0 0 1\r\ny\r\nflush_all 10\r\nget a b\r\n"),
+  send_request("set a 0 0 1\r\nx\r\n");
+  EXPECT_EQ(send_request("get a\r\nflush_all\r\nset b 0 0 1\r\ny\r\nflush_all 10\r\nget a b\r\n"),
             "VALUE a 0 1\r\nx\r\nEND\r\nOK\r\nSTORED\r\nOK\r\nVALUE b 0 1\r\ny\r\nEND\r\n");
   harness_.advance_time(seconds(10));
-  EXPECT_EQ(exchange("get b\r\n"), "END\r\n");
+  EXPECT_EQ(send_request("get b\r\n"), "END\r\n");
 }
 
 TEST_P(TextProtocolTest, PipelinedGetFollowsAnEarlierReplace) {
-  exchange("set k 0 0 1\r\nx\r\n");
-  EXPECT_EQ(exchange("replace k 0 0 1 noreply\r\ny\r\nget k\r\n"), "VALUE k 0 1\r\ny\r\nEND\r\n");
+  send_request("set k 0 0 1\r\nx\r\n");
+  EXPECT_EQ(send_request("replace k 0 0 1 noreply\r\ny\r\nget k\r\n"), "VALUE k 0 1\r\ny\r\nEND\r\n");
   EXPECT_EQ(client_.get_round_trip_count(), GetParam() == Delivery::kRemoteItems ? 1 : 0);
 }
 
 TEST_P(TextProtocolTest, QuitEndsTheSessionAfterEarlierReplies) {
-  exchange("set k 0 0 1\r\nx\r\n");
-  EXPECT_EQ(exchange("get k\r\nquit\r\nversion\r\n"), "VALUE k 0 1\r\nx\r\nEND\r\n");
+  send_request("set k 0 0 1\r\nx\r\n");
+  EXPECT_EQ(send_request("get k\r\nquit\r\nversion\r\n"), "VALUE k 0 1\r\nx\r\nEND\r\n");
   EXPECT_TRUE(client_.is_closed());
 }
 
 TEST_P(TextProtocolTest, HttpRequestEndsTheSession) {
-  EXPECT_EQ(exchange("POST / HTTP/1.1\r\n\r\nflush_all\r\n"), "");
+  EXPECT_EQ(send_request("POST / HTTP/1.1\r\n\r\nflush_all\r\n"), "");
   EXPECT_TRUE(client_.is_closed());
 }
 
 TEST_P(TextProtocolTest, StatisticsCountCommandsAndCanBeReset) {
-  exchange("set k 0 0 1\r\nx\r\n");
-  EXPECT_EQ(exchange("stats reset\r\n"), "RESET\r\n");
-  EXPECT_THAT(client_.exchange("get k a b\r\ncas k 0 0 1 0\r\nx\r\nstats\r\n"),
+  send_request("set k 0 0 1\r\nx\r\n");
+  EXPECT_EQ(send_request("stats reset\r\n"), "RESET\r\n");
+  EXPECT_THAT(client_.send_request("get k a b\r\ncas k 0 0 1 0\r\nx\r\nstats\r\n"),
               AllOf(HasSubstr("STAT cmd_get 3\r\n"), HasSubstr("STAT get_hits 1\r\n"),
                     HasSubstr("STAT cmd_set 1\r\n"), HasSubstr("STAT cas_badval 1\r\n"),
                     HasSubstr("STAT cas_hits 0\r\n"), HasSubstr("STAT cas_misses 0\r\n"),
                     HasSubstr("STAT curr_items 1\r\n")));
   // Exporters read a colon as the separator of a slab class.
-  EXPECT_THAT(exchange("stats\r\n"), MatchesRegex("(STAT [a-z_]+ [^ \r]+\r\n)+END\r\n"));
-  EXPECT_THAT(exchange("stats items\r\n"), MatchesRegex("(STAT items:1:[a-z_]+ [0-9]+\r\n)+END\r\n"));
-  EXPECT_THAT(exchange("stats slabs\r\n"), MatchesRegex("(STAT (1:)?[a-z_]+ [0-9]+\r\n)+END\r\n"));
-  EXPECT_THAT(exchange("stats settings\r\n"),
+  EXPECT_THAT(send_request("stats\r\n"), MatchesRegex("(STAT [a-z_]+ [^ \r]+\r\n)+END\r\n"));
+  EXPECT_THAT(send_request("stats items\r\n"), MatchesRegex("(STAT items:1:[a-z_]+ [0-9]+\r\n)+END\r\n"));
+  EXPECT_THAT(send_request("stats slabs\r\n"), MatchesRegex("(STAT (1:)?[a-z_]+ [0-9]+\r\n)+END\r\n"));
+  EXPECT_THAT(send_request("stats settings\r\n"),
               AllOf(HasSubstr("STAT maxconns 16384\r\n"), EndsWith("END\r\n")));
-  EXPECT_EQ(exchange("stats nonsense\r\n"), "ERROR\r\n");
+  EXPECT_EQ(send_request("stats unknown\r\n"), "ERROR\r\n");
 }
 
 class TextLimitTest : public testing::Test {
@@ -207,14 +210,15 @@ class TextLimitTest : public testing::Test {
 };
 
 TEST_F(TextLimitTest, OverlongLineEndsTheSession) {
-  EXPECT_EQ(client_.exchange(std::string(kMaxLineBytes, 'x') + "\n"), "ERROR\r\n");
-  EXPECT_EQ(client_.exchange(std::string(kMaxLineBytes + 1, 'x')), "CLIENT_ERROR line too long\r\n");
+  EXPECT_EQ(client_.send_request(std::string(kMaxLineBytes, 'x') + "\n"), "ERROR\r\n");
+  EXPECT_EQ(client_.send_request(std::string(kMaxLineBytes + 1, 'x')), "CLIENT_ERROR line too long\r\n");
   EXPECT_TRUE(client_.is_closed());
 }
 
 TEST_F(TextLimitTest, OverlongRetrievalLineEndsTheSession) {
-  EXPECT_EQ(client_.exchange("get k" + std::string(kMaxRetrievalLineBytes - 5, ' ') + "\n", 4096), "END\r\n");
-  EXPECT_EQ(client_.exchange("get k" + std::string(kMaxRetrievalLineBytes, ' '), 4096),
+  EXPECT_EQ(client_.send_request("get k" + std::string(kMaxRetrievalLineBytes - 5, ' ') + "\n", 4096),
+            "END\r\n");
+  EXPECT_EQ(client_.send_request("get k" + std::string(kMaxRetrievalLineBytes, ' '), 4096),
             "CLIENT_ERROR line too long\r\n");
   EXPECT_TRUE(client_.is_closed());
 }
@@ -222,21 +226,21 @@ TEST_F(TextLimitTest, OverlongRetrievalLineEndsTheSession) {
 TEST_F(TextLimitTest, KeyCountIsLimited) {
   std::string request = "get";
   for (size_t index = 0; index < kMaxKeysPerRequest; ++index) request += " k";
-  EXPECT_EQ(client_.exchange(request + "\r\n"), "END\r\n");
-  EXPECT_EQ(client_.exchange(request + " k\r\nmn\r\n"),
+  EXPECT_EQ(client_.send_request(request + "\r\n"), "END\r\n");
+  EXPECT_EQ(client_.send_request(request + " k\r\nmn\r\n"),
             "CLIENT_ERROR too many keys in one request\r\nMN\r\n");
 }
 
 TEST_F(TextLimitTest, OutputIsBoundedWithinOneRequest) {
   const std::string block = fmt::format("k 0 10000\r\n{}\r\n", std::string(10'000, 'v'));
-  client_.exchange("set k 0 " + block.substr(2));
+  client_.send_request("set k 0 " + block.substr(2));
   std::string request = "get";
   std::string expected;
   for (int index = 0; index < 2000; ++index) {
     request += " k";
     expected += "VALUE " + block;
   }
-  EXPECT_TRUE(client_.exchange(request + "\r\n") == expected + "END\r\n");
+  EXPECT_TRUE(client_.send_request(request + "\r\n") == expected + "END\r\n");
   EXPECT_LT(client_.get_peak_output_bytes(), Session::kMaxOutputBytes + 2 * block.size());
 }
 
@@ -247,10 +251,10 @@ TEST(TextSessionTest, ShortRequestsThatAreExpensiveYieldToOtherConnections) {
        {"touch k 100\r\n", "append k 0 0 0\r\n\r\n", "flush_all\r\n", "stats reset\r\n"}) {
     CacheHarness harness(kTieredCache);
     SessionClient client(harness);
-    client.exchange("set k 0 0 16000\r\n" + std::string(kValueBytes, 'v') + "\r\n");
+    client.send_request("set k 0 0 16000\r\n" + std::string(kValueBytes, 'v') + "\r\n");
     std::string pipeline;
     for (size_t index = 0; index < kRequestCount; ++index) pipeline += command;
-    EXPECT_EQ(std::ranges::count(client.exchange(pipeline), '\n'), kRequestCount);
+    EXPECT_EQ(std::ranges::count(client.send_request(pipeline), '\n'), kRequestCount);
     EXPECT_GE(client.get_call_count(), kRequestCount * kValueBytes / (Session::kMaxOutputBytes + kValueBytes))
         << command;
   }
@@ -260,13 +264,13 @@ TEST_F(TextLimitTest, ThousandRemoteKeysTakeOneRoundTrip) {
   std::string request = "get";
   std::string expected;
   for (int index = 0; index < 1000; ++index) {
-    client_.exchange(fmt::format("set key{0} 0 0 4\r\n{0:04}\r\n", index));
+    client_.send_request(fmt::format("set key{0} 0 0 4\r\n{0:04}\r\n", index));
     request += fmt::format(" key{}", index);
     expected += fmt::format("VALUE key{0} 0 4\r\n{0:04}\r\n", index);
   }
   demote_all_items(harness_);
   const uint64_t earlier_hits = harness_.get_counter(Counter::kRemoteHits);
-  EXPECT_EQ(client_.exchange(request + "\r\n"), expected + "END\r\n");
+  EXPECT_EQ(client_.send_request(request + "\r\n"), expected + "END\r\n");
   EXPECT_EQ(client_.get_round_trip_count(), 1);
   EXPECT_EQ(harness_.get_counter(Counter::kRemoteHits) - earlier_hits, 1000);
 }

@@ -24,8 +24,8 @@ class ModelCache {
     }
     const std::string key(operation.key);
     const auto found = entries_.find(key);
-    Decision decision = decide(operation, found == entries_.end() ? nullptr : &found->second.item, kNow,
-                               kMaxValueBytes, number_);
+    Decision decision = decide_action(operation, found == entries_.end() ? nullptr : &found->second.item,
+                                      kNow, kMaxValueBytes, number_);
     if (decision.action == Decision::Action::kRemove) entries_.erase(key);
     if (decision.action == Decision::Action::kWrite) {
       Item& item = decision.result.item;

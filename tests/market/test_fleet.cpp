@@ -78,7 +78,7 @@ double TestTenant::get_evicted_share() const {
 void TestTenant::get_key(uint64_t key) {
   const auto record_event = [&](KeyEvent::Kind kind, uint32_t item_bytes) {
     const KeyEvent event{hash_integer(key, server_index_), item_bytes, 0, kind};
-    if (estimator_.is_sampled(event.hash)) estimator_.record({&event, 1}, 1);
+    if (estimator_.is_sampled(event.hash)) estimator_.record_events({&event, 1}, 1);
   };
   if (const auto found = positions_.find(key); found != positions_.end()) {
     items_.splice(items_.begin(), items_, found->second);
@@ -140,7 +140,7 @@ void TestFleet::reserve_pages(const TestTenant& tenant, uint32_t page_count) {
   const auto index =
       std::ranges::find(tenants_, &tenant, &std::unique_ptr<TestTenant>::get) - tenants_.begin();
   fleet_.get_process(tenant.get_server_index())->run_step([&](Tracker& tracker, TimePoint now) {
-    EXPECT_TRUE(tracker.reserve(std::to_string(index), page_count, std::chrono::hours(1), now));
+    EXPECT_TRUE(tracker.reserve_pages(std::to_string(index), page_count, std::chrono::hours(1), now));
   });
 }
 

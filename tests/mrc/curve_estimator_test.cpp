@@ -118,7 +118,7 @@ TEST(CurveEstimatorThreadTest, ConcurrentWorkersAllContribute) {
         for (uint64_t index = 0; index < kKeysPerWorker; ++index) {
           const KeyEvent event{hash_integer((worker * kKeysPerWorker) + index, 0), 0, 0,
                                KeyEvent::Kind::kMiss};
-          estimator.record({&event, 1}, 1);
+          estimator.record_events({&event, 1}, 1);
         }
       });
     }

@@ -29,7 +29,7 @@ class EstimatorDriver {
   void send_event(uint64_t key, KeyEvent::Kind kind, UnixSeconds expiry = 0) {
     const KeyEvent event{hash_integer(key, 0), kind == KeyEvent::Kind::kStore ? item_bytes_ : 0, expiry,
                          kind};
-    if (estimator_.is_sampled(event.hash)) estimator_.record({&event, 1}, kUnixNow);
+    if (estimator_.is_sampled(event.hash)) estimator_.record_events({&event, 1}, kUnixNow);
     if (kind != KeyEvent::Kind::kMiss) return;
     now_ += Duration(std::chrono::seconds(1)) / kRequestsPerSecond;
     if (++get_count_ % (kRequestsPerSecond / 20) == 0) get_curve();

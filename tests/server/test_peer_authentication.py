@@ -23,10 +23,10 @@ def key_files(tmp_path):
 def test_server_without_the_key_cannot_join_and_is_told_why(fleet, key_files, has_key):
     member = fleet.add_server("member", make_tenant("archive", "64MiB"), node={"cluster_key_file": key_files["old"]})
     fleet.start()
-    outsider = fleet.add_server("outsider", make_tenant("shop", "8MiB"),
+    rejected = fleet.add_server("rejected", make_tenant("shop", "8MiB"),
                                 node={"cluster_key_file": key_files["new"]} if has_key else {})
-    outsider.start()
-    for server in (outsider, member):
+    rejected.start()
+    for server in (rejected, member):
         wait_until(lambda: "different cluster keys" in server.read_log())
         assert server.get_status()["member_count"] == 1
 
@@ -50,7 +50,7 @@ def test_key_rotation_under_load_loses_no_lease(fleet, key_files):
     assert borrower.get_metric("lost_pages_total") == 0
     assert all("different cluster keys" not in server.read_log() for server in fleet.servers)
 
-    fleet.add_server("newcomer", make_tenant("search", "8MiB"), node={"cluster_key_file": key_files["new"]})
+    fleet.add_server("new-server", make_tenant("search", "8MiB"), node={"cluster_key_file": key_files["new"]})
     fleet.start()
 
 

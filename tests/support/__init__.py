@@ -1,1 +1,1 @@
-"""Helpers for tests that run real memtide processes."""
+"""Fixtures and utilities for tests that run real memtide processes."""

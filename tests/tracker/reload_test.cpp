@@ -98,7 +98,7 @@ TEST_F(ReloadTest, InvalidSettingsAreRejectedWithoutEffect) {
   const auto get_error = [&](const std::vector<TenantSettings>& tenants) {
     std::string error;
     run_step(0, [&](Tracker& tracker, TimePoint now) {
-      error = tracker.configure({.tenants = tenants}, now).error();
+      error = tracker.apply_settings({.tenants = tenants}, now).error();
       EXPECT_TRUE(tracker.take_effects().empty());
     });
     return error;
@@ -112,8 +112,8 @@ TEST_F(ReloadTest, InvalidSettingsAreRejectedWithoutEffect) {
 
 TEST_F(ReloadTest, ReservationReachesThePolicyAndEnds) {
   run_step(0, [](Tracker& tracker, TimePoint now) {
-    EXPECT_THAT(tracker.reserve("third", 90, 5s, now).error(), HasSubstr("no tenant named 'third'"));
-    EXPECT_TRUE(tracker.reserve("second", 90, 5s, now));
+    EXPECT_THAT(tracker.reserve_pages("third", 90, 5s, now).error(), HasSubstr("no tenant named 'third'"));
+    EXPECT_TRUE(tracker.reserve_pages("second", 90, 5s, now));
   });
   EXPECT_EQ(policies[0]->get_market().get_tenants().at(1).reserved_pages, 90);
   run_for(6s);

@@ -67,9 +67,9 @@ class ScriptedFleetTest : public testing::Test {
   uint32_t run_action(size_t server, const std::function<uint32_t(Market&)>& action) {
     uint32_t page_count = 0;
     run_step(server, [&](Tracker& tracker, TimePoint now) {
-      tracker.tick(now);
+      tracker.run_tick(now);
       page_count = action(policies.at(server)->get_market());
-      tracker.tick(now);
+      tracker.run_tick(now);
     });
     return page_count;
   }

@@ -19,9 +19,9 @@ class HandshakeTest : public testing::Test {
     const Result<MacSet> proofs = client.answer_challenge(server.get_challenge());
     EXPECT_EQ(server.check_hello().has_value(), proofs.has_value());
     if (!proofs) return tl::unexpected(proofs.error());
-    Verdict verdict{};
-    server_session_ = server.check_proofs(*proofs, verdict);
-    return client.check_verdict(verdict);
+    Outcome outcome{};
+    server_session_ = server.check_proofs(*proofs, outcome);
+    return client.check_outcome(outcome);
   }
 
   ClusterKeys client_keys_{{"key"}};
@@ -72,9 +72,9 @@ TEST_F(HandshakeTest, RecordedOrReflectedProofsFail) {
   ClientHandshake client(client_, Channel::kControl, 0);
   const ServerHandshake original(server_, client.get_hello());
   const MacSet proofs = client.answer_challenge(original.get_challenge()).value();
-  Verdict verdict{};
-  EXPECT_FALSE(ServerHandshake(server_, client.get_hello()).check_proofs(proofs, verdict));
-  EXPECT_FALSE(client.check_verdict({Refusal::kNone, proofs[0]}));
+  Outcome outcome{};
+  EXPECT_FALSE(ServerHandshake(server_, client.get_hello()).check_proofs(proofs, outcome));
+  EXPECT_FALSE(client.check_outcome({Refusal::kNone, proofs[0]}));
 }
 
 TEST(ControlFramesTest, DecodesOnlyWholeFramesInOrder) {
@@ -106,8 +106,8 @@ TEST(ControlFramesTest, RefusesAnOversizedFrameFromItsLength) {
 class DatagramCodecTest : public testing::Test {
  protected:
   uint64_t fetch_token(DatagramCodec& receiver) {
-    const std::string reply = receiver.decode(sender_.encode_payload(0, {})).reply;
-    const DecodedDatagram decoded = sender_.decode(reply);
+    const std::string reply = receiver.decode_datagram(sender_.encode_payload(0, {})).reply;
+    const DecodedDatagram decoded = sender_.decode_datagram(reply);
     EXPECT_TRUE(decoded.is_accepted);
     return decoded.header.sender_token;
   }
@@ -119,10 +119,10 @@ class DatagramCodecTest : public testing::Test {
 
 TEST_F(DatagramCodecTest, AcceptsADatagramOnceAndOnlyAtItsReceiver) {
   const std::string datagram = sender_.encode_payload(fetch_token(receiver_), "gossip");
-  EXPECT_EQ(receiver_.decode(datagram).payload, "gossip");
-  EXPECT_FALSE(receiver_.decode(datagram).is_accepted);
+  EXPECT_EQ(receiver_.decode_datagram(datagram).payload, "gossip");
+  EXPECT_FALSE(receiver_.decode_datagram(datagram).is_accepted);
   DatagramCodec restarted(keys_);
-  EXPECT_FALSE(restarted.decode(datagram).is_accepted);
+  EXPECT_FALSE(restarted.decode_datagram(datagram).is_accepted);
 }
 
 TEST_F(DatagramCodecTest, RejectsAChangeToAnySignedByte) {
@@ -130,33 +130,33 @@ TEST_F(DatagramCodecTest, RejectsAChangeToAnySignedByte) {
   for (size_t index = 0; index < datagram.size() - sizeof(MacSet); ++index) {
     std::string changed = datagram;
     changed[index] ^= 1;
-    EXPECT_FALSE(receiver_.decode(changed).is_accepted) << index;
+    EXPECT_FALSE(receiver_.decode_datagram(changed).is_accepted) << index;
   }
-  EXPECT_TRUE(receiver_.decode(datagram).is_accepted);
+  EXPECT_TRUE(receiver_.decode_datagram(datagram).is_accepted);
 }
 
 TEST_F(DatagramCodecTest, TellsTheSenderWhyItIsRefused) {
   const ClusterKeys other_keys({"other"});
   DatagramCodec other_cluster(other_keys);
-  const DecodedDatagram refused = other_cluster.decode(sender_.encode_payload(0, {}));
+  const DecodedDatagram refused = other_cluster.decode_datagram(sender_.encode_payload(0, {}));
   EXPECT_THAT(refused.error, HasSubstr("different cluster keys"));
-  EXPECT_THAT(sender_.decode(refused.reply).error, HasSubstr("different cluster keys"));
-  EXPECT_EQ(sender_.decode(refused.reply).reply, "");
+  EXPECT_THAT(sender_.decode_datagram(refused.reply).error, HasSubstr("different cluster keys"));
+  EXPECT_EQ(sender_.decode_datagram(refused.reply).reply, "");
 
   DatagramCodec newer(keys_, {7, 8});
-  EXPECT_THAT(sender_.decode(newer.decode(sender_.encode_payload(0, {})).reply).error,
+  EXPECT_THAT(sender_.decode_datagram(newer.decode_datagram(sender_.encode_payload(0, {})).reply).error,
               HasSubstr("the peer 7 to 8"));
 }
 
 TEST_F(DatagramCodecTest, ForgettingSendersDoesNotAllowAReplay) {
   const uint64_t token = fetch_token(receiver_);
   const std::string datagram = sender_.encode_payload(token, "gossip");
-  ASSERT_TRUE(receiver_.decode(datagram).is_accepted);
+  ASSERT_TRUE(receiver_.decode_datagram(datagram).is_accepted);
   for (size_t count = 0; count < kMaxDatagramSenders; ++count) {
-    receiver_.decode(DatagramCodec(keys_).encode_payload(token, {}));
+    receiver_.decode_datagram(DatagramCodec(keys_).encode_payload(token, {}));
   }
-  EXPECT_FALSE(receiver_.decode(datagram).is_accepted);
-  EXPECT_TRUE(receiver_.decode(sender_.encode_payload(fetch_token(receiver_), "new")).is_accepted);
+  EXPECT_FALSE(receiver_.decode_datagram(datagram).is_accepted);
+  EXPECT_TRUE(receiver_.decode_datagram(sender_.encode_payload(fetch_token(receiver_), "new")).is_accepted);
 }
 
 }  // namespace

@@ -12,19 +12,19 @@ void fuzz_datagram(std::string_view input) {
   DatagramCodec sender(kKeys);
   DatagramCodec receiver(kKeys);
 
-  const DecodedDatagram arbitrary = receiver.decode(input);
+  const DecodedDatagram arbitrary = receiver.decode_datagram(input);
   if (arbitrary.is_accepted || arbitrary.reply.size() > input.size()) std::abort();
 
-  const std::string token_reply = receiver.decode(sender.encode_payload(0, {})).reply;
+  const std::string token_reply = receiver.decode_datagram(sender.encode_payload(0, {})).reply;
   const std::string original =
-      sender.encode_payload(sender.decode(token_reply).header.sender_token, "payload");
+      sender.encode_payload(sender.decode_datagram(token_reply).header.sender_token, "payload");
   std::string changed = original;
   const size_t signed_bytes = original.size() - sizeof(MacSet);
   for (size_t index = 0; index < std::min(input.size(), signed_bytes); ++index) {
     changed[index] = static_cast<char>(changed[index] ^ input[index]);
   }
-  if (receiver.decode(changed).is_accepted != (changed == original)) std::abort();
-  if (receiver.decode(changed).is_accepted) std::abort();
+  if (receiver.decode_datagram(changed).is_accepted != (changed == original)) std::abort();
+  if (receiver.decode_datagram(changed).is_accepted) std::abort();
 }
 
 }  // namespace

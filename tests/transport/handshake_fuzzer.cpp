@@ -20,12 +20,12 @@ void fuzz_handshake(FuzzedDataProvider& input) {
   const PeerIdentity identity{.incarnation = 1, .page_bytes = kMiB, .keys = &kKeys};
 
   const ServerHandshake server(identity, consume_frame<Hello>(input));
-  Verdict verdict{};
-  if (server.check_hello() && server.check_proofs(consume_frame<MacSet>(input), verdict)) std::abort();
+  Outcome outcome{};
+  if (server.check_hello() && server.check_proofs(consume_frame<MacSet>(input), outcome)) std::abort();
 
   ClientHandshake client(identity, Channel::kControl, 0);
   if (client.answer_challenge(consume_frame<Challenge>(input)) &&
-      client.check_verdict(consume_frame<Verdict>(input))) {
+      client.check_outcome(consume_frame<Outcome>(input))) {
     std::abort();
   }
 

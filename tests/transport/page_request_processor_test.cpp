@@ -27,8 +27,8 @@ std::string encode_write(uint64_t sequence, const std::string& bytes, Epoch epoc
 
 std::string make_fenced_reply(size_t length) { return std::string(length, '\0') + kFenced; }
 
-std::optional<std::string> process(PageRequestProcessor& processor, std::string_view requests,
-                                   size_t buffer_bytes = 4096) {
+std::optional<std::string> process_input(PageRequestProcessor& processor, std::string_view requests,
+                                         size_t buffer_bytes = 4096) {
   std::span<const char> input = requests;
   std::string replies;
   std::string buffer(buffer_bytes, '?');
@@ -57,7 +57,8 @@ TEST_F(PageRequestProcessorTest, RepliesDoNotDependOnHowBytesAreSplit) {
         encode_write(++sequence, "hello world") + encode_read(6, 5) + encode_read(0, 0) + encode_read(0, 5);
     std::string replies;
     for (size_t offset = 0; offset < requests.size(); offset += chunk_bytes) {
-      replies += process(connection_, requests.substr(offset, chunk_bytes), 1 + (chunk_bytes % 7)).value();
+      replies +=
+          process_input(connection_, requests.substr(offset, chunk_bytes), 1 + (chunk_bytes % 7)).value();
     }
     EXPECT_EQ(replies, expected) << chunk_bytes;
   }
@@ -65,60 +66,62 @@ TEST_F(PageRequestProcessorTest, RepliesDoNotDependOnHowBytesAreSplit) {
 
 TEST_F(PageRequestProcessorTest, BorrowerReadsOnlyWhatItWroteUnderThisLease) {
   std::fill_n(arena_.get_page(kPage), kMinPageBytes, 's');
-  EXPECT_EQ(process(connection_, encode_read(0, 4)), make_fenced_reply(4));
-  EXPECT_EQ(process(connection_, encode_write(1, "abc") + encode_read(0, 4)), kOk + make_fenced_reply(4));
+  EXPECT_EQ(process_input(connection_, encode_read(0, 4)), make_fenced_reply(4));
+  EXPECT_EQ(process_input(connection_, encode_write(1, "abc") + encode_read(0, 4)),
+            kOk + make_fenced_reply(4));
   fence_.grant_page({kBorrower, kPage, kEpoch + 1});
-  EXPECT_EQ(process(connection_, encode_read(0, 3, kEpoch + 1)), make_fenced_reply(3));
+  EXPECT_EQ(process_input(connection_, encode_read(0, 3, kEpoch + 1)), make_fenced_reply(3));
 }
 
 TEST_F(PageRequestProcessorTest, AnotherEpochPeerOrPageIsFenced) {
-  ASSERT_EQ(process(connection_, encode_write(1, "abc")), kOk);
-  EXPECT_EQ(process(connection_, encode_read(0, 3, kEpoch - 1)), make_fenced_reply(3));
-  EXPECT_EQ(process(connection_, encode_read(0, 3, kEpoch, UINT32_MAX)), make_fenced_reply(3));
-  EXPECT_EQ(process(connection_, encode_write(2, "xyz", kEpoch + 1)), kFenced);
-  PageRequestProcessor stranger(fence_, kBorrower + 1);
-  EXPECT_EQ(process(stranger, encode_read(0, 3) + encode_write(3, "xyz")), make_fenced_reply(3) + kFenced);
-  EXPECT_EQ(process(connection_, encode_read(0, 3)), "abc" + kOk);
+  ASSERT_EQ(process_input(connection_, encode_write(1, "abc")), kOk);
+  EXPECT_EQ(process_input(connection_, encode_read(0, 3, kEpoch - 1)), make_fenced_reply(3));
+  EXPECT_EQ(process_input(connection_, encode_read(0, 3, kEpoch, UINT32_MAX)), make_fenced_reply(3));
+  EXPECT_EQ(process_input(connection_, encode_write(2, "xyz", kEpoch + 1)), kFenced);
+  PageRequestProcessor other_borrower(fence_, kBorrower + 1);
+  EXPECT_EQ(process_input(other_borrower, encode_read(0, 3) + encode_write(3, "xyz")),
+            make_fenced_reply(3) + kFenced);
+  EXPECT_EQ(process_input(connection_, encode_read(0, 3)), "abc" + kOk);
   EXPECT_EQ(connection_.take_counters().fenced_count, 3);
 }
 
 TEST_F(PageRequestProcessorTest, PeerWithoutIncarnationCannotUseAnUnlentPage) {
   fence_.revoke_page(kPage);
   PageRequestProcessor anonymous(fence_, 0);
-  EXPECT_EQ(process(anonymous, encode_write(1, "abc", 0)), kFenced);
+  EXPECT_EQ(process_input(anonymous, encode_write(1, "abc", 0)), kFenced);
 }
 
 TEST_F(PageRequestProcessorTest, RevocationFailsAHalfDoneWrite) {
   const std::string write = encode_write(1, "aaaabbbb");
-  EXPECT_EQ(process(connection_, write.substr(0, write.size() - 4)), "");
+  EXPECT_EQ(process_input(connection_, write.substr(0, write.size() - 4)), "");
   fence_.revoke_page(kPage);
   std::fill_n(arena_.get_page(kPage), 8, 'n');
-  EXPECT_EQ(process(connection_, "bbbb"), kFenced);
+  EXPECT_EQ(process_input(connection_, "bbbb"), kFenced);
   EXPECT_EQ(std::string_view(arena_.get_page(kPage), 8), "nnnnnnnn");
 }
 
 TEST_F(PageRequestProcessorTest, RevocationWithholdsTheRestOfAHalfDoneRead) {
-  ASSERT_EQ(process(connection_, encode_write(1, "aaaabbbb")), kOk);
+  ASSERT_EQ(process_input(connection_, encode_write(1, "aaaabbbb")), kOk);
   const std::string read = encode_read(0, 8);
   std::span<const char> input = read;
   std::string first_half(4, '?');
   ASSERT_EQ(connection_.process_requests(input, first_half), 4);
   fence_.revoke_page(kPage);
-  EXPECT_EQ(process(connection_, ""), make_fenced_reply(4));
+  EXPECT_EQ(process_input(connection_, ""), make_fenced_reply(4));
 }
 
 TEST_F(PageRequestProcessorTest, DelayedWriteNeverOverwritesALaterOne) {
   PageRequestProcessor abandoned(fence_, kBorrower);
   const std::string half_done = encode_write(1, "oldold");
-  EXPECT_EQ(process(abandoned, half_done.substr(0, half_done.size() - 3)), "");
-  EXPECT_EQ(process(connection_, encode_read(0, 3)), make_fenced_reply(3));
-  EXPECT_EQ(process(connection_, encode_write(3, "newnew")), kOk);
-  EXPECT_EQ(process(abandoned, "old" + encode_write(2, "oldold")), kFenced + kFenced);
-  EXPECT_EQ(process(connection_, encode_read(0, 6)), "newnew" + kOk);
+  EXPECT_EQ(process_input(abandoned, half_done.substr(0, half_done.size() - 3)), "");
+  EXPECT_EQ(process_input(connection_, encode_read(0, 3)), make_fenced_reply(3));
+  EXPECT_EQ(process_input(connection_, encode_write(3, "newnew")), kOk);
+  EXPECT_EQ(process_input(abandoned, "old" + encode_write(2, "oldold")), kFenced + kFenced);
+  EXPECT_EQ(process_input(connection_, encode_read(0, 6)), "newnew" + kOk);
 }
 
 TEST_F(PageRequestProcessorTest, RequestBeyondAPageIsAProtocolError) {
-  EXPECT_EQ(process(connection_, encode_read(UINT32_MAX, 2)), std::nullopt);
+  EXPECT_EQ(process_input(connection_, encode_read(UINT32_MAX, 2)), std::nullopt);
 }
 
 TEST_F(PageRequestProcessorTest, NoCopyOutlastsRevocation) {
@@ -127,7 +130,7 @@ TEST_F(PageRequestProcessorTest, NoCopyOutlastsRevocation) {
   const std::jthread borrower([&](const std::stop_token& stop) {
     const std::string image(kMinPageBytes, 'b');
     for (uint64_t sequence = 1; !stop.stop_requested(); ++sequence) {
-      if (process(connection_, encode_write(sequence, image, epoch)) == kOk) ++write_count;
+      if (process_input(connection_, encode_write(sequence, image, epoch)) == kOk) ++write_count;
     }
   });
   const std::string own_bytes(kMinPageBytes, 'o');

@@ -77,7 +77,7 @@ const tradeTable = new Table(getElement('trades'), {
     {title: 'To', key: 'to'},
     {title: 'Memory', key: 'bytes', format: formatSize},
     {title: 'Gain', key: 'gain', format: formatOptionalCount, help: 'The receiver’s utility per page'},
-    {title: 'Loss', key: 'loss', format: formatOptionalCount, help: 'The giver’s utility per page'},
+    {title: 'Loss', key: 'loss', format: formatOptionalCount, help: 'The donor’s utility per page'},
     {title: 'Reason', key: 'reason'},
   ],
 });
