@@ -43,6 +43,8 @@ No history was illegal, and no ledger broke a promise.
 | --- | --- | --- |
 | A drain under load still had 103 of 533 pages lent after 5 s, and in one run had not finished after 110 s, with idle memory elsewhere | A borrower that held more than it bid for asked for no replacement, so it kept its pages for half of the notice | Fixed in the tracker: pages without a replacement are vacated from 2 s on |
 | The campaign stopped at once under ThreadSanitizer | Clang 19 does not define `__SANITIZE_THREAD__`, so the index used vector loads on atomic slots | Fixed in the index |
+| Two sets of a campaign, and two of a storm, got `SERVER_ERROR` | A SIGSTOP used up the 2 s for which a write waits for a page. The first guesses were a livelock of the cleaner and CPU starvation | Fixed in the cache: one attempt counts for at most 10 ms. `test_pause_fails_no_waiting_write` failed 3 of 3 times before, and none after |
+| In the first storm with 1 MiB pages, borrowers had no remote hit in 100 s, and the first page took 18.6 ms (load average 110) | The donor's pool was not yet resident, and this machine faults in 330 MB/s. Transfers of 200 borrowers queued for longer than their 1.25 s limit, and each retry queued again | Open. The storm now waits for a resident pool. Untried: a longer limit after a timeout, and backoff |
 | After the loss of a lender with 40% of the remote pages, the hit ratio stays near 80% for a lease term | Pages at a suspect lender still count as held, so the tenant borrows no replacement until the term ends | Not changed. It matters only when a tenant refills within seconds, as test tenants do |
 
 ## Wrong guesses in the tests
@@ -54,3 +56,19 @@ No history was illegal, and no ledger broke a promise.
 - No real-process test is required to fail without the ledger's floor check, since the market policy respects floors
   by itself. The simulator's random policy and the ledger's unit test do fail.
 - The storm's donor could lend only 40,934 of 41,000 pages. Its index needs 130 pages, and its floor was 64.
+- A fresh donor was a poor baseline for set latency: p99 65 ms from page faults, against 3.7 ms after lending.
+
+## Other runs
+
+The machine was shared, with a load average of up to 160. These are not the figures in the documentation.
+
+| Run | Result |
+| --- | --- |
+| Campaign, lease term 2 s, stopped after 15 minutes | 92 million operations, no illegal history; exact within 2.3 s |
+| Campaign, lease term 0.5 s | 100 million operations, 223 rounds, no violation; exact within 0.7 s |
+| Campaign, default term, before the fix for pauses | 104 million operations, no illegal history, 2 `SERVER_ERROR` |
+| Campaign under AddressSanitizer and UBSan; under ThreadSanitizer | 25 and 10 million operations, 61 and 84 rounds, no violation or report |
+| Storm, 64 KiB pages, load 120 | First page 1.6 ms, all 194 ms; exact after 4.8 s |
+| Donor surge, load 100 and 40 | 98.6% and 99.8% of the hits kept, no eviction; slowest set 270 ms and 6.9 ms |
+| Lender loss, closed loop, two more runs | Slowest get 26 ms and 21 ms through a crash, and 51 ms in both partitions |
+| Lender loss, open loop at 150,000 requests/s, two runs | Crash: p99.9 15 and 10 ms in the first 0.5 s. Partition: 62 and 58 ms, but other windows reached 164 ms and, before the fault, 344 ms. Too noisy to publish |
