@@ -93,6 +93,8 @@ void add_throughput_options(CLI::App& command, Arguments& arguments) {
   command
       .add_option("--client-threads", options.client_threads, "[twice the server's, up to half of the cores]")
       ->check(CLI::Range(1, 256));
+  command.add_flag("--poll", options.has_polling_clients,
+                   "Clients spin, so that no server pays for waking them");
   command.add_option("--scale", arguments.scale, "Multiplies memory sizes and key counts")
       ->check(CLI::Range(0.001, 8.0));
   add_parsed_option(command, "--max-memory", "SIZE", arguments.max_memory_bytes, parse_size,

@@ -88,6 +88,8 @@ class RoundConnection final : public Connection {
 
 class RoundClient::Worker {
  public:
+  explicit Worker(bool is_polling) : is_polling_(is_polling) {}
+
   void open_connection(const Endpoints& endpoints, const Dataset& dataset, const LoadShape& shape,
                        uint32_t index) {
     RoundConnection& connection = connections_.emplace_back(state_, endpoints, dataset, shape, index);
@@ -106,7 +108,7 @@ class RoundClient::Worker {
 
   void run_until_idle() {
     for (state_.io_context.restart(); state_.error.empty() && !state_.io_context.stopped();) {
-      state_.io_context.run_for(kCheckInterval);
+      run_handlers();
       const TimePoint deadline = Clock::now() - kReplyTimeout;
       for (RoundConnection& connection : connections_) connection.check_timeout(deadline);
     }
@@ -115,6 +117,18 @@ class RoundClient::Worker {
   const ThreadState& get_state() const { return state_; }
 
  private:
+  void run_handlers() {
+    if (!is_polling_) {
+      state_.io_context.run_for(kCheckInterval);
+      return;
+    }
+    for (const TimePoint end = Clock::now() + kCheckInterval;
+         !state_.io_context.stopped() && Clock::now() < end;) {
+      state_.io_context.poll_one();
+    }
+  }
+
+  const bool is_polling_;
   ThreadState state_;
   std::list<RoundConnection> connections_;
 };
@@ -127,14 +141,14 @@ RoundClient::~RoundClient() = default;
 Result<std::unique_ptr<RoundClient>> RoundClient::open_connections(const HostPort& address,
                                                                    const Dataset& dataset,
                                                                    const LoadShape& shape,
-                                                                   unsigned thread_count) {
+                                                                   ClientOptions options) {
   const Result<Endpoints> endpoints = resolve_address(address);
   if (!endpoints) return tl::unexpected(endpoints.error());
   std::unique_ptr<RoundClient> client(new RoundClient(dataset, shape));
-  thread_count = std::min(thread_count, shape.connection_count);
+  const unsigned thread_count = std::min(options.thread_count, shape.connection_count);
   client->workers_.resize(thread_count);
   run_in_parallel(thread_count, thread_count, [&](size_t worker_index) {
-    Worker& worker = *(client->workers_[worker_index] = std::make_unique<Worker>());
+    Worker& worker = *(client->workers_[worker_index] = std::make_unique<Worker>(options.is_polling));
     for (auto index = static_cast<uint32_t>(worker_index); index < shape.connection_count;
          index += thread_count) {
       worker.open_connection(*endpoints, client->dataset_, client->shape_, index);

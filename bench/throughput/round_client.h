@@ -18,12 +18,18 @@ struct RoundResult {
   double seconds = 0;
 };
 
+struct ClientOptions {
+  unsigned thread_count = 1;
+  // The threads never sleep. On loopback a server pays for waking a client, which it does not over a network.
+  bool is_polling = false;
+};
+
 class RoundClient {
  public:
   // Opens the connections and completes one sequence of steps on each.
   static Result<std::unique_ptr<RoundClient>> open_connections(const HostPort& address,
                                                                const Dataset& dataset, const LoadShape& shape,
-                                                               unsigned thread_count);
+                                                               ClientOptions options);
   ~RoundClient();
 
   // Sends rounds for `duration`, or until a prefill ends. Only counters.wrong_values includes earlier rounds.

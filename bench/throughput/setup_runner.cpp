@@ -67,9 +67,10 @@ class SetupRunner {
   SetupRunner(const Setup& setup, const ThroughputOptions& options)
       : setup_(setup),
         options_(options),
-        client_threads_(options.client_threads != 0 ? options.client_threads
+        client_options_{options.client_threads != 0 ? options.client_threads
                                                     : std::clamp(std::thread::hardware_concurrency() / 2, 1U,
-                                                                 2 * setup.server_threads)) {}
+                                                                 2 * setup.server_threads),
+                        options.has_polling_clients} {}
 
   Result<std::vector<CaseResult>> run_cases() {
     for (const std::string& name : options_.systems) {
@@ -124,7 +125,7 @@ class SetupRunner {
 
   Result<RoundResult> apply_load(const HostPort& address, const Dataset& dataset, const LoadShape& shape,
                                  Duration duration) const {
-    return RoundClient::open_connections(address, dataset, shape, client_threads_)
+    return RoundClient::open_connections(address, dataset, shape, client_options_)
         .and_then([&](const std::unique_ptr<RoundClient>& client) { return client->run_load(duration); })
         .and_then([](RoundResult result) -> Result<RoundResult> {
           if (result.counters.wrong_values == 0) return result;
@@ -210,7 +211,7 @@ class SetupRunner {
       const Result<> filled = system.name == kCannedServer ? Result<>() : prefill_tenant(address, dataset);
       if (!filled) return tl::unexpected(filled.error());
     }
-    auto client = RoundClient::open_connections(address, dataset, definition.shape, client_threads_);
+    auto client = RoundClient::open_connections(address, dataset, definition.shape, client_options_);
     if (!client) return client;
     const Result<RoundResult> warmup = (*client)->run_load(options_.duration / kMeasurementsPerWarmup);
     if (!warmup) return tl::unexpected(warmup.error());
@@ -243,7 +244,7 @@ class SetupRunner {
 
   const Setup& setup_;
   const ThroughputOptions& options_;
-  unsigned client_threads_;
+  ClientOptions client_options_;
   std::vector<System> systems_;
 };
 
