@@ -16,7 +16,7 @@ constexpr uint32_t kPagesPerClientHead = 128;
 constexpr size_t kPressureFreePages = 8;
 
 // The next atomic operation waits for a record's stores, so their cache lines are fetched this far ahead.
-constexpr uint32_t kAppendPrefetchDistance = 1024;
+constexpr uint32_t kAppendPrefetchDistance = 2 * kKiB;
 
 // CAS tokens are log positions. A random start keeps a token from matching after a restart.
 constexpr uint64_t kFirstPositionRange = uint64_t{1} << 46;
@@ -49,7 +49,7 @@ Reservation Log::reserve_record(Head& head, uint32_t bytes, UnixSeconds expiry, 
         if (expiry != 0) sample_expiry(*segment, start, bytes, expiry);
         if (start < filling_offset_ && start + bytes >= filling_offset_) callbacks_.request_maintenance();
         char* page = arena_.get_page(segment->local_page);
-        if (bytes < kAppendPrefetchDistance) {
+        if (bytes <= kAppendPrefetchDistance) {
           prefetch_range<PrefetchIntent::kWrite>(page, start + kAppendPrefetchDistance, bytes);
         }
         return {segment, start, page + start};

@@ -11,7 +11,7 @@ namespace {
 constexpr size_t kPrefetchRecordCount = 32;
 // A record's header gives the next one's address, so the scan cannot overlap its own cache misses.
 constexpr uint32_t kScanPrefetchDistance = 4 * kKiB;
-constexpr uint32_t kMaxPrefetchedRecordBytes = 512;
+constexpr uint32_t kMaxPrefetchedRecordBytes = 2 * kKiB;
 constexpr size_t kBatchesPerStep = 8;
 constexpr uint32_t kMaxBytesPerStep = 256 * kKiB;
 
