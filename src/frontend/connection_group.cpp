@@ -27,7 +27,7 @@ ConnectionGroup::Entry::Entry(ConnectionGroup& owner, std::unique_ptr<ClientSock
         group.resume_connection(*this);
       }) {}
 
-ConnectionGroup::ConnectionGroup(Worker& worker, TenantState& tenant,
+ConnectionGroup::ConnectionGroup(Worker& worker, TenantContext& tenant,
                                  std::shared_ptr<const AccessPolicy> policy)
     : worker_(worker),
       context_{tenant, std::move(policy), worker.get_index(), worker.get_page_reader(), worker.get_batch()},

@@ -38,7 +38,7 @@ class ConnectionGroup : public QueueHook, public std::enable_shared_from_this<Co
     size_t accounted_bytes = 0;
   };
 
-  ConnectionGroup(Worker& worker, TenantState& tenant, std::shared_ptr<const AccessPolicy> policy);
+  ConnectionGroup(Worker& worker, TenantContext& tenant, std::shared_ptr<const AccessPolicy> policy);
 
   void add_connection(std::unique_ptr<ClientSocket> socket);
   void handle_events(Entry& entry, uint32_t events);

@@ -53,7 +53,7 @@ class Endpoint final : public TenantEndpoint {
   size_t select_worker();
 
   EndpointResources& resources_;
-  TenantState tenant_;
+  TenantContext tenant_;
   std::vector<std::shared_ptr<ConnectionGroup>> groups_;  // One per worker, and used on its thread.
   std::shared_ptr<const AccessPolicy> policy_;
   std::shared_ptr<Listener> listener_;

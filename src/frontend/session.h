@@ -12,7 +12,7 @@
 
 #include "cache/cache_access.h"
 #include "frontend/access_policy.h"
-#include "frontend/tenant_state.h"
+#include "frontend/tenant_context.h"
 #include "protocol/codec.h"
 
 namespace memtide {
@@ -21,7 +21,7 @@ namespace memtide {
 struct SessionContext {
   WorkerCounters& get_counters() const { return tenant.worker_counters[worker_index]; }
 
-  TenantState& tenant;
+  TenantContext& tenant;
   std::shared_ptr<const AccessPolicy> policy;
   uint32_t worker_index;
   PageReader& page_reader;

@@ -14,7 +14,7 @@ namespace {
 // The cache has no slab classes. The per-class groups describe it as the single class 1.
 class StatisticsCollector {
  public:
-  StatisticsCollector(const TenantState& tenant, const TenantConfig& config,
+  StatisticsCollector(const TenantContext& tenant, const TenantConfig& config,
                       std::vector<Statistic>& statistics)
       : tenant_(tenant),
         config_(config),
@@ -111,7 +111,7 @@ class StatisticsCollector {
     add_statistic("pid", getpid());
     add_statistic("uptime", static_cast<uint64_t>(to_seconds(Clock::now() - tenant_.start_time)));
     add_statistic("time", std::time(nullptr));
-    add_statistic("version", kProtocolVersion);
+    add_statistic("version", kMemcachedVersion);
     add_statistic("pointer_size", 8 * sizeof(void*));
     add_statistic("rusage_user", fmt::format("{}.{:06}", usage.ru_utime.tv_sec, usage.ru_utime.tv_usec));
     add_statistic("rusage_system", fmt::format("{}.{:06}", usage.ru_stime.tv_sec, usage.ru_stime.tv_usec));
@@ -160,7 +160,7 @@ class StatisticsCollector {
     add_counter(prefix + "touch_hits", Counter::kTouchHits);
   }
 
-  const TenantState& tenant_;
+  const TenantContext& tenant_;
   const TenantConfig& config_;
   const TenantCounters counters_;
   const CacheUsage usage_;
@@ -169,8 +169,8 @@ class StatisticsCollector {
 
 }  // namespace
 
-StatisticsOutcome collect_statistics(std::string_view group, TenantState& tenant, const TenantConfig& config,
-                                     std::vector<Statistic>& statistics) {
+StatisticsOutcome collect_statistics(std::string_view group, TenantContext& tenant,
+                                     const TenantConfig& config, std::vector<Statistic>& statistics) {
   if (group == "reset") {
     tenant.reset_client_counters();
     return StatisticsOutcome::kReset;

@@ -5,13 +5,13 @@
 #include <vector>
 
 #include "config/config.h"
-#include "frontend/tenant_state.h"
+#include "frontend/tenant_context.h"
 #include "protocol/codec.h"
 
 namespace memtide {
 
 // Executes `stats GROUP`. The general statistics are the empty group.
-StatisticsOutcome collect_statistics(std::string_view group, TenantState& tenant, const TenantConfig& config,
-                                     std::vector<Statistic>& statistics);
+StatisticsOutcome collect_statistics(std::string_view group, TenantContext& tenant,
+                                     const TenantConfig& config, std::vector<Statistic>& statistics);
 
 }  // namespace memtide

@@ -129,7 +129,7 @@ void add_command(DecodeContext& context, Request request, uint64_t cas, const Bo
       add_fixed_reply(batch, request, kBinaryOk);
       break;
     case BinaryCommand::kVersion:
-      add_fixed_reply(batch, request, {kBinaryOk.code, kProtocolVersion});
+      add_fixed_reply(batch, request, {kBinaryOk.code, kMemcachedVersion});
       break;
     case BinaryCommand::kSaslListMechanisms:
       add_fixed_reply(batch, request, {kBinaryOk.code, "PLAIN"});

@@ -12,7 +12,7 @@
 namespace memtide {
 
 // The reply to `version`. Clients choose features by it, so it names the protocol level, not the product.
-inline constexpr std::string_view kProtocolVersion = "1.6.27";
+inline constexpr std::string_view kMemcachedVersion = "1.6.27";
 
 struct Statistic {
   std::string name;

@@ -216,7 +216,7 @@ bool decode_administration(DecodeContext& context, std::string_view name, const 
   if (name == "flush_all") return decode_flush(context, line);
   if (name == "verbosity") return decode_verbosity(context, line);
   if (name == "version") {
-    static const std::string kVersionLine = "VERSION " + std::string(kProtocolVersion);
+    static const std::string kVersionLine = "VERSION " + std::string(kMemcachedVersion);
     return add_fixed_reply(context, line, kVersionLine);
   }
   if (name == "stats") {

@@ -39,7 +39,7 @@ class SessionClient : private PageReader {
 
   CacheHarness& harness_;
   FakeReader reader_;
-  TenantState tenant_;
+  TenantContext tenant_;
   RequestBatch batch_;
   SessionContext context_;
   Session session_;

@@ -30,9 +30,9 @@ struct TenantCounters {
   ConnectionCounters connections;
 };
 
-class TenantState {
+class TenantContext {
  public:
-  TenantState(std::shared_ptr<Cache> tenant_cache, uint32_t worker_count, uint32_t bytes_per_page);
+  TenantContext(std::shared_ptr<Cache> tenant_cache, uint32_t worker_count, uint32_t bytes_per_page);
 
   uint64_t get_buffered_bytes() const;
   ConnectionCounters get_connection_counters() const;

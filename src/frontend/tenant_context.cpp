@@ -1,13 +1,14 @@
-#include "frontend/tenant_state.h"
+#include "frontend/tenant_context.h"
 
 #include <utility>
 
 namespace memtide {
 
-TenantState::TenantState(std::shared_ptr<Cache> tenant_cache, uint32_t worker_count, uint32_t bytes_per_page)
+TenantContext::TenantContext(std::shared_ptr<Cache> tenant_cache, uint32_t worker_count,
+                             uint32_t bytes_per_page)
     : cache(std::move(tenant_cache)), page_bytes(bytes_per_page), worker_counters(worker_count) {}
 
-uint64_t TenantState::get_buffered_bytes() const {
+uint64_t TenantContext::get_buffered_bytes() const {
   uint64_t total_bytes = 0;
   for (const WorkerCounters& counters : worker_counters) {
     total_bytes += counters.buffered_bytes.get_value();
@@ -15,7 +16,7 @@ uint64_t TenantState::get_buffered_bytes() const {
   return total_bytes;
 }
 
-ConnectionCounters TenantState::get_connection_counters() const {
+ConnectionCounters TenantContext::get_connection_counters() const {
   ConnectionCounters total{.buffered_bytes = get_buffered_bytes(),
                            .accepted_connections = accepted_connections.get_value(),
                            .rejected_connections = rejected_connections.get_value(),
@@ -31,12 +32,12 @@ ConnectionCounters TenantState::get_connection_counters() const {
   return total;
 }
 
-void TenantState::reset_client_counters() {
+void TenantContext::reset_client_counters() {
   const std::scoped_lock lock(baseline_mutex_);
   baseline_ = {cache->get_counters(), get_connection_counters()};
 }
 
-TenantCounters TenantState::get_client_counters() const {
+TenantCounters TenantContext::get_client_counters() const {
   const std::scoped_lock lock(baseline_mutex_);
   TenantCounters counters{cache->get_counters(), get_connection_counters()};
   for (size_t index = 0; index < counters.cache.values.size(); ++index) {
