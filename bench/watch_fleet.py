@@ -2,12 +2,14 @@
 
 import argparse
 import json
+import os
 import subprocess
 import sys
 import time
 import urllib.request
 from collections import Counter
 from collections.abc import Iterator
+from contextlib import suppress
 from http.client import HTTPException
 from pathlib import Path
 from typing import Any
@@ -52,6 +54,16 @@ def generate_ledger_checks(arguments: argparse.Namespace) -> Iterator[Record]:
         yield {"snapshot_count": checker.snapshot_count, "violations": violations}
 
 
+def read_cpu_seconds(pid: int) -> Iterator[tuple[str, float]]:
+    """Yields each thread's name and CPU time, and as "process" the total, which includes threads that have ended."""
+    user_ticks, system_ticks = Path(f"/proc/{pid}/stat").read_text().rpartition(")")[2].split()[11:13]
+    yield "process", (int(user_ticks) + int(system_ticks)) / os.sysconf("SC_CLK_TCK")
+    for task in Path(f"/proc/{pid}/task").iterdir():
+        with suppress(FileNotFoundError, ProcessLookupError):  # The thread has ended.
+            name = (task / "comm").read_text().rstrip("-0123456789\n")
+            yield name, int((task / "schedstat").read_text().split()[0]) / 1e9
+
+
 def generate_metrics(arguments: argparse.Namespace) -> Iterator[Record]:
     """Sums each metric over the servers and their tenants, and CPU seconds by thread name over --pids."""
     while True:
@@ -62,9 +74,8 @@ def generate_metrics(arguments: argparse.Namespace) -> Iterator[Record]:
                     totals[line.split()[0].partition("{")[0].removeprefix("memtide_")] += float(line.split()[-1])
         cpu_seconds: dict[str, float] = Counter()
         for pid in arguments.pids:
-            for task in Path(f"/proc/{pid}/task").glob("*"):
-                name = (task / "comm").read_text().rstrip("-0123456789\n")
-                cpu_seconds[name] += int((task / "schedstat").read_text().split()[0]) / 1e9
+            for name, seconds in read_cpu_seconds(pid):
+                cpu_seconds[name] += seconds
         machine_ticks = [int(ticks) for ticks in Path("/proc/stat").read_text().split()[1:9]]
         yield {"metrics": totals, "cpu_seconds": cpu_seconds, "machine_ticks": machine_ticks}
 
