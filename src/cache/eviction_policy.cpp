@@ -37,7 +37,7 @@ constexpr double kMaxEarlyHitFactor = 3;
 // If the marginal item is read less often than this per turnover, any newer item may replace it.
 constexpr double kNegligibleHitRate = 0.02;
 
-// A sampled item survives whatever its worth, which costs too much for large ones.
+// A sampled item survives whatever its density, which costs too much for large ones.
 constexpr double kMaxSampledSizeRatio = 4;
 
 // Items of about one density.

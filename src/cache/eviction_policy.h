@@ -1,6 +1,6 @@
 // Decides which items survive the cleaning of their segment. It sees only numbers, never the log.
 //
-// An item's worth is its hit density: the measured hit rate of its class, divided by its size. Items below a
+// An item ranks by hit density: the measured hit rate of its class, divided by its size. Items below a
 // threshold are evicted. The thresholds follow the density of the items that the last queue (overflow, or
 // main without remote pages) evicts. The policy therefore acts like LFU where popularity is stable, like LRU
 // where it moves, and keeps part of a loop. See journal/eviction-policy.md. Not thread-safe.
@@ -32,7 +32,7 @@ class EvictionPolicy {
   bool keeps_item(uint64_t hash, AccessPattern pattern, bool is_probation, uint32_t record_bytes,
                   uint32_t penalty);
 
-  // With a surplus, probation is so long that its unread items have had a fair chance.
+  // With a surplus, probation is so long that its unread items have had enough time to be read.
   void set_probation_surplus(bool has_surplus) { has_probation_surplus_ = has_surplus; }
 
   bool is_shifting() const { return shift_detector_.is_shifting(); }

@@ -8,7 +8,7 @@
 namespace memtide {
 namespace {
 
-// A sampled item survives whatever its worth, so a small tenant has few samples.
+// A sampled item survives whatever its density, so a small tenant has few samples.
 constexpr uint64_t kEntriesPerClassSample = 256;
 constexpr uint64_t kMinSamplesPerClass = 4;
 constexpr uint64_t kMaxSamplesPerClass = 256;

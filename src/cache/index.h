@@ -1,6 +1,6 @@
 // The hash index over both tiers. It holds no keys: callers compare the key of each candidate.
 //
-// The table lives in the tenant's own pages and is divided into equal shards. An entry is in one of two
+// The table is stored in the tenant's own pages and is divided into equal shards. An entry is in one of two
 // cache-line buckets of its shard. Each bucket also remembers fingerprints of its latest evicted keys (the
 // ghost queue), so that they cost no further cache miss. A resize migrates one shard at a time and needs
 // about two spare pages, whatever the table's size.

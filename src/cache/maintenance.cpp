@@ -9,7 +9,7 @@ namespace {
 
 using std::chrono::milliseconds;
 
-// After a writer has waited in vain for an upload, the cleaner evicts instead of demoting for this long.
+// After a writer has timed out waiting for an upload, the cleaner evicts instead of demoting for this long.
 constexpr Duration kDemotionPause = milliseconds(20);
 // After this a writer evicts an entry, so it must outlast a descheduled maintenance thread.
 constexpr Duration kMaxIndexWait = milliseconds(200);

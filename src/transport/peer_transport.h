@@ -2,7 +2,7 @@
 // datagrams, and page operations in both directions.
 //
 // Unless stated otherwise, methods and callbacks run on the thread of the control loop. Destroy the
-// transport after that loop has stopped for good, and before the loop's io_context.
+// transport after that loop has stopped permanently, and before the loop's io_context.
 #pragma once
 
 #include <cstdint>

@@ -1,7 +1,7 @@
 // PageReader over TCP. Each worker has one connection to each lender that it reads from. All reads that
 // start in one iteration of the worker's loop leave in one send for each lender.
 //
-// Not thread-safe. Destroy it only after its loop has stopped for good.
+// Not thread-safe. Destroy it only after its loop has stopped permanently.
 #pragma once
 
 #include <absl/container/flat_hash_map.h>

@@ -46,7 +46,7 @@ struct TcpPageTransfer::Link {
 
   const std::shared_ptr<Lender> lender;
   const std::shared_ptr<TcpSocket> socket;
-  asio::steady_timer wake_timer;  // Cancelled when `unsent` grows.
+  asio::steady_timer wake_timer;  // Canceled when `unsent` grows.
   asio::steady_timer pacing_timer;
   LatencyInjector latency_injector;
   std::deque<std::shared_ptr<Transfer>> unsent;
