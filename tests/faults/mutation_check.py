@@ -36,7 +36,7 @@ MUTATIONS = [
              "           format.get_offset(candidates.get_entry()) != pending.offset", "false",
              ["cache_test", "test_faults.py::test_flush_removes_remote_items"]),
     Mutation("floor", "src/memory/ledger.cpp",
-             "record.page_count - std::min(record.page_count, record.floor_pages)", "record.page_count",
+             "subtract_saturating(record.page_count, record.floor_pages)", "record.page_count",
              ["ledger_test", "fault_scenario_test"]),
 ]
 
