@@ -23,7 +23,8 @@ bool CacheAccess::wait_for_space(const Operation& operation, WriteStatus status,
     limits.may_evict_entry =
         !parts_.maintenance.wait_for_index_space(operation.hash, bucket_count, now_, unix_now_);
   } else {
-    const std::optional<SpareUse> spare_use = parts_.maintenance.wait_for_page(now_, unix_now_);
+    const std::optional<SpareUse> spare_use =
+        parts_.maintenance.wait_for_page(worker_index_, now_, unix_now_);
     has_space = spare_use.has_value();
     limits.may_use_spare_page = spare_use == SpareUse::kAllowed;
   }

@@ -120,10 +120,10 @@ void Log::seal_segment(Head& head) {
 
 bool Log::seal_heads() {
   const std::scoped_lock lock(mutex_);
-  const bool has_open_segment =
+  const bool has_open_head =
       std::ranges::any_of(heads_, [](const Head& head) { return head.segment != nullptr; });
   for (Head& head : heads_) seal_segment(head);
-  return has_open_segment;
+  return has_open_head;
 }
 
 void Log::add_pages(std::span<const PageIndex> pages) {

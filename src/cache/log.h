@@ -60,11 +60,14 @@ class Log {
   // Reserves `bytes` in a probation segment. Fails if no page is free.
   Reservation reserve_for_client(uint32_t worker_index, uint32_t bytes, UnixSeconds expiry,
                                  SpareUse spare_use) {
-    return reserve_record(heads_[kQueueCount - 1 + (worker_index % client_head_count_)], bytes, expiry,
-                          spare_use);
+    return reserve_record(heads_[get_client_head_index(worker_index)], bytes, expiry, spare_use);
   }
   Reservation reserve_for_cleaner(Queue queue, uint32_t bytes, UnixSeconds expiry) {
     return reserve_record(get_cleaner_head(queue), bytes, expiry, SpareUse::kAllowed);
+  }
+  // False after a failed reservation, until a worker that shares the head starts a segment.
+  bool has_open_segment(uint32_t worker_index) const {
+    return heads_[get_client_head_index(worker_index)].segment != nullptr;
   }
 
   void add_pages(std::span<const PageIndex> pages);
@@ -116,6 +119,9 @@ class Log {
     Segment* segment = nullptr;
   };
 
+  size_t get_client_head_index(uint32_t worker_index) const {
+    return kQueueCount - 1 + (worker_index % client_head_count_);
+  }
   Head& get_cleaner_head(Queue queue) {
     return heads_[(static_cast<size_t>(queue) + kQueueCount - 1) % kQueueCount];
   }

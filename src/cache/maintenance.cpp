@@ -24,6 +24,7 @@ constexpr uint32_t kGarbageSampleCount = 256;
 
 constexpr uint32_t kPhaseUpdateCount = 256;  // Segments, each time one is started.
 constexpr uint32_t kMaxReadBackCount = 3;
+constexpr uint32_t kMaxRemoteReservePages = 4;
 constexpr uint32_t kStalledCleaningsPerPenalty = 6;
 
 // Sealed overflow segments that may wait in local pages.
@@ -57,7 +58,8 @@ bool Maintenance::run_step(TimePoint now, UnixSeconds unix_now) {
   return activity == Activity::kWorking;
 }
 
-std::optional<SpareUse> Maintenance::wait_for_page(TimePoint now, UnixSeconds unix_now) {
+std::optional<SpareUse> Maintenance::wait_for_page(uint32_t worker_index, TimePoint now,
+                                                   UnixSeconds unix_now) {
   const TimePoint start = Clock::now();
   ++stalled_writer_count_;
   std::optional<SpareUse> result;
@@ -72,7 +74,7 @@ std::optional<SpareUse> Maintenance::wait_for_page(TimePoint now, UnixSeconds un
       }
     }
     const LogStatus log = storage_.log.get_status();
-    if (log.free_page_count > kSparePageCount) {
+    if (log.free_page_count > kSparePageCount || storage_.log.has_open_segment(worker_index)) {
       result = SpareUse::kForbidden;
       burst_pages_ = std::min({burst_pages_ + 1, (log.page_count + 96) / 128, 32U});
     } else if (activity == Activity::kIdle && log.free_page_count > 0) {
@@ -218,6 +220,13 @@ bool Maintenance::start_read_back(const Snapshot& snapshot) {
     if (Segment* segment = tier.find_oldest(snapshot.now)) {
       return tier.start_read_back(*segment, CleaningGoal::kEvict, snapshot.now);
     }
+  }
+  // Garbage is compacted ahead of need, so that uploads do not wait for read-backs.
+  const uint32_t reserve_pages = std::min(remote.page_count / 64, kMaxRemoteReservePages);
+  if (!cleaner_ &&
+      snapshot.unplaced_count + reserve_pages > remote.free_page_count + remote.read_back_count &&
+      start_remote_compaction(snapshot)) {
+    return true;
   }
   Segment* segment = tier.find_oldest_to_release(snapshot.now);
   if (segment == nullptr) return false;

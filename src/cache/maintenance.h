@@ -25,7 +25,7 @@ class Maintenance {
 
   // The caller of these two is outside its read section and holds no lock.
   // Returns how a page can be had, or nothing if none has become free within a bounded time.
-  std::optional<SpareUse> wait_for_page(TimePoint now, UnixSeconds unix_now);
+  std::optional<SpareUse> wait_for_page(uint32_t worker_index, TimePoint now, UnixSeconds unix_now);
   // Works for a bounded time on making the shard of `hash` larger than `bucket_count`. Returns true if it is.
   bool wait_for_index_space(uint64_t hash, uint32_t bucket_count, TimePoint now, UnixSeconds unix_now);
 
