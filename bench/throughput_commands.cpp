@@ -51,6 +51,7 @@ std::vector<Setup> select_setups(const std::string& suite, const Arguments& argu
 Result<bool> run_throughput(Arguments& arguments) {
   if (std::ranges::count(arguments.suites, "all") != 0) arguments.suites = kSuiteNames;
   arguments.options.log_directory = arguments.output_directory / "throughput-logs";
+  if (!arguments.options.baseline_executable.empty()) arguments.options.systems.emplace_back(kBaselineServer);
   size_t case_count = 0;
   uint64_t wrong_values = 0;
   for (const std::string& suite : arguments.suites) {
@@ -100,6 +101,8 @@ void add_throughput_options(CLI::App& command, Arguments& arguments) {
   add_parsed_option(command, "--max-memory", "SIZE", arguments.max_memory_bytes, parse_size,
                     "Skip larger tenants [4GiB]");
   command.add_option("--memtide", options.executable, "The memtide program [beside this one]");
+  command.add_option("--baseline", options.baseline_executable, "Another memtide program to compare with")
+      ->check(CLI::ExistingFile);
   command.add_option("--output-directory", arguments.output_directory, "For results and logs")
       ->default_str(kDefaultOutputDirectory);
 }

@@ -89,6 +89,9 @@ Cells format_cells(const CaseResult& result) {
       {"keys/s", format_medians(result, systems, get_keys_per_second, format_count)},
       {"CPU us/key", format_medians(result, systems, get_cpu_microseconds_per_key, format_decimal)},
       {"vs memcached", format_efficiency_ratio(result, kMemcachedServer)}};
+  if (result.measurements.contains(kBaselineServer)) {
+    cells.emplace_back("vs baseline", format_efficiency_ratio(result, kBaselineServer));
+  }
   if (suite == "latency" || suite == "remote") {
     // Where half of the hits are remote, p25 is a local hit and p75 a remote one.
     const auto percentiles =

@@ -11,6 +11,7 @@
 namespace memtide::bench {
 
 inline constexpr const char* kMemtideServer = "memtide";
+inline constexpr const char* kBaselineServer = "baseline";  // Another build of memtide.
 inline constexpr const char* kMemcachedServer = "memcached";
 inline constexpr const char* kCannedServer = "canned";
 

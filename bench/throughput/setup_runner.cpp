@@ -95,7 +95,7 @@ class SetupRunner {
  private:
   bool is_applicable(const std::string& system_name) const {
     if (system_name == kCannedServer) return setup_.has_roofline;
-    return system_name == kMemtideServer || !setup_.cases.front().targets_lender;
+    return system_name != kMemcachedServer || !setup_.cases.front().targets_lender;
   }
 
   Result<> start_servers(System& system) const {
@@ -114,7 +114,9 @@ class SetupRunner {
                              std::to_string(setup_.dataset.value_bytes)}})
           .map(store_address);
     }
-    return system.servers->start_memtide(options_.executable, make_memtide_configs(setup_))
+    const std::filesystem::path& executable =
+        system.name == kBaselineServer ? options_.baseline_executable : options_.executable;
+    return system.servers->start_memtide(executable, make_memtide_configs(setup_))
         .map([&](const std::vector<Config>& configs) {
           const Config& lender = configs[std::min<size_t>(1, setup_.lender_count)];
           system.address = configs.front().tenants.front().listen;
@@ -192,7 +194,7 @@ class SetupRunner {
   // Runs the case's background load and its recall.
   Result<> disturb_system(const System& system, const Case& definition) const {
     auto recall = std::async(std::launch::async, [&]() -> Result<> {
-      if (!definition.has_recall || system.name != kMemtideServer) return {};
+      if (!definition.has_recall || system.name == kMemcachedServer) return {};
       std::this_thread::sleep_for(options_.duration / 4);
       return run_admin_command(options_.executable, "recall", system.lender_admin_address,
                                system.servers->get_directory() / "recall.log");

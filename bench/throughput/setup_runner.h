@@ -13,9 +13,10 @@ struct ThroughputOptions {
   std::vector<std::string> systems = {kMemtideServer, kMemcachedServer, kCannedServer};
   Duration duration = std::chrono::seconds(1);  // Of one measurement.
   unsigned repeat_count = 3;
-  unsigned client_threads = 0;       // If 0, twice the server's threads, up to half of the cores.
-  bool has_polling_clients = false;  // See ClientOptions::is_polling.
-  std::filesystem::path executable;  // Of memtide. Default: the one beside this program.
+  unsigned client_threads = 0;                // If 0, twice the server's threads, up to half of the cores.
+  bool has_polling_clients = false;           // See ClientOptions::is_polling.
+  std::filesystem::path executable;           // Of memtide. Default: the one beside this program.
+  std::filesystem::path baseline_executable;  // Of the system kBaselineServer.
   std::filesystem::path log_directory;
 };
 
