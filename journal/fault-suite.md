@@ -44,7 +44,7 @@ No history was illegal, and no ledger broke a promise.
 | A drain under load still had 103 of 533 pages lent after 5 s, and in one run had not finished after 110 s, with idle memory elsewhere | A borrower that held more than it bid for asked for no replacement, so it kept its pages for half of the notice | Fixed in the tracker: pages without a replacement are vacated from 2 s on |
 | The campaign stopped at once under ThreadSanitizer | Clang 19 does not define `__SANITIZE_THREAD__`, so the index used vector loads on atomic slots | Fixed in the index |
 | Two sets of a campaign, and two of a storm, got `SERVER_ERROR` | A SIGSTOP used up the 2 s for which a write waits for a page. The first guesses were a livelock of the cleaner and CPU starvation | Fixed in the cache: one attempt counts for at most 10 ms. `test_pause_fails_no_waiting_write` failed 3 of 3 times before, and none after |
-| In the first storm with 1 MiB pages, borrowers had no remote hit in 100 s, and the first page took 18.6 ms (load average 110) | The donor's pool was not yet resident, and this machine faults in 330 MB/s. Transfers of 200 borrowers queued for longer than their 1.25 s limit, and each retry queued again | Open. The storm now waits for a resident pool. Untried: a longer limit after a timeout, and backoff |
+| In the first storm with 1 MiB pages, borrowers had no remote hit in 100 s, and the first page took 18.6 ms (load average 110) | The donor's pool was not yet resident, and this machine faults in 330 MB/s. Transfers of 200 borrowers queued for longer than their 1.25 s limit, and each retry queued again | Each timeout now doubles the limit, up to 10 s. A unit test covers that; the storm was not repeated with a pool that is not resident |
 | After the loss of a lender with 40% of the remote pages, the hit ratio stays near 80% for a lease term | Pages at a suspect lender still count as held, so the tenant borrows no replacement until the term ends | Not changed. It matters only when a tenant refills within seconds, as test tenants do |
 
 ## Wrong guesses in the tests

@@ -12,6 +12,10 @@ namespace {
 constexpr Duration kWatchInterval = std::chrono::milliseconds(250);
 constexpr int kStallTickLimit = 5;
 constexpr int kIdleTickLimit = 40;
+// A retry to a congested lender would time out again and only add load, so each timeout doubles the limit,
+// until no transfer has stalled for kStallBackoffDuration.
+constexpr int kMaxStallBackoffCount = 3;
+constexpr Duration kStallBackoffDuration = std::chrono::seconds(30);
 // Lets transfers make up for a late timer under max_bandwidth.
 constexpr Duration kBandwidthBurst = std::chrono::milliseconds(10);
 // Keeps the kernel's queue short, so that sent bytes are a measure of the lender's progress.
@@ -178,11 +182,19 @@ asio::awaitable<void> TcpPageTransfer::watch_progress(LinkPointer link) {
     co_await wait_for_timer(timer, kWatchInterval);
     ++link->tick_count;
     if (!link->unanswered.empty()) {
-      if (link->tick_count >= kStallTickLimit) close_link(link, "transfer timeout");
+      if (link->tick_count >= kStallTickLimit && record_stall(*link)) close_link(link, "transfer timeout");
     } else if (link->unsent.empty() && link->tick_count >= kIdleTickLimit) {
       close_link(link, {});
     }
   }
+}
+
+bool TcpPageTransfer::record_stall(const Link& link) {
+  const TimePoint now = Clock::now();
+  if (now - std::exchange(last_stall_time_, now) > kStallBackoffDuration) stall_backoff_count_ = 0;
+  if (link.tick_count < kStallTickLimit << stall_backoff_count_) return false;
+  stall_backoff_count_ = std::min(stall_backoff_count_ + 1, kMaxStallBackoffCount);
+  return true;
 }
 
 // Fails all transfers. An empty `cause` means that the lender is not at fault.

@@ -33,6 +33,8 @@ class TcpPageTransfer final : public PageTransfer {
   asio::awaitable<void> send_transfers(LinkPointer link);
   asio::awaitable<void> receive_replies(LinkPointer link);
   asio::awaitable<void> watch_progress(LinkPointer link);
+  // Returns true if `link` has stalled for too long.
+  bool record_stall(const Link& link);
   void close_link(const LinkPointer& link, std::string_view cause);
   // Returns how long a transfer of `byte_count` must wait under max_bandwidth.
   Duration reserve_bandwidth(size_t byte_count);
@@ -47,6 +49,8 @@ class TcpPageTransfer final : public PageTransfer {
   // Only the loop's thread uses these.
   absl::flat_hash_map<const Lender*, LinkPointer> links_;  // A link keeps its lender alive.
   TimePoint bandwidth_free_time_;
+  int stall_backoff_count_ = 0;
+  TimePoint last_stall_time_;
 };
 
 }  // namespace memtide

@@ -24,9 +24,13 @@ std::string make_image(uint32_t seed) {
 // Blocks a loop while it exists. A lender whose control loop is blocked completes no handshake.
 class LoopPause {
  public:
-  explicit LoopPause(boost::asio::io_context& loop) {
+  explicit LoopPause(boost::asio::io_context& loop)
+      : LoopPause([&](const std::function<void()>& block) { boost::asio::post(loop, block); }) {}
+
+  // `schedule` has the loop call its argument.
+  explicit LoopPause(const std::function<void(const std::function<void()>&)>& schedule) {
     const auto paused = std::make_shared<std::promise<void>>();
-    boost::asio::post(loop, [paused, resumed = resume_.get_future().share()] {
+    schedule([paused, resumed = resume_.get_future().share()] {
       paused->set_value();
       resumed.wait();
     });
@@ -171,6 +175,28 @@ TEST_F(PageIoTest, SilentLenderLeavesBuffersForOthersAndItsTransfersFail) {
                                                                       [](bool) {}));
   EXPECT_TRUE(wait_until([&] { return *failure_count == accepted_count; }));
   EXPECT_TRUE(lender_.handle->is_suspect());
+}
+
+TEST_F(PageIoTest, ARetryToACongestedLenderGetsMoreTime) {
+  // The lender answers only after `delay`. The result is empty if the transfer ended before that.
+  const auto write_slowly = [&](milliseconds delay) -> std::optional<bool> {
+    EXPECT_TRUE(borrower_.write_page(page_, "connects"));
+    const auto result = std::make_shared<std::promise<bool>>();
+    std::future<bool> future = result->get_future();
+    {
+      // The lender's own transfers complete on the thread that serves those of its borrowers.
+      const LoopPause pause([&](const std::function<void()>& block) {
+        lender_.peer->get_transport().get_page_transfer().try_write(other_lender_.grant_page(0), "bytes",
+                                                                    [block](bool) { block(); });
+      });
+      EXPECT_TRUE(borrower_.get_transport().get_page_transfer().try_write(
+          page_, "bytes", [result](bool has_succeeded) { result->set_value(has_succeeded); }));
+      if (future.wait_for(delay) == std::future_status::ready) return std::nullopt;
+    }
+    return future.get();
+  };
+  EXPECT_EQ(write_slowly(std::chrono::seconds(20)), std::nullopt);
+  EXPECT_EQ(write_slowly(milliseconds(1500)), true);
 }
 
 TEST_F(PageIoTest, InjectedLatencyDelaysOperationsWithoutTimingThemOut) {
