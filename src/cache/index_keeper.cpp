@@ -1,6 +1,7 @@
 #include "cache/index_keeper.h"
 
 #include <algorithm>
+#include <numeric>
 
 namespace memtide {
 namespace {
@@ -27,7 +28,9 @@ bool IndexKeeper::run_step(const LogStatus& log, const RemoteStatus& remote) {
     run_sweep_step();
     return true;
   }
-  if (log.dropped_segment_count > (log.page_count + remote.page_count) / kSweepThresholdDivisor) {
+  const uint32_t used_pages = std::reduce(log.segment_counts.begin(), log.segment_counts.end()) +
+                              remote.page_count - remote.free_page_count;
+  if (log.dropped_segment_count > used_pages / kSweepThresholdDivisor) {
     swept_segments_ = storage_.log.take_dropped_segments();
     next_swept_shard_ = 0;
     grace_period_ = storage_.epochs.start_grace_period();
