@@ -1,7 +1,7 @@
+// The requests of the meta protocol.
 #include "protocol/meta_codec.h"
 
 #include <absl/strings/escaping.h>
-#include <fmt/core.h>
 
 #include <bitset>
 #include <optional>
@@ -229,93 +229,6 @@ bool decode_debug(DecodeContext& context, const CommandLine& line, std::string_v
   return add_parsed_request(context, line, parser);
 }
 
-int64_t get_remaining_ttl(const Item& item, UnixSeconds now) {
-  return item.expiry == 0 ? -1 : std::max<int64_t>(int64_t{item.expiry} - now, 0);
-}
-
-// The flags that return a property of the item.
-std::string_view get_item_flags(RequestType type, Status status) {
-  if (type == RequestType::kMetaSet) {
-    return status == Status::kOk ? "cs" : "c";
-  }
-  if (status != Status::kOk || type == RequestType::kMetaDelete) {
-    return {};
-  }
-  return type == RequestType::kMetaGet ? "cfhlst" : "ct";
-}
-
-char* write_item_flag(char* cursor, char flag, const OperationResult& result, UnixSeconds now) {
-  *cursor++ = ' ';
-  *cursor++ = flag;
-  switch (flag) {
-    case 'c':
-      return write_number(cursor, result.status == Status::kOk ? result.item.cas : 0);
-    case 'f':
-      return write_number(cursor, result.item.client_flags);
-    case 'h':
-      return write_bytes(cursor, result.was_accessed ? "1" : "0");
-    case 's':
-      return write_number(cursor, result.item.value.size());
-    case 't':
-      return write_number(cursor, get_remaining_ttl(result.item, now));
-    default:  // The time of the last access is not recorded.
-      return write_bytes(cursor, "0");
-  }
-}
-
-// Writes the returned flags in the order of the request's flags.
-char* write_flags(char* cursor, const Request& request, const Operation& operation,
-                  const OperationResult& result, UnixSeconds now) {
-  const std::string_view encoded_key = request.text.substr(0, request.encoded_key_bytes);
-  const std::string_view item_flags = get_item_flags(request.type, result.status);
-  // The first byte of an ms length is a digit or a sign, which matches no flag.
-  std::string_view flags = request.text.substr(request.encoded_key_bytes);
-  for (auto token = take_short_token(flags); !token.empty(); token = take_short_token(flags)) {
-    const char flag = token.front();
-    if (flag == 'O') {
-      cursor = write_bytes(write_bytes(cursor, " "), token);
-    } else if (flag == 'k') {
-      cursor = write_bytes(write_bytes(cursor, " k"), encoded_key);
-      const bool is_base64 = operation.key.data() != encoded_key.data();
-      cursor = is_base64 ? write_bytes(cursor, " b") : cursor;
-    } else if (std::ranges::find(item_flags, flag) != item_flags.end()) {
-      cursor = write_item_flag(cursor, flag, result, now);
-    }
-  }
-  if (request.type == RequestType::kMetaGet && result.status == Status::kOk) {
-    cursor = result.item.has_recache_winner ? write_bytes(cursor, " Z") : cursor;
-    cursor = result.item.is_stale ? write_bytes(cursor, " X") : cursor;
-    cursor = result.has_won_recache ? write_bytes(cursor, " W") : cursor;
-  }
-  return cursor;
-}
-
-std::string_view get_return_code(RequestType type, Status status) {
-  switch (status) {
-    case Status::kOk:
-      return "HD";
-    case Status::kNotStored:
-      return "NS";
-    case Status::kCasMismatch:
-      return "EX";
-    default:
-      return type == RequestType::kMetaGet ? "EN" : "NF";
-  }
-}
-
-void encode_debug_reply(const Request& request, const OperationResult& result, UnixSeconds now,
-                        ByteBuffer& output) {
-  if (result.status != Status::kOk) {
-    append_line(output, "EN");
-    return;
-  }
-  const Item& item = result.item;
-  append_line(output,
-              fmt::format("ME {} exp={} la=0 cas={} fetch={} cls=1 size={}",
-                          request.text.substr(0, request.encoded_key_bytes), get_remaining_ttl(item, now),
-                          item.cas, result.was_accessed ? "yes" : "no", item.key.size() + item.value.size()));
-}
-
 }  // namespace
 
 bool decode_meta_command(DecodeContext& context, char letter, const CommandLine& line) {
@@ -343,33 +256,6 @@ bool decode_meta_command(DecodeContext& context, char letter, const CommandLine&
     default:
       return decode_debug(context, line, key, flags);
   }
-}
-
-void encode_meta_reply(const Request& request, const Operation& operation, const OperationResult& result,
-                       UnixSeconds now, ByteBuffer& output) {
-  if (request.type == RequestType::kMetaDebug) {
-    encode_debug_reply(request, result, now, output);
-    return;
-  }
-  if (const std::string_view error = get_error_line(result.status); !error.empty()) {
-    append_line(output, error);
-    return;
-  }
-  const Status quiet_status = request.type == RequestType::kMetaGet ? Status::kNotFound : Status::kOk;
-  if (request.is_quiet && result.status == quiet_status && !result.was_autovivified) {
-    return;
-  }
-  const bool has_value =
-      request.returns_value && result.status == Status::kOk &&
-      (request.type == RequestType::kMetaGet || request.type == RequestType::kMetaArithmetic);
-  const std::string_view value = has_value ? result.item.value : std::string_view();
-  // The key and the opaque token come from `text`. The length and each of six flags add a number.
-  constexpr size_t kMaxFramingBytes = 32 + 7 * (2 + kMaxNumberBytes);
-  char* cursor = output.reserve_tail(kMaxFramingBytes + request.text.size() + value.size());
-  cursor = has_value ? write_number(write_bytes(cursor, "VA "), static_cast<uint32_t>(value.size()))
-                     : write_bytes(cursor, get_return_code(request.type, result.status));
-  cursor = write_bytes(write_flags(cursor, request, operation, result, now), kLineEnd);
-  output.commit_tail(has_value ? write_bytes(write_bytes(cursor, value), kLineEnd) : cursor);
 }
 
 }  // namespace memtide

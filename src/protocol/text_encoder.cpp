@@ -1,0 +1,84 @@
+// The replies of the text protocol.
+#include <string_view>
+
+#include "protocol/text_codec.h"
+#include "protocol/text_syntax.h"
+
+namespace memtide {
+namespace {
+
+void encode_value(const Request& request, std::string_view key, const Item& item, ByteBuffer& output) {
+  constexpr size_t kMaxFramingBytes = 16 + 3 * kMaxNumberBytes;
+  char* cursor = output.reserve_tail(kMaxFramingBytes + key.size() + item.value.size());
+  cursor = write_bytes(write_bytes(cursor, "VALUE "), key);
+  cursor = write_number(write_bytes(cursor, " "), item.client_flags);
+  cursor = write_number(write_bytes(cursor, " "), static_cast<uint32_t>(item.value.size()));
+  if (request.type == RequestType::kTextGetWithCas) {
+    cursor = write_number(write_bytes(cursor, " "), item.cas);
+  }
+  cursor = write_bytes(write_bytes(cursor, kLineEnd), item.value);
+  output.commit_tail(write_bytes(cursor, kLineEnd));
+}
+
+std::string_view get_reply_line(const Request& request, const OperationResult& result) {
+  if (request.type == RequestType::kTextFixedReply) {
+    return request.text;
+  }
+  if (request.type == RequestType::kAuthenticate && result.status != Status::kOk) {
+    return "CLIENT_ERROR authentication failure";
+  }
+  switch (result.status) {
+    case Status::kOk:
+      break;
+    case Status::kNotFound:
+      return "NOT_FOUND";
+    case Status::kNotStored:
+      return "NOT_STORED";
+    case Status::kCasMismatch:
+      return "EXISTS";
+    default:
+      return get_error_line(result.status);
+  }
+  switch (request.type) {
+    case RequestType::kTextArithmetic:
+      return result.item.value;
+    case RequestType::kTextTouch:
+      return "TOUCHED";
+    case RequestType::kTextDelete:
+      return "DELETED";
+    case RequestType::kFlush:
+      return "OK";
+    default:
+      return "STORED";
+  }
+}
+
+}  // namespace
+
+void encode_text_reply(const Request& request, const Operation& operation, const OperationResult& result,
+                       ByteBuffer& output) {
+  if (request.type == RequestType::kTextGet || request.type == RequestType::kTextGetWithCas) {
+    if (result.status == Status::kOk) {
+      encode_value(request, operation.key, result.item, output);
+    }
+    if (request.ends_key_list) {
+      output.append("END\r\n");
+    }
+  } else if (!request.is_quiet) {
+    append_line(output, get_reply_line(request, result));
+  }
+}
+
+void encode_text_statistics(StatisticsOutcome outcome, std::span<const Statistic> statistics,
+                            ByteBuffer& output) {
+  if (outcome != StatisticsOutcome::kListed) {
+    append_line(output, outcome == StatisticsOutcome::kReset ? "RESET" : kUnknownCommand);
+    return;
+  }
+  for (const Statistic& statistic : statistics) {
+    append_line(output, "STAT " + statistic.name + " " + statistic.value);
+  }
+  append_line(output, "END");
+}
+
+}  // namespace memtide
