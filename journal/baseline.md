@@ -3,7 +3,7 @@
 The tag `baseline` is commit f18d829, the first that serves a flash sale from borrowed memory end to end and has the
 README. Later versions are measured against it.
 
-Measured on real processes, one run each, on a 32-core EPYC VM that ran other work, with
+Measured on real processes, one run each, on a busy 32-core EPYC VM, with
 `memtide-bench run WORKLOAD --sequential`. The cells are database reads relative to static memcached. No run had a wrong
 value or a failed get, and every audit was exact.
 

@@ -1,14 +1,13 @@
 """php-memcached, Dalli, twemproxy and memccapable against real servers."""
 
 import json
-import socket
 import subprocess
 from pathlib import Path
 
 import pytest
 from pymemcache.client.base import Client
 
-from support.fleet import make_tenant, split_address
+from support.fleet import is_listening, make_tenant, split_address
 from support.processes import start_process, wait_until
 from support.remote_tenant import RemoteTenant
 
@@ -23,11 +22,6 @@ def run_program(*arguments):
 
 def run_dalli(*arguments):
     return json.loads(run_program("ruby", SCRIPT_DIRECTORY / "dalli_client.rb", *arguments))
-
-
-def is_listening(endpoint):
-    with socket.socket() as probe:
-        return probe.connect_ex(endpoint) == 0
 
 
 @pytest.mark.parametrize("protocol", ["text", "binary"])

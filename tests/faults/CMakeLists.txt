@@ -1,7 +1,3 @@
-add_library(fault_socket STATIC socket.cpp)
-target_include_directories(fault_socket PUBLIC ${PROJECT_SOURCE_DIR})
-target_link_libraries(fault_socket PUBLIC memtide_base)
-
 add_library(history_checker STATIC
   history/key_checker.cpp history/model.cpp history/operation.cpp history/value_codec.cpp)
 target_include_directories(history_checker PUBLIC ${PROJECT_SOURCE_DIR})
@@ -10,9 +6,9 @@ target_link_libraries(history_checker PUBLIC memtide_base absl::inlined_vector)
 add_executable(memtide-history
   history/client.cpp history/main.cpp history/report.cpp history/stats_poller.cpp history/workload.cpp)
 target_link_libraries(memtide-history PRIVATE
-  fault_socket history_checker CLI11::CLI11 nlohmann_json::nlohmann_json)
+  test_socket history_checker CLI11::CLI11 nlohmann_json::nlohmann_json)
 
 memtide_add_test(history_checker SOURCES history/checker_test.cpp DEPENDS history_checker)
 
 add_executable(memtide-fault-proxy proxy/main.cpp proxy/proxy.cpp)
-target_link_libraries(memtide-fault-proxy PRIVATE fault_socket memtide_transport nlohmann_json::nlohmann_json)
+target_link_libraries(memtide-fault-proxy PRIVATE test_socket memtide_transport nlohmann_json::nlohmann_json)

@@ -78,11 +78,11 @@ class DifferentialTest : public testing::TestWithParam<std::tuple<Dialect, bool>
     ASSERT_TRUE(process) << process.error();
     memcached_ = std::move(*process);
     const TimePoint deadline = Clock::now() + std::chrono::seconds(30);
-    while (!TcpClient().connect_to(port)) {
+    while (!TcpClient().connect_to_port(port)) {
       ASSERT_TRUE(memcached_.is_running() && Clock::now() < deadline) << "memcached did not start";
       std::this_thread::sleep_for(std::chrono::milliseconds(10));
     }
-    ASSERT_TRUE(reference_.connect_to(port) && reference_inspector_.connect_to(port));
+    ASSERT_TRUE(reference_.connect_to_port(port) && reference_inspector_.connect_to_port(port));
   }
 
   void compare_replies(Dialect dialect, const std::string& actual_bytes, const std::string& expected_bytes) {

@@ -211,7 +211,7 @@ TEST_F(EndpointTest, AcceptsAgainAfterDescriptorsRanOut) {
   getrlimit(RLIMIT_NOFILE, &limit);
   const rlimit exhausted{.rlim_cur = 0, .rlim_max = limit.rlim_max};
   ASSERT_EQ(setrlimit(RLIMIT_NOFILE, &exhausted), 0);
-  const bool is_connected = client.connect_to(port_);
+  const bool is_connected = client.connect_to_port(port_);
   std::this_thread::sleep_for(milliseconds(50));
   setrlimit(RLIMIT_NOFILE, &limit);
   ASSERT_TRUE(is_connected);

@@ -1,9 +1,11 @@
-// A blocking TCP client on loopback. Every call gives up after a timeout.
+// A blocking TCP client on loopback. Every call has a timeout.
 #pragma once
 
 #include <cstdint>
 #include <string>
 #include <string_view>
+
+#include "tests/support/socket.h"
 
 namespace memtide {
 
@@ -13,13 +15,10 @@ class TcpClient {
   TcpClient();
   // Throws std::runtime_error if the connection is refused.
   explicit TcpClient(uint16_t port);
-  ~TcpClient();
-  TcpClient(const TcpClient&) = delete;
-  TcpClient& operator=(const TcpClient&) = delete;
 
-  bool connect_to(uint16_t port) const;
+  bool connect_to_port(uint16_t port) const;
   // Returns false if the connection has failed.
-  bool send_bytes(std::string_view bytes) const;
+  bool send_bytes(std::string_view bytes) const { return socket_.send_all(bytes); }
   void shut_down_sending() const;
   // Reads until the bytes end with `suffix`, or until the stream ends. Throws on a timeout.
   std::string receive_until(std::string_view suffix) const;
@@ -27,7 +26,7 @@ class TcpClient {
   std::string send_request(std::string_view request, std::string_view reply_suffix = "\r\n") const;
 
  private:
-  int descriptor_;
+  Socket socket_;
 };
 
 }  // namespace memtide

@@ -5,7 +5,7 @@ import socket
 
 import pytest
 
-from support.fleet import make_tenant, split_address
+from support.fleet import is_listening, make_tenant, split_address
 from support.processes import wait_until
 from support.verified_load import VerifiedLoad
 
@@ -26,11 +26,6 @@ def server(fleet):
 
 def get_sizes(server):
     return {tenant["name"]: tenant["size_pages"] for tenant in server.get_status()["tenants"]}
-
-
-def is_listening(endpoint):
-    with socket.socket() as probe:
-        return probe.connect_ex(endpoint) == 0
 
 
 def wait_for_rejection(server):

@@ -36,6 +36,11 @@ def split_address(address: str) -> tuple[str, int]:
     return host, int(port)
 
 
+def is_listening(endpoint: tuple[str, int]) -> bool:
+    with socket.socket() as probe:
+        return probe.connect_ex(endpoint) == 0
+
+
 class Server:
     """One server. `config` is its TOML document; start and reload write it to `config_path`."""
 

@@ -5,7 +5,7 @@
 #include <string>
 #include <string_view>
 
-#include "tests/faults/socket.h"
+#include "tests/support/socket.h"
 
 namespace memtide::history {
 

@@ -9,7 +9,7 @@
 #include <vector>
 
 #include "tests/faults/proxy/links.h"
-#include "tests/faults/socket.h"
+#include "tests/support/socket.h"
 
 namespace memtide::fault_proxy {
 

@@ -1,4 +1,4 @@
-#include "tests/faults/socket.h"
+#include "tests/support/socket.h"
 
 #include <netdb.h>
 #include <netinet/tcp.h>
@@ -14,6 +14,16 @@ Socket::~Socket() {
   if (descriptor_ >= 0) close(descriptor_);
 }
 
+Socket Socket::create_tcp(int address_family, Duration timeout) {
+  const int64_t microseconds = timeout / std::chrono::microseconds(1);
+  const timeval limit{.tv_sec = microseconds / 1'000'000, .tv_usec = microseconds % 1'000'000};
+  Socket result(socket(address_family, SOCK_STREAM | SOCK_CLOEXEC, 0));
+  setsockopt(result.descriptor_, SOL_SOCKET, SO_SNDTIMEO, &limit, sizeof(limit));
+  setsockopt(result.descriptor_, SOL_SOCKET, SO_RCVTIMEO, &limit, sizeof(limit));
+  result.disable_nagle();
+  return result;
+}
+
 Result<Socket> Socket::connect_tcp(const HostPort& address, Duration timeout) {
   const addrinfo hints{.ai_socktype = SOCK_STREAM};
   addrinfo* list = nullptr;
@@ -22,13 +32,8 @@ Result<Socket> Socket::connect_tcp(const HostPort& address, Duration timeout) {
     return make_error("cannot resolve {}: {}", address.host, gai_strerror(error));
   }
   const std::unique_ptr<addrinfo, decltype(&freeaddrinfo)> owner(list, &freeaddrinfo);
-  const int64_t microseconds = timeout / std::chrono::microseconds(1);
-  const timeval limit{.tv_sec = microseconds / 1'000'000, .tv_usec = microseconds % 1'000'000};
   for (const addrinfo* entry = list; entry != nullptr; entry = entry->ai_next) {
-    Socket result(socket(entry->ai_family, SOCK_STREAM | SOCK_CLOEXEC, 0));
-    setsockopt(result.descriptor_, SOL_SOCKET, SO_SNDTIMEO, &limit, sizeof(limit));
-    setsockopt(result.descriptor_, SOL_SOCKET, SO_RCVTIMEO, &limit, sizeof(limit));
-    result.disable_nagle();
+    Socket result = create_tcp(entry->ai_family, timeout);
     if (connect(result.descriptor_, entry->ai_addr, entry->ai_addrlen) == 0) return result;
   }
   return make_error("cannot connect to {}: {}", to_string(address), describe_errno());

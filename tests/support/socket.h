@@ -1,4 +1,4 @@
-// Blocking sockets for the fault tools, which give each connection its own thread.
+// Blocking sockets for tests and fault tools, which give each connection its own thread.
 #pragma once
 
 #include <span>
@@ -23,6 +23,7 @@ class Socket {
   ~Socket();
 
   // `timeout` applies to the connect and to each later send and receive. Zero means none.
+  static Socket create_tcp(int address_family, Duration timeout);
   static Result<Socket> connect_tcp(const HostPort& address, Duration timeout);
 
   int get_descriptor() const { return descriptor_; }
