@@ -1,9 +1,9 @@
 // `memtide-sim curve`: the error of the miss ratio curve estimator on a trace.
 #pragma once
 
-namespace CLI {
+namespace CLI {  // NOLINT(readability-identifier-naming)
 class App;
-}  // namespace CLI
+}
 
 namespace memtide::sim {
 
