@@ -1,7 +1,7 @@
 # The market policy
 
 Real-process figures are single runs of `memtide-bench` on a shared machine, often at a load above its core count.
-Repeats of one build differed by up to 5 points of gain captured in the scarce workloads. Simulated figures are from
+Differences of 1 to 3 points of gain captured are noise in the scarce workloads. Simulated figures are from
 `memtide-sim market`, seed 1. The cache's eviction changed during this work, so compare only figures within a table or a
 row.
 
@@ -90,7 +90,7 @@ that has to find a few idle servers, and misses matter more.
 | Cheap pages went unsold under scarcity | A tenant with any remote page sold no local one | It sells at a premium |
 | A donor drifted from 32 local pages to 23 local and 11 remote | It sold "idle" local pages while its empty pages were remote | It prices local pages as if it had 16 remote pages fewer |
 | Donors lost part of their working set while tenants were being loaded | A half-second lead at 160 pages/s took 80 pages that stayed empty | Short lead for writes that follow no miss; unread items are protected for a few seconds |
-| A loop lost a quarter of its first pass beside idle memory | That short lead applied to every writer | Only without misses |
+| A loop lost part of its first pass beside idle memory | That short lead applied to every writer | Only without misses |
 | Two donors were drained to the edge of their working sets (+0.65 points) while others had 60 pages to spare | Current lenders are preferred, and all idle pages cost 0 | The pages within 1.5 times the working set are sold last (+0.00) |
 | `large_values` captured 76% | The cache readmitted a shrinking donor's old unread items | Fixed in the cache (97%). Not sampling those items made it worse (57%). |
 
