@@ -1,13 +1,13 @@
 # The market policy
 
-Real-process figures are single runs of `memtide-bench` on a shared machine, often at a load above its core count.
+Real-process figures are single runs of `memtide-bench` on a busy machine, often at a load above its core count.
 Differences of 1 to 3 points of gain captured are noise in the scarce workloads. Simulated figures are from
 `memtide-sim market`, seed 1. The cache's eviction changed during this work, so compare only figures within a table or a
 row.
 
 ## One valuation for everything
 
-Each tenant has two non-increasing step functions over its page count, bids and asks. Credit, the benefit of the doubt,
+Each tenant has two non-increasing step functions over its page count, bids and asks. Credit, an optimistic price,
 reservations and empty pages only raise or cut those functions, and one auction serves local buyers and remote requests.
 Credit is a price range below every measurable gain, so "only idle memory" needs no special case.
 
@@ -75,7 +75,7 @@ Most requests at one lender in one second. The peak comes when idle memory runs 
 | Also thin after a partial grant, and raise a price of 0 (dropped; stopped early) | 109 at 100 | 197 at 1,000 |
 
 Two wrong guesses cost the most. Gossip keeps the freshest idle offers, so when none are left every server holds the same
-24 stale ones, and the list still looks full. And most of the crowd were not the spiking tenants but ordinary ones that
+24 stale ones, and the list still looks full. And most of the requesters were not the spiking tenants but ordinary ones that
 wanted two pages and retried every second.
 
 The final growth is 1.7 times, against a target of 1.5. The remaining peaks are single seconds at single lenders, and

@@ -1,7 +1,7 @@
-// The expected behaviour of one tenant's LRU cache, by the Che approximation: it holds the keys requested
+// The expected behavior of one tenant's LRU cache, by the Che approximation: it holds the keys requested
 // within its eviction age, so added memory starts empty and fills at the miss rate.
 //
-// The tenant's rate fluctuates, modelled as a traffic clock that runs faster or slower than real time. The
+// The tenant's rate fluctuates, modeled as a traffic clock that runs faster or slower than real time. The
 // fluctuation depends only on the profile, so every policy sees the same one. Not thread-safe.
 #pragma once
 

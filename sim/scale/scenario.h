@@ -52,7 +52,7 @@ struct Scenario {
   std::vector<TenantProfile> tenants;
 };
 
-// Every cache starts full: of its working set, 40% to 100% of its size, and of items that nobody reads.
+// Every cache starts full: of its working set, 40% to 100% of its size, and of items that are never read.
 Scenario make_scenario(const ScenarioOptions& options);
 
 }  // namespace memtide::sim::scale

@@ -63,19 +63,21 @@ class ScaleServer {
   void tick_tracker();
   void apply_effects();
 
-  void apply(effect::SendControl& send) { send_message(send.address, false, std::move(send.bytes)); }
-  void apply(effect::SendGossip& send) { send_message(send.address, true, std::move(send.bytes)); }
-  void apply(effect::StartTenant& start);
-  void apply(effect::AddLocalPages& add) { get_advanced_tenant(add.tenant).add_local_pages(add.pages); }
-  void apply(effect::ReleaseLocalPages& release);
-  void apply(effect::AddRemotePages& add) {
+  void apply_effect(effect::SendControl& send) { send_message(send.address, false, std::move(send.bytes)); }
+  void apply_effect(effect::SendGossip& send) { send_message(send.address, true, std::move(send.bytes)); }
+  void apply_effect(effect::StartTenant& start);
+  void apply_effect(effect::AddLocalPages& add) {
+    get_advanced_tenant(add.tenant).add_local_pages(add.pages);
+  }
+  void apply_effect(effect::ReleaseLocalPages& release);
+  void apply_effect(effect::AddRemotePages& add) {
     get_advanced_tenant(add.tenant).add_remote_pages(add.lender, add.pages);
   }
-  void apply(effect::ReleaseRemotePages& release);
-  void apply(effect::DropRemotePages& drop) {
+  void apply_effect(effect::ReleaseRemotePages& release);
+  void apply_effect(effect::DropRemotePages& drop) {
     get_advanced_tenant(drop.tenant).drop_remote_pages(drop.lender, drop.pages);
   }
-  void apply(auto& /*other*/) {}  // The arena, the page server and the log are not simulated.
+  void apply_effect(auto& /*other*/) {}  // The arena, the page server and the log are not simulated.
   void send_message(const std::string& address, bool is_gossip, std::string bytes) {
     outbox.push_back({static_cast<uint32_t>(std::stoul(address)), is_gossip, std::move(bytes)});
   }
@@ -174,23 +176,23 @@ SampledTenant& ScaleServer::get_advanced_tenant(TenantId id) {
 
 void ScaleServer::apply_effects() {
   for (std::vector<Effect> effects; !(effects = tracker_->take_effects()).empty();) {
-    for (Effect& effect : effects) std::visit([&](auto& alternative) { apply(alternative); }, effect);
+    for (Effect& effect : effects) std::visit([&](auto& alternative) { apply_effect(alternative); }, effect);
   }
 }
 
-void ScaleServer::apply(effect::StartTenant& start) {
+void ScaleServer::apply_effect(effect::StartTenant& start) {
   const TenantProfile& profile = scenario_.tenants[std::stoul(start.settings.name)];
   tenants_.try_emplace(start.tenant, profile, options_.shadow_key_limit,
                        scenario_.end_seconds - kReversalSeconds);
   tenants_.at(start.tenant).add_local_pages(start.pages);
 }
 
-void ScaleServer::apply(effect::ReleaseLocalPages& release) {
+void ScaleServer::apply_effect(effect::ReleaseLocalPages& release) {
   const auto pages = get_advanced_tenant(release.tenant).release_local_pages(release.page_count);
   run_timed([&] { tracker_->on_local_pages_released(release.tenant, pages, get_time()); });
 }
 
-void ScaleServer::apply(effect::ReleaseRemotePages& release) {
+void ScaleServer::apply_effect(effect::ReleaseRemotePages& release) {
   const auto pages =
       get_advanced_tenant(release.tenant).release_remote_pages(release.lender, release.page_count);
   run_timed([&] { tracker_->on_remote_pages_released(release.tenant, release.lender, pages, get_time()); });

@@ -132,7 +132,7 @@ void ShadowQueue::invalidate_entry(Entry& entry) {
 void ShadowQueue::start_generation() {
   const uint32_t next_number = get_head_generation() + 1;
   const double min_span = tenant_bytes_ * kHeadGenerationShare / sample_weight_;
-  // Compacts towards the back, merging each generation into its newer neighbour where both fit one span.
+  // Compacts towards the back, merging each generation into its newer neighbor where both fit one span.
   size_t target = generations_.size() - 1;
   double newer_bytes = 0;
   for (size_t source = target; source-- > 0;) {

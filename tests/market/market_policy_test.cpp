@@ -170,14 +170,14 @@ TEST_F(MarketPolicyTest, ReservationHoldsIdleMemoryButYieldsToItsOwner) {
 TEST(MarketModeTest, IdleLocalPagesComeFirstAndReplaceRemoteOnes) {
   TestFleet fleet;
   TestTenant& shop = fleet.add_tenant(0);
-  TestTenant& neighbour = fleet.add_tenant(0);
+  TestTenant& neighbor = fleet.add_tenant(0);
   fleet.add_donor(1);
-  neighbour.set_traffic(kSaleGetsPerSecond, make_uniform_keys(55));
+  neighbor.set_traffic(kSaleGetsPerSecond, make_uniform_keys(55));
   fleet.run_for(10s);
   shop.set_traffic(kSaleGetsPerSecond, make_uniform_keys(80));
   fleet.run_for(10s);
   ASSERT_GT(shop.get_remote_pages(), 15);
-  neighbour.set_traffic(kSaleGetsPerSecond, make_uniform_keys(8));
+  neighbor.set_traffic(kSaleGetsPerSecond, make_uniform_keys(8));
   fleet.run_for(10s);
   EXPECT_EQ(shop.get_remote_pages(), 0);
   EXPECT_GT(shop.get_local_pages(), 80);

@@ -29,7 +29,7 @@ TEST(PriceScheduleTest, MatchesAnArrayUnderRandomOperations) {
     const auto end_page = static_cast<uint32_t>(random() % expected.size());
     const auto price = static_cast<float>(random() % 12);
     const bool truncates = random() % 4 == 0;
-    truncates ? schedule.truncate(end_page) : schedule.raise_prices(end_page, price);
+    truncates ? schedule.truncate_prices(end_page) : schedule.raise_prices(end_page, price);
     for (uint32_t position = 0; position < expected.size(); ++position) {
       if (truncates && position >= end_page) expected[position] = 0;
       if (!truncates && position < end_page) expected[position] = std::max(expected[position], price);
@@ -103,7 +103,7 @@ TEST(BidCodecTest, MalformedMessagesBuyNothing) {
 
 class CurveValuationTest : public testing::Test {
  protected:
-  Valuation evaluate(const MarketOptions& options = {.margin = 1}) const {
+  Valuation compute_valuation(const MarketOptions& options = {.margin = 1}) const {
     return evaluate_curve(curve_, {.bytes_per_page = kMiB, .max_pages = 1600}, 1, options);
   }
   // Spreads `hits_per_page` evenly over the distances up to `end_sizes`.
@@ -120,7 +120,7 @@ class CurveValuationTest : public testing::Test {
 
 TEST_F(CurveValuationTest, CliffHasOnePriceUpToItsEnd) {
   curve_.get_rate = curve_.reuse_rates[find_bucket(3.99)] = 4000;
-  const PriceSchedule bids = evaluate().bids;
+  const PriceSchedule bids = compute_valuation().bids;
   EXPECT_NEAR(bids.get_price(100), 10, 0.1);
   EXPECT_EQ(bids.get_price(100), bids.get_price(399));
   EXPECT_LT(bids.get_price(410), 1);
@@ -129,7 +129,9 @@ TEST_F(CurveValuationTest, CliffHasOnePriceUpToItsEnd) {
 
 TEST_F(CurveValuationTest, FewSamplesWidenTheSpread) {
   curve_.get_rate = curve_.reuse_rates[find_bucket(3.99)] = 4000;
-  const auto get_spread = [&] { return evaluate().asks.get_price(100) / evaluate().bids.get_price(100); };
+  const auto get_spread = [&] {
+    return compute_valuation().asks.get_price(100) / compute_valuation().bids.get_price(100);
+  };
   EXPECT_LT(get_spread(), 1.01);
   curve_.rate_per_sample = 1000;
   EXPECT_GT(get_spread(), 2);
@@ -138,10 +140,10 @@ TEST_F(CurveValuationTest, FewSamplesWidenTheSpread) {
 TEST_F(CurveValuationTest, ColdMissesAreExtrapolatedOnlyAfterReusesAtTheFrontier) {
   curve_.observed_bytes = 50 * kMiB;
   curve_.get_rate = curve_.cold_miss_rate = curve_.new_key_rate = 3500;
-  EXPECT_EQ(evaluate().bids.get_price(100), 0);
+  EXPECT_EQ(compute_valuation().bids.get_price(100), 0);
   add_uniform_reuses(0.501, 10);
-  EXPECT_NEAR(evaluate().bids.get_price(100), 7.5, 2.5);
-  EXPECT_EQ(evaluate({.extrapolates_curve = false}).bids.get_price(100), 0);
+  EXPECT_NEAR(compute_valuation().bids.get_price(100), 7.5, 2.5);
+  EXPECT_EQ(compute_valuation({.extrapolates_curve = false}).bids.get_price(100), 0);
 }
 
 }  // namespace

@@ -82,13 +82,13 @@ void TestTenant::get_key(uint64_t key) {
   };
   if (const auto found = positions_.find(key); found != positions_.end()) {
     items_.splice(items_.begin(), items_, found->second);
-    count(Counter::kGetHits, 1);
+    add_count(Counter::kGetHits, 1);
     record_event(KeyEvent::Kind::kHit, kItemBytes);
     return;
   }
   positions_[key] = items_.insert(items_.begin(), key);
-  count(Counter::kGetMisses, 1);
-  count(Counter::kStoredBytes, kItemBytes);
+  add_count(Counter::kGetMisses, 1);
+  add_count(Counter::kStoredBytes, kItemBytes);
   record_event(KeyEvent::Kind::kMiss, 0);
   record_event(KeyEvent::Kind::kStore, kItemBytes);
 }
@@ -96,7 +96,7 @@ void TestTenant::get_key(uint64_t key) {
 void TestTenant::evict_items(size_t max_item_count) {
   for (; items_.size() > max_item_count; items_.pop_back()) {
     positions_.erase(items_.back());
-    count(Counter::kEvictedBytes, kItemBytes);
+    add_count(Counter::kEvictedBytes, kItemBytes);
   }
 }
 

@@ -44,7 +44,9 @@ class TestTenant {
   double get_evicted_share() const;
 
  private:
-  void count(Counter counter, uint64_t amount) { counters_.values[static_cast<size_t>(counter)] += amount; }
+  void add_count(Counter counter, uint64_t amount) {
+    counters_.values[static_cast<size_t>(counter)] += amount;
+  }
   double get_increase(Counter counter) const {
     return static_cast<double>(counters_[counter] - baseline_[counter]);
   }

@@ -75,7 +75,7 @@ TEST_F(CurveEstimatorTest, ChangeOfWorkloadReplacesALongHistoryQuickly) {
 TEST_F(CurveEstimatorTest, StallKeepsTheHistory) {
   read_uniformly(0, kTenantItems, 12 * kTenantItems);
   const MissCurve before = driver_.get_curve();
-  driver_.stall(std::chrono::milliseconds(300));
+  driver_.pause_traffic(std::chrono::milliseconds(300));
   read_uniformly(0, kTenantItems, kTenantItems / 10);
   EXPECT_GT(driver_.get_curve().window_seconds, before.window_seconds / 2);
   EXPECT_NEAR(driver_.get_curve().observed_bytes, before.observed_bytes, 0.1 * kTenantBytes);

@@ -35,7 +35,7 @@ class EstimatorDriver {
     if (++get_count_ % (kRequestsPerSecond / 20) == 0) get_curve();
   }
 
-  void stall(Duration duration) {
+  void pause_traffic(Duration duration) {
     now_ += duration;
     get_curve();
   }

@@ -16,10 +16,10 @@ constexpr float kCreditMargin = 4;
 // this multiple of the credit price of its peak fill rate.
 constexpr float kUnreadCreditMargin = 16;
 static_assert(kMaxTurnoverPerSecond * kCreditPricePerTurnover * kUnreadCreditMargin < kIdlePrice);
-// A surge gets the benefit of the doubt for its own share if it is too fast to wait for evidence, until it
-// has touched kDoubtEndFactor times the tenant's size.
-constexpr double kMinDoubtTurnoverPerSecond = 1.0 / 60;
-constexpr double kDoubtEndFactor = 1.5;
+// A surge gets an optimistic price for its own share if it is too fast to wait for evidence, until it
+// has touched kOptimisticEndFactor times the tenant's size.
+constexpr double kMinOptimisticTurnoverPerSecond = 1.0 / 60;
+constexpr double kOptimisticEndFactor = 1.5;
 // Such a surge asks this share of the most that its borrowed pages could be worth. So pages of a negligible
 // measured gain are taken before the first pass of a loop is discarded.
 constexpr double kCreditAskShare = 0.01;
@@ -46,7 +46,7 @@ void add_credit(const MissCurve& curve, const FillState& fill, const PageCapacit
   const float credit_price = compute_credit_price(fill.turnover_per_second);
   valuation.bids.raise_prices(credit_pages, credit_price);
   valuation.asks.raise_prices(credit_pages, credit_price * kCreditMargin);
-  if (fill.turnover_per_second < kMinDoubtTurnoverPerSecond || has_frontier_evidence(curve)) return;
+  if (fill.turnover_per_second < kMinOptimisticTurnoverPerSecond || has_frontier_evidence(curve)) return;
 
   // The most that a page of its own share could be worth: every new item is read again within that share.
   const auto max_price = static_cast<float>(fill.turnover_per_second * fill.weighted_items_per_page);
@@ -54,7 +54,7 @@ void add_credit(const MissCurve& curve, const FillState& fill, const PageCapacit
     valuation.asks.raise_prices(credit_pages,
                                 static_cast<float>(max_price / kCreditFactor * kCreditAskShare));
   }
-  if (observed_sizes >= kDoubtEndFactor) return;
+  if (observed_sizes >= kOptimisticEndFactor) return;
   valuation.bids.raise_prices(fill.size_pages, max_price);
   valuation.asks.raise_prices(fill.size_pages, max_price);
 }

@@ -78,7 +78,7 @@ class UtilityMarketPolicy final : public MarketPolicy {
   void acquire_pages(Market& market, const TenantAccount& account, std::span<const BorrowedLease> leases);
   void request_remote_pages(Market& market, const TenantAccount& account, uint32_t page_count,
                             std::span<const LenderCandidate> candidates);
-  // Returns worthless borrowed pages, remote ones first, and remote pages that idle local ones can replace.
+  // Returns zero-gain borrowed pages, remote ones first, and remote pages that idle local ones can replace.
   void return_borrowed_pages(Market& market, const TenantAccount& account, std::vector<BorrowedLease> leases);
 
   const MarketOptions options_;
@@ -122,7 +122,7 @@ std::string UtilityMarketPolicy::get_bid(TenantId tenant, Incarnation lender, co
   return encode_bid({{.asks = slice_asks(account.get_valuation().asks, account.get_state(), lease_pages)}});
 }
 
-// Returns at once those of the `noticed_pages` for which the tenant wants no replacement, and their count.
+// Returns at once those of the `noticed_pages` for which the tenant requests no replacement, and their count.
 uint32_t return_noticed_pages(Market& market, const TenantAccount& account, uint32_t noticed_pages,
                               std::span<const BorrowedLease> leases) {
   const TenantId tenant = account.get_state().id;
@@ -156,7 +156,7 @@ void UtilityMarketPolicy::acquire_pages(Market& market, const TenantAccount& acc
     return;
 
   std::vector<LenderCandidate> candidates;
-  if (market.get_mode() == TradingMode::kFleet && account.get_remote_room_pages() > 0) {
+  if (market.get_mode() == TradingMode::kFleet && account.get_remote_allowance_pages() > 0) {
     std::vector<Offer> offers = market.get_offers();
     if (options_.thins_offers && now < thinning_end_time_)
       thin_offers(offers, market.get_member_count(),
@@ -169,7 +169,8 @@ void UtilityMarketPolicy::acquire_pages(Market& market, const TenantAccount& acc
   }
   const uint32_t old_position = account.get_position();
   demand_pages -= local_market_.buy_pages(market, account, demand_pages, candidates);
-  request_remote_pages(market, account, std::min(demand_pages, account.get_remote_room_pages()), candidates);
+  request_remote_pages(market, account, std::min(demand_pages, account.get_remote_allowance_pages()),
+                       candidates);
   buyer.last_bid = bid;
   if (account.get_position() == old_position) buyer.retry_time = now + compute_retry_delay(account);
 }

@@ -1,5 +1,6 @@
 // A price for each page that a tenant could hold, as a non-increasing step function of the page's position:
 // position 0 is the most valuable page. Prices are weighted hits per second per page.
+// Not thread-safe.
 #pragma once
 
 #include <cstdint>
@@ -30,7 +31,7 @@ class PriceSchedule {
   void raise_prices(uint32_t end_page, float price);
   void scale_prices(float factor);
   // Sets the price of `end_page` and all later positions to 0.
-  void truncate(uint32_t end_page);
+  void truncate_prices(uint32_t end_page);
 
   // Beyond the last step this is an unbounded step with price 0.
   Step find_step(uint32_t position) const;

@@ -47,7 +47,7 @@ constexpr double kMaxHoldSeconds = 3600;
 // their working sets while others have more to spare.
 constexpr double kSafetyFactor = 1.5;
 constexpr float kSafetyPrice = 1e-15F;
-// Worthless borrowed pages are returned soon if they are empty or cause traffic. Otherwise a second wave may
+// Zero-gain borrowed pages are returned soon if they are empty or cause traffic. Otherwise a second wave may
 // need their items.
 constexpr Duration kMinSurplusDelay = std::chrono::seconds(1);
 constexpr Duration kMinQuietSurplusDelay = std::chrono::seconds(60);
@@ -156,7 +156,7 @@ uint32_t TenantAccount::get_sellable_local_pages() const {
                              std::max(state_.settings.floor_pages, report_.usage.min_local_pages));
 }
 
-uint32_t TenantAccount::get_remote_room_pages() const {
+uint32_t TenantAccount::get_remote_allowance_pages() const {
   return subtract_saturating(std::min(state_.settings.max_remote_pages, report_.usage.max_remote_pages),
                              state_.remote_pages + state_.requested_pages);
 }
@@ -220,7 +220,7 @@ void TenantAccount::update_live_share(double evicted_bytes) {
 }
 
 void TenantAccount::update_hold(uint32_t old_held_pages, TimePoint now) {
-  if (get_held_pages() <= hold_base_pages_) hold_end_time_ = now;  // The gained pages are gone again.
+  if (get_held_pages() <= hold_base_pages_) hold_end_time_ = now;  // The gained pages have been sold again.
   if (get_held_pages() <= old_held_pages) return;
   const float price = valuation_.bids.get_price(get_held_pages() - 1);
   if (price <= kIdlePrice) return;
@@ -261,8 +261,8 @@ void TenantAccount::update_valuation(const MarketOptions& options, TimePoint now
 
   const uint32_t fillable_pages = get_used_pages() + get_target_headroom_pages() +
                                   round_up_pages(get_fill_pages_per_second() * kEmptyPageHorizonSeconds);
-  valuation_.bids.truncate(fillable_pages);
-  valuation_.asks.truncate(fillable_pages);
+  valuation_.bids.truncate_prices(fillable_pages);
+  valuation_.asks.truncate_prices(fillable_pages);
   const uint32_t reserved_pages = std::min(state_.reserved_pages, report_.page_limit);
   valuation_.bids.raise_prices(reserved_pages, kIdlePrice);
   valuation_.asks.raise_prices(reserved_pages, kReservedPrice);

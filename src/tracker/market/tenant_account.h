@@ -1,6 +1,6 @@
 // The market's view of one local tenant: how fast it fills pages, and what each page is worth to it.
 //
-// Its valuation is that of its curve, raised by credit, by the benefit of the doubt for its own share and by
+// Its valuation is that of its curve, raised by credit, by an optimistic price for its own share and by
 // a reservation, and cut off where pages would stay empty. Not thread-safe.
 #pragma once
 
@@ -41,10 +41,10 @@ class TenantAccount {
   float get_remote_bid() const;
   uint32_t get_sellable_local_pages() const;
   // How many more remote pages the tenant may hold and index.
-  uint32_t get_remote_room_pages() const;
+  uint32_t get_remote_allowance_pages() const;
   // Remote pages, and local ones beyond its size.
   uint32_t get_borrowed_pages() const;
-  // Borrowed pages that have been worthless for long enough to return them unasked.
+  // Borrowed pages that have had no gain for long enough to be returned without a recall.
   uint32_t get_surplus_pages(TimePoint now) const;
 
  private:
