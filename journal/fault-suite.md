@@ -72,3 +72,9 @@ The machine was shared, with a load average of up to 160. These are not the figu
 | Donor surge, load 100 and 40 | 98.6% and 99.8% of the hits kept, no eviction; slowest set 270 ms and 6.9 ms |
 | Lender loss, closed loop, two more runs | Slowest get 26 ms and 21 ms through a crash, and 51 ms in both partitions |
 | Lender loss, open loop at 150,000 requests/s, two runs | Crash: p99.9 15 and 10 ms in the first 0.5 s. Partition: 62 and 58 ms, but other windows reached 164 ms and, before the fault, 344 ms. Too noisy to publish |
+
+## Repeated after the last fixes
+
+At d6bb1d4, the campaign checked 100.1 million operations and 27,598 ledger snapshots through 39 rounds of faults, with no
+violation. 74% of the hits were remote, and ownership was exact at most 1.4 s after healing. The simulator's 10,000 seeds
+had no violation under either policy, and all four mutations were detected.
