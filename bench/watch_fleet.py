@@ -7,7 +7,7 @@ import subprocess
 import sys
 import time
 import urllib.request
-from collections import Counter
+from collections import Counter, defaultdict
 from collections.abc import Iterator
 from contextlib import suppress
 from http.client import HTTPException
@@ -67,12 +67,12 @@ def read_cpu_seconds(pid: int) -> Iterator[tuple[str, float]]:
 def generate_metrics(arguments: argparse.Namespace) -> Iterator[Record]:
     """Sums each metric over the servers and their tenants, and CPU seconds by thread name over --pids."""
     while True:
-        totals: dict[str, float] = Counter()
+        totals: dict[str, float] = defaultdict(float)
         for document in fetch_documents(arguments.addresses, "/metrics"):
             for line in document.decode().splitlines():
                 if line.startswith("memtide_"):
                     totals[line.split()[0].partition("{")[0].removeprefix("memtide_")] += float(line.split()[-1])
-        cpu_seconds: dict[str, float] = Counter()
+        cpu_seconds: dict[str, float] = defaultdict(float)
         for pid in arguments.pids:
             for name, seconds in read_cpu_seconds(pid):
                 cpu_seconds[name] += seconds
