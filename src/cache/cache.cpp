@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/arithmetic.h"
 #include "cache/cache_parts.h"
 
 namespace memtide {
@@ -69,15 +70,16 @@ CacheUsage Cache::get_usage(TimePoint now) const {
   const Storage& storage = parts_->storage;
   const LogStatus log = storage.log.get_status();
   const RemoteStatus remote = storage.remote_tier.get_status(now);
-  const auto subtract = [](uint32_t left, uint32_t right) { return left - std::min(left, right); };
-  const uint32_t unplaced_count = subtract(log.get_sealed_count(Queue::kOverflow), remote.upload_count);
+  const uint32_t unplaced_count =
+      subtract_saturating(log.get_sealed_count(Queue::kOverflow), remote.upload_count);
   CacheUsage usage{
       .local_pages = log.page_count,
       .remote_pages = remote.page_count,
       .index_pages = storage.index.get_page_count(),
-      .free_local_pages = subtract(log.free_page_count, parts_->maintenance.get_reserve_pages(log)),
-      .free_remote_pages = subtract(remote.free_page_count, unplaced_count),
-      .max_remote_pages = subtract(get_page_limit(), log.page_count),
+      .free_local_pages =
+          subtract_saturating(log.free_page_count, parts_->maintenance.get_reserve_pages(log)),
+      .free_remote_pages = subtract_saturating(remote.free_page_count, unplaced_count),
+      .max_remote_pages = subtract_saturating(get_page_limit(), log.page_count),
       .item_count = storage.get_entry_count(),
       .live_bytes = storage.get_live_bytes(),
   };

@@ -5,6 +5,8 @@
 #include <algorithm>
 #include <charconv>
 
+#include "base/arithmetic.h"
+
 namespace memtide {
 namespace {
 
@@ -132,7 +134,7 @@ Decision decide_arithmetic(const Context& context, NumberBuffer& buffer) {
     if (!absl::SimpleAtoi({current->value.data(), current->value.size()}, &number)) {
       return make_refusal(Status::kNotANumber);
     }
-    number = is_increment ? number + options.delta : number - std::min(number, options.delta);
+    number = is_increment ? number + options.delta : subtract_saturating(number, options.delta);
     counter = is_increment ? Counter::kIncrementHits : Counter::kDecrementHits;
     item = *current;  // A stale number stays stale.
   }

@@ -4,6 +4,8 @@
 #include <thread>
 #include <utility>
 
+#include "base/arithmetic.h"
+
 namespace memtide {
 namespace {
 
@@ -38,8 +40,6 @@ void back_off(uint32_t wait_count) {
     std::this_thread::sleep_for(std::chrono::microseconds(20));
   }
 }
-
-bool is_unclaimed(const Segment& segment) { return !segment.is_claimed(); }
 
 }  // namespace
 
@@ -138,10 +138,9 @@ Maintenance::Activity Maintenance::run_locked_step(TimePoint now, UnixSeconds un
 
 Maintenance::Snapshot Maintenance::take_snapshot(TimePoint now, UnixSeconds unix_now) {
   Snapshot snapshot{now, unix_now, storage_.log.get_status(), storage_.remote_tier.get_status(now)};
-  const uint32_t staged_count = snapshot.log.get_sealed_count(Queue::kOverflow);
-  snapshot.unplaced_count = staged_count - std::min(staged_count, snapshot.remote.upload_count);
+  snapshot.unplaced_count =
+      subtract_saturating(snapshot.log.get_sealed_count(Queue::kOverflow), snapshot.remote.upload_count);
   snapshot.can_demote = snapshot.remote.usable_page_count > 0 && now >= demotion_resume_time_.load();
-
   return snapshot;
 }
 
@@ -149,7 +148,7 @@ Maintenance::Snapshot Maintenance::take_snapshot(TimePoint now, UnixSeconds unix
 void Maintenance::update_phases(const Snapshot& snapshot) {
   const uint64_t newest = phase_update_sequence_ = snapshot.log.next_sequence;
   const auto get_age = [&](const Segment* segment) {
-    return segment != nullptr ? newest - std::min(newest, segment->sequence.load()) : 0;
+    return segment != nullptr ? subtract_saturating(newest, segment->sequence.load()) : 0;
   };
   const std::array pass_lengths{get_age(storage_.log.find_oldest(Queue::kProbation, is_unclaimed)),
                                 get_age(storage_.log.find_oldest(Queue::kMain, is_unclaimed)),
@@ -175,7 +174,6 @@ CleaningConditions Maintenance::get_conditions(const Snapshot& snapshot) const {
       .can_demote = cleaner_->is_remote() ? snapshot.remote.usable_page_count > 0 : snapshot.can_demote,
       .has_remote_space = snapshot.remote.free_page_count > snapshot.unplaced_count,
       .has_local_space = log.free_page_count > get_reserve_pages(log) + log.release_page_count + 1,
-
       .can_wait = log.reclaiming_page_count > 0 || (snapshot.can_demote && snapshot.remote.upload_count > 0),
       .penalty = lap_count + (stalled_counts_[tier] / kStalledCleaningsPerPenalty),
   };

@@ -9,8 +9,6 @@ namespace {
 // An upload usually fails because the page has been recalled and the notice is on its way.
 constexpr Duration kUploadRetryDelay = std::chrono::milliseconds(20);
 
-bool is_unclaimed(const Segment& segment) { return !segment.is_claimed(); }
-
 }  // namespace
 
 RemoteTier::RemoteTier(const CacheCallbacks& callbacks, const PageArena& arena, Log& log,

@@ -77,6 +77,8 @@ struct alignas(kCacheLineBytes) Segment : SegmentHook {
   uint64_t claimed_sequence = 0;
 };
 
+inline bool is_unclaimed(const Segment& segment) { return !segment.is_claimed(); }
+
 using SegmentList = boost::intrusive::list<Segment>;
 
 // Maps ids to segments. Memory is committed only for ids that have been used. Lookups are thread-safe; one
