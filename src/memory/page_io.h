@@ -28,6 +28,8 @@ class Lender : public std::enable_shared_from_this<Lender> {
     return !is_suspect() && now < lease_deadline_.load(std::memory_order_relaxed);
   }
   bool is_suspect() const { return is_suspect_.load(std::memory_order_relaxed); }
+  // The session has ended. A later one has a new Lender.
+  bool is_removed() const { return lease_deadline_.load(std::memory_order_relaxed) == TimePoint::min(); }
 
   // The tracker sets the deadline. The transport sets suspicion after a reset or a timeout, and clears it
   // when the same incarnation answers again.

@@ -127,6 +127,11 @@ Result<> ControlLoop::open_components() {
                            .on_datagram =
                                [this](std::string_view bytes) {
                                  finish_peer_message(tracker_.on_gossip_message(bytes, Clock::now()));
+                               },
+                           .on_lender_event =
+                               [this](Incarnation lender, LenderEvent event) {
+                                 tracker_.on_lender_event(lender, event, Clock::now());
+                                 finish_step();
                                }});
   if (!transport) return tl::unexpected(transport.error());
   transport_ = std::move(*transport);

@@ -28,10 +28,18 @@ std::vector<LeasedPage> list_pages(const BorrowerSession::Holding& holding) {
 
 }  // namespace
 
-uint32_t BorrowerSession::Holding::get_noticed_page_count() const {
+uint32_t BorrowerSession::Holding::get_due_page_count() const {
+  if (is_all_due) {
+    return get_retained_page_count();
+  }
   return notice_steps.empty()
              ? 0
              : subtract_saturating(get_retained_page_count(), notice_steps.back().keep_pages);
+}
+
+void BorrowerSession::Holding::restart_replacement_timeout(TimePoint now) {
+  replacement_deadline = now + kReplacementTimeout;
+  replacement_timeout_count = 0;
 }
 
 BorrowerSession::BorrowerSession(TrackerContext& context, const LocalPool& pool,
@@ -133,6 +141,7 @@ void BorrowerSession::apply_grant(const wire::Grant& grant) {
   }
   const uint32_t page_count = accepted.size();
   holdings_[tenant].notice_steps.clear();
+  holdings_[tenant].is_leaving = is_leaving();
   holdings_[tenant].last_grant_time = context_.now;
   if (const auto request = requests_.find(tenant);
       request != requests_.end() && request->second.id == grant.request_id()) {
@@ -149,9 +158,8 @@ void BorrowerSession::apply_notice(const wire::Notice& notice) {
   if (holding == holdings_.end()) {
     return;
   }
-  if (holding->second.get_noticed_page_count() == 0) {
-    holding->second.replacement_deadline = context_.now + kReplacementTimeout;
-    holding->second.replacement_timeout_count = 0;
+  if (holding->second.get_due_page_count() == 0) {
+    holding->second.restart_replacement_timeout(context_.now);
   }
   holding->second.notice_steps.clear();
   for (const wire::Notice::Step& step : notice.steps()) {
@@ -266,7 +274,38 @@ TimePoint BorrowerSession::get_request_deadline(const OpenRequest& request) cons
   return request.send_time + (is_answered ? kRequestTimeout : kUnansweredRequestTimeout);
 }
 
+void BorrowerSession::set_reachable(bool is_reachable) {
+  unreachable_deadline_ =
+      is_reachable ? TimePoint::max() : std::min(unreachable_deadline_, context_.now + context_.lease_term);
+  update_holdings();
+}
+
+void BorrowerSession::leave_slow_lender(bool is_all_due) {
+  penalty_end_time_ = context_.now + kSlowLenderPenalty;
+  for (auto& [tenant, holding] : holdings_) {
+    if (holding.get_due_page_count() == 0) {
+      holding.restart_replacement_timeout(context_.now);
+    }
+    holding.is_all_due |= is_all_due;
+  }
+  update_holdings();
+  heartbeat_.set_is_lender_slow(true);
+  heartbeat_time_ = context_.now;
+}
+
+void BorrowerSession::update_holdings() {
+  for (auto& [tenant, holding] : holdings_) {
+    holding.is_leaving = is_leaving();
+    holding.is_all_due &= is_leaving();
+  }
+  context_.is_plan_due = true;
+}
+
 void BorrowerSession::enforce_deadlines() {
+  if (context_.now >= penalty_end_time_) {
+    penalty_end_time_ = TimePoint::max();
+    update_holdings();
+  }
   for (auto next = requests_.begin(); next != requests_.end();) {
     const auto& [tenant, request] = *next++;
     if (context_.now >= get_request_deadline(request)) {
@@ -284,10 +323,11 @@ void BorrowerSession::enforce_notice(TenantId tenant, Holding& holding) {
     release_pages(tenant, subtract_saturating(holding.get_retained_page_count(), steps.front().keep_pages),
                   {.text = "recalled with notice"});
   }
-  if (holding.get_noticed_page_count() > 0 && context_.now >= holding.replacement_deadline) {
+  if (holding.get_due_page_count() > 0 && context_.now >= holding.replacement_deadline) {
     const uint32_t shift = subtract_saturating(kInitialReleaseShift, holding.replacement_timeout_count++);
-    release_pages(tenant, std::max(holding.get_noticed_page_count() >> shift, 1U),
-                  {.text = "recalled with notice, and no replacement found"});
+    release_pages(
+        tenant, std::max(holding.get_due_page_count() >> shift, 1U),
+        {.text = holding.is_all_due ? "slow lender" : "recalled with notice, and no replacement found"});
     holding.replacement_deadline = context_.now + kReplacementRetryInterval;
   }
 }
@@ -298,14 +338,14 @@ uint32_t BorrowerSession::replace_noticed_pages(TenantId tenant, uint32_t page_c
     return 0;
   }
   Holding& holding = entry->second;
-  holding.replacement_deadline = context_.now + kReplacementTimeout;
-  holding.replacement_timeout_count = 0;
+  holding.restart_replacement_timeout(context_.now);
   return release_pages(tenant, std::min(page_count, holding.get_noticed_page_count()),
-                       {.text = "recalled with notice, and replaced"});
+                       {.text = is_leaving() ? "slow or unreachable lender, and replaced"
+                                             : "recalled with notice, and replaced"});
 }
 
 TimePoint BorrowerSession::get_next_deadline() const {
-  TimePoint deadline = std::min(deadline_, heartbeat_time_);
+  TimePoint deadline = std::min({deadline_, unreachable_deadline_, penalty_end_time_, heartbeat_time_});
   for (const auto& [tenant, request] : requests_) {
     deadline = std::min(deadline, get_request_deadline(request));
   }
@@ -313,7 +353,7 @@ TimePoint BorrowerSession::get_next_deadline() const {
     if (!holding.notice_steps.empty()) {
       deadline = std::min(deadline, holding.notice_steps.front().release_time);
     }
-    if (holding.get_noticed_page_count() > 0) {
+    if (holding.get_due_page_count() > 0) {
       deadline = std::min(deadline, holding.replacement_deadline);
     }
   }

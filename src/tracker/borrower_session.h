@@ -34,13 +34,20 @@ class BorrowerSession {
 
     // Without the pages that the cache is vacating.
     uint32_t get_retained_page_count() const { return pages.size() - releasing_pages; }
-    // Retained pages that the lender recalls.
-    uint32_t get_noticed_page_count() const;
+    // Retained pages that are vacated even without a replacement.
+    uint32_t get_due_page_count() const;
+    // Retained pages that the tenant should replace: the due ones, or all if it leaves the lender.
+    uint32_t get_noticed_page_count() const {
+      return is_leaving ? get_retained_page_count() : get_due_page_count();
+    }
+    void restart_replacement_timeout(TimePoint now);
 
     absl::btree_map<PageIndex, Epoch> pages;
     uint32_t releasing_pages = 0;
     std::vector<NoticeStep> notice_steps;
-    // Without a replacement by this time, a share of the noticed pages is vacated anyway.
+    bool is_leaving = false;  // The lender is slow or unreachable.
+    bool is_all_due = false;
+    // Without a replacement by this time, a share of the due pages is vacated anyway.
     TimePoint replacement_deadline;
     uint32_t replacement_timeout_count = 0;  // Since the latest replacement.
     TimePoint last_grant_time;
@@ -66,6 +73,10 @@ class BorrowerSession {
   void on_pages_released(TenantId tenant, std::span<const LeasedPage> pages);
   // Drops and returns all pages of `tenant`, and discards its request.
   void remove_tenant(TenantId tenant);
+  // While the lender is unreachable, all pages count as noticed, and the session expires after one term.
+  void set_reachable(bool is_reachable);
+  // All pages count as noticed for kSlowLenderPenalty. With `is_all_due`, they need no replacement.
+  void leave_slow_lender(bool is_all_due);
   // Enforces request timeouts and notices.
   void enforce_deadlines();
   // Sends a heartbeat if one is due.
@@ -78,7 +89,9 @@ class BorrowerSession {
   const Supply& get_lender_supply() const { return lender_supply_; }
   const std::map<TenantId, Holding>& get_holdings() const { return holdings_; }
   const std::map<TenantId, OpenRequest>& get_requests() const { return requests_; }
-  bool is_expired(TimePoint now) const { return now >= deadline_; }
+  bool is_reachable() const { return unreachable_deadline_ == TimePoint::max(); }
+  bool is_leaving() const { return !is_reachable() || penalty_end_time_ != TimePoint::max(); }
+  bool is_expired(TimePoint now) const { return now >= std::min(deadline_, unreachable_deadline_); }
   // True if a periodic heartbeat is due and there is nothing to renew.
   bool is_unused() const;
   TimePoint get_next_deadline() const;
@@ -89,6 +102,7 @@ class BorrowerSession {
   void apply_change(const wire::Change& change);
   void apply_grant(const wire::Grant& grant);
   void apply_notice(const wire::Notice& notice);
+  void update_holdings();
   void enforce_notice(TenantId tenant, Holding& holding);
   // Removes those of `pages` that the tenant holds with the same epoch, and returns them.
   std::vector<LeasedPage> remove_pages(TenantId tenant, std::span<const LeasedPage> pages);
@@ -109,6 +123,9 @@ class BorrowerSession {
   uint64_t digest_ = 0;
   TimePoint start_time_;
   TimePoint deadline_;
+  // Both are TimePoint::max() for a healthy lender.
+  TimePoint unreachable_deadline_ = TimePoint::max();
+  TimePoint penalty_end_time_ = TimePoint::max();
   TimePoint renewed_send_time_ = TimePoint::min();  // Of the latest heartbeat that the lender has answered.
   TimePoint heartbeat_time_;                        // When the next heartbeat is due.
   wire::Heartbeat heartbeat_;                       // The next one, with its requests, returns and flags.

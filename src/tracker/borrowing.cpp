@@ -1,6 +1,14 @@
 #include "tracker/borrowing.h"
 
 namespace memtide {
+namespace {
+
+// If more than one lender in this many is slow, this server or the network is the likelier cause.
+constexpr size_t kLendersPerSlowLender = 4;
+// A tenant gives up at most one page in this many, without a replacement, to leave a slow lender.
+constexpr uint32_t kPagesPerDispensablePage = 4;
+
+}  // namespace
 
 Borrowing::Borrowing(TrackerContext& context, const LocalPool& pool, BorrowerCallbacks callbacks)
     : context_(context), pool_(pool), callbacks_(std::move(callbacks)) {
@@ -38,6 +46,51 @@ void Borrowing::on_pages_released(TenantId tenant, Incarnation lender, std::span
   if (const auto entry = sessions_.find(lender); entry != sessions_.end()) {
     entry->second.on_pages_released(tenant, pages);
   }
+}
+
+void Borrowing::set_lender_reachable(Incarnation lender, bool is_reachable) {
+  if (const auto entry = sessions_.find(lender); entry != sessions_.end()) {
+    entry->second.set_reachable(is_reachable);
+  }
+}
+
+void Borrowing::on_lender_slow(Incarnation lender, std::span<const Offer> offers) {
+  const auto entry = sessions_.find(lender);
+  if (entry == sessions_.end()) {
+    return;
+  }
+  std::erase_if(penalty_end_times_, [&](const auto& penalty) { return context_.now >= penalty.second; });
+  const bool is_new = !penalty_end_times_.contains(lender);
+  if (is_new && penalty_end_times_.size() > (sessions_.size() - 1) / kLendersPerSlowLender) {
+    return;
+  }
+  const bool can_do_without = is_dispensable(entry->second);
+  if (!can_do_without && std::ranges::none_of(offers, [&](const Offer& offer) {
+        return offer.lender != lender && offer.supply.idle_pages > 0;
+      })) {
+    return;
+  }
+  if (is_new) {
+    context_.log_warning(fmt::format("avoiding the slow lender '{}'", entry->second.get_lender().name));
+  }
+  penalty_end_times_[lender] = context_.now + kSlowLenderPenalty;
+  entry->second.leave_slow_lender(can_do_without);
+}
+
+bool Borrowing::is_dispensable(const BorrowerSession& session) const {
+  return std::ranges::all_of(session.get_holdings(), [&](const auto& entry) {
+    const auto& [tenant, holding] = entry;
+    const LocalTenant* record = pool_.find_tenant(tenant);
+    return record == nullptr || holding.get_retained_page_count() * kPagesPerDispensablePage <=
+                                    count_pages(tenant).retained + pool_.get_retained_page_count(*record);
+  });
+}
+
+bool Borrowing::is_avoided(Incarnation lender) const {
+  const auto session = sessions_.find(lender);
+  const auto penalty = penalty_end_times_.find(lender);
+  return (session != sessions_.end() && !session->second.is_reachable()) ||
+         (penalty != penalty_end_times_.end() && context_.now < penalty->second);
 }
 
 void Borrowing::end_session(Incarnation lender, const std::string& cause) {
@@ -82,7 +135,7 @@ uint32_t Borrowing::request_pages(TenantId tenant, const NodeIdentity& lender, u
   const PageCounts counts = count_pages(tenant);
   page_count = std::min({page_count, kMaxRequestPages,
                          subtract_saturating(get_page_limit(tenant), counts.held + counts.requested)});
-  if (page_count == 0 || bid.size() > kMaxBidBytes) {
+  if (page_count == 0 || bid.size() > kMaxBidBytes || is_avoided(lender.incarnation)) {
     return 0;
   }
   BorrowerSession& session =
@@ -102,8 +155,13 @@ uint32_t Borrowing::release_pages(TenantId tenant, Incarnation lender, uint32_t 
 }
 
 void Borrowing::replace_noticed_pages(TenantId tenant, uint32_t page_count) {
-  for (auto& [lender, session] : sessions_) {
-    page_count -= session.replace_noticed_pages(tenant, page_count);
+  // Recalls come first, since they have a deadline.
+  for (const bool is_leaving : {false, true}) {
+    for (auto& [lender, session] : sessions_) {
+      if (session.is_leaving() == is_leaving) {
+        page_count -= session.replace_noticed_pages(tenant, page_count);
+      }
+    }
   }
 }
 

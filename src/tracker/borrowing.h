@@ -17,6 +17,12 @@ class Borrowing {
   void on_renewal(const wire::Control& message);
   void on_close(const wire::Control& message);
   void on_pages_released(TenantId tenant, Incarnation lender, std::span<const LeasedPage> pages);
+  // An unreachable lender's pages are replaced as other pages are found, and dropped after a lease term.
+  void set_lender_reachable(Incarnation lender, bool is_reachable);
+  // Avoids the lender for kSlowLenderPenalty and moves off it, unless the tenants depend on its memory.
+  void on_lender_slow(Incarnation lender, std::span<const Offer> offers);
+  // Whether requests to `lender` are refused.
+  bool is_avoided(Incarnation lender) const;
   // Enforces the terms of sessions, the deadlines of notices and the timeouts of requests.
   void enforce_deadlines();
   TimePoint get_next_deadline() const;
@@ -44,6 +50,8 @@ class Borrowing {
 
   BorrowerSession* find_session(const wire::Control& message);
   void end_session(Incarnation lender, const std::string& cause);
+  // Whether the session has only a small share of each tenant's pages.
+  bool is_dispensable(const BorrowerSession& session) const;
   uint32_t get_page_limit(TenantId tenant) const;
   PageCounts count_pages(TenantId tenant) const;
 
@@ -51,6 +59,7 @@ class Borrowing {
   const LocalPool& pool_;
   BorrowerCallbacks callbacks_;
   std::map<Incarnation, BorrowerSession> sessions_;
+  std::map<Incarnation, TimePoint> penalty_end_times_;  // Of slow lenders. They outlast the sessions.
   uint64_t last_session_ = 0;
 };
 

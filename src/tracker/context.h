@@ -17,6 +17,10 @@
 
 namespace memtide {
 
+// How long a borrower avoids a slow lender, and how long a lender that most of its borrowers avoid grants
+// nothing.
+inline constexpr Duration kSlowLenderPenalty = std::chrono::seconds(30);
+
 struct TrackerContext {
   void emit_effect(Effect effect) { effects.push_back(std::move(effect)); }
   void log_event(std::string text) { emit_effect(effect::Log{.text = std::move(text)}); }

@@ -12,6 +12,8 @@ constexpr Duration kOrderTimeout = 1s;
 constexpr Duration kEndedSessionRetention = 10min;
 // A step's effects run after the whole step, so a drain without notice recalls this much in each.
 constexpr uint32_t kDrainStepPages = 1024;
+// A single borrower that finds its lender slow may be at fault itself.
+constexpr size_t kMinSlowReportCount = 2;
 
 }  // namespace
 
@@ -47,9 +49,27 @@ void Lending::on_heartbeat(const wire::Control& message) {
     return;
   }
   route_pages(session->apply_heartbeat(message.heartbeat()));
+  if (message.heartbeat().is_lender_slow()) {
+    record_slow_report(message.borrower());
+  }
   for (const wire::Request& request : message.heartbeat().requests()) {
     open_order(message.borrower(), request);
   }
+}
+
+// Otherwise each borrower in the fleet would take the pages that the previous one left, and learn the same.
+void Lending::record_slow_report(Incarnation borrower) {
+  slow_report_times_[borrower] = context_.now;
+  std::erase_if(slow_report_times_,
+                [&](const auto& entry) { return context_.now - entry.second > kSlowLenderPenalty; });
+  if (slow_report_times_.size() < std::max(kMinSlowReportCount, (sessions_.size() / 2) + 1)) {
+    return;
+  }
+  if (context_.now >= suspension_end_time_) {
+    context_.log_warning(fmt::format("lending is suspended, because {} borrowers find this server slow",
+                                     slow_report_times_.size()));
+  }
+  suspension_end_time_ = context_.now + kSlowLenderPenalty;
 }
 
 void Lending::on_close(const wire::Control& message) {
@@ -275,8 +295,8 @@ void Lending::shut_down() {
 }
 
 bool Lending::can_lend() const {
-  return pool_.get_mode() == TradingMode::kFleet && !is_draining_ && !is_shut_down_ &&
-         pool_.get_required_page_count() == 0;
+  return context_.now >= suspension_end_time_ && pool_.get_mode() == TradingMode::kFleet && !is_draining_ &&
+         !is_shut_down_ && pool_.get_required_page_count() == 0;
 }
 
 uint32_t Lending::get_lent_page_count() const {

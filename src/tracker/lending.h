@@ -60,6 +60,7 @@ class Lending {
 
   LenderSession* find_or_open_session(const wire::Control& message);
   void end_session(Incarnation borrower);
+  void record_slow_report(Incarnation borrower);
   void open_order(Incarnation borrower, const wire::Request& request);
   void grant_held_pages(Order& order, LenderSession& session);
   void finish_order(Order& order, LenderSession& session);
@@ -74,6 +75,8 @@ class Lending {
   TimePoint session_deadline_ = TimePoint::max();  // No session has an earlier deadline.
   std::map<uint64_t, Order> orders_;
   uint64_t last_order_ = 0;
+  std::map<Incarnation, TimePoint> slow_report_times_;  // By borrower.
+  TimePoint suspension_end_time_;  // Until then this server counts as slow, and grants nothing.
   bool is_draining_ = false;
   bool is_drain_immediate_ = false;  // A drain without notice may have pages left to recall.
   bool is_shut_down_ = false;

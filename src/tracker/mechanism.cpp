@@ -93,15 +93,22 @@ std::vector<BorrowedLease> Mechanism::get_borrowed_leases() const {
   std::vector<BorrowedLease> leases;
   for (const auto& [lender, session] : borrowing.get_sessions()) {
     for (const auto& [tenant, holding] : session.get_holdings()) {
-      leases.push_back({.tenant = tenant,
-                        .lender = lender,
-                        .page_count = holding.get_retained_page_count() - holding.get_noticed_page_count(),
-                        .noticed_pages = holding.get_noticed_page_count(),
-                        .last_grant_time = holding.last_grant_time,
-                        .lender_supply = session.get_lender_supply()});
+      leases.push_back(
+          {.tenant = tenant,
+           .lender = lender,
+           .page_count = holding.get_retained_page_count() - holding.get_noticed_page_count(),
+           .noticed_pages = holding.get_noticed_page_count(),
+           .last_grant_time = holding.last_grant_time,
+           .lender_supply = borrowing.is_avoided(lender) ? Supply{} : session.get_lender_supply()});
     }
   }
   return leases;
+}
+
+std::vector<Offer> Mechanism::get_offers() const {
+  std::vector<Offer> offers = gossip.get_offer_cache().get_offers();
+  std::erase_if(offers, [&](const Offer& offer) { return borrowing.is_avoided(offer.lender); });
+  return offers;
 }
 
 uint32_t Mechanism::transfer_pages(TenantId donor, TenantId receiver, uint32_t page_count,

@@ -22,7 +22,7 @@ struct Mechanism : Market {
   std::vector<TenantState> get_tenants() const override;
   std::vector<LentLease> get_lent_leases() const override;
   std::vector<BorrowedLease> get_borrowed_leases() const override;
-  std::vector<Offer> get_offers() const override { return gossip.get_offer_cache().get_offers(); }
+  std::vector<Offer> get_offers() const override;
 
   uint32_t transfer_pages(TenantId donor, TenantId receiver, uint32_t page_count,
                           const TradeReason& reason) override;

@@ -55,7 +55,8 @@ struct BorrowedLease {
   Incarnation lender = 0;
   uint32_t page_count = 0;  // Without those that it is vacating or that are under notice.
   // The lender recalls these. The mechanism vacates one for each page that the tenant gains elsewhere, and
-  // the rest when half of the notice has passed, or gradually after 2 s with no gain.
+  // the rest when half of the notice has passed, or gradually after 2 s with no gain. The pages at a slow or
+  // unreachable lender count as noticed too.
   uint32_t noticed_pages = 0;
   TimePoint last_grant_time;
   Supply lender_supply;  // From the latest renewal.
@@ -111,7 +112,8 @@ class MarketView {
   virtual TimePoint get_time() const = 0;
   virtual const NodeIdentity& get_node() const = 0;
   virtual TradingMode get_mode() const = 0;
-  // False unless the mode is kFleet and there is no drain or shrinking pool.
+  // False unless the mode is kFleet and there is no drain or shrinking pool, and few borrowers find this
+  // server slow.
   virtual bool can_lend() const = 0;
   virtual uint32_t get_member_count() const = 0;
   virtual std::vector<TenantState> get_tenants() const = 0;

@@ -143,6 +143,16 @@ Result<> Tracker::on_gossip_message(std::string_view bytes, TimePoint now) {
   return {};
 }
 
+void Tracker::on_lender_event(Incarnation lender, LenderEvent event, TimePoint now) {
+  parts_->begin_step(now);
+  if (event == LenderEvent::kSlow) {
+    parts_->borrowing.on_lender_slow(lender, parts_->get_offers());
+  } else {
+    parts_->borrowing.set_lender_reachable(lender, event == LenderEvent::kReachable);
+  }
+  parts_->end_step();
+}
+
 void Tracker::on_tenant_report(TenantId tenant, const TenantReport& report, TimePoint now) {
   Parts& parts = *parts_;
   if (parts.pool.find_tenant(tenant) != nullptr) {

@@ -11,6 +11,7 @@
 #include <string_view>
 #include <vector>
 
+#include "base/lender_event.h"
 #include "base/result.h"
 #include "tracker/effects.h"
 #include "tracker/snapshots.h"
@@ -47,6 +48,9 @@ class Tracker {
   // Messages from authenticated peers. An error describes a malformed or incompatible message.
   Result<> on_control_message(std::string_view bytes, TimePoint now);
   Result<> on_gossip_message(std::string_view bytes, TimePoint now);
+
+  // The transport's verdict on page operations at `lender`.
+  void on_lender_event(Incarnation lender, LenderEvent event, TimePoint now);
 
   // Events of a tenant's cache. Those of a tenant that has stopped are ignored.
   void on_tenant_report(TenantId tenant, const TenantReport& report, TimePoint now);

@@ -7,7 +7,8 @@ memtide_add_library(transport
     datagram_channel.cpp
     datagram_codec.cpp
     handshake.cpp
-    lender_monitor.cpp
+    lender_history.cpp
+  lender_monitor.cpp
     networking.cpp
     page_fence.cpp
     page_request_processor.cpp

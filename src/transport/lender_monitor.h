@@ -1,37 +1,56 @@
-// Marks lenders suspect, and probes each in the background until the same incarnation answers a read
-// within the read timeout, or until nothing refers to the lender any more.
+// Judges lenders by their failures and stalls, and reports the lasting ones.
+//
+// A lender that fails is suspect until the same incarnation answers a read within the read timeout. After
+// repeated failures it must keep answering for a probation period.
 #pragma once
 
+#include <absl/container/flat_hash_map.h>
+
 #include <atomic>
+#include <functional>
 #include <memory>
+#include <mutex>
 #include <string_view>
 
+#include "base/lender_event.h"
 #include "memory/page_io.h"
+#include "transport/lender_history.h"
 #include "transport/page_io_settings.h"
 #include "transport/peer_connection.h"
 
 namespace memtide {
 
-// Thread-safe. Probes run on `context`.
+// Thread-safe. Probes and `on_event` run on `context`.
 class LenderMonitor {
  public:
-  LenderMonitor(asio::io_context& context, const PeerConnector& connector, const PageIoSettings& settings)
-      : context_(context), connector_(connector), settings_(settings) {}
+  using EventHandler = std::function<void(Incarnation lender, LenderEvent event)>;
+
+  LenderMonitor(asio::io_context& context, const PeerConnector& connector, const PageIoSettings& settings,
+                EventHandler on_event)
+      : context_(context), connector_(connector), settings_(settings), on_event_(std::move(on_event)) {}
 
   // Ignores a lender without a valid lease, whose idle connections may end for any reason.
   void report_failure(const std::shared_ptr<Lender>& lender, std::string_view cause);
+  // The lender has kept a read waiting during the last `duration`, while this server was running.
+  void report_stall(const Lender& lender, Duration duration);
 
   // How often a lender has become suspect.
   uint64_t get_suspicion_count() const { return suspicion_count_; }
 
  private:
-  asio::awaitable<void> probe_until_reachable(std::weak_ptr<Lender> suspect);
-  asio::awaitable<bool> probe_lender(std::string address, Incarnation incarnation);
+  // Requires mutex_.
+  LenderHistory& get_history(const Lender& lender, TimePoint now);
+  // Ends early with the lender's lease.
+  asio::awaitable<void> probe_until_reachable(std::shared_ptr<Lender> lender, Duration probation);
+  // Whether the lender answers every probe during `probation`, and at least one.
+  asio::awaitable<bool> probe_lender(std::shared_ptr<Lender> lender, Duration probation);
 
   asio::io_context& context_;
   const PeerConnector& connector_;
   const PageIoSettings& settings_;
-  std::mutex mutex_;  // Makes the test and the setting of suspicion one step, so each has one probe.
+  const EventHandler on_event_;
+  std::mutex mutex_;  // Also makes the test and the setting of suspicion one step, so each has one probe.
+  absl::flat_hash_map<Incarnation, LenderHistory> histories_;
   std::atomic<uint64_t> suspicion_count_{0};
 };
 

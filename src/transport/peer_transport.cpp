@@ -46,7 +46,7 @@ struct PeerTransport::Parts {
         fence(arena),
         resolver(sockets.datagram.local_endpoint().protocol()),
         connector(identity, resolver),
-        monitor(context, connector, settings),
+        monitor(context, connector, settings, options.on_lender_event),
         page_server(fence, options.page_server_threads, transfer_loop),
         page_transfer(transfer_loop, connector, monitor, settings, arena.get_page_bytes()),
         control(context, connector, keys, options.on_message),

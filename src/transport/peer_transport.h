@@ -13,6 +13,7 @@
 #include <vector>
 
 #include "base/address.h"
+#include "base/lender_event.h"
 #include "base/result.h"
 #include "memory/page_arena.h"
 #include "memory/page_io.h"
@@ -34,6 +35,7 @@ struct TransportOptions {
   // `sender` is authenticated.
   std::function<void(Incarnation sender, std::string_view message)> on_message = [](auto, auto) {};
   std::function<void(std::string_view payload)> on_datagram = [](auto) {};
+  std::function<void(Incarnation lender, LenderEvent event)> on_lender_event = [](auto, auto) {};
 };
 
 class PeerTransport {

@@ -10,6 +10,11 @@ namespace {
 
 constexpr Duration kIdleTimeout = std::chrono::seconds(30);
 constexpr size_t kReceiveBufferBytes = 128 * kKiB;
+// A stalled read is checked this often in one read timeout. The first interval is the shortest stall.
+constexpr int kChecksPerTimeout = 10;
+constexpr int kRoundTripsPerStall = 3;
+// Each round trip moves the estimate of the median by 1 / kMedianStepDivisor.
+constexpr int kMedianStepDivisor = 32;
 
 }  // namespace
 
@@ -19,18 +24,23 @@ struct TcpPageReader::Link {
   struct PendingRead {
     PageRead* read;
     uint32_t batch_index;
-    TimePoint deadline;  // Set by the flush.
+    uint32_t preceding_probe_count;  // Whose replies have not arrived.
+    TimePoint send_time;             // Set by the flush.
   };
+
+  bool has_sent_reads() const { return pending.size() > unflushed_count; }
 
   std::shared_ptr<Lender> lender;
   std::shared_ptr<TcpSocket> socket;
   State state = State::kConnecting;
   bool is_waiting_to_send = false;
   std::string unsent_requests;
-  std::deque<PendingRead> pending;  // In request order.
-  size_t unflushed_count = 0;       // At the end of `pending`.
-  uint32_t received_bytes = 0;      // Of the first pending read.
+  std::deque<PendingRead> pending;    // In request order.
+  size_t unflushed_count = 0;         // At the end of `pending`.
+  uint32_t received_bytes = 0;        // Of the first pending read.
+  uint32_t trailing_probe_count = 0;  // Sent after all of `pending`.
   TimePoint last_flush_time;
+  std::optional<TimePoint> stall_check_time;  // Of the latest check, while a stall lasts.
 };
 
 TcpPageReader::TcpPageReader(asio::io_context& context, const PeerConnector& connector,
@@ -58,7 +68,8 @@ void TcpPageReader::read(std::span<PageRead> reads, std::function<void()> on_com
                                 .offset = read.offset,
                                 .length = read.length};
     link->unsent_requests += get_frame_bytes(request);
-    link->pending.push_back({&read, batch_index, TimePoint::max()});
+    link->pending.push_back(
+        {&read, batch_index, std::exchange(link->trailing_probe_count, 0), TimePoint::max()});
     if (link->unflushed_count++ == 0) unflushed_links_.push_back(link);
   }
   if (!std::exchange(is_flush_scheduled_, true)) asio::post(context_, [this] { flush_links(); });
@@ -118,20 +129,19 @@ asio::awaitable<void> TcpPageReader::connect_link(LinkPointer link) {
 void TcpPageReader::flush_links() {
   is_flush_scheduled_ = false;
   const TimePoint now = Clock::now();
-  const TimePoint deadline = now + settings_.read_timeout.load(std::memory_order_relaxed);
   for (const LinkPointer& link : unflushed_links_) {
     auto pending = link->pending.rbegin();
-    for (; link->unflushed_count > 0; --link->unflushed_count) (pending++)->deadline = deadline;
+    for (; link->unflushed_count > 0; --link->unflushed_count) (pending++)->send_time = now;
     link->last_flush_time = now;
     send_requests(link);
   }
   unflushed_links_.clear();
-  schedule_check(deadline);
+  schedule_check(get_stall_time(now));
   complete_batches();
 }
 
 void TcpPageReader::send_requests(const LinkPointer& link) {
-  // Unflushed reads have no deadline yet. They leave with the flush that is already scheduled.
+  // Unflushed reads have no send time yet. They leave with the flush that is already scheduled.
   if (link->state != Link::State::kOpen || link->is_waiting_to_send || link->unflushed_count > 0 ||
       link->unsent_requests.empty()) {
     return;
@@ -162,16 +172,30 @@ void TcpPageReader::wait_for_replies(const LinkPointer& link) {
 bool TcpPageReader::receive_replies(const LinkPointer& link) {
   if (link->state != Link::State::kOpen) return false;
   const std::optional<size_t> byte_count = receive_available(*link->socket, receive_buffer_);
+  const size_t pending_count = link->pending.size();
+  const TimePoint send_time = link->has_sent_reads() ? link->pending.front().send_time : TimePoint::max();
   if (!byte_count || !parse_replies(*link, {receive_buffer_.data(), *byte_count})) {
     fail_link(link, byte_count ? "reply without a request" : "connection reset");
     return false;
+  }
+  if (link->pending.size() < pending_count) {
+    const Duration step = median_round_trip_ / kMedianStepDivisor;
+    median_round_trip_ += Clock::now() - send_time > median_round_trip_ ? step : -step;
+    if (!link->has_sent_reads()) link->stall_check_time.reset();
   }
   return *byte_count > 0;
 }
 
 bool TcpPageReader::parse_replies(Link& link, std::span<const char> bytes) {
   while (!bytes.empty()) {
-    if (link.pending.size() == link.unflushed_count) return false;
+    uint32_t& probe_count =
+        link.pending.empty() ? link.trailing_probe_count : link.pending.front().preceding_probe_count;
+    if (probe_count > 0) {
+      --probe_count;
+      bytes = bytes.subspan(1);
+      continue;
+    }
+    if (!link.has_sent_reads()) return false;
     PageRead& read = *link.pending.front().read;
     const size_t byte_count = std::min<size_t>(read.length - link.received_bytes, bytes.size());
     std::copy_n(bytes.data(), byte_count, read.destination + link.received_bytes);
@@ -192,6 +216,7 @@ void TcpPageReader::fail_reads(Link& link, std::string_view cause) {
   link.pending.clear();
   link.unsent_requests.clear();
   link.unflushed_count = 0;
+  link.stall_check_time.reset();
 }
 
 void TcpPageReader::close_link(const LinkPointer& link) {
@@ -205,7 +230,7 @@ void TcpPageReader::fail_link(const LinkPointer& link, std::string_view cause) {
   close_link(link);
 }
 
-// The timer is moved only to an earlier time, which under steady traffic is once per read timeout.
+// The timer is moved only to an earlier time, which under steady traffic is once per check interval.
 void TcpPageReader::schedule_check(TimePoint time) {
   if (time >= check_time_) return;
   check_time_ = time;
@@ -224,26 +249,61 @@ void TcpPageReader::check_links() {
 
   TimePoint next_check_time = TimePoint::max();
   for (const LinkPointer& link : links) {
-    const auto is_overdue = [&] { return !link->pending.empty() && link->pending.front().deadline <= now; };
-    // The replies may have arrived while this thread was not running.
-    while (is_overdue() && receive_replies(link)) {
-    }
-    if (is_overdue()) {
-      fail_reads(*link, "read timeout");
-      // A handshake continues: on a slow network it can take longer than a read may wait.
-      if (link->state == Link::State::kOpen) close_link(link);
-    }
-    if (link->state == Link::State::kClosed) continue;
-    const TimePoint due_time =
-        link->pending.empty() ? link->last_flush_time + kIdleTimeout : link->pending.front().deadline;
-    if (due_time <= now) {
-      close_link(link);
-    } else {
-      next_check_time = std::min(next_check_time, due_time);
-    }
+    if (now >= get_check_time(*link)) check_link(link, now);
+    if (link->state != Link::State::kClosed)
+      next_check_time = std::min(next_check_time, get_check_time(*link));
   }
   schedule_check(next_check_time);
   complete_batches();
+}
+
+TimePoint TcpPageReader::get_stall_time(TimePoint send_time) const {
+  const Duration timeout = settings_.read_timeout.load(std::memory_order_relaxed);
+  const Duration interval = timeout / kChecksPerTimeout;
+  return send_time + std::clamp(kRoundTripsPerStall * median_round_trip_, interval, timeout - interval);
+}
+
+TimePoint TcpPageReader::get_check_time(const Link& link) const {
+  if (link.pending.empty()) return link.last_flush_time + kIdleTimeout;
+  if (!link.has_sent_reads()) return TimePoint::max();  // The flush schedules a check.
+  const TimePoint send_time = link.pending.front().send_time;
+  if (!link.stall_check_time) return get_stall_time(send_time);
+  const Duration timeout = settings_.read_timeout.load(std::memory_order_relaxed);
+  const TimePoint next_time = *link.stall_check_time + (timeout / kChecksPerTimeout);
+  // If the first check came after the timeout, this server was not running, and the lender gets one interval.
+  return *link.stall_check_time < send_time + timeout ? std::min(next_time, send_time + timeout) : next_time;
+}
+
+void TcpPageReader::check_link(const LinkPointer& link, TimePoint now) {
+  if (link->pending.empty()) {
+    close_link(link);
+    return;
+  }
+  const auto is_stalled = [&] {
+    return link->has_sent_reads() && now >= get_stall_time(link->pending.front().send_time);
+  };
+  // The replies may have arrived while this thread was not running.
+  while (is_stalled() && receive_replies(link)) {
+  }
+  if (!is_stalled()) {
+    link->stall_check_time.reset();
+    return;
+  }
+  const Duration timeout = settings_.read_timeout.load(std::memory_order_relaxed);
+  const bool is_open = link->state == Link::State::kOpen;
+  const std::optional<TimePoint> previous_time = std::exchange(link->stall_check_time, now);
+  // At most one interval, so that a pause of this server does not count against the lender.
+  if (previous_time && is_open)
+    monitor_.report_stall(*link->lender, std::min(now - *previous_time, timeout / kChecksPerTimeout));
+  if (previous_time && now >= link->pending.front().send_time + timeout) {
+    fail_reads(*link, "read timeout");
+    // A handshake continues: on a slow network it can take longer than a read may wait.
+    if (is_open) close_link(link);
+  } else if (is_open) {
+    link->unsent_requests += get_frame_bytes(PageOperation{});
+    ++link->trailing_probe_count;
+    send_requests(link);
+  }
 }
 
 }  // namespace memtide

@@ -1,6 +1,10 @@
 // PageReader over TCP. Each worker has one connection to each lender that it reads from. All reads that
 // start in one iteration of the worker's loop leave in one send for each lender.
 //
+// A read that takes much longer than the worker's median round trip is stalled. The reader then sends empty
+// reads at short intervals, which make TCP repair a lost segment at once instead of after 200 ms, and reports
+// the time for which it saw the stall continue.
+//
 // Not thread-safe. Destroy it only after its loop has stopped permanently.
 #pragma once
 
@@ -50,6 +54,10 @@ class TcpPageReader final : public PageReader {
 
   void schedule_check(TimePoint time);
   void check_links();
+  // When a read that is sent at `send_time` counts as stalled.
+  TimePoint get_stall_time(TimePoint send_time) const;
+  TimePoint get_check_time(const Link& link) const;
+  void check_link(const LinkPointer& link, TimePoint now);
 
   asio::io_context& context_;
   const PeerConnector& connector_;
@@ -64,6 +72,7 @@ class TcpPageReader final : public PageReader {
   std::vector<uint32_t> free_batches_;
   std::vector<uint32_t> finished_batches_;
   std::vector<char> receive_buffer_;
+  Duration median_round_trip_ = std::chrono::microseconds(500);  // A running estimate, over all lenders.
   asio::steady_timer check_timer_;
   TimePoint check_time_ = TimePoint::max();
 };

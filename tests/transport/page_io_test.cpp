@@ -136,9 +136,12 @@ TEST_F(PageIoTest, SilentLenderTimesOutAndRecovers) {
     const LoopPause pause(lender_.peer->get_control_loop());
     EXPECT_EQ(borrower_.read_item(page_, 0, 5), std::nullopt);
     EXPECT_TRUE(lender_.handle->is_suspect());
+    ASSERT_TRUE(wait_until([&] { return !borrower_.get_lender_events().empty(); }));
     get_settings().read_timeout = std::chrono::seconds(20);
   }
-  ASSERT_TRUE(wait_until([&] { return !lender_.handle->is_suspect(); }));
+  ASSERT_TRUE(wait_until([&] { return borrower_.get_lender_events().size() == 2; }));
+  EXPECT_EQ(borrower_.get_lender_events(), (std::vector{LenderEvent::kUnreachable, LenderEvent::kReachable}));
+  EXPECT_FALSE(lender_.handle->is_suspect());
   EXPECT_EQ(borrower_.read_item(page_, 0, 5), "bytes");
 }
 

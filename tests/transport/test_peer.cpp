@@ -17,6 +17,11 @@ TestPeer::TestPeer(const TestPeerOptions& options) : arena_(options.page_bytes, 
                                                [this](std::string_view payload) {
                                                  const std::scoped_lock lock(mutex_);
                                                  datagrams_.emplace_back(payload);
+                                               },
+                                           .on_lender_event =
+                                               [this](Incarnation, LenderEvent event) {
+                                                 const std::scoped_lock lock(mutex_);
+                                                 lender_events_.push_back(event);
                                                }};
   const auto open = [&] {
     // The kernel chooses a free TCP port, whose UDP counterpart may be in use.
@@ -53,6 +58,11 @@ std::vector<std::string> TestPeer::get_messages() const {
 std::vector<std::string> TestPeer::get_datagrams() const {
   const std::scoped_lock lock(mutex_);
   return datagrams_;
+}
+
+std::vector<LenderEvent> TestPeer::get_lender_events() const {
+  const std::scoped_lock lock(mutex_);
+  return lender_events_;
 }
 
 void TestPeer::read_items(std::span<PageRead> reads) {

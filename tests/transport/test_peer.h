@@ -42,6 +42,7 @@ class TestPeer {
   // Messages have the form "SENDER:BYTES".
   std::vector<std::string> get_messages() const;
   std::vector<std::string> get_datagrams() const;
+  std::vector<LenderEvent> get_lender_events() const;
 
   // These wait for the outcome.
   void read_items(std::span<PageRead> reads);
@@ -56,6 +57,7 @@ class TestPeer {
   mutable std::mutex mutex_;
   std::vector<std::string> messages_;
   std::vector<std::string> datagrams_;
+  std::vector<LenderEvent> lender_events_;
   std::unique_ptr<PeerTransport> transport_;
   std::unique_ptr<PageReader> reader_;
 };
