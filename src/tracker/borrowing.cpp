@@ -6,7 +6,7 @@ namespace {
 // If more than one lender in this many is slow, this server or the network is the likelier cause.
 constexpr size_t kLendersPerSlowLender = 4;
 // A tenant gives up at most one page in this many, without a replacement, to leave a slow lender.
-constexpr uint32_t kPagesPerDispensablePage = 4;
+constexpr uint32_t kPagesPerDispensablePage = 8;
 
 }  // namespace
 

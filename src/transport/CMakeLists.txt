@@ -7,8 +7,7 @@ memtide_add_library(transport
     datagram_channel.cpp
     datagram_codec.cpp
     handshake.cpp
-    lender_history.cpp
-  lender_monitor.cpp
+    lender_monitor.cpp
     networking.cpp
     page_fence.cpp
     page_request_processor.cpp
@@ -16,7 +15,8 @@ memtide_add_library(transport
     peer_connection.cpp
     peer_listener.cpp
     peer_transport.cpp
-    tcp_page_reader.cpp
+    stall_budget.cpp
+  tcp_page_reader.cpp
     tcp_page_transfer.cpp
     transfer_buffer_pool.cpp
   DEPENDS memtide_base memtide_memory absl::flat_hash_map Boost::headers OpenSSL::Crypto)

@@ -15,52 +15,32 @@ constexpr Duration kMaxProbeInterval = std::chrono::milliseconds(500);
 constexpr int kUnreachableTimeouts = 10;
 constexpr int kMaxSuspicionStallTimeouts = 4;
 
-// Sends an empty read, which needs no lease.
-asio::awaitable<bool> exchange_probe(std::shared_ptr<TcpSocket> socket, Duration timeout) {
-  const PageOperation request{};
-  if (send_available(*socket, get_frame_bytes(request)) != sizeof(request)) co_return false;
-  const auto timer = std::make_shared<asio::steady_timer>(socket->get_executor());
-  socket->async_wait(TcpSocket::wait_read, [timer](const ErrorCode&) { timer->cancel(); });
-  co_await wait_for_timer(*timer, timeout);
-  // Also after the timeout, since the reply may have arrived while this thread was not running.
-  char status = 0;
-  co_return receive_available(*socket, {&status, 1}) == 1;
-}
-
 }  // namespace
 
-LenderHistory& LenderMonitor::get_history(const Lender& lender, TimePoint now) {
-  if (!histories_.contains(lender.get_incarnation())) {
-    absl::erase_if(histories_,
-                   [&](const auto& entry) { return entry.second.is_expired(now, settings_.read_timeout); });
-  }
-  return histories_[lender.get_incarnation()];
-}
-
 void LenderMonitor::report_failure(const std::shared_ptr<Lender>& lender, std::string_view cause) {
-  std::unique_lock lock(mutex_);
-  const TimePoint now = Clock::now();
-  if (!lender->is_usable(now)) return;
-  lender->set_suspect(true);
-  const Duration probation = get_history(*lender, now).record_failure(now, settings_.read_timeout);
-  lock.unlock();
+  {
+    const std::scoped_lock lock(mutex_);
+    if (!lender->is_usable(Clock::now())) return;
+    lender->set_suspect(true);
+  }
   ++suspicion_count_;
   log_event(LogLevel::kWarning, "lender_suspect", "lender={:?} cause={:?}", lender->get_address(), cause);
-  spawn_task(context_.get_executor(), probe_until_reachable(lender, probation));
+  spawn_task(context_.get_executor(), probe_until_reachable(lender));
 }
 
 void LenderMonitor::report_stall(const Lender& lender, Duration duration) {
   const std::scoped_lock lock(mutex_);
   const TimePoint now = Clock::now();
-  if (get_history(lender, now).record_stall(now, duration, settings_.read_timeout)) {
+  if (!budgets_.contains(lender.get_incarnation()))
+    absl::erase_if(budgets_, [&](const auto& entry) { return entry.second.is_full(now); });
+  if (budgets_[lender.get_incarnation()].charge_stall(now, duration, settings_.read_timeout)) {
     asio::post(context_, [this, incarnation = lender.get_incarnation()] {
       on_event_(incarnation, LenderEvent::kSlow);
     });
   }
 }
 
-asio::awaitable<void> LenderMonitor::probe_until_reachable(std::shared_ptr<Lender> lender,
-                                                           Duration probation) {
+asio::awaitable<void> LenderMonitor::probe_until_reachable(std::shared_ptr<Lender> lender) {
   const TimePoint start_time = Clock::now();
   const Duration read_timeout = settings_.read_timeout;
   // A timer of its own, because a probe of a silent lender lasts until the connection timeout.
@@ -74,33 +54,31 @@ asio::awaitable<void> LenderMonitor::probe_until_reachable(std::shared_ptr<Lende
   for (Duration interval = kMinProbeInterval;; interval = std::min(2 * interval, kMaxProbeInterval)) {
     co_await wait_for_timer(timer, interval);
     if (lender->is_removed()) co_return;
-    const bool is_reachable = co_await probe_lender(lender, probation);
+    const bool is_reachable = co_await probe_lender(lender);
     if (is_reachable) break;
   }
   if (lender->is_removed()) co_return;
   lender->set_suspect(false);
   log_event(LogLevel::kInfo, "lender_recovered", "lender={:?}", lender->get_address());
   on_event_(lender->get_incarnation(), LenderEvent::kReachable);
-  if (probation > Duration::zero())
-    report_stall(*lender, std::min(Clock::now() - start_time, kMaxSuspicionStallTimeouts * read_timeout));
+  report_stall(*lender, std::min(Clock::now() - start_time, kMaxSuspicionStallTimeouts * read_timeout));
 }
 
-asio::awaitable<bool> LenderMonitor::probe_lender(std::shared_ptr<Lender> lender, Duration probation) {
+asio::awaitable<bool> LenderMonitor::probe_lender(std::shared_ptr<Lender> lender) {
   const auto socket = std::make_shared<TcpSocket>(context_);
   const std::optional<PeerSession> session = co_await connector_.connect_peer(
       socket, lender->get_address(), Channel::kItemReads, lender->get_incarnation());
   if (!session) co_return false;
 
-  const TimePoint end_time = Clock::now() + probation;
-  asio::steady_timer timer(context_);
-  while (true) {
-    const bool has_answered = co_await exchange_probe(socket, settings_.read_timeout);
-    if (!has_answered || Clock::now() >= end_time) {
-      abort_socket(*socket);
-      co_return has_answered;
-    }
-    co_await wait_for_timer(timer, kMinProbeInterval);
-  }
+  // An empty read, which needs no lease. A lender that is slower than the read timeout stays suspect.
+  const PageOperation request{};
+  if (send_available(*socket, get_frame_bytes(request)) != sizeof(request)) co_return false;
+  const auto timer = std::make_shared<asio::steady_timer>(context_);
+  socket->async_wait(TcpSocket::wait_read, [timer](const ErrorCode&) { timer->cancel(); });
+  co_await wait_for_timer(*timer, settings_.read_timeout);
+  // Also after the timeout, since the reply may have arrived while this thread was not running.
+  char status = 0;
+  co_return receive_available(*socket, {&status, 1}) == 1;
 }
 
 }  // namespace memtide

@@ -1,7 +1,7 @@
 // Judges lenders by their failures and stalls, and reports the lasting ones.
 //
-// A lender that fails is suspect until the same incarnation answers a read within the read timeout. After
-// repeated failures it must keep answering for a probation period.
+// A lender that fails is suspect until the same incarnation answers one read within the read timeout. A
+// longer probation would turn its items into misses, and keep the borrower from moving them.
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
@@ -14,9 +14,9 @@
 
 #include "base/lender_event.h"
 #include "memory/page_io.h"
-#include "transport/lender_history.h"
 #include "transport/page_io_settings.h"
 #include "transport/peer_connection.h"
+#include "transport/stall_budget.h"
 
 namespace memtide {
 
@@ -38,19 +38,16 @@ class LenderMonitor {
   uint64_t get_suspicion_count() const { return suspicion_count_; }
 
  private:
-  // Requires mutex_.
-  LenderHistory& get_history(const Lender& lender, TimePoint now);
-  // Ends early with the lender's lease.
-  asio::awaitable<void> probe_until_reachable(std::shared_ptr<Lender> lender, Duration probation);
-  // Whether the lender answers every probe during `probation`, and at least one.
-  asio::awaitable<bool> probe_lender(std::shared_ptr<Lender> lender, Duration probation);
+  // Ends early if the lender is removed.
+  asio::awaitable<void> probe_until_reachable(std::shared_ptr<Lender> lender);
+  asio::awaitable<bool> probe_lender(std::shared_ptr<Lender> lender);
 
   asio::io_context& context_;
   const PeerConnector& connector_;
   const PageIoSettings& settings_;
   const EventHandler on_event_;
   std::mutex mutex_;  // Also makes the test and the setting of suspicion one step, so each has one probe.
-  absl::flat_hash_map<Incarnation, LenderHistory> histories_;
+  absl::flat_hash_map<Incarnation, StallBudget> budgets_;
   std::atomic<uint64_t> suspicion_count_{0};
 };
 

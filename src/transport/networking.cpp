@@ -8,8 +8,12 @@ namespace {
 constexpr int kKeepaliveIdleSeconds = 30;
 constexpr int kKeepaliveIntervalSeconds = 5;
 constexpr int kKeepaliveProbeCount = 3;
+// TCP_RTO_MIN_US. With the default of 200 ms, a lost retransmission outlasts the read timeout. Kernels
+// that lack the option keep that default.
+constexpr int kMinRetransmissionTimeoutOption = 45;
+constexpr int kMinRetransmissionTimeoutMicroseconds = 20'000;
 
-// These options fail only on a connection that has already ended, which its next operation reports.
+// Supported options fail only on a connection that has already ended, which its next operation reports.
 void set_tcp_option(TcpSocket& socket, int name, int value) {
   setsockopt(socket.native_handle(), IPPROTO_TCP, name, &value, sizeof(value));
 }
@@ -38,6 +42,7 @@ void configure_peer_socket(TcpSocket& socket) {
   const int is_enabled = 1;
   setsockopt(socket.native_handle(), SOL_SOCKET, SO_KEEPALIVE, &is_enabled, sizeof(is_enabled));
   set_tcp_option(socket, TCP_NODELAY, 1);
+  set_tcp_option(socket, kMinRetransmissionTimeoutOption, kMinRetransmissionTimeoutMicroseconds);
   set_tcp_option(socket, TCP_KEEPIDLE, kKeepaliveIdleSeconds);
   set_tcp_option(socket, TCP_KEEPINTVL, kKeepaliveIntervalSeconds);
   set_tcp_option(socket, TCP_KEEPCNT, kKeepaliveProbeCount);

@@ -13,6 +13,9 @@ constexpr size_t kReceiveBufferBytes = 128 * kKiB;
 // A stalled read is checked this often in one read timeout. The first interval is the shortest stall.
 constexpr int kChecksPerTimeout = 10;
 constexpr int kRoundTripsPerStall = 3;
+// Losses come in series, so the first check is earlier for a while after a stall. That costs timer wake-ups.
+constexpr int kEagerCheckDivisor = 5;
+constexpr Duration kEagerCheckDuration = std::chrono::seconds(1);
 // Each round trip moves the estimate of the median by 1 / kMedianStepDivisor.
 constexpr int kMedianStepDivisor = 32;
 
@@ -260,7 +263,8 @@ void TcpPageReader::check_links() {
 TimePoint TcpPageReader::get_stall_time(TimePoint send_time) const {
   const Duration timeout = settings_.read_timeout.load(std::memory_order_relaxed);
   const Duration interval = timeout / kChecksPerTimeout;
-  return send_time + std::clamp(kRoundTripsPerStall * median_round_trip_, interval, timeout - interval);
+  const Duration min_stall = send_time < eager_check_end_time_ ? interval / kEagerCheckDivisor : interval;
+  return send_time + std::clamp(kRoundTripsPerStall * median_round_trip_, min_stall, timeout - interval);
 }
 
 TimePoint TcpPageReader::get_check_time(const Link& link) const {
@@ -292,6 +296,8 @@ void TcpPageReader::check_link(const LinkPointer& link, TimePoint now) {
   const Duration timeout = settings_.read_timeout.load(std::memory_order_relaxed);
   const bool is_open = link->state == Link::State::kOpen;
   const std::optional<TimePoint> previous_time = std::exchange(link->stall_check_time, now);
+  if (is_open && now - link->pending.front().send_time >= timeout / kChecksPerTimeout)
+    eager_check_end_time_ = now + kEagerCheckDuration;
   // At most one interval, so that a pause of this server does not count against the lender.
   if (previous_time && is_open)
     monitor_.report_stall(*link->lender, std::min(now - *previous_time, timeout / kChecksPerTimeout));

@@ -73,6 +73,7 @@ class TcpPageReader final : public PageReader {
   std::vector<uint32_t> finished_batches_;
   std::vector<char> receive_buffer_;
   Duration median_round_trip_ = std::chrono::microseconds(500);  // A running estimate, over all lenders.
+  TimePoint eager_check_end_time_;
   asio::steady_timer check_timer_;
   TimePoint check_time_ = TimePoint::max();
 };

@@ -33,10 +33,10 @@ class SlowLenderTest : public ScriptedFleetTest {
 };
 
 TEST_F(SlowLenderTest, SmallLeaseIsVacatedWithoutAReplacementAndTheLenderIsAvoidedForAWhile) {
-  borrow_pages(1, 0, 8);
+  borrow_pages(1, 0, 5);
   ASSERT_TRUE(has_offer(1, 0));
   report_event(1, 0, LenderEvent::kSlow);
-  EXPECT_EQ(count_noticed_pages(1), 8);
+  EXPECT_EQ(count_noticed_pages(1), 5);
   run_for(6s);
   EXPECT_EQ(get_cache(1).get_remote_page_count(), 0);
   EXPECT_EQ(get_status(1).counters.lost_pages, 0);

@@ -2,10 +2,10 @@ memtide_add_test(transport
   SOURCES
     address_resolver_test.cpp
     authentication_test.cpp
-    lender_history_test.cpp
     messaging_test.cpp
     page_io_test.cpp
     page_request_processor_test.cpp
+    stall_budget_test.cpp
     test_peer.cpp
   DEPENDS memtide_transport)
 

@@ -1,0 +1,28 @@
+#include "transport/stall_budget.h"
+
+#include <algorithm>
+#include <utility>
+
+namespace memtide {
+namespace {
+
+// A lender may stall for 1 / kStallShareDivisor of the time, and for kReserveTimeouts more.
+constexpr int kStallShareDivisor = 20;
+constexpr int kReserveTimeouts = 10;
+
+}  // namespace
+
+bool StallBudget::charge_stall(TimePoint now, Duration duration, Duration read_timeout) {
+  const Duration elapsed = now - std::exchange(last_stall_time_, now);
+  used_reserve_ = std::max(used_reserve_ - (elapsed / kStallShareDivisor), Duration::zero()) +
+                  std::min(duration, elapsed);
+  if (used_reserve_ <= kReserveTimeouts * read_timeout) return false;
+  used_reserve_ = {};
+  return true;
+}
+
+bool StallBudget::is_full(TimePoint now) const {
+  return now - last_stall_time_ > kStallShareDivisor * used_reserve_;
+}
+
+}  // namespace memtide
