@@ -70,14 +70,13 @@ CacheUsage Cache::get_usage(TimePoint now) const {
   const Storage& storage = parts_->storage;
   const LogStatus log = storage.log.get_status();
   const RemoteStatus remote = storage.remote_tier.get_status(now);
-  const uint32_t unplaced_count =
-      subtract_saturating(log.get_sealed_count(Queue::kOverflow), remote.upload_count);
+  const uint32_t unplaced_count = subtract_saturating(log.get_staged_page_count(), remote.upload_count);
+  const Space reserve = parts_->maintenance.get_reserve(log);
   CacheUsage usage{
       .local_pages = log.page_count,
       .remote_pages = remote.page_count,
       .index_pages = storage.index.get_page_count(),
-      .free_local_pages =
-          subtract_saturating(log.free_page_count, parts_->maintenance.get_reserve_pages(log)),
+      .free_local_pages = subtract_saturating(log.free.block_count, reserve.block_count) / kBlocksPerPage,
       .free_remote_pages = subtract_saturating(remote.free_page_count, unplaced_count),
       .max_remote_pages = subtract_saturating(get_page_limit(), log.page_count),
       .item_count = storage.get_entry_count(),

@@ -61,9 +61,9 @@ CacheAccess::WriteStatus CacheAccess::write_item(const Operation& operation, con
   if (decision.needs_new_cas) {
     // Records are longer than 8 bytes, so positions stay distinct. With several open segments, a later write
     // can have a lower position.
-    const uint64_t position = (space.segment->sequence * storage_.page_bytes) + space.offset;
-    item.cas =
-        std::max<uint64_t>(1, index.get_lock(operation.hash).take_cas_token(position / 8) & kCompactCasMask);
+
+    item.cas = std::max<uint64_t>(
+        1, index.get_lock(operation.hash).take_cas_token(space.position / 8) & kCompactCasMask);
   }
   Record::encode_item(space.address, item, decision.value_suffix).decode_item(item);
   state_.live_bytes.add(record_bytes);

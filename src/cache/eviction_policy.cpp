@@ -60,8 +60,8 @@ Group get_evicted_group(const std::vector<Group>& groups, double threshold) {
 
 }  // namespace
 
-uint32_t EvictionPolicy::get_probation_pages(uint32_t local_pages, uint32_t remote_pages) {
-  return std::max(1U, std::min((local_pages + remote_pages) / 8, local_pages / 2));
+uint32_t EvictionPolicy::get_probation_count(uint32_t local_count, uint32_t remote_count) {
+  return std::max(1U, std::min((local_count + remote_count) / 8, local_count / 2));
 }
 
 bool EvictionPolicy::keeps_item(uint64_t hash, AccessPattern pattern, bool is_probation,

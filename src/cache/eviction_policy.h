@@ -26,7 +26,8 @@ class EvictionPolicy {
  public:
   explicit EvictionPolicy(uint64_t seed) : random_(seed) {}
 
-  static uint32_t get_probation_pages(uint32_t local_pages, uint32_t remote_pages);
+  // The length of probation. All three counts are in segments.
+  static uint32_t get_probation_count(uint32_t local_count, uint32_t remote_count);
 
   // Whether an item gets another pass. Each unit of `penalty` doubles the threshold.
   bool keeps_item(uint64_t hash, AccessPattern pattern, bool is_probation, uint32_t record_bytes,

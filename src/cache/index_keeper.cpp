@@ -1,7 +1,6 @@
 #include "cache/index_keeper.h"
 
 #include <algorithm>
-#include <numeric>
 
 namespace memtide {
 namespace {
@@ -28,8 +27,8 @@ bool IndexKeeper::run_step(const LogStatus& log, const RemoteStatus& remote) {
     run_sweep_step();
     return true;
   }
-  const uint32_t used_pages = std::reduce(log.segment_counts.begin(), log.segment_counts.end()) +
-                              remote.page_count - remote.free_page_count;
+  const uint32_t used_pages =
+      (log.get_used_block_count() / kBlocksPerPage) + remote.page_count - remote.free_page_count;
   if (log.dropped_segment_count > used_pages / kSweepThresholdDivisor) {
     swept_segments_ = storage_.log.take_dropped_segments();
     next_swept_shard_ = 0;
@@ -61,7 +60,8 @@ uint32_t IndexKeeper::choose_page_count(const LogStatus& log, const RemoteStatus
     return index.get_required_page_count(static_cast<uint64_t>(entry_count * headroom));
   };
   // How many times the present items the tenant's pages hold once its free ones have filled.
-  const double free_pages = log.free_page_count + remote.free_page_count;
+  const double free_pages =
+      (static_cast<double>(log.free.block_count) / kBlocksPerPage) + remote.free_page_count;
   const double used_pages = std::max(1.0, log.page_count + remote.page_count - free_pages - current);
   const double growth = 1 + (free_pages / used_pages);
 
@@ -85,8 +85,7 @@ bool IndexKeeper::run_resize_step(const LogStatus& log) {
   Index& index = storage_.index;
   if (index.needs_page()) {
     // With nothing left to clean, the spare page is the only source.
-    const bool is_log_empty =
-        std::ranges::all_of(log.segment_counts, [](uint32_t count) { return count == 0; });
+    const bool is_log_empty = log.get_used_block_count() == 0;
     const auto page = storage_.log.allocate_page(is_log_empty ? SpareUse::kAllowed : SpareUse::kForbidden);
     if (page) index.add_page(*page);
     return page.has_value();

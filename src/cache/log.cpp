@@ -1,8 +1,11 @@
 #include "cache/log.h"
 
 #include <algorithm>
+#include <cstring>
+#include <map>
 #include <utility>
 
+#include "base/arithmetic.h"
 #include "base/hash.h"
 #include "base/prefetch.h"
 
@@ -13,13 +16,16 @@ namespace {
 constexpr uint32_t kPagesPerClientHead = 128;
 
 // Pressure is reported to the tracker this many pages before eviction starts.
-constexpr size_t kPressureFreePages = 8;
+constexpr uint32_t kPressureFreePages = 8;
 
 // The next atomic operation waits for a record's stores, so their cache lines are fetched this far ahead.
 constexpr uint32_t kAppendPrefetchDistance = 2 * kKiB;
 
 // CAS tokens are log positions. A random start keeps a token from matching after a restart.
 constexpr uint64_t kFirstPositionRange = uint64_t{1} << 46;
+
+// From here on, a segment needs a successor soon.
+uint32_t get_filling_offset(uint32_t capacity_bytes) { return capacity_bytes / 4 * 3; }
 
 }  // namespace
 
@@ -29,13 +35,13 @@ Log::Log(const CacheOptions& options, const PageArena& arena, SegmentTable& segm
       arena_(arena),
       segments_(segments),
       epochs_(epochs),
-      page_bytes_(arena.get_page_bytes()),
-      filling_offset_(page_bytes_ / 4 * 3),
+      block_bytes_(arena.get_page_bytes() / kBlocksPerPage),
       client_head_count_(std::clamp(options.size_pages / kPagesPerClientHead, 1U, options.worker_count)),
       heads_(kQueueCount - 1 + client_head_count_),
       page_count_(static_cast<uint32_t>(free_pages.size()) + index_page_count),
-      next_sequence_(1 + (hash_integer(0, options.secret) % kFirstPositionRange / page_bytes_)),
-      free_pages_(free_pages.rbegin(), free_pages.rend()) {
+      allocator_(free_pages),
+      sizer_(block_bytes_, segments.get_id_count()),
+      next_sequence_(1 + (hash_integer(0, options.secret) % kFirstPositionRange / block_bytes_)) {
   for (const Queue queue : {Queue::kMain, Queue::kOverflow}) get_cleaner_head(queue).queue = queue;
 }
 
@@ -44,47 +50,103 @@ Reservation Log::reserve_record(Head& head, uint32_t bytes, UnixSeconds expiry, 
     Segment* segment = head.segment;
     if (segment != nullptr) {
       const uint64_t offset = segment->write_offset.fetch_add(bytes);
-      if (offset + bytes <= page_bytes_) {
+      const uint32_t capacity = segment->capacity_bytes;
+      if (offset + bytes <= capacity) {
         const auto start = static_cast<uint32_t>(offset);
         if (expiry != 0) sample_expiry(*segment, start, bytes, expiry);
-        if (start < filling_offset_ && start + bytes >= filling_offset_) callbacks_.request_maintenance();
-        char* page = arena_.get_page(segment->local_page);
+        const uint32_t filling_offset = get_filling_offset(capacity);
+        if (start < filling_offset && start + bytes >= filling_offset) callbacks_.request_maintenance();
         if (bytes <= kAppendPrefetchDistance) {
-          prefetch_range<PrefetchIntent::kWrite>(page, start + kAppendPrefetchDistance, bytes);
+          prefetch_range<PrefetchIntent::kWrite>(segment->data, start + kAppendPrefetchDistance, bytes);
         }
-        return {segment, start, page + start};
+        if (bytes > block_bytes_ && !segment->has_large_record.exchange(true)) ++large_segment_count_;
+        return {segment, start, segment->data + start, (segment->sequence * block_bytes_) + start};
       }
-      if (offset <= page_bytes_) segment->used_bytes = offset;  // The first reservation that does not fit.
+      if (offset <= capacity) segment->used_bytes = offset;  // The first reservation that does not fit.
     }
-    if (!replace_segment(head, segment, spare_use)) return {};
+    if (!replace_segment(head, segment, bytes, spare_use)) return {};
   }
 }
 
-void Log::sample_expiry(Segment& segment, uint32_t offset, uint32_t bytes, UnixSeconds expiry) const {
-  const int shift = std::countr_zero(page_bytes_ / Segment::kExpirySampleCount);
+void Log::sample_expiry(Segment& segment, uint32_t offset, uint32_t bytes, UnixSeconds expiry) {
+  const int shift = std::countr_zero(segment.capacity_bytes / Segment::kExpirySampleCount);
   for (uint32_t index = (offset + (1U << shift) - 1) >> shift; index << shift < offset + bytes; ++index) {
     segment.expiry_samples[index].store(expiry, std::memory_order_relaxed);
   }
 }
 
-bool Log::replace_segment(Head& head, const Segment* full_segment, SpareUse spare_use) {
+bool Log::replace_segment(Head& head, const Segment* full_segment, uint32_t bytes, SpareUse spare_use) {
   const std::scoped_lock lock(mutex_);
   if (head.segment != full_segment) return true;
   seal_segment(head);
-  if (!has_free_page(spare_use)) return false;
-  head.segment = open_segment(head.queue);
-  if (head.queue == Queue::kProbation) {
-    callbacks_.request_maintenance();
-    if (free_pages_.size() < kPressureFreePages) callbacks_.report_memory_pressure();
+  const bool is_large = bytes > block_bytes_;
+  const bool is_client = head.queue == Queue::kProbation;
+  if (is_large && is_client) head.has_waiting_large_record = true;
+  ExtentSize size = is_large || head.queue == Queue::kOverflow ? ExtentSize::kPage : choose_segment_size();
+  if (!can_allocate(size, spare_use)) {
+    // While the segment size changes, the cleaner frees blocks and has no whole page.
+    size = ExtentSize::kBlock;
+    if (is_large || head.queue != Queue::kMain || !can_allocate(size, spare_use)) return false;
   }
-  return head.segment != nullptr;
+  Segment* segment = open_segment(head.queue, size);
+  if (segment == nullptr) return false;
+  if (std::exchange(head.has_waiting_large_record, false)) {
+    segment->has_large_record = true;
+    ++large_segment_count_;
+  }
+  head.segment = segment;
+  sizer_.record_first_record(bytes);
+  if (is_client) {
+    callbacks_.request_maintenance();
+    const bool is_low = allocator_.get_free_space().block_count < kPressureFreePages * kBlocksPerPage;
+    client_block_count_ += get_block_count(size);
+    if (is_low && client_block_count_ >= kBlocksPerPage) {
+      client_block_count_ = 0;
+      callbacks_.report_memory_pressure();
+    }
+  }
+  return true;
 }
 
-bool Log::has_free_page(SpareUse spare_use) const {
-  return free_pages_.size() > (spare_use == SpareUse::kAllowed ? 0 : kSparePageCount);
+bool Log::can_reserve_for_client(uint32_t worker_index, SpareUse spare_use) const {
+  const std::scoped_lock lock(mutex_);
+  return heads_[get_client_head_index(worker_index)].segment != nullptr ||
+         can_allocate(choose_segment_size(), spare_use);
 }
 
-Segment* Log::open_segment(Queue queue) {
+ExtentSize Log::choose_segment_size() const {
+  return sizer_.choose_size(page_count_, demand_.has_remote_pages || large_segment_count_ > 0 ||
+                                             std::ranges::any_of(heads_, &Head::has_waiting_large_record));
+}
+
+Space Log::get_spare() const {
+  if (choose_segment_size() == ExtentSize::kPage) return Space::of(ExtentSize::kPage);
+  return Space::of(ExtentSize::kBlock, page_segment_count_ > 0 ? kBlocksPerPage + 1 : 1);
+}
+
+bool Log::can_allocate(ExtentSize size, SpareUse spare_use) const {
+  Space required = Space::of(size);
+  if (spare_use == SpareUse::kForbidden) {
+    required = required + get_spare();
+    // Otherwise writers could take each block as it is freed, and no page would become whole.
+    if (size == ExtentSize::kBlock && (release_page_count_ > 0 || demand_.is_index_waiting)) {
+      required.block_count += kBlocksPerPage;
+    }
+  }
+  return allocator_.get_free_space().covers(required);
+}
+
+char* Log::get_address(Extent extent) const {
+  return arena_.get_page(extent.page) + (size_t{extent.first_block} * block_bytes_);
+}
+
+void Log::place_segment(Segment& segment, Extent extent) {
+  segment.extent = extent;
+  segment.data = get_address(extent);
+  segments_.get_address(segment.id) = segment.data;
+}
+
+Segment* Log::open_segment(Queue queue, ExtentSize size) {
   Segment* segment = nullptr;
   if (free_segments_.empty()) {
     segment = segments_.add_segment();
@@ -94,16 +156,16 @@ Segment* Log::open_segment(Queue queue) {
     free_segments_.pop_back();
   }
   segment->queue = queue;
-  segment->sequence = next_sequence_++;
+  segment->sequence = std::exchange(next_sequence_, next_sequence_ + get_block_count(size));
+  segment->capacity_bytes = get_block_count(size) * block_bytes_;
   segment->used_bytes = 0;
   segment->size_bound_sum = 0;
   segment->write_offset = 0;
   segment->dead_bytes = 0;
   std::ranges::fill(segment->expiry_samples, 0);
   segments_.get_phase(segment->id) = 0;
-  segment->local_page = free_pages_.back();
-  free_pages_.pop_back();
-  segments_.get_address(segment->id) = arena_.get_page(segment->local_page);
+  place_segment(*segment, allocator_.allocate_extent(size).value());
+  if (size == ExtentSize::kPage) ++page_segment_count_;
   segment->state = SegmentState::kLocal;
   return segment;
 }
@@ -111,11 +173,12 @@ Segment* Log::open_segment(Queue queue) {
 void Log::seal_segment(Head& head) {
   Segment* segment = head.segment.exchange(nullptr);
   if (segment == nullptr) return;
-  const uint64_t offset = segment->write_offset.fetch_add(page_bytes_ + 1);
-  if (offset <= page_bytes_) segment->used_bytes = offset;
+  const uint64_t offset = segment->write_offset.fetch_add(segment->capacity_bytes + 1);
+  if (offset <= segment->capacity_bytes) segment->used_bytes = offset;
   segment->seal_grace_period = epochs_.start_grace_period();
   segment->is_linked = true;
   queues_[static_cast<size_t>(head.queue)].push_back(*segment);
+  sealed_block_counts_[static_cast<size_t>(head.queue)] += get_block_count(segment->extent.size);
 }
 
 bool Log::seal_heads() {
@@ -128,7 +191,7 @@ bool Log::seal_heads() {
 
 void Log::add_pages(std::span<const PageIndex> pages) {
   const std::scoped_lock lock(mutex_);
-  free_pages_.insert(free_pages_.end(), pages.begin(), pages.end());
+  for (const PageIndex page : pages) allocator_.free_extent({.page = page});
   page_count_ += pages.size();
 }
 
@@ -137,22 +200,31 @@ void Log::request_release(uint32_t page_count) {
   release_page_count_ += page_count;
 }
 
+void Log::set_page_demand(PageDemand demand) {
+  const std::scoped_lock lock(mutex_);
+  demand_ = demand;
+}
+
 LogStatus Log::get_status() const {
   const std::scoped_lock lock(mutex_);
   LogStatus status{.page_count = page_count_,
-                   .free_page_count = static_cast<uint32_t>(free_pages_.size()),
-
-                   .reclaiming_page_count = reclaiming_page_count_,
+                   .segment_size = choose_segment_size(),
+                   .free = allocator_.get_free_space(),
+                   .reclaiming = reclaiming_,
+                   .spare = get_spare(),
                    .release_page_count = release_page_count_,
                    .dropped_segment_count = static_cast<uint32_t>(dropped_segments_.size()),
                    .has_deferred_work = !deferred_.empty(),
-                   .next_sequence = next_sequence_};
-  for (size_t index = 0; index < kQueueCount; ++index) status.sealed_counts[index] = queues_[index].size();
-  status.segment_counts = status.sealed_counts;
+                   .next_sequence = next_sequence_,
+                   .block_counts = sealed_block_counts_,
+                   .sealed_block_counts = sealed_block_counts_};
   for (const Head& head : heads_) {
     const Segment* segment = head.segment;
-    if (segment != nullptr) ++status.segment_counts[static_cast<size_t>(head.queue)];
-    if (head.queue == Queue::kProbation && (segment == nullptr || segment->write_offset >= filling_offset_)) {
+    if (segment != nullptr) {
+      status.block_counts[static_cast<size_t>(head.queue)] += get_block_count(segment->extent.size);
+    }
+    if (head.queue == Queue::kProbation &&
+        (segment == nullptr || segment->write_offset >= get_filling_offset(segment->capacity_bytes))) {
       ++status.filling_head_count;
     }
   }
@@ -161,15 +233,13 @@ LogStatus Log::get_status() const {
 
 std::optional<PageIndex> Log::allocate_page(SpareUse spare_use) {
   const std::scoped_lock lock(mutex_);
-  if (!has_free_page(spare_use)) return std::nullopt;
-  const PageIndex page = free_pages_.back();
-  free_pages_.pop_back();
-  return page;
+  if (!can_allocate(ExtentSize::kPage, spare_use)) return std::nullopt;
+  return allocator_.allocate_extent(ExtentSize::kPage).value().page;
 }
 
 void Log::free_pages(std::span<const PageIndex> pages) {
   const std::scoped_lock lock(mutex_);
-  for (const PageIndex page : pages) defer_reclamation(page, nullptr);
+  for (const PageIndex page : pages) defer_reclamation(Extent{.page = page}, nullptr);
 }
 
 Segment* Log::find_oldest(Queue queue, absl::FunctionRef<bool(const Segment&)> is_eligible) const {
@@ -188,35 +258,59 @@ void Log::unlink_segment(Segment& segment) {
   SegmentList& list = queues_[static_cast<size_t>(segment.queue.load())];
   list.erase(list.iterator_to(segment));
   segment.is_linked = false;
+  sealed_block_counts_[static_cast<size_t>(segment.queue.load())] -= get_block_count(segment.extent.size);
+  if (segment.extent.size == ExtentSize::kPage) --page_segment_count_;
+  defer_reclamation(segment.extent, nullptr);
+}
+
+bool Log::vacate_page() {
+  const std::scoped_lock lock(mutex_);
+  const uint32_t spare_block_count = choose_segment_size() == ExtentSize::kBlock ? 1 : 0;
+  if (allocator_.get_split_block_count() < kBlocksPerPage + spare_block_count) return false;
+  std::map<PageIndex, std::vector<Segment*>> movable;
+  for (SegmentList& list : queues_) {
+    for (Segment& segment : list) {
+      if (segment.extent.size == ExtentSize::kBlock && !segment.is_claimed() &&
+          epochs_.has_elapsed(segment.seal_grace_period)) {
+        movable[segment.extent.page].push_back(&segment);
+      }
+    }
+  }
+  std::erase_if(movable, [&](const auto& entry) {
+    return entry.second.size() + allocator_.get_split_block_count(entry.first) < kBlocksPerPage;
+  });
+  if (movable.empty()) return false;
+  const auto& [page, segments] =
+      *std::ranges::min_element(movable, {}, [](const auto& entry) { return entry.second.size(); });
+  allocator_.allocate_split_blocks(page);
+  for (Segment* segment : segments) {
+    const Extent extent = allocator_.allocate_extent(ExtentSize::kBlock).value();
+    std::memcpy(get_address(extent), segment->data, segment->used_bytes);
+    place_segment(*segment, extent);
+  }
+  defer_reclamation(Extent{.page = page}, nullptr);
+  return true;
 }
 
 void Log::convert_to_remote(Segment& segment) {
   const std::scoped_lock lock(mutex_);
-  unlink_segment(segment);
   segment.state = SegmentState::kRemote;
   segments_.get_address(segment.id) = nullptr;
-  defer_reclamation(segment.local_page, nullptr);
+  unlink_segment(segment);
 }
 
 void Log::free_cleaned_segment(Segment& segment) {
   const std::scoped_lock lock(mutex_);
   if (segment.state == SegmentState::kDropped) return;
-  std::optional<PageIndex> page;
-  if (segment.is_linked) {
-    unlink_segment(segment);
-    page = segment.local_page;
-  }
-  defer_reclamation(page, &segment);
+  if (segment.is_linked) unlink_segment(segment);
+  defer_reclamation(std::nullopt, &segment);
 }
 
 void Log::mark_dropped(Segment& segment) {
   segment.state = SegmentState::kDropped;
   segments_.get_address(segment.id) = nullptr;
   dropped_segments_.push_back(&segment);
-  if (segment.is_linked) {
-    unlink_segment(segment);
-    defer_reclamation(segment.local_page, nullptr);
-  }
+  if (segment.is_linked) unlink_segment(segment);
 }
 
 void Log::drop_segment(Segment& segment) {
@@ -242,9 +336,9 @@ void Log::free_swept_segments(std::span<Segment* const> segments) {
   for (Segment* segment : segments) defer_reclamation(std::nullopt, segment);
 }
 
-void Log::defer_reclamation(std::optional<PageIndex> page, Segment* segment) {
-  deferred_.push_back({epochs_.start_grace_period(), page, segment});
-  if (page) ++reclaiming_page_count_;
+void Log::defer_reclamation(std::optional<Extent> extent, Segment* segment) {
+  deferred_.push_back({epochs_.start_grace_period(), extent, segment});
+  if (extent) reclaiming_ = reclaiming_ + Space::of(extent->size);
 }
 
 int64_t Log::reclaim_pages(uint32_t min_page_count) {
@@ -252,29 +346,30 @@ int64_t Log::reclaim_pages(uint32_t min_page_count) {
   int64_t live_bytes = 0;
   for (; !deferred_.empty() && epochs_.has_elapsed(deferred_.front().grace_period); deferred_.pop_front()) {
     const Deferred& deferred = deferred_.front();
-    if (deferred.page) {
-      free_pages_.push_back(*deferred.page);
-      --reclaiming_page_count_;
+    if (deferred.extent) {
+      allocator_.free_extent(*deferred.extent);
+      reclaiming_ = reclaiming_ - Space::of(deferred.extent->size);
     }
     if (Segment* segment = deferred.segment) {
       live_bytes += int64_t{segment->used_bytes} - segment->dead_bytes;
+      if (segment->has_large_record.exchange(false)) --large_segment_count_;
       segment->state = SegmentState::kFree;
       segment->remote_page = {};
       segments_.get_address(segment->id) = nullptr;
       free_segments_.push_back(segment);
     }
   }
-  if (release_page_count_ > 0 && page_count_ > min_page_count && has_free_page(SpareUse::kForbidden)) {
-    const auto count = std::min({release_page_count_, page_count_ - min_page_count,
-                                 static_cast<uint32_t>(free_pages_.size()) - kSparePageCount});
-    // The front has been free the longest, and is still contiguous in a tenant that never filled.
-    std::vector<PageIndex> pages(free_pages_.begin(), free_pages_.begin() + count);
-    free_pages_.erase(free_pages_.begin(), free_pages_.begin() + count);
-    release_page_count_ -= count;
-    page_count_ -= count;
-    callbacks_.return_local_pages(std::move(pages));
-  }
+  if (release_page_count_ > 0) release_pages(min_page_count);
   return live_bytes;
+}
+
+void Log::release_pages(uint32_t min_page_count) {
+  const uint32_t count = std::min({release_page_count_, subtract_saturating(page_count_, min_page_count),
+                                   allocator_.get_free_space().count_pages_beyond(get_spare())});
+  if (count == 0) return;
+  release_page_count_ -= count;
+  page_count_ -= count;
+  callbacks_.return_local_pages(allocator_.allocate_oldest_pages(count));
 }
 
 }  // namespace memtide

@@ -2,7 +2,7 @@
 // decides nothing about eviction.
 //
 // Thread-safe. Appending takes the mutex only to start a segment. Memory is reclaimed only by
-// reclaim_pages(), so the thread that calls it can read segments outside a read section.
+// reclaim_pages(), so the thread that calls it and vacate_page() can read segments outside a read section.
 #pragma once
 
 #include <absl/functional/function_ref.h>
@@ -11,6 +11,7 @@
 #include <atomic>
 #include <deque>
 #include <mutex>
+#include <numeric>
 #include <optional>
 #include <span>
 #include <vector>
@@ -18,6 +19,7 @@
 #include "cache/cache.h"
 #include "cache/read_epochs.h"
 #include "cache/segment.h"
+#include "cache/segment_sizer.h"
 
 namespace memtide {
 
@@ -26,29 +28,43 @@ struct Reservation {
   Segment* segment = nullptr;
   uint32_t offset = 0;
   char* address = nullptr;
+  uint64_t position = 0;  // The bytes of all earlier segments, plus `offset`.
 
   explicit operator bool() const { return segment != nullptr; }
 };
 
-// A spare page is kept for the cleaner, which needs space for survivors before it can free a page.
-inline constexpr uint32_t kSparePageCount = 1;
+// A spare extent is kept for the cleaner, which needs space for survivors before it can free a segment.
 enum class SpareUse : uint8_t { kForbidden, kAllowed };
+
+// What the rest of the cache needs whole pages for.
+struct PageDemand {
+  bool operator==(const PageDemand&) const = default;
+
+  bool has_remote_pages = false;
+  bool is_index_waiting = false;
+};
 
 struct LogStatus {
   uint32_t page_count = 0;
-  uint32_t free_page_count = 0;
-
-  uint32_t reclaiming_page_count = 0;  // Free after a grace period.
+  ExtentSize segment_size = ExtentSize::kPage;  // Of new segments.
+  Space free;
+  Space reclaiming;  // Free after a grace period.
+  Space spare;
   uint32_t release_page_count = 0;     // Still to be given up.
-  uint32_t filling_head_count = 0;     // Client heads that will need a page soon.
+  uint32_t filling_head_count = 0;     // Client heads that will need a segment soon.
   uint32_t dropped_segment_count = 0;  // Waiting for an index sweep.
   bool has_deferred_work = false;
   uint64_t next_sequence = 0;
-  std::array<uint32_t, kQueueCount> segment_counts{};
-  std::array<uint32_t, kQueueCount> sealed_counts{};
+  std::array<uint32_t, kQueueCount> block_counts{};
+  std::array<uint32_t, kQueueCount> sealed_block_counts{};
 
-  uint32_t get_segment_count(Queue queue) const { return segment_counts[static_cast<size_t>(queue)]; }
-  uint32_t get_sealed_count(Queue queue) const { return sealed_counts[static_cast<size_t>(queue)]; }
+  uint32_t get_block_count(Queue queue) const { return block_counts[static_cast<size_t>(queue)]; }
+  uint32_t get_sealed_block_count(Queue queue) const {
+    return sealed_block_counts[static_cast<size_t>(queue)];
+  }
+  uint32_t get_used_block_count() const { return std::reduce(block_counts.begin(), block_counts.end()); }
+  // Overflow segments are whole pages.
+  uint32_t get_staged_page_count() const { return get_sealed_block_count(Queue::kOverflow) / kBlocksPerPage; }
 };
 
 class Log {
@@ -57,7 +73,7 @@ class Log {
   Log(const CacheOptions& options, const PageArena& arena, SegmentTable& segments, ReadEpochs& epochs,
       std::span<const PageIndex> free_pages, uint32_t index_page_count);
 
-  // Reserves `bytes` in a probation segment. Fails if no page is free.
+  // Reserves `bytes` in a probation segment. Fails if no extent is free.
   Reservation reserve_for_client(uint32_t worker_index, uint32_t bytes, UnixSeconds expiry,
                                  SpareUse spare_use) {
     return reserve_record(heads_[get_client_head_index(worker_index)], bytes, expiry, spare_use);
@@ -65,13 +81,13 @@ class Log {
   Reservation reserve_for_cleaner(Queue queue, uint32_t bytes, UnixSeconds expiry) {
     return reserve_record(get_cleaner_head(queue), bytes, expiry, SpareUse::kAllowed);
   }
-  // False after a failed reservation, until a worker that shares the head starts a segment.
-  bool has_open_segment(uint32_t worker_index) const {
-    return heads_[get_client_head_index(worker_index)].segment != nullptr;
-  }
+  // True if a failed reservation is worth repeating.
+  bool can_reserve_for_client(uint32_t worker_index, SpareUse spare_use) const;
 
   void add_pages(std::span<const PageIndex> pages);
   void request_release(uint32_t page_count);
+
+  void set_page_demand(PageDemand demand);
 
   LogStatus get_status() const;
 
@@ -85,6 +101,10 @@ class Log {
   bool is_complete(const Segment& segment) const;
   // Seals every open segment. Returns false if there was none.
   bool seal_heads();
+
+  // Makes a page whole by moving its segments to the free blocks of others. The page is free after a grace
+  // period. Returns false if too few blocks are free, or no page has only complete, unclaimed segments.
+  bool vacate_page();
 
   // Frees the local page of an uploaded segment.
   void convert_to_remote(Segment& segment);
@@ -111,11 +131,12 @@ class Log {
   struct alignas(kCacheLineBytes) Head {
     std::atomic<Segment*> segment{nullptr};
     Queue queue = Queue::kProbation;
+    bool has_waiting_large_record = false;  // Guarded by the mutex.
   };
 
   struct Deferred {
     uint64_t grace_period = 0;
-    std::optional<PageIndex> page;
+    std::optional<Extent> extent;
     Segment* segment = nullptr;
   };
 
@@ -126,37 +147,47 @@ class Log {
     return heads_[(static_cast<size_t>(queue) + kQueueCount - 1) % kQueueCount];
   }
   Reservation reserve_record(Head& head, uint32_t bytes, UnixSeconds expiry, SpareUse spare_use);
-  bool replace_segment(Head& head, const Segment* full_segment, SpareUse spare_use);
-  void sample_expiry(Segment& segment, uint32_t offset, uint32_t bytes, UnixSeconds expiry) const;
+  bool replace_segment(Head& head, const Segment* full_segment, uint32_t bytes, SpareUse spare_use);
+  static void sample_expiry(Segment& segment, uint32_t offset, uint32_t bytes, UnixSeconds expiry);
 
   // These require the mutex.
-  bool has_free_page(SpareUse spare_use) const;
-  Segment* open_segment(Queue queue);
+  ExtentSize choose_segment_size() const;
+  Space get_spare() const;
+  bool can_allocate(ExtentSize size, SpareUse spare_use) const;
+  Segment* open_segment(Queue queue, ExtentSize size);
+  void place_segment(Segment& segment, Extent extent);
+  char* get_address(Extent extent) const;
   void seal_segment(Head& head);
+  // Also frees the segment's extent, after a grace period.
   void unlink_segment(Segment& segment);
   void mark_dropped(Segment& segment);
-  void defer_reclamation(std::optional<PageIndex> page, Segment* segment);
+  void defer_reclamation(std::optional<Extent> extent, Segment* segment);
+  void release_pages(uint32_t min_page_count);
 
   const CacheCallbacks& callbacks_;
   const PageArena& arena_;
   SegmentTable& segments_;
   ReadEpochs& epochs_;
-  const uint32_t page_bytes_;
-  const uint32_t filling_offset_;  // From here on, a segment needs a successor soon.
+  const uint32_t block_bytes_;
   const uint32_t client_head_count_;
   std::vector<Head> heads_;  // Main, overflow, then the clients'.
 
   alignas(kCacheLineBytes) mutable std::mutex mutex_;
   uint32_t page_count_;
-
   uint32_t release_page_count_ = 0;
-  uint32_t reclaiming_page_count_ = 0;
+  PageDemand demand_;
+  ExtentAllocator allocator_;
+  Space reclaiming_;
+  SegmentSizer sizer_;
+  uint32_t page_segment_count_ = 0;               // Local segments of a whole page.
+  std::atomic<uint32_t> large_segment_count_{0};  // Segments of both tiers with a large record.
+  uint32_t client_block_count_ = 0;               // Started since the last report of memory pressure.
   uint64_t next_sequence_;
-  std::vector<PageIndex> free_pages_;
   std::vector<Segment*> free_segments_;
   std::vector<Segment*> dropped_segments_;
   std::deque<Deferred> deferred_;
   std::array<SegmentList, kQueueCount> queues_;  // Sealed segments, oldest first.
+  std::array<uint32_t, kQueueCount> sealed_block_counts_{};
 };
 
 }  // namespace memtide

@@ -11,9 +11,8 @@ constexpr Duration kUploadRetryDelay = std::chrono::milliseconds(20);
 
 }  // namespace
 
-RemoteTier::RemoteTier(const CacheCallbacks& callbacks, const PageArena& arena, Log& log,
-                       PageTransfer& transfer)
-    : callbacks_(callbacks), arena_(arena), log_(log), transfer_(transfer) {
+RemoteTier::RemoteTier(const CacheCallbacks& callbacks, Log& log, PageTransfer& transfer)
+    : callbacks_(callbacks), log_(log), transfer_(transfer) {
   inbox_->notify = callbacks.request_maintenance;
 }
 
@@ -151,13 +150,12 @@ bool RemoteTier::start_upload(TimePoint now) {
   const FinishedUpload upload{SegmentHandle(*segment), {lender->lender, page_index, page.epoch}};
   lock.unlock();
 
-  const bool has_started =
-      transfer_.try_write(upload.page, {arena_.get_page(segment->local_page), segment->used_bytes},
-                          [inbox = inbox_, upload](bool has_succeeded) {
-                            const std::scoped_lock inbox_lock(inbox->mutex);
-                            inbox->uploads.push_back({upload.handle, upload.page, has_succeeded});
-                            inbox->notify();
-                          });
+  const bool has_started = transfer_.try_write(
+      upload.page, {segment->data, segment->used_bytes}, [inbox = inbox_, upload](bool has_succeeded) {
+        const std::scoped_lock inbox_lock(inbox->mutex);
+        inbox->uploads.push_back({upload.handle, upload.page, has_succeeded});
+        inbox->notify();
+      });
   if (!has_started) finish_upload(upload, now - kUploadRetryDelay);
   return has_started;
 }

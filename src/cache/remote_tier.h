@@ -43,7 +43,7 @@ struct RemoteStatus {
 
 class RemoteTier {
  public:
-  RemoteTier(const CacheCallbacks& callbacks, const PageArena& arena, Log& log, PageTransfer& transfer);
+  RemoteTier(const CacheCallbacks& callbacks, Log& log, PageTransfer& transfer);
   ~RemoteTier();
   RemoteTier(const RemoteTier&) = delete;
   RemoteTier& operator=(const RemoteTier&) = delete;
@@ -116,7 +116,7 @@ class RemoteTier {
   bool drop_page(LenderPages& lender, PageIndex page);
 
   const CacheCallbacks& callbacks_;
-  const PageArena& arena_;
+
   Log& log_;
   PageTransfer& transfer_;
   const std::shared_ptr<Inbox> inbox_ = std::make_shared<Inbox>();

@@ -1,5 +1,5 @@
-// A segment is one page's worth of records. The index addresses items by segment id, so a segment can move
-// from a local page to a leased one without an index update.
+// A segment is a page or a block of records. The index addresses items by segment id, so a segment can move
+// to another block or to a leased page without an index update.
 //
 // Life cycle:  kFree -> kLocal [-> kRemote] -> cleaned: no entry refers to it -> grace period -> kFree
 //                                           -> kDropped -> grace period -> index sweep -> grace period ->
@@ -16,6 +16,7 @@
 #include "base/clock.h"
 #include "base/hash.h"
 #include "base/mapped_region.h"
+#include "cache/extent_allocator.h"
 #include "cache/index_format.h"
 #include "memory/page_io.h"
 
@@ -43,6 +44,7 @@ struct alignas(kCacheLineBytes) Segment : SegmentHook {
     return 1 - ((1 - dead_share) * (1 - (static_cast<double>(expired_count) / kExpirySampleCount)));
   }
 
+  bool is_sealed() const { return write_offset > capacity_bytes; }
   bool is_claimed() const { return claimed_sequence == sequence; }
   void set_claimed(bool is_claimed) { claimed_sequence = is_claimed ? sequence.load() : 0; }
 
@@ -57,19 +59,24 @@ struct alignas(kCacheLineBytes) Segment : SegmentHook {
   SegmentId id = 0;
   std::atomic<Queue> queue{Queue::kProbation};
   std::atomic<SegmentState> state{SegmentState::kFree};
-  std::atomic<uint64_t> sequence{0};    // Never repeats, unlike the id.
+  std::atomic<uint64_t> sequence{0};    // The blocks of all earlier segments. Never repeats, unlike the id.
   std::atomic<uint32_t> used_bytes{0};  // Final one grace period after sealing.
-  PageIndex local_page = 0;             // Valid while kLocal.
-  RemotePage remote_page;               // Valid and constant while kRemote.
-  uint64_t size_bound_sum = 0;          // Overflow only: scales the size of an entry that is removed unread.
+
+  RemotePage remote_page;       // Valid and constant while kRemote.
+  uint64_t size_bound_sum = 0;  // Overflow only: scales the size of an entry that is removed unread.
 
   // Written by workers.
-  alignas(kCacheLineBytes) std::atomic<uint64_t> write_offset{0};             // Beyond the page once sealed.
+  alignas(kCacheLineBytes) std::atomic<uint64_t> write_offset{0};  // Beyond the capacity once sealed.
   std::array<std::atomic<UnixSeconds>, kExpirySampleCount> expiry_samples{};  // At evenly spaced offsets.
+  std::atomic<bool> has_large_record{false};  // One that does not fit in a block.
+  // Constant until the segment is complete, and then used by the maintenance thread only.
+  char* data = nullptr;  // Valid while kLocal.
+  std::atomic<uint32_t> capacity_bytes{0};
   // Apart from write_offset: any worker adds to it, also while another appends.
   alignas(kCacheLineBytes) std::atomic<uint32_t> dead_bytes{0};
 
   // Guarded by the Log's mutex.
+  Extent extent;  // Valid while kLocal.
   uint64_t seal_grace_period = 0;
   bool is_linked = false;  // Sealed, and in one of the Log's queues.
 
@@ -94,6 +101,7 @@ class SegmentTable {
   SegmentTable(const SegmentTable&) = delete;
   SegmentTable& operator=(const SegmentTable&) = delete;
 
+  uint32_t get_id_count() const { return id_count_; }
   uint32_t get_count() const { return count_; }
   Segment& get_segment(SegmentId id) const { return reinterpret_cast<Segment*>(segments_.data())[id]; }
 

@@ -24,7 +24,8 @@ SegmentCleaner::SegmentCleaner(Storage& storage, EvictionPolicy& policy, Segment
       handle_(segment),
       goal_(goal),
       queue_(segment.queue),
-      bytes_(storage.arena.get_page(segment.local_page), segment.used_bytes) {
+      block_count_(memtide::get_block_count(segment.extent.size)),
+      bytes_(segment.data, segment.used_bytes) {
   segment.set_claimed(true);
 }
 
@@ -35,6 +36,7 @@ SegmentCleaner::SegmentCleaner(Storage& storage, EvictionPolicy& policy, Segment
       handle_(image.handle),
       goal_(image.goal),
       queue_(Queue::kOverflow),
+      block_count_(kBlocksPerPage),
       image_(std::move(image.bytes)),
       bytes_(image_.get(), handle_.get_segment().used_bytes) {}
 

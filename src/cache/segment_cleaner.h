@@ -36,6 +36,7 @@ class SegmentCleaner {
   Progress run_step(const CleaningConditions& conditions);
 
   bool is_remote() const { return image_ != nullptr; }
+  uint32_t get_block_count() const { return block_count_; }
   uint32_t get_cleaned_bytes() const { return offset_; }
   // The bytes that stayed in the segment's tier.
   uint32_t get_retained_bytes() const { return retained_bytes_; }
@@ -70,6 +71,7 @@ class SegmentCleaner {
   const SegmentHandle handle_;
   const CleaningGoal goal_;
   const Queue queue_;
+  const uint32_t block_count_;
   const std::shared_ptr<const char[]> image_;
   const std::span<const char> bytes_;
   uint32_t offset_ = 0;

@@ -26,7 +26,7 @@ Storage::Storage(CacheOptions cache_options, std::span<const PageIndex> local_pa
       index(format, arena, local_pages.first(Index::get_min_page_count(format, page_bytes))),
       log(options, arena, segments, epochs, local_pages.subspan(index.get_page_count()),
           index.get_page_count()),
-      remote_tier(options.callbacks, arena, log, transfer),
+      remote_tier(options.callbacks, log, transfer),
       thread_states(options.worker_count + 1) {}
 
 uint64_t Storage::get_counter(Counter counter) const {

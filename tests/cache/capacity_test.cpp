@@ -54,6 +54,45 @@ TEST(CapacityTest, KeysAndValuesFillMostOfThePages) {
   EXPECT_GT(count_hits(client, 0, 400'000, 50) * 80.0 / (16 * kMiB), 0.76);
 }
 
+TEST(CapacityTest, ASmallTenantKeepsItemsInAllButTwoPages) {
+  CacheHarness harness({.page_bytes = 256 * kKiB, .local_pages = 32});
+  TestClient client(harness);
+  store_range(client, 0, 40'000, 360);
+  EXPECT_GT(harness.get_usage().live_bytes, 30 * 256 * kKiB);
+  // Each released page is assembled from blocks all over the log.
+  for (uint32_t page_count = 31; page_count >= 8; --page_count) {
+    harness.get_cache().release_local_pages(1);
+    harness.finish_maintenance();
+    ASSERT_EQ(harness.get_usage().local_pages, page_count);
+    store_range(client, page_count * 1000, 1000, 360);
+    ASSERT_EQ(count_hits(client, 0, 40'000, 360), harness.get_usage().item_count);
+    ASSERT_GT(harness.get_usage().live_bytes, uint64_t{page_count - 2} * 256 * kKiB);
+  }
+}
+
+TEST(CapacityTest, UsesWholePagesOnlyWhileItHoldsALargeValue) {
+  constexpr uint32_t kLargeBytes = 200'000;
+  CacheHarness harness({.page_bytes = 256 * kKiB, .local_pages = 32});
+  TestClient client(harness);
+  store_range(client, 1, 40'000, 360);
+  store_range(client, 0, 1, kLargeBytes);
+  EXPECT_EQ(count_hits(client, 0, 1, kLargeBytes), 1);
+  client.execute_operation({.opcode = Opcode::kDelete, .key = make_key(0)});
+  store_range(client, 40'001, 100'000, 360);
+  EXPECT_GT(harness.get_usage().live_bytes, 30 * 256 * kKiB);
+}
+
+TEST(CapacityTest, AFullSmallTenantEvictsAtMostOnePageToStartDemoting) {
+  CacheHarness harness({.page_bytes = 256 * kKiB, .local_pages = 32});
+  TestClient client(harness);
+  store_range(client, 0, 40'000, 360);
+  const uint64_t evicted_bytes = harness.get_counter(Counter::kEvictedBytes);
+  harness.lease_pages(1, 64);
+  store_range(client, 40'000, 30'000, 360);
+  EXPECT_LE(harness.get_counter(Counter::kEvictedBytes) - evicted_bytes, 256 * kKiB);
+  EXPECT_EQ(count_hits(client, 40'000, 30'000, 360), 30'000);
+}
+
 TEST(CapacityTest, ShrinksTheIndexWhenItemsGetLarger) {
   CacheHarness harness({.local_pages = 256});
   TestClient client(harness);

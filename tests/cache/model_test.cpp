@@ -1,5 +1,6 @@
 // Seeded comparison of the cache with a map, while pages come and go and remote operations finish late,
 // fail or return wrong bytes. A miss is always allowed; any value but the latest is not.
+#include <absl/functional/function_ref.h>
 #include <fmt/core.h>
 #include <gtest/gtest.h>
 
@@ -8,6 +9,7 @@
 #include <random>
 #include <thread>
 
+#include "base/parallel.h"
 #include "tests/cache/cache_harness.h"
 
 namespace memtide {
@@ -76,6 +78,8 @@ class RandomClient {
   RandomClient(CacheHarness& harness, Model& model, uint32_t worker_index, uint64_t seed)
       : harness_(harness), model_(model), client_(harness, worker_index), random_(seed) {}
 
+  void set_max_padding(size_t bytes) { max_padding_bytes_ = bytes; }
+
   // Runs until the next round trip, on keys that start with `key_prefix`.
   void run_step(std::string_view key_prefix, uint32_t key_count) {
     if (checked_count_ == operations_.size()) make_batch(key_prefix, key_count);
@@ -98,7 +102,8 @@ class RandomClient {
     for (size_t count = 1 + (random_() % 8); count > 0; --count) {
       const uint64_t key_index = random_() % (random_() % 4 == 0 ? 8 : key_count);
       const std::string& key = strings_.emplace_back(fmt::format("{}{}", key_prefix, key_index));
-      const size_t padding = random_() % 4 == 0 ? 0 : random_() % (random_() % 50 == 0 ? 6000 : 600);
+      const size_t padding =
+          random_() % 4 == 0 ? 0 : random_() % (max_padding_bytes_ / (random_() % 50 == 0 ? 1 : 10));
       Operation operation{.opcode = kOpcodes[random_() % kOpcodes.size()],
                           .is_result_ignored = random_() % 2 == 0,
                           .client_flags = static_cast<uint32_t>(random_() % 3),
@@ -125,6 +130,7 @@ class RandomClient {
   std::deque<std::string> strings_;
   std::deque<OperationOptions> options_;
   size_t checked_count_ = 0;
+  size_t max_padding_bytes_ = 6000;
 };
 
 // Acts as the tracker and the transport.
@@ -158,7 +164,6 @@ class RandomTrader {
 
   uint32_t get_requested_count() const { return requested_count_; }
 
- private:
   void trade_local_pages() {
     if (requested_count_ == 0) {
       requested_count_ = 1 + (random_() % (kLocalPages - kMinTenantPages));
@@ -169,6 +174,7 @@ class RandomTrader {
     }
   }
 
+ private:
   CacheHarness& harness_;
   std::mt19937_64 random_;
   uint32_t requested_count_ = 0;
@@ -193,6 +199,28 @@ void expect_no_leak(CacheHarness& harness, const RandomTrader& trader) {
   harness.get_cache().release_local_pages(kLocalPages - 2);  // All but the index and the spare page.
   harness.finish_maintenance();
   EXPECT_EQ(harness.get_released_local_count(), kLocalPages - 2);
+}
+
+// Runs a maintenance thread and a client on each worker. Returns their hits.
+uint64_t run_workers(CacheHarness& harness, uint32_t worker_count, uint64_t seed,
+                     absl::FunctionRef<void(uint32_t worker, RandomClient& client, int step)> finish_step) {
+  std::atomic<uint64_t> hit_count = 0;
+  const std::jthread maintenance([&](const std::stop_token& stop) {
+    while (!stop.stop_requested()) {
+      if (!harness.run_maintenance_step() && !harness.get_network().deliver_transfer())
+        std::this_thread::yield();
+    }
+  });
+  run_in_parallel(worker_count, worker_count, [&](uint32_t worker) {
+    Model model;
+    RandomClient client(harness, model, worker, (seed * worker_count) + worker);
+    for (int step = 0; step < 8000 && !testing::Test::HasFailure(); ++step) {
+      client.run_step(fmt::format("worker{}:", worker), 1300);
+      finish_step(worker, client, step);
+    }
+    hit_count += model.get_hit_count();
+  });
+  return hit_count;
 }
 
 class ModelTest : public testing::TestWithParam<uint64_t> {};
@@ -228,28 +256,28 @@ TEST_P(ModelTest, ConcurrentWorkersSeeOnlyTheLatestValue) {
       {.local_pages = kLocalPages, .remote_pages = 48, .worker_count = kWorkerCount, .seed = seed});
   harness.get_network().set_faults(kFaults);
   RandomTrader trader(harness, seed);
-  std::atomic<uint64_t> hit_count = 0;
-  {
-    const std::jthread maintenance([&](const std::stop_token& stop) {
-      while (!stop.stop_requested()) {
-        if (!harness.run_maintenance_step() && !harness.get_network().deliver_transfer())
-          std::this_thread::yield();
-      }
-    });
-    std::vector<std::jthread> workers;
-    workers.reserve(kWorkerCount);
-    for (uint32_t worker = 0; worker < kWorkerCount; ++worker) {
-      workers.emplace_back([&, worker] {
-        Model model;
-        RandomClient client(harness, model, worker, (seed * kWorkerCount) + worker);
-        for (int step = 0; step < 8000 && !HasFailure(); ++step) {
-          client.run_step(fmt::format("worker{}:", worker), 1300);
-          if (worker == 0 && step % 20 == 0) trader.trade_once();
-        }
-        hit_count += model.get_hit_count();
+  const uint64_t hit_count =
+      run_workers(harness, kWorkerCount, seed, [&](uint32_t worker, RandomClient&, int step) {
+        if (worker == 0 && step % 20 == 0) trader.trade_once();
       });
-    }
-  }
+  EXPECT_GT(hit_count, 3000);
+  expect_no_leak(harness, trader);
+}
+
+// Small values and no remote pages make segments blocks, which move while workers read them.
+TEST_P(ModelTest, ConcurrentWorkersSeeOnlyTheLatestValueWhileTheSegmentSizeChanges) {
+  constexpr uint32_t kWorkerCount = 3;
+  const uint64_t seed = GetParam();
+  CacheHarness harness({.local_pages = kLocalPages, .worker_count = kWorkerCount, .seed = seed});
+  RandomTrader trader(harness, seed);
+  const uint64_t hit_count =
+      run_workers(harness, kWorkerCount, seed, [&](uint32_t worker, RandomClient& client, int step) {
+        client.set_max_padding(step % 4000 < 30 ? 6000 : 600);
+        if (worker != 0) return;
+        if (step % 20 == 0) trader.trade_local_pages();
+        if (step == 2000) harness.lease_pages(1, 8);
+        if (step == 3000) harness.get_cache().release_remote_pages(1, 8);
+      });
   EXPECT_GT(hit_count, 3000);
   expect_no_leak(harness, trader);
 }

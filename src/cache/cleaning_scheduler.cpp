@@ -1,0 +1,252 @@
+#include "cache/cleaning_scheduler.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "base/arithmetic.h"
+
+namespace memtide {
+namespace {
+
+// A segment with this share of garbage is compacted before any live item is evicted. It bounds the bytes
+// copied for each byte freed to 7.
+constexpr double kMinGarbageShare = 0.125;
+constexpr uint32_t kGarbageSampleCount = 256;
+
+constexpr uint32_t kPhaseUpdateCount = 256;  // Segments, each time one is started.
+constexpr uint32_t kMaxReadBackCount = 3;
+constexpr uint32_t kMaxRemoteReservePages = 4;
+constexpr uint32_t kStalledBlocksPerPenalty = 6 * kBlocksPerPage;
+
+// Sealed overflow segments that may wait in local pages.
+uint32_t get_max_staged_count(const LogStatus& log) { return std::clamp(log.page_count / 16, 1U, 8U); }
+
+}  // namespace
+
+CleaningScheduler::CleaningScheduler(Storage& storage, const WriterPressure& pressure)
+    : storage_(storage), pressure_(pressure), policy_(hash_integer(1, storage.options.secret)) {}
+
+Space CleaningScheduler::get_reserve(const LogStatus& log) const {
+  // A block fills quickly, so one more is kept ready.
+  const uint32_t base_count =
+      log.segment_size == ExtentSize::kBlock ? 1 : std::min(log.page_count / 512, 16U);
+  const uint32_t burst_count = pressure_.burst_block_count / get_block_count(log.segment_size);
+  return log.spare + Space::of(log.segment_size, base_count + log.filling_head_count + burst_count);
+}
+
+CleaningScheduler::Snapshot CleaningScheduler::take_snapshot(TimePoint now, UnixSeconds unix_now) const {
+  Snapshot snapshot{now, unix_now, storage_.log.get_status(), storage_.remote_tier.get_status(now)};
+  const LogStatus& log = snapshot.log;
+  snapshot.surplus_page_count = log.free.count_pages_beyond(get_reserve(log));
+  snapshot.unplaced_count = subtract_saturating(log.get_staged_page_count(), snapshot.remote.upload_count);
+  // A tenant whose segments were blocks has yet to free its first whole page.
+  const bool has_overflow_page =
+      log.get_block_count(Queue::kOverflow) > 0 || (log.free + log.reclaiming).page_count > 0;
+  snapshot.can_demote = snapshot.remote.usable_page_count > 0 && has_overflow_page &&
+                        now >= pressure_.demotion_resume_time.load();
+  return snapshot;
+}
+
+Activity CleaningScheduler::run_step(const Snapshot& snapshot, bool is_index_waiting) {
+  if (snapshot.log.next_sequence != phase_update_sequence_) update_phases(snapshot);
+  const bool has_started_read = start_read_back(snapshot);
+  if (!cleaner_) {
+    if (std::optional<SegmentImage> image = storage_.remote_tier.take_image()) {
+      cleaner_.emplace(storage_, policy_, std::move(*image));
+    }
+  }
+  const Activity activity =
+      cleaner_ ? run_cleaner(snapshot) : start_local_cleaning(snapshot, is_index_waiting);
+  return has_started_read ? Activity::kWorking : activity;
+}
+
+// A pass is measured in sequence numbers, from the newest segment to its queue's oldest.
+void CleaningScheduler::update_phases(const Snapshot& snapshot) {
+  const uint64_t newest = phase_update_sequence_ = snapshot.log.next_sequence;
+  const auto get_age = [&](const Segment* segment) {
+    return segment != nullptr ? subtract_saturating(newest, segment->sequence.load()) : 0;
+  };
+  const std::array pass_lengths{get_age(storage_.log.find_oldest(Queue::kProbation, is_unclaimed)),
+                                get_age(storage_.log.find_oldest(Queue::kMain, is_unclaimed)),
+                                get_age(storage_.remote_tier.find_oldest(snapshot.now))};
+  const uint32_t id_count = storage_.segments.get_count();
+  for (uint32_t count = std::min(id_count, kPhaseUpdateCount); count > 0; --count) {
+    const Segment& segment = storage_.segments.get_segment(next_phase_update_id_++ % id_count);
+    const uint64_t pass_length = pass_lengths[static_cast<size_t>(segment.queue.load())] + 1;
+    const auto phase = static_cast<uint8_t>(
+        std::min<uint64_t>(get_age(&segment) * kPassPhaseCount / pass_length, kPassPhaseCount - 1));
+    if (storage_.segments.get_phase(segment.id) != phase) storage_.segments.get_phase(segment.id) = phase;
+  }
+}
+
+CleaningConditions CleaningScheduler::get_conditions(const Snapshot& snapshot) const {
+  const LogStatus& log = snapshot.log;
+  const size_t tier = cleaner_->is_remote() ? 1 : 0;
+  const uint32_t page_count = cleaner_->is_remote() ? snapshot.remote.page_count + 1 : log.page_count;
+  const uint32_t lap_count = unproductive_block_counts_[tier] / (page_count * kBlocksPerPage);
+  return {
+      .now = snapshot.unix_now,
+      // A remote item that survives has nowhere else to go, even while the network lags.
+      .can_demote = cleaner_->is_remote() ? snapshot.remote.usable_page_count > 0 : snapshot.can_demote,
+      .has_remote_space = snapshot.remote.free_page_count > snapshot.unplaced_count,
+      .has_local_space = snapshot.surplus_page_count > log.release_page_count + 1,
+      .can_wait = log.reclaiming.block_count > 0 || (snapshot.can_demote && snapshot.remote.upload_count > 0),
+      .penalty = lap_count + (stalled_block_counts_[tier] / kStalledBlocksPerPenalty),
+  };
+}
+
+Activity CleaningScheduler::run_cleaner(const Snapshot& snapshot) {
+  const SegmentCleaner::Progress progress = cleaner_->run_step(get_conditions(snapshot));
+  if (progress == SegmentCleaner::Progress::kWaiting) return Activity::kWaitingForNetwork;
+  if (progress == SegmentCleaner::Progress::kAdvanced) return Activity::kWorking;
+
+  const size_t tier = cleaner_->is_remote() ? 1 : 0;
+  if (cleaner_->get_retained_bytes() < cleaner_->get_cleaned_bytes() * 0.9) {
+    unproductive_block_counts_[tier] = stalled_block_counts_[tier] = 0;
+  } else {
+    (pressure_.stalled_writer_count > 0 ? stalled_block_counts_ : unproductive_block_counts_)[tier] +=
+        cleaner_->get_block_count();
+  }
+  policy_.record_cleaning(
+      cleaner_->get_cleaned_bytes(),
+      {storage_.get_entry_count(), storage_.get_live_bytes(), storage_.get_counter(Counter::kGetHits),
+       storage_.get_counter(Counter::kGetMisses)},
+      [&](uint64_t hash) -> std::optional<AccessPattern> {
+        Candidates candidates = storage_.index.find(hash);
+        if (!candidates.find_next()) return std::nullopt;
+        return IndexFormat::get_pattern(candidates.get_entry());
+      });
+  cleaner_.reset();
+  return Activity::kWorking;
+}
+
+bool CleaningScheduler::start_read_back(const Snapshot& snapshot) {
+  const RemoteStatus& remote = snapshot.remote;
+  RemoteTier& tier = storage_.remote_tier;
+  if (remote.read_back_count == 0) is_compacting_remote_ = false;
+  if (remote.page_count == 0 || remote.read_back_count >= kMaxReadBackCount) return false;
+  if (snapshot.unplaced_count > remote.free_page_count + remote.read_back_count) {
+    if (start_remote_compaction(snapshot)) return true;
+    if (Segment* segment = tier.find_oldest(snapshot.now)) {
+      return tier.start_read_back(*segment, CleaningGoal::kEvict, snapshot.now);
+    }
+  }
+  // Garbage is compacted ahead of need, so that uploads do not wait for read-backs.
+  const uint32_t reserve_pages = std::min(remote.page_count / 64, kMaxRemoteReservePages);
+  if (!cleaner_ &&
+      snapshot.unplaced_count + reserve_pages > remote.free_page_count + remote.read_back_count &&
+      start_remote_compaction(snapshot)) {
+    return true;
+  }
+  Segment* segment = tier.find_oldest_to_release(snapshot.now);
+  if (segment == nullptr) return false;
+  const LogStatus& log = snapshot.log;
+  const bool has_local_space = snapshot.surplus_page_count > remote.read_back_count + 1;
+  // Evacuated items wait in local pages, so evacuation keeps pace with the uploads.
+  const bool is_paced = remote.usable_page_count > 0
+                            ? log.get_staged_page_count() + remote.read_back_count < get_max_staged_count(log)
+                            : remote.read_back_count == 0 && !cleaner_;
+  if (!has_local_space && (!is_paced || !log.free.covers(log.spare))) return false;
+  const bool has_space = has_local_space || remote.free_page_count > snapshot.unplaced_count;
+  const bool is_next_victim = !has_space && segment == tier.find_oldest(snapshot.now);
+  return tier.start_read_back(*segment, is_next_victim ? CleaningGoal::kEvict : CleaningGoal::kCompact,
+                              snapshot.now);
+}
+
+bool CleaningScheduler::start_remote_compaction(const Snapshot& snapshot) {
+  Segment* segment = find_garbage(snapshot, SegmentState::kRemote);
+  if (segment == nullptr ||
+      !storage_.remote_tier.start_read_back(*segment, CleaningGoal::kCompact, snapshot.now)) {
+    return false;
+  }
+  is_compacting_remote_ = true;
+  return true;
+}
+
+Activity CleaningScheduler::start_local_cleaning(const Snapshot& snapshot, bool is_index_waiting) {
+  const LogStatus& log = snapshot.log;
+  const uint32_t urgent_pages = log.release_page_count + (is_index_waiting ? 1 : 0);
+  const uint32_t staged_count = snapshot.can_demote ? log.get_staged_page_count() : 0;
+  const Space pending = log.reclaiming + Space::of(ExtentSize::kPage, staged_count);
+  const Space expected = log.free + pending;
+  const Space target = get_reserve(log) + Space::of(ExtentSize::kPage, urgent_pages);
+  const bool is_pending = pending.block_count > 0;
+  const Activity waiting = is_pending ? Activity::kWaitingForNetwork : Activity::kIdle;
+  if (expected.covers(target)) return waiting;
+  if (expected.page_count < target.page_count && storage_.log.vacate_page()) return Activity::kWorking;
+  if (staged_count >= get_max_staged_count(log)) return waiting;
+  // Blocks that are being reclaimed may complete a page.
+  if (expected.block_count >= target.block_count && log.reclaiming.block_count > 0) return waiting;
+  if (!log.free.covers(log.spare) && is_pending) return waiting;
+
+  Segment* segment = find_garbage(snapshot, SegmentState::kLocal);
+  const CleaningGoal goal = segment != nullptr ? CleaningGoal::kCompact : CleaningGoal::kEvict;
+  if (segment == nullptr) segment = find_local_victim(snapshot);
+  if (segment == nullptr) {
+    const bool is_urgent = urgent_pages > 0 || pressure_.stalled_writer_count > 0;
+    return is_urgent && !is_pending && storage_.log.seal_heads() ? Activity::kWorking : waiting;
+  }
+  if (!storage_.log.is_complete(*segment)) return Activity::kWaitingForWorker;
+  // Garbage in leased pages is reclaimed before a live item is evicted, too.
+  const RemoteStatus& remote = snapshot.remote;
+  if (goal == CleaningGoal::kEvict && snapshot.can_demote &&
+      remote.free_page_count <= snapshot.unplaced_count) {
+    if (remote.read_back_count < kMaxReadBackCount && start_remote_compaction(snapshot))
+      return Activity::kWorking;
+    if (remote.read_back_count > 0 && is_compacting_remote_) return Activity::kWaitingForNetwork;
+  }
+  cleaner_.emplace(storage_, policy_, *segment, goal);
+  return Activity::kWorking;
+}
+
+// Samples evenly spaced ids, so that the cost does not grow with the tenant.
+Segment* CleaningScheduler::find_garbage(const Snapshot& snapshot, SegmentState tier) {
+  const uint32_t id_count = storage_.segments.get_count();
+  Segment* best = nullptr;
+  double best_share = kMinGarbageShare;
+  const uint32_t stride = (id_count / kGarbageSampleCount) + 1;
+  for (SegmentId id = hash_integer(++garbage_search_count_, 0) % stride; id < id_count; id += stride) {
+    Segment& segment = storage_.segments.get_segment(id);
+    if (segment.state != tier || segment.is_claimed() || !segment.is_sealed()) continue;
+    const double share = segment.get_garbage_share(snapshot.unix_now);
+    if (share < best_share) continue;
+    const bool is_readable = tier == SegmentState::kLocal
+                                 ? storage_.log.is_complete(segment)
+                                 : segment.remote_page.lender->is_usable(snapshot.now);
+    if (is_readable) {
+      best = &segment;
+      best_share = share;
+    }
+  }
+  return best;
+}
+
+Segment* CleaningScheduler::find_local_victim(const Snapshot& snapshot) {
+  const LogStatus& log = snapshot.log;
+  const auto find_oldest = [&](Queue queue) { return storage_.log.find_oldest(queue, is_unclaimed); };
+  if (snapshot.remote.usable_page_count == 0) {
+    if (Segment* overflow = find_oldest(Queue::kOverflow)) return overflow;
+  }
+  const uint32_t segment_blocks = get_block_count(log.segment_size);
+  const uint32_t probation_count = EvictionPolicy::get_probation_count(
+      (log.get_block_count(Queue::kProbation) + log.get_block_count(Queue::kMain)) / segment_blocks,
+      snapshot.remote.usable_page_count);
+  const uint32_t sealed_count = log.get_sealed_block_count(Queue::kProbation) / segment_blocks;
+  bool prefers_probation = sealed_count >= probation_count;
+  policy_.set_probation_surplus(sealed_count > 2 * probation_count && !snapshot.can_demote);
+  if (policy_.is_shifting() && prefers_probation) {  // The older segment goes first, as under LRU.
+    const Segment* main = find_oldest(Queue::kMain);
+    const Segment* probation = find_oldest(Queue::kProbation);
+    prefers_probation = main == nullptr || (probation != nullptr && probation->sequence < main->sequence);
+  }
+  // A stalled writer does not wait for a long run of surviving segments in one queue.
+  if (pressure_.stalled_writer_count > 0 && stalled_block_counts_[0] / kBlocksPerPage % 2 == 1)
+    prefers_probation = !prefers_probation;
+  for (const Queue queue : {prefers_probation ? Queue::kProbation : Queue::kMain,
+                            prefers_probation ? Queue::kMain : Queue::kProbation}) {
+    if (Segment* segment = find_oldest(queue)) return segment;
+  }
+  return snapshot.can_demote ? nullptr : find_oldest(Queue::kOverflow);
+}
+
+}  // namespace memtide
