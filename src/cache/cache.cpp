@@ -6,6 +6,13 @@
 #include "cache/cache_parts.h"
 
 namespace memtide {
+namespace {
+
+// Measured averages. See journal/segment-size.md.
+constexpr float kBlockOverheadPages = 0.7F;
+constexpr float kPageOverheadPages = 2.5F;
+
+}  // namespace
 
 void Cache::Parts::schedule_flush(UnixSeconds time, UnixSeconds now) {
   const std::scoped_lock lock(flush_mutex_);
@@ -79,6 +86,7 @@ CacheUsage Cache::get_usage(TimePoint now) const {
       .free_local_pages = subtract_saturating(log.free.block_count, reserve.block_count) / kBlocksPerPage,
       .free_remote_pages = subtract_saturating(remote.free_page_count, unplaced_count),
       .max_remote_pages = subtract_saturating(get_page_limit(), log.page_count),
+      .local_overhead_pages = log.fits_blocks ? kBlockOverheadPages : kPageOverheadPages,
       .item_count = storage.get_entry_count(),
       .live_bytes = storage.get_live_bytes(),
   };

@@ -114,9 +114,14 @@ bool Log::can_reserve_for_client(uint32_t worker_index, SpareUse spare_use) cons
          can_allocate(choose_segment_size(), spare_use);
 }
 
+bool Log::fits_blocks() const {
+  return sizer_.prefers_blocks(page_count_) && large_segment_count_ == 0 &&
+         std::ranges::none_of(heads_, &Head::has_waiting_large_record);
+}
+
+// Overflow segments and large records need a whole spare page, which leaves little for blocks to save.
 ExtentSize Log::choose_segment_size() const {
-  return sizer_.choose_size(page_count_, demand_.has_remote_pages || large_segment_count_ > 0 ||
-                                             std::ranges::any_of(heads_, &Head::has_waiting_large_record));
+  return fits_blocks() && !demand_.has_remote_pages ? ExtentSize::kBlock : ExtentSize::kPage;
 }
 
 Space Log::get_spare() const {
@@ -209,6 +214,7 @@ LogStatus Log::get_status() const {
   const std::scoped_lock lock(mutex_);
   LogStatus status{.page_count = page_count_,
                    .segment_size = choose_segment_size(),
+                   .fits_blocks = fits_blocks(),
                    .free = allocator_.get_free_space(),
                    .reclaiming = reclaiming_,
                    .spare = get_spare(),

@@ -47,6 +47,7 @@ struct PageDemand {
 struct LogStatus {
   uint32_t page_count = 0;
   ExtentSize segment_size = ExtentSize::kPage;  // Of new segments.
+  bool fits_blocks = false;                     // They would be blocks without remote pages.
   Space free;
   Space reclaiming;  // Free after a grace period.
   Space spare;
@@ -151,6 +152,7 @@ class Log {
   static void sample_expiry(Segment& segment, uint32_t offset, uint32_t bytes, UnixSeconds expiry);
 
   // These require the mutex.
+  bool fits_blocks() const;
   ExtentSize choose_segment_size() const;
   Space get_spare() const;
   bool can_allocate(ExtentSize size, SpareUse spare_use) const;

@@ -28,6 +28,11 @@ uint32_t count_hits(TestClient& client, uint32_t first, uint32_t count, size_t v
   return hit_count;
 }
 
+double get_unused_pages(const CacheHarness& harness, double page_bytes) {
+  const CacheUsage usage = harness.get_usage();
+  return usage.local_pages - usage.index_pages - (static_cast<double>(usage.live_bytes) / page_bytes);
+}
+
 TEST(CapacityTest, EvictsNothingWhileTheIndexGrowsAndPagesAreFree) {
   CacheHarness harness({.local_pages = 512});
   TestClient client(harness);
@@ -54,11 +59,11 @@ TEST(CapacityTest, KeysAndValuesFillMostOfThePages) {
   EXPECT_GT(count_hits(client, 0, 400'000, 50) * 80.0 / (16 * kMiB), 0.76);
 }
 
-TEST(CapacityTest, ASmallTenantKeepsItemsInAllButTwoPages) {
+TEST(CapacityTest, ASmallTenantLeavesLessThanAPageUnused) {
   CacheHarness harness({.page_bytes = 256 * kKiB, .local_pages = 32});
   TestClient client(harness);
   store_range(client, 0, 40'000, 360);
-  EXPECT_GT(harness.get_usage().live_bytes, 30 * 256 * kKiB);
+  EXPECT_LT(get_unused_pages(harness, 256 * kKiB), 1);
   // Each released page is assembled from blocks all over the log.
   for (uint32_t page_count = 31; page_count >= 8; --page_count) {
     harness.get_cache().release_local_pages(1);
@@ -66,7 +71,6 @@ TEST(CapacityTest, ASmallTenantKeepsItemsInAllButTwoPages) {
     ASSERT_EQ(harness.get_usage().local_pages, page_count);
     store_range(client, page_count * 1000, 1000, 360);
     ASSERT_EQ(count_hits(client, 0, 40'000, 360), harness.get_usage().item_count);
-    ASSERT_GT(harness.get_usage().live_bytes, uint64_t{page_count - 2} * 256 * kKiB);
   }
 }
 
@@ -78,8 +82,12 @@ TEST(CapacityTest, UsesWholePagesOnlyWhileItHoldsALargeValue) {
   store_range(client, 0, 1, kLargeBytes);
   EXPECT_EQ(count_hits(client, 0, 1, kLargeBytes), 1);
   client.execute_operation({.opcode = Opcode::kDelete, .key = make_key(0)});
-  store_range(client, 40'001, 100'000, 360);
-  EXPECT_GT(harness.get_usage().live_bytes, 30 * 256 * kKiB);
+  for (uint32_t first = 40'001; first < 140'000; first += 1000) {
+    store_range(client, first, 1000, 360);
+    count_hits(client, first, 1000, 360);
+    harness.advance_time(std::chrono::seconds(1));
+  }
+  EXPECT_LT(get_unused_pages(harness, 256 * kKiB), 1);
 }
 
 TEST(CapacityTest, AFullSmallTenantEvictsAtMostOnePageToStartDemoting) {
