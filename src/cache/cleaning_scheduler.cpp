@@ -108,7 +108,8 @@ Activity CleaningScheduler::run_cleaner(const Snapshot& snapshot) {
         cleaner_->get_block_count();
   }
   policy_.record_cleaning(
-      cleaner_->get_cleaned_bytes(),
+      cleaner_->get_cleaned_bytes() -
+          (cleaner_->get_goal() == CleaningGoal::kCompact ? cleaner_->get_retained_bytes() : 0),
       {storage_.get_entry_count(), storage_.get_live_bytes(), storage_.get_counter(Counter::kGetHits),
        storage_.get_counter(Counter::kGetMisses)},
       [&](uint64_t hash) -> std::optional<AccessPattern> {

@@ -36,6 +36,7 @@ class SegmentCleaner {
   Progress run_step(const CleaningConditions& conditions);
 
   bool is_remote() const { return image_ != nullptr; }
+  CleaningGoal get_goal() const { return goal_; }
   uint32_t get_block_count() const { return block_count_; }
   uint32_t get_cleaned_bytes() const { return offset_; }
   // The bytes that stayed in the segment's tier.
