@@ -64,7 +64,7 @@ Activity CleaningScheduler::run_step(const Snapshot& snapshot, bool is_index_wai
 void CleaningScheduler::update_phases(const Snapshot& snapshot) {
   const uint64_t newest = phase_update_sequence_ = snapshot.log.next_sequence;
   const auto get_age = [&](const Segment* segment) {
-    return segment != nullptr ? subtract_saturating(newest, segment->pass_start.load()) : 0;
+    return segment != nullptr ? subtract_saturating(newest, segment->sequence.load()) : 0;
   };
   const std::array pass_lengths{get_age(storage_.log.find_oldest(Queue::kProbation, is_unclaimed)),
                                 get_age(storage_.log.find_oldest(Queue::kMain, is_unclaimed)),
@@ -86,7 +86,6 @@ CleaningConditions CleaningScheduler::get_conditions(const Snapshot& snapshot) c
   const uint32_t lap_count = unproductive_block_counts_[tier] / (page_count * kBlocksPerPage);
   return {
       .now = snapshot.unix_now,
-      .has_remote_pages = snapshot.remote.page_count > 0,
       // A remote item that survives has nowhere else to go, even while the network lags.
       .can_demote = cleaner_->is_remote() ? snapshot.remote.usable_page_count > 0 : snapshot.can_demote,
       .has_remote_space = snapshot.remote.free_page_count > snapshot.unplaced_count,
@@ -205,19 +204,21 @@ Activity CleaningScheduler::start_local_cleaning(const Snapshot& snapshot, bool 
 Segment* CleaningScheduler::find_garbage(const Snapshot& snapshot, SegmentState tier) {
   const uint32_t id_count = storage_.segments.get_count();
   Segment* best = nullptr;
-  uint64_t& cursor = compaction_cursors_[tier == SegmentState::kRemote ? 1 : 0];
+  double best_share = kMinGarbageShare;
   const uint32_t stride = (id_count / kGarbageSampleCount) + 1;
   for (SegmentId id = hash_integer(++garbage_search_count_, 0) % stride; id < id_count; id += stride) {
     Segment& segment = storage_.segments.get_segment(id);
     if (segment.state != tier || segment.is_claimed() || !segment.is_sealed()) continue;
-    if (segment.get_garbage_share(snapshot.unix_now) < kMinGarbageShare) continue;
-    if (best != nullptr && segment.pass_start - cursor >= best->pass_start - cursor) continue;
+    const double share = segment.get_garbage_share(snapshot.unix_now);
+    if (share < best_share) continue;
     const bool is_readable = tier == SegmentState::kLocal
                                  ? storage_.log.is_complete(segment)
                                  : segment.remote_page.lender->is_usable(snapshot.now);
-    if (is_readable) best = &segment;
+    if (is_readable) {
+      best = &segment;
+      best_share = share;
+    }
   }
-  if (best != nullptr) cursor = best->pass_start;
   return best;
 }
 
@@ -237,7 +238,7 @@ Segment* CleaningScheduler::find_local_victim(const Snapshot& snapshot) {
   if (policy_.is_shifting() && prefers_probation) {  // The older segment goes first, as under LRU.
     const Segment* main = find_oldest(Queue::kMain);
     const Segment* probation = find_oldest(Queue::kProbation);
-    prefers_probation = main == nullptr || (probation != nullptr && is_older(*probation, *main));
+    prefers_probation = main == nullptr || (probation != nullptr && probation->sequence < main->sequence);
   }
   // A stalled writer does not wait for a long run of surviving segments in one queue.
   if (pressure_.stalled_writer_count > 0 && stalled_block_counts_[0] / kBlocksPerPage % 2 == 1)

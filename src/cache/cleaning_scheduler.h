@@ -61,7 +61,6 @@ class CleaningScheduler {
   uint64_t phase_update_sequence_ = 0;
   uint32_t next_phase_update_id_ = 0;
   uint64_t garbage_search_count_ = 0;
-  std::array<uint64_t, 2> compaction_cursors_{};
   bool is_compacting_remote_ = false;
 
   // The blocks of consecutive local and remote cleanings that freed little, without and with a writer

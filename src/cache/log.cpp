@@ -37,30 +37,12 @@ Log::Log(const CacheOptions& options, const PageArena& arena, SegmentTable& segm
       epochs_(epochs),
       block_bytes_(arena.get_page_bytes() / kBlocksPerPage),
       client_head_count_(std::clamp(options.size_pages / kPagesPerClientHead, 1U, options.worker_count)),
-      heads_(kFirstClientHead + client_head_count_),
+      heads_(kQueueCount - 1 + client_head_count_),
       page_count_(static_cast<uint32_t>(free_pages.size()) + index_page_count),
       allocator_(free_pages),
       sizer_(block_bytes_, segments.get_id_count()),
       next_sequence_(1 + (hash_integer(0, options.secret) % kFirstPositionRange / block_bytes_)) {
   for (const Queue queue : {Queue::kMain, Queue::kOverflow}) get_cleaner_head(queue).queue = queue;
-  heads_[kCompactionHead].queue = Queue::kMain;
-}
-
-Reservation Log::reserve_for_compaction(const Segment& source, uint32_t bytes, UnixSeconds expiry) {
-  Head& head = heads_[kCompactionHead];
-  if (head.queue != source.queue) {
-    const std::scoped_lock lock(mutex_);
-    seal_segment(head);
-    head.queue = source.queue;
-  }
-  const Reservation space = reserve_record(head, bytes, expiry, SpareUse::kAllowed);
-  // The source of the middle record stands for all of them.
-  if (space && space.offset <= space.segment->capacity_bytes / 2 &&
-      space.segment->pass_start != source.pass_start) {
-    const std::scoped_lock lock(mutex_);
-    if (head.segment == space.segment) space.segment->pass_start = source.pass_start.load();
-  }
-  return space;
 }
 
 Reservation Log::reserve_record(Head& head, uint32_t bytes, UnixSeconds expiry, SpareUse spare_use) {
@@ -180,7 +162,6 @@ Segment* Log::open_segment(Queue queue, ExtentSize size) {
   }
   segment->queue = queue;
   segment->sequence = std::exchange(next_sequence_, next_sequence_ + get_block_count(size));
-  segment->pass_start = segment->sequence.load();
   segment->capacity_bytes = get_block_count(size) * block_bytes_;
   segment->used_bytes = 0;
   segment->size_bound_sum = 0;
@@ -201,7 +182,7 @@ void Log::seal_segment(Head& head) {
   if (offset <= segment->capacity_bytes) segment->used_bytes = offset;
   segment->seal_grace_period = epochs_.start_grace_period();
   segment->is_linked = true;
-  queues_[static_cast<size_t>(head.queue)].insert(*segment);
+  queues_[static_cast<size_t>(head.queue)].push_back(*segment);
   sealed_block_counts_[static_cast<size_t>(head.queue)] += get_block_count(segment->extent.size);
 }
 
@@ -269,7 +250,7 @@ void Log::free_pages(std::span<const PageIndex> pages) {
 
 Segment* Log::find_oldest(Queue queue, absl::FunctionRef<bool(const Segment&)> is_eligible) const {
   const std::scoped_lock lock(mutex_);
-  const SegmentQueue& list = queues_[static_cast<size_t>(queue)];
+  const SegmentList& list = queues_[static_cast<size_t>(queue)];
   const auto found = std::ranges::find_if(list, is_eligible);
   return found == list.end() ? nullptr : &segments_.get_segment(found->id);
 }
@@ -280,7 +261,7 @@ bool Log::is_complete(const Segment& segment) const {
 }
 
 void Log::unlink_segment(Segment& segment) {
-  SegmentQueue& list = queues_[static_cast<size_t>(segment.queue.load())];
+  SegmentList& list = queues_[static_cast<size_t>(segment.queue.load())];
   list.erase(list.iterator_to(segment));
   segment.is_linked = false;
   sealed_block_counts_[static_cast<size_t>(segment.queue.load())] -= get_block_count(segment.extent.size);
@@ -293,7 +274,7 @@ bool Log::vacate_page() {
   const uint32_t spare_block_count = choose_segment_size() == ExtentSize::kBlock ? 1 : 0;
   if (allocator_.get_split_block_count() < kBlocksPerPage + spare_block_count) return false;
   std::map<PageIndex, std::vector<Segment*>> movable;
-  for (SegmentQueue& list : queues_) {
+  for (SegmentList& list : queues_) {
     for (Segment& segment : list) {
       if (segment.extent.size == ExtentSize::kBlock && !segment.is_claimed() &&
           epochs_.has_elapsed(segment.seal_grace_period)) {
@@ -346,8 +327,8 @@ void Log::drop_segment(Segment& segment) {
 void Log::drop_local_segments() {
   const std::scoped_lock lock(mutex_);
   for (Head& head : heads_) seal_segment(head);
-  for (SegmentQueue& list : queues_) {
-    while (!list.empty()) mark_dropped(*list.begin());
+  for (SegmentList& list : queues_) {
+    while (!list.empty()) mark_dropped(list.front());
   }
 }
 

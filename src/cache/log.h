@@ -82,8 +82,6 @@ class Log {
   Reservation reserve_for_cleaner(Queue queue, uint32_t bytes, UnixSeconds expiry) {
     return reserve_record(get_cleaner_head(queue), bytes, expiry, SpareUse::kAllowed);
   }
-  // Reserves space for a record of `source` in a segment of the same queue and about the same age.
-  Reservation reserve_for_compaction(const Segment& source, uint32_t bytes, UnixSeconds expiry);
   // True if a failed reservation is worth repeating.
   bool can_reserve_for_client(uint32_t worker_index, SpareUse spare_use) const;
 
@@ -137,11 +135,6 @@ class Log {
     bool has_waiting_large_record = false;  // Guarded by the mutex.
   };
 
-  static constexpr size_t kMainHead = 0;
-  static constexpr size_t kOverflowHead = 1;
-  static constexpr size_t kCompactionHead = 2;
-  static constexpr size_t kFirstClientHead = 3;
-
   struct Deferred {
     uint64_t grace_period = 0;
     std::optional<Extent> extent;
@@ -149,11 +142,10 @@ class Log {
   };
 
   size_t get_client_head_index(uint32_t worker_index) const {
-    return kFirstClientHead + (worker_index % client_head_count_);
+    return kQueueCount - 1 + (worker_index % client_head_count_);
   }
   Head& get_cleaner_head(Queue queue) {
-    if (queue == Queue::kProbation) return heads_[kFirstClientHead];
-    return heads_[queue == Queue::kMain ? kMainHead : kOverflowHead];
+    return heads_[(static_cast<size_t>(queue) + kQueueCount - 1) % kQueueCount];
   }
   Reservation reserve_record(Head& head, uint32_t bytes, UnixSeconds expiry, SpareUse spare_use);
   bool replace_segment(Head& head, const Segment* full_segment, uint32_t bytes, SpareUse spare_use);
@@ -180,7 +172,7 @@ class Log {
   ReadEpochs& epochs_;
   const uint32_t block_bytes_;
   const uint32_t client_head_count_;
-  std::vector<Head> heads_;
+  std::vector<Head> heads_;  // Main, overflow, then the clients'.
 
   alignas(kCacheLineBytes) mutable std::mutex mutex_;
   uint32_t page_count_;
@@ -196,7 +188,7 @@ class Log {
   std::vector<Segment*> free_segments_;
   std::vector<Segment*> dropped_segments_;
   std::deque<Deferred> deferred_;
-  std::array<SegmentQueue, kQueueCount> queues_;  // Sealed segments, oldest first.
+  std::array<SegmentList, kQueueCount> queues_;  // Sealed segments, oldest first.
   std::array<uint32_t, kQueueCount> sealed_block_counts_{};
 };
 

@@ -177,7 +177,7 @@ void RemoteTier::finish_upload(const FinishedUpload& upload, TimePoint now) {
   }
   segment.remote_page = upload.page;
   log_.convert_to_remote(segment);
-  lender.segments.insert(segment);
+  lender.segments.push_back(segment);
 }
 
 Segment* RemoteTier::find_oldest(TimePoint now) {
@@ -186,7 +186,7 @@ Segment* RemoteTier::find_oldest(TimePoint now) {
   for (auto& [incarnation, lender] : lenders_) {
     const auto found = std::ranges::find_if(lender.segments, is_unclaimed);
     if (found == lender.segments.end() || !lender.lender->is_usable(now)) continue;
-    if (oldest == nullptr || is_older(*found, *oldest)) oldest = &*found;
+    if (oldest == nullptr || found->sequence < oldest->sequence) oldest = &*found;
   }
   return oldest;
 }

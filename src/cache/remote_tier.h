@@ -86,7 +86,7 @@ class RemoteTier {
     std::shared_ptr<Lender> lender;
     absl::flat_hash_map<PageIndex, LeasedPage> pages;
     std::deque<PageIndex> free_pages;  // Empty while `release_count` is not 0.
-    SegmentQueue segments;             // Oldest first.
+    SegmentList segments;              // Oldest first.
     uint32_t release_count = 0;
     uint32_t upload_count = 0;
     TimePoint retry_time;  // After a failed upload.

@@ -10,7 +10,7 @@
 #include <algorithm>
 #include <array>
 #include <atomic>
-#include <boost/intrusive/set.hpp>
+#include <boost/intrusive/list.hpp>
 #include <cstdint>
 
 #include "base/clock.h"
@@ -30,8 +30,7 @@ enum class Queue : uint8_t { kProbation, kMain, kOverflow };
 inline constexpr size_t kQueueCount = 3;
 
 using SegmentHook =
-    boost::intrusive::set_base_hook<boost::intrusive::link_mode<boost::intrusive::normal_link>,
-                                    boost::intrusive::optimize_size<true>>;
+    boost::intrusive::list_base_hook<boost::intrusive::link_mode<boost::intrusive::normal_link>>;
 
 struct alignas(kCacheLineBytes) Segment : SegmentHook {
   static constexpr uint32_t kExpirySampleCount = 8;
@@ -76,9 +75,6 @@ struct alignas(kCacheLineBytes) Segment : SegmentHook {
   // Apart from write_offset: any worker adds to it, also while another appends.
   alignas(kCacheLineBytes) std::atomic<uint32_t> dead_bytes{0};
 
-  // When its items began their pass, as a sequence number. Compaction preserves it. Constant once sealed.
-  std::atomic<uint64_t> pass_start{0};
-
   // Guarded by the Log's mutex.
   Extent extent;  // Valid while kLocal.
   uint64_t seal_grace_period = 0;
@@ -90,12 +86,7 @@ struct alignas(kCacheLineBytes) Segment : SegmentHook {
 
 inline bool is_unclaimed(const Segment& segment) { return !segment.is_claimed(); }
 
-inline bool is_older(const Segment& left, const Segment& right) { return left.pass_start < right.pass_start; }
-
-struct OldestFirst {
-  bool operator()(const Segment& left, const Segment& right) const { return is_older(left, right); }
-};
-using SegmentQueue = boost::intrusive::multiset<Segment, boost::intrusive::compare<OldestFirst>>;
+using SegmentList = boost::intrusive::list<Segment>;
 
 // Maps ids to segments. Memory is committed only for ids that have been used. Lookups are thread-safe; one
 // thread at a time adds segments.

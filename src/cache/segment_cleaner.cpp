@@ -129,11 +129,7 @@ std::optional<SegmentCleaner::Destination> SegmentCleaner::choose_destination(
   const bool is_local =
       is_overflow ? conditions.has_local_space : was_read_in_pass(pattern) && conditions.penalty == 0;
   const Queue queue = is_local || !conditions.can_demote ? Queue::kMain : Queue::kOverflow;
-  if (goal_ == CleaningGoal::kCompact) {
-    const Queue target = is_overflow ? queue : queue_;
-    const Queue last_queue = conditions.has_remote_pages ? Queue::kOverflow : Queue::kMain;
-    return Destination{target, pattern, /*keeps_age=*/target == queue_ && queue_ == last_queue};
-  }
+  if (goal_ == CleaningGoal::kCompact) return Destination{is_overflow ? queue : queue_, pattern};
   if (queue_ == Queue::kMain && conditions.can_demote) {  // The overflow queue continues the pass.
     if (!was_read_in_pass(pattern)) return Destination{queue, pattern};
     policy_.restart_pass(pending.hash, pattern);
@@ -154,9 +150,7 @@ std::optional<IndexEntry> SegmentCleaner::copy_record(const PendingRecord& pendi
   const uint32_t record_bytes = pending.record.get_size();
   const bool is_demotion = destination.queue == Queue::kOverflow;
   const uint32_t stored_bytes = record_bytes + (is_demotion ? kChecksumBytes : 0);
-  const Reservation space =
-      destination.keeps_age ? storage_.log.reserve_for_compaction(handle_.get_segment(), stored_bytes, expiry)
-                            : storage_.log.reserve_for_cleaner(destination.queue, stored_bytes, expiry);
+  const Reservation space = storage_.log.reserve_for_cleaner(destination.queue, stored_bytes, expiry);
   if (!space) return std::nullopt;
   std::memcpy(space.address, pending.record.data(), record_bytes);
   const IndexEntry entry = storage_.format.make_entry(pending.hash, space.segment->id, space.offset,

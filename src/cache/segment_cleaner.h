@@ -16,7 +16,6 @@ namespace memtide {
 // The state of the tiers, which can change between the steps of one cleaning.
 struct CleaningConditions {
   UnixSeconds now = 0;
-  bool has_remote_pages = false;
   bool can_demote = false;        // The overflow queue leads to usable remote pages.
   bool has_remote_space = false;  // Demoting evicts nothing.
   bool has_local_space = false;   // Moving a remote item home evicts nothing.
@@ -47,7 +46,6 @@ class SegmentCleaner {
   struct Destination {
     Queue queue;
     AccessPattern pattern;
-    bool keeps_age = false;  // The record continues its pass instead of going to the tail.
   };
 
   struct PendingRecord {
