@@ -11,7 +11,7 @@ namespace {
 constexpr Duration kMinProbeInterval = std::chrono::milliseconds(5);
 constexpr Duration kMaxProbeInterval = std::chrono::milliseconds(500);
 // In read timeouts: how long a lender is suspect before it is reported as unreachable, and the most that one
-// suspicion counts as a stall.
+// suspicion or late probe counts as a stall.
 constexpr int kUnreachableTimeouts = 10;
 constexpr int kMaxSuspicionStallTimeouts = 4;
 
@@ -78,7 +78,10 @@ asio::awaitable<bool> LenderMonitor::probe_lender(std::shared_ptr<Lender> lender
   co_await wait_for_timer(*timer, settings_.read_timeout);
   // Also after the timeout, since the reply may have arrived while this thread was not running.
   char status = 0;
-  co_return receive_available(*socket, {&status, 1}) == 1;
+  if (receive_available(*socket, {&status, 1}) == 1) co_return true;
+  // It accepts connections, so it is slow rather than down.
+  report_stall(*lender, kMaxSuspicionStallTimeouts * settings_.read_timeout.load());
+  co_return false;
 }
 
 }  // namespace memtide
