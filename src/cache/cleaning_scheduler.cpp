@@ -1,6 +1,7 @@
 #include "cache/cleaning_scheduler.h"
 
 #include <algorithm>
+#include <array>
 #include <utility>
 
 #include "base/arithmetic.h"
@@ -8,9 +9,9 @@
 namespace memtide {
 namespace {
 
-// A segment with this share of garbage is compacted before any live item is evicted. It bounds the bytes
-// copied for each byte freed to 7.
-constexpr double kMinGarbageShare = 0.125;
+// A cleaning that frees less of its segment is unproductive.
+constexpr double kMinProductiveShare = 0.1;
+constexpr double kMinCompactedShare = 0.02;
 constexpr uint32_t kGarbageSampleCount = 256;
 
 constexpr uint32_t kPhaseUpdateCount = 256;  // Segments, each time one is started.
@@ -81,9 +82,9 @@ void CleaningScheduler::update_phases(const Snapshot& snapshot) {
 
 CleaningConditions CleaningScheduler::get_conditions(const Snapshot& snapshot) const {
   const LogStatus& log = snapshot.log;
-  const size_t tier = cleaner_->is_remote() ? 1 : 0;
+  const TierState& tier = cleaner_->is_remote() ? remote_ : local_;
   const uint32_t page_count = cleaner_->is_remote() ? snapshot.remote.page_count + 1 : log.page_count;
-  const uint32_t lap_count = unproductive_block_counts_[tier] / (page_count * kBlocksPerPage);
+  const uint32_t lap_count = tier.unproductive_block_count / (page_count * kBlocksPerPage);
   return {
       .now = snapshot.unix_now,
       // A remote item that survives has nowhere else to go, even while the network lags.
@@ -91,7 +92,7 @@ CleaningConditions CleaningScheduler::get_conditions(const Snapshot& snapshot) c
       .has_remote_space = snapshot.remote.free_page_count > snapshot.unplaced_count,
       .has_local_space = snapshot.surplus_page_count > log.release_page_count + 1,
       .can_wait = log.reclaiming.block_count > 0 || (snapshot.can_demote && snapshot.remote.upload_count > 0),
-      .penalty = lap_count + (stalled_block_counts_[tier] / kStalledBlocksPerPenalty),
+      .penalty = lap_count + (tier.stalled_block_count / kStalledBlocksPerPenalty),
   };
 }
 
@@ -100,25 +101,37 @@ Activity CleaningScheduler::run_cleaner(const Snapshot& snapshot) {
   if (progress == SegmentCleaner::Progress::kWaiting) return Activity::kWaitingForNetwork;
   if (progress == SegmentCleaner::Progress::kAdvanced) return Activity::kWorking;
 
-  const size_t tier = cleaner_->is_remote() ? 1 : 0;
-  if (cleaner_->get_retained_bytes() < cleaner_->get_cleaned_bytes() * 0.9) {
-    unproductive_block_counts_[tier] = stalled_block_counts_[tier] = 0;
-  } else {
-    (pressure_.stalled_writer_count > 0 ? stalled_block_counts_ : unproductive_block_counts_)[tier] +=
-        cleaner_->get_block_count();
-  }
-  policy_.record_cleaning(
-      cleaner_->get_cleaned_bytes() -
-          (cleaner_->get_goal() == CleaningGoal::kCompact ? cleaner_->get_retained_bytes() : 0),
-      {storage_.get_entry_count(), storage_.get_live_bytes(), storage_.get_counter(Counter::kGetHits),
-       storage_.get_counter(Counter::kGetMisses)},
-      [&](uint64_t hash) -> std::optional<AccessPattern> {
-        Candidates candidates = storage_.index.find(hash);
-        if (!candidates.find_next()) return std::nullopt;
-        return IndexFormat::get_pattern(candidates.get_entry());
-      });
+  record_cleaning(snapshot);
   cleaner_.reset();
   return Activity::kWorking;
+}
+
+void CleaningScheduler::record_cleaning(const Snapshot& snapshot) {
+  TierState& tier = cleaner_->is_remote() ? remote_ : local_;
+  const uint32_t cleaned_bytes = cleaner_->get_cleaned_bytes();
+  const uint32_t freed_bytes = subtract_saturating(cleaned_bytes, cleaner_->get_retained_bytes());
+  const bool is_compaction = cleaner_->get_goal() == CleaningGoal::kCompact;
+  const TenantTotals totals{storage_.get_entry_count(), storage_.get_live_bytes(),
+                            storage_.get_counter(Counter::kGetHits),
+                            storage_.get_counter(Counter::kGetMisses)};
+  if (is_compaction) {
+    const double record_bytes =
+        static_cast<double>(totals.live_bytes + 1) / static_cast<double>(totals.entry_count + 1);
+    tier.threshold.record_compaction(freed_bytes, record_bytes, snapshot.now);
+  }
+  if (freed_bytes > cleaned_bytes * (is_compaction ? kMinCompactedShare : kMinProductiveShare)) {
+    tier.unproductive_block_count = tier.stalled_block_count = 0;
+  } else {
+    (pressure_.stalled_writer_count > 0 ? tier.stalled_block_count : tier.unproductive_block_count) +=
+        cleaner_->get_block_count();
+  }
+  // Compacted items are as old as before, so they do not advance the policy's time.
+  policy_.record_cleaning(is_compaction ? freed_bytes : cleaned_bytes, totals,
+                          [&](uint64_t hash) -> std::optional<AccessPattern> {
+                            Candidates candidates = storage_.index.find(hash);
+                            if (!candidates.find_next()) return std::nullopt;
+                            return IndexFormat::get_pattern(candidates.get_entry());
+                          });
 }
 
 bool CleaningScheduler::start_read_back(const Snapshot& snapshot) {
@@ -204,7 +217,8 @@ Activity CleaningScheduler::start_local_cleaning(const Snapshot& snapshot, bool 
 Segment* CleaningScheduler::find_garbage(const Snapshot& snapshot, SegmentState tier) {
   const uint32_t id_count = storage_.segments.get_count();
   Segment* best = nullptr;
-  double best_share = kMinGarbageShare;
+  double best_share = (tier == SegmentState::kLocal ? local_ : remote_)
+                          .threshold.get_share(snapshot.now, pressure_.stalled_writer_count > 0);
   const uint32_t stride = (id_count / kGarbageSampleCount) + 1;
   for (SegmentId id = hash_integer(++garbage_search_count_, 0) % stride; id < id_count; id += stride) {
     Segment& segment = storage_.segments.get_segment(id);
@@ -241,7 +255,7 @@ Segment* CleaningScheduler::find_local_victim(const Snapshot& snapshot) {
     prefers_probation = main == nullptr || (probation != nullptr && probation->sequence < main->sequence);
   }
   // A stalled writer does not wait for a long run of surviving segments in one queue.
-  if (pressure_.stalled_writer_count > 0 && stalled_block_counts_[0] / kBlocksPerPage % 2 == 1)
+  if (pressure_.stalled_writer_count > 0 && local_.stalled_block_count / kBlocksPerPage % 2 == 1)
     prefers_probation = !prefers_probation;
   for (const Queue queue : {prefers_probation ? Queue::kProbation : Queue::kMain,
                             prefers_probation ? Queue::kMain : Queue::kProbation}) {

@@ -3,10 +3,10 @@
 // noted.
 #pragma once
 
-#include <array>
 #include <atomic>
 #include <optional>
 
+#include "cache/compaction_threshold.h"
 #include "cache/eviction_policy.h"
 #include "cache/segment_cleaner.h"
 #include "cache/storage.h"
@@ -45,9 +45,17 @@ class CleaningScheduler {
   Activity run_step(const Snapshot& snapshot, bool is_index_waiting);
 
  private:
+  struct TierState {
+    CompactionThreshold threshold;
+    // The blocks of consecutive cleanings that freed little, without and with a writer waiting.
+    uint32_t unproductive_block_count = 0;
+    uint32_t stalled_block_count = 0;
+  };
+
   void update_phases(const Snapshot& snapshot);
   CleaningConditions get_conditions(const Snapshot& snapshot) const;
   Activity run_cleaner(const Snapshot& snapshot);
+  void record_cleaning(const Snapshot& snapshot);
   bool start_read_back(const Snapshot& snapshot);
   bool start_remote_compaction(const Snapshot& snapshot);
   Activity start_local_cleaning(const Snapshot& snapshot, bool is_index_waiting);
@@ -63,10 +71,8 @@ class CleaningScheduler {
   uint64_t garbage_search_count_ = 0;
   bool is_compacting_remote_ = false;
 
-  // The blocks of consecutive local and remote cleanings that freed little, without and with a writer
-  // waiting.
-  std::array<uint32_t, 2> unproductive_block_counts_{};
-  std::array<uint32_t, 2> stalled_block_counts_{};
+  TierState local_{CompactionThreshold::make_local()};
+  TierState remote_{CompactionThreshold::make_remote()};
 };
 
 }  // namespace memtide
