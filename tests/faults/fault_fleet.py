@@ -6,7 +6,7 @@ import signal
 import threading
 import time
 from collections.abc import Iterator
-from contextlib import AbstractContextManager, ExitStack, contextmanager, redirect_stdout
+from contextlib import AbstractContextManager, closing, contextmanager
 from pathlib import Path
 
 from faults.fault_proxy import FaultProxy, Link
@@ -22,7 +22,7 @@ class FaultFleet(Fleet):
     """Add servers, then call start. On exit it raises the first violation that a polled ledger showed."""
 
     def __init__(self, directory: Path, page_bytes: int, **trading: object) -> None:
-        super().__init__(directory)
+        super().__init__(directory, prints_logs=False)
         self.page_bytes = page_bytes
         self.seeds: list[Server] = []  # By default, the first servers.
         self.proxy = FaultProxy()
@@ -41,10 +41,7 @@ class FaultFleet(Fleet):
         self._is_stopping.set()
         if self._poller.is_alive():
             self._poller.join()
-        with ExitStack() as stack:
-            stack.callback(self.proxy.close)
-            if exception[0] is None:
-                stack.enter_context(redirect_stdout(None))  # Fleet prints the servers' logs.
+        with closing(self.proxy):
             super().__exit__(*exception)
         if self._ledger_error:
             raise self._ledger_error

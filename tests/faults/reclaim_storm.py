@@ -4,7 +4,6 @@ import argparse
 import http.client
 import json
 import math
-import mmap
 import socket
 import tempfile
 import time
@@ -49,11 +48,6 @@ def time_recall(donor: Server) -> list[float]:
     return times
 
 
-def get_resident_bytes(server: Server) -> int:
-    assert server.process
-    return int(Path(f"/proc/{server.process.pid}/statm").read_text().split()[1]) * mmap.PAGESIZE
-
-
 def start_load(fleet: FaultFleet, servers: list[Server], page_count: int, **options: object) -> HistoryRun:
     """Fills nine tenths of `page_count` pages of each server, and then reads them."""
     return HistoryRun(*map(get_first_endpoint, servers), cache_aside=True, preload=True, report_interval="1s",
@@ -87,7 +81,7 @@ def measure_storm(fleet: FaultFleet, lent_pages: int, borrower_count: int) -> No
     tenant["max_remote"] = fleet.format_pages(lease_pages)
     borrowers = [fleet.add_proxied_server(tenant, worker_threads=1) for _ in range(borrower_count)]
     fleet.start()
-    wait_until(lambda: get_resident_bytes(donor) >= donor_pages * fleet.page_bytes, "the donor's pool to be resident",
+    wait_until(lambda: donor.get_resident_bytes() >= donor_pages * fleet.page_bytes, "the donor's pool to be resident",
                timeout=600)
     for server in borrowers:
         server.run_command("reserve", "--node", server.name, "carts", fleet.format_pages(BORROWER_PAGES + lease_pages),

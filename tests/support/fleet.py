@@ -8,6 +8,7 @@
 
 import http.client
 import json
+import mmap
 import signal
 import socket
 import subprocess
@@ -124,6 +125,10 @@ class Server:
         assert exit_code is None or (self._is_exit_expected and exit_code in (0, -signal.SIGKILL)), (
             f"{self.name} exited with {exit_code}:\n{log[-4000:]}")
 
+    def get_resident_bytes(self) -> int:
+        assert self.process is not None
+        return int(Path(f"/proc/{self.process.pid}/statm").read_text().split()[1]) * mmap.PAGESIZE
+
     def read_log(self) -> str:
         return self.log_path.read_text(errors="replace")
 
@@ -176,8 +181,10 @@ class Server:
 class Fleet:
     """Stops its servers on exit, and fails if one has crashed or has logged a sanitizer report."""
 
-    def __init__(self, directory: Path) -> None:
+    def __init__(self, directory: Path, prints_logs: bool = True) -> None:
+        """Unless `prints_logs` is true, the servers' logs are printed only after an exception."""
         self.directory = directory
+        self._prints_logs = prints_logs
         self.servers: list[Server] = []
         self._port_holders: list[socket.socket] = []
 
@@ -194,7 +201,7 @@ class Fleet:
             for server in self.servers:
                 if server.is_running():
                     server.kill()
-                if server.process is not None:
+                if server.process is not None and (self._prints_logs or exception[0] is not None):
                     print(f"--- {server.log_path}\n{server.read_log()[-3000:]}")
             for holder in self._port_holders:
                 holder.close()
