@@ -25,6 +25,24 @@ double compute_mean_error(const Points& estimated, const Points& exact) {
   return error / kBucketCount;
 }
 
+// The estimate at one tick.
+struct WindowCurve {
+  Points miss_ratios{};
+  size_t tick_count = 0;
+};
+
+// Covers the trace with disjoint windows, from its end backwards, so that each request has the same weight.
+Points join_windows(const std::vector<WindowCurve>& curves) {
+  Points ratios{};
+  for (size_t end = curves.size(); end > 0; end -= curves[end - 1].tick_count) {
+    const WindowCurve& curve = curves[end - 1];
+    const double share = static_cast<double>(curve.tick_count) / static_cast<double>(curves.size());
+    for (size_t bucket = 0; bucket < kBucketCount; ++bucket)
+      ratios[bucket] += share * curve.miss_ratios[bucket];
+  }
+  return ratios;
+}
+
 // `miss_counts` holds the cumulative misses at each tick, starting with zeros.
 Points compute_exact_ratios(const std::vector<Points>& miss_counts, size_t tick_count) {
   Points ratios{};
@@ -45,10 +63,11 @@ CurveAccuracy measure_curve_accuracy(const bench::Trace& trace, const CurveAccur
   estimator.estimate_curve({}, 0);
   bench::LruStack stack;
   std::vector<Points> miss_counts(1);
-  Points mean_ratios{};
+  std::vector<WindowCurve> curves;
   CurveAccuracy accuracy;
 
   for (size_t tick = 1; tick <= tick_count; ++tick) {
+    const double seconds = static_cast<double>(tick) * kTickSeconds;
     miss_counts.push_back(miss_counts.back());
     for (const bench::Request& request :
          std::span(trace.requests).subspan((tick - 1) * kRequestsPerTick, kRequestsPerTick)) {
@@ -64,19 +83,18 @@ CurveAccuracy measure_curve_accuracy(const bench::Trace& trace, const CurveAccur
       const uint64_t hash = hash_integer(request.key, options.seed);
       const std::array<KeyEvent, 2> events{
           {{hash, 0, 0, KeyEvent::Kind::kMiss}, {hash, item_bytes, 0, KeyEvent::Kind::kStore}}};
-      if (estimator.is_sampled(hash)) estimator.record_events(events, 1);
+      if (estimator.is_sampled(hash)) estimator.record_events(events, static_cast<UnixSeconds>(seconds));
     }
-    const auto curve = estimator.estimate_curve(
-        TimePoint(to_duration(static_cast<double>(tick) * kTickSeconds)), tick * kRequestsPerTick);
+    const auto curve = estimator.estimate_curve(TimePoint(to_duration(seconds)), tick * kRequestsPerTick);
     Points ratios{};
     std::ranges::transform(curve->get_points(), ratios.begin(), &MissCurve::Point::miss_ratio);
     const auto window_ticks = std::clamp<size_t>(std::lround(curve->window_seconds / kTickSeconds), 1, tick);
     accuracy.window_error += compute_mean_error(ratios, compute_exact_ratios(miss_counts, window_ticks)) /
                              static_cast<double>(tick_count);
-    for (size_t bucket = 0; bucket < kBucketCount; ++bucket)
-      mean_ratios[bucket] += ratios[bucket] / static_cast<double>(tick_count);
+    curves.push_back({ratios, window_ticks});
   }
-  accuracy.trace_error = compute_mean_error(mean_ratios, compute_exact_ratios(miss_counts, tick_count));
+  accuracy.trace_error =
+      compute_mean_error(join_windows(curves), compute_exact_ratios(miss_counts, tick_count));
   accuracy.sampling_rate = static_cast<double>(estimator.get_threshold()) / kSampleSpace;
   accuracy.memory_bytes = estimator.get_memory_bytes();
   return accuracy;

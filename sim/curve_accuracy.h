@@ -22,7 +22,7 @@ struct CurveAccuracyOptions {
 struct CurveAccuracy {
   // Of each curve against the exact one of the same window, averaged over time.
   double window_error = 0;
-  // Of the curves' average over time against the exact curve of the whole trace.
+  // Of the curves of disjoint windows, joined, against the exact curve of the whole trace.
   double trace_error = 0;
   double sampling_rate = 0;  // At the end.
   size_t memory_bytes = 0;
