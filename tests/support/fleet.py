@@ -8,7 +8,6 @@
 
 import http.client
 import json
-import mmap
 import signal
 import socket
 import subprocess
@@ -125,9 +124,11 @@ class Server:
         assert exit_code is None or (self._is_exit_expected and exit_code in (0, -signal.SIGKILL)), (
             f"{self.name} exited with {exit_code}:\n{log[-4000:]}")
 
-    def get_resident_bytes(self) -> int:
+    def get_resident_bytes(self, field: str = "RssAnon") -> int:
+        """`field` is one of /proc/PID/status."""
         assert self.process is not None
-        return int(Path(f"/proc/{self.process.pid}/statm").read_text().split()[1]) * mmap.PAGESIZE
+        lines = Path(f"/proc/{self.process.pid}/status").read_text().splitlines()
+        return next(int(line.split()[1]) for line in lines if line.startswith(f"{field}:")) * 1024
 
     def read_log(self) -> str:
         return self.log_path.read_text(errors="replace")

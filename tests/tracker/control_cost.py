@@ -28,13 +28,15 @@ def read_cpu_seconds(server: Server) -> tuple[float, float]:
     return sum(seconds for name, seconds in threads if "control" in name), sum(seconds for _, seconds in threads)
 
 
-def print_cost(label: str, lender: Server, seconds: float) -> None:
-    before = read_cpu_seconds(lender)
+def print_cost(label: str, server: Server, seconds: float) -> None:
+    before = read_cpu_seconds(server)
     time.sleep(seconds)
-    control_share, total_share = ((new - old) / seconds for new, old in zip(read_cpu_seconds(lender), before))
-    overhead_bytes = lender.get_resident_bytes() - POOL_PAGES * PAGE_BYTES
-    print(f"{label}: control thread {control_share:.2%} of a core, all threads {total_share:.2%}, "
-          f"{overhead_bytes / MIB:.1f} MiB beyond the pool; load average {os.getloadavg()[0]:.0f}", flush=True)
+    control_share, total_share = ((new - old) / seconds for new, old in zip(read_cpu_seconds(server), before))
+    pool_bytes = server.get_status()["total_pages"] * PAGE_BYTES
+    print(f"{label}: control thread {control_share:.2%} of a core, all threads {total_share:.2%}; "
+          f"{(server.get_resident_bytes('RssAnon') - pool_bytes) / MIB:.1f} MiB beyond the pool and "
+          f"{server.get_resident_bytes('RssFile') / MIB:.1f} MiB of shared code; "
+          f"load average {os.getloadavg()[0]:.0f}", flush=True)
 
 
 def measure_fleet(fleet: Fleet, arguments: argparse.Namespace) -> None:
@@ -49,7 +51,8 @@ def measure_fleet(fleet: Fleet, arguments: argparse.Namespace) -> None:
     fleet.start()
     wait_until(lambda: lender.get_resident_bytes() >= POOL_PAGES * PAGE_BYTES, "the pool to be resident")
     time.sleep(2)
-    print_cost("Idle", lender, arguments.seconds)
+    print_cost(f"Idle with {BORROWER_PAGES} pages", borrowers[-1], arguments.seconds)
+    print_cost(f"Idle with {POOL_PAGES} pages", lender, arguments.seconds)
     for server in borrowers:
         server.run_command("reserve", "--node", server.name, "carts", format_pages(BORROWER_PAGES + arguments.pages),
                            "--for", "1h")
