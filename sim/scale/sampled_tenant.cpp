@@ -47,7 +47,7 @@ SampledTenant::SampledTenant(const TenantProfile& profile, size_t shadow_key_lim
       sampling_rate_(0.26 * static_cast<double>(shadow_key_limit) * profile.item_bytes / kTenantPages /
                      kPageBytes),
       cache_(profile),
-      estimator_(uint64_t{kTenantPages} * kPageBytes, shadow_key_limit),
+      estimator_(uint64_t{kTenantPages} * kPageBytes, shadow_key_limit, 0),
       random_(profile.seed) {
   samples_.emplace_back(profile.base.keys, sampling_rate_, 0);
   if (profile.spike) samples_.emplace_back(profile.spike->keys, sampling_rate_, kSpikeKeyOffset);

@@ -44,8 +44,8 @@ bool is_repeated_hit(const KeyEvent& event, uint64_t generation_salt) {
 }  // namespace
 
 struct CurveEstimator::State {
-  State(uint64_t tenant_bytes, size_t key_limit)
-      : queue(tenant_bytes, key_limit),
+  State(uint64_t tenant_bytes, size_t key_limit, size_t events_per_second_budget)
+      : queue(tenant_bytes, key_limit, events_per_second_budget),
         history(tenant_bytes),
         curve(std::make_shared<MissCurve>(MissCurve{.tenant_bytes = tenant_bytes})) {}
 
@@ -65,10 +65,10 @@ struct CurveEstimator::State {
 };
 
 CurveEstimator::CurveEstimator(uint64_t tenant_bytes)
-    : CurveEstimator(tenant_bytes, choose_key_limit(tenant_bytes)) {}
+    : CurveEstimator(tenant_bytes, choose_key_limit(tenant_bytes), ShadowQueue::kEventsPerSecondBudget) {}
 
-CurveEstimator::CurveEstimator(uint64_t tenant_bytes, size_t key_limit)
-    : state_(std::make_unique<State>(tenant_bytes, key_limit)) {
+CurveEstimator::CurveEstimator(uint64_t tenant_bytes, size_t key_limit, size_t events_per_second_budget)
+    : state_(std::make_unique<State>(tenant_bytes, key_limit, events_per_second_budget)) {
   publish_queue_state();
 }
 

@@ -20,8 +20,8 @@ class CurveEstimator {
  public:
   // Memory grows with the keys seen, up to 0.5% of `tenant_bytes` but between 0.7 MB and 5.6 MB.
   explicit CurveEstimator(uint64_t tenant_bytes);
-  // Tracks at most `key_limit` keys.
-  CurveEstimator(uint64_t tenant_bytes, size_t key_limit);
+  // Tracks at most `key_limit` keys, and fewer once a second has had more sampled events than the budget.
+  CurveEstimator(uint64_t tenant_bytes, size_t key_limit, size_t events_per_second_budget);
   ~CurveEstimator();
   CurveEstimator(const CurveEstimator&) = delete;
   CurveEstimator& operator=(const CurveEstimator&) = delete;

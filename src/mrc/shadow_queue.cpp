@@ -10,7 +10,7 @@ namespace {
 constexpr double kHeadGenerationShare = 1.0 / 64;
 // A merged generation spans at most this share of its distance from the head.
 constexpr double kMergedGenerationShare = 0.05;
-// At most this share of the key limit is spent on one tenant size. More would cost time on every request.
+// Beyond the event budget, at most this share of the key limit is spent on one tenant size.
 constexpr double kKeyShareOfTenantSize = 0.25;
 // A sweep of a full table leaves this share of the key limit.
 constexpr double kKeyShareAfterSweep = 0.875;
@@ -24,15 +24,17 @@ bool is_older(uint32_t number, uint32_t other) { return static_cast<int32_t>(num
 
 }  // namespace
 
-ShadowQueue::ShadowQueue(uint64_t tenant_bytes, size_t key_limit)
+ShadowQueue::ShadowQueue(uint64_t tenant_bytes, size_t key_limit, size_t events_per_second_budget)
     : tenant_bytes_(static_cast<double>(tenant_bytes)),
       key_limit_(key_limit),
+      events_per_second_budget_(events_per_second_budget),
       generations_{{0, 0}},
       events_until_sweep_(kMinEventsPerSweep) {}
 
 void ShadowQueue::apply_event(const KeyEvent& event, UnixSeconds now, ReuseCounts& counts) {
   using enum KeyEvent::Kind;
   if (get_sample_bits(event.hash) >= threshold_) return;
+  count_event(now);
   const Key key{static_cast<uint32_t>(event.hash), static_cast<uint32_t>(event.hash >> 32)};
   const bool is_resident = event.kind == kHit || event.kind == kStore;
 
@@ -92,6 +94,13 @@ ShadowQueue::Position ShadowQueue::find_position(uint32_t number) const {
     position.newer_bytes += generations_[position.generation_index--].sampled_bytes;
   }
   return position;
+}
+
+void ShadowQueue::count_event(UnixSeconds now) {
+  if (std::exchange(current_second_, now) != now) current_second_event_count_ = 0;
+  if (current_second_event_count_++ != events_per_second_budget_ || is_over_budget_) return;
+  is_over_budget_ = true;
+  events_until_sweep_ = std::min(events_until_sweep_, kMinEventsPerSweep);
 }
 
 void ShadowQueue::count_reuse(double sampled_distance, ReuseCounts& counts) const {
@@ -185,7 +194,7 @@ void ShadowQueue::sweep_entries(UnixSeconds now) {
     const double items_per_tenant_size = tenant_bytes_ * static_cast<double>(live_count) / live_bytes;
     // The rate cannot rise in place, since the added keys would look cold. Restart if items have grown much.
     if (4 * rate < std::min(1.0, key_limit / (kReachFactor * items_per_tenant_size))) return clear();
-    rate = std::min(rate, key_limit * kKeyShareOfTenantSize / items_per_tenant_size);
+    if (is_over_budget_) rate = std::min(rate, key_limit * kKeyShareOfTenantSize / items_per_tenant_size);
   }
   set_sampling_rate(rate);
 

@@ -3,7 +3,7 @@
 // Recency is approximate. Each key records the generation of its last access, and each generation the bytes
 // of its keys, so an access costs one hash lookup and no list update. Old generations are merged so that
 // none spans more than a few percent of its distance from the head. The sampling rate falls as needed to
-// keep the key count within its limit. Not thread-safe.
+// keep the key count within its limit, and further once the events cost measurable time. Not thread-safe.
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
@@ -20,7 +20,10 @@ namespace memtide {
 
 class ShadowQueue {
  public:
-  ShadowQueue(uint64_t tenant_bytes, size_t key_limit);
+  // These take under 1% of a core.
+  static constexpr size_t kEventsPerSecondBudget = 100'000;
+
+  ShadowQueue(uint64_t tenant_bytes, size_t key_limit, size_t events_per_second_budget);
 
   // Adds the event's class to `counts`. Ignores keys outside the sample.
   void apply_event(const KeyEvent& event, UnixSeconds now, ReuseCounts& counts);
@@ -54,6 +57,7 @@ class ShadowQueue {
   };
 
   Position find_position(uint32_t number) const;
+  void count_event(UnixSeconds now);
   void count_reuse(double sampled_distance, ReuseCounts& counts) const;
   void count_get(const KeyEvent& event, const Entry& entry, Position position, UnixSeconds now,
                  ReuseCounts& counts) const;
@@ -67,6 +71,10 @@ class ShadowQueue {
 
   const double tenant_bytes_;
   const size_t key_limit_;
+  const size_t events_per_second_budget_;
+  UnixSeconds current_second_ = 0;
+  size_t current_second_event_count_ = 0;
+  bool is_over_budget_ = false;  // In any second so far.
   uint32_t threshold_ = kSampleSpace;
   float sample_weight_ = 1;  // The inverse of the sampling rate.
   absl::flat_hash_map<Key, Entry> entries_;

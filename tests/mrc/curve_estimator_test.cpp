@@ -98,6 +98,22 @@ TEST_F(CurveEstimatorTest, SamplingRateRecoversWhenItemsGrow) {
   EXPECT_GT(driver_.get_estimator().get_threshold(), 4 * small_item_threshold);
 }
 
+TEST(CurveEstimatorBudgetTest, SamplingRateFallsOnlyAtAHighEventRate) {
+  constexpr uint32_t kLargeItemBytes = 2 * kKiB;
+  constexpr size_t kEventsPerSecondBudget = 1000;
+  CurveEstimator estimator(kTenantBytes, 24'576, kEventsPerSecondBudget);
+  const auto store_keys = [&](size_t key_count, UnixSeconds now) {
+    for (uint64_t key = 0; key < key_count; ++key) {
+      const KeyEvent event{hash_integer(key, 0), kLargeItemBytes, 0, KeyEvent::Kind::kStore};
+      estimator.record_events({&event, 1}, now);
+    }
+  };
+  for (UnixSeconds now = 1; now < 20; ++now) store_keys(kEventsPerSecondBudget / 2, now);
+  EXPECT_EQ(estimator.get_threshold(), kSampleSpace);
+  store_keys(4 * kEventsPerSecondBudget, 20);
+  EXPECT_LT(estimator.get_threshold(), kSampleSpace / 2);
+}
+
 TEST(CurveEstimatorMemoryTest, ProductionSizeTenantSpendsUnderHalfAPercent) {
   EstimatorDriver driver(2 * kGiB, 16 * kKiB);
   for (uint64_t key = 0; key < 4'000'000; ++key) driver.get_key(key);
