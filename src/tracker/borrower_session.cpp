@@ -16,6 +16,13 @@ constexpr Duration kUnansweredRequestTimeout = 1s;  // While the lender has not 
 constexpr Duration kReplacementTimeout = 2s;
 constexpr Duration kReplacementRetryInterval = 500ms;
 constexpr uint32_t kInitialReleaseShift = 4;
+constexpr Duration kMinSlottedTerm = 5 * kHeartbeatsPerTerm * kHeartbeatSlot;
+
+// Returns the start of the lender's slot that is nearest to `time`. `renewal` has arrived at `now`.
+TimePoint round_to_slot(TimePoint time, const wire::Renewal& renewal, TimePoint now) {
+  const TimePoint slot_start = now - std::chrono::microseconds(renewal.slot_offset_us()) % kHeartbeatSlot;
+  return slot_start + (time - slot_start + kHeartbeatSlot / 2) / kHeartbeatSlot * kHeartbeatSlot;
+}
 
 std::vector<LeasedPage> list_pages(const BorrowerSession::Holding& holding) {
   std::vector<LeasedPage> pages;
@@ -92,6 +99,9 @@ void BorrowerSession::extend_deadline(const wire::Renewal& renewal) {
   deadline_ = send_time + term;
   if (send_time == last_send_time_ && heartbeat_time_ > context_.now) {
     heartbeat_time_ = send_time + context_.add_jitter(term / kHeartbeatsPerTerm);
+    if (term >= kMinSlottedTerm) {
+      heartbeat_time_ = round_to_slot(heartbeat_time_, renewal, context_.now);
+    }
   }
   context_.emit_effect(effect::SetLeaseDeadline{
       .lender = lender_.incarnation, .address = lender_.peer_address, .deadline = deadline_});

@@ -323,6 +323,7 @@ void LenderSession::flush_renewal() {
   wire::Renewal& renewal = *message.mutable_renewal();
   renewal.set_heartbeat_send_time(heartbeat_send_time_);
   renewal.set_term_ms(to_wire_milliseconds(context_.lease_term));
+  renewal.set_slot_offset_us(context_.now.time_since_epoch() % kHeartbeatSlot / std::chrono::microseconds(1));
   renewal.set_last_sequence(last_sequence_);
   for (size_t index = changes_.size() - (last_sequence_ - sent_sequence_); index < changes_.size(); ++index) {
     *renewal.add_changes() = changes_[index].change;

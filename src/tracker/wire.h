@@ -15,6 +15,9 @@ inline constexpr uint32_t kProtocolVersion = 1;
 inline constexpr uint32_t kOldestCompatibleVersion = 1;
 // The most pages in one session. Its inventory then fits kMaxControlMessageBytes.
 inline constexpr uint32_t kMaxSessionPages = 1U << 19;
+// Periodic heartbeats arrive at multiples of this on the lender's clock. Waking the lender's thread costs
+// several times as much as answering a heartbeat.
+inline constexpr Duration kHeartbeatSlot = std::chrono::milliseconds(100);
 inline constexpr size_t kMaxNoticeSteps = 16;
 
 // After these succeed, every count and length in the message is within its limit.

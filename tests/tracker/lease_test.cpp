@@ -43,6 +43,19 @@ TEST_F(LeaseTest, GrantIsRenewedAndCarriesBidsAndQuote) {
   expect_exact_ownership();
 }
 
+TEST_F(LeaseTest, PeriodicHeartbeatsArriveInTheLendersSlots) {
+  borrow_pages(1, 0, 5);
+  borrow_pages(2, 0, 5);
+  std::vector<std::chrono::microseconds> slot_offsets;
+  filter_control = [&](const wire::Control& message) {
+    if (message.has_renewal()) slot_offsets.emplace_back(message.renewal().slot_offset_us());
+    return true;
+  };
+  run_for(10s);
+  EXPECT_GE(slot_offsets.size(), 16);
+  EXPECT_THAT(slot_offsets, testing::Each(testing::Lt(10ms)));
+}
+
 TEST_F(LeaseTest, SimultaneousRequestsStopAtTheFloor) {
   run_action(1, [&](Market& market) { return market.request_pages(kFirst, get_incarnation(0), 20, "", {}); });
   borrow_pages(2, 0, 20);
