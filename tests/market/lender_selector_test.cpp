@@ -65,21 +65,5 @@ TEST_F(LenderSelectorTest, AddsNoLenderBeyondTheLimit) {
   EXPECT_EQ(choose_lender(), 0);
 }
 
-TEST(ThinOffersTest, PursuersOfAnOldOfferDoNotGrowWithTheFleet) {
-  const auto count_pursuers = [](uint32_t member_count, Duration age) {
-    const TimePoint now(1h);
-    size_t pursuer_count = 0;
-    for (uint64_t buyer = 0; buyer < member_count; ++buyer) {
-      std::vector<Offer> offers{{.lender = 7, .supply = kIdleSupply, .time = now - age}};
-      thin_offers(offers, member_count, 10, buyer, now);
-      pursuer_count += offers.size();
-    }
-    return pursuer_count;
-  };
-  EXPECT_NEAR(count_pursuers(100, 5s), 20, 12);
-  EXPECT_NEAR(count_pursuers(1000, 5s), 20, 12);
-  EXPECT_EQ(count_pursuers(1000, 500ms), 1000);
-}
-
 }  // namespace
 }  // namespace memtide

@@ -1,11 +1,9 @@
 #include "tracker/market/lender_selector.h"
 
 #include <algorithm>
-#include <cmath>
 #include <functional>
 #include <tuple>
 
-#include "base/hash.h"
 #include "tracker/market/bid_codec.h"
 
 namespace memtide {
@@ -17,13 +15,6 @@ constexpr uint32_t kMaxBackoffDoublings = 4;
 constexpr Duration kContactRetention = std::chrono::seconds(10);
 constexpr float kPriceTolerance = 1.5F;
 constexpr float kNegligibleBidShare = 0.02F;
-// The factor by which the servers that know an offer multiply, unless newer offers displace it.
-constexpr double kGossipGrowthPerSecond = 50;
-// The servers that pursue an offer in one second, or more if it has idle pages for this many requests of
-// each.
-constexpr uint32_t kServersPerOffer = 20;
-constexpr uint32_t kRequestsPerPursuer = 4;
-constexpr uint32_t kMinThinnedMemberCount = 64;
 
 // Limits what one lender's failure costs: the lease exceeds the tenant's size and half of its remote pages.
 bool is_concentrated(const LenderCandidate& candidate, const TenantState& tenant) {
@@ -117,20 +108,6 @@ void LenderSelector::record_outcome(const RequestOutcome& outcome, TimePoint now
   }
   const double jitter = std::uniform_real_distribution(0.5, 1.5)(random);
   contact.quote_end_time = now + to_duration(kQuoteSeconds * jitter * (1U << contact.refusal_count));
-}
-
-void thin_offers(std::vector<Offer>& offers, uint32_t member_count, uint32_t demand_pages,
-                 uint64_t buyer_seed, TimePoint now) {
-  if (member_count < kMinThinnedMemberCount) return;
-  const auto second = static_cast<uint64_t>(now.time_since_epoch() / std::chrono::seconds(1));
-  std::erase_if(offers, [&](const Offer& offer) {
-    const double informed_count =
-        std::clamp<double>(std::pow(kGossipGrowthPerSecond, to_seconds(now - offer.time)), 1, member_count);
-    const uint32_t pursuer_count =
-        std::max(kServersPerOffer, offer.supply.idle_pages / demand_pages / kRequestsPerPursuer);
-    return hash_integer(offer.lender + second, buyer_seed) % static_cast<uint64_t>(informed_count) >=
-           pursuer_count;
-  });
 }
 
 float compute_price_limit(std::span<const LenderCandidate> candidates, float bid) {

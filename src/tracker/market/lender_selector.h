@@ -50,12 +50,6 @@ class LenderSelector {
   std::map<Incarnation, Contact> contacts_;
 };
 
-// Gossip tells every server about the last offers of idle pages. Erases each offer with a probability that
-// grows with its age, and keeps the expected requests at its lender independent of `member_count` unless it
-// has pages for more buyers of `demand_pages`. The choice depends on `buyer_seed`, and changes once a second.
-void thin_offers(std::vector<Offer>& offers, uint32_t member_count, uint32_t demand_pages,
-                 uint64_t buyer_seed, TimePoint now);
-
 // The lowest price among `candidates`, or infinity.
 float find_lowest_price(std::span<const LenderCandidate> candidates);
 // Prices up to this count as equal to the lowest one, so that locality and current lenders decide.

@@ -18,11 +18,6 @@ constexpr double kUrgentFillSeconds = 0.05;
 constexpr Duration kSupplyInterval = std::chrono::milliseconds(200);
 // Offers and quotes state the price of one such share of the pool, about the size of a request.
 constexpr uint32_t kLotsPerPool = 1024;
-// A lender with many recent requests states a higher price, which sends its borrowers elsewhere.
-constexpr double kRequestDecaySeconds = 1;
-constexpr double kUncongestedRequestCount = 16;
-constexpr double kRequestsPerPriceDoubling = 8;
-constexpr double kMaxPriceDoublings = 6;
 // A borrower gives up its remote pages before its local ones, which are faster and hold its index. So it
 // prices a local page as if it had this many remote pages fewer, and higher by this factor.
 constexpr uint32_t kBorrowerReservePages = 16;
@@ -111,8 +106,7 @@ RequestAnswer LocalMarket::answer_request(const PageRequest& request, const Mark
   std::erase_if(sellers, [&](const Seller& seller) { return seller.lease == request.lease; });
   run_auction({&bid.valuation.bids, 0, request.page_count, bid.price_limit}, sellers);
 
-  recent_request_count_ = get_recent_request_count(view.get_time()) + 1;
-  last_request_time_ = view.get_time();
+  load_.record_request(request.page_count, view.get_time());
   RequestAnswer answer{.quote = encode_quote(compute_offer(sellers, view.get_time()).price)};
   supply_end_time_ = {};
   for (const Seller& seller : sellers) {
@@ -136,17 +130,12 @@ Supply LocalMarket::get_supply(const MarketView& view) {
   return supply_.lendable_pages > 0 ? supply_ : Supply{};
 }
 
-double LocalMarket::get_recent_request_count(TimePoint now) const {
-  return recent_request_count_ * std::exp(-to_seconds(now - last_request_time_) / kRequestDecaySeconds);
-}
-
 Supply LocalMarket::compute_offer(std::vector<Seller> sellers, TimePoint now) const {
   uint32_t pool_pages = 0;
   for (const auto& [id, account] : accounts_) pool_pages += account.get_state().settings.size_pages;
-  Supply supply = compute_supply(std::move(sellers), std::max(1U, pool_pages / kLotsPerPool));
-  const double excess_request_count = get_recent_request_count(now) - kUncongestedRequestCount;
-  supply.price *= static_cast<float>(
-      std::exp2(std::clamp(excess_request_count / kRequestsPerPriceDoubling, 0.0, kMaxPriceDoublings)));
+  const uint32_t lot_pages = std::max({1U, pool_pages / kLotsPerPool, load_.get_expected_demand_pages(now)});
+  Supply supply = compute_supply(std::move(sellers), lot_pages);
+  supply.price *= load_.get_price_factor(now);
   return supply;
 }
 

@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "tracker/market/auction.h"
+#include "tracker/market/lender_load.h"
 #include "tracker/market/lender_selector.h"
 #include "tracker/market/market_options.h"
 #include "tracker/market/tenant_account.h"
@@ -44,7 +45,6 @@ class LocalMarket {
     PriceSchedule asks;
   };
 
-  double get_recent_request_count(TimePoint now) const;
   // The supply to state in gossip and quotes.
   Supply compute_offer(std::vector<Seller> sellers, TimePoint now) const;
   // The holders of this server's pages other than `buyer`. The result points into this object.
@@ -61,8 +61,7 @@ class LocalMarket {
   std::map<LeaseId, ParsedBid> lease_bids_;
   Supply supply_;
   TimePoint supply_end_time_;
-  double recent_request_count_ = 0;  // As of last_request_time_.
-  TimePoint last_request_time_;
+  LenderLoad load_;
 };
 
 TradeReason explain_purchase(float bid, float ask);

@@ -11,6 +11,7 @@
 #include "tracker/market/bid_codec.h"
 #include "tracker/market/lender_selector.h"
 #include "tracker/market/local_market.h"
+#include "tracker/market/offer_thinner.h"
 
 namespace memtide {
 namespace {
@@ -22,10 +23,6 @@ constexpr uint32_t kMaxRequestsPerPlan = 4;
 constexpr double kRetryFillShare = 0.002;
 constexpr double kMaxRetrySeconds = 20;
 constexpr double kMaxReservationRetrySeconds = 0.5;
-// A refusal shows that other servers compete. Offers are then thinned for this long, as if every buyer asked
-// for at least 1 / kDemandsPerSize of its size.
-constexpr Duration kThinningDuration = std::chrono::seconds(30);
-constexpr uint32_t kDemandsPerSize = 128;
 // Limits the traffic of returning remote pages and of exchanging them for local ones.
 constexpr Duration kReturnInterval = std::chrono::milliseconds(250);
 constexpr uint32_t kMaxReturnPages = 64;
@@ -51,7 +48,7 @@ class UtilityMarketPolicy final : public MarketPolicy {
     buyer.selector.record_outcome(outcome, now, random_);
     const auto found = local_market_.get_accounts().find(outcome.tenant);
     const bool is_refused = outcome.granted_pages == 0 && found != local_market_.get_accounts().end();
-    if (is_refused) thinning_end_time_ = now + kThinningDuration;
+    if (is_refused) offer_thinner_.record_refusal(now);
     buyer.retry_time = now + (is_refused ? compute_retry_delay(found->second) : Duration::zero());
   }
   RequestAnswer answer_request(const PageRequest& request, const MarketView& view) override {
@@ -85,7 +82,7 @@ class UtilityMarketPolicy final : public MarketPolicy {
   std::mt19937_64 random_;
   LocalMarket local_market_;
   std::map<TenantId, Buyer> buyers_;
-  TimePoint thinning_end_time_;
+  OfferThinner offer_thinner_;
 };
 
 TimePoint UtilityMarketPolicy::plan_trades(Market& market) {
@@ -158,10 +155,11 @@ void UtilityMarketPolicy::acquire_pages(Market& market, const TenantAccount& acc
   std::vector<LenderCandidate> candidates;
   if (market.get_mode() == TradingMode::kFleet && account.get_remote_allowance_pages() > 0) {
     std::vector<Offer> offers = market.get_offers();
-    if (options_.thins_offers && now < thinning_end_time_)
-      thin_offers(offers, market.get_member_count(),
-                  std::max(demand_pages, state.settings.size_pages / kDemandsPerSize),
-                  hash_integer(state.id, market.get_node().incarnation), now);
+    if (options_.thins_offers) {
+      const uint64_t seed = hash_integer(state.id, market.get_node().incarnation);
+      offer_thinner_.thin_offers(offers, market.get_member_count(),
+                                 {seed, state.settings.size_pages, demand_pages}, now);
+    }
     candidates = buyer.selector.list_candidates(state.id, leases, offers, now);
     std::erase_if(candidates, [remote_bid = account.get_remote_bid()](const LenderCandidate& candidate) {
       return candidate.price >= remote_bid;

@@ -1,0 +1,30 @@
+// The recent page requests at this server. A congested lender states a worse offer, which sends its borrowers
+// elsewhere before it has to refuse them. Not thread-safe.
+#pragma once
+
+#include <cstdint>
+
+#include "base/clock.h"
+
+namespace memtide {
+
+class LenderLoad {
+ public:
+  void record_request(uint32_t page_count, TimePoint now);
+
+  // Both are neutral up to 16 requests a second.
+  float get_price_factor(TimePoint now) const;
+  // The pages to keep for the buyers that already pursue this lender. An offer states the price after them.
+  uint32_t get_expected_demand_pages(TimePoint now) const;
+
+ private:
+  double get_decay_factor(TimePoint now) const;
+  double get_excess_request_count(TimePoint now) const;
+
+  // Exponentially decayed sums, as of last_request_time_.
+  double request_count_ = 0;
+  double requested_pages_ = 0;
+  TimePoint last_request_time_;
+};
+
+}  // namespace memtide

@@ -1,0 +1,50 @@
+#include "tracker/market/offer_thinner.h"
+
+#include <algorithm>
+#include <cmath>
+
+#include "base/hash.h"
+
+namespace memtide {
+namespace {
+
+constexpr uint32_t kMinThinnedMemberCount = 64;
+// Exceeds the longest retry delay of a buyer.
+constexpr Duration kCompetitionDuration = std::chrono::seconds(30);
+// The factor by which the servers that know an offer multiply, unless newer offers displace it.
+constexpr double kGossipGrowthPerSecond = 50;
+// The servers that pursue an offer in one second, or more if it has idle pages for this many requests of
+// each. Every request counts as at least 1 / kRequestsPerSize of the buyer's size.
+constexpr uint32_t kServersPerOffer = 20;
+constexpr uint32_t kRequestsPerPursuer = 4;
+constexpr uint32_t kRequestsPerSize = 128;
+// A lender emits offers continuously, so its pursuers are a sum over offers of all ages. With an exponent of
+// 1, that sum would grow with the logarithm of the fleet's size.
+constexpr double kInformedCountExponent = 3;
+
+}  // namespace
+
+void OfferThinner::record_refusal(TimePoint now) { competition_end_time_ = now + kCompetitionDuration; }
+
+void OfferThinner::thin_offers(std::vector<Offer>& offers, uint32_t member_count, const Buyer& buyer,
+                               TimePoint now) {
+  if (member_count < kMinThinnedMemberCount) return;
+  uint64_t idle_pages = 0;
+  for (const Offer& offer : offers) idle_pages += offer.supply.idle_pages;
+  // A buyer that can afford no offer is never refused, but would join the rush for the next idle pages.
+  if (idle_pages < buyer.size_pages) competition_end_time_ = now + kCompetitionDuration;
+  if (now >= competition_end_time_) return;
+
+  const uint32_t request_pages = std::max({1U, buyer.demand_pages, buyer.size_pages / kRequestsPerSize});
+  const auto second = static_cast<uint64_t>(now.time_since_epoch() / std::chrono::seconds(1));
+  std::erase_if(offers, [&](const Offer& offer) {
+    const double informed_count = std::pow(kGossipGrowthPerSecond, to_seconds(now - offer.time));
+    const double pursuer_count =
+        std::max(kServersPerOffer, offer.supply.idle_pages / request_pages / kRequestsPerPursuer);
+    const double probability = std::max(std::pow(pursuer_count / informed_count, kInformedCountExponent),
+                                        pursuer_count / member_count);
+    return std::ldexp(hash_integer(offer.lender + second, buyer.seed), -64) >= probability;
+  });
+}
+
+}  // namespace memtide

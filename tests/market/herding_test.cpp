@@ -1,0 +1,56 @@
+#include <gtest/gtest.h>
+
+#include <chrono>
+#include <vector>
+
+#include "tracker/market/lender_load.h"
+#include "tracker/market/offer_thinner.h"
+
+namespace memtide {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr TimePoint kNow(1h);
+constexpr uint32_t kIdlePages = 100;
+
+// The buyers, one on each server, that keep an offer of kIdlePages.
+size_t count_pursuers(OfferThinner& thinner, uint32_t member_count, Duration age, uint32_t size_pages = 50) {
+  size_t pursuer_count = 0;
+  for (uint64_t seed = 0; seed < member_count; ++seed) {
+    std::vector<Offer> offers{{.lender = 7, .supply = {kIdlePages, kIdlePages}, .time = kNow - age}};
+    thinner.thin_offers(offers, member_count, {.seed = seed, .size_pages = size_pages, .demand_pages = 10},
+                        kNow);
+    pursuer_count += offers.size();
+  }
+  return pursuer_count;
+}
+
+TEST(OfferThinnerTest, PursuersOfAnOldOfferDoNotGrowWithTheFleet) {
+  OfferThinner thinner;
+  thinner.record_refusal(kNow);
+  EXPECT_NEAR(count_pursuers(thinner, 100, 5s), 20, 12);
+  EXPECT_NEAR(count_pursuers(thinner, 1000, 5s), 20, 12);
+  EXPECT_EQ(count_pursuers(thinner, 1000, 500ms), 1000);
+}
+
+TEST(OfferThinnerTest, ThinsOnlyWhileServersCompete) {
+  OfferThinner thinner;
+  thinner.record_refusal(kNow - 1min);
+  EXPECT_EQ(count_pursuers(thinner, 1000, 5s), 1000);
+  EXPECT_NEAR(count_pursuers(thinner, 1000, 5s, 2 * kIdlePages), 20, 12);
+}
+
+TEST(LenderLoadTest, WorsensTheOfferOnlyDuringCongestion) {
+  LenderLoad load;
+  for (int request = 0; request < 16; ++request) load.record_request(10, kNow);
+  EXPECT_EQ(load.get_price_factor(kNow), 1);
+  EXPECT_EQ(load.get_expected_demand_pages(kNow), 0);
+  for (int request = 0; request < 8; ++request) load.record_request(10, kNow);
+  EXPECT_EQ(load.get_price_factor(kNow), 2);
+  EXPECT_EQ(load.get_expected_demand_pages(kNow), 640);
+  EXPECT_EQ(load.get_expected_demand_pages(kNow + 1s), 0);
+}
+
+}  // namespace
+}  // namespace memtide
