@@ -12,6 +12,14 @@ constexpr double kMaxHeadroom = 2;
 // when the index has space only for this share of the items that those pages will hold.
 constexpr double kEarlyGrowthShare = 0.3;
 constexpr double kMaxEarlyHeadroom = 1.3;
+// A resize that is needed within this many durations of the previous one doubles the headroom, so that a
+// tenant that grows fast spends little time on resizes. The headroom stays for kHoldFactor durations.
+constexpr int kFastGrowthFactor = 10;
+constexpr int kHoldFactor = 50;
+constexpr double kMaxFastGrowthHeadroom = 1.5;
+// A resize ends before the entries have grown by this factor. With fast growth it starts that much earlier.
+constexpr double kGrowthDuringResize = 1.05;
+constexpr uint32_t kMaxShardsPerStep = 32;
 // A full cache shrinks an index that has space for this many times its entries.
 constexpr double kShrinkHeadroom = 1.18;
 
@@ -20,8 +28,8 @@ constexpr uint32_t kSweepThresholdDivisor = 128;
 
 }  // namespace
 
-bool IndexKeeper::run_step(const LogStatus& log, const RemoteStatus& remote) {
-  if (storage_.index.is_resizing()) return run_resize_step(log);
+bool IndexKeeper::run_step(const LogStatus& log, const RemoteStatus& remote, TimePoint now) {
+  if (storage_.index.is_resizing()) return run_resize_step(log, now);
   if (!storage_.epochs.has_elapsed(grace_period_)) return true;
   if (is_sweeping()) {
     run_sweep_step();
@@ -35,8 +43,14 @@ bool IndexKeeper::run_step(const LogStatus& log, const RemoteStatus& remote) {
     grace_period_ = storage_.epochs.start_grace_period();
     return true;
   }
-  const uint32_t page_count = choose_page_count(log, remote);
+  const double headroom = resize_.is_recent(now, kFastGrowthFactor)
+                              ? std::clamp((2 * resize_.headroom) - 1, kMinHeadroom, kMaxFastGrowthHeadroom)
+                              : kMinHeadroom;
+  const uint32_t page_count = choose_page_count(log, remote, headroom, now);
   if (page_count == storage_.index.get_page_count()) return false;
+  resize_ = {.start_time = now,
+             .entry_count = storage_.get_entry_count(),
+             .headroom = page_count > storage_.index.get_page_count() ? headroom : 0};
   storage_.index.start_resize(page_count);
   return true;
 }
@@ -48,7 +62,8 @@ uint32_t IndexKeeper::get_retained_page_count() const {
   return may_resize ? index.get_peak_page_count() + 1 : 0;  // The log keeps a spare page.
 }
 
-uint32_t IndexKeeper::choose_page_count(const LogStatus& log, const RemoteStatus& remote) {
+uint32_t IndexKeeper::choose_page_count(const LogStatus& log, const RemoteStatus& remote, double min_headroom,
+                                        TimePoint now) {
   const Index& index = storage_.index;
   const uint32_t step = index.get_page_count_step();
   const uint32_t current = index.get_page_count();
@@ -68,10 +83,12 @@ uint32_t IndexKeeper::choose_page_count(const LogStatus& log, const RemoteStatus
   uint32_t target = current;
   const bool has_overflowed = is_growth_requested_.exchange(false);
   if (has_overflowed) overflow_ = {current, entry_count};
-  if (has_overflowed ||
-      get_pages(std::min(1 + ((growth - 1) * kEarlyGrowthShare), kMaxEarlyHeadroom)) > current) {
-    target = std::max(current + step, get_pages(std::clamp(growth, kMinHeadroom, kMaxHeadroom)));
-  } else if (get_pages(kShrinkHeadroom * growth) < current) {
+  const bool is_growing_fast = resize_.headroom > kMinHeadroom && resize_.is_recent(now, kHoldFactor);
+  const double early_headroom = std::clamp(1 + ((growth - 1) * kEarlyGrowthShare),
+                                           is_growing_fast ? kGrowthDuringResize : 1, kMaxEarlyHeadroom);
+  if (has_overflowed || get_pages(early_headroom) > current) {
+    target = std::max(current + step, get_pages(std::clamp(growth, min_headroom, kMaxHeadroom)));
+  } else if (!is_growing_fast && get_pages(kShrinkHeadroom * growth) < current) {
     target = get_pages(kMinHeadroom * growth);
     // A size that has overflowed with about these entries would overflow again.
     if (entry_count * kShrinkHeadroom > overflow_.entry_count) {
@@ -81,7 +98,22 @@ uint32_t IndexKeeper::choose_page_count(const LogStatus& log, const RemoteStatus
   return std::min(target, limit);
 }
 
-bool IndexKeeper::run_resize_step(const LogStatus& log) {
+bool IndexKeeper::run_resize_step(const LogStatus& log, TimePoint now) {
+  const double growth =
+      static_cast<double>(storage_.get_entry_count()) / static_cast<double>(resize_.entry_count + 1);
+  const double due_shard_count = storage_.format.get_shard_count() * (growth - 1) / (kGrowthDuringResize - 1);
+  bool has_advanced = migrate_shard(log);
+  for (uint32_t count = 1; count < kMaxShardsPerStep && has_advanced && storage_.index.is_resizing() &&
+                           resize_.migrated_shard_count < due_shard_count;
+       ++count) {
+    has_advanced = migrate_shard(log);
+  }
+  resize_.end_time = now;
+  return has_advanced;
+}
+
+// Migrates the next shard, or adds a page that it needs. Returns false if there is no free page.
+bool IndexKeeper::migrate_shard(const LogStatus& log) {
   Index& index = storage_.index;
   if (index.needs_page()) {
     // With nothing left to clean, the spare page is the only source.
@@ -92,6 +124,7 @@ bool IndexKeeper::run_resize_step(const LogStatus& log) {
   }
   storage_.log.free_pages(index.migrate_shard(
       [&](IndexEntry entry) { storage_.account_removal(entry, storage_.get_maintenance_state()); }));
+  ++resize_.migrated_shard_count;
   if (!index.is_resizing()) {
     grace_period_ = storage_.epochs.start_grace_period();
     is_growth_requested_ = false;  // Requests so far were about the old table.

@@ -1,4 +1,4 @@
-// Decides the index's size, and sweeps out the entries of dropped segments, one shard per step.
+// Decides the index's size, and sweeps out the entries of dropped segments, a few shards per step.
 // One thread at a time calls it, except where noted.
 #pragma once
 
@@ -18,7 +18,7 @@ class IndexKeeper {
   static uint32_t get_min_local_pages(uint32_t index_pages) { return 2 * (index_pages + 1); }
 
   // Returns true if more work is ready.
-  bool run_step(const LogStatus& log, const RemoteStatus& remote);
+  bool run_step(const LogStatus& log, const RemoteStatus& remote, TimePoint now);
 
   // True while a resize waits for the cleaner to free a page.
   bool needs_page() const { return storage_.index.is_resizing() && storage_.index.needs_page(); }
@@ -40,14 +40,31 @@ class IndexKeeper {
     double entry_count = 0;
   };
 
+  // The current or latest resize.
+  struct Resize {
+    TimePoint start_time;
+    TimePoint end_time;
+    uint64_t entry_count = 0;  // At its start.
+    uint32_t migrated_shard_count = 0;
+    double headroom = 0;  // The least multiple of those entries that it makes space for. 0 if it shrinks.
+
+    // True until `factor` times its duration has passed since it ended.
+    bool is_recent(TimePoint now, int factor) const {
+      return now - end_time < (end_time - start_time) * factor;
+    }
+  };
+
   bool is_sweeping() const { return !swept_segments_.empty(); }
-  uint32_t choose_page_count(const LogStatus& log, const RemoteStatus& remote);
-  bool run_resize_step(const LogStatus& log);
+  uint32_t choose_page_count(const LogStatus& log, const RemoteStatus& remote, double min_headroom,
+                             TimePoint now);
+  bool run_resize_step(const LogStatus& log, TimePoint now);
+  bool migrate_shard(const LogStatus& log);
   void run_sweep_step();
 
   Storage& storage_;
   std::atomic<bool> is_growth_requested_{false};
   Overflow overflow_;
+  Resize resize_;
   uint64_t grace_period_ = 0;  // Follows the last resize, or precedes the current sweep.
   std::vector<Segment*> swept_segments_;
   uint32_t next_swept_shard_ = 0;

@@ -50,11 +50,12 @@ std::optional<SpareUse> Maintenance::wait_for_page(uint32_t worker_index, TimePo
   std::optional<SpareUse> result;
   uint32_t wait_count = 0;
   Duration waited{};
+  Duration network_wait{};
   for (Duration counted{}; !result && counted < storage_.options.max_page_wait;) {
     Activity activity = Activity::kWaitingForNetwork;
     if (const std::unique_lock lock(mutex_, std::try_to_lock); lock) {
       activity = run_locked_step(now + waited, unix_now);
-      if (activity == Activity::kWaitingForNetwork && waited > storage_.options.max_upload_wait) {
+      if (activity == Activity::kWaitingForNetwork && network_wait > storage_.options.max_upload_wait) {
         pressure_.demotion_resume_time = now + waited + kDemotionPause;
       }
     }
@@ -72,6 +73,7 @@ std::optional<SpareUse> Maintenance::wait_for_page(uint32_t worker_index, TimePo
     }
     const Duration previous = std::exchange(waited, Clock::now() - start);
     counted += std::min(waited - previous, kMaxCountedAttempt);
+    if (last_activity_ == Activity::kWaitingForNetwork) network_wait += waited - previous;
   }
   --pressure_.stalled_writer_count;
   storage_.options.callbacks.request_maintenance();
@@ -80,11 +82,12 @@ std::optional<SpareUse> Maintenance::wait_for_page(uint32_t worker_index, TimePo
 
 bool Maintenance::wait_for_index_space(uint64_t hash, uint32_t bucket_count, TimePoint now,
                                        UnixSeconds unix_now) {
-  const TimePoint deadline = Clock::now() + kMaxIndexWait;
+  const TimePoint start = Clock::now();
   const Index& index = storage_.index;
   index_keeper_.request_growth();
   bool has_grown = false;
-  for (bool is_freeing_slots = true; is_freeing_slots && !has_grown && Clock::now() < deadline;) {
+  for (bool is_freeing_slots = true;
+       is_freeing_slots && !has_grown && Clock::now() - start < kMaxIndexWait;) {
     const std::unique_lock lock(mutex_, std::try_to_lock);
     if (!lock) {
       std::this_thread::yield();
@@ -94,7 +97,7 @@ bool Maintenance::wait_for_index_space(uint64_t hash, uint32_t bucket_count, Tim
       // The end of a resize discards the request, even if the full shard was already in the new table.
       const bool was_resizing = index.is_resizing();
       index_keeper_.request_growth();
-      run_locked_step(now, unix_now);
+      run_locked_step(now + (Clock::now() - start), unix_now);
       is_freeing_slots = was_resizing || index_keeper_.is_freeing_slots();
     }
   }
@@ -103,6 +106,12 @@ bool Maintenance::wait_for_index_space(uint64_t hash, uint32_t bucket_count, Tim
 }
 
 Activity Maintenance::run_locked_step(TimePoint now, UnixSeconds unix_now) {
+  const Activity activity = run_components(now, unix_now);
+  last_activity_ = activity;
+  return activity;
+}
+
+Activity Maintenance::run_components(TimePoint now, UnixSeconds unix_now) {
   if (now >= next_decay_time_) {
     next_decay_time_ = now + std::chrono::seconds(1);
     pressure_.burst_block_count = pressure_.burst_block_count * 3 / 4;
@@ -111,7 +120,7 @@ Activity Maintenance::run_locked_step(TimePoint now, UnixSeconds unix_now) {
   storage_.get_maintenance_state().live_bytes.add(
       -storage_.log.reclaim_pages(index_keeper_.get_retained_page_count()));
   const CleaningScheduler::Snapshot snapshot = scheduler_.take_snapshot(now, unix_now);
-  const bool has_index_work = index_keeper_.run_step(snapshot.log, snapshot.remote);
+  const bool has_index_work = index_keeper_.run_step(snapshot.log, snapshot.remote, now);
   const PageDemand demand{snapshot.remote.page_count > 0, index_keeper_.needs_page()};
   if (demand != std::exchange(demand_, demand)) {
     storage_.log.set_page_demand(demand);

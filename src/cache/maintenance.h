@@ -33,9 +33,11 @@ class Maintenance {
 
  private:
   Activity run_locked_step(TimePoint now, UnixSeconds unix_now);
+  Activity run_components(TimePoint now, UnixSeconds unix_now);
 
   Storage& storage_;
   std::atomic<uint32_t> wait_count_{0};  // Consecutive run_step calls that waited for a worker.
+  std::atomic<Activity> last_activity_{Activity::kIdle};
   WriterPressure pressure_;
 
   std::mutex mutex_;
