@@ -19,10 +19,10 @@ set(CMAKE_RUNTIME_OUTPUT_DIRECTORY ${CMAKE_BINARY_DIR}/bin)
 add_compile_options(-Wall -Wextra -Wshadow -Wno-missing-field-initializers)
 # Clang reports a deprecated call inside libstdc++ 12's std::stable_sort.
 add_compile_options($<$<CXX_COMPILER_ID:Clang>:-Wno-deprecated-declarations>)
-# Without this, a prefetch for writing fetches the cache line as shared. x86-64 processors that lack PREFETCHW
-# ignore it.
+# Without these, a prefetch for writing fetches the cache line as shared, and a bit count is a library call.
+# x86-64 processors that lack PREFETCHW ignore it, and all since 2008 have POPCNT.
 if(CMAKE_SYSTEM_PROCESSOR STREQUAL x86_64)
-  add_compile_options(-mprfchw)
+  add_compile_options(-mprfchw -mpopcnt)
 endif()
 if(MEMTIDE_WARNINGS_AS_ERRORS)
   add_compile_options(-Werror)
