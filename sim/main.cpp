@@ -4,12 +4,14 @@
 #include "sim/curve_command.h"
 #include "sim/faults_command.h"
 #include "sim/scale/market_command.h"
+#include "sim/scale/workload_command.h"
 
 int main(int argc, char** argv) {
   CLI::App app("Deterministic simulations of a memtide fleet", "memtide-sim");
   app.require_subcommand(1);
   memtide::sim::add_faults_command(app);
   memtide::sim::scale::add_market_command(app);
+  memtide::sim::scale::add_workload_command(app);
   memtide::sim::add_curve_command(app);
   CLI11_PARSE(app, argc, argv);
   return 0;

@@ -1,7 +1,6 @@
 #include "sim/scale/market_command.h"
 
 #include <fmt/core.h>
-#include <unistd.h>
 
 #include <CLI/CLI.hpp>
 #include <algorithm>
@@ -10,18 +9,18 @@
 #include <memory>
 #include <nlohmann/json.hpp>
 #include <string>
-#include <thread>
 
-#include "base/text_table.h"
 #include "sim/scale/reference_allocators.h"
-#include "sim/scale/tracker_fleet.h"
+#include "sim/scale/result_table.h"
+#include "sim/scale/sampled_tenant.h"
 
 namespace memtide::sim::scale {
 namespace {
 
 struct CommandOptions {
   ScenarioOptions scenario;
-  FleetOptions fleet;
+  FleetOptions fleet{.thread_count = get_default_thread_count()};
+  size_t shadow_key_limit = kDefaultShadowKeyLimit;
   bool prints_json = false;
 };
 
@@ -31,43 +30,18 @@ struct NamedResult {
 };
 
 // `results` starts with the static and the central allocator.
-nlohmann::ordered_json summarize_results(const Scenario& scenario, const std::vector<NamedResult>& results) {
+nlohmann::ordered_json summarize_results(const FleetModel& model, const std::vector<NamedResult>& results) {
   const double static_misses = results[0].result.misses;
-  const double central_misses = results[1].result.misses;
-  const double spike_seconds = scenario.end_seconds - kSpikeStartSeconds;
-  const double server_seconds = scenario.server_count * spike_seconds;
-  const double page_minutes = static_cast<double>(scenario.tenants.size()) * kTenantPages *
-                              std::min(kReversalSeconds, spike_seconds) / 60;
-  const auto divide = [](double dividend, double divisor) { return divisor > 0 ? dividend / divisor : 0; };
+  const double central_gain = static_misses - results[1].result.misses;
   nlohmann::ordered_json rows;
   for (const auto& [policy, result] : results) {
     rows.push_back(
         {{"policy", policy},
          {"reads_to_static", result.misses / static_misses},
-         {"gain_percent", 100 * divide(static_misses - result.misses, static_misses - central_misses)},
-         {"moved_to_net", divide(result.moved_pages, result.net_pages)},
-         {"reversed_percent_per_minute", 100 * result.reversed_pages / page_minutes},
-         {"messages_per_server_second", result.messages / server_seconds},
-         {"peak_lender_requests_per_second", result.peak_lender_requests},
-         {"refused_percent", 100 * divide(result.refused_requests, result.requests)},
-         {"max_lenders", result.max_lender_count},
-         {"tracker_core_percent", 100 * result.tracker_seconds / server_seconds}});
+         {"gain_percent", central_gain > 0 ? 100 * (static_misses - result.misses) / central_gain : 0}});
+    rows.back().update(summarize_trading(model, result));
   }
   return rows;
-}
-
-// One column for each policy.
-void print_table(const nlohmann::ordered_json& rows) {
-  std::vector<TextRow> table;
-  for (const auto& [name, first_value] : rows.front().items()) {
-    TextRow& line = table.emplace_back(TextRow{name});
-    for (const nlohmann::ordered_json& row : rows) {
-      const nlohmann::ordered_json& value = row[name];
-      line.push_back(value.is_string() ? value.get<std::string>()
-                                       : fmt::format("{:.5g}", value.get<double>()));
-    }
-  }
-  fmt::print("{}", format_text_table(table));
 }
 
 void run_market_command(CommandOptions options) {
@@ -78,18 +52,13 @@ void run_market_command(CommandOptions options) {
   auto static_run = start_reference(ReferenceAllocator::kStatic);
   auto central_run = start_reference(ReferenceAllocator::kCentral);
   auto memexchange_run = start_reference(ReferenceAllocator::kMemExchangeModel);
-  if (isatty(STDERR_FILENO) != 0) {
-    options.fleet.report_progress = [&](double seconds) {
-      fmt::print(stderr, "\r{:.0f} of {:.0f} s{}", seconds, scenario.end_seconds,
-                 seconds < scenario.end_seconds ? "" : "\n");
-    };
-  }
-  const RunResult market_result = run_tracker_fleet(scenario, options.fleet);
-  const nlohmann::ordered_json rows =
-      summarize_results(scenario, {{"static", static_run.get()},
-                                   {"central", central_run.get()},
-                                   {"MemExchange model", memexchange_run.get()},
-                                   {"memtide", market_result}});
+  const FleetModel model = make_fleet_model(scenario, options.shadow_key_limit);
+  options.fleet.report_progress = make_progress_printer(model.end_seconds);
+  const RunResult market_result = run_tracker_fleet(model, options.fleet);
+  const nlohmann::ordered_json rows = summarize_results(model, {{"static", static_run.get()},
+                                                                {"central", central_run.get()},
+                                                                {"MemExchange model", memexchange_run.get()},
+                                                                {"memtide", market_result}});
   if (options.prints_json) return fmt::print("{}\n", rows.dump(2));
   fmt::print("Simulated: {} servers, {} tenants, {} of them spiking for {:.0f} s\n", scenario.server_count,
              scenario.tenants.size(),
@@ -117,7 +86,6 @@ void add_market_command(CLI::App& app) {
   const auto options = std::make_shared<CommandOptions>();
   ScenarioOptions& scenario = options->scenario;
   MarketOptions& market = options->fleet.market;
-  options->fleet.thread_count = std::clamp(std::thread::hardware_concurrency(), 1U, 16U);
 
   CLI::App& command =
       *app.add_subcommand("market", "Compare the market with a central allocator in a mass spike");
@@ -144,7 +112,7 @@ void add_market_command(CLI::App& app) {
   command.add_option("--margin", market.margin, "Least ratio of gain to loss")->check(CLI::Range(1.0, 100.0));
   command.add_option("--hold-margin", market.hold_margin, "Further margin during the hold time")
       ->check(CLI::Range(1.0, 100.0));
-  command.add_option("--shadow-keys", options->fleet.shadow_key_limit, "Keys in each shadow queue")
+  command.add_option("--shadow-keys", options->shadow_key_limit, "Keys in each shadow queue")
       ->check(CLI::Range(1024, 1 << 20));
   command.add_option("--threads", options->fleet.thread_count, "Threads")->check(CLI::Range(1, 1024));
   command.add_flag("--json", options->prints_json, "Print JSON");

@@ -76,9 +76,9 @@ RunResult run_reference_allocator(const Scenario& scenario, ReferenceAllocator a
   holders.reserve(scenario.tenants.size());
   std::vector<Holder*> fleet;
   std::vector<std::vector<Holder*>> servers(scenario.server_count);
+  const PageFlow flow(kSpikeStartSeconds, scenario.end_seconds);
   for (const TenantProfile& profile : scenario.tenants) {
-    Holder& holder = holders.emplace_back(Holder{FluidCache(profile), profile.server_index});
-    holder.flow.set_reversal_start(scenario.end_seconds - kReversalSeconds);
+    Holder& holder = holders.emplace_back(Holder{FluidCache(profile), profile.server_index, flow});
     fleet.push_back(&holder);
     servers[profile.server_index].push_back(&holder);
   }

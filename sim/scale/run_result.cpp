@@ -2,12 +2,10 @@
 
 #include <algorithm>
 
-#include "sim/scale/scenario.h"
-
 namespace memtide::sim::scale {
 
 void PageFlow::record_change(double seconds, double page_delta) {
-  if (seconds < kSpikeStartSeconds) return;
+  if (seconds < start_seconds_) return;
   gained_pages_ += std::max(0.0, page_delta);
   net_pages_ += page_delta;
   if (seconds < reversal_start_seconds_) return;

@@ -5,34 +5,35 @@
 
 namespace memtide::sim::scale {
 
-// Follows one tenant's page count.
+// Reversals are counted over this last part of a run, when the load is steady.
+inline constexpr double kReversalSeconds = 300;
+
+// Follows one tenant's page count from `start_seconds` on.
 class PageFlow {
  public:
+  PageFlow(double start_seconds, double end_seconds)
+      : start_seconds_(start_seconds), reversal_start_seconds_(end_seconds - kReversalSeconds) {}
+
   // `seconds` never decreases.
   void record_change(double seconds, double page_delta);
 
-  // These cover the spike.
   double get_gained_pages() const { return gained_pages_; }
   double get_net_pages() const { return net_pages_; }
-  // The pages that the tenant both gained and lost within one minute, summed over the minutes since
-  // `set_reversal_start`.
+  // The pages that the tenant both gained and lost within one minute, summed over the last kReversalSeconds.
   double get_reversed_pages() const;
-  void set_reversal_start(double seconds) { reversal_start_seconds_ = seconds; }
 
  private:
+  double start_seconds_;
+  double reversal_start_seconds_;
   double gained_pages_ = 0;
   double net_pages_ = 0;
-  double reversal_start_seconds_ = 0;
   int64_t minute_ = 0;
   double minute_gained_pages_ = 0;
   double minute_lost_pages_ = 0;
   double earlier_reversed_pages_ = 0;
 };
 
-// Reversals are counted over this last part of the spike, when the load is steady.
-inline constexpr double kReversalSeconds = 300;
-
-// All figures cover the spike.
+// All figures cover the measured period.
 struct RunResult {
   double misses = 0;
   double moved_pages = 0;

@@ -1,6 +1,5 @@
 #include "sim/scale/sampled_tenant.h"
 
-#include <absl/container/flat_hash_set.h>
 #include <boost/random/poisson_distribution.hpp>
 
 #include <algorithm>
@@ -14,15 +13,6 @@ namespace {
 
 constexpr double kWarmUpStepSeconds = 300;
 constexpr uint64_t kSpikeKeyOffset = uint64_t{1} << 40;
-
-// Removes up to `count` elements from the end of `pages`, and returns them.
-template <typename Page>
-std::vector<Page> take_last(std::vector<Page>& pages, size_t count) {
-  const auto first = pages.end() - static_cast<ptrdiff_t>(std::min(count, pages.size()));
-  std::vector<Page> taken(first, pages.end());
-  pages.erase(first, pages.end());
-  return taken;
-}
 
 }  // namespace
 
@@ -40,9 +30,9 @@ SampledTenant::KeySample::KeySample(const KeyPopulation& keys, double sampling_r
   class_distribution = {weights.begin(), weights.end()};
 }
 
-SampledTenant::SampledTenant(const TenantProfile& profile, size_t shadow_key_limit,
-                             double reversal_start_seconds)
-    : profile_(profile),
+SampledTenant::SampledTenant(const TenantProfile& profile, size_t shadow_key_limit, const PageFlow& flow)
+    : TenantModel(flow),
+      profile_(profile),
       // Slightly above the rate that the estimator chooses after its first few hundred events.
       sampling_rate_(0.26 * static_cast<double>(shadow_key_limit) * profile.item_bytes / kTenantPages /
                      kPageBytes),
@@ -51,7 +41,6 @@ SampledTenant::SampledTenant(const TenantProfile& profile, size_t shadow_key_lim
       random_(profile.seed) {
   samples_.emplace_back(profile.base.keys, sampling_rate_, 0);
   if (profile.spike) samples_.emplace_back(profile.spike->keys, sampling_rate_, kSpikeKeyOffset);
-  flow_.set_reversal_start(reversal_start_seconds);
   estimator_.estimate_curve(to_time_point(-kWarmUpSeconds), 0);
   for (int step = 1; step <= kWarmUpSeconds / kWarmUpStepSeconds; ++step) {
     const double seconds = step * kWarmUpStepSeconds;
@@ -61,11 +50,9 @@ SampledTenant::SampledTenant(const TenantProfile& profile, size_t shadow_key_lim
   }
 }
 
-void SampledTenant::advance_to(double seconds) {
-  if (seconds == seconds_) return;
-  seconds_ = seconds;
+void SampledTenant::serve_traffic() {
   const FluidCache::Totals before = cache_.get_totals();
-  cache_.advance_to(seconds);
+  cache_.advance_to(get_seconds());
   send_requests(samples_.front(), cache_.get_totals().base_gets - before.base_gets);
   send_requests(samples_.back(), cache_.get_totals().spike_gets - before.spike_gets);
 }
@@ -83,63 +70,19 @@ TenantReport SampledTenant::make_report() {
   set_counter(Counter::kStoredBytes, totals.misses * profile_.item_bytes);
   set_counter(Counter::kEvictedBytes, totals.evicted_bytes);
 
-  const auto local_count = static_cast<uint32_t>(local_pages_.size());
   const auto live_bytes = static_cast<uint64_t>(cache_.get_live_bytes());
-  const auto free_count =
-      static_cast<uint32_t>(((uint64_t{page_count_} * kPageBytes) - live_bytes) / kPageBytes);
-  const uint32_t free_remote_count = std::min(free_count, page_count_ - local_count);
-  const CacheUsage usage{.local_pages = local_count,
-                         .remote_pages = page_count_ - local_count,
-                         .free_local_pages = free_count - free_remote_count,
-                         .free_remote_pages = free_remote_count,
-                         .max_remote_pages = kPageLimit - local_count,
-                         .item_count = live_bytes / profile_.item_bytes,
-                         .live_bytes = live_bytes};
-  return make_tenant_report(estimator_, counters, usage, kPageLimit, to_time_point(seconds_));
+  CacheUsage usage =
+      make_usage(static_cast<uint32_t>(((uint64_t{get_page_count()} * kPageBytes) - live_bytes) / kPageBytes),
+                 kPageLimit);
+  usage.item_count = live_bytes / profile_.item_bytes;
+  usage.live_bytes = live_bytes;
+  return make_tenant_report(estimator_, counters, usage, kPageLimit, to_time_point(get_seconds()));
 }
 
-bool SampledTenant::has_pressure(double seconds) const {
-  const double filled_bytes = cache_.get_fill_bytes_per_second() * (seconds - seconds_);
+bool SampledTenant::needs_report(double seconds) const {
+  const double filled_bytes = cache_.get_fill_bytes_per_second() * (seconds - get_seconds());
   return filled_bytes >= kPageBytes &&
-         cache_.get_live_bytes() + filled_bytes >= (page_count_ - 1.0) * kPageBytes;
-}
-
-void SampledTenant::add_local_pages(std::span<const PageIndex> pages) {
-  local_pages_.insert(local_pages_.end(), pages.begin(), pages.end());
-  apply_page_change(std::ssize(pages));
-}
-
-std::vector<PageIndex> SampledTenant::release_local_pages(uint32_t page_count) {
-  std::vector<PageIndex> pages = take_last(local_pages_, page_count);
-  apply_page_change(-std::ssize(pages));
-  return pages;
-}
-
-void SampledTenant::add_remote_pages(Incarnation lender, std::span<const LeasedPage> pages) {
-  std::vector<LeasedPage>& held = remote_pages_[lender];
-  held.insert(held.end(), pages.begin(), pages.end());
-  const auto lender_count =
-      std::ranges::count_if(remote_pages_, [](const auto& entry) { return !entry.second.empty(); });
-  max_lender_count_ = std::max(max_lender_count_, static_cast<uint32_t>(lender_count));
-  apply_page_change(std::ssize(pages));
-}
-
-std::vector<LeasedPage> SampledTenant::release_remote_pages(Incarnation lender, uint32_t page_count) {
-  std::vector<LeasedPage> pages = take_last(remote_pages_[lender], page_count);
-  apply_page_change(-std::ssize(pages));
-  return pages;
-}
-
-void SampledTenant::drop_remote_pages(Incarnation lender, std::span<const PageIndex> pages) {
-  const absl::flat_hash_set<PageIndex> dropped(pages.begin(), pages.end());
-  const size_t dropped_count = std::erase_if(
-      remote_pages_[lender], [&](const LeasedPage& page) { return dropped.contains(page.page); });
-  apply_page_change(-static_cast<ptrdiff_t>(dropped_count));
-}
-
-void SampledTenant::add_to_result(RunResult& result) const {
-  result.add_tenant(cache_.get_totals().spike_period_misses, flow_);
-  result.max_lender_count = std::max(result.max_lender_count, max_lender_count_);
+         cache_.get_live_bytes() + filled_bytes >= (get_page_count() - 1.0) * kPageBytes;
 }
 
 void SampledTenant::send_requests(KeySample& sample, double request_count) {
@@ -159,10 +102,17 @@ void SampledTenant::send_requests(KeySample& sample, double request_count) {
   }
 }
 
-void SampledTenant::apply_page_change(ptrdiff_t page_delta) {
-  page_count_ = static_cast<uint32_t>(page_count_ + page_delta);
-  cache_.set_capacity(page_count_);
-  flow_.record_change(seconds_, static_cast<double>(page_delta));
+FleetModel make_fleet_model(const Scenario& scenario, size_t shadow_key_limit) {
+  FleetModel model{scenario.server_count, kPageBytes, kSpikeStartSeconds, scenario.end_seconds};
+  for (const TenantProfile& profile : scenario.tenants) {
+    model.tenants.push_back({.server_index = profile.server_index,
+                             .settings = {.size_pages = kTenantPages, .floor_pages = kFloorPages},
+                             .seed = profile.seed,
+                             .make_model = [&profile, shadow_key_limit](const PageFlow& flow) {
+                               return std::make_unique<SampledTenant>(profile, shadow_key_limit, flow);
+                             }});
+  }
+  return model;
 }
 
 }  // namespace memtide::sim::scale

@@ -13,7 +13,6 @@
 #include <vector>
 
 #include "base/hash.h"
-#include "sim/scale/sampled_tenant.h"
 #include "tracker/market/market_policy.h"
 #include "tracker/tracker.h"
 
@@ -22,7 +21,7 @@ namespace {
 
 constexpr uint64_t kStepsPerSecond = 50;
 constexpr uint32_t kSeedCount = 3;
-// Under memory pressure, a server reports at most this often.
+// A server reports at most this often.
 constexpr double kMinReportSeconds = 0.1;
 
 struct Message {
@@ -40,7 +39,7 @@ void require_success(const Result<>& result) {
 
 class ScaleServer {
  public:
-  ScaleServer(const Scenario& scenario, uint32_t index, const FleetOptions& options);
+  ScaleServer(const FleetModel& model, uint32_t index, const FleetOptions& options);
 
   void run_step(double seconds);
   // Called after each whole second.
@@ -56,10 +55,10 @@ class ScaleServer {
   void run_timed(Function function) {
     const TimePoint start = Clock::now();
     function();
-    if (seconds_ >= kSpikeStartSeconds) result_.tracker_seconds += to_seconds(Clock::now() - start);
+    if (seconds_ >= model_.measure_start_seconds) result_.tracker_seconds += to_seconds(Clock::now() - start);
   }
   TimePoint get_time() const { return to_time_point(seconds_); }
-  SampledTenant& get_advanced_tenant(TenantId id);
+  TenantModel& get_advanced_tenant(TenantId id);
   void tick_tracker();
   void apply_effects();
 
@@ -82,33 +81,34 @@ class ScaleServer {
     outbox.push_back({static_cast<uint32_t>(std::stoul(address)), is_gossip, std::move(bytes)});
   }
 
-  const Scenario& scenario_;
-  const FleetOptions& options_;
+  const FleetModel& model_;
   std::unique_ptr<Tracker> tracker_;
-  std::map<TenantId, SampledTenant> tenants_;
+  std::map<TenantId, std::unique_ptr<TenantModel>> tenants_;
   double seconds_ = 0;
   double report_seconds_ = 0;
   TrackerCounters counters_;  // At the last sample.
   RunResult result_;
 };
 
-ScaleServer::ScaleServer(const Scenario& scenario, uint32_t index, const FleetOptions& options)
-    : scenario_(scenario), options_(options) {
+ScaleServer::ScaleServer(const FleetModel& model, uint32_t index, const FleetOptions& options)
+    : model_(model) {
   TrackerSettings settings{options.mode};
   for (uint32_t seed = 0; seed < kSeedCount; ++seed)
-    settings.seeds.push_back(format_address(seed % scenario.server_count));
+    settings.seeds.push_back(format_address(seed % model.server_count));
   uint64_t random_seed = 0;
-  for (size_t tenant = 0; tenant < scenario.tenants.size(); ++tenant) {
-    if (scenario.tenants[tenant].server_index != index) continue;
-    settings.tenants.push_back({std::to_string(tenant), kTenantPages, kFloorPages});
-    random_seed = scenario.tenants[tenant].seed;
+  uint32_t page_count = 0;
+  for (size_t tenant_index = 0; tenant_index < model.tenants.size(); ++tenant_index) {
+    const FleetModel::Tenant& tenant = model.tenants[tenant_index];
+    if (tenant.server_index != index) continue;
+    settings.tenants.emplace_back(tenant.settings).name = std::to_string(tenant_index);
+    random_seed = tenant.seed;
+    page_count += tenant.settings.size_pages;
   }
   const NodeIdentity node{.incarnation = hash_integer(index, random_seed) | 1,
                           .name = std::to_string(index),
                           .peer_address = format_address(index),
                           .admin_address = format_address(index),
-                          .page_bytes = kPageBytes};
-  const auto page_count = static_cast<uint32_t>(settings.tenants.size()) * kTenantPages;
+                          .page_bytes = model.page_bytes};
   tracker_ = std::make_unique<Tracker>(TrackerOptions{node, page_count, random_seed},
                                        make_market_policy(random_seed, options.market), get_time());
   require_success(tracker_->apply_settings(settings, get_time()));
@@ -127,18 +127,18 @@ void ScaleServer::run_step(double seconds) {
     inbox.clear();
     apply_effects();
   }
-  const bool has_pressure =
+  const bool needs_report =
       seconds >= report_seconds_ + kMinReportSeconds &&
-      std::ranges::any_of(tenants_, [&](const auto& entry) { return entry.second.has_pressure(seconds); });
-  if (has_pressure || tracker_->get_next_tick() <= get_time()) tick_tracker();
+      std::ranges::any_of(tenants_, [&](const auto& entry) { return entry.second->needs_report(seconds); });
+  if (needs_report || tracker_->get_next_tick() <= get_time()) tick_tracker();
 }
 
 void ScaleServer::tick_tracker() {
   if (seconds_ >= report_seconds_ + kMinReportSeconds) {
     report_seconds_ = seconds_;
     for (auto& entry : tenants_) {
-      entry.second.advance_to(seconds_);
-      run_timed([&] { tracker_->on_tenant_report(entry.first, entry.second.make_report(), get_time()); });
+      entry.second->advance_to(seconds_);
+      run_timed([&] { tracker_->on_tenant_report(entry.first, entry.second->make_report(), get_time()); });
     }
   }
   run_timed([&] { tracker_->run_tick(get_time()); });
@@ -147,7 +147,7 @@ void ScaleServer::tick_tracker() {
 
 void ScaleServer::sample_counters(double seconds) {
   const TrackerCounters old = std::exchange(counters_, tracker_->get_status(get_time()).counters);
-  if (seconds <= kSpikeStartSeconds) return;
+  if (seconds <= model_.measure_start_seconds) return;
   const auto get_increase = [&](uint64_t TrackerCounters::* counter) {
     return static_cast<double>(counters_.*counter - old.*counter);
   };
@@ -168,8 +168,8 @@ void ScaleServer::add_to_result(RunResult& result) {
   result.tracker_seconds += result_.tracker_seconds;
 }
 
-SampledTenant& ScaleServer::get_advanced_tenant(TenantId id) {
-  SampledTenant& tenant = tenants_.at(id);
+TenantModel& ScaleServer::get_advanced_tenant(TenantId id) {
+  TenantModel& tenant = *tenants_.at(id);
   tenant.advance_to(seconds_);
   return tenant;
 }
@@ -181,10 +181,9 @@ void ScaleServer::apply_effects() {
 }
 
 void ScaleServer::apply_effect(effect::StartTenant& start) {
-  const TenantProfile& profile = scenario_.tenants[std::stoul(start.settings.name)];
-  tenants_.try_emplace(start.tenant, profile, options_.shadow_key_limit,
-                       scenario_.end_seconds - kReversalSeconds);
-  tenants_.at(start.tenant).add_local_pages(start.pages);
+  const PageFlow flow(model_.measure_start_seconds, model_.end_seconds);
+  tenants_[start.tenant] = model_.tenants[std::stoul(start.settings.name)].make_model(flow);
+  tenants_[start.tenant]->add_local_pages(start.pages);
 }
 
 void ScaleServer::apply_effect(effect::ReleaseLocalPages& release) {
@@ -200,9 +199,11 @@ void ScaleServer::apply_effect(effect::ReleaseRemotePages& release) {
 
 }  // namespace
 
-RunResult run_tracker_fleet(const Scenario& scenario, const FleetOptions& options) {
-  std::vector<std::unique_ptr<ScaleServer>> servers(scenario.server_count);
-  const uint64_t last_step = static_cast<uint64_t>(scenario.end_seconds) * kStepsPerSecond;
+uint32_t get_default_thread_count() { return std::clamp(std::thread::hardware_concurrency(), 1U, 16U); }
+
+RunResult run_tracker_fleet(const FleetModel& model, const FleetOptions& options) {
+  std::vector<std::unique_ptr<ScaleServer>> servers(model.server_count);
+  const auto last_step = static_cast<uint64_t>(model.end_seconds * kStepsPerSecond);
   uint64_t step = 0;
   const auto get_seconds = [&] { return static_cast<double>(step) / kStepsPerSecond; };
   std::atomic<uint32_t> next_index = 0;
@@ -220,7 +221,7 @@ RunResult run_tracker_fleet(const Scenario& scenario, const FleetOptions& option
   const auto run_steps = [&] {
     while (step <= last_step) {
       for (uint32_t index = next_index++; index < servers.size(); index = next_index++) {
-        if (step == 0) servers[index] = std::make_unique<ScaleServer>(scenario, index, options);
+        if (step == 0) servers[index] = std::make_unique<ScaleServer>(model, index, options);
         servers[index]->run_step(get_seconds());
         if (step % kStepsPerSecond == 0) servers[index]->sample_counters(get_seconds());
       }

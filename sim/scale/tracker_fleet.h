@@ -4,27 +4,42 @@
 // network loses nothing. The result does not depend on the thread count, except for tracker_seconds.
 #pragma once
 
-#include <cstddef>
 #include <cstdint>
 #include <functional>
+#include <memory>
+#include <vector>
 
 #include "base/trading_mode.h"
-#include "sim/scale/run_result.h"
-#include "sim/scale/scenario.h"
+#include "sim/scale/tenant_model.h"
 #include "tracker/market/market_options.h"
 
 namespace memtide::sim::scale {
 
+struct FleetModel {
+  struct Tenant {
+    uint32_t server_index = 0;
+    TenantSettings settings;  // The name is ignored.
+    uint64_t seed = 0;
+    std::function<std::unique_ptr<TenantModel>(const PageFlow&)> make_model;
+  };
+
+  uint32_t server_count = 0;
+  uint32_t page_bytes = 0;
+  double measure_start_seconds = 0;
+  double end_seconds = 0;
+  std::vector<Tenant> tenants;
+};
+
 struct FleetOptions {
   TradingMode mode = TradingMode::kFleet;
   MarketOptions market;
-  // An eighth of what a server gives a tenant of this size, which saves memory and adds noise.
-  size_t shadow_key_limit = 24'576;
   uint32_t thread_count = 1;
   // Called after each simulated second.
   std::function<void(double seconds)> report_progress = [](double) {};
 };
 
-RunResult run_tracker_fleet(const Scenario& scenario, const FleetOptions& options);
+uint32_t get_default_thread_count();
+
+RunResult run_tracker_fleet(const FleetModel& model, const FleetOptions& options);
 
 }  // namespace memtide::sim::scale

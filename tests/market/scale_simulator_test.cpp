@@ -2,7 +2,8 @@
 
 #include "sim/scale/fluid_cache.h"
 #include "sim/scale/reference_allocators.h"
-#include "sim/scale/tracker_fleet.h"
+#include "sim/scale/replayed_tenant.h"
+#include "sim/scale/sampled_tenant.h"
 
 namespace memtide::sim::scale {
 namespace {
@@ -29,10 +30,26 @@ TEST(ScaleSimulatorTest, MarketCapturesTheCentralGainWithAnyThreadCount) {
   const double central_gain =
       static_misses - run_reference_allocator(scenario, ReferenceAllocator::kCentral).misses;
   ASSERT_GT(central_gain, 0.05 * static_misses);
-  const RunResult result = run_tracker_fleet(scenario, {.shadow_key_limit = 6144});
+  const FleetModel model = make_fleet_model(scenario, 6144);
+  const RunResult result = run_tracker_fleet(model, {});
   EXPECT_GT(static_misses - result.misses, 0.97 * central_gain);
   EXPECT_LT(result.moved_pages, 1.2 * result.net_pages);
-  EXPECT_EQ(run_tracker_fleet(scenario, {.shadow_key_limit = 6144, .thread_count = 2}).misses, result.misses);
+  EXPECT_EQ(run_tracker_fleet(model, {.thread_count = 2}).misses, result.misses);
+}
+
+TEST(ScaleSimulatorTest, ReplayedWorkloadBorrowsIdleMemory) {
+  const Result<bench::Workload> workload = bench::parse_workload(R"(
+    servers = 2
+    page_size = "128KiB"
+    phase = [{ name = "warmup", duration = "10s" }, { name = "steady", duration = "10s" }]
+    measure_from = "steady"
+    tenant = [{ name = "sale", size = "4MiB", rate = 10_000, working_set = "8MiB", alpha = 0 },
+              { name = "idle", size = "16MiB", rate = 1000, working_set = "1MiB" }])",
+                                                                 "inline.toml", {});
+  ASSERT_TRUE(workload) << workload.error();
+  const FleetModel model = make_fleet_model(*workload);
+  EXPECT_NEAR(run_tracker_fleet(model, {.mode = TradingMode::kOff}).misses, 52'000, 3000);
+  EXPECT_LT(run_tracker_fleet(model, {}).misses, 1000);
 }
 
 }  // namespace

@@ -1,0 +1,56 @@
+// A tenant of a memtide-bench workload: an LRU cache that serves each of its requests, and the production
+// curve estimator. Items never expire, and a lost page costs the least recently used ones. Not thread-safe.
+#pragma once
+
+#include <boost/intrusive/list.hpp>
+#include <deque>
+
+#include "bench/traffic/request_stream.h"
+#include "sim/scale/tracker_fleet.h"
+
+namespace memtide::sim::scale {
+
+class ReplayedTenant final : public TenantModel {
+ public:
+  // The arguments outlive the tenant. It is prefilled when it gets its first pages.
+  ReplayedTenant(const bench::Workload& workload, const bench::Tenant& tenant, const PageFlow& flow);
+
+  TenantReport make_report() override;
+  bool needs_report(double seconds) const override { return has_batch_ && batch_.seconds <= seconds; }
+
+ private:
+  struct Item : boost::intrusive::list_base_hook<> {
+    uint32_t bytes = 0;
+  };
+
+  void serve_traffic() override;
+  void apply_page_count() override;
+  double get_measured_misses() const override { return static_cast<double>(measured_miss_count_); }
+
+  void serve_request(const bench::Request& request);
+  Item& get_item(bench::KeyId key);
+  void store_item(bench::KeyId key);
+  void remove_item(Item& item);
+  void evict_to_capacity();
+  uint64_t get_capacity_bytes() const;
+  void record_event(bench::KeyId key, KeyEvent::Kind kind, uint32_t item_bytes);
+  void add_count(Counter counter, uint64_t count) { counters_.values[static_cast<size_t>(counter)] += count; }
+
+  const bench::Workload& workload_;
+  const bench::Tenant& tenant_;
+  bench::RequestStream stream_;
+  bench::Batch batch_;  // The next one.
+  bool has_batch_;
+  bool is_prefilled_ = false;
+  std::deque<Item> items_;                // By key.
+  boost::intrusive::list<Item> recency_;  // The resident items, least recently used first.
+  uint64_t live_bytes_ = 0;
+  CurveEstimator estimator_;
+  CacheCounters counters_;
+  uint64_t measured_miss_count_ = 0;
+};
+
+// The result refers to `workload`.
+FleetModel make_fleet_model(const bench::Workload& workload);
+
+}  // namespace memtide::sim::scale
