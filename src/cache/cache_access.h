@@ -27,6 +27,7 @@
 
 namespace memtide {
 
+struct Bucket;
 struct Storage;
 struct ThreadState;
 
@@ -74,7 +75,13 @@ class CacheAccess {
     bool may_evict_entry = false;
   };
 
+  struct RecordRange {
+    const char* first;
+    uint32_t last_offset;
+  };
+
   void prefetch_group(std::span<Operation> operations);
+  RecordRange locate_record(Operation& operation, std::array<Bucket*, 2> buckets);
 
   // Sets `item` if the lookup's state is kFound.
   Lookup find_item(const Operation& operation, bool may_read_remote, Item& item);
