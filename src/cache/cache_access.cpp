@@ -30,11 +30,12 @@ bool is_plain_get(const Operation& operation) {
 }  // namespace
 
 CacheAccess::CacheAccess(Cache& cache, uint32_t worker_index, RemoteItems& remote_items, TimePoint now,
-                         UnixSeconds unix_now)
+                         UnixSeconds unix_now, AccessClient* client)
     : parts_(*cache.parts_),
       storage_(parts_.storage),
       state_(storage_.thread_states[worker_index]),
       remote_items_(remote_items),
+      client_(client),
       worker_index_(worker_index),
       now_(now),
       unix_now_(unix_now) {
@@ -114,6 +115,9 @@ void CacheAccess::prefetch_group(std::span<Operation> operations) {
   }
   const IndexEntry entry = candidates.get_entry();
   const SegmentId segment = format.get_segment(entry);
+  operation.read_size_bound = operation.opcode == Opcode::kGet || needs_current_item(operation)
+                                  ? IndexFormat::get_size_bound(entry)
+                                  : 0;
   const char* page = storage_.segments.get_address(segment);
   if (page == nullptr || operation.opcode != Opcode::kGet) {
     const Segment& descriptor = storage_.segments.get_segment(segment);
@@ -125,8 +129,7 @@ void CacheAccess::prefetch_group(std::span<Operation> operations) {
   }
   if (page == nullptr) return {};
   operation.likely_slot = &candidates.get_slot();
-  const uint32_t byte_count =
-      operation.opcode == Opcode::kSet ? kCacheLineBytes : IndexFormat::get_size_bound(entry);
+  const uint32_t byte_count = std::max<uint32_t>(operation.read_size_bound, kCacheLineBytes);
   const uint32_t offset = format.get_offset(entry);
   return {page + offset, std::min(byte_count, storage_.page_bytes - offset) - 1};
 }
@@ -316,6 +319,7 @@ OperationResult CacheAccess::execute_command(const Operation& operation) {
     }
     guard.unlock();
     if (status == WriteStatus::kDone) return finish_command(operation, lookup, decision);
+    if (status == WriteStatus::kReceiveFailed) return {.status = Status::kReceiveFailed};
     has_space = wait_for_space(operation, status, limits);
   }
 }

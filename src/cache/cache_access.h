@@ -10,8 +10,8 @@
 //     }
 //   remote_items.clear();
 //
-// A CacheAccess delays the reuse of pages, so it must not exist across a system call or a wait. A worker
-// has at most one at a time. Not thread-safe.
+// A CacheAccess delays the reuse of pages, so it must not exist across a wait or a system call that can
+// block. A worker has at most one at a time. Not thread-safe.
 #pragma once
 
 #include <atomic>
@@ -31,11 +31,24 @@ struct Bucket;
 struct Storage;
 struct ThreadState;
 
+// Lets a connection move large values between its socket and the log without a copy. No method may block.
+class AccessClient {
+ public:
+  // The values of earlier results are about to become invalid.
+  virtual void release_values() = 0;
+  // Fills `destination` with the `unread_value_bytes` of the current operation, or returns false. Called at
+  // most once for an operation, under a spin lock.
+  virtual bool receive_value(std::span<char> destination) = 0;
+
+ protected:
+  ~AccessClient() = default;
+};
+
 class CacheAccess {
  public:
   // `remote_items` belongs to the connection. It is default-constructible and has clear().
   CacheAccess(Cache& cache, uint32_t worker_index, RemoteItems& remote_items, TimePoint now,
-              UnixSeconds unix_now);
+              UnixSeconds unix_now, AccessClient* client = nullptr);
   ~CacheAccess();
   CacheAccess(const CacheAccess&) = delete;
   CacheAccess& operator=(const CacheAccess&) = delete;
@@ -43,7 +56,8 @@ class CacheAccess {
   // Sets each operation's hash and prefetches its index buckets and item. Best with 16 to 64 operations.
   void prepare_operations(std::span<Operation> operations);
 
-  // The result's views are valid until the next call on this object.
+  // The result's views are valid until the next call on this object. A value of more than 20 bytes stays
+  // valid until AccessClient::release_values, start_remote_reads or the destructor.
   OperationResult execute_operation(const Operation& operation);
 
   // Reads the remote items that the prepared `operations` need, up to a bound on their bytes, in one round
@@ -67,7 +81,7 @@ class CacheAccess {
     IndexEntry entry = 0;                     // Unless kAbsent.
   };
 
-  enum class WriteStatus : uint8_t { kDone, kNeedsPage, kNeedsIndexSlot, kSourceDropped };
+  enum class WriteStatus : uint8_t { kDone, kNeedsPage, kNeedsIndexSlot, kSourceDropped, kReceiveFailed };
 
   // What a write may do after waiting has not helped.
   struct WriteLimits {
@@ -105,6 +119,7 @@ class CacheAccess {
   Storage& storage_;
   ThreadState& state_;
   RemoteItems& remote_items_;
+  AccessClient* const client_;
   const uint32_t worker_index_;
   uint64_t layout_version_ = 0;  // Of the index when the operations were prepared.
   const TimePoint now_;

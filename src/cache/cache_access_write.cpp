@@ -18,6 +18,7 @@ bool CacheAccess::wait_for_space(const Operation& operation, WriteStatus status,
   if (status == WriteStatus::kSourceDropped) return true;
   bool has_space = true;
   const uint32_t bucket_count = storage_.index.get_shard_bucket_count(operation.hash);
+  if (client_ != nullptr) client_->release_values();
   storage_.epochs.leave_section(worker_index_);
   if (status == WriteStatus::kNeedsIndexSlot) {
     limits.may_evict_entry =
@@ -35,9 +36,10 @@ bool CacheAccess::wait_for_space(const Operation& operation, WriteStatus status,
 CacheAccess::WriteStatus CacheAccess::write_item(const Operation& operation, const Lookup& lookup,
                                                  WriteLimits limits, Decision& decision) {
   Index& index = storage_.index;
+  const uint32_t unread_bytes = operation.get_unread_value_bytes();
   IndexSlot* slot = lookup.slot;
   if (slot == nullptr) {
-    remove_entries(operation, lookup);
+    if (unread_bytes == 0) remove_entries(operation, lookup);  // Otherwise the request may yet be invalid.
     slot = index.find_empty_slot(operation.hash);
     if (slot ==
         nullptr) {  // A sweep takes time in proportion to the index, so the write does not wait for it.
@@ -53,7 +55,7 @@ CacheAccess::WriteStatus CacheAccess::write_item(const Operation& operation, con
 
   Item& item = decision.result.item;
   const uint32_t record_bytes =
-      Record::get_encoded_size(item, item.value.size() + decision.value_suffix.size());
+      Record::get_encoded_size(item, item.value.size() + decision.value_suffix.size() + unread_bytes);
   const Reservation space =
       storage_.log.reserve_for_client(worker_index_, record_bytes, item.expiry,
                                       limits.may_use_spare_page ? SpareUse::kAllowed : SpareUse::kForbidden);
@@ -65,7 +67,7 @@ CacheAccess::WriteStatus CacheAccess::write_item(const Operation& operation, con
     item.cas = std::max<uint64_t>(
         1, index.get_lock(operation.hash).take_cas_token(space.position / 8) & kCompactCasMask);
   }
-  Record::encode_item(space.address, item, decision.value_suffix).decode_item(item);
+  Record::encode_item(space.address, item, decision.value_suffix, unread_bytes).decode_item(item);
   state_.live_bytes.add(record_bytes);
   state_.entry_count.add(1);
 
@@ -74,6 +76,13 @@ CacheAccess::WriteStatus CacheAccess::write_item(const Operation& operation, con
   if (lookup.is_found() && returns_value(operation)) pattern |= 1;
   const IndexEntry entry =
       storage_.format.make_entry(operation.hash, space.segment->id, space.offset, record_bytes, pattern);
+  if (unread_bytes > 0) {
+    if (!client_->receive_value({space.address + record_bytes - unread_bytes, unread_bytes})) {
+      storage_.account_removal(entry, state_);
+      return WriteStatus::kReceiveFailed;
+    }
+    if (lookup.slot == nullptr) remove_entries(operation, lookup);
+  }
   // The source is checked after the reservation: see Log::drop_local_segments.
   if (lookup.is_found() && needs_current_item(operation) && storage_.is_dropped(lookup.entry)) {
     storage_.account_removal(entry, state_);

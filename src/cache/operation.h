@@ -40,6 +40,7 @@ struct OperationOptions {
   std::optional<int64_t> recache_below_ttl;       // R
   uint64_t delta = 1;                             // D
   uint64_t initial_number = 0;                    // J
+  uint32_t unread_value_bytes = 0;                // Of an unconditional set. See AccessClient::receive_value.
   bool invalidates = false;                       // I: mark stale instead of deleting or refusing
   bool removes_value_only = false;                // x
   bool competes_for_recache = false;              // Set by mg: the caller can be told that it won.
@@ -57,6 +58,9 @@ struct Operation {
   // Set by CacheAccess::prepare_operations.
   uint64_t hash = 0;
   std::atomic<uint64_t>* likely_slot = nullptr;
+  uint32_t read_size_bound = 0;  // Of the item that the operation would have read at that time.
+
+  uint32_t get_unread_value_bytes() const { return options != nullptr ? options->unread_value_bytes : 0; }
 };
 
 // An item's fields. The views point into memory that the item does not own.
@@ -80,6 +84,7 @@ enum class Status : uint8_t {
   kNotANumber,
   kTooLarge,         // The key's previous value has been removed, except for add, append and prepend.
   kOutOfMemory,      // The key's previous value has been removed.
+  kReceiveFailed,    // AccessClient::receive_value failed, and nothing was stored.
   kNeedsRemoteRead,  // Nothing has changed. See CacheAccess::start_remote_reads.
 };
 

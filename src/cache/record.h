@@ -37,9 +37,10 @@ class Record {
     return Record(make_header(item, value_bytes)).get_size();
   }
 
-  // Writes `item` with `value_suffix` appended to its value.
-  static Record encode_item(char* destination, const Item& item, std::string_view value_suffix) {
-    const uint32_t header = make_header(item, item.value.size() + value_suffix.size());
+  // Writes `item` with `value_suffix` appended to its value. The caller writes `unwritten_bytes` more of it.
+  static Record encode_item(char* destination, const Item& item, std::string_view value_suffix,
+                            size_t unwritten_bytes = 0) {
+    const uint32_t header = make_header(item, item.value.size() + value_suffix.size() + unwritten_bytes);
     char* output = destination;
     const auto write = [&output](const void* source, size_t length) {
       std::memcpy(output, source, length);

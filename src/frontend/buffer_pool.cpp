@@ -8,7 +8,6 @@ namespace memtide {
 namespace {
 
 constexpr size_t kMinPooledBytes = 64 * kKiB;
-constexpr size_t kMaxTotalBytes = 8 * kMiB;
 
 }  // namespace
 
@@ -35,7 +34,7 @@ void BufferPool::recycle_buffer(ByteBuffer& buffer) {
   buffer.clear();
   total_bytes_ += buffer.capacity();
   buffers_.push_back(std::exchange(buffer, {}));
-  while (total_bytes_ > kMaxTotalBytes) {
+  while (buffers_.size() > 1 && total_bytes_ + used_bytes_ > budget_bytes_) {
     total_bytes_ -= buffers_.front().capacity();
     buffers_.erase(buffers_.begin());
   }

@@ -1,5 +1,6 @@
-// Keeps a worker's recently used large buffers. malloc returns such memory to the kernel, and faulting it
-// in again costs several times as much as receiving a value into it. Not thread-safe.
+// A worker's budget for connection buffers, and its recently used large buffers, which it keeps within that
+// budget. malloc returns such memory to the kernel, and faulting it in again costs several times as much as
+// copying a value into it. Not thread-safe.
 #pragma once
 
 #include <cstddef>
@@ -17,9 +18,18 @@ class BufferPool {
   void recycle_buffer(ByteBuffer& buffer);
   void release_buffers();
 
+  // Each replaces one contribution to a sum.
+  void update_budget(size_t previous_bytes, size_t byte_count) {
+    budget_bytes_ += byte_count - previous_bytes;
+  }
+  void update_usage(size_t previous_bytes, size_t byte_count) { used_bytes_ += byte_count - previous_bytes; }
+  bool is_over_budget() const { return used_bytes_ > budget_bytes_; }
+
  private:
   std::vector<ByteBuffer> buffers_;  // Oldest first.
-  size_t total_bytes_ = 0;
+  size_t total_bytes_ = 0;           // Of buffers_.
+  size_t used_bytes_ = 0;            // By connections.
+  size_t budget_bytes_ = 0;
 };
 
 }  // namespace memtide

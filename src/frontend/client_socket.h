@@ -2,6 +2,8 @@
 // One thread uses it at a time.
 #pragma once
 
+#include <sys/ioctl.h>
+#include <sys/socket.h>
 #include <unistd.h>
 
 #include <atomic>
@@ -33,6 +35,15 @@ class ClientSocket {
 
   int get_descriptor() const { return descriptor_; }
   const IpAddress& get_address() const { return address_; }
+
+  size_t count_readable_bytes() const {
+    int byte_count = 0;
+    return ioctl(descriptor_, FIONREAD, &byte_count) == 0 ? byte_count : 0;
+  }
+  // The socket is reported as readable once it has `byte_count` bytes, or earlier if its buffer is full.
+  bool set_low_water_mark(int byte_count) const {
+    return setsockopt(descriptor_, SOL_SOCKET, SO_RCVLOWAT, &byte_count, sizeof(byte_count)) == 0;
+  }
 
  private:
   const int descriptor_;

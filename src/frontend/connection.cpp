@@ -3,13 +3,13 @@
 #include <sys/epoll.h>
 #include <sys/socket.h>
 
+#include <array>
 #include <cerrno>
 #include <utility>
 
 namespace memtide {
 namespace {
 
-constexpr size_t kReadBytes = 128 * kKiB;
 // Read beyond a request of known length, so that a read that completes it is short.
 constexpr size_t kMinReadBytes = 4 * kKiB;
 // Longer leftovers stay in the connection's buffer, where each byte is copied a bounded number of times.
@@ -27,7 +27,7 @@ Connection::Connection(std::unique_ptr<ClientSocket> socket, const SessionContex
       context_(context),
       buffers_(buffers),
       on_resume_(std::move(on_resume)),
-      session_(context, [this] {
+      session_(context, *this, [this] {
         state_ = Session::State::kYielded;
         const std::function<void()> resume = on_resume_;  // The call may destroy this connection.
         resume();
@@ -43,44 +43,61 @@ bool Connection::is_runnable() const {
   if (is_closed() || is_awaiting_remote()) {
     return false;
   }
-  return is_sending_ ? is_writable_ : is_readable_ || state_ == Session::State::kYielded;
+  return is_sending_ ? is_writable_ : is_readable_ || state_ != Session::State::kNeedsInput;
 }
 
-size_t Connection::run_turn(TimePoint now, bool is_memory_scarce) {
-  if (is_sending_) {
-    const size_t pending_bytes = output_.size();
-    send_output(output_);
-    return kTurnCost + (pending_bytes - output_.size()) / kBytesPerCostUnit;
+size_t Connection::run_turn(TimePoint now, MemoryPressure pressure) {
+  const uint64_t written_bytes = context_.get_counters().bytes_written.get_value();
+  size_t cost = kTurnCost;
+  if (!is_sending_) {
+    if (input_.empty() || state_ == Session::State::kNeedsMemory) {
+      progress_time_ = now;
+    }
+    ByteBuffer& input = select_input_buffer();
+    cost += process_input(input, now, pressure);
+    retain_input(input);
   }
-  const bool was_buffering = !input_.empty();
-  ByteBuffer& input = select_input_buffer();
-  if (state_ == Session::State::kNeedsInput && !receive_input(input, is_memory_scarce)) {
-    buffers_.input.clear();
+  if (is_awaiting_remote()) {
+    retain_replies(buffers_.output, 0);
+  } else {
+    send_replies(buffers_.output);
+  }
+  if (has_failed_ || (state_ == Session::State::kClosed && !is_sending_)) {
     close();
-    return kTurnCost;
   }
-  ByteBuffer& output = buffers_.output;
-  if (!output_.empty()) {
-    output.append(output_.get_bytes());
-    buffers_.pool.recycle_buffer(output_);
-  }
-  const size_t input_bytes = input.size();
-  const Session::Progress progress = session_.process_requests(input, output, now, get_unix_time());
-  const size_t copied_bytes = input_bytes - input.size() + output.size() + progress.work_bytes;
-  state_ = progress.state;
-  if (progress.request_count > 0 || !was_buffering) {
-    progress_time_ = now;
-  }
-  retain_input(input);
-  if (!is_awaiting_remote()) {
-    send_output(output);
-  }
-  if (!output.empty()) {
-    output_ = buffers_.pool.take_buffer(output.size());
-    output_.append(output.get_bytes());
-    output.clear();
-  }
-  return kTurnCost + progress.request_count + copied_bytes / kBytesPerCostUnit;
+  return cost + (context_.get_counters().bytes_written.get_value() - written_bytes) / kBytesPerCostUnit;
+}
+
+// Receives and executes requests until the socket is exhausted or the turn has done enough. Returns the cost.
+size_t Connection::process_input(ByteBuffer& input, TimePoint now, MemoryPressure pressure) {
+  size_t request_count = 0;
+  size_t work_bytes = 0;
+  const SingleWriterCounter<uint64_t>& bytes_read = context_.get_counters().bytes_read;
+  const auto count_copied_bytes = [&, initial_bytes = bytes_read.get_value()] {
+    return bytes_read.get_value() - initial_bytes + work_bytes;
+  };
+  do {
+    const Arrival arrival =
+        state_ == Session::State::kNeedsInput ? receive_input(input, pressure) : Arrival::kInput;
+    if (arrival == Arrival::kNothing) {
+      break;
+    }
+    const Session::CallOptions options{.is_restricted = pressure == MemoryPressure::kWorker,
+                                       .receives_value = arrival == Arrival::kValueInSocket};
+    const Session::Progress progress =
+        session_.process_requests(input, buffers_.output, now, get_unix_time(), options);
+    state_ = progress.state;
+    request_count += progress.request_count;
+    work_bytes += progress.work_bytes;
+    if (progress.request_count > 0) {
+      progress_time_ = now;
+      is_buffering_request_ = false;
+      expects_large_request_ = options.receives_value;
+    }
+  } while (state_ == Session::State::kNeedsInput && is_readable_ && !is_sending_ && !has_failed_ &&
+           pressure == MemoryPressure::kNone && request_count < Session::kMaxRequestsPerCall &&
+           count_copied_bytes() + buffers_.output.size() < Session::kMaxOutputBytes);
+  return request_count + (count_copied_bytes() / kBytesPerCostUnit);
 }
 
 void Connection::close() {
@@ -107,22 +124,63 @@ ByteBuffer& Connection::select_input_buffer() {
   return buffers_.input;
 }
 
-// Returns false at the end of the stream or on an error.
-bool Connection::receive_input(ByteBuffer& input, bool is_memory_scarce) {
+Connection::Arrival Connection::receive_input(ByteBuffer& input, MemoryPressure pressure) {
+  if (has_large_request(input) && !is_buffering_request_) {
+    return poll_large_request(pressure);
+  }
   const size_t missing_bytes = session_.get_missing_bytes();
   size_t byte_count = &input == &input_ && missing_bytes > 0 ? missing_bytes + kMinReadBytes : kReadBytes;
-  if (is_memory_scarce) {
+  if (pressure != MemoryPressure::kNone || (expects_large_request_ && input.empty())) {
     byte_count = missing_bytes > 0 ? missing_bytes : kMinReadBytes;
   }
   char* tail = input.reserve_tail(byte_count);
   const ssize_t received_bytes = recv(socket_->get_descriptor(), tail, byte_count, MSG_DONTWAIT);
   if (received_bytes <= 0) {
     is_readable_ = false;
-    return received_bytes < 0 && errno == EAGAIN;
+    if (received_bytes == 0 || errno != EAGAIN) {
+      state_ = Session::State::kClosed;
+    }
+    return Arrival::kNothing;
   }
   input.commit_tail(tail + received_bytes);
   context_.get_counters().bytes_read.add(received_bytes);
   is_readable_ = std::cmp_equal(received_bytes, byte_count) || has_peer_closed_;
+  return Arrival::kInput;
+}
+
+// Waits for the socket to hold the rest of the request. A request that is not a plain set, or that the kernel
+// reports before it is whole, is received into input_ in later turns.
+Connection::Arrival Connection::poll_large_request(MemoryPressure pressure) {
+  const size_t missing_bytes = session_.get_missing_bytes();
+  const bool is_whole = socket_->count_readable_bytes() >= missing_bytes;
+  if (!is_whole && !has_low_water_mark_ && !has_peer_closed_ &&
+      socket_->set_low_water_mark(static_cast<int>(missing_bytes))) {
+    has_low_water_mark_ = true;
+    is_readable_ = false;
+    return Arrival::kNothing;
+  }
+  is_readable_ = true;
+  const bool needs_buffer = !is_whole || !session_.has_partial_set();
+  if (needs_buffer && pressure == MemoryPressure::kWorker) {
+    state_ = Session::State::kNeedsMemory;
+    return Arrival::kNothing;
+  }
+  if (std::exchange(has_low_water_mark_, false) && !socket_->set_low_water_mark(1)) {
+    has_failed_ = true;
+  }
+  is_buffering_request_ = needs_buffer;
+  return needs_buffer ? Arrival::kNothing : Arrival::kValueInSocket;
+}
+
+bool Connection::receive_value(std::span<char> value, std::span<char> terminator) {
+  std::array parts = {iovec{value.data(), value.size()}, iovec{terminator.data(), terminator.size()}};
+  msghdr message{.msg_iov = parts.data(), .msg_iovlen = parts.size()};
+  const ssize_t received_bytes = recvmsg(socket_->get_descriptor(), &message, MSG_DONTWAIT);
+  if (std::cmp_not_equal(received_bytes, value.size() + terminator.size())) {
+    has_failed_ = true;
+    return false;
+  }
+  context_.get_counters().bytes_read.add(received_bytes);
   return true;
 }
 
@@ -133,8 +191,10 @@ void Connection::retain_input(ByteBuffer& input) {
     }
     return;
   }
-  // Space for the whole request is reserved now, so that an admitted request can always complete.
-  const size_t missing_bytes = state_ == Session::State::kNeedsInput ? session_.get_missing_bytes() : 0;
+  // Space for a request that is received into input_ is reserved now, so that it can always complete.
+  const bool is_in_socket = has_large_request(input) && !is_buffering_request_;
+  const size_t missing_bytes =
+      state_ == Session::State::kNeedsInput && !is_in_socket ? session_.get_missing_bytes() : 0;
   const size_t reserved_bytes = input.size() + (missing_bytes > 0 ? missing_bytes + kMinReadBytes : 0);
   const bool fits =
       input_.capacity() >= reserved_bytes && input_.capacity() <= 2 * (reserved_bytes + kReadBytes);
@@ -147,31 +207,53 @@ void Connection::retain_input(ByteBuffer& input) {
   }
 }
 
-// Removes what it has sent from `output`.
-void Connection::send_output(ByteBuffer& output) {
-  if (!output.empty()) {
-    const ssize_t sent_bytes = send(socket_->get_descriptor(), output.get_bytes().data(), output.size(),
-                                    MSG_DONTWAIT | MSG_NOSIGNAL);
-    if (sent_bytes < 0 && errno != EAGAIN) {
-      output.clear();
-      close();
-      return;
-    }
-    if (sent_bytes > 0) {
-      output.consume(sent_bytes);
-      context_.get_counters().bytes_written.add(sent_bytes);
-    }
+// Sends output_ and then `replies`, as far as the socket takes them.
+void Connection::send_replies(ReplyBuffer& replies) {
+  std::vector<iovec>& parts = buffers_.parts;
+  parts.clear();
+  const auto add_part = [&](std::string_view part) {
+    if (!part.empty()) parts.push_back({const_cast<char*>(part.data()), part.size()});
+  };
+  add_part(output_.get_bytes());
+  replies.visit_parts(add_part);
+  ssize_t sent_bytes = 0;
+  if (is_writable_ && !parts.empty()) {
+    constexpr int kFlags = MSG_DONTWAIT | MSG_NOSIGNAL;
+    const msghdr message{.msg_iov = parts.data(), .msg_iovlen = parts.size()};
+    sent_bytes = parts.size() == 1
+                     ? send(socket_->get_descriptor(), parts[0].iov_base, parts[0].iov_len, kFlags)
+                     : sendmsg(socket_->get_descriptor(), &message, kFlags);
+    has_failed_ |= sent_bytes < 0 && errno != EAGAIN;
+    sent_bytes = std::max<ssize_t>(sent_bytes, 0);
+    context_.get_counters().bytes_written.add(sent_bytes);
   }
-  is_sending_ = !output.empty();
+  retain_replies(replies, sent_bytes);
+  is_sending_ = !output_.empty();
   is_writable_ = !is_sending_;
-  if (!is_sending_) {
-    if (&output == &output_) {
+}
+
+// Leaves in output_ what follows the first `sent_bytes` of output_ and `replies`, and clears `replies`.
+void Connection::retain_replies(ReplyBuffer& replies, size_t sent_bytes) {
+  if (!output_.empty()) {
+    const size_t byte_count = std::min(sent_bytes, output_.size());
+    output_.consume(byte_count);
+    sent_bytes -= byte_count;
+    if (output_.empty()) {
       buffers_.pool.recycle_buffer(output_);
     }
-    if (state_ == Session::State::kClosed) {
-      close();
-    }
   }
+  if (sent_bytes < replies.size()) {
+    if (output_.empty()) {
+      output_ = buffers_.pool.take_buffer(replies.size() - sent_bytes);
+    }
+    output_.reserve_tail(replies.size() - sent_bytes);
+    replies.visit_parts([&](std::string_view part) {
+      const size_t byte_count = std::min(sent_bytes, part.size());
+      output_.append(part.substr(byte_count));
+      sent_bytes -= byte_count;
+    });
+  }
+  replies.clear();
 }
 
 }  // namespace memtide

@@ -1,14 +1,22 @@
 // One client connection: moves bytes between its socket and its Session, in bounded turns.
 //
-// A turn makes at most one recv and normally one send, through the worker's buffers. The connection
-// allocates buffers of its own only for what a turn leaves over, so an idle one holds none. Readiness is
-// edge-triggered: a short read or write shows that the socket is exhausted without a further call.
+// A turn normally makes one recv and one send, through the worker's buffers. The connection allocates buffers
+// of its own only for what a turn leaves over, so an idle one holds none. Readiness is edge-triggered: a
+// short read or write shows that the socket is exhausted without a further call.
+//
+// Large values bypass the buffers. A large request stays in the socket until all of it has arrived, so that a
+// set's value can be received into the log in one call that the client cannot prolong.
+//
 // Not thread-safe.
 #pragma once
 
+#include <sys/uio.h>
+
+#include <algorithm>
 #include <cstdint>
 #include <functional>
 #include <memory>
+#include <vector>
 
 #include "frontend/buffer_pool.h"
 #include "frontend/client_socket.h"
@@ -19,11 +27,18 @@ namespace memtide {
 // Shared by all connections of a worker.
 struct WorkerBuffers {
   ByteBuffer input;  // Both are empty between turns.
-  ByteBuffer output;
+  ReplyBuffer output;
+  std::vector<iovec> parts;  // Of one sendmsg.
   BufferPool pool;
 };
 
-class Connection {
+enum class MemoryPressure : uint8_t {
+  kNone,
+  kTenant,  // A turn reads little more than the rest of the current request.
+  kWorker,  // Also, it allocates no large buffer. If it needs one, needs_memory() becomes true.
+};
+
+class Connection final : private ClientChannel {
  public:
   // `on_resume` is called when remote reads have completed, after which the connection is runnable.
   Connection(std::unique_ptr<ClientSocket> socket, const SessionContext& context, WorkerBuffers& buffers,
@@ -34,9 +49,9 @@ class Connection {
 
   // True if run_turn can make progress.
   bool is_runnable() const;
-  // Returns the turn's cost, in units of about one small request. With `is_memory_scarce`, it reads little
-  // more than the rest of the current request.
-  size_t run_turn(TimePoint now, bool is_memory_scarce);
+  // Returns the turn's cost, in units of about one small request.
+  size_t run_turn(TimePoint now, MemoryPressure pressure);
+  bool needs_memory() const { return state_ == Session::State::kNeedsMemory && !is_sending_; }
 
   // Closes the socket. The object must live on while is_awaiting_remote().
   void close();
@@ -45,17 +60,34 @@ class Connection {
   // True if the context's policy no longer admits this client.
   bool is_excluded() const;
 
-  size_t get_buffered_bytes() const {
+  size_t get_allocated_bytes() const {
     return input_.capacity() + output_.capacity() + session_.get_remote_bytes();
+  }
+  // Also counts the part of a large request that is to wait in the socket.
+  size_t get_buffered_bytes() const {
+    const bool is_in_socket = has_large_request(input_) && !is_buffering_request_;
+    return get_allocated_bytes() + (is_in_socket ? session_.get_missing_bytes() : 0);
   }
   // When the connection last executed a request, or started to buffer.
   TimePoint get_progress_time() const { return progress_time_; }
 
  private:
+  static constexpr size_t kReadBytes = 64 * kKiB;
+
+  enum class Arrival : uint8_t { kNothing, kInput, kValueInSocket };
+
+  bool has_large_request(const ByteBuffer& input) const {
+    return !input.empty() && session_.get_missing_bytes() > 0 &&
+           input.size() + session_.get_missing_bytes() > kReadBytes;
+  }
+  size_t process_input(ByteBuffer& input, TimePoint now, MemoryPressure pressure);
   ByteBuffer& select_input_buffer();
-  bool receive_input(ByteBuffer& input, bool is_memory_scarce);
+  Arrival receive_input(ByteBuffer& input, MemoryPressure pressure);
+  Arrival poll_large_request(MemoryPressure pressure);
+  bool receive_value(std::span<char> value, std::span<char> terminator) override;
   void retain_input(ByteBuffer& input);
-  void send_output(ByteBuffer& output);
+  void send_replies(ReplyBuffer& replies) override;
+  void retain_replies(ReplyBuffer& replies, size_t sent_bytes);
 
   std::unique_ptr<ClientSocket> socket_;
   const SessionContext& context_;
@@ -67,6 +99,10 @@ class Connection {
   bool is_writable_ = true;
   bool has_peer_closed_ = false;  // The end of the stream follows the readable bytes without another event.
   bool is_sending_ = false;       // output_ is the rest of a short write, not replies held for a remote read.
+  bool has_failed_ = false;       // The turn ends by closing the socket.
+  bool has_low_water_mark_ = false;
+  bool is_buffering_request_ = false;   // The current large request is received into input_.
+  bool expects_large_request_ = false;  // The previous one was large, so the next read is short.
   TimePoint progress_time_;
   ByteBuffer input_;
   ByteBuffer output_;

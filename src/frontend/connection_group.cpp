@@ -17,6 +17,9 @@ constexpr Duration kRetryInterval = milliseconds(1);
 constexpr uint64_t kScarcityEighths = 4;
 constexpr uint64_t kEvictionEighths = 7;
 
+// A tenant adds this fraction of its size to the workers' budgets for buffers.
+constexpr uint64_t kTenantBytesPerBudgetByte = 100;
+
 // The cost (see Connection::run_turn) after which the worker turns to other tenants.
 constexpr size_t kMaxCostPerRound = 2048;
 
@@ -49,20 +52,27 @@ void ConnectionGroup::handle_events(Entry& entry, uint32_t events) {
 }
 
 bool ConnectionGroup::run_connections() {
-  for (size_t cost = 0; cost < kMaxCostPerRound && !runnable_entries_.empty();) {
-    Entry& entry = runnable_entries_.front();
-    runnable_entries_.pop_front();
-    cost += run_connection(entry);
+  const auto has_work = [this] { return !runnable_entries_.empty() || can_admit_waiter(); };
+  for (size_t cost = 0; cost < kMaxCostPerRound && has_work();) {
+    if (can_admit_waiter()) {
+      cost += run_first_connection(waiting_entries_);
+    }
+    if (!runnable_entries_.empty()) {
+      cost += run_first_connection(runnable_entries_);
+    }
   }
-  return !runnable_entries_.empty();
+  return has_work();
 }
 
 void ConnectionGroup::update_policy(std::shared_ptr<const AccessPolicy> policy) {
   context_.policy = std::move(policy);
+  set_budget_share(context_.policy->get_config().size_bytes / kTenantBytesPerBudgetByte /
+                   context_.tenant.worker_counters.size());
   close_connections_if([](const Connection& connection) { return connection.is_excluded(); });
 }
 
 void ConnectionGroup::close_connections(std::function<void()> on_closed) {
+  set_budget_share(0);
   close_connections_if([](const Connection&) { return true; });
   if (entries_.empty()) {
     on_closed();
@@ -90,7 +100,9 @@ void ConnectionGroup::resume_connection(Entry& entry) {
   }
 }
 
-size_t ConnectionGroup::run_connection(Entry& entry) {
+size_t ConnectionGroup::run_first_connection(IntrusiveQueue<Entry>& queue) {
+  Entry& entry = queue.front();
+  queue.pop_front();
   Connection& connection = entry.connection;
   const bool is_scarce = exceeds_buffer_bound(kScarcityEighths);
   const size_t previous_bytes = entry.accounted_bytes;
@@ -99,7 +111,9 @@ size_t ConnectionGroup::run_connection(Entry& entry) {
     arm_retry_timer();
     return 1;
   }
-  const size_t cost = connection.run_turn(Clock::now(), is_scarce);
+  const MemoryPressure tenant_pressure = is_scarce ? MemoryPressure::kTenant : MemoryPressure::kNone;
+  const size_t cost =
+      connection.run_turn(Clock::now(), is_restricted() ? MemoryPressure::kWorker : tenant_pressure);
   if (connection.is_awaiting_remote()) {
     worker_.record_suspension();
   }
@@ -113,27 +127,65 @@ size_t ConnectionGroup::run_connection(Entry& entry) {
   }
   if (connection.is_closed()) {
     close_connection(entry);
+  } else if (connection.needs_memory()) {
+    waiting_entries_.push_back(entry);
   } else if (connection.is_runnable()) {
     runnable_entries_.push_back(entry);
   }
   return cost;
 }
 
-void ConnectionGroup::account_buffers(Entry& entry) {
-  const size_t buffered_bytes = entry.connection.get_buffered_bytes();
-  if (buffered_bytes != entry.accounted_bytes) {
-    context_.get_counters().buffered_bytes.add(buffered_bytes - entry.accounted_bytes);
-    entry.accounted_bytes = buffered_bytes;
+void ConnectionGroup::account_buffers(Entry& entry, bool is_destroyed) {
+  const Connection& connection = entry.connection;
+  const size_t buffered_bytes = is_destroyed ? 0 : connection.get_buffered_bytes();
+  if (buffered_bytes == 0 && entry.accounted_bytes == 0) {
+    return;
   }
+  context_.get_counters().buffered_bytes.add(buffered_bytes -
+                                             std::exchange(entry.accounted_bytes, buffered_bytes));
+  const size_t allocated_bytes = is_destroyed ? 0 : connection.get_allocated_bytes();
+  worker_.get_buffers().pool.update_usage(std::exchange(entry.allocated_bytes, allocated_bytes),
+                                          allocated_bytes);
+  holder_count_ -= entry.holds_large_buffer ? 1 : 0;
+  entry.holds_large_buffer = allocated_bytes > Session::kMaxRestrictedBytes && !connection.needs_memory();
+  holder_count_ += entry.holds_large_buffer ? 1 : 0;
+}
+
+void ConnectionGroup::set_budget_share(size_t byte_count) {
+  worker_.get_buffers().pool.update_budget(std::exchange(budget_share_bytes_, byte_count), byte_count);
+}
+
+bool ConnectionGroup::is_restricted() const {
+  return holder_count_ > 0 && worker_.get_buffers().pool.is_over_budget();
 }
 
 void ConnectionGroup::close_connection(Entry& entry) {
   entry.connection.close();
-  account_buffers(entry);
-  if (!entry.connection.is_awaiting_remote()) {
-    context_.get_counters().buffered_bytes.add(-entry.accounted_bytes);
+  const bool is_destroyed = !entry.connection.is_awaiting_remote();
+  account_buffers(entry, is_destroyed);
+  if (is_destroyed) {
     entries_.erase(entry.position);
   }
+  if (can_admit_waiter()) {
+    worker_.schedule_group(*this);
+  }
+}
+
+void ConnectionGroup::close_stalled_connections() {
+  const bool is_scarce = exceeds_buffer_bound(kScarcityEighths);
+  if (!is_scarce && waiting_entries_.empty()) {
+    return;
+  }
+  const size_t tolerated_bytes = is_scarce ? 0 : Session::kMaxRestrictedBytes;
+  close_connections_if([&, deadline = Clock::now() - kStallTimeout](const Connection& connection) {
+    const size_t held_bytes = is_scarce ? connection.get_buffered_bytes() : connection.get_allocated_bytes();
+    const bool is_stalled = held_bytes > tolerated_bytes && !connection.needs_memory() &&
+                            connection.get_progress_time() < deadline;
+    if (is_stalled) {
+      record_eviction();
+    }
+    return is_stalled;
+  });
 }
 
 void ConnectionGroup::close_connections_if(const std::function<bool(const Connection&)>& predicate) {
@@ -166,15 +218,9 @@ void ConnectionGroup::arm_stall_timer() {
       return;
     }
     is_stall_timer_armed_ = false;
-    if (exceeds_buffer_bound(kScarcityEighths)) {
-      close_connections_if([this, deadline = Clock::now() - kStallTimeout](const Connection& connection) {
-        const bool is_stalled =
-            connection.get_buffered_bytes() > 0 && connection.get_progress_time() < deadline;
-        if (is_stalled) {
-          record_eviction();
-        }
-        return is_stalled;
-      });
+    close_stalled_connections();
+    if (can_admit_waiter()) {  // Another tenant may have freed its buffers.
+      worker_.schedule_group(*this);
     }
     if (context_.get_counters().buffered_bytes.get_value() > 0) {
       arm_stall_timer();

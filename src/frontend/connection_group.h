@@ -5,6 +5,10 @@
 //   that have buffered for kStallTimeout without completing a request are closed.
 // - Above seven eighths, a connection whose buffers grow is closed.
 //
+// It also enforces the worker's budget for buffers (see BufferPool). Above the budget, connections that need
+// a large buffer wait in order while others of the group hold one, and holders that stall are closed. Small
+// requests never wait for the budget, and no tenant waits for another tenant's clients.
+//
 // Used only on the worker's thread.
 #pragma once
 
@@ -35,7 +39,9 @@ class ConnectionGroup : public QueueHook, public std::enable_shared_from_this<Co
     ConnectionGroup& group;
     Connection connection;
     std::list<Entry>::iterator position;
-    size_t accounted_bytes = 0;
+    size_t accounted_bytes = 0;       // In the tenant's buffered bytes.
+    size_t allocated_bytes = 0;       // In the worker's budget.
+    bool holds_large_buffer = false;  // And is not waiting for the budget.
   };
 
   ConnectionGroup(Worker& worker, TenantContext& tenant, std::shared_ptr<const AccessPolicy> policy);
@@ -54,8 +60,13 @@ class ConnectionGroup : public QueueHook, public std::enable_shared_from_this<Co
  private:
   void schedule_connection(Entry& entry);
   void resume_connection(Entry& entry);
-  size_t run_connection(Entry& entry);
-  void account_buffers(Entry& entry);
+  size_t run_first_connection(IntrusiveQueue<Entry>& queue);
+  // Records the connection's buffers, or none if it is about to be destroyed.
+  void account_buffers(Entry& entry, bool is_destroyed = false);
+  void set_budget_share(size_t byte_count);
+  bool is_restricted() const;
+  bool can_admit_waiter() const { return !waiting_entries_.empty() && !is_restricted(); }
+  void close_stalled_connections();
   // Destroys `entry` unless it awaits a remote read.
   void close_connection(Entry& entry);
   void close_connections_if(const std::function<bool(const Connection&)>& predicate);
@@ -68,7 +79,10 @@ class ConnectionGroup : public QueueHook, public std::enable_shared_from_this<Co
   SessionContext context_;
   std::list<Entry> entries_;
   IntrusiveQueue<Entry> runnable_entries_;
-  IntrusiveQueue<Entry> deferred_entries_;  // Runnable, but waiting for memory.
+  IntrusiveQueue<Entry> deferred_entries_;  // Runnable, but the tenant's memory is scarce.
+  IntrusiveQueue<Entry> waiting_entries_;   // For the worker's budget.
+  size_t holder_count_ = 0;                 // Entries with holds_large_buffer.
+  size_t budget_share_bytes_ = 0;
   boost::asio::steady_timer stall_timer_;
   boost::asio::steady_timer retry_timer_;
   bool is_stall_timer_armed_ = false;

@@ -1,5 +1,6 @@
 #include "frontend/session.h"
 
+#include <array>
 #include <utility>
 #include <vector>
 
@@ -15,18 +16,63 @@ constexpr size_t kControlRequestWorkBytes = 16 * kKiB;
 
 }  // namespace
 
-Session::Session(const SessionContext& context, std::function<void()> on_remote_complete)
+// Moves the large values of one group between the cache and the channel.
+class Session::ValueTransfer final : public AccessClient {
+ public:
+  ValueTransfer(Session& session, ReplyBuffer& output) : session_(session), output_(output) {}
+
+  void release_values() override {
+    if (output_.has_references()) {
+      session_.work_bytes_ += output_.size();
+      session_.channel_.send_replies(output_);
+    }
+  }
+
+  bool receive_value(std::span<char> destination) override {
+    has_received_value_ = true;
+    std::array<char, 2> bytes{};
+    const std::string_view terminator = get_terminator();
+    return session_.channel_.receive_value(destination, std::span(bytes).first(terminator.size())) &&
+           std::string_view(bytes.data(), terminator.size()) == terminator;
+  }
+
+  // Skips the rest of a partial set that the cache has refused.
+  void discard_unread_value(const Operation& operation) const {
+    if (!has_received_value_ && operation.get_unread_value_bytes() > 0) {
+      session_.decoder_.discard_bytes = operation.get_unread_value_bytes() + get_terminator().size();
+    }
+  }
+
+ private:
+  std::string_view get_terminator() const {
+    return session_.decoder_.protocol == WireProtocol::kBinary ? "" : "\r\n";
+  }
+
+  Session& session_;
+  ReplyBuffer& output_;
+  bool has_received_value_ = false;
+};
+
+Session::Session(const SessionContext& context, ClientChannel& channel,
+                 std::function<void()> on_remote_complete)
     : context_(context),
+      channel_(channel),
       on_remote_complete_(std::move(on_remote_complete)),
       decoder_{.max_value_bytes = context.tenant.cache->get_max_value_bytes()} {}
 
-Session::Progress Session::process_requests(ByteBuffer& input, ByteBuffer& output, TimePoint now,
-                                            UnixSeconds unix_now) {
+Session::Progress Session::process_requests(ByteBuffer& input, ReplyBuffer& output, TimePoint now,
+                                            UnixSeconds unix_now, CallOptions options) {
   Progress total{.state = State::kYielded};
   work_bytes_ = 0;
+  // Large remote items are freed soonest by finishing the input.
+  is_restricted_ = options.is_restricted && get_remote_bytes() <= 2 * kMaxRestrictedBytes;
+  decoder_.decodes_partial_set = options.receives_value;
   while (total.state == State::kYielded && total.request_count < kMaxRequestsPerCall && has_budget(output)) {
     const Progress group = process_group(input, output, now, unix_now);
     total = {group.state, total.request_count + group.request_count, work_bytes_};
+    if (is_restricted_ && total.state == State::kNeedsMemory && output.size() + work_bytes_ > 0) {
+      return {State::kYielded, total.request_count, work_bytes_};  // The request may fit the next call.
+    }
   }
   if (total.state == State::kNeedsInput) {
     remote_items_.clear();
@@ -39,7 +85,7 @@ bool Session::has_revoked_credential() const {
   return credential_ && policy.requires_authentication() && !policy.accepts_credential(*credential_);
 }
 
-Session::Progress Session::process_group(ByteBuffer& input, ByteBuffer& output, TimePoint now,
+Session::Progress Session::process_group(ByteBuffer& input, ReplyBuffer& output, TimePoint now,
                                          UnixSeconds unix_now) {
   decoder_.offers_authentication = context_.policy->requires_authentication();
   decoder_.requires_authentication = decoder_.offers_authentication && !credential_;
@@ -52,33 +98,10 @@ Session::Progress Session::process_group(ByteBuffer& input, ByteBuffer& output, 
   const std::span<Operation> operations = batch.get_operations();
   const std::span<const Request> requests = batch.get_requests();
 
-  State state = State::kYielded;
-  size_t index = 0;
-  if (!operations.empty()) {
-    CacheAccess access(*context_.tenant.cache, context_.worker_index, remote_items_, now, unix_now);
-    access.prepare_operations(operations);
-    for (; index < operations.size() && has_budget(output); ++index) {
-      if (requests[index].is_control()) [[unlikely]] {
-        if (requests[index].type != RequestType::kFlush) break;
-        access.flush_items(operations[index].expiry);
-        work_bytes_ += kMaxOutputBytes;  // Its cost grows with the tenant's pages.
-        encode_reply(requests[index], operations[index], {.status = Status::kOk}, unix_now, output);
-        continue;
-      }
-      const OperationResult result = access.execute_operation(operations[index]);
-      if (result.status == Status::kNeedsRemoteRead) {
-        start_remote_reads(access, input.get_bytes().substr(decoded_bytes), index);
-        state = State::kAwaitsRemote;
-        break;
-      }
-      // A short request, such as touch or append, can copy a whole item.
-      const Opcode opcode = operations[index].opcode;
-      if (opcode != Opcode::kGet && opcode != Opcode::kSet) work_bytes_ += result.item.value.size();
-      encode_reply(requests[index], operations[index], result, unix_now, output);
-    }
-  }
-  // These take locks and make system calls, which is not allowed during a CacheAccess.
-  if (index < operations.size() && requests[index].is_control() &&
+  auto [state, index, work_bytes] =
+      execute_operations(input.get_bytes().substr(decoded_bytes), output, now, unix_now);
+  // These take locks and can block, which is not allowed during a CacheAccess.
+  if (state == State::kYielded && index < operations.size() && requests[index].is_control() &&
       requests[index].type != RequestType::kFlush) {
     execute_control_request(requests[index], operations[index], output);
     work_bytes_ += kControlRequestWorkBytes;
@@ -98,6 +121,51 @@ Session::Progress Session::process_group(ByteBuffer& input, ByteBuffer& output, 
   return {index < group_size || input.empty() ? State::kNeedsInput : State::kYielded, index};
 }
 
+Session::Progress Session::execute_operations(std::string_view undecoded_input, ReplyBuffer& output,
+                                              TimePoint now, UnixSeconds unix_now) {
+  const std::span<Operation> operations = context_.batch.get_operations();
+  const std::span<const Request> requests = context_.batch.get_requests();
+  if (operations.empty()) {
+    return {State::kYielded};
+  }
+  ValueTransfer transfer(*this, output);
+  CacheAccess access(*context_.tenant.cache, context_.worker_index, remote_items_, now, unix_now, &transfer);
+  access.prepare_operations(operations);
+  State state = State::kYielded;
+  size_t index = 0;
+  for (; index < operations.size() && has_budget(output); ++index) {
+    const Operation& operation = operations[index];
+    if (requests[index].is_control()) [[unlikely]] {
+      if (requests[index].type != RequestType::kFlush) break;
+      access.flush_items(operation.expiry);
+      work_bytes_ += kMaxOutputBytes;  // Its cost grows with the tenant's pages.
+      encode_reply(requests[index], operation, {.status = Status::kOk}, unix_now, output);
+      continue;
+    }
+    if (is_restricted_ && output.size() + work_bytes_ + operation.read_size_bound > kMaxRestrictedBytes) {
+      state = State::kNeedsMemory;
+      break;
+    }
+    const OperationResult result = access.execute_operation(operation);
+    if (result.status == Status::kNeedsRemoteRead) {
+      state = State::kAwaitsRemote;
+      break;
+    }
+    // A short request, such as touch or append, can copy a whole item.
+    if (operation.opcode != Opcode::kGet && operation.opcode != Opcode::kSet) {
+      work_bytes_ += result.item.value.size();
+    }
+    encode_reply(requests[index], operation, result, unix_now, output);
+  }
+  transfer.release_values();
+  if (state == State::kAwaitsRemote) {
+    start_remote_reads(access, undecoded_input, index);
+  } else if (index == operations.size()) {
+    transfer.discard_unread_value(operations.back());
+  }
+  return {state, index};
+}
+
 // Decodes beyond the group, so that one round trip covers a whole multi-get or pipeline.
 void Session::start_remote_reads(CacheAccess& access, std::string_view undecoded_input, size_t first_index) {
   RequestBatch& batch = context_.batch;
@@ -107,11 +175,18 @@ void Session::start_remote_reads(CacheAccess& access, std::string_view undecoded
   for (size_t index = prepared_count; index < operations.size(); index += kGroupSize) {
     access.prepare_operations(operations.subspan(index, std::min(kGroupSize, operations.size() - index)));
   }
-  access.start_remote_reads(operations.subspan(first_index), context_.page_reader, on_remote_complete_);
+  size_t end_index = is_restricted_ ? first_index + 1 : operations.size();
+  for (size_t byte_count = operations[first_index].read_size_bound; end_index < operations.size();
+       ++end_index) {
+    byte_count += operations[end_index].read_size_bound;
+    if (byte_count > kMaxRestrictedBytes) break;
+  }
+  access.start_remote_reads(operations.subspan(first_index, end_index - first_index), context_.page_reader,
+                            on_remote_complete_);
 }
 
 void Session::execute_control_request(const Request& request, const Operation& operation,
-                                      ByteBuffer& output) {
+                                      ReplyBuffer& output) {
   if (request.type == RequestType::kAuthenticate) {
     const Status status = authenticate_client(operation) ? Status::kOk : Status::kNotStored;
     encode_reply(request, {}, {.status = status}, 0, output);

@@ -9,6 +9,7 @@
 #include <functional>
 #include <memory>
 #include <optional>
+#include <span>
 
 #include "cache/cache_access.h"
 #include "frontend/access_policy.h"
@@ -28,32 +29,57 @@ struct SessionContext {
   RequestBatch& batch;
 };
 
+// The session's access to its connection's socket. No method blocks.
+class ClientChannel {
+ public:
+  // Sends or copies `replies`, and clears them.
+  virtual void send_replies(ReplyBuffer& replies) = 0;
+  // Fills `value` and then `terminator` with the bytes that follow the input. Returns false on an error.
+  virtual bool receive_value(std::span<char> value, std::span<char> terminator) = 0;
+
+ protected:
+  ~ClientChannel() = default;
+};
+
 class Session {
  public:
   enum class State : uint8_t {
     kNeedsInput,    // The input has no complete request.
     kYielded,       // It has done the most that one call may, and requests may remain.
     kAwaitsRemote,  // Call nothing but the const methods until `on_remote_complete` has been called.
+    kNeedsMemory,   // The next request reads a large item, and the call was restricted.
     kClosed,        // The output is the last.
+  };
+
+  struct CallOptions {
+    // Replies and remote reads each stay within kMaxRestrictedBytes.
+    bool is_restricted = false;
+    // The channel can receive the missing bytes at once. Requires has_partial_set().
+    bool receives_value = false;
   };
 
   struct Progress {
     State state = State::kNeedsInput;
     size_t request_count = 0;
-    size_t work_bytes = 0;  // Work in the cache that the input and the output do not show, in copied bytes.
+    size_t work_bytes = 0;  // Work that the input and the output do not show, in copied bytes.
   };
 
   // One call ends once the output plus `work_bytes`, or the executed requests, reach these. One request may
   // exceed the first.
   static constexpr size_t kMaxOutputBytes = 256 * kKiB;
   static constexpr size_t kMaxRequestsPerCall = 1024;
+  static constexpr size_t kMaxRestrictedBytes = 32 * kKiB;
 
-  // `context` outlives the session.
-  Session(const SessionContext& context, std::function<void()> on_remote_complete);
+  // `context` and `channel` outlive the session.
+  Session(const SessionContext& context, ClientChannel& channel, std::function<void()> on_remote_complete);
 
-  // Consumes requests from `input` and appends their replies to `output`.
-  Progress process_requests(ByteBuffer& input, ByteBuffer& output, TimePoint now, UnixSeconds unix_now);
+  // Consumes requests from `input` and appends their replies to `output`. Replies that refer to a value go to
+  // the channel before the call returns, with everything before them.
+  Progress process_requests(ByteBuffer& input, ReplyBuffer& output, TimePoint now, UnixSeconds unix_now,
+                            CallOptions options);
 
+  // True if the incomplete request is a set whose value can be received straight into the cache.
+  bool has_partial_set() const { return decoder_.has_partial_set; }
   // The bytes that the incomplete request lacks, or 0 if that is not known.
   size_t get_missing_bytes() const { return decoder_.missing_bytes; }
   size_t get_remote_bytes() const { return remote_items_.get_byte_count(); }
@@ -61,17 +87,24 @@ class Session {
   bool has_revoked_credential() const;
 
  private:
-  bool has_budget(const ByteBuffer& output) const { return output.size() + work_bytes_ < kMaxOutputBytes; }
-  Progress process_group(ByteBuffer& input, ByteBuffer& output, TimePoint now, UnixSeconds unix_now);
+  class ValueTransfer;
+
+  bool has_budget(const ReplyBuffer& output) const { return output.size() + work_bytes_ < kMaxOutputBytes; }
+  Progress process_group(ByteBuffer& input, ReplyBuffer& output, TimePoint now, UnixSeconds unix_now);
+  // Executes the batch up to a request that has to wait, or that needs execute_control_request.
+  Progress execute_operations(std::string_view undecoded_input, ReplyBuffer& output, TimePoint now,
+                              UnixSeconds unix_now);
   void start_remote_reads(CacheAccess& access, std::string_view undecoded_input, size_t first_index);
-  void execute_control_request(const Request& request, const Operation& operation, ByteBuffer& output);
+  void execute_control_request(const Request& request, const Operation& operation, ReplyBuffer& output);
   bool authenticate_client(const Operation& credentials);
 
   const SessionContext& context_;
+  ClientChannel& channel_;
   std::function<void()> on_remote_complete_;
   DecoderState decoder_;
   RemoteItems remote_items_;
-  size_t work_bytes_ = 0;  // Of the current call.
+  size_t work_bytes_ = 0;       // Of the current call.
+  bool is_restricted_ = false;  // Likewise.
   std::optional<CredentialDigest> credential_;
 };
 

@@ -14,13 +14,15 @@
 namespace memtide {
 namespace {
 
+// For the connection buffers of all workers. Each tenant adds a share of its size.
+constexpr size_t kBaseBufferBudgetBytes = 4 * kMiB;
 constexpr int kMaxEventsPerPoll = 256;
 // The longest wait in the worker's own epoll set, and the time after which it visits the io_context.
 constexpr std::chrono::milliseconds kServiceInterval{5};
 
 }  // namespace
 
-Worker::Worker(uint32_t index, const PageReaderFactory& make_page_reader)
+Worker::Worker(uint32_t index, uint32_t worker_count, const PageReaderFactory& make_page_reader)
     : index_(index),
       epoll_set_(io_context_, epoll_create1(EPOLL_CLOEXEC)),
       interrupt_descriptor_(eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK)),
@@ -29,6 +31,7 @@ Worker::Worker(uint32_t index, const PageReaderFactory& make_page_reader)
   if (epoll_ctl(epoll_set_.native_handle(), EPOLL_CTL_ADD, interrupt_descriptor_, &event) != 0) {
     throw std::system_error(errno, std::system_category(), "cannot create a worker's eventfd");
   }
+  buffers_.pool.update_budget(0, kBaseBufferBudgetBytes / worker_count);
   wait_for_sockets();
   thread_ = std::thread([this] {
     pthread_setname_np(pthread_self(), "worker");

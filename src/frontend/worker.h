@@ -24,7 +24,7 @@ namespace memtide {
 
 class Worker {
  public:
-  Worker(uint32_t index, const PageReaderFactory& make_page_reader);
+  Worker(uint32_t index, uint32_t worker_count, const PageReaderFactory& make_page_reader);
   // Stops the thread. Requires that the worker has no ConnectionGroup.
   ~Worker();
   Worker(const Worker&) = delete;

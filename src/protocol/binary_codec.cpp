@@ -155,7 +155,7 @@ void add_command(DecodeContext& context, Request request, uint64_t cas, const Bo
 }
 
 void encode_packet(const Request& request, uint16_t status, const Body& body, uint64_t cas,
-                   ByteBuffer& output) {
+                   ReplyBuffer& output) {
   const size_t body_bytes = body.extras.size() + body.key.size() + body.value.size();
   const BinaryHeader header{.magic = kBinaryResponseMagic,
                             .opcode = request.binary_opcode,
@@ -166,14 +166,14 @@ void encode_packet(const Request& request, uint16_t status, const Body& body, ui
                             .body_bytes = static_cast<uint32_t>(body_bytes),
                             .opaque = request.binary_opaque,
                             .cas = cas};
-  char* cursor = output.reserve_tail(sizeof(header) + body_bytes);
+  char* cursor = output.reserve_reply(sizeof(header) + body.extras.size() + body.key.size(), body.value);
   std::memcpy(cursor, &header, sizeof(header));
   cursor = write_bytes(cursor + sizeof(header), body.extras);
   cursor = write_bytes(cursor, body.key);
-  output.commit_tail(write_bytes(cursor, body.value));
+  output.commit_reply(output.write_value(cursor, body.value));
 }
 
-void encode_status(const Request& request, const BinaryStatus& status, ByteBuffer& output) {
+void encode_status(const Request& request, const BinaryStatus& status, ReplyBuffer& output) {
   if (!request.is_quiet || status.code != kBinaryOk.code) {
     encode_packet(request, status.code, {.value = status.message}, 0, output);
   }
@@ -200,7 +200,7 @@ const BinaryStatus& get_failure_status(Opcode opcode, Status status) {
 }
 
 void encode_retrieval_reply(const Request& request, std::string_view key, const OperationResult& result,
-                            ByteBuffer& output) {
+                            ReplyBuffer& output) {
   const BinaryOpcodeTraits& traits = kBinaryOpcodes[request.binary_opcode];
   key = traits.returns_key ? key : std::string_view();
   if (result.status == Status::kOk) {
@@ -214,7 +214,7 @@ void encode_retrieval_reply(const Request& request, std::string_view key, const 
   }
 }
 
-void encode_update_reply(const Request& request, Opcode opcode, const Item& item, ByteBuffer& output) {
+void encode_update_reply(const Request& request, Opcode opcode, const Item& item, ReplyBuffer& output) {
   if (opcode == Opcode::kIncrement || opcode == Opcode::kDecrement) {
     uint64_t number = 0;
     std::from_chars(item.value.data(), item.value.data() + item.value.size(), number);
@@ -263,12 +263,18 @@ bool decode_binary_request(DecodeContext& context) {
   }
   const bool is_oversized = value_bytes > state.max_value_bytes;
   const size_t packet_bytes = sizeof(header) + value_offset + (is_oversized ? 0 : value_bytes);
-  if (!context.require_bytes(packet_bytes)) {
+  const bool is_complete = context.require_bytes(packet_bytes);
+  if (context.input.size() < sizeof(header) + value_offset) {
     return false;
   }
   const std::string_view bytes = context.input.substr(sizeof(header), packet_bytes - sizeof(header));
   const Body body{bytes.substr(0, header.extras_bytes), bytes.substr(header.extras_bytes, key_bytes),
                   bytes.substr(value_offset)};
+  if (!is_complete) {
+    return traits.opcode == Opcode::kSet && header.cas == 0 &&
+           context.try_add_partial_set(sizeof(header) + value_offset, value_bytes, request,
+                                       make_operation(traits, 0, body, context.batch));
+  }
   context.input.remove_prefix(packet_bytes);
   if (is_oversized) {
     state.discard_bytes = value_bytes;
@@ -281,7 +287,7 @@ bool decode_binary_request(DecodeContext& context) {
 }
 
 void encode_binary_reply(const Request& request, const Operation& operation, const OperationResult& result,
-                         ByteBuffer& output) {
+                         ReplyBuffer& output) {
   const bool is_ok = result.status == Status::kOk;
   if (operation.opcode == Opcode::kGet || operation.opcode == Opcode::kTouch) {
     encode_retrieval_reply(request, operation.key, result, output);
@@ -299,7 +305,7 @@ void encode_binary_reply(const Request& request, const Operation& operation, con
 }
 
 void encode_binary_statistics(const Request& request, StatisticsOutcome outcome,
-                              std::span<const Statistic> statistics, ByteBuffer& output) {
+                              std::span<const Statistic> statistics, ReplyBuffer& output) {
   for (const Statistic& statistic : statistics) {
     encode_packet(request, kBinaryOk.code, {.key = statistic.name, .value = statistic.value}, 0, output);
   }

@@ -11,9 +11,9 @@ inline constexpr uint8_t kBinaryRequestMagic = 0x80;
 bool decode_binary_request(DecodeContext& context);
 
 void encode_binary_reply(const Request& request, const Operation& operation, const OperationResult& result,
-                         ByteBuffer& output);
+                         ReplyBuffer& output);
 
 void encode_binary_statistics(const Request& request, StatisticsOutcome outcome,
-                              std::span<const Statistic> statistics, ByteBuffer& output);
+                              std::span<const Statistic> statistics, ReplyBuffer& output);
 
 }  // namespace memtide

@@ -8,6 +8,29 @@
 
 namespace memtide {
 
+bool DecodeContext::try_add_partial_set(size_t value_offset, size_t value_bytes, const Request& request,
+                                        Operation operation) {
+  operation.value = input.substr(value_offset);
+  const bool is_conditional = operation.options != nullptr && operation.options->expected_cas;
+  if (operation.opcode != Opcode::kSet || is_conditional || operation.value.size() >= value_bytes) {
+    return false;
+  }
+  if (!state.decodes_partial_set) {
+    state.has_partial_set = true;
+    return false;
+  }
+  OperationOptions& options = batch.add_options();
+  if (operation.options != nullptr) {
+    options = *operation.options;
+  }
+  options.unread_value_bytes = static_cast<uint32_t>(value_bytes - operation.value.size());
+  operation.options = &options;
+  batch.add_request(request, operation);
+  state.missing_bytes = 0;
+  input = {};
+  return true;
+}
+
 size_t decode_requests(DecoderState& state, std::string_view input, RequestBatch& batch,
                        size_t max_batch_size) {
   if (state.protocol == WireProtocol::kUnknown && !input.empty()) {
@@ -15,6 +38,7 @@ size_t decode_requests(DecoderState& state, std::string_view input, RequestBatch
     state.protocol = is_binary ? WireProtocol::kBinary : WireProtocol::kText;
   }
   state.missing_bytes = 0;
+  state.has_partial_set = false;
   DecodeContext context{state, input, batch};
   bool has_progressed = true;
   while (has_progressed && !context.input.empty() && batch.size() < max_batch_size && !state.is_closed) {
@@ -32,7 +56,7 @@ size_t decode_requests(DecoderState& state, std::string_view input, RequestBatch
 }
 
 void encode_reply(const Request& request, const Operation& operation, const OperationResult& result,
-                  UnixSeconds now, ByteBuffer& output) {
+                  UnixSeconds now, ReplyBuffer& output) {
   if (request.is_binary) {
     encode_binary_reply(request, operation, result, output);
   } else if (request.type >= RequestType::kMetaGet && request.type <= RequestType::kMetaDebug) {
@@ -43,7 +67,7 @@ void encode_reply(const Request& request, const Operation& operation, const Oper
 }
 
 void encode_statistics(const Request& request, StatisticsOutcome outcome,
-                       std::span<const Statistic> statistics, ByteBuffer& output) {
+                       std::span<const Statistic> statistics, ReplyBuffer& output) {
   if (request.is_binary) {
     encode_binary_statistics(request, outcome, statistics, output);
   } else {

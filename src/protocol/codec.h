@@ -5,8 +5,8 @@
 #include <string>
 #include <string_view>
 
-#include "protocol/byte_buffer.h"
 #include "protocol/decoder_state.h"
+#include "protocol/reply_buffer.h"
 #include "protocol/request.h"
 
 namespace memtide {
@@ -28,11 +28,11 @@ size_t decode_requests(DecoderState& state, std::string_view input, RequestBatch
 // Appends the reply to any request but kStatistics. For a control request only `result.status` matters:
 // kOk, or any other status for a failure.
 void encode_reply(const Request& request, const Operation& operation, const OperationResult& result,
-                  UnixSeconds now, ByteBuffer& output);
+                  UnixSeconds now, ReplyBuffer& output);
 
 enum class StatisticsOutcome : uint8_t { kListed, kReset, kUnknownGroup };
 
 void encode_statistics(const Request& request, StatisticsOutcome outcome,
-                       std::span<const Statistic> statistics, ByteBuffer& output);
+                       std::span<const Statistic> statistics, ReplyBuffer& output);
 
 }  // namespace memtide

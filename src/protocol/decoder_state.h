@@ -17,12 +17,15 @@ struct DecoderState {
   uint32_t max_value_bytes = 0;
   bool requires_authentication = false;  // Only requests that authenticate are decoded.
   bool offers_authentication = false;    // SASL commands exist.
+  bool decodes_partial_set = false;      // The input is one partial set, and the rest of it can be received.
 
   WireProtocol protocol = WireProtocol::kUnknown;  // The connection's first byte decides.
   bool is_closed = false;                          // After quit or an unrecoverable error.
-  uint32_t missing_bytes = 0;                      // Of the incomplete request, if its length is known.
-  uint32_t scanned_bytes = 0;                      // Prefix of the incomplete line that has no line feed.
-  uint64_t discard_bytes = 0;                      // Rest of the body of a refused request.
+  bool has_partial_set =
+      false;                   // The incomplete request is an unconditional set that lacks part of its value.
+  uint32_t missing_bytes = 0;  // Of the incomplete request, if its length is known.
+  uint32_t scanned_bytes = 0;  // Prefix of the incomplete line that has no line feed.
+  uint64_t discard_bytes = 0;  // Rest of the body of a refused request.
 
   // The undecoded part of a text retrieval line, which may have more keys than a batch holds.
   struct KeyList {
@@ -47,6 +50,11 @@ struct DecodeContext {
     }
     return true;
   }
+
+  // Call for an incomplete storage command whose value starts at `value_offset` in `input`. Returns true if
+  // it added the command with `unread_value_bytes`, and consumed the input.
+  bool try_add_partial_set(size_t value_offset, size_t value_bytes, const Request& request,
+                           Operation operation);
 };
 
 }  // namespace memtide

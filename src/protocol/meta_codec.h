@@ -9,6 +9,6 @@ namespace memtide {
 bool decode_meta_command(DecodeContext& context, char letter, const CommandLine& line);
 
 void encode_meta_reply(const Request& request, const Operation& operation, const OperationResult& result,
-                       UnixSeconds now, ByteBuffer& output);
+                       UnixSeconds now, ReplyBuffer& output);
 
 }  // namespace memtide

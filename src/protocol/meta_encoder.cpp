@@ -83,7 +83,7 @@ std::string_view get_return_code(RequestType type, Status status) {
 }
 
 void encode_debug_reply(const Request& request, const OperationResult& result, UnixSeconds now,
-                        ByteBuffer& output) {
+                        ReplyBuffer& output) {
   if (result.status != Status::kOk) {
     append_line(output, "EN");
     return;
@@ -98,7 +98,7 @@ void encode_debug_reply(const Request& request, const OperationResult& result, U
 }  // namespace
 
 void encode_meta_reply(const Request& request, const Operation& operation, const OperationResult& result,
-                       UnixSeconds now, ByteBuffer& output) {
+                       UnixSeconds now, ReplyBuffer& output) {
   if (request.type == RequestType::kMetaDebug) {
     encode_debug_reply(request, result, now, output);
     return;
@@ -117,11 +117,11 @@ void encode_meta_reply(const Request& request, const Operation& operation, const
   const std::string_view value = has_value ? result.item.value : std::string_view();
   // The key and the opaque token come from `text`. The length and each of six flags add a number.
   constexpr size_t kMaxFramingBytes = 32 + 7 * (2 + kMaxNumberBytes);
-  char* cursor = output.reserve_tail(kMaxFramingBytes + request.text.size() + value.size());
+  char* cursor = output.reserve_reply(kMaxFramingBytes + request.text.size(), value);
   cursor = has_value ? write_number(write_bytes(cursor, "VA "), static_cast<uint32_t>(value.size()))
                      : write_bytes(cursor, get_return_code(request.type, result.status));
   cursor = write_bytes(write_flags(cursor, request, operation, result, now), kLineEnd);
-  output.commit_tail(has_value ? write_bytes(write_bytes(cursor, value), kLineEnd) : cursor);
+  output.commit_reply(has_value ? write_bytes(output.write_value(cursor, value), kLineEnd) : cursor);
 }
 
 }  // namespace memtide

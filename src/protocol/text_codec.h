@@ -10,9 +10,9 @@ namespace memtide {
 bool decode_text_requests(DecodeContext& context, size_t max_batch_size);
 
 void encode_text_reply(const Request& request, const Operation& operation, const OperationResult& result,
-                       ByteBuffer& output);
+                       ReplyBuffer& output);
 
 void encode_text_statistics(StatisticsOutcome outcome, std::span<const Statistic> statistics,
-                            ByteBuffer& output);
+                            ReplyBuffer& output);
 
 }  // namespace memtide

@@ -7,17 +7,17 @@
 namespace memtide {
 namespace {
 
-void encode_value(const Request& request, std::string_view key, const Item& item, ByteBuffer& output) {
+void encode_value(const Request& request, std::string_view key, const Item& item, ReplyBuffer& output) {
   constexpr size_t kMaxFramingBytes = 16 + 3 * kMaxNumberBytes;
-  char* cursor = output.reserve_tail(kMaxFramingBytes + key.size() + item.value.size());
+  char* cursor = output.reserve_reply(kMaxFramingBytes + key.size(), item.value);
   cursor = write_bytes(write_bytes(cursor, "VALUE "), key);
   cursor = write_number(write_bytes(cursor, " "), item.client_flags);
   cursor = write_number(write_bytes(cursor, " "), static_cast<uint32_t>(item.value.size()));
   if (request.type == RequestType::kTextGetWithCas) {
     cursor = write_number(write_bytes(cursor, " "), item.cas);
   }
-  cursor = write_bytes(write_bytes(cursor, kLineEnd), item.value);
-  output.commit_tail(write_bytes(cursor, kLineEnd));
+  cursor = output.write_value(write_bytes(cursor, kLineEnd), item.value);
+  output.commit_reply(write_bytes(cursor, kLineEnd));
 }
 
 std::string_view get_reply_line(const Request& request, const OperationResult& result) {
@@ -56,13 +56,13 @@ std::string_view get_reply_line(const Request& request, const OperationResult& r
 }  // namespace
 
 void encode_text_reply(const Request& request, const Operation& operation, const OperationResult& result,
-                       ByteBuffer& output) {
+                       ReplyBuffer& output) {
   if (request.type == RequestType::kTextGet || request.type == RequestType::kTextGetWithCas) {
     if (result.status == Status::kOk) {
       encode_value(request, operation.key, result.item, output);
     }
     if (request.ends_key_list) {
-      output.append("END\r\n");
+      append_line(output, "END");
     }
   } else if (!request.is_quiet) {
     append_line(output, get_reply_line(request, result));
@@ -70,7 +70,7 @@ void encode_text_reply(const Request& request, const Operation& operation, const
 }
 
 void encode_text_statistics(StatisticsOutcome outcome, std::span<const Statistic> statistics,
-                            ByteBuffer& output) {
+                            ReplyBuffer& output) {
   if (outcome != StatisticsOutcome::kListed) {
     append_line(output, outcome == StatisticsOutcome::kReset ? "RESET" : kUnknownCommand);
     return;

@@ -7,8 +7,8 @@
 #include <limits>
 #include <string_view>
 
-#include "protocol/byte_buffer.h"
 #include "protocol/decoder_state.h"
+#include "protocol/reply_buffer.h"
 
 namespace memtide {
 
@@ -93,7 +93,7 @@ inline bool add_storage_request(DecodeContext& context, const CommandLine& line,
     return true;
   }
   if (!context.require_bytes(line.total_bytes + block_bytes)) {
-    return false;
+    return context.try_add_partial_set(line.total_bytes, value_bytes, request, operation);
   }
   const std::string_view block = context.input.substr(line.total_bytes, block_bytes);
   context.input.remove_prefix(line.total_bytes + block_bytes);
@@ -113,6 +113,8 @@ inline std::string_view get_error_line(Status status) {
       return "CLIENT_ERROR cannot increment or decrement non-numeric value";
     case Status::kTooLarge:
       return kValueTooLarge;
+    case Status::kReceiveFailed:
+      return kBadDataChunk;
     case Status::kOutOfMemory:
       return "SERVER_ERROR out of memory storing object";
     default:
@@ -120,9 +122,9 @@ inline std::string_view get_error_line(Status status) {
   }
 }
 
-inline void append_line(ByteBuffer& output, std::string_view line) {
-  char* cursor = output.reserve_tail(line.size() + kLineEnd.size());
-  output.commit_tail(write_bytes(write_bytes(cursor, line), kLineEnd));
+inline void append_line(ReplyBuffer& output, std::string_view line) {
+  char* cursor = output.reserve_reply(line.size() + kLineEnd.size());
+  output.commit_reply(write_bytes(write_bytes(cursor, line), kLineEnd));
 }
 
 }  // namespace memtide

@@ -154,7 +154,8 @@ TEST_P(DifferentialTest, RepliesAgreeWithMemcached) {
     std::string actual;
     for (size_t offset = 0, size = 0; offset < stream.size(); offset += size) {
       size = 1 + random() % max_chunk_bytes;
-      actual += client_.send_request(std::string_view(stream).substr(offset, size));
+      actual += client_.send_request(std::string_view(stream).substr(offset, size), (size / 2) + 1,
+                                     /*receives_values=*/true);
     }
     ASSERT_NO_FATAL_FAILURE(compare_replies(dialect, actual, expected))
         << "round " << round << ": " << testing::PrintToString(commands);

@@ -179,6 +179,68 @@ TEST_F(EndpointTest, ConcurrentLargeWritesAboveTheBufferBoundAllSucceed) {
   for (auto& reply : replies) EXPECT_EQ(reply.get(), "HD\r\n");
 }
 
+TEST_F(EndpointTest, IncompleteLargeSetDelaysNobodyAndIsNotVisible) {
+  const TcpClient writer(large_port_);
+  const TcpClient reader(large_port_);
+  const std::string value = std::string(450'000, 'a') + std::string(450'000, 'b');
+  EXPECT_EQ(reader.send_request("ms k 3\r\nold\r\n"), "HD\r\n");
+  writer.send_bytes("ms k 900000\r\n" + value.substr(0, 500'000));
+  ASSERT_TRUE(wait_until([&] { return large_endpoint_->get_counters().buffered_bytes >= value.size(); }));
+  EXPECT_EQ(reader.send_request("mg k v\r\n", "old\r\n"), "VA 3\r\nold\r\n");
+  EXPECT_EQ(writer.send_request(value.substr(500'000) + "\r\n"), "HD\r\n");
+  EXPECT_TRUE(reader.send_request("mg k v\r\n", "b\r\n") == "VA 900000\r\n" + value + "\r\n");
+  EXPECT_EQ(writer.send_request("mn\r\n"), "MN\r\n");  // The low-water mark has been reset.
+}
+
+TEST_F(EndpointTest, ConnectionThatEndsWithinALargeSetIsClosed) {
+  const TcpClient client(large_port_);
+  client.send_bytes("mn\r\nms k 900000\r\n" + std::string(100'000, 'v'));
+  client.shut_down_sending();
+  EXPECT_EQ(client.receive_until_closed(), "MN\r\n");
+  EXPECT_EQ(TcpClient(large_port_).send_request("mg k v\r\n"), "EN\r\n");
+}
+
+TEST_F(EndpointTest, LargeConditionalStoresAndBadTerminatorsKeepTheirMeaning) {
+  const TcpClient client(large_port_);
+  const std::string value(70'000, 'v');
+  EXPECT_EQ(client.send_request("add k 0 0 70000\r\n" + value + "\r\n"), "STORED\r\n");
+  EXPECT_EQ(client.send_request("add k 0 0 70000\r\n" + value + "\r\n"), "NOT_STORED\r\n");
+  EXPECT_EQ(client.send_request("append k 0 0 70000\r\n" + value + "\r\n"), "STORED\r\n");
+  EXPECT_EQ(client.send_request("set k 0 0 70000\r\n" + value + "xx"), "CLIENT_ERROR bad data chunk\r\n");
+  EXPECT_EQ(client.send_request("mg k s\r\n"), "HD s140000\r\n");
+}
+
+TEST_F(EndpointTest, StalledReadersStayWithinTheWorkersBudgetAndStarveNobody) {
+  const std::string request = make_large_retrieval(200);
+  std::deque<TcpClient> stalled;
+  const auto get_buffered_bytes = [&] { return large_endpoint_->get_counters().buffered_bytes; };
+  ASSERT_TRUE(wait_until([&] {
+    stalled.emplace_back(large_port_).send_bytes(request);
+    return get_buffered_bytes() > 4 * kMiB;
+  }));
+  for (int index = 0; index < 16; ++index) stalled.emplace_back(large_port_).send_bytes(request);
+  EXPECT_EQ(TcpClient(large_port_).send_request("ms small 1\r\ns\r\n"), "HD\r\n");
+  auto reply = std::async(std::launch::async,
+                          [&] { return TcpClient(large_port_).send_request("mg k v\r\n", "v\r\n"); });
+  EXPECT_TRUE(wait_until([&] {
+    EXPECT_LT(get_buffered_bytes(), 5 * kMiB);
+    return reply.wait_for(milliseconds(0)) == std::future_status::ready;
+  }));
+  EXPECT_EQ(reply.get().size(), 500'013);
+  EXPECT_GT(large_endpoint_->get_counters().evicted_connections, 0);
+}
+
+TEST_F(EndpointTest, ConcurrentLargeReadsAboveTheWorkersBudgetAllSucceed) {
+  const std::string request = make_large_retrieval(12);
+  std::vector<std::future<std::string>> replies(32);
+  for (auto& reply : replies) {
+    reply = std::async(std::launch::async,
+                       [&] { return TcpClient(large_port_).send_request(request, "END\r\n"); });
+  }
+  for (auto& reply : replies) EXPECT_EQ(reply.get().size(), (12 * 500'020) + 5);
+  EXPECT_TRUE(wait_until([&] { return large_endpoint_->get_counters().buffered_bytes == 0; }));
+}
+
 TEST_F(EndpointTest, EndlessPipelineStarvesNoOtherTenant) {
   std::string pipeline;
   for (int index = 0; index < 50'000; ++index) pipeline += "mg k q\r\n";

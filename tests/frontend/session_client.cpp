@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <array>
+#include <utility>
 
 namespace memtide {
 
@@ -39,26 +40,47 @@ SessionClient::SessionClient(CacheHarness& harness, const TenantConfig& config)
       reader_(harness.get_network()),
       tenant_(share_cache(harness), 1, kTieredCache.page_bytes),
       context_{tenant_, std::make_shared<AccessPolicy>(config), 0, *this, batch_},
-      session_(context_, [] {}) {}
+      session_(context_, *this, [] {}) {}
 
-std::string SessionClient::send_request(std::string_view request, size_t chunk_bytes) {
-  std::string replies;
-  ByteBuffer output;
-  while (!request.empty() && !is_closed()) {
-    input_.append(request.substr(0, chunk_bytes));
-    request.remove_prefix(std::min(chunk_bytes, request.size()));
+std::string SessionClient::send_request(std::string_view request, size_t chunk_bytes, bool receives_values) {
+  ReplyBuffer output;
+  for (unread_request_ = request; !unread_request_.empty() && !is_closed();) {
+    Session::CallOptions options{.receives_value = receives_values && session_.has_partial_set() &&
+                                                   session_.get_missing_bytes() <= unread_request_.size()};
+    if (!options.receives_value) {
+      input_.append(unread_request_.substr(0, chunk_bytes));
+      unread_request_.remove_prefix(std::min(chunk_bytes, unread_request_.size()));
+    }
     do {
-      state_ = session_.process_requests(input_, output, harness_.get_time(), harness_.get_unix_time()).state;
+      options.is_restricted = is_restricted_;
+      const size_t previous_bytes = replies_.size();
+      state_ = session_
+                   .process_requests(input_, output, harness_.get_time(), harness_.get_unix_time(),
+                                     std::exchange(options, {}))
+                   .state;
       ++call_count_;
+      EXPECT_FALSE(output.has_references());
       reader_.deliver_reads();
-      harness_.finish_requested_maintenance();
-      peak_output_bytes_ = std::max(peak_output_bytes_, output.size());
-      replies += output.get_bytes();
-      output.clear();
+      if (runs_maintenance_) harness_.finish_requested_maintenance();
+      send_replies(output);
+      peak_output_bytes_ = std::max(peak_output_bytes_, replies_.size() - previous_bytes);
     } while (state_ == Session::State::kYielded || state_ == Session::State::kAwaitsRemote);
     peak_input_bytes_ = std::max(peak_input_bytes_, input_.size());
   }
-  return replies;
+  return std::exchange(replies_, {});
+}
+
+void SessionClient::send_replies(ReplyBuffer& replies) {
+  replies.visit_parts([this](std::string_view part) { replies_ += part; });
+  replies.clear();
+}
+
+bool SessionClient::receive_value(std::span<char> value, std::span<char> terminator) {
+  ++received_value_count_;
+  for (const std::span<char> part : {value, terminator}) {
+    unread_request_.remove_prefix(unread_request_.copy(part.data(), part.size()));
+  }
+  return true;
 }
 
 void SessionClient::read(std::span<PageRead> reads, std::function<void()> on_complete) {
@@ -67,14 +89,17 @@ void SessionClient::read(std::span<PageRead> reads, std::function<void()> on_com
 }
 
 void PrintTo(Delivery delivery, std::ostream* stream) {
-  *stream << std::array{"Whole", "ByteByByte", "RemoteItems"}.at(static_cast<size_t>(delivery));
+  *stream << std::array{"Whole", "ByteByByte", "UnreadValues", "RemoteItems"}.at(
+      static_cast<size_t>(delivery));
 }
 
 std::string ProtocolTest::send_request(std::string_view request) {
   if (GetParam() == Delivery::kRemoteItems) {
     demote_all_items(harness_);
   }
-  return client_.send_request(request, GetParam() == Delivery::kByteByByte ? 1 : SIZE_MAX);
+  const bool receives_values = GetParam() == Delivery::kUnreadValues;
+  return client_.send_request(request, receives_values || GetParam() == Delivery::kByteByByte ? 1 : SIZE_MAX,
+                              receives_values);
 }
 
 }  // namespace memtide

@@ -21,21 +21,30 @@ void demote_all_items(CacheHarness& harness);
 std::shared_ptr<Cache> share_cache(CacheHarness& harness);
 
 // One connection.
-class SessionClient : private PageReader {
+class SessionClient : private PageReader, private ClientChannel {
  public:
   explicit SessionClient(CacheHarness& harness, const TenantConfig& config = {});
 
-  // Delivers `request` in chunks of `chunk_bytes`, and returns the replies.
-  std::string send_request(std::string_view request, size_t chunk_bytes = SIZE_MAX);
+  // Delivers `request` in chunks of `chunk_bytes`, and returns the replies. With `receives_values`, the
+  // session receives the rest of each partial set by itself.
+  std::string send_request(std::string_view request, size_t chunk_bytes = SIZE_MAX,
+                           bool receives_values = false);
 
+  // Applies to the following requests, which then stop at one that needs a large buffer.
+  void set_restricted(bool is_restricted) { is_restricted_ = is_restricted; }
+  void disable_maintenance() { runs_maintenance_ = false; }
+  bool needs_memory() const { return state_ == Session::State::kNeedsMemory; }
   bool is_closed() const { return state_ == Session::State::kClosed; }
   size_t get_round_trip_count() const { return round_trip_count_; }
+  size_t get_received_value_count() const { return received_value_count_; }
   size_t get_call_count() const { return call_count_; }
   size_t get_peak_input_bytes() const { return peak_input_bytes_; }
   size_t get_peak_output_bytes() const { return peak_output_bytes_; }
 
  private:
   void read(std::span<PageRead> reads, std::function<void()> on_complete) override;
+  void send_replies(ReplyBuffer& replies) override;
+  bool receive_value(std::span<char> value, std::span<char> terminator) override;
 
   CacheHarness& harness_;
   FakeReader reader_;
@@ -44,18 +53,24 @@ class SessionClient : private PageReader {
   SessionContext context_;
   Session session_;
   Session::State state_ = Session::State::kNeedsInput;
+  bool is_restricted_ = false;
+  bool runs_maintenance_ = true;  // After each call of the session.
   ByteBuffer input_;
+  std::string_view unread_request_;
+  std::string replies_;
+  size_t received_value_count_ = 0;
   size_t round_trip_count_ = 0;
   size_t call_count_ = 0;
   size_t peak_input_bytes_ = 0;
   size_t peak_output_bytes_ = 0;
 };
 
-enum class Delivery : uint8_t { kWhole, kByteByByte, kRemoteItems };
+enum class Delivery : uint8_t { kWhole, kByteByByte, kUnreadValues, kRemoteItems };
 
 void PrintTo(Delivery delivery, std::ostream* stream);
 
-// Runs each test with whole requests, with single bytes, and with all items remote before each exchange.
+// Runs each test with whole requests, with single bytes, with values that are received into the log, and with
+// all items remote before each exchange.
 class ProtocolTest : public testing::TestWithParam<Delivery> {
  protected:
   std::string send_request(std::string_view request);
@@ -65,7 +80,8 @@ class ProtocolTest : public testing::TestWithParam<Delivery> {
 };
 
 inline auto get_all_deliveries() {
-  return testing::Values(Delivery::kWhole, Delivery::kByteByByte, Delivery::kRemoteItems);
+  return testing::Values(Delivery::kWhole, Delivery::kByteByByte, Delivery::kUnreadValues,
+                         Delivery::kRemoteItems);
 }
 
 }  // namespace memtide

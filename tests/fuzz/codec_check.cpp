@@ -69,14 +69,14 @@ std::string serve_stream(std::string_view stream, bool is_protected, size_t chun
         const Request& request = batch.get_requests()[index];
         const Operation& operation = batch.get_operations()[index];
         if (is_protected && operation.opcode != Opcode::kNone) std::abort();
-        ByteBuffer output;
+        ReplyBuffer output;
         if (request.type == RequestType::kStatistics) {
           encode_statistics(request, StatisticsOutcome::kListed, {{{std::string(request.text), "1"}}},
                             output);
         } else {
           encode_reply(request, operation, cache.execute_operation(operation), kNow, output);
         }
-        replies += output.get_bytes();
+        output.visit_parts([&](std::string_view part) { replies += part; });
       }
       input.erase(input.begin(), input.begin() + consumed_bytes);
     } while (batch.size() == batch_size);
