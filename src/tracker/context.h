@@ -17,7 +17,7 @@
 
 namespace memtide {
 
-// How long a borrower avoids a slow lender, and how long a lender that most of its borrowers avoid grants
+// How long a borrower avoids a slow lender, and how long a lender that many of its borrowers avoid grants
 // nothing.
 inline constexpr Duration kSlowLenderPenalty = std::chrono::seconds(30);
 

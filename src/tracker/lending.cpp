@@ -14,6 +14,7 @@ constexpr Duration kEndedSessionRetention = 10min;
 constexpr uint32_t kDrainStepPages = 1024;
 // A single borrower that finds its lender slow may be at fault itself.
 constexpr size_t kMinSlowReportCount = 2;
+constexpr size_t kBorrowersPerSlowReport = 4;
 
 }  // namespace
 
@@ -62,7 +63,7 @@ void Lending::record_slow_report(Incarnation borrower) {
   slow_report_times_[borrower] = context_.now;
   std::erase_if(slow_report_times_,
                 [&](const auto& entry) { return context_.now - entry.second > kSlowLenderPenalty; });
-  if (slow_report_times_.size() < std::max(kMinSlowReportCount, (sessions_.size() / 2) + 1)) {
+  if (slow_report_times_.size() < std::max(kMinSlowReportCount, sessions_.size() / kBorrowersPerSlowReport)) {
     return;
   }
   if (context_.now >= suspension_end_time_) {

@@ -3,6 +3,7 @@
 #include <boost/asio/post.hpp>
 
 #include "base/log.h"
+#include "base/random.h"
 #include "transport/page_frames.h"
 
 namespace memtide {
@@ -14,8 +15,22 @@ constexpr Duration kMaxProbeInterval = std::chrono::milliseconds(500);
 // suspicion or late probe counts as a stall.
 constexpr int kUnreachableTimeouts = 10;
 constexpr int kMaxSuspicionStallTimeouts = 4;
+// Each server draws its reserve from this range. The borrowers of an overloaded lender therefore leave one
+// after another, and the rest stay once the load has fallen.
+constexpr int kMinReserveTimeouts = 10;
+constexpr int kMaxReserveTimeouts = 40;
 
 }  // namespace
+
+LenderMonitor::LenderMonitor(asio::io_context& context, const PeerConnector& connector,
+                             const PageIoSettings& settings, EventHandler on_event)
+    : context_(context),
+      connector_(connector),
+      settings_(settings),
+      on_event_(std::move(on_event)),
+      reserve_timeout_count_(
+          kMinReserveTimeouts +
+          static_cast<int>(generate_secret() % (kMaxReserveTimeouts - kMinReserveTimeouts))) {}
 
 void LenderMonitor::report_failure(const std::shared_ptr<Lender>& lender, std::string_view cause) {
   {
@@ -33,7 +48,8 @@ void LenderMonitor::report_stall(const Lender& lender, Duration duration) {
   const TimePoint now = Clock::now();
   if (!budgets_.contains(lender.get_incarnation()))
     absl::erase_if(budgets_, [&](const auto& entry) { return entry.second.is_full(now); });
-  if (budgets_[lender.get_incarnation()].charge_stall(now, duration, settings_.read_timeout)) {
+  if (budgets_[lender.get_incarnation()].charge_stall(
+          now, duration, reserve_timeout_count_ * settings_.read_timeout.load())) {
     asio::post(context_, [this, incarnation = lender.get_incarnation()] {
       on_event_(incarnation, LenderEvent::kSlow);
     });

@@ -6,17 +6,16 @@
 namespace memtide {
 namespace {
 
-// A lender may stall for 1 / kStallShareDivisor of the time, and for kReserveTimeouts more.
+// A lender may stall for 1 / kStallShareDivisor of the time.
 constexpr int kStallShareDivisor = 20;
-constexpr int kReserveTimeouts = 10;
 
 }  // namespace
 
-bool StallBudget::charge_stall(TimePoint now, Duration duration, Duration read_timeout) {
+bool StallBudget::charge_stall(TimePoint now, Duration duration, Duration reserve) {
   const Duration elapsed = now - std::exchange(last_stall_time_, now);
   used_reserve_ = std::max(used_reserve_ - (elapsed / kStallShareDivisor), Duration::zero()) +
                   std::min(duration, elapsed);
-  if (used_reserve_ <= kReserveTimeouts * read_timeout) return false;
+  if (used_reserve_ <= reserve) return false;
   used_reserve_ = {};
   return true;
 }

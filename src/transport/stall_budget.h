@@ -9,8 +9,8 @@ namespace memtide {
 class StallBudget {
  public:
   // Charges the `duration` before `now`, less what earlier calls have covered. Returns true, and refills the
-  // reserve, if that exhausts it. The reserve is proportional to `read_timeout`.
-  bool charge_stall(TimePoint now, Duration duration, Duration read_timeout);
+  // `reserve`, if that exhausts it.
+  bool charge_stall(TimePoint now, Duration duration, Duration reserve);
 
   // Whether the reserve is as large as that of a new budget.
   bool is_full(TimePoint now) const;

@@ -13,6 +13,11 @@ constexpr size_t kReceiveBufferBytes = 128 * kKiB;
 // A stalled read is checked this often in one read timeout. The first interval is the shortest stall.
 constexpr int kChecksPerTimeout = 10;
 constexpr int kRoundTripsPerStall = 3;
+// A stall may also be congestion, which probes would worsen. So a link sends one for this many flushes, and
+// saves up to kMaxProbeBurst.
+constexpr uint32_t kFlushesPerProbe = 8;
+constexpr uint32_t kMaxProbeBurst = 4;
+constexpr uint32_t kMaxProbesPerStall = 2;
 // Losses come in series, so the first check is earlier for a while after a stall. That costs timer wake-ups.
 constexpr int kEagerCheckDivisor = 5;
 constexpr Duration kEagerCheckDuration = std::chrono::seconds(1);
@@ -38,10 +43,11 @@ struct TcpPageReader::Link {
   State state = State::kConnecting;
   bool is_waiting_to_send = false;
   std::string unsent_requests;
-  std::deque<PendingRead> pending;    // In request order.
-  size_t unflushed_count = 0;         // At the end of `pending`.
-  uint32_t received_bytes = 0;        // Of the first pending read.
-  uint32_t trailing_probe_count = 0;  // Sent after all of `pending`.
+  std::deque<PendingRead> pending;                            // In request order.
+  size_t unflushed_count = 0;                                 // At the end of `pending`.
+  uint32_t received_bytes = 0;                                // Of the first pending read.
+  uint32_t trailing_probe_count = 0;                          // Sent after all of `pending`.
+  uint32_t probe_credit = kMaxProbeBurst * kFlushesPerProbe;  // In flushes.
   TimePoint last_flush_time;
   std::optional<TimePoint> stall_check_time;  // Of the latest check, while a stall lasts.
 };
@@ -136,6 +142,7 @@ void TcpPageReader::flush_links() {
     auto pending = link->pending.rbegin();
     for (; link->unflushed_count > 0; --link->unflushed_count) (pending++)->send_time = now;
     link->last_flush_time = now;
+    link->probe_credit = std::min(link->probe_credit + 1, kMaxProbeBurst * kFlushesPerProbe);
     send_requests(link);
   }
   unflushed_links_.clear();
@@ -305,7 +312,9 @@ void TcpPageReader::check_link(const LinkPointer& link, TimePoint now) {
     fail_reads(*link, "read timeout");
     // A handshake continues: on a slow network it can take longer than a read may wait.
     if (is_open) close_link(link);
-  } else if (is_open) {
+  } else if (is_open && link->probe_credit >= kFlushesPerProbe &&
+             link->trailing_probe_count < kMaxProbesPerStall) {
+    link->probe_credit -= kFlushesPerProbe;
     link->unsent_requests += get_frame_bytes(PageOperation{});
     ++link->trailing_probe_count;
     send_requests(link);

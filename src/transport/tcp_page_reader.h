@@ -1,8 +1,8 @@
 // PageReader over TCP. Each worker has one connection to each lender that it reads from. All reads that
 // start in one iteration of the worker's loop leave in one send for each lender.
 //
-// A read that takes much longer than the worker's median round trip is stalled. The reader then sends empty
-// reads at short intervals, which make TCP repair a lost segment at once instead of after 200 ms, and reports
+// A read that takes much longer than the worker's median round trip is stalled. The reader then sends a few
+// empty reads, which make TCP repair a lost segment at once instead of after 200 ms, and reports
 // the time for which it saw the stall continue.
 //
 // Not thread-safe. Destroy it only after its loop has stopped permanently.

@@ -7,7 +7,7 @@ namespace {
 
 using namespace std::chrono_literals;
 
-constexpr Duration kTimeout = 50ms;
+constexpr Duration kReserve = 500ms;
 constexpr TimePoint kStart{1h};
 
 // How often the lender is found slow in a minute, if `worker_count` workers see `stall` in each `period`.
@@ -16,14 +16,14 @@ int count_slow_reports(Duration stall, Duration period, int worker_count = 1) {
   int report_count = 0;
   for (TimePoint now = kStart; now < kStart + 1min; now += period) {
     for (int worker = 0; worker < worker_count; ++worker)
-      report_count += budget.charge_stall(now, stall, kTimeout) ? 1 : 0;
+      report_count += budget.charge_stall(now, stall, kReserve) ? 1 : 0;
   }
   return report_count;
 }
 
 TEST(StallBudgetTest, ReserveRefills) {
   StallBudget budget;
-  EXPECT_FALSE(budget.charge_stall(kStart, 100ms, kTimeout));
+  EXPECT_FALSE(budget.charge_stall(kStart, 100ms, kReserve));
   EXPECT_FALSE(budget.is_full(kStart + 1s));
   EXPECT_TRUE(budget.is_full(kStart + 3s));
 }
