@@ -54,12 +54,14 @@ def run_campaign() -> None:
     parser.add_argument("--operations", type=int, default=100_000_000, help="operations to record")
     parser.add_argument("--seed", type=int, default=1, help="seed of the faults and the requests")
     parser.add_argument("--lease-term", type=float, default=5, help="in seconds")
+    parser.add_argument("--page-kib", type=int, default=32, choices=[32, 64, 128, 256, 512, 1024],
+                        help="page size, which 1%% of the values approach; 1024 needs 3 GiB of memory")
     arguments = parser.parse_args()
     generator = random.Random(arguments.seed)
     directory = Path(tempfile.mkdtemp(prefix="memtide-campaign-"))
     print(f"Server logs are in {directory}")
     recovery_seconds: list[float] = []
-    with RacingFleet(directory, arguments.lease_term) as fleet:
+    with RacingFleet(directory, arguments.lease_term, arguments.page_kib * 1024) as fleet:
         fleet.start()
         with fleet.start_clients(seed=arguments.seed, pipeline=48, flush_interval="20s",
                                  report_interval="250ms") as history:

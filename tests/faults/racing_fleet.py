@@ -6,13 +6,14 @@ from faults.fault_fleet import FaultFleet
 from faults.history_run import HistoryRun
 
 KEY_COUNT = 30_000
+APPEND_BYTES = 4096  # A value that fills the rest of a page can grow by this much.
 
 
 class RacingFleet(FaultFleet):
     """Three tenants need about ten times their size, and any two of the three lenders can supply that."""
 
-    def __init__(self, directory: Path, lease_term_seconds: float) -> None:
-        super().__init__(directory, page_bytes=32 * 1024, lease_term=f"{lease_term_seconds}s")
+    def __init__(self, directory: Path, lease_term_seconds: float, page_bytes: int = 32 * 1024) -> None:
+        super().__init__(directory, page_bytes, lease_term=f"{lease_term_seconds}s")
         self.borrowers = [self.add_proxied_server(*(self.make_tenant(name, 40, 24) for name in names))
                           for names in (["carts", "search"], ["carts"])]
         self.lenders = [self.add_proxied_server(self.make_tenant("idle", 900, 100)) for _ in range(3)]
@@ -23,4 +24,4 @@ class RacingFleet(FaultFleet):
         return self
 
     def start_clients(self, **options: object) -> HistoryRun:
-        return HistoryRun(*self.endpoints, keys=KEY_COUNT, **options)
+        return HistoryRun(*self.endpoints, keys=KEY_COUNT, large_value_bytes=self.page_bytes - APPEND_BYTES, **options)

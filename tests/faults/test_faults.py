@@ -108,6 +108,11 @@ def test_fleet_trades_without_seeds(racing_fleet, history):
     check_recovery(racing_fleet, history)
 
 
+def test_histories_cover_every_protocol_and_large_values(history):
+    for name in ("text_operations", "meta_operations", "binary_operations", "large_hits"):
+        history.wait_for_count(name, 100)
+
+
 def test_flush_removes_remote_items(racing_fleet):
     with racing_fleet.start_clients(flush_interval="1s") as history:
         history.wait_for_count("flushes", 6)

@@ -1,8 +1,8 @@
 #include <fmt/core.h>
 #include <gmock/gmock.h>
 
-#include "tests/frontend/binary_packet.h"
 #include "tests/frontend/session_client.h"
+#include "tests/support/binary_packet.h"
 
 namespace memtide {
 namespace {

@@ -6,7 +6,7 @@
 #include <array>
 #include <utility>
 
-#include "tests/frontend/binary_packet.h"
+#include "tests/support/binary_packet.h"
 
 namespace memtide {
 namespace {

@@ -8,10 +8,10 @@
 
 #include "launcher/child_process.h"
 #include "launcher/port_reservations.h"
-#include "tests/frontend/binary_packet.h"
 #include "tests/frontend/command_generator.h"
 #include "tests/frontend/session_client.h"
 #include "tests/frontend/tcp_client.h"
+#include "tests/support/binary_packet.h"
 
 namespace memtide {
 namespace {

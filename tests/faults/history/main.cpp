@@ -1,11 +1,12 @@
 // memtide-history: drives memcached endpoints and checks each key's history for linearizability.
 #include <CLI/CLI.hpp>
-#include <csignal>
 #include <deque>
 #include <iostream>
 #include <nlohmann/json.hpp>
 #include <thread>
 
+#include "base/parsed_option.h"
+#include "base/signals.h"
 #include "base/units.h"
 #include "tests/faults/history/client.h"
 #include "tests/faults/history/stats_poller.h"
@@ -17,20 +18,9 @@ namespace {
 constexpr int kViolationExitCode = 1;
 constexpr int kErrorExitCode = 2;
 
-template <typename T>
-T get_value_or_throw(const std::string& option_name, Result<T> result) {
-  if (!result) throw CLI::ValidationError(option_name, result.error());
-  return std::move(*result);
-}
-
 void add_duration_option(CLI::App& app, const std::string& name, Duration& duration,
                          const std::string& help) {
-  app.add_option_function<std::string>(
-         name,
-         [&duration, name](const std::string& text) {
-           duration = get_value_or_throw(name, parse_duration(text));
-         },
-         help)
+  add_parsed_option(app, name, "DURATION", duration, parse_duration, help)
       ->default_str(format_duration(duration));
 }
 
@@ -40,7 +30,9 @@ void add_options(CLI::App& app, Options& options) {
          "endpoints",
          [&options](const std::vector<std::string>& texts) {
            for (const std::string& text : texts) {
-             options.endpoints.push_back(get_value_or_throw("endpoints", parse_host_port(text)));
+             const Result<HostPort> endpoint = parse_host_port(text);
+             if (!endpoint) throw CLI::ValidationError("endpoints", endpoint.error());
+             options.endpoints.push_back(*endpoint);
            }
          },
          "HOST:PORT of each tenant. All tenants get the same key names")
@@ -48,6 +40,14 @@ void add_options(CLI::App& app, Options& options) {
   app.add_flag_callback(
       "--cache-aside", [&options] { options.mix = Mix::kCacheAside; },
       "Send uniform gets and set each missed key, instead of racing with every command");
+  options.protocols = {&kTextProtocol, &kMetaProtocol, &kBinaryProtocol};
+  std::map<std::string, const Protocol*> protocols;
+  for (const Protocol* protocol : options.protocols) protocols.emplace(protocol->name, protocol);
+  app.add_option_function<std::string>(
+         "--protocol",
+         [&options, protocols](const std::string& name) { options.protocols = {protocols.at(name)}; },
+         "Of all connections. By default, each tenant's connections take the protocols in turn")
+      ->check(CLI::IsMember(protocols));
   app.add_flag("--preload", options.preloads_keys, "Set every key once before the other requests");
   app.add_option("--seed", options.seed, "Seed of the requests");
   app.add_option("--clients", options.client_count, "Connections to each tenant")->check(CLI::Range(1, 64));
@@ -56,6 +56,10 @@ void add_options(CLI::App& app, Options& options) {
       ->check(CLI::Range(100, 10'000'000));
   app.add_option("--value-bytes", options.value_bytes, "Mean value size")
       ->check(CLI::Range(kMinChunkBytes, 500'000U));
+  app.add_option(
+         "--large-value-bytes", options.large_value_bytes,
+         "1% of the racing values have a random size up to this. Leave 2 KB to item_size_max for appends")
+      ->check(CLI::Range(0, 1'048'576));
   app.add_option("--filler-percent", options.filler_percent,
                  "Share of unrecorded sets, which push recorded items to remote pages")
       ->check(CLI::Range(0, 90));
@@ -84,11 +88,7 @@ void print_intervals(const Options& options, const sigset_t& signals, Report& re
 }
 
 void run_clients(const Options& options, Report& report) {
-  sigset_t signals;
-  sigemptyset(&signals);
-  sigaddset(&signals, SIGINT);
-  sigaddset(&signals, SIGTERM);
-  pthread_sigmask(SIG_BLOCK, &signals, nullptr);
+  const sigset_t signals = block_signals({SIGINT, SIGTERM});
 
   std::deque<TenantHistory> histories;
   std::vector<std::jthread> threads;
@@ -109,8 +109,7 @@ void run_clients(const Options& options, Report& report) {
 int run_recorder(int argument_count, char** arguments) {
   CLI::App app(
       "Records requests and replies, and checks each key's history for linearizability. Prints a JSON line "
-      "for "
-      "each interval and one with the totals. Exits with 1 on a violation, and with 2 if no get hit.");
+      "for each interval and one with the totals. Exits with 1 on a violation, and with 2 if no get hit.");
   Options options{.key_prefix = fmt::format("{:08x}:", std::random_device()())};
   add_options(app, options);
   try {

@@ -11,10 +11,13 @@
 
 namespace memtide::history {
 
+struct Protocol;
+
 enum class Mix : uint8_t { kRaces, kCacheAside };
 
 struct Options {
   std::vector<HostPort> endpoints;
+  std::vector<const Protocol*> protocols;
   Mix mix = Mix::kRaces;
   uint64_t seed = 1;
   std::string key_prefix;  // Differs between runs, since the checker assumes that each key starts absent.
@@ -22,6 +25,7 @@ struct Options {
   uint32_t pipeline_depth = 16;
   uint32_t key_count = 20'000;
   uint32_t value_bytes = 400;
+  uint32_t large_value_bytes = 0;
   uint32_t filler_percent = 10;
   uint32_t write_percent = 0;
   double rate = 0;

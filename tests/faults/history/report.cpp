@@ -18,15 +18,18 @@ uint64_t get_bucket_bound(Duration latency) {
 
 }  // namespace
 
-void Report::add_batch(std::span<const Request> requests, TimePoint scheduled_at) {
+void Report::add_batch(std::span<const Request> requests, std::string_view protocol_name,
+                       TimePoint scheduled_at) {
   const std::scoped_lock guard(mutex_);
   uint64_t& operation_count = interval_counts_["operations"];
+  uint64_t& protocol_operation_count = interval_counts_[std::string(protocol_name) + "_operations"];
   uint64_t& hit_count = interval_counts_["hits"];
   uint64_t& miss_count = interval_counts_["misses"];
   for (const Request& request : requests) {
     if (request.ids.empty()) continue;
     const Operation& operation = request.operation;
     ++operation_count;
+    ++protocol_operation_count;
     if (operation.reply == Reply::kLost) {
       ++interval_counts_["lost_replies"];
       continue;

@@ -16,7 +16,7 @@ namespace memtide::history {
 class Report {
  public:
   // Counts the completed requests of one batch, with latencies from `scheduled_at`.
-  void add_batch(std::span<const Request> requests, TimePoint scheduled_at);
+  void add_batch(std::span<const Request> requests, std::string_view protocol_name, TimePoint scheduled_at);
   void add_count(const std::string& name, uint64_t count);
   void add_violation(const std::string& description);
 

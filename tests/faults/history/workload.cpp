@@ -14,6 +14,7 @@ constexpr uint32_t kNumberKeyStride = 4;
 // These keys are seldom written, so that they live long enough to be promoted, compacted and to expire.
 constexpr uint32_t kReadMostlyKeyStride = 7;
 constexpr uint32_t kFillerKeyCount = 256;
+constexpr double kLargeValuePercent = 1;
 constexpr uint32_t kOversizedBytes = 2 * kMiB;
 constexpr uint32_t kMaxDelta = 1'000'000;
 constexpr int kNumberShift = 8;  // Keeps numbers far from overflow.
@@ -83,6 +84,9 @@ Request Workload::make_request(Command command, uint32_t key_index) {
   if (options_.mix == Mix::kRaces) {
     const bool is_concatenation = command == Command::kAppend || command == Command::kPrepend;
     request.chunk_bytes = kMinChunkBytes + draw_below(is_concatenation ? 32 : 2 * options_.value_bytes);
+    if (!is_concatenation && options_.large_value_bytes > 0 && draw_percent(kLargeValuePercent)) {
+      request.chunk_bytes = std::max(kMinChunkBytes, draw_below(options_.large_value_bytes));
+    }
   }
   return request;
 }

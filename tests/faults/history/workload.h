@@ -17,6 +17,8 @@ struct Request {
   bool is_oversized = false;       // The server is expected to refuse the value.
   bool extends_previous = false;   // A further key of the previous request's retrieval command.
   std::vector<uint64_t> ids = {};  // From record_invocation: one, or one for each key of a flush_all.
+  std::string key = {};
+  std::string value = {};
 };
 
 class Workload {

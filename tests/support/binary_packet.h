@@ -34,6 +34,9 @@ inline std::string make_arithmetic_extras(uint64_t delta, uint64_t initial_numbe
 
 struct Packet {
   static constexpr size_t kHeaderBytes = 24;
+  static constexpr char kResponseMagic = '\x81';
+
+  static size_t get_body_bytes(std::string_view header) { return decode_big_endian(header.substr(8, 4)); }
 
   uint8_t opcode = 0;
   uint16_t status = 0;
@@ -64,12 +67,12 @@ inline void PrintTo(const Packet& packet, std::ostream* stream) { *stream << pac
 // Stops at an incomplete packet, or at one that is not a response.
 inline std::vector<Packet> split_responses(std::string_view bytes) {
   std::vector<Packet> packets;
-  while (bytes.size() >= Packet::kHeaderBytes && bytes.front() == '\x81') {
+  while (bytes.size() >= Packet::kHeaderBytes && bytes.front() == Packet::kResponseMagic) {
     const auto read_field = [&](size_t offset, size_t size) {
       return decode_big_endian(bytes.substr(offset, size));
     };
-    const std::string body(bytes.substr(Packet::kHeaderBytes, read_field(8, 4)));
-    if (body.size() < read_field(8, 4)) break;
+    const std::string body(bytes.substr(Packet::kHeaderBytes, Packet::get_body_bytes(bytes)));
+    if (body.size() < Packet::get_body_bytes(bytes)) break;
     packets.push_back({.opcode = static_cast<uint8_t>(read_field(1, 1)),
                        .status = static_cast<uint16_t>(read_field(6, 2)),
                        .extras = body.substr(0, read_field(4, 1)),

@@ -1,0 +1,123 @@
+#include <absl/strings/numbers.h>
+#include <absl/strings/str_split.h>
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <vector>
+
+#include "tests/faults/history/protocol.h"
+
+namespace memtide::history {
+namespace {
+
+using Tokens = std::vector<absl::string_view>;
+
+bool is_quiet(const Request& request) { return request.is_noreply || request.extends_previous; }
+
+char get_storage_mode(Command command) {
+  if (command == Command::kAdd) return 'E';
+  if (command == Command::kReplace) return 'R';
+  if (command == Command::kAppend) return 'A';
+  return command == Command::kPrepend ? 'P' : 'S';
+}
+
+std::string format_command(const Request& request) {
+  const Operation& operation = request.operation;
+  const Command command = operation.command;
+  if (command == Command::kDelete) return "md " + request.key;
+  if (command == Command::kTouch) return fmt::format("mg {} T{}", request.key, operation.ttl_seconds);
+  if (is_arithmetic(command)) {
+    return fmt::format("ma {} M{} D{}{}", request.key, command == Command::kIncrement ? 'I' : 'D',
+                       operation.argument.digest, is_quiet(request) ? "" : " v");
+  }
+  if (is_storage(command)) {
+    return fmt::format("ms {} {} M{} F{} T{}{}", request.key, request.value.size(), get_storage_mode(command),
+                       operation.argument.flags, operation.ttl_seconds,
+                       command == Command::kCas ? fmt::format(" C{}", operation.cas_token) : "");
+  }
+  return fmt::format("mg {} v f{}{}", request.key, returns_cas_token(command) ? " c" : "",
+                     is_plain_read(command) ? "" : fmt::format(" T{}", operation.ttl_seconds));
+}
+
+// The opaque token is the request's index.
+std::string encode_batch(std::span<const Request> batch) {
+  std::string output;
+  for (size_t index = 0; index < batch.size(); ++index) {
+    const Request& request = batch[index];
+    if (request.operation.command == Command::kFlushAll) {
+      output += is_quiet(request) ? "flush_all noreply\r\n" : "flush_all\r\n";
+      continue;
+    }
+    output += fmt::format("{} O{}{}\r\n", format_command(request), index, is_quiet(request) ? " q" : "");
+    if (is_storage(request.operation.command)) output.append(request.value).append("\r\n");
+  }
+  return output + "mn\r\n";
+}
+
+template <typename Number>
+bool parse_flag(const Tokens& tokens, char flag, Number& number) {
+  return std::any_of(tokens.begin() + 1, tokens.end(), [&](absl::string_view token) {
+    return !token.empty() && token.front() == flag && absl::SimpleAtoi(token.substr(1), &number);
+  });
+}
+
+std::optional<Reply> parse_status(const Request& request, absl::string_view status) {
+  const Command command = request.operation.command;
+  if (status == "SERVER_ERROR") return Reply::kServerError;
+  if (command == Command::kFlushAll) return status == "OK" ? std::optional(Reply::kOk) : std::nullopt;
+  if (status == "HD" && !is_retrieval(command) && !is_arithmetic(command)) return Reply::kOk;
+  if (command == Command::kSet) return std::nullopt;
+  if (command == Command::kAdd) return status == "NS" ? std::optional(Reply::kExists) : std::nullopt;
+  if (command == Command::kCas && status == "EX") return Reply::kExists;
+  const char* absent_status = "NF";
+  if (is_retrieval(command) || command == Command::kTouch) absent_status = "EN";
+  if (is_storage(command) && command != Command::kCas) absent_status = "NS";
+  return status == absent_status ? std::optional(Reply::kAbsent) : std::nullopt;
+}
+
+bool read_value(ReplyStream& stream, Request& request, const std::string& line, const Tokens& tokens,
+                ReplyRecorder& recorder) {
+  Operation& operation = request.operation;
+  uint32_t byte_count = 0;
+  uint32_t flags = 0;
+  if (tokens.size() < 2 || !absl::SimpleAtoi(tokens[1], &byte_count) ||
+      !(is_arithmetic(operation.command) ||
+        (is_retrieval(operation.command) && parse_flag(tokens, 'f', flags))) ||
+      (returns_cas_token(operation.command) && !parse_flag(tokens, 'c', operation.cas_token))) {
+    return recorder.reject_reply(request, line);
+  }
+  const std::optional<std::string_view> bytes = stream.read_bytes(size_t{byte_count} + 2);
+  if (!bytes) return false;
+  recorder.record_hit(request, bytes->substr(0, byte_count), flags);
+  return true;
+}
+
+bool read_replies(ReplyStream& stream, std::span<Request> batch, ReplyRecorder& recorder) {
+  for (size_t next_index = 0;; ++next_index) {
+    const std::optional<std::string> line(stream.read_line());
+    if (!line) return false;
+    const Tokens tokens = absl::StrSplit(*line, ' ');
+    // A reply without an opaque token belongs to the next request that is not quiet.
+    size_t index = batch.size();
+    const bool has_opaque = parse_flag(tokens, 'O', index);
+    for (; next_index < std::min(index, batch.size()) && is_quiet(batch[next_index]); ++next_index) {
+      recorder.record_completion(batch[next_index], get_quiet_reply(batch[next_index].operation.command));
+    }
+    if (next_index == batch.size()) return *line == "MN" || recorder.reject_reply(batch.back(), *line);
+    Request& request = batch[next_index];
+    if (has_opaque && index != next_index) return recorder.reject_reply(request, *line);
+    if (tokens[0] == "VA") {
+      if (!read_value(stream, request, *line, tokens, recorder)) return false;
+    } else if (const std::optional<Reply> reply = parse_status(request, tokens[0])) {
+      recorder.record_completion(request, *reply);
+    } else {
+      return recorder.reject_reply(request, *line);
+    }
+  }
+}
+
+}  // namespace
+
+const Protocol kMetaProtocol{"meta", encode_batch, read_replies};
+
+}  // namespace memtide::history
