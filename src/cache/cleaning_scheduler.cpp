@@ -243,7 +243,7 @@ Segment* CleaningScheduler::find_local_victim(const Snapshot& snapshot) {
     if (Segment* overflow = find_oldest(Queue::kOverflow)) return overflow;
   }
   const uint32_t segment_blocks = get_block_count(log.segment_size);
-  const uint32_t probation_count = EvictionPolicy::get_probation_count(
+  const uint32_t probation_count = policy_.get_probation_count(
       (log.get_block_count(Queue::kProbation) + log.get_block_count(Queue::kMain)) / segment_blocks,
       snapshot.remote.usable_page_count);
   const uint32_t sealed_count = log.get_sealed_block_count(Queue::kProbation) / segment_blocks;

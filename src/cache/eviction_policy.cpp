@@ -30,7 +30,9 @@ constexpr double kAdmissionMargin = 1.2;
 
 // The sampler's "early" period is itself an average over time, so it understates the factor at age 0.
 constexpr double kEarlyHitExponent = 2;
-constexpr double kLoopEarlyHitFactor = 0.7;
+constexpr double kLoopEarlyHitFactor = 0.6;
+// Once most of a loop is cached, a lap is shorter than the early period, and the factor no longer shows it.
+constexpr double kLoopHoldTurnovers = 2;
 constexpr double kMinEarlyHitFactor = 1.2;  // More than kBlur, so that a class is evicted whole.
 constexpr double kMaxEarlyHitFactor = 3;
 
@@ -60,8 +62,10 @@ Group get_evicted_group(const std::vector<Group>& groups, double threshold) {
 
 }  // namespace
 
-uint32_t EvictionPolicy::get_probation_count(uint32_t local_count, uint32_t remote_count) {
-  return std::max(1U, std::min((local_count + remote_count) / 8, local_count / 2));
+uint32_t EvictionPolicy::get_probation_count(uint32_t local_count, uint32_t remote_count) const {
+  // No item of a loop is read again during probation.
+  const uint32_t divisor = is_looping() ? 32 : 8;
+  return std::max(1U, std::min((local_count + remote_count) / divisor, local_count / 2));
 }
 
 bool EvictionPolicy::keeps_item(uint64_t hash, AccessPattern pattern, bool is_probation,
@@ -80,13 +84,13 @@ bool EvictionPolicy::keeps_item(uint64_t hash, AccessPattern pattern, bool is_pr
     if (bytes < kMaxSampledSizeRatio * mean_item_bytes_ && sampler_.try_start_sample(hash, item_class))
       return true;
     if (is_probation && !has_probation_surplus_ && draw < exploration_rate_) return true;
-    if (shift_detector_.is_shifting()) {
+    if (is_shifting()) {
       return is_probation ? pattern != 0 || !has_probation_surplus_ : (pattern & kReadLateInPass) != 0;
     }
   }
   // These have gone unread for long. By density, small items that are never read would outlast larger, newer
   // ones.
-  if (pattern == 0 && (!is_probation || has_probation_surplus_) && !is_looping_) return false;
+  if (pattern == 0 && (!is_probation || has_probation_surplus_) && !is_looping()) return false;
   const double threshold = is_probation ? admission_threshold_ : retention_threshold_;
   const double hit_rate = hit_rates_[item_class] * (1 + (kBlur * ((2 * draw) - 1)));
   return hit_rate > threshold * static_cast<double>(uint64_t{bytes} << std::min(penalty, 32U));
@@ -103,7 +107,7 @@ void EvictionPolicy::record_cleaning(uint32_t cleaned_bytes, const TenantTotals&
   hit_rates_ = sampler_.estimate_hit_rates();
   mean_item_bytes_ =
       (static_cast<double>(live_bytes) / static_cast<double>(entry_count)) + kIndexBytesPerEntry;
-  update_thresholds();
+  update_thresholds(turnovers);
   shift_detector_.record_counts(turnovers, hit_count, miss_count, sampler_.get_recent_hit_ratio(hit_rates_));
   if (admission_threshold_ * mean_item_bytes_ < kNegligibleHitRate) exploration_rate_ = 1;
   const auto decay = static_cast<float>(std::exp(-turnovers / kCellDecayTime));
@@ -113,7 +117,7 @@ void EvictionPolicy::record_cleaning(uint32_t cleaned_bytes, const TenantTotals&
   }
 }
 
-void EvictionPolicy::update_thresholds() {
+void EvictionPolicy::update_thresholds(double turnovers) {
   std::vector<Group> groups;
   double total_bytes = 0;
   for (AccessPattern pattern = 0; pattern < kAccessPatternCount; ++pattern) {
@@ -136,9 +140,10 @@ void EvictionPolicy::update_thresholds() {
   const double measured_factor = std::pow(sampler_.estimate_early_hit_factor(), kEarlyHitExponent);
   // Evicting all of a class evicts it oldest first. Keeping a random part pays only in a loop, where the hit
   // rate rises with age.
-  is_looping_ = measured_factor < kLoopEarlyHitFactor;
+  remaining_loop_turnovers_ =
+      measured_factor < kLoopEarlyHitFactor ? kLoopHoldTurnovers : remaining_loop_turnovers_ - turnovers;
   const double early_hit_factor =
-      is_looping_ ? 1 : std::clamp(measured_factor, kMinEarlyHitFactor, kMaxEarlyHitFactor);
+      is_looping() ? 1 : std::clamp(measured_factor, kMinEarlyHitFactor, kMaxEarlyHitFactor);
   double low = std::ranges::min(groups, {}, &Group::density).density * (1 - kBlur);
   double high = std::ranges::max(groups, {}, &Group::density).density * (1 + kBlur);
   while (high > low * 1.01) {

@@ -27,7 +27,7 @@ class EvictionPolicy {
   explicit EvictionPolicy(uint64_t seed) : random_(seed) {}
 
   // The length of probation. All three counts are in segments.
-  static uint32_t get_probation_count(uint32_t local_count, uint32_t remote_count);
+  uint32_t get_probation_count(uint32_t local_count, uint32_t remote_count) const;
 
   // Whether an item gets another pass. Each unit of `penalty` doubles the threshold.
   bool keeps_item(uint64_t hash, AccessPattern pattern, bool is_probation, uint32_t record_bytes,
@@ -36,7 +36,8 @@ class EvictionPolicy {
   // With a surplus, probation is so long that its unread items have had enough time to be read.
   void set_probation_surplus(bool has_surplus) { has_probation_surplus_ = has_surplus; }
 
-  bool is_shifting() const { return shift_detector_.is_shifting(); }
+  // Each lap of a loop looks like a shift.
+  bool is_shifting() const { return shift_detector_.is_shifting() && !is_looping(); }
 
   // Reports a read item that starts another pass without a call to keeps_item.
   void restart_pass(uint64_t hash, AccessPattern pattern) { sampler_.end_sample(hash, pattern); }
@@ -47,7 +48,8 @@ class EvictionPolicy {
  private:
   static constexpr int kSizeBucketCount = 21;  // Powers of two.
 
-  void update_thresholds();
+  bool is_looping() const { return remaining_loop_turnovers_ > 0; }
+  void update_thresholds(double turnovers);
 
   std::minstd_rand random_;
   HitRateSampler sampler_;
@@ -57,7 +59,7 @@ class EvictionPolicy {
 
   bool has_probation_surplus_ = false;
   ShiftDetector shift_detector_;
-  bool is_looping_ = false;
+  double remaining_loop_turnovers_ = 0;
   double exploration_rate_ = 1;
   double examined_bytes_ = 0;  // In both queues. Decays as `cells_` does.
   double pending_turnovers_ = 0;

@@ -121,7 +121,7 @@ INSTANTIATE_TEST_SUITE_P(Workloads, EvictionTest,
                                          Workload{"DriftingHotSet", 1.1, draw_drifting_key},
                                          Workload{"NewHotSet", 1.2, draw_sale_key},
                                          Workload{"ZipfWithScan", 0.95, draw_key_during_scan},
-                                         Workload{"Loop", 0.9, draw_loop_key}),
+                                         Workload{"Loop", 0.45, draw_loop_key}),
                          testing::PrintToStringParamName());
 
 }  // namespace
