@@ -1,6 +1,7 @@
 #include "cache/cache_access.h"
 
 #include <algorithm>
+#include <cstring>
 #include <mutex>
 #include <utility>
 
@@ -25,6 +26,14 @@ bool is_plain_get(const Operation& operation) {
   return operation.opcode == Opcode::kGet &&
          (options == nullptr ||
           !(options->new_expiry || options->recache_below_ttl || options->skips_access_update));
+}
+
+// Saves the call of memcmp for keys of the usual lengths.
+[[gnu::always_inline]] inline bool are_keys_equal(std::string_view first, std::string_view second) {
+  const size_t size = first.size();
+  if (size != second.size() || size < 16 || size > 32) return first == second;
+  return std::memcmp(first.data(), second.data(), 16) == 0 &&
+         std::memcmp(first.data() + size - 16, second.data() + size - 16, 16) == 0;
 }
 
 }  // namespace
@@ -59,7 +68,7 @@ void CacheAccess::prepare_operations(std::span<Operation> operations) {
 
 // A prefetch that misses the TLB does not retire until its page walk ends. Walks therefore overlap only
 // within the reorder buffer, so each kind of prefetch has a short loop of its own, without branches.
-void CacheAccess::prefetch_group(std::span<Operation> operations) {
+[[gnu::flatten]] void CacheAccess::prefetch_group(std::span<Operation> operations) {
   Index& index = storage_.index;
   // NOLINTBEGIN(*-member-init): set before use.
   std::array<BucketPair, kPrefetchGroupSize> buckets;
@@ -136,7 +145,7 @@ void CacheAccess::prefetch_group(std::span<Operation> operations) {
 
 OperationResult CacheAccess::execute_operation(const Operation& operation) {
   OperationResult result;
-  if (!is_plain_get(operation) || !try_local_hit(operation, result)) result = execute_command(operation);
+  if (!is_plain_get(operation) || !try_local_hit(operation, result)) execute_command(operation, result);
   if (result.status != Status::kNeedsRemoteRead) remote_items_.reset_round_count();
   return result;
 }
@@ -171,8 +180,33 @@ void CacheAccess::flush_items(ClientExpiry delay) {
   parts_.schedule_flush(resolve_expiry(delay, unix_now_), unix_now_);
 }
 
-inline CacheAccess::Lookup CacheAccess::find_item(const Operation& operation, bool may_read_remote,
-                                                  Item& item) {
+// Returns the entry in the operation's `likely_slot` and sets `item`, if it is local and has the operation's
+// key. Otherwise returns 0.
+[[gnu::always_inline]] inline IndexEntry CacheAccess::find_likely_item(const Operation& operation,
+                                                                       Item& item) const {
+  const IndexFormat& format = storage_.format;
+  if (operation.likely_slot == nullptr || storage_.index.get_layout_version() != layout_version_) return 0;
+  const IndexEntry entry = *operation.likely_slot;
+  if (entry == 0) return 0;
+  const char* page = storage_.segments.get_address(format.get_segment(entry));
+  if (page == nullptr) return 0;
+  const Record record(page + format.get_offset(entry));
+  if (!are_keys_equal(record.get_key(), operation.key)) return 0;
+  record.decode_item(item);
+  return entry;
+}
+
+[[gnu::always_inline]] inline CacheAccess::Lookup CacheAccess::find_item(const Operation& operation,
+                                                                         bool may_read_remote, Item& item) {
+  const IndexEntry entry = find_likely_item(operation, item);
+  if (entry == 0) return search_buckets(operation, may_read_remote, item);
+  return {.state = item.is_expired(unix_now_) ? Lookup::State::kExpired : Lookup::State::kFound,
+          .slot = operation.likely_slot,
+          .entry = entry};
+}
+
+CacheAccess::Lookup CacheAccess::search_buckets(const Operation& operation, bool may_read_remote,
+                                                Item& item) {
   const IndexFormat& format = storage_.format;
   Lookup result;
   for (Candidates candidates = storage_.index.find(operation.hash); candidates.find_next();) {
@@ -230,8 +264,12 @@ inline CacheAccess::Lookup CacheAccess::find_item_unlocked(const Operation& oper
   return find_item(operation, /*may_read_remote=*/true, item);
 }
 
-inline void CacheAccess::record_key_event(const Operation& operation, KeyEvent::Kind kind, const Item* item) {
-  if (!parts_.estimator.is_sampled(operation.hash)) return;
+[[gnu::always_inline]] inline void CacheAccess::record_key_event(const Operation& operation,
+                                                                 KeyEvent::Kind kind, const Item* item) {
+  if (parts_.estimator.is_sampled(operation.hash)) add_key_event(operation, kind, item);
+}
+
+void CacheAccess::add_key_event(const Operation& operation, KeyEvent::Kind kind, const Item* item) {
   state_.key_events.push_back(
       {.hash = operation.hash,
        .item_bytes =
@@ -268,17 +306,9 @@ void CacheAccess::promote_item(const Operation& operation, const Lookup& lookup,
 // The common case, without the general path's branches and copies. Returns false to leave it to that path.
 [[gnu::always_inline]] inline bool CacheAccess::try_local_hit(const Operation& operation,
                                                               OperationResult& result) {
-  const IndexFormat& format = storage_.format;
-  if (operation.likely_slot == nullptr || storage_.index.get_layout_version() != layout_version_) {
-    return false;
-  }
-  const IndexEntry entry = *operation.likely_slot;
-  if (entry == 0) return false;
-  const char* page = storage_.segments.get_address(format.get_segment(entry));
-  if (page == nullptr) return false;
   Item& item = result.item;
-  Record(page + format.get_offset(entry)).decode_item(item);
-  if (item.key != operation.key || item.is_stale || item.is_expired(unix_now_)) return false;
+  const IndexEntry entry = find_likely_item(operation, item);
+  if (entry == 0 || item.is_stale || item.is_expired(unix_now_)) return false;
   result.status = Status::kOk;
   result.was_accessed = IndexFormat::get_pattern(entry) != 0;
   state_.add_count(Counter::kGetHits);
@@ -286,7 +316,8 @@ void CacheAccess::promote_item(const Operation& operation, const Lookup& lookup,
   return true;
 }
 
-OperationResult CacheAccess::execute_command(const Operation& operation) {
+[[gnu::noinline]] void CacheAccess::execute_command(const Operation& operation, OperationResult& result) {
+  result.status = Status::kNeedsRemoteRead;
   Item current;
   const auto decide_for = [&](const Lookup& lookup) {
     return decide_action(operation, lookup.is_found() ? &current : nullptr, unix_now_, parts_.max_value_bytes,
@@ -295,15 +326,16 @@ OperationResult CacheAccess::execute_command(const Operation& operation) {
   const bool is_read = !is_mutation(operation);
   if (is_read) {  // Most gets with options change nothing, and so need no lock.
     const Lookup lookup = find_item_unlocked(operation, current);
-    if (lookup.state == Lookup::State::kNeedsRead) return {.status = Status::kNeedsRemoteRead};
+    if (lookup.state == Lookup::State::kNeedsRead) return;
     const Decision decision = decide_for(lookup);
-    if (decision.action == Decision::Action::kKeep) return finish_command(operation, lookup, decision);
+    if (decision.action == Decision::Action::kKeep)
+      return finish_command(operation, lookup, decision, result);
   }
   WriteLimits limits;
   for (bool has_space = true;;) {
     std::unique_lock guard(storage_.index.get_lock(operation.hash));
     const Lookup lookup = find_item(operation, needs_current_item(operation), current);
-    if (lookup.state == Lookup::State::kNeedsRead) return {.status = Status::kNeedsRemoteRead};
+    if (lookup.state == Lookup::State::kNeedsRead) return;
     Decision decision = decide_for(lookup);
     if (decision.action == Decision::Action::kWrite && !has_space) {
       decision = {.action = Decision::Action::kRemove,
@@ -318,15 +350,18 @@ OperationResult CacheAccess::execute_command(const Operation& operation) {
       remove_entries(operation, lookup);
     }
     guard.unlock();
-    if (status == WriteStatus::kDone) return finish_command(operation, lookup, decision);
-    if (status == WriteStatus::kReceiveFailed) return {.status = Status::kReceiveFailed};
+    if (status == WriteStatus::kDone) return finish_command(operation, lookup, decision, result);
+    if (status == WriteStatus::kReceiveFailed) {
+      result.status = Status::kReceiveFailed;
+      return;
+    }
     has_space = wait_for_space(operation, status, limits);
   }
 }
 
-OperationResult CacheAccess::finish_command(const Operation& operation, const Lookup& lookup,
-                                            const Decision& decision) {
-  OperationResult result = decision.result;
+void CacheAccess::finish_command(const Operation& operation, const Lookup& lookup, const Decision& decision,
+                                 OperationResult& result) {
+  result = decision.result;
   const Opcode opcode = operation.opcode;
   if (decision.counter) state_.add_count(*decision.counter);
   if (opcode >= Opcode::kSet && opcode <= Opcode::kPrepend) state_.add_count(Counter::kSetCommands);
@@ -350,7 +385,6 @@ OperationResult CacheAccess::finish_command(const Operation& operation, const Lo
     record_key_event(operation, KeyEvent::Kind::kDelete, nullptr);
   }
   if (result.has_won_recache) result.item.has_recache_winner = false;
-  return result;
 }
 
 }  // namespace memtide

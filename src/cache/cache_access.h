@@ -99,15 +99,19 @@ class CacheAccess {
 
   // Sets `item` if the lookup's state is kFound.
   Lookup find_item(const Operation& operation, bool may_read_remote, Item& item);
+  IndexEntry find_likely_item(const Operation& operation, Item& item) const;
+  Lookup search_buckets(const Operation& operation, bool may_read_remote, Item& item);
   Lookup find_item_unlocked(const Operation& operation, Item& item);
   void examine_remote_candidate(const Operation& operation, bool may_read_remote, Lookup& lookup, Item& item);
   void record_hit(const Operation& operation, const Lookup& lookup, const Item& item);
   void promote_item(const Operation& operation, const Lookup& lookup, const Item& item);
   void record_key_event(const Operation& operation, KeyEvent::Kind kind, const Item* item);
+  void add_key_event(const Operation& operation, KeyEvent::Kind kind, const Item* item);
 
   bool try_local_hit(const Operation& operation, OperationResult& result);
-  OperationResult execute_command(const Operation& operation);
-  OperationResult finish_command(const Operation& operation, const Lookup& lookup, const Decision& decision);
+  void execute_command(const Operation& operation, OperationResult& result);
+  void finish_command(const Operation& operation, const Lookup& lookup, const Decision& decision,
+                      OperationResult& result);
   bool wait_for_space(const Operation& operation, WriteStatus status, WriteLimits& limits);
 
   // These require the shard's lock.

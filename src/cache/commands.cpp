@@ -120,6 +120,11 @@ Decision decide_store(const Context& context) {
   return is_concatenation ? decide_concatenation(context, counter) : make_write(context, item, counter);
 }
 
+// decide_store, which the compiler reduces to the case that does not depend on the current item.
+[[gnu::flatten]] Decision decide_plain_set(const Operation& operation, UnixSeconds now) {
+  return decide_store({operation, kDefaultOptions, nullptr, now});
+}
+
 Decision decide_arithmetic(const Context& context, NumberBuffer& buffer) {
   const auto& [operation, options, current, now] = context;
   const bool is_increment = operation.opcode == Opcode::kIncrement;
@@ -160,28 +165,8 @@ Decision decide_delete(const Context& context) {
   return make_write(context, item, Counter::kDeleteHits);
 }
 
-}  // namespace
-
-UnixSeconds resolve_expiry(ClientExpiry expiry, UnixSeconds now) {
-  if (expiry < 0) return 1;
-  if (expiry > 0 && expiry <= kMaxRelativeExpiry) expiry += now;
-  return static_cast<UnixSeconds>(std::min<ClientExpiry>(expiry, UINT32_MAX));
-}
-
-bool needs_current_item(const Operation& operation) {
-  if (operation.opcode == Opcode::kSet) return get_options(operation).expected_cas.has_value();
-  if (operation.opcode == Opcode::kDelete)
-    return !operation.is_result_ignored || operation.options != nullptr;
-  return operation.opcode != Opcode::kNone;
-}
-
-bool is_mutation(const Operation& operation) {
-  if (operation.opcode != Opcode::kGet && operation.opcode != Opcode::kTouch) return true;
-  return get_options(operation).new_expiry.has_value();
-}
-
-Decision decide_action(const Operation& operation, const Item* current, UnixSeconds now,
-                       uint32_t max_value_bytes, NumberBuffer& number_buffer) {
+[[gnu::noinline]] Decision decide_command(const Operation& operation, const Item* current, UnixSeconds now,
+                                          uint32_t max_value_bytes, NumberBuffer& number_buffer) {
   const Context context{operation, get_options(operation), current, now};
   switch (operation.opcode) {
     case Opcode::kNone:
@@ -206,6 +191,23 @@ Decision decide_action(const Operation& operation, const Item* current, UnixSeco
     if (replaces_value) decision.action = Action::kRemove;
   }
   return decision;
+}
+
+}  // namespace
+
+UnixSeconds resolve_expiry(ClientExpiry expiry, UnixSeconds now) {
+  if (expiry < 0) return 1;
+  if (expiry > 0 && expiry <= kMaxRelativeExpiry) expiry += now;
+  return static_cast<UnixSeconds>(std::min<ClientExpiry>(expiry, UINT32_MAX));
+}
+
+Decision decide_action(const Operation& operation, const Item* current, UnixSeconds now,
+                       uint32_t max_value_bytes, NumberBuffer& number_buffer) {
+  if (operation.opcode == Opcode::kSet && operation.options == nullptr &&
+      operation.value.size() <= max_value_bytes) {
+    return decide_plain_set(operation, now);
+  }
+  return decide_command(operation, current, now, max_value_bytes, number_buffer);
 }
 
 }  // namespace memtide

@@ -28,10 +28,18 @@ struct Decision {
 UnixSeconds resolve_expiry(ClientExpiry expiry, UnixSeconds now);
 
 // False if the outcome is the same whatever the current item is, so that a remote item need not be read.
-bool needs_current_item(const Operation& operation);
+inline bool needs_current_item(const Operation& operation) {
+  const OperationOptions* options = operation.options;
+  if (operation.opcode == Opcode::kSet) return options != nullptr && options->expected_cas;
+  if (operation.opcode == Opcode::kDelete) return !operation.is_result_ignored || options != nullptr;
+  return operation.opcode != Opcode::kNone;
+}
 
 // True if the operation can change an existing item.
-bool is_mutation(const Operation& operation);
+inline bool is_mutation(const Operation& operation) {
+  if (operation.opcode != Opcode::kGet && operation.opcode != Opcode::kTouch) return true;
+  return operation.options != nullptr && operation.options->new_expiry;
+}
 
 // `current` is null if the key is absent, expired or unreadable. The decision's views point into the
 // operation, `current` and `number_buffer`.

@@ -19,30 +19,24 @@ constexpr OperationOptions kDebugOptions{.skips_access_update = true};
 
 // Fills in a request and its operation from the key and the flags of a meta command. As in memcached,
 // every command accepts every flag and ignores those that do not apply to it.
-class MetaParser {
+class MetaParser : public RequestBatch::Slot {
  public:
-  MetaParser(RequestBatch& batch, RequestType type, std::string_view key, std::string_view flags)
-      : request{.type = type,
-                .encoded_key_bytes = static_cast<uint8_t>(key.size()),
-                .text = {key.begin(), flags.end()}},
-        operation{.key = key},
-        batch_(batch),
-        flags_(flags) {}
+  [[gnu::always_inline]] MetaParser(RequestBatch& batch, RequestType type, std::string_view key,
+                                    std::string_view flags)
+      : RequestBatch::Slot(batch.stage_request({})), batch_(batch), flags_(flags) {
+    request.type = type;
+    request.encoded_key_bytes = static_cast<uint8_t>(key.size());
+    request.text = {key.begin(), flags.end()};
+    operation.key = key;
+  }
 
   // Returns the error line, or an empty view if all flags are valid.
-  std::string_view parse_flags() {
-    std::bitset<256> seen_flags;
-    for (auto token = take_short_token(flags_); !token.empty(); token = take_short_token(flags_)) {
-      const auto letter = static_cast<uint8_t>(token.front());
-      if (seen_flags[letter]) {
-        return "CLIENT_ERROR duplicate flag";
-      }
-      seen_flags[letter] = true;
-      if (const std::string_view error = parse_flag(token); !error.empty()) {
-        return error;
-      }
+  [[gnu::always_inline]] std::string_view parse_flags() {
+    if (flags_.empty() || flags_ == " v") {
+      request.returns_value = !flags_.empty();
+      return {};
     }
-    return {};
+    return parse_flag_list();
   }
 
   // Most commands have no options, so they are allocated on first use.
@@ -54,8 +48,6 @@ class MetaParser {
     return *options;
   }
 
-  Request request;
-  Operation operation;
   OperationOptions* options = nullptr;
   std::optional<char> mode;
 
@@ -79,7 +71,9 @@ class MetaParser {
   std::string_view parse_flag(std::string_view token) {
     switch (token.front()) {
         // clang-format off
-      case 'c': case 'f': case 'h': case 'k': case 'l': case 's': case 't': case 'L': case 'P': return {};
+      case 'c': case 'f': case 'h': case 'k': case 'l': case 's': case 't':
+        request.returns_flags = true; return {};
+      case 'L': case 'P': return {};
       case 'q': request.is_quiet = true; return {};
       case 'v': request.returns_value = true; return {};
       case 'u': get_options().skips_access_update = true; return {};
@@ -89,6 +83,7 @@ class MetaParser {
       case 'b':
         return decode_base64_key();
       case 'O':
+        request.returns_flags = true;
         return token.size() > kMaxOpaqueTokenBytes ? kOpaqueTooLong : std::string_view();
       case 'C':
         return parse_argument(token, get_options().expected_cas.emplace());
@@ -115,6 +110,21 @@ class MetaParser {
       default:
         return "CLIENT_ERROR invalid flag";
     }
+  }
+
+  std::string_view parse_flag_list() {
+    std::bitset<256> seen_flags;
+    for (auto token = take_short_token(flags_); !token.empty(); token = take_short_token(flags_)) {
+      const auto letter = static_cast<uint8_t>(token.front());
+      if (seen_flags[letter]) {
+        return "CLIENT_ERROR duplicate flag";
+      }
+      seen_flags[letter] = true;
+      if (const std::string_view error = parse_flag(token); !error.empty()) {
+        return error;
+      }
+    }
+    return {};
   }
 
   RequestBatch& batch_;
@@ -146,9 +156,9 @@ Opcode get_arithmetic_opcode(char mode) {
   return mode == 'D' || mode == '-' ? Opcode::kDecrement : Opcode::kNone;
 }
 
-bool add_parsed_request(DecodeContext& context, const CommandLine& line, const MetaParser& parser) {
+bool add_parsed_request(DecodeContext& context, const CommandLine& line) {
   context.input.remove_prefix(line.total_bytes);
-  context.batch.add_request(parser.request, parser.operation);
+  context.batch.commit_request();
   return true;
 }
 
@@ -165,7 +175,7 @@ bool decode_get(DecodeContext& context, const CommandLine& line, std::string_vie
     parser.options->competes_for_recache = true;
     parser.operation.opcode = parser.options->new_expiry ? Opcode::kTouch : Opcode::kGet;
   }
-  return add_parsed_request(context, line, parser);
+  return add_parsed_request(context, line);
 }
 
 bool decode_set(DecodeContext& context, const CommandLine& line, std::string_view key,
@@ -192,7 +202,7 @@ bool decode_set(DecodeContext& context, const CommandLine& line, std::string_vie
       parser.options->expected_cas.reset();
     }
   }
-  return add_storage_request(context, line, value_bytes, parser.request, parser.operation);
+  return add_storage_request(context, line, value_bytes, parser);
 }
 
 // Decodes md and ma.
@@ -205,7 +215,7 @@ bool decode_update(DecodeContext& context, const CommandLine& line, RequestType 
   }
   if (type == RequestType::kMetaDelete) {
     parser.operation.opcode = Opcode::kDelete;
-    return add_parsed_request(context, line, parser);
+    return add_parsed_request(context, line);
   }
   parser.operation.opcode = get_arithmetic_opcode(parser.mode.value_or('I'));
   if (parser.operation.opcode == Opcode::kNone) {
@@ -214,7 +224,7 @@ bool decode_update(DecodeContext& context, const CommandLine& line, RequestType 
   if (parser.options != nullptr && parser.options->expected_cas == 0) {
     parser.options->expected_cas.reset();
   }
-  return add_parsed_request(context, line, parser);
+  return add_parsed_request(context, line);
 }
 
 bool decode_debug(DecodeContext& context, const CommandLine& line, std::string_view key,
@@ -226,7 +236,7 @@ bool decode_debug(DecodeContext& context, const CommandLine& line, std::string_v
   parser.request.is_quiet = false;
   parser.operation.opcode = Opcode::kGet;
   parser.operation.options = &kDebugOptions;
-  return add_parsed_request(context, line, parser);
+  return add_parsed_request(context, line);
 }
 
 }  // namespace

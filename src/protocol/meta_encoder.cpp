@@ -43,8 +43,9 @@ char* write_item_flag(char* cursor, char flag, const OperationResult& result, Un
 }
 
 // Writes the returned flags in the order of the request's flags.
-char* write_flags(char* cursor, const Request& request, const Operation& operation,
-                  const OperationResult& result, UnixSeconds now) {
+[[gnu::noinline]] char* write_requested_flags(char* cursor, const Request& request,
+                                              const Operation& operation, const OperationResult& result,
+                                              UnixSeconds now) {
   const std::string_view encoded_key = request.text.substr(0, request.encoded_key_bytes);
   const std::string_view item_flags = get_item_flags(request.type, result.status);
   // The first byte of an ms length is a digit or a sign, which matches no flag.
@@ -61,6 +62,14 @@ char* write_flags(char* cursor, const Request& request, const Operation& operati
       cursor = write_item_flag(cursor, flag, result, now);
     }
   }
+  return cursor;
+}
+
+char* write_flags(char* cursor, const Request& request, const Operation& operation,
+                  const OperationResult& result, UnixSeconds now) {
+  if (request.returns_flags) {
+    cursor = write_requested_flags(cursor, request, operation, result, now);
+  }
   if (request.type == RequestType::kMetaGet && result.status == Status::kOk) {
     cursor = result.item.has_recache_winner ? write_bytes(cursor, " Z") : cursor;
     cursor = result.item.is_stale ? write_bytes(cursor, " X") : cursor;
@@ -69,7 +78,8 @@ char* write_flags(char* cursor, const Request& request, const Operation& operati
   return cursor;
 }
 
-std::string_view get_return_code(RequestType type, Status status) {
+// Two letters.
+const char* get_return_code(RequestType type, Status status) {
   switch (status) {
     case Status::kOk:
       return "HD";
@@ -82,8 +92,8 @@ std::string_view get_return_code(RequestType type, Status status) {
   }
 }
 
-void encode_debug_reply(const Request& request, const OperationResult& result, UnixSeconds now,
-                        ReplyBuffer& output) {
+[[gnu::noinline]] void encode_debug_reply(const Request& request, const OperationResult& result,
+                                          UnixSeconds now, ReplyBuffer& output) {
   if (result.status != Status::kOk) {
     append_line(output, "EN");
     return;
@@ -118,8 +128,8 @@ void encode_meta_reply(const Request& request, const Operation& operation, const
   // The key and the opaque token come from `text`. The length and each of six flags add a number.
   constexpr size_t kMaxFramingBytes = 32 + 7 * (2 + kMaxNumberBytes);
   char* cursor = output.reserve_reply(kMaxFramingBytes + request.text.size(), value);
-  cursor = has_value ? write_number(write_bytes(cursor, "VA "), static_cast<uint32_t>(value.size()))
-                     : write_bytes(cursor, get_return_code(request.type, result.status));
+  cursor = has_value ? write_short_number(write_bytes(cursor, "VA "), static_cast<uint32_t>(value.size()))
+                     : write_bytes(cursor, {get_return_code(request.type, result.status), 2});
   cursor = write_bytes(write_flags(cursor, request, operation, result, now), kLineEnd);
   output.commit_reply(has_value ? write_bytes(output.write_value(cursor, value), kLineEnd) : cursor);
 }

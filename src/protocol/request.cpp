@@ -13,6 +13,7 @@ RequestBatch::RequestBatch() {
 void RequestBatch::add_slot() {
   requests_.emplace_back();
   operations_.emplace_back();
+  ++slot_count_;
 }
 
 std::string& RequestBatch::add_key_storage() {

@@ -40,6 +40,7 @@ struct Request {
   bool is_quiet = false;          // noreply, the meta flag q, or a quiet binary opcode.
   bool ends_key_list = false;     // The last key of a text retrieval.
   bool returns_value = false;     // The meta flag v.
+  bool returns_flags = false;     // A meta command has a flag that its reply repeats.
   uint8_t encoded_key_bytes = 0;  // The length of the key in a meta command's `text`.
   bool is_binary = false;
   uint8_t binary_opcode = 0;
@@ -61,13 +62,26 @@ class RequestBatch {
   std::span<Operation> get_operations() { return {operations_.data(), size_}; }
   std::span<const Request> get_requests() const { return {requests_.data(), size_}; }
 
-  // Inlined, so that the arguments are built in place.
-  [[gnu::always_inline]] void add_request(const Request& request, const Operation& operation = {}) {
-    if (size_ == requests_.size()) [[unlikely]] {
+  struct Slot {
+    Request& request;
+    Operation& operation;
+  };
+
+  // Initializes the next slot, which joins the batch with commit_request. A decoder sets fields in the slot,
+  // since copying a structure just after narrow stores to it stalls the processor.
+  [[gnu::always_inline]] Slot stage_request(const Request& request, const Operation& operation = {}) {
+    if (size_ == slot_count_) [[unlikely]] {
       add_slot();
     }
-    requests_[size_] = request;
-    operations_[size_++] = operation;
+    const Slot slot{requests_[size_], operations_[size_]};
+    slot.request = request;
+    slot.operation = operation;
+    return slot;
+  }
+  void commit_request() { ++size_; }
+  [[gnu::always_inline]] void add_request(const Request& request, const Operation& operation = {}) {
+    stage_request(request, operation);
+    commit_request();
   }
   // Each may be called once per request. The result is valid until clear().
   OperationOptions& add_options() { return options_.emplace_back(); }
@@ -83,6 +97,7 @@ class RequestBatch {
   void add_slot();
 
   size_t size_ = 0;
+  size_t slot_count_ = 0;  // The size of the next two vectors.
   std::vector<Request> requests_;
   std::vector<Operation> operations_;
   std::vector<OperationOptions> options_;

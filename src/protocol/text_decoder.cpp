@@ -58,17 +58,23 @@ bool has_too_many_keys(std::string_view keys) {
 
 bool decode_key_list(DecodeContext& context, size_t max_batch_size) {
   DecoderState::KeyList& list = context.state.key_list;
-  Operation operation{.opcode = Opcode::kGet};
+  OperationOptions* options = nullptr;
   if (list.new_expiry) {
-    OperationOptions& options = context.batch.add_options();
-    options.new_expiry = list.new_expiry;
-    operation = {.opcode = Opcode::kTouch, .options = &options};
+    options = &context.batch.add_options();
+    options->new_expiry = list.new_expiry;
   }
+  const Opcode opcode = list.new_expiry ? Opcode::kTouch : Opcode::kGet;
   std::string_view keys = context.input.substr(0, list.remaining_bytes);
   for (size_t free_slots = max_batch_size - context.batch.size(); free_slots > 0 && !keys.empty();
        --free_slots) {
-    operation.key = take_token(keys);
-    context.batch.add_request({.type = list.type, .ends_key_list = keys.empty()}, operation);
+    const std::string_view key = take_token(keys);
+    const auto [request, operation] = context.batch.stage_request({});
+    request.type = list.type;
+    request.ends_key_list = keys.empty();
+    operation.opcode = opcode;
+    operation.key = key;
+    operation.options = options;
+    context.batch.commit_request();
   }
   context.input.remove_prefix(list.remaining_bytes - keys.size() + (keys.empty() ? list.trailing_bytes : 0));
   list.remaining_bytes = static_cast<uint32_t>(keys.size());
@@ -116,8 +122,12 @@ bool decode_storage(DecodeContext& context, const CommandLine& line, Opcode opco
   if (!arguments.has_count(has_cas ? 5 : 4)) {
     return add_fixed_reply(context, line, kUnknownCommand);
   }
-  Operation operation{
-      .opcode = opcode, .is_result_ignored = arguments.has_noreply, .key = arguments.tokens[0]};
+  const RequestBatch::Slot slot = context.batch.stage_request({.type = RequestType::kTextStore});
+  slot.request.is_quiet = arguments.has_noreply;
+  Operation& operation = slot.operation;
+  operation.opcode = opcode;
+  operation.is_result_ignored = arguments.has_noreply;
+  operation.key = arguments.tokens[0];
   uint32_t value_bytes = 0;
   uint64_t cas = 0;
   if (operation.key.size() > kMaxKeyBytes || !parse_number(arguments.tokens[1], operation.client_flags) ||
@@ -131,8 +141,7 @@ bool decode_storage(DecodeContext& context, const CommandLine& line, Opcode opco
     options.expected_cas = cas;
     operation.options = &options;
   }
-  return add_storage_request(context, line, value_bytes,
-                             {.type = RequestType::kTextStore, .is_quiet = arguments.has_noreply}, operation);
+  return add_storage_request(context, line, value_bytes, slot);
 }
 
 // Adds a command whose first argument is a key and that has no data block.
@@ -241,7 +250,8 @@ bool close_with_error(DecodeContext& context, std::string_view error) {
 }
 
 // The credentials are the value of a `set`: the user, a space and the password.
-bool decode_authentication(DecodeContext& context, std::string_view name, const CommandLine& line) {
+[[gnu::noinline]] bool decode_authentication(DecodeContext& context, std::string_view name,
+                                             const CommandLine& line) {
   if (name != "set") {
     return add_fixed_reply(context, line, "CLIENT_ERROR unauthenticated");
   }
@@ -265,7 +275,8 @@ bool decode_authentication(DecodeContext& context, std::string_view name, const 
   return true;
 }
 
-bool decode_command(DecodeContext& context, std::string_view name, const CommandLine& line) {
+[[gnu::noinline]] bool decode_command(DecodeContext& context, std::string_view name,
+                                      const CommandLine& line) {
   if (name.size() == 2 && name.front() == 'm') return decode_meta_command(context, name.back(), line);
   if (name == "set") return decode_storage(context, line, Opcode::kSet);
   if (name == "add") return decode_storage(context, line, Opcode::kAdd);
@@ -310,6 +321,12 @@ bool decode_text_requests(DecodeContext& context, size_t max_batch_size) {
   CommandLine line{.arguments = context.input.substr(0, line_bytes), .total_bytes = line_bytes + 1};
   if (line.arguments.ends_with('\r')) {
     line.arguments.remove_suffix(1);
+  }
+  const std::string_view text = line.arguments;
+  if (text.size() > 2 && text[0] == 'm' && text[1] != ' ' && text[2] == ' ' &&
+      !state.requires_authentication) {
+    line.arguments.remove_prefix(2);
+    return decode_meta_command(context, text[1], line);
   }
   const std::string_view name = take_short_token(line.arguments);
   if (state.requires_authentication) [[unlikely]] {

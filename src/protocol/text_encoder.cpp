@@ -1,4 +1,5 @@
 // The replies of the text protocol.
+#include <cstring>
 #include <string_view>
 
 #include "protocol/text_codec.h"
@@ -7,12 +8,22 @@
 namespace memtide {
 namespace {
 
+// Saves the call of memcpy for keys of the usual lengths.
+char* write_key(char* cursor, std::string_view key) {
+  if (key.size() < 16 || key.size() > 32) {
+    return write_bytes(cursor, key);
+  }
+  std::memcpy(cursor, key.data(), 16);
+  std::memcpy(cursor + key.size() - 16, key.data() + key.size() - 16, 16);
+  return cursor + key.size();
+}
+
 void encode_value(const Request& request, std::string_view key, const Item& item, ReplyBuffer& output) {
   constexpr size_t kMaxFramingBytes = 16 + 3 * kMaxNumberBytes;
   char* cursor = output.reserve_reply(kMaxFramingBytes + key.size(), item.value);
-  cursor = write_bytes(write_bytes(cursor, "VALUE "), key);
-  cursor = write_number(write_bytes(cursor, " "), item.client_flags);
-  cursor = write_number(write_bytes(cursor, " "), static_cast<uint32_t>(item.value.size()));
+  cursor = write_key(write_bytes(cursor, "VALUE "), key);
+  cursor = write_short_number(write_bytes(cursor, " "), item.client_flags);
+  cursor = write_short_number(write_bytes(cursor, " "), static_cast<uint32_t>(item.value.size()));
   if (request.type == RequestType::kTextGetWithCas) {
     cursor = write_number(write_bytes(cursor, " "), item.cas);
   }
@@ -20,7 +31,7 @@ void encode_value(const Request& request, std::string_view key, const Item& item
   output.commit_reply(write_bytes(cursor, kLineEnd));
 }
 
-std::string_view get_reply_line(const Request& request, const OperationResult& result) {
+[[gnu::noinline]] std::string_view get_reply_line(const Request& request, const OperationResult& result) {
   if (request.type == RequestType::kTextFixedReply) {
     return request.text;
   }

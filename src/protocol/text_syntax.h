@@ -34,7 +34,7 @@ inline void skip_spaces(std::string_view& text) {
 // Removes the first token from `text` and returns it. The result is empty if there is none.
 inline std::string_view take_token(std::string_view& text) {
   skip_spaces(text);
-  const std::string_view token = text.substr(0, text.find(' '));
+  const std::string_view token(text.data(), std::min(text.find(' '), text.size()));
   text.remove_prefix(token.size());
   return token;
 }
@@ -46,7 +46,7 @@ inline std::string_view take_short_token(std::string_view& text) {
   while (length < text.size() && text[length] != ' ') {
     ++length;
   }
-  const std::string_view token = text.substr(0, length);
+  const std::string_view token(text.data(), length);
   text.remove_prefix(length);
   return token;
 }
@@ -71,6 +71,22 @@ char* write_number(char* cursor, Integer number) {
   return std::to_chars(cursor, cursor + kMaxNumberBytes, number).ptr;
 }
 
+// The same for flags and lengths, which mostly have few digits.
+[[gnu::always_inline]] inline char* write_short_number(char* cursor, uint32_t number) {
+  if (number >= 1000) {
+    return write_number(cursor, number);
+  }
+  if (number >= 10) {
+    if (number >= 100) {
+      *cursor++ = static_cast<char>('0' + (number / 100));
+    }
+    *cursor++ = static_cast<char>('0' + (number / 10 % 10));
+    number %= 10;
+  }
+  *cursor++ = static_cast<char>('0' + number);
+  return cursor;
+}
+
 // Consumes `line` and adds a request that only replies with `reply`. Returns true, as a decoding step does.
 inline bool add_fixed_reply(DecodeContext& context, const CommandLine& line, std::string_view reply,
                             bool is_quiet = false) {
@@ -79,10 +95,11 @@ inline bool add_fixed_reply(DecodeContext& context, const CommandLine& line, std
   return true;
 }
 
-// Consumes `line` and its data block of `value_bytes`, and adds `operation` with that value, or an error.
-// Returns false if the block is incomplete.
-inline bool add_storage_request(DecodeContext& context, const CommandLine& line, uint32_t value_bytes,
-                                const Request& request, Operation operation) {
+// Consumes `line` and its data block of `value_bytes`, and commits the staged `slot` with that value, or an
+// error. Returns false if the block is incomplete.
+[[gnu::always_inline]] inline bool add_storage_request(DecodeContext& context, const CommandLine& line,
+                                                       uint32_t value_bytes, RequestBatch::Slot slot) {
+  const auto [request, operation] = slot;
   const bool hides_errors = request.is_quiet && request.type == RequestType::kTextStore;
   const size_t block_bytes = value_bytes + kLineEnd.size();
   if (value_bytes > context.state.max_value_bytes) {
@@ -99,7 +116,7 @@ inline bool add_storage_request(DecodeContext& context, const CommandLine& line,
   context.input.remove_prefix(line.total_bytes + block_bytes);
   if (block.ends_with(kLineEnd)) {
     operation.value = block.substr(0, value_bytes);
-    context.batch.add_request(request, operation);
+    context.batch.commit_request();
   } else {
     context.batch.add_request({.is_quiet = hides_errors, .text = kBadDataChunk});
   }
