@@ -44,32 +44,34 @@ FaultInjector::FaultInjector(Fleet& fleet, std::function<void(const std::string&
 void FaultInjector::inject_random_fault() {
   const size_t server = random_.draw_integer(0, fleet_.get_server_count() - 1);
   ServerProcess* process = fleet_.get_process(server);
-  const uint32_t percentile = random_.draw_integer(0, 99);
-  if (percentile < 14) {
+  const uint32_t choice = random_.draw_integer(0, 111);
+  if (choice < 14) {
     degrade_network();
-  } else if (percentile < 30) {
-    partition_network(server, percentile < 22);
-  } else if (percentile < 31) {
+  } else if (choice < 30) {
+    partition_network(server, choice < 22);
+  } else if (choice < 31) {
     lose_seeds();
   } else if (process == nullptr || process->is_paused()) {
     return;
-  } else if (percentile < 43) {
+  } else if (choice < 43) {
     pause_server(server);
-  } else if (percentile < 49) {
+  } else if (choice < 49) {
     record_fault("crash", server);
     fleet_.crash_server(server);
     restart_server_later(server);
-  } else if (percentile < 52) {
+  } else if (choice < 52) {
     record_fault("shutdown", server);
     fleet_.shut_down_server(server);
     restart_server_later(server);
-  } else if (percentile < 64) {
+  } else if (choice < 64) {
     record_fault("clock drift", server);
     process->set_clock_rate(random_.draw_boolean(0.5) ? 1 + kMaxClockDrift : 1 - kMaxClockDrift);
-  } else if (percentile < 84) {
+  } else if (choice < 84) {
     reload_server(server);
-  } else {
+  } else if (choice < 100) {
     run_operator_command(server);
+  } else {
+    report_lender_event(server);
   }
 }
 
@@ -192,6 +194,37 @@ void FaultInjector::run_operator_command(size_t server) {
   });
 }
 
+// The transport's reports are independent of the simulated links, so they include false ones.
+void FaultInjector::report_lender_event(size_t server) {
+  ServerProcess& process = *fleet_.get_process(server);
+  const std::vector<LeaseSnapshot> leases =
+      process.get_tracker().get_status(process.get_local_time()).borrowed;
+  if (leases.empty()) {
+    return;
+  }
+  const Incarnation lender = random_.draw_element(leases).peer_incarnation;
+  const auto report_event = [this, lender](size_t borrower, LenderEvent event) {
+    if (ServerProcess* running = fleet_.get_process(borrower)) {
+      running->run_step(
+          [=](Tracker& tracker, TimePoint now) { tracker.on_lender_event(lender, event, now); });
+    }
+  };
+  if (random_.draw_boolean(0.5)) {
+    record_fault("slow lender", server);
+    for (size_t borrower = 0; borrower < fleet_.get_server_count(); ++borrower) {
+      if (borrower == server || random_.draw_boolean(0.5)) {
+        report_event(borrower, LenderEvent::kSlow);
+      }
+    }
+    return;
+  }
+  record_fault("unreachable lender", server);
+  report_event(server, LenderEvent::kUnreachable);
+  const auto end_fault = [=] { report_event(server, LenderEvent::kReachable); };
+  fleet_.get_events().schedule_after(random_.draw_duration({}, kMaxFaultDuration), end_fault);
+  healing_actions_.emplace_back(end_fault);
+}
+
 void FaultInjector::heal_faults() {
   trace_("all faults end");
   fleet_.get_network().set_conditions({.max_delay = 1ms});
@@ -201,6 +234,9 @@ void FaultInjector::heal_faults() {
       process->set_paused(false);
     }
     start_stopped_server(server);
+  }
+  for (const auto& action : healing_actions_) {
+    action();
   }
 }
 

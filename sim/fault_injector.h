@@ -4,6 +4,7 @@
 #include <functional>
 #include <map>
 #include <string>
+#include <vector>
 
 #include "sim/fleet.h"
 
@@ -36,10 +37,12 @@ class FaultInjector {
   void lose_seeds();
   void reload_server(size_t server);
   void run_operator_command(size_t server);
+  void report_lender_event(size_t server);
 
   Fleet& fleet_;
   Random& random_;
   std::function<void(const std::string&)> trace_;
+  std::vector<std::function<void()>> healing_actions_;
   bool are_seeds_lost_ = false;
   std::map<std::string, uint64_t> fault_counts_;
 };
