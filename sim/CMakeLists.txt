@@ -6,6 +6,7 @@ target_include_directories(memtide_sim PUBLIC ${PROJECT_SOURCE_DIR})
 
 add_subdirectory(scale)
 
-add_executable(memtide-sim curve_accuracy.cpp curve_command.cpp faults_command.cpp main.cpp)
+add_executable(memtide-sim curve_accuracy.cpp curve_command.cpp faults_command.cpp main.cpp
+  scale/market_command.cpp scale/result_table.cpp scale/workload_command.cpp)
 target_link_libraries(memtide-sim PRIVATE memtide_bench_optimum memtide_sim memtide_sim_scale
   CLI11::CLI11 nlohmann_json::nlohmann_json)

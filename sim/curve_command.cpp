@@ -1,5 +1,3 @@
-#include "sim/curve_command.h"
-
 #include <fmt/core.h>
 
 #include <CLI/CLI.hpp>
@@ -11,6 +9,7 @@
 #include "base/text_table.h"
 #include "base/types.h"
 #include "base/units.h"
+#include "sim/commands.h"
 #include "sim/curve_accuracy.h"
 
 namespace memtide::sim {

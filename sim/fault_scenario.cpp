@@ -18,7 +18,7 @@ constexpr Duration kRecoveryLimit = 10s;
 // longest notice of the random policy fits into it.
 constexpr Duration kSettlingTime = 2500ms;
 constexpr Duration kRecoveryResolution = 100ms;
-// A member that dies just before the faults end is probed, suspected and removed within this time.
+// A member that crashes just before the faults end is probed, suspected and removed within this time.
 constexpr Duration kMembershipLimit = 20s;
 
 // Passes decisions through until `is_trading` becomes false.

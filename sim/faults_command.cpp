@@ -1,5 +1,3 @@
-#include "sim/faults_command.h"
-
 #include <fmt/core.h>
 
 #include <CLI/CLI.hpp>
@@ -8,6 +6,7 @@
 #include <thread>
 
 #include "base/parallel.h"
+#include "sim/commands.h"
 #include "sim/fault_scenario.h"
 
 namespace memtide::sim {

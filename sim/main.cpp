@@ -1,10 +1,7 @@
 // memtide-sim: deterministic simulations that link the production tracker, ledger and market policy.
 #include <CLI/CLI.hpp>
 
-#include "sim/curve_command.h"
-#include "sim/faults_command.h"
-#include "sim/scale/market_command.h"
-#include "sim/scale/workload_command.h"
+#include "sim/commands.h"
 
 int main(int argc, char** argv) {
   CLI::App app("Deterministic simulations of a memtide fleet", "memtide-sim");

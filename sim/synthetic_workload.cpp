@@ -69,8 +69,8 @@ void SyntheticWorkload::advance_load(TenantLoad& load, const ModelCache& cache, 
   const uint32_t free_pages = (capacity_bytes - usage.live_bytes) / page_bytes;
   usage.free_remote_pages = std::min(free_pages, usage.remote_pages);
   usage.free_local_pages = free_pages - usage.free_remote_pages;
-  load.report.counters.values.at(static_cast<size_t>(Counter::kStoredBytes)) += stored_bytes;
-  load.report.counters.values.at(static_cast<size_t>(Counter::kEvictedBytes)) += evicted_bytes;
+  load.report.counters[Counter::kStoredBytes] += stored_bytes;
+  load.report.counters[Counter::kEvictedBytes] += evicted_bytes;
 }
 
 }  // namespace memtide::sim

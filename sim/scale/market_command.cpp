@@ -1,5 +1,3 @@
-#include "sim/scale/market_command.h"
-
 #include <fmt/core.h>
 
 #include <CLI/CLI.hpp>
@@ -10,6 +8,7 @@
 #include <nlohmann/json.hpp>
 #include <string>
 
+#include "sim/commands.h"
 #include "sim/scale/reference_allocators.h"
 #include "sim/scale/result_table.h"
 #include "sim/scale/sampled_tenant.h"

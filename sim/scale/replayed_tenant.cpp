@@ -52,11 +52,11 @@ void ReplayedTenant::serve_request(const bench::Request& request) {
     remove_item(item);
     record_event(request.key, KeyEvent::Kind::kDelete, 0);
   } else if (item.is_linked()) {
-    add_count(Counter::kGetHits, 1);
+    ++counters_[Counter::kGetHits];
     recency_.splice(recency_.end(), recency_, recency_.iterator_to(item));
     record_event(request.key, KeyEvent::Kind::kHit, item.bytes);
   } else {
-    add_count(Counter::kGetMisses, 1);
+    ++counters_[Counter::kGetMisses];
     if (workload_.phases[batch_.phase_index].is_measured) ++measured_miss_count_;
     record_event(request.key, KeyEvent::Kind::kMiss, 0);
     store_item(request.key);
@@ -74,7 +74,7 @@ void ReplayedTenant::store_item(bench::KeyId key) {
   item.bytes = bench::get_item_bytes(tenant_, key);
   recency_.push_back(item);
   live_bytes_ += item.bytes;
-  add_count(Counter::kStoredBytes, item.bytes);
+  counters_[Counter::kStoredBytes] += item.bytes;
   record_event(key, KeyEvent::Kind::kStore, item.bytes);
   evict_to_capacity();
 }
@@ -87,7 +87,7 @@ void ReplayedTenant::remove_item(Item& item) {
 
 void ReplayedTenant::evict_to_capacity() {
   while (live_bytes_ > get_capacity_bytes()) {
-    add_count(Counter::kEvictedBytes, recency_.front().bytes);
+    counters_[Counter::kEvictedBytes] += recency_.front().bytes;
     remove_item(recency_.front());
   }
 }

@@ -34,7 +34,6 @@ class ReplayedTenant final : public TenantModel {
   void evict_to_capacity();
   uint64_t get_capacity_bytes() const;
   void record_event(bench::KeyId key, KeyEvent::Kind kind, uint32_t item_bytes);
-  void add_count(Counter counter, uint64_t count) { counters_.values[static_cast<size_t>(counter)] += count; }
 
   const bench::Workload& workload_;
   const bench::Tenant& tenant_;

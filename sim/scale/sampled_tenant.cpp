@@ -61,7 +61,7 @@ TenantReport SampledTenant::make_report() {
   const FluidCache::Totals& totals = cache_.get_totals();
   CacheCounters counters;
   const auto set_counter = [&](Counter counter, double value) {
-    counters.values[static_cast<size_t>(counter)] = static_cast<uint64_t>(value);
+    counters[counter] = static_cast<uint64_t>(value);
   };
   const double get_count =
       (kWarmUpSeconds * profile_.base.gets_per_second) + totals.base_gets + totals.spike_gets;

@@ -1,11 +1,10 @@
-#include "sim/scale/workload_command.h"
-
 #include <fmt/core.h>
 
 #include <CLI/CLI.hpp>
 #include <filesystem>
 #include <memory>
 
+#include "sim/commands.h"
 #include "sim/scale/replayed_tenant.h"
 #include "sim/scale/result_table.h"
 

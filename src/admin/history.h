@@ -42,7 +42,7 @@ class History {
  public:
   using CurveSource = std::function<std::vector<CurveSample>(const std::string& tenant)>;
 
-  // Call it about once a second. Forgets tenants that are not in `snapshot`.
+  // Call it about once a second. Erases tenants that are not in `snapshot`.
   void record_snapshot(const ServerSnapshot& snapshot, const CurveSource& get_curve, TimePoint now);
 
   // For a tenant without samples, these return zeros or nothing.

@@ -45,6 +45,7 @@ struct CacheCounters {
   std::array<uint64_t, static_cast<size_t>(Counter::kCount)> values{};
 
   uint64_t operator[](Counter counter) const { return values[static_cast<size_t>(counter)]; }
+  uint64_t& operator[](Counter counter) { return values[static_cast<size_t>(counter)]; }
 };
 
 struct CacheUsage {

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <stdexcept>
+
 #include "base/arithmetic.h"
 
 namespace memtide {

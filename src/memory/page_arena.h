@@ -1,4 +1,4 @@
-// The server's pool memory: equal pages at fixed addresses. It knows nothing of owners.
+// The server's pool memory: equal pages at fixed addresses. It does not record owners.
 // Thread-safe.
 #pragma once
 

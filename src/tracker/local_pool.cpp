@@ -206,8 +206,8 @@ void LocalPool::distribute_pages(std::span<const PageIndex> pages, TenantId rece
     return subtract_saturating(entry.second.settings.size_pages, get_retained_page_count(entry.second));
   };
   while (!pages.empty()) {
-    const auto smallest = std::ranges::max_element(tenants_, {}, get_deficit);
-    assign_pages(pages, std::max(get_deficit(*smallest), 1U), smallest->first);
+    const auto most_deficient = std::ranges::max_element(tenants_, {}, get_deficit);
+    assign_pages(pages, std::max(get_deficit(*most_deficient), 1U), most_deficient->first);
   }
 }
 

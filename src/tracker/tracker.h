@@ -31,7 +31,7 @@ struct TrackerOptions {
 
 class Tracker {
  public:
-  // Starts with no tenants and no pages. Call configure next.
+  // Starts with no tenants and no pages. Call apply_settings next.
   Tracker(const TrackerOptions& options, std::unique_ptr<MarketPolicy> policy, TimePoint now);
   ~Tracker();
   Tracker(const Tracker&) = delete;
@@ -41,7 +41,7 @@ class Tracker {
   Result<> apply_settings(const TrackerSettings& settings, TimePoint now);
 
   std::vector<Effect> take_effects();
-  // When tick is next due. It may be in the past. An early tick is harmless.
+  // When run_tick is next due. It may be in the past. An early tick is harmless.
   TimePoint get_next_tick() const;
   void run_tick(TimePoint now);
 

@@ -31,7 +31,7 @@ void OfferThinner::thin_offers(std::vector<Offer>& offers, uint32_t member_count
   if (member_count < kMinThinnedMemberCount) return;
   uint64_t idle_pages = 0;
   for (const Offer& offer : offers) idle_pages += offer.supply.idle_pages;
-  // A buyer that can afford no offer is never refused, but would join the rush for the next idle pages.
+  // A buyer that can afford no offer is never refused, but would compete for the next idle pages.
   if (idle_pages < buyer.size_pages) competition_end_time_ = now + kCompetitionDuration;
   if (now >= competition_end_time_) return;
 

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <optional>
+
 #include "base/arithmetic.h"
 
 namespace memtide::history {
