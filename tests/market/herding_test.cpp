@@ -29,8 +29,8 @@ size_t count_pursuers(OfferThinner& thinner, uint32_t member_count, Duration age
 TEST(OfferThinnerTest, PursuersOfAnOldOfferDoNotGrowWithTheFleet) {
   OfferThinner thinner;
   thinner.record_refusal(kNow);
-  EXPECT_NEAR(count_pursuers(thinner, 100, 5s), 20, 12);
-  EXPECT_NEAR(count_pursuers(thinner, 1000, 5s), 20, 12);
+  EXPECT_NEAR(count_pursuers(thinner, 100, 5s), 8, 7);
+  EXPECT_NEAR(count_pursuers(thinner, 1000, 5s), 8, 7);
   EXPECT_EQ(count_pursuers(thinner, 1000, 500ms), 1000);
 }
 
@@ -38,18 +38,25 @@ TEST(OfferThinnerTest, ThinsOnlyWhileServersCompete) {
   OfferThinner thinner;
   thinner.record_refusal(kNow - 1min);
   EXPECT_EQ(count_pursuers(thinner, 1000, 5s), 1000);
-  EXPECT_NEAR(count_pursuers(thinner, 1000, 5s, 2 * kIdlePages), 20, 12);
+  EXPECT_NEAR(count_pursuers(thinner, 1000, 5s, 2 * kIdlePages), 8, 7);
 }
 
 TEST(LenderLoadTest, WorsensTheOfferOnlyDuringCongestion) {
   LenderLoad load;
-  for (int request = 0; request < 16; ++request) load.record_request(10, kNow);
+  for (int request = 0; request < 16; ++request) load.record_request(10, 100, kNow);
   EXPECT_EQ(load.get_price_factor(kNow), 1);
   EXPECT_EQ(load.get_expected_demand_pages(kNow), 0);
-  for (int request = 0; request < 8; ++request) load.record_request(10, kNow);
+  for (int request = 0; request < 3; ++request) load.record_request(10, 100, kNow);
   EXPECT_EQ(load.get_price_factor(kNow), 2);
-  EXPECT_EQ(load.get_expected_demand_pages(kNow), 640);
+  EXPECT_EQ(load.get_expected_demand_pages(kNow), 240);
   EXPECT_EQ(load.get_expected_demand_pages(kNow + 1s), 0);
+}
+
+TEST(LenderLoadTest, IsNeutralInASmallFleet) {
+  LenderLoad load;
+  for (int request = 0; request < 100; ++request) load.record_request(10, 8, kNow);
+  EXPECT_EQ(load.get_price_factor(kNow), 1);
+  EXPECT_EQ(load.get_expected_demand_pages(kNow), 0);
 }
 
 }  // namespace

@@ -8,15 +8,16 @@ namespace {
 
 constexpr double kDecaySeconds = 1;
 constexpr double kUncongestedRequestCount = 16;
-constexpr double kRequestsPerPriceDoubling = 8;
-constexpr double kMaxPriceDoublings = 6;
+constexpr double kRequestsPerPriceDoubling = 3;
+constexpr double kMaxPriceDoublings = 10;
 // Each request beyond kUncongestedRequestCount is expected to be followed by this many.
 constexpr double kFollowingRequestCount = 8;
 constexpr double kMaxDemandPages = 1e9;
 
 }  // namespace
 
-void LenderLoad::record_request(uint32_t page_count, TimePoint now) {
+void LenderLoad::record_request(uint32_t page_count, uint32_t member_count, TimePoint now) {
+  if (member_count < kMinHerdingMemberCount) return;
   const double decay_factor = get_decay_factor(now);
   request_count_ = request_count_ * decay_factor + 1;
   requested_pages_ = requested_pages_ * decay_factor + page_count;

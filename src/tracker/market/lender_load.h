@@ -8,9 +8,12 @@
 
 namespace memtide {
 
+// In a smaller fleet, frequent requests come from a few fast surges, which no rule should delay.
+inline constexpr uint32_t kMinHerdingMemberCount = 64;
+
 class LenderLoad {
  public:
-  void record_request(uint32_t page_count, TimePoint now);
+  void record_request(uint32_t page_count, uint32_t member_count, TimePoint now);
 
   // Both are neutral up to 16 requests a second.
   float get_price_factor(TimePoint now) const;

@@ -4,18 +4,18 @@
 #include <cmath>
 
 #include "base/hash.h"
+#include "tracker/market/lender_load.h"
 
 namespace memtide {
 namespace {
 
-constexpr uint32_t kMinThinnedMemberCount = 64;
 // Exceeds the longest retry delay of a buyer.
 constexpr Duration kCompetitionDuration = std::chrono::seconds(30);
 // The factor by which the servers that know an offer multiply, unless newer offers displace it.
 constexpr double kGossipGrowthPerSecond = 50;
 // The servers that pursue an offer in one second, or more if it has idle pages for this many requests of
 // each. Every request counts as at least 1 / kRequestsPerSize of the buyer's size.
-constexpr uint32_t kServersPerOffer = 20;
+constexpr uint32_t kServersPerOffer = 8;
 constexpr uint32_t kRequestsPerPursuer = 4;
 constexpr uint32_t kRequestsPerSize = 128;
 // A lender emits offers continuously, so its pursuers are a sum over offers of all ages. With an exponent of
@@ -28,7 +28,7 @@ void OfferThinner::record_refusal(TimePoint now) { competition_end_time_ = now +
 
 void OfferThinner::thin_offers(std::vector<Offer>& offers, uint32_t member_count, const Buyer& buyer,
                                TimePoint now) {
-  if (member_count < kMinThinnedMemberCount) return;
+  if (member_count < kMinHerdingMemberCount) return;
   uint64_t idle_pages = 0;
   for (const Offer& offer : offers) idle_pages += offer.supply.idle_pages;
   // A buyer that can afford no offer is never refused, but would compete for the next idle pages.
