@@ -60,7 +60,8 @@ void ReuseHistory::add_interval(const ReuseCounts& counts, double get_count, dou
   erase_before_change(queue);
   merge_old_intervals();
   next_generation_ = queue.get_head_generation();
-  observed_bytes_ = queue.get_bytes_since(surge_generation_);
+  // A high-water mark, so that the refill after a wave of expiries does not count as an advance.
+  observed_bytes_ = std::max(observed_bytes_, queue.get_bytes_since(surge_generation_));
 }
 
 void ReuseHistory::merge_old_intervals() {
@@ -114,6 +115,7 @@ void ReuseHistory::erase_before_change(const ShadowQueue& queue) {
   if (!is_surge) return;
   surge_generation_ = intervals_.front().first_generation;
   const double surge_bytes = queue.get_bytes_since(surge_generation_);
+  observed_bytes_ = surge_bytes;
   for (Interval& interval : intervals_) {
     interval.observed_bytes = std::max(0.0, surge_bytes - queue.get_bytes_since(interval.first_generation));
   }

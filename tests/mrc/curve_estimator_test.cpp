@@ -72,6 +72,15 @@ TEST_F(CurveEstimatorTest, ChangeOfWorkloadReplacesALongHistoryQuickly) {
   EXPECT_LT(driver_.get_curve().observed_bytes, 0.25 * kTenantBytes);
 }
 
+// Otherwise the refill after each wave of expiries would be extrapolated as a growing working set.
+TEST_F(CurveEstimatorTest, DeletesDoNotMoveTheFrontierBack) {
+  for (uint64_t key = 0; key < kTenantItems; ++key) driver_.get_key(key);
+  const double observed_bytes = driver_.get_curve().observed_bytes;
+  for (uint64_t key = 0; key < kTenantItems / 2; ++key) driver_.send_event(key, KeyEvent::Kind::kDelete);
+  for (uint64_t key = 0; key < kTenantItems / 4; ++key) driver_.get_key(kTenantItems + key);
+  EXPECT_GE(driver_.get_curve().observed_bytes, observed_bytes);
+}
+
 TEST_F(CurveEstimatorTest, StallKeepsTheHistory) {
   read_uniformly(0, kTenantItems, 12 * kTenantItems);
   const MissCurve before = driver_.get_curve();
