@@ -46,6 +46,13 @@ TEST(PriceScheduleTest, InvalidStepsKeepItNonIncreasing) {
   EXPECT_EQ(schedule.get_price(20), 0);
 }
 
+TEST(PriceScheduleTest, BestMeanPriceSpreadsTheExtraPagesOverTheBestRun) {
+  const PriceSchedule schedule = make_schedule({{11, 12}, {19, 6}, {100, 1}});
+  EXPECT_EQ(schedule.compute_best_mean_price(10, 0), 12);
+  EXPECT_EQ(schedule.compute_best_mean_price(10, 3), 5);
+  EXPECT_EQ(schedule.compute_best_mean_price(100, 3), 0);
+}
+
 class AuctionTest : public testing::Test {
  protected:
   const PriceSchedule tenant_asks_ = make_schedule({{50, 9}, {90, 2}});

@@ -101,7 +101,7 @@ std::vector<Span> compute_hull(const std::vector<Span>& spans) {
 
 uint32_t PageCapacity::count_pages(double bytes) const {
   return static_cast<uint32_t>(
-      std::min<double>(std::ceil(bytes / bytes_per_page) + overhead_pages, max_pages));
+      std::min<double>(std::ceil((bytes / bytes_per_page) + overhead_pages), max_pages));
 }
 
 Valuation evaluate_curve(const MissCurve& curve, const PageCapacity& capacity, double weight,

@@ -12,9 +12,9 @@ namespace memtide {
 
 // Converts between a tenant's pages and the curve's bytes.
 struct PageCapacity {
-  double bytes_per_page = 0;    // Live bytes that a page holds.
-  uint32_t overhead_pages = 0;  // Hold no live bytes.
-  uint32_t max_pages = 0;       // The most that the tenant could hold.
+  double bytes_per_page = 0;  // Live bytes that a page holds.
+  double overhead_pages = 0;  // Hold no live bytes.
+  uint32_t max_pages = 0;     // The most that the tenant could hold.
 
   // The pages that hold `bytes`.
   uint32_t count_pages(double bytes) const;

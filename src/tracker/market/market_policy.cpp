@@ -185,11 +185,17 @@ void UtilityMarketPolicy::request_remote_pages(Market& market, const TenantAccou
         selector.choose_lender(candidates, std::min(price_limit, std::nextafter(bid, -1.0F)),
                                account.get_state(), options_.lender_selection, random_);
     if (!candidate) return;
+    const uint32_t opening_pages = account.get_opening_pages();
+    page_count = std::min(page_count + opening_pages, account.get_remote_allowance_pages());
     const uint32_t count = std::min(
         {page_count, kMaxRequestPages, candidate->idle_pages > 0 ? candidate->idle_pages : page_count});
-    const LeaseBid lease_bid{{slice_bids(valuation.bids, account.get_position(), count),
-                              slice_asks(valuation.asks, account.get_state(), candidate->lease_pages)},
-                             price_limit};
+    LeaseBid lease_bid{{.asks = slice_asks(valuation.asks, account.get_state(), candidate->lease_pages)},
+                       price_limit};
+    if (opening_pages > 0) {
+      lease_bid.valuation.bids.append_step(count, bid);
+    } else {
+      lease_bid.valuation.bids = slice_bids(valuation.bids, account.get_position(), count);
+    }
     const uint32_t accepted_pages =
         market.request_pages(account.get_state().id, candidate->lender, count, encode_bid(lease_bid),
                              explain_purchase(bid, candidate->price));
@@ -198,7 +204,7 @@ void UtilityMarketPolicy::request_remote_pages(Market& market, const TenantAccou
       selector.record_outcome({.lender = candidate->lender, .has_timed_out = true}, market.get_time(),
                               random_);
     }
-    page_count -= accepted_pages;
+    page_count -= accepted_pages > 0 ? accepted_pages : std::min(page_count, opening_pages);
     local_market_.update_accounts(market);
   }
 }

@@ -45,4 +45,15 @@ uint32_t PriceSchedule::count_pages_above(float price) const {
   return step != steps_.end() ? step->first_page : get_end_page();
 }
 
+float PriceSchedule::compute_best_mean_price(uint32_t position, uint32_t extra_pages) const {
+  double price_sum = 0;
+  double best_mean = 0;
+  for (const Step& step : steps_) {
+    if (step.end_page <= position) continue;
+    price_sum += static_cast<double>(step.price) * (step.end_page - std::max(step.first_page, position));
+    best_mean = std::max(best_mean, price_sum / (step.end_page - position + extra_pages));
+  }
+  return static_cast<float>(best_mean);
+}
+
 }  // namespace memtide

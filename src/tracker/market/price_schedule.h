@@ -38,6 +38,9 @@ class PriceSchedule {
   float get_price(uint32_t position) const { return find_step(position).price; }
   // The number of positions whose price is above `price`.
   uint32_t count_pages_above(float price) const;
+  // The highest mean price of any run of positions from `position` on, if `extra_pages` without a price count
+  // towards the mean.
+  float compute_best_mean_price(uint32_t position, uint32_t extra_pages) const;
   const std::vector<Step>& get_steps() const { return steps_; }
 
  private:

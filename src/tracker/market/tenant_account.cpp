@@ -28,9 +28,14 @@ constexpr double kMaxCreditLeadShare = 0.0625;
 // Empty pages that the tenant would not fill within this time are idle, whatever its curve says.
 constexpr double kEmptyPageHorizonSeconds = 5;
 
-// Open segments and spare pages, without and with a remote tier.
-constexpr uint32_t kLocalOverheadPages = 3;
-constexpr uint32_t kRemoteOverheadPages = 4;
+// Open segments and spare pages with a remote tier. The cache reports those without one.
+constexpr double kRemoteOverheadPages = 3.5;
+constexpr double kIndexRoundingPages = 0.5;
+// A remote tier is closed once it has added no needed capacity for this long.
+constexpr Duration kMaxUnusedTierDuration = std::chrono::seconds(1);
+// A tenant whose remote tier has closed reopens it after this time, or once its bid has risen by this factor.
+constexpr Duration kReopeningDelay = std::chrono::seconds(5);
+constexpr float kReopeningBidFactor = 2;
 // The cache compacts a segment rather than evict once less than this share of it is live.
 constexpr double kMinLiveShare = 0.875;
 // The live share is averaged over the eviction of this share of the cache.
@@ -70,6 +75,7 @@ void TenantAccount::apply_report(const TenantReport& report, TimePoint now) {
     // Growth counts from a high-water mark, since cleaning makes the live bytes fluctuate by up to a page.
     const double written_bytes = get_written_live_bytes(report);
     const double rate = std::clamp(written_bytes - written_bytes_mark_, 0.0, stored_bytes) / seconds;
+    is_growing_ = rate > 0;
     written_bytes_mark_ = std::clamp(written_bytes_mark_, written_bytes, written_bytes + page_bytes_);
     const double mean_seconds =
         std::max(rate > 2 * fill_bytes_per_second_ ? kJumpFillSeconds : kFillSeconds,
@@ -89,7 +95,12 @@ void TenantAccount::apply_report(const TenantReport& report, TimePoint now) {
 void TenantAccount::apply_state(const TenantState& state, uint32_t page_bytes, const MarketOptions& options,
                                 TimePoint now) {
   const uint32_t old_held_pages = state_.id != kNoTenant ? get_held_pages() : state.local_pages;
-  if (state.settings.weight != state_.settings.weight) evaluated_curve_.reset();
+  const bool changes_overhead = (state.remote_pages > 0) != (state_.remote_pages > 0);
+  if (changes_overhead && unused_tier_start_time_) {
+    reopening_time_ = now + kReopeningDelay;
+    closing_bid_ = get_bid();
+  }
+  if (changes_overhead || state.settings.weight != state_.settings.weight) evaluated_curve_.reset();
   is_valuation_outdated_ |= !evaluated_curve_ || state.reserved_pages != state_.reserved_pages;
   state_ = state;
   page_bytes_ = page_bytes;
@@ -144,10 +155,16 @@ uint32_t TenantAccount::get_demand_pages(uint32_t noticed_pages) const {
 }
 
 float TenantAccount::get_remote_bid() const {
+  const bool is_delayed = report_time_ < reopening_time_ && get_bid() <= closing_bid_ * kReopeningBidFactor;
+  // The mean fill rate outlasts a burst of writes, so only present growth justifies a remote tier.
+  if (get_opening_pages() > 0 && (is_delayed || !is_growing_)) return 0;
+  return valuation_.bids.compute_best_mean_price(get_position(), get_opening_pages());
+}
+
+uint32_t TenantAccount::get_opening_pages() const {
   const bool opens_tier =
       state_.remote_pages + state_.requested_pages == 0 && get_position() >= state_.reserved_pages;
-  return valuation_.bids.get_price(get_position() +
-                                   (opens_tier ? kRemoteOverheadPages - kLocalOverheadPages : 0));
+  return opens_tier ? get_tier_overhead_pages() : 0;
 }
 
 uint32_t TenantAccount::get_sellable_local_pages() const {
@@ -162,6 +179,8 @@ uint32_t TenantAccount::get_remote_allowance_pages() const {
 }
 
 uint32_t TenantAccount::get_surplus_pages(TimePoint now) const {
+  if (unused_tier_start_time_ && now - *unused_tier_start_time_ >= kMaxUnusedTierDuration)
+    return state_.remote_pages;
   if (!surplus_start_time_) return 0;
   const Duration elapsed = now - *surplus_start_time_;
   if (elapsed < kMinSurplusDelay) return 0;
@@ -182,9 +201,13 @@ uint32_t TenantAccount::get_used_pages() const {
   const CacheUsage& usage = report_.usage;
   const uint32_t occupied_pages = subtract_saturating(usage.local_pages + usage.remote_pages,
                                                       usage.free_local_pages + usage.free_remote_pages);
-  const uint32_t compacted_pages =
-      round_up_pages(static_cast<double>(usage.live_bytes) / kMinLiveShare / page_bytes_);
-  return std::min(occupied_pages, compacted_pages + usage.index_pages + kRemoteOverheadPages);
+  const double compacted_pages = static_cast<double>(usage.live_bytes) / kMinLiveShare / page_bytes_;
+  return std::min(occupied_pages, usage.index_pages + round_up_pages(compacted_pages + kRemoteOverheadPages));
+}
+
+// The pages that a remote tier adds to the overhead.
+uint32_t TenantAccount::get_tier_overhead_pages() const {
+  return round_up_pages(kRemoteOverheadPages - report_.usage.local_overhead_pages);
 }
 
 uint32_t TenantAccount::get_target_headroom_pages() const {
@@ -205,16 +228,17 @@ bool TenantAccount::is_filling(double min_new_items_per_get) const {
 }
 
 PageCapacity TenantAccount::compute_capacity() const {
-  return {live_share_ * page_bytes_, state_.remote_pages > 0 ? kRemoteOverheadPages : kLocalOverheadPages,
-          report_.page_limit};
+  const double overhead_pages =
+      state_.remote_pages > 0 ? kRemoteOverheadPages : report_.usage.local_overhead_pages;
+  return {live_share_ * page_bytes_, overhead_pages + kIndexRoundingPages, report_.page_limit};
 }
 
 // Garbage accumulates while memory suffices, so only an evicting cache shows how much of it is unavoidable.
 void TenantAccount::update_live_share(double evicted_bytes) {
   const CacheUsage& usage = report_.usage;
   const double live_pages = (static_cast<double>(usage.live_bytes) / page_bytes_) + usage.index_pages;
-  const uint32_t data_pages =
-      std::max(1U, subtract_saturating(get_used_pages(), compute_capacity().overhead_pages));
+  const double data_pages =
+      std::max(1.0, get_used_pages() - compute_capacity().overhead_pages + kIndexRoundingPages);
   const double weight = std::min(1.0, evicted_bytes / page_bytes_ / data_pages / kLiveShareTurnovers);
   live_share_ = std::lerp(live_share_, std::clamp(live_pages / data_pages, kMinLiveShare, 1.0), weight);
 }
@@ -277,6 +301,10 @@ void TenantAccount::update_borrowing_times(TimePoint now) {
   const uint32_t valued_pages = get_valued_pages();
   track_start(is_borrowing, borrowing_start_time_);
   track_start(is_borrowing && get_held_pages() > valued_pages + (valued_pages / 4), surplus_start_time_);
+  const uint32_t spare_pages = subtract_saturating(get_headroom_pages(), get_target_headroom_pages());
+  track_start(state_.remote_pages > 0 && state_.reserved_pages == 0 &&
+                  state_.remote_pages <= get_tier_overhead_pages() + spare_pages,
+              unused_tier_start_time_);
 }
 
 }  // namespace memtide

@@ -37,8 +37,10 @@ class TenantAccount {
   // Pages to acquire now to stay ahead of the fill, replace `noticed_pages` and meet a reservation.
   uint32_t get_demand_pages(uint32_t noticed_pages) const;
   float get_bid() const { return valuation_.bids.get_price(get_position()); }
-  // The bid for the next remote page. The first one must also pay for the remote tier's overhead.
+  // The bid for the next remote page. The first ones must also pay for get_opening_pages.
   float get_remote_bid() const;
+  // The pages of the next remote request that would hold no items, because it opens the remote tier.
+  uint32_t get_opening_pages() const;
   uint32_t get_sellable_local_pages() const;
   // How many more remote pages the tenant may hold and index.
   uint32_t get_remote_allowance_pages() const;
@@ -50,6 +52,7 @@ class TenantAccount {
  private:
   uint32_t get_held_pages() const { return state_.local_pages + state_.remote_pages; }
   uint32_t get_used_pages() const;
+  uint32_t get_tier_overhead_pages() const;
   uint32_t get_target_headroom_pages() const;
   double get_item_bytes() const;
   bool is_filling(double min_new_items_per_get) const;
@@ -64,7 +67,8 @@ class TenantAccount {
   TenantReport report_;
   TimePoint report_time_;
   bool is_valuation_outdated_ = true;
-  double live_share_ = 1;  // Of the bytes in its pages, when it evicts.
+  double live_share_ = 1;    // Of the bytes in its pages, when it evicts.
+  bool is_growing_ = false;  // In the last report.
   double written_bytes_mark_ = 0;
   double peak_fill_bytes_per_second_ = 0;
   double fill_bytes_per_second_ = 0;  // Growth of the live bytes, had nothing been evicted.
@@ -79,6 +83,9 @@ class TenantAccount {
   TimePoint hold_end_time_;
   std::optional<TimePoint> borrowing_start_time_;
   std::optional<TimePoint> surplus_start_time_;
+  std::optional<TimePoint> unused_tier_start_time_;
+  TimePoint reopening_time_;
+  float closing_bid_ = 0;
 };
 
 }  // namespace memtide
