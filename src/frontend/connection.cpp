@@ -10,6 +10,8 @@
 namespace memtide {
 namespace {
 
+// Also bounds the requests that share a round trip to lenders.
+constexpr size_t kReadBytes = 128 * kKiB;
 // Read beyond a request of known length, so that a read that completes it is short.
 constexpr size_t kMinReadBytes = 4 * kKiB;
 // Longer leftovers stay in the connection's buffer, where each byte is copied a bounded number of times.
@@ -72,6 +74,8 @@ size_t Connection::run_turn(TimePoint now, MemoryPressure pressure) {
 size_t Connection::process_input(ByteBuffer& input, TimePoint now, MemoryPressure pressure) {
   size_t request_count = 0;
   size_t work_bytes = 0;
+  // Replies that have waited for a remote read are sent before the next requests can start another.
+  const bool may_read_again = state_ == Session::State::kNeedsInput;
   const SingleWriterCounter<uint64_t>& bytes_read = context_.get_counters().bytes_read;
   const auto count_copied_bytes = [&, initial_bytes = bytes_read.get_value()] {
     return bytes_read.get_value() - initial_bytes + work_bytes;
@@ -84,6 +88,7 @@ size_t Connection::process_input(ByteBuffer& input, TimePoint now, MemoryPressur
     }
     const Session::CallOptions options{.is_restricted = pressure == MemoryPressure::kWorker,
                                        .receives_value = arrival == Arrival::kValueInSocket};
+    const size_t input_bytes = input.size();
     const Session::Progress progress =
         session_.process_requests(input, buffers_.output, now, get_unix_time(), options);
     state_ = progress.state;
@@ -92,10 +97,12 @@ size_t Connection::process_input(ByteBuffer& input, TimePoint now, MemoryPressur
     if (progress.request_count > 0) {
       progress_time_ = now;
       is_buffering_request_ = false;
-      expects_large_request_ = options.receives_value;
+      expects_large_request_ = options.receives_value ||
+                               input_bytes - input.size() > progress.request_count * kMaxSmallRequestBytes;
     }
-  } while (state_ == Session::State::kNeedsInput && is_readable_ && !is_sending_ && !has_failed_ &&
-           pressure == MemoryPressure::kNone && request_count < Session::kMaxRequestsPerCall &&
+  } while (may_read_again && state_ == Session::State::kNeedsInput && is_readable_ && !is_sending_ &&
+           !has_failed_ && pressure == MemoryPressure::kNone &&
+           request_count < Session::kMaxRequestsPerCall &&
            count_copied_bytes() + buffers_.output.size() < Session::kMaxOutputBytes);
   return request_count + (count_copied_bytes() / kBytesPerCostUnit);
 }

@@ -72,13 +72,13 @@ class Connection final : private ClientChannel {
   TimePoint get_progress_time() const { return progress_time_; }
 
  private:
-  static constexpr size_t kReadBytes = 64 * kKiB;
+  static constexpr size_t kMaxSmallRequestBytes = 64 * kKiB;
 
   enum class Arrival : uint8_t { kNothing, kInput, kValueInSocket };
 
   bool has_large_request(const ByteBuffer& input) const {
     return !input.empty() && session_.get_missing_bytes() > 0 &&
-           input.size() + session_.get_missing_bytes() > kReadBytes;
+           input.size() + session_.get_missing_bytes() > kMaxSmallRequestBytes;
   }
   size_t process_input(ByteBuffer& input, TimePoint now, MemoryPressure pressure);
   ByteBuffer& select_input_buffer();

@@ -23,6 +23,7 @@ using testing::HasSubstr;
 struct ReadGate {
   std::atomic<bool> is_open{true};
   std::atomic<int> started_count{0};
+  std::atomic<int> max_completed_count{INT32_MAX};
 };
 
 // Completes reads only while the gate is open.
@@ -42,7 +43,7 @@ class GatedReader final : public PageReader {
   void poll_gate(std::function<void()> on_complete) {
     timer_.expires_after(milliseconds(1));
     timer_.async_wait([this, on_complete = std::move(on_complete)](const boost::system::error_code&) {
-      if (!gate_.is_open) {
+      if (!gate_.is_open || gate_.started_count > gate_.max_completed_count) {
         poll_gate(on_complete);
         return;
       }
@@ -130,6 +131,21 @@ TEST_F(EndpointTest, RemoteReadDelaysNoOtherConnection) {
   EXPECT_EQ(suspended.receive_until("l\r\n"), "MN\r\nVA 1\r\nr\r\nVA 1\r\nl\r\n");
 }
 
+TEST_F(EndpointTest, RepliesWaitForAtMostOneRemoteRead) {
+  store_remote_item();
+  gate_.is_open = false;
+  const TcpClient client(port_);
+  client.send_bytes("mg remote v\r\n");
+  ASSERT_TRUE(wait_until([&] { return gate_.started_count == 1; }));
+  client.send_bytes("mg remote k\r\n");
+  EXPECT_EQ(TcpClient(port_).send_request("mn\r\n"), "MN\r\n");  // The worker has seen the second request.
+  gate_.max_completed_count = 1;
+  gate_.is_open = true;
+  EXPECT_EQ(client.receive_until("r\r\n"), "VA 1\r\nr\r\n");
+  gate_.max_completed_count = 2;
+  EXPECT_EQ(client.receive_until("\r\n"), "HD kremote\r\n");
+}
+
 TEST_F(EndpointTest, RemovalWaitsForPendingRemoteReads) {
   store_remote_item();
   gate_.is_open = false;
@@ -202,12 +218,12 @@ TEST_F(EndpointTest, ConnectionThatEndsWithinALargeSetIsClosed) {
 
 TEST_F(EndpointTest, LargeConditionalStoresAndBadTerminatorsKeepTheirMeaning) {
   const TcpClient client(large_port_);
-  const std::string value(70'000, 'v');
-  EXPECT_EQ(client.send_request("add k 0 0 70000\r\n" + value + "\r\n"), "STORED\r\n");
-  EXPECT_EQ(client.send_request("add k 0 0 70000\r\n" + value + "\r\n"), "NOT_STORED\r\n");
-  EXPECT_EQ(client.send_request("append k 0 0 70000\r\n" + value + "\r\n"), "STORED\r\n");
-  EXPECT_EQ(client.send_request("set k 0 0 70000\r\n" + value + "xx"), "CLIENT_ERROR bad data chunk\r\n");
-  EXPECT_EQ(client.send_request("mg k s\r\n"), "HD s140000\r\n");
+  const std::string value(170'000, 'v');
+  EXPECT_EQ(client.send_request("add k 0 0 170000\r\n" + value + "\r\n"), "STORED\r\n");
+  EXPECT_EQ(client.send_request("add k 0 0 170000\r\n" + value + "\r\n"), "NOT_STORED\r\n");
+  EXPECT_EQ(client.send_request("append k 0 0 170000\r\n" + value + "\r\n"), "STORED\r\n");
+  EXPECT_EQ(client.send_request("set k 0 0 170000\r\n" + value + "xx"), "CLIENT_ERROR bad data chunk\r\n");
+  EXPECT_EQ(client.send_request("mg k s\r\n"), "HD s340000\r\n");
 }
 
 TEST_F(EndpointTest, StalledReadersStayWithinTheWorkersBudgetAndStarveNobody) {
