@@ -80,6 +80,7 @@ void BorrowerSession::apply_renewal(const wire::Renewal& renewal) {
     return;
   }
   lender_supply_ = decode_supply(renewal.supply());
+  borrower_count_ = renewal.borrower_count();
   while (applied_sequence_ < renewal.last_sequence()) {
     apply_change(renewal.changes(static_cast<int>(applied_sequence_++ - preceding_sequence)));
   }
@@ -299,6 +300,9 @@ void BorrowerSession::leave_slow_lender(bool is_all_due) {
     holding.is_all_due |= is_all_due;
   }
   update_holdings();
+}
+
+void BorrowerSession::report_slow_lender() {
   heartbeat_.set_is_lender_slow(true);
   heartbeat_time_ = context_.now;
 }

@@ -77,6 +77,8 @@ class BorrowerSession {
   void set_reachable(bool is_reachable);
   // All pages count as noticed for kSlowLenderPenalty. With `is_all_due`, they need no replacement.
   void leave_slow_lender(bool is_all_due);
+  // Tells the lender that it is slow.
+  void report_slow_lender();
   // Enforces request timeouts and notices.
   void enforce_deadlines();
   // Sends a heartbeat if one is due.
@@ -86,6 +88,7 @@ class BorrowerSession {
 
   uint64_t get_id() const { return id_; }
   const NodeIdentity& get_lender() const { return lender_; }
+  uint32_t get_borrower_count() const { return borrower_count_; }
   const Supply& get_lender_supply() const { return lender_supply_; }
   const std::map<TenantId, Holding>& get_holdings() const { return holdings_; }
   const std::map<TenantId, OpenRequest>& get_requests() const { return requests_; }
@@ -134,6 +137,7 @@ class BorrowerSession {
   uint64_t applied_sequence_ = 0;
   uint64_t last_request_id_ = 0;
   Supply lender_supply_;
+  uint32_t borrower_count_ = 0;  // Of the lender, from the latest renewal.
 };
 
 }  // namespace memtide

@@ -70,7 +70,11 @@ void Borrowing::on_lender_slow(Incarnation lender, std::span<const Offer> offers
       })) {
     return;
   }
+  entry->second.report_slow_lender();
   if (is_new) {
+    if (context_.draw_index(std::max(1U, entry->second.get_borrower_count())) >= kLeavingBorrowerCount) {
+      return;
+    }
     context_.log_warning(fmt::format("avoiding the slow lender '{}'", entry->second.get_lender().name));
   }
   penalty_end_times_[lender] = context_.now + kSlowLenderPenalty;

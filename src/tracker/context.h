@@ -17,9 +17,11 @@
 
 namespace memtide {
 
-// How long a borrower avoids a slow lender, and how long a lender that many of its borrowers avoid grants
-// nothing.
+// How long a borrower avoids a slow lender, and the longest that such a lender suspends its grants.
 inline constexpr Duration kSlowLenderPenalty = std::chrono::seconds(30);
+// A lender with many borrowers may be slow because of them. Each time that they all find it slow, about this
+// many leave, so that the rest can stay once the load has fallen.
+inline constexpr uint32_t kLeavingBorrowerCount = 8;
 
 struct TrackerContext {
   void emit_effect(Effect effect) { effects.push_back(std::move(effect)); }

@@ -315,7 +315,7 @@ wire::Control LenderSession::make_message() const {
   return message;
 }
 
-void LenderSession::flush_renewal() {
+void LenderSession::flush_renewal(uint32_t borrower_count) {
   if (!std::exchange(is_renewal_due_, false)) {
     return;
   }
@@ -324,6 +324,7 @@ void LenderSession::flush_renewal() {
   renewal.set_heartbeat_send_time(heartbeat_send_time_);
   renewal.set_term_ms(to_wire_milliseconds(context_.lease_term));
   renewal.set_slot_offset_us(context_.now.time_since_epoch() % kHeartbeatSlot / std::chrono::microseconds(1));
+  renewal.set_borrower_count(borrower_count);
   renewal.set_last_sequence(last_sequence_);
   for (size_t index = changes_.size() - (last_sequence_ - sent_sequence_); index < changes_.size(); ++index) {
     *renewal.add_changes() = changes_[index].change;

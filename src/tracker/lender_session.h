@@ -60,7 +60,7 @@ class LenderSession {
   std::vector<PageBatch> end_session();
 
   // Sends a renewal if there is a heartbeat to answer or a change to announce.
-  void flush_renewal();
+  void flush_renewal(uint32_t borrower_count);
   void send_close();
 
   uint64_t get_id() const { return id_; }

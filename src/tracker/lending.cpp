@@ -15,6 +15,7 @@ constexpr uint32_t kDrainStepPages = 1024;
 // A single borrower that finds its lender slow may be at fault itself.
 constexpr size_t kMinSlowReportCount = 2;
 constexpr size_t kBorrowersPerSlowReport = 4;
+constexpr Duration kMinSuspension = 2s;
 
 }  // namespace
 
@@ -60,9 +61,12 @@ void Lending::on_heartbeat(const wire::Control& message) {
 
 // Otherwise each borrower in the fleet would take the pages that the previous one left, and learn the same.
 void Lending::record_slow_report(Incarnation borrower) {
+  // With many borrowers, most stay and keep reporting, so the suspension can end soon after the congestion.
+  const Duration duration = std::clamp<Duration>(
+      kSlowLenderPenalty * kLeavingBorrowerCount / sessions_.size(), kMinSuspension, kSlowLenderPenalty);
   slow_report_times_[borrower] = context_.now;
   std::erase_if(slow_report_times_,
-                [&](const auto& entry) { return context_.now - entry.second > kSlowLenderPenalty; });
+                [&](const auto& entry) { return context_.now - entry.second > duration; });
   if (slow_report_times_.size() < std::max(kMinSlowReportCount, sessions_.size() / kBorrowersPerSlowReport)) {
     return;
   }
@@ -70,7 +74,7 @@ void Lending::record_slow_report(Incarnation borrower) {
     context_.log_warning(fmt::format("lending is suspended, because {} borrowers find this server slow",
                                      slow_report_times_.size()));
   }
-  suspension_end_time_ = context_.now + kSlowLenderPenalty;
+  suspension_end_time_ = context_.now + duration;
 }
 
 void Lending::on_close(const wire::Control& message) {
@@ -261,7 +265,7 @@ TimePoint Lending::get_next_deadline() const {
 void Lending::flush_renewals() {
   for (const Incarnation borrower : changed_borrowers_) {
     if (const auto entry = sessions_.find(borrower); entry != sessions_.end()) {
-      entry->second.flush_renewal();
+      entry->second.flush_renewal(sessions_.size());
       session_deadline_ = std::min(session_deadline_, entry->second.get_next_deadline());
     }
   }

@@ -3,7 +3,6 @@
 #include <boost/asio/post.hpp>
 
 #include "base/log.h"
-#include "base/random.h"
 #include "transport/page_frames.h"
 
 namespace memtide {
@@ -15,22 +14,9 @@ constexpr Duration kMaxProbeInterval = std::chrono::milliseconds(500);
 // suspicion or late probe counts as a stall.
 constexpr int kUnreachableTimeouts = 10;
 constexpr int kMaxSuspicionStallTimeouts = 4;
-// Each server draws its reserve from this range. The borrowers of an overloaded lender therefore leave one
-// after another, and the rest stay once the load has fallen.
-constexpr int kMinReserveTimeouts = 10;
-constexpr int kMaxReserveTimeouts = 40;
+constexpr int kStallReserveTimeouts = 10;
 
 }  // namespace
-
-LenderMonitor::LenderMonitor(asio::io_context& context, const PeerConnector& connector,
-                             const PageIoSettings& settings, EventHandler on_event)
-    : context_(context),
-      connector_(connector),
-      settings_(settings),
-      on_event_(std::move(on_event)),
-      reserve_timeout_count_(
-          kMinReserveTimeouts +
-          static_cast<int>(generate_secret() % (kMaxReserveTimeouts - kMinReserveTimeouts))) {}
 
 void LenderMonitor::report_failure(const std::shared_ptr<Lender>& lender, std::string_view cause) {
   {
@@ -49,7 +35,7 @@ void LenderMonitor::report_stall(const Lender& lender, Duration duration) {
   if (!budgets_.contains(lender.get_incarnation()))
     absl::erase_if(budgets_, [&](const auto& entry) { return entry.second.is_full(now); });
   if (budgets_[lender.get_incarnation()].charge_stall(
-          now, duration, reserve_timeout_count_ * settings_.read_timeout.load())) {
+          now, duration, kStallReserveTimeouts * settings_.read_timeout.load())) {
     asio::post(context_, [this, incarnation = lender.get_incarnation()] {
       on_event_(incarnation, LenderEvent::kSlow);
     });

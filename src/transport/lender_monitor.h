@@ -26,7 +26,8 @@ class LenderMonitor {
   using EventHandler = std::function<void(Incarnation lender, LenderEvent event)>;
 
   LenderMonitor(asio::io_context& context, const PeerConnector& connector, const PageIoSettings& settings,
-                EventHandler on_event);
+                EventHandler on_event)
+      : context_(context), connector_(connector), settings_(settings), on_event_(std::move(on_event)) {}
 
   // Ignores a lender without a valid lease, whose idle connections may end for any reason.
   void report_failure(const std::shared_ptr<Lender>& lender, std::string_view cause);
@@ -45,7 +46,6 @@ class LenderMonitor {
   const PeerConnector& connector_;
   const PageIoSettings& settings_;
   const EventHandler on_event_;
-  const int reserve_timeout_count_;  // The reserve of each StallBudget, in read timeouts.
   std::mutex mutex_;  // Also makes the test and the setting of suspicion one step, so each has one probe.
   absl::flat_hash_map<Incarnation, StallBudget> budgets_;
   std::atomic<uint64_t> suspicion_count_{0};

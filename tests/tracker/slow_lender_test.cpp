@@ -88,6 +88,26 @@ TEST_F(SlowLenderTest, LenderSuspendsLendingAfterReportsFromTwoBorrowers) {
   EXPECT_EQ(get_cache(3).get_remote_page_count(), 4);
 }
 
+TEST_F(SlowLenderTest, CongestedLenderLosesFewOfItsManyBorrowersAndResumesSoon) {
+  constexpr size_t kServerCount = 60;
+  checks_steps = false;
+  start_servers(kServerCount - 4);
+  run_for(5s);
+  policies[0]->answer.donations.push_back({kSecond, kUnlimitedPages});
+  for (size_t borrower = 1; borrower < kServerCount; ++borrower) borrow_pages(borrower, 0, 1);
+  run_for(2s);
+  size_t leaving_count = 0;
+  for (size_t borrower = 1; borrower < kServerCount; ++borrower) {
+    report_event(borrower, 0, LenderEvent::kSlow);
+    leaving_count += count_noticed_pages(borrower);
+  }
+  EXPECT_GT(leaving_count, 0);
+  EXPECT_LT(leaving_count, 20);
+  EXPECT_FALSE(policies[0]->get_market().can_lend());
+  run_for(5s);
+  EXPECT_TRUE(policies[0]->get_market().can_lend());
+}
+
 TEST_F(SlowLenderTest, UnreachableLenderKeepsItsPagesIfItRecoversWithinTheTerm) {
   borrow_pages(1, 0, 8);
   report_event(1, 0, LenderEvent::kUnreachable);
