@@ -47,5 +47,24 @@ Small tenants with large items pay the most, because they need a high sampling r
 
 ## Accuracy
 
-docs/trading.md has the figures. Both long traces are within 0.01. The product page trace has only 76,118 requests,
-nearly all in the transient of a cold start, and reaches 0.013 with the worst of five samples.
+docs/trading.md has the figures. The product page trace has only 76,118 requests, nearly all in the transient of a cold
+start, and at first reached 0.013 with the worst of five samples. There were two causes.
+
+**The metric was biased.** With every key in the sample, the error over the trace was still 0.009, while each curve was
+within 0.0003 of its window. The mean of overlapping windows counts the cold start many times. Joining disjoint windows
+gives each request the same weight.
+
+**The sample was smaller than its memory allowed.** The rate was capped at a quarter of the key limit for each tenant size,
+to save time on the request path. That matters only at high request rates: an event costs about 70 ns. The cap now applies
+once a second has had 100,000 sampled events.
+
+| Product page trace, five samples | Sampling rate | Error in a window | Error over the trace |
+| --- | --- | --- | --- |
+| Before | 0.39 | 0.006 to 0.012 | 0.007 to 0.013 |
+| Corrected metric | 0.39 | 0.006 to 0.012 | 0.001 to 0.009 |
+| Twice the cap, old metric (dropped: doubles every tenant's cost) | 0.77 | 0.003 to 0.004 | 0.006 to 0.012 |
+| Corrected metric, cap only at high event rates | 1 | 0.0003 | 0.0001 |
+
+The same change took the window errors of the Twitter trace from 0.003-0.004 to 0.002-0.003, and of the e-commerce trace
+from 0.007-0.008 to 0.006-0.007; the key limit bounds both. The memory limit is unchanged, but a quiet tenant is now more
+likely to reach it, and a sweep of its table is longer and rarer. A tenant above the event budget has the old errors.

@@ -28,6 +28,13 @@ million operations, and without privileges. [docs/guarantees.md](../docs/guarant
   require that most hits are remote before and after each fault, and a run without hits fails.
 - Debian's memcached passed 1.4 million operations before any memtide server ran, which tested the model.
 
+## Protocols and large values
+
+The histories first used only the text protocol and values under 1 KB, so they missed the meta and binary codecs' quiet
+requests and the path of large values. Each tenant's connections now take the three protocols in turn, on the same keys.
+A quiet meta or binary store without a reply counts as a success, which is stricter than `noreply`. memcached 1.6.18
+passes in each protocol with values of up to 900 KB (about 470,000 operations each), which checks the checker's codecs.
+
 ## The proxy
 
 Network namespaces and nftables need root. A proxy at `peer_advertise` does not, but on loopback every source

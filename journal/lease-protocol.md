@@ -51,6 +51,18 @@ and two MACs for each heartbeat: the tracker's own functions are 15% of the samp
 - Keeping an OpenSSL MAC context for each thread gained nothing measurable (2.3-2.7%), and was reverted.
 - Four heartbeats in a term instead of five would save a fifth, but shortens the partition that a lease survives. Not done.
 
+**Wakeups.** A heartbeat still cost 130 to 220 us, with a flat profile: half in the kernel, 14% in OpenSSL and 19% in the
+server's own code. No function was slow. Each heartbeat woke an idle core and ran on cold caches. A renewal now states the
+lender's clock modulo 100 ms, and the borrower rounds its next periodic heartbeat to that grid, so about 20 arrive together.
+
+| `tracker.control_cost`, three windows of 5 s, load average about 20 | Control thread |
+| --- | --- |
+| Before | 4.4 to 4.5% of a core |
+| With slots | 1.4 to 1.6% |
+
+Sleeping for some milliseconds before each poll would batch them too, but would delay requests and memory pressure events.
+Not built. Terms below 2.5 s have no slots, since the rounding would be a large share of their heartbeat interval.
+
 ## Do the checks fail?
 
 Each safeguard was removed in turn, and the simulator run with both policies.

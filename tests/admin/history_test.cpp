@@ -12,8 +12,8 @@ class HistoryTest : public testing::Test {
  protected:
   void record_seconds(int second_count, uint32_t held_pages, uint32_t free_pages = 0) {
     for (int i = 0; i < second_count; ++i) {
-      cache_.counters.values[static_cast<size_t>(Counter::kGetHits)] += 700;
-      cache_.counters.values[static_cast<size_t>(Counter::kGetMisses)] += 300;
+      cache_.counters[Counter::kGetHits] += 700;
+      cache_.counters[Counter::kGetMisses] += 300;
       cache_.usage.free_local_pages = free_pages;
       ServerSnapshot snapshot{.caches = {{"shop", cache_}}};
       snapshot.tracker.tenants = {

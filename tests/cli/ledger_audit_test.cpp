@@ -102,7 +102,7 @@ TEST_F(LedgerAuditTest, OverlapsAndGapsInOneLedgerAreDefinite) {
       ElementsAre("2 pages 58-59 have two owners in the ledger", "3 the ledger covers 98 of 100 pages"));
 }
 
-TEST_F(LedgerAuditTest, LeasesWithAnUnreachableServerAreNotJudged) {
+TEST_F(LedgerAuditTest, LeasesWithAnUnreachableServerAreNotCompared) {
   EXPECT_THAT(describe_violations(audit_ledgers({lender_.dump()}, {"b"})->mismatches), IsEmpty());
   EXPECT_THAT(describe_violations(audit_ledgers({borrower_.dump()}, {"a"})->mismatches), IsEmpty());
   EXPECT_THAT(describe_violations(audit_ledgers({lender_.dump()}, {})->mismatches),

@@ -9,6 +9,7 @@ from faults import injections
 from faults.fault_fleet import FaultFleet, find_busiest_lender, get_first_endpoint
 from faults.history_run import HistoryRun
 from faults.racing_fleet import RacingFleet
+from support.fleet import make_tenant
 from support.processes import wait_until
 
 LEASE_TERM_SECONDS = 1
@@ -111,6 +112,16 @@ def test_fleet_trades_without_seeds(racing_fleet, history):
 def test_histories_cover_every_protocol_and_large_values(history):
     for name in ("text_operations", "meta_operations", "binary_operations", "large_hits"):
         history.wait_for_count(name, 100)
+
+
+@pytest.mark.parametrize("protocol", ["text", "meta", "binary"])
+def test_each_protocol_reports_a_violation(fleet, protocol):
+    """Two endpoints that are one tenant overwrite each other's keys."""
+    server = fleet.add_server("a", make_tenant("shop", "8MiB"))
+    fleet.start()
+    with (pytest.raises(AssertionError, match="foreign value|no linearization"),
+          HistoryRun(*[get_first_endpoint(server)] * 2, protocol=protocol, keys=100) as run):
+        wait_until(lambda: run.get_window().counts["violations"], "a violation")
 
 
 def test_flush_removes_remote_items(racing_fleet):

@@ -114,7 +114,7 @@ TEST_F(GossipTest, LossAndShortPausesRemoveNoMember) {
   }
 }
 
-TEST_F(GossipTest, FewIdleServersAreFoundAndThenForgotten) {
+TEST_F(GossipTest, FewIdleServersAreFoundAndTheirOffersWithdrawn) {
   start_servers(200);
   const auto set_idle_pages = [&](size_t server, uint32_t idle_pages) {
     policies[server]->supply = {.idle_pages = idle_pages, .lendable_pages = 50};

@@ -6,6 +6,7 @@
 #include <algorithm>
 #include <thread>
 
+#include "base/arithmetic.h"
 #include "tests/faults/history/reply_stream.h"
 
 namespace memtide::history {
@@ -45,7 +46,7 @@ void poll_stats(const std::stop_token& stop_token, const HostPort& endpoint, Dur
     std::optional<Stats> current = fetch_stats(*stream);
     if (current && previous) {
       for (const std::string name : kCounterNames) {
-        report.add_count("server_" + name, (*current)[name] - std::min((*current)[name], (*previous)[name]));
+        report.add_count("server_" + name, subtract_saturating((*current)[name], (*previous)[name]));
       }
     }
     previous = std::move(current);
