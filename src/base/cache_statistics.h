@@ -56,8 +56,9 @@ struct CacheUsage {
   uint32_t free_remote_pages = 0;  // Empty, at usable lenders.
   uint32_t min_local_pages = 0;    // With fewer local pages the index cannot cover the present items.
   uint32_t max_remote_pages = 0;   // More cannot be indexed at the present item size and local pages.
-  // Pages that a full cache spends on open segments and its working reserve, while it has no remote pages.
+  // Pages that a full cache spends on open segments and its working reserve, without and with remote pages.
   float local_overhead_pages = 0;
+  float remote_overhead_pages = 0;
   uint64_t item_count = 0;
   uint64_t live_bytes = 0;  // Log bytes of indexed items in both tiers.
 };

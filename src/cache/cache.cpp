@@ -8,9 +8,14 @@
 namespace memtide {
 namespace {
 
+struct Overhead {
+  float local_pages;
+  float remote_pages;
+};
+
 // Measured averages. See journal/segment-size.md.
-constexpr float kBlockOverheadPages = 0.7F;
-constexpr float kPageOverheadPages = 2.5F;
+constexpr Overhead kBlockOverhead{0.7F, 2.3F};
+constexpr Overhead kPageOverhead{2.5F, 3.5F};
 
 }  // namespace
 
@@ -79,6 +84,7 @@ CacheUsage Cache::get_usage(TimePoint now) const {
   const RemoteStatus remote = storage.remote_tier.get_status(now);
   const uint32_t unplaced_count = subtract_saturating(log.get_staged_page_count(), remote.upload_count);
   const Space reserve = parts_->maintenance.get_reserve(log);
+  const Overhead overhead = log.segment_size == ExtentSize::kBlock ? kBlockOverhead : kPageOverhead;
   CacheUsage usage{
       .local_pages = log.page_count,
       .remote_pages = remote.page_count,
@@ -86,7 +92,8 @@ CacheUsage Cache::get_usage(TimePoint now) const {
       .free_local_pages = subtract_saturating(log.free.block_count, reserve.block_count) / kBlocksPerPage,
       .free_remote_pages = subtract_saturating(remote.free_page_count, unplaced_count),
       .max_remote_pages = subtract_saturating(get_page_limit(), log.page_count),
-      .local_overhead_pages = log.fits_blocks ? kBlockOverheadPages : kPageOverheadPages,
+      .local_overhead_pages = overhead.local_pages,
+      .remote_overhead_pages = overhead.remote_pages,
       .item_count = storage.get_entry_count(),
       .live_bytes = storage.get_live_bytes(),
   };

@@ -197,7 +197,8 @@ Activity CleaningScheduler::start_local_cleaning(const Snapshot& snapshot, bool 
   const CleaningGoal goal = segment != nullptr ? CleaningGoal::kCompact : CleaningGoal::kEvict;
   if (segment == nullptr) segment = find_local_victim(snapshot);
   if (segment == nullptr) {
-    const bool is_urgent = urgent_pages > 0 || pressure_.stalled_writer_count > 0;
+    const bool is_urgent =
+        urgent_pages > 0 || pressure_.stalled_writer_count > 0 || !log.free.covers(log.spare);
     return is_urgent && !is_pending && storage_.log.seal_heads() ? Activity::kWorking : waiting;
   }
   if (!storage_.log.is_complete(*segment)) return Activity::kWaitingForWorker;
@@ -245,10 +246,10 @@ Segment* CleaningScheduler::find_local_victim(const Snapshot& snapshot) {
   const uint32_t segment_blocks = get_block_count(log.segment_size);
   const uint32_t probation_count = policy_.get_probation_count(
       (log.get_block_count(Queue::kProbation) + log.get_block_count(Queue::kMain)) / segment_blocks,
-      snapshot.remote.usable_page_count);
+      snapshot.remote.usable_page_count * kBlocksPerPage / segment_blocks);
   const uint32_t sealed_count = log.get_sealed_block_count(Queue::kProbation) / segment_blocks;
   bool prefers_probation = sealed_count >= probation_count;
-  policy_.set_probation_surplus(sealed_count > 2 * probation_count && !snapshot.can_demote);
+  policy_.set_probation_surplus(sealed_count > 2 * probation_count, snapshot.can_demote);
   if (policy_.is_shifting() && prefers_probation) {  // The older segment goes first, as under LRU.
     const Segment* main = find_oldest(Queue::kMain);
     const Segment* probation = find_oldest(Queue::kProbation);

@@ -19,7 +19,7 @@ class CompactionThreshold {
  public:
   static CompactionThreshold make_local() { return {/*min_share=*/0.03, /*byte_cost=*/1}; }
   // A remote byte crosses the network twice.
-  static CompactionThreshold make_remote() { return {/*min_share=*/0.06, /*byte_cost=*/4}; }
+  static CompactionThreshold make_remote() { return {/*min_share=*/0.04, /*byte_cost=*/4}; }
 
   void record_compaction(uint32_t freed_bytes, double record_bytes, TimePoint now) {
     recent_cost_ = get_recent_cost(now) + (freed_bytes * (byte_cost_ + (kRecordCost / record_bytes)));

@@ -25,6 +25,10 @@ constexpr double kCellDecayTime = 0.25;  // In turnovers.
 // Otherwise stale items there would never be measured, and never be replaced.
 constexpr double kMinLastQueueShare = 0.1;
 
+// A surplus that is demoted is admitted whole for this long, until the rates of its items have been measured.
+// A surplus can also be permanent, if few items are read during probation.
+constexpr double kSurplusAdmissionTurnovers = 1;
+
 // An item leaves probation only if it is this many times denser than the marginal one.
 constexpr double kAdmissionMargin = 1.2;
 
@@ -83,6 +87,9 @@ bool EvictionPolicy::keeps_item(uint64_t hash, AccessPattern pattern, bool is_pr
   if (penalty == 0) {
     if (bytes < kMaxSampledSizeRatio * mean_item_bytes_ && sampler_.try_start_sample(hash, item_class))
       return true;
+    if (is_probation && surplus_demotion_turnovers_ &&
+        *surplus_demotion_turnovers_ < kSurplusAdmissionTurnovers)
+      return true;
     if (is_probation && !has_probation_surplus_ && draw < exploration_rate_) return true;
     if (is_shifting()) {
       return is_probation ? pattern != 0 || !has_probation_surplus_ : (pattern & kReadLateInPass) != 0;
@@ -103,6 +110,7 @@ void EvictionPolicy::record_cleaning(uint32_t cleaned_bytes, const TenantTotals&
   pending_turnovers_ += static_cast<double>(cleaned_bytes) / static_cast<double>(live_bytes);
   if (pending_turnovers_ * kUpdatesPerTurnover < 1 && retention_threshold_ > 0) return;
   const double turnovers = std::min(1.0, std::exchange(pending_turnovers_, 0));
+  if (surplus_demotion_turnovers_) *surplus_demotion_turnovers_ += turnovers;
   sampler_.advance_time(turnovers, entry_count, read_pattern);
   hit_rates_ = sampler_.estimate_hit_rates();
   mean_item_bytes_ =

@@ -8,6 +8,7 @@
 
 #include <array>
 #include <cstdint>
+#include <optional>
 #include <random>
 
 #include "cache/hit_rate_sampler.h"
@@ -34,7 +35,12 @@ class EvictionPolicy {
                   uint32_t penalty);
 
   // With a surplus, probation is so long that its unread items have had enough time to be read.
-  void set_probation_surplus(bool has_surplus) { has_probation_surplus_ = has_surplus; }
+  // They are then evicted, unless they can be demoted: older items are in the overflow queue, and go first.
+  void set_probation_surplus(bool has_surplus, bool can_demote) {
+    has_probation_surplus_ = has_surplus && !can_demote;
+    if (!has_surplus || !can_demote) surplus_demotion_turnovers_.reset();
+    if (has_surplus && can_demote && !surplus_demotion_turnovers_) surplus_demotion_turnovers_ = 0;
+  }
 
   // Each lap of a loop looks like a shift.
   bool is_shifting() const { return shift_detector_.is_shifting() && !is_looping(); }
@@ -58,6 +64,7 @@ class EvictionPolicy {
   double admission_threshold_ = 0;  // For probation.
 
   bool has_probation_surplus_ = false;
+  std::optional<double> surplus_demotion_turnovers_;  // For how long a surplus has been demoted.
   ShiftDetector shift_detector_;
   double remaining_loop_turnovers_ = 0;
   double exploration_rate_ = 1;

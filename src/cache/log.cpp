@@ -114,18 +114,17 @@ bool Log::can_reserve_for_client(uint32_t worker_index, SpareUse spare_use) cons
          can_allocate(choose_segment_size(), spare_use);
 }
 
-bool Log::fits_blocks() const {
-  return sizer_.prefers_blocks(page_count_) && large_segment_count_ == 0 &&
-         std::ranges::none_of(heads_, &Head::has_waiting_large_record);
-}
-
-// Overflow segments and large records need a whole spare page, which leaves little for blocks to save.
+// A large record needs a whole page, and so does the cleaner that moves it.
 ExtentSize Log::choose_segment_size() const {
-  return fits_blocks() && !demand_.has_remote_pages ? ExtentSize::kBlock : ExtentSize::kPage;
+  const bool has_large_record =
+      large_segment_count_ > 0 || std::ranges::any_of(heads_, &Head::has_waiting_large_record);
+  return !has_large_record && sizer_.prefers_blocks(page_count_) ? ExtentSize::kBlock : ExtentSize::kPage;
 }
 
 Space Log::get_spare() const {
   if (choose_segment_size() == ExtentSize::kPage) return Space::of(ExtentSize::kPage);
+  // The survivors of a remote segment can exceed the rest of an overflow segment by a block.
+  if (demand_.has_remote_pages) return Space::of(ExtentSize::kPage) + Space::of(ExtentSize::kBlock, 2);
   return Space::of(ExtentSize::kBlock, page_segment_count_ > 0 ? kBlocksPerPage + 1 : 1);
 }
 
@@ -138,7 +137,13 @@ bool Log::can_allocate(ExtentSize size, SpareUse spare_use) const {
       required.block_count += kBlocksPerPage;
     }
   }
-  return allocator_.get_free_space().covers(required);
+  Space available = allocator_.get_free_space();
+  // The page of a sealed overflow segment is the next spare, so writers do not wait for its upload.
+  if (size == ExtentSize::kBlock && spare_use == SpareUse::kForbidden && demand_.has_remote_pages &&
+      available.page_count == 0 && !queues_[static_cast<size_t>(Queue::kOverflow)].empty()) {
+    available = available + Space::of(ExtentSize::kPage);
+  }
+  return available.covers(required);
 }
 
 char* Log::get_address(Extent extent) const {
@@ -207,6 +212,8 @@ void Log::request_release(uint32_t page_count) {
 
 void Log::set_page_demand(PageDemand demand) {
   const std::scoped_lock lock(mutex_);
+  if (!demand.has_remote_pages)
+    seal_segment(get_cleaner_head(Queue::kOverflow));  // So that it can be cleaned.
   demand_ = demand;
 }
 
@@ -214,7 +221,7 @@ LogStatus Log::get_status() const {
   const std::scoped_lock lock(mutex_);
   LogStatus status{.page_count = page_count_,
                    .segment_size = choose_segment_size(),
-                   .fits_blocks = fits_blocks(),
+
                    .free = allocator_.get_free_space(),
                    .reclaiming = reclaiming_,
                    .spare = get_spare(),
@@ -271,7 +278,7 @@ void Log::unlink_segment(Segment& segment) {
 
 bool Log::vacate_page() {
   const std::scoped_lock lock(mutex_);
-  const uint32_t spare_block_count = choose_segment_size() == ExtentSize::kBlock ? 1 : 0;
+  const uint32_t spare_block_count = get_spare().block_count % kBlocksPerPage;
   if (allocator_.get_split_block_count() < kBlocksPerPage + spare_block_count) return false;
   std::map<PageIndex, std::vector<Segment*>> movable;
   for (SegmentList& list : queues_) {

@@ -46,8 +46,8 @@ struct PageDemand {
 
 struct LogStatus {
   uint32_t page_count = 0;
-  ExtentSize segment_size = ExtentSize::kPage;  // Of new segments.
-  bool fits_blocks = false;                     // They would be blocks without remote pages.
+  ExtentSize segment_size = ExtentSize::kPage;  // Of new probation and main segments.
+
   Space free;
   Space reclaiming;  // Free after a grace period.
   Space spare;
@@ -152,7 +152,7 @@ class Log {
   static void sample_expiry(Segment& segment, uint32_t offset, uint32_t bytes, UnixSeconds expiry);
 
   // These require the mutex.
-  bool fits_blocks() const;
+
   ExtentSize choose_segment_size() const;
   Space get_spare() const;
   bool can_allocate(ExtentSize size, SpareUse spare_use) const;

@@ -2,6 +2,8 @@
 #include <fmt/core.h>
 #include <gtest/gtest.h>
 
+#include <random>
+
 #include "tests/cache/cache_harness.h"
 
 namespace memtide {
@@ -246,6 +248,23 @@ TEST(CapacityTest, AShrinkingTenantEvictsOldUnreadItemsBeforeLargerNewOnes) {
     harness.finish_maintenance();
     EXPECT_GT(count_hits(client, 0, 3000, 500), 2970) << remote_pages;
   }
+}
+
+TEST(CapacityTest, ABorrowerEvictsOldUnreadItemsBeforeNewUnreadOnes) {
+  CacheHarness harness({.page_bytes = 64 * kKiB, .local_pages = 120, .remote_pages = 28});
+  TestClient client(harness);
+  store_range(client, 100'000, 10'000, 220);  // 40 pages.
+  std::mt19937 random(1);
+  std::vector<bool> was_stored(32'000);
+  uint32_t evicted_count = 0;
+  for (int step = 0; step < 150'000; ++step) {
+    const auto index = static_cast<uint32_t>(random() % was_stored.size());
+    if (count_hits(client, index, 1, 220) == 1) continue;
+    store_range(client, index, 1, 220);
+    evicted_count += was_stored[index] ? 1 : 0;
+    was_stored[index] = true;
+  }
+  EXPECT_LT(evicted_count, 100);
 }
 
 TEST(CapacityTest, ReleasesLocalPagesAtAnyStepOfAnIndexResize) {
