@@ -17,14 +17,23 @@ constexpr Duration kMaxIndexWait = milliseconds(200);
 // One attempt uses at most this much of max_page_wait, so that a pause of the process fails no write.
 constexpr Duration kMaxCountedAttempt = milliseconds(10);
 
-// A worker's read section takes microseconds, unless the worker has been descheduled.
-void back_off(uint32_t wait_count) {
-  if (wait_count < 16) {
-    std::this_thread::yield();
-  } else {
-    std::this_thread::sleep_for(std::chrono::microseconds(20));
+// A worker's read section takes microseconds, unless it copies a large value or has been descheduled.
+struct Backoff {
+  void wait_once(uint32_t wait_count) const {
+    if (wait_count < yield_count) {
+      std::this_thread::yield();
+    } else {
+      std::this_thread::sleep_for(sleep_duration);
+    }
   }
-}
+
+  uint32_t yield_count;
+  std::chrono::microseconds sleep_duration;
+};
+
+constexpr Backoff kWriterBackoff{16, std::chrono::microseconds(20)};
+// Nothing waits for the background thread, since a stalled writer runs the steps itself.
+constexpr Backoff kBackgroundBackoff{2, std::chrono::microseconds(100)};
 
 }  // namespace
 
@@ -36,7 +45,7 @@ bool Maintenance::run_step(TimePoint now, UnixSeconds unix_now) {
   const Activity activity = run_locked_step(now, unix_now);
   lock.unlock();
   if (activity == Activity::kWaitingForWorker) {
-    back_off(wait_count_++);
+    kBackgroundBackoff.wait_once(wait_count_++);
     return true;
   }
   wait_count_ = 0;
@@ -69,7 +78,7 @@ std::optional<SpareUse> Maintenance::wait_for_page(uint32_t worker_index, TimePo
                storage_.log.can_reserve_for_client(worker_index, SpareUse::kAllowed)) {
       result = SpareUse::kAllowed;  // Nothing can be cleaned.
     } else if (activity != Activity::kWorking) {
-      back_off(wait_count++);
+      kWriterBackoff.wait_once(wait_count++);
     }
     const Duration previous = std::exchange(waited, Clock::now() - start);
     counted += std::min(waited - previous, kMaxCountedAttempt);
