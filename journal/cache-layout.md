@@ -54,7 +54,12 @@ nanoseconds a key over 3 million keys, 5 runs on each of two VMs: two loops 67-2
 - A tenant of 4 or 5 pages with uploads pending copied one surviving item from page to page for 2 s, since a nearly
   empty segment counted as progress. Progress is now relative to the bytes cleaned.
 
-## Known cost
+## Index growth under a flood
 
-A tenant has about 3.5 pages that hold no items. That is nothing at production size, and 10% to 20% of a test tenant of
-16 to 32 pages. Segments smaller than a page would remove it, but values of up to 1 MiB would then need chaining.
+A borrower that took a million new 1 KB keys a second resized its index by 8% about every 150 ms, and writers with a full
+shard waited for 50 ms. That wait then counted as a slow network and paused demotion, which is why such a run evicted 245,000
+items a second. Headroom now doubles while resizes follow each other closely, up to 50%, and a resize keeps pace with the
+writers. In single runs on a loaded machine, p99 went from 44-57 ms to 17-22 ms, and the index from 12 to 13-16 B an item
+while it grew. Cleaning on several threads was not built: the policy's state would be shared for every record.
+
+The pages that hold no items are in journal/segment-size.md.

@@ -67,6 +67,21 @@ mix: 1.11 of LRU's misses on average with four fifths remote, against 0.89.
 e-commerce trace at 24 MiB went from 1.02 to 0.95, and the write-heavy workload from 1.14 to 1.10. The two changes were
 measured together. Letting an overwritten remote item keep its access bits then gave 1.02, against 1.00 locally.
 
+**Loops were still taken for shifts.** In `cliff`, a tenant with 87% of its loop missed 40%. Each lap started a shift,
+which evicts like LRU, and the sign of a loop vanished once most of it was cached. Misses relative to LRU, local and remote:
+
+| Variant | Loop with 84% cached | With 48% | Loop, then Zipf | A new loop that fits, every 8 laps |
+| --- | --- | --- | --- | --- |
+| Before | 0.69, 0.37 | 0.76, 0.68 | 1.97, 1.48 | 1.06, 1.08 |
+| In a loop, admit 5% and evict at random | 0.29, 0.33 | 0.59, 0.64 | 1.98, 2.47 | 1.06, 1.77 |
+| In a loop, one hit rate for all classes | 0.35, 0.36 | 0.67, 0.66 | 1.48, 1.23 | 1.06, 1.51 |
+| Hold the loop state for 2 turnovers, ignore shifts, shorten probation (chosen) | 0.33, 0.31 | 0.64, 0.64 | 1.20, 1.07 | 1.04, 1.23 |
+
+**A new borrower evicted the wrong unread items.** A donor that surged had 40 MiB of old unread items in its overflow
+queue, and rejected new unread ones at the end of probation, since no rate had been measured yet: 1.08 of LRU's misses.
+Evicting a probation surplus directly gave 1.16. Admitting all of it gave 1.00, but turned workloads with a permanent
+surplus into FIFO (a loop with 48% cached went from 0.58 to 0.72), so it lasts one turnover.
+
 ## What is left
 
 A working set that is read once in more than about 1.5 turnovers, amid a scan, is mostly lost, as under LRU. Carts with

@@ -13,7 +13,7 @@ struct Overhead {
   float remote_pages;
 };
 
-// Measured averages. See journal/segment-size.md.
+// Typical values. See journal/segment-size.md.
 constexpr Overhead kBlockOverhead{0.7F, 2.3F};
 constexpr Overhead kPageOverhead{2.5F, 3.5F};
 

@@ -1,0 +1,44 @@
+# Segments smaller than a page
+
+Problem: six of 16 workloads captured under 95% of the optimum's gain, all of them short of memory and made of tenants
+of 16 to 150 pages. Each tenant had about 3.5 pages without items: the cleaner's spare, half of each open segment, a page
+kept ready for writers, and the index's rounding. With 128 KiB pages `cliff` rose from 80% to 91%, which showed that this
+mattered. At production size it does not.
+
+## Options
+
+| Option | Result |
+| --- | --- |
+| A smaller default page | Not built. Values of 1 MiB would need chaining, and a tracker would have 2 million pages. |
+| Copy the victim to a heap buffer, to drop the spare | Not built. It moves one page out of the pool and saves no RSS. |
+| Clean a page just ahead of the head that reuses it | Not built. Three half-cleaned victims at once, and a survivor can overlap its own destination. |
+| Blocks of 1/8 page, only for tenants without remote pages (168ed0b) | Unused pages, index included: 3.5 to 1.7 |
+| Blocks for probation and main beside whole overflow pages (chosen) | A borrower's unused pages, index apart, in five replays: 5.0, 5.7, 4.4, 5.5, 2.8 to 4.1, 3.8, 3.9, 5.1, 2.3 |
+| Blocks in leased pages too | Not built. It would save about 1.2 more pages a borrower, for 8 times the transfers and segment ids, writes at an offset, and read-backs to assemble whole pages. |
+| An index in blocks | Not built. It would save 0.6 page, but its blocks cannot move without the shard locks, and would pin most pages. |
+
+What made blocks cheap: the index addresses a segment by id, so a sealed block moves with one copy and one pointer
+store. To release a page, the cleaner frees any eight blocks by its usual policy, and at most seven others move.
+
+On real processes, seed 2, one run each, with the compaction changes of journal/compaction.md and no change of the market:
+
+| Gain captured | `no_idle_memory` | `cliff` | `donor_surge` | `correlated_spike` | `drifting_hot_set` | `carts` |
+| --- | --- | --- | --- | --- | --- | --- |
+| Before | 85% | 80% | 90% | 92% | 94% | 94% |
+| Blocks without remote pages | 112% | 87% | 93% | 95% | 96% | 95% |
+
+## Wrong guesses and bugs
+
+- I first judged blocks not worth it for borrowers, at 1% of their memory. Each page is worth the same marginal price
+  wherever it is, and nine borrowers' overhead was most of what `correlated_spike` still lost.
+- Tenants that had been made to give up pages then borrowed one to three back, which cost them more than it brought. The
+  market now charges the first remote request for the tier's overhead.
+- A tenant of four pages could not release its last remote pages: its open heads pinned every page, so no spare became
+  whole. One run in 16 of the concurrent model test showed it. Heads are now sealed whenever the spare is missing, and
+  160 runs passed.
+
+## Costs
+
+A full tenant evicts up to one page to start its first overflow segment. The unused end of a block is half a record, so
+tenants with records of more than some kilobytes keep whole pages, as does any tenant while it holds a record larger than
+a block.
