@@ -54,8 +54,8 @@ CacheAccess::WriteStatus CacheAccess::write_item(const Operation& operation, con
   }
 
   Item& item = decision.result.item;
-  const uint32_t record_bytes =
-      Record::get_encoded_size(item, item.value.size() + decision.value_suffix.size() + unread_bytes);
+  const size_t value_bytes = item.value.size() + decision.value_suffix.size() + unread_bytes;
+  const uint32_t record_bytes = Record::get_encoded_size(item, value_bytes);
   const Reservation space =
       storage_.log.reserve_for_client(worker_index_, record_bytes, item.expiry,
                                       limits.may_use_spare_page ? SpareUse::kAllowed : SpareUse::kForbidden);
@@ -67,7 +67,10 @@ CacheAccess::WriteStatus CacheAccess::write_item(const Operation& operation, con
     item.cas = std::max<uint64_t>(
         1, index.get_lock(operation.hash).take_cas_token(space.position / 8) & kCompactCasMask);
   }
-  Record::encode_item(space.address, item, decision.value_suffix, unread_bytes).decode_item(item);
+  Record::encode_item(space.address, item, decision.value_suffix, unread_bytes);
+  // Decoding the record instead would wait for the stores to it.
+  item.key = {space.address + kRecordKeyOffset, item.key.size()};
+  item.value = {space.address + record_bytes - value_bytes, value_bytes};
   state_.live_bytes.add(record_bytes);
   state_.entry_count.add(1);
 
