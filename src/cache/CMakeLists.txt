@@ -1,6 +1,7 @@
 memtide_add_library(cache
   SOURCES
-    cache.cpp cache_access.cpp cache_access_write.cpp cleaning_scheduler.cpp commands.cpp eviction_policy.cpp
+    cache.cpp cache_access.cpp cache_access_prefetch.cpp cache_access_write.cpp cleaning_scheduler.cpp
+    commands.cpp eviction_policy.cpp
     extent_allocator.cpp hit_rate_sampler.cpp index.cpp
     index_keeper.cpp log.cpp maintenance.cpp remote_items.cpp remote_tier.cpp segment_cleaner.cpp
     storage.cpp

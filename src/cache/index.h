@@ -150,14 +150,7 @@ class Index {
     return get_buckets(get_table(shard), shard, format_.get_hash_tag(hash));
   }
 
-  [[gnu::always_inline]] BucketPair prefetch(uint64_t hash) const {
-    const BucketPair buckets = get_buckets(hash);
-    __builtin_prefetch(buckets[0]);
-    __builtin_prefetch(buckets[1]);
-    return buckets;
-  }
-
-  // Also prefetches the shard's lock.
+  // Prefetches both buckets and the shard's lock.
   [[gnu::always_inline]] BucketPair prefetch_for_update(uint64_t hash) {
     const BucketPair buckets = get_buckets(hash);
     prefetch_for_write(buckets[0]);
