@@ -35,6 +35,7 @@ bool is_plain_get(const Operation& operation) {
 
 }  // namespace
 
+// NOLINTNEXTLINE(*-member-init): replaced_count_ bounds the use of replaced_entries_.
 CacheAccess::CacheAccess(Cache& cache, uint32_t worker_index, RemoteItems& remote_items, TimePoint now,
                          UnixSeconds unix_now, AccessClient* client)
     : parts_(*cache.parts_),
@@ -51,6 +52,7 @@ CacheAccess::CacheAccess(Cache& cache, uint32_t worker_index, RemoteItems& remot
 }
 
 CacheAccess::~CacheAccess() {
+  if (replaced_count_ > 0) account_replaced_entries();
   storage_.epochs.leave_section(worker_index_);
   if (state_.key_events.empty()) return;
   parts_.estimator.record_events(state_.key_events, unix_now_);
@@ -214,6 +216,7 @@ void CacheAccess::promote_item(const Operation& operation, const Lookup& lookup,
   Decision decision{.action = Decision::Action::kWrite, .result = {.item = item}};
   if (write_item(operation, locked, {}, decision) == WriteStatus::kDone) {
     state_.add_count(Counter::kPromotedItems);
+    account_replaced_entries();
   }
 }
 
@@ -264,6 +267,7 @@ void CacheAccess::promote_item(const Operation& operation, const Lookup& lookup,
       remove_entries(operation, lookup);
     }
     guard.unlock();
+    if (replaced_count_ == replaced_entries_.size()) account_replaced_entries();
     if (status == WriteStatus::kDone) return finish_command(operation, lookup, decision, result);
     if (status == WriteStatus::kReceiveFailed) {
       result.status = Status::kReceiveFailed;

@@ -14,6 +14,7 @@
 // block. A worker has at most one at a time. Not thread-safe.
 #pragma once
 
+#include <array>
 #include <atomic>
 #include <functional>
 #include <span>
@@ -112,6 +113,8 @@ class CacheAccess {
   void execute_command(const Operation& operation, OperationResult& result);
   void finish_command(const Operation& operation, const Lookup& lookup, const Decision& decision,
                       OperationResult& result);
+  // Must precede the end of the read section.
+  void account_replaced_entries();
   bool wait_for_space(const Operation& operation, WriteStatus status, WriteLimits& limits);
 
   // These require the shard's lock.
@@ -129,6 +132,10 @@ class CacheAccess {
   const TimePoint now_;
   const UnixSeconds unix_now_;
   NumberBuffer number_buffer_{};
+  // Overwritten entries whose records are not yet counted as garbage. That takes a cache line from the worker
+  // that wrote the record, which a hot key's lock should not wait for.
+  std::array<IndexEntry, 32> replaced_entries_;
+  size_t replaced_count_ = 0;
 };
 
 }  // namespace memtide

@@ -82,12 +82,8 @@ void CacheAccess::prepare_operations(std::span<Operation> operations) {
                                   : 0;
   const char* page = storage_.segments.get_address(segment);
   if (page == nullptr || operation.opcode != Opcode::kGet) {
-    const Segment& descriptor = storage_.segments.get_segment(segment);
-    __builtin_prefetch(&descriptor);
-    if (operation.opcode != Opcode::kGet) {
-      prefetch_for_write(&descriptor.dead_bytes);
-      prefetch_for_write(&candidates.get_slot());
-    }
+    __builtin_prefetch(&storage_.segments.get_segment(segment));
+    if (operation.opcode != Opcode::kGet) prefetch_for_write(&candidates.get_slot());
   }
   if (page == nullptr) return {};
   operation.likely_slot = &candidates.get_slot();

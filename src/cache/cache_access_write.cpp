@@ -1,5 +1,6 @@
 // The part of CacheAccess that changes the log and the index.
 #include <algorithm>
+#include <utility>
 
 #include "cache/cache_access.h"
 #include "cache/cache_parts.h"
@@ -14,11 +15,20 @@ bool returns_value(const Operation& operation) {
 
 }  // namespace
 
+void CacheAccess::account_replaced_entries() {
+  const std::span entries(replaced_entries_.data(), std::exchange(replaced_count_, 0));
+  for (const IndexEntry entry : entries) {
+    prefetch_for_write(&storage_.segments.get_segment(storage_.format.get_segment(entry)).dead_bytes);
+  }
+  for (const IndexEntry entry : entries) storage_.account_removal(entry, state_);
+}
+
 bool CacheAccess::wait_for_space(const Operation& operation, WriteStatus status, WriteLimits& limits) {
   if (status == WriteStatus::kSourceDropped) return true;
   bool has_space = true;
   const uint32_t bucket_count = storage_.index.get_shard_bucket_count(operation.hash);
   if (client_ != nullptr) client_->release_values();
+  account_replaced_entries();
   storage_.epochs.leave_section(worker_index_);
   if (status == WriteStatus::kNeedsIndexSlot) {
     limits.may_evict_entry =
@@ -91,7 +101,7 @@ CacheAccess::WriteStatus CacheAccess::write_item(const Operation& operation, con
     storage_.account_removal(entry, state_);
     return WriteStatus::kSourceDropped;
   }
-  if (const IndexEntry replaced = *slot) storage_.account_removal(replaced, state_);
+  if (const IndexEntry replaced = *slot) replaced_entries_[replaced_count_++] = replaced;
   slot->store(entry, std::memory_order_release);
   return WriteStatus::kDone;
 }

@@ -34,7 +34,7 @@ inline void skip_spaces(std::string_view& text) {
 // Removes the first token from `text` and returns it. The result is empty if there is none.
 inline std::string_view take_token(std::string_view& text) {
   skip_spaces(text);
-  const std::string_view token(text.data(), std::min(text.find(' '), text.size()));
+  const std::string_view token = text.substr(0, text.find(' '));
   text.remove_prefix(token.size());
   return token;
 }
@@ -46,7 +46,7 @@ inline std::string_view take_short_token(std::string_view& text) {
   while (length < text.size() && text[length] != ' ') {
     ++length;
   }
-  const std::string_view token(text.data(), length);
+  const std::string_view token = text.substr(0, length);
   text.remove_prefix(length);
   return token;
 }
