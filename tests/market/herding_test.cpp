@@ -43,18 +43,21 @@ TEST(OfferThinnerTest, ThinsOnlyWhileServersCompete) {
 
 TEST(LenderLoadTest, WorsensTheOfferOnlyDuringCongestion) {
   LenderLoad load;
-  for (int request = 0; request < 16; ++request) load.record_request(10, 100, kNow);
+  for (int request = 0; request < 16; ++request) load.record_request(10, 100, 20, kNow);
   EXPECT_EQ(load.get_price_factor(kNow), 1);
   EXPECT_EQ(load.get_expected_demand_pages(kNow), 0);
-  for (int request = 0; request < 3; ++request) load.record_request(10, 100, kNow);
+  for (int request = 0; request < 3; ++request) load.record_request(10, 100, 20, kNow);
   EXPECT_EQ(load.get_price_factor(kNow), 2);
   EXPECT_EQ(load.get_expected_demand_pages(kNow), 240);
   EXPECT_EQ(load.get_expected_demand_pages(kNow + 1s), 0);
 }
 
-TEST(LenderLoadTest, IsNeutralInASmallFleet) {
+TEST(LenderLoadTest, IsNeutralInASmallFleetOrWithFewLeases) {
   LenderLoad load;
-  for (int request = 0; request < 100; ++request) load.record_request(10, 8, kNow);
+  for (int request = 0; request < 100; ++request) {
+    load.record_request(10, 40, 20, kNow);
+    load.record_request(10, 100, 2, kNow);
+  }
   EXPECT_EQ(load.get_price_factor(kNow), 1);
   EXPECT_EQ(load.get_expected_demand_pages(kNow), 0);
 }

@@ -6,6 +6,7 @@
 namespace memtide {
 namespace {
 
+constexpr size_t kMinHerdingLeaseCount = 8;
 constexpr double kDecaySeconds = 1;
 constexpr double kUncongestedRequestCount = 16;
 constexpr double kRequestsPerPriceDoubling = 3;
@@ -16,8 +17,9 @@ constexpr double kMaxDemandPages = 1e9;
 
 }  // namespace
 
-void LenderLoad::record_request(uint32_t page_count, uint32_t member_count, TimePoint now) {
-  if (member_count < kMinHerdingMemberCount) return;
+void LenderLoad::record_request(uint32_t page_count, uint32_t member_count, size_t lease_count,
+                                TimePoint now) {
+  if (member_count < kMinHerdingMemberCount || lease_count < kMinHerdingLeaseCount) return;
   const double decay_factor = get_decay_factor(now);
   request_count_ = request_count_ * decay_factor + 1;
   requested_pages_ = requested_pages_ * decay_factor + page_count;

@@ -2,6 +2,7 @@
 // elsewhere before it has to refuse them. Not thread-safe.
 #pragma once
 
+#include <cstddef>
 #include <cstdint>
 
 #include "base/clock.h"
@@ -13,7 +14,8 @@ inline constexpr uint32_t kMinHerdingMemberCount = 64;
 
 class LenderLoad {
  public:
-  void record_request(uint32_t page_count, uint32_t member_count, TimePoint now);
+  // Ignores the request in a small fleet, or if this server has few leases.
+  void record_request(uint32_t page_count, uint32_t member_count, size_t lease_count, TimePoint now);
 
   // Both are neutral up to 16 requests a second.
   float get_price_factor(TimePoint now) const;

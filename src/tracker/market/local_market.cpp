@@ -106,7 +106,8 @@ RequestAnswer LocalMarket::answer_request(const PageRequest& request, const Mark
   std::erase_if(sellers, [&](const Seller& seller) { return seller.lease == request.lease; });
   run_auction({&bid.valuation.bids, 0, request.page_count, bid.price_limit}, sellers);
 
-  load_.record_request(request.page_count, view.get_member_count(), view.get_time());
+  const size_t lease_count = sellers.size() - accounts_.size();
+  load_.record_request(request.page_count, view.get_member_count(), lease_count, view.get_time());
   RequestAnswer answer{.quote = encode_quote(compute_offer(sellers, view.get_time()).price)};
   supply_end_time_ = {};
   for (const Seller& seller : sellers) {
