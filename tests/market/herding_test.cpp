@@ -15,7 +15,7 @@ constexpr TimePoint kNow(1h);
 constexpr uint32_t kIdlePages = 100;
 
 // The buyers, one on each server, that keep an offer of kIdlePages.
-size_t count_pursuers(OfferThinner& thinner, uint32_t member_count, Duration age, uint32_t size_pages = 50) {
+size_t count_pursuers(OfferThinner& thinner, uint32_t member_count, Duration age, uint32_t size_pages = 10) {
   size_t pursuer_count = 0;
   for (uint64_t seed = 0; seed < member_count; ++seed) {
     std::vector<Offer> offers{{.lender = 7, .supply = {kIdlePages, kIdlePages}, .time = kNow - age}};
@@ -28,17 +28,18 @@ size_t count_pursuers(OfferThinner& thinner, uint32_t member_count, Duration age
 
 TEST(OfferThinnerTest, PursuersOfAnOldOfferDoNotGrowWithTheFleet) {
   OfferThinner thinner;
-  thinner.record_refusal(kNow);
-  EXPECT_NEAR(count_pursuers(thinner, 100, 5s), 8, 7);
-  EXPECT_NEAR(count_pursuers(thinner, 1000, 5s), 8, 7);
-  EXPECT_EQ(count_pursuers(thinner, 1000, 500ms), 1000);
+  for (int refusal = 0; refusal < 3; ++refusal) thinner.record_refusal(kNow);
+  EXPECT_NEAR(count_pursuers(thinner, 100, 5s), 5, 4);
+  EXPECT_NEAR(count_pursuers(thinner, 1000, 5s), 5, 4);
+  EXPECT_EQ(count_pursuers(thinner, 1000, 300ms), 1000);
 }
 
 TEST(OfferThinnerTest, ThinsOnlyWhileServersCompete) {
   OfferThinner thinner;
-  thinner.record_refusal(kNow - 1min);
+  for (const TimePoint time : {kNow - 1min, kNow - 1min, kNow - 1min, kNow, kNow})
+    thinner.record_refusal(time);
   EXPECT_EQ(count_pursuers(thinner, 1000, 5s), 1000);
-  EXPECT_NEAR(count_pursuers(thinner, 1000, 5s, 2 * kIdlePages), 8, 7);
+  EXPECT_NEAR(count_pursuers(thinner, 1000, 5s, kIdlePages), 5, 4);
 }
 
 TEST(LenderLoadTest, WorsensTheOfferOnlyDuringCongestion) {

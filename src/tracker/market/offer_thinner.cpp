@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <utility>
 
 #include "base/hash.h"
 #include "tracker/market/lender_load.h"
@@ -11,12 +12,16 @@ namespace {
 
 // Exceeds the longest retry delay of a buyer.
 constexpr Duration kCompetitionDuration = std::chrono::seconds(30);
+// A lone buyer is refused too, once by each lender that it exhausts.
+constexpr uint32_t kMinCompetitionRefusals = 3;
+// Idle pages are scarce if all offers together have fewer than this multiple of the buyer's size.
+constexpr uint64_t kScarceIdleSizes = 8;
 // The factor by which the servers that know an offer multiply, unless newer offers displace it.
 constexpr double kGossipGrowthPerSecond = 50;
 // The servers that pursue an offer in one second, or more if it has idle pages for this many requests of
 // each. Every request counts as at least 1 / kRequestsPerSize of the buyer's size.
-constexpr uint32_t kServersPerOffer = 8;
-constexpr uint32_t kRequestsPerPursuer = 4;
+constexpr uint32_t kServersPerOffer = 4;
+constexpr uint32_t kRequestsPerPursuer = 8;
 constexpr uint32_t kRequestsPerSize = 128;
 // A lender emits offers continuously, so its pursuers are a sum over offers of all ages. With an exponent of
 // 1, that sum would grow with the logarithm of the fleet's size.
@@ -24,7 +29,10 @@ constexpr double kInformedCountExponent = 3;
 
 }  // namespace
 
-void OfferThinner::record_refusal(TimePoint now) { competition_end_time_ = now + kCompetitionDuration; }
+void OfferThinner::record_refusal(TimePoint now) {
+  if (now - std::exchange(last_refusal_time_, now) > kCompetitionDuration) refusal_count_ = 0;
+  if (++refusal_count_ >= kMinCompetitionRefusals) competition_end_time_ = now + kCompetitionDuration;
+}
 
 void OfferThinner::thin_offers(std::vector<Offer>& offers, uint32_t member_count, const Buyer& buyer,
                                TimePoint now) {
@@ -32,7 +40,7 @@ void OfferThinner::thin_offers(std::vector<Offer>& offers, uint32_t member_count
   uint64_t idle_pages = 0;
   for (const Offer& offer : offers) idle_pages += offer.supply.idle_pages;
   // A buyer that can afford no offer is never refused, but would compete for the next idle pages.
-  if (idle_pages < buyer.size_pages) competition_end_time_ = now + kCompetitionDuration;
+  if (idle_pages < kScarceIdleSizes * buyer.size_pages) competition_end_time_ = now + kCompetitionDuration;
   if (now >= competition_end_time_) return;
 
   const uint32_t request_pages = std::max({1U, buyer.demand_pages, buyer.size_pages / kRequestsPerSize});

@@ -20,11 +20,13 @@ class OfferThinner {
 
   void record_refusal(TimePoint now);
   // Erases each offer with a probability that grows with its age, unless its lender has idle pages for all
-  // who know it. The choice changes once a second. Erases none in a small fleet, or unless a recent refusal
-  // or a recent lack of idle pages has shown competition.
+  // buyers. The choice changes once a second. Erases none in a small fleet, or unless repeated refusals or a
+  // scarcity of idle pages have recently shown competition.
   void thin_offers(std::vector<Offer>& offers, uint32_t member_count, const Buyer& buyer, TimePoint now);
 
  private:
+  uint64_t refusal_count_ = 0;  // Since the last long pause between two.
+  TimePoint last_refusal_time_;
   TimePoint competition_end_time_;
 };
 
