@@ -34,6 +34,16 @@ void BufferPool::recycle_buffer(ByteBuffer& buffer) {
   buffer.clear();
   total_bytes_ += buffer.capacity();
   buffers_.push_back(std::exchange(buffer, {}));
+  trim_buffers();
+}
+
+void BufferPool::update_usage(size_t previous_bytes, size_t byte_count) {
+  used_bytes_ += byte_count - previous_bytes;
+  trim_buffers();
+}
+
+// Keeps the newest buffer, which a worker above its budget needs next.
+void BufferPool::trim_buffers() {
   while (buffers_.size() > 1 && total_bytes_ + used_bytes_ > budget_bytes_) {
     total_bytes_ -= buffers_.front().capacity();
     buffers_.erase(buffers_.begin());

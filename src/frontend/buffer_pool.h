@@ -22,10 +22,12 @@ class BufferPool {
   void update_budget(size_t previous_bytes, size_t byte_count) {
     budget_bytes_ += byte_count - previous_bytes;
   }
-  void update_usage(size_t previous_bytes, size_t byte_count) { used_bytes_ += byte_count - previous_bytes; }
+  void update_usage(size_t previous_bytes, size_t byte_count);
   bool is_over_budget() const { return used_bytes_ > budget_bytes_; }
 
  private:
+  void trim_buffers();
+
   std::vector<ByteBuffer> buffers_;  // Oldest first.
   size_t total_bytes_ = 0;           // Of buffers_.
   size_t used_bytes_ = 0;            // By connections.
