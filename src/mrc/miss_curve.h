@@ -33,6 +33,7 @@ struct MissCurve {
   // Distances up to this have been filled by the present workload throughout the window. Larger ones lack
   // reuses that will occur once the workload has run for longer.
   double observed_bytes = 0;
+  double frontier_bytes = 0;  // The distance filled by the end of the window.
   // How fast observed_bytes grows, as a share of the new keys' bytes. Near 0 if as many bytes expire.
   double retained_share = 1;
   double get_rate = 0;

@@ -122,7 +122,7 @@ void ReuseHistory::erase_before_change(const ShadowQueue& queue) {
 }
 
 MissCurve ReuseHistory::build_curve() const {
-  MissCurve curve{.tenant_bytes = tenant_bytes_};
+  MissCurve curve{.tenant_bytes = tenant_bytes_, .frontier_bytes = observed_bytes_};
   Interval window;
   for (auto interval = intervals_.rbegin(); interval != intervals_.rend(); ++interval) {
     const double sample_count = std::reduce(window.series.begin(), window.series.end()) * sampling_rate_;

@@ -146,11 +146,23 @@ TEST_F(CurveValuationTest, FewSamplesWidenTheSpread) {
 
 TEST_F(CurveValuationTest, ColdMissesAreExtrapolatedOnlyAfterReusesAtTheFrontier) {
   curve_.observed_bytes = 50 * kMiB;
+  curve_.frontier_bytes = 100 * kMiB;
   curve_.get_rate = curve_.cold_miss_rate = curve_.new_key_rate = 3500;
   EXPECT_EQ(compute_valuation().bids.get_price(100), 0);
   add_uniform_reuses(0.501, 10);
   EXPECT_NEAR(compute_valuation().bids.get_price(100), 7.5, 2.5);
   EXPECT_EQ(compute_valuation({.extrapolates_curve = false}).bids.get_price(100), 0);
+}
+
+TEST_F(CurveValuationTest, ExtrapolationEndsWhereTheFrontierWillSoonBe) {
+  curve_.observed_bytes = curve_.frontier_bytes = 50 * kMiB;
+  curve_.get_rate = curve_.cold_miss_rate = curve_.new_key_rate = 3500;
+  add_uniform_reuses(0.501, 10);
+  EXPECT_GT(compute_valuation().bids.get_price(54), 5);
+  EXPECT_EQ(compute_valuation().bids.get_price(90), 0);
+  curve_.frontier_bytes = 55 * kMiB;
+  curve_.window_seconds = 0.05;
+  EXPECT_GT(compute_valuation().bids.get_price(90), 5);
 }
 
 }  // namespace

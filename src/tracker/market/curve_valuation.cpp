@@ -14,10 +14,14 @@ constexpr double kFrontierStartShare = 0.6;
 constexpr double kMinFrontierSamples = 30;
 // Fewer cold misses are no surge. Extrapolating them would put a price on all of a donor's cold pages.
 constexpr double kMinExtrapolatedGetShare = 0.01;
+// Memory beyond the frontier holds older items, which a surge can evict before it needs another tenant's. So
+// its bids are extrapolated only to this multiple of the frontier, plus its advance in this time.
+constexpr double kExtrapolationFactor = 1.1;
+constexpr double kExtrapolationSeconds = 0.5;
 // Distances and the cache's eviction are both approximate. So memory up to kSlackFactor times a distance
 // keeps kSlackPriceShare of that distance's price.
 constexpr double kSlackFactor = 1.15;
-constexpr double kSlackPriceShare = 0.05;
+constexpr float kSlackPriceShare = 0.05F;
 
 // A range of reuse distances.
 struct Span {
@@ -55,7 +59,7 @@ std::vector<Span> get_measured_spans(const MissCurve& curve, double max_bytes) {
 
 // Today's cold misses become reuses beyond the frontier once the workload has run for longer. Assumes that
 // the miss rate falls as 1 / (1 + hazard * distance), with the hazard measured at the frontier.
-void extrapolate_spans(const MissCurve& curve, std::vector<Span>& spans) {
+void extrapolate_spans(const MissCurve& curve, double max_bytes, std::vector<Span>& spans) {
   const Span frontier = measure_frontier(curve);
   const double origin = (frontier.first_bytes + frontier.end_bytes) / 2;
   const double cold_miss_rate = std::min(curve.cold_miss_rate, curve.new_key_rate) * curve.retained_share;
@@ -66,7 +70,7 @@ void extrapolate_spans(const MissCurve& curve, std::vector<Span>& spans) {
   // The prediction for a workload with few cold misses must not exceed them.
   const double scale = std::min(1.0, cold_miss_rate / predict_miss_rate(frontier.end_bytes));
   for (Span& span : spans) {
-    if (span.end_bytes <= frontier.end_bytes) continue;
+    if (span.end_bytes <= frontier.end_bytes || span.first_bytes > max_bytes) continue;
     const double hit_rate =
         scale * (predict_miss_rate(std::max(span.first_bytes, origin)) - predict_miss_rate(span.end_bytes));
     if (hit_rate <= span.hit_rate) continue;
@@ -97,6 +101,23 @@ std::vector<Span> compute_hull(const std::vector<Span>& spans) {
   return hull;
 }
 
+// Multiplies each price by its sampling error to the power of `error_exponent`.
+PriceSchedule price_hull(const std::vector<Span>& hull, const PageCapacity& capacity, double weight,
+                         int error_exponent) {
+  const auto get_price = [&](const Span& span) {
+    const double error_factor = 1 + (1 / std::sqrt(std::max(span.sample_count, 1.0)));
+    return static_cast<float>(span.get_density() * capacity.bytes_per_page * weight *
+                              std::pow(error_factor, error_exponent));
+  };
+  PriceSchedule prices;
+  for (const Span& span : hull) prices.append_step(capacity.count_pages(span.end_bytes), get_price(span));
+  for (const Span& span : hull) {
+    prices.raise_prices(capacity.count_pages(span.end_bytes * kSlackFactor),
+                        get_price(span) * kSlackPriceShare);
+  }
+  return prices;
+}
+
 }  // namespace
 
 uint32_t PageCapacity::count_pages(double bytes) const {
@@ -106,29 +127,23 @@ uint32_t PageCapacity::count_pages(double bytes) const {
 
 Valuation evaluate_curve(const MissCurve& curve, const PageCapacity& capacity, double weight,
                          const MarketOptions& options) {
-  Valuation valuation;
-  if (curve.rate_per_sample == 0) return valuation;
-  std::vector<Span> spans = get_measured_spans(curve, capacity.bytes_per_page * capacity.max_pages);
-  if (options.extrapolates_curve) extrapolate_spans(curve, spans);
-  erase_idle_spans(curve.get_rate, spans);
-
-  const std::vector<Span> hull = compute_hull(spans);
-  const auto get_prices = [&](const Span& span) {
-    const double price = span.get_density() * capacity.bytes_per_page * weight;
-    const double error_factor = 1 + (1 / std::sqrt(std::max(span.sample_count, 1.0)));
-    return std::pair<float, float>(price / error_factor, price * error_factor * options.margin);
+  if (curve.rate_per_sample == 0) return {};
+  const double max_bytes = capacity.bytes_per_page * capacity.max_pages;
+  const auto compute_extended_hull = [&](double end_bytes) {
+    std::vector<Span> spans = get_measured_spans(curve, max_bytes);
+    if (options.extrapolates_curve) extrapolate_spans(curve, end_bytes, spans);
+    erase_idle_spans(curve.get_rate, spans);
+    return compute_hull(spans);
   };
-  for (const Span& span : hull) {
-    const auto [bid, ask] = get_prices(span);
-    valuation.bids.append_step(capacity.count_pages(span.end_bytes), bid);
-    valuation.asks.append_step(capacity.count_pages(span.end_bytes), ask);
-  }
-  for (const Span& span : hull) {
-    const auto [bid, ask] = get_prices(span);
-    const uint32_t end_page = capacity.count_pages(span.end_bytes * kSlackFactor);
-    valuation.bids.raise_prices(end_page, static_cast<float>(bid * kSlackPriceShare));
-    valuation.asks.raise_prices(end_page, static_cast<float>(ask * kSlackPriceShare));
-  }
+  const double advance_rate = (curve.frontier_bytes - curve.observed_bytes) / curve.window_seconds;
+  const double bid_end_bytes =
+      (curve.frontier_bytes * kExtrapolationFactor) + (advance_rate * kExtrapolationSeconds);
+  Valuation valuation{
+      price_hull(compute_extended_hull(bid_end_bytes), capacity, weight, /*error_exponent=*/-1),
+      price_hull(compute_extended_hull(max_bytes), capacity, weight * options.margin, /*error_exponent=*/1)};
+  // The hulls can differ, and no ask may be below its bid.
+  for (const PriceSchedule::Step& step : valuation.bids.get_steps())
+    valuation.asks.raise_prices(step.end_page, step.price);
   return valuation;
 }
 
