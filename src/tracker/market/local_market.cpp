@@ -12,6 +12,8 @@ namespace {
 
 // Lets a borrower evict its least valuable items, or move them, instead of losing an arbitrary page.
 constexpr Duration kRecallNotice = std::chrono::milliseconds(400);
+// A lease gets no notice if even its best page earns less than this share of the buyer's bid.
+constexpr float kNoticeBidShare = 0.02F;
 // An owner recalls without notice what it lacks to fill for this long.
 constexpr double kUrgentFillSeconds = 0.05;
 // The supply is recomputed after this time, or after a trade.
@@ -25,6 +27,11 @@ constexpr float kBorrowerLocalPriceFactor = 1.5F;
 
 uint32_t count_lent_pages(const TenantState& state) {
   return subtract_saturating(state.settings.size_pages, state.local_pages + state.incoming_pages);
+}
+
+Duration choose_notice(const Seller& lease, float bid) {
+  return lease.asks->get_price(0) < bid * kNoticeBidShare && bid > kIdlePrice ? Duration::zero()
+                                                                              : kRecallNotice;
 }
 
 float find_highest_sold_price(std::span<const Seller> sellers) {
@@ -108,17 +115,18 @@ RequestAnswer LocalMarket::answer_request(const PageRequest& request, const Mark
 
   const size_t lease_count = sellers.size() - accounts_.size();
   load_.record_request(request.page_count, view.get_member_count(), lease_count, view.get_time());
+  const float first_bid = bid.valuation.bids.get_price(0);
   RequestAnswer answer{.quote = encode_quote(compute_offer(sellers, view.get_time()).price)};
   supply_end_time_ = {};
   for (const Seller& seller : sellers) {
     if (seller.sold_pages == 0) continue;
     if (seller.lease) {
-      answer.preemptions.push_back({*seller.lease, seller.sold_pages, kRecallNotice});
+      answer.preemptions.push_back({*seller.lease, seller.sold_pages, choose_notice(seller, first_bid)});
     } else {
       answer.donations.push_back({seller.tenant, seller.sold_pages});
     }
   }
-  answer.reason = explain_purchase(bid.valuation.bids.get_price(0), find_highest_sold_price(sellers));
+  answer.reason = explain_purchase(first_bid, find_highest_sold_price(sellers));
   return answer;
 }
 
