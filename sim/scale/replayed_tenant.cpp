@@ -8,7 +8,7 @@ namespace {
 
 // Open segments and spare pages of a small tenant, without and with remote pages.
 constexpr uint32_t kLocalOverheadPages = 1;
-constexpr uint32_t kRemoteOverheadPages = 4;
+constexpr uint32_t kRemoteOverheadPages = 3;
 constexpr uint32_t kPageLimitFactor = 16;
 
 }  // namespace
@@ -27,6 +27,7 @@ TenantReport ReplayedTenant::make_report() {
   CacheUsage usage = make_usage(
       static_cast<uint32_t>((get_capacity_bytes() - live_bytes_) / workload_.page_bytes), page_limit);
   usage.local_overhead_pages = kLocalOverheadPages;
+  usage.remote_overhead_pages = kRemoteOverheadPages;
   usage.item_count = recency_.size();
   usage.live_bytes = live_bytes_;
   return make_tenant_report(estimator_, counters_, usage, page_limit, to_time_point(get_seconds()));

@@ -95,7 +95,7 @@ TEST_F(MarketPolicyTest, SurgingDonorRecallsItsShareAndTheBorrowerMoves) {
   donor.set_traffic(2000, make_uniform_keys(55));
   shop_.reset_statistics();
   fleet_.run_for(10s);
-  EXPECT_EQ(donor.get_local_pages(), kTestTenantPages);
+  EXPECT_GE(donor.get_local_pages(), 55 + 3);  // Its keys and its overhead.
   EXPECT_LT(shop_.get_miss_ratio(), 0.01);
 }
 

@@ -23,6 +23,7 @@ class TenantAccountTest : public testing::Test {
     report_.usage = {.local_pages = kSizePages,
                      .max_remote_pages = 512,
                      .local_overhead_pages = 0.7F,
+                     .remote_overhead_pages = 3.5F,
                      .item_count = 31 * 1024,
                      .live_bytes = 31 * kMiB};
   }
@@ -32,8 +33,8 @@ class TenantAccountTest : public testing::Test {
     const auto bytes = static_cast<uint64_t>(fill_pages_per_second * kMiB * to_seconds(kReportInterval));
     for (const TimePoint end = now_ + duration; now_ < end;) {
       now_ += kReportInterval;
-      report_.counters.values[static_cast<size_t>(Counter::kStoredBytes)] += bytes;
-      report_.counters.values[static_cast<size_t>(Counter::kEvictedBytes)] += bytes;
+      report_.counters[Counter::kStoredBytes] += bytes;
+      report_.counters[Counter::kEvictedBytes] += bytes;
       report_.curve = std::make_shared<MissCurve>(curve_);
       account_.apply_report(report_, now_);
       account_.apply_state(state_, kMiB, {}, now_);
@@ -53,7 +54,10 @@ class TenantAccountTest : public testing::Test {
 };
 
 TEST_F(TenantAccountTest, FirstRemotePagesPayForTheOverheadOfTheTier) {
-  run_for(2s, 0.1);
+  run_for(20s, 0.1);
+  EXPECT_GT(account_.get_bid(), 0);
+  EXPECT_EQ(account_.get_remote_bid(), 0);  // It has lost less than the overhead so far.
+  run_for(10s, 0.1);
   EXPECT_EQ(account_.get_opening_pages(), kOpeningPages);
   EXPECT_NEAR(account_.get_remote_bid() / account_.get_bid(), 0.5, 0.01);  // It would fill 3 pages.
   run_for(2s, 20);

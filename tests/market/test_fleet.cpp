@@ -61,7 +61,7 @@ TenantReport TestTenant::serve_requests(const sim::ModelCache& pages, Duration d
   usage_.free_remote_pages = std::min(free_pages, usage_.remote_pages);
   usage_.free_local_pages = free_pages - usage_.free_remote_pages;
   usage_.max_remote_pages = kPageLimit - usage_.local_pages;
-  usage_.local_overhead_pages = kOverheadPages;
+  usage_.local_overhead_pages = usage_.remote_overhead_pages = kOverheadPages;
   usage_.item_count = items_.size();
   usage_.live_bytes = items_.size() * kItemBytes;
   return make_tenant_report(estimator_, counters_, usage_, kPageLimit, now);

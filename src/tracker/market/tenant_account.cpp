@@ -28,8 +28,6 @@ constexpr double kMaxCreditLeadShare = 0.0625;
 // Empty pages that the tenant would not fill within this time are idle, whatever its curve says.
 constexpr double kEmptyPageHorizonSeconds = 5;
 
-// Open segments and spare pages with a remote tier. The cache reports those without one.
-constexpr double kRemoteOverheadPages = 3.5;
 constexpr double kIndexRoundingPages = 0.5;
 // A remote tier is closed once it has added no needed capacity for this long.
 constexpr Duration kMaxUnusedTierDuration = std::chrono::seconds(1);
@@ -76,6 +74,7 @@ void TenantAccount::apply_report(const TenantReport& report, TimePoint now) {
     const double written_bytes = get_written_live_bytes(report);
     const double rate = std::clamp(written_bytes - written_bytes_mark_, 0.0, stored_bytes) / seconds;
     is_growing_ = rate > 0;
+    shortfall_bytes_ = get_headroom_pages() == 0 ? shortfall_bytes_ + (rate * seconds) : 0;
     written_bytes_mark_ = std::clamp(written_bytes_mark_, written_bytes, written_bytes + page_bytes_);
     const double mean_seconds =
         std::max(rate > 2 * fill_bytes_per_second_ ? kJumpFillSeconds : kFillSeconds,
@@ -155,9 +154,7 @@ uint32_t TenantAccount::get_demand_pages(uint32_t noticed_pages) const {
 }
 
 float TenantAccount::get_remote_bid() const {
-  const bool is_delayed = report_time_ < reopening_time_ && get_bid() <= closing_bid_ * kReopeningBidFactor;
-  // The mean fill rate outlasts a burst of writes, so only present growth justifies a remote tier.
-  if (get_opening_pages() > 0 && (is_delayed || !is_growing_)) return 0;
+  if (get_opening_pages() > 0 && !should_open_tier()) return 0;
   return valuation_.bids.compute_best_mean_price(get_position(), get_opening_pages());
 }
 
@@ -202,12 +199,21 @@ uint32_t TenantAccount::get_used_pages() const {
   const uint32_t occupied_pages = subtract_saturating(usage.local_pages + usage.remote_pages,
                                                       usage.free_local_pages + usage.free_remote_pages);
   const double compacted_pages = static_cast<double>(usage.live_bytes) / kMinLiveShare / page_bytes_;
-  return std::min(occupied_pages, usage.index_pages + round_up_pages(compacted_pages + kRemoteOverheadPages));
+  return std::min(occupied_pages,
+                  usage.index_pages + round_up_pages(compacted_pages + usage.remote_overhead_pages));
 }
 
 // The pages that a remote tier adds to the overhead.
 uint32_t TenantAccount::get_tier_overhead_pages() const {
-  return round_up_pages(kRemoteOverheadPages - report_.usage.local_overhead_pages);
+  return round_up_pages(report_.usage.remote_overhead_pages - report_.usage.local_overhead_pages);
+}
+
+bool TenantAccount::should_open_tier() const {
+  if (report_time_ < reopening_time_ && get_bid() <= closing_bid_ * kReopeningBidFactor) return false;
+  // The mean fill rate outlasts a burst of writes, so the growth must be a present one.
+  const double growth_pages =
+      (shortfall_bytes_ / page_bytes_) + (get_fill_pages_per_second() * kEmptyPageHorizonSeconds);
+  return is_growing_ && growth_pages >= get_tier_overhead_pages();
 }
 
 uint32_t TenantAccount::get_target_headroom_pages() const {
@@ -229,7 +235,7 @@ bool TenantAccount::is_filling(double min_new_items_per_get) const {
 
 PageCapacity TenantAccount::compute_capacity() const {
   const double overhead_pages =
-      state_.remote_pages > 0 ? kRemoteOverheadPages : report_.usage.local_overhead_pages;
+      state_.remote_pages > 0 ? report_.usage.remote_overhead_pages : report_.usage.local_overhead_pages;
   return {live_share_ * page_bytes_, overhead_pages + kIndexRoundingPages, report_.page_limit};
 }
 

@@ -53,6 +53,8 @@ class TenantAccount {
   uint32_t get_held_pages() const { return state_.local_pages + state_.remote_pages; }
   uint32_t get_used_pages() const;
   uint32_t get_tier_overhead_pages() const;
+  // Whether the tenant outgrows its local pages by more than a remote tier would cost.
+  bool should_open_tier() const;
   uint32_t get_target_headroom_pages() const;
   double get_item_bytes() const;
   bool is_filling(double min_new_items_per_get) const;
@@ -67,8 +69,9 @@ class TenantAccount {
   TenantReport report_;
   TimePoint report_time_;
   bool is_valuation_outdated_ = true;
-  double live_share_ = 1;    // Of the bytes in its pages, when it evicts.
-  bool is_growing_ = false;  // In the last report.
+  double live_share_ = 1;       // Of the bytes in its pages, when it evicts.
+  bool is_growing_ = false;     // In the last report.
+  double shortfall_bytes_ = 0;  // The growth since it last had headroom.
   double written_bytes_mark_ = 0;
   double peak_fill_bytes_per_second_ = 0;
   double fill_bytes_per_second_ = 0;  // Growth of the live bytes, had nothing been evicted.
