@@ -13,7 +13,7 @@ Method: as in journal/eviction-policy.md, with 32 pages, all local. Figures are 
 | Threshold 0.125 | 1.03 | 1.14 | 1.13 | 1.41 | 1.29 | 1.09 | 1.02 |
 | Threshold 0.04 | 1.02 | 1.02 | 1.08 | 1.22 | 1.29 | 1.04 | 1.14 |
 | 0.04, keeping each item's queue position (e0dc128) | 1.15 | 1.10 | 1.21 | 1.27 | 1.48 | 1.10 | 1.05 |
-| From 0.03 to 0.25 with the garbage rate (chosen) | 1.01 | 1.01 | 1.05 | 1.18 | 1.24 | 1.02 | 1.08 |
+| From 0.03 to 0.25 with the garbage rate (chosen, later from 0.02) | 1.01 | 1.01 | 1.05 | 1.18 | 1.24 | 1.02 | 1.08 |
 
 A fixed 0.03 copies 17 bytes for each one written at 50% writes, and 0.25 misses 1.20 at 2% writes. The copying cost is
 rate / t and the memory cost is t, so the best threshold grows with the square root of the garbage rate. A production tenant

@@ -15,7 +15,7 @@ mattered. At production size it does not.
 | Blocks of 1/8 page, only for tenants without remote pages (168ed0b) | Unused pages, index included: 3.5 to 1.7 |
 | Blocks for probation and main beside whole overflow pages (chosen) | A borrower's unused pages, index apart, in five replays: 5.0, 5.7, 4.4, 5.5, 2.8 to 4.1, 3.8, 3.9, 5.1, 2.3 |
 | Blocks in leased pages too | Not built. It would save about 1.2 more pages a borrower, for 8 times the transfers and segment ids, writes at an offset, and read-backs to assemble whole pages. |
-| An index in blocks | Not built. It would save 0.6 page, but its blocks cannot move without the shard locks, and would pin most pages. |
+| An index in blocks while it is smaller than a page (chosen), with the least compaction threshold at 0.02 instead of 0.03 | A donor of 22 to 28 pages holds 0.8 to 1.7 MiB more. Its blocks cannot move without the shard locks, so there is at most one for every four pages. |
 
 What made blocks cheap: the index addresses a segment by id, so a sealed block moves with one copy and one pointer
 store. To release a page, the cleaner frees any eight blocks by its usual policy, and at most seven others move.

@@ -51,7 +51,7 @@ struct CacheCounters {
 struct CacheUsage {
   uint32_t local_pages = 0;        // Held now, including index, free and not yet released pages.
   uint32_t remote_pages = 0;       // Held now, including free and not yet released pages.
-  uint32_t index_pages = 0;        // Local pages that hold the index.
+  uint32_t index_pages = 0;        // `index_bytes`, rounded up.
   uint32_t free_local_pages = 0;   // Empty, beyond the cache's working reserve.
   uint32_t free_remote_pages = 0;  // Empty, at usable lenders.
   uint32_t min_local_pages = 0;    // With fewer local pages the index cannot cover the present items.
@@ -59,6 +59,7 @@ struct CacheUsage {
   // Pages that a full cache spends on open segments and its working reserve, without and with remote pages.
   float local_overhead_pages = 0;
   float remote_overhead_pages = 0;
+  uint64_t index_bytes = 0;  // In local pages.
   uint64_t item_count = 0;
   uint64_t live_bytes = 0;  // Log bytes of indexed items in both tiers.
 };

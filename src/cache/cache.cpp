@@ -94,11 +94,12 @@ CacheUsage Cache::get_usage(TimePoint now) const {
       .max_remote_pages = subtract_saturating(get_page_limit(), log.page_count),
       .local_overhead_pages = overhead.local_pages,
       .remote_overhead_pages = overhead.remote_pages,
+      .index_bytes = uint64_t{storage.index.get_block_count()} * (storage.page_bytes / kBlocksPerPage),
       .item_count = storage.get_entry_count(),
       .live_bytes = storage.get_live_bytes(),
   };
   if (usage.item_count == 0 || usage.live_bytes == 0) {
-    usage.min_local_pages = IndexKeeper::get_min_local_pages(storage.index.get_required_page_count(0));
+    usage.min_local_pages = IndexKeeper::get_min_local_pages(storage.index.get_min_page_count());
     return usage;
   }
   // Local items are evicted along with their entries, so only the remote ones set a lower bound.
@@ -106,7 +107,7 @@ CacheUsage Cache::get_usage(TimePoint now) const {
       static_cast<double>(usage.live_bytes) / static_cast<double>(usage.item_count) / kIndexBytesPerEntry;
   const double index_pages = remote.page_count / std::max(1.0, pages_per_index_page - 1);
   usage.min_local_pages = IndexKeeper::get_min_local_pages(
-      std::max(storage.index.get_required_page_count(0), static_cast<uint32_t>(index_pages) + 1));
+      std::max(storage.index.get_min_page_count(), static_cast<uint32_t>(index_pages) + 1));
   const double max_remote_pages =
       IndexKeeper::get_max_index_pages(log.page_count) * (pages_per_index_page - 1);
   usage.max_remote_pages =

@@ -31,7 +31,7 @@ Space CleaningScheduler::get_reserve(const LogStatus& log) const {
   // A block fills quickly, so one more is kept ready.
   const uint32_t base_count =
       log.segment_size == ExtentSize::kBlock ? 1 : std::min(log.page_count / 512, 16U);
-  const uint32_t burst_count = pressure_.burst_block_count / get_block_count(log.segment_size);
+  const uint32_t burst_count = pressure_.burst_block_count / count_blocks(log.segment_size);
   return log.spare + Space::of(log.segment_size, base_count + log.filling_head_count + burst_count);
 }
 
@@ -48,7 +48,7 @@ CleaningScheduler::Snapshot CleaningScheduler::take_snapshot(TimePoint now, Unix
   return snapshot;
 }
 
-Activity CleaningScheduler::run_step(const Snapshot& snapshot, bool is_index_waiting) {
+Activity CleaningScheduler::run_step(const Snapshot& snapshot, Space index_space) {
   if (snapshot.log.next_sequence != phase_update_sequence_) update_phases(snapshot);
   const bool has_started_read = start_read_back(snapshot);
   if (!cleaner_) {
@@ -56,8 +56,7 @@ Activity CleaningScheduler::run_step(const Snapshot& snapshot, bool is_index_wai
       cleaner_.emplace(storage_, policy_, std::move(*image));
     }
   }
-  const Activity activity =
-      cleaner_ ? run_cleaner(snapshot) : start_local_cleaning(snapshot, is_index_waiting);
+  const Activity activity = cleaner_ ? run_cleaner(snapshot) : start_local_cleaning(snapshot, index_space);
   return has_started_read ? Activity::kWorking : activity;
 }
 
@@ -177,13 +176,13 @@ bool CleaningScheduler::start_remote_compaction(const Snapshot& snapshot) {
   return true;
 }
 
-Activity CleaningScheduler::start_local_cleaning(const Snapshot& snapshot, bool is_index_waiting) {
+Activity CleaningScheduler::start_local_cleaning(const Snapshot& snapshot, Space index_space) {
   const LogStatus& log = snapshot.log;
-  const uint32_t urgent_pages = log.release_page_count + (is_index_waiting ? 1 : 0);
+  const Space urgent = Space::of(ExtentSize::kPage, log.release_page_count) + index_space;
   const uint32_t staged_count = snapshot.can_demote ? log.get_staged_page_count() : 0;
   const Space pending = log.reclaiming + Space::of(ExtentSize::kPage, staged_count);
   const Space expected = log.free + pending;
-  const Space target = get_reserve(log) + Space::of(ExtentSize::kPage, urgent_pages);
+  const Space target = get_reserve(log) + urgent;
   const bool is_pending = pending.block_count > 0;
   const Activity waiting = is_pending ? Activity::kWaitingForNetwork : Activity::kIdle;
   if (expected.covers(target)) return waiting;
@@ -198,7 +197,7 @@ Activity CleaningScheduler::start_local_cleaning(const Snapshot& snapshot, bool 
   if (segment == nullptr) segment = find_local_victim(snapshot);
   if (segment == nullptr) {
     const bool is_urgent =
-        urgent_pages > 0 || pressure_.stalled_writer_count > 0 || !log.free.covers(log.spare);
+        urgent.block_count > 0 || pressure_.stalled_writer_count > 0 || !log.free.covers(log.spare);
     return is_urgent && !is_pending && storage_.log.seal_heads() ? Activity::kWorking : waiting;
   }
   if (!storage_.log.is_complete(*segment)) return Activity::kWaitingForWorker;
@@ -243,7 +242,7 @@ Segment* CleaningScheduler::find_local_victim(const Snapshot& snapshot) {
   if (snapshot.remote.usable_page_count == 0) {
     if (Segment* overflow = find_oldest(Queue::kOverflow)) return overflow;
   }
-  const uint32_t segment_blocks = get_block_count(log.segment_size);
+  const uint32_t segment_blocks = count_blocks(log.segment_size);
   const uint32_t probation_count = policy_.get_probation_count(
       (log.get_block_count(Queue::kProbation) + log.get_block_count(Queue::kMain)) / segment_blocks,
       snapshot.remote.usable_page_count * kBlocksPerPage / segment_blocks);

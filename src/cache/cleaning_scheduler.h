@@ -41,8 +41,8 @@ class CleaningScheduler {
   Space get_reserve(const LogStatus& log) const;
 
   Snapshot take_snapshot(TimePoint now, UnixSeconds unix_now) const;
-  // With `is_index_waiting`, it frees a further whole page.
-  Activity run_step(const Snapshot& snapshot, bool is_index_waiting);
+  // Also frees `index_space`.
+  Activity run_step(const Snapshot& snapshot, Space index_space);
 
  private:
   struct TierState {
@@ -58,7 +58,7 @@ class CleaningScheduler {
   void record_cleaning(const Snapshot& snapshot);
   bool start_read_back(const Snapshot& snapshot);
   bool start_remote_compaction(const Snapshot& snapshot);
-  Activity start_local_cleaning(const Snapshot& snapshot, bool is_index_waiting);
+  Activity start_local_cleaning(const Snapshot& snapshot, Space index_space);
   Segment* find_garbage(const Snapshot& snapshot, SegmentState tier);
   Segment* find_local_victim(const Snapshot& snapshot);
 

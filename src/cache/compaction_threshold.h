@@ -17,7 +17,7 @@ namespace memtide {
 
 class CompactionThreshold {
  public:
-  static CompactionThreshold make_local() { return {/*min_share=*/0.03, /*byte_cost=*/1}; }
+  static CompactionThreshold make_local() { return {/*min_share=*/0.02, /*byte_cost=*/1}; }
   // A remote byte crosses the network twice.
   static CompactionThreshold make_remote() { return {/*min_share=*/0.04, /*byte_cost=*/4}; }
 

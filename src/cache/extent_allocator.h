@@ -13,6 +13,7 @@
 
 #include "base/arithmetic.h"
 #include "base/types.h"
+#include "memory/page_arena.h"
 
 namespace memtide {
 
@@ -20,7 +21,7 @@ inline constexpr uint32_t kBlocksPerPage = 8;
 
 enum class ExtentSize : uint8_t { kBlock = 1, kPage = kBlocksPerPage };
 
-inline uint32_t get_block_count(ExtentSize size) { return static_cast<uint32_t>(size); }
+inline uint32_t count_blocks(ExtentSize size) { return static_cast<uint32_t>(size); }
 
 struct Extent {
   PageIndex page = 0;
@@ -28,12 +29,17 @@ struct Extent {
   ExtentSize size = ExtentSize::kPage;
 };
 
+inline char* get_extent_address(const PageArena& arena, Extent extent) {
+  return arena.get_page(extent.page) + (size_t{arena.get_page_bytes()} / kBlocksPerPage * extent.first_block);
+}
+
 // An amount of memory, some of which is in whole pages.
 struct Space {
   static Space of(ExtentSize size, uint32_t count = 1) {
-    return {size == ExtentSize::kPage ? count : 0, get_block_count(size) * count};
+    return {size == ExtentSize::kPage ? count : 0, count_blocks(size) * count};
   }
 
+  bool operator==(const Space&) const = default;
   Space operator+(Space other) const {
     return {page_count + other.page_count, block_count + other.block_count};
   }

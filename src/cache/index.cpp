@@ -30,8 +30,8 @@ uint32_t get_empty_slot_mask(const Bucket& bucket) {
   return mask;
 }
 
-uint32_t count_pages(uint64_t bucket_count, uint32_t page_bytes) {
-  return static_cast<uint32_t>(((bucket_count * sizeof(Bucket)) + page_bytes - 1) / page_bytes);
+uint32_t count_extents(uint64_t bucket_count, uint32_t extent_bytes) {
+  return static_cast<uint32_t>(((bucket_count * sizeof(Bucket)) + extent_bytes - 1) / extent_bytes);
 }
 
 }  // namespace
@@ -46,25 +46,24 @@ void ShardLock::wait_and_lock() {
 Index::Index(const IndexFormat& format, const PageArena& arena, std::span<const PageIndex> pages)
     : format_(format),
       arena_(arena),
-      page_shift_(std::countr_zero(arena.get_page_bytes() / sizeof(Bucket))),
-      page_mask_((uint64_t{1} << page_shift_) - 1),
+      block_bucket_count_(arena.get_page_bytes() / kBlocksPerPage / sizeof(Bucket)),
       locks_(std::min(format.get_shard_count(), kMaxLockCount)),
-      page_count_(static_cast<uint32_t>(pages.size())),
-      table_(make_table(page_count_)) {
-  for (const PageIndex page : pages) append_page(*table_, page);
+      block_count_(static_cast<uint32_t>(pages.size()) * kBlocksPerPage),
+      table_(make_table(block_count_)) {
+  for (const PageIndex page : pages) append_extent(*table_, {.page = page});
   published_table_ = table_.get();
 }
 
 uint32_t Index::get_min_page_count(const IndexFormat& format, uint32_t page_bytes) {
-  return count_pages(uint64_t{format.get_shard_count()} * kMinBucketsPerShard, page_bytes);
+  return count_extents(uint64_t{format.get_shard_count()} * kMinBucketsPerShard, page_bytes);
 }
 
-uint32_t Index::get_required_page_count(uint64_t entry_count) const {
+uint32_t Index::get_required_block_count(uint64_t entry_count) const {
   const double mean = static_cast<double>(entry_count) / format_.get_shard_count();
   const double slot_count = (mean + (kShardImbalanceSigmas * std::sqrt(mean))) / kMaxLoadFactor;
   const auto bucket_count =
       std::max<uint64_t>(kMinBucketsPerShard, std::llround(std::ceil(slot_count / Bucket::kSlotCount)));
-  return count_pages(bucket_count * format_.get_shard_count(), arena_.get_page_bytes());
+  return count_extents(bucket_count * format_.get_shard_count(), arena_.get_page_bytes() / kBlocksPerPage);
 }
 
 IndexSlot* Index::find_empty_slot(uint64_t hash) {
@@ -157,42 +156,47 @@ void Index::sweep_shard(uint32_t shard, absl::FunctionRef<bool(IndexEntry)> shou
   }
 }
 
-std::unique_ptr<Index::Table> Index::make_table(uint32_t page_count) const {
+std::unique_ptr<Index::Table> Index::make_table(uint32_t block_count) const {
   auto table = std::make_unique<Table>();
-  table->buckets_per_shard = (uint64_t{page_count} << page_shift_) / format_.get_shard_count();
-  table->page_addresses.resize(page_count);
+  table->buckets_per_shard = uint64_t{block_count} * block_bucket_count_ / format_.get_shard_count();
+  table->extent_size = block_count < kBlocksPerPage ? ExtentSize::kBlock : ExtentSize::kPage;
+  const uint32_t extent_block_count = count_blocks(table->extent_size);
+  table->extent_shift = std::countr_zero(extent_block_count * block_bucket_count_);
+  table->extent_mask = (1U << table->extent_shift) - 1;
+  table->extent_addresses.resize(block_count / extent_block_count);
   return table;
 }
 
-void Index::append_page(Table& table, PageIndex page) const {
-  char* address = arena_.get_page(page);
-  std::memset(address, 0, arena_.get_page_bytes());
-  table.page_addresses[table.pages.size()] = reinterpret_cast<Bucket*>(address);
-  table.pages.push_back(page);
+void Index::append_extent(Table& table, Extent extent) const {
+  char* address = get_extent_address(arena_, extent);
+  std::memset(address, 0, sizeof(Bucket) << table.extent_shift);
+  table.extent_addresses[table.extents.size()] = reinterpret_cast<Bucket*>(address);
+  table.extents.push_back(extent);
 }
 
-void Index::start_resize(uint32_t page_count) {
-  next_table_ = make_table(page_count);
+void Index::start_resize(uint32_t block_count) {
+  next_table_ = make_table(block_count);
   table_->successor = next_table_.get();
-  page_count_ = page_count;
+  block_count_ = block_count;
 }
 
 uint32_t Index::get_peak_page_count() const {
-  const size_t held_count =
-      table_->pages.size() - table_->released_page_count + (is_resizing() ? next_table_->pages.size() : 0);
-  const uint32_t page_count = std::max<uint32_t>(held_count, page_count_);
+  // A block counts as a page, since it keeps that page from being released.
+  const size_t held_count = table_->extents.size() - table_->released_extent_count +
+                            (is_resizing() ? next_table_->extents.size() : 0);
+  const uint32_t page_count = std::max<uint32_t>(held_count, get_page_count());
   // One shard is in both tables at once, and each table has a partly used page.
   return page_count + (page_count / format_.get_shard_count()) + 2;
 }
 
-bool Index::needs_page() const {
+std::optional<ExtentSize> Index::get_needed_extent() const {
+  if (!is_resizing()) return std::nullopt;
   const uint64_t end = uint64_t{table_->migrated_shard_count + 1} * next_table_->buckets_per_shard;
-  return end > next_table_->pages.size() << page_shift_;
+  if (end <= next_table_->extents.size() << next_table_->extent_shift) return std::nullopt;
+  return next_table_->extent_size;
 }
 
-void Index::add_page(PageIndex page) { append_page(*next_table_, page); }
-
-std::vector<PageIndex> Index::migrate_shard(absl::FunctionRef<void(IndexEntry)> on_drop) {
+std::vector<Extent> Index::migrate_shard(absl::FunctionRef<void(IndexEntry)> on_drop) {
   const uint32_t shard = table_->migrated_shard_count;
   {
     const std::scoped_lock lock(get_shard_lock(shard));
@@ -210,15 +214,15 @@ std::vector<PageIndex> Index::migrate_shard(absl::FunctionRef<void(IndexEntry)> 
     ++layout_version_;
   }
   const bool is_last = shard + 1 == format_.get_shard_count();
-  const size_t end =
-      is_last ? table_->pages.size() : (uint64_t{shard + 1} * table_->buckets_per_shard) >> page_shift_;
-  const std::span pages = std::span(table_->pages).first(end).subspan(table_->released_page_count);
-  table_->released_page_count = end;
+  const size_t end = is_last ? table_->extents.size()
+                             : (uint64_t{shard + 1} * table_->buckets_per_shard) >> table_->extent_shift;
+  const std::span extents = std::span(table_->extents).first(end).subspan(table_->released_extent_count);
+  table_->released_extent_count = end;
   if (is_last) {
     published_table_ = next_table_.get();
     previous_table_ = std::exchange(table_, std::move(next_table_));
   }
-  return {pages.begin(), pages.end()};
+  return {extents.begin(), extents.end()};
 }
 
 }  // namespace memtide

@@ -1,9 +1,9 @@
 // The hash index over both tiers. It holds no keys: callers compare the key of each candidate.
 //
-// The table is stored in the tenant's own pages and is divided into equal shards. An entry is in one of two
-// cache-line buckets of its shard. Each bucket also remembers fingerprints of its latest evicted keys (the
-// ghost queue), so that they cost no further cache miss. A resize migrates one shard at a time and needs
-// about two spare pages, whatever the table's size.
+// The table is stored in the tenant's own pages, or in blocks if it is smaller than one, and is divided into
+// equal shards. An entry is in one of two cache-line buckets of its shard. Each bucket also remembers
+// fingerprints of its latest evicted keys (the ghost queue), so that they cost no further cache miss. A
+// resize migrates one shard at a time and needs about two spare pages, whatever the table's size.
 //
 // Readers take no lock, and run in a read section (see ReadEpochs). Writers hold the shard's lock. A writer
 // can move an entry past a reader, so a reader confirms a miss with the shard's version.
@@ -22,10 +22,12 @@
 #include <bit>
 #include <cstdint>
 #include <memory>
+#include <optional>
 #include <span>
 #include <vector>
 
 #include "base/prefetch.h"
+#include "cache/extent_allocator.h"
 #include "cache/index_format.h"
 #include "memory/page_arena.h"
 
@@ -130,14 +132,18 @@ class Index {
 
   static uint32_t get_min_page_count(const IndexFormat& format, uint32_t page_bytes);
 
-  // The pages in which `entry_count` entries fit with almost no failed insertion.
-  uint32_t get_required_page_count(uint64_t entry_count) const;
+  // The blocks in which `entry_count` entries fit with almost no failed insertion.
+  uint32_t get_required_block_count(uint64_t entry_count) const;
+  uint32_t get_min_page_count() const { return get_min_page_count(format_, arena_.get_page_bytes()); }
 
-  // A table's page count is a multiple of this, since all shards have the same size.
-  uint32_t get_page_count_step() const { return std::max(1U, format_.get_shard_count() >> page_shift_); }
+  // The size of a table of whole pages is a multiple of this, since all shards have the same size.
+  uint32_t get_block_count_step() const {
+    return std::max(kBlocksPerPage, format_.get_shard_count() / block_bucket_count_);
+  }
 
   // The size of the table, or during a resize that of the new one.
-  uint32_t get_page_count() const { return page_count_; }
+  uint32_t get_block_count() const { return block_count_; }
+  uint32_t get_page_count() const { return (block_count_ + kBlocksPerPage - 1) / kBlocksPerPage; }
 
   uint32_t get_shard_bucket_count(uint64_t hash) const {
     return get_table(format_.get_shard(hash)).buckets_per_shard;
@@ -184,25 +190,28 @@ class Index {
   void sweep_shard(uint32_t shard, absl::FunctionRef<bool(IndexEntry)> should_remove);
 
   // Requires that a grace period has elapsed since the previous resize ended.
-  void start_resize(uint32_t page_count);
+  void start_resize(uint32_t block_count);
   bool is_resizing() const { return next_table_ != nullptr; }
   // An upper bound of the pages held at once by the rest of this resize, or by one that shrinks the table.
   uint32_t get_peak_page_count() const;
-  // True if migrate_shard needs add_page first.
-  bool needs_page() const;
-  void add_page(PageIndex page);
+  // The size of the extent that migrate_shard needs first, if any.
+  std::optional<ExtentSize> get_needed_extent() const;
+  void add_extent(Extent extent) { append_extent(*next_table_, extent); }
   // Moves the next shard to the new table, and calls `on_drop` for entries that do not fit. Returns the
-  // pages that are free after a grace period.
-  std::vector<PageIndex> migrate_shard(absl::FunctionRef<void(IndexEntry)> on_drop);
+  // extents that are free after a grace period.
+  std::vector<Extent> migrate_shard(absl::FunctionRef<void(IndexEntry)> on_drop);
 
  private:
   struct Table {
     uint32_t buckets_per_shard = 0;
     std::atomic<uint32_t> migrated_shard_count{0};  // These shards are in `successor`.
     const Table* successor = nullptr;
-    std::vector<Bucket*> page_addresses;  // Sized once; filled as pages are added.
-    std::vector<PageIndex> pages;
-    size_t released_page_count = 0;
+    int extent_shift = 0;  // log2 of the buckets in an extent.
+    uint32_t extent_mask = 0;
+    std::vector<Bucket*> extent_addresses;  // Sized once; filled as extents are added.
+    ExtentSize extent_size = ExtentSize::kPage;
+    std::vector<Extent> extents;
+    size_t released_extent_count = 0;
   };
 
   ShardLock& get_shard_lock(uint32_t shard) { return locks_[shard & (locks_.size() - 1)]; }
@@ -214,7 +223,7 @@ class Index {
 
   Bucket& get_bucket(const Table& table, uint32_t shard, uint32_t index) const {
     const uint64_t position = (uint64_t{shard} * table.buckets_per_shard) + index;
-    return table.page_addresses[position >> page_shift_][position & page_mask_];
+    return table.extent_addresses[position >> table.extent_shift][position & table.extent_mask];
   }
 
   // Returns two different buckets.
@@ -227,20 +236,19 @@ class Index {
     return {&get_bucket(table, shard, first), &get_bucket(table, shard, second)};
   }
 
-  std::unique_ptr<Table> make_table(uint32_t page_count) const;
-  void append_page(Table& table, PageIndex page) const;
+  std::unique_ptr<Table> make_table(uint32_t block_count) const;
+  void append_extent(Table& table, Extent extent) const;
   uint64_t get_ghost_fingerprint(uint64_t hash) const;
   IndexSlot* find_empty_slot(const Table& table, uint32_t shard, uint64_t tag);
   IndexSlot* vacate_slot(const Table& table, uint32_t shard, Bucket& bucket, int move_count);
 
   const IndexFormat format_;
   const PageArena& arena_;
-  const int page_shift_;  // log2 of the buckets in a page.
-  const uint64_t page_mask_;
+  const uint32_t block_bucket_count_;
   std::vector<ShardLock> locks_;
   std::atomic<const Table*> published_table_;
   std::atomic<uint64_t> layout_version_{0};
-  std::atomic<uint32_t> page_count_;
+  std::atomic<uint32_t> block_count_;
   std::unique_ptr<Table> table_;
   std::unique_ptr<Table> next_table_;
   std::unique_ptr<Table> previous_table_;  // Readers may still hold it.

@@ -23,6 +23,12 @@ constexpr uint32_t kMaxShardsPerStep = 32;
 // A full cache shrinks an index that has space for this many times its entries.
 constexpr double kShrinkHeadroom = 1.18;
 
+// A table that is smaller than a page moves to blocks once the cache is almost full. Its blocks cannot move,
+// so each keeps a page from becoming whole, and the tenant must have several pages for each.
+constexpr double kMaxSplitGrowth = 1.1;
+constexpr uint32_t kInitialPagesPerBlock = 6;
+constexpr uint32_t kMinPagesPerBlock = 4;
+
 // A sweep reads the whole index, so it waits until this share of the segments has been dropped.
 constexpr uint32_t kSweepThresholdDivisor = 128;
 
@@ -46,39 +52,51 @@ bool IndexKeeper::run_step(const LogStatus& log, const RemoteStatus& remote, Tim
   const double headroom = resize_.is_recent(now, kFastGrowthFactor)
                               ? std::clamp((2 * resize_.headroom) - 1, kMinHeadroom, kMaxFastGrowthHeadroom)
                               : kMinHeadroom;
-  const uint32_t page_count = choose_page_count(log, remote, headroom, now);
-  if (page_count == storage_.index.get_page_count()) return false;
+  const uint32_t block_count = choose_block_count(log, remote, headroom, now);
+  if (block_count == storage_.index.get_block_count()) return false;
   resize_ = {.start_time = now,
              .entry_count = storage_.get_entry_count(),
-             .headroom = page_count > storage_.index.get_page_count() ? headroom : 0};
-  storage_.index.start_resize(page_count);
+             .headroom = block_count > storage_.index.get_block_count() ? headroom : 0};
+  storage_.index.start_resize(block_count);
   return true;
 }
 
 uint32_t IndexKeeper::get_retained_page_count() const {
   const Index& index = storage_.index;
-  if (needs_page()) return UINT32_MAX;
-  const bool may_resize = index.is_resizing() || index.get_page_count() > index.get_required_page_count(0);
+  if (index.get_needed_extent()) return UINT32_MAX;
+  const bool may_resize =
+      index.is_resizing() || index.get_block_count() != index.get_min_page_count() * kBlocksPerPage;
   return may_resize ? index.get_peak_page_count() + 1 : 0;  // The log keeps a spare page.
 }
 
-uint32_t IndexKeeper::choose_page_count(const LogStatus& log, const RemoteStatus& remote, double min_headroom,
-                                        TimePoint now) {
+uint32_t IndexKeeper::choose_block_count(const LogStatus& log, const RemoteStatus& remote,
+                                         double min_headroom, TimePoint now) {
   const Index& index = storage_.index;
-  const uint32_t step = index.get_page_count_step();
-  const uint32_t current = index.get_page_count();
+  const uint32_t step = index.get_block_count_step();
+  const uint32_t current = index.get_block_count();
   const uint32_t local_pages = log.page_count - log.release_page_count;
-  const uint32_t limit =
-      std::max(index.get_required_page_count(0), get_max_index_pages(local_pages) / step * step);
+  const uint32_t limit = std::max(index.get_min_page_count() * kBlocksPerPage,
+                                  get_max_index_pages(local_pages) * kBlocksPerPage / step * step);
   const auto entry_count = static_cast<double>(storage_.get_entry_count());
-  const auto get_pages = [&](double headroom) {
-    return index.get_required_page_count(static_cast<uint64_t>(entry_count * headroom));
-  };
   // How many times the present items the tenant's pages hold once its free ones have filled.
   const double free_pages =
       (static_cast<double>(log.free.block_count) / kBlocksPerPage) + remote.free_page_count;
-  const double used_pages = std::max(1.0, log.page_count + remote.page_count - free_pages - current);
+  const double used_pages =
+      std::max(1.0, log.page_count + remote.page_count - free_pages - index.get_page_count());
   const double growth = 1 + (free_pages / used_pages);
+
+  const bool is_split = current < kBlocksPerPage;
+  uint32_t max_split_count = 0;
+  if (log.segment_size == ExtentSize::kBlock && (is_split || growth < kMaxSplitGrowth)) {
+    max_split_count =
+        std::min(kBlocksPerPage - 1, local_pages / (is_split ? kMinPagesPerBlock : kInitialPagesPerBlock));
+  }
+  const auto round_up = [&](uint32_t count) {
+    return count <= max_split_count ? count : (count + step - 1) / step * step;
+  };
+  const auto get_blocks = [&](double headroom) {
+    return round_up(index.get_required_block_count(static_cast<uint64_t>(entry_count * headroom)));
+  };
 
   uint32_t target = current;
   const bool has_overflowed = is_growth_requested_.exchange(false);
@@ -86,16 +104,16 @@ uint32_t IndexKeeper::choose_page_count(const LogStatus& log, const RemoteStatus
   const bool is_growing_fast = resize_.headroom > kMinHeadroom && resize_.is_recent(now, kHoldFactor);
   const double early_headroom = std::clamp(1 + ((growth - 1) * kEarlyGrowthShare),
                                            is_growing_fast ? kGrowthDuringResize : 1, kMaxEarlyHeadroom);
-  if (has_overflowed || get_pages(early_headroom) > current) {
-    target = std::max(current + step, get_pages(std::clamp(growth, min_headroom, kMaxHeadroom)));
-  } else if (!is_growing_fast && get_pages(kShrinkHeadroom * growth) < current) {
-    target = get_pages(kMinHeadroom * growth);
+  if (has_overflowed || get_blocks(early_headroom) > current) {
+    target = std::max(current + 1, get_blocks(std::clamp(growth, min_headroom, kMaxHeadroom)));
+  } else if (!is_growing_fast && get_blocks(kShrinkHeadroom * growth) < current) {
+    target = get_blocks(kMinHeadroom * growth);
     // A size that has overflowed with about these entries would overflow again.
     if (entry_count * kShrinkHeadroom > overflow_.entry_count) {
-      target = std::max(target, std::min(current, overflow_.page_count + step));
+      target = std::max(target, std::min(current, overflow_.block_count + 1));
     }
   }
-  return std::min(target, limit);
+  return std::min(round_up(target), limit);
 }
 
 bool IndexKeeper::run_resize_step(const LogStatus& log, TimePoint now) {
@@ -112,17 +130,18 @@ bool IndexKeeper::run_resize_step(const LogStatus& log, TimePoint now) {
   return has_advanced;
 }
 
-// Migrates the next shard, or adds a page that it needs. Returns false if there is no free page.
+// Migrates the next shard, or adds an extent that it needs. Returns false if none is free.
 bool IndexKeeper::migrate_shard(const LogStatus& log) {
   Index& index = storage_.index;
-  if (index.needs_page()) {
+  if (const std::optional<ExtentSize> size = index.get_needed_extent()) {
     // With nothing left to clean, the spare page is the only source.
     const bool is_log_empty = log.get_used_block_count() == 0;
-    const auto page = storage_.log.allocate_page(is_log_empty ? SpareUse::kAllowed : SpareUse::kForbidden);
-    if (page) index.add_page(*page);
-    return page.has_value();
+    const auto extent =
+        storage_.log.allocate_extent(*size, is_log_empty ? SpareUse::kAllowed : SpareUse::kForbidden);
+    if (extent) index.add_extent(*extent);
+    return extent.has_value();
   }
-  storage_.log.free_pages(index.migrate_shard(
+  storage_.log.free_extents(index.migrate_shard(
       [&](IndexEntry entry) { storage_.account_removal(entry, storage_.get_maintenance_state()); }));
   ++resize_.migrated_shard_count;
   if (!index.is_resizing()) {

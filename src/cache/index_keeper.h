@@ -20,8 +20,11 @@ class IndexKeeper {
   // Returns true if more work is ready.
   bool run_step(const LogStatus& log, const RemoteStatus& remote, TimePoint now);
 
-  // True while a resize waits for the cleaner to free a page.
-  bool needs_page() const { return storage_.index.is_resizing() && storage_.index.needs_page(); }
+  // What a resize is waiting for the cleaner to free.
+  Space get_needed_space() const {
+    const std::optional<ExtentSize> size = storage_.index.get_needed_extent();
+    return size ? Space::of(*size) : Space{};
+  }
 
   // The local pages that a release must leave for now, so that a resize can always finish.
   uint32_t get_retained_page_count() const;
@@ -36,7 +39,7 @@ class IndexKeeper {
  private:
   // The index at the latest failed insertion.
   struct Overflow {
-    uint32_t page_count = 0;
+    uint32_t block_count = 0;
     double entry_count = 0;
   };
 
@@ -55,8 +58,8 @@ class IndexKeeper {
   };
 
   bool is_sweeping() const { return !swept_segments_.empty(); }
-  uint32_t choose_page_count(const LogStatus& log, const RemoteStatus& remote, double min_headroom,
-                             TimePoint now);
+  uint32_t choose_block_count(const LogStatus& log, const RemoteStatus& remote, double min_headroom,
+                              TimePoint now);
   bool run_resize_step(const LogStatus& log, TimePoint now);
   bool migrate_shard(const LogStatus& log);
   void run_sweep_step();

@@ -99,7 +99,7 @@ bool Log::replace_segment(Head& head, const Segment* full_segment, uint32_t byte
   if (is_client) {
     callbacks_.request_maintenance();
     const bool is_low = allocator_.get_free_space().block_count < kPressureFreePages * kBlocksPerPage;
-    client_block_count_ += get_block_count(size);
+    client_block_count_ += count_blocks(size);
     if (is_low && client_block_count_ >= kBlocksPerPage) {
       client_block_count_ = 0;
       callbacks_.report_memory_pressure();
@@ -133,8 +133,8 @@ bool Log::can_allocate(ExtentSize size, SpareUse spare_use) const {
   if (spare_use == SpareUse::kForbidden) {
     required = required + get_spare();
     // Otherwise writers could take each block as it is freed, and no page would become whole.
-    if (size == ExtentSize::kBlock && (release_page_count_ > 0 || demand_.is_index_waiting)) {
-      required.block_count += kBlocksPerPage;
+    if (size == ExtentSize::kBlock) {
+      required.block_count += release_page_count_ > 0 ? kBlocksPerPage : demand_.index_space.block_count;
     }
   }
   Space available = allocator_.get_free_space();
@@ -146,13 +146,9 @@ bool Log::can_allocate(ExtentSize size, SpareUse spare_use) const {
   return available.covers(required);
 }
 
-char* Log::get_address(Extent extent) const {
-  return arena_.get_page(extent.page) + (size_t{extent.first_block} * block_bytes_);
-}
-
 void Log::place_segment(Segment& segment, Extent extent) {
   segment.extent = extent;
-  segment.data = get_address(extent);
+  segment.data = get_extent_address(arena_, extent);
   segments_.get_address(segment.id) = segment.data;
 }
 
@@ -166,8 +162,8 @@ Segment* Log::open_segment(Queue queue, ExtentSize size) {
     free_segments_.pop_back();
   }
   segment->queue = queue;
-  segment->sequence = std::exchange(next_sequence_, next_sequence_ + get_block_count(size));
-  segment->capacity_bytes = get_block_count(size) * block_bytes_;
+  segment->sequence = std::exchange(next_sequence_, next_sequence_ + count_blocks(size));
+  segment->capacity_bytes = count_blocks(size) * block_bytes_;
   segment->used_bytes = 0;
   segment->size_bound_sum = 0;
   segment->write_offset = 0;
@@ -188,7 +184,7 @@ void Log::seal_segment(Head& head) {
   segment->seal_grace_period = epochs_.start_grace_period();
   segment->is_linked = true;
   queues_[static_cast<size_t>(head.queue)].push_back(*segment);
-  sealed_block_counts_[static_cast<size_t>(head.queue)] += get_block_count(segment->extent.size);
+  sealed_block_counts_[static_cast<size_t>(head.queue)] += count_blocks(segment->extent.size);
 }
 
 bool Log::seal_heads() {
@@ -210,10 +206,10 @@ void Log::request_release(uint32_t page_count) {
   release_page_count_ += page_count;
 }
 
-void Log::set_page_demand(PageDemand demand) {
+void Log::set_demand(SpaceDemand demand) {
   const std::scoped_lock lock(mutex_);
-  if (!demand.has_remote_pages)
-    seal_segment(get_cleaner_head(Queue::kOverflow));  // So that it can be cleaned.
+  // Only a sealed segment can be cleaned.
+  if (!demand.has_remote_pages) seal_segment(get_cleaner_head(Queue::kOverflow));
   demand_ = demand;
 }
 
@@ -234,7 +230,7 @@ LogStatus Log::get_status() const {
   for (const Head& head : heads_) {
     const Segment* segment = head.segment;
     if (segment != nullptr) {
-      status.block_counts[static_cast<size_t>(head.queue)] += get_block_count(segment->extent.size);
+      status.block_counts[static_cast<size_t>(head.queue)] += count_blocks(segment->extent.size);
     }
     if (head.queue == Queue::kProbation &&
         (segment == nullptr || segment->write_offset >= get_filling_offset(segment->capacity_bytes))) {
@@ -244,15 +240,16 @@ LogStatus Log::get_status() const {
   return status;
 }
 
-std::optional<PageIndex> Log::allocate_page(SpareUse spare_use) {
+std::optional<Extent> Log::allocate_extent(ExtentSize size, SpareUse spare_use) {
   const std::scoped_lock lock(mutex_);
-  if (!can_allocate(ExtentSize::kPage, spare_use)) return std::nullopt;
-  return allocator_.allocate_extent(ExtentSize::kPage).value().page;
+  const Space spare = spare_use == SpareUse::kForbidden ? get_spare() : Space{};
+  if (!allocator_.get_free_space().covers(Space::of(size) + spare)) return std::nullopt;
+  return allocator_.allocate_extent(size);
 }
 
-void Log::free_pages(std::span<const PageIndex> pages) {
+void Log::free_extents(std::span<const Extent> extents) {
   const std::scoped_lock lock(mutex_);
-  for (const PageIndex page : pages) defer_reclamation(Extent{.page = page}, nullptr);
+  for (const Extent extent : extents) defer_reclamation(extent, nullptr);
 }
 
 Segment* Log::find_oldest(Queue queue, absl::FunctionRef<bool(const Segment&)> is_eligible) const {
@@ -271,7 +268,7 @@ void Log::unlink_segment(Segment& segment) {
   SegmentList& list = queues_[static_cast<size_t>(segment.queue.load())];
   list.erase(list.iterator_to(segment));
   segment.is_linked = false;
-  sealed_block_counts_[static_cast<size_t>(segment.queue.load())] -= get_block_count(segment.extent.size);
+  sealed_block_counts_[static_cast<size_t>(segment.queue.load())] -= count_blocks(segment.extent.size);
   if (segment.extent.size == ExtentSize::kPage) --page_segment_count_;
   defer_reclamation(segment.extent, nullptr);
 }
@@ -298,7 +295,7 @@ bool Log::vacate_page() {
   allocator_.allocate_split_blocks(page);
   for (Segment* segment : segments) {
     const Extent extent = allocator_.allocate_extent(ExtentSize::kBlock).value();
-    std::memcpy(get_address(extent), segment->data, segment->used_bytes);
+    std::memcpy(get_extent_address(arena_, extent), segment->data, segment->used_bytes);
     place_segment(*segment, extent);
   }
   defer_reclamation(Extent{.page = page}, nullptr);

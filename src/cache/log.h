@@ -36,12 +36,12 @@ struct Reservation {
 // A spare extent is kept for the cleaner, which needs space for survivors before it can free a segment.
 enum class SpareUse : uint8_t { kForbidden, kAllowed };
 
-// What the rest of the cache needs whole pages for.
-struct PageDemand {
-  bool operator==(const PageDemand&) const = default;
+// What the rest of the cache needs local space for.
+struct SpaceDemand {
+  bool operator==(const SpaceDemand&) const = default;
 
   bool has_remote_pages = false;
-  bool is_index_waiting = false;
+  Space index_space;  // What a resize is waiting for.
 };
 
 struct LogStatus {
@@ -88,13 +88,13 @@ class Log {
   void add_pages(std::span<const PageIndex> pages);
   void request_release(uint32_t page_count);
 
-  void set_page_demand(PageDemand demand);
+  void set_demand(SpaceDemand demand);
 
   LogStatus get_status() const;
 
-  // Pages for the index. Freed ones are reused after a grace period.
-  std::optional<PageIndex> allocate_page(SpareUse spare_use);
-  void free_pages(std::span<const PageIndex> pages);
+  // Extents for the index. Freed ones are reused after a grace period.
+  std::optional<Extent> allocate_extent(ExtentSize size, SpareUse spare_use);
+  void free_extents(std::span<const Extent> extents);
 
   // Returns the oldest sealed segment of `queue` that `is_eligible` accepts, or null.
   Segment* find_oldest(Queue queue, absl::FunctionRef<bool(const Segment&)> is_eligible) const;
@@ -158,7 +158,7 @@ class Log {
   bool can_allocate(ExtentSize size, SpareUse spare_use) const;
   Segment* open_segment(Queue queue, ExtentSize size);
   void place_segment(Segment& segment, Extent extent);
-  char* get_address(Extent extent) const;
+
   void seal_segment(Head& head);
   // Also frees the segment's extent, after a grace period.
   void unlink_segment(Segment& segment);
@@ -177,7 +177,7 @@ class Log {
   alignas(kCacheLineBytes) mutable std::mutex mutex_;
   uint32_t page_count_;
   uint32_t release_page_count_ = 0;
-  PageDemand demand_;
+  SpaceDemand demand_;
   ExtentAllocator allocator_;
   Space reclaiming_;
   SegmentSizer sizer_;

@@ -72,7 +72,7 @@ std::optional<SpareUse> Maintenance::wait_for_page(uint32_t worker_index, TimePo
       result = SpareUse::kForbidden;
       const LogStatus log = storage_.log.get_status();
       const uint32_t max_burst_pages = std::min((log.page_count + 96) / 128, 32U);
-      pressure_.burst_block_count = std::min(pressure_.burst_block_count + get_block_count(log.segment_size),
+      pressure_.burst_block_count = std::min(pressure_.burst_block_count + count_blocks(log.segment_size),
                                              max_burst_pages * kBlocksPerPage);
     } else if (activity == Activity::kIdle &&
                storage_.log.can_reserve_for_client(worker_index, SpareUse::kAllowed)) {
@@ -130,12 +130,12 @@ Activity Maintenance::run_components(TimePoint now, UnixSeconds unix_now) {
       -storage_.log.reclaim_pages(index_keeper_.get_retained_page_count()));
   const CleaningScheduler::Snapshot snapshot = scheduler_.take_snapshot(now, unix_now);
   const bool has_index_work = index_keeper_.run_step(snapshot.log, snapshot.remote, now);
-  const PageDemand demand{snapshot.remote.page_count > 0, index_keeper_.needs_page()};
+  const SpaceDemand demand{snapshot.remote.page_count > 0, index_keeper_.get_needed_space()};
   if (demand != std::exchange(demand_, demand)) {
-    storage_.log.set_page_demand(demand);
+    storage_.log.set_demand(demand);
     return Activity::kWorking;
   }
-  const Activity activity = scheduler_.run_step(snapshot, demand.is_index_waiting);
+  const Activity activity = scheduler_.run_step(snapshot, demand.index_space);
   if (has_transfer_work || has_index_work) return Activity::kWorking;
   return activity != Activity::kWorking && snapshot.log.has_deferred_work ? Activity::kWaitingForWorker
                                                                           : activity;

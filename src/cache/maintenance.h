@@ -43,7 +43,7 @@ class Maintenance {
   std::mutex mutex_;
   CleaningScheduler scheduler_;
   IndexKeeper index_keeper_;
-  PageDemand demand_;
+  SpaceDemand demand_;
   TimePoint next_decay_time_;
 };
 

@@ -24,7 +24,7 @@ SegmentCleaner::SegmentCleaner(Storage& storage, EvictionPolicy& policy, Segment
       handle_(segment),
       goal_(goal),
       queue_(segment.queue),
-      block_count_(memtide::get_block_count(segment.extent.size)),
+      block_count_(count_blocks(segment.extent.size)),
       bytes_(segment.data, segment.used_bytes) {
   segment.set_claimed(true);
 }

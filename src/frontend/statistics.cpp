@@ -32,7 +32,7 @@ class StatisticsCollector {
     add_counter("total_items", Counter::kStoredItems);
     add_counter("evictions", Counter::kEvictedItems);
     add_counter("reclaimed", Counter::kExpiredItems);
-    add_statistic("hash_bytes", to_bytes(usage_.index_pages));
+    add_statistic("hash_bytes", usage_.index_bytes);
     add_statistic("memtide_version", MEMTIDE_VERSION);
     add_statistic("memtide_local_bytes", to_bytes(usage_.local_pages));
     add_statistic("memtide_remote_bytes", to_bytes(usage_.remote_pages));

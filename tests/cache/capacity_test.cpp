@@ -32,7 +32,7 @@ uint32_t count_hits(TestClient& client, uint32_t first, uint32_t count, size_t v
 
 double get_unused_pages(const CacheHarness& harness, double page_bytes) {
   const CacheUsage usage = harness.get_usage();
-  return usage.local_pages - usage.index_pages - (static_cast<double>(usage.live_bytes) / page_bytes);
+  return usage.local_pages - (static_cast<double>(usage.index_bytes + usage.live_bytes) / page_bytes);
 }
 
 TEST(CapacityTest, EvictsNothingWhileTheIndexGrowsAndPagesAreFree) {
@@ -74,6 +74,20 @@ TEST(CapacityTest, ASmallTenantLeavesLessThanAPageUnused) {
     store_range(client, page_count * 1000, 1000, 360);
     ASSERT_EQ(count_hits(client, 0, 40'000, 360), harness.get_usage().item_count);
   }
+}
+
+TEST(CapacityTest, ASmallIndexTakesBlocksAndLetsEveryPageBeReleased) {
+  CacheHarness harness({.page_bytes = 256 * kKiB, .local_pages = 32});
+  TestClient client(harness);
+  store_range(client, 0, 20'000, 1000);
+  EXPECT_LT(harness.get_usage().index_bytes, 256 * kKiB * 3 / 4);
+  EXPECT_EQ(count_hits(client, 0, 20'000, 1000), harness.get_usage().item_count);
+  harness.get_cache().release_local_pages(32 - kMinTenantPages);
+  harness.finish_maintenance();
+  EXPECT_EQ(harness.get_released_local_count(), 32 - kMinTenantPages);
+  harness.restore_local_pages();
+  store_range(client, 0, 50'000, 10);
+  EXPECT_EQ(count_hits(client, 0, 50'000, 10), 50'000);
 }
 
 TEST(CapacityTest, UsesWholePagesOnlyWhileItHoldsALargeValue) {

@@ -32,12 +32,12 @@ TEST(ExtentAllocatorTest, NeverAllocatesABlockTwiceAndMergesFreedOnes) {
           allocator.allocate_extent(random() % 8 == 0 ? ExtentSize::kPage : ExtentSize::kBlock);
       if (!extent) continue;
       extents.push_back(*extent);
-      for (uint32_t index = 0; index < get_block_count(extent->size); ++index) {
+      for (uint32_t index = 0; index < count_blocks(extent->size); ++index) {
         ASSERT_TRUE(used_blocks.insert(get_first_block(*extent) + index).second);
       }
     } else if (!extents.empty()) {
       std::swap(extents[random() % extents.size()], extents.back());
-      for (uint32_t index = 0; index < get_block_count(extents.back().size); ++index) {
+      for (uint32_t index = 0; index < count_blocks(extents.back().size); ++index) {
         used_blocks.erase(get_first_block(extents.back()) + index);
       }
       allocator.free_extent(extents.back());

@@ -268,11 +268,15 @@ TEST_P(ModelTest, ConcurrentWorkersSeeOnlyTheLatestValue) {
 TEST_P(ModelTest, ConcurrentWorkersSeeOnlyTheLatestValueWhileTheSegmentSizeChanges) {
   constexpr uint32_t kWorkerCount = 3;
   const uint64_t seed = GetParam();
-  CacheHarness harness({.local_pages = kLocalPages, .worker_count = kWorkerCount, .seed = seed});
+  const uint32_t scale = seed % 2 == 0 ? 1 : 8;  // With larger items, the index is in blocks too.
+  CacheHarness harness({.page_bytes = scale * 16 * 1024,
+                        .local_pages = kLocalPages,
+                        .worker_count = kWorkerCount,
+                        .seed = seed});
   RandomTrader trader(harness, seed);
   const uint64_t hit_count =
       run_workers(harness, kWorkerCount, seed, [&](uint32_t worker, RandomClient& client, int step) {
-        client.set_max_padding(step % 4000 < 30 ? 6000 : 600);
+        client.set_max_padding(size_t{scale} * (step % 4000 < 30 ? 6000 : 1500));
         if (worker != 0) return;
         if (step % 20 == 0) trader.trade_local_pages();
         if (step == 2000) harness.lease_pages(1, 8);
