@@ -37,6 +37,9 @@ On real processes, seed 2, one run each, with the compaction changes of journal/
   whole. One run in 16 of the concurrent model test showed it. Heads are now sealed whenever the spare is missing, and
   160 runs passed.
 
+- Compacted probation items shared the writers' open segment. With a block as the spare, saturating writers filled it
+  first, and a tenant that was a quarter full evicted about 2,000 items a second. The cleaner now has its own segment.
+
 ## Costs
 
 A full tenant evicts up to one page to start its first overflow segment. The unused end of a block is half a record, so

@@ -15,7 +15,7 @@ struct Overhead {
 
 // Typical values. See journal/segment-size.md.
 constexpr Overhead kBlockOverhead{0.7F, 2.3F};
-constexpr Overhead kPageOverhead{2.5F, 3.5F};
+constexpr Overhead kPageOverhead{2.8F, 3.8F};
 
 }  // namespace
 

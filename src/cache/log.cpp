@@ -37,12 +37,15 @@ Log::Log(const CacheOptions& options, const PageArena& arena, SegmentTable& segm
       epochs_(epochs),
       block_bytes_(arena.get_page_bytes() / kBlocksPerPage),
       client_head_count_(std::clamp(options.size_pages / kPagesPerClientHead, 1U, options.worker_count)),
-      heads_(kQueueCount - 1 + client_head_count_),
+      heads_(kQueueCount + client_head_count_),
       page_count_(static_cast<uint32_t>(free_pages.size()) + index_page_count),
       allocator_(free_pages),
       sizer_(block_bytes_, segments.get_id_count()),
       next_sequence_(1 + (hash_integer(0, options.secret) % kFirstPositionRange / block_bytes_)) {
-  for (const Queue queue : {Queue::kMain, Queue::kOverflow}) get_cleaner_head(queue).queue = queue;
+  for (const Queue queue : {Queue::kProbation, Queue::kMain, Queue::kOverflow}) {
+    get_cleaner_head(queue).queue = queue;
+    get_cleaner_head(queue).is_client = false;
+  }
 }
 
 Reservation Log::reserve_record(Head& head, uint32_t bytes, UnixSeconds expiry, SpareUse spare_use) {
@@ -80,13 +83,14 @@ bool Log::replace_segment(Head& head, const Segment* full_segment, uint32_t byte
   if (head.segment != full_segment) return true;
   seal_segment(head);
   const bool is_large = bytes > block_bytes_;
-  const bool is_client = head.queue == Queue::kProbation;
-  if (is_large && is_client) head.has_waiting_large_record = true;
+
+  if (is_large && head.is_client) head.has_waiting_large_record = true;
   ExtentSize size = is_large || head.queue == Queue::kOverflow ? ExtentSize::kPage : choose_segment_size();
   if (!can_allocate(size, spare_use)) {
     // While the segment size changes, the cleaner frees blocks and has no whole page.
     size = ExtentSize::kBlock;
-    if (is_large || head.queue != Queue::kMain || !can_allocate(size, spare_use)) return false;
+    if (is_large || head.is_client || head.queue == Queue::kOverflow || !can_allocate(size, spare_use))
+      return false;
   }
   Segment* segment = open_segment(head.queue, size);
   if (segment == nullptr) return false;
@@ -96,7 +100,7 @@ bool Log::replace_segment(Head& head, const Segment* full_segment, uint32_t byte
   }
   head.segment = segment;
   sizer_.record_first_record(bytes);
-  if (is_client) {
+  if (head.is_client) {
     callbacks_.request_maintenance();
     const bool is_low = allocator_.get_free_space().block_count < kPressureFreePages * kBlocksPerPage;
     client_block_count_ += count_blocks(size);
@@ -232,7 +236,7 @@ LogStatus Log::get_status() const {
     if (segment != nullptr) {
       status.block_counts[static_cast<size_t>(head.queue)] += count_blocks(segment->extent.size);
     }
-    if (head.queue == Queue::kProbation &&
+    if (head.is_client &&
         (segment == nullptr || segment->write_offset >= get_filling_offset(segment->capacity_bytes))) {
       ++status.filling_head_count;
     }
@@ -368,6 +372,12 @@ int64_t Log::reclaim_pages(uint32_t min_page_count) {
       segments_.get_address(segment->id) = nullptr;
       free_segments_.push_back(segment);
     }
+  }
+  // The cleaner may never fill a page that it opened before segments became blocks.
+  for (const Queue queue : {Queue::kProbation, Queue::kMain}) {
+    Head& head = get_cleaner_head(queue);
+    const Segment* segment = head.segment;
+    if (segment != nullptr && segment->extent.size > choose_segment_size()) seal_segment(head);
   }
   if (release_page_count_ > 0) release_pages(min_page_count);
   return live_bytes;

@@ -132,6 +132,7 @@ class Log {
   struct alignas(kCacheLineBytes) Head {
     std::atomic<Segment*> segment{nullptr};
     Queue queue = Queue::kProbation;
+    bool is_client = true;
     bool has_waiting_large_record = false;  // Guarded by the mutex.
   };
 
@@ -142,11 +143,10 @@ class Log {
   };
 
   size_t get_client_head_index(uint32_t worker_index) const {
-    return kQueueCount - 1 + (worker_index % client_head_count_);
+    return kQueueCount + (worker_index % client_head_count_);
   }
-  Head& get_cleaner_head(Queue queue) {
-    return heads_[(static_cast<size_t>(queue) + kQueueCount - 1) % kQueueCount];
-  }
+  // No writer shares these, or it could use up the spare that the cleaner has just opened.
+  Head& get_cleaner_head(Queue queue) { return heads_[static_cast<size_t>(queue)]; }
   Reservation reserve_record(Head& head, uint32_t bytes, UnixSeconds expiry, SpareUse spare_use);
   bool replace_segment(Head& head, const Segment* full_segment, uint32_t bytes, SpareUse spare_use);
   static void sample_expiry(Segment& segment, uint32_t offset, uint32_t bytes, UnixSeconds expiry);
@@ -172,7 +172,7 @@ class Log {
   ReadEpochs& epochs_;
   const uint32_t block_bytes_;
   const uint32_t client_head_count_;
-  std::vector<Head> heads_;  // Main, overflow, then the clients'.
+  std::vector<Head> heads_;  // The cleaner's, one for each queue, then the clients'.
 
   alignas(kCacheLineBytes) mutable std::mutex mutex_;
   uint32_t page_count_;

@@ -110,14 +110,16 @@ RemoteStatus RemoteTier::get_status(TimePoint now) const {
 
 bool RemoteTier::run_transfers(TimePoint now) {
   std::vector<FinishedUpload> uploads;
+  bool has_new_image = false;  // Even a failed one lets another read-back start.
   {
     const std::scoped_lock lock(inbox_->mutex);
     uploads.swap(inbox_->uploads);
+    has_new_image = !inbox_->images.empty();
     std::ranges::move(inbox_->images, std::back_inserter(images_));
     inbox_->images.clear();
   }
   for (const FinishedUpload& upload : uploads) finish_upload(upload, now);
-  return start_upload(now) || !uploads.empty();
+  return start_upload(now) || !uploads.empty() || has_new_image;
 }
 
 RemoteTier::LenderPages* RemoteTier::find_upload_target(TimePoint now) {

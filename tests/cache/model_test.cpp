@@ -310,6 +310,23 @@ TEST(ConcurrencyTest, NoIncrementIsLost) {
   EXPECT_EQ(TestClient(harness).get("counter"), std::to_string(kWorkerCount * kIncrementCount));
 }
 
+// The writers take every free block, and must not take the space that the cleaner has opened.
+TEST(ConcurrencyTest, SaturatingOverwritesEvictNothingThatFits) {
+  constexpr uint32_t kWorkerCount = 3;
+  CacheHarness harness({.page_bytes = 64 * kKiB, .local_pages = 16, .worker_count = kWorkerCount});
+  run_in_parallel(kWorkerCount, kWorkerCount, [&](uint32_t worker) {
+    TestClient client(harness, worker);
+    std::mt19937 random(worker);
+    const std::string value(400, 'v');
+    for (int count = 0; count < 30'000; ++count) {
+      client.execute_operation(
+          {.opcode = Opcode::kSet, .key = std::to_string(random() % 1000), .value = value});
+    }
+  });
+  EXPECT_EQ(harness.get_counter(Counter::kEvictedItems), 0);
+  EXPECT_EQ(harness.get_usage().item_count, 1000);
+}
+
 // An append that read its source before a flush must not publish it afterwards.
 TEST(ConcurrencyTest, NoAppendCarriesAValueAcrossAFlush) {
   CacheHarness harness({.local_pages = 64, .worker_count = 2});
