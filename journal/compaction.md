@@ -34,4 +34,6 @@ counting an overwrite as a read gave 0.938.
 
 Write-heavy drift misses 1.24 times as often as LRU, which counts a write as a use. Two workloads, a scan beside Zipf
 traffic and carts, end in either of two states with remote pages: the scan misses 0.80 or 0.93 of LRU, depending on the page
-size and the seed.
+size and the seed. In the worse state the overflow queue evicts scanned items, whose hit rate is below that of probation's
+unread ones, so probation goes on admitting the scan. Removing the rule that admits everything at a negligible rate did not
+change that, and made a cache full of unread data miss 1.38 times as often.
