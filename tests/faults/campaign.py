@@ -25,8 +25,10 @@ def choose_faults(fleet: RacingFleet, generator: random.Random) -> list[tuple[in
             for server in generator.sample(fleet.servers, generator.choice([1, 1, 2, 3]))]
 
 
-def run_round(fleet: RacingFleet, generator: random.Random, lease_term_seconds: float) -> float:
+def run_round(fleet: RacingFleet, history: HistoryRun, generator: random.Random, lease_term_seconds: float) -> float:
     """Returns the seconds from healing until ownership is exact."""
+    start_time = time.monotonic()
+    home_processes = [server.process for server in fleet.borrowers]
     faults = choose_faults(fleet, generator)
     seconds = generator.choice(FAULT_DURATIONS) * lease_term_seconds
     print(f"{seconds:4.1f} s of", *(f"{inject.__name__}({server.name})" for inject, server in faults), flush=True)
@@ -36,6 +38,11 @@ def run_round(fleet: RacingFleet, generator: random.Random, lease_term_seconds: 
         time.sleep(seconds)
     recovery_seconds = fleet.measure_recovery()
     time.sleep(generator.uniform(0, 2))
+    if home_processes == [server.process for server in fleet.borrowers]:
+        failure_count = history.get_window(start_time).counts["failed_connections"]
+        assert failure_count == 0, f"{failure_count} connections failed, although no home server was restarted"
+    else:
+        history.wait_for_count("operations", 1)  # The report of this round's failed connections.
     return recovery_seconds
 
 
@@ -68,7 +75,7 @@ def run_campaign() -> None:
             history.wait_for_count("server_memtide_remote_hits", 10_000)
             counts = history.get_window().counts
             while not recovery_seconds or (counts["operations"] < arguments.operations and not counts["violations"]):
-                recovery_seconds.append(run_round(fleet, generator, arguments.lease_term))
+                recovery_seconds.append(run_round(fleet, history, generator, arguments.lease_term))
                 counts = history.get_window().counts
                 print(f"    exact after {recovery_seconds[-1]:.2f} s; {counts['operations']:,} operations")
     print_summary(fleet, history, recovery_seconds)

@@ -42,7 +42,7 @@ def _get_percentile(histogram: Counter[int], percentile: float) -> int:
 
 
 class HistoryRun:
-    """A context manager. On exit it raises AssertionError if a history is illegal or a server reported an error."""
+    """A context manager. On exit it raises AssertionError after an illegal history, a server error or a timeout."""
 
     def __init__(self, *endpoints: str, **options: object) -> None:
         """`options` are those of memtide-history, with underscores. True stands for a flag."""
@@ -66,8 +66,9 @@ class HistoryRun:
         assert not self._violations, "\n".join(self._violations)
         if exception[0] is None:
             assert exit_code == 0, f"memtide-history exited with code {exit_code}"
-            error_count = self.get_window().counts["server_errors"]
-            assert error_count == 0, f"{error_count} requests were answered with SERVER_ERROR"
+            counts = self.get_window().counts
+            assert counts["server_errors"] == 0, f"{counts['server_errors']} requests were answered with SERVER_ERROR"
+            assert counts["reply_timeouts"] == 0, f"{counts['reply_timeouts']} batches got no reply within the timeout"
 
     def get_window(self, start_time: float = 0, end_time: float = math.inf) -> Window:
         """Sums the intervals that end after `start_time` and no later than `end_time`."""

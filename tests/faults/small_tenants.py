@@ -12,6 +12,7 @@ from faults import injections
 from faults.fault_fleet import FaultFleet
 from faults.history_run import HistoryRun
 from faults.racing_fleet import APPEND_BYTES
+from faults.unsteady_clients import run_unsteady_clients
 from support.processes import wait_until
 
 TENANT_PAGES = {"medium": 64, "small": 20, "tiny": 8}
@@ -48,6 +49,10 @@ def write_large_values(fleet: SmallTenantFleet) -> AbstractContextManager[object
     return fleet.run_clients(keys=2000, clients=3, large_value_bytes=fleet.page_bytes - APPEND_BYTES)
 
 
+def abandon_large_requests(fleet: SmallTenantFleet) -> AbstractContextManager[None]:
+    return run_unsteady_clients(fleet.endpoints * 4, fleet.page_bytes - APPEND_BYTES)
+
+
 def write_small_values(fleet: SmallTenantFleet) -> AbstractContextManager[object]:
     """The indexes grow, and shrink afterwards."""
     return fleet.run_clients(keys=5 * fleet.key_count, clients=1, pipeline=256, cache_aside=True,
@@ -79,7 +84,8 @@ def reload_tenants(fleet: SmallTenantFleet) -> AbstractContextManager[None]:
     return injections.reload_tenants(fleet, fleet.home)
 
 
-CHANGES = [write_large_values, write_small_values, flush_tenants, forbid_borrowing, recall_pages, reload_tenants]
+CHANGES = [write_large_values, abandon_large_requests, write_small_values, flush_tenants, forbid_borrowing, recall_pages,
+           reload_tenants]
 
 
 def race_through_changes() -> None:

@@ -1,5 +1,6 @@
 """Each fault once, under racing clients, with every history and every polled ledger checked."""
 
+import signal
 import time
 from contextlib import ExitStack
 
@@ -122,6 +123,16 @@ def test_each_protocol_reports_a_violation(fleet, protocol):
     with (pytest.raises(AssertionError, match="foreign value|no linearization"),
           HistoryRun(*[get_first_endpoint(server)] * 2, protocol=protocol, keys=100) as run):
         wait_until(lambda: run.get_window().counts["violations"], "a violation")
+
+
+def test_missing_reply_fails_the_run(fleet):
+    server = fleet.add_server("a", make_tenant("shop", "8MiB"))
+    fleet.start()
+    with (pytest.raises(AssertionError, match="no reply within the timeout"),
+          HistoryRun(get_first_endpoint(server), reply_timeout="200ms") as run):
+        run.wait_for_count("hits", 1)
+        server.send_signal(signal.SIGSTOP)
+        wait_until(lambda: run.get_window().counts["failed_connections"] >= 4, "a timeout of each client")
 
 
 def test_flush_removes_remote_items(racing_fleet):

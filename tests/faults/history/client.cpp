@@ -63,10 +63,12 @@ void Client::run_batch(TimePoint scheduled_at) {
     fill_key_and_value(request);
     record_invocation(request);
   }
+  const TimePoint sent_at = Clock::now();
   if (!stream_->get_socket().send_all(protocol_.encode_batch(batch)) ||
       !protocol_.read_replies(*stream_, batch, *this)) {
     stream_.reset();
     report_.add_count("failed_connections", 1);
+    if (Clock::now() - sent_at >= options_.reply_timeout) report_.add_count("reply_timeouts", 1);
     for (Request& request : batch) {
       if (request.operation.reply == Reply::kPending) record_completion(request, Reply::kLost);
     }
