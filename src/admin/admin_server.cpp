@@ -134,9 +134,7 @@ class AdminRouter final : public AdminServer {
     }
     if (path == "/v1/status")
       return make_json_response(format_status(backend_.get_snapshot(), *backend_.get_config(), history_));
-    if (path == "/v1/ledger")
-      return make_json_response(
-          format_ledger(backend_.get_ledger(), backend_.get_snapshot().tracker.tenants));
+    if (path == "/v1/ledger") return make_json_response(format_ledger(backend_.get_ledger()));
     if (path == "/v1/members")
       return make_json_response(format_members(backend_.get_snapshot().tracker.node, backend_.get_members()));
     if (path == "/v1/trades")

@@ -105,9 +105,9 @@ std::string format_status(const ServerSnapshot& snapshot, const Config& config, 
   });
 }
 
-std::string format_ledger(const LedgerSnapshot& ledger, std::span<const TenantSnapshot> tenants) {
-  const auto describe_floor = [](const TenantSnapshot& tenant) -> json {
-    return {{"name", tenant.settings.name}, {"floor_pages", tenant.settings.floor_pages}};
+std::string format_ledger(const LedgerSnapshot& ledger) {
+  const auto describe_floor = [](const TenantSettings& tenant) -> json {
+    return {{"name", tenant.name}, {"floor_pages", tenant.floor_pages}};
   };
   const auto describe_owned = [](const OwnedExtent& extent) -> json {
     return {{"first_page", extent.first_page},
@@ -129,7 +129,7 @@ std::string format_ledger(const LedgerSnapshot& ledger, std::span<const TenantSn
   return serialize_json({{"node", ledger.node},
                          {"incarnation", format_incarnation(ledger.incarnation)},
                          {"total_pages", ledger.total_pages},
-                         {"tenants", to_array(tenants, describe_floor)},
+                         {"tenants", to_array(ledger.tenants, describe_floor)},
                          {"extents", to_array(ledger.extents, describe_owned)},
                          {"borrowed", to_array(ledger.borrowed, describe_borrowed)}});
 }

@@ -18,7 +18,7 @@ uint32_t count_lent_pages(const TenantSnapshot& tenant);
 uint32_t count_borrowed_pages(const TenantSnapshot& tenant);
 
 std::string format_status(const ServerSnapshot& snapshot, const Config& config, const History& history);
-std::string format_ledger(const LedgerSnapshot& ledger, std::span<const TenantSnapshot> tenants);
+std::string format_ledger(const LedgerSnapshot& ledger);
 std::string format_members(const NodeIdentity& node, std::span<const MemberSnapshot> members);
 std::string format_trades(std::span<const Trade> trades, TimePoint now);
 std::string format_tenant_details(std::span<const CurveSample> curve, std::span<const TenantSample> samples,

@@ -107,6 +107,9 @@ LedgerSnapshot Mechanism::make_ledger_snapshot(TimePoint now) const {
                           .incarnation = context.node.incarnation,
                           .total_pages = pool.get_ledger().get_total_page_count(),
                           .extents = list_owned_extents(*this)};
+  for (const auto& [id, tenant] : pool.get_tenants()) {
+    snapshot.tenants.push_back(tenant.published_settings);
+  }
   for (const auto& [lender, session] : borrowing.get_sessions()) {
     for (const auto& [tenant, holding] : session.get_holdings()) {
       if (!session.is_expired(now)) {

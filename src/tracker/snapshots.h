@@ -89,6 +89,7 @@ struct LedgerSnapshot {
   // Sorted and disjoint, with `total_pages` pages in all. After the pool has shrunk, indexes have gaps.
   std::vector<OwnedExtent> extents;
   std::vector<BorrowedExtent> borrowed;  // Without leases whose term has run out.
+  std::vector<TenantSettings> tenants;   // As in TenantSnapshot.
 };
 
 struct MemberSnapshot {
