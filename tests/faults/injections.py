@@ -101,7 +101,7 @@ def reserve_memory(fleet: FaultFleet, server: Server) -> Iterator[None]:
     server.run_command(*command, "0")
 
 
-def _apply_reload(server: Server, expected_pages: dict[str, tuple[int, int]]) -> None:
+def apply_reload(server: Server, expected_pages: dict[str, tuple[int, int]]) -> None:
     """`expected_pages` has each tenant's size and floor."""
     def is_applied() -> bool:
         status = server.get_status()
@@ -121,10 +121,10 @@ def reload_tenants(fleet: FaultFleet, server: Server) -> Iterator[None]:
     half = pages[name][0] // 2
     server.config["tenant"] = [tables[0] | fleet.make_tenant(name, half, half), *tables[1:],
                                fleet.make_tenant("added", 32, 8)]
-    _apply_reload(server, pages | {name: (half, half), "added": (32, 8)})
+    apply_reload(server, pages | {name: (half, half), "added": (32, 8)})
     yield
     server.config["tenant"] = tables
-    _apply_reload(server, pages)
+    apply_reload(server, pages)
 
 
 @contextmanager

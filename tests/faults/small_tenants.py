@@ -15,7 +15,8 @@ from faults.racing_fleet import APPEND_BYTES
 from faults.unsteady_clients import run_unsteady_clients
 from support.processes import wait_until
 
-TENANT_PAGES = {"medium": 64, "small": 20, "tiny": 8}
+TENANT_PAGES = {"medium": (64, 16), "small": (20, 5), "tiny": (8, 2)}  # Sizes and floors.
+MIN_TENANT_PAGES = 4
 KEYS_PER_MIB = 100_000  # Of the page size. The values then fill about 30 pages.
 MIN_VALUE_BYTES = 40
 
@@ -26,8 +27,7 @@ class SmallTenantFleet(FaultFleet):
     def __init__(self, directory: Path, page_bytes: int) -> None:
         super().__init__(directory, page_bytes, lease_term="1s")
         self.home = self.add_proxied_server(
-            *(self.make_tenant(name, page_count, page_count // 4) for name, page_count in TENANT_PAGES.items()),
-            worker_threads=4)
+            *(self.make_tenant(name, *pages) for name, pages in TENANT_PAGES.items()), worker_threads=4)
         self.lenders = [self.add_proxied_server(self.make_tenant("idle", 64, 4)) for _ in range(2)]
         self.endpoints = [tenant["listen"] for tenant in self.home.config["tenant"]]
         self.key_count = KEYS_PER_MIB * page_bytes // 2**20
@@ -84,8 +84,21 @@ def reload_tenants(fleet: SmallTenantFleet) -> AbstractContextManager[None]:
     return injections.reload_tenants(fleet, fleet.home)
 
 
-CHANGES = [write_large_values, abandon_large_requests, write_small_values, flush_tenants, forbid_borrowing, recall_pages,
-           reload_tenants]
+@contextmanager
+def shrink_to_minimum(fleet: SmallTenantFleet) -> Iterator[None]:
+    """Every tenant vacates all but 4 pages, whichever pages hold its index and its segments."""
+    def resize_tenants(pages: dict[str, tuple[int, int]]) -> None:
+        for table in fleet.home.config["tenant"]:
+            table |= fleet.make_tenant(table["name"], *pages[table["name"]])
+        injections.apply_reload(fleet.home, pages)
+
+    resize_tenants(dict.fromkeys(TENANT_PAGES, (MIN_TENANT_PAGES, MIN_TENANT_PAGES)))
+    yield
+    resize_tenants(TENANT_PAGES)
+
+
+CHANGES = [write_large_values, abandon_large_requests, write_small_values, flush_tenants, forbid_borrowing,
+           recall_pages, reload_tenants, shrink_to_minimum]
 
 
 def race_through_changes() -> None:
@@ -102,6 +115,8 @@ def race_through_changes() -> None:
         with fleet.run_clients(keys=fleet.key_count, clients=3, pipeline=48, seed=arguments.seed) as history:
             for _ in range(arguments.rounds):
                 changes = generator.sample(CHANGES, generator.choice([1, 2]))
+                if set(changes) == {reload_tenants, shrink_to_minimum}:  # Both edit the tenants' tables.
+                    changes.pop()
                 print(*(change.__name__ for change in changes), flush=True)
                 with ExitStack() as stack:
                     for change in changes:
