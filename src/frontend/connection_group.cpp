@@ -10,6 +10,7 @@ namespace {
 
 using std::chrono::milliseconds;
 
+constexpr Duration kLagTimeout = milliseconds(20);
 constexpr Duration kStallTimeout = milliseconds(1000);
 constexpr Duration kStallCheckInterval = milliseconds(250);
 constexpr Duration kRetryInterval = milliseconds(1);
@@ -129,6 +130,7 @@ size_t ConnectionGroup::run_first_connection(IntrusiveQueue<Entry>& queue) {
     close_connection(entry);
   } else if (connection.needs_memory()) {
     waiting_entries_.push_back(entry);
+    arm_retry_timer();
   } else if (connection.is_runnable()) {
     runnable_entries_.push_back(entry);
   }
@@ -144,11 +146,30 @@ void ConnectionGroup::account_buffers(Entry& entry, bool is_destroyed) {
   context_.get_counters().buffered_bytes.add(buffered_bytes -
                                              std::exchange(entry.accounted_bytes, buffered_bytes));
   const size_t allocated_bytes = is_destroyed ? 0 : connection.get_allocated_bytes();
-  worker_.get_buffers().pool.update_usage(std::exchange(entry.allocated_bytes, allocated_bytes),
-                                          allocated_bytes);
-  holder_count_ -= entry.holds_large_buffer ? 1 : 0;
-  entry.holds_large_buffer = allocated_bytes > Session::kMaxRestrictedBytes && !connection.needs_memory();
-  holder_count_ += entry.holds_large_buffer ? 1 : 0;
+  const bool is_large = allocated_bytes > Session::kMaxRestrictedBytes && !connection.needs_memory();
+  if (std::exchange(entry.holds_large_buffer, is_large) && !is_large) {
+    entry.is_lagging = Clock::now() - connection.get_progress_time() > kLagTimeout;
+  }
+  entry.holder_hook.unlink();
+  if (is_large && !entry.is_lagging) {
+    holders_.push_back(entry);
+  }
+  const size_t budgeted_bytes = entry.is_lagging ? 0 : allocated_bytes;
+  worker_.get_buffers().pool.update_usage(std::exchange(entry.budgeted_bytes, budgeted_bytes),
+                                          budgeted_bytes);
+}
+
+void ConnectionGroup::mark_lagging_holders() {
+  const TimePoint deadline = Clock::now() - kLagTimeout;
+  for (auto position = holders_.begin(); position != holders_.end();) {
+    Entry& entry = *position++;
+    // A remote read has a timeout of its own, and is not the client's doing.
+    if (entry.connection.get_progress_time() < deadline && !entry.is_linked() &&
+        !entry.connection.is_awaiting_remote()) {
+      entry.is_lagging = true;
+      account_buffers(entry);
+    }
+  }
 }
 
 void ConnectionGroup::set_budget_share(size_t byte_count) {
@@ -156,7 +177,7 @@ void ConnectionGroup::set_budget_share(size_t byte_count) {
 }
 
 bool ConnectionGroup::is_restricted() const {
-  return holder_count_ > 0 && worker_.get_buffers().pool.is_over_budget();
+  return !holders_.empty() && worker_.get_buffers().pool.is_over_budget();
 }
 
 void ConnectionGroup::close_connection(Entry& entry) {
@@ -172,14 +193,11 @@ void ConnectionGroup::close_connection(Entry& entry) {
 }
 
 void ConnectionGroup::close_stalled_connections() {
-  const bool is_scarce = exceeds_buffer_bound(kScarcityEighths);
-  if (!is_scarce && waiting_entries_.empty()) {
+  if (!exceeds_buffer_bound(kScarcityEighths)) {
     return;
   }
-  const size_t tolerated_bytes = is_scarce ? 0 : Session::kMaxRestrictedBytes;
-  close_connections_if([&, deadline = Clock::now() - kStallTimeout](const Connection& connection) {
-    const size_t held_bytes = is_scarce ? connection.get_buffered_bytes() : connection.get_allocated_bytes();
-    const bool is_stalled = held_bytes > tolerated_bytes && !connection.needs_memory() &&
+  close_connections_if([this, deadline = Clock::now() - kStallTimeout](const Connection& connection) {
+    const bool is_stalled = connection.get_buffered_bytes() > 0 && !connection.needs_memory() &&
                             connection.get_progress_time() < deadline;
     if (is_stalled) {
       record_eviction();
@@ -219,9 +237,7 @@ void ConnectionGroup::arm_stall_timer() {
     }
     is_stall_timer_armed_ = false;
     close_stalled_connections();
-    if (can_admit_waiter()) {  // Another tenant may have freed its buffers.
-      worker_.schedule_group(*this);
-    }
+    mark_lagging_holders();
     if (context_.get_counters().buffered_bytes.get_value() > 0) {
       arm_stall_timer();
     } else {
@@ -244,6 +260,10 @@ void ConnectionGroup::arm_retry_timer() {
         }
         is_retry_timer_armed_ = false;
         runnable_entries_.splice(runnable_entries_.begin(), deferred_entries_);
+        mark_lagging_holders();
+        if (!waiting_entries_.empty()) {
+          arm_retry_timer();
+        }
         worker_.schedule_group(*this);
       });
 }

@@ -6,8 +6,9 @@
 // - Above seven eighths, a connection whose buffers grow is closed.
 //
 // It also enforces the worker's budget for buffers (see BufferPool). Above the budget, connections that need
-// a large buffer wait in order while others of the group hold one, and holders that stall are closed. Small
-// requests never wait for the budget, and no tenant waits for another tenant's clients.
+// a large buffer wait in order while others of the group hold one. A client that holds one for kLagTimeout
+// without completing a request is lagging: only the tenant's bound counts its buffers. So nobody waits for a
+// slow client or for another tenant, and small requests never wait.
 //
 // Used only on the worker's thread.
 #pragma once
@@ -30,6 +31,9 @@ using QueueHook =
 template <typename Element>
 using IntrusiveQueue = boost::intrusive::list<Element, boost::intrusive::constant_time_size<false>>;
 
+using HolderHook =
+    boost::intrusive::list_member_hook<boost::intrusive::link_mode<boost::intrusive::auto_unlink>>;
+
 class ConnectionGroup : public QueueHook, public std::enable_shared_from_this<ConnectionGroup> {
  public:
   // A connection with its scheduling state. The worker's epoll events point to it.
@@ -40,8 +44,10 @@ class ConnectionGroup : public QueueHook, public std::enable_shared_from_this<Co
     Connection connection;
     std::list<Entry>::iterator position;
     size_t accounted_bytes = 0;       // In the tenant's buffered bytes.
-    size_t allocated_bytes = 0;       // In the worker's budget.
+    size_t budgeted_bytes = 0;        // In the worker's budget.
     bool holds_large_buffer = false;  // And is not waiting for the budget.
+    bool is_lagging = false;          // Until it has emptied a large buffer in time.
+    HolderHook holder_hook;
   };
 
   ConnectionGroup(Worker& worker, TenantContext& tenant, std::shared_ptr<const AccessPolicy> policy);
@@ -66,6 +72,7 @@ class ConnectionGroup : public QueueHook, public std::enable_shared_from_this<Co
   void set_budget_share(size_t byte_count);
   bool is_restricted() const;
   bool can_admit_waiter() const { return !waiting_entries_.empty() && !is_restricted(); }
+  void mark_lagging_holders();
   void close_stalled_connections();
   // Destroys `entry` unless it awaits a remote read.
   void close_connection(Entry& entry);
@@ -81,7 +88,10 @@ class ConnectionGroup : public QueueHook, public std::enable_shared_from_this<Co
   IntrusiveQueue<Entry> runnable_entries_;
   IntrusiveQueue<Entry> deferred_entries_;  // Runnable, but the tenant's memory is scarce.
   IntrusiveQueue<Entry> waiting_entries_;   // For the worker's budget.
-  size_t holder_count_ = 0;                 // Entries with holds_large_buffer.
+  // Entries that hold a large buffer and are not lagging.
+  boost::intrusive::list<Entry, boost::intrusive::member_hook<Entry, HolderHook, &Entry::holder_hook>,
+                         boost::intrusive::constant_time_size<false>>
+      holders_;
   size_t budget_share_bytes_ = 0;
   boost::asio::steady_timer stall_timer_;
   boost::asio::steady_timer retry_timer_;

@@ -30,30 +30,32 @@ struct ReadGate {
 class GatedReader final : public PageReader {
  public:
   GatedReader(boost::asio::io_context& context, FakeNetwork& network, ReadGate& gate)
-      : timer_(context), reader_(network), gate_(gate) {}
+      : context_(context), network_(network), gate_(gate) {}
 
-  // Supports one batch of reads at a time.
   void read(std::span<PageRead> reads, std::function<void()> on_complete) override {
-    reader_.read(reads, {});
-    ++gate_.started_count;
-    poll_gate(std::move(on_complete));
-  }
-
- private:
-  void poll_gate(std::function<void()> on_complete) {
-    timer_.expires_after(milliseconds(1));
-    timer_.async_wait([this, on_complete = std::move(on_complete)](const boost::system::error_code&) {
-      if (!gate_.is_open || gate_.started_count > gate_.max_completed_count) {
-        poll_gate(on_complete);
-        return;
-      }
-      reader_.deliver_reads();
+    auto reader = std::make_shared<FakeReader>(network_);
+    reader->read(reads, {});
+    poll_gate(++gate_.started_count, [reader, on_complete = std::move(on_complete)] {
+      reader->deliver_reads();
       on_complete();
     });
   }
 
-  boost::asio::steady_timer timer_;
-  FakeReader reader_;
+ private:
+  void poll_gate(int read_number, std::function<void()> on_open) {
+    auto timer = std::make_shared<boost::asio::steady_timer>(context_, milliseconds(1));
+    timer->async_wait(
+        [this, timer, read_number, on_open = std::move(on_open)](const boost::system::error_code&) {
+          if (gate_.is_open && read_number <= gate_.max_completed_count) {
+            on_open();
+          } else {
+            poll_gate(read_number, on_open);
+          }
+        });
+  }
+
+  boost::asio::io_context& context_;
+  FakeNetwork& network_;
   ReadGate& gate_;
 };
 
@@ -226,24 +228,35 @@ TEST_F(EndpointTest, LargeConditionalStoresAndBadTerminatorsKeepTheirMeaning) {
   EXPECT_EQ(client.send_request("mg k s\r\n"), "HD s340000\r\n");
 }
 
-TEST_F(EndpointTest, StalledReadersStayWithinTheWorkersBudgetAndStarveNobody) {
-  const std::string request = make_large_retrieval(200);
+TEST_F(EndpointTest, StalledReadersAboveTheWorkersBudgetBlockNobodyAndLoseNothing) {
+  const std::string request = make_large_retrieval(20);
   std::deque<TcpClient> stalled;
-  const auto get_buffered_bytes = [&] { return large_endpoint_->get_counters().buffered_bytes; };
   ASSERT_TRUE(wait_until([&] {
     stalled.emplace_back(large_port_).send_bytes(request);
-    return get_buffered_bytes() > 4 * kMiB;
+    std::this_thread::sleep_for(milliseconds(5));
+    return large_endpoint_->get_counters().buffered_bytes > 5 * kMiB;
   }));
-  for (int index = 0; index < 16; ++index) stalled.emplace_back(large_port_).send_bytes(request);
-  EXPECT_EQ(TcpClient(large_port_).send_request("ms small 1\r\ns\r\n"), "HD\r\n");
-  auto reply = std::async(std::launch::async,
-                          [&] { return TcpClient(large_port_).send_request("mg k v\r\n", "v\r\n"); });
-  EXPECT_TRUE(wait_until([&] {
-    EXPECT_LT(get_buffered_bytes(), 5 * kMiB);
-    return reply.wait_for(milliseconds(0)) == std::future_status::ready;
-  }));
-  EXPECT_EQ(reply.get().size(), 500'013);
-  EXPECT_GT(large_endpoint_->get_counters().evicted_connections, 0);
+  EXPECT_EQ(TcpClient(large_port_).send_request("mg k v\r\n", "v\r\n").size(), 500'013);
+  for (const TcpClient& client : stalled)
+    EXPECT_EQ(client.receive_until("END\r\n").size(), (20 * 500'020) + 5);
+  EXPECT_EQ(large_endpoint_->get_counters().evicted_connections, 0);
+}
+
+TEST_F(EndpointTest, RemoteReadsStayWithinTheWorkersBudget) {
+  const std::string value(15'000, 'r');
+  TestClient(harness_).set("remote", value);
+  demote_all_items(harness_);
+  std::string request;
+  for (int index = 0; index < 60; ++index) request += "mg remote s\r\n";
+  gate_.is_open = false;
+  std::deque<TcpClient> clients;
+  for (int index = 0; index < 24; ++index) clients.emplace_back(port_).send_bytes(request + "mn\r\n");
+  ASSERT_TRUE(wait_until([&] { return gate_.started_count == 24; }));
+  EXPECT_LT(endpoint_->get_counters().buffered_bytes, 6 * kMiB);  // Unrestricted, each holds 0.9 MiB.
+  gate_.is_open = true;
+  for (const TcpClient& client : clients) {
+    EXPECT_EQ(client.receive_until("MN\r\n").size(), (60 * std::string_view("HD s15000\r\n").size()) + 4);
+  }
 }
 
 TEST_F(EndpointTest, ConcurrentLargeReadsAboveTheWorkersBudgetAllSucceed) {
