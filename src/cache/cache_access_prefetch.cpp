@@ -6,7 +6,6 @@
 #include "cache/cache_parts.h"
 
 namespace memtide {
-thread_local bool g_old_prefetch;
 namespace {
 
 constexpr size_t kPrefetchGroupSize = 32;
@@ -28,21 +27,6 @@ void CacheAccess::prepare_operations(std::span<Operation> operations) {
   std::array<BucketPair, kPrefetchGroupSize> buckets;
   std::array<RecordRange, kPrefetchGroupSize> records;
   // NOLINTEND(*-member-init)
-  if (g_old_prefetch) {
-    for (size_t position = 0; position < operations.size(); ++position) {
-      Operation& operation = operations[position];
-      operation.hash = storage_.hash_key(operation.key);
-      buckets[position] = operation.opcode == Opcode::kGet ? index.get_buckets(operation.hash)
-                                                           : index.prefetch_for_update(operation.hash);
-      for (Bucket* bucket : buckets[position]) __builtin_prefetch(bucket);
-    }
-    for (size_t position = 0; position < operations.size(); ++position) {
-      const RecordRange r = locate_record(operations[position], buckets[position]);
-      if (r.first)
-        prefetch_range<PrefetchIntent::kRead>(r.first, 0, std::min(r.last_offset + 1, kMaxPrefetchBytes));
-    }
-    return;
-  }
   bool has_update = false;
   for (size_t position = 0; position < operations.size(); ++position) {
     Operation& operation = operations[position];

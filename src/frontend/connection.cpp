@@ -23,9 +23,6 @@ constexpr size_t kBytesPerCostUnit = 256;
 
 }  // namespace
 
-thread_local int g_mode;
-thread_local bool g_has_others;
-thread_local uint64_t g_requests;
 Connection::Connection(std::unique_ptr<ClientSocket> socket, const SessionContext& context,
                        WorkerBuffers& buffers, std::function<void()> on_resume)
     : socket_(std::move(socket)),
@@ -54,16 +51,6 @@ bool Connection::is_runnable() const {
 size_t Connection::run_turn(TimePoint now, MemoryPressure pressure) {
   const uint64_t written_bytes = context_.get_counters().bytes_written.get_value();
   size_t cost = kTurnCost;
-  const bool was_sending = is_sending_;
-  if (g_mode == 2 && g_has_others && !is_sending_ && state_ == Session::State::kNeedsInput &&
-      input_.empty()) {
-    if (receive_input(buffers_.input, pressure) == Arrival::kInput) {
-      state_ = Session::State::kYielded;
-      retain_input(buffers_.input);
-      progress_time_ = now;
-      return 20;
-    }
-  }
   if (!is_sending_) {
     if (input_.empty() || state_ == Session::State::kNeedsMemory) {
       progress_time_ = now;
@@ -74,11 +61,6 @@ size_t Connection::run_turn(TimePoint now, MemoryPressure pressure) {
   }
   if (is_awaiting_remote()) {
     retain_replies(buffers_.output, 0);
-  } else if ((g_mode == 1 || g_mode == 2) && g_has_others && !was_sending && !is_sending_ &&
-             buffers_.output.size() > 0) {
-    retain_replies(buffers_.output, 0);
-    is_sending_ = true;
-    cost -= 40;
   } else {
     send_replies(buffers_.output);
   }
@@ -110,7 +92,6 @@ size_t Connection::process_input(ByteBuffer& input, TimePoint now, MemoryPressur
     const Session::Progress progress =
         session_.process_requests(input, buffers_.output, now, get_unix_time(), options);
     state_ = progress.state;
-    g_requests += progress.request_count;
     request_count += progress.request_count;
     work_bytes += progress.work_bytes;
     if (progress.request_count > 0) {

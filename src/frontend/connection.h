@@ -38,9 +38,6 @@ enum class MemoryPressure : uint8_t {
   kWorker,  // Also, it allocates no large buffer. If it needs one, needs_memory() becomes true.
 };
 
-extern thread_local int g_mode;
-extern thread_local bool g_has_others;
-extern thread_local uint64_t g_requests;
 class Connection final : private ClientChannel {
  public:
   // `on_resume` is called when remote reads have completed, after which the connection is runnable.

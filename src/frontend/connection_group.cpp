@@ -104,7 +104,6 @@ void ConnectionGroup::resume_connection(Entry& entry) {
 size_t ConnectionGroup::run_first_connection(IntrusiveQueue<Entry>& queue) {
   Entry& entry = queue.front();
   queue.pop_front();
-  g_has_others = !queue.empty();
   Connection& connection = entry.connection;
   const bool is_scarce = exceeds_buffer_bound(kScarcityEighths);
   const size_t previous_bytes = entry.accounted_bytes;

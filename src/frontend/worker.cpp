@@ -12,7 +12,6 @@
 #include <utility>
 
 namespace memtide {
-extern thread_local bool g_old_prefetch;
 namespace {
 
 // For the connection buffers of all workers. Each tenant adds a share of its size.
@@ -59,30 +58,6 @@ void Worker::schedule_group(ConnectionGroup& group) {
 }
 
 void Worker::serve_clients() {
-  {
-    thread_local double cpu[4], count[4], last_cpu;
-    thread_local int64_t last_slot;
-    thread_local uint64_t last_requests;
-    const int64_t slot = Clock::now().time_since_epoch().count() / 25'000'000;
-    if (slot != last_slot) {
-      timespec t{};
-      clock_gettime(CLOCK_THREAD_CPUTIME_ID, &t);
-      const double c = t.tv_sec * 1e6 + t.tv_nsec / 1e3;
-      cpu[g_mode] += c - last_cpu;
-      count[g_mode] += g_requests - last_requests;
-      last_cpu = c;
-      last_requests = g_requests;
-      last_slot = slot;
-      g_mode = slot % 4;
-      g_old_prefetch = g_mode == 3;
-      if (slot % 80 == 0) {
-        fprintf(stderr, "MODES %.3f %.3f %.3f %.3f\n", cpu[0] / count[0],
-                cpu[1] / count[1] / (cpu[0] / count[0]), cpu[2] / count[2] / (cpu[0] / count[0]),
-                cpu[3] / count[3] / (cpu[0] / count[0]));
-        for (int i = 0; i < 4; ++i) cpu[i] = count[i] = 0;
-      }
-    }
-  }
   is_service_pending_ = true;
   const TimePoint deadline = Clock::now() + kServiceInterval;
   bool is_active = true;
