@@ -40,7 +40,7 @@ memtide_add_library(bench_throughput
     throughput/setup_runner.cpp
     throughput/suites.cpp
     throughput/wire_codec.cpp
-  DEPENDS memtide_bench_systems uring)
+  DEPENDS memtide_bench_systems)
 
 add_executable(memtide-bench main.cpp throughput_commands.cpp workload_commands.cpp)
 target_link_libraries(memtide-bench PRIVATE memtide_bench_throughput CLI11::CLI11)
