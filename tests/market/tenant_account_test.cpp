@@ -68,6 +68,18 @@ TEST_F(TenantAccountTest, FirstRemotePagesPayForTheOverheadOfTheTier) {
   EXPECT_FLOAT_EQ(account_.get_remote_bid(), account_.get_bid());
 }
 
+TEST_F(TenantAccountTest, SurgeWithoutReusesBidsASmallShareOfItsMisses) {
+  constexpr double kMissRate = 20 * 1024;
+  curve_.reuse_rates = {};
+  curve_.get_rate = curve_.cold_miss_rate = curve_.new_key_rate = kMissRate;
+  run_for(2s, 20);
+  EXPECT_GT(account_.get_bid(), kIdlePrice);
+  EXPECT_NEAR(account_.get_bid() * 5 * kSizePages / kMissRate, 0.02, 0.001);
+  curve_.cold_miss_rate = 0;  // Writes that follow no miss get only credit.
+  run_for(kReportInterval, 20);
+  EXPECT_LT(account_.get_bid(), kIdlePrice);
+}
+
 TEST_F(TenantAccountTest, FinishedBurstOfWritesOpensNoRemoteTier) {
   run_for(1s, 20);
   run_for(kReportInterval, 0);

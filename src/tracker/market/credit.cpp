@@ -20,9 +20,10 @@ static_assert(kMaxTurnoverPerSecond * kCreditPricePerTurnover * kUnreadCreditMar
 // has touched kOptimisticEndFactor times the tenant's size.
 constexpr double kMinOptimisticTurnoverPerSecond = 1.0 / 60;
 constexpr double kOptimisticEndFactor = 1.5;
-// Such a surge asks this share of the most that its borrowed pages could be worth. So pages of a negligible
-// measured gain are taken before the first pass of a loop is discarded.
-constexpr double kCreditAskShare = 0.01;
+// Such a surge bids this share of the most that its borrowed pages could be worth. So pages of a negligible
+// measured gain are taken before the first pass of a loop is discarded. If the surge is a scan, it costs other
+// tenants at most this share of its own misses.
+constexpr double kSpeculativeBidShare = 0.02;
 
 float compute_credit_price(double turnover_per_second) {
   return static_cast<float>(std::min(turnover_per_second, kMaxTurnoverPerSecond) * kCreditPricePerTurnover);
@@ -51,8 +52,9 @@ void add_credit(const MissCurve& curve, const FillState& fill, const PageCapacit
   // The most that a page of its own share could be worth: every new item is read again within that share.
   const auto max_price = static_cast<float>(fill.turnover_per_second * fill.weighted_items_per_page);
   if (!is_preloading(curve)) {
-    valuation.asks.raise_prices(credit_pages,
-                                static_cast<float>(max_price / kCreditFactor * kCreditAskShare));
+    const auto speculative_bid = static_cast<float>(max_price / kCreditFactor * kSpeculativeBidShare);
+    valuation.bids.raise_prices(credit_pages, speculative_bid);
+    valuation.asks.raise_prices(credit_pages, speculative_bid * kCreditMargin);
   }
   if (observed_sizes >= kOptimisticEndFactor) return;
   valuation.bids.raise_prices(fill.size_pages, max_price);

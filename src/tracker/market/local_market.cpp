@@ -13,7 +13,7 @@ namespace {
 // Lets a borrower evict its least valuable items, or move them, instead of losing an arbitrary page.
 constexpr Duration kRecallNotice = std::chrono::milliseconds(400);
 // A lease gets no notice if even its best page earns less than this share of the buyer's bid.
-constexpr float kNoticeBidShare = 0.02F;
+constexpr float kNoticeBidShare = 0.05F;
 // An owner recalls without notice what it lacks to fill for this long.
 constexpr double kUrgentFillSeconds = 0.05;
 // The supply is recomputed after this time, or after a trade.
