@@ -21,8 +21,8 @@ static_assert(kMaxTurnoverPerSecond * kCreditPricePerTurnover * kUnreadCreditMar
 constexpr double kMinOptimisticTurnoverPerSecond = 1.0 / 60;
 constexpr double kOptimisticEndFactor = 1.5;
 // Such a surge bids this share of the most that its borrowed pages could be worth. So pages of a negligible
-// measured gain are taken before the first pass of a loop is discarded. If the surge is a scan, it costs other
-// tenants at most this share of its own misses.
+// measured gain are taken before the first pass of a loop is discarded. If the surge is a scan, it costs
+// other tenants at most this share of its own misses.
 constexpr double kSpeculativeBidShare = 0.02;
 
 float compute_credit_price(double turnover_per_second) {

@@ -28,7 +28,6 @@ constexpr double kMaxCreditLeadShare = 0.0625;
 // Empty pages that the tenant would not fill within this time are idle, whatever its curve says.
 constexpr double kEmptyPageHorizonSeconds = 5;
 
-constexpr double kIndexRoundingPages = 0.5;
 // A remote tier is closed once it has added no needed capacity for this long.
 constexpr Duration kMaxUnusedTierDuration = std::chrono::seconds(1);
 // A tenant whose remote tier has closed reopens it after this time, or once its bid has risen by this factor.
@@ -198,9 +197,8 @@ uint32_t TenantAccount::get_used_pages() const {
   const CacheUsage& usage = report_.usage;
   const uint32_t occupied_pages = subtract_saturating(usage.local_pages + usage.remote_pages,
                                                       usage.free_local_pages + usage.free_remote_pages);
-  const double compacted_pages = static_cast<double>(usage.live_bytes) / kMinLiveShare / page_bytes_;
-  return std::min(occupied_pages,
-                  usage.index_pages + round_up_pages(compacted_pages + usage.remote_overhead_pages));
+  const double compacted_pages = ((usage.live_bytes / kMinLiveShare) + usage.index_bytes) / page_bytes_;
+  return std::min(occupied_pages, round_up_pages(compacted_pages + usage.remote_overhead_pages));
 }
 
 // The pages that a remote tier adds to the overhead.
@@ -236,15 +234,14 @@ bool TenantAccount::is_filling(double min_new_items_per_get) const {
 PageCapacity TenantAccount::compute_capacity() const {
   const double overhead_pages =
       state_.remote_pages > 0 ? report_.usage.remote_overhead_pages : report_.usage.local_overhead_pages;
-  return {live_share_ * page_bytes_, overhead_pages + kIndexRoundingPages, report_.page_limit};
+  return {live_share_ * page_bytes_, overhead_pages, report_.page_limit};
 }
 
 // Garbage accumulates while memory suffices, so only an evicting cache shows how much of it is unavoidable.
 void TenantAccount::update_live_share(double evicted_bytes) {
   const CacheUsage& usage = report_.usage;
-  const double live_pages = (static_cast<double>(usage.live_bytes) / page_bytes_) + usage.index_pages;
-  const double data_pages =
-      std::max(1.0, get_used_pages() - compute_capacity().overhead_pages + kIndexRoundingPages);
+  const double live_pages = static_cast<double>(usage.live_bytes + usage.index_bytes) / page_bytes_;
+  const double data_pages = std::max(1.0, get_used_pages() - compute_capacity().overhead_pages);
   const double weight = std::min(1.0, evicted_bytes / page_bytes_ / data_pages / kLiveShareTurnovers);
   live_share_ = std::lerp(live_share_, std::clamp(live_pages / data_pages, kMinLiveShare, 1.0), weight);
 }
