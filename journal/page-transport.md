@@ -69,6 +69,7 @@ and 53 us per key against 45 and 47. It was not adopted.
   once a probe had cleared the suspicion.
 - A handshake outlives the read that started it. It takes three round trips, so on a 20 ms network a timeout of
   50 ms would otherwise never let a connection form.
+- Stalls that are shorter than the timeout are handled as in slow-lenders.md.
 - The probe ends with an empty read under the read timeout. With a handshake alone, a slow lender would alternate
   between suspect and trusted, and each period would make gets wait.
 - The reader waits for readiness and then receives, rather than posting a receive. The timeout handler can then
@@ -83,10 +84,24 @@ Packets between two servers were dropped with nftables in a network namespace, u
 | 3.5 s | 51 ms | 7 ms | 0.58 s | 0.60 s | 0 |
 | 14 s | 52 ms | 14 ms | 0.05 s | 0.07 s | 48 |
 
-## Open
+## A lender's own latency
 
-A lender's own p99 under 89,000 remote reads a second was 4.4 ms against 2.0 ms without them. At a load average
-above 100 that measures the run queue. It needs a quiet machine.
+Serving 100,000 remote reads a second raised a lender's own p99 by 13% on a quiet machine. In that benchmark the borrower
+and its clients share the lender's cores. `remote --filter own --server-threads 2 --client-threads 2 --scale 0.5
+--repeats 7` ran twice on each of five 8-core VMs, whose idle p99 varied from 0.26 to 8 ms:
+
+| Variant | p99 under load / idle, median of 10 (range) |
+| --- | --- |
+| As shipped | 1.83 (1.04 to 2.82) |
+| The page server's threads in `SCHED_BATCH`, so that they preempt no worker | 1.14 (0.81 to 4.12) |
+| As shipped, with the lender's process on four cores of its own | 0.95 (0.66 to 1.63) |
+
+So most of the rise comes from the other processes. `SCHED_BATCH` owes part of its ratio to worse idle runs: under load
+its median p99 was 1.28 ms against 1.47 ms. It would also make remote reads wait for a time slice at a busy lender, so it
+was not adopted. Nothing was changed for single remote reads either: their cost is the waking of two threads, which only
+spinning avoids.
+
+## Open
 
 The benchmark's 32 KB case, half gets and half overwrites on a small tenant, demotes only 310 to 420 MB/s and misses
 15 to 22% while leased pages are free. No read failed and no lender was suspect in the run that I watched. The
