@@ -8,6 +8,7 @@
 namespace memtide {
 namespace {
 
+// The pages without items, in a tenant without and with remote pages.
 struct Overhead {
   float local_pages;
   float remote_pages;
@@ -16,6 +17,24 @@ struct Overhead {
 // Typical values. See journal/segment-size.md.
 constexpr Overhead kBlockOverhead{0.7F, 2.3F};
 constexpr Overhead kPageOverhead{2.8F, 3.8F};
+
+// The index is local and covers both tiers. That sets `min_local_pages`, and can lower `max_remote_pages`.
+void apply_index_limits(uint32_t min_index_pages, CacheUsage& usage) {
+  if (usage.item_count == 0 || usage.live_bytes == 0) {
+    usage.min_local_pages = IndexMaintainer::get_min_local_pages(min_index_pages);
+    return;
+  }
+  // Local items are evicted along with their entries, so only the remote ones set a lower bound.
+  const double pages_per_index_page =
+      static_cast<double>(usage.live_bytes) / static_cast<double>(usage.item_count) / kIndexBytesPerEntry;
+  const double index_pages = usage.remote_pages / std::max(1.0, pages_per_index_page - 1);
+  usage.min_local_pages =
+      IndexMaintainer::get_min_local_pages(std::max(min_index_pages, static_cast<uint32_t>(index_pages) + 1));
+  const double max_remote_pages =
+      IndexMaintainer::get_max_index_pages(usage.local_pages) * (pages_per_index_page - 1);
+  usage.max_remote_pages =
+      static_cast<uint32_t>(std::clamp<double>(max_remote_pages, 0, usage.max_remote_pages));
+}
 
 }  // namespace
 
@@ -98,20 +117,7 @@ CacheUsage Cache::get_usage(TimePoint now) const {
       .item_count = storage.get_entry_count(),
       .live_bytes = storage.get_live_bytes(),
   };
-  if (usage.item_count == 0 || usage.live_bytes == 0) {
-    usage.min_local_pages = IndexKeeper::get_min_local_pages(storage.index.get_min_page_count());
-    return usage;
-  }
-  // Local items are evicted along with their entries, so only the remote ones set a lower bound.
-  const double pages_per_index_page =
-      static_cast<double>(usage.live_bytes) / static_cast<double>(usage.item_count) / kIndexBytesPerEntry;
-  const double index_pages = remote.page_count / std::max(1.0, pages_per_index_page - 1);
-  usage.min_local_pages = IndexKeeper::get_min_local_pages(
-      std::max(storage.index.get_min_page_count(), static_cast<uint32_t>(index_pages) + 1));
-  const double max_remote_pages =
-      IndexKeeper::get_max_index_pages(log.page_count) * (pages_per_index_page - 1);
-  usage.max_remote_pages =
-      static_cast<uint32_t>(std::clamp<double>(max_remote_pages, 0, usage.max_remote_pages));
+  apply_index_limits(storage.index.get_min_page_count(), usage);
   return usage;
 }
 

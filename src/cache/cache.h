@@ -24,7 +24,7 @@ class CurveEstimator;
 struct CacheCallbacks {
   // The cache has work for run_maintenance.
   std::function<void()> request_maintenance = [] {};
-  // The cache has started a page and is close to evicting. At most one call for each page written.
+  // The cache has started a segment and is close to evicting. At most one call for each page written.
   std::function<void()> report_memory_pressure = [] {};
   // Pages given up after release_local_pages. No thread accesses them any more.
   std::function<void(std::vector<PageIndex>)> return_local_pages = [](const auto&) {};
@@ -36,7 +36,7 @@ struct CacheOptions {
   uint32_t size_pages = 0;    // The tenant's configured size. It fixes the index geometry.
   uint32_t worker_count = 1;  // Upper bound of CacheAccess's worker_index.
   uint64_t secret = 0;        // Random. Seeds key hashes, checksums and CAS tokens.
-  // How long a writer without a free page waits for the network before items are evicted instead.
+  // How long a writer without free space waits for the network before items are evicted instead.
   Duration max_upload_wait = std::chrono::milliseconds(10);
   // How long it waits in all before its write fails. Reached only if another worker is descheduled in a read
   // section for this long.

@@ -1,4 +1,4 @@
-// The private state of a Cache, which cache.cpp and cache_access.cpp share.
+// The private state of a Cache, which it shares with CacheAccess. Thread-safe.
 #pragma once
 
 #include <algorithm>

@@ -1,10 +1,11 @@
 #include "cache/index.h"
 
 #include <algorithm>
+#include <array>
+#include <bit>
 #include <cmath>
 #include <cstring>
 #include <mutex>
-#include <thread>
 #include <utility>
 
 namespace memtide {
@@ -35,13 +36,6 @@ uint32_t count_extents(uint64_t bucket_count, uint32_t extent_bytes) {
 }
 
 }  // namespace
-
-void ShardLock::wait_and_lock() {
-  constexpr int kSpinsBeforeYield = 2000;
-  for (int spin_count = 0; (get_version() & 1) != 0 || !try_lock(); ++spin_count) {
-    if (spin_count >= kSpinsBeforeYield) std::this_thread::yield();
-  }
-}
 
 Index::Index(const IndexFormat& format, const PageArena& arena, std::span<const PageIndex> pages)
     : format_(format),

@@ -9,17 +9,10 @@
 // can move an entry past a reader, so a reader confirms a miss with the shard's version.
 #pragma once
 
-#include <absl/base/config.h>
 #include <absl/functional/function_ref.h>
 
-#ifdef __SSE2__
-#include <emmintrin.h>
-#endif
-
 #include <algorithm>
-#include <array>
 #include <atomic>
-#include <bit>
 #include <cstdint>
 #include <memory>
 #include <optional>
@@ -27,103 +20,13 @@
 #include <vector>
 
 #include "base/prefetch.h"
+#include "cache/bucket.h"
 #include "cache/extent_allocator.h"
 #include "cache/index_format.h"
+#include "cache/shard_lock.h"
 #include "memory/page_arena.h"
 
 namespace memtide {
-
-using IndexSlot = std::atomic<IndexEntry>;
-
-struct alignas(kCacheLineBytes) Bucket {
-  static constexpr uint32_t kSlotCount = 7;
-
-  std::array<IndexSlot, kSlotCount> slots;
-  uint64_t ghosts;  // Guarded by the shard's lock.
-};
-
-// The two buckets that can hold an entry.
-using BucketPair = std::array<Bucket*, 2>;
-
-// The slots of two buckets whose tag matched when they were read.
-class Candidates {
- public:
-  [[gnu::always_inline]] Candidates(BucketPair buckets, uint64_t tag, uint64_t tag_unit)
-      : buckets_(buckets),
-        tag_(tag),
-        tag_unit_(tag_unit),
-        mask_(filter_slots(*buckets[0]) | (filter_slots(*buckets[1]) << 8)) {}
-
-  // Advances to the next candidate. Returns false if there is none.
-  bool find_next() {
-    while (mask_ != 0) {
-      const int bit = std::countr_zero(mask_);
-      mask_ &= mask_ - 1;
-      slot_ = &buckets_[bit >> 3]->slots[bit & 7];
-      entry_ = *slot_;
-      if (matches(entry_)) return true;
-    }
-    return false;
-  }
-
-  IndexSlot& get_slot() const { return *slot_; }
-  IndexEntry get_entry() const { return entry_; }
-
- private:
-  bool matches(IndexEntry entry) const { return (entry ^ tag_) < tag_unit_; }
-
-  // Returns a bit for each slot that may match. find_next reads the slot again, atomically.
-  [[gnu::always_inline]] uint32_t filter_slots(const Bucket& bucket) const {
-#if defined(__SSE2__) && !defined(ABSL_HAVE_THREAD_SANITIZER)
-    // Compares the upper halves of four slots at a time.
-    const auto* words = reinterpret_cast<const float*>(&bucket);
-    const __m128i tag = _mm_set1_epi32(static_cast<int>(tag_ >> 32));
-    const __m128i tag_mask = _mm_set1_epi32(static_cast<int>(-tag_unit_ >> 32));
-    const auto compare = [&](int first) {
-      const __m128 halves = _mm_shuffle_ps(_mm_load_ps(words + first), _mm_load_ps(words + first + 4), 0xDD);
-      return _mm_movemask_ps(
-          _mm_castsi128_ps(_mm_cmpeq_epi32(_mm_and_si128(_mm_castps_si128(halves), tag_mask), tag)));
-    };
-    return (compare(0) | (compare(8) << 4)) & ((1U << Bucket::kSlotCount) - 1);
-#else
-    uint32_t mask = 0;
-    for (uint32_t index = 0; index < Bucket::kSlotCount; ++index) {
-      mask |= static_cast<uint32_t>(matches(bucket.slots[index])) << index;
-    }
-    return mask;
-#endif
-  }
-
-  BucketPair buckets_;
-  uint64_t tag_;
-  uint64_t tag_unit_;
-  uint32_t mask_;
-  IndexSlot* slot_ = nullptr;
-  IndexEntry entry_ = 0;
-};
-
-// A spin lock whose version is odd while it is held. It also orders the CAS tokens of its keys, since a write
-// already owns its cache line. No other lock shares that line, so a prefetch of it lasts until the write.
-class alignas(kCacheLineBytes) ShardLock {
- public:
-  void lock() {
-    if (!try_lock()) wait_and_lock();
-  }
-  bool try_lock() { return (version_.fetch_or(1) & 1) == 0; }
-  void unlock() { version_.store(version_.load(std::memory_order_relaxed) + 1, std::memory_order_release); }
-  uint32_t get_version() const { return version_; }
-
-  // Requires the lock. Returns at least `min_token`, and more than any earlier call.
-  uint64_t take_cas_token(uint64_t min_token) {
-    return last_cas_token_ = std::max(min_token, last_cas_token_ + 1);
-  }
-
- private:
-  void wait_and_lock();
-
-  std::atomic<uint32_t> version_{0};
-  uint64_t last_cas_token_ = 0;
-};
 
 class Index {
  public:
@@ -173,7 +76,7 @@ class Index {
   // A bucket or slot that was found after this call is current for as long as the result stays the same.
   uint64_t get_layout_version() const { return layout_version_; }
 
-  // The next five methods require the shard's lock.
+  // These require the shard's lock.
 
   // Returns an empty slot for `hash`, or null if moving other entries cannot make one.
   IndexSlot* find_empty_slot(uint64_t hash);

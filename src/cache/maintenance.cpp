@@ -38,7 +38,7 @@ constexpr Backoff kBackgroundBackoff{2, std::chrono::microseconds(100)};
 }  // namespace
 
 Maintenance::Maintenance(Storage& storage)
-    : storage_(storage), scheduler_(storage, pressure_), index_keeper_(storage) {}
+    : storage_(storage), scheduler_(storage, pressure_), index_maintainer_(storage) {}
 
 bool Maintenance::run_step(TimePoint now, UnixSeconds unix_now) {
   std::unique_lock lock(mutex_);
@@ -93,7 +93,7 @@ bool Maintenance::wait_for_index_space(uint64_t hash, uint32_t bucket_count, Tim
                                        UnixSeconds unix_now) {
   const TimePoint start = Clock::now();
   const Index& index = storage_.index;
-  index_keeper_.request_growth();
+  index_maintainer_.request_growth();
   bool has_grown = false;
   for (bool is_freeing_slots = true;
        is_freeing_slots && !has_grown && Clock::now() - start < kMaxIndexWait;) {
@@ -105,9 +105,9 @@ bool Maintenance::wait_for_index_space(uint64_t hash, uint32_t bucket_count, Tim
     } else {
       // The end of a resize discards the request, even if the full shard was already in the new table.
       const bool was_resizing = index.is_resizing();
-      index_keeper_.request_growth();
+      index_maintainer_.request_growth();
       run_locked_step(now + (Clock::now() - start), unix_now);
-      is_freeing_slots = was_resizing || index_keeper_.is_freeing_slots();
+      is_freeing_slots = was_resizing || index_maintainer_.is_freeing_slots();
     }
   }
   storage_.options.callbacks.request_maintenance();
@@ -127,10 +127,10 @@ Activity Maintenance::run_components(TimePoint now, UnixSeconds unix_now) {
   }
   const bool has_transfer_work = storage_.remote_tier.run_transfers(now);
   storage_.get_maintenance_state().live_bytes.add(
-      -storage_.log.reclaim_pages(index_keeper_.get_retained_page_count()));
+      -storage_.log.reclaim_pages(index_maintainer_.get_retained_page_count()));
   const CleaningScheduler::Snapshot snapshot = scheduler_.take_snapshot(now, unix_now);
-  const bool has_index_work = index_keeper_.run_step(snapshot.log, snapshot.remote, now);
-  const SpaceDemand demand{snapshot.remote.page_count > 0, index_keeper_.get_needed_space()};
+  const bool has_index_work = index_maintainer_.run_step(snapshot.log, snapshot.remote, now);
+  const SpaceDemand demand{snapshot.remote.page_count > 0, index_maintainer_.get_needed_space()};
   if (demand != std::exchange(demand_, demand)) {
     storage_.log.set_demand(demand);
     return Activity::kWorking;

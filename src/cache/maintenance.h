@@ -1,4 +1,4 @@
-// Runs a tenant's background work in short steps: the remote tier's transfers, reclamation, the index keeper
+// Runs a tenant's background work in short steps: the remote tier's transfers, reclamation, index maintenance
 // and cleaning. A background thread normally runs the steps; a worker that finds no free space or index slot
 // runs them itself, for a bounded time.
 //
@@ -10,7 +10,7 @@
 #include <optional>
 
 #include "cache/cleaning_scheduler.h"
-#include "cache/index_keeper.h"
+#include "cache/index_maintainer.h"
 #include "cache/storage.h"
 
 namespace memtide {
@@ -42,7 +42,7 @@ class Maintenance {
 
   std::mutex mutex_;
   CleaningScheduler scheduler_;
-  IndexKeeper index_keeper_;
+  IndexMaintainer index_maintainer_;
   SpaceDemand demand_;
   TimePoint next_decay_time_;
 };

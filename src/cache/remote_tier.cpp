@@ -13,12 +13,12 @@ constexpr Duration kUploadRetryDelay = std::chrono::milliseconds(20);
 
 RemoteTier::RemoteTier(const CacheCallbacks& callbacks, Log& log, PageTransfer& transfer)
     : callbacks_(callbacks), log_(log), transfer_(transfer) {
-  inbox_->notify = callbacks.request_maintenance;
+  completions_->notify = callbacks.request_maintenance;
 }
 
 RemoteTier::~RemoteTier() {
-  const std::scoped_lock lock(inbox_->mutex);
-  inbox_->notify = [] {};
+  const std::scoped_lock lock(completions_->mutex);
+  completions_->notify = [] {};
 }
 
 void RemoteTier::add_remote_pages(std::span<const RemotePage> pages) {
@@ -112,11 +112,11 @@ bool RemoteTier::run_transfers(TimePoint now) {
   std::vector<FinishedUpload> uploads;
   bool has_new_image = false;  // Even a failed one lets another read-back start.
   {
-    const std::scoped_lock lock(inbox_->mutex);
-    uploads.swap(inbox_->uploads);
-    has_new_image = !inbox_->images.empty();
-    std::ranges::move(inbox_->images, std::back_inserter(images_));
-    inbox_->images.clear();
+    const std::scoped_lock lock(completions_->mutex);
+    uploads.swap(completions_->uploads);
+    has_new_image = !completions_->images.empty();
+    std::ranges::move(completions_->images, std::back_inserter(images_));
+    completions_->images.clear();
   }
   for (const FinishedUpload& upload : uploads) finish_upload(upload, now);
   return start_upload(now) || !uploads.empty() || has_new_image;
@@ -152,12 +152,14 @@ bool RemoteTier::start_upload(TimePoint now) {
   const FinishedUpload upload{SegmentHandle(*segment), {lender->lender, page_index, page.epoch}};
   lock.unlock();
 
-  const bool has_started = transfer_.try_write(
-      upload.page, {segment->data, segment->used_bytes}, [inbox = inbox_, upload](bool has_succeeded) {
-        const std::scoped_lock inbox_lock(inbox->mutex);
-        inbox->uploads.push_back({upload.handle, upload.page, has_succeeded});
-        inbox->notify();
-      });
+  const bool has_started =
+      transfer_.try_write(upload.page, {segment->data, segment->used_bytes},
+                          [completions = completions_, upload](bool has_succeeded) {
+                            const std::scoped_lock completion_lock(completions->mutex);
+                            completions->uploads.push_back({upload.handle, upload.page, has_succeeded});
+                            completions->notify();
+                          });
+  // Full transfer buffers are not the lender's fault, so its retry time stays at `now`.
   if (!has_started) finish_upload(upload, now - kUploadRetryDelay);
   return has_started;
 }
@@ -209,13 +211,14 @@ Segment* RemoteTier::find_oldest_to_release(TimePoint now) {
 bool RemoteTier::start_read_back(Segment& segment, CleaningGoal goal, TimePoint now) {
   const std::scoped_lock lock(mutex_);
   if (segment.state != SegmentState::kRemote || !segment.remote_page.lender->is_usable(now)) return false;
-  const bool has_started = transfer_.try_read(
-      segment.remote_page, segment.used_bytes,
-      [inbox = inbox_, handle = SegmentHandle(segment), goal](std::shared_ptr<const char[]> bytes) {
-        const std::scoped_lock inbox_lock(inbox->mutex);
-        inbox->images.push_back({handle, goal, std::move(bytes)});
-        inbox->notify();
-      });
+  const bool has_started =
+      transfer_.try_read(segment.remote_page, segment.used_bytes,
+                         [completions = completions_, handle = SegmentHandle(segment),
+                          goal](std::shared_ptr<const char[]> bytes) {
+                           const std::scoped_lock completion_lock(completions->mutex);
+                           completions->images.push_back({handle, goal, std::move(bytes)});
+                           completions->notify();
+                         });
   if (!has_started) return false;
   segment.set_claimed(true);
   ++read_back_count_;

@@ -99,7 +99,7 @@ class RemoteTier {
   };
 
   // Shared with transfer callbacks, which can outlive this object.
-  struct Inbox {
+  struct CompletionQueue {
     std::mutex mutex;
     std::function<void()> notify;
     std::vector<FinishedUpload> uploads;
@@ -116,10 +116,9 @@ class RemoteTier {
   bool drop_page(LenderPages& lender, PageIndex page);
 
   const CacheCallbacks& callbacks_;
-
   Log& log_;
   PageTransfer& transfer_;
-  const std::shared_ptr<Inbox> inbox_ = std::make_shared<Inbox>();
+  const std::shared_ptr<CompletionQueue> completions_ = std::make_shared<CompletionQueue>();
   std::deque<SegmentImage> images_;  // Maintenance only.
 
   mutable std::mutex mutex_;

@@ -1,10 +1,13 @@
 // A segment is a page or a block of records. The index addresses items by segment id, so a segment can move
 // to another block or to a leased page without an index update.
 //
-// Life cycle:  kFree -> kLocal [-> kRemote] -> cleaned: no entry refers to it -> grace period -> kFree
-//                                           -> kDropped -> grace period -> index sweep -> grace period ->
-//                                           kFree
-// An id is therefore never reused while an index entry or a reader refers to it.
+// A segment goes from kFree to kLocal, perhaps to kRemote, and back in one of two ways:
+//
+//   cleaned, so that no entry refers to it -> grace period -> kFree
+//   kDropped -> grace period -> index sweep -> grace period -> kFree
+//
+// An id is therefore never reused while an index entry or a reader refers to it. Each group of fields states
+// which threads use it.
 #pragma once
 
 #include <algorithm>

@@ -64,9 +64,9 @@ SegmentCleaner::Progress SegmentCleaner::run_step(const CleaningConditions& cond
     }
     for (const PendingRecord& pending : std::span(records).first(count)) {
       if (!clean_record(pending, conditions)) {
-        return std::exchange(is_out_of_pages_, true) ? Progress::kWaiting : Progress::kAdvanced;
+        return std::exchange(is_out_of_space_, true) ? Progress::kWaiting : Progress::kAdvanced;
       }
-      is_out_of_pages_ = false;
+      is_out_of_space_ = false;
       offset_ += get_stored_size(pending.record);
     }
   }
@@ -99,7 +99,7 @@ bool SegmentCleaner::clean_record(const PendingRecord& pending, const CleaningCo
     if (const auto destination = choose_destination(pending, pattern, conditions)) {
       moved_entry = copy_record(pending, item.expiry, *destination);
       // The attempt has sealed a segment, whose upload `conditions` shows only in the next step.
-      if (!moved_entry && (conditions.can_wait || !is_out_of_pages_)) return false;
+      if (!moved_entry && (conditions.can_wait || !is_out_of_space_)) return false;
       if (!moved_entry && conditions.can_demote) {  // The other queue has taken the spare page.
         const Queue queue = destination->queue == Queue::kOverflow ? Queue::kMain : Queue::kOverflow;
         moved_entry = copy_record(pending, item.expiry, {queue, destination->pattern});
@@ -137,7 +137,6 @@ std::optional<SegmentCleaner::Destination> SegmentCleaner::choose_destination(
   }
   const bool is_probation = queue_ == Queue::kProbation;
   const uint32_t penalty = is_probation && conditions.can_demote ? 0 : conditions.penalty;
-
   const bool is_kept =
       policy_.keeps_item(pending.hash, pattern, is_probation, pending.record.get_size(), penalty);
   if (!is_kept && !(conditions.can_demote && conditions.has_remote_space)) return std::nullopt;

@@ -7,6 +7,7 @@
 
 #include <memory>
 #include <optional>
+#include <span>
 
 #include "cache/eviction_policy.h"
 #include "cache/storage.h"
@@ -19,9 +20,8 @@ struct CleaningConditions {
   bool can_demote = false;        // The overflow queue leads to usable remote pages.
   bool has_remote_space = false;  // Demoting evicts nothing.
   bool has_local_space = false;   // Moving a remote item home evicts nothing.
-
-  bool can_wait = false;  // A local page will become free without this cleaning.
-  uint32_t penalty = 0;   // Raised while cleanings free no space, because every item is being read.
+  bool can_wait = false;          // Local space will become free without this cleaning.
+  uint32_t penalty = 0;           // Raised while cleanings free no space, because every item is being read.
 };
 
 class SegmentCleaner {
@@ -58,7 +58,7 @@ class SegmentCleaner {
     return record.get_size() + (queue_ == Queue::kOverflow ? kChecksumBytes : 0);
   }
   std::optional<Record> read_record(uint32_t offset) const;
-  // Returns false if it has to wait for a free page.
+  // Returns false if it has to wait for free space.
   bool clean_record(const PendingRecord& pending, const CleaningConditions& conditions);
   std::optional<Destination> choose_destination(const PendingRecord& pending, AccessPattern pattern,
                                                 const CleaningConditions& conditions);
@@ -77,7 +77,7 @@ class SegmentCleaner {
   const std::span<const char> bytes_;
   uint32_t offset_ = 0;
   uint32_t retained_bytes_ = 0;
-  bool is_out_of_pages_ = false;  // The record at `offset_` has found no space once.
+  bool is_out_of_space_ = false;  // The record at `offset_` has found no space once.
 };
 
 }  // namespace memtide

@@ -17,9 +17,9 @@ struct alignas(kCacheLineBytes) ThreadState {
   void add_count(Counter counter, int64_t amount = 1) { counters[static_cast<size_t>(counter)].add(amount); }
 
   std::array<SingleWriterCounter<int64_t>, static_cast<size_t>(Counter::kCount)> counters;
-  SingleWriterCounter<int64_t>
-      entry_count;  // This thread's net change; only the sum over threads is meaningful.
-  SingleWriterCounter<int64_t> live_bytes;  // Likewise.
+  // This thread's net changes. Only the sums over threads are meaningful.
+  SingleWriterCounter<int64_t> entry_count;
+  SingleWriterCounter<int64_t> live_bytes;
 
   uint32_t promotion_candidate_count = 0;
   std::vector<KeyEvent> key_events;

@@ -5,7 +5,7 @@
 #include <vector>
 
 #include "cache/index_format.h"
-#include "cache/index_keeper.h"
+#include "cache/index_maintainer.h"
 #include "cache/record.h"
 
 namespace memtide {
@@ -30,7 +30,7 @@ TEST(IndexFormatTest, TheEmptyIndexFitsTheInitialPagesOfEveryTenant) {
   for (uint32_t page_bytes = kMinPageBytes; page_bytes <= kMaxPageBytes; page_bytes *= 2) {
     for (uint32_t size_pages = kMinTenantPages; size_pages <= 1U << 24; size_pages += size_pages / 3) {
       const uint32_t index_pages = Index::get_min_page_count(IndexFormat(page_bytes, size_pages), page_bytes);
-      ASSERT_EQ(get_min_tenant_pages(size_pages), IndexKeeper::get_min_local_pages(index_pages));
+      ASSERT_EQ(get_min_tenant_pages(size_pages), IndexMaintainer::get_min_local_pages(index_pages));
       ASSERT_LE(get_min_tenant_pages(size_pages), size_pages);
     }
   }

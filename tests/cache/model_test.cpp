@@ -294,19 +294,13 @@ TEST(ConcurrencyTest, NoIncrementIsLost) {
   constexpr uint32_t kIncrementCount = 5000;
   CacheHarness harness({.local_pages = 64, .worker_count = kWorkerCount});
   TestClient(harness).set("counter", "0");
-  {
-    std::vector<std::jthread> workers;
-    workers.reserve(kWorkerCount);
-    for (uint32_t worker = 0; worker < kWorkerCount; ++worker) {
-      workers.emplace_back([&, worker] {
-        TestClient client(harness, worker);
-        for (uint32_t count = 0; count < kIncrementCount; ++count) {
-          client.execute_operation({.opcode = Opcode::kIncrement, .key = "counter"});
-          client.set(fmt::format("filler{}:{}", worker, count % 500), std::string(200, 'f'));
-        }
-      });
+  run_in_parallel(kWorkerCount, kWorkerCount, [&](uint32_t worker) {
+    TestClient client(harness, worker);
+    for (uint32_t count = 0; count < kIncrementCount; ++count) {
+      client.execute_operation({.opcode = Opcode::kIncrement, .key = "counter"});
+      client.set(fmt::format("filler{}:{}", worker, count % 500), std::string(200, 'f'));
     }
-  }
+  });
   EXPECT_EQ(TestClient(harness).get("counter"), std::to_string(kWorkerCount * kIncrementCount));
 }
 

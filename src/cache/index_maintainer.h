@@ -2,16 +2,18 @@
 // One thread at a time calls it, except where noted.
 #pragma once
 
+#include <algorithm>
 #include <atomic>
+#include <optional>
 #include <vector>
 
 #include "cache/storage.h"
 
 namespace memtide {
 
-class IndexKeeper {
+class IndexMaintainer {
  public:
-  explicit IndexKeeper(Storage& storage) : storage_(storage) {}
+  explicit IndexMaintainer(Storage& storage) : storage_(storage) {}
 
   // The index gets at most half of the local pages that are not needed as spare or open pages.
   static uint32_t get_max_index_pages(uint32_t local_pages) { return std::max(4U, local_pages) / 2 - 1; }
@@ -38,7 +40,7 @@ class IndexKeeper {
 
  private:
   // The index at the latest failed insertion.
-  struct Overflow {
+  struct FailedInsertion {
     uint32_t block_count = 0;
     double entry_count = 0;
   };
@@ -58,6 +60,8 @@ class IndexKeeper {
   };
 
   bool is_sweeping() const { return !swept_segments_.empty(); }
+  bool try_start_sweep(const LogStatus& log, const RemoteStatus& remote);
+  bool try_start_resize(const LogStatus& log, const RemoteStatus& remote, TimePoint now);
   uint32_t choose_block_count(const LogStatus& log, const RemoteStatus& remote, double min_headroom,
                               TimePoint now);
   bool run_resize_step(const LogStatus& log, TimePoint now);
@@ -66,7 +70,7 @@ class IndexKeeper {
 
   Storage& storage_;
   std::atomic<bool> is_growth_requested_{false};
-  Overflow overflow_;
+  FailedInsertion failed_insertion_;
   Resize resize_;
   uint64_t grace_period_ = 0;  // Follows the last resize, or precedes the current sweep.
   std::vector<Segment*> swept_segments_;

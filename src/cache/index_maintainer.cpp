@@ -1,4 +1,4 @@
-#include "cache/index_keeper.h"
+#include "cache/index_maintainer.h"
 
 #include <algorithm>
 
@@ -32,23 +32,45 @@ constexpr uint32_t kMinPagesPerBlock = 4;
 // A sweep reads the whole index, so it waits until this share of the segments has been dropped.
 constexpr uint32_t kSweepThresholdDivisor = 128;
 
+// How many times the present items the tenant's pages hold once its free ones have filled.
+double estimate_growth(const LogStatus& log, const RemoteStatus& remote, uint32_t index_page_count) {
+  const double free_pages =
+      (static_cast<double>(log.free.block_count) / kBlocksPerPage) + remote.free_page_count;
+  const double used_pages = std::max(1.0, log.page_count + remote.page_count - free_pages - index_page_count);
+  return 1 + (free_pages / used_pages);
+}
+
+// The largest table that may be stored in blocks instead of a whole page. `block_count` is the present size.
+uint32_t get_max_split_block_count(const LogStatus& log, uint32_t block_count, double growth) {
+  const bool is_split = block_count < kBlocksPerPage;
+  if (log.segment_size != ExtentSize::kBlock || !(is_split || growth < kMaxSplitGrowth)) return 0;
+  const uint32_t local_pages = log.page_count - log.release_page_count;
+  return std::min(kBlocksPerPage - 1, local_pages / (is_split ? kMinPagesPerBlock : kInitialPagesPerBlock));
+}
+
 }  // namespace
 
-bool IndexKeeper::run_step(const LogStatus& log, const RemoteStatus& remote, TimePoint now) {
+bool IndexMaintainer::run_step(const LogStatus& log, const RemoteStatus& remote, TimePoint now) {
   if (storage_.index.is_resizing()) return run_resize_step(log, now);
   if (!storage_.epochs.has_elapsed(grace_period_)) return true;
   if (is_sweeping()) {
     run_sweep_step();
     return true;
   }
+  return try_start_sweep(log, remote) || try_start_resize(log, remote, now);
+}
+
+bool IndexMaintainer::try_start_sweep(const LogStatus& log, const RemoteStatus& remote) {
   const uint32_t used_pages =
       (log.get_used_block_count() / kBlocksPerPage) + remote.page_count - remote.free_page_count;
-  if (log.dropped_segment_count > used_pages / kSweepThresholdDivisor) {
-    swept_segments_ = storage_.log.take_dropped_segments();
-    next_swept_shard_ = 0;
-    grace_period_ = storage_.epochs.start_grace_period();
-    return true;
-  }
+  if (log.dropped_segment_count <= used_pages / kSweepThresholdDivisor) return false;
+  swept_segments_ = storage_.log.take_dropped_segments();
+  next_swept_shard_ = 0;
+  grace_period_ = storage_.epochs.start_grace_period();
+  return true;
+}
+
+bool IndexMaintainer::try_start_resize(const LogStatus& log, const RemoteStatus& remote, TimePoint now) {
   const double headroom = resize_.is_recent(now, kFastGrowthFactor)
                               ? std::clamp((2 * resize_.headroom) - 1, kMinHeadroom, kMaxFastGrowthHeadroom)
                               : kMinHeadroom;
@@ -61,7 +83,7 @@ bool IndexKeeper::run_step(const LogStatus& log, const RemoteStatus& remote, Tim
   return true;
 }
 
-uint32_t IndexKeeper::get_retained_page_count() const {
+uint32_t IndexMaintainer::get_retained_page_count() const {
   const Index& index = storage_.index;
   if (index.get_needed_extent()) return UINT32_MAX;
   const bool may_resize =
@@ -69,8 +91,8 @@ uint32_t IndexKeeper::get_retained_page_count() const {
   return may_resize ? index.get_peak_page_count() + 1 : 0;  // The log keeps a spare page.
 }
 
-uint32_t IndexKeeper::choose_block_count(const LogStatus& log, const RemoteStatus& remote,
-                                         double min_headroom, TimePoint now) {
+uint32_t IndexMaintainer::choose_block_count(const LogStatus& log, const RemoteStatus& remote,
+                                             double min_headroom, TimePoint now) {
   const Index& index = storage_.index;
   const uint32_t step = index.get_block_count_step();
   const uint32_t current = index.get_block_count();
@@ -78,45 +100,34 @@ uint32_t IndexKeeper::choose_block_count(const LogStatus& log, const RemoteStatu
   const uint32_t limit = std::max(index.get_min_page_count() * kBlocksPerPage,
                                   get_max_index_pages(local_pages) * kBlocksPerPage / step * step);
   const auto entry_count = static_cast<double>(storage_.get_entry_count());
-  // How many times the present items the tenant's pages hold once its free ones have filled.
-  const double free_pages =
-      (static_cast<double>(log.free.block_count) / kBlocksPerPage) + remote.free_page_count;
-  const double used_pages =
-      std::max(1.0, log.page_count + remote.page_count - free_pages - index.get_page_count());
-  const double growth = 1 + (free_pages / used_pages);
-
-  const bool is_split = current < kBlocksPerPage;
-  uint32_t max_split_count = 0;
-  if (log.segment_size == ExtentSize::kBlock && (is_split || growth < kMaxSplitGrowth)) {
-    max_split_count =
-        std::min(kBlocksPerPage - 1, local_pages / (is_split ? kMinPagesPerBlock : kInitialPagesPerBlock));
-  }
+  const double growth = estimate_growth(log, remote, index.get_page_count());
+  const uint32_t max_split_count = get_max_split_block_count(log, current, growth);
   const auto round_up = [&](uint32_t count) {
     return count <= max_split_count ? count : (count + step - 1) / step * step;
   };
-  const auto get_blocks = [&](double headroom) {
+  const auto get_required_count = [&](double headroom) {
     return round_up(index.get_required_block_count(static_cast<uint64_t>(entry_count * headroom)));
   };
 
   uint32_t target = current;
-  const bool has_overflowed = is_growth_requested_.exchange(false);
-  if (has_overflowed) overflow_ = {current, entry_count};
+  const bool has_failed_insertion = is_growth_requested_.exchange(false);
+  if (has_failed_insertion) failed_insertion_ = {current, entry_count};
   const bool is_growing_fast = resize_.headroom > kMinHeadroom && resize_.is_recent(now, kHoldFactor);
   const double early_headroom = std::clamp(1 + ((growth - 1) * kEarlyGrowthShare),
                                            is_growing_fast ? kGrowthDuringResize : 1, kMaxEarlyHeadroom);
-  if (has_overflowed || get_blocks(early_headroom) > current) {
-    target = std::max(current + 1, get_blocks(std::clamp(growth, min_headroom, kMaxHeadroom)));
-  } else if (!is_growing_fast && get_blocks(kShrinkHeadroom * growth) < current) {
-    target = get_blocks(kMinHeadroom * growth);
+  if (has_failed_insertion || get_required_count(early_headroom) > current) {
+    target = std::max(current + 1, get_required_count(std::clamp(growth, min_headroom, kMaxHeadroom)));
+  } else if (!is_growing_fast && get_required_count(kShrinkHeadroom * growth) < current) {
+    target = get_required_count(kMinHeadroom * growth);
     // A size that has overflowed with about these entries would overflow again.
-    if (entry_count * kShrinkHeadroom > overflow_.entry_count) {
-      target = std::max(target, std::min(current, overflow_.block_count + 1));
+    if (entry_count * kShrinkHeadroom > failed_insertion_.entry_count) {
+      target = std::max(target, std::min(current, failed_insertion_.block_count + 1));
     }
   }
   return std::min(round_up(target), limit);
 }
 
-bool IndexKeeper::run_resize_step(const LogStatus& log, TimePoint now) {
+bool IndexMaintainer::run_resize_step(const LogStatus& log, TimePoint now) {
   const double growth =
       static_cast<double>(storage_.get_entry_count()) / static_cast<double>(resize_.entry_count + 1);
   const double due_shard_count = storage_.format.get_shard_count() * (growth - 1) / (kGrowthDuringResize - 1);
@@ -131,7 +142,7 @@ bool IndexKeeper::run_resize_step(const LogStatus& log, TimePoint now) {
 }
 
 // Migrates the next shard, or adds an extent that it needs. Returns false if none is free.
-bool IndexKeeper::migrate_shard(const LogStatus& log) {
+bool IndexMaintainer::migrate_shard(const LogStatus& log) {
   Index& index = storage_.index;
   if (const std::optional<ExtentSize> size = index.get_needed_extent()) {
     // With nothing left to clean, the spare page is the only source.
@@ -151,7 +162,7 @@ bool IndexKeeper::migrate_shard(const LogStatus& log) {
   return true;
 }
 
-void IndexKeeper::run_sweep_step() {
+void IndexMaintainer::run_sweep_step() {
   storage_.index.sweep_shard(next_swept_shard_, [&](IndexEntry entry) {
     if (!storage_.is_dropped(entry)) return false;
     storage_.account_removal(entry, storage_.get_maintenance_state());
