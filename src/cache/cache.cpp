@@ -101,7 +101,7 @@ CacheUsage Cache::get_usage(TimePoint now) const {
   const Storage& storage = parts_->storage;
   const LogStatus log = storage.log.get_status();
   const RemoteStatus remote = storage.remote_tier.get_status(now);
-  const uint32_t unplaced_count = subtract_saturating(log.get_staged_page_count(), remote.upload_count);
+  const uint32_t queued_upload_count = subtract_saturating(log.get_staged_page_count(), remote.upload_count);
   const Space reserve = parts_->maintenance.get_reserve(log);
   const Overhead overhead = log.segment_size == ExtentSize::kBlock ? kBlockOverhead : kPageOverhead;
   CacheUsage usage{
@@ -109,7 +109,7 @@ CacheUsage Cache::get_usage(TimePoint now) const {
       .remote_pages = remote.page_count,
       .index_pages = storage.index.get_page_count(),
       .free_local_pages = subtract_saturating(log.free.block_count, reserve.block_count) / kBlocksPerPage,
-      .free_remote_pages = subtract_saturating(remote.free_page_count, unplaced_count),
+      .free_remote_pages = subtract_saturating(remote.free_page_count, queued_upload_count),
       .max_remote_pages = subtract_saturating(get_page_limit(), log.page_count),
       .local_overhead_pages = overhead.local_pages,
       .remote_overhead_pages = overhead.remote_pages,

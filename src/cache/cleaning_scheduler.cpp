@@ -9,7 +9,7 @@
 namespace memtide {
 namespace {
 
-// A cleaning that frees less of its segment is unproductive.
+// An eviction or a compaction that frees less of its segment is unproductive.
 constexpr double kMinProductiveShare = 0.1;
 constexpr double kMinCompactedShare = 0.02;
 constexpr uint32_t kGarbageSampleCount = 256;
@@ -17,6 +17,7 @@ constexpr uint32_t kGarbageSampleCount = 256;
 constexpr uint32_t kPhaseUpdateCount = 256;  // Segments, each time one is started.
 constexpr uint32_t kMaxReadBackCount = 3;
 constexpr uint32_t kMaxRemoteReservePages = 4;
+// While a writer waits, this many unproductive blocks raise the penalty by one.
 constexpr uint32_t kStalledBlocksPerPenalty = 6 * kBlocksPerPage;
 
 // Sealed overflow segments that may wait in local pages.
@@ -32,14 +33,15 @@ Space CleaningScheduler::get_reserve(const LogStatus& log) const {
   const uint32_t base_count =
       log.segment_size == ExtentSize::kBlock ? 1 : std::min(log.page_count / 512, 16U);
   const uint32_t burst_count = pressure_.burst_block_count / count_blocks(log.segment_size);
-  return log.spare + Space::of(log.segment_size, base_count + log.filling_head_count + burst_count);
+  return log.spare + make_space(log.segment_size, base_count + log.filling_head_count + burst_count);
 }
 
 CleaningScheduler::Snapshot CleaningScheduler::take_snapshot(TimePoint now, UnixSeconds unix_now) const {
   Snapshot snapshot{now, unix_now, storage_.log.get_status(), storage_.remote_tier.get_status(now)};
   const LogStatus& log = snapshot.log;
   snapshot.surplus_page_count = log.free.count_pages_beyond(get_reserve(log));
-  snapshot.unplaced_count = subtract_saturating(log.get_staged_page_count(), snapshot.remote.upload_count);
+  snapshot.queued_upload_count =
+      subtract_saturating(log.get_staged_page_count(), snapshot.remote.upload_count);
   // A tenant whose segments were blocks has yet to free its first whole page.
   const bool has_overflow_page =
       log.get_block_count(Queue::kOverflow) > 0 || (log.free + log.reclaiming).page_count > 0;
@@ -62,13 +64,13 @@ Activity CleaningScheduler::run_step(const Snapshot& snapshot, Space index_space
 
 // A pass is measured in sequence numbers, from the newest segment to its queue's oldest.
 void CleaningScheduler::update_phases(const Snapshot& snapshot) {
-  const uint64_t newest = phase_update_sequence_ = snapshot.log.next_sequence;
+  phase_update_sequence_ = snapshot.log.next_sequence;
   const auto get_age = [&](const Segment* segment) {
-    return segment != nullptr ? subtract_saturating(newest, segment->sequence.load()) : 0;
+    return segment != nullptr ? subtract_saturating(phase_update_sequence_, segment->sequence.load()) : 0;
   };
-  const std::array pass_lengths{get_age(storage_.log.find_oldest(Queue::kProbation, is_unclaimed)),
-                                get_age(storage_.log.find_oldest(Queue::kMain, is_unclaimed)),
-                                get_age(storage_.remote_tier.find_oldest(snapshot.now))};
+  const std::array pass_lengths{get_age(storage_.log.find_oldest_segment(Queue::kProbation)),
+                                get_age(storage_.log.find_oldest_segment(Queue::kMain)),
+                                get_age(storage_.remote_tier.find_oldest_segment(snapshot.now))};
   const uint32_t id_count = storage_.segments.get_count();
   for (uint32_t count = std::min(id_count, kPhaseUpdateCount); count > 0; --count) {
     const Segment& segment = storage_.segments.get_segment(next_phase_update_id_++ % id_count);
@@ -83,25 +85,25 @@ CleaningConditions CleaningScheduler::get_conditions(const Snapshot& snapshot) c
   const LogStatus& log = snapshot.log;
   const TierState& tier = cleaner_->is_remote() ? remote_ : local_;
   const uint32_t page_count = cleaner_->is_remote() ? snapshot.remote.page_count + 1 : log.page_count;
-  const uint32_t lap_count = tier.unproductive_block_count / (page_count * kBlocksPerPage);
+  const uint32_t pass_count = tier.unproductive_block_count / (page_count * kBlocksPerPage);
   return {
       .now = snapshot.unix_now,
       // A remote item that survives has nowhere else to go, even while the network lags.
       .can_demote = cleaner_->is_remote() ? snapshot.remote.usable_page_count > 0 : snapshot.can_demote,
-      .has_remote_space = snapshot.remote.free_page_count > snapshot.unplaced_count,
+      .has_remote_space = snapshot.remote.free_page_count > snapshot.queued_upload_count,
       .has_local_space = snapshot.surplus_page_count > log.release_page_count + 1,
       .can_wait = log.reclaiming.block_count > 0 || (snapshot.can_demote && snapshot.remote.upload_count > 0),
-      .penalty = lap_count + (tier.stalled_block_count / kStalledBlocksPerPenalty),
+      .penalty = pass_count + (tier.stalled_block_count / kStalledBlocksPerPenalty),
   };
 }
 
 Activity CleaningScheduler::run_cleaner(const Snapshot& snapshot) {
   const SegmentCleaner::Progress progress = cleaner_->run_step(get_conditions(snapshot));
   if (progress == SegmentCleaner::Progress::kWaiting) return Activity::kWaitingForNetwork;
-  if (progress == SegmentCleaner::Progress::kAdvanced) return Activity::kWorking;
-
-  record_cleaning(snapshot);
-  cleaner_.reset();
+  if (progress == SegmentCleaner::Progress::kFinished) {
+    record_cleaning(snapshot);
+    cleaner_.reset();
+  }
   return Activity::kWorking;
 }
 
@@ -138,20 +140,26 @@ bool CleaningScheduler::start_read_back(const Snapshot& snapshot) {
   RemoteTier& tier = storage_.remote_tier;
   if (remote.read_back_count == 0) is_compacting_remote_ = false;
   if (remote.page_count == 0 || remote.read_back_count >= kMaxReadBackCount) return false;
-  if (snapshot.unplaced_count > remote.free_page_count + remote.read_back_count) {
+  if (snapshot.queued_upload_count > remote.free_page_count + remote.read_back_count) {
     if (start_remote_compaction(snapshot)) return true;
-    if (Segment* segment = tier.find_oldest(snapshot.now)) {
+    if (Segment* segment = tier.find_oldest_segment(snapshot.now)) {
       return tier.start_read_back(*segment, CleaningGoal::kEvict, snapshot.now);
     }
   }
   // Garbage is compacted ahead of need, so that uploads do not wait for read-backs.
   const uint32_t reserve_pages = std::min(remote.page_count / 64, kMaxRemoteReservePages);
   if (!cleaner_ &&
-      snapshot.unplaced_count + reserve_pages > remote.free_page_count + remote.read_back_count &&
+      snapshot.queued_upload_count + reserve_pages > remote.free_page_count + remote.read_back_count &&
       start_remote_compaction(snapshot)) {
     return true;
   }
-  Segment* segment = tier.find_oldest_to_release(snapshot.now);
+  return start_evacuation(snapshot);
+}
+
+bool CleaningScheduler::start_evacuation(const Snapshot& snapshot) {
+  const RemoteStatus& remote = snapshot.remote;
+  RemoteTier& tier = storage_.remote_tier;
+  Segment* segment = tier.find_segment_to_release(snapshot.now);
   if (segment == nullptr) return false;
   const LogStatus& log = snapshot.log;
   const bool has_local_space = snapshot.surplus_page_count > remote.read_back_count + 1;
@@ -160,8 +168,8 @@ bool CleaningScheduler::start_read_back(const Snapshot& snapshot) {
                             ? log.get_staged_page_count() + remote.read_back_count < get_max_staged_count(log)
                             : remote.read_back_count == 0 && !cleaner_;
   if (!has_local_space && (!is_paced || !log.free.covers(log.spare))) return false;
-  const bool has_space = has_local_space || remote.free_page_count > snapshot.unplaced_count;
-  const bool is_next_victim = !has_space && segment == tier.find_oldest(snapshot.now);
+  const bool has_space = has_local_space || remote.free_page_count > snapshot.queued_upload_count;
+  const bool is_next_victim = !has_space && segment == tier.find_oldest_segment(snapshot.now);
   return tier.start_read_back(*segment, is_next_victim ? CleaningGoal::kEvict : CleaningGoal::kCompact,
                               snapshot.now);
 }
@@ -178,9 +186,9 @@ bool CleaningScheduler::start_remote_compaction(const Snapshot& snapshot) {
 
 Activity CleaningScheduler::start_local_cleaning(const Snapshot& snapshot, Space index_space) {
   const LogStatus& log = snapshot.log;
-  const Space urgent = Space::of(ExtentSize::kPage, log.release_page_count) + index_space;
+  const Space urgent = make_space(ExtentSize::kPage, log.release_page_count) + index_space;
   const uint32_t staged_count = snapshot.can_demote ? log.get_staged_page_count() : 0;
-  const Space pending = log.reclaiming + Space::of(ExtentSize::kPage, staged_count);
+  const Space pending = log.reclaiming + make_space(ExtentSize::kPage, staged_count);
   const Space expected = log.free + pending;
   const Space target = get_reserve(log) + urgent;
   const bool is_pending = pending.block_count > 0;
@@ -200,16 +208,21 @@ Activity CleaningScheduler::start_local_cleaning(const Snapshot& snapshot, Space
         urgent.block_count > 0 || pressure_.stalled_writer_count > 0 || !log.free.covers(log.spare);
     return is_urgent && !is_pending && storage_.log.seal_heads() ? Activity::kWorking : waiting;
   }
-  if (!storage_.log.is_complete(*segment)) return Activity::kWaitingForWorker;
+  return start_segment_cleaning(snapshot, *segment, goal);
+}
+
+Activity CleaningScheduler::start_segment_cleaning(const Snapshot& snapshot, Segment& segment,
+                                                   CleaningGoal goal) {
+  if (!storage_.log.is_complete(segment)) return Activity::kWaitingForWorker;
   // Garbage in leased pages is reclaimed before a live item is evicted, too.
   const RemoteStatus& remote = snapshot.remote;
   if (goal == CleaningGoal::kEvict && snapshot.can_demote &&
-      remote.free_page_count <= snapshot.unplaced_count) {
+      remote.free_page_count <= snapshot.queued_upload_count) {
     if (remote.read_back_count < kMaxReadBackCount && start_remote_compaction(snapshot))
       return Activity::kWorking;
     if (remote.read_back_count > 0 && is_compacting_remote_) return Activity::kWaitingForNetwork;
   }
-  cleaner_.emplace(storage_, policy_, *segment, goal);
+  cleaner_.emplace(storage_, policy_, segment, goal);
   return Activity::kWorking;
 }
 
@@ -238,7 +251,7 @@ Segment* CleaningScheduler::find_garbage(const Snapshot& snapshot, SegmentState 
 
 Segment* CleaningScheduler::find_local_victim(const Snapshot& snapshot) {
   const LogStatus& log = snapshot.log;
-  const auto find_oldest = [&](Queue queue) { return storage_.log.find_oldest(queue, is_unclaimed); };
+  const auto find_oldest = [&](Queue queue) { return storage_.log.find_oldest_segment(queue); };
   if (snapshot.remote.usable_page_count == 0) {
     if (Segment* overflow = find_oldest(Queue::kOverflow)) return overflow;
   }

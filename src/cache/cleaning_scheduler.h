@@ -30,8 +30,8 @@ class CleaningScheduler {
     UnixSeconds unix_now = 0;
     LogStatus log;
     RemoteStatus remote;
-    uint32_t surplus_page_count = 0;  // Free local pages beyond the reserve.
-    uint32_t unplaced_count = 0;      // Sealed overflow segments that are not being uploaded.
+    uint32_t surplus_page_count = 0;   // Free local pages beyond the reserve.
+    uint32_t queued_upload_count = 0;  // Sealed overflow segments that are not being uploaded.
     bool can_demote = false;
   };
 
@@ -41,7 +41,7 @@ class CleaningScheduler {
   Space get_reserve(const LogStatus& log) const;
 
   Snapshot take_snapshot(TimePoint now, UnixSeconds unix_now) const;
-  // Also frees `index_space`.
+  // Keeps `index_space` free in addition to the reserve.
   Activity run_step(const Snapshot& snapshot, Space index_space);
 
  private:
@@ -58,7 +58,10 @@ class CleaningScheduler {
   void record_cleaning(const Snapshot& snapshot);
   bool start_read_back(const Snapshot& snapshot);
   bool start_remote_compaction(const Snapshot& snapshot);
+  // Reads back a segment whose page is to be released.
+  bool start_evacuation(const Snapshot& snapshot);
   Activity start_local_cleaning(const Snapshot& snapshot, Space index_space);
+  Activity start_segment_cleaning(const Snapshot& snapshot, Segment& segment, CleaningGoal goal);
   Segment* find_garbage(const Snapshot& snapshot, SegmentState tier);
   Segment* find_local_victim(const Snapshot& snapshot);
 
@@ -70,7 +73,6 @@ class CleaningScheduler {
   uint32_t next_phase_update_id_ = 0;
   uint64_t garbage_search_count_ = 0;
   bool is_compacting_remote_ = false;
-
   TierState local_{CompactionThreshold::make_local()};
   TierState remote_{CompactionThreshold::make_remote()};
 };

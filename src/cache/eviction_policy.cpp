@@ -15,13 +15,13 @@ namespace {
 // copies more.
 constexpr double kMinEvictedShare = 0.3;
 
-// Densities are blurred by up to this share each way, so that the threshold can split a class.
-constexpr double kBlur = 0.15;
+// Densities vary at random by up to this share each way, so that the threshold can split a class.
+constexpr double kDensityJitter = 0.15;
 
 constexpr double kUpdatesPerTurnover = 64;
 constexpr double kCellDecayTime = 0.25;  // In turnovers.
 
-// Probation admits everything if need be to make this share of the examined bytes come from the last queue.
+// Probation admits everything if necessary to make this share of the examined bytes come from the last queue.
 // Otherwise stale items there would never be measured, and never be replaced.
 constexpr double kMinLastQueueShare = 0.1;
 
@@ -35,9 +35,10 @@ constexpr double kAdmissionMargin = 1.2;
 // The sampler's "early" period is itself an average over time, so it understates the factor at age 0.
 constexpr double kEarlyHitExponent = 2;
 constexpr double kLoopEarlyHitFactor = 0.6;
-// Once most of a loop is cached, a lap is shorter than the early period, and the factor no longer shows it.
+// Once most of a loop is cached, an iteration is shorter than the early period, and the factor no longer
+// shows it.
 constexpr double kLoopHoldTurnovers = 2;
-constexpr double kMinEarlyHitFactor = 1.2;  // More than kBlur, so that a class is evicted whole.
+constexpr double kMinEarlyHitFactor = 1.2;  // More than kDensityJitter, so that a class is evicted whole.
 constexpr double kMaxEarlyHitFactor = 3;
 
 // If the marginal item is read less often than this per turnover, any newer item may replace it.
@@ -57,11 +58,28 @@ Group get_evicted_group(const std::vector<Group>& groups, double threshold) {
   double bytes = 0;
   double hit_rate = 0;
   for (const Group& group : groups) {
-    const double share = std::clamp(0.5 + (((threshold / group.density) - 1) / (2 * kBlur)), 0.0, 1.0);
+    const double share =
+        std::clamp(0.5 + (((threshold / group.density) - 1) / (2 * kDensityJitter)), 0.0, 1.0);
     bytes += share * group.bytes;
     hit_rate += share * group.bytes * group.density;
   }
   return {bytes > 0 ? hit_rate / bytes : 0, bytes};
+}
+
+// Bisects for the lowest threshold that evicts kMinEvictedShare of `total_bytes`, and that is at least
+// `early_hit_factor` times the density of what it evicts.
+double find_retention_threshold(const std::vector<Group>& groups, double total_bytes,
+                                double early_hit_factor) {
+  double low = std::ranges::min(groups, {}, &Group::density).density * (1 - kDensityJitter);
+  double high = std::ranges::max(groups, {}, &Group::density).density * (1 + kDensityJitter);
+  while (high > low * 1.01) {
+    const double middle = std::sqrt(low * high);
+    const Group evicted = get_evicted_group(groups, middle);
+    const bool is_too_low =
+        evicted.bytes < kMinEvictedShare * total_bytes || middle < early_hit_factor * evicted.density;
+    (is_too_low ? low : high) = middle;
+  }
+  return high;
 }
 
 }  // namespace
@@ -72,8 +90,8 @@ uint32_t EvictionPolicy::get_probation_count(uint32_t local_count, uint32_t remo
   return std::max(1U, std::min((local_count + remote_count) / divisor, local_count / 2));
 }
 
-bool EvictionPolicy::keeps_item(uint64_t hash, AccessPattern pattern, bool is_probation,
-                                uint32_t record_bytes, uint32_t penalty) {
+bool EvictionPolicy::should_keep_item(uint64_t hash, AccessPattern pattern, bool is_probation,
+                                      uint32_t record_bytes, uint32_t penalty) {
   const uint32_t bytes = record_bytes + kIndexBytesPerEntry;
   examined_bytes_ += bytes;
   if (!is_probation) {
@@ -99,7 +117,7 @@ bool EvictionPolicy::keeps_item(uint64_t hash, AccessPattern pattern, bool is_pr
   // ones.
   if (pattern == 0 && (!is_probation || has_probation_surplus_) && !is_looping()) return false;
   const double threshold = is_probation ? admission_threshold_ : retention_threshold_;
-  const double hit_rate = hit_rates_[item_class] * (1 + (kBlur * ((2 * draw) - 1)));
+  const double hit_rate = hit_rates_[item_class] * (1 + (kDensityJitter * ((2 * draw) - 1)));
   return hit_rate > threshold * static_cast<double>(uint64_t{bytes} << std::min(penalty, 32U));
 }
 
@@ -137,7 +155,7 @@ void EvictionPolicy::update_thresholds(double turnovers) {
     }
   }
   exploration_rate_ = 1 - (total_bytes / (kMinLastQueueShare * std::max(1.0, examined_bytes_)));
-  // Until an item has ended a pass in the last queue, unread items of the usual size stand in.
+  // Until an item has ended a pass in the last queue, unread items of the usual size are assumed.
   if (groups.empty()) {
     total_bytes = 1;
     groups.push_back({hit_rates_[get_item_class(0, /*is_probation=*/false)] / mean_item_bytes_, total_bytes});
@@ -152,18 +170,10 @@ void EvictionPolicy::update_thresholds(double turnovers) {
       measured_factor < kLoopEarlyHitFactor ? kLoopHoldTurnovers : remaining_loop_turnovers_ - turnovers;
   const double early_hit_factor =
       is_looping() ? 1 : std::clamp(measured_factor, kMinEarlyHitFactor, kMaxEarlyHitFactor);
-  double low = std::ranges::min(groups, {}, &Group::density).density * (1 - kBlur);
-  double high = std::ranges::max(groups, {}, &Group::density).density * (1 + kBlur);
-  while (high > low * 1.01) {
-    const double middle = std::sqrt(low * high);
-    const Group evicted = get_evicted_group(groups, middle);
-    const bool is_too_low =
-        evicted.bytes < kMinEvictedShare * total_bytes || middle < early_hit_factor * evicted.density;
-    (is_too_low ? low : high) = middle;
-  }
-  retention_threshold_ = high;
+  retention_threshold_ = find_retention_threshold(groups, total_bytes, early_hit_factor);
+  const double evicted_density = get_evicted_group(groups, retention_threshold_).density;
   admission_threshold_ =
-      std::min(high, kAdmissionMargin * early_hit_factor * get_evicted_group(groups, high).density);
+      std::min(retention_threshold_, kAdmissionMargin * early_hit_factor * evicted_density);
 }
 
 }  // namespace memtide

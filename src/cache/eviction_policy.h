@@ -31,21 +31,24 @@ class EvictionPolicy {
   uint32_t get_probation_count(uint32_t local_count, uint32_t remote_count) const;
 
   // Whether an item gets another pass. Each unit of `penalty` doubles the threshold.
-  bool keeps_item(uint64_t hash, AccessPattern pattern, bool is_probation, uint32_t record_bytes,
-                  uint32_t penalty);
+  bool should_keep_item(uint64_t hash, AccessPattern pattern, bool is_probation, uint32_t record_bytes,
+                        uint32_t penalty);
 
   // With a surplus, probation is so long that its unread items have had enough time to be read.
   // They are then evicted, unless they can be demoted: older items are in the overflow queue, and go first.
   void set_probation_surplus(bool has_surplus, bool can_demote) {
     has_probation_surplus_ = has_surplus && !can_demote;
-    if (!has_surplus || !can_demote) surplus_demotion_turnovers_.reset();
-    if (has_surplus && can_demote && !surplus_demotion_turnovers_) surplus_demotion_turnovers_ = 0;
+    if (!has_surplus || !can_demote) {
+      surplus_demotion_turnovers_.reset();
+    } else if (!surplus_demotion_turnovers_) {
+      surplus_demotion_turnovers_ = 0;
+    }
   }
 
-  // Each lap of a loop looks like a shift.
+  // Each iteration of a loop looks like a shift.
   bool is_shifting() const { return shift_detector_.is_shifting() && !is_looping(); }
 
-  // Reports a read item that starts another pass without a call to keeps_item.
+  // Reports a read item that starts another pass without a call to should_keep_item.
   void restart_pass(uint64_t hash, AccessPattern pattern) { sampler_.end_sample(hash, pattern); }
 
   // Called after each cleaned segment.
@@ -53,6 +56,11 @@ class EvictionPolicy {
 
  private:
   static constexpr int kSizeBucketCount = 21;  // Powers of two.
+
+  struct Cell {
+    float bytes = 0;
+    float item_count = 0;
+  };
 
   bool is_looping() const { return remaining_loop_turnovers_ > 0; }
   void update_thresholds(double turnovers);
@@ -71,12 +79,7 @@ class EvictionPolicy {
   double examined_bytes_ = 0;  // In both queues. Decays as `cells_` does.
   double pending_turnovers_ = 0;
   // What recently reached the end of the last queue, by access pattern and size.
-  struct Cell {
-    float bytes = 0;
-    float item_count = 0;
-  };
   std::array<std::array<Cell, kSizeBucketCount>, kAccessPatternCount> cells_{};
-
   double mean_item_bytes_ = 256;
 };
 

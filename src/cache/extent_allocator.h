@@ -35,10 +35,6 @@ inline char* get_extent_address(const PageArena& arena, Extent extent) {
 
 // An amount of memory, some of which is in whole pages.
 struct Space {
-  static Space of(ExtentSize size, uint32_t count = 1) {
-    return {size == ExtentSize::kPage ? count : 0, count_blocks(size) * count};
-  }
-
   bool operator==(const Space&) const = default;
   Space operator+(Space other) const {
     return {page_count + other.page_count, block_count + other.block_count};
@@ -60,13 +56,17 @@ struct Space {
   uint32_t block_count = 0;  // Includes the blocks of the whole pages.
 };
 
+inline Space make_space(ExtentSize size, uint32_t extent_count = 1) {
+  return {size == ExtentSize::kPage ? extent_count : 0, count_blocks(size) * extent_count};
+}
+
 class ExtentAllocator {
  public:
   // Allocation starts at the first of `pages`.
   explicit ExtentAllocator(std::span<const PageIndex> pages) : pages_(pages.rbegin(), pages.rend()) {}
 
   Space get_free_space() const {
-    return Space::of(ExtentSize::kPage, pages_.size()) + Space::of(ExtentSize::kBlock, split_block_count_);
+    return make_space(ExtentSize::kPage, pages_.size()) + make_space(ExtentSize::kBlock, split_block_count_);
   }
   // Free blocks of pages that are partly in use: in all of them, and in `page`.
   uint32_t get_split_block_count() const { return split_block_count_; }

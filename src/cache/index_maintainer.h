@@ -25,7 +25,7 @@ class IndexMaintainer {
   // What a resize is waiting for the cleaner to free.
   Space get_needed_space() const {
     const std::optional<ExtentSize> size = storage_.index.get_needed_extent();
-    return size ? Space::of(*size) : Space{};
+    return size ? make_space(*size) : Space{};
   }
 
   // The local pages that a release must leave for now, so that a resize can always finish.

@@ -1,18 +1,17 @@
+// The part of Log that opens, fills and seals segments.
 #include "cache/log.h"
 
 #include <algorithm>
-#include <cstring>
-#include <map>
+#include <bit>
 #include <utility>
 
-#include "base/arithmetic.h"
 #include "base/hash.h"
 #include "base/prefetch.h"
 
 namespace memtide {
 namespace {
 
-// An open segment wastes half a page on average, so only large tenants get a head for each worker.
+// An open segment is half empty on average, so only large tenants get a head for each worker.
 constexpr uint32_t kPagesPerClientHead = 128;
 
 // Pressure is reported to the tracker this many pages before eviction starts.
@@ -83,7 +82,6 @@ bool Log::replace_segment(Head& head, const Segment* full_segment, uint32_t byte
   if (head.segment != full_segment) return true;
   seal_segment(head);
   const bool is_large = bytes > block_bytes_;
-
   if (is_large && head.is_client) head.has_waiting_large_record = true;
   ExtentSize size = is_large || head.queue == Queue::kOverflow ? ExtentSize::kPage : choose_segment_size();
   if (!can_allocate(size, spare_use)) {
@@ -100,16 +98,18 @@ bool Log::replace_segment(Head& head, const Segment* full_segment, uint32_t byte
   }
   head.segment = segment;
   sizer_.record_first_record(bytes);
-  if (head.is_client) {
-    callbacks_.request_maintenance();
-    const bool is_low = allocator_.get_free_space().block_count < kPressureFreePages * kBlocksPerPage;
-    client_block_count_ += count_blocks(size);
-    if (is_low && client_block_count_ >= kBlocksPerPage) {
-      client_block_count_ = 0;
-      callbacks_.report_memory_pressure();
-    }
-  }
+  if (head.is_client) report_client_segment(size);
   return true;
+}
+
+void Log::report_client_segment(ExtentSize size) {
+  callbacks_.request_maintenance();
+  const bool is_low = allocator_.get_free_space().block_count < kPressureFreePages * kBlocksPerPage;
+  client_block_count_ += count_blocks(size);
+  if (is_low && client_block_count_ >= kBlocksPerPage) {
+    client_block_count_ = 0;
+    callbacks_.report_memory_pressure();
+  }
 }
 
 bool Log::can_reserve_for_client(uint32_t worker_index, SpareUse spare_use) const {
@@ -126,14 +126,14 @@ ExtentSize Log::choose_segment_size() const {
 }
 
 Space Log::get_spare() const {
-  if (choose_segment_size() == ExtentSize::kPage) return Space::of(ExtentSize::kPage);
+  if (choose_segment_size() == ExtentSize::kPage) return make_space(ExtentSize::kPage);
   // The survivors of a remote segment can exceed the rest of an overflow segment by a block.
-  if (demand_.has_remote_pages) return Space::of(ExtentSize::kPage) + Space::of(ExtentSize::kBlock, 2);
-  return Space::of(ExtentSize::kBlock, page_segment_count_ > 0 ? kBlocksPerPage + 1 : 1);
+  if (demand_.has_remote_pages) return make_space(ExtentSize::kPage) + make_space(ExtentSize::kBlock, 2);
+  return make_space(ExtentSize::kBlock, page_segment_count_ > 0 ? kBlocksPerPage + 1 : 1);
 }
 
 bool Log::can_allocate(ExtentSize size, SpareUse spare_use) const {
-  Space required = Space::of(size);
+  Space required = make_space(size);
   if (spare_use == SpareUse::kForbidden) {
     required = required + get_spare();
     // Otherwise writers could take each block as it is freed, and no page would become whole.
@@ -144,13 +144,13 @@ bool Log::can_allocate(ExtentSize size, SpareUse spare_use) const {
   Space available = allocator_.get_free_space();
   // The page of a sealed overflow segment is the next spare, so writers do not wait for its upload.
   if (size == ExtentSize::kBlock && spare_use == SpareUse::kForbidden && demand_.has_remote_pages &&
-      available.page_count == 0 && !queues_[static_cast<size_t>(Queue::kOverflow)].empty()) {
-    available = available + Space::of(ExtentSize::kPage);
+      available.page_count == 0 && !get_queue(Queue::kOverflow).empty()) {
+    available = available + make_space(ExtentSize::kPage);
   }
   return available.covers(required);
 }
 
-void Log::place_segment(Segment& segment, Extent extent) {
+void Log::assign_extent(Segment& segment, Extent extent) {
   segment.extent = extent;
   segment.data = get_extent_address(arena_, extent);
   segments_.get_address(segment.id) = segment.data;
@@ -174,7 +174,7 @@ Segment* Log::open_segment(Queue queue, ExtentSize size) {
   segment->dead_bytes = 0;
   std::ranges::fill(segment->expiry_samples, 0);
   segments_.get_phase(segment->id) = 0;
-  place_segment(*segment, allocator_.allocate_extent(size).value());
+  assign_extent(*segment, allocator_.allocate_extent(size).value());
   if (size == ExtentSize::kPage) ++page_segment_count_;
   segment->state = SegmentState::kLocal;
   return segment;
@@ -186,9 +186,16 @@ void Log::seal_segment(Head& head) {
   const uint64_t offset = segment->write_offset.fetch_add(segment->capacity_bytes + 1);
   if (offset <= segment->capacity_bytes) segment->used_bytes = offset;
   segment->seal_grace_period = epochs_.start_grace_period();
-  segment->is_linked = true;
-  queues_[static_cast<size_t>(head.queue)].push_back(*segment);
-  sealed_block_counts_[static_cast<size_t>(head.queue)] += count_blocks(segment->extent.size);
+  get_queue(head.queue).append_segment(*segment);
+}
+
+// The cleaner may never fill a page that it opened before segments became blocks.
+void Log::seal_oversized_heads() {
+  for (const Queue queue : {Queue::kProbation, Queue::kMain}) {
+    Head& head = get_cleaner_head(queue);
+    const Segment* segment = head.segment;
+    if (segment != nullptr && segment->extent.size > choose_segment_size()) seal_segment(head);
+  }
 }
 
 bool Log::seal_heads() {
@@ -205,11 +212,6 @@ void Log::add_pages(std::span<const PageIndex> pages) {
   page_count_ += pages.size();
 }
 
-void Log::request_release(uint32_t page_count) {
-  const std::scoped_lock lock(mutex_);
-  release_page_count_ += page_count;
-}
-
 void Log::set_demand(SpaceDemand demand) {
   const std::scoped_lock lock(mutex_);
   // Only a sealed segment can be cleaned.
@@ -221,16 +223,15 @@ LogStatus Log::get_status() const {
   const std::scoped_lock lock(mutex_);
   LogStatus status{.page_count = page_count_,
                    .segment_size = choose_segment_size(),
-
                    .free = allocator_.get_free_space(),
                    .reclaiming = reclaiming_,
                    .spare = get_spare(),
                    .release_page_count = release_page_count_,
                    .dropped_segment_count = static_cast<uint32_t>(dropped_segments_.size()),
                    .has_deferred_work = !deferred_.empty(),
-                   .next_sequence = next_sequence_,
-                   .block_counts = sealed_block_counts_,
-                   .sealed_block_counts = sealed_block_counts_};
+                   .next_sequence = next_sequence_};
+  std::ranges::transform(queues_, status.sealed_block_counts.begin(), &SegmentQueue::get_block_count);
+  status.block_counts = status.sealed_block_counts;
   for (const Head& head : heads_) {
     const Segment* segment = head.segment;
     if (segment != nullptr) {
@@ -247,149 +248,20 @@ LogStatus Log::get_status() const {
 std::optional<Extent> Log::allocate_extent(ExtentSize size, SpareUse spare_use) {
   const std::scoped_lock lock(mutex_);
   const Space spare = spare_use == SpareUse::kForbidden ? get_spare() : Space{};
-  if (!allocator_.get_free_space().covers(Space::of(size) + spare)) return std::nullopt;
+  if (!allocator_.get_free_space().covers(make_space(size) + spare)) return std::nullopt;
   return allocator_.allocate_extent(size);
 }
 
-void Log::free_extents(std::span<const Extent> extents) {
+Segment* Log::find_oldest_segment(Queue queue) {
   const std::scoped_lock lock(mutex_);
-  for (const Extent extent : extents) defer_reclamation(extent, nullptr);
-}
-
-Segment* Log::find_oldest(Queue queue, absl::FunctionRef<bool(const Segment&)> is_eligible) const {
-  const std::scoped_lock lock(mutex_);
-  const SegmentList& list = queues_[static_cast<size_t>(queue)];
-  const auto found = std::ranges::find_if(list, is_eligible);
-  return found == list.end() ? nullptr : &segments_.get_segment(found->id);
+  SegmentQueue& segments = get_queue(queue);
+  const auto found = std::ranges::find_if(segments, is_unclaimed);
+  return found == segments.end() ? nullptr : &*found;
 }
 
 bool Log::is_complete(const Segment& segment) const {
   const std::scoped_lock lock(mutex_);
   return segment.is_linked && epochs_.has_elapsed(segment.seal_grace_period);
-}
-
-void Log::unlink_segment(Segment& segment) {
-  SegmentList& list = queues_[static_cast<size_t>(segment.queue.load())];
-  list.erase(list.iterator_to(segment));
-  segment.is_linked = false;
-  sealed_block_counts_[static_cast<size_t>(segment.queue.load())] -= count_blocks(segment.extent.size);
-  if (segment.extent.size == ExtentSize::kPage) --page_segment_count_;
-  defer_reclamation(segment.extent, nullptr);
-}
-
-bool Log::vacate_page() {
-  const std::scoped_lock lock(mutex_);
-  const uint32_t spare_block_count = get_spare().block_count % kBlocksPerPage;
-  if (allocator_.get_split_block_count() < kBlocksPerPage + spare_block_count) return false;
-  std::map<PageIndex, std::vector<Segment*>> movable;
-  for (SegmentList& list : queues_) {
-    for (Segment& segment : list) {
-      if (segment.extent.size == ExtentSize::kBlock && !segment.is_claimed() &&
-          epochs_.has_elapsed(segment.seal_grace_period)) {
-        movable[segment.extent.page].push_back(&segment);
-      }
-    }
-  }
-  std::erase_if(movable, [&](const auto& entry) {
-    return entry.second.size() + allocator_.get_split_block_count(entry.first) < kBlocksPerPage;
-  });
-  if (movable.empty()) return false;
-  const auto& [page, segments] =
-      *std::ranges::min_element(movable, {}, [](const auto& entry) { return entry.second.size(); });
-  allocator_.allocate_split_blocks(page);
-  for (Segment* segment : segments) {
-    const Extent extent = allocator_.allocate_extent(ExtentSize::kBlock).value();
-    std::memcpy(get_extent_address(arena_, extent), segment->data, segment->used_bytes);
-    place_segment(*segment, extent);
-  }
-  defer_reclamation(Extent{.page = page}, nullptr);
-  return true;
-}
-
-void Log::convert_to_remote(Segment& segment) {
-  const std::scoped_lock lock(mutex_);
-  segment.state = SegmentState::kRemote;
-  segments_.get_address(segment.id) = nullptr;
-  unlink_segment(segment);
-}
-
-void Log::free_cleaned_segment(Segment& segment) {
-  const std::scoped_lock lock(mutex_);
-  if (segment.state == SegmentState::kDropped) return;
-  if (segment.is_linked) unlink_segment(segment);
-  defer_reclamation(std::nullopt, &segment);
-}
-
-void Log::mark_dropped(Segment& segment) {
-  segment.state = SegmentState::kDropped;
-  segments_.get_address(segment.id) = nullptr;
-  dropped_segments_.push_back(&segment);
-  if (segment.is_linked) unlink_segment(segment);
-}
-
-void Log::drop_segment(Segment& segment) {
-  const std::scoped_lock lock(mutex_);
-  mark_dropped(segment);
-}
-
-void Log::drop_local_segments() {
-  const std::scoped_lock lock(mutex_);
-  for (Head& head : heads_) seal_segment(head);
-  for (SegmentList& list : queues_) {
-    while (!list.empty()) mark_dropped(list.front());
-  }
-}
-
-std::vector<Segment*> Log::take_dropped_segments() {
-  const std::scoped_lock lock(mutex_);
-  return std::exchange(dropped_segments_, {});
-}
-
-void Log::free_swept_segments(std::span<Segment* const> segments) {
-  const std::scoped_lock lock(mutex_);
-  for (Segment* segment : segments) defer_reclamation(std::nullopt, segment);
-}
-
-void Log::defer_reclamation(std::optional<Extent> extent, Segment* segment) {
-  deferred_.push_back({epochs_.start_grace_period(), extent, segment});
-  if (extent) reclaiming_ = reclaiming_ + Space::of(extent->size);
-}
-
-int64_t Log::reclaim_pages(uint32_t min_page_count) {
-  const std::scoped_lock lock(mutex_);
-  int64_t live_bytes = 0;
-  for (; !deferred_.empty() && epochs_.has_elapsed(deferred_.front().grace_period); deferred_.pop_front()) {
-    const Deferred& deferred = deferred_.front();
-    if (deferred.extent) {
-      allocator_.free_extent(*deferred.extent);
-      reclaiming_ = reclaiming_ - Space::of(deferred.extent->size);
-    }
-    if (Segment* segment = deferred.segment) {
-      live_bytes += int64_t{segment->used_bytes} - segment->dead_bytes;
-      if (segment->has_large_record.exchange(false)) --large_segment_count_;
-      segment->state = SegmentState::kFree;
-      segment->remote_page = {};
-      segments_.get_address(segment->id) = nullptr;
-      free_segments_.push_back(segment);
-    }
-  }
-  // The cleaner may never fill a page that it opened before segments became blocks.
-  for (const Queue queue : {Queue::kProbation, Queue::kMain}) {
-    Head& head = get_cleaner_head(queue);
-    const Segment* segment = head.segment;
-    if (segment != nullptr && segment->extent.size > choose_segment_size()) seal_segment(head);
-  }
-  if (release_page_count_ > 0) release_pages(min_page_count);
-  return live_bytes;
-}
-
-void Log::release_pages(uint32_t min_page_count) {
-  const uint32_t count = std::min({release_page_count_, subtract_saturating(page_count_, min_page_count),
-                                   allocator_.get_free_space().count_pages_beyond(get_spare())});
-  if (count == 0) return;
-  release_page_count_ -= count;
-  page_count_ -= count;
-  callbacks_.return_local_pages(allocator_.allocate_oldest_pages(count));
 }
 
 }  // namespace memtide

@@ -1,11 +1,13 @@
 // The tenant's local pages and the queues of segments in them. It allocates, appends and reclaims, and
 // decides nothing about eviction.
 //
+// Writers append to the open segment of a head. A full segment is sealed and joins its queue, and is complete
+// once the last writer has left its read section. Each local block is free, in a segment, in the index, or
+// waiting for a grace period.
+//
 // Thread-safe. Appending takes the mutex only to start a segment. Memory is reclaimed only by
 // reclaim_pages(), so the thread that calls it and vacate_page() can read segments outside a read section.
 #pragma once
-
-#include <absl/functional/function_ref.h>
 
 #include <array>
 #include <atomic>
@@ -19,6 +21,7 @@
 #include "cache/cache.h"
 #include "cache/read_epochs.h"
 #include "cache/segment.h"
+#include "cache/segment_queue.h"
 #include "cache/segment_sizer.h"
 
 namespace memtide {
@@ -47,7 +50,6 @@ struct SpaceDemand {
 struct LogStatus {
   uint32_t page_count = 0;
   ExtentSize segment_size = ExtentSize::kPage;  // Of new probation and main segments.
-
   Space free;
   Space reclaiming;  // Free after a grace period.
   Space spare;
@@ -87,17 +89,15 @@ class Log {
 
   void add_pages(std::span<const PageIndex> pages);
   void request_release(uint32_t page_count);
-
   void set_demand(SpaceDemand demand);
-
   LogStatus get_status() const;
 
   // Extents for the index. Freed ones are reused after a grace period.
   std::optional<Extent> allocate_extent(ExtentSize size, SpareUse spare_use);
   void free_extents(std::span<const Extent> extents);
 
-  // Returns the oldest sealed segment of `queue` that `is_eligible` accepts, or null.
-  Segment* find_oldest(Queue queue, absl::FunctionRef<bool(const Segment&)> is_eligible) const;
+  // Returns the oldest sealed, unclaimed segment of `queue`, or null.
+  Segment* find_oldest_segment(Queue queue);
   // True if `segment` is in a queue, sealed, and no worker is still writing to it.
   bool is_complete(const Segment& segment) const;
   // Seals every open segment. Returns false if there was none.
@@ -136,6 +136,7 @@ class Log {
     bool has_waiting_large_record = false;  // Guarded by the mutex.
   };
 
+  // An extent or a segment id that is free after its grace period.
   struct Deferred {
     uint64_t grace_period = 0;
     std::optional<Extent> extent;
@@ -152,18 +153,22 @@ class Log {
   static void sample_expiry(Segment& segment, uint32_t offset, uint32_t bytes, UnixSeconds expiry);
 
   // These require the mutex.
-
+  SegmentQueue& get_queue(Queue queue) { return queues_[static_cast<size_t>(queue)]; }
+  const SegmentQueue& get_queue(Queue queue) const { return queues_[static_cast<size_t>(queue)]; }
   ExtentSize choose_segment_size() const;
   Space get_spare() const;
   bool can_allocate(ExtentSize size, SpareUse spare_use) const;
   Segment* open_segment(Queue queue, ExtentSize size);
-  void place_segment(Segment& segment, Extent extent);
-
+  void assign_extent(Segment& segment, Extent extent);
+  // Requests maintenance, and reports memory pressure once for each page that clients start.
+  void report_client_segment(ExtentSize size);
   void seal_segment(Head& head);
+  void seal_oversized_heads();
   // Also frees the segment's extent, after a grace period.
   void unlink_segment(Segment& segment);
   void mark_dropped(Segment& segment);
   void defer_reclamation(std::optional<Extent> extent, Segment* segment);
+  void recycle_segment(Segment& segment);
   void release_pages(uint32_t min_page_count);
 
   const CacheCallbacks& callbacks_;
@@ -188,8 +193,7 @@ class Log {
   std::vector<Segment*> free_segments_;
   std::vector<Segment*> dropped_segments_;
   std::deque<Deferred> deferred_;
-  std::array<SegmentList, kQueueCount> queues_;  // Sealed segments, oldest first.
-  std::array<uint32_t, kQueueCount> sealed_block_counts_{};
+  std::array<SegmentQueue, kQueueCount> queues_;
 };
 
 }  // namespace memtide

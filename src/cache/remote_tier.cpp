@@ -140,7 +140,7 @@ RemoteTier::LenderPages* RemoteTier::find_upload_target(TimePoint now) {
 bool RemoteTier::start_upload(TimePoint now) {
   std::unique_lock lock(mutex_);
   LenderPages* lender = find_upload_target(now);
-  Segment* segment = lender != nullptr ? log_.find_oldest(Queue::kOverflow, is_unclaimed) : nullptr;
+  Segment* segment = lender != nullptr ? log_.find_oldest_segment(Queue::kOverflow) : nullptr;
   if (segment == nullptr) return false;
   const PageIndex page_index = lender->free_pages.front();
   lender->free_pages.pop_front();
@@ -184,7 +184,7 @@ void RemoteTier::finish_upload(const FinishedUpload& upload, TimePoint now) {
   lender.segments.push_back(segment);
 }
 
-Segment* RemoteTier::find_oldest(TimePoint now) {
+Segment* RemoteTier::find_oldest_segment(TimePoint now) {
   const std::scoped_lock lock(mutex_);
   Segment* oldest = nullptr;
   for (auto& [incarnation, lender] : lenders_) {
@@ -195,7 +195,7 @@ Segment* RemoteTier::find_oldest(TimePoint now) {
   return oldest;
 }
 
-Segment* RemoteTier::find_oldest_to_release(TimePoint now) {
+Segment* RemoteTier::find_segment_to_release(TimePoint now) {
   const std::scoped_lock lock(mutex_);
   for (auto& [incarnation, lender] : lenders_) {
     if (!lender.lender->is_usable(now)) continue;

@@ -63,8 +63,8 @@ class RemoteTier {
   bool run_transfers(TimePoint now);
 
   // Maintenance. Each returns the oldest unclaimed segment at a usable lender, or null.
-  Segment* find_oldest(TimePoint now);
-  Segment* find_oldest_to_release(TimePoint now);
+  Segment* find_oldest_segment(TimePoint now);
+  Segment* find_segment_to_release(TimePoint now);
 
   // Maintenance. Returns false if `segment` cannot be read now. A segment whose read fails is dropped.
   bool start_read_back(Segment& segment, CleaningGoal goal, TimePoint now);

@@ -138,7 +138,7 @@ std::optional<SegmentCleaner::Destination> SegmentCleaner::choose_destination(
   const bool is_probation = queue_ == Queue::kProbation;
   const uint32_t penalty = is_probation && conditions.can_demote ? 0 : conditions.penalty;
   const bool is_kept =
-      policy_.keeps_item(pending.hash, pattern, is_probation, pending.record.get_size(), penalty);
+      policy_.should_keep_item(pending.hash, pattern, is_probation, pending.record.get_size(), penalty);
   if (!is_kept && !(conditions.can_demote && conditions.has_remote_space)) return std::nullopt;
   // Probation is too short to count as a pass of history.
   return Destination{queue, start_next_pass(pattern) | (is_probation ? pattern & kReadBeforePass : 0)};

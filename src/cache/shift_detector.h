@@ -37,7 +37,7 @@ class ShiftDetector {
   static constexpr double kMaxSampleHitRatio = 0.5;
   static constexpr double kMaxHitOddsRatio = 0.7;
   static constexpr double kShiftTurnovers = 0.6;
-  // A loop looks like a shift in every lap, so a token bucket limits the time spent shifting.
+  // A loop looks like a shift in every iteration, so a token bucket limits the time spent shifting.
   static constexpr double kMaxBudget = 3;
   static constexpr double kBudgetRefillRate = 0.1;
 
