@@ -124,7 +124,7 @@ class Index {
     return shard < table->migrated_shard_count ? *table->successor : *table;
   }
 
-  Bucket& get_bucket(const Table& table, uint32_t shard, uint32_t index) const {
+  static Bucket& get_bucket(const Table& table, uint32_t shard, uint32_t index) {
     const uint64_t position = (uint64_t{shard} * table.buckets_per_shard) + index;
     return table.extent_addresses[position >> table.extent_shift][position & table.extent_mask];
   }
