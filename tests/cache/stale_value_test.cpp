@@ -264,6 +264,22 @@ TEST_F(StaleValueTest, ACorruptRemoteItemIsAMiss) {
   EXPECT_GT(harness_.get_counter(Counter::kChecksumFailures), 10);
 }
 
+// A reply refers to its value in the log, so the page must not reach another tenant before it is sent.
+TEST_F(StaleValueTest, APageIsNotReleasedDuringAReadSection) {
+  constexpr uint32_t kReleasedPages = kOptions.local_pages / 2;
+  write_filler(2 * kOptions.local_pages);
+  {
+    RemoteItems remote_items;
+    CacheAccess access(harness_.get_cache(), 0, remote_items, harness_.get_time(), harness_.get_unix_time());
+    access.flush_items(0);
+    harness_.get_cache().release_local_pages(kReleasedPages);
+    for (int step = 0; step < 100; ++step) harness_.run_maintenance_step();
+    EXPECT_GT(harness_.get_usage().local_pages, kOptions.local_pages - kReleasedPages);
+  }
+  harness_.finish_maintenance();
+  EXPECT_EQ(harness_.get_usage().local_pages, kOptions.local_pages - kReleasedPages);
+}
+
 TEST_F(StaleValueTest, AnItemKeepsItsCasTokenFlagsAndExpiryInEveryTier) {
   const Reply stored = client_.execute_operation(
       {.opcode = Opcode::kSet, .client_flags = UINT32_MAX, .key = kKey, .value = "v", .expiry = 99});
