@@ -6,6 +6,7 @@
 #include <chrono>
 #include <mutex>
 #include <optional>
+#include <utility>
 #include <vector>
 
 #include "base/hash.h"
@@ -93,7 +94,7 @@ void CurveEstimator::record_events(std::span<const KeyEvent> events, UnixSeconds
 }
 
 void CurveEstimator::clear() {
-  const std::lock_guard lock(state_->queue_mutex);
+  const std::scoped_lock lock(state_->queue_mutex);
   apply_buffered_events();
   state_->queue.clear();
   publish_queue_state();
@@ -101,7 +102,7 @@ void CurveEstimator::clear() {
 
 std::shared_ptr<const MissCurve> CurveEstimator::estimate_curve(TimePoint now, uint64_t get_count) {
   State& state = *state_;
-  const std::lock_guard lock(state.queue_mutex);
+  const std::scoped_lock lock(state.queue_mutex);
   apply_buffered_events();
   if (state.interval_start) {
     const Duration elapsed = now - *state.interval_start;
@@ -120,7 +121,7 @@ std::shared_ptr<const MissCurve> CurveEstimator::estimate_curve(TimePoint now, u
 }
 
 size_t CurveEstimator::get_memory_bytes() const {
-  const std::lock_guard lock(state_->queue_mutex);
+  const std::scoped_lock lock(state_->queue_mutex);
   return sizeof(State) + state_->queue.get_memory_bytes();
 }
 
@@ -128,7 +129,7 @@ void CurveEstimator::apply_buffered_events() {
   State& state = *state_;
   UnixSeconds unix_now = 0;
   {
-    const std::lock_guard lock(state.buffer_mutex);
+    const std::scoped_lock lock(state.buffer_mutex);
     state.applied_events.swap(state.buffered_events);
     unix_now = state.unix_now;
   }

@@ -30,12 +30,14 @@ struct MissCurve {
   uint64_t tenant_bytes = 0;
   double window_seconds = 0;
   double rate_per_sample = 0;  // What one sampled event adds to a rate: the curve's resolution.
+
   // Distances up to this have been filled by the present workload throughout the window. Larger ones lack
   // reuses that will occur once the workload has run for longer.
   double observed_bytes = 0;
   double frontier_bytes = 0;  // The distance filled by the end of the window.
   // How fast observed_bytes grows, as a share of the new keys' bytes. Near 0 if as many bytes expire.
   double retained_share = 1;
+
   double get_rate = 0;
   double cold_miss_rate = 0;                      // Keys never stored, or beyond the last bucket.
   double invalidated_miss_rate = 0;               // Deleted or expired keys, which miss at any size.

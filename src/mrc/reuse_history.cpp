@@ -60,7 +60,7 @@ void ReuseHistory::add_interval(const ReuseCounts& counts, double get_count, dou
   erase_before_change(queue);
   merge_old_intervals();
   next_generation_ = queue.get_head_generation();
-  // A high-water mark, so that the refill after a wave of expiries does not count as an advance.
+  // A high-water mark, so that the refill after a burst of expiries does not count as an advance.
   observed_bytes_ = std::max(observed_bytes_, queue.get_bytes_since(surge_generation_));
 }
 

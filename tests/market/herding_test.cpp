@@ -15,31 +15,32 @@ constexpr TimePoint kNow(1h);
 constexpr uint32_t kIdlePages = 100;
 
 // The buyers, one on each server, that keep an offer of kIdlePages.
-size_t count_pursuers(OfferThinner& thinner, uint32_t member_count, Duration age, uint32_t size_pages = 10) {
-  size_t pursuer_count = 0;
+size_t count_requesters(OfferThinner& thinner, uint32_t member_count, Duration age,
+                        uint32_t size_pages = 10) {
+  size_t requester_count = 0;
   for (uint64_t seed = 0; seed < member_count; ++seed) {
     std::vector<Offer> offers{{.lender = 7, .supply = {kIdlePages, kIdlePages}, .time = kNow - age}};
     thinner.thin_offers(offers, member_count, {.seed = seed, .size_pages = size_pages, .demand_pages = 10},
                         kNow);
-    pursuer_count += offers.size();
+    requester_count += offers.size();
   }
-  return pursuer_count;
+  return requester_count;
 }
 
-TEST(OfferThinnerTest, PursuersOfAnOldOfferDoNotGrowWithTheFleet) {
+TEST(OfferThinnerTest, RequestersOfAnOldOfferDoNotGrowWithTheFleet) {
   OfferThinner thinner;
   for (int refusal = 0; refusal < 3; ++refusal) thinner.record_refusal(kNow);
-  EXPECT_NEAR(count_pursuers(thinner, 100, 5s), 5, 4);
-  EXPECT_NEAR(count_pursuers(thinner, 1000, 5s), 5, 4);
-  EXPECT_EQ(count_pursuers(thinner, 1000, 300ms), 1000);
+  EXPECT_NEAR(count_requesters(thinner, 100, 5s), 5, 4);
+  EXPECT_NEAR(count_requesters(thinner, 1000, 5s), 5, 4);
+  EXPECT_EQ(count_requesters(thinner, 1000, 300ms), 1000);
 }
 
 TEST(OfferThinnerTest, ThinsOnlyWhileServersCompete) {
   OfferThinner thinner;
   for (const TimePoint time : {kNow - 1min, kNow - 1min, kNow - 1min, kNow, kNow})
     thinner.record_refusal(time);
-  EXPECT_EQ(count_pursuers(thinner, 1000, 5s), 1000);
-  EXPECT_NEAR(count_pursuers(thinner, 1000, 5s, kIdlePages), 5, 4);
+  EXPECT_EQ(count_requesters(thinner, 1000, 5s), 1000);
+  EXPECT_NEAR(count_requesters(thinner, 1000, 5s, kIdlePages), 5, 4);
 }
 
 TEST(LenderLoadTest, WorsensTheOfferOnlyDuringCongestion) {

@@ -17,7 +17,7 @@ constexpr uint32_t kSaleGetsPerSecond = 5000;
 class MarketPolicyTest : public testing::Test {
  protected:
   void start_donors(size_t count) {
-    const size_t first_server = rival_ != nullptr ? 2 : 1;
+    const size_t first_server = competitor_ != nullptr ? 2 : 1;
     for (size_t index = 0; index < count; ++index) donors_.push_back(&fleet_.add_donor(first_server + index));
     fleet_.run_for(10s);
     for (TestTenant* donor : donors_) donor->reset_statistics();
@@ -30,7 +30,7 @@ class MarketPolicyTest : public testing::Test {
 
   TestFleet fleet_;
   TestTenant& shop_ = fleet_.add_tenant(0);
-  TestTenant* rival_ = nullptr;  // On server 1, if there is one.
+  TestTenant* competitor_ = nullptr;  // On server 1, if there is one.
   std::vector<TestTenant*> donors_;
 };
 
@@ -75,14 +75,14 @@ TEST_F(MarketPolicyTest, ScanReturnsItsCredit) {
 }
 
 TEST_F(MarketPolicyTest, SaleTakesMemoryFromAScan) {
-  rival_ = &fleet_.add_tenant(1);
+  competitor_ = &fleet_.add_tenant(1);
   start_donors(2);
-  rival_->set_traffic(1000, make_scan_keys());
+  competitor_->set_traffic(1000, make_scan_keys());
   fleet_.run_for(7s);
-  ASSERT_GT(rival_->get_remote_pages(), kTestTenantPages);
+  ASSERT_GT(competitor_->get_remote_pages(), kTestTenantPages);
   shop_.set_traffic(kSaleGetsPerSecond, make_uniform_keys(200));
   fleet_.run_for(8s);
-  EXPECT_EQ(rival_->get_remote_pages(), 0);
+  EXPECT_EQ(competitor_->get_remote_pages(), 0);
   EXPECT_GT(shop_.get_pages(), 160);
 }
 
@@ -114,23 +114,23 @@ TEST_F(MarketPolicyTest, OwnerGetsItsShareAheadOfItsFill) {
 }
 
 TEST_F(MarketPolicyTest, ScarceMemoryGoesToTheHigherWeightAndStaysThere) {
-  rival_ = &fleet_.add_tenant(1, /*weight=*/4);
+  competitor_ = &fleet_.add_tenant(1, /*weight=*/4);
   start_donors(1);
   shop_.set_traffic(kSaleGetsPerSecond, make_uniform_keys(300));
   fleet_.run_for(10s);
-  rival_->set_traffic(kSaleGetsPerSecond, make_uniform_keys(301));
+  competitor_->set_traffic(kSaleGetsPerSecond, make_uniform_keys(301));
   fleet_.run_for(20s);
   EXPECT_EQ(shop_.get_pages(), kTestFloorPages);
-  EXPECT_GT(rival_->get_pages(), 140);
+  EXPECT_GT(competitor_->get_pages(), 140);
   const uint64_t earlier_moves = fleet_.count_moved_pages();
   fleet_.run_for(30s);
   EXPECT_LE(fleet_.count_moved_pages() - earlier_moves, 2);
 }
 
 TEST_F(MarketPolicyTest, EquallyShortTenantsDoNotTrade) {
-  rival_ = &fleet_.add_tenant(1);
+  competitor_ = &fleet_.add_tenant(1);
   shop_.set_traffic(kSaleGetsPerSecond, make_uniform_keys(128));
-  rival_->set_traffic(kSaleGetsPerSecond, make_uniform_keys(129));
+  competitor_->set_traffic(kSaleGetsPerSecond, make_uniform_keys(129));
   fleet_.run_for(10s);
   const uint64_t earlier_moves = fleet_.count_moved_pages();
   fleet_.run_for(30s);
@@ -148,18 +148,18 @@ TEST_F(MarketPolicyTest, BorrowerReplacesTheMemoryOfACrashedLender) {
 }
 
 TEST_F(MarketPolicyTest, ReservationHoldsIdleMemoryButYieldsToItsOwner) {
-  rival_ = &fleet_.add_tenant(1);
-  rival_->set_traffic(kSaleGetsPerSecond, make_uniform_keys(56));
+  competitor_ = &fleet_.add_tenant(1);
+  competitor_->set_traffic(kSaleGetsPerSecond, make_uniform_keys(56));
   start_donors(1);
   fleet_.reserve_pages(shop_, 200);
   fleet_.run_for(3s);
-  // The rival can take back what it has lent, but no more.
+  // The competitor can take back what it has lent, but no more.
   const uint32_t kept_pages =
-      shop_.get_pages() - (kTestTenantPages - std::min(kTestTenantPages, rival_->get_local_pages()));
+      shop_.get_pages() - (kTestTenantPages - std::min(kTestTenantPages, competitor_->get_local_pages()));
   EXPECT_GT(kept_pages, kTestTenantPages + 25);
-  EXPECT_LT(measure_miss_ratio(*rival_), 0.001);
+  EXPECT_LT(measure_miss_ratio(*competitor_), 0.001);
 
-  rival_->set_traffic(kSaleGetsPerSecond, make_uniform_keys(200));
+  competitor_->set_traffic(kSaleGetsPerSecond, make_uniform_keys(200));
   fleet_.run_for(5s);
   EXPECT_GE(shop_.get_pages(), kept_pages);
   donors_[0]->set_traffic(4 * kSaleGetsPerSecond, make_uniform_keys(58));

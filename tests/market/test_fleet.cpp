@@ -54,7 +54,7 @@ TenantReport TestTenant::serve_requests(const sim::ModelCache& pages, Duration d
   const size_t max_item_count = (get_pages() - kOverheadPages) * kItemsPerPage;
   evict_items(max_item_count);
   for (auto remaining = duration * gets_per_second_ / std::chrono::seconds(1); remaining > 0; --remaining) {
-    get_key(keys_());
+    request_key(keys_());
     evict_items(max_item_count);
   }
   const auto free_pages = static_cast<uint32_t>((max_item_count - items_.size()) / kItemsPerPage);
@@ -76,7 +76,7 @@ double TestTenant::get_evicted_share() const {
   return get_increase(Counter::kEvictedBytes) / get_increase(Counter::kStoredBytes);
 }
 
-void TestTenant::get_key(uint64_t key) {
+void TestTenant::request_key(uint64_t key) {
   const auto record_event = [&](KeyEvent::Kind kind, uint32_t item_bytes) {
     const KeyEvent event{hash_integer(key, server_index_), item_bytes, 0, kind};
     if (estimator_.is_sampled(event.hash)) estimator_.record_events({&event, 1}, 1);

@@ -50,7 +50,7 @@ class TestTenant {
   double get_increase(Counter counter) const {
     return static_cast<double>(counters_[counter] - baseline_[counter]);
   }
-  void get_key(uint64_t key);
+  void request_key(uint64_t key);
   void evict_items(size_t max_item_count);
 
   size_t server_index_;

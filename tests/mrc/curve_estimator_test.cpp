@@ -21,7 +21,7 @@ class CurveEstimatorTest : public testing::Test {
  protected:
   void read_uniformly(uint64_t first_key, uint64_t key_count, uint64_t request_count) {
     for (uint64_t request = 0; request < request_count; ++request)
-      driver_.get_key(first_key + (random_() % key_count));
+      driver_.request_key(first_key + (random_() % key_count));
   }
   double get_miss_ratio(double tenant_sizes) {
     return driver_.get_curve().get_miss_ratio(tenant_sizes * kTenantBytes);
@@ -41,13 +41,13 @@ TEST_F(CurveEstimatorTest, UniformReadsGiveALinearCurveFarBeyondTheTenantSize) {
 
 TEST_F(CurveEstimatorTest, LoopGivesACliff) {
   for (uint64_t request = 0; request < 12 * kTenantItems; ++request)
-    driver_.get_key(request % (3 * kTenantItems));
+    driver_.request_key(request % (3 * kTenantItems));
   EXPECT_GT(get_miss_ratio(2.6), 0.95);
   EXPECT_LT(get_miss_ratio(3.4), 0.02);
 }
 
 TEST_F(CurveEstimatorTest, ScanGivesOnlyColdMissesInBoundedMemory) {
-  for (uint64_t key = 0; key < 60 * kTenantItems; ++key) driver_.get_key(key);
+  for (uint64_t key = 0; key < 60 * kTenantItems; ++key) driver_.request_key(key);
   EXPECT_EQ(driver_.get_curve().get_avoided_miss_rate(kTenantBytes, 16 * kTenantBytes), 0);
   EXPECT_GT(get_miss_ratio(16), 0.95);
   EXPECT_LT(driver_.get_estimator().get_memory_bytes(), 750'000);
@@ -72,12 +72,12 @@ TEST_F(CurveEstimatorTest, ChangeOfWorkloadReplacesALongHistoryQuickly) {
   EXPECT_LT(driver_.get_curve().observed_bytes, 0.25 * kTenantBytes);
 }
 
-// Otherwise the refill after each wave of expiries would be extrapolated as a growing working set.
+// Otherwise the refill after each burst of expiries would be extrapolated as a growing working set.
 TEST_F(CurveEstimatorTest, DeletesDoNotMoveTheFrontierBack) {
-  for (uint64_t key = 0; key < kTenantItems; ++key) driver_.get_key(key);
+  for (uint64_t key = 0; key < kTenantItems; ++key) driver_.request_key(key);
   const double observed_bytes = driver_.get_curve().observed_bytes;
   for (uint64_t key = 0; key < kTenantItems / 2; ++key) driver_.send_event(key, KeyEvent::Kind::kDelete);
-  for (uint64_t key = 0; key < kTenantItems / 4; ++key) driver_.get_key(kTenantItems + key);
+  for (uint64_t key = 0; key < kTenantItems / 4; ++key) driver_.request_key(kTenantItems + key);
   EXPECT_GE(driver_.get_curve().observed_bytes, observed_bytes);
 }
 
@@ -93,7 +93,7 @@ TEST_F(CurveEstimatorTest, StallKeepsTheHistory) {
 TEST_F(CurveEstimatorTest, ClearMakesEveryKeyCold) {
   read_uniformly(0, kTenantItems, 8 * kTenantItems);
   driver_.get_estimator().clear();
-  for (uint64_t key = 0; key < kTenantItems; ++key) driver_.get_key(key);
+  for (uint64_t key = 0; key < kTenantItems; ++key) driver_.request_key(key);
   EXPECT_GT(get_miss_ratio(16), 0.9);
 }
 
@@ -102,7 +102,7 @@ TEST_F(CurveEstimatorTest, SamplingRateRecoversWhenItemsGrow) {
   const uint32_t small_item_threshold = driver_.get_estimator().get_threshold();
   driver_.set_item_bytes(100 * kItemBytes);
   for (uint64_t request = 0; request < 80 * kTenantItems; ++request) {
-    driver_.get_key(1'000'000'000 + (request % (kTenantItems / 4)));
+    driver_.request_key(1'000'000'000 + (request % (kTenantItems / 4)));
   }
   EXPECT_GT(driver_.get_estimator().get_threshold(), 4 * small_item_threshold);
 }
@@ -125,7 +125,7 @@ TEST(CurveEstimatorBudgetTest, SamplingRateFallsOnlyAtAHighEventRate) {
 
 TEST(CurveEstimatorMemoryTest, ProductionSizeTenantSpendsUnderHalfAPercent) {
   EstimatorDriver driver(2 * kGiB, 16 * kKiB);
-  for (uint64_t key = 0; key < 4'000'000; ++key) driver.get_key(key);
+  for (uint64_t key = 0; key < 4'000'000; ++key) driver.request_key(key);
   EXPECT_LT(driver.get_estimator().get_memory_bytes(), 2 * kGiB / 200);
 }
 

@@ -21,7 +21,7 @@ class EstimatorDriver {
   }
 
   // A miss and a fill. The curve does not depend on whether a get really hits.
-  void get_key(uint64_t key) {
+  void request_key(uint64_t key) {
     send_event(key, KeyEvent::Kind::kMiss);
     send_event(key, KeyEvent::Kind::kStore);
   }

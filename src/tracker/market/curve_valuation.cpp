@@ -102,8 +102,8 @@ std::vector<Span> compute_hull(const std::vector<Span>& spans) {
 }
 
 // Multiplies each price by its sampling error to the power of `error_exponent`.
-PriceSchedule price_hull(const std::vector<Span>& hull, const PageCapacity& capacity, double weight,
-                         int error_exponent) {
+PriceSchedule compute_hull_prices(const std::vector<Span>& hull, const PageCapacity& capacity, double weight,
+                                  int error_exponent) {
   const auto get_price = [&](const Span& span) {
     const double error_factor = 1 + (1 / std::sqrt(std::max(span.sample_count, 1.0)));
     return static_cast<float>(span.get_density() * capacity.bytes_per_page * weight *
@@ -139,8 +139,9 @@ Valuation evaluate_curve(const MissCurve& curve, const PageCapacity& capacity, d
   const double bid_end_bytes =
       (curve.frontier_bytes * kExtrapolationFactor) + (advance_rate * kExtrapolationSeconds);
   Valuation valuation{
-      price_hull(compute_extended_hull(bid_end_bytes), capacity, weight, /*error_exponent=*/-1),
-      price_hull(compute_extended_hull(max_bytes), capacity, weight * options.margin, /*error_exponent=*/1)};
+      compute_hull_prices(compute_extended_hull(bid_end_bytes), capacity, weight, /*error_exponent=*/-1),
+      compute_hull_prices(compute_extended_hull(max_bytes), capacity, weight * options.margin,
+                          /*error_exponent=*/1)};
   // The hulls can differ, and no ask may be below its bid.
   for (const PriceSchedule::Step& step : valuation.bids.get_steps())
     valuation.asks.raise_prices(step.end_page, step.price);

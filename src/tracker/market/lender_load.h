@@ -19,7 +19,8 @@ class LenderLoad {
 
   // Both are neutral up to 16 requests a second.
   float get_price_factor(TimePoint now) const;
-  // The pages to keep for the buyers that already pursue this lender. An offer states the price after them.
+  // The pages to keep for the buyers that have already chosen this lender. An offer states the price after
+  // them.
   uint32_t get_expected_demand_pages(TimePoint now) const;
 
  private:

@@ -64,6 +64,7 @@ class LocalMarket {
   LenderLoad load_;
 };
 
+// The reason that the trade log shows for a purchase at these prices.
 TradeReason explain_purchase(float bid, float ask);
 
 }  // namespace memtide

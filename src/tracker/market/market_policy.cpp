@@ -35,6 +35,24 @@ Duration compute_retry_delay(const TenantAccount& account) {
       std::min(state.reserved_pages > 0 ? kMaxReservationRetrySeconds : kMaxRetrySeconds, fill_seconds));
 }
 
+// Returns at once those of the `noticed_pages` for which the tenant requests no replacement, and their count.
+uint32_t return_noticed_pages(Market& market, const TenantAccount& account, uint32_t noticed_pages,
+                              std::span<const BorrowedLease> leases) {
+  const TenantId tenant = account.get_state().id;
+  const uint32_t valued_pages = account.get_valued_pages();
+  const uint32_t held_pages = account.get_state().local_pages + account.get_state().remote_pages;
+  const uint32_t page_count =
+      subtract_saturating(noticed_pages, subtract_saturating(valued_pages, held_pages));
+  uint32_t returned_pages = 0;
+  for (const BorrowedLease& lease : leases) {
+    const uint32_t count =
+        lease.tenant == tenant ? std::min(page_count - returned_pages, lease.noticed_pages) : 0;
+    if (count > 0)
+      returned_pages += market.return_pages(tenant, lease.lender, count, {"recalled, and not needed"});
+  }
+  return returned_pages;
+}
+
 class UtilityMarketPolicy final : public MarketPolicy {
  public:
   UtilityMarketPolicy(uint64_t random_seed, const MarketOptions& options)
@@ -73,6 +91,9 @@ class UtilityMarketPolicy final : public MarketPolicy {
 
   // Covers the tenant's demand from this server and then from others.
   void acquire_pages(Market& market, const TenantAccount& account, std::span<const BorrowedLease> leases);
+  // The lenders whose price is below the tenant's remote bid.
+  std::vector<LenderCandidate> list_lenders(const MarketView& view, const TenantAccount& account,
+                                            std::span<const BorrowedLease> leases, uint32_t demand_pages);
   void request_remote_pages(Market& market, const TenantAccount& account, uint32_t page_count,
                             std::span<const LenderCandidate> candidates);
   // Returns zero-gain borrowed pages, remote ones first, and remote pages that idle local ones can replace.
@@ -119,24 +140,6 @@ std::string UtilityMarketPolicy::get_bid(TenantId tenant, Incarnation lender, co
   return encode_bid({{.asks = slice_asks(account.get_valuation().asks, account.get_state(), lease_pages)}});
 }
 
-// Returns at once those of the `noticed_pages` for which the tenant requests no replacement, and their count.
-uint32_t return_noticed_pages(Market& market, const TenantAccount& account, uint32_t noticed_pages,
-                              std::span<const BorrowedLease> leases) {
-  const TenantId tenant = account.get_state().id;
-  const uint32_t valued_pages = account.get_valued_pages();
-  const uint32_t held_pages = account.get_state().local_pages + account.get_state().remote_pages;
-  const uint32_t page_count =
-      subtract_saturating(noticed_pages, subtract_saturating(valued_pages, held_pages));
-  uint32_t returned_pages = 0;
-  for (const BorrowedLease& lease : leases) {
-    const uint32_t count =
-        lease.tenant == tenant ? std::min(page_count - returned_pages, lease.noticed_pages) : 0;
-    if (count > 0)
-      returned_pages += market.return_pages(tenant, lease.lender, count, {"recalled, and not needed"});
-  }
-  return returned_pages;
-}
-
 void UtilityMarketPolicy::acquire_pages(Market& market, const TenantAccount& account,
                                         std::span<const BorrowedLease> leases) {
   const TimePoint now = market.get_time();
@@ -152,25 +155,33 @@ void UtilityMarketPolicy::acquire_pages(Market& market, const TenantAccount& acc
   if (demand_pages == 0 || (now < buyer.retry_time && bid <= 2 * buyer.last_bid && noticed_pages == 0))
     return;
 
-  std::vector<LenderCandidate> candidates;
-  if (market.get_mode() == TradingMode::kFleet && account.get_remote_allowance_pages() > 0) {
-    std::vector<Offer> offers = market.get_offers();
-    if (options_.thins_offers) {
-      const uint64_t seed = hash_integer(state.id, market.get_node().incarnation);
-      offer_thinner_.thin_offers(offers, market.get_member_count(),
-                                 {seed, state.settings.size_pages, demand_pages}, now);
-    }
-    candidates = buyer.selector.list_candidates(state.id, leases, offers, now);
-    std::erase_if(candidates, [remote_bid = account.get_remote_bid()](const LenderCandidate& candidate) {
-      return candidate.price >= remote_bid;
-    });
-  }
+  const std::vector<LenderCandidate> candidates = list_lenders(market, account, leases, demand_pages);
   const uint32_t old_position = account.get_position();
   demand_pages -= local_market_.buy_pages(market, account, demand_pages, candidates);
   request_remote_pages(market, account, std::min(demand_pages, account.get_remote_allowance_pages()),
                        candidates);
   buyer.last_bid = bid;
   if (account.get_position() == old_position) buyer.retry_time = now + compute_retry_delay(account);
+}
+
+std::vector<LenderCandidate> UtilityMarketPolicy::list_lenders(const MarketView& view,
+                                                               const TenantAccount& account,
+                                                               std::span<const BorrowedLease> leases,
+                                                               uint32_t demand_pages) {
+  if (view.get_mode() != TradingMode::kFleet || account.get_remote_allowance_pages() == 0) return {};
+  const TenantState& state = account.get_state();
+  std::vector<Offer> offers = view.get_offers();
+  if (options_.thins_offers) {
+    const uint64_t seed = hash_integer(state.id, view.get_node().incarnation);
+    offer_thinner_.thin_offers(offers, view.get_member_count(),
+                               {seed, state.settings.size_pages, demand_pages}, view.get_time());
+  }
+  std::vector<LenderCandidate> candidates =
+      buyers_[state.id].selector.list_candidates(state.id, leases, offers, view.get_time());
+  std::erase_if(candidates, [remote_bid = account.get_remote_bid()](const LenderCandidate& candidate) {
+    return candidate.price >= remote_bid;
+  });
+  return candidates;
 }
 
 void UtilityMarketPolicy::request_remote_pages(Market& market, const TenantAccount& account,

@@ -9,11 +9,6 @@
 namespace memtide {
 namespace {
 
-// The fill rate is averaged over at least this time, or less if it jumps, and at least this many items.
-constexpr double kFillSeconds = 0.25;
-constexpr double kJumpFillSeconds = 0.05;
-constexpr double kFillItemCount = 5;
-constexpr double kPeakFillDecaySeconds = 1;
 // A tenant that fills more slowly has almost no misses to save, and acquires nothing.
 constexpr double kMinFillPagesPerSecond = 1.0 / 600;
 constexpr double kMinNewItemsPerGet = 0.001;
@@ -33,7 +28,7 @@ constexpr Duration kMaxUnusedTierDuration = std::chrono::seconds(1);
 // A tenant whose remote tier has closed reopens it after this time, or once its bid has risen by this factor.
 constexpr Duration kReopeningDelay = std::chrono::seconds(5);
 constexpr float kReopeningBidFactor = 2;
-// The cache compacts a segment rather than evict once less than this share of it is live.
+// The least share of the used pages that counts as live. The cache compacts further garbage before it evicts.
 constexpr double kMinLiveShare = 0.875;
 // The live share is averaged over the eviction of this share of the cache.
 constexpr double kLiveShareTurnovers = 0.1;
@@ -45,11 +40,11 @@ constexpr double kMinIdleWindowSeconds = 0.5;
 constexpr double kFullHoldMarginSeconds = 120;
 constexpr double kMinHoldMarginExponent = 0.25;
 constexpr double kMaxHoldSeconds = 3600;
-// Idle pages up to this multiple of the valued ones are sold last, so that donors keep a safety distance from
+// Idle pages up to this multiple of the valued ones are sold last, so that donors keep a safety margin above
 // their working sets while others have more to spare.
 constexpr double kSafetyFactor = 1.5;
 constexpr float kSafetyPrice = 1e-15F;
-// Zero-gain borrowed pages are returned soon if they are empty or cause traffic. Otherwise a second wave may
+// Zero-gain borrowed pages are returned soon if they are empty or cause traffic. Otherwise a second surge may
 // need their items.
 constexpr Duration kMinSurplusDelay = std::chrono::seconds(1);
 constexpr Duration kMinQuietSurplusDelay = std::chrono::seconds(60);
@@ -58,29 +53,14 @@ uint32_t round_up_pages(double pages) {
   return static_cast<uint32_t>(std::clamp(std::ceil(pages), 0.0, 1e9));
 }
 
-double get_written_live_bytes(const TenantReport& report) {
-  return static_cast<double>(report.usage.live_bytes + report.counters[Counter::kEvictedBytes]);
-}
-
 }  // namespace
 
 void TenantAccount::apply_report(const TenantReport& report, TimePoint now) {
   const double seconds = to_seconds(now - report_time_);
   if (report_.curve && seconds > 0) {
-    const auto stored_bytes =
-        static_cast<double>(report.counters[Counter::kStoredBytes] - report_.counters[Counter::kStoredBytes]);
-    // Growth counts from a high-water mark, since cleaning makes the live bytes fluctuate by up to a page.
-    const double written_bytes = get_written_live_bytes(report);
-    const double rate = std::clamp(written_bytes - written_bytes_mark_, 0.0, stored_bytes) / seconds;
-    is_growing_ = rate > 0;
-    shortfall_bytes_ = get_headroom_pages() == 0 ? shortfall_bytes_ + (rate * seconds) : 0;
-    written_bytes_mark_ = std::clamp(written_bytes_mark_, written_bytes, written_bytes + page_bytes_);
-    const double mean_seconds =
-        std::max(rate > 2 * fill_bytes_per_second_ ? kJumpFillSeconds : kFillSeconds,
-                 kFillItemCount * get_item_bytes() / std::max({rate, fill_bytes_per_second_, 1.0}));
-    fill_bytes_per_second_ = std::lerp(rate, fill_bytes_per_second_, std::exp(-seconds / mean_seconds));
-    peak_fill_bytes_per_second_ = std::max(
-        fill_bytes_per_second_, peak_fill_bytes_per_second_ * std::exp(-seconds / kPeakFillDecaySeconds));
+    const double growth_bytes = fill_rate_.record_interval(report_, report, seconds, page_bytes_);
+    is_growing_ = growth_bytes > 0;
+    shortfall_bytes_ = get_headroom_pages() == 0 ? shortfall_bytes_ + growth_bytes : 0;
   }
   const uint64_t evicted_bytes =
       report.counters[Counter::kEvictedBytes] - report_.counters[Counter::kEvictedBytes];
@@ -125,7 +105,7 @@ TenantPrices TenantAccount::get_prices() const {
 }
 
 double TenantAccount::get_fill_pages_per_second() const {
-  const double rate = fill_bytes_per_second_ / page_bytes_;
+  const double rate = fill_rate_.get_bytes_per_second() / page_bytes_;
   return rate >= kMinFillPagesPerSecond ? rate : 0;
 }
 
@@ -221,11 +201,6 @@ uint32_t TenantAccount::get_target_headroom_pages() const {
                                        fill_rate * kMinLeadSeconds, fill_rate * kMaxLeadSeconds));
 }
 
-double TenantAccount::get_item_bytes() const {
-  const CacheUsage& usage = report_.usage;
-  return static_cast<double>(usage.live_bytes + 1) / static_cast<double>(usage.item_count + 1);
-}
-
 bool TenantAccount::is_filling(double min_new_items_per_get) const {
   const double items_per_second = get_fill_pages_per_second() * page_bytes_ / get_item_bytes();
   return report_.curve && items_per_second > report_.curve->get_rate * min_new_items_per_get;
@@ -278,8 +253,8 @@ void TenantAccount::update_valuation(const MarketOptions& options, TimePoint now
   const FillState fill{.size_pages = state_.settings.size_pages,
                        .size_bytes = size_bytes,
                        .weighted_items_per_page = page_bytes_ / get_item_bytes() * state_.settings.weight,
-                       .turnover_per_second = fill_bytes_per_second_ / size_bytes,
-                       .peak_turnover_per_second = peak_fill_bytes_per_second_ / size_bytes};
+                       .turnover_per_second = fill_rate_.get_bytes_per_second() / size_bytes,
+                       .peak_turnover_per_second = fill_rate_.get_peak_bytes_per_second() / size_bytes};
   protect_unread_items(curve, fill, valuation_);
   if (options.uses_credit && is_filling(kMinCreditNewItemsPerGet))
     add_credit(curve, fill, capacity, valuation_);

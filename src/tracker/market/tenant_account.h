@@ -10,6 +10,7 @@
 
 #include "mrc/tenant_report.h"
 #include "tracker/market/curve_valuation.h"
+#include "tracker/market/fill_rate_estimator.h"
 #include "tracker/market/market_options.h"
 #include "tracker/market/price_schedule.h"
 #include "tracker/policy.h"
@@ -56,7 +57,7 @@ class TenantAccount {
   // Whether the tenant outgrows its local pages by more than a remote tier would cost.
   bool should_open_tier() const;
   uint32_t get_target_headroom_pages() const;
-  double get_item_bytes() const;
+  double get_item_bytes() const { return compute_item_bytes(report_.usage); }
   bool is_filling(double min_new_items_per_get) const;
   PageCapacity compute_capacity() const;
   void update_live_share(double evicted_bytes);
@@ -72,9 +73,7 @@ class TenantAccount {
   double live_share_ = 1;       // Of the bytes in its pages, when it evicts.
   bool is_growing_ = false;     // In the last report.
   double shortfall_bytes_ = 0;  // The growth since it last had headroom.
-  double written_bytes_mark_ = 0;
-  double peak_fill_bytes_per_second_ = 0;
-  double fill_bytes_per_second_ = 0;  // Growth of the live bytes, had nothing been evicted.
+  FillRateEstimator fill_rate_;
 
   std::shared_ptr<const MissCurve> evaluated_curve_;
   Valuation curve_valuation_;  // Of evaluated_curve_.
@@ -87,6 +86,7 @@ class TenantAccount {
   std::optional<TimePoint> borrowing_start_time_;
   std::optional<TimePoint> surplus_start_time_;
   std::optional<TimePoint> unused_tier_start_time_;
+  // Before reopening_time_, a closed remote tier reopens only for a multiple of closing_bid_.
   TimePoint reopening_time_;
   float closing_bid_ = 0;
 };
