@@ -7,6 +7,7 @@
 #   make package   build/memtide_VERSION_ARCH.deb
 #   make lint      formatting and static analysis
 #   make format    reformats the C++ code
+#   make clean     removes the build directory
 
 BUILD_DIRECTORY ?= build
 CMAKE_OPTIONS ?=
@@ -49,7 +50,6 @@ run-tests:
 	MEMTIDE_BINARY_DIRECTORY=$(abspath $(BUILD_DIRECTORY))/bin $(PYTHON) -m pytest -n $(PYTEST_WORKERS) \
 	&& exit $$ctest_status
 
-# Gives each fuzzer a short seeded run.
 fuzz:
 	@$(INSTALL_PACKAGES) build test sanitizers
 	cmake -S . -B $(BUILD_DIRECTORY)/fuzz -G Ninja --log-level=WARNING $(CMAKE_OPTIONS) \
@@ -71,7 +71,7 @@ lint-scripts:
 	@$(INSTALL_PACKAGES) test lint
 	$(PYTHON) -m flake8
 	$(PYTHON) -m mypy
-	shellcheck .ci/run packaging/*.sh packaging/debian/post* packaging/debian/pre*
+	shellcheck .ci/run bench/*.sh packaging/*.sh packaging/debian/post* packaging/debian/pre*
 
 # clang-tidy reads the flags and the generated headers of a build with the tests and the fuzzers.
 lint-cpp:

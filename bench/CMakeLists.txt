@@ -1,6 +1,6 @@
 # Headers are included by their path from the repository's root.
 memtide_add_library(bench_traffic
-  SOURCES traffic/request_stream.cpp traffic/trace.cpp traffic/workload.cpp
+  SOURCES traffic/fingerprint.cpp traffic/request_stream.cpp traffic/trace.cpp traffic/workload.cpp
   DEPENDS memtide_config absl::flat_hash_map PkgConfig::zstd csv)
 target_include_directories(memtide_bench_traffic PUBLIC ${PROJECT_SOURCE_DIR})
 

@@ -35,8 +35,9 @@ std::vector<Setup> select_setups(const std::string& suite, const Arguments& argu
     if (setup.suite != suite || setup.cases.empty()) continue;
     const auto memory_mib =
         static_cast<uint64_t>(arguments.scale * static_cast<double>(setup.memory_bytes) / kMiB);
-    const double scale = static_cast<double>(std::max(memory_mib, kMinScaledMib) * kMiB) / setup.memory_bytes;
-    setup.memory_bytes = std::max(memory_mib, kMinScaledMib) * kMiB;
+    const uint64_t memory_bytes = std::max(memory_mib, kMinScaledMib) * kMiB;
+    const double scale = static_cast<double>(memory_bytes) / setup.memory_bytes;
+    setup.memory_bytes = memory_bytes;
     setup.dataset.key_count = std::max(1U, static_cast<uint32_t>(scale * setup.dataset.key_count));
     if (setup.memory_bytes <= arguments.max_memory_bytes) {
       setups.push_back(std::move(setup));
@@ -79,7 +80,9 @@ void add_throughput_options(CLI::App& command, Arguments& arguments) {
   ThroughputOptions& options = arguments.options;
   std::vector<std::string> suite_choices = kSuiteNames;
   suite_choices.emplace_back("all");
-  command.add_option("suites", arguments.suites)->check(CLI::IsMember(suite_choices))->default_str("core");
+  command.add_option("suites", arguments.suites, "The suites to run")
+      ->check(CLI::IsMember(suite_choices))
+      ->default_str("core");
   command.add_option("--filter", arguments.filter, "Run the cases whose name contains this text");
   command.add_option("--systems", options.systems, "Comma-separated [all]")
       ->delimiter(',')
@@ -87,12 +90,15 @@ void add_throughput_options(CLI::App& command, Arguments& arguments) {
       ->check(CLI::IsMember(std::vector(options.systems)));
   add_parsed_option(command, "--duration", "DURATION", options.duration,
                     restrict_range(parse_duration, "10ms", "1h"), "Of one measurement [1s]");
-  command.add_option("--repeats", options.repeat_count)->check(CLI::Range(1, 100))->capture_default_str();
-  command.add_option("--server-threads", arguments.server_threads)
+  command.add_option("--repeats", options.repeat_count, "Measurements of each case on each system")
+      ->check(CLI::Range(1, 100))
+      ->capture_default_str();
+  command.add_option("--server-threads", arguments.server_threads, "Unless the suite varies them")
       ->check(CLI::Range(1, 256))
       ->capture_default_str();
   command
-      .add_option("--client-threads", options.client_threads, "[twice the server's, up to half of the cores]")
+      .add_option("--client-threads", options.client_threads,
+                  "Load threads [twice the server's, up to half of the cores]")
       ->check(CLI::Range(1, 256));
   command.add_flag("--poll", options.has_polling_clients,
                    "Clients spin, so that no server pays for waking them");
@@ -118,10 +124,10 @@ void add_throughput_commands(CLI::App& app, CommandTable& commands) {
 
   CLI::App* canned = app.add_subcommand("canned-server", "Serve the roofline that throughput measures");
   canned->add_option("-p,--port", arguments->port, "On 127.0.0.1")->required();
-  canned->add_option("--threads", arguments->server_threads)
+  canned->add_option("--threads", arguments->server_threads, "Threads that serve connections")
       ->check(CLI::Range(1, 256))
       ->capture_default_str();
-  canned->add_option("--value-bytes", arguments->value_bytes)
+  canned->add_option("--value-bytes", arguments->value_bytes, "The size of every value")
       ->check(CLI::Range(kMinValueBytes, kMaxValueBytes))
       ->capture_default_str();
   commands[canned] = [arguments] {

@@ -141,7 +141,7 @@ void add_workload_options(CLI::App& command, Arguments& arguments, int max_file_
                      "CSV or .csv.zst file that replaces the workload's traces");
   command.add_option("--trace-directory", options.trace_directory, "Where the workload's traces are");
   command.add_option("--seed", options.seed, "Replaces the workload's seed");
-  command.add_option("--slowdown", options.slowdown, "Multiplies durations and divides rates")
+  command.add_option("--slowdown", options.slowdown, "Multiplies durations and TTLs, and divides rates")
       ->check(CLI::Range(0.01, 100.0));
 }
 
@@ -160,7 +160,7 @@ void add_output_options(CLI::App& command, Arguments& arguments, bool has_plot) 
   command.add_option("--output-directory", arguments.output_directory, "For results and logs")
       ->default_str(kDefaultOutputDirectory);
   if (!has_plot) return;
-  command.add_option("--plot-format", arguments.plot_format)
+  command.add_option("--plot-format", arguments.plot_format, "The image format")
       ->check(CLI::IsMember({"svg", "png"}))
       ->capture_default_str();
 }
@@ -188,7 +188,9 @@ void add_configure_options(CLI::App& command, Arguments& arguments) {
       ->required()
       ->delimiter(',')
       ->allow_extra_args(false);
-  command.add_option("--first-port", layout.first_port)->check(CLI::Range(1, 65535))->capture_default_str();
+  command.add_option("--first-port", layout.first_port, "Each host's ports are consecutive from here")
+      ->check(CLI::Range(1, 65535))
+      ->capture_default_str();
   command.add_option("--cluster-key-file", layout.cluster_key_file, "Its path on the hosts");
   add_parsed_option(
       command, "--allow", "NETWORK", layout.allow,

@@ -1,6 +1,5 @@
 #include "bench/load/cache_aside_session.h"
 
-#include <absl/strings/escaping.h>
 #include <fmt/compile.h>
 
 #include <iterator>
@@ -81,7 +80,7 @@ Result<size_t> CacheAsideSession::consume_replies(std::string_view input, TimePo
       ++(status == ParseStatus::kComplete && reply.has_value ? counters.foreign_values
                                                              : counters.corrupt_values);
     }
-    return make_error("unexpected reply \"{}\"", absl::CHexEscape(std::string(rest.substr(0, 80))));
+    return tl::unexpected(describe_unexpected_reply(rest));
   }
 }
 

@@ -11,7 +11,6 @@
 namespace memtide::bench {
 namespace {
 
-constexpr size_t kKeyIdDigits = 8;
 constexpr size_t kBodyOffsetCount = 16384;  // Small, so that typical bodies stay in the CPU cache.
 
 struct ValueHeader {

@@ -12,6 +12,9 @@
 
 namespace memtide::bench {
 
+// A key ends with its KeyId in this many hexadecimal digits.
+inline constexpr size_t kKeyIdDigits = 8;
+
 enum class ValueStatus : uint8_t { kIntact, kForeign, kCorrupt };
 
 class ItemFormat {

@@ -1,5 +1,8 @@
 #include "bench/load/reply_parser.h"
 
+#include <absl/strings/escaping.h>
+#include <fmt/core.h>
+
 #include <algorithm>
 #include <charconv>
 
@@ -9,6 +12,7 @@ namespace memtide::bench {
 namespace {
 
 constexpr size_t kMaxLineBytes = 1024;
+constexpr size_t kMaxQuotedBytes = 80;
 constexpr size_t kMaxReplyValueBytes = size_t{2} * kMaxValueBytes;
 
 std::string_view take_token(std::string_view& text) {
@@ -47,6 +51,11 @@ ParseStatus parse_text_reply(std::string_view input, TextReply& reply) {
   reply.has_value = true;
   reply.value = input.substr(newline + 1, value_bytes);
   return input.substr(reply.total_bytes - 2, 2) == "\r\n" ? ParseStatus::kComplete : ParseStatus::kMalformed;
+}
+
+std::string describe_unexpected_reply(std::string_view input) {
+  return fmt::format(R"(unexpected reply "{}")",
+                     absl::CHexEscape(std::string(input.substr(0, kMaxQuotedBytes))));
 }
 
 }  // namespace memtide::bench

@@ -4,6 +4,7 @@
 
 #include <cstddef>
 #include <cstdint>
+#include <string>
 #include <string_view>
 
 namespace memtide::bench {
@@ -21,5 +22,8 @@ struct TextReply {
 
 // Parses the reply at the start of `input`. `reply` is valid only if the result is kComplete.
 ParseStatus parse_text_reply(std::string_view input, TextReply& reply);
+
+// An error message that quotes the start of `input`.
+std::string describe_unexpected_reply(std::string_view input);
 
 }  // namespace memtide::bench

@@ -130,8 +130,8 @@ std::string format_plot_script(const RunResult& run, const std::filesystem::path
   std::string script = fmt::format(
       "set terminal {} size {},{} noenhanced font 'sans,10' background '#ffffff'\nset output {}\n"
       "set xrange [0:{}]\nset format x '%g s'\nset format y '%.0f'\nset grid ytics\nset border 3\n"
-      "set tics nomirror\nset key at graph 1, 1 left top reverse Left samplen 2\nset lmargin 9\nset rmargin "
-      "18\n",
+      "set tics nomirror\nset key at graph 1, 1 left top reverse Left samplen 2\n"
+      "set lmargin 9\nset rmargin 18\n",
       image_path.extension() == ".png" ? "pngcairo" : "svg", kWidthPixels, kRowPixels * row_count,
       quote_text(std::filesystem::absolute(image_path).string()), run.phases.back().end_seconds);
   for (const Phase& phase : run.phases) {

@@ -19,7 +19,7 @@ constexpr auto kStartDelay = std::chrono::milliseconds(100);
 constexpr int kLoggedProgressSeconds = 5;
 
 // A system that is prefilled and ready for the phases.
-struct Participant {
+struct RunningSystem {
   std::string name;
   std::unique_ptr<ServerGroup> servers;  // Null for given endpoints.
   Deployment deployment;
@@ -29,12 +29,12 @@ struct Participant {
 
 bool is_memtide_system(const std::string& system_name) { return parse_trading_mode(system_name).has_value(); }
 
-// Prints each participant's database reads per second until all `results` are ready.
-void show_progress(const Workload& workload, const std::vector<Participant>& participants, TimePoint start,
+// Prints each system's database reads per second until all `results` are ready.
+void show_progress(const Workload& workload, const std::vector<RunningSystem>& systems, TimePoint start,
                    const std::vector<std::future<SystemResult>>& results) {
   const bool is_terminal = isatty(STDERR_FILENO) != 0;
   const int step_seconds = is_terminal ? 1 : kLoggedProgressSeconds;
-  std::vector<uint64_t> previous_reads(participants.size());
+  std::vector<uint64_t> previous_reads(systems.size());
   for (int seconds = step_seconds;; seconds += step_seconds) {
     const auto is_ready = [&](const std::future<SystemResult>& result) {
       return result.wait_until(start + std::chrono::seconds(seconds)) == std::future_status::ready;
@@ -44,34 +44,34 @@ void show_progress(const Workload& workload, const std::vector<Participant>& par
                                                 {}, &Phase::end_seconds);
     std::string line = fmt::format("{:3}/{:.0f} s {}, database reads/s:", seconds,
                                    workload.get_duration_seconds(), phase->name);
-    for (size_t index = 0; index < participants.size(); ++index) {
-      const uint64_t reads = participants[index].generator->get_database_reads();
+    for (size_t index = 0; index < systems.size(); ++index) {
+      const uint64_t reads = systems[index].generator->get_database_reads();
       const auto added_reads = static_cast<double>(reads - std::exchange(previous_reads[index], reads));
-      line += fmt::format(" {} {}", participants[index].name,
-                          format_count(std::round(added_reads / step_seconds)));
+      line +=
+          fmt::format(" {} {}", systems[index].name, format_count(std::round(added_reads / step_seconds)));
     }
     fmt::print(stderr, "{}{}", line, is_terminal ? "\x1b[K\r" : "\n");
   }
   if (is_terminal) fmt::print(stderr, "\x1b[K");
 }
 
-std::vector<SystemResult> run_participants(const Workload& workload,
-                                           const std::vector<Participant>& participants,
-                                           const LoadOptions& options, TimePoint start) {
+std::vector<SystemResult> run_workload_phases(const Workload& workload,
+                                              const std::vector<RunningSystem>& systems,
+                                              const LoadOptions& options, TimePoint start) {
   std::vector<std::future<SystemResult>> futures;
-  futures.reserve(participants.size());
-  for (const Participant& participant : participants) {
+  futures.reserve(systems.size());
+  for (const RunningSystem& system : systems) {
     futures.push_back(std::async(std::launch::async, [&] {
-      Monitor monitor(workload, participant.deployment, options.list_tenant_indexes(workload),
-                      participant.servers ? participant.servers->list_pids() : std::vector<pid_t>(), start);
-      SystemResult result = participant.generator->run_phases(start);
+      Monitor monitor(workload, system.deployment, options.list_tenant_indexes(workload),
+                      system.servers ? system.servers->list_pids() : std::vector<pid_t>(), start);
+      SystemResult result = system.generator->run_phases(start);
       monitor.finish_sampling(result);
-      result.name = participant.name;
-      result.configured_bytes = participant.configured_bytes;
+      result.name = system.name;
+      result.configured_bytes = system.configured_bytes;
       return result;
     }));
   }
-  show_progress(workload, participants, start, futures);
+  show_progress(workload, systems, start, futures);
   std::vector<SystemResult> results;
   results.reserve(futures.size());
   for (auto& future : futures) results.push_back(future.get());
@@ -106,35 +106,35 @@ class Comparison {
  private:
   Result<> start_system(const std::string& name) {
     fmt::print(stderr, "Starting and prefilling {}\n", name);
-    Participant participant{.name = name,
-                            .servers = std::make_unique<ServerGroup>(options_.log_directory / name)};
+    RunningSystem system{.name = name,
+                         .servers = std::make_unique<ServerGroup>(options_.log_directory / name)};
     const Result<TradingMode> mode = parse_trading_mode(name);
-    if (auto started = mode ? start_memtide(participant, *mode) : start_memcached(participant); !started) {
+    if (auto started = mode ? start_memtide(system, *mode) : start_memcached(system); !started) {
       return started;
     }
-    auto generator = LoadGenerator::start(workload_, participant.deployment.tenant_addresses, options_.load);
+    auto generator = LoadGenerator::start(workload_, system.deployment.tenant_addresses, options_.load);
     if (!generator) return tl::unexpected(generator.error());
-    participant.generator = std::move(*generator);
-    if (mode) record_memtide_memory(measure_processes(participant.servers->list_pids()).private_bytes);
-    participants_.push_back(std::move(participant));
+    system.generator = std::move(*generator);
+    if (mode) record_memtide_memory(measure_processes(system.servers->list_pids()).private_bytes);
+    running_systems_.push_back(std::move(system));
     return {};
   }
 
-  Result<> start_memtide(Participant& participant, TradingMode mode) const {
-    participant.configured_bytes = workload_.get_total_bytes();
-    return participant.servers->start_memtide(options_.executable, make_server_configs(workload_, mode))
+  Result<> start_memtide(RunningSystem& system, TradingMode mode) const {
+    system.configured_bytes = workload_.get_total_bytes();
+    return system.servers->start_memtide(options_.executable, make_server_configs(workload_, mode))
         .map([&](const std::vector<Config>& configs) {
-          participant.deployment = make_deployment(workload_, configs);
+          system.deployment = make_deployment(workload_, configs);
         });
   }
 
-  Result<> start_memcached(Participant& participant) const {
+  Result<> start_memcached(RunningSystem& system) const {
     std::vector<MemcachedOptions> servers;
     servers.reserve(workload_.tenants.size());
     for (const Tenant& tenant : workload_.tenants) {
       servers.push_back({tenant.size_bytes / kMiB, workload_.worker_threads, tenant.connection_count});
     }
-    const bool is_pooled = participant.name == kPooledSystem;
+    const bool is_pooled = system.name == kPooledSystem;
     if (is_pooled) {
       MemcachedOptions pool{workload_.get_total_bytes() / kMiB,
                             std::min(workload_.server_count * workload_.worker_threads, kMaxPooledThreads),
@@ -143,10 +143,10 @@ class Comparison {
       servers = {pool};
     }
     if (auto matched = match_memtide_memory(servers); !matched) return matched;
-    for (const MemcachedOptions& server : servers) participant.configured_bytes += server.memory_mib * kMiB;
-    return participant.servers->start_memcached(servers).map([&](std::vector<HostPort> addresses) {
+    for (const MemcachedOptions& server : servers) system.configured_bytes += server.memory_mib * kMiB;
+    return system.servers->start_memcached(servers).map([&](std::vector<HostPort> addresses) {
       addresses.resize(workload_.tenants.size(), addresses.front());
-      participant.deployment.tenant_addresses = std::move(addresses);
+      system.deployment.tenant_addresses = std::move(addresses);
     });
   }
 
@@ -175,18 +175,17 @@ class Comparison {
 
   void run_started_systems() {
     std::vector<SystemResult> results =
-        run_participants(workload_, participants_, options_.load, Clock::now() + kStartDelay);
+        run_workload_phases(workload_, running_systems_, options_.load, Clock::now() + kStartDelay);
     for (size_t index = 0; index < results.size(); ++index) {
-      const Participant& participant = participants_[index];
-      if (is_memtide_system(participant.name)) record_memtide_memory(results[index].peak_private_bytes);
-      if (participant.name == kFleetSystem) {
-        results[index].audit =
-            audit_fleet(options_.executable, participant.deployment.admin_addresses.front(),
-                        participant.servers->get_directory() / "audit.log");
+      const RunningSystem& system = running_systems_[index];
+      if (is_memtide_system(system.name)) record_memtide_memory(results[index].peak_private_bytes);
+      if (system.name == kFleetSystem) {
+        results[index].audit = audit_fleet(options_.executable, system.deployment.admin_addresses.front(),
+                                           system.servers->get_directory() / "audit.log");
       }
       add_result(std::move(results[index]));
     }
-    participants_.clear();
+    running_systems_.clear();
   }
 
   // Returns an empty path for a system that is not cached.
@@ -218,7 +217,7 @@ class Comparison {
   const Workload& workload_;
   const ComparisonOptions& options_;
   RunResult result_;
-  std::vector<Participant> participants_;
+  std::vector<RunningSystem> running_systems_;
   uint64_t memtide_private_bytes_ = 0;  // The most that any memtide system has used so far.
 };
 
@@ -241,9 +240,9 @@ Result<SystemResult> drive_deployment(const Workload& workload, const Deployment
       return make_error("the prefill ended {} after --start-at", format_duration(-delay));
     fmt::print(stderr, "Starting in {}\n", format_duration(delay));
   }
-  std::vector<Participant> participants;
-  participants.push_back({.name = system_name, .deployment = deployment, .generator = std::move(*generator)});
-  return std::move(run_participants(workload, participants, options, Clock::now() + delay).front());
+  std::vector<RunningSystem> systems;
+  systems.push_back({.name = system_name, .deployment = deployment, .generator = std::move(*generator)});
+  return std::move(run_workload_phases(workload, systems, options, Clock::now() + delay).front());
 }
 
 }  // namespace memtide::bench

@@ -1,7 +1,9 @@
 #include "bench/systems/monitor.h"
 
 #include <algorithm>
+#include <limits>
 #include <set>
+
 #include "base/arithmetic.h"
 
 namespace memtide::bench {

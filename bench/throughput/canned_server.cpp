@@ -20,8 +20,6 @@
 namespace memtide::bench {
 namespace {
 
-constexpr size_t kKeyIdDigits = 8;
-
 void append_canned_value(std::string& output, std::string_view key, uint32_t value_bytes) {
   KeyId key_id = 0;
   std::from_chars(key.end() - std::min(key.size(), kKeyIdDigits), key.end(), key_id, 16);

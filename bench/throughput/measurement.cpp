@@ -75,14 +75,50 @@ std::string format_efficiency_ratio(const CaseResult& result, const std::string&
 
 using Cells = std::vector<std::pair<std::string, std::string>>;  // Column titles and values.
 
+std::string format_decimal(double value) { return fmt::format("{:.2f}", value); }
+std::string format_integer(double value) { return fmt::format("{:.0f}", value); }
+std::string format_share(double value) { return fmt::format("{:.1f}%", 100 * value); }
+
+void add_latency_cells(const CaseResult& result, const std::vector<std::string>& systems, Cells& cells) {
+  // Where half of the hits are remote, p25 is a local hit and p75 a remote one.
+  const auto percentiles =
+      result.setup.suite == "remote" ? std::vector<double>{25, 75, 99} : std::vector<double>{50, 99, 99.9};
+  for (const double percentile : percentiles) {
+    cells.emplace_back(
+        fmt::format("p{:g} us", percentile),
+        format_medians(result, systems, make_latency_metric(percentile / 100), format_integer));
+  }
+}
+
+void add_memory_cells(const CaseResult& result, const std::vector<std::string>& systems, Cells& cells) {
+  const Metric get_resident_mib = [](const Measurement& run) { return run.resident_bytes / double{kMiB}; };
+  cells.emplace_back("RSS MiB", format_medians(result, systems, get_resident_mib, format_integer));
+  cells.emplace_back(
+      "payload share",
+      format_medians(result, systems, make_payload_share_metric(result.setup.dataset), format_share));
+}
+
+void add_remote_cells(const CaseResult& result, Cells& cells) {
+  const Metric get_remote_rate = [](const Measurement& run) { return run.remote_hits / run.load.seconds; };
+  const Metric get_overflow_rate = [](const Measurement& run) {
+    return run.demoted_bytes / run.load.seconds / 1e6;
+  };
+  const Metric get_index_cost = [](const Measurement& run) {
+    return run.index_bytes / std::max<double>(run.item_count, 1);
+  };
+  cells.emplace_back("remote hits/s",
+                     format_medians(result, {kMemtideServer}, get_remote_rate, format_count));
+  cells.emplace_back("overflow MB/s",
+                     format_medians(result, {kMemtideServer}, get_overflow_rate, format_integer));
+  cells.emplace_back("index B/item",
+                     format_medians(result, {kMemtideServer}, get_index_cost, format_decimal));
+}
+
 Cells format_cells(const CaseResult& result) {
   const std::string& suite = result.setup.suite;
   const std::vector<std::string> caches = {kMemtideServer, kMemcachedServer};
   std::vector<std::string> systems = caches;
   if (result.setup.has_roofline) systems.emplace_back(kCannedServer);
-  const auto format_decimal = [](double value) { return fmt::format("{:.2f}", value); };
-  const auto format_whole = [](double value) { return fmt::format("{:.0f}", value); };
-  const auto format_share = [](double value) { return fmt::format("{:.1f}%", 100 * value); };
 
   Cells cells = {
       {fmt::format("{} ({})", suite, fmt::join(systems, " / ")), result.definition.name},
@@ -93,44 +129,18 @@ Cells format_cells(const CaseResult& result) {
     cells.emplace_back("vs baseline", format_efficiency_ratio(result, kBaselineServer));
   }
   if (suite == "latency" || suite == "remote") {
-    // Where half of the hits are remote, p25 is a local hit and p75 a remote one.
-    const auto percentiles =
-        suite == "remote" ? std::vector<double>{25, 75, 99} : std::vector<double>{50, 99, 99.9};
-    for (const double percentile : percentiles) {
-      cells.emplace_back(
-          fmt::format("p{:g} us", percentile),
-          format_medians(result, systems, make_latency_metric(percentile / 100), format_whole));
-    }
+    add_latency_cells(result, systems, cells);
   } else if (result.setup.has_roofline) {
     cells.emplace_back("vs canned", format_efficiency_ratio(result, kCannedServer));
   }
-  if (suite == "memory") {
-    const Metric get_resident_mib = [](const Measurement& run) { return run.resident_bytes / double{kMiB}; };
-    cells.emplace_back("RSS MiB", format_medians(result, caches, get_resident_mib, format_whole));
-    cells.emplace_back(
-        "payload share",
-        format_medians(result, caches, make_payload_share_metric(result.setup.dataset), format_share));
-  } else if (suite == "remote") {
-    const Metric get_remote_rate = [](const Measurement& run) { return run.remote_hits / run.load.seconds; };
-    const Metric get_overflow_rate = [](const Measurement& run) {
-      return run.demoted_bytes / run.load.seconds / 1e6;
-    };
-    cells.emplace_back("remote hits/s",
-                       format_medians(result, {kMemtideServer}, get_remote_rate, format_count));
-    cells.emplace_back("overflow MB/s",
-                       format_medians(result, {kMemtideServer}, get_overflow_rate, format_whole));
-    const Metric get_index_cost = [](const Measurement& run) {
-      return run.index_bytes / std::max<double>(run.item_count, 1);
-    };
-    cells.emplace_back("index B/item",
-                       format_medians(result, {kMemtideServer}, get_index_cost, format_decimal));
-  }
+  if (suite == "memory") add_memory_cells(result, caches, cells);
+  if (suite == "remote") add_remote_cells(result, cells);
   if (suite == "connections" || suite == "remote" || suite == "size" || suite == "values") {
     const Metric get_excess_mib = [&](const Measurement& run) {
       return (static_cast<double>(run.peak_resident_bytes) - result.setup.memory_bytes) / kMiB;
     };
     cells.emplace_back("peak RSS - pool, MiB",
-                       format_medians(result, {kMemtideServer}, get_excess_mib, format_whole));
+                       format_medians(result, {kMemtideServer}, get_excess_mib, format_integer));
   }
   cells.emplace_back("hits", format_medians(result, caches, get_hit_ratio, format_share));
   cells.emplace_back("wrong", std::to_string(count_wrong_values(result)));

@@ -1,7 +1,5 @@
 #include "bench/throughput/round_session.h"
 
-#include <absl/strings/escaping.h>
-
 #include <algorithm>
 #include <limits>
 
@@ -107,7 +105,7 @@ Result<size_t> RoundSession::consume_replies(std::string_view input) {
       }
       if (status == ParseStatus::kComplete && process_text_retrieval(reply)) continue;
     }
-    return make_error("unexpected reply \"{}\"", absl::CHexEscape(std::string(rest.substr(0, 80))));
+    return tl::unexpected(describe_unexpected_reply(rest));
   }
   return consumed_bytes;
 }

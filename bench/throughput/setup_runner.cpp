@@ -12,6 +12,9 @@ namespace memtide::bench {
 namespace {
 
 constexpr uint32_t kMaxConnections = 10'000;
+constexpr uint64_t kMinLenderMib = 8;
+// Where memtide borrows, memcached gets this multiple of the tenant's size.
+constexpr uint64_t kMemcachedMemoryFactor = 3;
 constexpr uint32_t kPrefillConnections = 16;
 constexpr uint64_t kPrefillRoundBytes = 64 * kKiB;
 constexpr auto kPrefillTimeout = std::chrono::hours(1);
@@ -29,15 +32,17 @@ struct System {
   HostPort lender_admin_address;
 };
 
+uint64_t compute_lender_bytes(const Setup& setup) {
+  const uint64_t total_bytes = setup.lender_memory_factor * setup.memory_bytes;
+  return std::max(total_bytes / setup.lender_count / kMiB, kMinLenderMib) * kMiB;
+}
+
+// The first server has the measured tenant, and the others are its lenders.
 std::vector<Config> make_memtide_configs(const Setup& setup) {
   const HostPort any_port{"127.0.0.1", 0};
   std::vector<Config> configs(1 + setup.lender_count);
   for (size_t index = 0; index < configs.size(); ++index) {
-    const uint64_t size_bytes =
-        index == 0 ? setup.memory_bytes
-                   : std::max(setup.lender_memory_factor * setup.memory_bytes / setup.lender_count / kMiB,
-                              uint64_t{8}) *
-                         kMiB;
+    const uint64_t size_bytes = index == 0 ? setup.memory_bytes : compute_lender_bytes(setup);
     configs[index] = {
         .node = {.name = fmt::format("server-{}", index),
                  .peer_listen = any_port,
@@ -103,7 +108,8 @@ class SetupRunner {
       system.address = addresses.front();
     };
     if (system.name == kMemcachedServer) {
-      const uint64_t memory_bytes = setup_.memory_bytes * (setup_.lender_count == 0 ? 1 : 3);
+      const uint64_t memory_bytes =
+          setup_.memory_bytes * (setup_.lender_count == 0 ? 1 : kMemcachedMemoryFactor);
       return system.servers->start_memcached({{memory_bytes / kMiB, setup_.server_threads, kMaxConnections}})
           .map(store_address);
     }
@@ -153,7 +159,7 @@ class SetupRunner {
   }
 
   // Runs cache-aside traffic until the tenant has borrowed memory for the whole dataset.
-  Result<> warm_borrower(const System& system) const {
+  Result<> warm_up_borrower(const System& system) const {
     const LoadShape shape{.depth = 32, .is_multi_get = true, .fills_misses = true};
     for (int run = 0; run < kMaxWarmupRuns; ++run) {
       const Result<RoundResult> result =
@@ -181,7 +187,7 @@ class SetupRunner {
     if (auto resolved = resolve_rate(result.definition); !resolved) return resolved;
     for (unsigned repeat = 0; repeat < options_.repeat_count; ++repeat) {
       for (const System& system : systems_) {
-        const Result<> warmed = setup_.lender_count == 0 ? Result<>() : warm_borrower(system);
+        const Result<> warmed = setup_.lender_count == 0 ? Result<>() : warm_up_borrower(system);
         Result<Measurement> measurement =
             warmed.and_then([&] { return measure_system(system, result.definition); });
         if (!measurement) return make_error("{}: {}", system.name, measurement.error());
@@ -192,7 +198,7 @@ class SetupRunner {
   }
 
   // Runs the case's background load and its recall.
-  Result<> disturb_system(const System& system, const Case& definition) const {
+  Result<> run_background_work(const System& system, const Case& definition) const {
     auto recall = std::async(std::launch::async, [&]() -> Result<> {
       if (!definition.has_recall || system.name == kMemcachedServer) return {};
       std::this_thread::sleep_for(options_.duration / 4);
@@ -225,13 +231,14 @@ class SetupRunner {
     if (!client) return tl::unexpected(client.error());
     const std::vector<pid_t> pids = system.servers->list_pids();
     ServerStats initial_stats = fetch_stats(system.address).value_or(ServerStats());
-    auto disturbance = std::async(std::launch::async, [&] { return disturb_system(system, definition); });
+    auto background_work =
+        std::async(std::launch::async, [&] { return run_background_work(system, definition); });
     const double initial_cpu_seconds = measure_processes(pids).cpu_seconds;
     Result<RoundResult> load = (*client)->run_load(options_.duration);
     const double cpu_seconds = measure_processes(pids).cpu_seconds - initial_cpu_seconds;
     ServerStats stats = fetch_stats(system.address).value_or(initial_stats);
     const auto get_increase = [&](const char* name) { return stats[name] - initial_stats[name]; };
-    return disturbance.get().and_then([&] { return load; }).map([&](RoundResult result) {
+    return background_work.get().and_then([&] { return load; }).map([&](RoundResult result) {
       return Measurement{.load = std::move(result),
                          .cpu_seconds = cpu_seconds,
                          .resident_bytes = measure_processes({pids.data(), 1}).resident_bytes,

@@ -38,7 +38,7 @@ LoadShape make_new_key_sets(uint32_t depth) {
 }
 
 // Unpipelined gets of local items, while `background` runs.
-Case make_disturbed_case(std::string name, std::optional<LoadShape> background) {
+Case make_local_get_case(std::string name, std::optional<LoadShape> background) {
   return {.name = std::move(name),
           .shape = copy_with_rate(kSingleGet, 20'000),
           .local_key_count = kLocalKeyCount,
@@ -160,12 +160,12 @@ void add_latency_setups(const Setup& base, std::vector<Setup>& setups) {
   growing.dataset.key_count = 200'000;
   growing.restarts_servers = true;
   growing.cases = {
-      make_disturbed_case("get while the index grows", copy_with_rate(make_new_key_sets(32), 500'000))};
+      make_local_get_case("get while the index grows", copy_with_rate(make_new_key_sets(32), 500'000))};
 
   LoadShape cache_aside = copy_with_rate(kMultiGet32, 200'000);
   cache_aside.fills_misses = true;
   Setup& trading = setups.emplace_back(make_borrower_setup(base, 2, 200));
-  trading.cases = {make_disturbed_case("get during a recall and new trades", cache_aside)};
+  trading.cases = {make_local_get_case("get during a recall and new trades", cache_aside)};
   trading.cases.front().has_recall = true;
 }
 
@@ -179,7 +179,7 @@ void add_remote_setups(const Setup& base, std::vector<Setup>& setups) {
         {fmt::format("+{} us, multi-get of 32 at 1k/s", latency), copy_with_rate(kMultiGet32, 32'000)},
         {fmt::format("+{} us, multi-get of 32, saturated", latency),
          {.depth = 32, .is_multi_get = true, .connection_count = 256}},
-        make_disturbed_case(fmt::format("+{} us, local get beside remote hits", latency), remote_load)};
+        make_local_get_case(fmt::format("+{} us, local get beside remote hits", latency), remote_load)};
   }
   setups.emplace_back(make_borrower_setup(base, kLenderCount, 32'000)).cases = {
       {"overflow: 32 KB mg/ms", {.protocol = Protocol::kMeta, .depth = 4, .set_share = 0.5}}};
@@ -193,8 +193,8 @@ void add_remote_setups(const Setup& base, std::vector<Setup>& setups) {
                     make_new_key_sets(128'000 / value_bytes)}};
   }
   Setup& lending = setups.emplace_back(make_borrower_setup(base, 1, 200));
-  lending.cases = {make_disturbed_case("lender's own gets, borrower idle", std::nullopt),
-                   make_disturbed_case("lender's own gets, borrower at 200k keys/s", remote_load)};
+  lending.cases = {make_local_get_case("lender's own gets, borrower idle", std::nullopt),
+                   make_local_get_case("lender's own gets, borrower at 200k keys/s", remote_load)};
   for (Case& entry : lending.cases) entry.targets_lender = true;
 }
 

@@ -17,7 +17,7 @@ using boost::endian::big_uint16_buf_t;
 using boost::endian::big_uint32_buf_t;
 using boost::endian::big_uint64_buf_t;
 
-struct Spelling {
+struct VerbEncoding {
   std::string_view text_prefix;  // Before the key.
   std::string_view text_suffix;  // After the key.
   std::string_view text_success;
@@ -28,7 +28,7 @@ struct Spelling {
 };
 
 // Indexed by Verb.
-constexpr std::array<Spelling, 13> kSpellings = {{
+constexpr std::array<VerbEncoding, 13> kVerbEncodings = {{
     {"get ", "", "", "mg ", " v", 0x00, 0},
     {"gets ", "", "", "mg ", " v c", 0x00, 0},
     {"gat 0 ", "", "", "mg ", " v T0", 0x1d, 4},
@@ -61,15 +61,15 @@ struct BinaryHeader {
 };
 static_assert(sizeof(BinaryHeader) == 24);
 
-const Spelling& get_spelling(Verb verb) { return kSpellings[static_cast<size_t>(verb)]; }
+const VerbEncoding& get_encoding(Verb verb) { return kVerbEncodings[static_cast<size_t>(verb)]; }
 
 void append_line_request(std::string& output, bool is_meta, const WireRequest& request) {
-  const Spelling& spelling = get_spelling(request.verb);
-  output.append(is_meta ? spelling.meta_prefix : spelling.text_prefix).append(request.key);
-  if (!is_meta) output += spelling.text_suffix;
+  const VerbEncoding& encoding = get_encoding(request.verb);
+  output.append(is_meta ? encoding.meta_prefix : encoding.text_prefix).append(request.key);
+  if (!is_meta) output += encoding.text_suffix;
   if (is_storage(request.verb))
     fmt::format_to(std::back_inserter(output), FMT_COMPILE(" {}"), request.value.size());
-  if (is_meta) output += spelling.meta_suffix;
+  if (is_meta) output += encoding.meta_suffix;
   if (request.verb == Verb::kCas) {
     fmt::format_to(std::back_inserter(output), FMT_COMPILE(" {}{}"), is_meta ? "C" : "", request.cas_token);
   }
@@ -78,19 +78,19 @@ void append_line_request(std::string& output, bool is_meta, const WireRequest& r
 }
 
 void append_binary_request(std::string& output, const WireRequest& request) {
-  const Spelling& spelling = get_spelling(request.verb);
+  const VerbEncoding& encoding = get_encoding(request.verb);
   const std::string_view value = is_storage(request.verb) ? request.value : "";
   BinaryHeader header{};
   header.magic = kRequestMagic;
-  header.opcode = spelling.opcode;
+  header.opcode = encoding.opcode;
   header.key_bytes = static_cast<uint16_t>(request.key.size());
-  header.extras_bytes = spelling.extras_bytes;
-  header.body_bytes = static_cast<uint32_t>(spelling.extras_bytes + request.key.size() + value.size());
+  header.extras_bytes = encoding.extras_bytes;
+  header.body_bytes = static_cast<uint32_t>(encoding.extras_bytes + request.key.size() + value.size());
   header.cas_token = request.verb == Verb::kCas ? request.cas_token : 0;
   output.append(reinterpret_cast<const char*>(&header), sizeof(header));
   // All extras are zero, except an arithmetic command's delta, which is their first 8 bytes.
   const size_t extras_offset = output.size();
-  output.append(spelling.extras_bytes, '\0');
+  output.append(encoding.extras_bytes, '\0');
   if (is_arithmetic(request.verb)) output[extras_offset + 7] = 1;
   output.append(request.key).append(value);
 }
@@ -108,7 +108,7 @@ bool is_line_success(const TextReply& text, bool is_meta, Verb verb, uint64_t& n
   if (is_retrieval(verb)) return text.has_value;
   if (is_arithmetic(verb)) return parse_decimal(is_meta ? text.value : text.line, number);
   // memcached 1.6.18 ends some meta replies with a space.
-  return is_meta ? text.line == "HD" || text.line == "HD " : text.line == get_spelling(verb).text_success;
+  return is_meta ? text.line == "HD" || text.line == "HD " : text.line == get_encoding(verb).text_success;
 }
 
 ParseStatus parse_line_reply(std::string_view input, bool is_meta, Verb verb, WireReply& reply) {
@@ -130,7 +130,7 @@ ParseStatus parse_binary_reply(std::string_view input, Verb verb, WireReply& rep
   std::memcpy(&header, input.data(), sizeof(header));
   const size_t prefix_bytes = size_t{header.extras_bytes} + header.key_bytes.value();
   const size_t body_bytes = header.body_bytes.value();
-  if (header.magic != kResponseMagic || header.opcode != get_spelling(verb).opcode ||
+  if (header.magic != kResponseMagic || header.opcode != get_encoding(verb).opcode ||
       prefix_bytes > body_bytes || body_bytes > size_t{2} * kMaxValueBytes) {
     return ParseStatus::kMalformed;
   }

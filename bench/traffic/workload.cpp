@@ -4,13 +4,13 @@
 
 #include <algorithm>
 #include <boost/math/special_functions/erf.hpp>
-#include <map>
 #include <numbers>
 #include <numeric>
 #include <set>
 
 #include "base/file.h"
 #include "base/hash.h"
+#include "bench/traffic/fingerprint.h"
 #include "bench/traffic/random.h"
 #include "bench/traffic/workload_parsers.h"
 #include "config/table_reader.h"
@@ -85,7 +85,7 @@ class WorkloadReader {
                         kMaxTenantSeconds);
     }
     if (const auto& error = file_.get_error()) return tl::unexpected(*error);
-    workload_.fingerprint = compute_fingerprint();
+    workload_.fingerprint = compute_fingerprint(workload_, traces_);
     return std::move(workload_);
   }
 
@@ -160,10 +160,10 @@ class WorkloadReader {
   }
 
   void read_items(TableReader& reader, Tenant& tenant) {
-    reader.read_value("key_size", tenant.key_bytes, restrict_range(parse_size, "16B", "250B"));
+    reader.read_value("key_size", tenant.key_bytes, make_size_parser(kMinKeyBytes, kMaxKeyBytes));
     std::vector<uint64_t> medians;
     double sigma = 0;
-    reader.read_list("value_size", medians, restrict_range(parse_size, "8B", "1000000B"));
+    reader.read_list("value_size", medians, make_size_parser(kMinValueBytes, kMaxValueBytes));
     reader.read_value("value_sigma", sigma, make_real_parser("0", "4"));
     if (medians.empty()) medians = {kKiB};
     tenant.value_sizes = std::make_shared<std::vector<uint32_t>>(make_value_sizes(medians, sigma));
@@ -247,7 +247,7 @@ class WorkloadReader {
     }
   }
 
-  // Returns up to `count` servers. Without a `servers` key, groups take turns over all servers.
+  // Returns up to `count` servers. Without a `servers` key, groups get all servers round-robin.
   std::vector<uint32_t> read_servers(TableReader& reader, uint32_t count) {
     std::vector<std::pair<uint32_t, uint32_t>> ranges;
     reader.read_list("servers", ranges, [this](const std::string& text) {
@@ -291,31 +291,6 @@ class WorkloadReader {
     }
   }
 
-  uint64_t compute_fingerprint() const {
-    uint64_t hash = workload_.page_bytes;
-    const auto add_values = [&](const auto&... values) {
-      ((hash = hash_bytes(fmt::to_string(values), hash)), ...);
-    };
-    for (const Phase& phase : workload_.phases) add_values(phase.name, phase.end_seconds, phase.is_measured);
-    for (const auto& [path, trace] : traces_) {
-      for (const Request& request : trace->requests)
-        hash = hash_integer(request.key, hash + int(request.operation));
-      for (const uint32_t size : trace->value_sizes) hash = hash_integer(size, hash);
-    }
-    for (const Tenant& tenant : workload_.tenants) {
-      add_values(tenant.seed, int(tenant.role), tenant.server_index, tenant.size_bytes, tenant.floor_bytes,
-                 tenant.weight, tenant.prefill_share, tenant.connection_count, tenant.key_bytes,
-                 tenant.ttl_seconds);
-      for (const uint32_t size : *tenant.value_sizes) hash = hash_integer(size, hash);
-      for (const Traffic& traffic : tenant.traffic) {
-        add_values(traffic.requests_per_second, int(traffic.pattern), traffic.key_set, traffic.key_count,
-                   traffic.alpha, traffic.drift_keys_per_second, traffic.scan_share, traffic.write_share,
-                   traffic.delete_share, traffic.batch_size);
-      }
-    }
-    return hash;
-  }
-
   TomlFile file_;
   std::filesystem::path directory_;
   const WorkloadOptions& options_;
@@ -324,7 +299,7 @@ class WorkloadReader {
   uint32_t next_server_ = 0;
   std::vector<std::string_view> phase_names_;
   std::set<std::string> tenant_names_;
-  std::map<std::filesystem::path, std::shared_ptr<const Trace>> traces_;
+  TraceMap traces_;
 };
 
 }  // namespace

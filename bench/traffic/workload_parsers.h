@@ -22,6 +22,10 @@ inline auto make_real_parser(const std::string& min_text, const std::string& max
   return restrict_range(parse_number<double>, min_text, max_text);
 }
 
+inline auto make_size_parser(uint32_t min_bytes, uint32_t max_bytes) {
+  return restrict_range(parse_size, fmt::format("{}B", min_bytes), fmt::format("{}B", max_bytes));
+}
+
 inline Result<std::string> parse_text(const std::string& text) { return text; }
 
 inline Result<std::string> parse_identifier(const std::string& text) {

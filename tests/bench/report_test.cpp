@@ -35,8 +35,8 @@ class ReportTest : public testing::Test {
   }
 
   Workload workload_ = make_single_tenant_workload(
-      "rate = 1\nkeys = 1\nphase.sale.rate = 2\n[[tenant]]\nname = 'archive'\nsize = '1MiB'\nrate = 1\nkeys "
-      "= 1");
+      "rate = 1\nkeys = 1\nphase.sale.rate = 2\n"
+      "[[tenant]]\nname = 'archive'\nsize = '1MiB'\nrate = 1\nkeys = 1");
   RunResult run_ = make_run_result(workload_);
 };
 
