@@ -63,6 +63,13 @@ lender's clock modulo 100 ms, and the borrower rounds its next periodic heartbea
 Sleeping for some milliseconds before each poll would batch them too, but would delay requests and memory pressure events.
 Not built. Terms below 2.5 s have no slots, since the rounding would be a large share of their heartbeat interval.
 
+## Two expiries
+
+A session with an unreachable lender expires one term after the report, even if heartbeats are answered. The caches knew
+only the lease deadline, which was later, so until the next tick they could use pages that `/v1/ledger` no longer listed.
+The lender still held the lease, so no promise broke. The simulator found it in 5 of 20,000 runs once it injected such
+reports. The caches now get the earlier of the two times.
+
 ## Do the checks fail?
 
 Each safeguard was removed in turn, and the simulator run with both policies.

@@ -104,8 +104,12 @@ void BorrowerSession::extend_deadline(const wire::Renewal& renewal) {
       heartbeat_time_ = round_to_slot(heartbeat_time_, renewal, context_.now);
     }
   }
+  publish_deadline();
+}
+
+void BorrowerSession::publish_deadline() {
   context_.emit_effect(effect::SetLeaseDeadline{
-      .lender = lender_.incarnation, .address = lender_.peer_address, .deadline = deadline_});
+      .lender = lender_.incarnation, .address = lender_.peer_address, .deadline = get_expiry()});
 }
 
 void BorrowerSession::apply_change(const wire::Change& change) {
@@ -288,6 +292,9 @@ TimePoint BorrowerSession::get_request_deadline(const OpenRequest& request) cons
 void BorrowerSession::set_reachable(bool is_reachable) {
   unreachable_deadline_ =
       is_reachable ? TimePoint::max() : std::min(unreachable_deadline_, context_.now + context_.lease_term);
+  if (renewed_send_time_ != TimePoint::min()) {
+    publish_deadline();
+  }
   update_holdings();
 }
 
@@ -359,7 +366,7 @@ uint32_t BorrowerSession::replace_noticed_pages(TenantId tenant, uint32_t page_c
 }
 
 TimePoint BorrowerSession::get_next_deadline() const {
-  TimePoint deadline = std::min({deadline_, unreachable_deadline_, penalty_end_time_, heartbeat_time_});
+  TimePoint deadline = std::min({get_expiry(), penalty_end_time_, heartbeat_time_});
   for (const auto& [tenant, request] : requests_) {
     deadline = std::min(deadline, get_request_deadline(request));
   }

@@ -94,7 +94,7 @@ class BorrowerSession {
   const std::map<TenantId, OpenRequest>& get_requests() const { return requests_; }
   bool is_reachable() const { return unreachable_deadline_ == TimePoint::max(); }
   bool is_leaving() const { return !is_reachable() || penalty_end_time_ != TimePoint::max(); }
-  bool is_expired(TimePoint now) const { return now >= std::min(deadline_, unreachable_deadline_); }
+  bool is_expired(TimePoint now) const { return now >= get_expiry(); }
   // True if a periodic heartbeat is due and there is nothing to renew.
   bool is_unused() const;
   TimePoint get_next_deadline() const;
@@ -102,6 +102,9 @@ class BorrowerSession {
  private:
   wire::Control make_message() const;
   void extend_deadline(const wire::Renewal& renewal);
+  TimePoint get_expiry() const { return std::min(deadline_, unreachable_deadline_); }
+  // The caches stop using the pages at the expiry, even if the next tick is late.
+  void publish_deadline();
   void apply_change(const wire::Change& change);
   void apply_grant(const wire::Grant& grant);
   void apply_notice(const wire::Notice& notice);

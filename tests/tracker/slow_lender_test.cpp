@@ -127,5 +127,15 @@ TEST_F(SlowLenderTest, UnreachableLenderLosesItsSessionAlthoughHeartbeatsAreAnsw
   expect_exact_ownership();
 }
 
+TEST_F(SlowLenderTest, CachesStopUsingAnUnreachableLenderAtTheExpiryWithoutATick) {
+  borrow_pages(1, 0, 8);
+  report_event(1, 0, LenderEvent::kUnreachable);
+  run_for(4900ms);
+  fleet.get_process(1)->set_paused(true);
+  ASSERT_TRUE(fleet.get_process(1)->can_use_lender(get_incarnation(0)));
+  run_for(200ms);
+  EXPECT_FALSE(fleet.get_process(1)->can_use_lender(get_incarnation(0)));
+}
+
 }  // namespace
 }  // namespace memtide
