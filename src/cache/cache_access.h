@@ -96,7 +96,7 @@ class CacheAccess {
   };
 
   void prefetch_group(std::span<Operation> operations);
-  RecordRange locate_record(Operation& operation, std::array<Bucket*, 2> buckets);
+  RecordRange locate_record(Operation& operation, const std::array<Bucket*, 2>& buckets);
 
   // Sets `item` if the lookup's state is kFound.
   Lookup find_item(const Operation& operation, bool may_read_remote, Item& item);

@@ -9,6 +9,7 @@ namespace memtide {
 namespace {
 
 constexpr size_t kPrefetchGroupSize = 32;
+constexpr size_t kRecordsPerBurst = 8;
 constexpr uint32_t kMaxPrefetchBytes = 5 * kCacheLineBytes;
 
 }  // namespace
@@ -19,41 +20,39 @@ void CacheAccess::prepare_operations(std::span<Operation> operations) {
   }
 }
 
-// A prefetch that misses the TLB does not retire until its page walk ends. Walks therefore overlap only
-// within the reorder buffer, so each kind of prefetch has a short loop of its own, without branches.
+// First the buckets, then the records, so that the cache misses of each overlap. A prefetch that misses the
+// TLB holds up retirement, so records are prefetched from a short loop without branches. A longer burst than
+// kRecordsPerBurst is slower. See journal/data-path-tuning.md.
 [[gnu::flatten]] void CacheAccess::prefetch_group(std::span<Operation> operations) {
   Index& index = storage_.index;
   // NOLINTBEGIN(*-member-init): set before use.
   std::array<BucketPair, kPrefetchGroupSize> buckets;
-  std::array<RecordRange, kPrefetchGroupSize> records;
+  std::array<RecordRange, kRecordsPerBurst> records;
   // NOLINTEND(*-member-init)
-  bool has_update = false;
   for (size_t position = 0; position < operations.size(); ++position) {
     Operation& operation = operations[position];
+    if (operation.opcode == Opcode::kNone) continue;
     operation.hash = storage_.hash_key(operation.key);
-    buckets[position] = index.get_buckets(operation.hash);
-    has_update |= operation.opcode > Opcode::kGet;
+    if (operation.opcode == Opcode::kGet) {
+      buckets[position] = index.get_buckets(operation.hash);
+      __builtin_prefetch(buckets[position][0]);
+      __builtin_prefetch(buckets[position][1]);
+    } else {
+      buckets[position] = index.prefetch_for_update(operation.hash);
+    }
   }
-  for (const BucketPair& pair : std::span(buckets).first(operations.size())) {
-    __builtin_prefetch(pair[0]);
-    __builtin_prefetch(pair[1]);
-  }
-  for (size_t position = 0; has_update && position < operations.size(); ++position) {
-    if (operations[position].opcode > Opcode::kGet)
-      prefetch_for_write(&index.get_lock(operations[position].hash));
-  }
-  size_t record_count = 0;
-  for (size_t position = 0; position < operations.size(); ++position) {
-    records[record_count] = locate_record(operations[position], buckets[position]);
-    record_count += records[record_count].first != nullptr ? 1 : 0;
-  }
-  for (const RecordRange& record : std::span(records).first(record_count)) {
-    __builtin_prefetch(record.first);
-  }
-  for (const RecordRange& record : std::span(records).first(record_count)) {
-#pragma GCC unroll 4
-    for (uint32_t offset = kCacheLineBytes; offset < kMaxPrefetchBytes; offset += kCacheLineBytes) {
-      __builtin_prefetch(record.first + std::min(offset, record.last_offset));
+  for (size_t position = 0; position < operations.size();) {
+    size_t record_count = 0;
+    for (const size_t end = std::min(position + kRecordsPerBurst, operations.size()); position < end;
+         ++position) {
+      records[record_count] = locate_record(operations[position], buckets[position]);
+      record_count += records[record_count].first != nullptr ? 1 : 0;
+    }
+    for (const RecordRange& record : std::span(records).first(record_count)) {
+#pragma GCC unroll 5
+      for (uint32_t offset = 0; offset < kMaxPrefetchBytes; offset += kCacheLineBytes) {
+        __builtin_prefetch(record.first + std::min(offset, record.last_offset));
+      }
     }
   }
 }
@@ -61,18 +60,13 @@ void CacheAccess::prepare_operations(std::span<Operation> operations) {
 // Sets the operation's hints from its first candidate, and returns the bytes of a local one that it will
 // read.
 [[gnu::always_inline]] inline CacheAccess::RecordRange CacheAccess::locate_record(
-    Operation& operation, std::array<Bucket*, 2> buckets) {
+    Operation& operation, const std::array<Bucket*, 2>& buckets) {
   const IndexFormat& format = storage_.format;
   operation.likely_slot = nullptr;
   if (operation.opcode == Opcode::kNone) return {};
   Candidates candidates = storage_.index.find(operation.hash, buckets);
   if (!candidates.find_next()) {
-    if (operation.opcode == Opcode::kGet) {
-      __builtin_prefetch(&storage_.index.get_lock(operation.hash));  // Its version confirms the miss.
-    } else {
-      prefetch_for_write(buckets[0]);
-      prefetch_for_write(buckets[1]);
-    }
+    __builtin_prefetch(&storage_.index.get_lock(operation.hash));  // Its version confirms the miss.
     return {};
   }
   const IndexEntry entry = candidates.get_entry();
@@ -83,7 +77,6 @@ void CacheAccess::prepare_operations(std::span<Operation> operations) {
   const char* page = storage_.segments.get_address(segment);
   if (page == nullptr || operation.opcode != Opcode::kGet) {
     __builtin_prefetch(&storage_.segments.get_segment(segment));
-    if (operation.opcode != Opcode::kGet) prefetch_for_write(&candidates.get_slot());
   }
   if (page == nullptr) return {};
   operation.likely_slot = &candidates.get_slot();

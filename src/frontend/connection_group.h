@@ -7,8 +7,8 @@
 //
 // It also enforces the worker's budget for buffers (see BufferPool). Above the budget, connections that need
 // a large buffer wait in order while others of the group hold one. A client that holds one for kLagTimeout
-// without completing a request is lagging: only the tenant's bound counts its buffers. So nobody waits for a
-// slow client or for another tenant, and small requests never wait.
+// without completing a request is lagging: only the tenant's bound counts its buffers. So nobody waits longer
+// than that for one buffer of a slow client, or at all for another tenant. Small requests never wait.
 //
 // Used only on the worker's thread.
 #pragma once
