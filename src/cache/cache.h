@@ -66,7 +66,7 @@ class Cache {
   // dropped page also counts towards a pending release at that lender.
   void drop_remote_pages(Incarnation lender, std::span<const PageIndex> pages);
 
-  // Does one bounded step of eviction, demotion, page release or index upkeep. Returns true if more work
+  // Does one bounded step of eviction, demotion, page release or index maintenance. Returns true if more work
   // is ready. Call it after request_maintenance, and at least once a second.
   bool run_maintenance(TimePoint now, UnixSeconds unix_now);
 

@@ -51,8 +51,8 @@ CacheAccess::WriteStatus CacheAccess::write_item(const Operation& operation, con
   if (slot == nullptr) {
     if (unread_bytes == 0) remove_entries(operation, lookup);  // Otherwise the request may yet be invalid.
     slot = index.find_empty_slot(operation.hash);
-    if (slot ==
-        nullptr) {  // A sweep takes time in proportion to the index, so the write does not wait for it.
+    // A sweep takes time in proportion to the index, so the write does not wait for it.
+    if (slot == nullptr) {
       slot = index.find_replaceable_slot(operation.hash,
                                          [&](IndexEntry entry) { return storage_.is_dropped(entry); });
     }
@@ -73,7 +73,6 @@ CacheAccess::WriteStatus CacheAccess::write_item(const Operation& operation, con
   if (decision.needs_new_cas) {
     // Records are longer than 8 bytes, so positions stay distinct. With several open segments, a later write
     // can have a lower position.
-
     item.cas = std::max<uint64_t>(
         1, index.get_lock(operation.hash).take_cas_token(space.position / 8) & kCompactCasMask);
   }

@@ -66,7 +66,7 @@ Result<> Endpoint::update_config(const TenantConfig& config) {
   const auto addresses = Tcp::resolver(context).resolve(
       config.listen.host, std::to_string(config.listen.port), Tcp::resolver::passive, error);
   if (error) {
-    return make_error("tenant \"{}\" cannot resolve {}: {}", config.name, to_string(config.listen),
+    return make_error("tenant {:?} cannot resolve {}: {}", config.name, to_string(config.listen),
                       error.message());
   }
   const Result<> result = run_and_wait(context, [&]() -> Result<> {
@@ -82,7 +82,7 @@ Result<> Endpoint::update_config(const TenantConfig& config) {
     return {};
   });
   if (!result) {
-    return make_error("tenant \"{}\" cannot listen on {}: {}", config.name, to_string(config.listen),
+    return make_error("tenant {:?} cannot listen on {}: {}", config.name, to_string(config.listen),
                       result.error());
   }
   return {};

@@ -21,8 +21,8 @@ struct DecoderState {
 
   WireProtocol protocol = WireProtocol::kUnknown;  // The connection's first byte decides.
   bool is_closed = false;                          // After quit or an unrecoverable error.
-  bool has_partial_set =
-      false;                   // The incomplete request is an unconditional set that lacks part of its value.
+  // The incomplete request is an unconditional set that lacks part of its value.
+  bool has_partial_set = false;
   uint32_t missing_bytes = 0;  // Of the incomplete request, if its length is known.
   uint32_t scanned_bytes = 0;  // Prefix of the incomplete line that has no line feed.
   uint64_t discard_bytes = 0;  // Rest of the body of a refused request.

@@ -105,7 +105,7 @@ class RequestBatch {
   size_t key_count_ = 0;
 };
 
-// The operation that stands in for a storage command whose value is too large to buffer. A command that
+// The operation that replaces a storage command whose value is too large to buffer. A command that
 // would have overwritten the key's value removes it, so that no outdated value survives.
 Operation make_oversized_store_operation(const Operation& store);
 

@@ -238,7 +238,7 @@ bool decode_administration(DecodeContext& context, std::string_view name, const 
   // A web page can make a browser send an HTTP request, whose body must not run as commands.
   if (name == "quit" || line.arguments.find(" HTTP/") != std::string_view::npos) {
     context.state.is_closed = true;
-    return add_fixed_reply(context, line, {}, true);
+    return add_fixed_reply(context, line, {}, /*is_quiet=*/true);
   }
   return add_fixed_reply(context, line, kUnknownCommand);
 }
@@ -283,7 +283,7 @@ bool close_with_error(DecodeContext& context, std::string_view error) {
   if (name == "replace") return decode_storage(context, line, Opcode::kReplace);
   if (name == "append") return decode_storage(context, line, Opcode::kAppend);
   if (name == "prepend") return decode_storage(context, line, Opcode::kPrepend);
-  if (name == "cas") return decode_storage(context, line, Opcode::kSet, true);
+  if (name == "cas") return decode_storage(context, line, Opcode::kSet, /*has_cas=*/true);
   if (name == "incr") return decode_numeric_update(context, line, Opcode::kIncrement);
   if (name == "decr") return decode_numeric_update(context, line, Opcode::kDecrement);
   if (name == "touch") return decode_numeric_update(context, line, Opcode::kTouch);

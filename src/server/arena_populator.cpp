@@ -13,7 +13,7 @@ constexpr uint64_t kChunkBytes = 2 * kMiB;
 
 void ArenaPopulator::populate_pages(PageIndex first_page, uint32_t page_count) {
   const std::scoped_lock lock(mutex_);
-  mark_pages(first_page, page_count, true);
+  mark_pages(first_page, page_count, /*is_pending=*/true);
   next_page_ = std::min(next_page_, first_page);
   if (std::exchange(is_running_, true)) return;
   thread_ = std::jthread([this](const std::stop_token& stop) { populate_pending_pages(stop); });
@@ -21,7 +21,7 @@ void ArenaPopulator::populate_pages(PageIndex first_page, uint32_t page_count) {
 
 void ArenaPopulator::discard_pages(PageIndex first_page, uint32_t page_count) {
   const std::scoped_lock lock(mutex_);
-  mark_pages(first_page, page_count, false);
+  mark_pages(first_page, page_count, /*is_pending=*/false);
   arena_.discard_pages(first_page, page_count);
 }
 

@@ -12,7 +12,7 @@ namespace memtide {
 namespace {
 
 // Of Cache::run_maintenance, and of retries to open an endpoint.
-constexpr Duration kUpkeepInterval = std::chrono::seconds(1);
+constexpr Duration kMaintenanceInterval = std::chrono::seconds(1);
 // A peer that does not get the last messages reclaims its pages after the lease term instead.
 constexpr Duration kShutdownTimeout = std::chrono::seconds(1);
 constexpr Duration kShutdownPollInterval = std::chrono::milliseconds(20);
@@ -63,7 +63,7 @@ ControlLoop::ControlLoop(std::shared_ptr<const Config> config)
                start_time_),
       maintenance_(get_background_thread_count(*config_)),
       timer_(loop_.get_context()),
-      next_upkeep_time_(start_time_) {}
+      next_maintenance_time_(start_time_) {}
 
 Result<std::unique_ptr<ControlLoop>> ControlLoop::start(std::shared_ptr<const Config> config) {
   std::unique_ptr<ControlLoop> control(new ControlLoop(std::move(config)));
@@ -171,8 +171,8 @@ void ControlLoop::finish_peer_message(const Result<>& outcome) {
 
 void ControlLoop::run_due_work() {
   const TimePoint now = Clock::now();
-  if (now >= next_upkeep_time_) {
-    next_upkeep_time_ = now + kUpkeepInterval - ((now - start_time_) % kUpkeepInterval);
+  if (now >= next_maintenance_time_) {
+    next_maintenance_time_ = now + kMaintenanceInterval - ((now - start_time_) % kMaintenanceInterval);
     for (const auto& [id, tenant] : tenants_->get_tenants()) tenant->request_maintenance();
     sync_endpoints();
   }
@@ -191,9 +191,9 @@ void ControlLoop::sync_endpoints() {
 void ControlLoop::finish_step() {
   for (Effect& effect : tracker_.take_effects()) {
     executor_->execute_effect(effect);
-    if (std::holds_alternative<effect::StartTenant>(effect)) next_upkeep_time_ = start_time_;
+    if (std::holds_alternative<effect::StartTenant>(effect)) next_maintenance_time_ = start_time_;
   }
-  TimePoint wake_time = std::min(next_upkeep_time_, tracker_.get_next_tick());
+  TimePoint wake_time = std::min(next_maintenance_time_, tracker_.get_next_tick());
   for (const auto& [id, tenant] : tenants_->get_tenants())
     wake_time = std::min(wake_time, tenant->get_next_report_time());
   if (wake_time >= wake_time_) return;
@@ -229,7 +229,7 @@ void ControlLoop::on_remote_pages_released(TenantId tenant, Incarnation lender,
 void ControlLoop::on_tenant_stopped(TenantId tenant) {
   post_step([this, tenant](TimePoint now) {
     tracker_.on_tenant_stopped(tenant, now);
-    next_upkeep_time_ = start_time_;  // Its port is free now.
+    next_maintenance_time_ = start_time_;  // Its port is free now.
   });
 }
 

@@ -84,7 +84,7 @@ class ControlLoop final : private TenantObserver {
 
   boost::asio::steady_timer timer_;
   TimePoint wake_time_ = TimePoint::max();
-  TimePoint next_upkeep_time_;
+  TimePoint next_maintenance_time_;
   bool is_serving_ = false;
 };
 

@@ -1,7 +1,7 @@
 // The handshake that opens each peer connection, without sockets:
 //
 //   client -> server   Hello       versions, channel, page size, both incarnations, nonce
-//   server -> client   Challenge   refusal or chosen version, page size, incarnation, nonce
+//   server -> client   Challenge   refusal, versions, page size, incarnation, nonce
 //   client -> server   MacSet      proves a cluster key over both frames
 //   server -> client   Outcome     refusal, or the server's proof under the same key
 //
@@ -53,7 +53,7 @@ struct PeerIdentity {
   VersionRange versions;
 };
 
-// The outcome of a handshake.
+// The result of a successful handshake.
 struct PeerSession {
   Channel channel = Channel::kControl;
   uint16_t version = 0;

@@ -10,11 +10,11 @@ namespace {
 
 constexpr Duration kMinProbeInterval = std::chrono::milliseconds(5);
 constexpr Duration kMaxProbeInterval = std::chrono::milliseconds(500);
-// In read timeouts: how long a lender is suspect before it is reported as unreachable, and the most that one
-// suspicion or late probe counts as a stall.
-constexpr int kUnreachableTimeouts = 10;
-constexpr int kMaxSuspicionStallTimeouts = 4;
-constexpr int kStallReserveTimeouts = 10;
+
+// In multiples of the read timeout.
+constexpr int kUnreachableTimeouts = 10;       // How long a lender is suspect before it is unreachable.
+constexpr int kMaxSuspicionStallTimeouts = 4;  // The most that a suspicion or a late probe counts as a stall.
+constexpr int kStallReserveTimeouts = 10;      // The reserve of a StallBudget.
 
 }  // namespace
 

@@ -1,7 +1,7 @@
 // Judges lenders by their failures and stalls, and reports the lasting ones.
 //
 // A lender that fails is suspect until the same incarnation answers one read within the read timeout. A
-// longer probation would turn its items into misses, and keep the borrower from moving them.
+// longer suspicion would turn its items into misses, and keep the borrower from moving them.
 #pragma once
 
 #include <absl/container/flat_hash_map.h>

@@ -27,6 +27,7 @@ PageServer::PageServer(PageFence& fence, uint32_t read_thread_count, EventLoop& 
   }
 }
 
+// Joins the threads first, since they use the counters.
 PageServer::~PageServer() { read_loops_.clear(); }
 
 void PageServer::add_connection(TcpSocket socket, const PeerSession& session) {

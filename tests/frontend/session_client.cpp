@@ -21,9 +21,9 @@ void demote_all_items(CacheHarness& harness) {
   const std::string value(kValueBytes, 'f');
   TestClient client(harness);
   for (size_t index = 0; index < kFillerCount; ++index) {
-    client.set("filler:" + std::to_string(index), value);
-    client.get("filler:" +
-               std::to_string(index));  // Unread filler would not displace items that have been read.
+    const std::string key = "filler:" + std::to_string(index);
+    client.set(key, value);
+    client.get(key);  // Unread filler would not displace items that have been read.
   }
   for (size_t index = 0; index < kFillerCount; ++index) {
     client.execute_operation({.opcode = Opcode::kDelete, .key = "filler:" + std::to_string(index)});

@@ -40,7 +40,7 @@ TEST(MaintenancePoolTest, NoRequestIsLostAndStepsNeverOverlap) {
   }
 }
 
-TEST(MaintenancePoolTest, CancelledJobNeverRunsAgain) {
+TEST(MaintenancePoolTest, CanceledJobNeverRunsAgain) {
   std::atomic<int> step_count = 0;
   std::latch marker_has_run(1);
   MaintenancePool pool(1);

@@ -43,7 +43,7 @@ struct Fleet {
   std::vector<RemotePage> pages;
 };
 
-// Stands for one client connection: it reads a batch of random items, and the next when that completes.
+// Models one client connection: it reads a batch of random items, and the next when that completes.
 class ReadLoop {
  public:
   ReadLoop(Fleet& fleet, size_t batch_size, uint32_t seed)
