@@ -78,6 +78,9 @@ TEST_F(TenantAccountTest, SurgeWithoutReusesBidsASmallShareOfItsMisses) {
   curve_.cold_miss_rate = 0;  // Writes that follow no miss get only credit.
   run_for(kReportInterval, 20);
   EXPECT_LT(account_.get_bid(), kIdlePrice);
+  curve_.new_key_rate = 0;  // Nor does the fill rate that they leave behind get more.
+  run_for(kReportInterval, 0);
+  EXPECT_LT(account_.get_bid(), kIdlePrice);
 }
 
 TEST_F(TenantAccountTest, FinishedBurstOfWritesOpensNoRemoteTier) {

@@ -51,11 +51,11 @@ void add_credit(const MissCurve& curve, const FillState& fill, const PageCapacit
 
   // The most that a page of its own share could be worth: every new item is read again within that share.
   const auto max_price = static_cast<float>(fill.turnover_per_second * fill.weighted_items_per_page);
-  if (!is_preloading(curve)) {
-    const auto speculative_bid = static_cast<float>(max_price / kCreditFactor * kSpeculativeBidShare);
-    valuation.bids.raise_prices(credit_pages, speculative_bid);
-    valuation.asks.raise_prices(credit_pages, speculative_bid * kCreditMargin);
-  }
+  // The mean fill rate also counts writes that follow no miss, and outlasts them.
+  const double miss_price = std::min<double>(max_price, curve.cold_miss_rate * fill.weight / fill.size_pages);
+  const auto speculative_bid = static_cast<float>(miss_price / kCreditFactor * kSpeculativeBidShare);
+  valuation.bids.raise_prices(credit_pages, speculative_bid);
+  valuation.asks.raise_prices(credit_pages, speculative_bid * kCreditMargin);
   if (observed_sizes >= kOptimisticEndFactor) return;
   valuation.bids.raise_prices(fill.size_pages, max_price);
   valuation.asks.raise_prices(fill.size_pages, max_price);

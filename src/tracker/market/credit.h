@@ -14,6 +14,7 @@ namespace memtide {
 struct FillState {
   uint32_t size_pages = 0;
   double size_bytes = 0;
+  double weight = 1;
   double weighted_items_per_page = 0;
   double turnover_per_second = 0;
   double peak_turnover_per_second = 0;  // Decays within seconds.

@@ -252,6 +252,7 @@ void TenantAccount::update_valuation(const MarketOptions& options, TimePoint now
   const double size_bytes = static_cast<double>(state_.settings.size_pages) * page_bytes_;
   const FillState fill{.size_pages = state_.settings.size_pages,
                        .size_bytes = size_bytes,
+                       .weight = state_.settings.weight,
                        .weighted_items_per_page = page_bytes_ / get_item_bytes() * state_.settings.weight,
                        .turnover_per_second = fill_rate_.get_bytes_per_second() / size_bytes,
                        .peak_turnover_per_second = fill_rate_.get_peak_bytes_per_second() / size_bytes};
