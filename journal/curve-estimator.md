@@ -42,6 +42,8 @@ Small tenants with large items pay the most, because they need a high sampling r
 - Extrapolation assumed that cold misses always become reuses later. Carts with a 4 s TTL held 106 pages for 88 MiB of
   items, since their frontier never advances. The extrapolated rate is now scaled by how fast the frontier grows, and
   they settle at 92 to 94 pages.
+- That scaling assumed a frontier that only advances. Expiry in whole seconds made it a sawtooth, and a short window on a
+  rising edge saw a growing working set. The frontier is now a high-water mark until the next surge.
 - Extrapolating a donor's last few cold misses put a small price on all of its cold pages, which hid them from credit.
   Below 1% of the gets, nothing is extrapolated.
 
