@@ -40,6 +40,12 @@ On real processes, seed 2, one run each, with the compaction changes of journal/
 - Compacted probation items shared the writers' open segment. With a block as the spare, saturating writers filled it
   first, and a tenant that was a quarter full evicted about 2,000 items a second. The cleaner now has its own segment.
 
+- A writer could still take the spare, if others took the free space just after it had found the cleaner idle: 2 items were
+  evicted in one of 800 runs. It now does so only when nothing can be cleaned.
+- The cleaner's own segment was never sealed while no garbage arrived, so its items never aged. It is now sealed when it is the oldest.
+- A writer waited for an entire release of pages, and its set would have failed after 2 s of a large one. Writers and
+  releases now alternate, page for page.
+
 ## Costs
 
 A full tenant evicts up to one page to start its first overflow segment. The unused end of a block is half a record, so

@@ -206,7 +206,8 @@ Activity CleaningScheduler::start_local_cleaning(const Snapshot& snapshot, Space
   if (segment == nullptr) {
     const bool is_urgent =
         urgent.block_count > 0 || pressure_.stalled_writer_count > 0 || !log.free.covers(log.spare);
-    return is_urgent && !is_pending && storage_.log.seal_heads() ? Activity::kWorking : waiting;
+    if (is_pending) return waiting;
+    return is_urgent && storage_.log.seal_heads() ? Activity::kWorking : Activity::kOutOfSegments;
   }
   return start_segment_cleaning(snapshot, *segment, goal);
 }

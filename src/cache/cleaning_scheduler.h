@@ -13,7 +13,13 @@
 
 namespace memtide {
 
-enum class Activity : uint8_t { kIdle, kWaitingForNetwork, kWaitingForWorker, kWorking };
+enum class Activity : uint8_t {
+  kIdle,
+  kOutOfSegments,  // Space is short, and no segment can be cleaned.
+  kWaitingForNetwork,
+  kWaitingForWorker,
+  kWorking,
+};
 
 // What writers that found no free space tell the scheduler.
 struct WriterPressure {

@@ -5,6 +5,7 @@
 #include <bit>
 #include <utility>
 
+#include "base/arithmetic.h"
 #include "base/hash.h"
 #include "base/prefetch.h"
 
@@ -85,6 +86,7 @@ bool Log::replace_segment(Head& head, const Segment* full_segment, uint32_t byte
   if (is_large && head.is_client) head.has_waiting_large_record = true;
   ExtentSize size = is_large || head.queue == Queue::kOverflow ? ExtentSize::kPage : choose_segment_size();
   if (!can_allocate(size, spare_use)) {
+    has_waiting_writer_ |= head.is_client;
     // While the segment size changes, the cleaner frees blocks and has no whole page.
     size = ExtentSize::kBlock;
     if (is_large || head.is_client || head.queue == Queue::kOverflow || !can_allocate(size, spare_use))
@@ -103,6 +105,8 @@ bool Log::replace_segment(Head& head, const Segment* full_segment, uint32_t byte
 }
 
 void Log::report_client_segment(ExtentSize size) {
+  has_waiting_writer_ = false;
+  writer_block_credit_ = subtract_saturating(writer_block_credit_, count_blocks(size));
   callbacks_.request_maintenance();
   const bool is_low = allocator_.get_free_space().block_count < kPressureFreePages * kBlocksPerPage;
   client_block_count_ += count_blocks(size);
@@ -112,10 +116,11 @@ void Log::report_client_segment(ExtentSize size) {
   }
 }
 
-bool Log::can_reserve_for_client(uint32_t worker_index, SpareUse spare_use) const {
+bool Log::can_reserve_for_client(uint32_t worker_index, SpareUse spare_use) {
   const std::scoped_lock lock(mutex_);
-  return heads_[get_client_head_index(worker_index)].segment != nullptr ||
-         can_allocate(choose_segment_size(), spare_use);
+  if (heads_[get_client_head_index(worker_index)].segment != nullptr) return true;
+  has_waiting_writer_ = true;
+  return can_allocate(choose_segment_size(), spare_use);
 }
 
 // A large record needs a whole page, and so does the cleaner that moves it.
@@ -133,21 +138,16 @@ Space Log::get_spare() const {
 }
 
 bool Log::can_allocate(ExtentSize size, SpareUse spare_use) const {
-  Space required = make_space(size);
-  if (spare_use == SpareUse::kForbidden) {
-    required = required + get_spare();
-    // Otherwise writers could take each block as it is freed, and no page would become whole.
-    if (size == ExtentSize::kBlock) {
-      required.block_count += release_page_count_ > 0 ? kBlocksPerPage : demand_.index_space.block_count;
-    }
-  }
   Space available = allocator_.get_free_space();
+  if (spare_use == SpareUse::kAllowed) return available.covers(make_space(size));
+  const bool owes_page = release_page_count_ > 0 && writer_block_credit_ == 0;
+  const Space owed = demand_.index_space + make_space(ExtentSize::kPage, owes_page ? 1 : 0);
   // The page of a sealed overflow segment is the next spare, so writers do not wait for its upload.
-  if (size == ExtentSize::kBlock && spare_use == SpareUse::kForbidden && demand_.has_remote_pages &&
+  if (size == ExtentSize::kBlock && owed.page_count == 0 && demand_.has_remote_pages &&
       available.page_count == 0 && !get_queue(Queue::kOverflow).empty()) {
     available = available + make_space(ExtentSize::kPage);
   }
-  return available.covers(required);
+  return available.covers(make_space(size) + get_spare() + owed);
 }
 
 void Log::assign_extent(Segment& segment, Extent extent) {
@@ -189,12 +189,17 @@ void Log::seal_segment(Head& head) {
   get_queue(head.queue).append_segment(*segment);
 }
 
-// The cleaner may never fill a page that it opened before segments became blocks.
-void Log::seal_oversized_heads() {
+// The cleaner may never fill a segment. One is sealed once it is a page among blocks, or once it holds the
+// oldest items of probation.
+void Log::seal_idle_heads() {
   for (const Queue queue : {Queue::kProbation, Queue::kMain}) {
     Head& head = get_cleaner_head(queue);
     const Segment* segment = head.segment;
-    if (segment != nullptr && segment->extent.size > choose_segment_size()) seal_segment(head);
+    if (segment == nullptr) continue;
+    SegmentQueue& sealed = get_queue(queue);
+    const bool is_oldest =
+        queue == Queue::kProbation && !sealed.empty() && segment->sequence < sealed.begin()->sequence;
+    if (is_oldest || segment->extent.size > choose_segment_size()) seal_segment(head);
   }
 }
 

@@ -85,7 +85,7 @@ class Log {
     return reserve_record(get_cleaner_head(queue), bytes, expiry, SpareUse::kAllowed);
   }
   // True if a failed reservation is worth repeating.
-  bool can_reserve_for_client(uint32_t worker_index, SpareUse spare_use) const;
+  bool can_reserve_for_client(uint32_t worker_index, SpareUse spare_use);
 
   void add_pages(std::span<const PageIndex> pages);
   void request_release(uint32_t page_count);
@@ -163,7 +163,7 @@ class Log {
   // Requests maintenance, and reports memory pressure once for each page that clients start.
   void report_client_segment(ExtentSize size);
   void seal_segment(Head& head);
-  void seal_oversized_heads();
+  void seal_idle_heads();
   // Also frees the segment's extent, after a grace period.
   void unlink_segment(Segment& segment);
   void mark_dropped(Segment& segment);
@@ -182,6 +182,10 @@ class Log {
   alignas(kCacheLineBytes) mutable std::mutex mutex_;
   uint32_t page_count_;
   uint32_t release_page_count_ = 0;
+  // During a release, writers may start as many blocks as have been released, so that neither starves the
+  // other.
+  uint32_t writer_block_credit_ = 0;
+  bool has_waiting_writer_ = false;
   SpaceDemand demand_;
   ExtentAllocator allocator_;
   Space reclaiming_;

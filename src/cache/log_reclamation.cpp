@@ -11,6 +11,7 @@ namespace memtide {
 
 void Log::request_release(uint32_t page_count) {
   const std::scoped_lock lock(mutex_);
+  if (release_page_count_ == 0) writer_block_credit_ = kBlocksPerPage;
   release_page_count_ += page_count;
 }
 
@@ -117,7 +118,7 @@ int64_t Log::reclaim_pages(uint32_t min_page_count) {
       recycle_segment(*segment);
     }
   }
-  seal_oversized_heads();
+  seal_idle_heads();
   if (release_page_count_ > 0) release_pages(min_page_count);
   return live_bytes;
 }
@@ -131,11 +132,14 @@ void Log::recycle_segment(Segment& segment) {
 }
 
 void Log::release_pages(uint32_t min_page_count) {
+  const bool owes_segment = has_waiting_writer_ && writer_block_credit_ > 0;
+  const Space retained = get_spare() + make_space(choose_segment_size(), owes_segment ? 1 : 0);
   const uint32_t count = std::min({release_page_count_, subtract_saturating(page_count_, min_page_count),
-                                   allocator_.get_free_space().count_pages_beyond(get_spare())});
+                                   allocator_.get_free_space().count_pages_beyond(retained)});
   if (count == 0) return;
   release_page_count_ -= count;
   page_count_ -= count;
+  writer_block_credit_ = std::max(writer_block_credit_, count * kBlocksPerPage);
   callbacks_.return_local_pages(allocator_.allocate_oldest_pages(count));
 }
 

@@ -74,9 +74,9 @@ std::optional<SpareUse> Maintenance::wait_for_page(uint32_t worker_index, TimePo
       const uint32_t max_burst_pages = std::min((log.page_count + 96) / 128, 32U);
       pressure_.burst_block_count = std::min(pressure_.burst_block_count + count_blocks(log.segment_size),
                                              max_burst_pages * kBlocksPerPage);
-    } else if (activity == Activity::kIdle &&
+    } else if (activity == Activity::kOutOfSegments &&
                storage_.log.can_reserve_for_client(worker_index, SpareUse::kAllowed)) {
-      result = SpareUse::kAllowed;  // Nothing can be cleaned.
+      result = SpareUse::kAllowed;
     } else if (activity != Activity::kWorking) {
       kWriterBackoff.wait_once(wait_count++);
     }

@@ -249,6 +249,24 @@ TEST(CapacityTest, ReleasesLocalPagesDownToTheMinimum) {
   EXPECT_EQ(count_hits(client, 0, 10, 10), 10);
 }
 
+TEST(CapacityTest, AReleaseAndASaturatingWriterBothMakeProgress) {
+  for (const uint32_t page_count : {120, 400}) {  // With blocks, and with whole pages.
+    CacheHarness harness({.local_pages = page_count});
+    TestClient client(harness);
+    store_range(client, 0, 40'000, 216);  // 64 items a page.
+    harness.get_cache().release_local_pages(100);
+    // Only the writer runs maintenance.
+    for (uint32_t index = 0; index < 30 * 64; ++index) {
+      const std::string value = make_value(index, 216);
+      ASSERT_EQ(
+          client.execute_operation({.opcode = Opcode::kSet, .key = make_key(index), .value = value}).status,
+          Status::kOk);
+    }
+    EXPECT_GT(harness.get_released_local_count(), 20) << page_count;
+    EXPECT_LT(harness.get_released_local_count(), 60) << page_count;
+  }
+}
+
 TEST(CapacityTest, AShrinkingTenantEvictsOldUnreadItemsBeforeLargerNewOnes) {
   for (const uint32_t remote_pages : {0, 64}) {
     CacheHarness harness({.local_pages = 400, .remote_pages = remote_pages});
