@@ -100,6 +100,10 @@ bool read_replies(ReplyStream& stream, std::span<Request> batch, ReplyRecorder& 
     // A reply without an opaque token belongs to the next request that is not quiet.
     size_t index = batch.size();
     const bool has_opaque = parse_flag(tokens, 'O', index);
+    // It has no token and is sent for quiet requests too, so the failed request is unknown.
+    if (line->starts_with("SERVER_ERROR out of memory") && next_index < batch.size()) {
+      return recorder.reject_reply(batch[next_index], *line);
+    }
     for (; next_index < std::min(index, batch.size()) && is_quiet(batch[next_index]); ++next_index) {
       recorder.record_completion(batch[next_index], get_quiet_reply(batch[next_index].operation.command));
     }
