@@ -167,7 +167,7 @@ bool CleaningScheduler::start_evacuation(const Snapshot& snapshot) {
   const bool is_paced = remote.usable_page_count > 0
                             ? log.get_staged_page_count() + remote.read_back_count < get_max_staged_count(log)
                             : remote.read_back_count == 0 && !cleaner_;
-  if (!has_local_space && (!is_paced || !log.free.covers(log.spare))) return false;
+  if (!has_local_space && (!is_paced || !log.free.is_at_least(log.spare))) return false;
   const bool has_space = has_local_space || remote.free_page_count > snapshot.queued_upload_count;
   const bool is_next_victim = !has_space && segment == tier.find_oldest_segment(snapshot.now);
   return tier.start_read_back(*segment, is_next_victim ? CleaningGoal::kEvict : CleaningGoal::kCompact,
@@ -193,19 +193,19 @@ Activity CleaningScheduler::start_local_cleaning(const Snapshot& snapshot, Space
   const Space target = get_reserve(log) + urgent;
   const bool is_pending = pending.block_count > 0;
   const Activity waiting = is_pending ? Activity::kWaitingForNetwork : Activity::kIdle;
-  if (expected.covers(target)) return waiting;
+  if (expected.is_at_least(target)) return waiting;
   if (expected.page_count < target.page_count && storage_.log.vacate_page()) return Activity::kWorking;
   if (staged_count >= get_max_staged_count(log)) return waiting;
   // Blocks that are being reclaimed may complete a page.
   if (expected.block_count >= target.block_count && log.reclaiming.block_count > 0) return waiting;
-  if (!log.free.covers(log.spare) && is_pending) return waiting;
+  if (!log.free.is_at_least(log.spare) && is_pending) return waiting;
 
   Segment* segment = find_garbage(snapshot, SegmentState::kLocal);
   const CleaningGoal goal = segment != nullptr ? CleaningGoal::kCompact : CleaningGoal::kEvict;
   if (segment == nullptr) segment = find_local_victim(snapshot);
   if (segment == nullptr) {
     const bool is_urgent =
-        urgent.block_count > 0 || pressure_.stalled_writer_count > 0 || !log.free.covers(log.spare);
+        urgent.block_count > 0 || pressure_.stalled_writer_count > 0 || !log.free.is_at_least(log.spare);
     if (is_pending) return waiting;
     return is_urgent && storage_.log.seal_heads() ? Activity::kWorking : Activity::kOutOfSegments;
   }

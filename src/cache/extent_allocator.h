@@ -42,11 +42,11 @@ struct Space {
   Space operator-(Space other) const {
     return {page_count - other.page_count, block_count - other.block_count};
   }
-  bool covers(Space other) const {
+  bool is_at_least(Space other) const {
     return page_count >= other.page_count && block_count >= other.block_count;
   }
 
-  // The whole pages that can be taken away so that the rest still covers `other`.
+  // The whole pages that can be taken away so that the rest is still at least `other`.
   uint32_t count_pages_beyond(Space other) const {
     return std::min(subtract_saturating(page_count, other.page_count),
                     subtract_saturating(block_count, other.block_count) / kBlocksPerPage);

@@ -139,7 +139,7 @@ Space Log::get_spare() const {
 
 bool Log::can_allocate(ExtentSize size, SpareUse spare_use) const {
   Space available = allocator_.get_free_space();
-  if (spare_use == SpareUse::kAllowed) return available.covers(make_space(size));
+  if (spare_use == SpareUse::kAllowed) return available.is_at_least(make_space(size));
   const bool owes_page = release_page_count_ > 0 && writer_block_credit_ == 0;
   const Space owed = demand_.index_space + make_space(ExtentSize::kPage, owes_page ? 1 : 0);
   // The page of a sealed overflow segment is the next spare, so writers do not wait for its upload.
@@ -147,7 +147,7 @@ bool Log::can_allocate(ExtentSize size, SpareUse spare_use) const {
       available.page_count == 0 && !get_queue(Queue::kOverflow).empty()) {
     available = available + make_space(ExtentSize::kPage);
   }
-  return available.covers(make_space(size) + get_spare() + owed);
+  return available.is_at_least(make_space(size) + get_spare() + owed);
 }
 
 void Log::assign_extent(Segment& segment, Extent extent) {
@@ -253,7 +253,7 @@ LogStatus Log::get_status() const {
 std::optional<Extent> Log::allocate_extent(ExtentSize size, SpareUse spare_use) {
   const std::scoped_lock lock(mutex_);
   const Space spare = spare_use == SpareUse::kForbidden ? get_spare() : Space{};
-  if (!allocator_.get_free_space().covers(make_space(size) + spare)) return std::nullopt;
+  if (!allocator_.get_free_space().is_at_least(make_space(size) + spare)) return std::nullopt;
   return allocator_.allocate_extent(size);
 }
 

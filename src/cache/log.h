@@ -84,7 +84,7 @@ class Log {
   Reservation reserve_for_cleaner(Queue queue, uint32_t bytes, UnixSeconds expiry) {
     return reserve_record(get_cleaner_head(queue), bytes, expiry, SpareUse::kAllowed);
   }
-  // True if a failed reservation is worth repeating.
+  // True if a failed reservation is worth repeating. Records that a writer waits for a segment.
   bool can_reserve_for_client(uint32_t worker_index, SpareUse spare_use);
 
   void add_pages(std::span<const PageIndex> pages);
@@ -185,7 +185,7 @@ class Log {
   // During a release, writers may start as many blocks as have been released, so that neither starves the
   // other.
   uint32_t writer_block_credit_ = 0;
-  bool has_waiting_writer_ = false;
+  bool has_waiting_writer_ = false;  // Until a writer starts a segment.
   SpaceDemand demand_;
   ExtentAllocator allocator_;
   Space reclaiming_;

@@ -19,8 +19,8 @@ class ShiftDetector {
     const auto new_misses = static_cast<double>(miss_count - last_miss_count_);
     last_hit_count_ = hit_count;
     last_miss_count_ = miss_count;
-    recent_.add(new_hits, new_misses, std::exp(-turnovers / kRecentDecayTime));
-    usual_.add(new_hits, new_misses, std::exp(-turnovers / kUsualDecayTime));
+    recent_.add_sample(new_hits, new_misses, std::exp(-turnovers / kRecentDecayTime));
+    usual_.add_sample(new_hits, new_misses, std::exp(-turnovers / kUsualDecayTime));
     remaining_turnovers_ -= turnovers;
     budget_ = std::min(kMaxBudget, budget_ + (turnovers * (is_shifting() ? -1 : kBudgetRefillRate)));
     if (budget_ >= kShiftTurnovers && recent_sample_hit_ratio < kMaxSampleHitRatio &&
@@ -42,7 +42,7 @@ class ShiftDetector {
   static constexpr double kBudgetRefillRate = 0.1;
 
   struct DecayingCounts {
-    void add(double hits, double misses, double decay) {
+    void add_sample(double hits, double misses, double decay) {
       hit_count = (hit_count * decay) + hits;
       miss_count = (miss_count * decay) + misses;
     }
