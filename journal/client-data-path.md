@@ -47,8 +47,7 @@ of a 20,000-key get. With half of all hits remote, decoding twice shows as about
 | g++ 12 compiles `std::ranges::copy` of a `string_view` to a byte loop. clang-tidy had suggested it. | Encoding: 27% of an in-process multi-get | 3%, plus 3% in `memmove` |
 | malloc returned each 1 MB request buffer to the kernel. A pool of 8 MiB per worker keeps them while they are in use. | 1 MB set: 1,400 us, memcached 155 | 236 us, memcached 150 |
 
-A 1 MB set stays the worst ratio to memcached, 0.5x to 0.65x. memcached receives straight into the item;
-memtide copies once more, because a slow client must never hold an address in a page that may be recalled.
+A 1 MB set then had the worst ratio to memcached, 0.5x to 0.65x, until the last copy went (see "Large values").
 The next worst is `incr` at 0.8x to 1.4x: memcached updates the digits in place, and the log appends.
 
 ## Bounding a tenant's buffers
@@ -58,6 +57,70 @@ waiting would let a few stalled clients block their tenant for good. So room for
 when its header arrives, new requests wait above half of the bound, connections that stall for 1 s are closed
 only then, and growth above seven eighths closes a connection. A worker with few buffered bytes skips the sum
 over all workers, so that remote reads share no cache line; the last eighth covers those workers.
+
+## Large values
+
+memcached receives into the item and sends from it. I had ruled that out, since a slow client must never hold an address
+in a page that may be recalled. But one non-blocking call is bounded in time, like the copy that it replaces.
+
+- A reply refers to a value of 8 KiB or more. One `sendmsg` takes it within the read section, and only what the socket
+  refuses is copied.
+- A request above 64 KiB waits in its socket under `SO_RCVLOWAT`. Once `FIONREAD` shows all of it, one `recvmsg` fills the
+  log. If the kernel reports the socket early, or the store is conditional, it is buffered as before.
+
+By itself, on an idle VM, against the build before it (3 runs):
+
+| | 10 KB | 100 KB | 1 MB |
+| --- | --- | --- | --- |
+| `mg` | 1.09 (0.92-1.14) | 1.24 (1.12-1.25) | 1.09 (1.03-1.12) |
+| `ms` | 1.11 (1.07-1.16) | 1.21 (1.14-1.49) | 1.31 (0.99-1.79) |
+
+A 1 MB set is still at 0.88x memcached. In its profile the maintenance thread takes 10%, mostly in wakeups and in waiting
+for read sections that now contain a long copy.
+
+Two defects came with this change:
+
+- A set removed the key's unread remote entry before it received the value, so a bad terminator lost the old value. The
+  differential test found that once it delivered values this way.
+- A turn that resumed after a remote read went on to further requests and held its replies, and reads had shrunk to
+  64 KiB. One pipelined connection of a mostly remote tenant fell behind: p99 went from 23 ms to 2 s in `carts`. The
+  throughput benchmark did not show it. Both were undone together, and p99 was then 7 ms.
+
+## A budget for all buffers
+
+Large values took RSS 67 to 71 MiB above the pool. Most of that went with the buffers of large sets. For remote reads and
+unsent replies, each worker has a share of 4 MiB plus 1% of the pool. Above it, only requests for large items wait; the
+index entry's size class tells which those are before they run.
+
+| Rule for slow clients | Beside 8 to 24 readers at 1 or 10 MB/s |
+| --- | --- |
+| They count in the budget, and are closed after 1 s without a completed request | Steady readers were closed. Other clients' 50 KB gets had a p99 of 142 to 173 ms. |
+| After 20 ms they count only against `max_buffered` (kept) | None closed. p99 was 3 to 8 ms in my run, and 72 ms in a later one with 24 readers at 10 MB/s. |
+
+With many slow clients a server must close them, block others or exceed the budget. I chose the last, since
+`max_buffered` bounds it and it breaks no client. A 256 MiB borrower with 32 KB values still peaks 2 MiB above its target:
+10 MiB is the program's files, 7 MiB page transfers, and most of the rest the workers' heaps.
+
+## io_uring and batching across connections
+
+Neither was kept. `832843f` has four backends for the canned server, where they should gain the most. Every second thread
+uses the new backend, so both run under the same load. CPU per request relative to epoll, 4 runs on an idle VM:
+
+| Backend | Unpipelined get | Multi-get of 32 |
+| --- | --- | --- |
+| epoll; all receives, then all sends | 1.02 to 1.08 | 0.94 to 1.01 |
+| The sends in one io_uring submission | 0.95 to 1.05 | 0.88 to 1.11 |
+| The receives in one submission too | 0.88 to 1.03 | 0.93 to 1.01 |
+| Multishot receives, provided buffers, registered files, `DEFER_TASKRUN` | 0.82 to 0.99 | 0.98 to 1.01 |
+
+The last gained 5% to 24% on a VM at a load average of 150, and 7% to 9% with overlapping ranges when the backends ran in
+turn. Entering the kernel and epoll are about 4% of the profile; the rest is TCP and waking the client, which io_uring
+does as well. So it saves perhaps 7% on unpipelined gets, which already meet their target, and nothing certain on
+multi-gets. Multishot receives would also take away backpressure through the socket.
+
+`e1c1039` runs the real server's connections in phases, so that each phase's code stays in the instruction cache. Deferred
+sends cost 1.04 on unpipelined gets, 1.01 on multi-gets and 1.00 with sets. Three phases cost 1.04, 1.02 and 1.00.
+Overlapping the lookups of several connections needs these phases, and was not built.
 
 ## What the differential test found
 

@@ -66,13 +66,83 @@ still misses 5%.
 - In the four-system run, gets were 4% to 19% slower than the baseline's in all eight cases. Runs of the two builds alone,
   in both orders, showed no difference. The order of the systems is the likely cause; that is not confirmed.
 
+## Second pass: prefetching and instructions
+
+The sections above describe the code up to `ff5bedd`. In a multi-get of 32 on the loaded VM, 21% of a worker's samples
+were the wakeup of the client, 47% the rest of the kernel, 20% the prefetch loops and 12% the rest of user space. The
+arena, with the index, was wholly in transparent huge pages. Whether the host backs them with huge pages is not visible.
+
+Two processes of one binary seem to differ by 10% or more, perhaps through the host's placement of their memory. So most
+variants below were compared inside one process: each worker switches variants every 15 or 25 ms, and sums its thread's
+CPU time and requests for each. `e1c1039` has that code. Ratios then repeat to about 3%.
+
+### Prefetching
+
+A microbenchmark fetched a random address of 300 MB in 13 ns from a loop of bare prefetches, and in 25 ns with 100
+instructions between them. I concluded that a prefetch that misses the TLB holds up retirement, and gave each kind of
+prefetch a bare loop over all 32 keys. That saved 11% on the loaded VM. On the idle VM, the first comparison of two
+processes showed 0.93x, and I took it for noise. It was not. CPU per key of a uniform multi-get of 32, relative to the
+original loops:
+
+| Variant | Idle, 4 runs | Loaded, 2 runs |
+| --- | --- | --- |
+| Bare loops over 32 keys | 1.09 to 1.18 | 0.89, 0.90 |
+| A bare loop for the buckets, records in bursts of 8 | 0.98 to 1.11 | 0.92, 0.93 |
+| Buckets prefetched while hashing, records in bursts of 4 | 0.95 to 1.02 | 0.99, 0.92 |
+| The same, bursts of 6 | 0.92 to 1.01 | 0.98, 0.92 |
+| **The same, bursts of 8** | 0.93 to 1.05; Zipf 0.92, 0.94 | 0.91, 0.92 |
+| The same, bursts of 12 | 0.95 to 1.06 | 0.92, 0.89 |
+
+Why long bursts lose on the idle VM is not known; the processor may drop prefetches when its miss queue is full.
+Non-temporal prefetches, a fixed three lines per record, and a load instead of the first prefetch gained nothing.
+
+### Instructions
+
+Callgrind, on a session without sockets, per key:
+
+| Command | Before | After | What changed |
+| --- | --- | --- | --- |
+| Key of a multi-get | 793 | 764 | Short keys and numbers inline; requests built in their batch slot |
+| `mg` | 1,224 | 960 | Also: flags are parsed again only if the reply repeats one |
+| `ms` | 2,199 | 1,747 | Also: a set uses the slot that prefetching found, and `decide_store` is specialized by inlining |
+
+Against the build before it on the idle VM, 3 runs each, this gave 1.00x to 1.15x on batched gets and 0.94x to 1.09x on
+the evicting cases. Of the 764, hashing, addressing and searching two buckets take 284. A fused loop for hits might reach
+400 in all, which I estimate at 6% of a multi-get. It would need the cache's internals in the codecs, and was not built.
+
+Counting an overwritten record as garbage after the shard's lock, once per batch, cost 0.90 to 0.98 with 8 workers on ten
+hot keys, and 0.98 to 1.04 on uniform keys (loaded, 8 intervals). Doing it right after each unlock gained nothing.
+
+In the end, gets cost what they cost at the baseline, within the noise, and the evicting cases gained 1.04x to 1.39x,
+together with the cleaner's changes. memcached's multi-get cost only 3.6 to 3.9 times the canned server's on the last VM,
+so no store could have reached 4x there.
+
+### What limits scaling
+
+| Control, idle VM, uniform multi-gets of 32 | Efficiency at 8 |
+| --- | --- |
+| One tenant | 59% to 65%, in three runs |
+| The canned server | 57% to 71% |
+| One tenant, with 64 connections for each worker instead of 64 in all | 66%, against 65% |
+| 8 separate memtide processes, each with its own clients | 70% to 79% |
+| The same, each pinned to 4 cores with its clients | 90% |
+| 8 separate canned servers | 76% |
+| RSA signatures, on 8 and on 24 cores; the benchmark has 24 threads | 95% and 72% |
+
+The workers are saturated, so the clients are not the limit; each request costs more CPU. Part of that is the VM, whose 32
+cores do not give 32 cores' work. The rest appears when every client thread talks to several workers, probably since
+socket buffers then cross between core complexes. Pairing clients with workers would raise the figure without changing
+the server, so the benchmark stays as it is.
+
+### p99.9 with sets
+
+One second at 20,000 requests has 20 samples above p99.9. With 2 and 3 s, memtide had 680 and 598 us against memcached's
+795 and 664. Nothing was changed for it.
+
 ## Open
 
-- Under saturating new 1 KB items, this version evicted 245,000 items a second and the baseline 37,000. The cause is not
-  known. Stalled writers now resume sooner, and the market changed too.
-- The payload share with 1 KB values fell by 0.7 points since the baseline. The change that did it was not identified.
-- A tenant has one cleaner, and it bounds the overflow rate of small items. Compaction at one eighth garbage, which copies
-  up to 7 bytes for each one freed, probably explains why Zipf sets cost more than uniform ones. A higher threshold would
-  cost hit ratio, and was not tried.
+- The payload share fell by 0.8 to 1.8 points since the baseline. A full tenant's index takes 13 to 15 B an item.
+- A tenant has one cleaner, and it bounds the overflow rate of small items.
 - Sets of hot keys scale worse than the canned server, since they share a shard lock and an index entry.
-- Connection buffers of up to `max_buffered` do not fit in the 24 MiB that RSS may exceed the pool by.
+- p99.9 during a recall is worse than memcached's in every run so far. The cause has not been profiled.
+- The cost of a multi-get at 32 GiB was 7% above that at 1 GiB in the last run, and 30% in one with bursts of 32.
