@@ -1,7 +1,8 @@
 # Runs on many machines
 
-The results are in docs/scale.md. No run found a wrong value, a page leased twice or a broken floor, and the server was
-not changed. The run on 400 machines did not take place, for lack of time.
+The results are in docs/scale.md. No run found a wrong value, a page leased twice or a broken floor. The first round, on
+8 and 50 machines, found the latency problem that slow-lenders.md solves. The second added 400 machines, a real surge of
+the donor in place of `memtide recall`, and `off` and `local` under the same faults.
 
 ## Tests that proved less than they seemed to
 
@@ -13,7 +14,7 @@ not changed. The run on 400 machines did not take place, for lack of time.
 | 1,000 servers with 12 MiB cold tenants | Idle memory was never exhausted, so the 1 GiB donor lent 27 MiB to 31 servers. Database reads were 9.9 million. | With 7 MiB cold tenants, it lent 994 MiB to 466 servers. |
 | CPU time from `/proc/PID/task` | The resolver's short-lived threads ended between the listing and the read, and the recorder failed on many machines | The recorder skips them, and reads the process total too. Ended threads account for about 0.1% of a core. |
 
-## Open: lenders that are slow part of the time
+## First round: lenders that are slow part of the time
 
 With 2% loss at every server, the surging tenants' p99 was 348 ms, against 57 ms with trading off. The second run gave
 199 ms against 114 ms, and 199 ms in mode `local`, so loss on the clients' own connections explains much of it. Loss at
@@ -24,12 +25,34 @@ On 50 machines, p99 was 54 to 74 ms once memory was borrowed, with 125 to 212 su
 borrowers was the expected cause, but it appears in 385 of 8,690 logged suspicions. A machine with 60% steal time
 appears in 5,436. Only 2 were transfer timeouts.
 
-Two remedies are untried: a delay before trusting a lender again that grows with each recent suspicion, and a market that
-moves pages away from such a lender. The first would trade hits for latency.
+## Second round
+
+| Run | Commit | Database reads | p99 once memory is borrowed | Finding |
+| --- | --- | --- | --- | --- |
+| 8 machines | ccd0d22 | 273,000 | 48 ms under loss at the lenders | A lender beyond the read timeout lost its session, and could be asked again at once |
+| 50 machines | bccf46b | 13.3 million | 30 to 60 ms | The donor lost its borrowers before its surge, which then recalled nothing. Trades ran away. |
+| 400 machines | 01e63bc | 28.1 million | 24 to 91 ms | The donor had 113 borrowers left at its surge |
+| 50 machines | 36eee77, before a rebase | 12.1 million | 24 to 110 ms | The donor had about 450 borrowers shortly before its surge |
+| 50 machines, final | 646ca91 | 11.7 million | 14 to 38 ms | |
+| 400 machines, final | 646ca91 | 22.3 million | 15 to 262 ms | Keeping the donor's borrowers saves reads and costs latency |
+
+The cache and the market changed between these commits too, so the rows do not isolate any one change.
+
+The runaway: in the 30 s after the partition healed, grants rose from 1,500 to 6,500 pages a second and recalls to
+2,100, mostly of single empty pages and evenly over all machines. Database reads stayed at 66,000 a second. I guessed at
+a chain in which each recalled borrower preempts another. It did not appear with 50 servers on one machine, with or
+without a pause of a third of them, nor with 200 simulated servers, nor in any later run. Its cause was never isolated.
+The sign is `recalled_pages_total` growing ever faster under steady load.
+
+Delay at two lenders got worse at p99, from 54 ms in the first round to 81 ms (67 ms in the rehearsal), and better at
+p50, from 13 to 7 ms. The borrowers moved off after 1 to 4 s, and the read-backs cross the delayed link. I did not test
+that explanation.
+
+The simulator was not changed. One more page of overhead for each tenant would fit the 400-machine workload, but on 50
+machines `local` and `fleet` are already within 2%.
 
 ## Not done
 
-- The run on 400 machines. Its donor may serve several hundred borrowers at four times the rate, so give it more than one core.
-- Repeats. Most figures come from one run.
-- A recall caused by the donor's own surge. These runs used `memtide recall`.
-- The simulator on the same workload, which would test the explanations of the differences.
+- Repeats on one commit. Each published cluster figure comes from one run.
+- Pacing uploads to a congested lender, or a price for its bandwidth. This is the largest remaining cost in latency.
+- Production-size tenants on many machines.

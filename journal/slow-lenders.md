@@ -16,20 +16,20 @@ A client connection waits for its batch, so a link has one request in flight, an
 
 | Step | Misses/s | p99 (ms) |
 | --- | --- | --- |
-| Before | 1,900 to 2,700 | 1,600 to 4,300; the client falls behind |
+| Before | 1,900 to 3,800 | 1,600 to 4,300; the client falls behind |
 | An empty read after 5 ms, whose acknowledgement triggers a fast retransmission | 520 to 1,050 | 68 to 74 |
 | The first empty read after 1 ms, for a second after a stall | 670 | 51 |
 | `TCP_RTO_MIN_US` of 20 ms | 8 | 26 |
 
-Of 660 retransmissions, about 2% are lost again. Only a timeout repairs those, and before the last step each became a read
-timeout. The probe and the new connection then lost a SYN now and then, which costs a second. Kernels without the option
-stay at the third row. Repeating the reads on a second connection would help them too, and was not built.
+Of 660 retransmissions, about 2% are lost again. Only a timeout repairs those, and before the last step each became a
+read timeout. The probe and the new connection then lost a SYN now and then, which costs a second. Kernels without the
+option stay at the third row. Repeating the reads on a second connection would help them too, and was not built.
 
 ## Probation: built and removed
 
 Commit "Repair lost reads early, and move off slow and unreachable lenders" made a lender answer probes for 25 to 100 ms
-after repeated timeouts. A lender that pauses for 100 ms in every 170 ms then never passed, so its items could not be read
-back, and all of them became misses:
+after repeated timeouts. A lender that pauses for 100 ms in every 170 ms then never passed, so its items could not be
+read back, and all of them became misses:
 
 | Variant | Misses in 15 s | Late p99 (ms) |
 | --- | --- | --- |
@@ -42,16 +42,18 @@ cannot read its item deletes it. Only the stall threshold adapts.
 
 ## What counts as slow
 
-Mean latency fails, because a closed loop takes one sample in a stall and thousands outside it. The share of the time that a
-read is overdue does not have this bias. It is summed in timer intervals, so a pause of the borrower counts as one at most.
-With the borrower paused for 70 ms in every 120 ms, it had 7 to 10 misses a second, as without a fault.
+Mean latency fails, because a closed loop takes one sample in a stall and thousands outside it. The share of the time
+that a read is overdue does not have this bias. It is summed in timer intervals, so a pause of the borrower counts as
+one at most. With the borrower paused for 70 ms in every 120 ms, it had 7 to 10 misses a second, as without a fault.
 
-Leaving costs hits when no other memory exists. The first limit, a quarter of the tenant, became an eighth. Even so, giving
-up 9% of its memory took a tenant with uniform keys from 1,000 to 1,670 misses a second. That is the price of the latency.
+Leaving costs hits when no other memory exists. The first limit, a quarter of the tenant, became an eighth. Even so,
+giving up 9% of its memory took a tenant with uniform keys from 1,000 to 1,670 misses a second. That is the price of the
+latency.
 
 ## A congested donor
 
-The first version made the fleet worse. A donor with 400 borrowers is slow because of them, most of all while they upload.
+The first version made the fleet worse. A donor with 400 borrowers is slow because of them, most of all while they
+upload.
 
 | Version | Run | Outcome |
 | --- | --- | --- |
@@ -59,7 +61,8 @@ The first version made the fleet worse. A donor with 400 borrowers is slow becau
 | At most one empty read for 8 batches; each borrower waits a random 0.5 to 2 s of stall | 400 machines | 251 borrowers left within 8 s, and it lent 877 pages |
 | About 8 borrowers leave for each round of reports, and the donor pauses its grants for 2 s (chosen) | 50 machines | 82 left, and it lent 7,350 pages to 452 borrowers. p99 was 110 ms for 15 s, against 30 ms with the donor abandoned. |
 
-The last row takes hits over latency. Pacing uploads by the lender's stalls might give both, and is untried.
+The last row takes hits over latency, and on 400 machines p99 reached 262 ms. Pacing uploads by the lender's stalls
+might give both, and is untried.
 
 ## Replacing a lost lender
 
@@ -71,4 +74,5 @@ The last row takes hits over latency. Pacing uploads by the lender's stalls migh
 | 5 s to 10 s | 79% to 81% | 87% to 88% |
 
 That is 29% fewer misses. If every lost item missed exactly once, the ratios would be about 77% and 90%. The lost pages
-count as recalled with notice, so the market needed no change, and a lender that returns in time keeps what was not replaced.
+count as recalled with notice, so the market needed no change, and a lender that returns in time keeps what was not
+replaced.
