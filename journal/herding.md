@@ -31,7 +31,9 @@ Each row includes the rows above it, unless it was dropped.
 | Thin only after three refusals | 2 | 37 | 58 | 1.6 |
 | 4 pursuers, half as many for large offers; scarce means 8 tenant sizes instead of 1 | 2, 3 | 37, 41 | 46, 53 | 1.2, 1.3 |
 
-docs/trading.md has the final runs. No trial changed the gain by more than 0.1 points against the same seed and duration.
+With the final rules and 900 s, seeds 2 and 3 had peaks of 37 and 41 at 100 servers, and 48 and 53 at 1,000. The prices
+changed after that. docs/trading.md has seed 1 with the final prices; seeds 2 and 3 were not repeated at 1,000 servers.
+No trial changed the gain by more than 0.1 points against the same seed and duration.
 
 **Wrong guess.** A lender emits offers continuously, so thinning in proportion to the informed servers lets the pursuers
 grow with the logarithm of the fleet: by 1.9 times from 100 to 1,000 servers, almost exactly the measured growth. Correcting
