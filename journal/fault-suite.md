@@ -85,3 +85,41 @@ The machine was shared, with a load average of up to 160. These are not the figu
 At d6bb1d4, the campaign checked 100.1 million operations and 27,598 ledger snapshots through 39 rounds of faults, with no
 violation. 74% of the hits were remote, and ownership was exact at most 1.4 s after healing. The simulator's 10,000 seeds
 had no violation under either policy, and all four mutations were detected.
+
+## The check after block segments and direct large values
+
+The promises were listed again from the design and the manual, and the suite itself was checked first.
+
+| Gap in the suite | Change |
+| --- | --- |
+| A reply timeout or a connection that the server closed was only counted, so a hang could not fail the campaign | Both fail it now |
+| 1% of the campaign's values are large, so its tenants always hold one and never use blocks | `small_tenants.py`. A print statement in `vacate_page` showed 1,139 moved blocks in 12 rounds |
+| No client was slow, or ended within a request | `unsteady_clients.py` |
+| No mutation covered promises 2 and 3, or the new paths | Six more |
+| Without the grace period in `reclaim_pages`, `cache_test` and 28 million real operations passed | A deterministic test holds a read section open. The race is too rare for the histories |
+| Without the copy of a moved block, the real-process test passed, presumably because lost items are legal misses | Only `cache_test` is required to fail |
+| The documented fill with `add` and `cas` had no test | `test_documented_fill.py` |
+
+No history had a stale, foreign or corrupt value. These faults were found:
+
+| Failure | Cause | Outcome |
+| --- | --- | --- |
+| 8 of 8 clients that read 1 MB values at 1 MB/s were closed. Other clients' 50 KB gets waited up to 1.1 s, and their p99 rose from 4 to 173 ms beside 24 readers at 10 MB/s | The buffer budget counted only completed requests as progress | Fixed in e8c4cf2: none is closed, and that p99 is 72 ms (median 25 ms) |
+| Under ThreadSanitizer a shrinking reload lacked its last page for over 60 s, and ended when the clients paused | Writers shared the segment that the cleaner had opened from the spare. The first guess, the overflow head taking each whole page, was not confirmed by the bisection | Gone since ba23d93, in about 300 reloads |
+| `/v1/ledger` showed a tenant with 4 pages and a floor of 8 | The floors came from a second snapshot | Fixed: one snapshot |
+| `frontend_test` failed: an unread item was never demoted | It stayed in the cleaner's open probation segment | Fixed before 646ca91. The mutation check's baseline run found it |
+| Under ThreadSanitizer, sets got `SERVER_ERROR` while a tenant shrank to 4 pages, in 2 of 5 runs | Writers waited for the whole release, beyond their 2 s. The recorder reported it as an unexpected meta reply, since the error has no opaque token | Not seen since 646ca91, where writers and releases alternate. The slowest set under ThreadSanitizer still takes 1.4 s |
+| `donor_surge` costs 1,636 and 2,090 extra misses, against 264 and 342 at af81eb2 in the same minute | Not isolated. It is about 2 pages of items for each borrower | Open |
+
+A stall of 26 s with 16 clients and 500 KB values looked like a hang. In shorter stalls the server's sockets were empty and
+its threads idle, and with preloaded keys there was none, so the recorder's own large batches are the likely cause.
+
+### Runs at 646ca91 that are not in the documentation
+
+| Run | Result |
+| --- | --- |
+| `small_tenants` under AddressSanitizer and UBSan; under ThreadSanitizer with 256 KiB pages | 41.5 and 4.6 million operations, no violation or report |
+| Campaign under AddressSanitizer and UBSan, lease term 1 s | 5.1 million operations, 23 rounds, no violation or report |
+| Campaign with 1 MiB pages, seed 2, twice on an overloaded machine | Both stopped in round 7, without a violation: `surge_tenant` waits 60 s for 1.9 million hits, and its one client got 25,000 to 54,000 a second, with no miss. The test was not changed |
+| The same seed at a load average near 45, to 20 million operations | Passed that round; 26.6 million operations, no violation. No run with 1 MiB pages reached 100 million |
+| Mutation check | All 10 detected |
