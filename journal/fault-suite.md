@@ -109,7 +109,7 @@ No history had a stale, foreign or corrupt value. These faults were found:
 | `/v1/ledger` showed a tenant with 4 pages and a floor of 8 | The floors came from a second snapshot | Fixed: one snapshot |
 | `frontend_test` failed: an unread item was never demoted | It stayed in the cleaner's open probation segment | Fixed before 646ca91. The mutation check's baseline run found it |
 | Under ThreadSanitizer, sets got `SERVER_ERROR` while a tenant shrank to 4 pages, in 2 of 5 runs | Writers waited for the whole release, beyond their 2 s. The recorder reported it as an unexpected meta reply, since the error has no opaque token | Not seen since 646ca91, where writers and releases alternate. The slowest set under ThreadSanitizer still takes 1.4 s |
-| `donor_surge` costs 1,636 and 2,090 extra misses, against 264 and 342 at af81eb2 in the same minute | Not isolated. It is about 2 pages of items for each borrower | Open |
+| `donor_surge` costs 1,636 and 2,090 extra misses, against 264 and 342 at af81eb2 in the same minute | Not isolated. One run each, in commit order: ccd0d22 2,831; 168ed0b 451; bccf46b 157; dfb3295 271; 218c59c 2,346; 5e83103 1,818; efc5215 1,756; ba23d93 1,478. All 9 runs from 218c59c on exceed 1,100, which points between dfb3295 and 218c59c, but ccd0d22 shows that single runs vary | Open |
 
 A stall of 26 s with 16 clients and 500 KB values looked like a hang. In shorter stalls the server's sockets were empty and
 its threads idle, and with preloaded keys there was none, so the recorder's own large batches are the likely cause.
