@@ -62,4 +62,9 @@ items a second. Headroom now doubles while resizes follow each other closely, up
 writers. In single runs on a loaded machine, p99 went from 44-57 ms to 17-22 ms, and the index from 12 to 13-16 B an item
 while it grew. Cleaning on several threads was not built: the policy's state would be shared for every record.
 
+That rule also fired when a tenant of fixed size filled fast: its last resize added 50% although the free pages had space
+for 9% more items. The payload share fell from 76.9, 88.9 and 95.5% to 75.1, 87.8 and 94.4% (50 B, 200 B, 1 KB). Headroom now
+doubles only if the capacity in items, entries over the used share of the pages, has risen by 3% since the previous resize.
+Two runs each then gave 77.0-77.2, 88.9 and 94.7-94.8%.
+
 The pages that hold no items are in journal/segment-size.md.

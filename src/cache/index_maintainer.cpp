@@ -14,6 +14,8 @@ constexpr double kEarlyGrowthShare = 0.3;
 constexpr double kMaxEarlyHeadroom = 1.3;
 // A resize that is needed within this many durations of the previous one doubles the headroom, so that a
 // tenant that grows fast spends little time on resizes. The headroom stays for kHoldFactor durations.
+// It requires that the tenant's capacity in items has grown too. Otherwise the free pages bound the growth.
+constexpr double kMinCapacityGrowth = 1.03;
 constexpr int kFastGrowthFactor = 10;
 constexpr int kHoldFactor = 50;
 constexpr double kMaxFastGrowthHeadroom = 1.5;
@@ -71,13 +73,17 @@ bool IndexMaintainer::try_start_sweep(const LogStatus& log, const RemoteStatus& 
 }
 
 bool IndexMaintainer::try_start_resize(const LogStatus& log, const RemoteStatus& remote, TimePoint now) {
-  const double headroom = resize_.is_recent(now, kFastGrowthFactor)
+  const double entry_capacity = static_cast<double>(storage_.get_entry_count()) *
+                                estimate_growth(log, remote, storage_.index.get_page_count());
+  const bool has_capacity_grown = entry_capacity > resize_.entry_capacity * kMinCapacityGrowth;
+  const double headroom = has_capacity_grown && resize_.is_recent(now, kFastGrowthFactor)
                               ? std::clamp((2 * resize_.headroom) - 1, kMinHeadroom, kMaxFastGrowthHeadroom)
                               : kMinHeadroom;
   const uint32_t block_count = choose_block_count(log, remote, headroom, now);
   if (block_count == storage_.index.get_block_count()) return false;
   resize_ = {.start_time = now,
              .entry_count = storage_.get_entry_count(),
+             .entry_capacity = entry_capacity,
              .headroom = block_count > storage_.index.get_block_count() ? headroom : 0};
   storage_.index.start_resize(block_count);
   return true;

@@ -49,7 +49,8 @@ class IndexMaintainer {
   struct Resize {
     TimePoint start_time;
     TimePoint end_time;
-    uint64_t entry_count = 0;  // At its start.
+    uint64_t entry_count = 0;   // At its start.
+    double entry_capacity = 0;  // The entries that would then have filled the tenant's pages.
     uint32_t migrated_shard_count = 0;
     double headroom = 0;  // The least multiple of those entries that it makes space for. 0 if it shrinks.
 

@@ -61,6 +61,20 @@ TEST(CapacityTest, KeysAndValuesFillMostOfThePages) {
   EXPECT_GT(count_hits(client, 0, 400'000, 50) * 80.0 / (16 * kMiB), 0.76);
 }
 
+TEST(CapacityTest, AFastFillOfFixedPagesLeavesNoSpareIndexCapacity) {
+  CacheHarness harness({.page_bytes = 256 * kKiB, .local_pages = 128});
+  TestClient client(harness);
+  for (uint32_t index = 0; harness.get_counter(Counter::kEvictedItems) == 0; index += 100) {
+    for (uint32_t key = index; key < index + 100; ++key) {
+      client.execute_operation({.opcode = Opcode::kSet, .key = make_key(key), .value = make_value(key, 50)});
+    }
+    // Only maintenance takes time, so each resize follows the previous one at once.
+    while (harness.run_maintenance_step()) harness.advance_time(std::chrono::milliseconds(1));
+  }
+  const CacheUsage usage = harness.get_usage();
+  EXPECT_LT(usage.index_bytes, 12 * usage.item_count);
+}
+
 TEST(CapacityTest, ASmallTenantLeavesLessThanAPageUnused) {
   CacheHarness harness({.page_bytes = 256 * kKiB, .local_pages = 32});
   TestClient client(harness);
