@@ -30,6 +30,9 @@ class EvictionPolicy {
   // The length of probation. All three counts are in segments.
   uint32_t get_probation_count(uint32_t local_count, uint32_t remote_count) const;
 
+  // Prefetches what should_keep_item and restart_pass read for this item.
+  void prefetch_item(uint64_t hash) { sampler_.prefetch_sample(hash); }
+
   // Whether an item gets another pass. Each unit of `penalty` doubles the threshold.
   bool should_keep_item(uint64_t hash, AccessPattern pattern, bool is_probation, uint32_t record_bytes,
                         uint32_t penalty);

@@ -37,6 +37,8 @@ class HitRateSampler {
     if (sample.hash == hash) finish_sample(sample, was_read_in_pass(pattern));
   }
 
+  void prefetch_sample(uint64_t hash) { __builtin_prefetch(&get_slot(hash)); }
+
   void advance_time(double turnovers, uint64_t entry_count, PatternReader read_pattern);
 
   // Reads per turnover of one item of each class. Where samples are few, it tends to a fixed ranking.

@@ -51,6 +51,7 @@ SegmentCleaner::Progress SegmentCleaner::run_step(const CleaningConditions& cond
       if (!record) break;
       const uint64_t hash = storage_.hash_key(record->get_key());
       storage_.index.prefetch_for_update(hash);
+      policy_.prefetch_item(hash);
       records[count] = {*record, offset, hash};
       if (record->get_size() < kMaxPrefetchedRecordBytes) {
         prefetch_range<PrefetchIntent::kRead>(bytes_.data(), offset + kScanPrefetchDistance,
