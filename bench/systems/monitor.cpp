@@ -1,6 +1,7 @@
 #include "bench/systems/monitor.h"
 
 #include <algorithm>
+#include <cmath>
 #include <limits>
 #include <set>
 
@@ -43,7 +44,11 @@ void Monitor::run_sampling(const std::stop_token& stop_token) {
   while (!stop_token.stop_requested()) {
     const TimePoint poll_start = Clock::now();
     const double seconds = to_seconds(poll_start - start_);
-    const bool is_periodic = get_interval_index(seconds) >= next_interval;
+    // A poll of the whole fleet, with the idle time after it, would delay those that time the first pages.
+    const bool is_periodic = get_interval_index(seconds) >= next_interval &&
+        std::ranges::none_of(observations_, [&](const Observation& observation) {
+          return std::abs(seconds - get_surge_seconds(observation)) < kIntervalSeconds && observation.samples.first_remote_page_seconds < 0;
+        });
     if (!deployment_.admin_addresses.empty()) sample_memory(is_periodic);
     if (is_periodic) {
       sample_usage();
