@@ -37,8 +37,6 @@ Monitor::Monitor(const Workload& workload, const Deployment& deployment,
 }
 
 void Monitor::run_sampling(const std::stop_token& stop_token) {
-  const double measured_seconds = std::ranges::find_if(workload_.phases, &Phase::is_measured)->start_seconds;
-  bool has_initial_stats = false;
   size_t next_interval = 0;
   std::this_thread::sleep_until(start_);
   while (!stop_token.stop_requested()) {
@@ -46,20 +44,17 @@ void Monitor::run_sampling(const std::stop_token& stop_token) {
     const double seconds = to_seconds(poll_start - start_);
     // A poll of the whole fleet, with the idle time after it, would delay those that time the first pages.
     const bool is_periodic = get_interval_index(seconds) >= next_interval &&
-        std::ranges::none_of(observations_, [&](const Observation& observation) {
-          return std::abs(seconds - get_surge_seconds(observation)) < kIntervalSeconds && observation.samples.first_remote_page_seconds < 0;
-        });
+                             std::ranges::none_of(observations_, [&](const Observation& observation) {
+                               return std::abs(seconds - get_surge_seconds(observation)) < kIntervalSeconds &&
+                                      observation.samples.first_remote_page_seconds < 0;
+                             });
     if (!deployment_.admin_addresses.empty()) sample_memory(is_periodic);
     if (is_periodic) {
       sample_usage();
       next_interval = get_interval_index(seconds) + 1;
     }
     const Duration poll_time = Clock::now() - poll_start;
-    // One interval early, so that the samples do not delay the polls at the start of the surge.
-    if (!has_initial_stats && seconds + kIntervalSeconds >= measured_seconds) {
-      sample_initial_stats();
-      has_initial_stats = true;
-    }
+    sample_stats(seconds);
     std::this_thread::sleep_for(
         std::clamp<Duration>(kIdleTimePerPollTime * poll_time, kFastPollInterval, std::chrono::seconds(2)));
   }
@@ -70,8 +65,8 @@ void Monitor::sample_memory(bool is_periodic) {
   const double request_seconds = to_seconds(Clock::now() - start_);
   for (const Observation& observation : observations_) {
     const double surge_age = request_seconds - get_surge_seconds(observation);
-    const bool is_waiting =
-        surge_age >= 0 && surge_age < kFastPollSeconds && observation.samples.first_remote_page_seconds < 0;
+    const bool is_waiting = surge_age >= -kIntervalSeconds && surge_age < kFastPollSeconds &&
+                            observation.samples.first_remote_page_seconds < 0;
     if (is_periodic || is_waiting)
       addresses.insert(deployment_.admin_addresses[observation.tenant->server_index]);
   }
@@ -108,13 +103,18 @@ void Monitor::sample_usage() {
                  std::max(peak_usage_.cpu_seconds, usage.cpu_seconds)};
 }
 
-void Monitor::sample_initial_stats() {
+void Monitor::sample_stats(double seconds) {
   for (Observation& observation : observations_) {
+    const Phase& last_phase = workload_.phases[observation.tenant->last_surge_phase];
+    // One interval early, so that the samples do not delay the polls at the start of the surge.
+    const bool has_started = seconds + kIntervalSeconds >= get_surge_seconds(observation);
+    const bool has_ended = seconds >= last_phase.end_seconds;
+    std::optional<ServerStats>& stats =
+        observation.initial_stats && has_ended ? observation.final_stats : observation.initial_stats;
+    if (!has_started || stats) continue;
     // The counters of an endpoint that several tenants share belong to none of them.
-    if (observation.tenant->role == Role::kSurging &&
-        std::ranges::count(deployment_.tenant_addresses, observation.address) == 1) {
-      observation.initial_stats = fetch_stats(observation.address).value_or(ServerStats());
-    }
+    const bool is_shared = std::ranges::count(deployment_.tenant_addresses, observation.address) > 1;
+    stats = is_shared ? ServerStats() : fetch_stats(observation.address).value_or(ServerStats());
   }
 }
 
@@ -127,6 +127,7 @@ double Monitor::get_surge_seconds(const Observation& observation) const {
 void Monitor::finish_sampling(SystemResult& result) {
   thread_ = std::jthread();
   sample_usage();
+  sample_stats(std::numeric_limits<double>::max());
   result.peak_resident_bytes = peak_usage_.resident_bytes;
   result.peak_private_bytes = peak_usage_.private_bytes;
   result.cpu_seconds = peak_usage_.cpu_seconds - initial_cpu_seconds_;
@@ -137,11 +138,11 @@ void Monitor::finish_sampling(SystemResult& result) {
     tenant.remote_bytes = std::move(observation.samples.remote_bytes);
     tenant.first_added_page_seconds = observation.samples.first_added_page_seconds;
     tenant.first_remote_page_seconds = observation.samples.first_remote_page_seconds;
-    if (observation.initial_stats.empty()) continue;
-    ServerStats stats = fetch_stats(observation.address).value_or(ServerStats());
+    if (!observation.initial_stats || observation.initial_stats->empty() || !observation.final_stats)
+      continue;
     // A server that restarted has smaller counters.
     const auto get_increase = [&](const char* name) {
-      return subtract_saturating(stats[name], observation.initial_stats[name]);
+      return subtract_saturating((*observation.final_stats)[name], (*observation.initial_stats)[name]);
     };
     tenant.stored_items = get_increase("total_items");
     tenant.evicted_items = get_increase("evictions");

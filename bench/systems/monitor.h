@@ -2,6 +2,7 @@
 // processes' resource usage. It polls less often when polls are slow, to stay below a fifth of a core.
 #pragma once
 
+#include <optional>
 #include <thread>
 #include <vector>
 
@@ -26,14 +27,18 @@ class Monitor {
     HostPort address;
     TenantResult samples;
     uint64_t bytes_before_surge = 0;
-    ServerStats initial_stats;
+    // At the start and the end of its surge. Empty if they could not be read.
+    std::optional<ServerStats> initial_stats;
+    std::optional<ServerStats> final_stats;
   };
 
   void run_sampling(const std::stop_token& stop_token);
-  // Samples all tenants if `is_periodic`, and otherwise those that await their first remote page.
+  // Samples all tenants if `is_periodic`, and otherwise those that are about to surge or await their first
+  // remote page.
   void sample_memory(bool is_periodic);
   void sample_usage();
-  void sample_initial_stats();
+  // Reads the counters of the tenants whose surge starts or has ended at `seconds`.
+  void sample_stats(double seconds);
   double get_surge_seconds(const Observation& observation) const;
 
   const Workload& workload_;

@@ -140,6 +140,7 @@ class WorkloadReader {
         tenant.role = Role::kSurging;
         tenant.surge_phase = static_cast<uint32_t>(tenant.traffic.size());
       }
+      if (overrides.has_key(name)) tenant.last_surge_phase = static_cast<uint32_t>(tenant.traffic.size());
       TableReader phase_reader(file_, overrides.get_table(name), fmt::format("[tenant.phase.{}]", name),
                                add_traffic_keys({}));
       tenant.traffic.push_back(read_traffic(phase_reader, base, tenant));

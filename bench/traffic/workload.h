@@ -60,8 +60,9 @@ struct Tenant {
   // Equally likely sizes. Each key keeps the one that its hash selects.
   std::shared_ptr<const std::vector<uint32_t>> value_sizes;
   std::shared_ptr<const Trace> trace;
-  std::vector<Traffic> traffic;  // One for each phase.
-  uint32_t surge_phase = 0;      // The first phase that overrides the tenant's base traffic.
+  std::vector<Traffic> traffic;   // One for each phase.
+  uint32_t surge_phase = 0;       // The first phase that overrides the tenant's base traffic.
+  uint32_t last_surge_phase = 0;  // The last such phase.
   uint64_t seed = 0;
 };
 

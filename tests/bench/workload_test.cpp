@@ -61,6 +61,7 @@ TEST(WorkloadTest, PhaseOverridesOnlyTheKeysThatItNames) {
   EXPECT_EQ(shop.traffic[1].key_count, 1000);  // 30 + 946 + 24 bytes each.
   EXPECT_EQ(shop.role, Role::kSurging);
   EXPECT_EQ(shop.surge_phase, 1);
+  EXPECT_EQ(shop.last_surge_phase, 1);
   EXPECT_EQ(workload.tenants.back().role, Role::kDonor);
   EXPECT_FALSE(workload.phases[0].is_measured);
   EXPECT_TRUE(workload.phases[1].is_measured);
