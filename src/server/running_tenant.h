@@ -62,7 +62,9 @@ class RunningTenant {
   CurveEstimator estimator_;
   const std::function<void()> on_pressure_;
   std::atomic<bool> has_reported_pressure_{false};
-  std::atomic<bool> needs_transfer_retry_{false};  // The retry comes with the next report.
+  std::atomic<uint32_t> maintenance_request_count_{0};  // By the cache, since the last report.
+  std::atomic<uint32_t> burst_request_count_{0};        // The count that makes a report due.
+  std::atomic<bool> needs_transfer_retry_{false};       // The retry comes with the next report.
   ObservedPageTransfer transfer_;
   std::atomic<bool> has_started_{false};  // Set once `cache_` is.
   std::shared_ptr<MaintenancePool::Job> job_;
