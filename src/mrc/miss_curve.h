@@ -35,6 +35,8 @@ struct MissCurve {
   // reuses that will occur once the workload has run for longer.
   double observed_bytes = 0;
   double frontier_bytes = 0;  // The distance filled by the end of the window.
+  // The largest distance in reuse_rates, which locates the end of a working set within its bucket.
+  double max_reuse_bytes = 0;
   // How fast observed_bytes grows, as a share of the new keys' bytes. Near 0 if as many bytes expire.
   double retained_share = 1;
 

@@ -142,6 +142,7 @@ MissCurve ReuseHistory::build_curve() const {
     curve.retained_share =
         std::min(1.0, (observed_bytes_ - curve.observed_bytes) / window.counts.new_key_bytes);
   }
+  curve.max_reuse_bytes = window.counts.max_reuse_bytes;
   curve.get_rate = window.get_count * rate_per_count;
   curve.cold_miss_rate = window.counts.cold_misses * rate_per_count;
   curve.invalidated_miss_rate = window.counts.invalidated_misses * rate_per_count;

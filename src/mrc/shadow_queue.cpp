@@ -104,11 +104,13 @@ void ShadowQueue::count_event(UnixSeconds now) {
 }
 
 void ShadowQueue::count_reuse(double sampled_distance, ReuseCounts& counts) const {
-  const size_t bucket = find_bucket(sampled_distance * sample_weight_ / tenant_bytes_);
+  const double distance = sampled_distance * sample_weight_;
+  const size_t bucket = find_bucket(distance / tenant_bytes_);
   if (bucket == kBucketCount) {
     counts.cold_misses += sample_weight_;
   } else if (bucket > 0) {
     counts.reuses[bucket] += sample_weight_;
+    counts.max_reuse_bytes = std::max(counts.max_reuse_bytes, static_cast<float>(distance));
   }
 }
 
