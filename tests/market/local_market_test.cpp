@@ -35,11 +35,12 @@ class SingleLeaseView final : public MarketView {
 };
 
 // The notice for a lease whose best page is worth `highest_ask`, and whose other pages are worth nothing.
-Duration measure_notice(float highest_ask, float bid) {
+Duration measure_notice(float highest_ask, float bid, float buyer_ask = 0) {
   PriceSchedule asks;
   asks.append_step(1, highest_ask);
   LeaseBid lease_bid;
   lease_bid.valuation.bids.append_step(kLeasePages, bid);
+  lease_bid.valuation.asks.append_step(kLeasePages, buyer_ask);
   const PageRequest request{.lease = {2, 1}, .page_count = 4, .bid = encode_bid(lease_bid)};
   return LocalMarket({}).answer_request(request, SingleLeaseView(asks)).preemptions.at(0).notice;
 }
@@ -47,6 +48,11 @@ Duration measure_notice(float highest_ask, float bid) {
 TEST(LocalMarketTest, OnlyALeaseOfNegligibleGainIsPreemptedWithoutNotice) {
   EXPECT_EQ(measure_notice(1, 100), Duration::zero());
   EXPECT_GT(measure_notice(10, 100), Duration::zero());
+}
+
+TEST(LocalMarketTest, SurgeWithALowBidPreemptsWithoutNoticeIfItsItemsEarnMuchMore) {
+  EXPECT_EQ(measure_notice(10, 12, /*buyer_ask=*/400), Duration::zero());
+  EXPECT_GT(measure_notice(10, 12, /*buyer_ask=*/100), Duration::zero());
 }
 
 TEST(LocalMarketTest, CreditPreemptsWithNotice) {

@@ -111,7 +111,7 @@ TEST(BidCodecTest, MalformedMessagesBuyNothing) {
 class CurveValuationTest : public testing::Test {
  protected:
   Valuation compute_valuation(const MarketOptions& options = {.margin = 1}) const {
-    return evaluate_curve(curve_, {.bytes_per_page = kMiB, .max_pages = 1600}, 1, options);
+    return evaluate_curve(curve_, {.bytes_per_page = kMiB, .max_pages = 1600}, used_pages_, 1, options);
   }
   // Spreads `hits_per_page` evenly over the distances up to `end_sizes`.
   void add_uniform_reuses(double end_sizes, double hits_per_page) {
@@ -123,6 +123,7 @@ class CurveValuationTest : public testing::Test {
   }
 
   MissCurve curve_{.tenant_bytes = 100 * kMiB, .window_seconds = 1, .rate_per_sample = 0.01};
+  uint32_t used_pages_ = 100;
 };
 
 TEST_F(CurveValuationTest, CliffHasOnePriceUpToItsEnd) {
@@ -132,6 +133,34 @@ TEST_F(CurveValuationTest, CliffHasOnePriceUpToItsEnd) {
   EXPECT_EQ(bids.get_price(100), bids.get_price(399));
   EXPECT_LT(bids.get_price(410), 1);
   EXPECT_EQ(bids.get_price(500), 0);
+}
+
+TEST_F(CurveValuationTest, NearlyCrossedCliffHasTwiceItsMeanPrice) {
+  curve_.get_rate = curve_.reuse_rates[find_bucket(3.99)] = 4000;
+  used_pages_ = 350;
+  EXPECT_NEAR(compute_valuation().bids.get_price(350), 20, 0.2);
+  curve_ = {.tenant_bytes = 100 * kMiB, .window_seconds = 1, .rate_per_sample = 0.01};
+  add_uniform_reuses(4.01, 10);
+  EXPECT_NEAR(compute_valuation().bids.get_price(350), 10, 0.5);
+}
+
+TEST_F(CurveValuationTest, PricesEndAtTheLargestDistanceWithinItsBucket) {
+  curve_.get_rate = curve_.reuse_rates[find_bucket(3.99)] = 3700;
+  curve_.max_reuse_bytes = 370 * kMiB;
+  const PriceSchedule bids = compute_valuation().bids;
+  EXPECT_NEAR(bids.get_price(369), 10, 0.1);
+  EXPECT_EQ(bids.get_price(370), 0);
+}
+
+TEST_F(CurveValuationTest, SlackBeyondTheCurveCoversUsedPagesOnly) {
+  add_uniform_reuses(4.01, 10);
+  used_pages_ = 400;
+  EXPECT_NEAR(compute_valuation().bids.get_price(402), 2.5, 0.1);
+  EXPECT_EQ(compute_valuation().bids.get_price(410), 0);
+  used_pages_ = 500;
+  EXPECT_NEAR(compute_valuation().asks.get_price(410), 2.5, 0.1);
+  EXPECT_NEAR(compute_valuation().asks.get_price(450), 0.5, 0.1);
+  EXPECT_EQ(compute_valuation().asks.get_price(470), 0);
 }
 
 TEST_F(CurveValuationTest, FewSamplesWidenTheSpread) {

@@ -113,6 +113,45 @@ TEST_F(TenantAccountTest, SurgeReopensAClosedTierAtOnce) {
   EXPECT_GT(account_.get_remote_bid(), 0);
 }
 
+TEST_F(TenantAccountTest, ReplacementRetainsAMarginAboveTheUsedPages) {
+  constexpr uint32_t kNoticedPages = 10;
+  set_remote_pages(20, 5);
+  report_.usage.live_bytes = 43 * kMiB;
+  run_for(2s, 0);
+  state_.remote_pages -= kNoticedPages;
+  run_for(kReportInterval, 0);
+  EXPECT_EQ(account_.get_returnable_pages(kNoticedPages), 3);
+  EXPECT_EQ(account_.get_demand_pages(kNoticedPages - 3), kNoticedPages - 3);
+  EXPECT_EQ(account_.get_demand_pages(0), 0);
+}
+
+TEST_F(TenantAccountTest, SurgeUnderNoticeReturnsThePagesThatItWillNotFillMeanwhile) {
+  set_remote_pages(20, 15);
+  run_for(2s, 19);
+  state_.remote_pages = 0;
+  run_for(kReportInterval, 19);
+  EXPECT_EQ(account_.get_returnable_pages(20), 15 - 2 - 2);  // Less its margin and the fill of 100 ms.
+}
+
+TEST_F(TenantAccountTest, PeakOfLiveBytesDuringCleaningDoesNotHideASlowFill) {
+  run_for(20s, 0.05);
+  report_.usage.live_bytes += kMiB;
+  run_for(kReportInterval, 0.05);
+  report_.usage.live_bytes -= kMiB;
+  run_for(10s, 0.05);
+  EXPECT_NEAR(account_.get_fill_pages_per_second(), 0.05, 0.005);
+}
+
+TEST_F(TenantAccountTest, OwnerBelowItsSizeAcquiresPagesForFewerMisses) {
+  constexpr double kFillPagesPerSecond = 0.01;  // 0.05% of its gets.
+  curve_.get_rate = 20'000;
+  run_for(20s, kFillPagesPerSecond);
+  EXPECT_EQ(account_.get_demand_pages(0), 0);
+  state_.settings.size_pages += 8;
+  run_for(kReportInterval, kFillPagesPerSecond);
+  EXPECT_GT(account_.get_demand_pages(0), 0);
+}
+
 TEST_F(TenantAccountTest, TierClosesOnlyIfItsItemsFitLocally) {
   set_remote_pages(kOpeningPages + 2, 1);
   run_for(2s, 0);

@@ -41,8 +41,7 @@ void protect_unread_items(const MissCurve& curve, const FillState& fill, Valuati
 
 void add_credit(const MissCurve& curve, const FillState& fill, const PageCapacity& capacity,
                 Valuation& valuation) {
-  const double observed_sizes = curve.observed_bytes / fill.size_bytes;
-  if (observed_sizes >= kCreditEndFactor) return;
+  if (curve.frontier_bytes >= kCreditEndFactor * fill.size_bytes) return;
   const uint32_t credit_pages = capacity.count_pages(kCreditFactor * fill.size_bytes);
   const float credit_price = compute_credit_price(fill.turnover_per_second);
   valuation.bids.raise_prices(credit_pages, credit_price);
@@ -56,7 +55,7 @@ void add_credit(const MissCurve& curve, const FillState& fill, const PageCapacit
   const auto speculative_bid = static_cast<float>(miss_price / kCreditFactor * kSpeculativeBidShare);
   valuation.bids.raise_prices(credit_pages, speculative_bid);
   valuation.asks.raise_prices(credit_pages, speculative_bid * kCreditMargin);
-  if (observed_sizes >= kOptimisticEndFactor) return;
+  if (curve.observed_bytes >= kOptimisticEndFactor * fill.size_bytes) return;
   valuation.bids.raise_prices(fill.size_pages, max_price);
   valuation.asks.raise_prices(fill.size_pages, max_price);
 }

@@ -1,6 +1,7 @@
 #include "tracker/market/curve_valuation.h"
 
 #include <algorithm>
+#include <array>
 #include <cmath>
 #include <vector>
 
@@ -18,10 +19,23 @@ constexpr double kMinExtrapolatedGetShare = 0.01;
 // its bids are extrapolated only to this multiple of the frontier, plus its advance in this time.
 constexpr double kExtrapolationFactor = 1.1;
 constexpr double kExtrapolationSeconds = 0.5;
-// Distances and the cache's eviction are both approximate. So memory up to kSlackFactor times a distance
-// keeps kSlackPriceShare of that distance's price.
-constexpr double kSlackFactor = 1.15;
-constexpr float kSlackPriceShare = 0.05F;
+// Distances and the cache's eviction are both approximate. So memory up to distance_factor times a distance
+// keeps price_share of that distance's price.
+struct Slack {
+  double distance_factor;
+  float price_share;
+};
+constexpr std::array<Slack, 2> kSlacks{{{1.04, 0.25F}, {1.15, 0.05F}}};
+
+// Beyond the end of the curve, slack covers only the used pages and this many more.
+constexpr uint32_t kMinSlackLeadPages = 3;
+constexpr double kSlackLeadShare = 0.01;
+// A hull segment is a cliff that the tenant has nearly crossed if the part that it lacks is this many times
+// denser than the whole. That part includes everything beyond kCliffStartShare of the segment's end.
+constexpr double kCliffDensityFactor = 3;
+constexpr double kCliffStartShare = 0.85;
+// A cache that nearly holds a loop misses two to three times the share that does not fit.
+constexpr double kCliffGainFactor = 2;
 
 // A range of reuse distances.
 struct Span {
@@ -29,6 +43,7 @@ struct Span {
   double end_bytes = 0;
   double hit_rate = 0;
   double sample_count = 0;
+  bool is_crossed_cliff = false;
 
   double get_density() const { return hit_rate / (end_bytes - first_bytes); }
 };
@@ -51,7 +66,10 @@ std::vector<Span> get_measured_spans(const MissCurve& curve, double max_bytes) {
     const double end_bytes = get_bucket_limit(bucket) * static_cast<double>(curve.tenant_bytes);
     const double hit_rate =
         bucket > 0 ? curve.reuse_rates[bucket] : curve.get_rate * (1 - curve.get_miss_ratio(end_bytes));
-    spans.push_back({first_bytes, end_bytes, hit_rate, hit_rate / curve.rate_per_sample});
+    const bool is_last = first_bytes < curve.max_reuse_bytes && curve.max_reuse_bytes < end_bytes;
+    spans.push_back({first_bytes, is_last ? curve.max_reuse_bytes : end_bytes, hit_rate,
+                     hit_rate / curve.rate_per_sample});
+    if (is_last) spans.push_back({curve.max_reuse_bytes, end_bytes});
     first_bytes = end_bytes;
   }
   return spans;
@@ -101,19 +119,38 @@ std::vector<Span> compute_hull(const std::vector<Span>& spans) {
   return hull;
 }
 
+// The hull assumes that a cache with a share of a loop has that share of its hits. A real one has fewer, so
+// the last pages of a loop earn more than its mean. Marks the segments that are nearly or fully held.
+void mark_crossed_cliffs(const std::vector<Span>& spans, double used_bytes, std::vector<Span>& hull) {
+  auto span = spans.begin();
+  for (Span& segment : hull) {
+    Span remainder{
+        .first_bytes = segment.first_bytes, .end_bytes = segment.end_bytes, .hit_rate = segment.hit_rate};
+    for (; span != spans.end() && span->end_bytes <= segment.end_bytes; ++span) {
+      if (span->end_bytes > std::min(used_bytes, segment.end_bytes * kCliffStartShare)) continue;
+      remainder.first_bytes = span->end_bytes;
+      remainder.hit_rate -= span->hit_rate;
+    }
+    segment.is_crossed_cliff = remainder.get_density() >= segment.get_density() * kCliffDensityFactor;
+  }
+}
+
 // Multiplies each price by its sampling error to the power of `error_exponent`.
 PriceSchedule compute_hull_prices(const std::vector<Span>& hull, const PageCapacity& capacity, double weight,
-                                  int error_exponent) {
+                                  int error_exponent, uint32_t max_slack_pages) {
   const auto get_price = [&](const Span& span) {
     const double error_factor = 1 + (1 / std::sqrt(std::max(span.sample_count, 1.0)));
-    return static_cast<float>(span.get_density() * capacity.bytes_per_page * weight *
-                              std::pow(error_factor, error_exponent));
+    return static_cast<float>(span.get_density() * (span.is_crossed_cliff ? kCliffGainFactor : 1) *
+                              capacity.bytes_per_page * weight * std::pow(error_factor, error_exponent));
   };
   PriceSchedule prices;
   for (const Span& span : hull) prices.append_step(capacity.count_pages(span.end_bytes), get_price(span));
   for (const Span& span : hull) {
-    prices.raise_prices(capacity.count_pages(span.end_bytes * kSlackFactor),
-                        get_price(span) * kSlackPriceShare);
+    const float price = get_price(span);
+    if (span.is_crossed_cliff) prices.raise_prices(capacity.count_pages(span.end_bytes), price);
+    for (const auto [distance_factor, price_share] : kSlacks)
+      prices.raise_prices(std::min(max_slack_pages, capacity.count_pages(span.end_bytes * distance_factor)),
+                          price * price_share);
   }
   return prices;
 }
@@ -125,23 +162,31 @@ uint32_t PageCapacity::count_pages(double bytes) const {
       std::min<double>(std::ceil((bytes / bytes_per_page) + overhead_pages), max_pages));
 }
 
-Valuation evaluate_curve(const MissCurve& curve, const PageCapacity& capacity, double weight,
-                         const MarketOptions& options) {
+Valuation evaluate_curve(const MissCurve& curve, const PageCapacity& capacity, uint32_t used_pages,
+                         double weight, const MarketOptions& options) {
   if (curve.rate_per_sample == 0) return {};
   const double max_bytes = capacity.bytes_per_page * capacity.max_pages;
   const auto compute_extended_hull = [&](double end_bytes) {
     std::vector<Span> spans = get_measured_spans(curve, max_bytes);
     if (options.extrapolates_curve) extrapolate_spans(curve, end_bytes, spans);
     erase_idle_spans(curve.get_rate, spans);
-    return compute_hull(spans);
+    std::vector<Span> hull = compute_hull(spans);
+    mark_crossed_cliffs(spans, (used_pages - capacity.overhead_pages) * capacity.bytes_per_page, hull);
+    return hull;
   };
   const double advance_rate = (curve.frontier_bytes - curve.observed_bytes) / curve.window_seconds;
   const double bid_end_bytes =
       (curve.frontier_bytes * kExtrapolationFactor) + (advance_rate * kExtrapolationSeconds);
-  Valuation valuation{
-      compute_hull_prices(compute_extended_hull(bid_end_bytes), capacity, weight, /*error_exponent=*/-1),
-      compute_hull_prices(compute_extended_hull(max_bytes), capacity, weight * options.margin,
-                          /*error_exponent=*/1)};
+  const std::vector<Span> ask_hull = compute_extended_hull(max_bytes);
+  // A loop that has just closed still has a high fill rate, and would buy all of its slack and leave it
+  // empty.
+  const uint32_t max_slack_pages =
+      std::max(capacity.count_pages(ask_hull.empty() ? 0 : ask_hull.back().end_bytes),
+               used_pages + kMinSlackLeadPages + static_cast<uint32_t>(used_pages * kSlackLeadShare));
+  Valuation valuation{compute_hull_prices(compute_extended_hull(bid_end_bytes), capacity, weight,
+                                          /*error_exponent=*/-1, max_slack_pages),
+                      compute_hull_prices(ask_hull, capacity, weight * options.margin, /*error_exponent=*/1,
+                                          max_slack_pages)};
   // The hulls can differ, and no ask may be below its bid.
   for (const PriceSchedule::Step& step : valuation.bids.get_steps())
     valuation.asks.raise_prices(step.end_page, step.price);

@@ -20,8 +20,9 @@ struct PageCapacity {
   uint32_t count_pages(double bytes) const;
 };
 
-Valuation evaluate_curve(const MissCurve& curve, const PageCapacity& capacity, double weight,
-                         const MarketOptions& options);
+// `used_pages` are those that the tenant has filled.
+Valuation evaluate_curve(const MissCurve& curve, const PageCapacity& capacity, uint32_t used_pages,
+                         double weight, const MarketOptions& options);
 
 // Whether enough reuses were sampled near curve.observed_bytes to extrapolate from.
 bool has_frontier_evidence(const MissCurve& curve);

@@ -22,18 +22,21 @@ double FillRateEstimator::record_interval(const TenantReport& previous, const Te
                                           double seconds, uint32_t page_bytes) {
   const auto stored_bytes =
       static_cast<double>(report.counters[Counter::kStoredBytes] - previous.counters[Counter::kStoredBytes]);
-  // Growth counts from a high-water mark, since cleaning makes the live bytes fluctuate by up to a page.
+  // Growth counts from a high-water mark, since cleaning adds up to a page to the live bytes for a moment.
+  // The mark rises only by what was stored, or one such peak would hide the next page of a slow fill.
   const auto written_bytes =
       static_cast<double>(report.usage.live_bytes + report.counters[Counter::kEvictedBytes]);
-  const double rate = std::clamp(written_bytes - written_bytes_mark_, 0.0, stored_bytes) / seconds;
-  written_bytes_mark_ = std::clamp(written_bytes_mark_, written_bytes, written_bytes + page_bytes);
+  const double growth_bytes = std::clamp(written_bytes - written_bytes_mark_, 0.0, stored_bytes);
+  written_bytes_mark_ =
+      std::clamp(written_bytes_mark_ + growth_bytes, written_bytes - page_bytes, written_bytes + page_bytes);
+  const double rate = growth_bytes / seconds;
   const double mean_seconds = std::max(
       rate > 2 * bytes_per_second_ ? kJumpFillSeconds : kFillSeconds,
       kFillItemCount * compute_item_bytes(previous.usage) / std::max({rate, bytes_per_second_, 1.0}));
   bytes_per_second_ = std::lerp(rate, bytes_per_second_, std::exp(-seconds / mean_seconds));
   peak_bytes_per_second_ =
       std::max(bytes_per_second_, peak_bytes_per_second_ * std::exp(-seconds / kPeakFillDecaySeconds));
-  return rate * seconds;
+  return growth_bytes;
 }
 
 }  // namespace memtide

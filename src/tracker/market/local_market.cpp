@@ -12,10 +12,12 @@ namespace {
 
 // Lets a borrower evict its least valuable items, or move them, instead of losing an arbitrary page.
 constexpr Duration kRecallNotice = std::chrono::milliseconds(400);
-// A lease gets no notice if even its best page earns less than this share of the buyer's bid.
+// A lease gets no notice if even its best page earns less than this share of the buyer's price.
 constexpr float kNoticeBidShare = 0.05F;
 // An owner recalls without notice what it lacks to fill for this long.
 constexpr double kUrgentFillSeconds = 0.05;
+// Even where memory is scarce, an offer may have this many idle pages that were just emptied or recalled.
+constexpr uint32_t kTransientIdlePages = 3;
 // The supply is recomputed after this time, or after a trade.
 constexpr Duration kSupplyInterval = std::chrono::milliseconds(200);
 // Offers and quotes state the price of one such share of the pool, about the size of a request.
@@ -29,9 +31,9 @@ uint32_t count_lent_pages(const TenantState& state) {
   return subtract_saturating(state.settings.size_pages, state.local_pages + state.incoming_pages);
 }
 
-Duration choose_notice(const Seller& lease, float bid) {
-  return lease.asks->get_price(0) < bid * kNoticeBidShare && bid > kIdlePrice ? Duration::zero()
-                                                                              : kRecallNotice;
+Duration choose_notice(const Seller& lease, float price) {
+  return lease.asks->get_price(0) < price * kNoticeBidShare && price > kIdlePrice ? Duration::zero()
+                                                                                  : kRecallNotice;
 }
 
 float find_highest_sold_price(std::span<const Seller> sellers) {
@@ -66,16 +68,17 @@ uint32_t LocalMarket::buy_pages(Market& market, const TenantAccount& buyer, uint
   std::vector<Seller> sellers = list_sellers(market, state.id);
   if (needs_own_share) {
     page_count = std::min(page_count, lent_pages);
-    prefer_own_share(sellers, bid, alternatives);
+    prefer_own_share(sellers, buyer, alternatives);
   }
-  const float price_limit = compute_price_limit(alternatives, bid);
+  const bool can_borrow = find_lowest_price(alternatives) < buyer.get_remote_bid();
+  const float price_limit = can_borrow ? compute_price_limit(alternatives, bid) : kInfinitePrice;
   if (run_auction({&buyer.get_valuation().bids, buyer.get_position(), page_count, price_limit}, sellers) == 0)
     return 0;
 
   const float ask = find_highest_sold_price(sellers);
   if (!needs_own_share) return settle_sales(market, sellers, state.id, 0, explain_purchase(bid, ask));
   const auto urgent_pages =
-      static_cast<uint32_t>(std::ceil(buyer.get_fill_pages_per_second() * kUrgentFillSeconds));
+      static_cast<uint32_t>(std::lround(buyer.get_fill_pages_per_second() * kUrgentFillSeconds));
   return settle_sales(market, sellers, state.id,
                       subtract_saturating(urgent_pages, buyer.get_headroom_pages()),
                       {"owner needs its share", bid, ask});
@@ -110,7 +113,12 @@ RequestAnswer LocalMarket::answer_request(const PageRequest& request, const Mark
   update_accounts(view);
   const LeaseBid bid = decode_bid(request.bid);
   std::vector<Seller> sellers = list_sellers(view, kNoTenant);
-  std::erase_if(sellers, [&](const Seller& seller) { return seller.lease == request.lease; });
+  // A surge's bid is low while it may still hold older items. Its ask states what its new items earn.
+  float buyer_price = bid.valuation.asks.get_price(0);
+  if (const auto own = std::ranges::find(sellers, request.lease, &Seller::lease); own != sellers.end()) {
+    buyer_price = bid.valuation.asks.get_price(own->held_pages);
+    sellers.erase(own);
+  }
   run_auction({&bid.valuation.bids, 0, request.page_count, bid.price_limit}, sellers);
 
   const size_t lease_count = sellers.size() - accounts_.size();
@@ -121,7 +129,8 @@ RequestAnswer LocalMarket::answer_request(const PageRequest& request, const Mark
   for (const Seller& seller : sellers) {
     if (seller.sold_pages == 0) continue;
     if (seller.lease) {
-      answer.preemptions.push_back({*seller.lease, seller.sold_pages, choose_notice(seller, first_bid)});
+      answer.preemptions.push_back(
+          {*seller.lease, seller.sold_pages, choose_notice(seller, std::max(first_bid, buyer_price))});
     } else {
       answer.donations.push_back({seller.tenant, seller.sold_pages});
     }
@@ -177,13 +186,16 @@ std::vector<Seller> LocalMarket::list_sellers(const MarketView& view, TenantId b
   return sellers;
 }
 
-void LocalMarket::prefer_own_share(std::span<Seller> sellers, float bid,
+void LocalMarket::prefer_own_share(std::span<Seller> sellers, const TenantAccount& buyer,
                                    std::span<const LenderCandidate> alternatives) const {
+  const float bid = buyer.get_bid();
   const float remote_price = find_lowest_price(alternatives);
   uint32_t idle_pages = 0;
   for (const LenderCandidate& candidate : alternatives) {
-    if (candidate.price < kIdlePrice) idle_pages += candidate.idle_pages;
+    if (candidate.price < kIdlePrice)
+      idle_pages += subtract_saturating(candidate.idle_pages, kTransientIdlePages);
   }
+  const uint32_t replaceable_pages = idle_pages / 2;
   for (Seller& seller : sellers) {
     if (seller.held_pages > 0 && seller.asks->get_price(seller.held_pages - 1) >= kReservedPrice) {
       // A reservation applies only to idle memory, and so not to the buyer's share.
@@ -194,7 +206,13 @@ void LocalMarket::prefer_own_share(std::span<Seller> sellers, float bid,
     } else if (seller.lease) {
       // The borrower rather than the buyer goes elsewhere: if it bids less, or if it will find idle pages.
       seller.capped_pages = std::max(
-          idle_pages / 2, subtract_saturating(seller.held_pages, seller.asks->count_pages_above(bid)));
+          replaceable_pages, subtract_saturating(seller.held_pages, seller.asks->count_pages_above(bid)));
+      seller.price_cap = remote_price;
+    } else if (const TenantState& holder = accounts_.at(seller.tenant).get_state();
+               holder.remote_pages > 0 && remote_price >= buyer.get_remote_bid()) {
+      // So does a neighbor that has a remote tier, if the buyer is too little short to open one.
+      seller.capped_pages =
+          std::min(replaceable_pages, subtract_saturating(holder.local_pages, holder.settings.size_pages));
       seller.price_cap = remote_price;
     }
   }

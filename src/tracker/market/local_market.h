@@ -50,7 +50,7 @@ class LocalMarket {
   // The holders of this server's pages other than `buyer`. The result points into this object.
   std::vector<Seller> list_sellers(const MarketView& view, TenantId buyer);
   // Caps the prices of `sellers` for a buyer that holds less than its size.
-  void prefer_own_share(std::span<Seller> sellers, float bid,
+  void prefer_own_share(std::span<Seller> sellers, const TenantAccount& buyer,
                         std::span<const LenderCandidate> alternatives) const;
   // Moves the pages that `sellers` sold, up to `urgent_pages` of them without notice. Returns the count.
   uint32_t settle_sales(Market& market, std::span<const Seller> sellers, TenantId buyer,

@@ -35,14 +35,11 @@ Duration compute_retry_delay(const TenantAccount& account) {
       std::min(state.reserved_pages > 0 ? kMaxReservationRetrySeconds : kMaxRetrySeconds, fill_seconds));
 }
 
-// Returns at once those of the `noticed_pages` for which the tenant requests no replacement, and their count.
+// Returns at once those of the `noticed_pages` that the tenant does not need meanwhile, and their count.
 uint32_t return_noticed_pages(Market& market, const TenantAccount& account, uint32_t noticed_pages,
                               std::span<const BorrowedLease> leases) {
   const TenantId tenant = account.get_state().id;
-  const uint32_t valued_pages = account.get_valued_pages();
-  const uint32_t held_pages = account.get_state().local_pages + account.get_state().remote_pages;
-  const uint32_t page_count =
-      subtract_saturating(noticed_pages, subtract_saturating(valued_pages, held_pages));
+  const uint32_t page_count = account.get_returnable_pages(noticed_pages);
   uint32_t returned_pages = 0;
   for (const BorrowedLease& lease : leases) {
     const uint32_t count =
@@ -64,10 +61,9 @@ class UtilityMarketPolicy final : public MarketPolicy {
   void on_request_outcome(const RequestOutcome& outcome, TimePoint now) override {
     Buyer& buyer = buyers_[outcome.tenant];
     buyer.selector.record_outcome(outcome, now, random_);
-    const auto found = local_market_.get_accounts().find(outcome.tenant);
-    const bool is_refused = outcome.granted_pages == 0 && found != local_market_.get_accounts().end();
-    if (is_refused) offer_thinner_.record_refusal(now);
-    buyer.retry_time = now + (is_refused ? compute_retry_delay(found->second) : Duration::zero());
+    buyer.is_refused = outcome.granted_pages == 0;
+    buyer.failure_time = buyer.is_refused ? now : TimePoint::min();
+    if (buyer.is_refused) offer_thinner_.record_refusal(now);
   }
   RequestAnswer answer_request(const PageRequest& request, const MarketView& view) override {
     return local_market_.answer_request(request, view);
@@ -84,14 +80,16 @@ class UtilityMarketPolicy final : public MarketPolicy {
   struct Buyer {
     LenderSelector selector;
     TimePoint next_return_time;
-    // After an attempt that acquired nothing, the next one waits for this time, a notice or a higher bid.
-    TimePoint retry_time;
+    // After an attempt that acquired nothing, the next one waits for the retry delay, a notice or a higher
+    // bid. The delay follows the present fill rate, so a failure before a surge does not hold it back.
+    TimePoint failure_time = TimePoint::min();
+    bool is_refused = false;  // Another lender may accept, so the retry does not wait for the next report.
     float last_bid = 0;
   };
 
   // Covers the tenant's demand from this server and then from others.
   void acquire_pages(Market& market, const TenantAccount& account, std::span<const BorrowedLease> leases);
-  // The lenders whose price is below the tenant's remote bid.
+  // The lenders whose price is below the tenant's bid.
   std::vector<LenderCandidate> list_lenders(const MarketView& view, const TenantAccount& account,
                                             std::span<const BorrowedLease> leases, uint32_t demand_pages);
   void request_remote_pages(Market& market, const TenantAccount& account, uint32_t page_count,
@@ -117,15 +115,19 @@ TimePoint UtilityMarketPolicy::plan_trades(Market& market) {
   for (const auto& [id, account] : local_market_.get_accounts()) accounts.push_back(&account);
   std::ranges::stable_sort(accounts, std::greater(), &TenantAccount::get_bid);
   const std::vector<BorrowedLease> leases = market.get_borrowed_leases();
+  TimePoint next_plan_time = now + kMaxPlanInterval;
   for (const TenantAccount* account : accounts) {
     acquire_pages(market, *account, leases);
-    TimePoint& next_return_time = buyers_[account->get_state().id].next_return_time;
-    if (account->get_borrowed_pages() > 0 && now >= next_return_time) {
-      next_return_time = now + kReturnInterval;
+    Buyer& buyer = buyers_[account->get_state().id];
+    if (const TimePoint retry_time = buyer.failure_time + compute_retry_delay(*account);
+        buyer.is_refused && retry_time > now)
+      next_plan_time = std::min(next_plan_time, retry_time);
+    if (account->get_borrowed_pages() > 0 && now >= buyer.next_return_time) {
+      buyer.next_return_time = now + kReturnInterval;
       return_borrowed_pages(market, *account, leases);
     }
   }
-  return now + kMaxPlanInterval;
+  return next_plan_time;
 }
 
 std::string UtilityMarketPolicy::get_bid(TenantId tenant, Incarnation lender, const MarketView& view) {
@@ -152,8 +154,9 @@ void UtilityMarketPolicy::acquire_pages(Market& market, const TenantAccount& acc
   noticed_pages -= return_noticed_pages(market, account, noticed_pages, leases);
   uint32_t demand_pages = account.get_demand_pages(noticed_pages);
   const float bid = account.get_bid();
-  if (demand_pages == 0 || (now < buyer.retry_time && bid <= 2 * buyer.last_bid && noticed_pages == 0))
-    return;
+  const bool is_waiting =
+      now < buyer.failure_time + compute_retry_delay(account) && bid <= 2 * buyer.last_bid;
+  if (demand_pages == 0 || (is_waiting && noticed_pages == 0)) return;
 
   const std::vector<LenderCandidate> candidates = list_lenders(market, account, leases, demand_pages);
   const uint32_t old_position = account.get_position();
@@ -161,7 +164,8 @@ void UtilityMarketPolicy::acquire_pages(Market& market, const TenantAccount& acc
   request_remote_pages(market, account, std::min(demand_pages, account.get_remote_allowance_pages()),
                        candidates);
   buyer.last_bid = bid;
-  if (account.get_position() == old_position) buyer.retry_time = now + compute_retry_delay(account);
+  buyer.failure_time = account.get_position() == old_position ? now : TimePoint::min();
+  buyer.is_refused = false;
 }
 
 std::vector<LenderCandidate> UtilityMarketPolicy::list_lenders(const MarketView& view,
@@ -178,9 +182,8 @@ std::vector<LenderCandidate> UtilityMarketPolicy::list_lenders(const MarketView&
   }
   std::vector<LenderCandidate> candidates =
       buyers_[state.id].selector.list_candidates(state.id, leases, offers, view.get_time());
-  std::erase_if(candidates, [remote_bid = account.get_remote_bid()](const LenderCandidate& candidate) {
-    return candidate.price >= remote_bid;
-  });
+  std::erase_if(candidates,
+                [&](const LenderCandidate& candidate) { return candidate.price >= account.get_bid(); });
   return candidates;
 }
 

@@ -12,6 +12,8 @@ namespace {
 // A tenant that fills more slowly has almost no misses to save, and acquires nothing.
 constexpr double kMinFillPagesPerSecond = 1.0 / 600;
 constexpr double kMinNewItemsPerGet = 0.001;
+// Below its size it recalls pages long before its miss ratio has risen by 0.1 points.
+constexpr double kMinOwnerNewItemsPerGet = 0.0002;
 constexpr double kMinCreditNewItemsPerGet = 0.05;
 // Pages are acquired ahead of the fill. The minimum covers a recall's notice. A large tenant can afford more,
 // and so sends fewer requests.
@@ -44,6 +46,12 @@ constexpr double kMaxHoldSeconds = 3600;
 // their working sets while others have more to spare.
 constexpr double kSafetyFactor = 1.5;
 constexpr float kSafetyPrice = 1e-15F;
+// The used pages vary by this many, with the open segments. A tenant whose last page earns hits retains that
+// margin while other pages are idle.
+constexpr uint32_t kMarginPages = 2;
+constexpr float kMarginPrice = 2 * kSafetyPrice;
+// A tenant under notice retains the empty pages that it fills in this time, until replacements arrive.
+constexpr double kReplacementSeconds = 0.1;
 // Zero-gain borrowed pages are returned soon if they are empty or cause traffic. Otherwise a second surge may
 // need their items.
 constexpr Duration kMinSurplusDelay = std::chrono::seconds(1);
@@ -125,11 +133,21 @@ uint32_t TenantAccount::get_demand_pages(uint32_t noticed_pages) const {
   if (target_pages > 0 || noticed_pages > 0) {
     // Used pages include those under notice, and the position does not.
     const uint32_t base_pages = std::min(get_used_pages(), get_held_pages() + noticed_pages);
-    demand_pages = subtract_saturating(base_pages + target_pages, get_position());
+    const uint32_t retained_pages =
+        std::min(get_used_pages() + kMarginPages, get_held_pages() + noticed_pages);
+    demand_pages = subtract_saturating(std::max(base_pages + target_pages, retained_pages), get_position());
     if (noticed_pages == 0 && demand_pages < target_pages / 3) demand_pages = 0;  // Batches requests.
   }
   demand_pages = std::max(demand_pages, subtract_saturating(state_.reserved_pages, get_position()));
   return std::min(demand_pages, subtract_saturating(valuation_.bids.count_pages_above(0), get_position()));
+}
+
+uint32_t TenantAccount::get_returnable_pages(uint32_t noticed_pages) const {
+  const uint32_t required_pages =
+      get_used_pages() + kMarginPages + round_up_pages(get_fill_pages_per_second() * kReplacementSeconds);
+  const uint32_t retained_pages =
+      std::min(get_valued_pages(), std::max(required_pages, state_.reserved_pages));
+  return subtract_saturating(noticed_pages, subtract_saturating(retained_pages, get_held_pages()));
 }
 
 float TenantAccount::get_remote_bid() const {
@@ -191,12 +209,13 @@ bool TenantAccount::should_open_tier() const {
   // The mean fill rate outlasts a burst of writes, so the growth must be a present one.
   const double growth_pages =
       (shortfall_bytes_ / page_bytes_) + (get_fill_pages_per_second() * kEmptyPageHorizonSeconds);
-  return is_growing_ && growth_pages >= get_tier_overhead_pages();
+  return is_growing_ && is_filling(kMinNewItemsPerGet) && growth_pages >= get_tier_overhead_pages();
 }
 
 uint32_t TenantAccount::get_target_headroom_pages() const {
   const double fill_rate = get_fill_pages_per_second();
-  if (!is_filling(kMinNewItemsPerGet)) return 0;
+  const bool is_short_owner = is_growing_ && get_held_pages() < state_.settings.size_pages;
+  if (!is_filling(is_short_owner ? kMinOwnerNewItemsPerGet : kMinNewItemsPerGet)) return 0;
   return 1 + round_up_pages(std::clamp(state_.settings.size_pages * kLeadSizeShare,
                                        fill_rate * kMinLeadSeconds, fill_rate * kMaxLeadSeconds));
 }
@@ -239,7 +258,7 @@ void TenantAccount::update_valuation(const MarketOptions& options, TimePoint now
   const PageCapacity capacity = compute_capacity();
   if (evaluated_curve_ != report_.curve) {
     evaluated_curve_ = report_.curve;
-    curve_valuation_ = evaluate_curve(curve, capacity, state_.settings.weight, options);
+    curve_valuation_ = evaluate_curve(curve, capacity, get_used_pages(), state_.settings.weight, options);
   }
   valuation_ = curve_valuation_;
   if (now < hold_end_time_) {
@@ -262,10 +281,18 @@ void TenantAccount::update_valuation(const MarketOptions& options, TimePoint now
   valuation_.asks.raise_prices(round_up_pages(curve_valuation_.asks.count_pages_above(0) * kSafetyFactor),
                                kSafetyPrice);
 
-  const uint32_t fillable_pages = get_used_pages() + get_target_headroom_pages() +
-                                  round_up_pages(get_fill_pages_per_second() * kEmptyPageHorizonSeconds);
+  // A loop that does not fit fills in bursts, and the pages that its last burst has emptied are not idle.
+  const double peak_pages = fill_rate_.get_peak_bytes_per_second() / page_bytes_ * kEmptyPageHorizonSeconds;
+  const uint32_t fillable_pages =
+      get_used_pages() + get_target_headroom_pages() +
+      std::max(round_up_pages(get_fill_pages_per_second() * kEmptyPageHorizonSeconds),
+               std::min(kMarginPages, static_cast<uint32_t>(peak_pages)));
   valuation_.bids.truncate_prices(fillable_pages);
   valuation_.asks.truncate_prices(fillable_pages);
+  if (valuation_.bids.count_pages_above(kIdlePrice) >= get_used_pages()) {
+    valuation_.bids.raise_prices(get_used_pages() + kMarginPages, kMarginPrice);
+    valuation_.asks.raise_prices(get_used_pages() + kMarginPages, kMarginPrice);
+  }
   const uint32_t reserved_pages = std::min(state_.reserved_pages, report_.page_limit);
   valuation_.bids.raise_prices(reserved_pages, kIdlePrice);
   valuation_.asks.raise_prices(reserved_pages, kReservedPrice);

@@ -37,6 +37,8 @@ class TenantAccount {
   uint32_t get_headroom_pages() const;
   // Pages to acquire now to stay ahead of the fill, replace `noticed_pages` and meet a reservation.
   uint32_t get_demand_pages(uint32_t noticed_pages) const;
+  // Those of the `noticed_pages` that are worthless or will stay empty until their replacements arrive.
+  uint32_t get_returnable_pages(uint32_t noticed_pages) const;
   float get_bid() const { return valuation_.bids.get_price(get_position()); }
   // The bid for the next remote page. The first ones must also pay for get_opening_pages.
   float get_remote_bid() const;
