@@ -82,7 +82,39 @@ queue, and rejected new unread ones at the end of probation, since no rate had b
 Evicting a probation surplus directly gave 1.16. Admitting all of it gave 1.00, but turned workloads with a permanent
 surplus into FIFO (a loop with 48% cached went from 0.58 to 0.72), so it lasts one turnover.
 
+## Sizes that differ a thousandfold
+
+A tenant with values of 100 B to 150 KB read its database 1.13 times as often without trading as memcached did, whose slab
+classes keep every small item. The workloads above vary in size by 30 times at most, so ten more were added: mixtures of
+20 B to 20 KB values, log-normal sizes, and small unread items beside large hot ones. Misses relative to LRU, local and with
+three quarters remote, as means of one or two seeds. Each row includes the changes above it that were kept.
+
+| Change | Mixture, Zipf | With drift | Carts | Log-normal, sigma 2 | Scan of small items | Unread data, then Zipf |
+| --- | --- | --- | --- | --- | --- | --- |
+| Before | 0.51, 0.97 | 0.87, 0.95 | 1.38, 1.37 | 0.66, 0.49 | 1.77, 0.96 | 1.00, 1.00 |
+| An unread item is evicted with a probability proportional to its size | 0.39, 0.75 | 0.50, 0.64 | 0.66, 0.53 | 0.54, 0.69 | 2.29, 2.13 | 1.17, 1.00 |
+| Failed: sample large items separately, and let the samples survive | 0.72, 0.75 | 0.65, 0.67 | 0.60, 0.55 | 0.67, 0.70 | 0.93, 0.93 | 1.15, 1.00 |
+| Sample only the large items that survive anyway; a weaker prior for unread items | 0.47, 0.75 | 0.49, 0.67 | 0.63, 0.55 | 0.50, 0.69 | 0.91, 0.91 | 1.00, 1.00 |
+| Judge the marginal item by the byte-weighted size | 0.41, 0.41 | 0.48, 0.50 | 0.50, 0.44 | 0.40, 0.36 | 0.71, 0.54 | 1.00, 1.00 |
+| The usual prior, and none for an unread item that escapes (chosen) | 0.38, 0.38 | 0.48, 0.46 | 0.50, 0.52 | 0.41, 0.35 | 0.73, 0.54 | 1.00, 1.01 |
+
+- Large items churn the log so fast that a small one is seldom read within a pass, and was then evicted as unread.
+- Large items were never sampled, and took the hit rates of small ones. Beside a scan of small items those were all zero.
+- The test for a negligible marginal item multiplied a large item's density by the mean size of all items. It was always
+  true, so probation admitted everything. I had first blamed the remote tier.
+- The weaker prior cost uniform carts (0.92 to 1.05) and a new loop (1.06 to 1.18), with 8 seeds. Without it, unread data lasted (1.20).
+- Failed: ignoring a shift for small items. Unread small items on a borrower went from 3.6 to 6.3.
+- Failed: evicting less than 30% of a pass where the last queue is a small part of the cleaning. The geometric mean of 45
+  workloads went from 0.772 to 0.762 locally and from 0.827 to 0.829 remotely, and more was copied.
+
+The 35 earlier workloads stayed within their noise, except Zipf with varied sizes (0.63 to 0.62). On real processes the
+tenant above went to 0.98 of memcached's reads, in one run.
+
 ## What is left
+
+A hot set that almost fits loses part of its memory to a scan, since the last queue must evict 30% of each pass and is fed
+at random: 1.5 of LRU's misses in `eviction_test`, and 2.3 before the changes above. A borrower that is full of small unread
+items takes a new set of large ones with 2.4 times LRU's misses.
 
 A working set that is read once in more than about 1.5 turnovers, amid a scan, is mostly lost, as under LRU. Carts with
 remote pages miss 1.12 times as often as LRU and 1.17 times as often as locally: their curve is steep, and checksums and

@@ -46,6 +46,25 @@ On real processes, seed 2, one run each, with the compaction changes of journal/
 - A writer waited for an entire release of pages, and its set would have failed after 2 s of a large one. Writers and
   releases now alternate, page for page.
 
+## Values near the page size
+
+A record does not span segments. Value bytes as a share of RSS, after 1 GB of sets into 512 MiB, in one run each:
+
+| Values | 1 MiB pages | 4 MiB pages | memcached |
+| --- | --- | --- | --- |
+| 30 KB | 94% | 94% | 85% |
+| 100 KB | 92% | 93% | 94% |
+| 100 KB, sigma 0.3 | 91% | 94% | 85% |
+| 60 KB, sigma 1 | 87% | 93% | 82% |
+| 300 KB, sigma 0.3 | 80% | 92% | 75% |
+| 360 KB | 67% | 90% | 68% |
+| 550 KB | 51% | 87% | 98% |
+| Uniform up to 1 MB | 72% | 87% | 84% |
+
+Chained records would fix the last rows, at the cost of a remote hit of several reads and of values that are not contiguous.
+They were not built, since `page_size` gives most of the gain. The unused ends also explain the evictions in `large_values`:
+the donors were at their working sets, and the tenant's 266 pages held less than its 260 MiB of items.
+
 ## Costs
 
 A full tenant evicts up to one page to start its first overflow segment. The unused end of a block is half a record, so

@@ -44,8 +44,16 @@ constexpr double kMaxEarlyHitFactor = 3;
 // If the marginal item is read less often than this per turnover, any newer item may replace it.
 constexpr double kNegligibleHitRate = 0.02;
 
-// A sampled item survives whatever its density, which costs too much for large ones.
-constexpr double kMaxSampledSizeRatio = 4;
+// A sampled item survives whatever its density, so a small tenant has few samples. That would cost too much
+// for an item of kLargeSizeRatio times the mean size, which is sampled only if it survives anyway.
+constexpr uint64_t kEntriesPerClassSample = 256;
+constexpr uint64_t kMinSamplesPerClass = 4;
+constexpr uint64_t kMaxSamplesPerClass = 256;
+constexpr double kLargeSizeRatio = 2;
+
+// An item that has gone unread for long is evicted whatever its density, with a probability that is
+// proportional to its size and is 1 from this share of the weighted mean size.
+constexpr double kUnreadEvictionSizeShare = 0.25;
 
 // Items of about one density.
 struct Group {
@@ -94,17 +102,17 @@ bool EvictionPolicy::should_keep_item(uint64_t hash, AccessPattern pattern, bool
                                       uint32_t record_bytes, uint32_t penalty) {
   const uint32_t bytes = record_bytes + kIndexBytesPerEntry;
   examined_bytes_ += bytes;
+  examined_square_bytes_ += static_cast<double>(bytes) * bytes;
   if (!is_probation) {
     Cell& cell = cells_[pattern][std::min<int>(std::bit_width(bytes), kSizeBucketCount - 1)];
     cell.bytes += static_cast<float>(bytes);
     cell.item_count += 1;
   }
   const ItemClass item_class = get_item_class(pattern, is_probation);
-  sampler_.end_sample(hash, pattern);
-  const double draw = static_cast<double>(random_()) / std::minstd_rand::max();
+  restart_pass(hash, pattern);
+  const double draw = draw_uniform();
   if (penalty == 0) {
-    if (bytes < kMaxSampledSizeRatio * mean_item_bytes_ && sampler_.try_start_sample(hash, item_class))
-      return true;
+    if (!is_large(bytes) && sampler_.try_start_sample(hash, item_class)) return true;
     if (is_probation && surplus_demotion_turnovers_ &&
         *surplus_demotion_turnovers_ < kSurplusAdmissionTurnovers)
       return true;
@@ -113,12 +121,22 @@ bool EvictionPolicy::should_keep_item(uint64_t hash, AccessPattern pattern, bool
       return is_probation ? pattern != 0 || !has_probation_surplus_ : (pattern & kReadLateInPass) != 0;
     }
   }
-  // These have gone unread for long. By density, small items that are never read would outlast larger, newer
-  // ones.
-  if (pattern == 0 && (!is_probation || has_probation_surplus_) && !is_looping()) return false;
+  double hit_rate = get_hit_rate(item_class, bytes);
+  // These have gone unread for long. By density alone, small items that are never read would outlast larger,
+  // newer ones.
+  if (pattern == 0 && (!is_probation || has_probation_surplus_) && !is_looping()) {
+    if (bytes >= draw_uniform() * kUnreadEvictionSizeShare * weighted_item_bytes_) return false;
+    hit_rate = sampler_.get_observed_hit_rate(item_class);
+  }
+  hit_rate *= 1 + (kDensityJitter * ((2 * draw) - 1));
   const double threshold = is_probation ? admission_threshold_ : retention_threshold_;
-  const double hit_rate = hit_rates_[item_class] * (1 + (kDensityJitter * ((2 * draw) - 1)));
-  return hit_rate > threshold * static_cast<double>(uint64_t{bytes} << std::min(penalty, 32U));
+  if (hit_rate <= threshold * static_cast<double>(uint64_t{bytes} << std::min(penalty, 32U))) return false;
+  if (is_large(bytes)) large_sampler_.try_start_sample(hash, item_class);
+  return true;
+}
+
+bool EvictionPolicy::is_large(double item_bytes) const {
+  return item_bytes >= kLargeSizeRatio * mean_item_bytes_;
 }
 
 void EvictionPolicy::record_cleaning(uint32_t cleaned_bytes, const TenantTotals& totals,
@@ -129,15 +147,19 @@ void EvictionPolicy::record_cleaning(uint32_t cleaned_bytes, const TenantTotals&
   if (pending_turnovers_ * kUpdatesPerTurnover < 1 && retention_threshold_ > 0) return;
   const double turnovers = std::min(1.0, std::exchange(pending_turnovers_, 0));
   if (surplus_demotion_turnovers_) *surplus_demotion_turnovers_ += turnovers;
-  sampler_.advance_time(turnovers, entry_count, read_pattern);
-  hit_rates_ = sampler_.estimate_hit_rates();
+  sampler_.advance_time(
+      turnovers, std::clamp(entry_count / kEntriesPerClassSample, kMinSamplesPerClass, kMaxSamplesPerClass),
+      read_pattern);
+  large_sampler_.advance_time(turnovers, kMaxSamplesPerClass, read_pattern);
   mean_item_bytes_ =
       (static_cast<double>(live_bytes) / static_cast<double>(entry_count)) + kIndexBytesPerEntry;
+  if (examined_bytes_ > 0) weighted_item_bytes_ = examined_square_bytes_ / examined_bytes_;
   update_thresholds(turnovers);
-  shift_detector_.record_counts(turnovers, hit_count, miss_count, sampler_.get_recent_hit_ratio(hit_rates_));
-  if (admission_threshold_ * mean_item_bytes_ < kNegligibleHitRate) exploration_rate_ = 1;
+  shift_detector_.record_counts(turnovers, hit_count, miss_count, sampler_.get_recent_hit_ratio());
+  if (admission_threshold_ * weighted_item_bytes_ < kNegligibleHitRate) exploration_rate_ = 1;
   const auto decay = static_cast<float>(std::exp(-turnovers / kCellDecayTime));
   examined_bytes_ *= decay;
+  examined_square_bytes_ *= decay;
   for (auto& row : cells_) {
     for (Cell& cell : row) cell = {cell.bytes * decay, cell.item_count * decay};
   }
@@ -147,10 +169,11 @@ void EvictionPolicy::update_thresholds(double turnovers) {
   std::vector<Group> groups;
   double total_bytes = 0;
   for (AccessPattern pattern = 0; pattern < kAccessPatternCount; ++pattern) {
-    const double hit_rate = hit_rates_[get_item_class(pattern, /*is_probation=*/false)];
+    const ItemClass item_class = get_item_class(pattern, /*is_probation=*/false);
     for (const Cell& cell : cells_[pattern]) {
       if (cell.item_count < 0.01) continue;
-      groups.push_back({hit_rate * cell.item_count / cell.bytes, cell.bytes});
+      const double item_bytes = cell.bytes / cell.item_count;
+      groups.push_back({get_hit_rate(item_class, item_bytes) / item_bytes, cell.bytes});
       total_bytes += cell.bytes;
     }
   }
@@ -158,7 +181,8 @@ void EvictionPolicy::update_thresholds(double turnovers) {
   // Until an item has ended a pass in the last queue, unread items of the usual size are assumed.
   if (groups.empty()) {
     total_bytes = 1;
-    groups.push_back({hit_rates_[get_item_class(0, /*is_probation=*/false)] / mean_item_bytes_, total_bytes});
+    groups.push_back(
+        {sampler_.get_hit_rate(get_item_class(0, /*is_probation=*/false)) / mean_item_bytes_, total_bytes});
   }
 
   // More memory would keep the evicted items a little longer, so the marginal density is theirs at the

@@ -31,7 +31,10 @@ class EvictionPolicy {
   uint32_t get_probation_count(uint32_t local_count, uint32_t remote_count) const;
 
   // Prefetches what should_keep_item and restart_pass read for this item.
-  void prefetch_item(uint64_t hash) { sampler_.prefetch_sample(hash); }
+  void prefetch_item(uint64_t hash) {
+    sampler_.prefetch_sample(hash);
+    large_sampler_.prefetch_sample(hash);
+  }
 
   // Whether an item gets another pass. Each unit of `penalty` doubles the threshold.
   bool should_keep_item(uint64_t hash, AccessPattern pattern, bool is_probation, uint32_t record_bytes,
@@ -52,7 +55,10 @@ class EvictionPolicy {
   bool is_shifting() const { return shift_detector_.is_shifting() && !is_looping(); }
 
   // Reports a read item that starts another pass without a call to should_keep_item.
-  void restart_pass(uint64_t hash, AccessPattern pattern) { sampler_.end_sample(hash, pattern); }
+  void restart_pass(uint64_t hash, AccessPattern pattern) {
+    sampler_.end_sample(hash, pattern);
+    large_sampler_.end_sample(hash, pattern);
+  }
 
   // Called after each cleaned segment.
   void record_cleaning(uint32_t cleaned_bytes, const TenantTotals& totals, PatternReader read_pattern);
@@ -66,11 +72,17 @@ class EvictionPolicy {
   };
 
   bool is_looping() const { return remaining_loop_turnovers_ > 0; }
+  bool is_large(double item_bytes) const;
+  double get_hit_rate(ItemClass item_class, double item_bytes) const {
+    return (is_large(item_bytes) ? large_sampler_ : sampler_).get_hit_rate(item_class);
+  }
+  double draw_uniform() { return static_cast<double>(random_()) / std::minstd_rand::max(); }
   void update_thresholds(double turnovers);
 
   std::minstd_rand random_;
   HitRateSampler sampler_;
-  std::array<double, kItemClassCount> hit_rates_ = sampler_.estimate_hit_rates();
+  // Large items are often another kind of data, and too few to show in the rates of all items.
+  HitRateSampler large_sampler_;
   double retention_threshold_ = 0;  // For the last queue.
   double admission_threshold_ = 0;  // For probation.
 
@@ -79,11 +91,14 @@ class EvictionPolicy {
   ShiftDetector shift_detector_;
   double remaining_loop_turnovers_ = 0;
   double exploration_rate_ = 1;
-  double examined_bytes_ = 0;  // In both queues. Decays as `cells_` does.
+  double examined_bytes_ = 0;         // In both queues. Decays as `cells_` does.
+  double examined_square_bytes_ = 0;  // The sum of the squares of those items' sizes.
   double pending_turnovers_ = 0;
   // What recently reached the end of the last queue, by access pattern and size.
   std::array<std::array<Cell, kSizeBucketCount>, kAccessPatternCount> cells_{};
   double mean_item_bytes_ = 256;
+  // The mean of the examined items, weighted by their bytes: the size of those that use up the memory.
+  double weighted_item_bytes_ = 256;
 };
 
 }  // namespace memtide

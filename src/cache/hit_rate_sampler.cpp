@@ -8,10 +8,7 @@
 namespace memtide {
 namespace {
 
-// A sampled item survives whatever its density, so a small tenant has few samples.
-constexpr uint64_t kEntriesPerClassSample = 256;
-constexpr uint64_t kMinSamplesPerClass = 4;
-constexpr uint64_t kMaxSamplesPerClass = 256;
+constexpr size_t kSlotsPerSample = 4;
 
 constexpr double kPollsPerTurnover = 16;
 
@@ -64,7 +61,7 @@ void HitRateSampler::finish_sample(Sample& sample, bool was_read) {
   sample = {};
 }
 
-void HitRateSampler::advance_time(double turnovers, uint64_t entry_count, PatternReader read_pattern) {
+void HitRateSampler::advance_time(double turnovers, uint32_t samples_per_class, PatternReader read_pattern) {
   time_ += turnovers;
   const double decay = std::exp(-turnovers / kDecayTime);
   const double recent_decay = std::exp(-turnovers / kRecentDecayTime);
@@ -90,9 +87,17 @@ void HitRateSampler::advance_time(double turnovers, uint64_t entry_count, Patter
     }
   }
 
-  samples_per_class_ =
-      std::clamp(entry_count / kEntriesPerClassSample, kMinSamplesPerClass, kMaxSamplesPerClass);
-  const size_t slot_count = std::bit_ceil(size_t{samples_per_class_} * kItemClassCount);
+  hit_rates_ = estimate_hit_rates();
+  samples_per_class_ = samples_per_class;
+  grow_table();
+}
+
+// The table follows the samples, so a sampler that gets no items takes no memory.
+void HitRateSampler::grow_table() {
+  size_t sample_count = 0;
+  for (const ClassCounts& counts : classes_) sample_count += counts.sample_count;
+  const size_t slot_count = std::bit_ceil(std::min((sample_count + kItemClassCount) * kSlotsPerSample,
+                                                   size_t{samples_per_class_} * kItemClassCount));
   if (slot_count <= samples_.size()) return;
   for (const Sample& sample : std::exchange(samples_, std::vector<Sample>(slot_count))) {
     if (sample.hash != 0) get_slot(sample.hash) = sample;
@@ -116,14 +121,14 @@ std::array<double, kItemClassCount> HitRateSampler::estimate_hit_rates() const {
   return rates;
 }
 
-double HitRateSampler::get_recent_hit_ratio(const std::array<double, kItemClassCount>& hit_rates) const {
+double HitRateSampler::get_recent_hit_ratio() const {
   double hit_count = 2 * kPriorHitCount;
   double expected_count = hit_count;
   for (ItemClass item_class = 0; item_class < kItemClassCount; ++item_class) {
     // Samples of a hot class are read at once and then missing until the next cleaning, so they are noisy.
-    const double weight = std::min(1.0, 1 / hit_rates[item_class]);
+    const double weight = std::min(1.0, 1 / hit_rates_[item_class]);
     hit_count += weight * classes_[item_class].recent_hit_count;
-    expected_count += weight * classes_[item_class].recent_observed_time * hit_rates[item_class];
+    expected_count += weight * classes_[item_class].recent_observed_time * hit_rates_[item_class];
   }
   return hit_count / expected_count;
 }

@@ -29,7 +29,7 @@ using PatternReader = absl::FunctionRef<std::optional<AccessPattern>(uint64_t ha
 
 class HitRateSampler {
  public:
-  // Starts to follow the item if its class is short of samples. The item must then survive.
+  // Starts to follow the item if its class has fewer samples than its limit. The item must then survive.
   bool try_start_sample(uint64_t hash, ItemClass item_class);
   // Ends the item's sample, if it has one, before its access pattern is reset.
   void end_sample(uint64_t hash, AccessPattern pattern) {
@@ -39,18 +39,23 @@ class HitRateSampler {
 
   void prefetch_sample(uint64_t hash) { __builtin_prefetch(&get_slot(hash)); }
 
-  void advance_time(double turnovers, uint64_t entry_count, PatternReader read_pattern);
+  void advance_time(double turnovers, uint32_t samples_per_class, PatternReader read_pattern);
 
-  // Reads per turnover of one item of each class. Where samples are few, it tends to a fixed ranking.
-  std::array<double, kItemClassCount> estimate_hit_rates() const;
+  // Reads per turnover of one item, as of the last advance_time. With few samples it tends to a fixed
+  // ranking.
+  double get_hit_rate(ItemClass item_class) const { return hit_rates_[item_class]; }
+  // The same without the ranking, and so 0 for a class that is never read.
+  double get_observed_hit_rate(ItemClass item_class) const {
+    return classes_[item_class].hit_count / (classes_[item_class].observed_time + 1);
+  }
 
   // How many times higher the hit rate is at the start of a pass than over all of it. Above 1 where items
   // lose their popularity.
   double estimate_early_hit_factor() const;
 
-  // The reads of the last moments, divided by those that `hit_rates` predicts. Far below 1 if the traffic has
-  // moved to other keys.
-  double get_recent_hit_ratio(const std::array<double, kItemClassCount>& hit_rates) const;
+  // The reads of the last moments, divided by those that the hit rates predict. Far below 1 if the traffic
+  // has moved to other keys.
+  double get_recent_hit_ratio() const;
 
  private:
   struct Sample {
@@ -73,9 +78,12 @@ class HitRateSampler {
   Sample& get_slot(uint64_t hash) { return samples_[hash & (samples_.size() - 1)]; }
   void record_observation(Sample& sample, bool was_read);
   void finish_sample(Sample& sample, bool was_read);
+  void grow_table();
+  std::array<double, kItemClassCount> estimate_hit_rates() const;
 
   std::vector<Sample> samples_{1};
   std::array<ClassCounts, kItemClassCount> classes_{};
+  std::array<double, kItemClassCount> hit_rates_ = estimate_hit_rates();
   uint32_t samples_per_class_ = 0;
   double time_ = 0;
   size_t next_polled_index_ = 0;

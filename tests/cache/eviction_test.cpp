@@ -20,6 +20,7 @@ constexpr uint32_t kPageCount = 256;
 constexpr uint64_t kCapacity = 18'000;  // In items of the usual size.
 constexpr uint64_t kWarmUpCount = 10 * kCapacity;
 constexpr uint64_t kRequestCount = 20 * kCapacity;
+constexpr uint64_t kFirstScanKey = 1U << 30;
 constexpr uint32_t kItemOverheadBytes = 8 + 10 + kIndexBytesPerEntry;  // Key, header and index.
 
 uint64_t draw_zipf(std::mt19937_64& random, double alpha, double key_count) {
@@ -32,18 +33,16 @@ struct Workload {
   std::string name;
   double max_miss_ratio_to_lru = 0;
   std::function<uint64_t(uint64_t step, std::mt19937_64& random)> draw_key;
-  bool has_varied_sizes = false;
+  std::function<uint32_t(uint64_t key)> get_value_bytes = [](uint64_t) { return 200; };
 
-  uint32_t get_value_bytes(uint64_t key) const {
-    return has_varied_sizes ? 25U << (hash_integer(key, 0) % 6) : 200;
-  }
-
-  // Counts the calls of `is_hit` that return false after the warm-up.
+  // Counts the calls of `is_hit` that return false after the warm-up. Those of a scan are compulsory, and
+  // omitted.
   double count_misses(const std::function<bool(uint64_t key)>& is_hit) const {
     std::mt19937_64 random(1);
     uint64_t miss_count = 0;
     for (uint64_t step = 0; step < kRequestCount; ++step) {
-      if (!is_hit(draw_key(step, random)) && step >= kWarmUpCount) ++miss_count;
+      const uint64_t key = draw_key(step, random);
+      if (!is_hit(key) && step >= kWarmUpCount && key < kFirstScanKey) ++miss_count;
     }
     return static_cast<double>(miss_count);
   }
@@ -110,19 +109,31 @@ uint64_t draw_sale_key(uint64_t step, std::mt19937_64& random) {
 }
 
 uint64_t draw_key_during_scan(uint64_t step, std::mt19937_64& random) {
-  return step % 3 == 0 ? step + (1U << 30) : draw_zipf(random, 0.8, 1.4 * kCapacity);
+  return step % 3 == 0 ? step + kFirstScanKey : draw_zipf(random, 0.8, 1.4 * kCapacity);
 }
 
 uint64_t draw_loop_key(uint64_t step, std::mt19937_64& /*random*/) { return step % (kCapacity * 5 / 4); }
 
-INSTANTIATE_TEST_SUITE_P(Workloads, EvictionTest,
-                         testing::Values(Workload{"Zipf", 1, draw_stable_key},
-                                         Workload{"ZipfWithVariedSizes", 0.9, draw_stable_key, true},
-                                         Workload{"DriftingHotSet", 1.1, draw_drifting_key},
-                                         Workload{"NewHotSet", 1.2, draw_sale_key},
-                                         Workload{"ZipfWithScan", 0.95, draw_key_during_scan},
-                                         Workload{"Loop", 0.45, draw_loop_key}),
-                         testing::PrintToStringParamName());
+// One request in 10 is for a large item. The others are a scan of small ones.
+uint64_t draw_large_key_during_scan(uint64_t step, std::mt19937_64& random) {
+  return step % 10 == 0 ? draw_zipf(random, 0.7, 1200) : step + kFirstScanKey;
+}
+
+uint32_t get_varied_size(uint64_t key) { return 25U << (hash_integer(key, 0) % 6); }
+uint32_t get_bimodal_size(uint64_t key) { return hash_integer(key, 0) % 5 == 0 ? 3000 : 10; }
+uint32_t get_scan_size(uint64_t key) { return key < kFirstScanKey ? 3000 : 10; }
+
+INSTANTIATE_TEST_SUITE_P(
+    Workloads, EvictionTest,
+    testing::Values(Workload{"Zipf", 1, draw_stable_key},
+                    Workload{"ZipfWithVariedSizes", 0.9, draw_stable_key, get_varied_size},
+                    Workload{"ZipfWithBimodalSizes", 0.6, draw_stable_key, get_bimodal_size},
+                    Workload{"LargeItemsDuringSmallScan", 1.8, draw_large_key_during_scan, get_scan_size},
+                    Workload{"DriftingHotSet", 1.1, draw_drifting_key},
+                    Workload{"NewHotSet", 1.2, draw_sale_key},
+                    Workload{"ZipfWithScan", 0.7, draw_key_during_scan},
+                    Workload{"Loop", 0.45, draw_loop_key}),
+    testing::PrintToStringParamName());
 
 }  // namespace
 }  // namespace memtide
