@@ -68,3 +68,10 @@ doubles only if the capacity in items, entries over the used share of the pages,
 Two runs each then gave 77.0-77.2, 88.9 and 94.7-94.8%.
 
 The pages that hold no items are in journal/segment-size.md.
+
+## The length of a remote read
+
+An index entry has a size class, 32, 48, 64, 96 and so on, and a remote read fetched that many bytes. A 1,000 B value is a
+record of 1,048 B and read 1,536 B, and a value of any power of two is as bad. This showed when item reads filled a donor's link.
+Finer classes would cost a tag bit. Each overflow segment now records its largest record of each class, in 128 B, which is exact where
+sizes are clustered and gains nothing where they are continuous.

@@ -79,13 +79,12 @@ void CacheAccess::start_remote_reads(std::span<const Operation> operations, Page
       const Segment& segment = storage_.segments.get_segment(format.get_segment(entry));
       if (segment.state != SegmentState::kRemote || !segment.remote_page.lender->is_usable(now_)) continue;
       const uint32_t offset = format.get_offset(entry);
-      remote_items_.add_read(
-          segment.get_position(offset),
-          {.lender = segment.remote_page.lender.get(),
-           .page = segment.remote_page.page,
-           .epoch = segment.remote_page.epoch,
-           .offset = offset,
-           .length = std::min(IndexFormat::get_size_bound(entry), segment.used_bytes - offset)});
+      remote_items_.add_read(segment.get_position(offset),
+                             {.lender = segment.remote_page.lender.get(),
+                              .page = segment.remote_page.page,
+                              .epoch = segment.remote_page.epoch,
+                              .offset = offset,
+                              .length = segment.get_read_length(entry, offset)});
     }
   }
   reader.read(remote_items_.allocate_destinations(), std::move(on_complete));

@@ -24,6 +24,8 @@ using IndexEntry = uint64_t;
 // What an entry costs at the usual load factor, with its share of the ghost queue.
 inline constexpr uint32_t kIndexBytesPerEntry = 11;
 
+inline constexpr uint32_t kSizeClassCount = 32;
+
 class IndexFormat {
  public:
   IndexFormat(uint32_t page_bytes, uint32_t size_pages) : offset_bits_(std::countr_zero(page_bytes)) {
@@ -55,7 +57,7 @@ class IndexFormat {
                         AccessPattern pattern) const {
     const uint64_t address = (uint64_t{segment} << offset_bits_) | offset;
     return get_hash_tag(hash) | (address << kAddressShift) |
-           (get_size_class(record_bytes) << kAccessPatternBits) | pattern;
+           (compute_size_class(record_bytes) << kAccessPatternBits) | pattern;
   }
 
   SegmentId get_segment(IndexEntry entry) const {
@@ -66,9 +68,10 @@ class IndexFormat {
   }
   static AccessPattern get_pattern(IndexEntry entry) { return entry % kAccessPatternCount; }
 
+  static uint32_t get_size_class(IndexEntry entry) { return (entry >> kAccessPatternBits) % kSizeClassCount; }
   // An upper bound of the record's size: 32, 48, 64, 96, 128 and so on.
   static uint32_t get_size_bound(IndexEntry entry) {
-    const uint32_t size_class = (entry >> kAccessPatternBits) & 31;
+    const uint32_t size_class = get_size_class(entry);
     return (32 + (16 * (size_class & 1))) << (size_class >> 1);
   }
 
@@ -76,7 +79,7 @@ class IndexFormat {
   static constexpr int kAddressShift = kAccessPatternBits + 5;
   static constexpr uint64_t kTenantBytesPerShard = 128 * kKiB;
 
-  static uint64_t get_size_class(uint32_t record_bytes) {
+  static uint64_t compute_size_class(uint32_t record_bytes) {
     const uint32_t last_byte = std::max(record_bytes, 32U) - 1;
     const int top_bit = 31 - std::countl_zero(last_byte);
     return (2 * top_bit) + ((last_byte >> (top_bit - 1)) & 1) - 9;

@@ -170,6 +170,7 @@ Segment* Log::open_segment(Queue queue, ExtentSize size) {
   segment->capacity_bytes = count_blocks(size) * block_bytes_;
   segment->used_bytes = 0;
   segment->size_bound_sum = 0;
+  segment->max_bytes_by_size_class.fill(0);
   segment->write_offset = 0;
   segment->dead_bytes = 0;
   std::ranges::fill(segment->expiry_samples, 0);

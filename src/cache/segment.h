@@ -58,6 +58,17 @@ struct alignas(kCacheLineBytes) Segment : SegmentHook {
   // Identifies one record among all that the tenant ever wrote.
   uint64_t get_position(uint32_t offset) const { return (sequence * kMaxPageBytes) + offset; }
 
+  // Overflow only. `stored_bytes` includes the checksum.
+  void record_size(IndexEntry entry, uint32_t stored_bytes) {
+    size_bound_sum += IndexFormat::get_size_bound(entry);
+    uint32_t& max_bytes = max_bytes_by_size_class[IndexFormat::get_size_class(entry)];
+    max_bytes = std::max(max_bytes, stored_bytes);
+  }
+  // The bytes to read for the remote record of `entry`. The size class alone can be half as much again.
+  uint32_t get_read_length(IndexEntry entry, uint32_t offset) const {
+    return std::min(max_bytes_by_size_class[IndexFormat::get_size_class(entry)], used_bytes - offset);
+  }
+
   // Read by workers. Constant while the segment is kLocal or kRemote, or as noted.
   SegmentId id = 0;
   std::atomic<Queue> queue{Queue::kProbation};
@@ -67,6 +78,7 @@ struct alignas(kCacheLineBytes) Segment : SegmentHook {
 
   RemotePage remote_page;       // Valid and constant while kRemote.
   uint64_t size_bound_sum = 0;  // Overflow only: scales the size of an entry that is removed unread.
+  std::array<uint32_t, kSizeClassCount> max_bytes_by_size_class{};  // Overflow only.
 
   // Written by workers.
   alignas(kCacheLineBytes) std::atomic<uint64_t> write_offset{0};  // Beyond the capacity once sealed.

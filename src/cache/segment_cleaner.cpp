@@ -159,7 +159,7 @@ std::optional<IndexEntry> SegmentCleaner::copy_record(const PendingRecord& pendi
     const uint64_t checksum = pending.record.compute_checksum(
         space.segment->get_checksum_seed(storage_.options.secret, space.offset));
     std::memcpy(space.address + record_bytes, &checksum, kChecksumBytes);
-    space.segment->size_bound_sum += IndexFormat::get_size_bound(entry);
+    space.segment->record_size(entry, stored_bytes);
   }
   state_.add_count(is_demotion ? Counter::kDemotedBytes : Counter::kRelocatedBytes, stored_bytes);
   state_.live_bytes.add(stored_bytes);  // The source's bytes are subtracted when its segment is freed.

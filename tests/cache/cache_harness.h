@@ -91,6 +91,7 @@ class TestClient {
   // it has ended.
   bool resume_batch();
   const std::vector<Reply>& get_replies() const { return replies_; }
+  uint64_t get_remote_read_bytes() const { return reader_.get_read_bytes(); }
 
   Reply execute_operation(Operation operation);
   std::optional<std::string> get(std::string_view key);

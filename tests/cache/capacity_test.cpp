@@ -242,6 +242,16 @@ TEST(CapacityTest, FillsRemotePagesBeforeEvicting) {
   EXPECT_GT(harness.get_counter(Counter::kRemoteHits), 6500);
 }
 
+TEST(CapacityTest, ReadsNoMoreThanTheRecordOfARemoteItem) {
+  CacheHarness harness({.local_pages = 16, .remote_pages = 64});
+  TestClient client(harness);
+  store_range(client, 0, 600, 1000);
+  EXPECT_EQ(count_hits(client, 0, 600, 1000), 600);
+  ASSERT_GT(harness.get_counter(Counter::kRemoteHits), 300);
+  // The key has 30 bytes, the header 10 and the checksum 8.
+  EXPECT_EQ(client.get_remote_read_bytes(), harness.get_counter(Counter::kRemoteHits) * 1048);
+}
+
 TEST(CapacityTest, PromotesOnlyRemoteItemsThatAreReadOften) {
   CacheHarness harness({.local_pages = 32, .remote_pages = 128});
   TestClient client(harness);

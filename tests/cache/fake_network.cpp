@@ -77,6 +77,7 @@ void FakeReader::read(std::span<PageRead> reads, std::function<void()> /*on_comp
 void FakeReader::deliver_reads() {
   for (size_t index = 0; index < reads_.size(); ++index) {
     PageRead& read = reads_[index];
+    read_bytes_ += read.length;
     read.has_succeeded =
         network_.read(lenders_[index], read.page, read.offset, {read.destination, read.length});
   }

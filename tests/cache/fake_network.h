@@ -58,11 +58,13 @@ class FakeReader final : public PageReader {
 
   void read(std::span<PageRead> reads, std::function<void()> on_complete) override;
   void deliver_reads();
+  uint64_t get_read_bytes() const { return read_bytes_; }
 
  private:
   FakeNetwork& network_;
   std::span<PageRead> reads_;
   std::vector<Incarnation> lenders_;
+  uint64_t read_bytes_ = 0;
 };
 
 }  // namespace memtide
