@@ -1,7 +1,10 @@
 #include "cache/cache_access.h"
 
+#ifdef __SSE2__
+#include <emmintrin.h>
+#endif
+
 #include <algorithm>
-#include <cstring>
 #include <mutex>
 #include <utility>
 
@@ -17,20 +20,26 @@ constexpr uint32_t kMaxReadRounds = 3;
 // a leased page, so only items that are read very often should get it.
 constexpr uint32_t kHitsPerPromotion = 128;
 
-// A get that changes nothing if it finds an item that is not stale.
+// A get that changes nothing unless it finds a stale item.
 bool is_plain_get(const Operation& operation) {
   const OperationOptions* options = operation.options;
   return operation.opcode == Opcode::kGet &&
-         (options == nullptr ||
-          !(options->new_expiry || options->recache_below_ttl || options->skips_access_update));
+         (options == nullptr || !(options->new_expiry || options->autovivify_expiry ||
+                                  options->recache_below_ttl || options->skips_access_update));
 }
 
 // Saves the call of memcmp for keys of the usual lengths.
 [[gnu::always_inline]] inline bool are_keys_equal(std::string_view first, std::string_view second) {
-  const size_t size = first.size();
-  if (size != second.size() || size < 16 || size > 32) return first == second;
-  return std::memcmp(first.data(), second.data(), 16) == 0 &&
-         std::memcmp(first.data() + size - 16, second.data() + size - 16, 16) == 0;
+#ifdef __SSE2__
+  if (const size_t size = first.size(); size == second.size() && size >= 16 && size <= 32) {
+    const auto compare_at = [&](size_t offset) {
+      return _mm_cmpeq_epi8(_mm_loadu_si128(reinterpret_cast<const __m128i*>(first.data() + offset)),
+                            _mm_loadu_si128(reinterpret_cast<const __m128i*>(second.data() + offset)));
+    };
+    return _mm_movemask_epi8(_mm_and_si128(compare_at(0), compare_at(size - 16))) == 0xFFFF;
+  }
+#endif
+  return first == second;
 }
 
 }  // namespace
@@ -61,9 +70,21 @@ CacheAccess::~CacheAccess() {
 
 OperationResult CacheAccess::execute_operation(const Operation& operation) {
   OperationResult result;
-  if (!is_plain_get(operation) || !try_local_hit(operation, result)) execute_command(operation, result);
+  if (!try_plain_get(operation, result)) execute_command(operation, result);
   if (result.status != Status::kNeedsRemoteRead) remote_items_.reset_round_count();
   return result;
+}
+
+size_t CacheAccess::execute_plain_gets(std::span<const Operation> operations,
+                                       std::span<OperationResult> results, size_t max_bytes) {
+  const size_t max_count = std::min(operations.size(), results.size());
+  size_t count = 0;
+  for (size_t byte_count = 0; count < max_count && byte_count < max_bytes; ++count) {
+    if (!try_plain_get(operations[count], results[count])) break;
+    byte_count += operations[count].key.size() + results[count].item.value.size();
+  }
+  if (count > 0) remote_items_.reset_round_count();
+  return count;
 }
 
 void CacheAccess::start_remote_reads(std::span<const Operation> operations, PageReader& reader,
@@ -166,16 +187,18 @@ void CacheAccess::examine_remote_candidate(const Operation& operation, bool may_
   }
 }
 
-inline CacheAccess::Lookup CacheAccess::find_item_unlocked(const Operation& operation, Item& item) {
-  Lookup lookup = find_item(operation, /*may_read_remote=*/true, item);
-  if (lookup.state != Lookup::State::kAbsent) return lookup;
-  // A writer may have moved the entry past the search.
-  ShardLock& lock = storage_.index.get_lock(operation.hash);
+// True if no entry has the key's tag, and no writer can have moved one past the search.
+bool CacheAccess::is_certain_miss(const Operation& operation) const {
+  const ShardLock& lock = storage_.index.get_lock(operation.hash);
   const uint32_t version = lock.get_version();
-  if (version % 2 == 0 && !storage_.index.find(operation.hash).find_next() && lock.get_version() == version) {
-    return lookup;
-  }
-  const std::scoped_lock guard(lock);
+  return version % 2 == 0 && !storage_.index.find(operation.hash).find_next() &&
+         lock.get_version() == version;
+}
+
+inline CacheAccess::Lookup CacheAccess::find_item_unlocked(const Operation& operation, Item& item) {
+  const Lookup lookup = find_item(operation, /*may_read_remote=*/true, item);
+  if (lookup.state != Lookup::State::kAbsent || is_certain_miss(operation)) return lookup;
+  const std::scoped_lock guard(storage_.index.get_lock(operation.hash));
   return find_item(operation, /*may_read_remote=*/true, item);
 }
 
@@ -212,17 +235,28 @@ void CacheAccess::promote_item(const Operation& operation, const Lookup& lookup,
   Item current;
   const Lookup locked = find_item(operation, /*may_read_remote=*/true, current);
   if (!locked.is_found() || locked.entry != lookup.entry) return;
-  Decision decision{.action = Decision::Action::kWrite, .result = {.item = item}};
+  OperationResult result{.item = item};
+  Decision decision{.result = result, .action = Decision::Action::kWrite};
   if (write_item(operation, locked, {}, decision) == WriteStatus::kDone) {
     state_.add_count(Counter::kPromotedItems);
     account_replaced_entries();
   }
 }
 
-// The common case, without the general path's branches and copies. Returns false to leave it to that path.
-[[gnu::always_inline]] inline bool CacheAccess::try_local_hit(const Operation& operation,
+// The common cases, without the general path's branches. Returns false to leave the operation to that path.
+[[gnu::always_inline]] inline bool CacheAccess::try_plain_get(const Operation& operation,
                                                               OperationResult& result) {
+  if (!is_plain_get(operation)) return false;
   Item& item = result.item;
+  result.has_won_recache = result.was_autovivified = false;
+  if (operation.read_size_bound == 0) {
+    if (!is_certain_miss(operation)) return false;
+    result.status = Status::kNotFound;
+    item.value = {};
+    state_.add_count(Counter::kGetMisses);
+    record_key_event(operation, KeyEvent::Kind::kMiss, nullptr);
+    return true;
+  }
   const IndexEntry entry = find_likely_item(operation, item);
   if (entry == 0 || item.is_stale || item.is_expired(unix_now_)) return false;
   result.status = Status::kOk;
@@ -233,30 +267,29 @@ void CacheAccess::promote_item(const Operation& operation, const Lookup& lookup,
 }
 
 [[gnu::noinline]] void CacheAccess::execute_command(const Operation& operation, OperationResult& result) {
-  result.status = Status::kNeedsRemoteRead;
-  Item current;
-  const auto decide_for = [&](const Lookup& lookup) {
-    return decide_action(operation, lookup.is_found() ? &current : nullptr, unix_now_, parts_.max_value_bytes,
-                         number_buffer_);
+  const auto decide_for = [&](const Lookup& lookup, Decision& decision) {
+    decide_action(operation, lookup.is_found(), unix_now_, parts_.max_value_bytes, number_buffer_, decision);
   };
-  const bool is_read = !is_mutation(operation);
-  if (is_read) {  // Most gets with options change nothing, and so need no lock.
-    const Lookup lookup = find_item_unlocked(operation, current);
+  result.status = Status::kNeedsRemoteRead;
+  if (!is_mutation(operation)) {  // Most gets with options change nothing, and so need no lock.
+    const Lookup lookup = find_item_unlocked(operation, result.item);
     if (lookup.state == Lookup::State::kNeedsRead) return;
-    const Decision decision = decide_for(lookup);
-    if (decision.action == Decision::Action::kKeep)
-      return finish_command(operation, lookup, decision, result);
+    Decision decision{result};
+    decide_for(lookup, decision);
+    if (decision.action == Decision::Action::kKeep) return finish_command(operation, lookup, decision);
   }
   WriteLimits limits;
   for (bool has_space = true;;) {
+    result.status = Status::kNeedsRemoteRead;
     std::unique_lock guard(storage_.index.get_lock(operation.hash));
-    const Lookup lookup = find_item(operation, needs_current_item(operation), current);
+    const Lookup lookup = find_item(operation, needs_current_item(operation), result.item);
     if (lookup.state == Lookup::State::kNeedsRead) return;
-    Decision decision = decide_for(lookup);
+    Decision decision{result};
+    decide_for(lookup, decision);
     if (decision.action == Decision::Action::kWrite && !has_space) {
-      decision = {.action = Decision::Action::kRemove,
-                  .result = {.status = Status::kOutOfMemory},
-                  .counter = Counter::kStoreFailures};
+      result = {.status = Status::kOutOfMemory};
+      decision.action = Decision::Action::kRemove;
+      decision.counter = Counter::kStoreFailures;
     }
     WriteStatus status = WriteStatus::kDone;
     if (decision.action == Decision::Action::kWrite) {
@@ -267,18 +300,17 @@ void CacheAccess::promote_item(const Operation& operation, const Lookup& lookup,
     }
     guard.unlock();
     if (replaced_count_ == replaced_entries_.size()) account_replaced_entries();
-    if (status == WriteStatus::kDone) return finish_command(operation, lookup, decision, result);
+    if (status == WriteStatus::kDone) return finish_command(operation, lookup, decision);
     if (status == WriteStatus::kReceiveFailed) {
-      result.status = Status::kReceiveFailed;
+      result = {.status = Status::kReceiveFailed};
       return;
     }
     has_space = wait_for_space(operation, status, limits);
   }
 }
 
-void CacheAccess::finish_command(const Operation& operation, const Lookup& lookup, const Decision& decision,
-                                 OperationResult& result) {
-  result = decision.result;
+void CacheAccess::finish_command(const Operation& operation, const Lookup& lookup, const Decision& decision) {
+  OperationResult& result = decision.result;
   const Opcode opcode = operation.opcode;
   if (decision.counter) state_.add_count(*decision.counter);
   if (opcode >= Opcode::kSet && opcode <= Opcode::kPrepend) state_.add_count(Counter::kSetCommands);

@@ -28,7 +28,7 @@
 
 namespace memtide {
 
-struct Bucket;
+class Candidates;
 struct Storage;
 struct ThreadState;
 
@@ -61,6 +61,12 @@ class CacheAccess {
   // valid until AccessClient::release_values, start_remote_reads or the destructor.
   OperationResult execute_operation(const Operation& operation);
 
+  // Does what execute_operation would for the leading `operations` that are plain gets with a local hit or a
+  // certain miss, in a faster loop. Returns their number, which can be 0. It stops once `results` is full or
+  // the hits have `max_bytes` of keys and values. The views are valid as long as a large value is.
+  size_t execute_plain_gets(std::span<const Operation> operations, std::span<OperationResult> results,
+                            size_t max_bytes);
+
   // Reads the remote items that the prepared `operations` need, up to a bound on their bytes, in one round
   // trip. `remote_items` must stay valid and unused until `on_complete` is called.
   void start_remote_reads(std::span<const Operation> operations, PageReader& reader,
@@ -92,15 +98,16 @@ class CacheAccess {
 
   struct RecordRange {
     const char* first;
-    uint32_t last_offset;
+    uint32_t last_offset;  // Can lie beyond the page, but within the arena's mapping.
   };
 
   void prefetch_group(std::span<Operation> operations);
-  RecordRange locate_record(Operation& operation, const std::array<Bucket*, 2>& buckets);
+  RecordRange locate_record(const IndexFormat& format, Operation& operation, Candidates candidates);
 
   // Sets `item` if the lookup's state is kFound.
   Lookup find_item(const Operation& operation, bool may_read_remote, Item& item);
   IndexEntry find_likely_item(const Operation& operation, Item& item) const;
+  bool is_certain_miss(const Operation& operation) const;
   Lookup search_buckets(const Operation& operation, bool may_read_remote, Item& item);
   Lookup find_item_unlocked(const Operation& operation, Item& item);
   void examine_remote_candidate(const Operation& operation, bool may_read_remote, Lookup& lookup, Item& item);
@@ -109,10 +116,9 @@ class CacheAccess {
   void record_key_event(const Operation& operation, KeyEvent::Kind kind, const Item* item);
   void add_key_event(const Operation& operation, KeyEvent::Kind kind, const Item* item);
 
-  bool try_local_hit(const Operation& operation, OperationResult& result);
+  bool try_plain_get(const Operation& operation, OperationResult& result);
   void execute_command(const Operation& operation, OperationResult& result);
-  void finish_command(const Operation& operation, const Lookup& lookup, const Decision& decision,
-                      OperationResult& result);
+  void finish_command(const Operation& operation, const Lookup& lookup, const Decision& decision);
   // Must precede the end of the read section.
   void account_replaced_entries();
   bool wait_for_space(const Operation& operation, WriteStatus status, WriteLimits& limits);

@@ -25,6 +25,7 @@ void CacheAccess::prepare_operations(std::span<Operation> operations) {
 // kRecordsPerBurst is slower. See journal/data-path-tuning.md.
 [[gnu::flatten]] void CacheAccess::prefetch_group(std::span<Operation> operations) {
   Index& index = storage_.index;
+  const IndexFormat format = storage_.format;  // A copy is not loaded again after each atomic operation.
   // NOLINTBEGIN(*-member-init): set before use.
   std::array<BucketPair, kPrefetchGroupSize> buckets;
   std::array<RecordRange, kRecordsPerBurst> records;
@@ -45,7 +46,12 @@ void CacheAccess::prepare_operations(std::span<Operation> operations) {
     size_t record_count = 0;
     for (const size_t end = std::min(position + kRecordsPerBurst, operations.size()); position < end;
          ++position) {
-      records[record_count] = locate_record(operations[position], buckets[position]);
+      Operation& operation = operations[position];
+      operation.likely_slot = nullptr;
+      operation.read_size_bound = 0;
+      if (operation.opcode == Opcode::kNone) continue;
+      records[record_count] = locate_record(
+          format, operation, {buckets[position], format.get_hash_tag(operation.hash), format.get_tag_unit()});
       record_count += records[record_count].first != nullptr ? 1 : 0;
     }
     for (const RecordRange& record : std::span(records).first(record_count)) {
@@ -59,30 +65,26 @@ void CacheAccess::prepare_operations(std::span<Operation> operations) {
 
 // Sets the operation's hints from its first candidate, and returns the bytes of a local one that it will
 // read.
-[[gnu::always_inline]] inline CacheAccess::RecordRange CacheAccess::locate_record(
-    Operation& operation, const std::array<Bucket*, 2>& buckets) {
-  const IndexFormat& format = storage_.format;
-  operation.likely_slot = nullptr;
-  if (operation.opcode == Opcode::kNone) return {};
-  Candidates candidates = storage_.index.find(operation.hash, buckets);
+[[gnu::always_inline]] inline CacheAccess::RecordRange CacheAccess::locate_record(const IndexFormat& format,
+                                                                                  Operation& operation,
+                                                                                  Candidates candidates) {
   if (!candidates.find_next()) {
     __builtin_prefetch(&storage_.index.get_lock(operation.hash));  // Its version confirms the miss.
     return {};
   }
   const IndexEntry entry = candidates.get_entry();
   const SegmentId segment = format.get_segment(entry);
-  operation.read_size_bound = operation.opcode == Opcode::kGet || needs_current_item(operation)
-                                  ? IndexFormat::get_size_bound(entry)
-                                  : 0;
+  const bool is_get = operation.opcode == Opcode::kGet;
+  const uint32_t size_bound =
+      is_get || needs_current_item(operation) ? IndexFormat::get_size_bound(entry) : 0;
+  operation.read_size_bound = size_bound;
   const char* page = storage_.segments.get_address(segment);
-  if (page == nullptr || operation.opcode != Opcode::kGet) {
+  if (page == nullptr || !is_get) {
     __builtin_prefetch(&storage_.segments.get_segment(segment));
   }
   if (page == nullptr) return {};
   operation.likely_slot = &candidates.get_slot();
-  const uint32_t byte_count = std::max<uint32_t>(operation.read_size_bound, kCacheLineBytes);
-  const uint32_t offset = format.get_offset(entry);
-  return {page + offset, std::min(byte_count, storage_.page_bytes - offset) - 1};
+  return {page + format.get_offset(entry), std::max<uint32_t>(size_bound, kCacheLineBytes) - 1};
 }
 
 }  // namespace memtide

@@ -4,6 +4,8 @@
 
 #include <algorithm>
 #include <charconv>
+#include <memory>
+#include <utility>
 
 #include "base/arithmetic.h"
 
@@ -15,162 +17,170 @@ using Action = Decision::Action;
 constexpr ClientExpiry kMaxRelativeExpiry = ClientExpiry{30} * 24 * 60 * 60;
 constexpr OperationOptions kDefaultOptions;
 
-// The inputs of one decision.
+// The inputs and the output of one decision.
 struct Context {
   const Operation& operation;
   const OperationOptions& options;
-  const Item* current;
+  bool is_found;
   UnixSeconds now;
+  Decision& decision;
+  Item& item = decision.result.item;
 };
 
 const OperationOptions& get_options(const Operation& operation) {
   return operation.options != nullptr ? *operation.options : kDefaultOptions;
 }
 
-Decision make_refusal(Status status, std::optional<Counter> counter = std::nullopt) {
-  return {.result = {.status = status}, .counter = counter};
+// A decision whose result has no item.
+void report_status(const Context& context, Status status, std::optional<Counter> counter = std::nullopt) {
+  context.decision.action = Action::kKeep;
+  context.decision.result.status = status;
+  context.decision.counter = counter;
+  context.item.value = {};
 }
 
 // A write that changes the value, and so the CAS token.
-Decision make_write(const Context& context, Item item, std::optional<Counter> counter = std::nullopt) {
-  item.key = context.operation.key;
-  item.cas = context.options.new_cas.value_or(0);
-  return {.action = Action::kWrite,
-          .result = {.status = Status::kOk, .item = item},
-          .needs_new_cas = !context.options.new_cas,
-          .counter = counter};
+void request_write(const Context& context, std::optional<Counter> counter = std::nullopt) {
+  context.item.key = context.operation.key;
+  context.item.cas = context.options.new_cas.value_or(0);
+  context.decision.action = Action::kWrite;
+  context.decision.result.status = Status::kOk;
+  context.decision.needs_new_cas = !context.options.new_cas;
+  context.decision.counter = counter;
+}
+
+void reset_item(const Context& context, ClientExpiry expiry) {
+  std::construct_at(&context.item)->expiry = resolve_expiry(expiry, context.now);
 }
 
 bool has_cas_mismatch(const Context& context) {
-  return context.options.expected_cas && *context.options.expected_cas != context.current->cas;
+  return context.options.expected_cas && *context.options.expected_cas != context.item.cas;
 }
 
-void apply_new_expiry(const Context& context, Item& item) {
-  if (context.options.new_expiry) item.expiry = resolve_expiry(*context.options.new_expiry, context.now);
+void apply_new_expiry(const Context& context) {
+  if (context.options.new_expiry)
+    context.item.expiry = resolve_expiry(*context.options.new_expiry, context.now);
 }
 
-Decision decide_get(const Context& context) {
-  const OperationOptions& options = context.options;
-  const bool is_touch = context.operation.opcode == Opcode::kTouch;
+void decide_get(const Context& context) {
+  const auto& [operation, options, is_found, now, decision, item] = context;
+  const bool is_touch = operation.opcode == Opcode::kTouch;
   const Counter miss_counter = is_touch ? Counter::kTouchMisses : Counter::kGetMisses;
-  if (context.current == nullptr) {
-    if (!options.autovivify_expiry) return make_refusal(Status::kNotFound, miss_counter);
-    Item item{.expiry = resolve_expiry(*options.autovivify_expiry, context.now), .has_recache_winner = true};
-    apply_new_expiry(context, item);
-    Decision decision = make_write(context, item, miss_counter);
-    decision.result.has_won_recache = true;
-    return decision;
+  if (!is_found) {
+    if (!options.autovivify_expiry) return report_status(context, Status::kNotFound, miss_counter);
+    reset_item(context, *options.autovivify_expiry);
+    item.has_recache_winner = decision.result.has_won_recache = true;
+    apply_new_expiry(context);
+    return request_write(context, miss_counter);
   }
-  Decision decision{.result = {.status = Status::kOk, .item = *context.current},
-                    .counter = is_touch ? Counter::kTouchHits : Counter::kGetHits};
-  Item& item = decision.result.item;
-  const bool expires_soon = options.recache_below_ttl && item.expiry != 0 &&
-                            int64_t{item.expiry} - context.now < *options.recache_below_ttl;
+  decision.result.status = Status::kOk;
+  decision.counter = is_touch ? Counter::kTouchHits : Counter::kGetHits;
+  const UnixSeconds old_expiry = item.expiry;
+  const bool expires_soon =
+      options.recache_below_ttl && old_expiry != 0 && int64_t{old_expiry} - now < *options.recache_below_ttl;
   if (options.competes_for_recache && !item.has_recache_winner && (item.is_stale || expires_soon)) {
-    item.has_recache_winner = true;
-    decision.result.has_won_recache = true;
+    item.has_recache_winner = decision.result.has_won_recache = true;
   }
-  apply_new_expiry(context, item);
-  if (decision.result.has_won_recache || item.expiry != context.current->expiry)
-    decision.action = Action::kWrite;
-  return decision;
+  apply_new_expiry(context);
+  if (decision.result.has_won_recache || item.expiry != old_expiry) decision.action = Action::kWrite;
 }
 
-Decision decide_concatenation(const Context& context, std::optional<Counter> counter) {
-  const Operation& operation = context.operation;
-  const Item& current = *context.current;
-  const bool is_append = operation.opcode == Opcode::kAppend;
-  Decision decision = make_write(context,
-                                 {.value = is_append ? current.value : operation.value,
-                                  .client_flags = current.client_flags,
-                                  .expiry = current.expiry},
-                                 counter);
-  decision.value_suffix = is_append ? operation.value : current.value;
-  return decision;
+// Replaces the item with the operation's.
+void request_store(const Context& context, ClientExpiry expiry,
+                   std::optional<Counter> counter = std::nullopt) {
+  reset_item(context, expiry);
+  context.item.value = context.operation.value;
+  context.item.client_flags = context.operation.client_flags;
+  request_write(context, counter);
 }
 
-Decision decide_store(const Context& context) {
-  const auto& [operation, options, current, now] = context;
+void request_concatenation(const Context& context, std::optional<Counter> counter) {
+  Item& item = context.item;
+  context.decision.value_suffix = context.operation.value;
+  if (context.operation.opcode == Opcode::kPrepend) std::swap(item.value, context.decision.value_suffix);
+  item.is_stale = item.has_recache_winner = false;
+  request_write(context, counter);
+}
+
+void decide_store(const Context& context) {
+  const auto& [operation, options, is_found, now, decision, item] = context;
   const Opcode opcode = operation.opcode;
   const bool is_concatenation = opcode == Opcode::kAppend || opcode == Opcode::kPrepend;
   const bool compares_cas = options.expected_cas && opcode != Opcode::kAdd;
   const std::optional<Counter> counter = compares_cas ? std::optional(Counter::kCasHits) : std::nullopt;
-  Item item{.value = operation.value,
-            .client_flags = operation.client_flags,
-            .expiry = resolve_expiry(operation.expiry, now)};
-  if (current == nullptr) {
-    if (is_concatenation && options.autovivify_expiry) {
-      item.expiry = resolve_expiry(*options.autovivify_expiry, now);
-      return make_write(context, item);
-    }
-    if (compares_cas && !is_concatenation) return make_refusal(Status::kNotFound, Counter::kCasMisses);
-    if (is_concatenation || opcode == Opcode::kReplace) return make_refusal(Status::kNotStored);
-    return make_write(context, item);
+  if (!is_found) {
+    if (is_concatenation && options.autovivify_expiry)
+      return request_store(context, *options.autovivify_expiry);
+    if (compares_cas && !is_concatenation)
+      return report_status(context, Status::kNotFound, Counter::kCasMisses);
+    if (is_concatenation || opcode == Opcode::kReplace) return report_status(context, Status::kNotStored);
+    return request_store(context, operation.expiry);
   }
-  if (opcode == Opcode::kAdd) return make_refusal(Status::kNotStored);
-  if (has_cas_mismatch(context)) {
-    if (is_concatenation || !options.invalidates || *options.expected_cas > current->cas) {
-      return make_refusal(Status::kCasMismatch, Counter::kCasMismatches);
-    }
-    // A late write of an older version is kept, but as stale.
-    item.expiry = current->expiry;
-    item.is_stale = true;
-    item.has_recache_winner = current->has_recache_winner;
+  if (opcode == Opcode::kAdd) return report_status(context, Status::kNotStored);
+  if (!has_cas_mismatch(context)) {
+    return is_concatenation ? request_concatenation(context, counter)
+                            : request_store(context, operation.expiry, counter);
   }
-  return is_concatenation ? decide_concatenation(context, counter) : make_write(context, item, counter);
+  if (is_concatenation || !options.invalidates || *options.expected_cas > item.cas) {
+    return report_status(context, Status::kCasMismatch, Counter::kCasMismatches);
+  }
+  // A late write of an older version is kept, but as stale. The expiry and the recache winner remain.
+  item.value = operation.value;
+  item.client_flags = operation.client_flags;
+  item.is_stale = true;
+  request_write(context, counter);
 }
 
 // decide_store, which the compiler reduces to the case that does not depend on the current item.
-[[gnu::flatten]] Decision decide_plain_set(const Operation& operation, UnixSeconds now) {
-  return decide_store({operation, kDefaultOptions, nullptr, now});
+[[gnu::flatten]] void decide_plain_set(const Operation& operation, UnixSeconds now, Decision& decision) {
+  decide_store({operation, kDefaultOptions, false, now, decision});
 }
 
-Decision decide_arithmetic(const Context& context, NumberBuffer& buffer) {
-  const auto& [operation, options, current, now] = context;
+void decide_arithmetic(const Context& context, NumberBuffer& buffer) {
+  const auto& [operation, options, is_found, now, decision, item] = context;
   const bool is_increment = operation.opcode == Opcode::kIncrement;
   Counter counter = is_increment ? Counter::kIncrementMisses : Counter::kDecrementMisses;
   uint64_t number = options.initial_number;
-  Item item;
-  if (current == nullptr) {
-    if (!options.autovivify_expiry) return make_refusal(Status::kNotFound, counter);
-    item.expiry = resolve_expiry(*options.autovivify_expiry, now);
-  } else {
-    if (!current->value.empty() && has_cas_mismatch(context)) return make_refusal(Status::kCasMismatch);
-    if (!absl::SimpleAtoi({current->value.data(), current->value.size()}, &number)) {
-      return make_refusal(Status::kNotANumber);
+  if (!is_found) {
+    if (!options.autovivify_expiry) return report_status(context, Status::kNotFound, counter);
+    reset_item(context, *options.autovivify_expiry);
+  } else {  // A stale number stays stale.
+    if (!item.value.empty() && has_cas_mismatch(context)) return report_status(context, Status::kCasMismatch);
+    if (!absl::SimpleAtoi({item.value.data(), item.value.size()}, &number)) {
+      return report_status(context, Status::kNotANumber);
     }
     number = is_increment ? number + options.delta : subtract_saturating(number, options.delta);
     counter = is_increment ? Counter::kIncrementHits : Counter::kDecrementHits;
-    item = *current;  // A stale number stays stale.
   }
-  apply_new_expiry(context, item);
+  apply_new_expiry(context);
   item.value = {buffer.data(), std::to_chars(buffer.begin(), buffer.end(), number).ptr};
-  Decision decision = make_write(context, item, counter);
-  decision.result.was_autovivified = current == nullptr;
-  return decision;
+  decision.result.was_autovivified = !is_found;
+  request_write(context, counter);
 }
 
-Decision decide_delete(const Context& context) {
-  if (context.current == nullptr) return make_refusal(Status::kNotFound, Counter::kDeleteMisses);
-  if (has_cas_mismatch(context)) return make_refusal(Status::kCasMismatch, Counter::kDeleteMisses);
-  const OperationOptions& options = context.options;
+void decide_delete(const Context& context) {
+  const auto& [operation, options, is_found, now, decision, item] = context;
+  if (!is_found) return report_status(context, Status::kNotFound, Counter::kDeleteMisses);
+  if (has_cas_mismatch(context)) return report_status(context, Status::kCasMismatch, Counter::kDeleteMisses);
   if (!options.invalidates && !options.removes_value_only) {
-    return {.action = Action::kRemove, .result = {.status = Status::kOk}, .counter = Counter::kDeleteHits};
+    report_status(context, Status::kOk, Counter::kDeleteHits);
+    decision.action = Action::kRemove;
+    return;
   }
-  Item item = *context.current;
   item.has_recache_winner = false;
   if (options.removes_value_only) item.value = {};
   item.is_stale = options.invalidates;
-  apply_new_expiry(context, item);
-  return make_write(context, item, Counter::kDeleteHits);
+  apply_new_expiry(context);
+  request_write(context, Counter::kDeleteHits);
 }
 
-[[gnu::noinline]] Decision decide_command(const Operation& operation, const Item* current, UnixSeconds now,
-                                          uint32_t max_value_bytes, NumberBuffer& number_buffer) {
-  const Context context{operation, get_options(operation), current, now};
+[[gnu::noinline]] void decide_command(const Operation& operation, bool is_found, UnixSeconds now,
+                                      uint32_t max_value_bytes, NumberBuffer& number_buffer,
+                                      Decision& decision) {
+  const Context context{operation, get_options(operation), is_found, now, decision};
   switch (operation.opcode) {
     case Opcode::kNone:
-      return make_refusal(Status::kNotFound);
+      return report_status(context, Status::kNotFound);
     case Opcode::kGet:
     case Opcode::kTouch:
       return decide_get(context);
@@ -182,15 +192,14 @@ Decision decide_delete(const Context& context) {
     default:
       break;
   }
-  Decision decision = decide_store(context);
-  if (decision.result.item.value.size() + decision.value_suffix.size() > max_value_bytes) {
+  decide_store(context);
+  if (context.item.value.size() + decision.value_suffix.size() > max_value_bytes) {
     const bool replaces_value = operation.opcode == Opcode::kSet || operation.opcode == Opcode::kReplace;
     // As in memcached, an append or a prepend that would overflow the item is merely not stored.
     const bool overflows_item = operation.value.size() <= max_value_bytes;
-    decision = make_refusal(overflows_item ? Status::kNotStored : Status::kTooLarge, Counter::kStoreFailures);
+    report_status(context, overflows_item ? Status::kNotStored : Status::kTooLarge, Counter::kStoreFailures);
     if (replaces_value) decision.action = Action::kRemove;
   }
-  return decision;
 }
 
 }  // namespace
@@ -201,13 +210,14 @@ UnixSeconds resolve_expiry(ClientExpiry expiry, UnixSeconds now) {
   return static_cast<UnixSeconds>(std::min<ClientExpiry>(expiry, UINT32_MAX));
 }
 
-Decision decide_action(const Operation& operation, const Item* current, UnixSeconds now,
-                       uint32_t max_value_bytes, NumberBuffer& number_buffer) {
+void decide_action(const Operation& operation, bool is_found, UnixSeconds now, uint32_t max_value_bytes,
+                   NumberBuffer& number_buffer, Decision& decision) {
+  decision.result.has_won_recache = decision.result.was_autovivified = false;
   if (operation.opcode == Opcode::kSet && operation.options == nullptr &&
       operation.value.size() <= max_value_bytes) {
-    return decide_plain_set(operation, now);
+    return decide_plain_set(operation, now, decision);
   }
-  return decide_command(operation, current, now, max_value_bytes, number_buffer);
+  decide_command(operation, is_found, now, max_value_bytes, number_buffer, decision);
 }
 
 }  // namespace memtide

@@ -17,9 +17,9 @@ using NumberBuffer = std::array<char, 20>;
 struct Decision {
   enum class Action : uint8_t { kKeep, kWrite, kRemove };
 
-  Action action = Action::kKeep;
   // With kWrite, `result.item` is the item to store.
-  OperationResult result;
+  OperationResult& result;
+  Action action = Action::kKeep;
   std::string_view value_suffix;  // Follows `result.item.value`.
   bool needs_new_cas = false;
   std::optional<Counter> counter;
@@ -41,9 +41,11 @@ inline bool is_mutation(const Operation& operation) {
   return operation.options != nullptr && operation.options->new_expiry;
 }
 
-// `current` is null if the key is absent, expired or unreadable. The decision's views point into the
-// operation, `current` and `number_buffer`.
-Decision decide_action(const Operation& operation, const Item* current, UnixSeconds now,
-                       uint32_t max_value_bytes, NumberBuffer& number_buffer);
+// Fills in a new `decision`. If `is_found`, `decision.result.item` is the key's current item, and is changed
+// in place: copying a structure just after narrow stores to it stalls the processor. `is_found` is false if
+// the key is absent, expired or unreadable. The decision's views point into the operation, the current item's
+// record and `number_buffer`.
+void decide_action(const Operation& operation, bool is_found, UnixSeconds now, uint32_t max_value_bytes,
+                   NumberBuffer& number_buffer, Decision& decision);
 
 }  // namespace memtide

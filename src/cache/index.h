@@ -68,10 +68,9 @@ class Index {
     return buckets;
   }
 
-  [[gnu::always_inline]] Candidates find(uint64_t hash, BucketPair buckets) const {
-    return {buckets, format_.get_hash_tag(hash), format_.get_tag_unit()};
+  [[gnu::always_inline]] Candidates find(uint64_t hash) const {
+    return {get_buckets(hash), format_.get_hash_tag(hash), format_.get_tag_unit()};
   }
-  [[gnu::always_inline]] Candidates find(uint64_t hash) const { return find(hash, get_buckets(hash)); }
 
   // A bucket or slot that was found after this call is current for as long as the result stays the same.
   uint64_t get_layout_version() const { return layout_version_; }

@@ -58,7 +58,7 @@ struct Operation {
   // Set by CacheAccess::prepare_operations.
   uint64_t hash = 0;
   std::atomic<uint64_t>* likely_slot = nullptr;
-  uint32_t read_size_bound = 0;  // Of the item that the operation would have read at that time.
+  uint32_t read_size_bound = 0;  // Of the item that the operation would have read at that time, or 0.
 
   uint32_t get_unread_value_bytes() const { return options != nullptr ? options->unread_value_bytes : 0; }
 };

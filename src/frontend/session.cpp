@@ -134,6 +134,10 @@ Session::Progress Session::execute_operations(std::string_view undecoded_input, 
   State state = State::kYielded;
   size_t index = 0;
   for (; index < operations.size() && has_budget(output); ++index) {
+    if (operations[index].opcode == Opcode::kGet && !is_restricted_) {
+      index = execute_plain_gets(access, index, output, unix_now);
+      if (index == operations.size() || !has_budget(output)) break;
+    }
     const Operation& operation = operations[index];
     if (requests[index].is_control()) [[unlikely]] {
       if (requests[index].type != RequestType::kFlush) break;
@@ -164,6 +168,22 @@ Session::Progress Session::execute_operations(std::string_view undecoded_input, 
     transfer.discard_unread_value(operations.back());
   }
   return {state, index};
+}
+
+size_t Session::execute_plain_gets(CacheAccess& access, size_t index, ReplyBuffer& output,
+                                   UnixSeconds unix_now) {
+  RequestBatch& batch = context_.batch;
+  const std::span<OperationResult> results = batch.get_results();
+  size_t count = 0;
+  do {
+    const std::span<const Operation> operations = batch.get_operations().subspan(index);
+    count = access.execute_plain_gets(operations, results, kMaxOutputBytes - output.size() - work_bytes_);
+    encode_replies(
+        {batch.get_requests().subspan(index, count), operations.first(count), results.first(count)}, unix_now,
+        output);
+    index += count;
+  } while (count == results.size() && index < batch.size() && has_budget(output));
+  return index;
 }
 
 // Decodes beyond the group, so that one round trip covers a whole multi-get or pipeline.

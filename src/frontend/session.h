@@ -94,6 +94,9 @@ class Session {
   // Executes the batch up to a request that has to wait, or that needs execute_control_request.
   Progress execute_operations(std::string_view undecoded_input, ReplyBuffer& output, TimePoint now,
                               UnixSeconds unix_now);
+  // Executes the run of gets at `index` that CacheAccess::execute_plain_gets accepts, and returns its end.
+  // Requires has_budget.
+  size_t execute_plain_gets(CacheAccess& access, size_t index, ReplyBuffer& output, UnixSeconds unix_now);
   void start_remote_reads(CacheAccess& access, std::string_view undecoded_input, size_t first_index);
   void execute_control_request(const Request& request, const Operation& operation, ReplyBuffer& output);
   bool authenticate_client(const Operation& credentials);

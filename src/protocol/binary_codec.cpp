@@ -88,9 +88,11 @@ Operation parse_credentials(const Body& body) {
           .value = body.value.substr(password_separator + 1)};
 }
 
-Operation make_operation(const BinaryOpcodeTraits& traits, uint64_t cas, const Body& body,
-                         RequestBatch& batch) {
-  Operation operation{.opcode = traits.opcode, .key = body.key, .value = body.value};
+void decode_operation(const BinaryOpcodeTraits& traits, uint64_t cas, const Body& body, RequestBatch& batch,
+                      Operation& operation) {
+  operation.opcode = traits.opcode;
+  operation.key = body.key;
+  operation.value = body.value;
   if (traits.command == BinaryCommand::kStore) {
     operation.client_flags = load_integer<uint32_t>(body.extras, 0);
     operation.expiry = load_integer<uint32_t>(body.extras, 4);
@@ -98,7 +100,7 @@ Operation make_operation(const BinaryOpcodeTraits& traits, uint64_t cas, const B
   }
   const bool is_arithmetic = traits.command == BinaryCommand::kArithmetic;
   if (traits.opcode == Opcode::kGet || (cas == 0 && !is_arithmetic && traits.opcode != Opcode::kTouch)) {
-    return operation;
+    return;
   }
   OperationOptions& options = batch.add_options();
   operation.options = &options;
@@ -114,7 +116,6 @@ Operation make_operation(const BinaryOpcodeTraits& traits, uint64_t cas, const B
       options.autovivify_expiry = expiry;
     }
   }
-  return operation;
 }
 
 void add_command(DecodeContext& context, Request request, uint64_t cas, const Body& body) {
@@ -148,9 +149,13 @@ void add_command(DecodeContext& context, Request request, uint64_t cas, const Bo
       request.text = body.key;
       batch.add_request(request);
       break;
-    default:
-      batch.add_request(request, make_operation(traits, cas, body, batch));
+    default: {
+      const RequestBatch::Slot slot = batch.stage_request();
+      slot.request = request;
+      decode_operation(traits, cas, body, batch, slot.operation);
+      batch.commit_request();
       break;
+    }
   }
 }
 
@@ -271,9 +276,12 @@ bool decode_binary_request(DecodeContext& context) {
   const Body body{bytes.substr(0, header.extras_bytes), bytes.substr(header.extras_bytes, key_bytes),
                   bytes.substr(value_offset)};
   if (!is_complete) {
-    return traits.opcode == Opcode::kSet && header.cas == 0 &&
-           context.try_add_partial_set(sizeof(header) + value_offset, value_bytes, request,
-                                       make_operation(traits, 0, body, context.batch));
+    if (traits.opcode != Opcode::kSet || header.cas != 0) {
+      return false;
+    }
+    Operation operation;
+    decode_operation(traits, 0, body, context.batch, operation);
+    return context.try_add_partial_set(sizeof(header) + value_offset, value_bytes, request, operation);
   }
   context.input.remove_prefix(packet_bytes);
   if (is_oversized) {

@@ -66,6 +66,20 @@ void encode_reply(const Request& request, const Operation& operation, const Oper
   }
 }
 
+void encode_replies(const ReplyRun& run, UnixSeconds now, ReplyBuffer& output) {
+  for (size_t index = 0; index < run.size();) {
+    const Request& request = run.requests[index];
+    if (request.is_text_get()) {
+      index = encode_text_get_replies(run, index, output);
+    } else if (request.type == RequestType::kMetaGet) {
+      index = encode_meta_get_replies(run, index, now, output);
+    } else {
+      encode_reply(request, run.operations[index], run.results[index], now, output);
+      ++index;
+    }
+  }
+}
+
 void encode_statistics(const Request& request, StatisticsOutcome outcome,
                        std::span<const Statistic> statistics, ReplyBuffer& output) {
   if (request.is_binary) {

@@ -30,6 +30,18 @@ size_t decode_requests(DecoderState& state, std::string_view input, RequestBatch
 void encode_reply(const Request& request, const Operation& operation, const OperationResult& result,
                   UnixSeconds now, ReplyBuffer& output);
 
+// Executed requests. The spans have the same size.
+struct ReplyRun {
+  size_t size() const { return requests.size(); }
+
+  std::span<const Request> requests;
+  std::span<const Operation> operations;
+  std::span<const OperationResult> results;
+};
+
+// Does what encode_reply would for each request, and is faster for gets.
+void encode_replies(const ReplyRun& run, UnixSeconds now, ReplyBuffer& output);
+
 enum class StatisticsOutcome : uint8_t { kListed, kReset, kUnknownGroup };
 
 void encode_statistics(const Request& request, StatisticsOutcome outcome,

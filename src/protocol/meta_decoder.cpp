@@ -23,7 +23,7 @@ class MetaParser : public RequestBatch::Slot {
  public:
   [[gnu::always_inline]] MetaParser(RequestBatch& batch, RequestType type, std::string_view key,
                                     std::string_view flags)
-      : RequestBatch::Slot(batch.stage_request({})), batch_(batch), flags_(flags) {
+      : RequestBatch::Slot(batch.stage_request()), batch_(batch), flags_(flags) {
     request.type = type;
     request.encoded_key_bytes = static_cast<uint8_t>(key.size());
     request.text = {key.begin(), flags.end()};
@@ -178,8 +178,8 @@ bool decode_get(DecodeContext& context, const CommandLine& line, std::string_vie
   return add_parsed_request(context, line);
 }
 
-bool decode_set(DecodeContext& context, const CommandLine& line, std::string_view key,
-                std::string_view flags) {
+[[gnu::noinline]] bool decode_set(DecodeContext& context, const CommandLine& line, std::string_view key,
+                                  std::string_view flags) {
   uint32_t value_bytes = 0;
   if (!parse_value_length(take_short_token(flags), value_bytes)) {
     return add_fixed_reply(context, line, kBadLineFormat);
@@ -206,8 +206,8 @@ bool decode_set(DecodeContext& context, const CommandLine& line, std::string_vie
 }
 
 // Decodes md and ma.
-bool decode_update(DecodeContext& context, const CommandLine& line, RequestType type, std::string_view key,
-                   std::string_view flags) {
+[[gnu::noinline]] bool decode_update(DecodeContext& context, const CommandLine& line, RequestType type,
+                                     std::string_view key, std::string_view flags) {
   MetaParser parser(context.batch, type, key, flags);
   if (const std::string_view error = parser.parse_flags(); !error.empty()) {
     return add_fixed_reply(context, line,
@@ -227,8 +227,8 @@ bool decode_update(DecodeContext& context, const CommandLine& line, RequestType 
   return add_parsed_request(context, line);
 }
 
-bool decode_debug(DecodeContext& context, const CommandLine& line, std::string_view key,
-                  std::string_view flags) {
+[[gnu::noinline]] bool decode_debug(DecodeContext& context, const CommandLine& line, std::string_view key,
+                                    std::string_view flags) {
   MetaParser parser(context.batch, RequestType::kMetaDebug, key, flags);
   if (!parser.parse_flags().empty()) {
     return add_fixed_reply(context, line, kBadLineFormat);

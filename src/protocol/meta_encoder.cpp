@@ -134,4 +134,13 @@ void encode_meta_reply(const Request& request, const Operation& operation, const
   output.commit_reply(has_value ? write_bytes(output.write_value(cursor, value), kLineEnd) : cursor);
 }
 
+// Inlining reduces encode_meta_reply to this type.
+[[gnu::flatten]] size_t encode_meta_get_replies(ReplyRun run, size_t index, UnixSeconds now,
+                                                ReplyBuffer& output) {
+  for (; index < run.size() && run.requests[index].type == RequestType::kMetaGet; ++index) {
+    encode_meta_reply(run.requests[index], run.operations[index], run.results[index], now, output);
+  }
+  return index;
+}
+
 }  // namespace memtide

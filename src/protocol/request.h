@@ -2,7 +2,9 @@
 // All views point into the decoder's input, into the batch, or at static text.
 #pragma once
 
+#include <array>
 #include <cstdint>
+#include <memory>
 #include <span>
 #include <string>
 #include <string_view>
@@ -48,6 +50,7 @@ struct Request {
   uint32_t binary_opaque = 0;
   std::string_view text;
 
+  bool is_text_get() const { return type == RequestType::kTextGet || type == RequestType::kTextGetWithCas; }
   bool is_control() const { return type >= RequestType::kFlush; }
 };
 
@@ -62,6 +65,9 @@ class RequestBatch {
   std::span<Operation> get_operations() { return {operations_.data(), size_}; }
   std::span<const Request> get_requests() const { return {requests_.data(), size_}; }
 
+  // Space for the results of a run of requests.
+  std::span<OperationResult> get_results() { return results_; }
+
   struct Slot {
     Request& request;
     Operation& operation;
@@ -69,18 +75,18 @@ class RequestBatch {
 
   // Initializes the next slot, which joins the batch with commit_request. A decoder sets fields in the slot,
   // since copying a structure just after narrow stores to it stalls the processor.
-  [[gnu::always_inline]] Slot stage_request(const Request& request, const Operation& operation = {}) {
+  [[gnu::always_inline]] Slot stage_request() {
     if (size_ == slot_count_) [[unlikely]] {
       add_slot();
     }
-    const Slot slot{requests_[size_], operations_[size_]};
-    slot.request = request;
-    slot.operation = operation;
-    return slot;
+    return {*std::construct_at(&requests_[size_]), *std::construct_at(&operations_[size_])};
   }
   void commit_request() { ++size_; }
-  [[gnu::always_inline]] void add_request(const Request& request, const Operation& operation = {}) {
-    stage_request(request, operation);
+  // For requests that are not frequent. The arguments are copies, since they can be the staged slot.
+  void add_request(Request request, Operation operation = {}) {
+    const Slot slot = stage_request();
+    slot.request = request;
+    slot.operation = operation;
     commit_request();
   }
   // Each may be called once per request. The result is valid until clear().
@@ -103,6 +109,7 @@ class RequestBatch {
   std::vector<OperationOptions> options_;
   std::vector<std::string> keys_;  // Outlive clear(), so that their capacity is reused.
   size_t key_count_ = 0;
+  std::array<OperationResult, 16> results_;
 };
 
 // The operation that replaces a storage command whose value is too large to buffer. A command that

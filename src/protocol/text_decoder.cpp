@@ -56,7 +56,7 @@ bool has_too_many_keys(std::string_view keys) {
   return key_count > kMaxKeysPerRequest;
 }
 
-bool decode_key_list(DecodeContext& context, size_t max_batch_size) {
+[[gnu::noinline]] bool decode_key_list(DecodeContext& context, size_t max_batch_size) {
   DecoderState::KeyList& list = context.state.key_list;
   OperationOptions* options = nullptr;
   if (list.new_expiry) {
@@ -68,7 +68,7 @@ bool decode_key_list(DecodeContext& context, size_t max_batch_size) {
   for (size_t free_slots = max_batch_size - context.batch.size(); free_slots > 0 && !keys.empty();
        --free_slots) {
     const std::string_view key = take_token(keys);
-    const auto [request, operation] = context.batch.stage_request({});
+    const auto [request, operation] = context.batch.stage_request();
     request.type = list.type;
     request.ends_key_list = keys.empty();
     operation.opcode = opcode;
@@ -86,8 +86,8 @@ bool is_retrieval(std::string_view name) {
 }
 
 // Validates the whole line first, because an error cannot follow part of the values.
-bool decode_retrieval(DecodeContext& context, std::string_view name, const CommandLine& line,
-                      size_t max_batch_size) {
+[[gnu::noinline]] bool decode_retrieval(DecodeContext& context, std::string_view name,
+                                        const CommandLine& line, size_t max_batch_size) {
   std::string_view keys = line.arguments;
   while (keys.ends_with(' ')) {
     keys.remove_suffix(1);
@@ -122,7 +122,8 @@ bool decode_storage(DecodeContext& context, const CommandLine& line, Opcode opco
   if (!arguments.has_count(has_cas ? 5 : 4)) {
     return add_fixed_reply(context, line, kUnknownCommand);
   }
-  const RequestBatch::Slot slot = context.batch.stage_request({.type = RequestType::kTextStore});
+  const RequestBatch::Slot slot = context.batch.stage_request();
+  slot.request.type = RequestType::kTextStore;
   slot.request.is_quiet = arguments.has_noreply;
   Operation& operation = slot.operation;
   operation.opcode = opcode;
@@ -148,11 +149,13 @@ bool decode_storage(DecodeContext& context, const CommandLine& line, Opcode opco
 bool add_key_request(DecodeContext& context, const CommandLine& line, const Arguments& arguments,
                      RequestType type, Opcode opcode, const OperationOptions* options = nullptr) {
   context.input.remove_prefix(line.total_bytes);
-  context.batch.add_request({.type = type, .is_quiet = arguments.has_noreply},
-                            {.opcode = opcode,
-                             .is_result_ignored = arguments.has_noreply,
-                             .key = arguments.tokens[0],
-                             .options = options});
+  const auto [request, operation] = context.batch.stage_request();
+  request.type = type;
+  request.is_quiet = operation.is_result_ignored = arguments.has_noreply;
+  operation.opcode = opcode;
+  operation.key = arguments.tokens[0];
+  operation.options = options;
+  context.batch.commit_request();
   return true;
 }
 

@@ -31,6 +31,16 @@ void encode_value(const Request& request, std::string_view key, const Item& item
   output.commit_reply(write_bytes(cursor, kLineEnd));
 }
 
+void encode_get_reply(const Request& request, const Operation& operation, const OperationResult& result,
+                      ReplyBuffer& output) {
+  if (result.status == Status::kOk) {
+    encode_value(request, operation.key, result.item, output);
+  }
+  if (request.ends_key_list) {
+    append_line(output, "END");
+  }
+}
+
 [[gnu::noinline]] std::string_view get_reply_line(const Request& request, const OperationResult& result) {
   if (request.type == RequestType::kTextFixedReply) {
     return request.text;
@@ -68,16 +78,18 @@ void encode_value(const Request& request, std::string_view key, const Item& item
 
 void encode_text_reply(const Request& request, const Operation& operation, const OperationResult& result,
                        ReplyBuffer& output) {
-  if (request.type == RequestType::kTextGet || request.type == RequestType::kTextGetWithCas) {
-    if (result.status == Status::kOk) {
-      encode_value(request, operation.key, result.item, output);
-    }
-    if (request.ends_key_list) {
-      append_line(output, "END");
-    }
+  if (request.is_text_get()) {
+    encode_get_reply(request, operation, result, output);
   } else if (!request.is_quiet) {
     append_line(output, get_reply_line(request, result));
   }
+}
+
+[[gnu::flatten]] size_t encode_text_get_replies(ReplyRun run, size_t index, ReplyBuffer& output) {
+  for (; index < run.size() && run.requests[index].is_text_get(); ++index) {
+    encode_get_reply(run.requests[index], run.operations[index], run.results[index], output);
+  }
+  return index;
 }
 
 void encode_text_statistics(StatisticsOutcome outcome, std::span<const Statistic> statistics,

@@ -2,8 +2,10 @@
 #pragma once
 
 #include <algorithm>
+#include <array>
 #include <charconv>
 #include <cstdint>
+#include <cstring>
 #include <limits>
 #include <string_view>
 
@@ -67,24 +69,36 @@ inline bool parse_value_length(std::string_view token, uint32_t& length) {
 
 // Returns the end of what it wrote. The caller has reserved kMaxNumberBytes.
 template <typename Integer>
-char* write_number(char* cursor, Integer number) {
+[[gnu::noinline]] char* write_number(char* cursor, Integer number) {
   return std::to_chars(cursor, cursor + kMaxNumberBytes, number).ptr;
 }
 
+struct ShortNumber {
+  std::array<char, 3> digits;
+  uint8_t digit_count;
+};
+
+inline constexpr auto kShortNumbers = [] {
+  std::array<ShortNumber, 1000> numbers{};
+  for (uint32_t number = 0; number < numbers.size(); ++number) {
+    ShortNumber& entry = numbers[number];
+    for (const uint32_t unit : {100, 10, 1}) {
+      if (number >= unit || unit == 1) {
+        entry.digits[entry.digit_count++] = static_cast<char>('0' + (number / unit % 10));
+      }
+    }
+  }
+  return numbers;
+}();
+
 // The same for flags and lengths, which mostly have few digits.
 [[gnu::always_inline]] inline char* write_short_number(char* cursor, uint32_t number) {
-  if (number >= 1000) {
+  if (number >= kShortNumbers.size()) {
     return write_number(cursor, number);
   }
-  if (number >= 10) {
-    if (number >= 100) {
-      *cursor++ = static_cast<char>('0' + (number / 100));
-    }
-    *cursor++ = static_cast<char>('0' + (number / 10 % 10));
-    number %= 10;
-  }
-  *cursor++ = static_cast<char>('0' + number);
-  return cursor;
+  const ShortNumber& entry = kShortNumbers[number];
+  std::memcpy(cursor, &entry, sizeof(entry));
+  return cursor + entry.digit_count;
 }
 
 // Consumes `line` and adds a request that only replies with `reply`. Returns true, as a decoding step does.
