@@ -18,11 +18,13 @@ constexpr double kMaxWindowSamples = 50'000;
 constexpr double kMinObservedShare = 0.75;
 constexpr double kMinWindowSamples = 300;
 // The traffic rate is averaged over at least this time, the longer one below kMinTraffic requests, and while
-// it is stable, over this share of the window.
+// it is stable, over this share of the history, up to the maximum. Pages would otherwise follow fluctuations
+// that are much shorter than the time to fill them.
 constexpr double kMinTrafficSeconds = 0.5;
 constexpr double kMinSparseTrafficSeconds = 5;
 constexpr double kMinTraffic = 1000;
-constexpr double kStableTrafficWindowShare = 0.125;
+constexpr double kStableTrafficHistoryShare = 0.25;
+constexpr double kMaxTrafficSeconds = 600;
 
 // The log-likelihood ratio of two Poisson rates against a common one, or 0 if they are within kChangeFactor.
 double score_change(double old_count, double old_traffic, double new_count, double new_traffic) {
@@ -136,7 +138,7 @@ MissCurve ReuseHistory::build_curve() const {
   curve.window_seconds = window.seconds;
   if (window.get_traffic() == 0) return curve;
 
-  const double rate_per_count = estimate_traffic_rate(window.seconds) / window.get_traffic();
+  const double rate_per_count = estimate_traffic_rate() / window.get_traffic();
   curve.rate_per_sample = rate_per_count / sampling_rate_;
   if (window.counts.new_key_bytes > 0) {
     curve.retained_share =
@@ -153,7 +155,10 @@ MissCurve ReuseHistory::build_curve() const {
   return curve;
 }
 
-double ReuseHistory::estimate_traffic_rate(double window_seconds) const {
+double ReuseHistory::estimate_traffic_rate() const {
+  double history_seconds = 0;
+  for (const Interval& interval : intervals_) history_seconds += interval.seconds;
+  const double stable_seconds = std::min(kMaxTrafficSeconds, history_seconds * kStableTrafficHistoryShare);
   double traffic = 0;
   double seconds = 0;
   for (auto interval = intervals_.rbegin(); interval != intervals_.rend(); ++interval) {
@@ -161,7 +166,7 @@ double ReuseHistory::estimate_traffic_rate(double window_seconds) const {
       const double expected_traffic = traffic / seconds * interval->seconds;
       const bool is_stable = interval->get_traffic() <= expected_traffic * kChangeFactor &&
                              interval->get_traffic() >= expected_traffic / kChangeFactor;
-      if (!is_stable || seconds >= window_seconds * kStableTrafficWindowShare) break;
+      if (!is_stable || seconds >= stable_seconds) break;
     }
     traffic += interval->get_traffic();
     seconds += interval->seconds;

@@ -47,7 +47,7 @@ class ReuseHistory {
 
   void merge_old_intervals();
   // Recent gets and new keys per second.
-  double estimate_traffic_rate(double window_seconds) const;
+  double estimate_traffic_rate() const;
   // Erases the intervals before the most significant change, if there is one. Detects a surge's start.
   void erase_before_change(const ShadowQueue& queue);
 
