@@ -140,15 +140,74 @@ Failed:
 - **A speculative bid from the fill rate.** That rate outlasts a preload. In one run of `small_values` a tenant without any
   miss took 12 pages from a neighbor, which lost 3.1 points. The bid now comes from the cold misses.
 
+## The last misses
+
+Each cause was found in a trace of every report and every trade. Figures are three seeds of `--systems fleet`, at a load of
+one to three times the core count, against stored runs of the other systems. One seed's gain varies by about 0.7 points.
+
+### While idle memory covers the demand
+
+| Symptom | Cause | Change | Effect |
+| --- | --- | --- | --- |
+| `scan`: the sale made no request for 270 ms at a bid of 500 | A failed attempt as a slow donor had set a retry time seconds ahead, and a later success did not clear it | The delay counts from the last failure and follows the present fill rate | Evictions 0.6-5.0% to 0.1-0.2%; first remote page 92-303 to 49-72 ms |
+| `scan`: a donor missed 25 times a second and had no fill rate | Cleaning adds up to a page to the live bytes for a moment. The high-water mark then hid the next page of growth, which took 37 s. | The mark rises only by what was stored | With the next row: worst donor 0.12-0.66 to 0.08-0.22 points |
+| A donor that was a page short never recalled it | It saw no offers, because it would not open a remote tier, and so did not know that its borrower could go elsewhere. It also bought only from 0.1% of misses, which is the target itself. | Offers count for recalls too; an owner recalls from 0.02% | See above |
+| `scan`: the speculative bid took the page at the edge of a working set | That page loses a fifth of the working set's price, and was priced at a twentieth | A quarter for the first 4% of slack | Worst donor 0.08-0.22 to 0.00-0.01 |
+| `scan`: the sale waited for a scan's notice | Its bid was low beyond its frontier, although it evicted items worth 40 times the scan's ask | The notice depends on the buyer's ask too. Credit ends by the frontier, which is 1.5 s ahead of the observed bytes. | Together: evictions 0.6-4.3% to 0.1-1.2% |
+| `concentrated_idle`: donors evicted up to 7 MiB while they were loaded | An idle tenant reports once a second. Others bought its empty pages meanwhile, and returned them only after 200 ms. | Report when writes accelerate; return empty pages at once | Worst donor 0.10-2.64 to 0.00-0.17 with the second change, and 0.00 with both |
+| `concentrated_idle`: first page after 68-247 ms | The servers had it after 40 to 100 ms. The benchmark polled all 40 of them at the start of the phase, and then idled. | No such poll near the start of a surge | 32-61 ms |
+| `ecommerce`: up to 3.1% evicted | Mostly pages that it returned after the sale, which the benchmark counted | Count during the surge only | 0.6-2.4% to 0.0-1.7%. The rest is in its last seconds, when the idle memory has run out. |
+| `faults.donor_surge`: 1,500 to 2,000 extra misses | Each notice cut a borrower to its used pages, which vary by 2 | A margin of 2 pages at an idle price | 12 extra misses, in one run |
+
+Two symptoms were no faults of the market:
+
+- **`mixed_fleet`'s donors.** All prefilled sessions expire within one second, and that second falls differently in each
+  system's run. The worst donor was at 0.01 to 0.95 points, also when it had evicted nothing. The one that I traced had
+  evicted 10 MiB without a miss.
+- **`carts`.** Idle memory covers it only in the optimum, which has no overhead and frees expired items at once. A cart tenant
+  there needs 79 pages, and here it evicts below 93. The fleet then needs about 495 of its 480 pages. Its first page comes
+  late because expired items first make room for 0.2 to 0.4 s, in which it evicts nothing.
+
+Failed: **recalling against any cheaper offer.** In `carts`, donors that bid 28 stayed short while carts asked 1 to 8 on
+other servers. Letting them recall one page for each such offer cut the worst donor from 4.4 to 2.0-3.3 points. But where memory
+is really scarce, the borrower wants those offers too. `cliff` fell from 91.3-95.9 to 90.6-92.4%, with the same pages going
+back and forth. Even idle offers of up to 3 pages did that, and are now ignored for this purpose.
+
+### Gain where memory is scarce
+
+| Change, each on top of the last kept one | `cliff` | `donor_surge` | `successive_surges` |
+| --- | --- | --- | --- |
+| Before | 91.3-95.9 | 94.8-95.6 | 94.2-95.4 |
+| Most changes of the last section | 92.4-93.1 | 94.6-95.4 | 94.4-95.6 |
+| Twice the price for a nearly crossed cliff, with a power-law extrapolation | 92.4-95.0 | 94.1-94.4 | 94.6-95.1 |
+| Also no slack for empty pages, prices that end at the largest distance, and no urgent recall by a slow owner | 95.3-95.8 | 92.4-94.7 | 93.3-93.9 |
+| The same without the power law | 94.7-95.6 | 95.1-95.3 | 93.9-94.3 |
+| The same at a lower load | | 95.0-96.2 | 94.7-97.1 |
+| An owner recalls while its ask, not its bid, exceeds the borrower's ask (dropped) | | 93.8-94.2 | 90.4-96.6 |
+| That without the largest distance (dropped) | | 94.4-95.8 | 94.7-96.3 |
+| The remaining changes of the last section | 94.9-95.5 | 95.2-96.4 | 95.0-95.8 |
+
+In `cliff`, the shorter loop closed at a fill rate of 100 pages a second. It bought its whole lead at its slack price, took
+the longer loop's first pass with it, and left 24 pages empty. The longer loop then stayed 4 to 10 pages short, at a bid
+of 125 where each page saved 300 misses a second.
+
+The power law had a fitted exponent, and was accurate: it priced the sale's next page at 100 where the hyperbola said 35 and
+the next window measured 95. The surges then missed no more than in the optimum, but kept 7 more pages of unread items,
+and the donors lost more than that gained. This is the second time that a better extrapolation lost.
+
+Recalling by the ask kept owners off the remote tier and saved its overhead. But they recalled pages for unread items too,
+and the borrower fell up to 50 pages below its optimum.
+
+What remains in `successive_surges` is overhead. Its eight tenants spend 22 of 488 pages on open segments, indexes and garbage,
+at about 100 hits a second each. That is as much as their whole excess over the optimum.
+
+@SIM@
 ## Where it stands
 
-docs/benchmarks.md has the figures. `cliff` stays under 95%, and `donor_surge` is at it.
+docs/benchmarks.md has the figures. In `cliff` the optimum knows both loops in advance, and takes their memory from the donors
+at once. The market cannot tell the longer loop from a scan until its second pass, which costs 2.5 to 3 points.
 
-In `cliff` the optimum knows both loops in advance, and takes their memory from the donors at once. The market cannot tell
-the longer loop from a scan until its second pass, which costs 2.5 to 3 points. The rest varies between runs. If a donor gets
-the shorter loop's surplus first, the longer loop stays about 8 pages short, since the donor's ask exceeds its bid. The cache
-then misses two or three times the share of the loop that does not fit.
-
-`carts`, `large_values`, `correlated_spike`, `no_idle_memory`, `drifting_hot_set` and `small_values` were meant to be held
-out, but were examined to find the faults above, so they no longer are. `uneven_shortage`, `drifting_feeds`, `three_loops`
-and `successive_surges` were written before that work on scarce memory, and were not run during it.
+`carts`, `large_values`, `correlated_spike`, `no_idle_memory`, `drifting_hot_set`, `small_values`, `concentrated_idle`,
+`mixed_fleet`, `successive_surges` and `ecommerce` were meant to be held out, but were examined to find the faults above, so they
+no longer are. `uneven_shortage`, `drifting_feeds` and `three_loops` were written before the work on scarce memory, and
+`ticket_release`, `rolling_peaks` and `batch_and_sale` before that on the last misses. None of them was run during that work.

@@ -109,7 +109,7 @@ void add_market_command(CLI::App& app) {
               {"sampled", LenderSelection::kSampled},
               {"cheapest", LenderSelection::kCheapest}});
   command.add_option("--margin", market.margin, "Least ratio of gain to loss")->check(CLI::Range(1.0, 100.0));
-  command.add_option("--hold-margin", market.hold_margin, "Further margin during the hold time")
+  command.add_option("--slow-margin", market.slow_margin, "The same for pages that take minutes to pay back")
       ->check(CLI::Range(1.0, 100.0));
   command.add_option("--shadow-keys", options->shadow_key_limit, "Keys in each shadow queue")
       ->check(CLI::Range(1024, 1 << 20));

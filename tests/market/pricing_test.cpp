@@ -110,8 +110,9 @@ TEST(BidCodecTest, MalformedMessagesBuyNothing) {
 
 class CurveValuationTest : public testing::Test {
  protected:
-  Valuation compute_valuation(const MarketOptions& options = {.margin = 1}) const {
-    return evaluate_curve(curve_, {.bytes_per_page = kMiB, .max_pages = 1600}, used_pages_, 1, options);
+  Valuation compute_valuation(const MarketOptions& options = {.margin = 1, .slow_margin = 1}) const {
+    return evaluate_curve(curve_, {.bytes_per_page = kMiB, .max_pages = 1600, .item_bytes = kKiB},
+                          used_pages_, 1, options);
   }
   // Spreads `hits_per_page` evenly over the distances up to `end_sizes`.
   void add_uniform_reuses(double end_sizes, double hits_per_page) {
@@ -161,6 +162,18 @@ TEST_F(CurveValuationTest, SlackBeyondTheCurveCoversUsedPagesOnly) {
   EXPECT_NEAR(compute_valuation().asks.get_price(410), 2.5, 0.1);
   EXPECT_NEAR(compute_valuation().asks.get_price(450), 0.5, 0.1);
   EXPECT_EQ(compute_valuation().asks.get_price(470), 0);
+}
+
+TEST_F(CurveValuationTest, MarginRisesWithThePaybackTime) {
+  const auto measure_margin = [&](double payback_seconds) {
+    curve_.get_rate = curve_.reuse_rates[find_bucket(3.99)] =
+        static_cast<float>(400 * 1024 / payback_seconds);
+    const Valuation valuation = compute_valuation({});
+    return valuation.asks.get_price(100) / valuation.bids.get_price(100);
+  };
+  EXPECT_NEAR(measure_margin(1), 1.25, 0.02);
+  EXPECT_NEAR(measure_margin(60), 1.5, 0.02);
+  EXPECT_NEAR(measure_margin(600), 1.75, 0.02);
 }
 
 TEST_F(CurveValuationTest, FewSamplesWidenTheSpread) {

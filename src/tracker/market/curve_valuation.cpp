@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <array>
 #include <cmath>
+#include <concepts>
 #include <vector>
 
 namespace memtide {
@@ -36,6 +37,9 @@ constexpr double kCliffDensityFactor = 3;
 constexpr double kCliffStartShare = 0.85;
 // A cache that nearly holds a loop misses two to three times the share that does not fit.
 constexpr double kCliffGainFactor = 2;
+
+// Pages get the slow margin if it takes this long until each of their items has been hit once.
+constexpr double kSlowPaybackSeconds = 120;
 
 // A range of reuse distances.
 struct Span {
@@ -135,13 +139,22 @@ void mark_crossed_cliffs(const std::vector<Span>& spans, double used_bytes, std:
   }
 }
 
-// Multiplies each price by its sampling error to the power of `error_exponent`.
-PriceSchedule compute_hull_prices(const std::vector<Span>& hull, const PageCapacity& capacity, double weight,
-                                  int error_exponent, uint32_t max_slack_pages) {
+double compute_error_factor(const Span& span) {
+  return 1 + (1 / std::sqrt(std::max(span.sample_count, 1.0)));
+}
+
+double compute_margin(const Span& span, double item_bytes, const MarketOptions& options) {
+  const double payback_seconds = 1 / (span.get_density() * item_bytes);
+  return std::lerp(options.margin, options.slow_margin, std::min(1.0, payback_seconds / kSlowPaybackSeconds));
+}
+
+// A segment's price is its gain per page, times `get_factor` of it.
+PriceSchedule compute_hull_prices(const std::vector<Span>& hull, const PageCapacity& capacity,
+                                  uint32_t max_slack_pages,
+                                  const std::invocable<const Span&> auto& get_factor) {
   const auto get_price = [&](const Span& span) {
-    const double error_factor = 1 + (1 / std::sqrt(std::max(span.sample_count, 1.0)));
     return static_cast<float>(span.get_density() * (span.is_crossed_cliff ? kCliffGainFactor : 1) *
-                              capacity.bytes_per_page * weight * std::pow(error_factor, error_exponent));
+                              capacity.bytes_per_page * get_factor(span));
   };
   PriceSchedule prices;
   for (const Span& span : hull) prices.append_step(capacity.count_pages(span.end_bytes), get_price(span));
@@ -183,10 +196,13 @@ Valuation evaluate_curve(const MissCurve& curve, const PageCapacity& capacity, u
   const uint32_t max_slack_pages =
       std::max(capacity.count_pages(ask_hull.empty() ? 0 : ask_hull.back().end_bytes),
                used_pages + kMinSlackLeadPages + static_cast<uint32_t>(used_pages * kSlackLeadShare));
-  Valuation valuation{compute_hull_prices(compute_extended_hull(bid_end_bytes), capacity, weight,
-                                          /*error_exponent=*/-1, max_slack_pages),
-                      compute_hull_prices(ask_hull, capacity, weight * options.margin, /*error_exponent=*/1,
-                                          max_slack_pages)};
+  const auto get_bid_factor = [&](const Span& span) { return weight / compute_error_factor(span); };
+  const auto get_ask_factor = [&](const Span& span) {
+    return weight * compute_error_factor(span) * compute_margin(span, capacity.item_bytes, options);
+  };
+  Valuation valuation{
+      compute_hull_prices(compute_extended_hull(bid_end_bytes), capacity, max_slack_pages, get_bid_factor),
+      compute_hull_prices(ask_hull, capacity, max_slack_pages, get_ask_factor)};
   // The hulls can differ, and no ask may be below its bid.
   for (const PriceSchedule::Step& step : valuation.bids.get_steps())
     valuation.asks.raise_prices(step.end_page, step.price);

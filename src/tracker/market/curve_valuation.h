@@ -15,6 +15,7 @@ struct PageCapacity {
   double bytes_per_page = 0;  // Live bytes that a page holds.
   double overhead_pages = 0;  // Hold no live bytes.
   uint32_t max_pages = 0;     // The most that the tenant could hold.
+  double item_bytes = 0;      // The mean.
 
   // The pages that hold `bytes`.
   uint32_t count_pages(double bytes) const;

@@ -22,8 +22,9 @@ struct MarketOptions {
   bool thins_offers = true;
   // A page moves only if the gain exceeds the loss by this factor, beyond the error of both estimates.
   double margin = 1.25;
-  // A further factor that applies until the pages that a tenant gained last have had time to pay back.
-  double hold_margin = 2;
+  // The margin rises to this for pages that take minutes to pay back, since a wrong move takes as long to
+  // undo.
+  double slow_margin = 1.75;
 };
 
 }  // namespace memtide

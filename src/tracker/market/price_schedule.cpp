@@ -25,10 +25,6 @@ void PriceSchedule::raise_prices(uint32_t end_page, float price) {
   append_step(end_page, price);
 }
 
-void PriceSchedule::scale_prices(float factor) {
-  for (Step& step : steps_) step.price *= factor;
-}
-
 void PriceSchedule::truncate_prices(uint32_t end_page) {
   while (!steps_.empty() && steps_.back().first_page >= end_page) steps_.pop_back();
   if (!steps_.empty()) steps_.back().end_page = std::min(steps_.back().end_page, end_page);

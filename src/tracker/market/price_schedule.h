@@ -29,7 +29,6 @@ class PriceSchedule {
   void append_step(uint32_t end_page, float price);
   // Raises the positions below `end_page` to at least `price`.
   void raise_prices(uint32_t end_page, float price);
-  void scale_prices(float factor);
   // Sets the price of `end_page` and all later positions to 0.
   void truncate_prices(uint32_t end_page);
 

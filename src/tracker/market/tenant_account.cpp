@@ -38,10 +38,6 @@ constexpr double kLiveShareTurnovers = 0.1;
 // A curve with a shorter window is no proof that pages are idle.
 constexpr double kMinIdleWindowSeconds = 0.5;
 
-// A wrong move takes the payback time to undo, so the hold margin is reduced where that time is short.
-constexpr double kFullHoldMarginSeconds = 120;
-constexpr double kMinHoldMarginExponent = 0.25;
-constexpr double kMaxHoldSeconds = 3600;
 // Idle pages up to this multiple of the valued ones are sold last, so that donors keep a safety margin above
 // their working sets while others have more to spare.
 constexpr double kSafetyFactor = 1.5;
@@ -80,7 +76,6 @@ void TenantAccount::apply_report(const TenantReport& report, TimePoint now) {
 
 void TenantAccount::apply_state(const TenantState& state, uint32_t page_bytes, const MarketOptions& options,
                                 TimePoint now) {
-  const uint32_t old_held_pages = state_.id != kNoTenant ? get_held_pages() : state.local_pages;
   const bool changes_overhead = (state.remote_pages > 0) != (state_.remote_pages > 0);
   if (changes_overhead && unused_tier_start_time_) {
     reopening_time_ = now + kReopeningDelay;
@@ -90,10 +85,9 @@ void TenantAccount::apply_state(const TenantState& state, uint32_t page_bytes, c
   is_valuation_outdated_ |= !evaluated_curve_ || state.reserved_pages != state_.reserved_pages;
   state_ = state;
   page_bytes_ = page_bytes;
-  update_hold(old_held_pages, now);
   if (!is_valuation_outdated_) return;
   is_valuation_outdated_ = false;
-  update_valuation(options, now);
+  update_valuation(options);
   update_borrowing_times(now);
 }
 
@@ -228,7 +222,7 @@ bool TenantAccount::is_filling(double min_new_items_per_get) const {
 PageCapacity TenantAccount::compute_capacity() const {
   const double overhead_pages =
       state_.remote_pages > 0 ? report_.usage.remote_overhead_pages : report_.usage.local_overhead_pages;
-  return {live_share_ * page_bytes_, overhead_pages, report_.page_limit};
+  return {live_share_ * page_bytes_, overhead_pages, report_.page_limit, get_item_bytes()};
 }
 
 // Garbage accumulates while memory suffices, so only an evicting cache shows how much of it is unavoidable.
@@ -240,19 +234,7 @@ void TenantAccount::update_live_share(double evicted_bytes) {
   live_share_ = std::lerp(live_share_, std::clamp(live_pages / data_pages, kMinLiveShare, 1.0), weight);
 }
 
-void TenantAccount::update_hold(uint32_t old_held_pages, TimePoint now) {
-  if (get_held_pages() <= hold_base_pages_) hold_end_time_ = now;  // The gained pages have been sold again.
-  if (get_held_pages() <= old_held_pages) return;
-  const float price = valuation_.bids.get_price(get_held_pages() - 1);
-  if (price <= kIdlePrice) return;
-  if (now >= hold_end_time_) hold_base_pages_ = old_held_pages;
-  // A page has paid back when each of its items has been hit once.
-  const double payback_seconds = page_bytes_ / get_item_bytes() * state_.settings.weight / price;
-  hold_end_time_ = now + to_duration(std::min(payback_seconds, kMaxHoldSeconds));
-  hold_margin_exponent_ = std::clamp(payback_seconds / kFullHoldMarginSeconds, kMinHoldMarginExponent, 1.0);
-}
-
-void TenantAccount::update_valuation(const MarketOptions& options, TimePoint now) {
+void TenantAccount::update_valuation(const MarketOptions& options) {
   if (!report_.curve) return;
   const MissCurve& curve = *report_.curve;
   const PageCapacity capacity = compute_capacity();
@@ -261,9 +243,6 @@ void TenantAccount::update_valuation(const MarketOptions& options, TimePoint now
     curve_valuation_ = evaluate_curve(curve, capacity, get_used_pages(), state_.settings.weight, options);
   }
   valuation_ = curve_valuation_;
-  if (now < hold_end_time_) {
-    valuation_.asks.scale_prices(static_cast<float>(std::pow(options.hold_margin, hold_margin_exponent_)));
-  }
   if (curve.get_rate > 0 && curve.window_seconds < kMinIdleWindowSeconds) {
     const double price_of_one_sample = curve.rate_per_sample * state_.settings.weight / get_held_pages();
     valuation_.asks.raise_prices(get_held_pages(), static_cast<float>(price_of_one_sample));

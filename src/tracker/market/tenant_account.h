@@ -63,8 +63,7 @@ class TenantAccount {
   bool is_filling(double min_new_items_per_get) const;
   PageCapacity compute_capacity() const;
   void update_live_share(double evicted_bytes);
-  void update_hold(uint32_t old_held_pages, TimePoint now);
-  void update_valuation(const MarketOptions& options, TimePoint now);
+  void update_valuation(const MarketOptions& options);
   void update_borrowing_times(TimePoint now);
 
   TenantState state_;
@@ -81,10 +80,6 @@ class TenantAccount {
   Valuation curve_valuation_;  // Of evaluated_curve_.
   Valuation valuation_;
 
-  // Until hold_end_time_, the hold margin protects the pages above hold_base_pages_.
-  uint32_t hold_base_pages_ = 0;
-  double hold_margin_exponent_ = 1;
-  TimePoint hold_end_time_;
   std::optional<TimePoint> borrowing_start_time_;
   std::optional<TimePoint> surplus_start_time_;
   std::optional<TimePoint> unused_tier_start_time_;
