@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/clock.h"
+#include "base/cpu_yielder.h"
 
 namespace memtide {
 namespace {
@@ -49,6 +50,7 @@ void MaintenancePool::start_thread() {
 }
 
 void MaintenancePool::run_jobs() {
+  CpuYielder yielder;
   std::unique_lock lock(mutex_);
   while (true) {
     job_queued_.wait(lock, [this] { return is_stopping_ || !queue_.empty(); });
@@ -60,9 +62,12 @@ void MaintenancePool::run_jobs() {
     lock.unlock();
 
     job->is_requested_.exchange(false);  // Acquires what the requester wrote.
-    const TimePoint slice_end = Clock::now() + kTimeSlice;
-    bool has_more_work = job->run_step_();
-    while (has_more_work && Clock::now() < slice_end) has_more_work = job->run_step_();
+    bool has_more_work = true;
+    for (TimePoint now = Clock::now(), slice_end = now + kTimeSlice; has_more_work && now < slice_end;
+         now = Clock::now()) {
+      yielder.yield_if_due(now);
+      has_more_work = job->run_step_();
+    }
 
     lock.lock();
     if (has_more_work && !queue_.empty() && running_count_ == threads_.size()) start_thread();
