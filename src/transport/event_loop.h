@@ -8,12 +8,18 @@
 #include <string>
 #include <thread>
 
+#include "base/cpu_yielder.h"
+
 namespace memtide {
 
 class EventLoop {
  public:
+  // A background loop yields its CPU between handlers: see CpuYielder.
+  enum class Priority : uint8_t { kNormal, kBackground };
+
   // `thread_name` has at most 15 characters.
-  explicit EventLoop(std::string thread_name) : thread_name_(std::move(thread_name)) {}
+  explicit EventLoop(std::string thread_name, Priority priority = Priority::kNormal)
+      : thread_name_(std::move(thread_name)), priority_(priority) {}
   ~EventLoop() { stop(); }
   EventLoop(const EventLoop&) = delete;
   EventLoop& operator=(const EventLoop&) = delete;
@@ -23,7 +29,9 @@ class EventLoop {
       thread_ = std::thread([this] {
         pthread_setname_np(pthread_self(), thread_name_.c_str());
         const auto work_guard = boost::asio::make_work_guard(context_);
-        context_.run();
+        for (CpuYielder yielder; context_.run_one() > 0;) {
+          if (priority_ == Priority::kBackground) yielder.yield_if_due(Clock::now());
+        }
       });
     });
     return context_;
@@ -38,6 +46,7 @@ class EventLoop {
 
  private:
   const std::string thread_name_;
+  const Priority priority_;
   boost::asio::io_context context_{1};  // Opens its descriptors with the first socket or timer.
   std::once_flag start_flag_;
   std::thread thread_;
