@@ -245,6 +245,7 @@ Segment* CleaningScheduler::find_garbage(const Snapshot& snapshot, SegmentState 
     if (is_readable) {
       best = &segment;
       best_share = share;
+      if (share == 1) break;
     }
   }
   return best;
