@@ -244,6 +244,25 @@ TEST_F(TextLimitTest, OutputIsBoundedWithinOneRequest) {
   EXPECT_LT(client_.get_peak_output_bytes(), Session::kMaxOutputBytes + 2 * block.size());
 }
 
+TEST(TextSessionTest, RunsOfMixedGetsAreAnsweredAndCountedOnce) {
+  CacheHarness harness({});
+  SessionClient client(harness);
+  constexpr uint32_t kRoundCount = 1001;
+  const std::string value(5000, 'v');
+  std::string requests;
+  std::string expected_replies;
+  // The key appears and disappears within a batch, and the replies fill the output of many calls.
+  for (uint32_t flags = 0; flags < kRoundCount; ++flags) {
+    requests += fmt::format("get k\r\nms k 5000 F{} q\r\n{}\r\n", flags, value);
+    requests += "get absent k k\r\nmg k v\r\nmg absent\r\nmd k q\r\n";
+    const std::string hit = fmt::format("VALUE k {} 5000\r\n{}\r\n", flags, value);
+    expected_replies += fmt::format("END\r\n{0}{0}END\r\nVA 5000\r\n{1}\r\nEN\r\n", hit, value);
+  }
+  EXPECT_TRUE(client.send_request(requests) == expected_replies);
+  EXPECT_EQ(harness.get_counter(Counter::kGetHits), 3 * kRoundCount);
+  EXPECT_EQ(harness.get_counter(Counter::kGetMisses), 3 * kRoundCount);
+}
+
 TEST(TextSessionTest, ShortRequestsThatAreExpensiveYieldToOtherConnections) {
   constexpr size_t kValueBytes = 16'000;
   constexpr size_t kRequestCount = 500;
