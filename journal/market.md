@@ -162,8 +162,8 @@ one to three times the core count, against stored runs of the other systems. One
 Two symptoms were no faults of the market:
 
 - **`mixed_fleet`'s donors.** All prefilled sessions expire within one second, and that second falls differently in each
-  system's run. The worst donor was at 0.01 to 0.95 points, also when it had evicted nothing. The one that I traced had
-  evicted 10 MiB without a miss.
+  system's run. Session tenants that had evicted nothing differed from `off` by -1.28 to +0.95 points, and
+  those that had evicted differed no more.
 - **`carts`.** Idle memory covers it only in the optimum, which has no overhead and frees expired items at once. A cart tenant
   there needs 79 pages, and here it evicts below 93. The fleet then needs about 495 of its 480 pages. Its first page comes
   late because expired items first make room for 0.2 to 0.4 s, in which it evicts nothing.
@@ -186,6 +186,8 @@ back and forth. Even idle offers of up to 3 pages did that, and are now ignored 
 | An owner recalls while its ask, not its bid, exceeds the borrower's ask (dropped) | | 93.8-94.2 | 90.4-96.6 |
 | That without the largest distance (dropped) | | 94.4-95.8 | 94.7-96.3 |
 | The remaining changes of the last section | 94.9-95.5 | 95.2-96.4 | 95.0-95.8 |
+| The changes of the next section | 94.9-96.3 | 95.3-96.3 | 94.8-95.6 |
+| The largest distance without the key's own generation, which had added up to 5% (six runs) | 95.2-96.1 | 95.7-96.5 | 95.4-97.4 |
 
 In `cliff`, the shorter loop closed at a fill rate of 100 pages a second. It bought its whole lead at its slack price, took
 the longer loop's first pass with it, and left 24 pages empty. The longer loop then stayed 4 to 10 pages short, at a bid
@@ -201,7 +203,30 @@ and the borrower fell up to 50 pages below its optimum.
 What remains in `successive_surges` is overhead. Its eight tenants spend 22 of 488 pages on open segments, indexes and garbage,
 at about 100 hits a second each. That is as much as their whole excess over the optimum.
 
-@SIM@
+### Moves in a long sale
+
+Simulated, `--servers 20`, as gain captured and pages moved for each net page. The central allocator moves 1.32.
+
+| Change, each on top of the last kept one | 1 hour | 4 hours |
+| --- | --- | --- |
+| Before | 100.25%, 1.30 | 99.94%, 1.56 |
+| The changes above, without the last two rows | 100.27%, 1.28 | 99.93%, 1.48 |
+| Average the request rate over a quarter of its stable history, up to 600 s | 100.22%, 1.25 | 99.94%, 1.32 |
+| Hold margin 3 (dropped) | 99.07%, 1.22 | |
+| Margin 1.5 (dropped) | 100.08%, 1.20 | 99.75%, 1.24 |
+| Margin 2 and hold margin 1.5 (dropped) | 99.55%, 1.13 | 99.00%, 1.14 |
+| Margin 2 and no hold (dropped) | 99.82%, 1.15 | |
+| Margin 1.75 and no hold; for the 4 hours, only where the payback takes 120 s | 100.28%, 1.18 | 99.55%, 1.19 |
+
+[Margins](#margins) says that the extra moves are not noise. That was half wrong. In 4 hours, 490,000 pages went to early buyers
+that were outbid later, and 440,000 went back and forth between the largest tenants. Their prices followed a request rate that
+was averaged over 30 s, while a page took 500 s to pay back.
+
+The hold margin was the expensive way to damp that. It was in force for most tenants, so it acted as a margin of 2.5 for some and
+1.25 for others. One margin of 1.75 for all slow pages replaces it and its state, and saves a quarter of the messages. It costs 0.4
+points of gain in the 4-hour sale and none in the shorter ones. The hold's last commit is the parent of "Replace the hold time by a
+margin that rises with the payback time".
+
 ## Where it stands
 
 docs/benchmarks.md has the figures. In `cliff` the optimum knows both loops in advance, and takes their memory from the donors
