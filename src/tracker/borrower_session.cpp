@@ -11,11 +11,6 @@ constexpr int kHeartbeatsPerTerm = 5;
 constexpr int kRetriesPerTerm = 20;  // While the latest heartbeat has no answer.
 constexpr Duration kRequestTimeout = 3s;
 constexpr Duration kUnansweredRequestTimeout = 1s;  // While the lender has not answered at all.
-// If no replacement comes, 1/16 of the noticed pages is vacated, then 1/8 of the rest, and so on. A small
-// share suffices for a tenant at its page limit to borrow again, and a drain need not wait for the notice.
-constexpr Duration kReplacementTimeout = 2s;
-constexpr Duration kReplacementRetryInterval = 500ms;
-constexpr uint32_t kInitialReleaseShift = 4;
 constexpr Duration kMinSlottedTerm = 5 * kHeartbeatsPerTerm * kHeartbeatSlot;
 
 // Returns the start of the lender's slot that is nearest to `time`. `renewal` has arrived at `now`.
@@ -24,30 +19,7 @@ TimePoint round_to_slot(TimePoint time, const wire::Renewal& renewal, TimePoint 
   return slot_start + (time - slot_start + kHeartbeatSlot / 2) / kHeartbeatSlot * kHeartbeatSlot;
 }
 
-std::vector<LeasedPage> list_pages(const BorrowerSession::Holding& holding) {
-  std::vector<LeasedPage> pages;
-  pages.reserve(holding.pages.size());
-  for (const auto& [page, epoch] : holding.pages) {
-    pages.push_back({.page = page, .epoch = epoch});
-  }
-  return pages;
-}
-
 }  // namespace
-
-uint32_t BorrowerSession::Holding::get_due_page_count() const {
-  if (is_all_due) {
-    return get_retained_page_count();
-  }
-  return notice_steps.empty()
-             ? 0
-             : subtract_saturating(get_retained_page_count(), notice_steps.back().keep_pages);
-}
-
-void BorrowerSession::Holding::restart_replacement_timeout(TimePoint now) {
-  replacement_deadline = now + kReplacementTimeout;
-  replacement_timeout_count = 0;
-}
 
 BorrowerSession::BorrowerSession(TrackerContext& context, const LocalPool& pool,
                                  const BorrowerCallbacks& callbacks, NodeIdentity lender, uint64_t id)
@@ -173,16 +145,7 @@ void BorrowerSession::apply_notice(const wire::Notice& notice) {
   if (holding == holdings_.end()) {
     return;
   }
-  if (holding->second.get_due_page_count() == 0) {
-    holding->second.restart_replacement_timeout(context_.now);
-  }
-  holding->second.notice_steps.clear();
-  for (const wire::Notice::Step& step : notice.steps()) {
-    // The first half of the notice is for finding other pages, and the second for moving the items.
-    const Duration remaining = std::chrono::milliseconds(step.remaining_ms());
-    holding->second.notice_steps.push_back(
-        {.keep_pages = step.keep_pages(), .release_time = context_.now + (remaining / 2)});
-  }
+  holding->second.apply_notice(notice, context_.now);
   context_.is_plan_due = true;
 }
 
@@ -237,19 +200,11 @@ std::vector<LeasedPage> BorrowerSession::remove_pages(TenantId tenant, std::span
   if (entry == holdings_.end()) {
     return {};
   }
-  Holding& holding = entry->second;
-  std::vector<LeasedPage> removed;
-  for (const LeasedPage& page : pages) {
-    if (const auto held = holding.pages.find(page.page);
-        held != holding.pages.end() && held->second == page.epoch) {
-      holding.pages.erase(held);
-      digest_ -= hash_leased_page(tenant, page);
-      removed.push_back(page);
-    }
+  std::vector<LeasedPage> removed = entry->second.remove_pages(pages);
+  for (const LeasedPage& page : removed) {
+    digest_ -= hash_leased_page(tenant, page);
   }
-  // As in the cache, a dropped page counts towards a pending release.
-  holding.releasing_pages = subtract_saturating<uint32_t>(holding.releasing_pages, removed.size());
-  if (holding.pages.empty()) {
+  if (entry->second.pages.empty()) {
     holdings_.erase(entry);
   }
   return removed;
@@ -279,7 +234,7 @@ void BorrowerSession::return_pages(TenantId tenant, std::vector<LeasedPage> page
 
 void BorrowerSession::remove_tenant(TenantId tenant) {
   if (const auto holding = holdings_.find(tenant); holding != holdings_.end()) {
-    return_pages(tenant, drop_pages(tenant, list_pages(holding->second), "tenant removed"));
+    return_pages(tenant, drop_pages(tenant, holding->second.list_pages(), "tenant removed"));
   }
   requests_.erase(tenant);
 }
@@ -334,22 +289,12 @@ void BorrowerSession::enforce_deadlines() {
     }
   }
   for (auto& [tenant, holding] : holdings_) {
-    enforce_notice(tenant, holding);
-  }
-}
-
-void BorrowerSession::enforce_notice(TenantId tenant, Holding& holding) {
-  auto& steps = holding.notice_steps;
-  for (; !steps.empty() && context_.now >= steps.front().release_time; steps.erase(steps.begin())) {
-    release_pages(tenant, subtract_saturating(holding.get_retained_page_count(), steps.front().keep_pages),
-                  {.text = "recalled with notice"});
-  }
-  if (holding.get_due_page_count() > 0 && context_.now >= holding.replacement_deadline) {
-    const uint32_t shift = subtract_saturating(kInitialReleaseShift, holding.replacement_timeout_count++);
-    release_pages(
-        tenant, std::max(holding.get_due_page_count() >> shift, 1U),
-        {.text = holding.is_all_due ? "slow lender" : "recalled with notice, and no replacement found"});
-    holding.replacement_deadline = context_.now + kReplacementRetryInterval;
+    release_pages(tenant, holding.expire_notice_steps(context_.now), {.text = "recalled with notice"});
+    if (const uint32_t page_count = holding.expire_replacement_timeout(context_.now); page_count > 0) {
+      release_pages(
+          tenant, page_count,
+          {.text = holding.is_all_due ? "slow lender" : "recalled with notice, and no replacement found"});
+    }
   }
 }
 
@@ -371,12 +316,7 @@ TimePoint BorrowerSession::get_next_deadline() const {
     deadline = std::min(deadline, get_request_deadline(request));
   }
   for (const auto& [tenant, holding] : holdings_) {
-    if (!holding.notice_steps.empty()) {
-      deadline = std::min(deadline, holding.notice_steps.front().release_time);
-    }
-    if (holding.get_due_page_count() > 0) {
-      deadline = std::min(deadline, holding.replacement_deadline);
-    }
+    deadline = std::min(deadline, holding.get_next_deadline());
   }
   return deadline;
 }
@@ -409,7 +349,7 @@ void BorrowerSession::flush_heartbeat() {
     bid.set_tenant(tenant);
     bid.set_bid(callbacks_.get_bid(tenant, lender_.incarnation));
     if (heartbeat.has_inventory()) {
-      *heartbeat.add_inventory() = encode_extents(tenant, list_pages(holding));
+      *heartbeat.add_inventory() = encode_extents(tenant, holding.list_pages());
     }
   }
   context_.send_control(lender_.peer_address, message);
@@ -419,7 +359,7 @@ void BorrowerSession::flush_heartbeat() {
 
 void BorrowerSession::end_session(const std::string& cause) {
   while (!holdings_.empty()) {
-    drop_pages(holdings_.begin()->first, list_pages(holdings_.begin()->second), cause);
+    drop_pages(holdings_.begin()->first, holdings_.begin()->second.list_pages(), cause);
   }
   while (!requests_.empty()) {
     finish_request(requests_.begin()->first, nullptr);

@@ -2,14 +2,13 @@
 // the deadline until which the pages may be used. Not thread-safe.
 #pragma once
 
-#include <absl/container/btree_map.h>
-
 #include <functional>
 #include <map>
 #include <span>
 #include <string>
 #include <vector>
 
+#include "tracker/holding.h"
 #include "tracker/local_pool.h"
 #include "tracker/policy.h"
 
@@ -26,32 +25,6 @@ struct BorrowerCallbacks {
 
 class BorrowerSession {
  public:
-  struct Holding {
-    struct NoticeStep {
-      uint32_t keep_pages = 0;
-      TimePoint release_time;
-    };
-
-    // Without the pages that the cache is vacating.
-    uint32_t get_retained_page_count() const { return pages.size() - releasing_pages; }
-    // Retained pages that are vacated even without a replacement.
-    uint32_t get_due_page_count() const;
-    // Retained pages that the tenant should replace: the due ones, or all if it leaves the lender.
-    uint32_t get_noticed_page_count() const {
-      return is_leaving ? get_retained_page_count() : get_due_page_count();
-    }
-    void restart_replacement_timeout(TimePoint now);
-
-    absl::btree_map<PageIndex, Epoch> pages;
-    uint32_t releasing_pages = 0;
-    std::vector<NoticeStep> notice_steps;
-    bool is_leaving = false;  // The lender is slow or unreachable.
-    bool is_all_due = false;
-    // Without a replacement by this time, a share of the due pages is vacated anyway.
-    TimePoint replacement_deadline;
-    uint32_t replacement_timeout_count = 0;  // Since the latest replacement.
-    TimePoint last_grant_time;
-  };
   struct OpenRequest {
     uint64_t id = 0;
     uint32_t page_count = 0;
@@ -109,7 +82,6 @@ class BorrowerSession {
   void apply_grant(const wire::Grant& grant);
   void apply_notice(const wire::Notice& notice);
   void update_holdings();
-  void enforce_notice(TenantId tenant, Holding& holding);
   // Removes those of `pages` that the tenant holds with the same epoch, and returns them.
   std::vector<LeasedPage> remove_pages(TenantId tenant, std::span<const LeasedPage> pages);
   std::vector<LeasedPage> drop_pages(TenantId tenant, std::span<const LeasedPage> pages,

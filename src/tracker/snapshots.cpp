@@ -38,7 +38,7 @@ std::vector<OwnedExtent> list_owned_extents(const Mechanism& mechanism) {
 }
 
 void append_borrowed_extents(const NodeIdentity& lender, const std::string& tenant_name,
-                             const BorrowerSession::Holding& holding, std::vector<BorrowedExtent>& extents) {
+                             const Holding& holding, std::vector<BorrowedExtent>& extents) {
   BorrowedExtent* extent = nullptr;
   for (const auto& [page, epoch] : holding.pages) {
     if (extent == nullptr || extent->first_page + extent->page_count != page || extent->epoch != epoch) {
