@@ -4,10 +4,8 @@ The fault `loss` changes the firewall, so the script enters a network namespace 
 """
 
 import argparse
-import os
 import signal
 import subprocess
-import sys
 import tempfile
 import threading
 import time
@@ -17,6 +15,7 @@ from pathlib import Path
 
 from faults.fault_fleet import find_busiest_lender, get_first_endpoint
 from faults.history_run import HistoryRun, format_latencies
+from faults.network_namespace import parse_arguments_in_namespace
 from support.fleet import Fleet, Server, split_address
 
 KEY_COUNT = 60_000
@@ -90,12 +89,7 @@ def measure_slow_lender() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--faults", nargs="+", choices=faults, default=faults)
     parser.add_argument("--lender-mib", type=int, default=12, help="idle memory of each lender; below 7 it runs out")
-    parser.add_argument("--isolated", action="store_true", help=argparse.SUPPRESS)
-    arguments = parser.parse_args()
-    if not arguments.isolated:
-        os.execvp("unshare", ["unshare", "--map-root-user", "--net", sys.executable, "-m", "faults.slow_lender",
-                              "--isolated", *sys.argv[1:]])
-    subprocess.run(["ip", "link", "set", "lo", "up"], check=True)
+    arguments = parse_arguments_in_namespace(parser, "faults.slow_lender")
     print("| Fault | Window | Misses/s | Get p50 / p99 / p99.9 / max (ms) |")
     for fault in arguments.faults:
         with tempfile.TemporaryDirectory() as directory:
