@@ -200,6 +200,9 @@ void FaultInjector::report_lender_event(size_t server) {
   const std::vector<LeaseSnapshot> leases =
       process.get_tracker().get_status(process.get_local_time()).borrowed;
   if (leases.empty()) {
+    record_fault("overloaded link", server);
+    process.run_step(
+        [](Tracker& tracker, TimePoint now) { tracker.on_congestion(LinkLoad::kOverloaded, now); });
     return;
   }
   const Incarnation lender = random_.draw_element(leases).peer_incarnation;

@@ -64,7 +64,10 @@ std::optional<SpareUse> Maintenance::wait_for_page(uint32_t worker_index, TimePo
     Activity activity = Activity::kWaitingForNetwork;
     if (const std::unique_lock lock(mutex_, std::try_to_lock); lock) {
       activity = run_locked_step(now + waited, unix_now);
-      if (activity == Activity::kWaitingForNetwork && network_wait > storage_.options.max_upload_wait) {
+      // The transfers of a congested lender would outlast max_upload_wait.
+      if (activity == Activity::kWaitingForNetwork &&
+          (network_wait > storage_.options.max_upload_wait ||
+           storage_.remote_tier.get_status(now + waited).has_congested_lender)) {
         pressure_.demotion_resume_time = now + waited + kDemotionPause;
       }
     }

@@ -1,6 +1,7 @@
 #include "cache/remote_tier.h"
 
 #include <algorithm>
+#include <tuple>
 #include <utility>
 
 namespace memtide {
@@ -104,6 +105,7 @@ RemoteStatus RemoteTier::get_status(TimePoint now) const {
     if (!lender.lender->is_usable(now)) continue;
     status.usable_page_count += lender.pages.size() - lender.release_count;
     status.free_page_count += lender.free_pages.size();
+    status.has_congested_lender |= lender.lender->is_congested(now);
   }
   return status;
 }
@@ -127,8 +129,8 @@ RemoteTier::LenderPages* RemoteTier::find_upload_target(TimePoint now) {
     return entry.second.pages.empty() && entry.second.upload_count == 0;
   });
   LenderPages* target = nullptr;
-  const auto get_rank = [](const LenderPages& lender) {
-    return std::pair(lender.upload_count, lender.segments.size());
+  const auto get_rank = [now](const LenderPages& lender) {
+    return std::tuple(lender.lender->is_congested(now), lender.upload_count, lender.segments.size());
   };
   for (auto& [incarnation, lender] : lenders_) {
     if (lender.free_pages.empty() || !lender.is_usable(now)) continue;

@@ -39,6 +39,7 @@ struct RemoteStatus {
   uint32_t upload_count = 0;       // In flight.
   uint32_t read_back_count = 0;    // In flight or waiting for the cleaner.
   uint32_t lost_page_count = 0;    // Cumulative.
+  bool has_congested_lender = false;
 };
 
 class RemoteTier {

@@ -28,6 +28,10 @@ class Lender : public std::enable_shared_from_this<Lender> {
     return !is_suspect() && now < lease_deadline_.load(std::memory_order_relaxed);
   }
   bool is_suspect() const { return is_suspect_.load(std::memory_order_relaxed); }
+  // Page transfers wait in a long queue at this lender.
+  bool is_congested(TimePoint now) const {
+    return now < congestion_end_time_.load(std::memory_order_relaxed);
+  }
   // The session has ended. A later one has a new Lender.
   bool is_removed() const { return lease_deadline_.load(std::memory_order_relaxed) == TimePoint::min(); }
 
@@ -35,11 +39,13 @@ class Lender : public std::enable_shared_from_this<Lender> {
   // when the same incarnation answers again.
   void set_lease_deadline(TimePoint deadline) { lease_deadline_.store(deadline, std::memory_order_relaxed); }
   void set_suspect(bool is_suspect) { is_suspect_.store(is_suspect, std::memory_order_relaxed); }
+  void set_congested_until(TimePoint time) { congestion_end_time_.store(time, std::memory_order_relaxed); }
 
  private:
   const Incarnation incarnation_;
   const std::string address_;
   std::atomic<TimePoint> lease_deadline_{TimePoint::min()};
+  std::atomic<TimePoint> congestion_end_time_{TimePoint::min()};
   std::atomic<bool> is_suspect_{false};
 };
 

@@ -1,5 +1,5 @@
 memtide_add_library(tracker
-  SOURCES borrower_session.cpp borrowing.cpp context.cpp gossip.cpp holding.cpp
+  SOURCES borrower_session.cpp borrowing.cpp congestion_limit.cpp context.cpp gossip.cpp holding.cpp
           lender_session.cpp lending.cpp local_pool.cpp mechanism.cpp member_table.cpp offer_cache.cpp
           snapshots.cpp tracker.cpp wire.cpp
   DEPENDS memtide_memory absl::btree absl::flat_hash_map absl::flat_hash_set protobuf::libprotobuf-lite)

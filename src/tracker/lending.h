@@ -6,6 +6,7 @@
 #include <map>
 #include <vector>
 
+#include "tracker/congestion_limit.h"
 #include "tracker/lender_session.h"
 #include "tracker/policy.h"
 
@@ -19,6 +20,8 @@ class Lending {
 
   void on_heartbeat(const wire::Control& message);
   void on_close(const wire::Control& message);
+  // Limits the lent pages, and recalls a few if the link is overloaded.
+  void on_congestion(LinkLoad load);
   // Enforces the terms of sessions, the deadlines of notices and the timeouts of orders.
   void enforce_deadlines();
   TimePoint get_next_deadline() const;
@@ -61,6 +64,8 @@ class Lending {
   LenderSession* find_or_open_session(const wire::Control& message);
   void end_session(Incarnation borrower);
   void record_slow_report(Incarnation borrower);
+  // How many more pages the congestion limit allows.
+  uint32_t get_grant_allowance() const;
   void open_order(Incarnation borrower, const wire::Request& request);
   void grant_held_pages(Order& order, LenderSession& session);
   void finish_order(Order& order, LenderSession& session);
@@ -77,6 +82,7 @@ class Lending {
   uint64_t last_order_ = 0;
   std::map<Incarnation, TimePoint> slow_report_times_;  // By borrower.
   TimePoint suspension_end_time_;  // Until then this server counts as slow, and grants nothing.
+  CongestionLimit congestion_limit_;
   bool is_draining_ = false;
   bool is_drain_immediate_ = false;  // A drain without notice may have pages left to recall.
   bool is_shut_down_ = false;

@@ -153,6 +153,12 @@ void Tracker::on_lender_event(Incarnation lender, LenderEvent event, TimePoint n
   parts_->end_step();
 }
 
+void Tracker::on_congestion(LinkLoad load, TimePoint now) {
+  parts_->begin_step(now);
+  parts_->lending.on_congestion(load);
+  parts_->end_step();
+}
+
 void Tracker::on_tenant_report(TenantId tenant, const TenantReport& report, TimePoint now) {
   Parts& parts = *parts_;
   if (parts.pool.find_tenant(tenant) != nullptr) {

@@ -16,7 +16,11 @@ memtide_add_library(transport
     peer_listener.cpp
     peer_transport.cpp
     stall_budget.cpp
+    tcp_info.cpp
     tcp_page_reader.cpp
     tcp_page_transfer.cpp
     transfer_buffer_pool.cpp
+    transfer_scheduler.cpp
+    transfer_turn.cpp
+    transfer_window.cpp
   DEPENDS memtide_base memtide_memory absl::flat_hash_map Boost::headers OpenSSL::Crypto)

@@ -1,6 +1,7 @@
 #include "transport/page_request_processor.h"
 
 #include <algorithm>
+#include <bit>
 
 namespace memtide {
 namespace {
@@ -13,12 +14,17 @@ constexpr size_t kPrefetchDepth = 12;
 std::optional<size_t> PageRequestProcessor::process_requests(std::span<const char>& input,
                                                              std::span<char> output) {
   const size_t output_capacity = output.size();
-  while (!output.empty()) {
+  while (!output.empty() && !turn_frame_) {
     if (!has_request()) {
       if (input.empty()) break;
       if (header_bytes_ == 0) prefetch_reads(input);
       read_header(input);
       if (!has_request()) break;
+      if (request_.write_sequence >= static_cast<uint64_t>(TurnCommand::kRequest)) {
+        turn_frame_ = std::bit_cast<TurnFrame>(request_);
+        header_bytes_ = 0;
+        break;
+      }
       if (!begin_request()) return std::nullopt;
     }
     transfer_bytes(input, output);

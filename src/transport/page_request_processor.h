@@ -25,8 +25,10 @@ class PageRequestProcessor {
 
   // Consumes `input` until it is empty or `output` is full, and returns the number of reply bytes. Requests
   // may be split anywhere. Returns nullopt for a request that no page could satisfy; the connection must
-  // then be closed.
+  // then be closed. Also stops after a TurnFrame, until that is taken.
   std::optional<size_t> process_requests(std::span<const char>& input, std::span<char> output);
+
+  std::optional<TurnFrame> take_turn_frame() { return std::exchange(turn_frame_, std::nullopt); }
 
   // Returns the counts since the previous call.
   PageServerCounters take_counters() { return std::exchange(counters_, {}); }
@@ -49,6 +51,7 @@ class PageRequestProcessor {
   uint32_t transferred_bytes_ = 0;
   bool is_permitted_ = false;
   size_t prefetched_count_ = 0;  // Of the requests after the current one.
+  std::optional<TurnFrame> turn_frame_;
   PageServerCounters counters_;
 };
 

@@ -47,7 +47,11 @@ struct PeerTransport::Parts {
         resolver(sockets.datagram.local_endpoint().protocol()),
         connector(identity, resolver),
         monitor(context, connector, settings, options.on_lender_event),
-        page_server(fence, options.page_server_threads, transfer_loop),
+        scheduler(transfer_loop.get_context(), settings,
+                  [&context, on_congestion = options.on_congestion](LinkLoad load) {
+                    asio::post(context, std::bind_front(on_congestion, load));
+                  }),
+        page_server(fence, options.page_server_threads, transfer_loop, scheduler),
         page_transfer(transfer_loop, connector, monitor, settings, arena.get_page_bytes()),
         control(context, connector, keys, options.on_message),
         datagrams(std::move(sockets.datagram), resolver, keys, options.on_datagram),
@@ -73,6 +77,7 @@ struct PeerTransport::Parts {
   PeerConnector connector;
   LenderMonitor monitor;
   EventLoop transfer_loop{"page-transfers"};
+  TransferScheduler scheduler;
   PageServer page_server;
   TcpPageTransfer page_transfer;
   ControlChannel control;

@@ -14,6 +14,7 @@
 
 #include "base/address.h"
 #include "base/lender_event.h"
+#include "base/link_load.h"
 #include "base/result.h"
 #include "memory/page_arena.h"
 #include "memory/page_io.h"
@@ -36,6 +37,8 @@ struct TransportOptions {
   std::function<void(Incarnation sender, std::string_view message)> on_message = [](auto, auto) {};
   std::function<void(std::string_view payload)> on_datagram = [](auto) {};
   std::function<void(Incarnation lender, LenderEvent event)> on_lender_event = [](auto, auto) {};
+  // Called repeatedly while the item reads of this server's borrowers fill its link.
+  std::function<void(LinkLoad load)> on_congestion = [](auto) {};
 };
 
 class PeerTransport {

@@ -4,6 +4,8 @@
 
 #include "transport/latency_injector.h"
 #include "transport/page_frames.h"
+#include "transport/tcp_info.h"
+#include "transport/transfer_turn.h"
 
 namespace memtide {
 namespace {
@@ -20,6 +22,8 @@ constexpr Duration kStallBackoffDuration = std::chrono::seconds(30);
 constexpr Duration kBandwidthBurst = std::chrono::milliseconds(10);
 // Keeps the kernel's queue short, so that sent bytes are a measure of the lender's progress.
 constexpr int kMaxUnsentKernelBytes = 512 * kKiB;
+// How long a lender counts as congested after it has kept a request for a turn waiting.
+constexpr Duration kCongestionDuration = std::chrono::seconds(1);
 
 }  // namespace
 
@@ -48,13 +52,25 @@ struct TcpPageTransfer::Link {
     };
   }
 
+  void receive_turn_reply() {
+    const TimePoint arrival_time = get_arrival_time(socket->native_handle());
+    char reply = 0;
+    receive_available(*socket, {&reply, 1});
+    if (turn.apply_reply(TurnReply{reply}, arrival_time))
+      lender->set_congested_until(arrival_time + kCongestionDuration);
+    tick_count = 0;
+    wake_timer.cancel();
+  }
+
   const std::shared_ptr<Lender> lender;
   const std::shared_ptr<TcpSocket> socket;
-  asio::steady_timer wake_timer;  // Canceled when `unsent` grows.
+  asio::steady_timer
+      wake_timer;  // Canceled when `unsent` grows, a turn begins or `unanswered` becomes empty.
   asio::steady_timer pacing_timer;
   LatencyInjector latency_injector;
   std::deque<std::shared_ptr<Transfer>> unsent;
   std::deque<std::shared_ptr<Transfer>> unanswered;
+  TransferTurn turn;
   int tick_count = 0;  // Since the last progress.
   bool is_closed = false;
 };
@@ -125,12 +141,14 @@ asio::awaitable<void> TcpPageTransfer::send_transfers(LinkPointer link) {
       link->socket, link->lender->get_address(), Channel::kPageTransfers, link->lender->get_incarnation());
   if (!session) co_return close_link(link, "cannot connect");
   setsockopt(socket.native_handle(), IPPROTO_TCP, TCP_NOTSENT_LOWAT, &kMaxUnsentKernelBytes, sizeof(int));
+  if (session->version < kTurnVersion) link->turn.make_permanent();
+  enable_arrival_times(socket.native_handle());
   spawn_task(socket.get_executor(), receive_replies(link));
   spawn_task(socket.get_executor(), watch_progress(link));
 
   while (!link->is_closed) {
-    if (link->unsent.empty()) {
-      co_await wait_for_timer(link->wake_timer, std::chrono::hours(1));
+    if (!update_turn(link)) {
+      if (!link->is_closed) co_await wait_for_timer(link->wake_timer, std::chrono::hours(1));
       continue;
     }
     const std::shared_ptr<Transfer> transfer = link->unsent.front();
@@ -151,13 +169,33 @@ asio::awaitable<void> TcpPageTransfer::send_transfers(LinkPointer link) {
   }
 }
 
+bool TcpPageTransfer::update_turn(const LinkPointer& link) {
+  const TimePoint now = Clock::now();
+  const bool has_transfer = !link->unsent.empty();
+  if (const std::optional<TurnFrame> frame =
+          link->turn.take_frame(has_transfer, !link->unanswered.empty(), now)) {
+    link->tick_count = 0;
+    // The socket's buffer has space, since all earlier transfers are answered.
+    if (send_available(*link->socket, get_frame_bytes(*frame)) != sizeof(*frame)) {
+      close_link(link, "connection reset");
+      return false;
+    }
+  }
+  return has_transfer && link->turn.try_start_transfer(now);
+}
+
 asio::awaitable<void> TcpPageTransfer::receive_replies(LinkPointer link) {
   TcpSocket& socket = *link->socket;
   while (true) {
     char first_byte = 0;
     const auto [peek_error, peeked_bytes] =
         co_await socket.async_receive(asio::buffer(&first_byte, 1), TcpSocket::message_peek, kAwait);
-    if (peek_error || link->unanswered.empty()) break;
+    if (peek_error || link->is_closed) break;
+    if (link->turn.is_requested()) {
+      link->receive_turn_reply();
+      continue;
+    }
+    if (link->unanswered.empty()) break;
 
     const std::shared_ptr<Transfer> transfer = link->unanswered.front();
     TransferBuffer image = std::move(transfer->buffer);
@@ -168,6 +206,7 @@ asio::awaitable<void> TcpPageTransfer::receive_replies(LinkPointer link) {
         co_await asio::async_read(socket, reply, link->track_progress(asio::buffer_size(reply)), kAwait);
     if (error || link->is_closed) break;
     link->unanswered.pop_front();
+    if (link->unanswered.empty()) link->wake_timer.cancel();
     link->tick_count = 0;
     transfer->buffer = std::move(image);
     link->latency_injector.complete_operation(
@@ -181,7 +220,7 @@ asio::awaitable<void> TcpPageTransfer::watch_progress(LinkPointer link) {
   while (!link->is_closed) {
     co_await wait_for_timer(timer, kWatchInterval);
     ++link->tick_count;
-    if (!link->unanswered.empty()) {
+    if (!link->unanswered.empty() || link->turn.is_requested()) {
       if (link->tick_count >= kStallTickLimit && record_stall(*link)) close_link(link, "transfer timeout");
     } else if (link->unsent.empty() && link->tick_count >= kIdleTickLimit) {
       close_link(link, {});

@@ -1,5 +1,6 @@
 // PageTransfer over TCP, with one pipelined connection to each lender, all on one thread.
-// Destroy it only after that loop has stopped.
+// Transfers wait for the turns that the lender's TransferScheduler grants. Destroy it only after that loop
+// has stopped.
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
@@ -31,6 +32,8 @@ class TcpPageTransfer final : public PageTransfer {
   void submit_transfer(std::shared_ptr<Lender> lender, std::shared_ptr<Transfer> transfer);
   const LinkPointer& get_link(const std::shared_ptr<Lender>& lender);
   asio::awaitable<void> send_transfers(LinkPointer link);
+  // Sends the turn command that is due. Returns whether the first unsent transfer may start.
+  bool update_turn(const LinkPointer& link);
   asio::awaitable<void> receive_replies(LinkPointer link);
   asio::awaitable<void> watch_progress(LinkPointer link);
   // Returns true if `link` has stalled for too long.

@@ -357,6 +357,15 @@ TEST(CapacityTest, EvacuatesALenderToAnotherWithoutLoss) {
   EXPECT_EQ(count_hits(client, 0, 7000, 200), 7000);
 }
 
+TEST(CapacityTest, UploadsPreferALenderThatIsNotCongested) {
+  CacheHarness harness({.local_pages = 32, .remote_pages = 200});
+  TestClient client(harness);
+  harness.get_lender(1).set_congested_until(TimePoint::max());
+  store_range(client, 0, 7000, 200);
+  harness.get_lender(1).set_suspect(true);
+  EXPECT_EQ(count_hits(client, 0, 7000, 200), 7000);
+}
+
 TEST(CapacityTest, MovesRemoteItemsHomeWhenLocalPagesAreFree) {
   CacheHarness harness({.local_pages = 160, .remote_pages = 100});
   TestClient client(harness);

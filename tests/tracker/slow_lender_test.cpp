@@ -1,4 +1,4 @@
-// How a borrower's tracker acts on the transport's reports of slow and unreachable lenders.
+// How trackers act on the transport's reports of slow, unreachable and congested lenders.
 #include "tests/tracker/scripted_fleet.h"
 
 namespace memtide {
@@ -135,6 +135,29 @@ TEST_F(SlowLenderTest, CachesStopUsingAnUnreachableLenderAtTheExpiryWithoutATick
   ASSERT_TRUE(fleet.get_process(1)->can_use_lender(get_incarnation(0)));
   run_for(200ms);
   EXPECT_FALSE(fleet.get_process(1)->can_use_lender(get_incarnation(0)));
+}
+
+TEST_F(SlowLenderTest, FullLinkLimitsGrantsForAWhile) {
+  borrow_pages(1, 0, 16);
+  run_step(0, [](Tracker& tracker, TimePoint now) { tracker.on_congestion(LinkLoad::kFull, now); });
+  borrow_pages(2, 0, 8);
+  EXPECT_EQ(get_status(0).lent_pages, 16);
+  run_for(5s);
+  borrow_pages(2, 0, 8);
+  EXPECT_EQ(get_status(0).lent_pages, 18);
+  run_for(10s);
+  borrow_pages(2, 0, 8);
+  EXPECT_EQ(get_status(0).lent_pages, 26);
+  expect_exact_ownership();
+}
+
+TEST_F(SlowLenderTest, OverloadedLinkRecallsPagesAtOnce) {
+  borrow_pages(1, 0, 12);
+  borrow_pages(2, 0, 12);
+  run_step(0, [](Tracker& tracker, TimePoint now) { tracker.on_congestion(LinkLoad::kOverloaded, now); });
+  EXPECT_EQ(get_status(0).lent_pages, 23);
+  run_for(1s);
+  expect_exact_ownership();
 }
 
 }  // namespace

@@ -7,6 +7,8 @@ memtide_add_test(transport
     page_request_processor_test.cpp
     stall_budget_test.cpp
     test_peer.cpp
+    transfer_turn_test.cpp
+    transfer_window_test.cpp
   DEPENDS memtide_transport)
 
 memtide_add_fuzzer(handshake SOURCES handshake_fuzzer.cpp DEPENDS memtide_transport)

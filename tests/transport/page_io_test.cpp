@@ -202,6 +202,25 @@ TEST_F(PageIoTest, ARetryToACongestedLenderGetsMoreTime) {
   EXPECT_EQ(write_slowly(milliseconds(1500)), true);
 }
 
+TEST_F(PageIoTest, BorrowersThatKeepTheirTurnsDoNotBlockAnother) {
+  lender_.peer->get_transport().get_page_io_settings().read_timeout = milliseconds(100);
+  // After its first write, each of these waits for max_bandwidth in its turn. They outnumber the turns.
+  std::vector<std::unique_ptr<TestPeer>> holders;
+  for (PageIndex index = 10; index < 20; ++index) {
+    TestPeer& holder = *holders.emplace_back(
+        std::make_unique<TestPeer>(TestPeerOptions{.incarnation = index, .page_bytes = kPageBytes}));
+    holder.get_transport().get_page_io_settings().max_bandwidth = 1;
+    lender_.peer->get_transport().get_fence().grant_page({index, index, 7});
+    const RemotePage page{lender_.handle, index, 7};
+    ASSERT_TRUE(holder.write_page(page, std::string(1000, 'x')));
+    ASSERT_TRUE(holder.get_transport().get_page_transfer().try_write(page, "bytes", [](bool) {}));
+  }
+  EXPECT_TRUE(borrower_.write_page(page_, "bytes"));
+  holders.clear();
+  EXPECT_EQ(borrower_.read_page(page_, 5), "bytes");
+  EXPECT_FALSE(lender_.handle->is_suspect());
+}
+
 TEST_F(PageIoTest, InjectedLatencyDelaysOperationsWithoutTimingThemOut) {
   get_settings().injected_latency = milliseconds(100);
   get_settings().injected_jitter = milliseconds(1);
