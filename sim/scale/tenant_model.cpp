@@ -59,6 +59,15 @@ void TenantModel::drop_remote_pages(Incarnation lender, std::span<const PageInde
   apply_page_change(-static_cast<ptrdiff_t>(dropped_count));
 }
 
+void TenantModel::collect_remote_reads(std::map<Incarnation, RemoteReads>& reads_by_lender) {
+  for (const auto& [lender, pages] : remote_pages_) {
+    const double share = static_cast<double>(pages.size()) / std::max(1U, get_remote_page_count());
+    reads_by_lender[lender].count += share * remote_reads_.count;
+    reads_by_lender[lender].bytes += share * remote_reads_.bytes;
+  }
+  remote_reads_ = {};
+}
+
 void TenantModel::add_to_result(RunResult& result) const {
   result.add_tenant(get_measured_misses(), flow_);
   result.max_lender_count = std::max(result.max_lender_count, max_lender_count_);

@@ -16,6 +16,11 @@ namespace memtide::sim::scale {
 
 inline TimePoint to_time_point(double seconds) { return TimePoint(to_duration(kWarmUpSeconds + seconds)); }
 
+struct RemoteReads {
+  double count = 0;
+  double bytes = 0;
+};
+
 class TenantModel {
  public:
   explicit TenantModel(const PageFlow& flow) : flow_(flow) {}
@@ -33,12 +38,18 @@ class TenantModel {
   std::vector<LeasedPage> release_remote_pages(Incarnation lender, uint32_t page_count);
   void drop_remote_pages(Incarnation lender, std::span<const PageIndex> pages);
 
+  // Adds the remote hits since the previous call. Each remote page has an equal share.
+  void collect_remote_reads(std::map<Incarnation, RemoteReads>& reads_by_lender);
   void add_to_result(RunResult& result) const;
 
  protected:
   double get_seconds() const { return seconds_; }
   uint32_t get_page_count() const { return page_count_; }
   uint32_t get_remote_page_count() const { return page_count_ - static_cast<uint32_t>(local_pages_.size()); }
+  void record_remote_hit(uint32_t item_bytes) {
+    ++remote_reads_.count;
+    remote_reads_.bytes += item_bytes;
+  }
   // Sets the page counts. The free pages are remote as far as possible.
   CacheUsage make_usage(uint32_t free_pages, uint32_t page_limit) const;
 
@@ -54,6 +65,7 @@ class TenantModel {
   std::map<Incarnation, std::vector<LeasedPage>> remote_pages_;
   uint32_t page_count_ = 0;
   uint32_t max_lender_count_ = 0;
+  RemoteReads remote_reads_;
   PageFlow flow_;
 };
 

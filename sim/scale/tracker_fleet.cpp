@@ -23,6 +23,9 @@ constexpr uint64_t kStepsPerSecond = 50;
 constexpr uint32_t kSeedCount = 3;
 // A server reports at most this often.
 constexpr double kMinReportSeconds = 0.1;
+constexpr uint64_t kStepsPerLinkCheck = kStepsPerSecond / 2;
+// Reads queue at a link that is utilized more than this.
+constexpr double kFullUtilization = 0.9;
 
 struct Message {
   uint32_t destination = 0;
@@ -44,7 +47,11 @@ class ScaleServer {
   void run_step(double seconds);
   // Called after each whole second.
   void sample_counters(double seconds);
+  void collect_remote_reads(std::map<Incarnation, RemoteReads>& reads_by_lender);
+  // The `reads` of this server's borrowers count as misses beyond `capacity_bytes`.
+  void apply_link_limit(const RemoteReads& reads, double capacity_bytes);
   void add_to_result(RunResult& result);
+  Incarnation get_incarnation() const { return incarnation_; }
 
   std::vector<Message> inbox;
   std::vector<Message> outbox;
@@ -82,6 +89,7 @@ class ScaleServer {
   }
 
   const FleetModel& model_;
+  Incarnation incarnation_ = 0;
   std::unique_ptr<Tracker> tracker_;
   std::map<TenantId, std::unique_ptr<TenantModel>> tenants_;
   double seconds_ = 0;
@@ -109,6 +117,7 @@ ScaleServer::ScaleServer(const FleetModel& model, uint32_t index, const FleetOpt
                           .peer_address = format_address(index),
                           .admin_address = format_address(index),
                           .page_bytes = model.page_bytes};
+  incarnation_ = node.incarnation;
   tracker_ = std::make_unique<Tracker>(TrackerOptions{node, page_count, random_seed},
                                        make_market_policy(random_seed, options.market), get_time());
   require_success(tracker_->apply_settings(settings, get_time()));
@@ -159,8 +168,22 @@ void ScaleServer::sample_counters(double seconds) {
                       get_increase(&TrackerCounters::gossip_messages_sent);
 }
 
+void ScaleServer::collect_remote_reads(std::map<Incarnation, RemoteReads>& reads_by_lender) {
+  for (auto& [id, tenant] : tenants_) tenant->collect_remote_reads(reads_by_lender);
+}
+
+void ScaleServer::apply_link_limit(const RemoteReads& reads, double capacity_bytes) {
+  const double utilization = reads.bytes / capacity_bytes;
+  if (utilization <= kFullUtilization) return;
+  if (utilization > 1 && seconds_ > model_.measure_start_seconds)
+    result_.misses += reads.count * (1 - (1 / utilization));
+  tracker_->on_congestion(utilization > 1 ? LinkLoad::kOverloaded : LinkLoad::kFull, get_time());
+  apply_effects();
+}
+
 void ScaleServer::add_to_result(RunResult& result) {
   for (auto& [id, tenant] : tenants_) get_advanced_tenant(id).add_to_result(result);
+  result.misses += result_.misses;
   result.messages += result_.messages;
   result.requests += result_.requests;
   result.refused_requests += result_.refused_requests;
@@ -197,6 +220,15 @@ void ScaleServer::apply_effect(effect::ReleaseRemotePages& release) {
   run_timed([&] { tracker_->on_remote_pages_released(release.tenant, release.lender, pages, get_time()); });
 }
 
+void check_links(std::span<const std::unique_ptr<ScaleServer>> servers, uint64_t link_bytes_per_second) {
+  const double capacity_bytes =
+      static_cast<double>(link_bytes_per_second) * kStepsPerLinkCheck / kStepsPerSecond;
+  std::map<Incarnation, RemoteReads> reads_by_lender;
+  for (const auto& server : servers) server->collect_remote_reads(reads_by_lender);
+  for (const auto& server : servers)
+    server->apply_link_limit(reads_by_lender[server->get_incarnation()], capacity_bytes);
+}
+
 }  // namespace
 
 uint32_t get_default_thread_count() { return std::clamp(std::thread::hardware_concurrency(), 1U, 16U); }
@@ -209,6 +241,8 @@ RunResult run_tracker_fleet(const FleetModel& model, const FleetOptions& options
   std::atomic<uint32_t> next_index = 0;
 
   std::barrier barrier(options.thread_count, [&]() noexcept {
+    if (options.link_bytes_per_second > 0 && step % kStepsPerLinkCheck == 0)
+      check_links(servers, options.link_bytes_per_second);
     for (const auto& server : servers) {
       for (Message& message : server->outbox)
         servers[message.destination]->inbox.push_back(std::move(message));

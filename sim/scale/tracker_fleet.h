@@ -1,7 +1,8 @@
 // Runs the production tracker, market policy and curve estimator of every server in virtual time.
 //
 // Servers advance in lock step on several threads, and a message arrives one step after it was sent. The
-// network loses nothing. The result does not depend on the thread count, except for tracker_seconds.
+// network loses no message. Remote hits beyond a lender's link count as misses, and its tracker learns of the
+// load. The result does not depend on the thread count, except for tracker_seconds.
 #pragma once
 
 #include <cstdint>
@@ -33,6 +34,7 @@ struct FleetModel {
 struct FleetOptions {
   TradingMode mode = TradingMode::kFleet;
   MarketOptions market;
+  uint64_t link_bytes_per_second = 0;  // For the remote hits at each lender. 0 is unlimited.
   uint32_t thread_count = 1;
   // Called after each simulated second.
   std::function<void(double seconds)> report_progress = [](double) {};

@@ -4,6 +4,8 @@
 #include <filesystem>
 #include <memory>
 
+#include "base/parsed_option.h"
+#include "base/units.h"
 #include "sim/commands.h"
 #include "sim/scale/replayed_tenant.h"
 #include "sim/scale/result_table.h"
@@ -15,6 +17,7 @@ struct CommandOptions {
   std::filesystem::path path;
   bench::WorkloadOptions workload;
   FleetOptions fleet{.thread_count = get_default_thread_count()};
+  uint32_t overhead_pages = kDefaultOverheadPages;
   bool prints_json = false;
 };
 
@@ -26,7 +29,7 @@ void run_workload_command(CommandOptions options) {
     throw CLI::ValidationError("workload",
                                fmt::format("tenant '{}' has a ttl, which is not simulated", tenant.name));
   }
-  const FleetModel model = make_fleet_model(*workload);
+  const FleetModel model = make_fleet_model(*workload, options.overhead_pages);
   options.fleet.report_progress = make_progress_printer(model.end_seconds);
   nlohmann::ordered_json rows;
   double off_misses = 0;
@@ -53,6 +56,11 @@ void add_workload_command(CLI::App& app) {
   command.add_option("workload", options->path, "Workload file")->required();
   command.add_option("--trace-directory", options->workload.trace_directory, "Base of relative trace paths");
   command.add_option("--seed", options->workload.seed, "Replaces the workload's seed");
+  command.add_option("--overhead-pages", options->overhead_pages, "Pages of each tenant that hold no items")
+      ->capture_default_str()
+      ->check(CLI::Range(0, 64));
+  add_parsed_option(command, "--link-bandwidth", "RATE", options->fleet.link_bytes_per_second, parse_rate,
+                    "Of the remote hits at each lender, such as 1Gbit/s. Unlimited by default");
   command.add_option("--threads", options->fleet.thread_count, "Threads")
       ->capture_default_str()
       ->check(CLI::Range(1, 1024));

@@ -37,19 +37,43 @@ TEST(ScaleSimulatorTest, MarketCapturesTheCentralGainWithAnyThreadCount) {
   EXPECT_EQ(run_tracker_fleet(model, {.thread_count = 2}).misses, result.misses);
 }
 
-TEST(ScaleSimulatorTest, ReplayedWorkloadBorrowsIdleMemory) {
-  const Result<bench::Workload> workload = bench::parse_workload(R"(
+// A tenant with 32 pages reads 64 pages of items uniformly, 100,000 times.
+bench::Workload make_sale_workload() {
+  return bench::parse_workload(R"(
     servers = 2
     page_size = "128KiB"
     phase = [{ name = "warmup", duration = "10s" }, { name = "steady", duration = "10s" }]
     measure_from = "steady"
     tenant = [{ name = "sale", size = "4MiB", rate = 10_000, working_set = "8MiB", alpha = 0 },
               { name = "idle", size = "16MiB", rate = 1000, working_set = "1MiB" }])",
-                                                                 "inline.toml", {});
-  ASSERT_TRUE(workload) << workload.error();
-  const FleetModel model = make_fleet_model(*workload);
+                               "inline.toml", {})
+      .value();
+}
+
+TEST(ScaleSimulatorTest, ReplayedWorkloadBorrowsIdleMemory) {
+  const bench::Workload workload = make_sale_workload();
+  const FleetModel model = make_fleet_model(workload);
   EXPECT_NEAR(run_tracker_fleet(model, {.mode = TradingMode::kOff}).misses, 52'000, 3000);
   EXPECT_LT(run_tracker_fleet(model, {}).misses, 1000);
+}
+
+TEST(ScaleSimulatorTest, OverheadPagesHoldNoItems) {
+  const bench::Workload workload = make_sale_workload();
+  EXPECT_NEAR(run_tracker_fleet(make_fleet_model(workload, 0), {.mode = TradingMode::kOff}).misses, 50'000,
+              2500);
+  EXPECT_NEAR(run_tracker_fleet(make_fleet_model(workload, 16), {.mode = TradingMode::kOff}).misses, 75'000,
+              2500);
+}
+
+TEST(ScaleSimulatorTest, FullLinkLimitsTheRemoteHits) {
+  const bench::Workload workload = make_sale_workload();
+  const FleetModel model = make_fleet_model(workload);
+  const double off_misses = run_tracker_fleet(model, {.mode = TradingMode::kOff}).misses;
+  const uint64_t item_bytes = bench::get_item_bytes(workload.tenants.front(), 0);
+  // The links carry 100,000 and 30,000 items in the measured time.
+  EXPECT_LT(run_tracker_fleet(model, {.link_bytes_per_second = 10'000 * item_bytes}).misses, 1000);
+  EXPECT_NEAR(off_misses - run_tracker_fleet(model, {.link_bytes_per_second = 3000 * item_bytes}).misses,
+              27'000, 3000);
 }
 
 }  // namespace
