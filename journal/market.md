@@ -187,7 +187,8 @@ back and forth. Even idle offers of up to 3 pages did that, and are now ignored 
 | That without the largest distance (dropped) | | 94.4-95.8 | 94.7-96.3 |
 | The remaining changes of the last section | 94.9-95.5 | 95.2-96.4 | 95.0-95.8 |
 | The changes of the next section | 94.9-96.3 | 95.3-96.3 | 94.8-95.6 |
-| The largest distance without the key's own generation, which had added up to 5% (six runs) | 95.2-96.1 | 95.7-96.5 | 95.4-97.4 |
+| The largest distance without the key's own generation (dropped; six runs, after further changes of the cache) | 94.0-96.0 | 95.8-96.3 | 94.5-98.1 |
+| Without that again, in six alternating runs | 94.4-96.1 | 95.5-96.7 | 95.0-96.2 |
 
 In `cliff`, the shorter loop closed at a fill rate of 100 pages a second. It bought its whole lead at its slack price, took
 the longer loop's first pass with it, and left 24 pages empty. The longer loop then stayed 4 to 10 pages short, at a bid
@@ -199,6 +200,9 @@ and the donors lost more than that gained. This is the second time that a better
 
 Recalling by the ask kept owners off the remote tier and saved its overhead. But they recalled pages for unread items too,
 and the borrower fell up to 50 pages below its optimum.
+
+Leaving the key's own generation out of the largest distance first seemed to gain 0.6 points, but the cache had changed between
+the runs. It underestimates a working set by up to 5%, and raised the simulated moves of the next section from 1.19 to 1.27.
 
 What remains in `successive_surges` is overhead. Its eight tenants spend 22 of 488 pages on open segments, indexes and garbage,
 at about 100 hits a second each. That is as much as their whole excess over the optimum.

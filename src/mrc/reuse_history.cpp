@@ -144,17 +144,13 @@ MissCurve ReuseHistory::build_curve() const {
     curve.retained_share =
         std::min(1.0, (observed_bytes_ - curve.observed_bytes) / window.counts.new_key_bytes);
   }
+  curve.max_reuse_bytes = window.counts.max_reuse_bytes;
   curve.get_rate = window.get_count * rate_per_count;
   curve.cold_miss_rate = window.counts.cold_misses * rate_per_count;
   curve.invalidated_miss_rate = window.counts.invalidated_misses * rate_per_count;
   curve.new_key_rate = window.counts.new_keys * rate_per_count;
-  // Distances beyond the largest certain one come only from the unknown order within a generation.
-  const auto tenant_bytes = static_cast<double>(tenant_bytes_);
-  curve.max_reuse_bytes = std::max<double>(window.counts.max_reuse_bytes, get_bucket_limit(0) * tenant_bytes);
-  const size_t last_bucket = std::max<size_t>(1, find_bucket(curve.max_reuse_bytes / tenant_bytes));
   for (size_t bucket = 0; bucket < kBucketCount; ++bucket) {
-    curve.reuse_rates[std::min(bucket, last_bucket)] +=
-        static_cast<float>(window.counts.reuses[bucket] * rate_per_count);
+    curve.reuse_rates[bucket] = static_cast<float>(window.counts.reuses[bucket] * rate_per_count);
   }
   return curve;
 }

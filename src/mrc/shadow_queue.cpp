@@ -55,7 +55,8 @@ void ShadowQueue::apply_event(const KeyEvent& event, UnixSeconds now, ReuseCount
     }
     if (event.kind == kHit) {
       // The key is older than all that the queue holds.
-      count_reuse(find_position(generations_.front().first_number), 1, counts);
+      const Position oldest = find_position(generations_.front().first_number);
+      count_reuse(static_cast<double>(oldest.newer_bytes + generations_.front().sampled_bytes), counts);
     }
     if (is_resident) move_to_head(event, entries_[key]);
   }
@@ -102,16 +103,14 @@ void ShadowQueue::count_event(UnixSeconds now) {
   events_until_sweep_ = std::min(events_until_sweep_, kMinEventsPerSweep);
 }
 
-void ShadowQueue::count_reuse(Position position, double generation_share, ReuseCounts& counts) const {
-  const double min_distance = static_cast<double>(position.newer_bytes) * sample_weight_;
-  const double generation_bytes =
-      static_cast<double>(generations_[position.generation_index].sampled_bytes) * sample_weight_;
-  const size_t bucket = find_bucket((min_distance + (generation_share * generation_bytes)) / tenant_bytes_);
+void ShadowQueue::count_reuse(double sampled_distance, ReuseCounts& counts) const {
+  const double distance = sampled_distance * sample_weight_;
+  const size_t bucket = find_bucket(distance / tenant_bytes_);
   if (bucket == kBucketCount) {
     counts.cold_misses += sample_weight_;
   } else if (bucket > 0) {
     counts.reuses[bucket] += sample_weight_;
-    counts.max_reuse_bytes = std::max(counts.max_reuse_bytes, static_cast<float>(min_distance));
+    counts.max_reuse_bytes = std::max(counts.max_reuse_bytes, static_cast<float>(distance));
   }
 }
 
@@ -123,7 +122,8 @@ void ShadowQueue::count_get(const KeyEvent& event, const Entry& entry, Position 
   }
   // The order within a generation is unknown. Hash bits spread its keys evenly over it.
   const double share = (static_cast<uint8_t>((event.hash >> 24) + entry.generation) + 0.5) / 256;
-  count_reuse(position, share, counts);
+  const auto generation_bytes = static_cast<double>(generations_[position.generation_index].sampled_bytes);
+  count_reuse(static_cast<double>(position.newer_bytes) + share * generation_bytes, counts);
 }
 
 void ShadowQueue::move_to_head(const KeyEvent& event, Entry& entry) {

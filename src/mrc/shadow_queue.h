@@ -58,8 +58,7 @@ class ShadowQueue {
 
   Position find_position(uint32_t number) const;
   void count_event(UnixSeconds now);
-  // `generation_share` is the part of the key's own generation that is taken to be newer.
-  void count_reuse(Position position, double generation_share, ReuseCounts& counts) const;
+  void count_reuse(double sampled_distance, ReuseCounts& counts) const;
   void count_get(const KeyEvent& event, const Entry& entry, Position position, UnixSeconds now,
                  ReuseCounts& counts) const;
   void move_to_head(const KeyEvent& event, Entry& entry);

@@ -44,7 +44,7 @@ TEST_F(CurveEstimatorTest, LoopGivesACliff) {
     driver_.request_key(request % (3 * kTenantItems));
   EXPECT_GT(get_miss_ratio(2.6), 0.95);
   EXPECT_LT(get_miss_ratio(3.4), 0.02);
-  EXPECT_NEAR(driver_.get_curve().max_reuse_bytes / kTenantBytes, 3, 0.06);
+  EXPECT_NEAR(driver_.get_curve().max_reuse_bytes / kTenantBytes, 3, 0.15);
 }
 
 TEST_F(CurveEstimatorTest, ScanGivesOnlyColdMissesInBoundedMemory) {
