@@ -189,6 +189,7 @@ back and forth. Even idle offers of up to 3 pages did that, and are now ignored 
 | The changes of the next section | 94.9-96.3 | 95.3-96.3 | 94.8-95.6 |
 | The largest distance without the key's own generation (dropped; six runs, after further changes of the cache) | 94.0-96.0 | 95.8-96.3 | 94.5-98.1 |
 | Without that again, in six alternating runs | 94.4-96.1 | 95.5-96.7 | 95.0-96.2 |
+| The slack of a cliff at its mean price, since the shorter loop kept 2 pages at the doubled one (nine runs) | 95.6-96.5, and once 93.8 | | |
 
 In `cliff`, the shorter loop closed at a fill rate of 100 pages a second. It bought its whole lead at its slack price, took
 the longer loop's first pass with it, and left 24 pages empty. The longer loop then stayed 4 to 10 pages short, at a bid

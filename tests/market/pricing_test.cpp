@@ -140,6 +140,10 @@ TEST_F(CurveValuationTest, NearlyCrossedCliffHasTwiceItsMeanPrice) {
   curve_.get_rate = curve_.reuse_rates[find_bucket(3.99)] = 4000;
   used_pages_ = 350;
   EXPECT_NEAR(compute_valuation().bids.get_price(350), 20, 0.2);
+  used_pages_ = 410;
+  EXPECT_NEAR(compute_valuation().asks.get_price(405), 2.5,
+              0.1);  // The slack keeps a share of the mean price.
+  used_pages_ = 350;
   curve_ = {.tenant_bytes = 100 * kMiB, .window_seconds = 1, .rate_per_sample = 0.01};
   add_uniform_reuses(4.01, 10);
   EXPECT_NEAR(compute_valuation().bids.get_price(350), 10, 0.5);

@@ -36,7 +36,7 @@ constexpr double kSlackLeadShare = 0.01;
 constexpr double kCliffDensityFactor = 3;
 constexpr double kCliffStartShare = 0.85;
 // A cache that nearly holds a loop misses two to three times the share that does not fit.
-constexpr double kCliffGainFactor = 2;
+constexpr float kCliffGainFactor = 2;
 
 // Pages get the slow margin if it takes this long until each of their items has been hit once.
 constexpr double kSlowPaybackSeconds = 120;
@@ -153,14 +153,14 @@ PriceSchedule compute_hull_prices(const std::vector<Span>& hull, const PageCapac
                                   uint32_t max_slack_pages,
                                   const std::invocable<const Span&> auto& get_factor) {
   const auto get_price = [&](const Span& span) {
-    return static_cast<float>(span.get_density() * (span.is_crossed_cliff ? kCliffGainFactor : 1) *
-                              capacity.bytes_per_page * get_factor(span));
+    return static_cast<float>(span.get_density() * capacity.bytes_per_page * get_factor(span));
   };
   PriceSchedule prices;
   for (const Span& span : hull) prices.append_step(capacity.count_pages(span.end_bytes), get_price(span));
   for (const Span& span : hull) {
     const float price = get_price(span);
-    if (span.is_crossed_cliff) prices.raise_prices(capacity.count_pages(span.end_bytes), price);
+    if (span.is_crossed_cliff)
+      prices.raise_prices(capacity.count_pages(span.end_bytes), price * kCliffGainFactor);
     for (const auto [distance_factor, price_share] : kSlacks)
       prices.raise_prices(std::min(max_slack_pages, capacity.count_pages(span.end_bytes * distance_factor)),
                           price * price_share);
