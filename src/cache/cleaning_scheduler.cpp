@@ -221,7 +221,8 @@ Activity CleaningScheduler::start_segment_cleaning(const Snapshot& snapshot, Seg
       remote.free_page_count <= snapshot.queued_upload_count) {
     if (remote.read_back_count < kMaxReadBackCount && start_remote_compaction(snapshot))
       return Activity::kWorking;
-    if (remote.read_back_count > 0 && is_compacting_remote_) return Activity::kWaitingForNetwork;
+    if (remote.read_back_count > 0 && is_compacting_remote_ && !remote.has_congested_lender)
+      return Activity::kWaitingForNetwork;
   }
   cleaner_.emplace(storage_, policy_, segment, goal);
   return Activity::kWorking;
@@ -241,7 +242,8 @@ Segment* CleaningScheduler::find_garbage(const Snapshot& snapshot, SegmentState 
     if (share < best_share) continue;
     const bool is_readable = tier == SegmentState::kLocal
                                  ? storage_.log.is_complete(segment)
-                                 : segment.remote_page.lender->is_usable(snapshot.now);
+                                 : segment.remote_page.lender->is_usable(snapshot.now) &&
+                                       !segment.remote_page.lender->is_congested(snapshot.now);
     if (is_readable) {
       best = &segment;
       best_share = share;

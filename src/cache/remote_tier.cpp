@@ -104,7 +104,7 @@ RemoteStatus RemoteTier::get_status(TimePoint now) const {
     status.page_count += lender.pages.size();
     if (!lender.lender->is_usable(now)) continue;
     status.usable_page_count += lender.pages.size() - lender.release_count;
-    status.free_page_count += lender.free_pages.size();
+    if (!lender.lender->is_backlogged(now)) status.free_page_count += lender.free_pages.size();
     status.has_congested_lender |= lender.lender->is_congested(now);
   }
   return status;
@@ -133,7 +133,7 @@ RemoteTier::LenderPages* RemoteTier::find_upload_target(TimePoint now) {
     return std::tuple(lender.lender->is_congested(now), lender.upload_count, lender.segments.size());
   };
   for (auto& [incarnation, lender] : lenders_) {
-    if (lender.free_pages.empty() || !lender.is_usable(now)) continue;
+    if (lender.free_pages.empty() || !lender.is_usable(now) || lender.lender->is_backlogged(now)) continue;
     if (target == nullptr || get_rank(lender) < get_rank(*target)) target = &lender;
   }
   return target;
@@ -191,7 +191,8 @@ Segment* RemoteTier::find_oldest_segment(TimePoint now) {
   Segment* oldest = nullptr;
   for (auto& [incarnation, lender] : lenders_) {
     const auto found = std::ranges::find_if(lender.segments, is_unclaimed);
-    if (found == lender.segments.end() || !lender.lender->is_usable(now)) continue;
+    if (found == lender.segments.end() || !lender.lender->is_usable(now) || lender.lender->is_backlogged(now))
+      continue;
     if (oldest == nullptr || found->sequence < oldest->sequence) oldest = &*found;
   }
   return oldest;

@@ -35,7 +35,7 @@ struct SegmentImage {
 struct RemoteStatus {
   uint32_t page_count = 0;
   uint32_t usable_page_count = 0;  // At usable lenders, and not to be released.
-  uint32_t free_page_count = 0;    // Usable and empty.
+  uint32_t free_page_count = 0;    // Usable and empty, at lenders that are not backlogged.
   uint32_t upload_count = 0;       // In flight.
   uint32_t read_back_count = 0;    // In flight or waiting for the cleaner.
   uint32_t lost_page_count = 0;    // Cumulative.
@@ -63,7 +63,8 @@ class RemoteTier {
   // should be called again at once.
   bool run_transfers(TimePoint now);
 
-  // Maintenance. Each returns the oldest unclaimed segment at a usable lender, or null.
+  // Maintenance. Each returns the oldest unclaimed segment at a usable lender, or null. The first skips
+  // backlogged lenders, so that one lender's queue does not hold all of the tenant's transfers.
   Segment* find_oldest_segment(TimePoint now);
   Segment* find_segment_to_release(TimePoint now);
 

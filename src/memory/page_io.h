@@ -32,6 +32,10 @@ class Lender : public std::enable_shared_from_this<Lender> {
   bool is_congested(TimePoint now) const {
     return now < congestion_end_time_.load(std::memory_order_relaxed);
   }
+  // It is congested, and one of this server's transfers is already waiting there.
+  bool is_backlogged(TimePoint now) const {
+    return transfer_count_.load(std::memory_order_relaxed) > 0 && is_congested(now);
+  }
   // The session has ended. A later one has a new Lender.
   bool is_removed() const { return lease_deadline_.load(std::memory_order_relaxed) == TimePoint::min(); }
 
@@ -40,12 +44,14 @@ class Lender : public std::enable_shared_from_this<Lender> {
   void set_lease_deadline(TimePoint deadline) { lease_deadline_.store(deadline, std::memory_order_relaxed); }
   void set_suspect(bool is_suspect) { is_suspect_.store(is_suspect, std::memory_order_relaxed); }
   void set_congested_until(TimePoint time) { congestion_end_time_.store(time, std::memory_order_relaxed); }
+  void add_transfers(int count) { transfer_count_.fetch_add(count, std::memory_order_relaxed); }
 
  private:
   const Incarnation incarnation_;
   const std::string address_;
   std::atomic<TimePoint> lease_deadline_{TimePoint::min()};
   std::atomic<TimePoint> congestion_end_time_{TimePoint::min()};
+  std::atomic<int> transfer_count_{0};  // Submitted and not finished.
   std::atomic<bool> is_suspect_{false};
 };
 

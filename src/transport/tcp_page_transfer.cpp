@@ -117,6 +117,7 @@ bool TcpPageTransfer::try_read(const RemotePage& page, uint32_t length,
 }
 
 void TcpPageTransfer::submit_transfer(std::shared_ptr<Lender> lender, std::shared_ptr<Transfer> transfer) {
+  lender->add_transfers(1);
   asio::post(loop_.get_context(), [this, lender = std::move(lender), transfer = std::move(transfer)] {
     const LinkPointer& link = get_link(lender);
     if (link->unanswered.empty() && link->unsent.empty()) link->tick_count = 0;
@@ -206,6 +207,7 @@ asio::awaitable<void> TcpPageTransfer::receive_replies(LinkPointer link) {
         co_await asio::async_read(socket, reply, link->track_progress(asio::buffer_size(reply)), kAwait);
     if (error || link->is_closed) break;
     link->unanswered.pop_front();
+    link->lender->add_transfers(-1);
     if (link->unanswered.empty()) link->wake_timer.cancel();
     link->tick_count = 0;
     transfer->buffer = std::move(image);
@@ -246,6 +248,7 @@ void TcpPageTransfer::close_link(const LinkPointer& link, std::string_view cause
   links_.erase(link->lender.get());
   for (auto* queue : {&link->unanswered, &link->unsent}) {
     for (const auto& transfer : std::exchange(*queue, {})) {
+      link->lender->add_transfers(-1);
       transfer->buffer.reset();
       transfer->on_complete(false, nullptr);
     }

@@ -11,6 +11,8 @@ namespace {
 constexpr Duration kWaitReplyInterval = std::chrono::milliseconds(250);
 // A turn expires after one read timeout without a response, and this many after the response.
 constexpr int kReadTimeoutsPerTurn = 4;
+// After this wait a borrower gets its turn whatever the window, since starved transfers cost hits.
+constexpr Duration kMaxTurnWait = std::chrono::seconds(1);
 constexpr Duration kCongestionReportInterval = std::chrono::milliseconds(100);
 
 }  // namespace
@@ -46,6 +48,7 @@ bool TransferScheduler::apply_frame(const ClientPointer& client, const TurnFrame
   }
   if (command == TurnCommand::kRequest) {
     client->reply_ = TurnReply::kWait;
+    client->request_time_ = Clock::now();
     waiters_.push_back(client);
   }
   grant_turns();
@@ -74,7 +77,8 @@ void TransferScheduler::end_turn(const ClientPointer& client) {
 void TransferScheduler::grant_turns() {
   const TimePoint now = Clock::now();
   std::erase_if(holders_, [&](const ClientPointer& holder) { return now >= holder->expiry_; });
-  while (!waiters_.empty() && holders_.size() < window_.get_turn_limit()) {
+  const auto get_wait_deadline = [this] { return waiters_.front()->request_time_ + kMaxTurnWait; };
+  while (!waiters_.empty() && (holders_.size() < window_.get_turn_limit() || now >= get_wait_deadline())) {
     Client& client = *holders_.emplace_back(std::move(waiters_.front()));
     waiters_.pop_front();
     client.reply_ =
@@ -83,7 +87,8 @@ void TransferScheduler::grant_turns() {
     client.wake_timer_.cancel();
   }
   if (waiters_.empty()) return;
-  expiry_timer_.expires_at(std::ranges::min(holders_, {}, &Client::expiry_)->expiry_);
+  expiry_timer_.expires_at(
+      std::min(std::ranges::min(holders_, {}, &Client::expiry_)->expiry_, get_wait_deadline()));
   expiry_timer_.async_wait([this](const ErrorCode& error) {
     if (!error) grant_turns();
   });

@@ -37,7 +37,8 @@ class TransferScheduler {
     TurnReply reply_ = TurnReply::kWait;
     std::optional<TimePoint> grant_time_;  // Until the borrower responds.
     Duration excess_round_trip_{};         // Of the latest grant, beyond the connection's minimum.
-    TimePoint expiry_;                     // After this, the turn no longer delays others.
+    TimePoint request_time_;
+    TimePoint expiry_;  // After this, the turn no longer delays others.
   };
   using ClientPointer = std::shared_ptr<Client>;
 

@@ -8,10 +8,9 @@ namespace {
 // The read timeout divided by these gives the delays that indicate a full and an overloaded link.
 constexpr int kFullDelayDivisor = 10;
 constexpr int kOverloadDelayDivisor = 5;
-// Jitter delays some samples and a standing queue all, so one short delay outweighs several moderate ones.
+// Jitter delays some samples and a standing queue all, so one short delay outweighs several long ones.
 constexpr double kIncrease = 0.5;
-constexpr double kModerateDecrease = 0.125;
-constexpr double kOverloadDecrease = 0.5;
+constexpr double kDecrease = 0.125;
 constexpr double kMinSize = 1;
 constexpr double kMaxSize = 256;
 // A few delayed borrowers may be congested themselves.
@@ -22,15 +21,14 @@ constexpr ptrdiff_t kMinDelayedBorrowerCount = 12;
 
 LinkLoad TransferWindow::record_sample(const Sample& sample, Duration read_timeout) {
   LinkLoad load = LinkLoad::kNormal;
-  if (sample.queueing_delay > read_timeout / kOverloadDelayDivisor) {
-    load = LinkLoad::kOverloaded;
-    size_ -= kOverloadDecrease;
-  } else if (sample.queueing_delay > read_timeout / kFullDelayDivisor) {
-    load = LinkLoad::kFull;
-    size_ -= kModerateDecrease;
+  if (sample.queueing_delay > read_timeout / kFullDelayDivisor) {
+    const bool is_overloaded = sample.queueing_delay > read_timeout / kOverloadDelayDivisor;
+    load = is_overloaded ? LinkLoad::kOverloaded : LinkLoad::kFull;
+    size_ -= kDecrease;
+  } else if (sample.has_waiters || size_ < kIdleSize) {
+    size_ += kIncrease;
   } else {
-    size_ = sample.has_waiters || size_ < kIdleSize ? size_ + kIncrease
-                                                    : std::max(size_ - kModerateDecrease, kIdleSize);
+    size_ = std::max(size_ - kDecrease, kIdleSize);
   }
   size_ = std::clamp(size_, kMinSize, kMaxSize);
   // While the window can shrink, transfers may be the cause of the delay.

@@ -366,6 +366,17 @@ TEST(CapacityTest, UploadsPreferALenderThatIsNotCongested) {
   EXPECT_EQ(count_hits(client, 0, 7000, 200), 7000);
 }
 
+TEST(CapacityTest, BackloggedLenderGetsNoFurtherTransfer) {
+  CacheHarness harness({.local_pages = 32, .remote_pages = 100});
+  TestClient client(harness);
+  harness.get_lender(1).set_congested_until(TimePoint::max());
+  harness.get_lender(1).add_transfers(1);
+  store_range(client, 0, 14'000, 200);
+  EXPECT_GT(harness.get_counter(Counter::kDemotedBytes), 50 * 16 * kKiB);
+  harness.get_cache().drop_remote_pages(1, std::vector<PageIndex>{0, 1, 2, 3});
+  EXPECT_EQ(harness.get_counter(Counter::kLostRemotePages), 0);
+}
+
 TEST(CapacityTest, MovesRemoteItemsHomeWhenLocalPagesAreFree) {
   CacheHarness harness({.local_pages = 160, .remote_pages = 100});
   TestClient client(harness);

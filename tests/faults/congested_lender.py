@@ -70,7 +70,8 @@ def measure_window(label: str, history: HistoryRun, donor: Server) -> None:
         (donor.get_metric(name) - start_value) / WINDOW_SECONDS
         for name, start_value in zip(DONOR_METRICS, start_values))
     window = history.get_window(start_time, start_time + WINDOW_SECONDS)
-    print(f"| {label} | {window.counts['misses'] / WINDOW_SECONDS:,.0f} "
+    print(f"| {label} | {(window.counts['hits'] + window.counts['misses']) / WINDOW_SECONDS:,.0f} "
+          f"| {window.counts['misses'] / WINDOW_SECONDS:,.0f} "
           f"| {window.counts['server_memtide_remote_read_failures'] / WINDOW_SECONDS:,.0f} "
           f"| {format_latencies(window.get_latencies_us)} | {donor.get_metric('lent_bytes') / 2**20:.0f} "
           f"| {read_rate:,.0f} | {read_byte_rate / 1e6:.0f} | {written_byte_rate / 1e6:.0f} |", flush=True)
@@ -104,7 +105,7 @@ def measure_congested_lender() -> None:
     parser.add_argument("--scenarios", nargs="+", choices=SCENARIOS, default=list(SCENARIOS))
     arguments = parse_arguments_in_namespace(parser, "faults.congested_lender")
     subprocess.run(["ip", "link", "set", "lo", "mtu", "1500"], check=True)
-    print("| Scenario | Window | Misses/s | Failed remote reads/s | Get p50 / p99 / p99.9 / max (ms) "
+    print("| Scenario | Window | Gets/s | Misses/s | Failed remote reads/s | Get p50 / p99 / p99.9 / max (ms) "
           "| Donor: lent MiB | Reads/s | Sent MB/s | Received MB/s |")
     for name in arguments.scenarios:
         with tempfile.TemporaryDirectory() as directory, Fleet(Path(directory), prints_logs=False) as fleet:
