@@ -22,8 +22,10 @@ class ShiftDetector {
     recent_.add_sample(new_hits, new_misses, std::exp(-turnovers / kRecentDecayTime));
     usual_.add_sample(new_hits, new_misses, std::exp(-turnovers / kUsualDecayTime));
     remaining_turnovers_ -= turnovers;
-    budget_ = std::min(kMaxBudget, budget_ + (turnovers * (is_shifting() ? -1 : kBudgetRefillRate)));
-    if (budget_ >= kShiftTurnovers && recent_sample_hit_ratio < kMaxSampleHitRatio &&
+    budget_ = std::clamp(budget_ + (turnovers * (is_shifting() ? -1 : kBudgetRefillRate)), 0.0, kMaxBudget);
+    const double max_sample_hit_ratio =
+        budget_ >= kShiftTurnovers ? kMaxSampleHitRatio : kCertainSampleHitRatio;
+    if (recent_sample_hit_ratio < max_sample_hit_ratio &&
         recent_.hit_count * usual_.miss_count < kMaxHitOddsRatio * usual_.hit_count * recent_.miss_count) {
       remaining_turnovers_ = kShiftTurnovers;
     }
@@ -37,7 +39,9 @@ class ShiftDetector {
   static constexpr double kMaxSampleHitRatio = 0.5;
   static constexpr double kMaxHitOddsRatio = 0.7;
   static constexpr double kShiftTurnovers = 0.6;
-  // A loop looks like a shift in every iteration, so a token bucket limits the time spent shifting.
+  // Loops and bursts look like shifts, so a token bucket limits the time spent shifting. Without tokens, only
+  // an almost total loss of reads counts, so that the last of several sales is detected too.
+  static constexpr double kCertainSampleHitRatio = 0.2;
   static constexpr double kMaxBudget = 3;
   static constexpr double kBudgetRefillRate = 0.1;
 
