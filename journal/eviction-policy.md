@@ -110,6 +110,23 @@ three quarters remote, as means of one or two seeds. Each row includes the chang
 The 35 earlier workloads stayed within their noise, except Zipf with varied sizes (0.63 to 0.62). On real processes the
 tenant above went to 0.98 of memcached's reads, in one run.
 
+## Repeated sales
+
+In a 25-minute run with a sale in every phase, resident memory and descriptors stayed flat, but one tenant missed 1.2 times as
+often as the optimum, and 1.47 times in a sale that directly followed another. Two sales in a row did not reproduce it. Each sale spends 0.6
+turnovers of the budget for shifts and earns about 0.15, so the budget is empty after a few. Misses relative to LRU, 3 seeds,
+local and remote, in the last five of ten sales:
+
+| Variant | Short sales | Long sales | E-commerce trace, 8 MiB |
+| --- | --- | --- | --- |
+| Before | 1.10, 1.05 | 1.30, 1.53 | 0.99, 1.00 |
+| No budget | 1.05, 1.02 | 1.10, 1.06 | 1.07, 1.05 |
+| Refill 0.5 instead of 0.1 | 1.14, 1.02 | 1.12, 1.07 | 1.01, 1.03 |
+| Without tokens, shift if samples get under 20% of their reads (chosen) | 1.04, 1.03 | 1.09, 1.28 | 0.99, 1.00 |
+
+Loops no longer need the budget, but the real trace's bursts do. On real processes, ten sales of 8 s went from 1.05 to 1.02
+of the optimum's reads, in one run each.
+
 ## What is left
 
 A hot set that almost fits loses part of its memory to a scan, since the last queue must evict 30% of each pass and is fed
