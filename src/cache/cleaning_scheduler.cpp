@@ -39,6 +39,8 @@ Space CleaningScheduler::get_reserve(const LogStatus& log) const {
 CleaningScheduler::Snapshot CleaningScheduler::take_snapshot(TimePoint now, UnixSeconds unix_now) const {
   Snapshot snapshot{now, unix_now, storage_.log.get_status(), storage_.remote_tier.get_status(now)};
   const LogStatus& log = snapshot.log;
+  // Uploads cannot use these now, so space is made at other lenders.
+  snapshot.remote.free_page_count -= snapshot.remote.backlogged_page_count;
   snapshot.surplus_page_count = log.free.count_pages_beyond(get_reserve(log));
   snapshot.queued_upload_count =
       subtract_saturating(log.get_staged_page_count(), snapshot.remote.upload_count);

@@ -104,7 +104,8 @@ RemoteStatus RemoteTier::get_status(TimePoint now) const {
     status.page_count += lender.pages.size();
     if (!lender.lender->is_usable(now)) continue;
     status.usable_page_count += lender.pages.size() - lender.release_count;
-    if (!lender.lender->is_backlogged(now)) status.free_page_count += lender.free_pages.size();
+    status.free_page_count += lender.free_pages.size();
+    if (lender.lender->is_backlogged(now)) status.backlogged_page_count += lender.free_pages.size();
     status.has_congested_lender |= lender.lender->is_congested(now);
   }
   return status;

@@ -34,11 +34,12 @@ struct SegmentImage {
 
 struct RemoteStatus {
   uint32_t page_count = 0;
-  uint32_t usable_page_count = 0;  // At usable lenders, and not to be released.
-  uint32_t free_page_count = 0;    // Usable and empty, at lenders that are not backlogged.
-  uint32_t upload_count = 0;       // In flight.
-  uint32_t read_back_count = 0;    // In flight or waiting for the cleaner.
-  uint32_t lost_page_count = 0;    // Cumulative.
+  uint32_t usable_page_count = 0;      // At usable lenders, and not to be released.
+  uint32_t free_page_count = 0;        // Usable and empty.
+  uint32_t upload_count = 0;           // In flight.
+  uint32_t read_back_count = 0;        // In flight or waiting for the cleaner.
+  uint32_t lost_page_count = 0;        // Cumulative.
+  uint32_t backlogged_page_count = 0;  // Free, at a lender that takes no further upload now.
   bool has_congested_lender = false;
 };
 
