@@ -61,8 +61,8 @@ upload.
 | At most one empty read for 8 batches; each borrower waits a random 0.5 to 2 s of stall | 400 machines | 251 borrowers left within 8 s, and it lent 877 pages |
 | About 8 borrowers leave for each round of reports, and the donor pauses its grants for 2 s (chosen) | 50 machines | 82 left, and it lent 7,350 pages to 452 borrowers. p99 was 110 ms for 15 s, against 30 ms with the donor abandoned. |
 
-The last row takes hits over latency, and on 400 machines p99 reached 262 ms. Pacing uploads by the lender's stalls
-might give both, and is untried.
+The last row takes hits over latency, and on 400 machines p99 reached 262 ms. congested-lender.md continues from
+there.
 
 ## Replacing a lost lender
 
