@@ -24,11 +24,13 @@ class ModelCache {
     }
     const std::string key(operation.key);
     const auto found = entries_.find(key);
-    Decision decision = decide_action(operation, found == entries_.end() ? nullptr : &found->second.item,
-                                      kNow, kMaxValueBytes, number_);
+    const bool is_found = found != entries_.end();
+    OperationResult result{.item = is_found ? found->second.item : Item{}};
+    Decision decision{result};
+    decide_action(operation, is_found, kNow, kMaxValueBytes, number_, decision);
     if (decision.action == Decision::Action::kRemove) entries_.erase(key);
     if (decision.action == Decision::Action::kWrite) {
-      Item& item = decision.result.item;
+      Item& item = result.item;
       Entry& entry = entries_[key];
       entry.value = std::string(item.value).append(decision.value_suffix);
       item.key = entries_.find(key)->first;
@@ -36,7 +38,7 @@ class ModelCache {
       item.cas = decision.needs_new_cas ? ++last_cas_ : item.cas;
       entry.item = item;
     }
-    return decision.result;
+    return result;
   }
 
  private:
