@@ -16,6 +16,9 @@ namespace memtide {
 
 class CpuYielder {
  public:
+  // Call after a wait, which has left the CPU to other threads as a yield does.
+  void record_wakeup(TimePoint now) { next_yield_time_ = std::max(next_yield_time_, now + kMinInterval); }
+
   // Call between short steps of work, with no lock held.
   void yield_if_due(TimePoint now) {
     if (now < next_yield_time_) return;

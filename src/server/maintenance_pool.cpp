@@ -53,7 +53,10 @@ void MaintenancePool::run_jobs() {
   CpuYielder yielder;
   std::unique_lock lock(mutex_);
   while (true) {
-    job_queued_.wait(lock, [this] { return is_stopping_ || !queue_.empty(); });
+    while (!is_stopping_ && queue_.empty()) {
+      job_queued_.wait(lock);
+      yielder.record_wakeup(Clock::now());
+    }
     if (is_stopping_) return;
     const std::shared_ptr<Job> job = std::move(queue_.front());
     queue_.pop_front();

@@ -29,8 +29,10 @@ class EventLoop {
       thread_ = std::thread([this] {
         pthread_setname_np(pthread_self(), thread_name_.c_str());
         const auto work_guard = boost::asio::make_work_guard(context_);
-        for (CpuYielder yielder; context_.run_one() > 0;) {
-          if (priority_ == Priority::kBackground) yielder.yield_if_due(Clock::now());
+        if (priority_ == Priority::kBackground) {
+          run_with_yields();
+        } else {
+          context_.run();
         }
       });
     });
@@ -45,6 +47,13 @@ class EventLoop {
   }
 
  private:
+  void run_with_yields() {
+    for (CpuYielder yielder; context_.run_one() > 0;) {
+      yielder.record_wakeup(Clock::now());
+      while (context_.poll_one() > 0) yielder.yield_if_due(Clock::now());
+    }
+  }
+
   const std::string thread_name_;
   const Priority priority_;
   boost::asio::io_context context_{1};  // Opens its descriptors with the first socket or timer.

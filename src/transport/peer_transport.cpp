@@ -76,7 +76,7 @@ struct PeerTransport::Parts {
   AddressResolver resolver;
   PeerConnector connector;
   LenderMonitor monitor;
-  EventLoop transfer_loop{"page-transfers"};
+  EventLoop transfer_loop{"page-transfers", EventLoop::Priority::kBackground};
   TransferScheduler scheduler;
   PageServer page_server;
   TcpPageTransfer page_transfer;
