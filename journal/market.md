@@ -222,6 +222,7 @@ Simulated, `--servers 20`, as gain captured and pages moved for each net page. T
 | Margin 2 and hold margin 1.5 (dropped) | 99.55%, 1.13 | 99.00%, 1.14 |
 | Margin 2 and no hold (dropped) | 99.82%, 1.15 | |
 | Margin 1.75 and no hold; for the 4 hours, only where the payback takes 120 s | 100.28%, 1.18 | 99.55%, 1.19 |
+| Final, with the slack of a cliff at its mean price | 100.31%, 1.18 | 99.60%, 1.203 |
 
 [Margins](#margins) says that the extra moves are not noise. That was half wrong. In 4 hours, 490,000 pages went to early buyers
 that were outbid later, and 440,000 went back and forth between the largest tenants. Their prices followed a request rate that
