@@ -6,7 +6,7 @@
 // The status comes last, so that the lender can stream a long read without pinning the page. Bytes that
 // the fence withholds are sent as zeros.
 //
-// From kTurnVersion on, a borrower sends page transfers only during a turn:
+// A borrower sends page transfers only during a turn:
 //
 //   TurnCommand::kRequest  ->  any number of TurnReply::kWait, then another TurnReply, which grants the turn
 //   TurnCommand::kBegin    ->  no reply; precedes the turn's first transfer
@@ -31,8 +31,6 @@ struct PageOperation {
 
 inline constexpr char kPageStatusOk = 1;
 inline constexpr char kPageStatusFenced = 0;
-
-inline constexpr uint16_t kTurnVersion = 2;
 
 enum class TurnCommand : uint64_t { kRequest = UINT64_MAX - 2, kBegin, kEnd };
 

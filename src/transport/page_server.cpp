@@ -39,7 +39,7 @@ void PageServer::add_connection(TcpSocket socket, const PeerSession& session) {
   const asio::ip::tcp protocol = socket.local_endpoint(error).protocol();
   if (error) return;
   asio::io_context& context = loop.get_context();
-  const bool has_turns = session.channel == Channel::kPageTransfers && session.version >= kTurnVersion;
+  const bool has_turns = session.channel == Channel::kPageTransfers;
   spawn_task(context.get_executor(), serve_connection(TcpSocket(context, protocol, socket.release()),
                                                       session.peer_incarnation, has_turns));
 }

@@ -142,7 +142,6 @@ asio::awaitable<void> TcpPageTransfer::send_transfers(LinkPointer link) {
       link->socket, link->lender->get_address(), Channel::kPageTransfers, link->lender->get_incarnation());
   if (!session) co_return close_link(link, "cannot connect");
   setsockopt(socket.native_handle(), IPPROTO_TCP, TCP_NOTSENT_LOWAT, &kMaxUnsentKernelBytes, sizeof(int));
-  if (session->version < kTurnVersion) link->turn.make_permanent();
   enable_arrival_times(socket.native_handle());
   spawn_task(socket.get_executor(), receive_replies(link));
   spawn_task(socket.get_executor(), watch_progress(link));

@@ -17,18 +17,13 @@ TurnFrame make_frame(TurnCommand command, Duration response_delay = {}) {
 
 }  // namespace
 
-void TransferTurn::make_permanent() {
-  state_ = State::kUsed;
-  end_time_ = TimePoint::max();
-}
-
 std::optional<TurnFrame> TransferTurn::take_frame(bool has_unsent_transfer, bool has_unanswered_transfer,
                                                   TimePoint now) {
   if (state_ == State::kGranted) {
     state_ = State::kBegun;
     return make_frame(TurnCommand::kBegin, now - state_time_);
   }
-  if (has_unanswered_transfer || end_time_ == TimePoint::max()) return std::nullopt;
+  if (has_unanswered_transfer) return std::nullopt;
   if (has_unsent_transfer && (state_ == State::kNone || (state_ == State::kUsed && now >= end_time_))) {
     state_ = State::kRequested;
     state_time_ = now;

@@ -9,9 +9,6 @@ namespace memtide {
 
 class TransferTurn {
  public:
-  // For a lender whose protocol version has no turns.
-  void make_permanent();
-
   // Returns the command that is due. The caller sends it before any further transfer.
   std::optional<TurnFrame> take_frame(bool has_unsent_transfer, bool has_unanswered_transfer, TimePoint now);
   bool try_start_transfer(TimePoint now);

@@ -19,7 +19,7 @@ inline constexpr uint32_t kPeerMagic = 0x6469746d;  // "mtid"
 
 // The versions of the peer protocol that a build speaks. Two peers use the highest one that both have.
 struct VersionRange {
-  uint16_t min = 1;
+  uint16_t min = 2;
   uint16_t max = 2;
 };
 

@@ -48,12 +48,5 @@ TEST_F(TransferTurnTest, LongTurnAllowsTransfersUntilItsEnd) {
   EXPECT_EQ(take_command(true, false, end_time), TurnCommand::kRequest);
 }
 
-TEST_F(TransferTurnTest, LenderWithoutTurnsGetsNoCommands) {
-  turn_.make_permanent();
-  EXPECT_EQ(take_command(true, false), std::nullopt);
-  EXPECT_TRUE(turn_.try_start_transfer(kStart));
-  EXPECT_EQ(take_command(false, false), std::nullopt);
-}
-
 }  // namespace
 }  // namespace memtide
