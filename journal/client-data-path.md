@@ -76,7 +76,7 @@ By itself, on an idle VM, against the build before it (3 runs):
 | `ms` | 1.11 (1.07-1.16) | 1.21 (1.14-1.49) | 1.31 (0.99-1.79) |
 
 A 1 MB set is still at 0.88x memcached. In its profile the maintenance thread takes 10%, mostly in wakeups and in waiting
-for read sections that now contain a long copy.
+for read sections that now contain a long copy. journal/data-path-tuning.md has what was done about that.
 
 Two defects came with this change:
 

@@ -108,7 +108,7 @@ Callgrind, on a session without sockets, per key:
 
 Against the build before it on the idle VM, 3 runs each, this gave 1.00x to 1.15x on batched gets and 0.94x to 1.09x on
 the evicting cases. Of the 764, hashing, addressing and searching two buckets take 284. A fused loop for hits might reach
-400 in all, which I estimate at 6% of a multi-get. It would need the cache's internals in the codecs, and was not built.
+400 in all, which I estimate at 6% of a multi-get. It would need the cache's internals in the codecs; see "Third pass".
 
 Counting an overwritten record as garbage after the shard's lock, once per batch, cost 0.90 to 0.98 with 8 workers on ten
 hot keys, and 0.98 to 1.04 on uniform keys (loaded, 8 intervals). Doing it right after each unlock gained nothing.
@@ -139,10 +139,103 @@ the server, so the benchmark stays as it is.
 One second at 20,000 requests has 20 samples above p99.9. With 2 and 3 s, memtide had 680 and 598 us against memcached's
 795 and 664. Nothing was changed for it.
 
+## Third pass
+
+The idle VM was a Zen 3 and the loaded one a Zen 5. Cycles below are TSC cycles in `Session::process_requests`, with
+variants that alternate inside one process. "User share" is a worker's user-space samples over its kernel samples. It
+repeats to about 5%, where CPU per key repeats to about 10%.
+
+A uniform multi-get of 32 on the loaded VM: 22% waking the client, 49% the rest of the kernel, 16% prefetching, of which
+three quarters waits at two prefetch instructions, and 13% all other code. So removing all code but the prefetches could
+not turn 2.6x into 4x.
+
+### Runs of gets, and decisions in place (kept)
+
+`CacheAccess::execute_plain_gets` fills an array of results for a run of hits and misses, and `encode_replies` loops over
+it. Both inline the functions that single requests use, so no logic is repeated and the codecs see nothing of the cache.
+A miss no longer takes the general path.
+
+The profile of `incr` showed something that instruction counts hide. GCC 12 built `Operation`, `Item` and `Decision` on
+the stack with narrow stores and copied them with 16-byte loads, and each load waited for the stores. That was 69% of
+`decide_command` and 87% of `add_key_request`. Requests are now constructed in their slots, and a decision changes the item
+in place. The two changes were measured together, on the idle VM, 3 alternating runs:
+
+| Case | Instructions per key | User share before | After |
+| --- | --- | --- | --- |
+| Multi-get of 32 | 733 to 618 | 0.37 (0.37-0.37) | 0.35 (0.34-0.36) |
+| 16 `mg` | 941 to 823 | 0.26 (0.25-0.29) | 0.23 (0.23-0.23) |
+| `incr` | 1,971 to 1,915 | 0.40 (0.39-0.40) | 0.36 (0.35-0.36) |
+| Evicting `mg`/`ms` | `ms`: 1,719 to 1,677 | 0.41 (0.36-0.41) | 0.38 (0.38-0.40) |
+
+That is 1% to 3% of the CPU per key. My estimate of 400 instructions was wrong: hashing, addressing, searching and
+prefetching alone take 252.
+
+### Not kept
+
+| Attempt | Result |
+| --- | --- |
+| Loads instead of prefetches for 32 records | Cycles per key of a multi-get. Idle: 0.90 to 0.94 in 6 runs. Loaded: 1.18. |
+| A bare loop over the first line of 32 records, then the other lines | Idle: 1.25 to 1.31. Loaded: 0.96. |
+| Buckets by loads; by bare prefetches in bursts of 8; of 32 | Idle: 1.03, 0.99, 1.15. Loaded: 1.06, 0.99, 0.99. |
+| Prefetching 8 records ahead while runs of 4 are executed and encoded | Idle: 0.90 and 0.95 uniform, 1.05 and 1.07 Zipf. Loaded: 1.11 and 1.16. |
+| Prefetching to the middle of the size class instead of its end | Idle: 0.93 and 0.94. It suits this benchmark's record size, and cuts larger records short. |
+| `-march=x86-64-v3`; profile-guided optimization; `-fno-tree-slp-vectorize -fno-plt` | User share of a multi-get, median of 6: 0.36, 0.37 and 0.37 against 0.36. With sets: 0.38, 0.40 and 0.38 against 0.37. |
+| CUBIC on accepted sockets, where the kernel's default is BBR | 1.01x keys per CPU second (0.94-1.12), 6 runs |
+| A 100 us scheduler slice for the workers | In the recall case, 0.77x and 0.82x of memcached's keys per CPU second instead of 0.93x and 0.91x; no better tail |
+| One worker for all connections with the same `SO_INCOMING_CPU` | 1.10x (0.96-1.18) in 8 runs, and 1.05x (0.96-1.08) in 4 with polling clients |
+
+Profile-guided optimization gaining nothing says that the rest of user space waits for memory. The two processors disagree
+about long bursts, which fits the guess that Zen 3 drops prefetches when its miss queue is full.
+
+The last row is the largest gain, but half of it is fewer wakeups of loopback clients. The trial also knew that 64
+connections would come. Without that, a client that opens a small pool from one thread would get one worker, so it needs
+migration of connections between workers. That should be measured on a network card with several queues first.
+
+### The tail during a recall
+
+I suspected writers that stall a worker. `perf sched` over 12 s showed otherwise: workers waited more than 1 ms for a CPU
+4 and 7 times, and the benchmark's client threads 161 and 199 times. Most of that time was behind a maintenance thread, and
+the next largest part behind a transfer thread. The kernel wakes a thread on a busy CPU and lets the running one finish its
+slice. On a server with a worker for each core, workers would wait in the same way. p99.9 in us, idle VM, 1 s runs:
+
+| Variant | Median (range) | Runs |
+| --- | --- | --- |
+| No recall | 795 (778-844); a second set was spoiled by the host | 6 |
+| Before | 1,605 (926-3,441) | 18 |
+| Both threads under `SCHED_BATCH` with a 20 ms slice | 2,000 (729-4,653) | 12 |
+| Both under `SCHED_IDLE` | 835 (631-1,196) | 12 |
+| Maintenance yields between steps | 966 (647-12,190) | 18 |
+| **The transfer thread yields too** | 795 (614-8,782) | 18 |
+
+The two large maxima are from a run in which the host took the VM's cores. `SCHED_IDLE` is as good, but a saturated server
+would starve threads that hold locks and have deadlines. `CpuYielder` instead runs for as long as its last yield took. With
+servers and clients on 4 cores, overflow of new 32 KB items was 997 to 1,939 MB/s with the transfer thread's yields and
+1,536 to 1,901 without; of overwrites, 624 to 742 and 683 to 1,009 (3 runs, loaded).
+
+### Sets of 1 MB
+
+The kernel's copy is 71% of memtide's profile and 75% of memcached's. Our other threads took 0.11 of the workers' kernel
+time, and memcached's 0.01, since each set fills a page and frees one. Ending the search for garbage at the first segment
+without live records made that 0.075 (0.068-0.096, 4 runs), and was kept. Sleeping 200 or 500 us instead of 100 during a
+grace period gave 0.063 and 0.047, but delays every reclamation, and was not kept.
+
+### Sets of hot keys
+
+With 8 workers a request takes 1,190 to 1,290 cycles on hot keys and 790 on uniform ones. Waiting for the lock is 4% of
+the profile; the rest is cache lines of the lock, the bucket and the newest record moving between cores. Relative cycles in
+3 runs: one `pause` in the spin loop 1.01, eight 0.99, reading the old record before the lock 1.02 to 1.04, and prefetching
+the slot for ownership before the lock 1.01 to 1.02, or before and after it 1.02 to 1.03. None was kept. Dropping a set that
+a later one in its batch overwrites would help this benchmark, and few real clients.
+
+### The eviction sampler's slot
+
+`76b6aa8` prefetches it in the cleaner, where it took a quarter of the samples. In 5 alternating runs on a noisy idle VM,
+evicting `mg`/`ms` went from 1.64 (1.57-1.77) to 1.61 (1.42-1.66) us a key, and overflow of 1 KB items from 803 (675-1,051)
+to 956 (746-1,033) MB/s.
+
 ## Open
 
-- The payload share fell by 0.8 to 1.8 points since the baseline. A full tenant's index takes 13 to 15 B an item.
+- Batched gets are bound by the kernel and by memory latency. Assigning connections by receive queue is the one idea left.
 - A tenant has one cleaner, and it bounds the overflow rate of small items.
 - Sets of hot keys scale worse than the canned server, since they share a shard lock and an index entry.
-- p99.9 during a recall is worse than memcached's in every run so far. The cause has not been profiled.
 - The cost of a multi-get at 32 GiB was 7% above that at 1 GiB in the last run, and 30% in one with bursts of 32.
