@@ -71,7 +71,7 @@ Wrong guesses:
   cluster 4 the window collapsed, every transfer of a tenant came to wait at the donor, and uploads to the other lenders
   fell from 140 to 37 MB/s. The donor served as many reads as before: the lost hits were all elsewhere.
 - That pages at a backlogged lender could simply not count as free. The market then bought more of them, the recalls took
-  only empty pages, and `item-reads` had a p99 of 0.6 to 2 s. They now count for the market and not for the cleaner.
+  (I infer) only empty pages, and `item-reads` had a p99 of 0.6 to 2 s. They now count for the market and not for the cleaner.
 
 The chosen constants put hits first, and cost latency on a link with a fixed rate: `turnover` has a p99 of about 18 ms
 instead of 7.

@@ -48,11 +48,28 @@ Delay at two lenders got worse at p99, from 54 ms in the first round to 81 ms (6
 p50, from 13 to 7 ms. The borrowers moved off after 1 to 4 s, and the read-backs cross the delayed link. I did not test
 that explanation.
 
-The simulator was not changed. One more page of overhead for each tenant would fit the 400-machine workload, but on 50
-machines `local` and `fleet` are already within 2%.
+## Third round
+
+congested-lender.md has the runs that led to scheduled transfers. The 50-machine workload then ran at de5b1b5: 11.6
+million database reads against 11.7, and a p99 of 19 to 44 ms against 14 to 38. So scheduling changed nothing there. The
+44 ms came while 34 borrowers left a slow lender, and 76 of the run's 102 departures were from one machine
+that was not the donor's.
+
+The simulator got a second page of overhead for each tenant, and an optional link limit. Database reads in millions:
+
+| Workload and mode | One page | Two pages | And 850 Mbit/s | Measured |
+| --- | --- | --- | --- | --- |
+| 400, `local` | 19.0 | 20.5 | 20.5 | 20.9 |
+| 400, `fleet` | 10.3 | 11.6 | 12.2 | 13.1 on 80 machines |
+| 50, `local` | 13.2 | 13.5 | | 13.3 |
+| 50, `fleet` | 8.0 | 8.0 | | 8.2 |
+
+The one-page figures for 400 are from 646ca91, so they include changes of the market. I had expected the second page to
+spoil the 50-machine fit, and it stays within 3%. A link that only reported congestion to the tracker hardly limited a
+small lender, whose recalls stop at a quarter, so reads beyond the link also count as misses.
 
 ## Not done
 
 - Repeats on one commit. Each published cluster figure comes from one run.
-- Pacing uploads to a congested lender, or a price for its bandwidth. This is the largest remaining cost in latency.
+- 400 machines with scheduled transfers. Their workload ran on 80.
 - Production-size tenants on many machines.
