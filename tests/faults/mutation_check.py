@@ -56,6 +56,18 @@ MUTATIONS = [
     Mutation("terminator check", "src/frontend/session.cpp",
              "std::string_view(bytes.data(), terminator.size()) == terminator", "true",
              ["frontend_test", "test_small_tenants.py::test_promises_hold[abandon_large_requests]"]),
+    Mutation("key comparison of a prefetched entry", "src/cache/cache_access.cpp",
+             "if (!are_keys_equal(record.get_key(), operation.key)) return 0;", "",
+             ["cache_test"]),
+    Mutation("expiry check of a plain get", "src/cache/cache_access.cpp",
+             "item.is_stale || item.is_expired(unix_now_)", "item.is_stale",
+             ["cache_test", "frontend_test"]),
+    Mutation("maximum in a remote read's length", "src/cache/segment.h",
+             "max_bytes = std::max(max_bytes, stored_bytes);", "max_bytes = stored_bytes;",
+             ["cache_test", "test_faults.py::test_promises_hold[terminate_server-lender-0]"]),
+    Mutation("expiry of a turn", "src/transport/transfer_scheduler.cpp",
+             "return now >= holder->expiry_;", "return false;",
+             ["test_transfer_turns.py::test_failed_borrowers_do_not_block_another[pause_server]"]),
 ]
 
 

@@ -73,6 +73,8 @@ def test_promises_hold(racing_fleet, history, inject, role, seconds):
     with inject(racing_fleet, server):
         time.sleep(seconds)
     check_recovery(racing_fleet, history)
+    # A remote read of too few bytes is a legal miss in the history, and shows only here.
+    assert history.get_window().counts["server_memtide_checksum_failures"] == 0
     if role == "lender":
         assert history.get_window().counts["failed_connections"] == 0
 

@@ -1,0 +1,90 @@
+"""Faults while borrowers hold and await turns for page transfers at one lender."""
+
+import time
+from contextlib import ExitStack, contextmanager
+
+import pytest
+
+from faults import injections
+from faults.fault_fleet import FaultFleet, get_first_endpoint
+from faults.history_run import HistoryRun
+from support.processes import wait_until
+
+BORROWER_COUNT = 10
+PAGE_BYTES = 32 * 1024
+# A waiting borrower gets a turn after 1 s in any case. At that rate, wait_until times out before this count.
+UPLOAD_COUNT = 200
+DELAYED_UPLOAD_COUNT = 40  # The window of turns needs 24 delayed grants to shrink to one.
+
+
+@pytest.fixture
+def turn_fleet(tmp_path):
+    """The lender is the first server."""
+    with FaultFleet(tmp_path, PAGE_BYTES, read_timeout="200ms") as fleet:
+        lender = fleet.add_proxied_server(fleet.make_tenant("idle", 1000, 100))
+        for _ in range(BORROWER_COUNT):
+            fleet.add_proxied_server(fleet.make_tenant("carts", 16, 16), worker_threads=1)
+        fleet.start()
+        for borrower in fleet.servers[1:]:
+            borrower.run_command("reserve", "--node", borrower.name, "carts", fleet.format_pages(80), "--for", "1h")
+        wait_until(lambda: len(lender.get_status()["lent"]) == BORROWER_COUNT, "a lease of each borrower")
+        yield fleet
+
+
+def start_writers(borrowers):
+    return HistoryRun(*map(get_first_endpoint, borrowers), cache_aside=True, keys=2000, value_bytes=2000,
+                      write_percent=80, clients=2, rate=1000)
+
+
+def wait_for_uploads(lender, upload_count):
+    start_count = lender.get_metric("page_server_writes_total")
+    wait_until(lambda: lender.get_metric("page_server_writes_total") >= start_count + upload_count,
+               f"{upload_count} more uploads")
+
+
+@contextmanager
+def queue_borrowers(fleet):
+    """Delays the lender's link until it grants one turn at a time, so that the other borrowers await theirs."""
+    lender = fleet.servers[0]
+    with fleet.proxy.inject_fault(fleet.get_links_to(lender), delay_ms=25):
+        wait_for_uploads(lender, DELAYED_UPLOAD_COUNT)
+        yield
+
+
+def wait_for_transfers_of_each(borrowers):
+    """A borrower demotes more than its local pages hold only if its uploads complete."""
+    expected_bytes = {borrower: borrower.get_metric("tenant_demoted_bytes_total", "carts") + 32 * PAGE_BYTES
+                      for borrower in borrowers}
+    for borrower, byte_count in expected_bytes.items():
+        wait_until(lambda: borrower.get_metric("tenant_demoted_bytes_total", "carts") >= byte_count,
+                   f"uploads of {borrower.name}")
+
+
+@pytest.mark.parametrize("inject", [injections.pause_server, injections.kill_server, injections.block_both_ways])
+def test_failed_borrowers_do_not_block_another(turn_fleet, inject):
+    lender, survivor, *others = turn_fleet.servers
+    with start_writers([survivor]) as survivor_history, start_writers(others):
+        with ExitStack() as faults:
+            with queue_borrowers(turn_fleet):
+                for borrower in others:
+                    faults.enter_context(inject(turn_fleet, borrower))
+            wait_for_uploads(lender, UPLOAD_COUNT)
+            survivor_history.wait_for_count("server_memtide_remote_hits", 100)
+        turn_fleet.measure_recovery()
+        wait_for_transfers_of_each(turn_fleet.servers[1:])
+    assert survivor_history.get_window().counts["failed_connections"] == 0
+
+
+@pytest.mark.parametrize("inject", [injections.pause_server, injections.kill_server, injections.block_both_ways,
+                                    injections.reset_connections])
+def test_borrowers_resume_after_the_lender_fails_during_turns(turn_fleet, inject):
+    lender, *borrowers = turn_fleet.servers
+    with start_writers(borrowers) as history:
+        with ExitStack() as faults:
+            with queue_borrowers(turn_fleet):
+                faults.enter_context(inject(turn_fleet, lender))
+            time.sleep(2)  # Beyond the transfer timeout.
+            history.wait_for_count("operations", 2000)
+        turn_fleet.measure_recovery()
+        wait_for_transfers_of_each(borrowers)
+    assert history.get_window().counts["failed_connections"] == 0
