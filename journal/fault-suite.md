@@ -123,3 +123,41 @@ its threads idle, and with preloaded keys there was none, so the recorder's own 
 | Campaign with 1 MiB pages, seed 2, twice on an overloaded machine | Both stopped in round 7, without a violation: `surge_tenant` waits 60 s for 1.9 million hits, and its one client got 25,000 to 54,000 a second, with no miss. The test was not changed |
 | The same seed at a load average near 45, to 20 million operations | Passed that round; 26.6 million operations, no violation. No run with 1 MiB pages reached 100 million |
 | Mutation check | All 10 detected |
+
+## The check after turns and the fast path for gets
+
+At de5b1b5. The diff since 646ca91 was read first, with attention to results that are reused between gets and decided in
+place. Stale fields of a miss or a refusal do remain in the result, but the text, meta and binary encoders return an
+item's fields only with `kOk`. No bug was found.
+
+| Gap in the suite | Change |
+| --- | --- |
+| The campaign has two borrowing servers, so hardly anyone waits for a turn. No test failed a process during one | `test_transfer_turns.py`: a delay shrinks the window to one turn, and then 9 of 10 borrowers, or the lender, fail |
+| A remote read that is too short fails its checksum, which is a legal miss | `test_promises_hold` requires no checksum failure |
+| No mutation covered the fast path, the read length or turns | Four more. All 14 are detected |
+
+A borrower gets its turn after 1 s whatever the window, so a test that only requires progress would pass without the
+expiry of turns. The test requires 200 uploads within the usual 60 s, and times out under that mutation. It cannot see
+which borrower holds the turn when the fault starts.
+
+No history had a stale, foreign or corrupt value, and no request hung. One run failed:
+
+| Failure | Cause | Outcome |
+| --- | --- | --- |
+| The campaign with 1 MiB pages and seed 7, on 4 cores, stopped after 11 million operations: `surge_tenant` waited 60 s for 1.9 million hits | CPU starvation. An instrumented run on the same cores failed in the same round, with 1.56 million hits, no miss and a slowest get of 14 ms. In those 60 s the client waited 17.5 s for a CPU and the lender 16.5 s, and they ran for 11.5 s and 6.5 s | The same command passed on 9 cores, in one run. The test is unchanged. It asserts 31,000 hits a second by accident, and its replacement needs an independent check |
+
+The extra misses of `donor_surge`, which the previous check left open, are now 18 to 22. In `lender_loss`, the window
+before the SIGKILL had 84,000 requests/s, against 238,000 in the last window of the same run and 159,000 at 646ca91. The
+cause was not isolated, and the machine was shared.
+
+### Runs at de5b1b5 that are not in the documentation
+
+The sanitizer builds are of the server only.
+
+| Run | Result |
+| --- | --- |
+| Campaign, lease term 1 s, under AddressSanitizer and UBSan; under ThreadSanitizer | 10.2 and 5.1 million operations, 19 and 37 rounds, no violation or report |
+| `test_transfer_turns.py` and `test_congested_lender.py` under each of the two | Passed |
+| `small_tenants --rounds 20` under AddressSanitizer and UBSan | 24.1 million operations, no violation or report |
+| `test_transfer_turns.py` at 8dae3bb, with a lease term of 20 s | Passed. The test with killed borrowers took 26 s, since their pages return after 1.2 terms, so it uses the default term |
+| `memtide-sim faults --seeds 10000` | 20,000 runs, 115 million steps, no violation; exact at most 6.7 s after healing |
