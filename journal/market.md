@@ -71,7 +71,8 @@ An earlier build, 30 servers, 1,800 s:
 
 The moves beyond the net need are not noise. Tenants of low gain take idle memory early and are outbid later, and the
 central allocator does the same. A hold margin of 2 let such tenants keep too much in `mass_spike` (92.8%), where a wrong
-move is undone in seconds. The margin now shrinks with the payback time (93.8% in the next run), and covers only the pages gained.
+move is undone in seconds. The margin now shrinks with the payback time (93.8% in the next run), and covers only the pages
+gained.
 
 ## Herding
 
@@ -159,6 +160,10 @@ one to three times the core count, against stored runs of the other systems. One
 | `ecommerce`: up to 3.1% evicted | Mostly pages that it returned after the sale, which the benchmark counted | Count during the surge only | 0.6-2.4% to 0.0-1.7%. The rest is in its last seconds, when the idle memory has run out. |
 | `faults.donor_surge`: 1,500 to 2,000 extra misses | Each notice cut a borrower to its used pages, which vary by 2 | A margin of 2 pages at an idle price | 12 extra misses, in one run |
 
+The two corrections of the benchmark change its figures by themselves. Across them, and a few small changes of the market, the
+old eviction count gave 46-48% for `donor_surge` and the new one 21-23%. `successive_surges`, whose
+donors evict unread items before they surge, fell from 54-56% to 27-29%. Compare only figures from the same side of that change.
+
 Two symptoms were no faults of the market:
 
 - **`mixed_fleet`'s donors.** All prefilled sessions expire within one second, and that second falls differently in each
@@ -228,10 +233,10 @@ Simulated, `--servers 20`, as gain captured and pages moved for each net page. T
 that were outbid later, and 440,000 went back and forth between the largest tenants. Their prices followed a request rate that
 was averaged over 30 s, while a page took 500 s to pay back.
 
-The hold margin was the expensive way to damp that. It was in force for most tenants, so it acted as a margin of 2.5 for some and
-1.25 for others. One margin of 1.75 for all slow pages replaces it and its state, and saves a quarter of the messages. It costs 0.4
-points of gain in the 4-hour sale and none in the shorter ones. The hold's last commit is the parent of "Replace the hold time by a
-margin that rises with the payback time".
+The hold margin was the expensive way to damp that. It was in force for most tenants, so it acted as a margin of 2.5 for
+some and 1.25 for others. One margin of 1.75 for all slow pages replaces it and its state, and saves a quarter of the
+messages. It costs 0.4 points of gain in the 4-hour sale and none in the shorter ones. The hold's last commit is the parent
+of "Replace the hold time by a margin that rises with the payback time".
 
 ## Where it stands
 
@@ -239,6 +244,11 @@ docs/benchmarks.md has the figures. In `cliff` the optimum knows both loops in a
 at once. The market cannot tell the longer loop from a scan until its second pass, which costs 2.5 to 3 points.
 
 `carts`, `large_values`, `correlated_spike`, `no_idle_memory`, `drifting_hot_set`, `small_values`, `concentrated_idle`,
-`mixed_fleet`, `successive_surges` and `ecommerce` were meant to be held out, but were examined to find the faults above, so they
-no longer are. `uneven_shortage`, `drifting_feeds` and `three_loops` were written before the work on scarce memory, and
-`ticket_release`, `rolling_peaks` and `batch_and_sale` before that on the last misses. None of them was run during that work.
+`mixed_fleet`, `successive_surges` and `ecommerce` were meant to be held out, but were examined to find the faults above, so
+they no longer are. `uneven_shortage`, `drifting_feeds` and `three_loops` were written before the work on scarce memory, and
+`ticket_release`, `rolling_peaks` and `batch_and_sale` before that on the last misses. None of them was run during that
+work.
+
+Of the three new ones, `batch_and_sale` then captured 94.5 to 94.7%, and `rolling_peaks` evicted up to 2.1%. `baseline` does
+as well as the final code on `ticket_release` and `rolling_peaks` (100 and 99%), so neither tests this work's gain. All
+three are still unexamined.
