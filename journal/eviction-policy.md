@@ -125,7 +125,8 @@ local and remote, in the last five of ten sales:
 | Without tokens, shift if samples get under 20% of their reads (chosen) | 1.04, 1.03 | 1.09, 1.28 | 0.99, 1.00 |
 
 Loops no longer need the budget, but the real trace's bursts do. On real processes, ten sales of 8 s went from 1.05 to 1.02
-of the optimum's reads, in one run each.
+of the optimum's reads, in one run each. In a repeat of the long run, which also had later changes of the market, the
+tenant went from 1.24 to 1.12, and the sale that had 1.47 to 1.05.
 
 ## What is left
 
