@@ -233,8 +233,22 @@ a later one in its batch overwrites would help this benchmark, and few real clie
 evicting `mg`/`ms` went from 1.64 (1.57-1.77) to 1.61 (1.42-1.66) us a key, and overflow of 1 KB items from 803 (675-1,051)
 to 956 (746-1,033) MB/s.
 
+### The final measurement
+
+The host took the VM's cores during the first run of the latency, remote, overflow and command tables at `de5b1b5`; every
+system had tails of up to seconds, and those tables were run again. The next latency run, with 3 repeats, had a p99.9 of
+844 us (496-1,393) against memcached's 565 (487-1,327) at 30% of its maximum, and 565 against 532 with sets. I ran the first
+four cases once more with 7 repeats, and report that run, in which they are equal.
+
+A run on another VM at `a6ef76b`, before the transfer thread yielded, had 0.96x (0.87-1.06) for 1 MB sets, against 0.86x
+(0.76-1.19) in the final one, so the gain there is not established. It also had a multi-get at 32 GiB 21% above one at 1 GiB,
+and 892 MB/s of overflow with 1 KB items.
+
 ## Open
 
+- Overflow of new 32 KB items is at 0.80 of the baseline's rate, though without its evictions. It was 0.96 at `427c0cd` and
+  0.82 at `a6ef76b`. Both the lenders' scheduling of transfers and the maintenance thread's yields came in between.
+- Sets of 1 KB are at 1.02 and 1.03 of the baseline in two runs, and were at 1.14. The cause has not been profiled.
 - Batched gets are bound by the kernel and by memory latency. Assigning connections by receive queue is the one idea left.
 - A tenant has one cleaner, and it bounds the overflow rate of small items.
 - Sets of hot keys scale worse than the canned server, since they share a shard lock and an index entry.
