@@ -55,6 +55,11 @@ million database reads against 11.7, and a p99 of 19 to 44 ms against 14 to 38. 
 44 ms came while 34 borrowers left a slow lender, and 76 of the run's 102 departures were from one machine
 that was not the donor's.
 
+The faults on 8 machines were repeated at de5b1b5, since turns measure delays with wall clock timestamps and had met no real
+loss. There was no violation, and 268,000 database reads against 283,000. The surging tenants' p99 was 25 ms under loss (48
+before), 49 ms under delay (81) and 18 ms under clock steps (25). These machines were faster with trading off too, so that is no
+measured gain. The history check had 8 reply timeouts; the paused machine was home to one of its tenants.
+
 The simulator got a second page of overhead for each tenant, and an optional link limit. Database reads in millions:
 
 | Workload and mode | One page | Two pages | And 850 Mbit/s | Measured |
