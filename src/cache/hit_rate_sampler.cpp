@@ -92,7 +92,7 @@ void HitRateSampler::advance_time(double turnovers, uint32_t samples_per_class, 
   grow_table();
 }
 
-// The table follows the samples, so a sampler that gets no items takes no memory.
+// The table follows the samples, so a sampler that gets no items stays small.
 void HitRateSampler::grow_table() {
   size_t sample_count = 0;
   for (const ClassCounts& counts : classes_) sample_count += counts.sample_count;

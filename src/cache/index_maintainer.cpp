@@ -73,16 +73,18 @@ bool IndexMaintainer::try_start_sweep(const LogStatus& log, const RemoteStatus& 
 }
 
 bool IndexMaintainer::try_start_resize(const LogStatus& log, const RemoteStatus& remote, TimePoint now) {
-  const double entry_capacity = static_cast<double>(storage_.get_entry_count()) *
-                                estimate_growth(log, remote, storage_.index.get_page_count());
+  const uint64_t entry_count = storage_.get_entry_count();
+  const double growth = estimate_growth(log, remote, storage_.index.get_page_count());
+  const double entry_capacity = static_cast<double>(entry_count) * growth;
   const bool has_capacity_grown = entry_capacity > resize_.entry_capacity * kMinCapacityGrowth;
   const double headroom = has_capacity_grown && resize_.is_recent(now, kFastGrowthFactor)
                               ? std::clamp((2 * resize_.headroom) - 1, kMinHeadroom, kMaxFastGrowthHeadroom)
                               : kMinHeadroom;
-  const uint32_t block_count = choose_block_count(log, remote, headroom, now);
+  const uint32_t block_count =
+      choose_block_count(log, static_cast<double>(entry_count), growth, headroom, now);
   if (block_count == storage_.index.get_block_count()) return false;
   resize_ = {.start_time = now,
-             .entry_count = storage_.get_entry_count(),
+             .entry_count = entry_count,
              .entry_capacity = entry_capacity,
              .headroom = block_count > storage_.index.get_block_count() ? headroom : 0};
   storage_.index.start_resize(block_count);
@@ -97,7 +99,7 @@ uint32_t IndexMaintainer::get_retained_page_count() const {
   return may_resize ? index.get_peak_page_count() + 1 : 0;  // The log keeps a spare page.
 }
 
-uint32_t IndexMaintainer::choose_block_count(const LogStatus& log, const RemoteStatus& remote,
+uint32_t IndexMaintainer::choose_block_count(const LogStatus& log, double entry_count, double growth,
                                              double min_headroom, TimePoint now) {
   const Index& index = storage_.index;
   const uint32_t step = index.get_block_count_step();
@@ -105,8 +107,6 @@ uint32_t IndexMaintainer::choose_block_count(const LogStatus& log, const RemoteS
   const uint32_t local_pages = log.page_count - log.release_page_count;
   const uint32_t limit = std::max(index.get_min_page_count() * kBlocksPerPage,
                                   get_max_index_pages(local_pages) * kBlocksPerPage / step * step);
-  const auto entry_count = static_cast<double>(storage_.get_entry_count());
-  const double growth = estimate_growth(log, remote, index.get_page_count());
   const uint32_t max_split_count = get_max_split_block_count(log, current, growth);
   const auto round_up = [&](uint32_t count) {
     return count <= max_split_count ? count : (count + step - 1) / step * step;

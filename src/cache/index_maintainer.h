@@ -63,7 +63,8 @@ class IndexMaintainer {
   bool is_sweeping() const { return !swept_segments_.empty(); }
   bool try_start_sweep(const LogStatus& log, const RemoteStatus& remote);
   bool try_start_resize(const LogStatus& log, const RemoteStatus& remote, TimePoint now);
-  uint32_t choose_block_count(const LogStatus& log, const RemoteStatus& remote, double min_headroom,
+  // `growth` is how many times `entry_count` the tenant's pages hold once they are full.
+  uint32_t choose_block_count(const LogStatus& log, double entry_count, double growth, double min_headroom,
                               TimePoint now);
   bool run_resize_step(const LogStatus& log, TimePoint now);
   bool migrate_shard(const LogStatus& log);

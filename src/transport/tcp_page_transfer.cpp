@@ -64,8 +64,8 @@ struct TcpPageTransfer::Link {
 
   const std::shared_ptr<Lender> lender;
   const std::shared_ptr<TcpSocket> socket;
-  asio::steady_timer
-      wake_timer;  // Canceled when `unsent` grows, a turn begins or `unanswered` becomes empty.
+  // Canceled when `unsent` grows, a turn begins or `unanswered` becomes empty.
+  asio::steady_timer wake_timer;
   asio::steady_timer pacing_timer;
   LatencyInjector latency_injector;
   std::deque<std::shared_ptr<Transfer>> unsent;

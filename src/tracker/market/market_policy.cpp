@@ -182,8 +182,9 @@ std::vector<LenderCandidate> UtilityMarketPolicy::list_lenders(const MarketView&
   }
   std::vector<LenderCandidate> candidates =
       buyers_[state.id].selector.list_candidates(state.id, leases, offers, view.get_time());
-  std::erase_if(candidates,
-                [&](const LenderCandidate& candidate) { return candidate.price >= account.get_bid(); });
+  std::erase_if(candidates, [bid = account.get_bid()](const LenderCandidate& candidate) {
+    return candidate.price >= bid;
+  });
   return candidates;
 }
 

@@ -238,9 +238,10 @@ void TenantAccount::update_valuation(const MarketOptions& options) {
   if (!report_.curve) return;
   const MissCurve& curve = *report_.curve;
   const PageCapacity capacity = compute_capacity();
+  const uint32_t used_pages = get_used_pages();
   if (evaluated_curve_ != report_.curve) {
     evaluated_curve_ = report_.curve;
-    curve_valuation_ = evaluate_curve(curve, capacity, get_used_pages(), state_.settings.weight, options);
+    curve_valuation_ = evaluate_curve(curve, capacity, used_pages, state_.settings.weight, options);
   }
   valuation_ = curve_valuation_;
   if (curve.get_rate > 0 && curve.window_seconds < kMinIdleWindowSeconds) {
@@ -263,14 +264,14 @@ void TenantAccount::update_valuation(const MarketOptions& options) {
   // A loop that does not fit fills in bursts, and the pages that its last burst has emptied are not idle.
   const double peak_pages = fill_rate_.get_peak_bytes_per_second() / page_bytes_ * kEmptyPageHorizonSeconds;
   const uint32_t fillable_pages =
-      get_used_pages() + get_target_headroom_pages() +
+      used_pages + get_target_headroom_pages() +
       std::max(round_up_pages(get_fill_pages_per_second() * kEmptyPageHorizonSeconds),
                std::min(kMarginPages, static_cast<uint32_t>(peak_pages)));
   valuation_.bids.truncate_prices(fillable_pages);
   valuation_.asks.truncate_prices(fillable_pages);
-  if (valuation_.bids.count_pages_above(kIdlePrice) >= get_used_pages()) {
-    valuation_.bids.raise_prices(get_used_pages() + kMarginPages, kMarginPrice);
-    valuation_.asks.raise_prices(get_used_pages() + kMarginPages, kMarginPrice);
+  if (valuation_.bids.count_pages_above(kIdlePrice) >= used_pages) {
+    valuation_.bids.raise_prices(used_pages + kMarginPages, kMarginPrice);
+    valuation_.asks.raise_prices(used_pages + kMarginPages, kMarginPrice);
   }
   const uint32_t reserved_pages = std::min(state_.reserved_pages, report_.page_limit);
   valuation_.bids.raise_prices(reserved_pages, kIdlePrice);
