@@ -46,6 +46,14 @@ On real processes, seed 2, one run each, with the compaction changes of journal/
 - A writer waited for an entire release of pages, and its set would have failed after 2 s of a large one. Writers and
   releases now alternate, page for page.
 
+## Small tenants beside memcached
+
+Twelve tenants of 64 MiB, each alone on a server and with different traffic, ran once without trading beside memcached at
+equal resident memory. Nine read the database at most as often, and three more often: 1.44 times with 4 KiB values, 30% writes
+and a working set of 72 MiB, 1.17 with 20 KB values, and 1.12 with 90% writes. A tenant of 32 MiB with 20 KB values had 1.05.
+memcached got about 5 MiB more for each tenant, to match memtide's process overhead, and these curves are steep. That and the
+overhead pages are the likely cause, which I did not isolate. With trading, the twelve together read 0.63 of memcached's.
+
 ## Values near the page size
 
 A record does not span segments. Value bytes as a share of RSS, after 1 GB of sets into 512 MiB, in one run each:
