@@ -161,3 +161,21 @@ The sanitizer builds are of the server only.
 | `small_tenants --rounds 20` under AddressSanitizer and UBSan | 24.1 million operations, no violation or report |
 | `test_transfer_turns.py` at 8dae3bb, with a lease term of 20 s | Passed. The test with killed borrowers took 26 s, since their pages return after 1.2 terms, so it uses the default term |
 | `memtide-sim faults --seeds 10000` | 20,000 runs, 115 million steps, no violation; exact at most 6.7 s after healing |
+
+## Two tests that required more than the product promises
+
+`test_failed_borrowers_do_not_block_another[block_both_ways]` timed out once under ThreadSanitizer: after the healing, one
+borrower did not upload for 60 s. My first guess was a lost turn. A copy of the test that saved each server's status, with
+partitions of 6 to 12 s and up to 12 fleets at once, stalled in 1 of 72 runs and took 17 to 19 s in two more.
+
+In the stalled run the borrower had no lease, and the lender had lent all of its 900 pages to the other nine. The ten need
+about 1,200. The partition had outlasted the leases, and the others had rejoined first. A reservation takes only idle
+memory, and keys are uniform, so a page earns the same everywhere and moving one would cost a tier's overhead. The market
+was right, and the test's assumption that every borrower gets a lease was not. Each borrower now has a `max_remote` of a
+tenth of the lender's pages. The faults, the load, the counts and the timeouts are the same.
+
+Letting a reservation preempt pages that earn hits would also pass the test, but any operator could then take a sale's
+memory from another tenant.
+
+`surge_tenant` waited for a number of hits that grows with the page size, within one timeout. It now has one timeout for
+each 500,000 hits. That changes nothing up to pages of 256 KiB.

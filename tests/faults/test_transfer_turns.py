@@ -11,6 +11,7 @@ from faults.history_run import HistoryRun
 from support.processes import wait_until
 
 BORROWER_COUNT = 10
+LENDABLE_PAGES = 900
 PAGE_BYTES = 32 * 1024
 # A waiting borrower gets a turn after 1 s in any case. At that rate, wait_until times out before this count.
 UPLOAD_COUNT = 200
@@ -19,11 +20,17 @@ DELAYED_UPLOAD_COUNT = 40  # The window of turns needs 24 delayed grants to shri
 
 @pytest.fixture
 def turn_fleet(tmp_path):
-    """The lender is the first server."""
+    """The lender is the first server.
+
+    The borrowers gain equally from a page, and together need more than it has. So without max_remote, the market may
+    leave the last one to recover without a lease.
+    """
     with FaultFleet(tmp_path, PAGE_BYTES, read_timeout="200ms") as fleet:
-        lender = fleet.add_proxied_server(fleet.make_tenant("idle", 1000, 100))
+        lender = fleet.add_proxied_server(fleet.make_tenant("idle", 100 + LENDABLE_PAGES, 100))
+        max_remote = fleet.format_pages(LENDABLE_PAGES // BORROWER_COUNT)
+        tenant = fleet.make_tenant("carts", 16, 16) | {"max_remote": max_remote}
         for _ in range(BORROWER_COUNT):
-            fleet.add_proxied_server(fleet.make_tenant("carts", 16, 16), worker_threads=1)
+            fleet.add_proxied_server(tenant, worker_threads=1)
         fleet.start()
         for borrower in fleet.servers[1:]:
             borrower.run_command("reserve", "--node", borrower.name, "carts", fleet.format_pages(80), "--for", "1h")
