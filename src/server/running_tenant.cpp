@@ -8,10 +8,6 @@ namespace {
 constexpr Duration kMinReportInterval = std::chrono::milliseconds(5);
 constexpr Duration kActiveReportInterval = std::chrono::milliseconds(100);
 constexpr Duration kIdleReportInterval = std::chrono::seconds(1);
-// The cache requests maintenance for each segment that it fills. A report is due at once if those requests
-// exceed this multiple of the last interval's by the minimum, so the market sees a surge as it starts.
-constexpr uint32_t kBurstFactor = 2;
-constexpr uint32_t kMinBurstRequestCount = 3;
 
 }  // namespace
 
@@ -30,8 +26,7 @@ RunningTenant::RunningTenant(const TenantResources& resources, const effect::Sta
           [this] { return has_started_ && cache_->run_maintenance(Clock::now(), get_unix_time()); })) {
   callbacks.request_maintenance = [this] {
     request_maintenance();
-    if (maintenance_request_count_.fetch_add(1, std::memory_order_relaxed) + 1 == burst_request_count_)
-      report_pressure();
+    if (burst_detector_.record_request()) report_pressure();
   };
   callbacks.report_memory_pressure = [this] { report_pressure(); };
   const CacheOptions options{.size_pages = start.settings.size_pages,
@@ -80,10 +75,7 @@ TenantReport RunningTenant::make_report(TimePoint now) {
   if (needs_transfer_retry_.exchange(false)) request_maintenance();
   TenantReport report = make_tenant_report(estimator_, cache_->get_counters(), cache_->get_usage(now),
                                            cache_->get_page_limit(), now);
-  const uint32_t request_count = maintenance_request_count_.exchange(0, std::memory_order_relaxed);
-  // The threshold decays, since an interval may be short.
-  burst_request_count_ =
-      std::max(kMinBurstRequestCount + (kBurstFactor * request_count), burst_request_count_ * 3 / 4);
+  burst_detector_.start_interval();
   const bool is_active = report.counters.values != reported_counters_.values;
   // Due times are aligned, so that all tenants of a server report in one wake-up.
   const Duration interval = is_active ? kActiveReportInterval : kIdleReportInterval;

@@ -10,6 +10,7 @@
 #include "cache/cache.h"
 #include "frontend/frontend.h"
 #include "mrc/tenant_report.h"
+#include "server/burst_detector.h"
 #include "server/maintenance_pool.h"
 #include "server/observed_page_transfer.h"
 #include "tracker/effects.h"
@@ -62,9 +63,8 @@ class RunningTenant {
   CurveEstimator estimator_;
   const std::function<void()> on_pressure_;
   std::atomic<bool> has_reported_pressure_{false};
-  std::atomic<uint32_t> maintenance_request_count_{0};  // By the cache, since the last report.
-  std::atomic<uint32_t> burst_request_count_{0};        // The count that makes a report due.
-  std::atomic<bool> needs_transfer_retry_{false};       // The retry comes with the next report.
+  BurstDetector burst_detector_;
+  std::atomic<bool> needs_transfer_retry_{false};  // The retry comes with the next report.
   ObservedPageTransfer transfer_;
   std::atomic<bool> has_started_{false};  // Set once `cache_` is.
   std::shared_ptr<MaintenancePool::Job> job_;

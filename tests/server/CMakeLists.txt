@@ -1,1 +1,1 @@
-memtide_add_test(server SOURCES maintenance_pool_test.cpp DEPENDS memtide_server)
+memtide_add_test(server SOURCES burst_detector_test.cpp maintenance_pool_test.cpp DEPENDS memtide_server)
