@@ -72,6 +72,9 @@ void add_options(CLI::App& app, Options& options) {
   add_duration_option(app, "--duration", options.duration, "Length of the run. SIGTERM ends it early");
   add_duration_option(app, "--flush-interval", options.flush_interval,
                       "Time between flush_all commands, which EMPTY the tenant. 0 sends none");
+  app.add_option(
+      "--min-requests-per-flush", options.min_requests_per_flush,
+      "A flush_all also waits until its connection has sent this many requests since the last one");
   add_duration_option(app, "--reply-timeout", options.reply_timeout,
                       "A connection is closed after this time");
   add_duration_option(app, "--report-interval", options.report_interval, "Time between output lines");

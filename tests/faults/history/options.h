@@ -33,6 +33,7 @@ struct Options {
   bool preloads_keys = false;
   Duration duration = std::chrono::seconds(10);
   Duration flush_interval{};
+  uint32_t min_requests_per_flush = 0;  // Of the client that flushes.
   Duration reply_timeout = std::chrono::seconds(30);
   Duration report_interval = std::chrono::seconds(1);
 };

@@ -92,7 +92,10 @@ Request Workload::make_request(Command command, uint32_t key_index) {
 }
 
 Request Workload::make_racing_request(const std::vector<Request>& batch) {
-  if (next_flush_ != TimePoint::max() && draw_percent(1) && Clock::now() >= next_flush_) {
+  ++requests_since_flush_;
+  if (next_flush_ != TimePoint::max() && draw_percent(1) && Clock::now() >= next_flush_ &&
+      requests_since_flush_ > options_.min_requests_per_flush) {
+    requests_since_flush_ = 0;
     next_flush_ = Clock::now() + options_.flush_interval;
     return {.operation = {.command = Command::kFlushAll}, .is_noreply = draw_percent(50)};
   }

@@ -43,6 +43,7 @@ class Workload {
   std::mt19937_64 random_;
   std::discrete_distribution<int> command_distribution_;
   TimePoint next_flush_ = TimePoint::max();
+  uint64_t requests_since_flush_ = 0;
   uint32_t next_preloaded_key_;
   std::vector<uint32_t> missed_keys_;
 };
