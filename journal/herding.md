@@ -54,3 +54,18 @@ seconds to find its first idle lender.
 
 With the first version of the rules, `machines_400.toml` had 16.72 million simulated database reads against 16.74 million
 without them, and a peak of 345 requests against 1,451.
+
+## Backoff after a partition
+
+Requests that timed out during a partition counted as refusals, so a borrower ignored its only lender for up to 12 s after
+the healing, and others took the idle pages meanwhile. The time until the slowest of 10 borrowers had a lease, after
+partitions of 12 to 25 s:
+
+| Variant | Seconds |
+| --- | --- |
+| Before | 0.9 to 11.7; above 2.5 in 4 of 9 runs |
+| An offer that is newer than the timeout ends the backoff | 9 to 10 in 2 of 9 runs, since one more failure inherited the doublings |
+| It also resets the count of refusals | 0.8 to 1.7 in 12 runs |
+
+The chosen rule is the last one, but only while no other lender has idle pages. Offers also arrive through third parties,
+so a borrower would otherwise keep sending requests over a broken link. That cost was inferred, not measured.

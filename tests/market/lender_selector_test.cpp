@@ -45,6 +45,30 @@ TEST_F(LenderSelectorTest, WaitsForACurrentLenderAndAvoidsItAfterARefusal) {
   EXPECT_EQ(choose_lender(), 1);
 }
 
+TEST_F(LenderSelectorTest, NewOfferEndsTheBackoffAfterTimeoutsOnlyIfNoOtherLenderHasIdlePages) {
+  for (int attempt = 0; attempt < 4; ++attempt)
+    selector_.record_outcome({.lender = 1000, .has_timed_out = true}, now_, random_);
+  now_ += 1s;
+  const auto count_candidates = [&] {
+    selector_.list_candidates(kTenant, leases_, offers_, now_);  // Ends backoffs for the next call.
+    return selector_.list_candidates(kTenant, leases_, offers_, now_).size();
+  };
+  offers_[0].time = now_;
+  EXPECT_EQ(count_candidates(), 1);
+  leases_.clear();
+  offers_[0].time = now_ - 2s;
+  EXPECT_EQ(count_candidates(), 0);
+  offers_[0].time = now_;
+  EXPECT_EQ(count_candidates(), 1);
+
+  // The next failure has the shortest backoff, and no offer ends that of a refusal.
+  selector_.record_outcome({.lender = 1000}, now_, random_);
+  offers_[0].time = now_ += 501ms;
+  EXPECT_EQ(count_candidates(), 0);
+  now_ += 1s;
+  EXPECT_EQ(count_candidates(), 1);
+}
+
 TEST_F(LenderSelectorTest, AvoidsALenderThatIsRecallingOrHoldsTooMuch) {
   leases_[0].noticed_pages = 1;
   EXPECT_EQ(choose_lender(), 1000);

@@ -54,7 +54,20 @@ std::vector<LenderCandidate> LenderSelector::list_candidates(TenantId tenant,
   for (const Offer& offer : offers) {
     if (is_new(offer.lender)) add_candidate(offer.lender, offer.supply, 0);
   }
+  // Offers also arrive through third parties, so a lender that has timed out is retried early only if needed.
+  if (std::ranges::none_of(candidates, &LenderCandidate::idle_pages)) end_timeout_backoffs(offers);
   return candidates;
+}
+
+void LenderSelector::end_timeout_backoffs(std::span<const Offer> offers) {
+  for (const Offer& offer : offers) {
+    const auto found = contacts_.find(offer.lender);
+    if (found == contacts_.end() || offer.time <= found->second.timeout_time) continue;
+    Contact& contact = found->second;
+    contact.quote_end_time =
+        std::min(contact.quote_end_time, contact.timeout_time + to_duration(kQuoteSeconds));
+    contact.refusal_count = 0;
+  }
 }
 
 std::optional<LenderCandidate> LenderSelector::choose_lender(std::span<const LenderCandidate> candidates,
@@ -99,6 +112,7 @@ void LenderSelector::record_request(Incarnation lender, float price_limit) {
 void LenderSelector::record_outcome(const RequestOutcome& outcome, TimePoint now, std::mt19937_64& random) {
   Contact& contact = contacts_[outcome.lender];
   contact.has_open_request = false;
+  contact.timeout_time = outcome.has_timed_out ? now : TimePoint::max();
   contact.quoted_price = outcome.has_timed_out ? kInfinitePrice : decode_quote(outcome.quote);
   contact.refusal_count =
       outcome.granted_pages > 0 ? 0 : std::min(contact.refusal_count + 1, kMaxBackoffDoublings);

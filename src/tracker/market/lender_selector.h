@@ -44,8 +44,12 @@ class LenderSelector {
     float price_limit = 0;  // Of the last request.
     float quoted_price = 0;
     TimePoint quote_end_time;
-    uint32_t refusal_count = 0;  // Consecutive.
+    uint32_t refusal_count = 0;                 // Consecutive.
+    TimePoint timeout_time = TimePoint::max();  // If the last request has timed out.
   };
+
+  // Ends the backoff from each lender that has stated an offer since its request timed out.
+  void end_timeout_backoffs(std::span<const Offer> offers);
 
   std::map<Incarnation, Contact> contacts_;
 };
