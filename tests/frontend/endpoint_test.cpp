@@ -233,6 +233,8 @@ TEST_F(EndpointTest, StalledReadersAboveTheWorkersBudgetBlockNobodyAndLoseNothin
   std::deque<TcpClient> stalled;
   ASSERT_TRUE(wait_until([&] {
     stalled.emplace_back(large_port_).send_bytes(request);
+    // Otherwise a slow worker accumulates clients beyond half of max_buffered_bytes, and must close them.
+    EXPECT_TRUE(stalled.back().wait_until_readable());
     std::this_thread::sleep_for(milliseconds(5));
     return large_endpoint_->get_counters().buffered_bytes > 5 * kMiB;
   }));

@@ -23,6 +23,11 @@ bool TcpClient::connect_to_port(uint16_t port) const {
 
 void TcpClient::shut_down_sending() const { shutdown(socket_.get_descriptor(), SHUT_WR); }
 
+bool TcpClient::wait_until_readable() const {
+  char byte = 0;
+  return recv(socket_.get_descriptor(), &byte, 1, MSG_PEEK) == 1;
+}
+
 std::string TcpClient::receive_until(std::string_view suffix) const {
   std::string bytes;
   std::array<char, 65536> chunk;

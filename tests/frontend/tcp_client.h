@@ -20,6 +20,8 @@ class TcpClient {
   // Returns false if the connection has failed.
   bool send_bytes(std::string_view bytes) const { return socket_.send_all(bytes); }
   void shut_down_sending() const;
+  // Waits for a byte without consuming it. Returns false after a timeout or the end of the stream.
+  bool wait_until_readable() const;
   // Reads until the bytes end with `suffix`, or until the stream ends. Throws on a timeout.
   std::string receive_until(std::string_view suffix) const;
   std::string receive_until_closed() const { return receive_until({}); }
