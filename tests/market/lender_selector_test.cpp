@@ -69,6 +69,15 @@ TEST_F(LenderSelectorTest, NewOfferEndsTheBackoffAfterTimeoutsOnlyIfNoOtherLende
   EXPECT_EQ(count_candidates(), 1);
 }
 
+TEST_F(LenderSelectorTest, RefusalDoesNotInheritTheBackoffOfTimeouts) {
+  for (int attempt = 0; attempt < 4; ++attempt)
+    selector_.record_outcome({.lender = 1, .has_timed_out = true}, now_, random_);
+  selector_.record_outcome({.lender = 1}, now_, random_);
+  EXPECT_EQ(choose_lender(), 1000);
+  now_ += 1600ms;
+  EXPECT_EQ(choose_lender(), 1);
+}
+
 TEST_F(LenderSelectorTest, AvoidsALenderThatIsRecallingOrHoldsTooMuch) {
   leases_[0].noticed_pages = 1;
   EXPECT_EQ(choose_lender(), 1000);

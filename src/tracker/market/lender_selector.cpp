@@ -112,6 +112,8 @@ void LenderSelector::record_request(Incarnation lender, float price_limit) {
 void LenderSelector::record_outcome(const RequestOutcome& outcome, TimePoint now, std::mt19937_64& random) {
   Contact& contact = contacts_[outcome.lender];
   contact.has_open_request = false;
+  // A refusal does not inherit the backoff of earlier timeouts.
+  if (!outcome.has_timed_out && contact.timeout_time != TimePoint::max()) contact.refusal_count = 0;
   contact.timeout_time = outcome.has_timed_out ? now : TimePoint::max();
   contact.quoted_price = outcome.has_timed_out ? kInfinitePrice : decode_quote(outcome.quote);
   contact.refusal_count =
