@@ -64,6 +64,7 @@ std::vector<TenantState> Mechanism::get_tenants() const {
     for (const auto& [tenant, holding] : session.get_holdings()) {
       add_pages(tenant, &TenantState::remote_pages,
                 holding.get_retained_page_count() - holding.get_noticed_page_count());
+      add_pages(tenant, &TenantState::noticed_pages, holding.get_noticed_page_count());
     }
     for (const auto& [tenant, request] : session.get_requests()) {
       add_pages(tenant, &TenantState::requested_pages,

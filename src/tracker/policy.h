@@ -29,6 +29,7 @@ struct TenantState {
   uint32_t local_pages = 0;      // Without those that it is vacating.
   uint32_t incoming_pages = 0;   // Local pages on their way from a transfer or a recall with notice.
   uint32_t remote_pages = 0;     // Without those that it is vacating or that are under notice.
+  uint32_t noticed_pages = 0;    // Remote pages under notice.
   uint32_t requested_pages = 0;  // In requests that have no outcome yet.
   uint32_t reserved_pages = 0;   // The operator's reservation, local and remote together; 0 if none.
 };

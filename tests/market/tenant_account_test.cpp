@@ -125,6 +125,16 @@ TEST_F(TenantAccountTest, ReplacementRetainsAMarginAboveTheUsedPages) {
   EXPECT_EQ(account_.get_demand_pages(0), 0);
 }
 
+TEST_F(TenantAccountTest, TierStaysOpenWhileAllOfItsPagesAreUnderNotice) {
+  set_remote_pages(20, 0);
+  report_.usage.live_bytes = 48 * kMiB;
+  run_for(2s, 0);
+  state_.noticed_pages = std::exchange(state_.remote_pages, 0);
+  run_for(kReportInterval, 0);
+  EXPECT_EQ(account_.get_opening_pages(), 0);
+  EXPECT_GT(account_.get_remote_bid(), 0);
+}
+
 TEST_F(TenantAccountTest, SurgeUnderNoticeReturnsThePagesThatItWillNotFillMeanwhile) {
   set_remote_pages(20, 15);
   run_for(2s, 19);

@@ -147,10 +147,7 @@ void UtilityMarketPolicy::acquire_pages(Market& market, const TenantAccount& acc
   const TimePoint now = market.get_time();
   const TenantState& state = account.get_state();
   Buyer& buyer = buyers_[state.id];
-  uint32_t noticed_pages = 0;
-  for (const BorrowedLease& lease : leases) {
-    if (lease.tenant == state.id) noticed_pages += lease.noticed_pages;
-  }
+  uint32_t noticed_pages = state.noticed_pages;
   noticed_pages -= return_noticed_pages(market, account, noticed_pages, leases);
   uint32_t demand_pages = account.get_demand_pages(noticed_pages);
   const float bid = account.get_bid();

@@ -150,8 +150,8 @@ float TenantAccount::get_remote_bid() const {
 }
 
 uint32_t TenantAccount::get_opening_pages() const {
-  const bool opens_tier =
-      state_.remote_pages + state_.requested_pages == 0 && get_position() >= state_.reserved_pages;
+  const bool opens_tier = state_.remote_pages + state_.noticed_pages + state_.requested_pages == 0 &&
+                          get_position() >= state_.reserved_pages;
   return opens_tier ? get_tier_overhead_pages() : 0;
 }
 
