@@ -1,8 +1,8 @@
 """A key rotation, then a drain and a restart of every server, under load."""
 
-from faults.fault_fleet import count_leased_pages
+from faults.fault_fleet import FaultFleet, count_leased_pages, get_first_endpoint
 from faults.history_run import HistoryRun
-from faults.hit_retention import measure_retention
+from faults.hit_retention import measure_retention, wait_until_no_misses
 from faults.racing_fleet import KEY_COUNT, RacingFleet
 from support.processes import wait_until
 
@@ -65,3 +65,23 @@ def test_rolling_maintenance_keeps_values_and_hits(tmp_path):
             for borrower in fleet.borrowers:
                 drain_and_restart(fleet, borrower)
             reads.wait_for_count("server_memtide_remote_hits", KEY_COUNT)
+
+
+def test_drain_of_the_only_lender_is_replaced_before_any_eviction(tmp_path):
+    """The tenant has no misses and does not grow, so it would not open a remote tier if it had none."""
+    key_count = 10_000
+    with FaultFleet(tmp_path, page_bytes=32 * 1024, read_timeout="1s") as fleet:
+        borrower = fleet.add_proxied_server(fleet.make_tenant("carts", 40, 40))
+        lender, spare = (fleet.add_proxied_server(fleet.make_tenant("idle", 900, 100)) for _ in range(2))
+        fleet.start()
+        spare.run_command("drain")
+        with HistoryRun(get_first_endpoint(borrower), cache_aside=True, keys=key_count, clients=2) as reads:
+            wait_until_no_misses(reads, key_count)
+            spare.run_command("drain", "--undo")
+            message_count = spare.get_metric("gossip_messages_sent_total")
+            wait_until(lambda: spare.get_metric("gossip_messages_sent_total") >= message_count + 12, "a new offer")
+            with measure_retention(reads, key_count, [borrower]) as retention:
+                page_count = count_leased_pages(lender, borrower)
+                lender.run_command("drain")
+            assert "no replacement found" not in str(borrower.get_json("/v1/trades"))
+            check_retention("drain of the only lender", retention, page_count)
