@@ -77,6 +77,7 @@ CacheAccess::WriteStatus CacheAccess::write_item(const Operation& operation, con
         1, index.get_lock(operation.hash).take_cas_token(space.position / 8) & kCompactCasMask);
   }
   Record::encode_item(space.address, item, decision.value_suffix, unread_bytes);
+  if (lookup.entry != 0 && decision.needs_new_cas) Record::set_overwritten(space.address, true);
   // Decoding the record instead would wait for the stores to it.
   item.key = {space.address + kRecordKeyOffset, item.key.size()};
   item.value = {space.address + record_bytes - value_bytes, value_bytes};

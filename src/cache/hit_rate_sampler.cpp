@@ -9,6 +9,8 @@ namespace memtide {
 namespace {
 
 constexpr size_t kSlotsPerSample = 4;
+// The table is sized for this many classes, since few have a full set of samples.
+constexpr size_t kTableClassCount = 32;
 
 constexpr double kPollsPerTurnover = 16;
 
@@ -24,7 +26,7 @@ constexpr double kPriorHitCount = 2;
 double get_prior_rank(ItemClass item_class) {
   const AccessPattern pattern = item_class % kAccessPatternCount;
   return 0.3 + std::popcount(pattern & kReadInPass) + (0.1 * (pattern & kReadInPass)) +
-         ((pattern & kReadBeforePass) != 0 ? 0.7 : 0);
+         ((pattern & kReadBeforePass) != 0 ? 0.7 : 0) + ((pattern & kOverwritten) != 0 ? 1 : 0);
 }
 
 }  // namespace
@@ -96,8 +98,8 @@ void HitRateSampler::advance_time(double turnovers, uint32_t samples_per_class, 
 void HitRateSampler::grow_table() {
   size_t sample_count = 0;
   for (const ClassCounts& counts : classes_) sample_count += counts.sample_count;
-  const size_t slot_count = std::bit_ceil(std::min((sample_count + kItemClassCount) * kSlotsPerSample,
-                                                   size_t{samples_per_class_} * kItemClassCount));
+  const size_t slot_count = std::bit_ceil(
+      std::min((sample_count + kTableClassCount) * kSlotsPerSample, samples_per_class_ * kTableClassCount));
   if (slot_count <= samples_.size()) return;
   for (const Sample& sample : std::exchange(samples_, std::vector<Sample>(slot_count))) {
     if (sample.hash != 0) get_slot(sample.hash) = sample;

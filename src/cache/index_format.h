@@ -57,7 +57,7 @@ class IndexFormat {
                         AccessPattern pattern) const {
     const uint64_t address = (uint64_t{segment} << offset_bits_) | offset;
     return get_hash_tag(hash) | (address << kAddressShift) |
-           (compute_size_class(record_bytes) << kAccessPatternBits) | pattern;
+           (compute_size_class(record_bytes) << kIndexPatternBits) | (pattern & ~kOverwritten);
   }
 
   SegmentId get_segment(IndexEntry entry) const {
@@ -66,9 +66,9 @@ class IndexFormat {
   uint32_t get_offset(IndexEntry entry) const {
     return static_cast<uint32_t>(entry >> kAddressShift) & offset_mask_;
   }
-  static AccessPattern get_pattern(IndexEntry entry) { return entry % kAccessPatternCount; }
+  static AccessPattern get_pattern(IndexEntry entry) { return entry % (1U << kIndexPatternBits); }
 
-  static uint32_t get_size_class(IndexEntry entry) { return (entry >> kAccessPatternBits) % kSizeClassCount; }
+  static uint32_t get_size_class(IndexEntry entry) { return (entry >> kIndexPatternBits) % kSizeClassCount; }
   // An upper bound of the record's size: 32, 48, 64, 96, 128 and so on.
   static uint32_t get_size_bound(IndexEntry entry) {
     const uint32_t size_class = get_size_class(entry);
@@ -76,7 +76,7 @@ class IndexFormat {
   }
 
  private:
-  static constexpr int kAddressShift = kAccessPatternBits + 5;
+  static constexpr int kAddressShift = kIndexPatternBits + 5;
   static constexpr uint64_t kTenantBytesPerShard = 128 * kKiB;
 
   static uint64_t compute_size_class(uint32_t record_bytes) {

@@ -1,10 +1,10 @@
-// The byte format of an item in a segment. Records are immutable and unaligned:
+// The byte format of an item in a segment. Records are unaligned, and immutable once indexed:
 //
 //   header (4) | CAS token (6) | key | [client flags (4)] | [expiry (4)] | [extension (3)] | value
 //
-// The header holds both lengths and says which optional fields follow. The extension holds the top 16 bits
-// of a CAS token that a client chose, and the meta protocol's state bits. In the remote tier, an 8-byte
-// checksum follows the value.
+// The header holds both lengths and one bit of the access pattern, and says which optional fields follow. The
+// extension holds the top 16 bits of a CAS token that a client chose, and the meta protocol's state bits. In
+// the remote tier, an 8-byte checksum follows the value.
 #pragma once
 
 #include <bit>
@@ -61,6 +61,12 @@ class Record {
     return Record(destination);
   }
 
+  // Sets or clears kOverwritten of the access pattern, in the record at `data`.
+  static void set_overwritten(char* data, bool is_overwritten) {
+    const uint32_t header = (Record(data).header_ & ~kIsOverwritten) | (is_overwritten ? kIsOverwritten : 0);
+    std::memcpy(data, &header, sizeof(header));
+  }
+
   // Returns the record at the start of untrusted `bytes` if it is whole and its checksum matches.
   static std::optional<Record> parse_verified(std::span<const char> bytes, uint64_t checksum_seed) {
     if (bytes.size() < kRecordKeyOffset + kChecksumBytes) return std::nullopt;
@@ -74,6 +80,7 @@ class Record {
 
   uint64_t compute_checksum(uint64_t seed) const { return hash_bytes({data_, get_size()}, seed); }
 
+  bool is_overwritten() const { return (header_ & kIsOverwritten) != 0; }
   const char* data() const { return data_; }
   std::string_view get_key() const { return {data_ + kRecordKeyOffset, get_key_bytes()}; }
 
@@ -110,6 +117,7 @@ class Record {
   static constexpr uint32_t kHasFlags = 1U << 28;
   static constexpr uint32_t kHasExpiry = 1U << 29;
   static constexpr uint32_t kHasExtension = 1U << 30;
+  static constexpr uint32_t kIsOverwritten = 1U << 31;
   static constexpr uint32_t kIsStale = 1U << 16;
   static constexpr uint32_t kHasWinner = 1U << 17;
 

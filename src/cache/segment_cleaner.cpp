@@ -96,7 +96,8 @@ bool SegmentCleaner::clean_record(const PendingRecord& pending, const CleaningCo
   if (item.is_expired(conditions.now)) {
     state_.add_count(Counter::kExpiredItems);
   } else {
-    const AccessPattern pattern = IndexFormat::get_pattern(candidates.get_entry());
+    const AccessPattern pattern = IndexFormat::get_pattern(candidates.get_entry()) |
+                                  (pending.record.is_overwritten() ? kOverwritten : 0);
     if (const auto destination = choose_destination(pending, pattern, conditions)) {
       moved_entry = copy_record(pending, item.expiry, *destination);
       // The attempt has sealed a segment, whose upload `conditions` shows only in the next step.
@@ -142,7 +143,8 @@ std::optional<SegmentCleaner::Destination> SegmentCleaner::choose_destination(
       policy_.should_keep_item(pending.hash, pattern, is_probation, pending.record.get_size(), penalty);
   if (!is_kept && !(conditions.can_demote && conditions.has_remote_space)) return std::nullopt;
   // Probation is too short to count as a pass of history.
-  return Destination{queue, start_next_pass(pattern) | (is_probation ? pattern & kReadBeforePass : 0)};
+  const AccessPattern history = is_probation ? pattern & (kReadBeforePass | kOverwritten) : 0;
+  return Destination{queue, start_next_pass(pattern) | history};
 }
 
 std::optional<IndexEntry> SegmentCleaner::copy_record(const PendingRecord& pending, UnixSeconds expiry,
@@ -153,11 +155,13 @@ std::optional<IndexEntry> SegmentCleaner::copy_record(const PendingRecord& pendi
   const Reservation space = storage_.log.reserve_for_cleaner(destination.queue, stored_bytes, expiry);
   if (!space) return std::nullopt;
   std::memcpy(space.address, pending.record.data(), record_bytes);
+  Record::set_overwritten(space.address, (destination.pattern & kOverwritten) != 0);
   const IndexEntry entry = storage_.format.make_entry(pending.hash, space.segment->id, space.offset,
                                                       stored_bytes, destination.pattern);
   if (is_demotion) {
-    const uint64_t checksum = pending.record.compute_checksum(
-        space.segment->get_checksum_seed(storage_.options.secret, space.offset));
+    const uint64_t checksum =
+        Record(space.address)
+            .compute_checksum(space.segment->get_checksum_seed(storage_.options.secret, space.offset));
     std::memcpy(space.address + record_bytes, &checksum, kChecksumBytes);
     space.segment->record_size(entry, stored_bytes);
   }

@@ -29,20 +29,24 @@ uint64_t draw_zipf(std::mt19937_64& random, double alpha, double key_count) {
       std::pow((uniform * (std::pow(key_count, 1 - alpha) - 1)) + 1, 1 / (1 - alpha)));
 }
 
+uint32_t get_usual_size(uint64_t /*key*/) { return 200; }
+
 struct Workload {
   std::string name;
   double max_miss_ratio_to_lru = 0;
   std::function<uint64_t(uint64_t step, std::mt19937_64& random)> draw_key;
-  std::function<uint32_t(uint64_t key)> get_value_bytes = [](uint64_t) { return 200; };
+  std::function<uint32_t(uint64_t key)> get_value_bytes = get_usual_size;
+  bool has_writes = false;  // Then the odd steps are sets.
 
-  // Counts the calls of `is_hit` that return false after the warm-up. Those of a scan are compulsory, and
-  // omitted.
-  double count_misses(const std::function<bool(uint64_t key)>& is_hit) const {
+  // Counts the gets for which `is_hit` returns false after the warm-up. Those of a scan are compulsory, and
+  // omitted. For a set, `is_hit` returns any value.
+  double count_misses(const std::function<bool(uint64_t key, bool is_set)>& is_hit) const {
     std::mt19937_64 random(1);
     uint64_t miss_count = 0;
     for (uint64_t step = 0; step < kRequestCount; ++step) {
       const uint64_t key = draw_key(step, random);
-      if (!is_hit(key) && step >= kWarmUpCount && key < kFirstScanKey) ++miss_count;
+      const bool is_set = has_writes && step % 2 == 1;
+      if (!is_hit(key, is_set) && !is_set && step >= kWarmUpCount && key < kFirstScanKey) ++miss_count;
     }
     return static_cast<double>(miss_count);
   }
@@ -54,7 +58,7 @@ double count_lru_misses(const Workload& workload) {
   std::list<uint64_t> keys;
   absl::flat_hash_map<uint64_t, std::list<uint64_t>::iterator> positions;
   uint64_t bytes = 0;
-  return workload.count_misses([&](uint64_t key) {
+  return workload.count_misses([&](uint64_t key, bool /*is_set*/) {
     if (const auto found = positions.find(key); found != positions.end()) {
       keys.splice(keys.begin(), keys, found->second);
       return true;
@@ -73,9 +77,9 @@ double count_cache_misses(const Workload& workload, uint32_t local_pages) {
   CacheHarness harness(
       {.page_bytes = kPageBytes, .local_pages = local_pages, .remote_pages = kPageCount - local_pages});
   TestClient client(harness);
-  return workload.count_misses([&](uint64_t key) {
+  return workload.count_misses([&](uint64_t key, bool is_set) {
     const std::string name = fmt::format("{:08x}", key);
-    const bool is_hit = client.get(name).has_value();
+    const bool is_hit = !is_set && client.get(name).has_value();
     if (!is_hit) client.set(name, std::string(workload.get_value_bytes(key), 'v'));
     harness.advance_time(std::chrono::milliseconds(1));
     harness.finish_requested_maintenance();
@@ -119,6 +123,15 @@ uint64_t draw_large_key_during_scan(uint64_t step, std::mt19937_64& random) {
   return step % 10 == 0 ? draw_zipf(random, 0.7, 1200) : step + kFirstScanKey;
 }
 
+uint64_t draw_mostly_cached_key(uint64_t /*step*/, std::mt19937_64& random) {
+  return draw_zipf(random, 0.9, 1.8 * kCapacity);
+}
+
+// Sets have keys of their own.
+uint64_t draw_key_by_operation(uint64_t step, std::mt19937_64& random) {
+  return (2 * draw_mostly_cached_key(step, random)) + (step % 2);
+}
+
 uint32_t get_varied_size(uint64_t key) { return 25U << (hash_integer(key, 0) % 6); }
 uint32_t get_bimodal_size(uint64_t key) { return hash_integer(key, 0) % 5 == 0 ? 3000 : 10; }
 uint32_t get_scan_size(uint64_t key) { return key < kFirstScanKey ? 3000 : 10; }
@@ -132,6 +145,10 @@ INSTANTIATE_TEST_SUITE_P(
                     Workload{"DriftingHotSet", 1.1, draw_drifting_key},
                     Workload{"NewHotSet", 1.2, draw_sale_key},
                     Workload{"ZipfWithScan", 0.7, draw_key_during_scan},
+                    Workload{"ZipfWithOverwrites", 1.08, draw_mostly_cached_key, get_usual_size,
+                             /*has_writes=*/true},
+                    Workload{"ZipfWithUnreadOverwrites", 0.85, draw_key_by_operation, get_usual_size,
+                             /*has_writes=*/true},
                     Workload{"Loop", 0.45, draw_loop_key}),
     testing::PrintToStringParamName());
 

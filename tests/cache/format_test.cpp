@@ -50,8 +50,12 @@ TEST(RecordTest, HoldsTheLargestItemWithEveryOptionalField) {
   const Item item{key, value, UINT64_MAX, UINT32_MAX, UINT32_MAX, true, true};
   std::vector<char> bytes(kMaxRecordBytes - kChecksumBytes);
   ASSERT_EQ(Record::get_encoded_size(item, value.size()), bytes.size());
+  EXPECT_FALSE(Record::encode_item(bytes.data(), item, {}).is_overwritten());
+  Record::set_overwritten(bytes.data(), true);
+  const Record record(bytes.data());
+  EXPECT_TRUE(record.is_overwritten());
   Item copy;
-  Record::encode_item(bytes.data(), item, {}).decode_item(copy);
+  record.decode_item(copy);
   EXPECT_EQ(std::tie(copy.key, copy.value, copy.cas, copy.client_flags, copy.expiry),
             std::tie(item.key, item.value, item.cas, item.client_flags, item.expiry));
   EXPECT_TRUE(copy.is_stale && copy.has_recache_winner);
