@@ -32,7 +32,8 @@ counting an overwrite as a read gave 0.938.
 
 ## What is left
 
-Write-heavy drift misses 1.24 times as often as LRU, which counts a write as a use. Two workloads, a scan beside Zipf
+Write-heavy drift missed 1.24 times as often as LRU, which counts a write as a use (1.13 with the
+[overwrite bit](eviction-policy.md#overwrites)). Two workloads, a scan beside Zipf
 traffic and carts, end in either of two states with remote pages: the scan misses 0.80 or 0.93 of LRU, depending on the page
 size and the seed. In the worse state the overflow queue evicts scanned items, whose hit rate is below that of probation's
 unread ones, so probation goes on admitting the scan. Removing the rule that admits everything at a negligible rate did not

@@ -128,11 +128,41 @@ Loops no longer need the budget, but the real trace's bursts do. On real process
 of the optimum's reads, in one run each. In a repeat of the long run, which also had later changes of the market, the
 tenant went from 1.24 to 1.12, and the sale that had 1.47 to 1.05.
 
+## Overwrites
+
+A new workload, `write_mostly` (90% sets, Zipf), captured 13% to 18% of the optimum's gain and read as much as pooled
+memcached. I blamed overhead pages and garbage, but pages of 256 KiB gave only 22%. In replays with nearly equal live bytes,
+50% writes missed 1.25 of LRU, and the same keys without writes 1.01. An overwritten item restarted probation with no sign of
+its use, where LRU counts a write. Misses relative to LRU, local and with three quarters remote; one seed, and four in the
+first and the last row:
+
+| Variant | 50% writes, 65% fit | 90% writes, 65% fit | Drift, 35% writes | Sale, 50% writes | Sets of keys that are never read |
+| --- | --- | --- | --- | --- | --- |
+| Before | 1.25, 1.22 | 1.25, 1.27 | 1.26, 1.20 | 1.81, 1.65 | 0.67, 0.65 |
+| A local overwrite sets the history bit | 1.22, 1.22 | 1.28, 1.24 | 1.23, 1.25 | 1.76, 1.63 | 0.66, 0.67 |
+| It counts as a read | 1.13, 1.20 | 1.20, 1.28 | 1.20, 1.25 | 1.83, 1.65 | 0.94, 0.74 |
+| Only if the item has any bit set | 1.16, 1.20 | 1.23, 1.23 | 1.17, 1.24 | 1.74, 1.63 | 0.90, 0.73 |
+| It sets a fifth bit in the index | 1.13, 1.23 | 1.21, 1.28 | 1.21, 1.26 | 1.71, 1.59 | 0.65, 0.66 |
+| Any overwrite sets a bit in the record, which probation clears | 1.14, 1.16 | 1.23, 1.24 | 1.21, 1.18 | 1.68, 1.60 | 0.65, 0.65 |
+| The bit survives probation, and ranks like a read until measured (chosen) | 1.12, 1.12 | 1.18, 1.20 | 1.13, 1.16 | 1.69, 1.58 | 0.67, 0.66 |
+
+- The first four variants missed overwrites of remote items by mistake, which hid their remote gain.
+- A fixed rule loses where values are precomputed for keys that nobody reads. A class of its own lets the sampler decide.
+- A fifth bit in the index would double tag collisions. The record's header had a spare bit, and only the cleaner needs it.
+- Doubling the sampler's table with the classes took "loop, then Zipf" from 1.45 to 1.77 (8 seeds), so the table keeps its size.
+  Workloads without overwrites then behave as before.
+- Not kept: a quarter of the garbage rate's weight in the compaction threshold gave 2% to 5% for 50% to 90% more copying, and was
+  worse with drift.
+- Not built: compaction also makes the length of a pass random. An oracle that knew each item's pass start, and spared those
+  examined early, gave about 4% more. Neither the record nor the index has space for that.
+
+On real processes `write_mostly` went from 0.97 of static's reads to 0.91, in one run.
+
 ## What is left
 
 A hot set that almost fits loses part of its memory to a scan, since the last queue must evict 30% of each pass and is fed
 at random: 1.5 of LRU's misses in `eviction_test`, and 2.3 before the changes above. A borrower that is full of small unread
-items takes a new set of large ones with 2.4 times LRU's misses.
+items takes a new set of large ones with 3 to 5 times LRU's misses, and once with over 18.
 
 A working set that is read once in more than about 1.5 turnovers, amid a scan, is mostly lost, as under LRU. Carts with
 remote pages miss 1.12 times as often as LRU and 1.17 times as often as locally: their curve is steep, and checksums and

@@ -252,3 +252,14 @@ work.
 Of the three new ones, `batch_and_sale` then captured 94.5 to 94.7%, and `rolling_peaks` evicted up to 2.1%. `baseline` does
 as well as the final code on `ticket_release` and `rolling_peaks` (100 and 99%), so neither tests this work's gain. All
 three are still unexamined.
+
+## Workloads generated at random
+
+To test for overfitting, a script drew 18 sales: 4 to 8 servers, 1 to 3 surging tenants, values of 200 B to 30 KB, up to 500 us
+of latency, and random skew, drift, writes, deletes, scans and TTLs. Each ran once at aa7988a. `fleet` read less than pooled
+memcached in all of them, and captured 95.9% or more of the optimum's gain in 17. In the last the optimum gained 4.1%, and
+`fleet` 3.5%.
+
+`near_fit` captures about 80%. Its tenants need 74 pages where the optimum has 71, and those with 20 KB values keep whole
+pages as segments. They also exchange about 12 pages several times in 16 s, although their curves are equal. That costs 1 to 3
+points, as mode `local` shows. Noise in curves of only 5,000 keys is the likely cause, which I did not isolate.
