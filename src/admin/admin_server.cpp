@@ -134,7 +134,11 @@ class AdminRouter final : public AdminServer {
     }
     if (path == "/v1/status")
       return make_json_response(format_status(backend_.get_snapshot(), *backend_.get_config(), history_));
-    if (path == "/v1/ledger") return make_json_response(format_ledger(backend_.get_ledger()));
+    if (path == "/v1/ledger") {
+      Result<std::string> ledger = format_ledger(backend_.get_ledger());
+      return ledger ? make_json_response(std::move(*ledger))
+                    : make_text_response(kHttpInternalError, ledger.error());
+    }
     if (path == "/v1/members")
       return make_json_response(format_members(backend_.get_snapshot().tracker.node, backend_.get_members()));
     if (path == "/v1/trades")

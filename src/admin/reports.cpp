@@ -105,7 +105,11 @@ std::string format_status(const ServerSnapshot& snapshot, const Config& config, 
   });
 }
 
-std::string format_ledger(const LedgerSnapshot& ledger) {
+Result<std::string> format_ledger(const LedgerSnapshot& ledger) {
+  if (const size_t count = ledger.extents.size() + ledger.borrowed.size(); count > kMaxLedgerExtents) {
+    return make_error("the ledger has {} extents, above the limit of {}; raise page_size", count,
+                      kMaxLedgerExtents);
+  }
   const auto describe_floor = [](const TenantSettings& tenant) -> json {
     return {{"name", tenant.name}, {"floor_pages", tenant.floor_pages}};
   };

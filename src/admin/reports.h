@@ -7,8 +7,12 @@
 
 #include "admin/backend.h"
 #include "admin/history.h"
+#include "base/result.h"
 
 namespace memtide {
+
+// Formatting takes about 1 KB of memory and 3 us for each extent.
+inline constexpr size_t kMaxLedgerExtents = size_t{1} << 20;
 
 // Replaces invalid UTF-8, which a peer's names may contain. A negative `indent` gives one line.
 std::string serialize_json(const nlohmann::json& document, int indent = -1);
@@ -18,7 +22,8 @@ uint32_t count_lent_pages(const TenantSnapshot& tenant);
 uint32_t count_borrowed_pages(const TenantSnapshot& tenant);
 
 std::string format_status(const ServerSnapshot& snapshot, const Config& config, const History& history);
-std::string format_ledger(const LedgerSnapshot& ledger);
+// Fails for more than kMaxLedgerExtents extents, owned and borrowed together.
+Result<std::string> format_ledger(const LedgerSnapshot& ledger);
 std::string format_members(const NodeIdentity& node, std::span<const MemberSnapshot> members);
 std::string format_trades(std::span<const Trade> trades, TimePoint now);
 std::string format_tenant_details(std::span<const CurveSample> curve, std::span<const TenantSample> samples,

@@ -9,7 +9,6 @@
 #include <boost/beast/http.hpp>
 #include <memory>
 
-#include "base/types.h"
 #include "base/units.h"
 
 namespace memtide {
@@ -19,7 +18,6 @@ namespace asio = boost::asio;
 namespace beast = boost::beast;
 using asio::ip::tcp;
 
-constexpr uint64_t kMaxResponseBytes = 256 * kMiB;
 constexpr size_t kMaxQuotedBodyBytes = 500;
 
 // One request on its own connection.
@@ -75,6 +73,8 @@ class Exchange : public std::enable_shared_from_this<Exchange> {
 
   Result<std::string> take_result(beast::error_code error) {
     if (error == beast::error::timeout) return make_error("no response within {}", format_duration(timeout_));
+    if (error == beast::http::error::body_limit)
+      return make_error("the response exceeds the limit of {}", format_size(kMaxResponseBytes));
     if (error) return make_error("{}", error.message());
     auto response = parser_.release();
     if (response.result_int() == kHttpOk) return std::move(response.body());

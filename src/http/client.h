@@ -8,9 +8,12 @@
 #include "base/address.h"
 #include "base/clock.h"
 #include "base/result.h"
+#include "base/types.h"
 #include "http/message.h"
 
 namespace memtide {
+
+inline constexpr uint64_t kMaxResponseBytes = 256 * kMiB;
 
 struct HttpCall {
   HostPort address;

@@ -1,1 +1,2 @@
 memtide_add_test(ledger SOURCES ledger_test.cpp DEPENDS memtide_memory)
+memtide_add_test(large_pool SOURCES large_pool_test.cpp DEPENDS memtide_admin memtide_sim memtide_transport)
