@@ -179,3 +179,35 @@ memory from another tenant.
 
 `surge_tenant` waited for a number of hits that grows with the page size, within one timeout. It now has one timeout for
 each 500,000 hits. That changes nothing up to pages of 256 KiB.
+
+### The independent check of both replacements
+
+Both were accepted.
+
+| Question | Result |
+| --- | --- |
+| Does the unmodified turn test outlast the leases? | Yes. Under ThreadSanitizer its partition took 6.4 to 6.8 s, and all 9 leases expired in 3 of 3 runs |
+| Why did the others rejoin first? | They did not: all were members after about 1 s. The last borrower then sent no request for up to 12 s while the lender had 150 to 400 idle pages. That was a defect, and the new fixture would have hidden it. See [the backoff](herding.md#backoff-after-a-partition) |
+| Is `max_remote` needed after that fix? | Yes. The market still promises no borrower a lease |
+| Does the test still detect the mutation of turn expiry? | Yes, by the same timeout |
+| Does it survive faults of 8 to 23 s under ThreadSanitizer, two fleets on 4 cores? | 24 of 24 runs. The slowest borrower had uploaded after 3.8 s |
+| Is the surge as strict? | It requires the same hits, and a request without a reply still fails after 30 s. Only the accidental minimum rate fell, from 31,000 to 8,300 hits a second |
+
+## Intermittent failures under load
+
+The suites were repeated with 4 pytest workers on 10 cores and 5 or 6 CTest jobs on 4. CI has 6 workers, or 30 jobs, on 32.
+Builds and other fleets often ran beside them. A copy of `wait_until` logged each wait that used over 12% of its timeout, and the
+rolling maintenance logged its kept shares. Those margins found a defect that no failure did.
+
+| Finding | Cause | Outcome |
+| --- | --- | --- |
+| `test_flush_removes_remote_items` timed out in 3 of 3 ThreadSanitizer runs | Items became remote only if the clients wrote a tenant's size between two flushes, 1 s apart. At 37,000 operations/s there were 30 remote hits a second, and the test needs 167 | Test replaced: a flush also waits for 15,000 requests of its connection. The old and the new test each detect the mutation of the compare-and-swap in 3 of 3 runs |
+| `EndpointTest.StalledReadersAbove*` failed in 1 of 17 ThreadSanitizer runs, and took over 20 s in two more | It opened a client every 5 ms until the worker had buffered 5 MiB. A slow worker fell behind, and 312 clients exceeded half of `max_buffered`, where they are closed by design | Test replaced: each client waits for the previous one's first byte. It then opens 16 to 22. A limit on their number was rejected, since the bytes that each leaves in the worker depend on the kernel's socket buffers |
+| The rolling maintenance passed with 90.4% to 94.1% of the hits kept in 10 drains, against a limit of 90% and a documented 99.8% | A defect, independent of load. `TenantState::remote_pages` omits pages under notice. When a tenant's only lender drained, the policy saw no remote tier, and a tenant that does not grow opens none. It bid nothing until the replacement timeout had evicted enough to cause misses | Fixed. In a fleet with one lender and one spare, 2,409 to 2,594 extra misses became 0, and the drain took 0.5 to 1.6 s instead of 2.9 to 3.9. `test_drain_of_the_only_lender_is_replaced_before_any_eviction` failed in 6 of 6 runs before the fix |
+
+Two assumptions remain, and have not failed:
+
+- The rolling maintenance warms 30,000 keys by random gets within one timeout. Under ThreadSanitizer, the slowest such wait
+  took 40 of its 60 s.
+- `test_congested_lender.py` needs a lease for each of 14 borrowers, which together need more than the lender has. In 12 runs
+  all had one after 0.7 to 1.1 s, and the idle pages ended after 4.0 to 4.5 s.

@@ -69,3 +69,14 @@ partitions of 12 to 25 s:
 
 The chosen rule is the last one, but only while no other lender has idle pages. Offers also arrive through third parties,
 so a borrower would otherwise keep sending requests over a broken link. That cost was inferred, not measured.
+
+Under ThreadSanitizer and load, with faults of 6 to 23 s:
+
+| Variant | Seconds |
+| --- | --- |
+| Before | 1.4 to 12.1; above 8 in 3 of 6 runs |
+| The chosen rule | 0.9 to 7.1; above 4 in 8 of 24 runs |
+| An answer after a timeout also resets the count, which is the final rule | 0.6 to 2.2 in 24 runs, 6 of them with paused or killed borrowers |
+
+Once a backoff had ended by itself, the lender was a candidate with idle pages, so the count was not reset. A request that
+failed just after the healing then inherited the doublings.
