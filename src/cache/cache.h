@@ -69,6 +69,8 @@ class Cache {
   // Does one bounded step of eviction, demotion, page release or index maintenance. Returns true if more work
   // is ready. Call it after request_maintenance, and at least once a second.
   bool run_maintenance(TimePoint now, UnixSeconds unix_now);
+  // True while a write waits for run_maintenance to free space.
+  bool has_stalled_writer() const;
 
   // The most pages, local and remote, that the index can address: at least 4 times size_pages.
   uint32_t get_page_limit() const;

@@ -17,6 +17,10 @@ constexpr Duration kMaxIndexWait = milliseconds(200);
 // One attempt uses at most this much of max_page_wait, so that a pause of the process fails no write.
 constexpr Duration kMaxCountedAttempt = milliseconds(10);
 
+// How long the background thread counts as active while it waits for the mutex, and after a step with work.
+constexpr Duration kBackgroundLockTimeout = std::chrono::microseconds(500);
+constexpr Duration kBackgroundStepGap = std::chrono::microseconds(50);
+
 // A worker's read section takes microseconds, unless it copies a large value or has been descheduled.
 struct Backoff {
   void wait_once(uint32_t wait_count) const {
@@ -41,8 +45,11 @@ Maintenance::Maintenance(Storage& storage)
     : storage_(storage), scheduler_(storage, pressure_), index_maintainer_(storage) {}
 
 bool Maintenance::run_step(TimePoint now, UnixSeconds unix_now) {
+  background_deadline_ = Clock::now() + kBackgroundLockTimeout;
   std::unique_lock lock(mutex_);
   const Activity activity = run_locked_step(now, unix_now);
+  background_deadline_ =
+      activity == Activity::kWorking ? Clock::now() + kBackgroundStepGap : TimePoint::min();
   lock.unlock();
   if (activity == Activity::kWaitingForWorker) {
     kBackgroundBackoff.wait_once(wait_count_++);
@@ -62,7 +69,8 @@ std::optional<SpareUse> Maintenance::wait_for_page(uint32_t worker_index, TimePo
   Duration network_wait{};
   for (Duration counted{}; !result && counted < storage_.options.max_page_wait;) {
     Activity activity = Activity::kWaitingForNetwork;
-    if (const std::unique_lock lock(mutex_, std::try_to_lock); lock) {
+    if (std::unique_lock lock(mutex_, std::defer_lock);
+        Clock::now() >= background_deadline_.load() && lock.try_lock()) {
       activity = run_locked_step(now + waited, unix_now);
       // The transfers of a congested lender would outlast max_upload_wait.
       if (activity == Activity::kWaitingForNetwork &&

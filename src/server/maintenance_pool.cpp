@@ -68,7 +68,7 @@ void MaintenancePool::run_jobs() {
     bool has_more_work = true;
     for (TimePoint now = Clock::now(), slice_end = now + kTimeSlice; has_more_work && now < slice_end;
          now = Clock::now()) {
-      yielder.yield_if_due(now);
+      if (!job->is_urgent_()) yielder.yield_if_due(now);
       has_more_work = job->run_step_();
     }
 

@@ -20,13 +20,17 @@ class MaintenancePool {
   // Runs on at most one thread at a time.
   class Job {
    public:
-    // `run_step` returns true if more work is ready.
-    explicit Job(std::function<bool()> run_step) : run_step_(std::move(run_step)) {}
+    // `run_step` returns true if more work is ready. The thread yields its CPU between steps, unless
+    // `is_urgent` says that requests are waiting for them.
+    explicit Job(
+        std::function<bool()> run_step, std::function<bool()> is_urgent = [] { return false; })
+        : run_step_(std::move(run_step)), is_urgent_(std::move(is_urgent)) {}
 
    private:
     friend class MaintenancePool;
 
     const std::function<bool()> run_step_;
+    const std::function<bool()> is_urgent_;
     std::atomic<bool> is_requested_{false};  // A slice that has not started yet is due.
     bool is_running_ = false;                // These two are under the pool's mutex.
     bool is_canceled_ = false;

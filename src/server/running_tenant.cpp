@@ -23,7 +23,8 @@ RunningTenant::RunningTenant(const TenantResources& resources, const effect::Sta
                   report_pressure();
                 }),
       job_(std::make_shared<MaintenancePool::Job>(
-          [this] { return has_started_ && cache_->run_maintenance(Clock::now(), get_unix_time()); })) {
+          [this] { return has_started_ && cache_->run_maintenance(Clock::now(), get_unix_time()); },
+          [this] { return has_started_ && cache_->has_stalled_writer(); })) {
   callbacks.request_maintenance = [this] {
     request_maintenance();
     if (burst_detector_.record_request()) report_pressure();
