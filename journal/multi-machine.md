@@ -78,3 +78,10 @@ small lender, whose recalls stop at a quarter, so reads beyond the link also cou
 - Repeats on one commit. Each published cluster figure comes from one run.
 - 400 machines with scheduled transfers. Their workload ran on 80.
 - Production-size tenants on many machines.
+
+## 50 machines after the fixes of the backoff and the drain
+
+Only `fleet` was repeated, once, at 7d6ff16. It read the database 11.4 million times against 11.6, and p99 with borrowed memory was
+13 to 24 ms against 19 to 44. The machines differed, and the worst lost 32% of its CPU time against 46%, so the lower latency is no
+evidence for the changes. The burst of gossip now fell into the partition's phase (18 messages/s), since the healing came a second
+before its end.
