@@ -7,6 +7,8 @@ from faults.racing_fleet import KEY_COUNT, RacingFleet
 from support.processes import wait_until
 
 MIN_KEPT_SHARE = 0.9
+# Uniform gets need about ln(1000) passes over the keys until under 0.1% miss. Each pass has its own timeout.
+WARMUP_PASS_COUNT = 6
 
 
 def configure_keys(server, key_paths):
@@ -53,6 +55,8 @@ def test_rolling_maintenance_keeps_values_and_hits(tmp_path):
         reader = fleet.borrowers[-1]
         with (HistoryRun(*fleet.endpoints[:-1], keys=KEY_COUNT // 2, clients=2, preload=True),
               HistoryRun(fleet.endpoints[-1], cache_aside=True, keys=KEY_COUNT, clients=2) as reads):
+            for _ in range(WARMUP_PASS_COUNT):
+                reads.wait_for_count("hits", KEY_COUNT)
             with measure_retention(reads, KEY_COUNT, [reader]) as retention:
                 rotate_key(fleet, *key_paths)
             check_retention("key rotation", retention, reader.get_tenant_status("carts")["remote_pages"])
