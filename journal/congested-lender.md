@@ -22,7 +22,8 @@ for a page that fits in one.
 A turn costs one round trip. An uncongested lender grants 50 ms at a time, so pipelining remains: the three overflow
 cases ran at 0.99, 1.00 and 1.00 of their earlier throughput (`remote --filter overflow --baseline`), and
 `page_io_benchmark` wrote 1.44 to 1.80 GiB/s against 1.13 to 1.69. `faults.slow_lender` was unchanged, except for 19 and
-20 misses/s against 10 late in the `loss` fault, in two runs.
+20 misses/s against 10 late in the `loss` fault, in two runs. A later loss of overflow throughput was not caused by the turns:
+see the fourth pass in data-path-tuning.md.
 
 ## On one machine
 

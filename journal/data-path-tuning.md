@@ -244,11 +244,112 @@ A run on another VM at `a6ef76b`, before the transfer thread yielded, had 0.96x 
 (0.76-1.19) in the final one, so the gain there is not established. It also had a multi-get at 32 GiB 21% above one at 1 GiB,
 and 892 MB/s of overflow with 1 KB items.
 
+## Fourth pass: two regressions, and overflow
+
+All figures are from idle Zen 3 VMs, a different one for each table. Variants ran in random order, each in new processes,
+and were switches in one binary unless they name a commit. Overflow is in MB/s.
+
+### Which regression was real
+
+| Build, 6 runs | New 32 KB items | Sets of 1 KB, us |
+| --- | --- | --- |
+| `baseline` | 2,160 (1,908-2,537) | 1.78 (1.67-1.98) |
+| `646ca91` | 2,091 (1,704-2,340) | 1.56 (1.50-1.66) |
+| `76b6aa8` | 2,055 (1,781-2,560) | 1.56 (1.47-1.74) |
+| `da21f09`, after the maintenance thread's yields | 1,850 (1,591-2,016) | |
+| `4920542`, with turns | 1,870 (1,703-2,084) | |
+| `0cd70e6` | 1,825 (1,695-1,986) | 1.61 (1.46-1.75) |
+| The same, without the maintenance thread's yields | 1,999 (1,770-2,223) | |
+| Without the transfer thread's yields | 1,767 (1,487-1,922) | |
+| Keeping a long turn while idle | 1,887 (1,678-1,967) | |
+| All three | 2,006 (1,803-2,048) | |
+
+Sets of 1 KB are at 1.11 of the baseline, here and in 12 later runs, so 1.02 was noise. The loss of overflow was real. I had
+suspected the turns, and it came from the maintenance thread's yields.
+
+### The cleaner ran on five threads
+
+The profiles showed the larger cause. With 1 KB items the maintenance thread had 332 samples in a second at 2 kHz, half of
+them in context switches, and the workers had the cleaner's. A stalled writer takes the maintenance mutex whenever it is
+free, and a yield leaves it free. The maintenance thread then blocks, the writer leaves with its page, and the others are
+asleep in their backoff. I infer that the mutex was often idle, and that the cleaner's state moved between cores.
+
+| Variant, 6 runs | New 32 KB items | New 1 KB items | Overwrites |
+| --- | --- | --- | --- |
+| `baseline` | 2,379 (1,988-2,477) | | |
+| `0cd70e6` | 1,774 (1,688-2,196) | 1,034 (923-1,221) | 634 (560-670) |
+| No yield while a writer is stalled | 2,024 (1,944-2,131) | 1,015 (968-1,184) | |
+| **That, and writers run no step while the thread is active** | 2,250 (1,999-2,612) | 1,275 (1,182-1,563) | 849 (804-878) |
+| No yield, and XXH3's AVX2 dispatch for checksums | 2,273 (2,130-2,381) | 1,032 (882-1,166) | 680 (626-715) |
+| No yield, and a non-temporal copy into the transfer buffer | 2,140 (2,024-2,273) | | |
+| No yield, and both of these | 2,309 (2,059-2,487) | | |
+| 8 pages in reserve for bursts instead of 2 | | | 634 (565-660) |
+
+The second rule was not measured without the first, since a thread that yields is not active. In `7d6ff16` a writer takes over
+50 us after the thread's last step, so it never waits long for a thread that serves another tenant or has lost its CPU. Against
+its parent that gave 1,576 to 2,230, 879 to 1,202 and 633 to 815, in 6 runs of which the host disturbed two.
+
+The dispatch was not kept. It needs the shared library and an x86-only header, hides the checksum's reads from the fuzzers'
+sanitizer, and helps most in a case that meets its target. The non-temporal copy's gain is within the ranges.
+
+The cost in tails, from the parent to `7d6ff16`, in us:
+
+| Case | Runs | p99 | p99.9 |
+| --- | --- | --- | --- |
+| Evicting `mg`/`ms`, uniform | 6 | Not recorded | 717 to 725 |
+| | 6 | 664 to 791 | 1,563 to 1,253 |
+| The same, with the new build always first | 18 | 512 to 508 | 655 (532-1,229) to 844 (532-1,458) |
+| The same, in random order, on a quiet host | 18 | 465 to 467 | 643 (541-1,249) to 639 (526-1,077) |
+| Zipf | 6 | 569 to 564 | 1,305 to 825 |
+| Zipf, on the quiet host | 18 | 455 to 471 | 544 to 568 |
+| Gets during a recall | 18 | 442 to 459 | 745 to 877 |
+| | 18 | 655 to 590 | 1,311 to 1,065 |
+
+The differences change sign between sets, so I read them as noise. CPU per key with evicting sets was equal.
+
+### Other attempts
+
+On a VM whose host was busy, 5 runs, each against `0cd70e6` alone:
+
+| Variant | New 32 KB items | New 1 KB items | Overwrites |
+| --- | --- | --- | --- |
+| `0cd70e6` | 1,696 (1,407-1,991) | 1,026 (708-1,224) | 580 (409-630) |
+| Uploading from the segment, without a copy | 2,165 (1,696-2,330) | 1,166 (880-1,269) | 604 (570-658) |
+| The transfer buffer's copy non-temporal; by `rep movsb` | 1,863; 1,643 | 1,003 | 573 |
+| The cleaner's copy non-temporal; by `rep movsb` | 1,834; 1,659 | | |
+| 5 read-backs at a time instead of 3, with 12 MiB of buffers | | | 566 (522-641) |
+| 512 KiB buffers at the lender instead of 128 | | | 563 (356-681) |
+
+The upload without a copy is an upper bound, and unsafe as tried: after a flush the page could go to another tenant while it is
+being sent. It needs the segment to be pinned until the kernel has its bytes.
+
+### The RSS of a small borrower
+
+With 32 KB values, the peak above a 256 MiB pool was 11 MiB of shared code, 7 MiB of transfer buffers and 2.4 MiB of heap for
+each of 4 workers. The target is 29.1 MiB.
+
+| Variant | MiB above the pool | Overwrites, MB/s |
+| --- | --- | --- |
+| `0cd70e6`; on a second VM | 32.2 (31.9-32.8); 31.6 (30.6-33.1) | 580; 634 |
+| A base budget of 1 MiB for connection buffers instead of 4 | 28.9 (27.9-29.9); 29.5 (28.6-31.2) | 537; 626 |
+| A base budget of 16 MiB, second VM | 47.0 (45.6-50.1) | 639 |
+| 6 MiB of transfer buffers instead of 8 | 31.4 (30.5-32.7) | 593 |
+| One malloc arena | 30.5 (29.7-32.1) | 564 |
+
+None meets the target in every run, and none was kept. The small budget comes nearest, but a server with small tenants would then
+have about one large value's worth for all of its workers, which I did not measure.
+
+### Sets of 1 MB, again
+
+In the profile, the kernel's copy is 67% of the server's samples, and the maintenance thread 6%. Nothing was changed. In new
+processes the ratio to memcached was 1.01 before `7d6ff16` and 0.85 and 0.98 with it, and 0.92 (0.58-1.21) in the benchmark's own
+alternation. The gap is about the maintenance thread's share, and smaller than the spread between runs.
+
 ## Open
 
-- Overflow of new 32 KB items is at 0.80 of the baseline's rate, though without its evictions. It was 0.96 at `427c0cd` and
-  0.82 at `a6ef76b`. Both the lenders' scheduling of transfers and the maintenance thread's yields came in between.
-- Sets of 1 KB are at 1.02 and 1.03 of the baseline in two runs, and were at 1.14. The cause has not been profiled.
+- Overflow with overwrites is at 870 MB/s. Uploads without a copy and faster checksums gave 4% and 7% there before `7d6ff16`.
+- With new 32 KB items, the last 12 runs had a median of 3,200 evictions/s, and the runs before them 0. The baseline's varied
+  too, from 1,000 to 2,800 between sets. The cause is not known; leases may lag behind 2 GB/s.
 - Batched gets are bound by the kernel and by memory latency. Assigning connections by receive queue is the one idea left.
 - A tenant has one cleaner, and it bounds the overflow rate of small items.
 - Sets of hot keys scale worse than the canned server, since they share a shard lock and an index entry.

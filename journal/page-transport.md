@@ -101,9 +101,24 @@ its median p99 was 1.28 ms against 1.47 ms. It would also make remote reads wait
 was not adopted. Nothing was changed for single remote reads either: their cost is the waking of two threads, which only
 spinning avoids.
 
+## The formats at 256 GiB
+
+The configuration accepts such a pool with 16 KiB pages, which is exactly its limit of 2^24 pages. The ledger, the fence and
+the page frames fit. The longest inventory has 524,288 extents of 15 bytes, or 7.5 of a message's 8 MiB, so the limit of a session
+cannot grow, and one borrower gets at most 8 GiB of such pages from one lender.
+
+`/v1/ledger` did not fit. Formatting it, on a loaded VM:
+
+| Extents | Names of 10 B | Names of 128 B |
+| --- | --- | --- |
+| 262,144 | 42 MB in 1.0 s, 340 MB of memory | 104 MB in 1.5 s, 520 MB |
+| 1,048,576 | 167 MB in 3.5 s, 1.2 GB | 414 MB in 6.1 s, 2.1 GB |
+
+`memtide audit` reads at most 256 MiB. By extrapolation, a wholly fragmented pool of 16 KiB pages would take 2.7 GB, a minute
+and 20 GB of memory. The server now refuses above 2^20 extents. Pagination was not built, since the audit needs one
+consistent snapshot. The snapshot itself is still taken first, on the control thread, and its time at that size is not measured.
+
 ## Open
 
-The benchmark's 32 KB case, half gets and half overwrites on a small tenant, demotes only 310 to 420 MB/s and misses
-15 to 22% while leased pages are free. No read failed and no lender was suspect in the run that I watched. The
-likely cause is the cache's switch to eviction after a writer has waited 10 ms for an upload, which a busy machine
-provokes. That is not confirmed.
+The benchmark's 32 KB case, half gets and half overwrites on a small tenant, once demoted 310 to 420 MB/s and missed 15 to 22%
+while leased pages were free. I blamed the wait for uploads, which was wrong; data-path-tuning.md has the causes.
