@@ -121,4 +121,4 @@ consistent snapshot. The snapshot itself is still taken first, on the control th
 ## Open
 
 The benchmark's 32 KB case, half gets and half overwrites on a small tenant, once demoted 310 to 420 MB/s and missed 15 to 22%
-while leased pages were free. I blamed the wait for uploads, which was wrong; data-path-tuning.md has the causes.
+while leased pages were free. The network was not the cause; see data-path-tuning.md.
