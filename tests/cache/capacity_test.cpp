@@ -252,6 +252,16 @@ TEST(CapacityTest, ReadsNoMoreThanTheRecordOfARemoteItem) {
   EXPECT_EQ(client.get_remote_read_bytes(), harness.get_counter(Counter::kRemoteHits) * 1048);
 }
 
+TEST(CapacityTest, ReadsWholeRemoteRecordsOfDifferentSizesInOneSizeClass) {
+  CacheHarness harness({.local_pages = 16, .remote_pages = 64});
+  TestClient client(harness);
+  const auto get_value_bytes = [](uint32_t index) { return 750 + (index * 37 % 200); };
+  for (uint32_t index = 0; index < 600; ++index) store_range(client, index, 1, get_value_bytes(index));
+  for (uint32_t index = 0; index < 600; ++index)
+    ASSERT_EQ(count_hits(client, index, 1, get_value_bytes(index)), 1) << "index " << index;
+  EXPECT_GT(harness.get_counter(Counter::kRemoteHits), 300);
+}
+
 TEST(CapacityTest, PromotesOnlyRemoteItemsThatAreReadOften) {
   CacheHarness harness({.local_pages = 32, .remote_pages = 128});
   TestClient client(harness);
