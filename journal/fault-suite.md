@@ -204,10 +204,35 @@ rolling maintenance logged its kept shares. Those margins found a defect that no
 | `test_flush_removes_remote_items` timed out in 3 of 3 ThreadSanitizer runs | Items became remote only if the clients wrote a tenant's size between two flushes, 1 s apart. At 37,000 operations/s there were 30 remote hits a second, and the test needs 167 | Test replaced: a flush also waits for 15,000 requests of its connection. The old and the new test each detect the mutation of the compare-and-swap in 3 of 3 runs |
 | `EndpointTest.StalledReadersAbove*` failed in 1 of 17 ThreadSanitizer runs, and took over 20 s in two more | It opened a client every 5 ms until the worker had buffered 5 MiB. A slow worker fell behind, and 312 clients exceeded half of `max_buffered`, where they are closed by design | Test replaced: each client waits for the previous one's first byte. It then opens 16 to 22. A limit on their number was rejected, since the bytes that each leaves in the worker depend on the kernel's socket buffers |
 | The rolling maintenance passed with 90.4% to 94.1% of the hits kept in 10 drains, against a limit of 90% and a documented 99.8% | A defect, independent of load. `TenantState::remote_pages` omits pages under notice. When a tenant's only lender drained, the policy saw no remote tier, and a tenant that does not grow opens none. It bid nothing until the replacement timeout had evicted enough to cause misses | Fixed. In a fleet with one lender and one spare, 2,409 to 2,594 extra misses became 0, and the drain took 0.5 to 1.6 s instead of 2.9 to 3.9. `test_drain_of_the_only_lender_is_replaced_before_any_eviction` failed in 6 of 6 runs before the fix |
+| The rolling maintenance used up to 40 of 60 s to warm its keys under ThreadSanitizer, without failing | Uniform gets need about 7 passes over the keys, all within one timeout | Six passes now come first, each with its own timeout. A preload was rejected without a run, since unread data is kept only up to 5 times the tenant's size, and this is 10 |
 
 Two assumptions remain, and have not failed:
 
-- The rolling maintenance warms 30,000 keys by random gets within one timeout. Under ThreadSanitizer, the slowest such wait
-  took 40 of its 60 s.
+- The rolling maintenance charges every miss to the drained lease. One of 1 page occurred, and 8 misses from any cause would
+  have failed it.
 - `test_congested_lender.py` needs a lease for each of 14 borrowers, which together need more than the lender has. In 12 runs
   all had one after 0.7 to 1.1 s, and the idle pages ended after 4.0 to 4.5 s.
+
+| Suite | Runs | Failed runs |
+| --- | --- | --- |
+| pytest, ThreadSanitizer | 11 | 3, all with the old flush test |
+| pytest, AddressSanitizer and UBSan; release | 7; 6 | None |
+| pytest without `tests/faults`, 4 workers on 4 cores: ThreadSanitizer; release | 3; 2 | None |
+| CTest: ThreadSanitizer; AddressSanitizer and UBSan; release | 1; 1; 5 | None |
+| 63 CTest tests with threads or sockets, 15 times each | 2 for each build | 1, with the old test of stalled readers |
+| `EndpointTest.*` with the new one, ThreadSanitizer | 40 | None |
+
+## The check after the overwrite bit and the change for stalled writers
+
+At 7d6ff16. No history had a stale, foreign or corrupt value, and no request hung. The campaign with 1 MiB pages passed on 4
+cores, as it had at 0cd70e6 and e02e835. Its slowest 500,000 hits took 26 s.
+
+The mutation check failed once: without the maximum in a remote read's length, `cache_test` passed, and only the fault test
+failed. No unit test was written for that maximum, and the earlier detection was incidental. A first new test cycled through
+three sizes and also passed, probably because each page ended with the largest. With 200 sizes it fails under the mutation.
+The other 13 mutations were detected by all of their tests.
+
+| Run that is not in the documentation | Result |
+| --- | --- |
+| Campaign, lease term 1 s, under AddressSanitizer and UBSan; under ThreadSanitizer | 10.1 and 5.0 million operations, 29 and 40 rounds, no violation or report |
+| `memtide-sim faults --seeds 10000` | 20,000 runs, 115 million steps, no violation; exact at most 6.8 s after healing |
