@@ -156,7 +156,8 @@ first and the last row:
 - Not built: compaction also makes the length of a pass random. An oracle that knew each item's pass start, and spared those
   examined early, gave about 4% more. Neither the record nor the index has space for that.
 
-On real processes `write_mostly` went from 0.97 of static's reads to 0.91, in one run.
+On real processes `write_mostly` went from 0.97-0.98 of static's reads to 0.88-0.92, in three runs each, and from 13-18% of the gain
+to 54-71%. It is now a tuning workload. `carts` did not change.
 
 ## What is left
 
