@@ -35,11 +35,11 @@ Duration compute_retry_delay(const TenantAccount& account) {
       std::min(state.reserved_pages > 0 ? kMaxReservationRetrySeconds : kMaxRetrySeconds, fill_seconds));
 }
 
-// Returns at once those of the `noticed_pages` that the tenant does not need meanwhile, and their count.
-uint32_t return_noticed_pages(Market& market, const TenantAccount& account, uint32_t noticed_pages,
+// Returns at once the pages under notice that the tenant does not need meanwhile, and their count.
+uint32_t return_noticed_pages(Market& market, const TenantAccount& account,
                               std::span<const BorrowedLease> leases) {
   const TenantId tenant = account.get_state().id;
-  const uint32_t page_count = account.get_returnable_pages(noticed_pages);
+  const uint32_t page_count = account.get_returnable_pages(account.get_state().noticed_pages);
   uint32_t returned_pages = 0;
   for (const BorrowedLease& lease : leases) {
     const uint32_t count =
@@ -147,8 +147,7 @@ void UtilityMarketPolicy::acquire_pages(Market& market, const TenantAccount& acc
   const TimePoint now = market.get_time();
   const TenantState& state = account.get_state();
   Buyer& buyer = buyers_[state.id];
-  uint32_t noticed_pages = state.noticed_pages;
-  noticed_pages -= return_noticed_pages(market, account, noticed_pages, leases);
+  const uint32_t noticed_pages = state.noticed_pages - return_noticed_pages(market, account, leases);
   uint32_t demand_pages = account.get_demand_pages(noticed_pages);
   const float bid = account.get_bid();
   const bool is_waiting =
