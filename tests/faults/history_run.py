@@ -85,6 +85,11 @@ class HistoryRun:
         start_time = time.monotonic()
         wait_until(lambda: self.get_window(start_time).counts[name] >= increase, f"{increase} more {name}")
 
+    def wait_for_hits(self, hit_count: int, hits_per_timeout: int) -> None:
+        """Each `hits_per_timeout` hits have their own timeout, so a larger count needs no higher hit rate."""
+        for remaining_count in range(hit_count, 0, -hits_per_timeout):
+            self.wait_for_count("hits", min(remaining_count, hits_per_timeout))
+
     def _read_output(self) -> None:
         assert self._process.stdout
         with self._process.stdout as output:

@@ -129,12 +129,6 @@ def reload_tenants(fleet: FaultFleet, server: Server) -> Iterator[None]:
     apply_reload(server, pages)
 
 
-def wait_for_hits(history: HistoryRun, hit_count: int) -> None:
-    """Each HITS_PER_TIMEOUT hits have their own timeout, so that a larger tenant needs no higher hit rate."""
-    for remaining_count in range(hit_count, 0, -HITS_PER_TIMEOUT):
-        history.wait_for_count("hits", min(remaining_count, HITS_PER_TIMEOUT))
-
-
 @contextmanager
 def surge_tenant(fleet: FaultFleet, server: Server) -> Iterator[None]:
     """The server's own tenant takes its pages back, overwrites them and checks what it reads from them."""
@@ -143,9 +137,9 @@ def surge_tenant(fleet: FaultFleet, server: Server) -> Iterator[None]:
     key_count = tenant["size_pages"] * fleet.page_bytes // value_bytes
     with HistoryRun(get_first_endpoint(server), cache_aside=True, preload=True, clients=1, keys=key_count,
                     value_bytes=value_bytes) as history:
-        wait_for_hits(history, key_count)
+        history.wait_for_hits(key_count, HITS_PER_TIMEOUT)
         yield
-        wait_for_hits(history, 4 * key_count)
+        history.wait_for_hits(4 * key_count, HITS_PER_TIMEOUT)
     client = server.connect(tenant["name"])
     client.flush_all()
     client.close()

@@ -55,8 +55,7 @@ def test_rolling_maintenance_keeps_values_and_hits(tmp_path):
         reader = fleet.borrowers[-1]
         with (HistoryRun(*fleet.endpoints[:-1], keys=KEY_COUNT // 2, clients=2, preload=True),
               HistoryRun(fleet.endpoints[-1], cache_aside=True, keys=KEY_COUNT, clients=2) as reads):
-            for _ in range(WARMUP_PASS_COUNT):
-                reads.wait_for_count("hits", KEY_COUNT)
+            reads.wait_for_hits(WARMUP_PASS_COUNT * KEY_COUNT, hits_per_timeout=KEY_COUNT)
             with measure_retention(reads, KEY_COUNT, [reader]) as retention:
                 rotate_key(fleet, *key_paths)
             check_retention("key rotation", retention, reader.get_tenant_status("carts")["remote_pages"])

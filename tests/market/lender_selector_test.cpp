@@ -27,6 +27,12 @@ class LenderSelectorTest : public testing::Test {
         .lender;
   }
 
+  // Enough for the longest backoff.
+  void record_timeouts(Incarnation lender) {
+    for (int attempt = 0; attempt < 4; ++attempt)
+      selector_.record_outcome({.lender = lender, .has_timed_out = true}, now_, random_);
+  }
+
   LenderSelector selector_;
   std::mt19937_64 random_{1};
   TimePoint now_{1h};
@@ -46,8 +52,7 @@ TEST_F(LenderSelectorTest, WaitsForACurrentLenderAndAvoidsItAfterARefusal) {
 }
 
 TEST_F(LenderSelectorTest, NewOfferEndsTheBackoffAfterTimeoutsOnlyIfNoOtherLenderHasIdlePages) {
-  for (int attempt = 0; attempt < 4; ++attempt)
-    selector_.record_outcome({.lender = 1000, .has_timed_out = true}, now_, random_);
+  record_timeouts(1000);
   now_ += 1s;
   const auto count_candidates = [&] {
     selector_.list_candidates(kTenant, leases_, offers_, now_);  // Ends backoffs for the next call.
@@ -70,8 +75,7 @@ TEST_F(LenderSelectorTest, NewOfferEndsTheBackoffAfterTimeoutsOnlyIfNoOtherLende
 }
 
 TEST_F(LenderSelectorTest, RefusalDoesNotInheritTheBackoffOfTimeouts) {
-  for (int attempt = 0; attempt < 4; ++attempt)
-    selector_.record_outcome({.lender = 1, .has_timed_out = true}, now_, random_);
+  record_timeouts(1);
   selector_.record_outcome({.lender = 1}, now_, random_);
   EXPECT_EQ(choose_lender(), 1000);
   now_ += 1600ms;
