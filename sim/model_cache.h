@@ -5,8 +5,8 @@
 #include <span>
 #include <vector>
 
+#include "cluster/core/effects.h"
 #include "sim/random.h"
-#include "tracker/effects.h"
 
 namespace memtide::sim {
 

@@ -4,7 +4,7 @@
 
 #include <memory>
 
-#include "tracker/policy.h"
+#include "cluster/core/policy.h"
 
 namespace memtide::sim {
 

@@ -9,10 +9,10 @@
 #include <string>
 #include <vector>
 
+#include "cluster/core/policy.h"
+#include "cluster/tracker/tracker.h"
 #include "sim/event_queue.h"
 #include "sim/model_cache.h"
-#include "tracker/policy.h"
-#include "tracker/tracker.h"
 
 namespace memtide::sim {
 

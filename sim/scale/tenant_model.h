@@ -7,10 +7,10 @@
 #include <span>
 #include <vector>
 
+#include "cluster/core/effects.h"
 #include "mrc/tenant_report.h"
 #include "sim/scale/run_result.h"
 #include "sim/scale/scenario.h"
-#include "tracker/effects.h"
 
 namespace memtide::sim::scale {
 

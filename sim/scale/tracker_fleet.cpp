@@ -13,8 +13,8 @@
 #include <vector>
 
 #include "base/hash.h"
+#include "cluster/tracker/tracker.h"
 #include "tracker/market/market_policy.h"
-#include "tracker/tracker.h"
 
 namespace memtide::sim::scale {
 namespace {

@@ -9,7 +9,7 @@ memtide_add_library(admin
     history.cpp
     metrics.cpp
     reports.cpp
-  DEPENDS memtide_config memtide_http memtide_tracker nlohmann_json::nlohmann_json OpenSSL::Crypto
+  DEPENDS memtide_config memtide_http memtide_cluster_tracker nlohmann_json::nlohmann_json OpenSSL::Crypto
           prometheus-cpp::core)
 target_compile_definitions(memtide_admin PRIVATE MEMTIDE_VERSION="${PROJECT_VERSION}")
 

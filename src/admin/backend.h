@@ -9,8 +9,8 @@
 
 #include "base/cache_statistics.h"
 #include "base/result.h"
+#include "cluster/core/snapshots.h"
 #include "config/config.h"
-#include "tracker/snapshots.h"
 
 namespace memtide {
 

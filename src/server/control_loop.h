@@ -10,9 +10,9 @@
 #include <future>
 #include <memory>
 
+#include "cluster/tracker/tracker.h"
 #include "config/config.h"
 #include "server/effect_executor.h"
-#include "tracker/tracker.h"
 #include "transport/event_loop.h"
 
 namespace memtide {

@@ -5,9 +5,9 @@
 #include <memory>
 #include <unordered_map>
 
+#include "cluster/core/effects.h"
 #include "server/arena_populator.h"
 #include "server/tenant_set.h"
-#include "tracker/effects.h"
 #include "transport/peer_transport.h"
 
 namespace memtide {

@@ -8,12 +8,12 @@
 #include <string>
 
 #include "cache/cache.h"
+#include "cluster/core/effects.h"
 #include "frontend/frontend.h"
 #include "mrc/tenant_report.h"
 #include "server/burst_detector.h"
 #include "server/maintenance_pool.h"
 #include "server/observed_page_transfer.h"
-#include "tracker/effects.h"
 
 namespace memtide {
 

@@ -6,12 +6,12 @@
 
 #include "admin/reports.h"
 #include "cache/index_format.h"
+#include "cluster/core/wire.h"
+#include "cluster/membership/member_table.h"
 #include "config/config.h"
 #include "http/client.h"
 #include "memory/ledger.h"
-#include "tests/tracker/scripted_fleet.h"
-#include "tracker/member_table.h"
-#include "tracker/wire.h"
+#include "tests/cluster/scripted_fleet.h"
 #include "transport/control_frames.h"
 #include "transport/page_request_processor.h"
 

@@ -6,8 +6,8 @@
 #include <span>
 #include <vector>
 
+#include "cluster/core/policy.h"
 #include "tracker/market/price_schedule.h"
-#include "tracker/policy.h"
 
 namespace memtide {
 

@@ -5,8 +5,8 @@
 #include <string>
 #include <string_view>
 
+#include "cluster/core/policy.h"
 #include "tracker/market/price_schedule.h"
-#include "tracker/policy.h"
 
 namespace memtide {
 

@@ -10,9 +10,9 @@
 #include <span>
 #include <vector>
 
+#include "cluster/core/policy.h"
 #include "tracker/market/market_options.h"
 #include "tracker/market/price_schedule.h"
-#include "tracker/policy.h"
 
 namespace memtide {
 

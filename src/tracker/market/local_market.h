@@ -8,12 +8,12 @@
 #include <string>
 #include <vector>
 
+#include "cluster/core/policy.h"
 #include "tracker/market/auction.h"
 #include "tracker/market/lender_load.h"
 #include "tracker/market/lender_selector.h"
 #include "tracker/market/market_options.h"
 #include "tracker/market/tenant_account.h"
-#include "tracker/policy.h"
 
 namespace memtide {
 

@@ -5,8 +5,8 @@
 #include <cstdint>
 #include <memory>
 
+#include "cluster/core/policy.h"
 #include "tracker/market/market_options.h"
-#include "tracker/policy.h"
 
 namespace memtide {
 

@@ -6,7 +6,7 @@
 #include <cstdint>
 #include <vector>
 
-#include "tracker/policy.h"
+#include "cluster/core/policy.h"
 
 namespace memtide {
 

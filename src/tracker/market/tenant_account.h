@@ -8,12 +8,12 @@
 #include <memory>
 #include <optional>
 
+#include "cluster/core/policy.h"
 #include "mrc/tenant_report.h"
 #include "tracker/market/curve_valuation.h"
 #include "tracker/market/fill_rate_estimator.h"
 #include "tracker/market/market_options.h"
 #include "tracker/market/price_schedule.h"
-#include "tracker/policy.h"
 
 namespace memtide {
 

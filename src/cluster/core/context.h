@@ -1,0 +1,55 @@
+// What the parts of one tracker share: its identity, the current time, randomness and its outputs.
+// Not thread-safe.
+#pragma once
+
+#include <fmt/core.h>
+
+#include <algorithm>
+#include <deque>
+#include <random>
+#include <string>
+#include <vector>
+
+#include "base/arithmetic.h"
+#include "cluster/core/effects.h"
+#include "cluster/core/messages.pb.h"
+#include "cluster/core/snapshots.h"
+
+namespace memtide {
+
+// How long a borrower avoids a slow lender, and the longest that such a lender suspends its grants.
+inline constexpr Duration kSlowLenderPenalty = std::chrono::seconds(30);
+// A lender with many borrowers may be slow because of them. Each time that they all find it slow, about this
+// many leave, so that the rest can stay once the load has fallen.
+inline constexpr uint32_t kLeavingBorrowerCount = 8;
+
+struct TrackerContext {
+  void emit_effect(Effect effect) { effects.push_back(std::move(effect)); }
+  void log_event(std::string text) { emit_effect(effect::Log{.text = std::move(text)}); }
+  void log_warning(std::string text) {
+    emit_effect(effect::Log{.is_warning = true, .text = std::move(text)});
+  }
+  // These add the protocol version and, to a control message, the sender.
+  void send_control(const std::string& address, wire::Control& message);
+  void send_gossip(const std::string& address, wire::Gossip& message);
+  // Answers `received` with the end of its session.
+  void refuse_session(const wire::Control& received);
+  // Sets the sequence number and the time. Ignores a trade of no pages.
+  void record_trade(Trade trade);
+  // Uniform in [0, bound).
+  size_t draw_index(size_t bound) { return random() % bound; }
+  // Uniform within a tenth of `interval`.
+  Duration add_jitter(Duration interval);
+
+  NodeIdentity node;
+  Duration lease_term;
+  TimePoint now;
+  std::mt19937_64 random;
+  Supply supply;
+  bool is_plan_due = false;  // Something has happened that the policy should act on.
+  std::vector<Effect> effects;
+  TrackerCounters counters;
+  std::deque<Trade> trades;
+};
+
+}  // namespace memtide

@@ -1,0 +1,111 @@
+// What the tracker asks its caller to do. Effects must be carried out in order, each one completely
+// before the next: a page is fenced before a tenant gets it, and dropped before that is acknowledged.
+#pragma once
+
+#include <string>
+#include <variant>
+#include <vector>
+
+#include "cluster/core/tracker_types.h"
+
+namespace memtide {
+
+struct LeasedPage {
+  PageIndex page = 0;
+  Epoch epoch = 0;
+};
+
+namespace effect {
+
+// Best effort: a message may be lost, repeated or reordered. Replies are separate messages.
+struct SendControl {
+  std::string address;
+  std::string bytes;
+};
+struct SendGossip {
+  std::string address;  // May be a seed as configured, and so a host name or this server.
+  std::string bytes;
+};
+
+// PageArena::populate_pages (which may run in the background) and PageArena::discard_pages.
+struct PopulatePages {
+  PageIndex first_page = 0;
+  uint32_t page_count = 0;
+};
+struct DiscardPages {
+  PageIndex first_page = 0;
+  uint32_t page_count = 0;
+};
+
+// Construct the tenant's Cache with `pages`, at least get_min_tenant_pages of them.
+struct StartTenant {
+  TenantId tenant = kNoTenant;
+  TenantSettings settings;
+  std::vector<PageIndex> pages;
+};
+// Destroy the tenant's Cache, then call Tracker::on_tenant_stopped. No later effect names the tenant.
+struct StopTenant {
+  TenantId tenant = kNoTenant;
+};
+
+// The Cache methods of the same names.
+struct AddLocalPages {
+  TenantId tenant = kNoTenant;
+  std::vector<PageIndex> pages;
+};
+struct ReleaseLocalPages {
+  TenantId tenant = kNoTenant;
+  uint32_t page_count = 0;
+};
+struct AddRemotePages {
+  TenantId tenant = kNoTenant;
+  Incarnation lender = 0;
+  std::vector<LeasedPage> pages;
+};
+struct ReleaseRemotePages {
+  TenantId tenant = kNoTenant;
+  Incarnation lender = 0;
+  uint32_t page_count = 0;
+};
+struct DropRemotePages {
+  TenantId tenant = kNoTenant;
+  Incarnation lender = 0;
+  std::vector<PageIndex> pages;
+};
+
+// Lender::set_lease_deadline. Creates the Lender if there is none. Precedes its first AddRemotePages.
+struct SetLeaseDeadline {
+  Incarnation lender = 0;
+  std::string address;
+  TimePoint deadline;
+};
+// All pages at `lender` have been dropped. Set its deadline to TimePoint::min() and destroy the Lender.
+struct RemoveLender {
+  Incarnation lender = 0;
+};
+
+// The page server accepts operations on `pages` from `borrower` with `epoch`. They count as unwritten.
+struct ExposePages {
+  Incarnation borrower = 0;
+  Epoch epoch = 0;
+  std::vector<PageIndex> pages;
+};
+// The page server refuses all operations on `pages`. Complete when no copy to or from them is running.
+struct FencePages {
+  std::vector<PageIndex> pages;
+};
+
+struct Log {
+  bool is_warning = false;
+  std::string text;
+};
+
+}  // namespace effect
+
+using Effect = std::variant<effect::SendControl, effect::SendGossip, effect::PopulatePages,
+                            effect::DiscardPages, effect::StartTenant, effect::StopTenant,
+                            effect::AddLocalPages, effect::ReleaseLocalPages, effect::AddRemotePages,
+                            effect::ReleaseRemotePages, effect::DropRemotePages, effect::SetLeaseDeadline,
+                            effect::RemoveLender, effect::ExposePages, effect::FencePages, effect::Log>;
+
+}  // namespace memtide

@@ -1,0 +1,165 @@
+// The boundary between the tracker's mechanism and its market policy. The policy decides which pages
+// should move. The mechanism moves them and enforces floors, max_remote, the trading mode, zones and
+// drains, by reducing or refusing an action. No policy can break a promise.
+//
+// Bids and quotes are serialized Protobuf messages of the policy, opaque to the mechanism.
+// The tracker makes all calls on its own thread.
+#pragma once
+
+#include <chrono>
+#include <compare>
+#include <string>
+#include <vector>
+
+#include "cluster/core/tracker_types.h"
+
+namespace memtide {
+
+struct TenantReport;
+
+inline constexpr uint32_t kMaxRequestPages = 65536;
+inline constexpr size_t kMaxBidBytes = 4096;
+// A request waits for the pages of a cheaper lease, so the notice of that recall is limited.
+inline constexpr Duration kMaxPreemptionNotice = std::chrono::seconds(1);
+
+// A local tenant.
+struct TenantState {
+  TenantId id = kNoTenant;
+  TenantSettings settings;       // `floor_pages` is at least kMinTenantPages.
+  uint32_t local_pages = 0;      // Without those that it is vacating.
+  uint32_t incoming_pages = 0;   // Local pages on their way from a transfer or a recall with notice.
+  uint32_t remote_pages = 0;     // Without those that it is vacating or that are under notice.
+  uint32_t noticed_pages = 0;    // Remote pages under notice.
+  uint32_t requested_pages = 0;  // In requests that have no outcome yet.
+  uint32_t reserved_pages = 0;   // The operator's reservation, local and remote together; 0 if none.
+};
+
+// Identifies the pages that one remote tenant leases at this server.
+struct LeaseId {
+  Incarnation borrower = 0;
+  TenantId tenant = kNoTenant;  // Of the borrower's server.
+
+  auto operator<=>(const LeaseId&) const = default;
+};
+
+struct LentLease {
+  LeaseId id;
+  uint32_t page_count = 0;     // Without those under notice.
+  uint32_t noticed_pages = 0;  // Recalled with notice, and not yet back.
+  TimePoint last_grant_time;
+  std::string bid;  // From the latest request or heartbeat.
+};
+
+// The pages that one local tenant leases at one lender.
+struct BorrowedLease {
+  TenantId tenant = kNoTenant;
+  Incarnation lender = 0;
+  uint32_t page_count = 0;  // Without those that it is vacating or that are under notice.
+  // The lender recalls these. The mechanism vacates one for each page that the tenant gains elsewhere, and
+  // the rest when half of the notice has passed, or gradually after 2 s with no gain. The pages at a slow or
+  // unreachable lender count as noticed too.
+  uint32_t noticed_pages = 0;
+  TimePoint last_grant_time;
+  Supply lender_supply;  // From the latest renewal.
+};
+
+// A gossiped supply of a live member with the same zone and page size.
+struct Offer {
+  Incarnation lender = 0;
+  Supply supply;
+  TimePoint time;  // When the lender stated it.
+};
+
+struct PageRequest {
+  LeaseId lease;
+  uint32_t page_count = 0;
+  std::string bid;
+};
+
+// Where the pages for a request come from. Each source is reduced to what it can give.
+struct RequestAnswer {
+  struct Donation {
+    TenantId donor = kNoTenant;
+    uint32_t page_count = 0;
+  };
+  struct Preemption {
+    LeaseId lease;
+    uint32_t page_count = 0;
+    Duration notice{};
+  };
+
+  std::vector<Donation> donations;
+  std::vector<Preemption> preemptions;
+  std::string quote;  // Passed to the borrower's policy.
+  TradeReason reason;
+};
+
+// Each accepted request has exactly one outcome, within 3 seconds. Its pages arrive in batches before that.
+struct RequestOutcome {
+  TenantId tenant = kNoTenant;
+  Incarnation lender = 0;
+  uint32_t requested_pages = 0;
+  uint32_t granted_pages = 0;
+  bool has_timed_out = false;  // `lender_supply` and `quote` are then empty.
+  Supply lender_supply;
+  std::string quote;
+};
+
+// The mechanism's state. Lists are copies, in a deterministic order, and cost nothing per page.
+class MarketView {
+ public:
+  virtual ~MarketView() = default;
+
+  virtual TimePoint get_time() const = 0;
+  virtual const NodeIdentity& get_node() const = 0;
+  virtual TradingMode get_mode() const = 0;
+  // False unless the mode is kFleet and there is no drain or shrinking pool, and few borrowers find this
+  // server slow.
+  virtual bool can_lend() const = 0;
+  virtual uint32_t get_member_count() const = 0;
+  virtual std::vector<TenantState> get_tenants() const = 0;
+  virtual std::vector<LentLease> get_lent_leases() const = 0;
+  virtual std::vector<BorrowedLease> get_borrowed_leases() const = 0;
+  // A random sample of the fleet's recent offers: at most 32, renewed twice a second. Up to 24 of them are
+  // reserved for offers with idle pages, so that a few idle servers in a large fleet are still found.
+  virtual std::vector<Offer> get_offers() const = 0;
+};
+
+// Each action returns the page count that the mechanism accepted, and shows in the view at once.
+class Market : public MarketView {
+ public:
+  virtual uint32_t transfer_pages(TenantId donor, TenantId receiver, uint32_t page_count,
+                                  const TradeReason& reason) = 0;
+  // `lender` is any live member. A tenant has at most one open request at each lender.
+  virtual uint32_t request_pages(TenantId tenant, Incarnation lender, uint32_t page_count, std::string bid,
+                                 const TradeReason& reason) = 0;
+  // With a `notice` of zero, `receiver` has the pages at once, and they count towards the lease's earlier
+  // notices. Otherwise it gets them as the borrower returns them, and the rest when the notice ends.
+  virtual uint32_t recall_pages(LeaseId lease, uint32_t page_count, TenantId receiver, Duration notice,
+                                const TradeReason& reason) = 0;
+  // Vacates and returns pages. The lender gives them to its tenants that are furthest below their size.
+  virtual uint32_t return_pages(TenantId tenant, Incarnation lender, uint32_t page_count,
+                                const TradeReason& reason) = 0;
+};
+
+class MarketPolicy {
+ public:
+  virtual ~MarketPolicy() = default;
+
+  virtual void on_tenant_report(TenantId tenant, const TenantReport& report, TimePoint now) = 0;
+  virtual void on_request_outcome(const RequestOutcome& outcome, TimePoint now) = 0;
+
+  // Acts, and returns the latest time of the next call. It is also called on the tick after a report, an
+  // outcome, a notice, a loss of remote pages, a reload or an operator's command, in every mode.
+  virtual TimePoint plan_trades(Market& market) = 0;
+  // Called only while can_lend() is true.
+  virtual RequestAnswer answer_request(const PageRequest& request, const MarketView& view) = 0;
+
+  // The bid for the tenant's pages at `lender`. Called for each heartbeat.
+  virtual std::string get_bid(TenantId tenant, Incarnation lender, const MarketView& view) = 0;
+  // Called after each plan_trades and answer_request, while can_lend() is true.
+  virtual Supply get_supply(const MarketView& view) = 0;
+  virtual TenantPrices get_prices(TenantId tenant) const = 0;
+};
+
+}  // namespace memtide

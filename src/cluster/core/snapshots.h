@@ -1,0 +1,122 @@
+// Consistent copies of the tracker's state, for the admin interface and the simulator.
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "cluster/core/tracker_types.h"
+
+namespace memtide {
+
+struct TenantSnapshot {
+  TenantId id = kNoTenant;
+  // After a reload, the size and the floor change once the pages that they need have been recalled.
+  TenantSettings settings;
+  uint32_t local_pages = 0;
+  uint32_t remote_pages = 0;
+  uint32_t reserved_pages = 0;  // Of an active reservation.
+  Duration reservation_remaining{};
+  TenantPrices prices;
+};
+
+// The pages that one tenant leases at one server.
+struct LeaseSnapshot {
+  std::string peer_node;  // The other server.
+  Incarnation peer_incarnation = 0;
+  std::string tenant;  // The borrowing tenant.
+  uint32_t page_count = 0;
+};
+
+// Cumulative counts.
+struct TrackerCounters {
+  uint64_t transferred_pages = 0;  // Between local tenants.
+  uint64_t granted_pages = 0;
+  uint64_t recalled_pages = 0;  // Fenced by this lender before the borrower returned them.
+  uint64_t expired_pages = 0;   // Reclaimed by this lender after a lease term.
+  uint64_t borrowed_pages = 0;
+  uint64_t returned_pages = 0;
+  uint64_t lost_pages = 0;  // Dropped by this borrower after a recall or a lease term.
+  uint64_t requests_sent = 0;
+  uint64_t requests_received = 0;
+  uint64_t requests_refused = 0;  // Received, and answered with no page.
+  uint64_t reconciliations = 0;
+  uint64_t control_messages_sent = 0;
+  uint64_t control_bytes_sent = 0;
+  uint64_t gossip_messages_sent = 0;
+  uint64_t gossip_bytes_sent = 0;
+  uint64_t invalid_messages = 0;
+};
+
+// Costs time in proportion to tenants and leases, not pages.
+struct StatusSnapshot {
+  NodeIdentity node;
+  TradingMode mode = TradingMode::kFleet;
+  uint32_t member_count = 0;  // Includes this server.
+  uint32_t total_pages = 0;
+  uint32_t lent_pages = 0;
+  bool is_reloading = false;  // Pages are still moving to satisfy the latest settings.
+  bool is_draining = false;   // The drain is complete when `lent_pages` is 0.
+  uint32_t drain_initial_pages = 0;
+  Supply supply;
+  std::vector<TenantSnapshot> tenants;
+  std::vector<LeaseSnapshot> lent;
+  std::vector<LeaseSnapshot> borrowed;
+  TrackerCounters counters;
+};
+
+struct OwnedExtent {
+  PageIndex first_page = 0;
+  uint32_t page_count = 0;
+  Epoch epoch = 0;  // For a local owner, the highest epoch in the extent.
+  std::string owner_node;
+  Incarnation owner_incarnation = 0;
+  std::string owner_tenant;
+};
+
+struct BorrowedExtent {
+  std::string tenant;
+  std::string lender_node;
+  Incarnation lender_incarnation = 0;
+  PageIndex first_page = 0;
+  uint32_t page_count = 0;
+  Epoch epoch = 0;
+};
+
+struct LedgerSnapshot {
+  std::string node;
+  Incarnation incarnation = 0;
+  uint32_t total_pages = 0;
+  // Sorted and disjoint, with `total_pages` pages in all. After the pool has shrunk, indexes have gaps.
+  std::vector<OwnedExtent> extents;
+  std::vector<BorrowedExtent> borrowed;  // Without leases whose term has run out.
+  std::vector<TenantSettings> tenants;   // As in TenantSnapshot.
+};
+
+struct MemberSnapshot {
+  NodeIdentity node;
+  bool is_suspect = false;  // Reported unreachable, and about to be removed unless it answers.
+};
+
+enum class TradeKind : uint8_t {
+  kTransfer,  // Between local tenants.
+  kLend,
+  kRecall,
+  kBorrow,
+  kReturn,
+  kLoss,  // The borrower's side of a recall or an expiry.
+};
+
+struct Trade {
+  uint64_t sequence = 0;  // Increases by 1 with each trade.
+  TimePoint time;
+  TradeKind kind = TradeKind::kTransfer;
+  uint32_t page_count = 0;
+  // A tenant is empty where it is unknown or there are several.
+  std::string from_node;
+  std::string from_tenant;
+  std::string to_node;
+  std::string to_tenant;
+  TradeReason reason;
+};
+
+}  // namespace memtide

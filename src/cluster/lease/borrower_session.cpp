@@ -1,0 +1,390 @@
+#include "cluster/lease/borrower_session.h"
+
+#include "cluster/core/wire.h"
+
+namespace memtide {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr int kHeartbeatsPerTerm = 5;
+constexpr int kRetriesPerTerm = 20;  // While the latest heartbeat has no answer.
+constexpr Duration kRequestTimeout = 3s;
+constexpr Duration kUnansweredRequestTimeout = 1s;  // While the lender has not answered at all.
+constexpr Duration kMinSlottedTerm = 5 * kHeartbeatsPerTerm * kHeartbeatSlot;
+
+// Returns the start of the lender's slot that is nearest to `time`. `renewal` has arrived at `now`.
+TimePoint round_to_slot(TimePoint time, const wire::Renewal& renewal, TimePoint now) {
+  const TimePoint slot_start = now - std::chrono::microseconds(renewal.slot_offset_us()) % kHeartbeatSlot;
+  return slot_start + (time - slot_start + kHeartbeatSlot / 2) / kHeartbeatSlot * kHeartbeatSlot;
+}
+
+}  // namespace
+
+BorrowerSession::BorrowerSession(TrackerContext& context, const LocalPool& pool,
+                                 const BorrowerCallbacks& callbacks, NodeIdentity lender, uint64_t id)
+    : context_(context),
+      pool_(pool),
+      callbacks_(callbacks),
+      lender_(std::move(lender)),
+      id_(id),
+      start_time_(context.now),
+      deadline_(context.now + context.lease_term),
+      heartbeat_time_(context.now) {}
+
+void BorrowerSession::apply_renewal(const wire::Renewal& renewal) {
+  const TimePoint send_time{Duration(renewal.heartbeat_send_time())};
+  if (send_time < start_time_ || send_time > context_.now) {
+    return;
+  }
+  const uint64_t preceding_sequence = renewal.last_sequence() - renewal.changes_size();
+  if (preceding_sequence > applied_sequence_) {
+    // An earlier change is missing, so this renewal does not count.
+    heartbeat_.set_needs_retransmission(true);
+    heartbeat_time_ = context_.now;
+    return;
+  }
+  if (renewal.last_sequence() < applied_sequence_) {
+    return;
+  }
+  extend_deadline(renewal);
+  if (is_expired(context_.now)) {
+    return;
+  }
+  lender_supply_ = decode_supply(renewal.supply());
+  borrower_count_ = renewal.borrower_count();
+  while (applied_sequence_ < renewal.last_sequence()) {
+    apply_change(renewal.changes(static_cast<int>(applied_sequence_++ - preceding_sequence)));
+  }
+  if (renewal.needs_inventory()) {
+    heartbeat_.set_has_inventory(true);
+    heartbeat_time_ = context_.now;
+  }
+}
+
+void BorrowerSession::extend_deadline(const wire::Renewal& renewal) {
+  const TimePoint send_time{Duration(renewal.heartbeat_send_time())};
+  if (send_time <= renewed_send_time_) {
+    return;
+  }
+  const Duration term = std::min<Duration>(context_.lease_term, std::chrono::milliseconds(renewal.term_ms()));
+  renewed_send_time_ = send_time;
+  deadline_ = send_time + term;
+  if (send_time == last_send_time_ && heartbeat_time_ > context_.now) {
+    heartbeat_time_ = send_time + context_.add_jitter(term / kHeartbeatsPerTerm);
+    if (term >= kMinSlottedTerm) {
+      heartbeat_time_ = round_to_slot(heartbeat_time_, renewal, context_.now);
+    }
+  }
+  publish_deadline();
+}
+
+void BorrowerSession::publish_deadline() {
+  context_.emit_effect(effect::SetLeaseDeadline{
+      .lender = lender_.incarnation, .address = lender_.peer_address, .deadline = get_expiry()});
+}
+
+void BorrowerSession::apply_change(const wire::Change& change) {
+  switch (change.kind_case()) {
+    case wire::Change::kGrant:
+      apply_grant(change.grant());
+      break;
+    case wire::Change::kRecall:
+      drop_pages(change.recall().tenant(), decode_extents(change.recall()), "recalled");
+      heartbeat_time_ = context_.now;  // The acknowledgement ends the quarantine.
+      break;
+    case wire::Change::kNotice:
+      apply_notice(change.notice());
+      break;
+    case wire::Change::kOutcome: {
+      const auto request = std::ranges::find(requests_, change.outcome().request_id(),
+                                             [](const auto& entry) { return entry.second.id; });
+      if (request != requests_.end()) {
+        finish_request(request->first, &change.outcome());
+      }
+      break;
+    }
+    case wire::Change::KIND_NOT_SET:
+      break;
+  }
+}
+
+void BorrowerSession::apply_grant(const wire::Grant& grant) {
+  const TenantId tenant = grant.pages().tenant();
+  const uint32_t allowance = callbacks_.get_page_allowance(tenant);
+  std::vector<LeasedPage> accepted;
+  std::vector<LeasedPage> refused;
+  for (const LeasedPage& page : decode_extents(grant.pages())) {
+    if (accepted.size() < allowance && holdings_[tenant].pages.emplace(page.page, page.epoch).second) {
+      digest_ += hash_leased_page(tenant, page);
+      accepted.push_back(page);
+    } else {
+      refused.push_back(page);
+    }
+  }
+  return_pages(tenant, std::move(refused));
+  if (accepted.empty()) {
+    return;
+  }
+  const uint32_t page_count = accepted.size();
+  holdings_[tenant].notice_steps.clear();
+  holdings_[tenant].is_leaving = is_leaving();
+  holdings_[tenant].last_grant_time = context_.now;
+  if (const auto request = requests_.find(tenant);
+      request != requests_.end() && request->second.id == grant.request_id()) {
+    request->second.granted_pages += page_count;
+  }
+  context_.counters.borrowed_pages += page_count;
+  context_.emit_effect(
+      effect::AddRemotePages{.tenant = tenant, .lender = lender_.incarnation, .pages = std::move(accepted)});
+  callbacks_.report_gain(tenant, page_count);
+}
+
+void BorrowerSession::apply_notice(const wire::Notice& notice) {
+  const auto holding = holdings_.find(notice.tenant());
+  if (holding == holdings_.end()) {
+    return;
+  }
+  holding->second.apply_notice(notice, context_.now);
+  context_.is_plan_due = true;
+}
+
+void BorrowerSession::request_pages(TenantId tenant, uint32_t page_count, std::string bid,
+                                    const TradeReason& reason) {
+  requests_[tenant] = {
+      .id = ++last_request_id_, .page_count = page_count, .send_time = context_.now, .reason = reason};
+  wire::Request& request = *heartbeat_.add_requests();
+  request.set_id(last_request_id_);
+  request.set_tenant(tenant);
+  request.set_tenant_name(pool_.get_tenant_name(tenant));
+  request.set_page_count(page_count);
+  request.set_bid(std::move(bid));
+  request.set_zone(context_.node.zone);
+  request.set_page_bytes(context_.node.page_bytes);
+  heartbeat_time_ = context_.now;
+  ++context_.counters.requests_sent;
+}
+
+void BorrowerSession::finish_request(TenantId tenant, const wire::Outcome* outcome) {
+  const OpenRequest request = std::move(requests_.extract(tenant).mapped());
+  record_trade(TradeKind::kBorrow, tenant, request.granted_pages, request.reason);
+  callbacks_.report_outcome({.tenant = tenant,
+                             .lender = lender_.incarnation,
+                             .requested_pages = request.page_count,
+                             .granted_pages = request.granted_pages,
+                             .has_timed_out = outcome == nullptr,
+                             .lender_supply = outcome == nullptr ? Supply{} : lender_supply_,
+                             .quote = outcome == nullptr ? "" : outcome->quote()});
+  context_.is_plan_due = true;
+}
+
+uint32_t BorrowerSession::release_pages(TenantId tenant, uint32_t page_count, const TradeReason& reason) {
+  const auto holding = holdings_.find(tenant);
+  page_count =
+      holding == holdings_.end() ? 0 : std::min(page_count, holding->second.get_retained_page_count());
+  if (page_count > 0) {
+    holding->second.releasing_pages += page_count;
+    context_.emit_effect(effect::ReleaseRemotePages{
+        .tenant = tenant, .lender = lender_.incarnation, .page_count = page_count});
+    record_trade(TradeKind::kReturn, tenant, page_count, reason);
+  }
+  return page_count;
+}
+
+void BorrowerSession::on_pages_released(TenantId tenant, std::span<const LeasedPage> pages) {
+  return_pages(tenant, remove_pages(tenant, pages));
+}
+
+std::vector<LeasedPage> BorrowerSession::remove_pages(TenantId tenant, std::span<const LeasedPage> pages) {
+  const auto entry = holdings_.find(tenant);
+  if (entry == holdings_.end()) {
+    return {};
+  }
+  std::vector<LeasedPage> removed = entry->second.remove_pages(pages);
+  for (const LeasedPage& page : removed) {
+    digest_ -= hash_leased_page(tenant, page);
+  }
+  if (entry->second.pages.empty()) {
+    holdings_.erase(entry);
+  }
+  return removed;
+}
+
+std::vector<LeasedPage> BorrowerSession::drop_pages(TenantId tenant, std::span<const LeasedPage> pages,
+                                                    const std::string& cause) {
+  std::vector<LeasedPage> dropped = remove_pages(tenant, pages);
+  if (!dropped.empty()) {
+    effect::DropRemotePages drop{.tenant = tenant, .lender = lender_.incarnation};
+    std::ranges::transform(dropped, std::back_inserter(drop.pages), &LeasedPage::page);
+    context_.emit_effect(std::move(drop));
+    context_.counters.lost_pages += dropped.size();
+    record_trade(TradeKind::kLoss, tenant, dropped.size(), {.text = cause});
+    context_.is_plan_due = true;
+  }
+  return dropped;
+}
+
+void BorrowerSession::return_pages(TenantId tenant, std::vector<LeasedPage> pages) {
+  if (!pages.empty()) {
+    context_.counters.returned_pages += pages.size();
+    *heartbeat_.add_returns() = encode_extents(tenant, std::move(pages));
+    heartbeat_time_ = context_.now;
+  }
+}
+
+void BorrowerSession::remove_tenant(TenantId tenant) {
+  if (const auto holding = holdings_.find(tenant); holding != holdings_.end()) {
+    return_pages(tenant, drop_pages(tenant, holding->second.list_pages(), "tenant removed"));
+  }
+  requests_.erase(tenant);
+}
+
+TimePoint BorrowerSession::get_request_deadline(const OpenRequest& request) const {
+  const bool is_answered = renewed_send_time_ >= request.send_time;
+  return request.send_time + (is_answered ? kRequestTimeout : kUnansweredRequestTimeout);
+}
+
+void BorrowerSession::set_reachable(bool is_reachable) {
+  unreachable_deadline_ =
+      is_reachable ? TimePoint::max() : std::min(unreachable_deadline_, context_.now + context_.lease_term);
+  if (renewed_send_time_ != TimePoint::min()) {
+    publish_deadline();
+  }
+  update_holdings();
+}
+
+void BorrowerSession::leave_slow_lender(bool is_all_due) {
+  penalty_end_time_ = context_.now + kSlowLenderPenalty;
+  for (auto& [tenant, holding] : holdings_) {
+    if (holding.get_due_page_count() == 0) {
+      holding.restart_replacement_timeout(context_.now);
+    }
+    holding.is_all_due |= is_all_due;
+  }
+  update_holdings();
+}
+
+void BorrowerSession::report_slow_lender() {
+  heartbeat_.set_is_lender_slow(true);
+  heartbeat_time_ = context_.now;
+}
+
+void BorrowerSession::update_holdings() {
+  for (auto& [tenant, holding] : holdings_) {
+    holding.is_leaving = is_leaving();
+    holding.is_all_due &= is_leaving();
+  }
+  context_.is_plan_due = true;
+}
+
+void BorrowerSession::enforce_deadlines() {
+  if (context_.now >= penalty_end_time_) {
+    penalty_end_time_ = TimePoint::max();
+    update_holdings();
+  }
+  for (auto next = requests_.begin(); next != requests_.end();) {
+    const auto& [tenant, request] = *next++;
+    if (context_.now >= get_request_deadline(request)) {
+      finish_request(tenant, nullptr);
+    }
+  }
+  for (auto& [tenant, holding] : holdings_) {
+    release_pages(tenant, holding.expire_notice_steps(context_.now), {.text = "recalled with notice"});
+    if (const uint32_t page_count = holding.expire_replacement_timeout(context_.now); page_count > 0) {
+      release_pages(
+          tenant, page_count,
+          {.text = holding.is_all_due ? "slow lender" : "recalled with notice, and no replacement found"});
+    }
+  }
+}
+
+uint32_t BorrowerSession::replace_noticed_pages(TenantId tenant, uint32_t page_count) {
+  const auto entry = holdings_.find(tenant);
+  if (entry == holdings_.end() || page_count == 0) {
+    return 0;
+  }
+  Holding& holding = entry->second;
+  holding.restart_replacement_timeout(context_.now);
+  return release_pages(tenant, std::min(page_count, holding.get_noticed_page_count()),
+                       {.text = is_leaving() ? "slow or unreachable lender, and replaced"
+                                             : "recalled with notice, and replaced"});
+}
+
+TimePoint BorrowerSession::get_next_deadline() const {
+  TimePoint deadline = std::min({get_expiry(), penalty_end_time_, heartbeat_time_});
+  for (const auto& [tenant, request] : requests_) {
+    deadline = std::min(deadline, get_request_deadline(request));
+  }
+  for (const auto& [tenant, holding] : holdings_) {
+    deadline = std::min(deadline, holding.get_next_deadline());
+  }
+  return deadline;
+}
+
+bool BorrowerSession::is_unused() const {
+  return holdings_.empty() && requests_.empty() && context_.now >= heartbeat_time_;
+}
+
+wire::Control BorrowerSession::make_message() const {
+  wire::Control message;
+  message.set_lender(lender_.incarnation);
+  message.set_borrower(context_.node.incarnation);
+  message.set_session(id_);
+  return message;
+}
+
+void BorrowerSession::flush_heartbeat() {
+  if (context_.now < heartbeat_time_) {
+    return;
+  }
+  wire::Control message = make_message();
+  wire::Heartbeat& heartbeat = *message.mutable_heartbeat();
+  heartbeat.Swap(&heartbeat_);
+  heartbeat.set_sequence(++heartbeat_sequence_);
+  heartbeat.set_send_time(context_.now.time_since_epoch().count());
+  heartbeat.set_applied_sequence(applied_sequence_);
+  heartbeat.set_digest(digest_);
+  for (const auto& [tenant, holding] : holdings_) {
+    wire::Bid& bid = *heartbeat.add_bids();
+    bid.set_tenant(tenant);
+    bid.set_bid(callbacks_.get_bid(tenant, lender_.incarnation));
+    if (heartbeat.has_inventory()) {
+      *heartbeat.add_inventory() = encode_extents(tenant, holding.list_pages());
+    }
+  }
+  context_.send_control(lender_.peer_address, message);
+  last_send_time_ = context_.now;
+  heartbeat_time_ = context_.now + (context_.lease_term / kRetriesPerTerm);
+}
+
+void BorrowerSession::end_session(const std::string& cause) {
+  while (!holdings_.empty()) {
+    drop_pages(holdings_.begin()->first, holdings_.begin()->second.list_pages(), cause);
+  }
+  while (!requests_.empty()) {
+    finish_request(requests_.begin()->first, nullptr);
+  }
+  if (renewed_send_time_ != TimePoint::min()) {
+    context_.emit_effect(effect::RemoveLender{.lender = lender_.incarnation});
+  }
+  wire::Control message = make_message();
+  message.mutable_borrower_close();
+  context_.send_control(lender_.peer_address, message);
+}
+
+void BorrowerSession::record_trade(TradeKind kind, TenantId tenant, uint32_t page_count,
+                                   const TradeReason& reason) {
+  Trade trade{.kind = kind,
+              .page_count = page_count,
+              .from_node = context_.node.name,
+              .from_tenant = pool_.get_tenant_name(tenant),
+              .to_node = lender_.name,
+              .reason = reason};
+  if (kind == TradeKind::kBorrow) {
+    std::swap(trade.from_node, trade.to_node);
+    std::swap(trade.from_tenant, trade.to_tenant);
+  }
+  context_.record_trade(std::move(trade));
+}
+
+}  // namespace memtide

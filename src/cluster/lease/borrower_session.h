@@ -1,0 +1,118 @@
+// The borrower's record of one lender: the pages that its tenants hold there, their open requests, and
+// the deadline until which the pages may be used. Not thread-safe.
+#pragma once
+
+#include <functional>
+#include <map>
+#include <span>
+#include <string>
+#include <vector>
+
+#include "cluster/core/policy.h"
+#include "cluster/lease/holding.h"
+#include "cluster/lease/local_pool.h"
+
+namespace memtide {
+
+// How a session reaches the policy and the server's other sessions.
+struct BorrowerCallbacks {
+  std::function<std::string(TenantId tenant, Incarnation lender)> get_bid;
+  std::function<void(const RequestOutcome& outcome)> report_outcome;
+  // How many more remote pages the tenant may hold.
+  std::function<uint32_t(TenantId tenant)> get_page_allowance;
+  std::function<void(TenantId tenant, uint32_t page_count)> report_gain;
+};
+
+class BorrowerSession {
+ public:
+  struct OpenRequest {
+    uint64_t id = 0;
+    uint32_t page_count = 0;
+    uint32_t granted_pages = 0;
+    TimePoint send_time;
+    TradeReason reason;
+  };
+
+  BorrowerSession(TrackerContext& context, const LocalPool& pool, const BorrowerCallbacks& callbacks,
+                  NodeIdentity lender, uint64_t id);
+
+  void apply_renewal(const wire::Renewal& renewal);
+  // Requires that the tenant has no open request.
+  void request_pages(TenantId tenant, uint32_t page_count, std::string bid, const TradeReason& reason);
+  // Tells the tenant's cache to vacate up to `page_count` pages. Returns the count.
+  uint32_t release_pages(TenantId tenant, uint32_t page_count, const TradeReason& reason);
+  // Vacates up to `page_count` of the pages under notice, since the tenant has gained others.
+  uint32_t replace_noticed_pages(TenantId tenant, uint32_t page_count);
+  void on_pages_released(TenantId tenant, std::span<const LeasedPage> pages);
+  // Drops and returns all pages of `tenant`, and discards its request.
+  void remove_tenant(TenantId tenant);
+  // While the lender is unreachable, all pages count as noticed, and the session expires after one term.
+  void set_reachable(bool is_reachable);
+  // All pages count as noticed for kSlowLenderPenalty. With `is_all_due`, they need no replacement.
+  void leave_slow_lender(bool is_all_due);
+  // Tells the lender that it is slow.
+  void report_slow_lender();
+  // Enforces request timeouts and notices.
+  void enforce_deadlines();
+  // Sends a heartbeat if one is due.
+  void flush_heartbeat();
+  // Drops all pages, fails all requests, and notifies the lender.
+  void end_session(const std::string& cause);
+
+  uint64_t get_id() const { return id_; }
+  const NodeIdentity& get_lender() const { return lender_; }
+  uint32_t get_borrower_count() const { return borrower_count_; }
+  const Supply& get_lender_supply() const { return lender_supply_; }
+  const std::map<TenantId, Holding>& get_holdings() const { return holdings_; }
+  const std::map<TenantId, OpenRequest>& get_requests() const { return requests_; }
+  bool is_reachable() const { return unreachable_deadline_ == TimePoint::max(); }
+  bool is_leaving() const { return !is_reachable() || penalty_end_time_ != TimePoint::max(); }
+  bool is_expired(TimePoint now) const { return now >= get_expiry(); }
+  // True if a periodic heartbeat is due and there is nothing to renew.
+  bool is_unused() const;
+  TimePoint get_next_deadline() const;
+
+ private:
+  wire::Control make_message() const;
+  void extend_deadline(const wire::Renewal& renewal);
+  TimePoint get_expiry() const { return std::min(deadline_, unreachable_deadline_); }
+  // The caches stop using the pages at the expiry, even if the next tick is late.
+  void publish_deadline();
+  void apply_change(const wire::Change& change);
+  void apply_grant(const wire::Grant& grant);
+  void apply_notice(const wire::Notice& notice);
+  void update_holdings();
+  // Removes those of `pages` that the tenant holds with the same epoch, and returns them.
+  std::vector<LeasedPage> remove_pages(TenantId tenant, std::span<const LeasedPage> pages);
+  std::vector<LeasedPage> drop_pages(TenantId tenant, std::span<const LeasedPage> pages,
+                                     const std::string& cause);
+  void return_pages(TenantId tenant, std::vector<LeasedPage> pages);
+  void finish_request(TenantId tenant, const wire::Outcome* outcome);
+  TimePoint get_request_deadline(const OpenRequest& request) const;
+  void record_trade(TradeKind kind, TenantId tenant, uint32_t page_count, const TradeReason& reason);
+
+  TrackerContext& context_;
+  const LocalPool& pool_;
+  const BorrowerCallbacks& callbacks_;
+  NodeIdentity lender_;
+  uint64_t id_;
+  std::map<TenantId, Holding> holdings_;  // None is empty.
+  std::map<TenantId, OpenRequest> requests_;
+  uint64_t digest_ = 0;
+  TimePoint start_time_;
+  TimePoint deadline_;
+  // Both are TimePoint::max() for a healthy lender.
+  TimePoint unreachable_deadline_ = TimePoint::max();
+  TimePoint penalty_end_time_ = TimePoint::max();
+  TimePoint renewed_send_time_ = TimePoint::min();  // Of the latest heartbeat that the lender has answered.
+  TimePoint heartbeat_time_;                        // When the next heartbeat is due.
+  wire::Heartbeat heartbeat_;                       // The next one, with its requests, returns and flags.
+  uint64_t heartbeat_sequence_ = 0;
+  TimePoint last_send_time_;
+  uint64_t applied_sequence_ = 0;
+  uint64_t last_request_id_ = 0;
+  Supply lender_supply_;
+  uint32_t borrower_count_ = 0;  // Of the lender, from the latest renewal.
+};
+
+}  // namespace memtide

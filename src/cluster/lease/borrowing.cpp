@@ -1,0 +1,212 @@
+#include "cluster/lease/borrowing.h"
+
+namespace memtide {
+namespace {
+
+// If more than one lender in this many is slow, this server or the network is the likelier cause.
+constexpr size_t kLendersPerSlowLender = 4;
+// A tenant gives up at most one page in this many, without a replacement, to leave a slow lender.
+constexpr uint32_t kPagesPerDispensablePage = 8;
+
+}  // namespace
+
+Borrowing::Borrowing(TrackerContext& context, const LocalPool& pool, BorrowerCallbacks callbacks)
+    : context_(context), pool_(pool), callbacks_(std::move(callbacks)) {
+  callbacks_.get_page_allowance = [this](TenantId tenant) {
+    return subtract_saturating(get_page_limit(tenant), count_pages(tenant).held);
+  };
+  callbacks_.report_gain = [this](TenantId tenant, uint32_t page_count) {
+    replace_noticed_pages(tenant, page_count);
+  };
+}
+
+BorrowerSession* Borrowing::find_session(const wire::Control& message) {
+  const auto entry = sessions_.find(message.lender());
+  const bool is_current = message.borrower() == context_.node.incarnation && entry != sessions_.end() &&
+                          entry->second.get_id() == message.session();
+  return is_current ? &entry->second : nullptr;
+}
+
+void Borrowing::on_renewal(const wire::Control& message) {
+  if (BorrowerSession* session = find_session(message)) {
+    session->apply_renewal(message.renewal());
+  } else if (message.borrower() == context_.node.incarnation) {
+    // Another incarnation's session is left to expire: only that process knows that its pages are unused.
+    context_.refuse_session(message);
+  }
+}
+
+void Borrowing::on_close(const wire::Control& message) {
+  if (find_session(message) != nullptr) {
+    end_session(message.lender(), "the lender ended the session");
+  }
+}
+
+void Borrowing::on_pages_released(TenantId tenant, Incarnation lender, std::span<const LeasedPage> pages) {
+  if (const auto entry = sessions_.find(lender); entry != sessions_.end()) {
+    entry->second.on_pages_released(tenant, pages);
+  }
+}
+
+void Borrowing::set_lender_reachable(Incarnation lender, bool is_reachable) {
+  if (const auto entry = sessions_.find(lender); entry != sessions_.end()) {
+    entry->second.set_reachable(is_reachable);
+  }
+}
+
+void Borrowing::on_lender_slow(Incarnation lender, std::span<const Offer> offers) {
+  const auto entry = sessions_.find(lender);
+  if (entry == sessions_.end()) {
+    return;
+  }
+  std::erase_if(penalty_end_times_, [&](const auto& penalty) { return context_.now >= penalty.second; });
+  const bool is_new = !penalty_end_times_.contains(lender);
+  if (is_new && penalty_end_times_.size() > (sessions_.size() - 1) / kLendersPerSlowLender) {
+    return;
+  }
+  const bool can_do_without = is_dispensable(entry->second);
+  if (!can_do_without && std::ranges::none_of(offers, [&](const Offer& offer) {
+        return offer.lender != lender && offer.supply.idle_pages > 0;
+      })) {
+    return;
+  }
+  entry->second.report_slow_lender();
+  if (is_new) {
+    if (context_.draw_index(std::max(1U, entry->second.get_borrower_count())) >= kLeavingBorrowerCount) {
+      return;
+    }
+    context_.log_warning(fmt::format("avoiding the slow lender '{}'", entry->second.get_lender().name));
+  }
+  penalty_end_times_[lender] = context_.now + kSlowLenderPenalty;
+  entry->second.leave_slow_lender(can_do_without);
+}
+
+bool Borrowing::is_dispensable(const BorrowerSession& session) const {
+  return std::ranges::all_of(session.get_holdings(), [&](const auto& entry) {
+    const auto& [tenant, holding] = entry;
+    const LocalTenant* record = pool_.find_tenant(tenant);
+    return record == nullptr || holding.get_retained_page_count() * kPagesPerDispensablePage <=
+                                    count_pages(tenant).retained + pool_.get_retained_page_count(*record);
+  });
+}
+
+bool Borrowing::is_avoided(Incarnation lender) const {
+  const auto session = sessions_.find(lender);
+  const auto penalty = penalty_end_times_.find(lender);
+  return (session != sessions_.end() && !session->second.is_reachable()) ||
+         (penalty != penalty_end_times_.end() && context_.now < penalty->second);
+}
+
+void Borrowing::end_session(Incarnation lender, const std::string& cause) {
+  sessions_.extract(lender).mapped().end_session(cause);
+}
+
+void Borrowing::enforce_deadlines() {
+  for (auto next = sessions_.begin(); next != sessions_.end();) {
+    auto& [lender, session] = *next++;
+    if (!session.is_expired(context_.now)) {
+      session.enforce_deadlines();
+      continue;
+    }
+    if (!session.get_holdings().empty()) {
+      context_.log_warning(fmt::format("the lease at '{}' has expired", session.get_lender().name));
+    }
+    end_session(lender, "lease expired");
+  }
+}
+
+TimePoint Borrowing::get_next_deadline() const {
+  TimePoint deadline = TimePoint::max();
+  for (const auto& [lender, session] : sessions_) {
+    deadline = std::min(deadline, session.get_next_deadline());
+  }
+  return deadline;
+}
+
+void Borrowing::flush_heartbeats() {
+  for (auto next = sessions_.begin(); next != sessions_.end();) {
+    auto& [lender, session] = *next++;
+    if (session.is_unused()) {
+      end_session(lender, "unused");
+    } else {
+      session.flush_heartbeat();
+    }
+  }
+}
+
+uint32_t Borrowing::request_pages(TenantId tenant, const NodeIdentity& lender, uint32_t page_count,
+                                  std::string bid, const TradeReason& reason) {
+  const PageCounts counts = count_pages(tenant);
+  page_count = std::min({page_count, kMaxRequestPages,
+                         subtract_saturating(get_page_limit(tenant), counts.held + counts.requested)});
+  if (page_count == 0 || bid.size() > kMaxBidBytes || is_avoided(lender.incarnation)) {
+    return 0;
+  }
+  BorrowerSession& session =
+      sessions_.try_emplace(lender.incarnation, context_, pool_, callbacks_, lender, ++last_session_)
+          .first->second;
+  if (session.get_requests().contains(tenant)) {
+    return 0;
+  }
+  session.request_pages(tenant, page_count, std::move(bid), reason);
+  return page_count;
+}
+
+uint32_t Borrowing::release_pages(TenantId tenant, Incarnation lender, uint32_t page_count,
+                                  const TradeReason& reason) {
+  const auto entry = sessions_.find(lender);
+  return entry == sessions_.end() ? 0 : entry->second.release_pages(tenant, page_count, reason);
+}
+
+void Borrowing::replace_noticed_pages(TenantId tenant, uint32_t page_count) {
+  // Recalls come first, since they have a deadline.
+  for (const bool is_leaving : {false, true}) {
+    for (auto& [lender, session] : sessions_) {
+      if (session.is_leaving() == is_leaving) {
+        page_count -= session.replace_noticed_pages(tenant, page_count);
+      }
+    }
+  }
+}
+
+void Borrowing::remove_tenant(TenantId tenant) {
+  for (auto& [lender, session] : sessions_) {
+    session.remove_tenant(tenant);
+  }
+}
+
+void Borrowing::release_excess_pages() {
+  for (const auto& [tenant, record] : pool_.get_tenants()) {
+    uint32_t excess_pages = subtract_saturating(count_pages(tenant).retained, get_page_limit(tenant));
+    for (auto& [lender, session] : sessions_) {
+      excess_pages -= session.release_pages(tenant, excess_pages, {.text = "reload"});
+    }
+  }
+}
+
+void Borrowing::shut_down() {
+  while (!sessions_.empty()) {
+    end_session(sessions_.begin()->first, "shutdown");
+  }
+}
+
+uint32_t Borrowing::get_page_limit(TenantId tenant) const {
+  const LocalTenant* record = pool_.find_tenant(tenant);
+  return record != nullptr && pool_.get_mode() == TradingMode::kFleet ? record->settings.max_remote_pages : 0;
+}
+
+Borrowing::PageCounts Borrowing::count_pages(TenantId tenant) const {
+  PageCounts counts;
+  for (const auto& [lender, session] : sessions_) {
+    if (const auto holding = session.get_holdings().find(tenant); holding != session.get_holdings().end()) {
+      counts.held += holding->second.pages.size();
+      counts.retained += holding->second.get_retained_page_count();
+    }
+    if (const auto request = session.get_requests().find(tenant); request != session.get_requests().end()) {
+      counts.requested += subtract_saturating(request->second.page_count, request->second.granted_pages);
+    }
+  }
+  return counts;
+}
+
+}  // namespace memtide

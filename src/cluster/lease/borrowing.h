@@ -1,0 +1,66 @@
+// The borrower's side of all leases: opens and ends sessions, and enforces each tenant's max_remote.
+// Not thread-safe.
+#pragma once
+
+#include <map>
+#include <span>
+
+#include "cluster/lease/borrower_session.h"
+
+namespace memtide {
+
+class Borrowing {
+ public:
+  // Only `get_bid` and `report_outcome` of `callbacks` need to be set.
+  Borrowing(TrackerContext& context, const LocalPool& pool, BorrowerCallbacks callbacks);
+
+  void on_renewal(const wire::Control& message);
+  void on_close(const wire::Control& message);
+  void on_pages_released(TenantId tenant, Incarnation lender, std::span<const LeasedPage> pages);
+  // An unreachable lender's pages are replaced as other pages are found, and dropped after a lease term.
+  void set_lender_reachable(Incarnation lender, bool is_reachable);
+  // Avoids the lender for kSlowLenderPenalty and moves off it, unless the tenants depend on its memory.
+  void on_lender_slow(Incarnation lender, std::span<const Offer> offers);
+  // Whether requests to `lender` are refused.
+  bool is_avoided(Incarnation lender) const;
+  // Enforces the terms of sessions, the deadlines of notices and the timeouts of requests.
+  void enforce_deadlines();
+  TimePoint get_next_deadline() const;
+  // Ends unused sessions, and sends all heartbeats that are due.
+  void flush_heartbeats();
+
+  uint32_t request_pages(TenantId tenant, const NodeIdentity& lender, uint32_t page_count, std::string bid,
+                         const TradeReason& reason);
+  uint32_t release_pages(TenantId tenant, Incarnation lender, uint32_t page_count, const TradeReason& reason);
+  // The tenant gains `page_count` pages, so it vacates as many of those that are under notice.
+  void replace_noticed_pages(TenantId tenant, uint32_t page_count);
+  void remove_tenant(TenantId tenant);
+  // Vacates the pages that the current settings no longer allow.
+  void release_excess_pages();
+  void shut_down();
+
+  const std::map<Incarnation, BorrowerSession>& get_sessions() const { return sessions_; }
+
+ private:
+  struct PageCounts {
+    uint32_t held = 0;
+    uint32_t retained = 0;
+    uint32_t requested = 0;
+  };
+
+  BorrowerSession* find_session(const wire::Control& message);
+  void end_session(Incarnation lender, const std::string& cause);
+  // Whether the session has only a small share of each tenant's pages.
+  bool is_dispensable(const BorrowerSession& session) const;
+  uint32_t get_page_limit(TenantId tenant) const;
+  PageCounts count_pages(TenantId tenant) const;
+
+  TrackerContext& context_;
+  const LocalPool& pool_;
+  BorrowerCallbacks callbacks_;
+  std::map<Incarnation, BorrowerSession> sessions_;
+  std::map<Incarnation, TimePoint> penalty_end_times_;  // Of slow lenders. They outlast the sessions.
+  uint64_t last_session_ = 0;
+};
+
+}  // namespace memtide

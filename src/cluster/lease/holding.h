@@ -1,0 +1,50 @@
+// The pages that one tenant holds at one lender, and when it must vacate them. Not thread-safe.
+#pragma once
+
+#include <absl/container/btree_map.h>
+
+#include <span>
+#include <vector>
+
+#include "cluster/core/wire.h"
+
+namespace memtide {
+
+struct Holding {
+  struct NoticeStep {
+    uint32_t keep_pages = 0;
+    TimePoint release_time;
+  };
+
+  std::vector<LeasedPage> list_pages() const;
+  // Removes those of `candidates` that it holds with the same epoch, and returns them.
+  std::vector<LeasedPage> remove_pages(std::span<const LeasedPage> candidates);
+
+  // Without the pages that the cache is vacating.
+  uint32_t get_retained_page_count() const { return pages.size() - releasing_pages; }
+  // Retained pages that are vacated even without a replacement.
+  uint32_t get_due_page_count() const;
+  // Retained pages that the tenant should replace: the due ones, or all if it leaves the lender.
+  uint32_t get_noticed_page_count() const {
+    return is_leaving ? get_retained_page_count() : get_due_page_count();
+  }
+
+  void apply_notice(const wire::Notice& notice, TimePoint now);
+  void restart_replacement_timeout(TimePoint now);
+  // Each advances past the deadlines up to `now`, and returns how many pages the caller must vacate.
+  uint32_t expire_notice_steps(TimePoint now);
+  uint32_t expire_replacement_timeout(TimePoint now);
+  TimePoint get_next_deadline() const;
+
+  absl::btree_map<PageIndex, Epoch> pages;
+  uint32_t releasing_pages = 0;
+  std::vector<NoticeStep> notice_steps;
+  bool is_leaving = false;  // The lender is slow or unreachable.
+  bool is_all_due = false;
+  // Without a replacement by this time, a share of the due pages is vacated anyway.
+  TimePoint replacement_deadline;
+  uint32_t replacement_timeout_count = 0;  // Since the latest replacement.
+  TimePoint last_grant_time;
+};
+
+}  // namespace memtide

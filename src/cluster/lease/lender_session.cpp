@@ -1,0 +1,359 @@
+#include "cluster/lease/lender_session.h"
+
+#include <numeric>
+#include <tuple>
+
+#include "cluster/core/wire.h"
+
+namespace memtide {
+namespace {
+
+// The longest that `duration` on the borrower's clock can take on the lender's.
+Duration add_clock_margin(Duration duration) { return duration + (duration / 5); }
+
+std::vector<PageIndex> join_batches(const std::vector<PageBatch>& batches) {
+  std::vector<PageIndex> pages;
+  for (const PageBatch& batch : batches) {
+    pages.insert(pages.end(), batch.pages.begin(), batch.pages.end());
+  }
+  return pages;
+}
+
+std::vector<LeasedPage> get_newest_pages(const LenderSession::Lease& lease, uint32_t page_count) {
+  std::vector<LeasedPage> pages;
+  for (auto entry = lease.pages.rbegin(); entry != lease.pages.rend() && pages.size() < page_count; ++entry) {
+    pages.push_back({.page = entry->second, .epoch = entry->first});
+  }
+  return pages;
+}
+
+}  // namespace
+
+uint32_t LenderSession::Lease::get_noticed_page_count() const {
+  return std::accumulate(notices.begin(), notices.end(), 0U,
+                         [](uint32_t sum, const Notice& notice) { return sum + notice.page_count; });
+}
+
+LenderSession::LenderSession(TrackerContext& context, LocalPool& pool,
+                             std::vector<Incarnation>& changed_borrowers, const wire::Control& message)
+    : context_(context),
+      pool_(pool),
+      changed_borrowers_(changed_borrowers),
+      borrower_(message.borrower()),
+      id_(message.session()),
+      borrower_address_(message.sender_address()),
+      borrower_name_(message.sender_name()) {}
+
+bool LenderSession::is_new_heartbeat(const wire::Heartbeat& heartbeat) const {
+  return heartbeat.sequence() > heartbeat_sequence_ && heartbeat.applied_sequence() <= last_sequence_ &&
+         heartbeat.applied_sequence() >= last_sequence_ - changes_.size();
+}
+
+void LenderSession::renew_term(const wire::Heartbeat& heartbeat) {
+  // The borrower's term starts when it sends. The interval on its clock since its previous heartbeat bounds
+  // that time, so a heartbeat that was delayed in the network does not prolong a dead borrower's lease.
+  const uint64_t interval = static_cast<uint64_t>(heartbeat.send_time()) - heartbeat_send_time_;
+  const bool is_bounded = heartbeat_sequence_ > 0 && std::cmp_less(interval, context_.lease_term.count());
+  term_start_ =
+      is_bounded ? std::min(context_.now, term_start_ + add_clock_margin(Duration(interval))) : context_.now;
+  expiry_ = term_start_ + add_clock_margin(context_.lease_term);
+  heartbeat_sequence_ = heartbeat.sequence();
+  heartbeat_send_time_ = heartbeat.send_time();
+}
+
+std::vector<PageBatch> LenderSession::apply_heartbeat(const wire::Heartbeat& heartbeat) {
+  renew_term(heartbeat);
+  schedule_renewal();
+  acknowledge_changes(heartbeat.applied_sequence());
+  if (heartbeat.needs_retransmission()) {
+    sent_sequence_ = heartbeat.applied_sequence();
+  }
+  for (const wire::Bid& bid : heartbeat.bids()) {
+    if (const auto lease = leases_.find(bid.tenant()); lease != leases_.end()) {
+      lease->second.bid = bid.bid();
+    }
+  }
+  std::vector<PageBatch> batches;
+  for (const wire::Extents& extents : heartbeat.returns()) {
+    accept_returns(extents.tenant(), decode_extents(extents), batches);
+  }
+  if (heartbeat.has_inventory()) {
+    reconcile_inventory(heartbeat, batches);
+  }
+  needs_inventory_ = !heartbeat.has_inventory() && heartbeat.digest() != get_acknowledged_digest();
+  std::erase_if(leases_, [&](const auto& entry) {
+    if (entry.second.pages.empty()) {
+      pool_.get_ledger().remove_owner(entry.second.owner);
+    }
+    return entry.second.pages.empty();
+  });
+  return batches;
+}
+
+void LenderSession::acknowledge_changes(uint64_t sequence) {
+  while (last_sequence_ - changes_.size() < sequence) {
+    pool_.get_ledger().set_quarantined(changes_.front().quarantined_pages, false);
+    acknowledged_epoch_ = std::max(acknowledged_epoch_, changes_.front().granted_epoch);
+    changes_.pop_front();
+  }
+  sent_sequence_ = std::max(sent_sequence_, sequence);
+}
+
+uint64_t LenderSession::get_acknowledged_digest() const {
+  return std::accumulate(changes_.begin(), changes_.end(), digest_,
+                         [](uint64_t digest, const auto& change) { return digest - change.digest_delta; });
+}
+
+void LenderSession::accept_returns(TenantId tenant, std::vector<LeasedPage> pages,
+                                   std::vector<PageBatch>& batches) {
+  const auto entry = leases_.find(tenant);
+  if (entry == leases_.end()) {
+    return;
+  }
+  Lease& lease = entry->second;
+  // A page that was recalled meanwhile, or whose grant the borrower cannot have seen, is not returned.
+  std::erase_if(pages, [&](const LeasedPage& page) {
+    return page.epoch > acknowledged_epoch_ || lease.pages.erase({page.epoch, page.page}) == 0;
+  });
+  std::ranges::move(remove_pages(tenant, lease, pages), std::back_inserter(batches));
+}
+
+void LenderSession::reconcile_inventory(const wire::Heartbeat& heartbeat, std::vector<PageBatch>& batches) {
+  ++context_.counters.reconciliations;
+  absl::btree_set<std::tuple<TenantId, Epoch, PageIndex>> confirmed;
+  for (const wire::Extents& extents : heartbeat.inventory()) {
+    const auto lease = leases_.find(extents.tenant());
+    std::vector<LeasedPage> unknown;
+    for (const LeasedPage& page : decode_extents(extents)) {
+      if (lease != leases_.end() && lease->second.pages.contains({page.epoch, page.page})) {
+        confirmed.emplace(extents.tenant(), page.epoch, page.page);
+      } else {
+        unknown.push_back(page);
+      }
+    }
+    if (!unknown.empty()) {
+      *append_change().change.mutable_recall() = encode_extents(extents.tenant(), std::move(unknown));
+    }
+  }
+  for (const auto& [tenant, lease] : leases_) {
+    std::vector<LeasedPage> missing;
+    for (const auto& [epoch, page] : lease.pages) {
+      if (!confirmed.contains({tenant, epoch, page})) {
+        missing.push_back({.page = page, .epoch = epoch});
+      }
+    }
+    accept_returns(tenant, std::move(missing), batches);
+  }
+}
+
+std::vector<PageBatch> LenderSession::remove_pages(TenantId tenant, Lease& lease,
+                                                   const std::vector<LeasedPage>& pages) {
+  if (pages.empty()) {
+    return {};
+  }
+  std::vector<PageIndex> indexes;
+  indexes.reserve(pages.size());
+  for (const LeasedPage& page : pages) {
+    lease.pages.erase({page.epoch, page.page});
+    digest_ -= hash_leased_page(tenant, page);
+    indexes.push_back(page.page);
+  }
+  pool_.get_ledger().transfer_pages(indexes, lease.owner, pool_.get_escrow()).value();
+  context_.emit_effect(effect::FencePages{.pages = indexes});
+
+  std::vector<PageBatch> batches;
+  while (!indexes.empty() && !lease.notices.empty()) {
+    Notice& notice = lease.notices.front();
+    const uint32_t page_count = std::min<size_t>(notice.page_count, indexes.size());
+    batches.push_back(
+        {.pages = {indexes.end() - page_count, indexes.end()}, .destination = notice.destination});
+    indexes.resize(indexes.size() - page_count);
+    notice.page_count -= page_count;
+    if (notice.page_count == 0) {
+      lease.notices.erase(lease.notices.begin());
+    }
+  }
+  batches.push_back({.pages = std::move(indexes)});
+  return batches;
+}
+
+bool LenderSession::can_grant(TenantId tenant, uint32_t page_count) const {
+  const auto lease = leases_.find(tenant);
+  return (lease == leases_.end() || lease->second.notices.empty()) &&
+         get_page_count() + page_count <= kMaxSessionPages;
+}
+
+void LenderSession::grant_pages(const wire::Request& request, std::vector<PageIndex> pages) {
+  Lease& lease = leases_[request.tenant()];
+  if (lease.owner == kNoOwner) {
+    lease.owner = pool_.get_ledger().add_remote_owner();
+    lease.tenant_name = request.tenant_name();
+  }
+  lease.bid = request.bid();
+  lease.last_grant_time = context_.now;
+  const Epoch epoch = pool_.get_ledger().transfer_pages(pages, pool_.get_escrow(), lease.owner).value();
+  PendingChange& pending = append_change();
+  std::vector<LeasedPage> leased;
+  for (const PageIndex page : pages) {
+    lease.pages.emplace(epoch, page);
+    leased.push_back({.page = page, .epoch = epoch});
+    pending.digest_delta += hash_leased_page(request.tenant(), leased.back());
+  }
+  digest_ += pending.digest_delta;
+  pending.granted_epoch = epoch;
+  pending.change.mutable_grant()->set_request_id(request.id());
+  *pending.change.mutable_grant()->mutable_pages() = encode_extents(request.tenant(), std::move(leased));
+  context_.counters.granted_pages += pages.size();
+  context_.emit_effect(effect::ExposePages{.borrower = borrower_, .epoch = epoch, .pages = std::move(pages)});
+}
+
+void LenderSession::finish_request(uint64_t request_id, std::string quote) {
+  wire::Outcome& outcome = *append_change().change.mutable_outcome();
+  outcome.set_request_id(request_id);
+  outcome.set_quote(std::move(quote));
+}
+
+std::vector<PageIndex> LenderSession::recall_pages(TenantId tenant, uint32_t page_count) {
+  const auto entry = leases_.find(tenant);
+  if (entry == leases_.end() || entry->second.pages.empty() || page_count == 0) {
+    return {};
+  }
+  std::vector<LeasedPage> pages = get_newest_pages(entry->second, page_count);
+  const uint64_t old_digest = digest_;
+  std::vector<PageIndex> indexes = join_batches(remove_pages(tenant, entry->second, pages));
+  pool_.get_ledger().set_quarantined(indexes, true);
+  PendingChange& pending = append_change();
+  *pending.change.mutable_recall() = encode_extents(tenant, std::move(pages));
+  pending.digest_delta = digest_ - old_digest;
+  pending.quarantined_pages = indexes;
+  context_.counters.recalled_pages += indexes.size();
+  return indexes;
+}
+
+uint32_t LenderSession::add_notice(TenantId tenant, Notice notice) {
+  const auto entry = leases_.find(tenant);
+  if (entry == leases_.end()) {
+    return 0;
+  }
+  Lease& lease = entry->second;
+  notice.page_count = std::min(notice.page_count, lease.get_unnoticed_page_count());
+  if (notice.page_count == 0) {
+    return 0;
+  }
+  const auto position = std::ranges::upper_bound(lease.notices, notice.deadline, {}, &Notice::deadline);
+  lease.notices.insert(position, notice);
+  announce_notices(tenant, lease);
+  return notice.page_count;
+}
+
+void LenderSession::cancel_notices(PageDestination destination) {
+  const auto is_canceled = [&](const Notice& notice) { return notice.destination == destination; };
+  for (auto& [tenant, lease] : leases_) {
+    if (std::erase_if(lease.notices, is_canceled) > 0) {
+      announce_notices(tenant, lease);
+    }
+  }
+}
+
+void LenderSession::announce_notices(TenantId tenant, const Lease& lease) {
+  wire::Notice& message = *append_change().change.mutable_notice();
+  message.set_tenant(tenant);
+  uint32_t keep_pages = lease.pages.size();
+  wire::Notice::Step* step = nullptr;
+  for (const Notice& notice : lease.notices) {
+    // Notices beyond the limit share the last step, and so its earlier deadline.
+    if (static_cast<size_t>(message.steps_size()) < kMaxNoticeSteps || step == nullptr) {
+      step = message.add_steps();
+      step->set_remaining_ms(to_wire_milliseconds(notice.deadline - context_.now));
+    }
+    keep_pages -= notice.page_count;
+    step->set_keep_pages(keep_pages);
+  }
+}
+
+std::vector<PageBatch> LenderSession::enforce_notices() {
+  std::vector<PageBatch> batches;
+  for (const auto& [tenant, lease] : leases_) {
+    while (!lease.notices.empty() && lease.notices.front().deadline <= context_.now) {
+      const Notice notice = lease.notices.front();
+      batches.push_back(
+          {.pages = recall_pages(tenant, notice.page_count), .destination = notice.destination});
+    }
+  }
+  return batches;
+}
+
+std::vector<PageBatch> LenderSession::end_session() {
+  acknowledge_changes(last_sequence_);
+  std::vector<PageBatch> batches;
+  for (auto& [tenant, lease] : leases_) {
+    std::ranges::move(remove_pages(tenant, lease, get_newest_pages(lease, kUnlimitedPages)),
+                      std::back_inserter(batches));
+    pool_.get_ledger().remove_owner(lease.owner);
+  }
+  leases_.clear();
+  return batches;
+}
+
+void LenderSession::schedule_renewal() {
+  if (!std::exchange(is_renewal_due_, true)) {
+    changed_borrowers_.push_back(borrower_);
+  }
+}
+
+LenderSession::PendingChange& LenderSession::append_change() {
+  ++last_sequence_;
+  schedule_renewal();
+  return changes_.emplace_back();
+}
+
+wire::Control LenderSession::make_message() const {
+  wire::Control message;
+  message.set_lender(context_.node.incarnation);
+  message.set_borrower(borrower_);
+  message.set_session(id_);
+  return message;
+}
+
+void LenderSession::flush_renewal(uint32_t borrower_count) {
+  if (!std::exchange(is_renewal_due_, false)) {
+    return;
+  }
+  wire::Control message = make_message();
+  wire::Renewal& renewal = *message.mutable_renewal();
+  renewal.set_heartbeat_send_time(heartbeat_send_time_);
+  renewal.set_term_ms(to_wire_milliseconds(context_.lease_term));
+  renewal.set_slot_offset_us(context_.now.time_since_epoch() % kHeartbeatSlot / std::chrono::microseconds(1));
+  renewal.set_borrower_count(borrower_count);
+  renewal.set_last_sequence(last_sequence_);
+  for (size_t index = changes_.size() - (last_sequence_ - sent_sequence_); index < changes_.size(); ++index) {
+    *renewal.add_changes() = changes_[index].change;
+  }
+  sent_sequence_ = last_sequence_;
+  renewal.set_needs_inventory(std::exchange(needs_inventory_, false));
+  *renewal.mutable_supply() = encode_supply(context_.supply);
+  context_.send_control(borrower_address_, message);
+}
+
+void LenderSession::send_close() {
+  wire::Control message = make_message();
+  message.mutable_lender_close();
+  context_.send_control(borrower_address_, message);
+}
+
+uint32_t LenderSession::get_page_count() const {
+  return std::accumulate(leases_.begin(), leases_.end(), 0U,
+                         [](uint32_t sum, const auto& entry) { return sum + entry.second.pages.size(); });
+}
+
+TimePoint LenderSession::get_next_deadline() const {
+  TimePoint deadline = expiry_;
+  for (const auto& [tenant, lease] : leases_) {
+    if (!lease.notices.empty()) {
+      deadline = std::min(deadline, lease.notices.front().deadline);
+    }
+  }
+  return deadline;
+}
+
+}  // namespace memtide

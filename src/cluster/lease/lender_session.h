@@ -1,0 +1,115 @@
+// The lender's record of one borrower: its leases, and the ordered log of changes that the borrower has
+// not acknowledged yet. Every page that it takes back is fenced and left in escrow for the caller.
+// Not thread-safe.
+#pragma once
+
+#include <absl/container/btree_set.h>
+
+#include <deque>
+#include <map>
+#include <string>
+#include <utility>
+#include <vector>
+
+#include "cluster/lease/local_pool.h"
+
+namespace memtide {
+
+class LenderSession {
+ public:
+  struct Notice {
+    uint32_t page_count = 0;
+    TimePoint deadline;
+    PageDestination destination;
+  };
+  struct Lease {
+    uint32_t get_noticed_page_count() const;
+    uint32_t get_unnoticed_page_count() const { return pages.size() - get_noticed_page_count(); }
+
+    std::string tenant_name;
+    OwnerId owner = kNoOwner;
+    absl::btree_set<std::pair<Epoch, PageIndex>> pages;
+    std::vector<Notice> notices;  // By deadline. They never add up to more than `pages`.
+    TimePoint last_grant_time;
+    std::string bid;
+  };
+
+  // `message` is the session's first heartbeat. The session adds its borrower to `changed_borrowers` when
+  // a renewal becomes due, which includes every change that makes get_next_deadline() earlier.
+  LenderSession(TrackerContext& context, LocalPool& pool, std::vector<Incarnation>& changed_borrowers,
+                const wire::Control& message);
+
+  // False for a stale or repeated heartbeat, which must then be ignored.
+  bool is_new_heartbeat(const wire::Heartbeat& heartbeat) const;
+  // Renews the term, and applies the acknowledgement, bids, returns and inventory.
+  std::vector<PageBatch> apply_heartbeat(const wire::Heartbeat& heartbeat);
+
+  // True unless the tenant's lease is under notice or the session would exceed kMaxSessionPages.
+  bool can_grant(TenantId tenant, uint32_t page_count) const;
+  // Leases pages from escrow, none of them quarantined.
+  void grant_pages(const wire::Request& request, std::vector<PageIndex> pages);
+  void finish_request(uint64_t request_id, std::string quote);
+
+  // Takes back the most recently granted pages, which are the most likely to be empty, and quarantines them.
+  std::vector<PageIndex> recall_pages(TenantId tenant, uint32_t page_count);
+  // Returns the page count that the notice covers.
+  uint32_t add_notice(TenantId tenant, Notice notice);
+  void cancel_notices(PageDestination destination);
+  std::vector<PageBatch> enforce_notices();
+  // Takes back all pages. Requires that the borrower has stopped using them, or that none is lent again.
+  std::vector<PageBatch> end_session();
+
+  // Sends a renewal if there is a heartbeat to answer or a change to announce.
+  void flush_renewal(uint32_t borrower_count);
+  void send_close();
+
+  uint64_t get_id() const { return id_; }
+  const std::string& get_borrower_address() const { return borrower_address_; }
+  const std::string& get_borrower_name() const { return borrower_name_; }
+  const std::map<TenantId, Lease>& get_leases() const { return leases_; }
+  uint32_t get_page_count() const;
+  TimePoint get_expiry() const { return expiry_; }
+  TimePoint get_next_deadline() const;
+
+ private:
+  struct PendingChange {
+    wire::Change change;
+    uint64_t digest_delta = 0;
+    Epoch granted_epoch = 0;
+    std::vector<PageIndex> quarantined_pages;
+  };
+
+  wire::Control make_message() const;
+  void renew_term(const wire::Heartbeat& heartbeat);
+  void schedule_renewal();
+  PendingChange& append_change();
+  void acknowledge_changes(uint64_t sequence);
+  void announce_notices(TenantId tenant, const Lease& lease);
+  // Fences pages of `lease`, moves them to escrow, and assigns them to its notices in order.
+  std::vector<PageBatch> remove_pages(TenantId tenant, Lease& lease, const std::vector<LeasedPage>& pages);
+  void accept_returns(TenantId tenant, std::vector<LeasedPage> pages, std::vector<PageBatch>& batches);
+  void reconcile_inventory(const wire::Heartbeat& heartbeat, std::vector<PageBatch>& batches);
+  uint64_t get_acknowledged_digest() const;
+
+  TrackerContext& context_;
+  LocalPool& pool_;
+  std::vector<Incarnation>& changed_borrowers_;
+  Incarnation borrower_;
+  uint64_t id_;
+  std::string borrower_address_;
+  std::string borrower_name_;
+  std::map<TenantId, Lease> leases_;
+  uint64_t digest_ = 0;
+  TimePoint term_start_;  // The borrower sent its latest heartbeat no later than this.
+  TimePoint expiry_;
+  uint64_t heartbeat_sequence_ = 0;
+  int64_t heartbeat_send_time_ = 0;
+  std::deque<PendingChange> changes_;  // The last has last_sequence_.
+  uint64_t last_sequence_ = 0;
+  uint64_t sent_sequence_ = 0;
+  Epoch acknowledged_epoch_ = 0;  // The borrower has applied each grant up to this epoch.
+  bool is_renewal_due_ = false;
+  bool needs_inventory_ = false;
+};
+
+}  // namespace memtide

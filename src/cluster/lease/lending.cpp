@@ -1,0 +1,341 @@
+#include "cluster/lease/lending.h"
+
+#include <numeric>
+
+namespace memtide {
+namespace {
+
+using namespace std::chrono_literals;
+
+// With kMaxPreemptionNotice, this stays below the borrower's request timeout.
+constexpr Duration kOrderTimeout = 1s;
+constexpr Duration kEndedSessionRetention = 10min;
+// A step's effects run after the whole step, so a drain without notice recalls this much in each.
+constexpr uint32_t kDrainStepPages = 1024;
+// A single borrower that finds its lender slow may be at fault itself.
+constexpr size_t kMinSlowReportCount = 2;
+constexpr size_t kBorrowersPerSlowReport = 4;
+constexpr Duration kMinSuspension = 2s;
+
+}  // namespace
+
+Lending::Lending(TrackerContext& context, LocalPool& pool, RequestHandler answer_request)
+    : context_(context), pool_(pool), answer_request_(std::move(answer_request)) {}
+
+LenderSession* Lending::find_or_open_session(const wire::Control& message) {
+  if (message.lender() != context_.node.incarnation || is_shut_down_) {
+    return nullptr;
+  }
+  const Incarnation borrower = message.borrower();
+  if (const auto entry = sessions_.find(borrower); entry != sessions_.end()) {
+    if (message.session() <= entry->second.get_id()) {
+      return message.session() == entry->second.get_id() ? &entry->second : nullptr;
+    }
+    end_session(borrower);  // A borrower opens a session only after it has dropped the previous one's pages.
+  }
+  const auto ended = ended_sessions_.find(borrower);
+  if ((ended != ended_sessions_.end() && message.session() <= ended->second.id) ||
+      message.heartbeat().applied_sequence() != 0 || message.heartbeat().sequence() == 0) {
+    return nullptr;
+  }
+  return &sessions_.try_emplace(borrower, context_, pool_, changed_borrowers_, message).first->second;
+}
+
+void Lending::on_heartbeat(const wire::Control& message) {
+  LenderSession* session = find_or_open_session(message);
+  if (session == nullptr) {
+    context_.refuse_session(message);
+    return;
+  }
+  if (!session->is_new_heartbeat(message.heartbeat())) {
+    return;
+  }
+  route_pages(session->apply_heartbeat(message.heartbeat()));
+  if (message.heartbeat().is_lender_slow()) {
+    record_slow_report(message.borrower());
+  }
+  for (const wire::Request& request : message.heartbeat().requests()) {
+    open_order(message.borrower(), request);
+  }
+}
+
+// Otherwise each borrower in the fleet would take the pages that the previous one left, and learn the same.
+void Lending::record_slow_report(Incarnation borrower) {
+  // With many borrowers, most stay and keep reporting, so the suspension can end soon after the congestion.
+  const Duration duration = std::clamp<Duration>(
+      kSlowLenderPenalty * kLeavingBorrowerCount / sessions_.size(), kMinSuspension, kSlowLenderPenalty);
+  slow_report_times_[borrower] = context_.now;
+  std::erase_if(slow_report_times_,
+                [&](const auto& entry) { return context_.now - entry.second > duration; });
+  if (slow_report_times_.size() < std::max(kMinSlowReportCount, sessions_.size() / kBorrowersPerSlowReport)) {
+    return;
+  }
+  if (context_.now >= suspension_end_time_) {
+    context_.log_warning(fmt::format("lending is suspended, because {} borrowers find this server slow",
+                                     slow_report_times_.size()));
+  }
+  suspension_end_time_ = context_.now + duration;
+}
+
+void Lending::on_congestion(LinkLoad load) {
+  const uint32_t lent_pages = get_lent_page_count();
+  if (!congestion_limit_.get_page_limit(context_.now)) {
+    context_.log_warning(
+        fmt::format("lending is limited, because reads of {} lent pages fill the network link", lent_pages));
+  }
+  const uint32_t page_count = congestion_limit_.record_congestion(load, lent_pages, context_.now);
+  if (page_count == 0) {
+    return;
+  }
+  // Without notice, since moving the items would cross the same link. Each lease loses the same share.
+  uint64_t share_sum = context_.draw_index(lent_pages);
+  for (const auto& [borrower, session] : sessions_) {
+    for (const auto& [tenant, lease] : session.get_leases()) {
+      share_sum += uint64_t{page_count} * lease.pages.size();
+      if (share_sum >= lent_pages) {
+        recall_pages({.borrower = borrower, .tenant = tenant}, share_sum / lent_pages, {}, Duration::zero(),
+                     {.text = "the lender's network link is overloaded"});
+        share_sum %= lent_pages;
+      }
+    }
+  }
+}
+
+uint32_t Lending::get_grant_allowance() const {
+  const std::optional<uint32_t> page_limit = congestion_limit_.get_page_limit(context_.now);
+  return page_limit ? subtract_saturating(*page_limit, get_lent_page_count()) : kUnlimitedPages;
+}
+
+void Lending::on_close(const wire::Control& message) {
+  const auto entry = sessions_.find(message.borrower());
+  if (message.lender() == context_.node.incarnation && entry != sessions_.end() &&
+      entry->second.get_id() == message.session()) {
+    end_session(message.borrower());
+  }
+}
+
+void Lending::end_session(Incarnation borrower) {
+  auto entry = sessions_.extract(borrower);
+  std::erase_if(orders_, [&](const auto& order) {
+    if (order.second.borrower == borrower) {
+      pool_.distribute_pages(order.second.held_pages);
+    }
+    return order.second.borrower == borrower;
+  });
+  route_pages(entry.mapped().end_session());
+  std::erase_if(ended_sessions_,
+                [&](const auto& ended) { return context_.now - ended.second.time > kEndedSessionRetention; });
+  ended_sessions_[borrower] = {.id = entry.mapped().get_id(), .time = context_.now};
+}
+
+void Lending::open_order(Incarnation borrower, const wire::Request& request) {
+  ++context_.counters.requests_received;
+  const LeaseId lease{.borrower = borrower, .tenant = request.tenant()};
+  uint32_t remaining_pages = std::min({request.page_count(), kMaxRequestPages, get_grant_allowance()});
+  const bool is_compatible =
+      request.zone() == context_.node.zone && request.page_bytes() == context_.node.page_bytes;
+  Order order{.borrower = borrower, .request = request, .deadline = context_.now + kOrderTimeout};
+  if (is_compatible && can_lend() && sessions_.at(borrower).can_grant(lease.tenant, remaining_pages)) {
+    order.answer = answer_request_({.lease = lease, .page_count = remaining_pages, .bid = request.bid()});
+  }
+  const RequestAnswer answer = order.answer;
+  const PageDestination destination{.order = ++last_order_};
+  order.awaited_pages = remaining_pages;
+  Order& opened = orders_.emplace(destination.order, std::move(order)).first->second;
+  for (const RequestAnswer::Donation& donation : answer.donations) {
+    remaining_pages -=
+        pool_.release_pages(donation.donor, std::min(remaining_pages, donation.page_count), destination);
+  }
+  for (const RequestAnswer::Preemption& preemption : answer.preemptions) {
+    const Duration notice = std::clamp(preemption.notice, Duration::zero(), kMaxPreemptionNotice);
+    const uint32_t page_count =
+        preemption.lease == lease ? 0 : std::min(remaining_pages, preemption.page_count);
+    opened.deadline = std::max(opened.deadline, context_.now + notice + kOrderTimeout);
+    remaining_pages -= recall_pages(preemption.lease, page_count, destination, notice, answer.reason);
+  }
+  opened.awaited_pages -= remaining_pages;
+}
+
+void Lending::route_pages(std::vector<PageBatch> batches) {
+  for (PageBatch& batch : batches) {
+    const auto entry = orders_.find(batch.destination.order);
+    if (entry == orders_.end()) {
+      pool_.distribute_pages(batch.pages, batch.destination.tenant);
+      continue;
+    }
+    Order& order = entry->second;
+    order.awaited_pages = subtract_saturating<uint32_t>(order.awaited_pages, batch.pages.size());
+    order.held_pages.insert(order.held_pages.end(), batch.pages.begin(), batch.pages.end());
+  }
+}
+
+void Lending::advance_orders() {
+  for (auto entry = orders_.begin(); entry != orders_.end();) {
+    Order& order = entry->second;
+    LenderSession& session = sessions_.at(order.borrower);
+    const bool can_grant = can_lend() && session.can_grant(order.request.tenant(), order.held_pages.size());
+    if (can_grant) {
+      grant_held_pages(order, session);
+    }
+    const bool is_complete = order.awaited_pages == 0 && order.held_pages.empty();
+    if (can_grant && !is_complete && context_.now < order.deadline) {
+      ++entry;
+    } else {
+      finish_order(order, session);
+      entry = orders_.erase(entry);
+    }
+  }
+}
+
+void Lending::grant_held_pages(Order& order, LenderSession& session) {
+  const auto ready = std::ranges::partition(
+      order.held_pages, [&](PageIndex page) { return pool_.get_ledger().is_quarantined(page); });
+  if (!ready.empty()) {
+    order.granted_pages += ready.size();
+    session.grant_pages(order.request, {ready.begin(), ready.end()});
+    order.held_pages.erase(ready.begin(), ready.end());
+  }
+}
+
+void Lending::finish_order(Order& order, LenderSession& session) {
+  pool_.distribute_pages(order.held_pages);
+  session.finish_request(order.request.id(), std::move(order.answer.quote));
+  context_.counters.requests_refused += order.granted_pages == 0 ? 1 : 0;
+  const auto& donations = order.answer.donations;
+  context_.record_trade(
+      {.kind = TradeKind::kLend,
+       .page_count = order.granted_pages,
+       .from_node = context_.node.name,
+       .from_tenant = donations.size() == 1 ? pool_.get_tenant_name(donations[0].donor) : "",
+       .to_node = session.get_borrower_name(),
+       .to_tenant = order.request.tenant_name(),
+       .reason = std::move(order.answer.reason)});
+}
+
+uint32_t Lending::recall_pages(LeaseId lease, uint32_t page_count, PageDestination destination,
+                               Duration notice, const TradeReason& reason) {
+  const auto entry = sessions_.find(lease.borrower);
+  if (entry == sessions_.end() || !entry->second.get_leases().contains(lease.tenant)) {
+    return 0;
+  }
+  LenderSession& session = entry->second;
+  if (notice > Duration::zero()) {
+    page_count = session.add_notice(
+        lease.tenant,
+        {.page_count = page_count, .deadline = context_.now + notice, .destination = destination});
+  } else {
+    std::vector<PageBatch> batches(1);
+    batches[0] = {.pages = session.recall_pages(lease.tenant, page_count), .destination = destination};
+    page_count = batches[0].pages.size();
+    route_pages(std::move(batches));
+  }
+  context_.record_trade({.kind = TradeKind::kRecall,
+                         .page_count = page_count,
+                         .from_node = session.get_borrower_name(),
+                         .from_tenant = session.get_leases().at(lease.tenant).tenant_name,
+                         .to_node = context_.node.name,
+                         .to_tenant = pool_.get_tenant_name(destination.tenant),
+                         .reason = reason});
+  return page_count;
+}
+
+uint32_t Lending::recall_any_pages(uint32_t page_count, Duration notice, const TradeReason& reason) {
+  uint32_t recalled_pages = 0;
+  for (const auto& [borrower, session] : sessions_) {
+    for (const auto& [tenant, lease] : session.get_leases()) {
+      if (recalled_pages == page_count || lease.pages.empty()) {
+        continue;
+      }
+      recalled_pages += recall_pages({.borrower = borrower, .tenant = tenant}, page_count - recalled_pages,
+                                     {}, notice, reason);
+    }
+  }
+  return recalled_pages;
+}
+
+void Lending::enforce_deadlines() {
+  if (is_drain_immediate_) {
+    is_drain_immediate_ = recall_any_pages(kDrainStepPages, Duration::zero(), {.text = "drain"}) > 0;
+  }
+  if (context_.now < session_deadline_) {
+    return;
+  }
+  session_deadline_ = TimePoint::max();
+  for (auto next = sessions_.begin(); next != sessions_.end();) {
+    auto& [borrower, session] = *next++;
+    if (context_.now < session.get_expiry()) {
+      route_pages(session.enforce_notices());
+      session_deadline_ = std::min(session_deadline_, session.get_next_deadline());
+      continue;
+    }
+    if (const uint32_t page_count = session.get_page_count(); page_count > 0) {
+      context_.counters.expired_pages += page_count;
+      context_.log_warning(
+          fmt::format("the lease of {} pages to '{}' has expired", page_count, session.get_borrower_name()));
+      context_.record_trade({.kind = TradeKind::kRecall,
+                             .page_count = page_count,
+                             .from_node = session.get_borrower_name(),
+                             .to_node = context_.node.name,
+                             .reason = {.text = "lease expired"}});
+      context_.is_plan_due = true;
+    }
+    end_session(borrower);
+  }
+}
+
+TimePoint Lending::get_next_deadline() const {
+  TimePoint deadline = is_drain_immediate_ ? context_.now : session_deadline_;
+  for (const auto& [id, order] : orders_) {
+    deadline = std::min(deadline, order.deadline);
+  }
+  return deadline;
+}
+
+void Lending::flush_renewals() {
+  for (const Incarnation borrower : changed_borrowers_) {
+    if (const auto entry = sessions_.find(borrower); entry != sessions_.end()) {
+      entry->second.flush_renewal(sessions_.size());
+      session_deadline_ = std::min(session_deadline_, entry->second.get_next_deadline());
+    }
+  }
+  changed_borrowers_.clear();
+}
+
+void Lending::start_drain(Duration notice) {
+  if (is_draining_) {
+    stop_drain();  // The new notice replaces the old one.
+  } else {
+    drain_initial_page_count_ = get_lent_page_count();
+  }
+  is_draining_ = true;
+  is_drain_immediate_ = notice <= Duration::zero();
+  recall_any_pages(is_drain_immediate_ ? kDrainStepPages : kUnlimitedPages, notice, {.text = "drain"});
+}
+
+void Lending::stop_drain() {
+  is_draining_ = false;
+  is_drain_immediate_ = false;
+  for (auto& [borrower, session] : sessions_) {
+    session.cancel_notices({});
+  }
+}
+
+void Lending::shut_down() {
+  is_shut_down_ = true;
+  while (!sessions_.empty()) {
+    sessions_.begin()->second.send_close();
+    end_session(sessions_.begin()->first);
+  }
+}
+
+bool Lending::can_lend() const {
+  return context_.now >= suspension_end_time_ && pool_.get_mode() == TradingMode::kFleet && !is_draining_ &&
+         !is_shut_down_ && pool_.get_required_page_count() == 0 && get_grant_allowance() > 0;
+}
+
+uint32_t Lending::get_lent_page_count() const {
+  return std::accumulate(sessions_.begin(), sessions_.end(), 0U,
+                         [](uint32_t sum, const auto& entry) { return sum + entry.second.get_page_count(); });
+}
+
+}  // namespace memtide

@@ -1,0 +1,92 @@
+// The lender's side of all leases: opens and ends sessions, fills requests as pages become free, and
+// routes the pages that come back. Not thread-safe.
+#pragma once
+
+#include <functional>
+#include <map>
+#include <vector>
+
+#include "cluster/core/policy.h"
+#include "cluster/lease/congestion_limit.h"
+#include "cluster/lease/lender_session.h"
+
+namespace memtide {
+
+class Lending {
+ public:
+  using RequestHandler = std::function<RequestAnswer(const PageRequest&)>;
+
+  Lending(TrackerContext& context, LocalPool& pool, RequestHandler answer_request);
+
+  void on_heartbeat(const wire::Control& message);
+  void on_close(const wire::Control& message);
+  // Limits the lent pages, and recalls a few if the link is overloaded.
+  void on_congestion(LinkLoad load);
+  // Enforces the terms of sessions, the deadlines of notices and the timeouts of orders.
+  void enforce_deadlines();
+  TimePoint get_next_deadline() const;
+  // Grants each held page that is not quarantined, and finishes the orders that are complete or overdue.
+  void advance_orders();
+  void flush_renewals();
+
+  // Gives pages in escrow to their order, or else to local tenants.
+  void route_pages(std::vector<PageBatch> batches);
+  uint32_t recall_pages(LeaseId lease, uint32_t page_count, PageDestination destination, Duration notice,
+                        const TradeReason& reason);
+  // Recalls up to `page_count` pages from any leases.
+  uint32_t recall_any_pages(uint32_t page_count, Duration notice, const TradeReason& reason);
+  void start_drain(Duration notice);
+  void stop_drain();
+  void shut_down();
+
+  bool can_lend() const;
+  bool is_draining() const { return is_draining_; }
+  uint32_t get_drain_initial_page_count() const { return drain_initial_page_count_; }
+  uint32_t get_lent_page_count() const;
+  const std::map<Incarnation, LenderSession>& get_sessions() const { return sessions_; }
+
+ private:
+  // A request whose pages are being vacated or recalled.
+  struct Order {
+    Incarnation borrower = 0;
+    wire::Request request;
+    RequestAnswer answer;
+    TimePoint deadline;
+    uint32_t awaited_pages = 0;
+    uint32_t granted_pages = 0;
+    std::vector<PageIndex> held_pages;  // In escrow.
+  };
+  struct EndedSession {
+    uint64_t id = 0;
+    TimePoint time;
+  };
+
+  LenderSession* find_or_open_session(const wire::Control& message);
+  void end_session(Incarnation borrower);
+  void record_slow_report(Incarnation borrower);
+  // How many more pages the congestion limit allows.
+  uint32_t get_grant_allowance() const;
+  void open_order(Incarnation borrower, const wire::Request& request);
+  void grant_held_pages(Order& order, LenderSession& session);
+  void finish_order(Order& order, LenderSession& session);
+
+  TrackerContext& context_;
+  LocalPool& pool_;
+  RequestHandler answer_request_;
+  std::map<Incarnation, LenderSession> sessions_;
+  std::map<Incarnation, EndedSession> ended_sessions_;  // So that a delayed heartbeat cannot reopen one.
+  // These two let a heartbeat cost nothing for each other session.
+  std::vector<Incarnation> changed_borrowers_;
+  TimePoint session_deadline_ = TimePoint::max();  // No session has an earlier deadline.
+  std::map<uint64_t, Order> orders_;
+  uint64_t last_order_ = 0;
+  std::map<Incarnation, TimePoint> slow_report_times_;  // By borrower.
+  TimePoint suspension_end_time_;  // Until then this server counts as slow, and grants nothing.
+  CongestionLimit congestion_limit_;
+  bool is_draining_ = false;
+  bool is_drain_immediate_ = false;  // A drain without notice may have pages left to recall.
+  bool is_shut_down_ = false;
+  uint32_t drain_initial_page_count_ = 0;
+};
+
+}  // namespace memtide

@@ -1,0 +1,108 @@
+// The local tenants and the movement of pages among them, including the moves that a reload requires.
+//
+// A page that changes owner passes through the ledger's escrow owner, where no cache and no borrower
+// uses it. It stays there beyond one call only while a request waits for its quarantine to end.
+// Not thread-safe.
+#pragma once
+
+#include <deque>
+#include <map>
+#include <span>
+#include <string_view>
+#include <vector>
+
+#include "cluster/core/context.h"
+#include "memory/ledger.h"
+
+namespace memtide {
+
+// Who gets pages once they are free. With neither field set, the tenants furthest below their size do.
+struct PageDestination {
+  TenantId tenant = kNoTenant;
+  uint64_t order = 0;  // A remote request that is being filled.
+
+  bool operator==(const PageDestination&) const = default;
+};
+
+// Pages in escrow.
+struct PageBatch {
+  std::vector<PageIndex> pages;
+  PageDestination destination;
+};
+
+struct LocalTenant {
+  struct Release {
+    uint32_t page_count = 0;
+    PageDestination destination;
+  };
+
+  TenantSettings settings;            // Enforced.
+  TenantSettings published_settings;  // Follows `settings` once the pages have moved.
+  OwnerId owner = kNoOwner;
+  std::deque<Release> releases;  // What the cache has been told to vacate, in order.
+  uint32_t releasing_pages = 0;  // Their sum.
+  uint32_t reserved_pages = 0;
+  TimePoint reservation_end;
+};
+
+class LocalPool {
+ public:
+  LocalPool(TrackerContext& context, uint32_t max_page_count);
+
+  Result<> validate_settings(const TrackerSettings& settings);
+  // The tenants that `settings` no longer has.
+  std::vector<TenantId> find_removed_tenants(const TrackerSettings& settings) const;
+  // Requires valid `settings`.
+  void apply_settings(const TrackerSettings& settings);
+
+  // Tells the cache of `donor` to vacate up to `page_count` pages above its floor. Returns the count.
+  uint32_t release_pages(TenantId donor, uint32_t page_count, PageDestination destination);
+  // Moves vacated pages to escrow, except those that the tenant's floor now needs.
+  std::vector<PageBatch> accept_released_pages(TenantId donor, std::span<const PageIndex> pages);
+  void on_tenant_stopped(TenantId tenant);
+  // Gives pages in escrow to unmet floors, then to a shrinking pool, and then to `receiver` if it exists.
+  void distribute_pages(std::span<const PageIndex> pages, TenantId receiver = kNoTenant);
+
+  // The pages that floors and a shrinking pool need.
+  uint32_t get_required_page_count() const;
+  // Those of them that are not being vacated yet.
+  uint32_t get_shortfall() const;
+  // Takes up to `page_count` pages from tenants that are above their size.
+  void release_excess_pages(uint32_t page_count);
+  // Publishes each size and floor that the ledger now satisfies.
+  void publish_settings();
+
+  Ledger& get_ledger() { return ledger_; }
+  const Ledger& get_ledger() const { return ledger_; }
+  OwnerId get_escrow() const { return escrow_; }
+  TradingMode get_mode() const { return mode_; }
+  const std::map<TenantId, LocalTenant>& get_tenants() const { return tenants_; }
+  // Removed tenants whose caches still exist.
+  const std::map<TenantId, LocalTenant>& get_stopping_tenants() const { return stopping_tenants_; }
+  // Null or empty if there is no such tenant.
+  const LocalTenant* find_tenant(TenantId tenant) const;
+  LocalTenant* find_tenant(std::string_view name);
+  std::string get_tenant_name(TenantId tenant) const;
+  // Without the pages that it is vacating.
+  uint32_t get_retained_page_count(const LocalTenant& tenant) const;
+
+ private:
+  void start_tenant(const TenantSettings& settings, uint32_t page_count);
+  void apply_floor(const LocalTenant& tenant);
+  std::vector<PageIndex> grow_pool(uint32_t page_count, OwnerId owner);
+  // These two consume the first `page_count` of `pages`, or all of them if there are fewer.
+  void assign_pages(std::span<const PageIndex>& pages, uint32_t page_count, TenantId receiver);
+  void discard_pages(std::span<const PageIndex>& pages, uint32_t page_count);
+  uint32_t get_surplus_page_count() const;
+
+  TrackerContext& context_;
+  Ledger ledger_;
+  OwnerId escrow_;
+  TradingMode mode_ = TradingMode::kOff;
+  uint32_t target_page_count_ = 0;  // The sum of the tenants' sizes.
+  TenantId last_tenant_ = kNoTenant;
+  std::map<TenantId, LocalTenant> tenants_;
+  std::map<TenantId, LocalTenant> stopping_tenants_;
+};
+
+}  // namespace memtide

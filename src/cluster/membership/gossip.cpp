@@ -1,0 +1,248 @@
+#include "cluster/membership/gossip.h"
+
+#include <absl/container/flat_hash_set.h>
+
+#include <span>
+
+namespace memtide {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr Duration kRoundInterval = 500ms;
+constexpr Duration kFastRoundInterval = 200ms;  // After an exchange that found a difference.
+constexpr Duration kProbeTimeout = 400ms;
+constexpr int kProbeAttempts = 5;
+// In each such interval, the whole fleet sends about this many probes to the seeds and to each former member.
+constexpr Duration kOutsideProbeInterval = 1s;
+constexpr size_t kOutsideProbeCount = 8;
+constexpr size_t kLeaveFanout = 8;
+// Summaries and records are limited to 400 datagrams a second, and to a burst that a socket buffer holds.
+constexpr Duration kBudgetInterval = 2500us;
+constexpr int kBudgetBurst = 128;
+constexpr int kMaxRecordDatagrams = 16;  // In answer to one summary.
+// Leaves space for the protocol version and for the tag and length of each enclosing field.
+constexpr size_t kMaxPayloadBytes = kMaxGossipBytes - 32;
+constexpr size_t kFieldOverheadBytes = 10;
+
+}  // namespace
+
+Gossip::Gossip(TrackerContext& context)
+    : context_(context),
+      members_(context),
+      offers_(context, members_),
+      next_round_(context.now),
+      next_outside_probe_(context.now),
+      budget_time_(context.now - (kBudgetBurst * kBudgetInterval)) {}
+
+void Gossip::set_seeds(std::vector<std::string> seeds) {
+  std::erase(seeds, context_.node.peer_address);
+  seeds_ = std::move(seeds);
+}
+
+void Gossip::run_round() {
+  if (context_.now < next_round_) {
+    return;
+  }
+  const bool is_joining = members_.get_member_count() == 1 && !seeds_.empty();
+  next_round_ = context_.now + context_.add_jitter(is_joining ? kFastRoundInterval : kRoundInterval);
+  members_.expire_suspects();
+  retry_probes();
+  probe_random_member();
+  if (is_joining || context_.now >= next_outside_probe_) {
+    next_outside_probe_ = context_.now + kOutsideProbeInterval;
+    probe_outside_fleet();
+  }
+}
+
+void Gossip::retry_probes() {
+  // Attempts are counted instead of time, so that a pause of this server makes no member suspect.
+  std::erase_if(pending_probes_, [&](PendingProbe& probe) {
+    const MemberTable::Record* member = members_.find_member(probe.target);
+    if (member == nullptr || !member->is_alive()) {
+      return true;
+    }
+    if (context_.now - probe.send_time < kProbeTimeout) {
+      return false;
+    }
+    if (probe.attempt_count++ == kProbeAttempts) {
+      members_.set_state(*member, wire::Member::STATE_DOWN);
+      return true;
+    }
+    probe.send_time = context_.now;
+    send_probe(member->node.peer_address, false);
+    return false;
+  });
+}
+
+void Gossip::probe_random_member() {
+  const MemberTable::Record* target = nullptr;
+  if (context_.draw_index(2) == 0) {  // Offers spread only among servers that can trade.
+    target = members_.draw_record(
+        [&](const auto& record) { return record.is_alive() && can_trade(record.node, context_.node); });
+  }
+  if (target == nullptr) {
+    target = members_.draw_record([](const auto& record) { return record.is_member; });
+  }
+  if (target == nullptr) {
+    return;
+  }
+  if (std::ranges::count(pending_probes_, target->node.incarnation, &PendingProbe::target) == 0) {
+    pending_probes_.push_back(
+        {.target = target->node.incarnation, .attempt_count = 1, .send_time = context_.now});
+  }
+  send_probe(target->node.peer_address, false);
+}
+
+void Gossip::probe_outside_fleet() {
+  const size_t member_count = members_.get_member_count();
+  if (!seeds_.empty() && context_.draw_index(member_count) < kOutsideProbeCount) {
+    send_probe(seeds_[context_.draw_index(seeds_.size())], false);
+  }
+  if (context_.draw_index(member_count) < kOutsideProbeCount * members_.get_former_member_count()) {
+    const auto* former = members_.draw_record([](const auto& record) { return !record.is_member; });
+    send_probe(former->node.peer_address, false);
+  }
+}
+
+void Gossip::send_probe(const std::string& address, bool is_reply) {
+  wire::Gossip message;
+  wire::Probe& probe = *message.mutable_probe();
+  probe.set_is_reply(is_reply);
+  *probe.mutable_sender() = members_.get_self().encode_member();
+  probe.mutable_bucket_digests()->Add(members_.get_bucket_digests().begin(),
+                                      members_.get_bucket_digests().end());
+  offers_.encode_offers(probe);
+  while (probe.ByteSizeLong() > kMaxPayloadBytes && probe.offers_size() > 0) {
+    probe.mutable_offers()->RemoveLast();
+  }
+  context_.send_gossip(address, message);
+}
+
+void Gossip::on_message(const wire::Gossip& message) {
+  if (message.has_probe()) {
+    on_probe(message.probe());
+  } else if (message.has_summary()) {
+    on_summary(message.summary());
+  }
+  for (const wire::Member& member : message.records().members()) {
+    members_.merge_record(member);
+  }
+}
+
+void Gossip::on_probe(const wire::Probe& probe) {
+  const wire::Member& sender = probe.sender();
+  if (sender.peer_address() == context_.node.peer_address) {
+    return;  // A seed is another name of this server.
+  }
+  if (const MemberTable::Record* newer = members_.merge_record(sender)) {
+    send_record(sender.peer_address(), *newer);  // The sender will refute it.
+  }
+  std::erase_if(pending_probes_, [&](const auto& pending) { return pending.target == sender.incarnation(); });
+  if (!probe.is_reply()) {
+    send_probe(sender.peer_address(), true);
+  }
+  offers_.merge_offers(probe);
+  if (static_cast<size_t>(probe.bucket_digests_size()) == MemberTable::kBucketCount &&
+      !std::ranges::equal(probe.bucket_digests(), members_.get_bucket_digests())) {
+    send_summaries(probe);
+    next_round_ = std::min(next_round_, context_.now + kFastRoundInterval);
+  }
+}
+
+void Gossip::send_summaries(const wire::Probe& probe) {
+  wire::Gossip message;
+  wire::Summary& summary = *message.mutable_summary();
+  summary.set_sender_address(context_.node.peer_address);
+  const size_t max_hash_count =
+      (kMaxPayloadBytes - summary.ByteSizeLong() - kFieldOverheadBytes) / sizeof(uint32_t);
+  const auto flush_summary = [&] {
+    if (summary.buckets_size() > 0 && consume_budget()) {
+      context_.send_gossip(probe.sender().peer_address(), message);
+    }
+    summary.clear_buckets();
+  };
+  // A random start keeps the limits from always omitting the same buckets.
+  const size_t first_index = context_.draw_index(MemberTable::kBucketCount);
+  for (size_t offset = 0; offset < MemberTable::kBucketCount; ++offset) {
+    const size_t index = (first_index + offset) % MemberTable::kBucketCount;
+    const uint32_t peer_digest = probe.bucket_digests(static_cast<int>(index));
+    if (peer_digest == members_.get_bucket_digests().at(index)) {
+      continue;
+    }
+    const auto& records = members_.get_bucket(index);
+    const size_t hash_count = std::min(records.size(), max_hash_count);
+    if (summary.ByteSizeLong() + (hash_count * sizeof(uint32_t)) + kFieldOverheadBytes > kMaxPayloadBytes) {
+      flush_summary();
+    }
+    wire::Summary::Bucket& bucket = *summary.add_buckets();
+    bucket.set_index(index);
+    for (const MemberTable::Record* record : std::span(records).first(hash_count)) {
+      bucket.add_record_hashes(record->hash);
+    }
+  }
+  flush_summary();
+}
+
+void Gossip::on_summary(const wire::Summary& summary) {
+  wire::Gossip message;
+  wire::Records& records = *message.mutable_records();
+  size_t payload_bytes = 0;
+  int datagram_count = 0;
+  for (const wire::Summary::Bucket& bucket : summary.buckets()) {
+    const absl::flat_hash_set<uint32_t> known(bucket.record_hashes().begin(), bucket.record_hashes().end());
+    for (const MemberTable::Record* record :
+         members_.get_bucket(bucket.index() % MemberTable::kBucketCount)) {
+      if (known.contains(record->hash)) {
+        continue;
+      }
+      wire::Member member = record->encode_member();
+      const size_t member_bytes = member.ByteSizeLong() + 3;
+      if (payload_bytes + member_bytes > kMaxPayloadBytes) {
+        // The first datagram is outside the budget, so that a busy seed still names peers to each new member.
+        context_.send_gossip(summary.sender_address(), message);
+        if (++datagram_count == kMaxRecordDatagrams || !consume_budget()) {
+          return;
+        }
+        records.clear_members();
+        payload_bytes = 0;
+      }
+      payload_bytes += member_bytes;
+      *records.add_members() = std::move(member);
+    }
+  }
+  if (records.members_size() > 0) {
+    context_.send_gossip(summary.sender_address(), message);
+  }
+}
+
+void Gossip::send_record(const std::string& address, const MemberTable::Record& record) {
+  wire::Gossip message;
+  *message.mutable_records()->add_members() = record.encode_member();
+  context_.send_gossip(address, message);
+}
+
+bool Gossip::consume_budget() {
+  budget_time_ = std::max(budget_time_, context_.now - (kBudgetBurst * kBudgetInterval));
+  if (budget_time_ + kBudgetInterval > context_.now) {
+    return false;
+  }
+  budget_time_ += kBudgetInterval;
+  return true;
+}
+
+void Gossip::leave_fleet() {
+  members_.set_state(members_.get_self(), wire::Member::STATE_LEFT);
+  std::vector<const MemberTable::Record*> informed;
+  while (informed.size() < kLeaveFanout) {
+    const MemberTable::Record* member = members_.draw_record(
+        [&](const auto& record) { return record.is_member && std::ranges::count(informed, &record) == 0; });
+    if (member == nullptr) {
+      break;
+    }
+    informed.push_back(member);
+    send_record(member->node.peer_address, members_.get_self());
+  }
+}
+
+}  // namespace memtide

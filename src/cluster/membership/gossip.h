@@ -1,0 +1,59 @@
+// The gossip protocol. In each round a server probes one random member. The probe and its reply detect
+// failures, exchange offers and compare digests of the member table. Where a bucket differs, each side
+// sends the hashes of its records, and the other answers with the records that are not among them.
+// Not thread-safe.
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "cluster/membership/member_table.h"
+#include "cluster/membership/offer_cache.h"
+
+namespace memtide {
+
+class Gossip {
+ public:
+  explicit Gossip(TrackerContext& context);
+
+  void set_seeds(std::vector<std::string> seeds);
+  void on_message(const wire::Gossip& message);
+  // Does nothing before get_next_round().
+  void run_round();
+  TimePoint get_next_round() const { return next_round_; }
+  // Notifies a few members that this server has left. Gossip spreads it to the others.
+  void leave_fleet();
+
+  const MemberTable& get_members() const { return members_; }
+  OfferCache& get_offer_cache() { return offers_; }
+  const OfferCache& get_offer_cache() const { return offers_; }
+
+ private:
+  struct PendingProbe {
+    Incarnation target = 0;
+    int attempt_count = 0;
+    TimePoint send_time;
+  };
+
+  void retry_probes();
+  void probe_random_member();
+  void probe_outside_fleet();
+  void send_probe(const std::string& address, bool is_reply);
+  void on_probe(const wire::Probe& probe);
+  void send_summaries(const wire::Probe& probe);
+  void on_summary(const wire::Summary& summary);
+  void send_record(const std::string& address, const MemberTable::Record& record);
+  // Takes one datagram from the budget for synchronization, if any is left.
+  bool consume_budget();
+
+  TrackerContext& context_;
+  MemberTable members_;
+  OfferCache offers_;
+  std::vector<std::string> seeds_;
+  std::vector<PendingProbe> pending_probes_;
+  TimePoint next_round_;
+  TimePoint next_outside_probe_;
+  TimePoint budget_time_;  // The budget is one datagram for each interval between this and now.
+};
+
+}  // namespace memtide

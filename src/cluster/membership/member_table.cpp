@@ -1,0 +1,169 @@
+#include "cluster/membership/member_table.h"
+
+#include <tuple>
+
+#include "base/hash.h"
+
+namespace memtide {
+namespace {
+
+// Long enough for a report to reach its subject and for the refutation to come back, at 1,000 servers.
+constexpr Duration kSuspicionTimeout = std::chrono::seconds(6);
+constexpr int kRandomDrawAttempts = 16;
+
+size_t get_bucket_index(const std::string& address) {
+  return hash_bytes(address, 0) % MemberTable::kBucketCount;
+}
+
+}  // namespace
+
+bool can_trade(const NodeIdentity& left, const NodeIdentity& right) {
+  return left.zone == right.zone && left.page_bytes == right.page_bytes;
+}
+
+wire::Member MemberTable::Record::encode_member() const {
+  wire::Member member;
+  member.set_peer_address(node.peer_address);
+  member.set_incarnation(node.incarnation);
+  member.set_version(version);
+  member.set_state(state);
+  member.set_name(node.name);
+  member.set_admin_address(node.admin_address);
+  member.set_zone(node.zone);
+  member.set_page_bytes(node.page_bytes);
+  return member;
+}
+
+MemberTable::MemberTable(TrackerContext& context) : context_(context) {
+  store_record(*allocate_record(context.node.peer_address), {.node = context.node, .version = 1});
+}
+
+const MemberTable::Record* MemberTable::merge_record(const wire::Member& member) {
+  const auto entry = records_by_address_.find(member.peer_address());
+  Record* record = entry == records_by_address_.end() ? nullptr : entry->second;
+  if (record != nullptr) {
+    const auto order = std::tuple(member.version(), member.state(), member.incarnation()) <=>
+                       std::tuple(record->version, record->state, record->node.incarnation);
+    if (order <= 0) {
+      return order < 0 ? record : nullptr;
+    }
+    if (record == &get_self()) {
+      store_record(*record, {.node = context_.node, .version = member.version() + 1});
+      return record;
+    }
+  } else if (record = allocate_record(member.peer_address()); record == nullptr) {
+    return nullptr;
+  }
+  const bool is_new_incarnation = record->node.incarnation != member.incarnation();
+  store_record(*record, {.node = {.incarnation = member.incarnation(),
+                                  .name = member.name(),
+                                  .peer_address = member.peer_address(),
+                                  .admin_address = member.admin_address(),
+                                  .zone = member.zone(),
+                                  .page_bytes = member.page_bytes()},
+                         .version = member.version(),
+                         .state = member.state()});
+  if (is_new_incarnation && record->is_alive() && member.page_bytes() != context_.node.page_bytes) {
+    context_.log_warning(
+        fmt::format("'{}' has a page size of {} bytes and this server {}, so they cannot trade",
+                    member.name(), member.page_bytes(), context_.node.page_bytes));
+  }
+  return nullptr;
+}
+
+void MemberTable::set_state(const Record& record, wire::Member::State state) {
+  store_record(*records_by_address_.at(record.node.peer_address),
+               {.node = record.node, .version = record.version, .state = state});
+}
+
+MemberTable::Record* MemberTable::allocate_record(const std::string& address) {
+  Record* record = nullptr;
+  if (records_.size() < kMaxRecords) {
+    record = &records_.emplace_back();
+  } else {
+    record = &*std::ranges::min_element(
+        records_, {}, [](const Record& entry) { return std::pair(entry.is_member, entry.change_time); });
+    if (record->is_member) {
+      return nullptr;
+    }
+    records_by_address_.erase(record->node.peer_address);
+    std::erase(buckets_.at(get_bucket_index(record->node.peer_address)), record);
+  }
+  *record = {.state = wire::Member::STATE_LEFT};
+  records_by_address_[address] = record;
+  buckets_.at(get_bucket_index(address)).push_back(record);
+  return record;
+}
+
+void MemberTable::store_record(Record& record, Record value) {
+  const bool is_suspect = value.state == wire::Member::STATE_DOWN && record.is_member &&
+                          record.node.incarnation == value.node.incarnation;
+  if (is_suspect && record.is_alive()) {
+    suspects_.push_back(&record);
+  }
+  value.hash =
+      hash_integer(value.node.incarnation, (value.version * wire::Member::State_ARRAYSIZE) + value.state);
+  value.change_time = context_.now;
+  value.previous_incarnation = value.node.incarnation == record.node.incarnation ? record.previous_incarnation
+                                                                                 : record.node.incarnation;
+  bucket_digests_.at(get_bucket_index(value.node.peer_address)) +=
+      (value.is_alive() ? value.hash : 0) - (record.is_alive() ? record.hash : 0);
+  set_membership(record, false);
+  record = std::move(value);
+  set_membership(record, record.is_alive() || is_suspect);
+}
+
+void MemberTable::set_membership(Record& record, bool is_member) {
+  if (record.is_member == is_member) {
+    return;
+  }
+  record.is_member = is_member;
+  if (is_member) {
+    ++member_count_;
+    members_by_incarnation_[record.node.incarnation] = &record;
+  } else {
+    --member_count_;
+    members_by_incarnation_.erase(record.node.incarnation);
+  }
+}
+
+void MemberTable::expire_suspects() {
+  std::erase_if(suspects_, [&](Record* record) {
+    if (record->is_member && !record->is_alive() && context_.now - record->change_time >= kSuspicionTimeout) {
+      set_membership(*record, false);
+      context_.log_event(fmt::format("member '{}' is unreachable and has been removed", record->node.name));
+    }
+    return record->is_alive() || !record->is_member;
+  });
+}
+
+const MemberTable::Record* MemberTable::find_member(Incarnation incarnation) const {
+  const auto entry = members_by_incarnation_.find(incarnation);
+  return entry == members_by_incarnation_.end() || entry->second == &get_self() ? nullptr : entry->second;
+}
+
+bool MemberTable::has_departed(const std::string& address, Incarnation incarnation) const {
+  const auto entry = records_by_address_.find(address);
+  if (entry == records_by_address_.end()) {
+    return false;
+  }
+  const Record& record = *entry->second;
+  return record.node.incarnation == incarnation ? !record.is_alive()
+                                                : record.previous_incarnation == incarnation;
+}
+
+const MemberTable::Record* MemberTable::draw_record(
+    const std::function<bool(const Record&)>& predicate) const {
+  const size_t peer_count = records_.size() - 1;
+  size_t index = 0;
+  // Random draws are uniform. The scan that follows them finds a rare match.
+  for (size_t attempt = 0; peer_count > 0 && attempt < kRandomDrawAttempts + peer_count; ++attempt) {
+    index = attempt < kRandomDrawAttempts ? context_.draw_index(peer_count) : (index + 1) % peer_count;
+    if (predicate(records_[index + 1])) {
+      return &records_[index + 1];
+    }
+  }
+  return nullptr;
+}
+
+}  // namespace memtide

@@ -1,0 +1,158 @@
+#include "cluster/tracker/mechanism.h"
+
+namespace memtide {
+
+Mechanism::Mechanism(const TrackerOptions& options, std::unique_ptr<MarketPolicy> market_policy,
+                     TimePoint now)
+    : context{.node = options.node,
+              .lease_term = options.lease_term,
+              .now = now,
+              .random = std::mt19937_64(options.random_seed)},
+      policy(std::move(market_policy)),
+      pool(context, options.max_page_count),
+      lending(context, pool, [this](const PageRequest& request) { return answer_request(request); }),
+      borrowing(
+          context, pool,
+          {.get_bid =
+               [this](TenantId tenant, Incarnation lender) {
+                 std::string bid = policy->get_bid(tenant, lender, *this);
+                 return bid.size() <= kMaxBidBytes ? bid : std::string();
+               },
+           .report_outcome =
+               [this](const RequestOutcome& outcome) { policy->on_request_outcome(outcome, context.now); }}),
+      gossip(context) {}
+
+RequestAnswer Mechanism::answer_request(const PageRequest& request) {
+  // A delayed request of a dead server would leave its pages unused for a whole term.
+  const Incarnation borrower = request.lease.borrower;
+  if (gossip.get_members().has_departed(lending.get_sessions().at(borrower).get_borrower_address(),
+                                        borrower)) {
+    return {};
+  }
+  is_supply_stale = true;
+  return policy->answer_request(request, *this);
+}
+
+std::vector<TenantState> Mechanism::get_tenants() const {
+  std::vector<TenantState> states;
+  for (const auto& [id, tenant] : pool.get_tenants()) {
+    states.push_back({.id = id,
+                      .settings = tenant.settings,
+                      .local_pages = pool.get_retained_page_count(tenant),
+                      .reserved_pages = context.now < tenant.reservation_end ? tenant.reserved_pages : 0});
+    states.back().settings.floor_pages = std::max(tenant.settings.floor_pages, kMinTenantPages);
+  }
+  const auto add_pages = [&](TenantId tenant, uint32_t TenantState::* field, uint32_t page_count) {
+    const auto state = std::ranges::lower_bound(states, tenant, {}, &TenantState::id);
+    if (state != states.end() && state->id == tenant) {
+      (*state).*field += page_count;
+    }
+  };
+  for (const auto& [id, tenant] : pool.get_tenants()) {
+    for (const LocalTenant::Release& release : tenant.releases) {
+      add_pages(release.destination.tenant, &TenantState::incoming_pages, release.page_count);
+    }
+  }
+  for (const auto& [borrower, session] : lending.get_sessions()) {
+    for (const auto& [tenant, lease] : session.get_leases()) {
+      for (const LenderSession::Notice& notice : lease.notices) {
+        add_pages(notice.destination.tenant, &TenantState::incoming_pages, notice.page_count);
+      }
+    }
+  }
+  for (const auto& [lender, session] : borrowing.get_sessions()) {
+    for (const auto& [tenant, holding] : session.get_holdings()) {
+      add_pages(tenant, &TenantState::remote_pages,
+                holding.get_retained_page_count() - holding.get_noticed_page_count());
+      add_pages(tenant, &TenantState::noticed_pages, holding.get_noticed_page_count());
+    }
+    for (const auto& [tenant, request] : session.get_requests()) {
+      add_pages(tenant, &TenantState::requested_pages,
+                subtract_saturating(request.page_count, request.granted_pages));
+    }
+  }
+  return states;
+}
+
+std::vector<LentLease> Mechanism::get_lent_leases() const {
+  std::vector<LentLease> leases;
+  for (const auto& [borrower, session] : lending.get_sessions()) {
+    for (const auto& [tenant, lease] : session.get_leases()) {
+      if (!lease.pages.empty()) {
+        leases.push_back({.id = {.borrower = borrower, .tenant = tenant},
+                          .page_count = lease.get_unnoticed_page_count(),
+                          .noticed_pages = lease.get_noticed_page_count(),
+                          .last_grant_time = lease.last_grant_time,
+                          .bid = lease.bid});
+      }
+    }
+  }
+  return leases;
+}
+
+std::vector<BorrowedLease> Mechanism::get_borrowed_leases() const {
+  std::vector<BorrowedLease> leases;
+  for (const auto& [lender, session] : borrowing.get_sessions()) {
+    for (const auto& [tenant, holding] : session.get_holdings()) {
+      leases.push_back(
+          {.tenant = tenant,
+           .lender = lender,
+           .page_count = holding.get_retained_page_count() - holding.get_noticed_page_count(),
+           .noticed_pages = holding.get_noticed_page_count(),
+           .last_grant_time = holding.last_grant_time,
+           .lender_supply = borrowing.is_avoided(lender) ? Supply{} : session.get_lender_supply()});
+    }
+  }
+  return leases;
+}
+
+std::vector<Offer> Mechanism::get_offers() const {
+  std::vector<Offer> offers = gossip.get_offer_cache().get_offers();
+  std::erase_if(offers, [&](const Offer& offer) { return borrowing.is_avoided(offer.lender); });
+  return offers;
+}
+
+uint32_t Mechanism::transfer_pages(TenantId donor, TenantId receiver, uint32_t page_count,
+                                   const TradeReason& reason) {
+  if (pool.get_mode() == TradingMode::kOff || donor == receiver || pool.find_tenant(receiver) == nullptr) {
+    return 0;
+  }
+  page_count = pool.release_pages(donor, page_count, {.tenant = receiver});
+  borrowing.replace_noticed_pages(receiver, page_count);
+  context.counters.transferred_pages += page_count;
+  context.record_trade({.kind = TradeKind::kTransfer,
+                        .page_count = page_count,
+                        .from_node = context.node.name,
+                        .from_tenant = pool.get_tenant_name(donor),
+                        .to_node = context.node.name,
+                        .to_tenant = pool.get_tenant_name(receiver),
+                        .reason = reason});
+  return page_count;
+}
+
+uint32_t Mechanism::request_pages(TenantId tenant, Incarnation lender, uint32_t page_count, std::string bid,
+                                  const TradeReason& reason) {
+  // An open session is better evidence of a live lender than gossip is.
+  const NodeIdentity* node = nullptr;
+  if (const auto session = borrowing.get_sessions().find(lender); session != borrowing.get_sessions().end()) {
+    node = &session->second.get_lender();
+  } else if (const MemberTable::Record* member = gossip.get_members().find_member(lender)) {
+    node = &member->node;
+  }
+  if (node == nullptr || !can_trade(*node, context.node)) {
+    return 0;
+  }
+  return borrowing.request_pages(tenant, *node, page_count, std::move(bid), reason);
+}
+
+uint32_t Mechanism::recall_pages(LeaseId lease, uint32_t page_count, TenantId receiver, Duration notice,
+                                 const TradeReason& reason) {
+  return lending.recall_pages(lease, page_count, {.tenant = receiver}, notice, reason);
+}
+
+uint32_t Mechanism::return_pages(TenantId tenant, Incarnation lender, uint32_t page_count,
+                                 const TradeReason& reason) {
+  return borrowing.release_pages(tenant, lender, page_count, reason);
+}
+
+}  // namespace memtide

@@ -1,0 +1,50 @@
+// The parts of one tracker, and the Market through which the policy sees and drives them. Not thread-safe.
+#pragma once
+
+#include <memory>
+
+#include "cluster/core/policy.h"
+#include "cluster/lease/borrowing.h"
+#include "cluster/lease/lending.h"
+#include "cluster/membership/gossip.h"
+#include "cluster/tracker/tracker.h"
+
+namespace memtide {
+
+struct Mechanism : Market {
+  Mechanism(const TrackerOptions& options, std::unique_ptr<MarketPolicy> market_policy, TimePoint now);
+
+  TimePoint get_time() const override { return context.now; }
+  const NodeIdentity& get_node() const override { return context.node; }
+  TradingMode get_mode() const override { return pool.get_mode(); }
+  bool can_lend() const override { return lending.can_lend(); }
+  uint32_t get_member_count() const override { return gossip.get_members().get_member_count(); }
+  std::vector<TenantState> get_tenants() const override;
+  std::vector<LentLease> get_lent_leases() const override;
+  std::vector<BorrowedLease> get_borrowed_leases() const override;
+  std::vector<Offer> get_offers() const override;
+
+  uint32_t transfer_pages(TenantId donor, TenantId receiver, uint32_t page_count,
+                          const TradeReason& reason) override;
+  uint32_t request_pages(TenantId tenant, Incarnation lender, uint32_t page_count, std::string bid,
+                         const TradeReason& reason) override;
+  uint32_t recall_pages(LeaseId lease, uint32_t page_count, TenantId receiver, Duration notice,
+                        const TradeReason& reason) override;
+  uint32_t return_pages(TenantId tenant, Incarnation lender, uint32_t page_count,
+                        const TradeReason& reason) override;
+
+  RequestAnswer answer_request(const PageRequest& request);
+  // The scans behind Tracker::get_status and Tracker::get_ledger.
+  StatusSnapshot make_status_snapshot(TimePoint now) const;
+  LedgerSnapshot make_ledger_snapshot(TimePoint now) const;
+
+  TrackerContext context;
+  std::unique_ptr<MarketPolicy> policy;
+  LocalPool pool;
+  Lending lending;
+  Borrowing borrowing;
+  Gossip gossip;
+  bool is_supply_stale = true;
+};
+
+}  // namespace memtide

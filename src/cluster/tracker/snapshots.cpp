@@ -1,0 +1,124 @@
+#include "cluster/core/snapshots.h"
+
+#include "cluster/tracker/mechanism.h"
+
+namespace memtide {
+namespace {
+
+std::vector<OwnedExtent> list_owned_extents(const Mechanism& mechanism) {
+  const LocalPool& pool = mechanism.pool;
+  const NodeIdentity& node = mechanism.context.node;
+  absl::flat_hash_map<OwnerId, OwnedExtent> owners;
+  for (const auto* tenants : {&pool.get_stopping_tenants(), &pool.get_tenants()}) {
+    for (const auto& [id, tenant] : *tenants) {
+      owners[tenant.owner] = {.owner_node = node.name,
+                              .owner_incarnation = node.incarnation,
+                              .owner_tenant = tenant.settings.name};
+    }
+  }
+  // Pages that wait in escrow for a quarantine to end are listed under the first tenant.
+  if (!pool.get_tenants().empty()) {
+    owners.emplace(pool.get_escrow(), OwnedExtent(owners.at(pool.get_tenants().begin()->second.owner)));
+  }
+  for (const auto& [borrower, session] : mechanism.lending.get_sessions()) {
+    for (const auto& [tenant, lease] : session.get_leases()) {
+      owners[lease.owner] = {.owner_node = session.get_borrower_name(),
+                             .owner_incarnation = borrower,
+                             .owner_tenant = lease.tenant_name};
+    }
+  }
+  std::vector<OwnedExtent> extents;
+  for (const Ledger::Extent& extent : pool.get_ledger().get_extents()) {
+    OwnedExtent& owned = extents.emplace_back(owners.at(extent.owner));
+    owned.first_page = extent.first_page;
+    owned.page_count = extent.page_count;
+    owned.epoch = extent.epoch;
+  }
+  return extents;
+}
+
+void append_borrowed_extents(const NodeIdentity& lender, const std::string& tenant_name,
+                             const Holding& holding, std::vector<BorrowedExtent>& extents) {
+  BorrowedExtent* extent = nullptr;
+  for (const auto& [page, epoch] : holding.pages) {
+    if (extent == nullptr || extent->first_page + extent->page_count != page || extent->epoch != epoch) {
+      extent = &extents.emplace_back(BorrowedExtent{.tenant = tenant_name,
+                                                    .lender_node = lender.name,
+                                                    .lender_incarnation = lender.incarnation,
+                                                    .first_page = page,
+                                                    .epoch = epoch});
+    }
+    ++extent->page_count;
+  }
+}
+
+}  // namespace
+
+StatusSnapshot Mechanism::make_status_snapshot(TimePoint now) const {
+  StatusSnapshot status{
+      .node = context.node,
+      .mode = pool.get_mode(),
+      .member_count = get_member_count(),
+      .total_pages = pool.get_ledger().get_total_page_count(),
+      .lent_pages = lending.get_lent_page_count(),
+      .is_reloading = pool.get_required_page_count() > 0 || !pool.get_stopping_tenants().empty(),
+      .is_draining = lending.is_draining(),
+      .drain_initial_pages = lending.is_draining() ? lending.get_drain_initial_page_count() : 0,
+      .supply = context.supply,
+      .counters = context.counters};
+  for (const auto& [borrower, session] : lending.get_sessions()) {
+    for (const auto& [tenant, lease] : session.get_leases()) {
+      if (!lease.pages.empty()) {
+        status.lent.push_back({.peer_node = session.get_borrower_name(),
+                               .peer_incarnation = borrower,
+                               .tenant = lease.tenant_name,
+                               .page_count = static_cast<uint32_t>(lease.pages.size())});
+      }
+    }
+  }
+  std::map<TenantId, uint32_t> remote_pages;
+  for (const auto& [lender, session] : borrowing.get_sessions()) {
+    for (const auto& [tenant, holding] : session.get_holdings()) {
+      if (!session.is_expired(now)) {
+        remote_pages[tenant] += holding.pages.size();
+        status.borrowed.push_back({.peer_node = session.get_lender().name,
+                                   .peer_incarnation = lender,
+                                   .tenant = pool.get_tenant_name(tenant),
+                                   .page_count = static_cast<uint32_t>(holding.pages.size())});
+      }
+    }
+  }
+  for (const auto& [id, tenant] : pool.get_tenants()) {
+    const bool is_reserved = now < tenant.reservation_end;
+    status.tenants.push_back(
+        {.id = id,
+         .settings = tenant.published_settings,
+         .local_pages = pool.get_ledger().get_page_count(tenant.owner),
+         .remote_pages = remote_pages[id],
+         .reserved_pages = is_reserved ? tenant.reserved_pages : 0,
+         .reservation_remaining = is_reserved ? tenant.reservation_end - now : Duration{},
+         .prices = policy->get_prices(id)});
+  }
+  return status;
+}
+
+LedgerSnapshot Mechanism::make_ledger_snapshot(TimePoint now) const {
+  LedgerSnapshot snapshot{.node = context.node.name,
+                          .incarnation = context.node.incarnation,
+                          .total_pages = pool.get_ledger().get_total_page_count(),
+                          .extents = list_owned_extents(*this)};
+  for (const auto& [id, tenant] : pool.get_tenants()) {
+    snapshot.tenants.push_back(tenant.published_settings);
+  }
+  for (const auto& [lender, session] : borrowing.get_sessions()) {
+    for (const auto& [tenant, holding] : session.get_holdings()) {
+      if (!session.is_expired(now)) {
+        append_borrowed_extents(session.get_lender(), pool.get_tenant_name(tenant), holding,
+                                snapshot.borrowed);
+      }
+    }
+  }
+  return snapshot;
+}
+
+}  // namespace memtide

@@ -1,0 +1,255 @@
+#include "cluster/tracker/tracker.h"
+
+#include "cluster/core/wire.h"
+#include "cluster/tracker/mechanism.h"
+
+namespace memtide {
+
+// Every input runs between begin_step and end_step.
+struct Tracker::Parts : Mechanism {
+  using Mechanism::Mechanism;
+
+  // Deadlines come first, so that a server which resumes after a pause acts on no expired lease.
+  void begin_step(TimePoint now) {
+    context.now = std::max(context.now, now);
+    if (context.now >= next_deadline) {
+      borrowing.enforce_deadlines();
+      lending.enforce_deadlines();
+    }
+  }
+
+  void end_step() {
+    lending.advance_orders();
+    if (uint32_t shortfall = pool.get_shortfall(); shortfall > 0) {
+      shortfall -= lending.recall_any_pages(shortfall, Duration::zero(), {.text = "reload"});
+      pool.release_excess_pages(shortfall);
+    }
+    if (!can_lend()) {
+      context.supply = {};
+    } else if (std::exchange(is_supply_stale, false)) {
+      context.supply = policy->get_supply(*this);
+    }
+    lending.flush_renewals();
+    borrowing.flush_heartbeats();
+    pool.publish_settings();
+    next_deadline = std::min(lending.get_next_deadline(), borrowing.get_next_deadline());
+  }
+
+  // For a change that the policy should act on.
+  void end_step_and_plan() {
+    context.is_plan_due = true;
+    end_step();
+  }
+
+  TimePoint next_deadline = TimePoint::max();
+  TimePoint next_plan = TimePoint::max();
+  bool is_shut_down = false;
+};
+
+Tracker::Tracker(const TrackerOptions& options, std::unique_ptr<MarketPolicy> policy, TimePoint now)
+    : parts_(std::make_unique<Parts>(options, std::move(policy), now)) {}
+
+Tracker::~Tracker() = default;
+
+Result<> Tracker::apply_settings(const TrackerSettings& settings, TimePoint now) {
+  Parts& parts = *parts_;
+  auto validity =
+      validate_identity(parts.context.node).and_then([&] { return parts.pool.validate_settings(settings); });
+  if (!validity) {
+    return validity;
+  }
+  parts.begin_step(now);
+  for (const TenantId tenant : parts.pool.find_removed_tenants(settings)) {
+    parts.borrowing.remove_tenant(tenant);
+  }
+  parts.pool.apply_settings(settings);
+  parts.gossip.set_seeds(settings.seeds);
+  parts.borrowing.release_excess_pages();
+  if (settings.mode != TradingMode::kFleet) {
+    parts.lending.recall_any_pages(kUnlimitedPages, Duration::zero(), {.text = "reload"});
+  }
+  parts.end_step_and_plan();
+  return {};
+}
+
+std::vector<Effect> Tracker::take_effects() { return std::exchange(parts_->context.effects, {}); }
+
+TimePoint Tracker::get_next_tick() const {
+  const Parts& parts = *parts_;
+  if (parts.is_shut_down) {
+    return TimePoint::max();
+  }
+  const TimePoint next_plan = parts.context.is_plan_due ? parts.context.now : parts.next_plan;
+  return std::min({next_plan, parts.next_deadline, parts.gossip.get_next_round()});
+}
+
+void Tracker::run_tick(TimePoint now) {
+  Parts& parts = *parts_;
+  if (parts.is_shut_down) {
+    return;
+  }
+  parts.begin_step(now);
+  if (std::exchange(parts.context.is_plan_due, false) || now >= parts.next_plan) {
+    parts.next_plan = parts.policy->plan_trades(parts);
+    parts.is_supply_stale = true;
+  }
+  parts.end_step();
+  parts.gossip.run_round();
+}
+
+Result<> Tracker::on_control_message(std::string_view bytes, TimePoint now) {
+  Parts& parts = *parts_;
+  const Result<wire::Control> message = parse_control(bytes);
+  if (!message) {
+    ++parts.context.counters.invalid_messages;
+    return tl::unexpected(message.error());
+  }
+  parts.begin_step(now);
+  switch (message->kind_case()) {
+    case wire::Control::kHeartbeat:
+      parts.lending.on_heartbeat(*message);
+      break;
+    case wire::Control::kBorrowerClose:
+      parts.lending.on_close(*message);
+      break;
+    case wire::Control::kRenewal:
+      parts.gossip.get_offer_cache().refresh_offer(message->lender(),
+                                                   decode_supply(message->renewal().supply()));
+      parts.borrowing.on_renewal(*message);
+      break;
+    case wire::Control::kLenderClose:
+      parts.gossip.get_offer_cache().refresh_offer(message->lender(), {});
+      parts.borrowing.on_close(*message);
+      break;
+    case wire::Control::KIND_NOT_SET:
+      break;
+  }
+  parts.end_step();
+  return {};
+}
+
+Result<> Tracker::on_gossip_message(std::string_view bytes, TimePoint now) {
+  Parts& parts = *parts_;
+  const Result<wire::Gossip> message = parse_gossip(bytes);
+  if (!message) {
+    ++parts.context.counters.invalid_messages;
+    return tl::unexpected(message.error());
+  }
+  if (!parts.is_shut_down) {
+    // Gossip changes no lease, so it needs no step.
+    parts.context.now = std::max(parts.context.now, now);
+    parts.gossip.on_message(*message);
+  }
+  return {};
+}
+
+void Tracker::on_lender_event(Incarnation lender, LenderEvent event, TimePoint now) {
+  parts_->begin_step(now);
+  if (event == LenderEvent::kSlow) {
+    parts_->borrowing.on_lender_slow(lender, parts_->get_offers());
+  } else {
+    parts_->borrowing.set_lender_reachable(lender, event == LenderEvent::kReachable);
+  }
+  parts_->end_step();
+}
+
+void Tracker::on_congestion(LinkLoad load, TimePoint now) {
+  parts_->begin_step(now);
+  parts_->lending.on_congestion(load);
+  parts_->end_step();
+}
+
+void Tracker::on_tenant_report(TenantId tenant, const TenantReport& report, TimePoint now) {
+  Parts& parts = *parts_;
+  if (parts.pool.find_tenant(tenant) != nullptr) {
+    parts.context.now = std::max(parts.context.now, now);
+    parts.policy->on_tenant_report(tenant, report, now);
+    parts.context.is_plan_due = true;
+  }
+}
+
+void Tracker::on_local_pages_released(TenantId tenant, std::span<const PageIndex> pages, TimePoint now) {
+  parts_->begin_step(now);
+  parts_->lending.route_pages(parts_->pool.accept_released_pages(tenant, pages));
+  parts_->end_step();
+}
+
+void Tracker::on_remote_pages_released(TenantId tenant, Incarnation lender, std::span<const LeasedPage> pages,
+                                       TimePoint now) {
+  parts_->begin_step(now);
+  parts_->borrowing.on_pages_released(tenant, lender, pages);
+  parts_->end_step();
+}
+
+void Tracker::on_tenant_stopped(TenantId tenant, TimePoint now) {
+  parts_->begin_step(now);
+  parts_->pool.on_tenant_stopped(tenant);
+  parts_->end_step_and_plan();
+}
+
+uint32_t Tracker::recall_lent_pages(uint32_t max_page_count, TimePoint now) {
+  parts_->begin_step(now);
+  const uint32_t page_count =
+      parts_->lending.recall_any_pages(max_page_count, Duration::zero(), {.text = "operator recall"});
+  parts_->end_step_and_plan();
+  return page_count;
+}
+
+void Tracker::start_drain(Duration notice, TimePoint now) {
+  parts_->begin_step(now);
+  parts_->lending.start_drain(notice);
+  parts_->end_step_and_plan();
+}
+
+void Tracker::stop_drain(TimePoint now) {
+  parts_->begin_step(now);
+  parts_->lending.stop_drain();
+  parts_->end_step_and_plan();
+}
+
+Result<> Tracker::reserve_pages(std::string_view tenant_name, uint32_t page_count, Duration duration,
+                                TimePoint now) {
+  LocalTenant* tenant = parts_->pool.find_tenant(tenant_name);
+  if (tenant == nullptr) {
+    return make_error("this server has no tenant named '{}'", tenant_name);
+  }
+  if (page_count > 0 && parts_->pool.get_mode() == TradingMode::kOff) {
+    return make_error("tenant '{}' cannot reserve memory while the trading mode is \"off\"", tenant_name);
+  }
+  parts_->begin_step(now);
+  tenant->reserved_pages = page_count;
+  tenant->reservation_end = page_count > 0 ? now + duration : now;
+  parts_->end_step_and_plan();
+  return {};
+}
+
+void Tracker::shut_down(TimePoint now) {
+  Parts& parts = *parts_;
+  if (!std::exchange(parts.is_shut_down, true)) {
+    parts.begin_step(now);
+    parts.borrowing.shut_down();
+    parts.lending.shut_down();
+    parts.gossip.leave_fleet();
+    parts.end_step();
+  }
+}
+
+StatusSnapshot Tracker::get_status(TimePoint now) const { return parts_->make_status_snapshot(now); }
+
+LedgerSnapshot Tracker::get_ledger(TimePoint now) const { return parts_->make_ledger_snapshot(now); }
+
+std::vector<MemberSnapshot> Tracker::get_members() const {
+  std::vector<MemberSnapshot> members;
+  for (const MemberTable::Record& record : parts_->gossip.get_members().get_records()) {
+    if (record.is_member) {
+      members.push_back({.node = record.node, .is_suspect = !record.is_alive()});
+    }
+  }
+  return members;
+}
+
+std::vector<Trade> Tracker::get_recent_trades() const {
+  return {parts_->context.trades.begin(), parts_->context.trades.end()};
+}
+
+}  // namespace memtide

@@ -1,0 +1,88 @@
+// One server's tracker: its ledger, its leases as lender and as borrower, its view of the fleet and its
+// market policy. It has no I/O, clock or threads. After each call, or each batch of calls, the caller
+// carries out take_effects() in order and sets a timer to get_next_tick().
+//
+// Not thread-safe. `now` never decreases from one call to the next.
+#pragma once
+
+#include <chrono>
+#include <memory>
+#include <span>
+#include <string_view>
+#include <vector>
+
+#include "base/lender_event.h"
+#include "base/link_load.h"
+#include "base/result.h"
+#include "cluster/core/effects.h"
+#include "cluster/core/snapshots.h"
+#include "cluster/core/tracker_types.h"
+
+namespace memtide {
+
+class MarketPolicy;
+struct TenantReport;
+
+struct TrackerOptions {
+  NodeIdentity node;
+  uint32_t max_page_count = 0;  // The arena's.
+  uint64_t random_seed = 0;
+  Duration lease_term = std::chrono::seconds(5);
+};
+
+class Tracker {
+ public:
+  // Starts with no tenants and no pages. Call apply_settings next.
+  Tracker(const TrackerOptions& options, std::unique_ptr<MarketPolicy> policy, TimePoint now);
+  ~Tracker();
+  Tracker(const Tracker&) = delete;
+  Tracker& operator=(const Tracker&) = delete;
+
+  // Applies the first settings or a reload. After an error nothing has changed.
+  Result<> apply_settings(const TrackerSettings& settings, TimePoint now);
+
+  std::vector<Effect> take_effects();
+  // When run_tick is next due. It may be in the past. An early tick is harmless.
+  TimePoint get_next_tick() const;
+  void run_tick(TimePoint now);
+
+  // Messages from authenticated peers. An error describes a malformed or incompatible message.
+  Result<> on_control_message(std::string_view bytes, TimePoint now);
+  Result<> on_gossip_message(std::string_view bytes, TimePoint now);
+
+  // The transport's verdict on page operations at `lender`.
+  void on_lender_event(Incarnation lender, LenderEvent event, TimePoint now);
+  // The transport's verdict on this server's own link. Repeated while `load` is above kNormal.
+  void on_congestion(LinkLoad load, TimePoint now);
+
+  // Events of a tenant's cache. Those of a tenant that has stopped are ignored.
+  void on_tenant_report(TenantId tenant, const TenantReport& report, TimePoint now);
+  void on_local_pages_released(TenantId tenant, std::span<const PageIndex> pages, TimePoint now);
+  void on_remote_pages_released(TenantId tenant, Incarnation lender, std::span<const LeasedPage> pages,
+                                TimePoint now);
+  void on_tenant_stopped(TenantId tenant, TimePoint now);
+
+  // Takes back up to `max_page_count` lent pages at once, and returns their count. Lending may resume.
+  uint32_t recall_lent_pages(uint32_t max_page_count, TimePoint now);
+  // Stops lending. Borrowers have `notice` to move their items; what remains then is recalled.
+  void start_drain(Duration notice, TimePoint now);
+  void stop_drain(TimePoint now);
+  // Lets the tenant hold `page_count` pages in all, if they are idle, for `duration`. 0 pages cancels.
+  Result<> reserve_pages(std::string_view tenant_name, uint32_t page_count, Duration duration, TimePoint now);
+  // Ends all leases in both directions and leaves the fleet. The caller sends the resulting messages and
+  // exits; it need not wait for replies.
+  void shut_down(TimePoint now);
+
+  StatusSnapshot get_status(TimePoint now) const;
+  LedgerSnapshot get_ledger(TimePoint now) const;
+  // Includes this server.
+  std::vector<MemberSnapshot> get_members() const;
+  // The latest trades, a few hundred at most, oldest first.
+  std::vector<Trade> get_recent_trades() const;
+
+ private:
+  struct Parts;
+  std::unique_ptr<Parts> parts_;
+};
+
+}  // namespace memtide

@@ -1,0 +1,152 @@
+#include "tests/cluster/scripted_fleet.h"
+
+namespace memtide {
+namespace {
+
+using namespace std::chrono_literals;
+
+class GossipTest : public ScriptedFleetTest {
+ protected:
+  GossipTest() { checks_steps = false; }
+
+  // Returns false unless every running server has `member_count` members within `timeout`.
+  bool wait_for_member_count(uint32_t member_count, Duration timeout) {
+    const auto has_converged = [&] {
+      for (size_t server = 0; server < fleet.get_server_count(); ++server) {
+        if (fleet.get_process(server) != nullptr && get_status(server).member_count != member_count) {
+          return false;
+        }
+      }
+      return true;
+    };
+    Duration elapsed{};
+    for (; elapsed < timeout && !has_converged(); elapsed += 100ms) {
+      run_for(100ms);
+    }
+    return has_converged();
+  }
+
+  // Servers below `boundary` form one side.
+  void partition_fleet(size_t boundary) {
+    for (size_t left = 0; left < boundary; ++left) {
+      for (size_t right = boundary; right < fleet.get_server_count(); ++right) {
+        fleet.get_network().block_link(left, right);
+        fleet.get_network().block_link(right, left);
+      }
+    }
+  }
+};
+
+TEST_F(GossipTest, ThousandServersJoinThroughOneSeedAndThenSendLittle) {
+  fleet.get_network().set_conditions({.max_delay = 5ms, .loss_probability = 0.02});
+  start_servers(1000);
+  ASSERT_TRUE(wait_for_member_count(1000, 10s));
+  run_for(1s);
+  const uint64_t seed_count = get_status(0).counters.gossip_messages_sent;
+  const uint64_t member_count = get_status(500).counters.gossip_messages_sent;
+  run_for(3s);
+  EXPECT_LE(get_status(0).counters.gossip_messages_sent - seed_count, 3 * 20);
+  EXPECT_LE(get_status(500).counters.gossip_messages_sent - member_count, 3 * 10);
+}
+
+TEST_F(GossipTest, ServersJoinWhenTheSeedStartsLast) {
+  start_servers(20);
+  fleet.crash_server(0);
+  run_for(30s);
+  fleet.start_server(0);
+  EXPECT_TRUE(wait_for_member_count(20, 5s));
+}
+
+TEST_F(GossipTest, DeadMembersDisappear) {
+  start_servers(100);
+  ASSERT_TRUE(wait_for_member_count(100, 10s));
+  for (size_t server = 0; server < 33; ++server) {
+    fleet.crash_server(server);
+  }
+  EXPECT_TRUE(wait_for_member_count(67, 15s));
+}
+
+TEST_F(GossipTest, RestartedServerReplacesItsIncarnationWithoutASeed) {
+  start_servers(20);
+  ASSERT_TRUE(wait_for_member_count(20, 10s));
+  fleet.crash_server(0);
+  ASSERT_TRUE(wait_for_member_count(19, 15s));
+  for (const Duration downtime : {0s, 0s, 3s, 60s}) {
+    fleet.crash_server(7);
+    run_for(downtime);
+    fleet.start_server(7);
+    run_for(10s);
+    const auto members = fleet.get_process(3)->get_tracker().get_members();
+    const auto get_member_incarnation = [](const MemberSnapshot& member) { return member.node.incarnation; };
+    EXPECT_EQ(std::ranges::count(members, get_incarnation(7), get_member_incarnation), 1);
+    EXPECT_TRUE(wait_for_member_count(19, 0s));
+  }
+}
+
+TEST_F(GossipTest, LongPartitionMergesWithoutASeed) {
+  start_servers(7);
+  ASSERT_TRUE(wait_for_member_count(7, 10s));
+  fleet.crash_server(0);
+  partition_fleet(4);
+  ASSERT_TRUE(wait_for_member_count(3, 15s));
+  run_for(1h);
+  fleet.get_network().unblock_links();
+  EXPECT_TRUE(wait_for_member_count(6, 5s));
+}
+
+TEST_F(GossipTest, LargePartitionMerges) {
+  start_servers(200);
+  ASSERT_TRUE(wait_for_member_count(200, 10s));
+  partition_fleet(100);
+  ASSERT_TRUE(wait_for_member_count(100, 20s));
+  fleet.get_network().unblock_links();
+  EXPECT_TRUE(wait_for_member_count(200, 10s));
+}
+
+TEST_F(GossipTest, LossAndShortPausesRemoveNoMember) {
+  start_servers(50);
+  ASSERT_TRUE(wait_for_member_count(50, 10s));
+  fleet.get_network().set_conditions({.max_delay = 50ms, .loss_probability = 0.15});
+  for (int second = 0; second < 60; ++second) {
+    fleet.get_process(5)->set_paused(second % 10 < 3);
+    run_for(1s);
+    ASSERT_TRUE(wait_for_member_count(50, 0s)) << "second " << second;
+  }
+}
+
+TEST_F(GossipTest, FewIdleServersAreFoundAndTheirOffersWithdrawn) {
+  start_servers(200);
+  const auto set_idle_pages = [&](size_t server, uint32_t idle_pages) {
+    policies[server]->supply = {.idle_pages = idle_pages, .lendable_pages = 50};
+    run_step(server, [](Tracker& tracker, TimePoint now) { tracker.stop_drain(now); });
+  };
+  const auto count_idle_offers = [&](size_t server) {
+    return std::ranges::count_if(policies[server]->get_market().get_offers(),
+                                 [](const Offer& offer) { return offer.supply.idle_pages > 0; });
+  };
+  for (size_t server = 0; server < 200; ++server) {
+    set_idle_pages(server, server < 10 ? 50 : 0);
+  }
+  run_for(8s);
+  for (size_t server = 10; server < 200; ++server) {
+    EXPECT_EQ(count_idle_offers(server), 10);
+  }
+  for (size_t server = 0; server < 10; ++server) {
+    set_idle_pages(server, 0);
+  }
+  run_for(5s);
+  for (size_t server = 10; server < 200; ++server) {
+    EXPECT_EQ(count_idle_offers(server), 0);
+  }
+}
+
+TEST_F(GossipTest, LongestIdentityFitsADatagram) {
+  sim::ServerOptions options = make_server_options();
+  options.zone = std::string(kMaxIdentityBytes - 37, 'z');
+  start_servers(40, options);
+  // A datagram above kMaxGossipBytes fails to parse, which the fleet reports as a violation.
+  EXPECT_TRUE(wait_for_member_count(40, 10s));
+}
+
+}  // namespace
+}  // namespace memtide

@@ -1,0 +1,164 @@
+// How trackers act on the transport's reports of slow, unreachable and congested lenders.
+#include "tests/cluster/scripted_fleet.h"
+
+namespace memtide {
+namespace {
+
+using namespace std::chrono_literals;
+
+// Servers 0 and 3 lend, and servers 1 and 2 borrow.
+class SlowLenderTest : public ScriptedFleetTest {
+ protected:
+  SlowLenderTest() {
+    start_servers(4);
+    run_for(2s);
+  }
+
+  void report_event(size_t borrower, size_t lender, LenderEvent event) {
+    run_step(borrower, [&](Tracker& tracker, TimePoint now) {
+      tracker.on_lender_event(get_incarnation(lender), event, now);
+    });
+    run_for(10ms);
+  }
+  uint32_t count_noticed_pages(size_t borrower) {
+    uint32_t page_count = 0;
+    for (const BorrowedLease& lease : policies[borrower]->get_market().get_borrowed_leases())
+      page_count += lease.noticed_pages;
+    return page_count;
+  }
+  bool has_offer(size_t borrower, size_t lender) {
+    return std::ranges::count(policies[borrower]->get_market().get_offers(), get_incarnation(lender),
+                              &Offer::lender) > 0;
+  }
+};
+
+TEST_F(SlowLenderTest, SmallLeaseIsVacatedWithoutAReplacementAndTheLenderIsAvoidedForAWhile) {
+  borrow_pages(1, 0, 5);
+  ASSERT_TRUE(has_offer(1, 0));
+  report_event(1, 0, LenderEvent::kSlow);
+  EXPECT_EQ(count_noticed_pages(1), 5);
+  run_for(6s);
+  EXPECT_EQ(get_cache(1).get_remote_page_count(), 0);
+  EXPECT_EQ(get_status(1).counters.lost_pages, 0);
+  EXPECT_FALSE(has_offer(1, 0));
+  EXPECT_EQ(borrow_pages(1, 0, 8), 0);
+  run_for(25s);
+  EXPECT_EQ(borrow_pages(1, 0, 8), 8);
+  expect_exact_ownership();
+}
+
+TEST_F(SlowLenderTest, LargeLeaseIsVacatedOnlyAsItIsReplaced) {
+  borrow_pages(1, 0, 30);
+  report_event(1, 0, LenderEvent::kSlow);
+  borrow_pages(1, 3, 12);
+  run_for(20s);
+  EXPECT_EQ(get_cache(1).get_remote_page_count(), 30);
+  EXPECT_EQ(count_noticed_pages(1), 18);
+  run_for(11s);
+  EXPECT_EQ(count_noticed_pages(1), 0);
+  expect_exact_ownership();
+}
+
+TEST_F(SlowLenderTest, LargeLeaseStaysIfNoOtherServerHasIdlePages) {
+  borrow_pages(1, 0, 20);
+  for (const size_t server : {2, 3})
+    run_step(server, [](Tracker& tracker, TimePoint now) { tracker.start_drain({}, now); });
+  run_for(10s);
+  report_event(1, 0, LenderEvent::kSlow);
+  EXPECT_EQ(count_noticed_pages(1), 0);
+  EXPECT_EQ(borrow_pages(1, 0, 5), 5);
+}
+
+TEST_F(SlowLenderTest, BorrowerDoesNotAvoidAllOfItsLenders) {
+  for (const size_t lender : {0, 2, 3}) borrow_pages(1, lender, 8);
+  for (const size_t lender : {0, 2, 3}) report_event(1, lender, LenderEvent::kSlow);
+  run_for(10s);
+  EXPECT_EQ(get_cache(1).get_remote_page_count(), 16);
+}
+
+TEST_F(SlowLenderTest, LenderSuspendsLendingAfterReportsFromTwoBorrowers) {
+  for (const size_t borrower : {1, 2}) borrow_pages(borrower, 0, 8);
+  report_event(1, 0, LenderEvent::kSlow);
+  EXPECT_TRUE(policies[0]->get_market().can_lend());
+  report_event(2, 0, LenderEvent::kSlow);
+  borrow_pages(3, 0, 4);
+  EXPECT_EQ(get_cache(3).get_remote_page_count(), 0);
+  run_for(31s);
+  borrow_pages(3, 0, 4);
+  EXPECT_EQ(get_cache(3).get_remote_page_count(), 4);
+}
+
+TEST_F(SlowLenderTest, CongestedLenderLosesFewOfItsManyBorrowersAndResumesSoon) {
+  constexpr size_t kServerCount = 60;
+  checks_steps = false;
+  start_servers(kServerCount - 4);
+  run_for(5s);
+  policies[0]->answer.donations.push_back({kSecond, kUnlimitedPages});
+  for (size_t borrower = 1; borrower < kServerCount; ++borrower) borrow_pages(borrower, 0, 1);
+  run_for(2s);
+  size_t leaving_count = 0;
+  for (size_t borrower = 1; borrower < kServerCount; ++borrower) {
+    report_event(borrower, 0, LenderEvent::kSlow);
+    leaving_count += count_noticed_pages(borrower);
+  }
+  EXPECT_GT(leaving_count, 0);
+  EXPECT_LT(leaving_count, 20);
+  EXPECT_FALSE(policies[0]->get_market().can_lend());
+  run_for(5s);
+  EXPECT_TRUE(policies[0]->get_market().can_lend());
+}
+
+TEST_F(SlowLenderTest, UnreachableLenderKeepsItsPagesIfItRecoversWithinTheTerm) {
+  borrow_pages(1, 0, 8);
+  report_event(1, 0, LenderEvent::kUnreachable);
+  run_for(4500ms);
+  EXPECT_EQ(count_noticed_pages(1), 8);
+  report_event(1, 0, LenderEvent::kReachable);
+  run_for(10s);
+  EXPECT_EQ(count_noticed_pages(1), 0);
+  EXPECT_EQ(get_cache(1).get_remote_page_count(), 8);
+}
+
+TEST_F(SlowLenderTest, UnreachableLenderLosesItsSessionAlthoughHeartbeatsAreAnswered) {
+  borrow_pages(1, 0, 8);
+  report_event(1, 0, LenderEvent::kUnreachable);
+  run_for(5100ms);
+  EXPECT_EQ(get_cache(1).get_remote_page_count(), 0);
+  expect_exact_ownership();
+}
+
+TEST_F(SlowLenderTest, CachesStopUsingAnUnreachableLenderAtTheExpiryWithoutATick) {
+  borrow_pages(1, 0, 8);
+  report_event(1, 0, LenderEvent::kUnreachable);
+  run_for(4900ms);
+  fleet.get_process(1)->set_paused(true);
+  ASSERT_TRUE(fleet.get_process(1)->can_use_lender(get_incarnation(0)));
+  run_for(200ms);
+  EXPECT_FALSE(fleet.get_process(1)->can_use_lender(get_incarnation(0)));
+}
+
+TEST_F(SlowLenderTest, FullLinkLimitsGrantsForAWhile) {
+  borrow_pages(1, 0, 16);
+  run_step(0, [](Tracker& tracker, TimePoint now) { tracker.on_congestion(LinkLoad::kFull, now); });
+  borrow_pages(2, 0, 8);
+  EXPECT_EQ(get_status(0).lent_pages, 16);
+  run_for(5s);
+  borrow_pages(2, 0, 8);
+  EXPECT_EQ(get_status(0).lent_pages, 18);
+  run_for(10s);
+  borrow_pages(2, 0, 8);
+  EXPECT_EQ(get_status(0).lent_pages, 26);
+  expect_exact_ownership();
+}
+
+TEST_F(SlowLenderTest, OverloadedLinkRecallsPagesAtOnce) {
+  borrow_pages(1, 0, 12);
+  borrow_pages(2, 0, 12);
+  run_step(0, [](Tracker& tracker, TimePoint now) { tracker.on_congestion(LinkLoad::kOverloaded, now); });
+  EXPECT_EQ(get_status(0).lent_pages, 23);
+  run_for(1s);
+  expect_exact_ownership();
+}
+
+}  // namespace
+}  // namespace memtide
