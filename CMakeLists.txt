@@ -5,8 +5,7 @@ include(cmake/build_options.cmake)
 include(cmake/dependencies.cmake)
 
 add_subdirectory(src)
-add_subdirectory(sim)
-add_subdirectory(bench)
+add_subdirectory(tools)
 add_subdirectory(packaging)
 
 if(MEMTIDE_BUILD_TESTS)

@@ -20,7 +20,7 @@ PYTHON := /usr/bin/python3
 INSTALL_PACKAGES := packaging/install-packages.sh
 CONFIGURE := cmake -S . -B $(BUILD_DIRECTORY) -G Ninja --log-level=WARNING $(CMAKE_OPTIONS)
 BUILD := cmake --build $(BUILD_DIRECTORY) --parallel $(JOBS)
-CPP_FILES = $(shell find src sim bench tests -name '*.h' -o -name '*.cpp')
+CPP_FILES = $(shell find src tools tests -name '*.h' -o -name '*.cpp')
 
 .PHONY: all demo test build-tests run-tests fuzz package lint lint-format lint-scripts lint-cpp format clean
 .NOTPARALLEL:

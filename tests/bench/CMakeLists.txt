@@ -9,6 +9,6 @@ memtide_add_test(bench
     workload_test.cpp
   DEPENDS memtide_bench_throughput)
 
-memtide_add_fuzzer(bench_workload SOURCES workload_fuzzer.cpp DEPENDS memtide_bench_traffic DICTIONARY workload.dict)
-memtide_add_fuzzer(bench_trace SOURCES trace_fuzzer.cpp DEPENDS memtide_bench_traffic)
+memtide_add_fuzzer(bench_workload SOURCES workload_fuzzer.cpp DEPENDS memtide_workload DICTIONARY workload.dict)
+memtide_add_fuzzer(bench_trace SOURCES trace_fuzzer.cpp DEPENDS memtide_workload)
 memtide_add_fuzzer(bench_reply SOURCES reply_fuzzer.cpp DEPENDS memtide_bench_throughput DICTIONARY reply.dict)

@@ -1,4 +1,4 @@
-#include "bench/load/cache_aside_session.h"
+#include "tools/bench/load/cache_aside_session.h"
 
 #include <gmock/gmock.h>
 

@@ -1,4 +1,4 @@
-#include "bench/optimum/optimum.h"
+#include "tools/bench/optimum/optimum.h"
 
 #include <gmock/gmock.h>
 
@@ -6,9 +6,9 @@
 #include <numeric>
 #include <span>
 
-#include "bench/optimum/allocation.h"
-#include "bench/optimum/lru_stack.h"
 #include "tests/bench/sample_workloads.h"
+#include "tools/bench/optimum/allocation.h"
+#include "tools/workload/lru_stack.h"
 
 namespace memtide::bench {
 namespace {

@@ -1,8 +1,8 @@
 // Feeds arbitrary bytes to both client sessions, in each protocol, and to the canned server.
-#include "bench/load/cache_aside_session.h"
-#include "bench/throughput/canned_server.h"
-#include "bench/throughput/round_session.h"
 #include "tests/bench/sample_workloads.h"
+#include "tools/bench/load/cache_aside_session.h"
+#include "tools/bench/throughput/canned_server.h"
+#include "tools/bench/throughput/round_session.h"
 
 namespace memtide::bench {
 namespace {

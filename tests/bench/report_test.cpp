@@ -2,10 +2,10 @@
 #include <unistd.h>
 
 #include "base/file.h"
-#include "bench/report/plot.h"
-#include "bench/report/summary.h"
-#include "bench/report/tables.h"
 #include "tests/bench/sample_workloads.h"
+#include "tools/bench/report/plot.h"
+#include "tools/bench/report/summary.h"
+#include "tools/bench/report/tables.h"
 
 namespace memtide::bench {
 namespace {

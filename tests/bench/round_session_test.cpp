@@ -1,10 +1,10 @@
-#include "bench/throughput/round_session.h"
+#include "tools/bench/throughput/round_session.h"
 
 #include <gmock/gmock.h>
 
 #include <algorithm>
 
-#include "bench/throughput/canned_server.h"
+#include "tools/bench/throughput/canned_server.h"
 
 namespace memtide::bench {
 namespace {

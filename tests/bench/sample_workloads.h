@@ -5,8 +5,8 @@
 #include <string>
 #include <vector>
 
-#include "bench/traffic/request_stream.h"
-#include "bench/traffic/workload.h"
+#include "tools/workload/request_stream.h"
+#include "tools/workload/workload.h"
 
 namespace memtide::bench {
 

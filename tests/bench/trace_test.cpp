@@ -1,4 +1,4 @@
-#include "bench/traffic/trace.h"
+#include "tools/workload/trace.h"
 
 #include <gmock/gmock.h>
 #include <unistd.h>

@@ -1,6 +1,6 @@
 // Every workload that the reader accepts must generate requests.
-#include "bench/traffic/request_stream.h"
-#include "bench/traffic/workload.h"
+#include "tools/workload/request_stream.h"
+#include "tools/workload/workload.h"
 
 extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
   using namespace memtide;

@@ -4,9 +4,9 @@
 // that the tracker has received, which reaches the code behind the checks of identity and sequence.
 #include <fuzzer/FuzzedDataProvider.h>
 
-#include "sim/fleet.h"
-#include "sim/random_policy.h"
-#include "sim/violation.h"
+#include "tools/sim/faults/fleet.h"
+#include "tools/sim/faults/random_policy.h"
+#include "tools/sim/faults/violation.h"
 
 namespace memtide::sim {
 namespace {

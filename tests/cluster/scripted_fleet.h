@@ -8,9 +8,9 @@
 #include <utility>
 
 #include "cluster/core/messages.pb.h"
-#include "sim/fleet.h"
-#include "sim/promise_checker.h"
-#include "sim/random_policy.h"
+#include "tools/sim/faults/fleet.h"
+#include "tools/sim/faults/promise_checker.h"
+#include "tools/sim/faults/random_policy.h"
 
 namespace memtide {
 

@@ -1,9 +1,9 @@
 #include <gtest/gtest.h>
 
-#include "sim/scale/fluid_cache.h"
-#include "sim/scale/reference_allocators.h"
-#include "sim/scale/replayed_tenant.h"
-#include "sim/scale/sampled_tenant.h"
+#include "tools/sim/scale/fluid_cache.h"
+#include "tools/sim/scale/reference_allocators.h"
+#include "tools/sim/scale/replayed_tenant.h"
+#include "tools/sim/scale/sampled_tenant.h"
 
 namespace memtide::sim::scale {
 namespace {

@@ -10,7 +10,7 @@
 #include <vector>
 
 #include "mrc/tenant_report.h"
-#include "sim/fleet.h"
+#include "tools/sim/faults/fleet.h"
 
 namespace memtide {
 

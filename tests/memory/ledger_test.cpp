@@ -6,7 +6,7 @@
 #include <map>
 #include <set>
 
-#include "sim/random.h"
+#include "tools/sim/faults/random.h"
 
 namespace memtide {
 namespace {

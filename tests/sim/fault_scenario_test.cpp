@@ -1,4 +1,4 @@
-#include "sim/fault_scenario.h"
+#include "tools/sim/faults/fault_scenario.h"
 
 #include <gtest/gtest.h>
 

@@ -1,0 +1,13 @@
+// The offline optimum: an LRU cache for each tenant, resized at the start of each phase to the allocation
+// with the most weighted hits in that phase. It respects floors, and added memory starts empty.
+#pragma once
+
+#include "tools/bench/report/results.h"
+#include "tools/workload/workload.h"
+
+namespace memtide::bench {
+
+// Replays every tenant's requests twice: for its exact hit curves, then under the chosen allocations.
+SystemResult compute_optimum(const Workload& workload, unsigned thread_count);
+
+}  // namespace memtide::bench

@@ -1,0 +1,84 @@
+#include "tools/bench/systems/probes.h"
+
+#include <absl/strings/numbers.h>
+#include <unistd.h>
+
+#include <boost/asio/ip/tcp.hpp>
+#include <ctime>
+#include <fstream>
+#include <nlohmann/json.hpp>
+
+#include "base/types.h"
+#include "http/client.h"
+
+namespace memtide::bench {
+namespace {
+
+constexpr auto kProbeTimeout = std::chrono::seconds(1);
+
+}  // namespace
+
+ProcessUsage measure_processes(std::span<const pid_t> pids) {
+  static const auto kPageBytes = static_cast<uint64_t>(sysconf(_SC_PAGESIZE));
+  ProcessUsage usage;
+  for (const pid_t pid : pids) {
+    uint64_t total_pages = 0;
+    uint64_t resident_pages = 0;
+    uint64_t file_pages = 0;
+    std::ifstream(fmt::format("/proc/{}/statm", pid)) >> total_pages >> resident_pages >> file_pages;
+    usage.resident_bytes += resident_pages * kPageBytes;
+    usage.private_bytes += (resident_pages - file_pages) * kPageBytes;
+    clockid_t clock_id{};
+    if (timespec time{}; clock_getcpuclockid(pid, &clock_id) == 0 && clock_gettime(clock_id, &time) == 0) {
+      usage.cpu_seconds += static_cast<double>(time.tv_sec) + static_cast<double>(time.tv_nsec) * 1e-9;
+    }
+  }
+  return usage;
+}
+
+uint64_t measure_peak_resident_bytes(pid_t pid) {
+  std::ifstream status(fmt::format("/proc/{}/status", pid));
+  for (std::string word; status >> word && word != "VmHWM:";) {
+  }
+  uint64_t peak_kib = 0;
+  status >> peak_kib;
+  return peak_kib * kKiB;
+}
+
+Result<ServerStats> fetch_stats(const HostPort& address) {
+  boost::asio::ip::tcp::iostream stream;
+  stream.expires_after(kProbeTimeout);
+  stream.connect(address.host, std::to_string(address.port));
+  stream << "stats\r\n" << std::flush;
+  ServerStats stats;
+  std::string keyword;
+  for (std::string name, text;
+       stream >> keyword && keyword == "STAT" && std::getline(stream >> name, text);) {
+    if (uint64_t value = 0; absl::SimpleAtoi(text, &value)) stats[name] = value;
+  }
+  if (keyword == "END") return stats;
+  return make_error("{} does not answer stats: {}", to_string(address), stream.error().message());
+}
+
+std::map<std::string, TenantMemory> fetch_tenant_memory(const std::vector<HostPort>& admin_addresses) {
+  std::vector<HttpCall> calls;
+  calls.reserve(admin_addresses.size());
+  for (const HostPort& address : admin_addresses) calls.push_back({address, {.target = "/v1/status"}});
+  std::map<std::string, TenantMemory> memory;
+  for (const Result<std::string>& body : fetch_all(calls, {.timeout = kProbeTimeout})) {
+    if (!body) continue;
+    try {
+      const auto status = nlohmann::json::parse(*body);
+      const uint64_t page_bytes = status.at("page_bytes");
+      for (const auto& tenant : status.at("tenants")) {
+        memory[tenant.at("name")] = {tenant.at("local_pages").get<uint64_t>() * page_bytes,
+                                     tenant.at("remote_pages").get<uint64_t>() * page_bytes};
+      }
+    } catch (const nlohmann::json::exception&) {
+      continue;  // Like a server that does not answer.
+    }
+  }
+  return memory;
+}
+
+}  // namespace memtide::bench

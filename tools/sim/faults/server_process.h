@@ -1,0 +1,112 @@
+// One incarnation of a simulated server: the production tracker, with models of the caches, the fence
+// table and the clock. It carries out effects as the real server does, and throws Violation for one that
+// would let two users reach a page. Not thread-safe.
+#pragma once
+
+#include <functional>
+#include <map>
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "cluster/core/policy.h"
+#include "cluster/tracker/tracker.h"
+#include "tools/sim/faults/event_queue.h"
+#include "tools/sim/faults/model_cache.h"
+
+namespace memtide::sim {
+
+// How long the caches take to carry out a release.
+struct CacheTiming {
+  Duration min_delay = std::chrono::microseconds(100);
+  Duration max_delay = std::chrono::microseconds(100);
+  uint32_t max_batch_pages = kUnlimitedPages;  // Vacated after each delay.
+};
+
+class ServerProcess : public std::enable_shared_from_this<ServerProcess> {
+ public:
+  // `now` is the server's own time.
+  using Step = std::function<void(Tracker& tracker, TimePoint now)>;
+
+  struct Environment {
+    EventQueue& events;
+    Random& random;
+    CacheTiming cache_timing;
+    std::function<void(const std::string& address, const std::string& bytes, bool is_gossip)> send_message;
+    std::function<void()> after_step;
+  };
+  struct Tenant {
+    std::string name;
+    ModelCache cache;
+    bool is_stopping = false;
+  };
+  // Who can access a page of the arena.
+  struct PageUse {
+    bool is_populated = false;
+    TenantId tenant = kNoTenant;
+    Incarnation borrower = 0;
+    Epoch epoch = 0;  // Of the latest exposure.
+  };
+
+  ServerProcess(Environment environment, const TrackerOptions& options, std::unique_ptr<MarketPolicy> policy);
+
+  // Runs `step` and its effects now or, while the process is paused, when it resumes.
+  void run_step(Step step);
+  void set_paused(bool is_paused);
+  // The server's clock advances by `rate` seconds in each simulated second.
+  void set_clock_rate(double rate);
+
+  TimePoint get_local_time() const;
+  bool is_paused() const { return is_paused_; }
+  const NodeIdentity& get_node() const { return node_; }
+  const Tracker& get_tracker() const { return tracker_; }
+  const std::map<TenantId, Tenant>& get_tenants() const { return tenants_; }
+  const std::vector<PageUse>& get_page_uses() const { return page_uses_; }
+  // True if the lease deadline lets the caches use their pages at `lender` now.
+  bool can_use_lender(Incarnation lender) const;
+
+ private:
+  // The action does not run if the process has ended.
+  void schedule_action(Duration delay, std::function<void(ServerProcess&)> action);
+  void schedule_tick();
+  Duration draw_cache_delay();
+  void schedule_local_release(TenantId tenant);
+  void schedule_remote_release(TenantId tenant, Incarnation lender);
+  ModelCache* find_cache(TenantId tenant);
+  ModelCache& get_cache(TenantId tenant);
+  PageUse& get_unused_page(PageIndex page);
+
+  void apply_effect(const effect::SendControl& effect) const;
+  void apply_effect(const effect::SendGossip& effect) const;
+  void apply_effect(const effect::PopulatePages& effect);
+  void apply_effect(const effect::DiscardPages& effect);
+  void apply_effect(const effect::StartTenant& effect);
+  void apply_effect(const effect::StopTenant& effect);
+  void apply_effect(const effect::AddLocalPages& effect);
+  void apply_effect(const effect::ReleaseLocalPages& effect);
+  void apply_effect(const effect::AddRemotePages& effect);
+  void apply_effect(const effect::ReleaseRemotePages& effect);
+  void apply_effect(const effect::DropRemotePages& effect);
+  void apply_effect(const effect::SetLeaseDeadline& effect);
+  void apply_effect(const effect::RemoveLender& effect);
+  void apply_effect(const effect::ExposePages& effect);
+  void apply_effect(const effect::FencePages& effect);
+  static void apply_effect(const effect::Log& /*effect*/) {}
+
+  Environment environment_;
+  NodeIdentity node_;
+  // The clock showed clock_base_ at the simulated time clock_base_time_.
+  TimePoint clock_base_;
+  TimePoint clock_base_time_;
+  double clock_rate_ = 1;
+  Tracker tracker_;
+  TimePoint scheduled_tick_ = TimePoint::max();
+  uint64_t tick_generation_ = 0;
+  bool is_paused_ = false;
+  std::vector<Step> deferred_steps_;
+  std::map<TenantId, Tenant> tenants_;
+  std::map<Incarnation, TimePoint> lease_deadlines_;
+  std::vector<PageUse> page_uses_;
+};
+
+}  // namespace memtide::sim

@@ -1,0 +1,35 @@
+#include "tools/workload/fingerprint.h"
+
+#include <fmt/format.h>
+
+#include "base/hash.h"
+
+namespace memtide::bench {
+
+uint64_t compute_fingerprint(const Workload& workload, const TraceMap& traces) {
+  uint64_t hash = workload.page_bytes;
+  const auto add_values = [&](const auto&... values) {
+    ((hash = hash_bytes(fmt::to_string(values), hash)), ...);
+  };
+  for (const Phase& phase : workload.phases) add_values(phase.name, phase.end_seconds, phase.is_measured);
+  for (const auto& [path, trace] : traces) {
+    for (const Request& request : trace->requests) {
+      hash = hash_integer(request.key, hash + static_cast<int>(request.operation));
+    }
+    for (const uint32_t size : trace->value_sizes) hash = hash_integer(size, hash);
+  }
+  for (const Tenant& tenant : workload.tenants) {
+    add_values(tenant.seed, static_cast<int>(tenant.role), tenant.server_index, tenant.size_bytes,
+               tenant.floor_bytes, tenant.weight, tenant.prefill_share, tenant.connection_count,
+               tenant.key_bytes, tenant.ttl_seconds);
+    for (const uint32_t size : *tenant.value_sizes) hash = hash_integer(size, hash);
+    for (const Traffic& traffic : tenant.traffic) {
+      add_values(traffic.requests_per_second, static_cast<int>(traffic.pattern), traffic.key_set,
+                 traffic.key_count, traffic.alpha, traffic.drift_keys_per_second, traffic.scan_share,
+                 traffic.write_share, traffic.delete_share, traffic.batch_size);
+    }
+  }
+  return hash;
+}
+
+}  // namespace memtide::bench

@@ -1,0 +1,40 @@
+// Self-describing keys and values, so that a reply can be verified without storing what was sent.
+//
+// A value is its version (4 bytes), a fingerprint of its tenant and key (4 bytes), and a body that is a
+// slice of a fixed random sequence, at an offset that depends on all three. Thread-safe.
+#pragma once
+
+#include <cstdint>
+#include <string>
+#include <string_view>
+
+#include "tools/workload/request.h"
+
+namespace memtide::bench {
+
+// A key ends with its KeyId in this many hexadecimal digits.
+inline constexpr size_t kKeyIdDigits = 8;
+
+enum class ValueStatus : uint8_t { kIntact, kForeign, kCorrupt };
+
+class ItemFormat {
+ public:
+  // Tenants with equal `key_namespace` use the same keys. `tenant_secret` distinguishes their values.
+  ItemFormat(uint32_t key_namespace, uint32_t key_bytes, uint64_t tenant_secret);
+
+  void append_key(std::string& output, KeyId key) const;
+  bool matches_key(std::string_view text, KeyId key) const;
+
+  // `value_bytes` is between kMinValueBytes and kMaxValueBytes.
+  void append_value(std::string& output, KeyId key, uint32_t version, uint32_t value_bytes) const;
+  // kIntact means that append_value produced `value` for this tenant and `key`, with get_version(value).
+  ValueStatus verify_value(std::string_view value, KeyId key, uint32_t value_bytes) const;
+  // Requires an intact value.
+  static uint32_t get_version(std::string_view value);
+
+ private:
+  std::string key_prefix_;
+  uint64_t tenant_secret_;
+};
+
+}  // namespace memtide::bench

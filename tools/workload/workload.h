@@ -1,0 +1,104 @@
+// A workload as plain values: servers, phases and the traffic of each tenant. docs/workloads.md describes
+// the file format. A Workload from load_workload is valid, and its tenant groups are expanded.
+#pragma once
+
+#include <cstdint>
+#include <filesystem>
+#include <memory>
+#include <optional>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "base/clock.h"
+#include "base/result.h"
+#include "base/types.h"
+#include "tools/workload/trace.h"
+
+namespace memtide::bench {
+
+enum class Pattern : uint8_t { kZipf, kLoop, kScan, kTrace };
+
+// Selects the figures that a tenant contributes to. It has no effect on the system under test.
+enum class Role : uint8_t { kSurging, kDonor, kOther };
+
+// One tenant's requests during one phase.
+struct Traffic {
+  double requests_per_second = 0;
+  Pattern pattern = Pattern::kZipf;
+  std::string key_set;  // Key sets with different names are disjoint.
+  uint32_t key_count = 0;
+  double alpha = 0.9;
+  double drift_keys_per_second = 0;
+  double scan_share = 0;
+  double write_share = 0;
+  double delete_share = 0;
+  uint32_t batch_size = 16;  // Requests that are scheduled for the same instant.
+
+  bool uses_key_set() const { return pattern == Pattern::kZipf || pattern == Pattern::kLoop; }
+};
+
+struct Phase {
+  std::string name;
+  double start_seconds = 0;
+  double end_seconds = 0;
+  bool is_measured = true;
+};
+
+struct Tenant {
+  std::string name;
+  std::string group;
+  Role role = Role::kDonor;
+  uint32_t server_index = 0;
+  uint64_t size_bytes = 0;   // Whole pages.
+  uint64_t floor_bytes = 0;  // Whole pages.
+  double weight = 1;
+  double prefill_share = 0;  // Of size_bytes.
+  uint32_t connection_count = 1;
+  uint32_t key_bytes = 30;
+  uint32_t ttl_seconds = 0;
+  // Equally likely sizes. Each key keeps the one that its hash selects.
+  std::shared_ptr<const std::vector<uint32_t>> value_sizes;
+  std::shared_ptr<const Trace> trace;
+  std::vector<Traffic> traffic;   // One for each phase.
+  uint32_t surge_phase = 0;       // The first phase that overrides the tenant's base traffic.
+  uint32_t last_surge_phase = 0;  // The last such phase.
+  uint64_t seed = 0;
+};
+
+struct Workload {
+  std::string name;
+  std::string description;
+  std::string purpose;       // "tuning", "held-out" or any other label.
+  uint64_t fingerprint = 0;  // Equal for workloads that send the same requests to the same tenants.
+  uint32_t server_count = 0;
+  uint32_t page_bytes = kMiB;
+  uint32_t worker_threads = 1;
+  Duration injected_latency{};
+  bool is_concurrent = false;
+  std::vector<Phase> phases;
+  std::vector<Tenant> tenants;
+
+  double get_duration_seconds() const { return phases.back().end_seconds; }
+  uint64_t get_total_bytes() const;
+};
+
+// Command-line overrides.
+struct WorkloadOptions {
+  std::filesystem::path trace_path;       // Replaces every trace that the file names.
+  std::filesystem::path trace_directory;  // Base of relative trace paths. Default: the file's directory.
+  std::optional<uint64_t> seed;
+  double slowdown = 1;  // Multiplies durations and TTLs, and divides rates.
+};
+
+// The log and index bytes that the optimum and the prefill charge for an item, beyond its key and value.
+inline constexpr uint32_t kItemOverheadBytes = 24;
+
+// An error has the form "FILE:LINE: cause".
+Result<Workload> load_workload(const std::filesystem::path& path, const WorkloadOptions& options);
+
+// Like load_workload, on `text`. `path` appears in errors and is the base of relative trace paths.
+Result<Workload> parse_workload(std::string_view text, const std::filesystem::path& path,
+                                const WorkloadOptions& options);
+
+}  // namespace memtide::bench
