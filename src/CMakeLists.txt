@@ -1,6 +1,7 @@
 add_subdirectory(admin)
 add_subdirectory(base)
 add_subdirectory(cache)
+add_subdirectory(cache/codec)
 add_subdirectory(cache/eviction)
 add_subdirectory(cluster/core)
 add_subdirectory(cluster/lease)
