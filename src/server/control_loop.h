@@ -13,7 +13,7 @@
 #include "cluster/tracker/tracker.h"
 #include "config/config.h"
 #include "server/effect_executor.h"
-#include "transport/event_loop.h"
+#include "transport/peer/event_loop.h"
 
 namespace memtide {
 

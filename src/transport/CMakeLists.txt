@@ -1,26 +1,5 @@
-memtide_add_library(transport
-  SOURCES
-    address_resolver.cpp
-    cluster_keys.cpp
-    control_channel.cpp
-    control_frames.cpp
-    datagram_channel.cpp
-    datagram_codec.cpp
-    handshake.cpp
-    lender_monitor.cpp
-    networking.cpp
-    page_fence.cpp
-    page_request_processor.cpp
-    page_server.cpp
-    peer_connection.cpp
-    peer_listener.cpp
-    peer_transport.cpp
-    stall_budget.cpp
-    tcp_info.cpp
-    tcp_page_reader.cpp
-    tcp_page_transfer.cpp
-    transfer_buffer_pool.cpp
-    transfer_scheduler.cpp
-    transfer_turn.cpp
-    transfer_window.cpp
-  DEPENDS memtide_base memtide_memory absl::flat_hash_map Boost::headers OpenSSL::Crypto)
+add_subdirectory(flow_control)
+add_subdirectory(page)
+add_subdirectory(peer)
+
+memtide_add_library(transport SOURCES peer_transport.cpp DEPENDS memtide_page)

@@ -2,12 +2,12 @@
 
 #include <algorithm>
 
-#include "transport/control_channel.h"
-#include "transport/datagram_channel.h"
-#include "transport/page_server.h"
-#include "transport/peer_listener.h"
-#include "transport/tcp_page_reader.h"
-#include "transport/tcp_page_transfer.h"
+#include "transport/page/page_server.h"
+#include "transport/page/tcp_page_reader.h"
+#include "transport/page/tcp_page_transfer.h"
+#include "transport/peer/control_channel.h"
+#include "transport/peer/datagram_channel.h"
+#include "transport/peer/peer_listener.h"
 
 namespace memtide {
 namespace {

@@ -18,9 +18,9 @@
 #include "base/result.h"
 #include "memory/page_arena.h"
 #include "memory/page_io.h"
-#include "transport/page_fence.h"
-#include "transport/page_io_settings.h"
-#include "transport/page_request_processor.h"
+#include "transport/page/page_fence.h"
+#include "transport/page/page_io_settings.h"
+#include "transport/page/page_request_processor.h"
 
 namespace boost::asio {
 class io_context;  // NOLINT(readability-identifier-naming)

@@ -25,7 +25,7 @@ class Mutation:
 
 
 MUTATIONS = [
-    Mutation("fence", "src/transport/page_fence.cpp",
+    Mutation("fence", "src/transport/page/page_fence.cpp",
              "entry.borrower == capability.borrower && entry.epoch == capability.epoch &&", "",
              ["transport_test", "test_faults.py::test_delayed_writes_miss_recalled_pages"]),
     Mutation("checksum", "src/cache/record.h",
@@ -65,7 +65,7 @@ MUTATIONS = [
     Mutation("maximum in a remote read's length", "src/cache/segment.h",
              "max_bytes = std::max(max_bytes, stored_bytes);", "max_bytes = stored_bytes;",
              ["cache_test", "test_faults.py::test_promises_hold[terminate_server-lender-0]"]),
-    Mutation("expiry of a turn", "src/transport/transfer_scheduler.cpp",
+    Mutation("expiry of a turn", "src/transport/page/transfer_scheduler.cpp",
              "return now >= holder->expiry_;", "return false;",
              ["test_transfer_turns.py::test_failed_borrowers_do_not_block_another[pause_server]"]),
 ]

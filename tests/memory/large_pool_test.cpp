@@ -12,8 +12,8 @@
 #include "http/client.h"
 #include "memory/ledger.h"
 #include "tests/cluster/scripted_fleet.h"
-#include "transport/control_frames.h"
-#include "transport/page_request_processor.h"
+#include "transport/page/page_request_processor.h"
+#include "transport/peer/control_frames.h"
 
 namespace memtide {
 namespace {

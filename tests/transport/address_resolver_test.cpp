@@ -1,4 +1,4 @@
-#include "transport/address_resolver.h"
+#include "transport/peer/address_resolver.h"
 
 #include <gmock/gmock.h>
 

@@ -1,9 +1,9 @@
 // The handshake, control frames and datagrams, without sockets.
 #include <gmock/gmock.h>
 
-#include "transport/control_frames.h"
-#include "transport/datagram_codec.h"
-#include "transport/handshake.h"
+#include "transport/peer/control_frames.h"
+#include "transport/peer/datagram_codec.h"
+#include "transport/peer/handshake.h"
 
 namespace memtide {
 namespace {

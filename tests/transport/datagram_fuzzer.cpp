@@ -2,7 +2,7 @@
 #include <algorithm>
 #include <cstdlib>
 
-#include "transport/datagram_codec.h"
+#include "transport/peer/datagram_codec.h"
 
 namespace memtide {
 namespace {

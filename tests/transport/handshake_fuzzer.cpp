@@ -2,8 +2,8 @@
 // authenticate, since the input does not know the key.
 #include <fuzzer/FuzzedDataProvider.h>
 
-#include "transport/control_frames.h"
-#include "transport/handshake.h"
+#include "transport/peer/control_frames.h"
+#include "transport/peer/handshake.h"
 
 namespace memtide {
 namespace {

@@ -3,7 +3,7 @@
 #include <sys/resource.h>
 
 #include "tests/transport/test_peer.h"
-#include "transport/networking.h"
+#include "transport/peer/networking.h"
 
 namespace memtide {
 namespace {

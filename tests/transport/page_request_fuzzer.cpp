@@ -4,7 +4,7 @@
 
 #include <algorithm>
 
-#include "transport/page_request_processor.h"
+#include "transport/page/page_request_processor.h"
 
 namespace memtide {
 namespace {

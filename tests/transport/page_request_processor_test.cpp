@@ -1,5 +1,5 @@
 // The fence as a borrower's connection meets it.
-#include "transport/page_request_processor.h"
+#include "transport/page/page_request_processor.h"
 
 #include <gtest/gtest.h>
 

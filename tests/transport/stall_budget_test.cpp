@@ -1,4 +1,4 @@
-#include "transport/stall_budget.h"
+#include "transport/flow_control/stall_budget.h"
 
 #include <gtest/gtest.h>
 

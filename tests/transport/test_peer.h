@@ -9,7 +9,7 @@
 #include <vector>
 
 #include "tests/support/wait_until.h"
-#include "transport/event_loop.h"
+#include "transport/peer/event_loop.h"
 #include "transport/peer_transport.h"
 
 namespace memtide {

@@ -1,4 +1,4 @@
-#include "transport/transfer_turn.h"
+#include "transport/page/transfer_turn.h"
 
 #include <gtest/gtest.h>
 

@@ -1,4 +1,4 @@
-#include "transport/transfer_window.h"
+#include "transport/flow_control/transfer_window.h"
 
 #include <gtest/gtest.h>
 

@@ -8,7 +8,7 @@
 #include <thread>
 
 #include "tests/faults/history/value_codec.h"
-#include "transport/handshake.h"
+#include "transport/peer/handshake.h"
 
 namespace memtide::fault_proxy {
 namespace {

@@ -1,0 +1,89 @@
+#include "transport/page/lender_monitor.h"
+
+#include <boost/asio/post.hpp>
+
+#include "base/log.h"
+#include "transport/page/page_frames.h"
+
+namespace memtide {
+namespace {
+
+constexpr Duration kMinProbeInterval = std::chrono::milliseconds(5);
+constexpr Duration kMaxProbeInterval = std::chrono::milliseconds(500);
+
+// In multiples of the read timeout.
+constexpr int kUnreachableTimeouts = 10;       // How long a lender is suspect before it is unreachable.
+constexpr int kMaxSuspicionStallTimeouts = 4;  // The most that a suspicion or a late probe counts as a stall.
+constexpr int kStallReserveTimeouts = 10;      // The reserve of a StallBudget.
+
+}  // namespace
+
+void LenderMonitor::report_failure(const std::shared_ptr<Lender>& lender, std::string_view cause) {
+  {
+    const std::scoped_lock lock(mutex_);
+    if (!lender->is_usable(Clock::now())) return;
+    lender->set_suspect(true);
+  }
+  ++suspicion_count_;
+  log_event(LogLevel::kWarning, "lender_suspect", "lender={:?} cause={:?}", lender->get_address(), cause);
+  spawn_task(context_.get_executor(), probe_until_reachable(lender));
+}
+
+void LenderMonitor::report_stall(const Lender& lender, Duration duration) {
+  const std::scoped_lock lock(mutex_);
+  const TimePoint now = Clock::now();
+  if (!budgets_.contains(lender.get_incarnation()))
+    absl::erase_if(budgets_, [&](const auto& entry) { return entry.second.is_full(now); });
+  if (budgets_[lender.get_incarnation()].charge_stall(
+          now, duration, kStallReserveTimeouts * settings_.read_timeout.load())) {
+    asio::post(context_, [this, incarnation = lender.get_incarnation()] {
+      on_event_(incarnation, LenderEvent::kSlow);
+    });
+  }
+}
+
+asio::awaitable<void> LenderMonitor::probe_until_reachable(std::shared_ptr<Lender> lender) {
+  const TimePoint start_time = Clock::now();
+  const Duration read_timeout = settings_.read_timeout;
+  // A timer of its own, because a probe of a silent lender lasts until the connection timeout.
+  asio::steady_timer report_timer(context_, kUnreachableTimeouts * read_timeout);
+  report_timer.async_wait([this, lender](const ErrorCode& error) {
+    if (!error && lender->is_suspect() && !lender->is_removed())
+      on_event_(lender->get_incarnation(), LenderEvent::kUnreachable);
+  });
+
+  asio::steady_timer timer(context_);
+  for (Duration interval = kMinProbeInterval;; interval = std::min(2 * interval, kMaxProbeInterval)) {
+    co_await wait_for_timer(timer, interval);
+    if (lender->is_removed()) co_return;
+    const bool is_reachable = co_await probe_lender(lender);
+    if (is_reachable) break;
+  }
+  if (lender->is_removed()) co_return;
+  lender->set_suspect(false);
+  log_event(LogLevel::kInfo, "lender_recovered", "lender={:?}", lender->get_address());
+  on_event_(lender->get_incarnation(), LenderEvent::kReachable);
+  report_stall(*lender, std::min(Clock::now() - start_time, kMaxSuspicionStallTimeouts * read_timeout));
+}
+
+asio::awaitable<bool> LenderMonitor::probe_lender(std::shared_ptr<Lender> lender) {
+  const auto socket = std::make_shared<TcpSocket>(context_);
+  const std::optional<PeerSession> session = co_await connector_.connect_peer(
+      socket, lender->get_address(), Channel::kItemReads, lender->get_incarnation());
+  if (!session) co_return false;
+
+  // An empty read, which needs no lease. A lender that is slower than the read timeout stays suspect.
+  const PageOperation request{};
+  if (send_available(*socket, get_frame_bytes(request)) != sizeof(request)) co_return false;
+  const auto timer = std::make_shared<asio::steady_timer>(context_);
+  socket->async_wait(TcpSocket::wait_read, [timer](const ErrorCode&) { timer->cancel(); });
+  co_await wait_for_timer(*timer, settings_.read_timeout);
+  // Also after the timeout, since the reply may have arrived while this thread was not running.
+  char status = 0;
+  if (receive_available(*socket, {&status, 1}) == 1) co_return true;
+  // It accepts connections, so it is slow rather than down.
+  report_stall(*lender, kMaxSuspicionStallTimeouts * settings_.read_timeout.load());
+  co_return false;
+}
+
+}  // namespace memtide

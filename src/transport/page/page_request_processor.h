@@ -1,0 +1,58 @@
+// Executes one connection's stream of page requests against the fence: bytes in, bytes out, no sockets.
+// Not thread-safe.
+#pragma once
+
+#include <optional>
+#include <span>
+#include <utility>
+
+#include "transport/page/page_fence.h"
+#include "transport/page/page_frames.h"
+
+namespace memtide {
+
+struct PageServerCounters {
+  uint64_t read_count = 0;
+  uint64_t read_bytes = 0;
+  uint64_t write_count = 0;
+  uint64_t written_bytes = 0;
+  uint64_t fenced_count = 0;  // Included in the counts above.
+};
+
+class PageRequestProcessor {
+ public:
+  PageRequestProcessor(PageFence& fence, Incarnation borrower) : fence_(fence), borrower_(borrower) {}
+
+  // Consumes `input` until it is empty or `output` is full, and returns the number of reply bytes. Requests
+  // may be split anywhere. Returns nullopt for a request that no page could satisfy; the connection must
+  // then be closed. Also stops after a TurnFrame, until that is taken.
+  std::optional<size_t> process_requests(std::span<const char>& input, std::span<char> output);
+
+  std::optional<TurnFrame> take_turn_frame() { return std::exchange(turn_frame_, std::nullopt); }
+
+  // Returns the counts since the previous call.
+  PageServerCounters take_counters() { return std::exchange(counters_, {}); }
+
+ private:
+  bool has_request() const { return header_bytes_ == sizeof(request_); }
+  bool is_write() const { return request_.write_sequence != 0; }
+  PageCapability get_capability() const { return {borrower_, request_.page, request_.epoch}; }
+
+  void read_header(std::span<const char>& input);
+  bool begin_request();
+  void transfer_bytes(std::span<const char>& input, std::span<char>& output);
+  char finish_request();
+  void prefetch_reads(std::span<const char> input);
+
+  PageFence& fence_;
+  const Incarnation borrower_;
+  PageOperation request_{};
+  size_t header_bytes_ = 0;
+  uint32_t transferred_bytes_ = 0;
+  bool is_permitted_ = false;
+  size_t prefetched_count_ = 0;  // Of the requests after the current one.
+  std::optional<TurnFrame> turn_frame_;
+  PageServerCounters counters_;
+};
+
+}  // namespace memtide

@@ -1,0 +1,13 @@
+memtide_add_library(peer
+  SOURCES
+    address_resolver.cpp
+    cluster_keys.cpp
+    control_channel.cpp
+    control_frames.cpp
+    datagram_channel.cpp
+    datagram_codec.cpp
+    handshake.cpp
+    networking.cpp
+    peer_connection.cpp
+    peer_listener.cpp
+  DEPENDS memtide_base absl::flat_hash_map Boost::headers OpenSSL::Crypto)

@@ -1,0 +1,107 @@
+#include "transport/peer/address_resolver.h"
+
+#include <deque>
+#include <mutex>
+#include <thread>
+#include <unordered_map>
+
+#include "base/address.h"
+
+namespace memtide {
+namespace {
+
+// Short, because a replaced machine may keep its name. A name is refreshed only when it is used.
+constexpr Duration kRefreshInterval = std::chrono::seconds(5);
+constexpr Duration kRetryInterval = std::chrono::seconds(1);
+constexpr size_t kMaxLookupThreads = 8;
+// The wait for a first lookup polls, so that a lookup thread never refers to a loop that may be destroyed.
+constexpr Duration kMinPollInterval = std::chrono::microseconds(250);
+constexpr Duration kMaxPollInterval = std::chrono::milliseconds(1024);
+
+}  // namespace
+
+class AddressResolver::HostCache : public std::enable_shared_from_this<HostCache> {
+ public:
+  HostCache(const asio::ip::udp& protocol, HostLookup look_up_host)
+      : protocol_(protocol), look_up_host_(std::move(look_up_host)) {}
+
+  std::optional<Result<asio::ip::address>> find_address(const std::string& host) {
+    const std::scoped_lock lock(mutex_);
+    Entry& entry = entries_[host];
+    if (Clock::now() >= entry.refresh_time) {
+      entry.refresh_time = TimePoint::max();
+      queue_.push_back(host);
+      if (thread_count_ < kMaxLookupThreads) {
+        std::thread([cache = shared_from_this()] { cache->look_up_queued_hosts(); }).detach();
+        ++thread_count_;
+      }
+    }
+    return entry.answer;
+  }
+
+ private:
+  struct Entry {
+    std::optional<Result<asio::ip::address>> answer;
+    TimePoint refresh_time;  // The maximum during a lookup.
+  };
+
+  void look_up_queued_hosts() {
+    std::unique_lock lock(mutex_);
+    while (!queue_.empty()) {
+      const std::string host = std::move(queue_.front());
+      queue_.pop_front();
+      lock.unlock();
+      Result<asio::ip::address> answer = look_up_host_(host, protocol_);
+      lock.lock();
+      Entry& entry = entries_[host];
+      entry.refresh_time = Clock::now() + (answer ? kRefreshInterval : kRetryInterval);
+      if (answer || !entry.answer || !*entry.answer) entry.answer = std::move(answer);
+    }
+    --thread_count_;
+  }
+
+  const asio::ip::udp protocol_;
+  const HostLookup look_up_host_;
+  std::mutex mutex_;
+  std::unordered_map<std::string, Entry> entries_;
+  std::deque<std::string> queue_;
+  size_t thread_count_ = 0;
+};
+
+AddressResolver::AddressResolver(const asio::ip::udp& protocol, HostLookup look_up_host)
+    : protocol_(protocol), hosts_(std::make_shared<HostCache>(protocol, std::move(look_up_host))) {}
+
+std::optional<Result<AddressResolver::Endpoint>> AddressResolver::try_resolve(const std::string& address) {
+  const Result<HostPort> parsed = parse_host_port(address);
+  if (!parsed) return tl::unexpected(parsed.error());
+  if (const std::optional<IpAddress> bytes = parse_ip_address(parsed->host)) {
+    const asio::ip::address_v6 ip(*bytes);
+    if (protocol_ == asio::ip::udp::v6()) return Endpoint(ip, parsed->port);
+    if (ip.is_v4_mapped()) return Endpoint(asio::ip::make_address_v4(asio::ip::v4_mapped, ip), parsed->port);
+    return make_error("{} is an IPv6 address, but peer_listen is an IPv4 address", address);
+  }
+  const std::optional<Result<asio::ip::address>> answer = hosts_->find_address(parsed->host);
+  if (!answer) return std::nullopt;
+  return answer->map([&](const asio::ip::address& ip) { return Endpoint(ip, parsed->port); });
+}
+
+asio::awaitable<Result<AddressResolver::Endpoint>> AddressResolver::resolve_address(std::string address) {
+  asio::steady_timer timer(co_await asio::this_coro::executor);
+  for (Duration interval = kMinPollInterval;; interval *= 2) {
+    if (std::optional<Result<Endpoint>> answer = try_resolve(address)) co_return std::move(*answer);
+    if (interval > kMaxPollInterval) co_return make_error("timed out resolving the host name of {}", address);
+    co_await wait_for_timer(timer, interval);
+  }
+}
+
+Result<asio::ip::address> AddressResolver::look_up_system_host(const std::string& host,
+                                                               const asio::ip::udp& protocol) {
+  asio::io_context context;
+  ErrorCode error;
+  const auto results =
+      asio::ip::udp::resolver(context).resolve(protocol, host, "", asio::ip::resolver_base::v4_mapped, error);
+  if (error) return make_error("cannot resolve {}: {}", host, error.message());
+  return results.begin()->endpoint().address();
+}
+
+}  // namespace memtide

@@ -1,0 +1,59 @@
+#include "transport/peer/cluster_keys.h"
+
+#include <openssl/crypto.h>
+#include <openssl/hmac.h>
+
+#include <algorithm>
+#include <stdexcept>
+
+namespace memtide {
+
+Mac compute_mac(std::string_view key, MacInput input) {
+  std::string message;
+  for (const std::string_view part : input) message += part;
+  std::array<unsigned char, EVP_MAX_MD_SIZE> digest{};
+  if (HMAC(EVP_sha256(), key.data(), static_cast<int>(key.size()),
+           reinterpret_cast<const unsigned char*>(message.data()), message.size(), digest.data(),
+           nullptr) == nullptr) {
+    throw std::runtime_error("OpenSSL cannot compute HMAC-SHA-256");
+  }
+  Mac mac;
+  std::copy_n(digest.begin(), mac.size(), mac.begin());
+  return mac;
+}
+
+bool is_same_mac(const Mac& left, const Mac& right) {
+  return CRYPTO_memcmp(left.data(), right.data(), left.size()) == 0;
+}
+
+void ClusterKeys::replace_keys(std::vector<std::string> keys) {
+  if (keys.empty()) keys.emplace_back();
+  const std::scoped_lock lock(mutex_);
+  keys_ = std::move(keys);
+}
+
+bool ClusterKeys::contains_key(const std::string& key) const {
+  const std::scoped_lock lock(mutex_);
+  return std::ranges::find(keys_, key) != keys_.end();
+}
+
+MacSet ClusterKeys::compute_macs(MacInput input) const {
+  const std::vector<std::string> keys = get_keys();
+  const Mac first = compute_mac(keys.front(), input);
+  return {first, keys.size() == 1 ? first : compute_mac(keys.back(), input)};
+}
+
+std::optional<std::string> ClusterKeys::find_signing_key(const MacSet& macs, MacInput input) const {
+  for (const std::string& key : get_keys()) {
+    const Mac expected = compute_mac(key, input);
+    if (std::ranges::any_of(macs, [&](const Mac& mac) { return is_same_mac(mac, expected); })) return key;
+  }
+  return std::nullopt;
+}
+
+std::vector<std::string> ClusterKeys::get_keys() const {
+  const std::scoped_lock lock(mutex_);
+  return keys_;
+}
+
+}  // namespace memtide

@@ -1,0 +1,112 @@
+#include "transport/peer/control_channel.h"
+
+#include <algorithm>
+
+#include "base/log.h"
+#include "transport/peer/control_frames.h"
+
+namespace memtide {
+namespace {
+
+// After a silent partition a connection is replaced this soon, instead of waiting out TCP's backoff.
+constexpr Duration kAcknowledgementTimeout = std::chrono::milliseconds(1500);
+constexpr Duration kIdleTimeout = std::chrono::seconds(20);
+constexpr size_t kReceiveChunkBytes = 16 * kKiB;
+
+}  // namespace
+
+struct ControlChannel::Link {
+  explicit Link(asio::io_context& context) : wake_timer(context) {}
+
+  std::shared_ptr<TcpSocket> socket;
+  asio::steady_timer wake_timer;  // Expires when the link is idle; canceled when there is something to do.
+  std::vector<std::string> queue;
+  size_t unsent_bytes = 0;
+};
+
+void ControlChannel::send_message(const std::string& address, std::string message) {
+  std::shared_ptr<Link>& link = links_[address];
+  if (!link) {
+    link = std::make_shared<Link>(context_);
+    // Posted, since a link that fails at once erases itself.
+    asio::post(context_,
+               [this, address, link] { spawn_task(context_.get_executor(), run_link(address, link)); });
+  }
+  if (link->unsent_bytes + message.size() > kMaxControlPayloadBytes) {
+    log_event(LogLevel::kWarning, "control_message_dropped", "peer={:?} bytes={} queued_bytes={}", address,
+              message.size(), link->unsent_bytes);
+    return;
+  }
+  link->unsent_bytes += message.size();
+  link->queue.push_back(std::move(message));
+  link->wake_timer.cancel();
+}
+
+bool ControlChannel::has_unsent_messages() const {
+  return std::ranges::any_of(links_, [](const auto& entry) { return entry.second->unsent_bytes > 0; });
+}
+
+asio::awaitable<void> ControlChannel::run_link(std::string address, std::shared_ptr<Link> link) {
+  do {
+    link->socket = std::make_shared<TcpSocket>(context_);
+    const std::optional<PeerSession> session =
+        co_await connector_.connect_peer(link->socket, address, Channel::kControl, 0);
+    if (!session) break;
+    set_acknowledgement_timeout(*link->socket, kAcknowledgementTimeout);
+    // The receiver never sends, so a readable socket means that the connection has ended.
+    link->socket->async_wait(TcpSocket::wait_read, [link, socket = link->socket](const ErrorCode&) {
+      abort_socket(*socket);
+      link->wake_timer.cancel();
+    });
+    co_await send_queued_messages(link, *session);
+    if (link->socket->is_open()) link->socket->close();
+  } while (!link->queue.empty());
+  links_.erase(address);
+}
+
+// Returns when the connection has ended, is idle, or was authenticated with a key that has been removed.
+asio::awaitable<void> ControlChannel::send_queued_messages(std::shared_ptr<Link> link, PeerSession session) {
+  ControlEncoder encoder(session.session_key);
+  while (link->socket->is_open() && keys_.contains_key(session.cluster_key)) {
+    if (link->queue.empty()) {
+      const bool is_idle = co_await wait_for_timer(link->wake_timer, kIdleTimeout);
+      if (is_idle) co_return;
+      continue;
+    }
+    std::string frames;
+    for (const std::string& message : std::exchange(link->queue, {})) encoder.append_frame(message, frames);
+    const size_t message_bytes = link->unsent_bytes;
+    const auto [error, sent_bytes] = co_await asio::async_write(*link->socket, asio::buffer(frames), kAwait);
+    link->unsent_bytes -= message_bytes;
+    if (error) co_return;
+  }
+}
+
+asio::awaitable<void> ControlChannel::receive_messages(TcpSocket socket, PeerSession session) {
+  static thread_local std::array<char, kReceiveChunkBytes> chunk;
+  ControlDecoder decoder(session.session_key);
+  std::string received;
+  while (true) {
+    const auto [error] = co_await socket.async_wait(TcpSocket::wait_read, kAwait);
+    const std::optional<size_t> byte_count = error ? std::nullopt : receive_available(socket, chunk);
+    if (!byte_count || !keys_.contains_key(session.cluster_key)) co_return;
+    received.append(chunk.data(), *byte_count);
+
+    std::string_view input = received;
+    while (true) {
+      const Result<std::optional<std::string_view>> frame = decoder.take_frame(input);
+      if (!frame) {
+        log_event(LogLevel::kWarning, "control_connection_failed", "peer={:?} error={:?}",
+                  format_remote_endpoint(socket), frame.error());
+        co_return;
+      }
+      const std::optional<std::string_view>& message = *frame;
+      if (!message) break;
+      on_message_(session.peer_incarnation, *message);
+    }
+    received.erase(0, received.size() - input.size());
+    if (received.empty()) received.shrink_to_fit();
+  }
+}
+
+}  // namespace memtide

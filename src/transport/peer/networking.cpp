@@ -1,0 +1,77 @@
+#include "transport/peer/networking.h"
+
+#include <netinet/tcp.h>
+
+namespace memtide {
+namespace {
+
+constexpr int kKeepaliveIdleSeconds = 30;
+constexpr int kKeepaliveIntervalSeconds = 5;
+constexpr int kKeepaliveProbeCount = 3;
+// TCP_RTO_MIN_US. With the default of 200 ms, a lost retransmission outlasts the read timeout. Kernels
+// that lack the option keep that default.
+constexpr int kMinRetransmissionTimeoutOption = 45;
+constexpr int kMinRetransmissionTimeoutMicroseconds = 20'000;
+
+// Supported options fail only on a connection that has already ended, which its next operation reports.
+void set_tcp_option(TcpSocket& socket, int name, int value) {
+  setsockopt(socket.native_handle(), IPPROTO_TCP, name, &value, sizeof(value));
+}
+
+std::optional<size_t> to_transferred_bytes(ssize_t result) {
+  if (result > 0) return static_cast<size_t>(result);
+  if (result < 0 && errno == EAGAIN) return 0;
+  return std::nullopt;
+}
+
+}  // namespace
+
+void spawn_task(const asio::any_io_executor& executor, asio::awaitable<void> task) {
+  asio::co_spawn(executor, std::move(task), [](const std::exception_ptr& exception) {
+    if (exception) std::rethrow_exception(exception);
+  });
+}
+
+asio::awaitable<bool> wait_for_timer(asio::steady_timer& timer, Duration duration) {
+  timer.expires_after(duration);
+  const auto [error] = co_await timer.async_wait(kAwait);
+  co_return !error;
+}
+
+void configure_peer_socket(TcpSocket& socket) {
+  const int is_enabled = 1;
+  setsockopt(socket.native_handle(), SOL_SOCKET, SO_KEEPALIVE, &is_enabled, sizeof(is_enabled));
+  set_tcp_option(socket, TCP_NODELAY, 1);
+  set_tcp_option(socket, kMinRetransmissionTimeoutOption, kMinRetransmissionTimeoutMicroseconds);
+  set_tcp_option(socket, TCP_KEEPIDLE, kKeepaliveIdleSeconds);
+  set_tcp_option(socket, TCP_KEEPINTVL, kKeepaliveIntervalSeconds);
+  set_tcp_option(socket, TCP_KEEPCNT, kKeepaliveProbeCount);
+}
+
+void set_acknowledgement_timeout(TcpSocket& socket, Duration timeout) {
+  set_tcp_option(socket, TCP_USER_TIMEOUT, static_cast<int>(timeout / std::chrono::milliseconds(1)));
+}
+
+void abort_socket(TcpSocket& socket) {
+  if (!socket.is_open()) return;
+  const linger reset{.l_onoff = 1, .l_linger = 0};
+  setsockopt(socket.native_handle(), SOL_SOCKET, SO_LINGER, &reset, sizeof(reset));
+  socket.close();
+}
+
+std::optional<size_t> receive_available(TcpSocket& socket, std::span<char> buffer) {
+  return to_transferred_bytes(recv(socket.native_handle(), buffer.data(), buffer.size(), MSG_DONTWAIT));
+}
+
+std::optional<size_t> send_available(TcpSocket& socket, std::span<const char> bytes) {
+  return to_transferred_bytes(
+      send(socket.native_handle(), bytes.data(), bytes.size(), MSG_DONTWAIT | MSG_NOSIGNAL));
+}
+
+std::string format_remote_endpoint(const TcpSocket& socket) {
+  ErrorCode error;
+  const auto endpoint = socket.remote_endpoint(error);
+  return error ? "unknown" : format_endpoint(endpoint);
+}
+
+}  // namespace memtide

@@ -1,0 +1,50 @@
+#include "transport/peer/peer_listener.h"
+
+#include <unistd.h>
+
+#include <algorithm>
+
+#include "base/log.h"
+#include "transport/peer/peer_connection.h"
+
+namespace memtide {
+namespace {
+
+constexpr Duration kAcceptRetryInterval = std::chrono::milliseconds(100);
+
+}  // namespace
+
+PeerListener::PeerListener(asio::ip::tcp::acceptor acceptor, const PeerIdentity& identity,
+                           Handler on_authenticated)
+    : acceptor_(std::move(acceptor)), identity_(identity), on_authenticated_(std::move(on_authenticated)) {
+  spawn_task(acceptor_.get_executor(), accept_connections());
+}
+
+asio::awaitable<void> PeerListener::accept_connections() {
+  asio::steady_timer retry_timer(acceptor_.get_executor());
+  for (uint64_t connection_number = 0;; ++connection_number) {
+    const auto socket = std::make_shared<TcpSocket>(acceptor_.get_executor());
+    const auto [error] = co_await acceptor_.async_accept(*socket, kAwait);
+    if (error) {
+      log_event(LogLevel::kWarning, "peer_accept_failed", "error={:?}", error.message());
+      co_await wait_for_timer(retry_timer, kAcceptRetryInterval);
+      continue;
+    }
+    if (unauthenticated_.size() >=
+        std::min<size_t>(kMaxUnauthenticatedConnections, sysconf(_SC_OPEN_MAX) / 8)) {
+      abort_socket(*unauthenticated_.begin()->second);
+      unauthenticated_.erase(unauthenticated_.begin());
+    }
+    unauthenticated_.emplace(connection_number, socket);
+    spawn_task(acceptor_.get_executor(), authenticate_peer(socket, connection_number));
+  }
+}
+
+asio::awaitable<void> PeerListener::authenticate_peer(std::shared_ptr<TcpSocket> socket,
+                                                      uint64_t connection_number) {
+  std::optional<PeerSession> session = co_await accept_handshake(socket, identity_);
+  unauthenticated_.erase(connection_number);
+  if (session && socket->is_open()) on_authenticated_(std::move(*socket), std::move(*session));
+}
+
+}  // namespace memtide
