@@ -24,7 +24,7 @@
 #include "cache/index_format.h"
 #include "cache/operation.h"
 #include "cache/remote_items.h"
-#include "mrc/key_event.h"
+#include "market/curve/key_event.h"
 
 namespace memtide {
 

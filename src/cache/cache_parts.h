@@ -8,7 +8,7 @@
 #include "cache/cache.h"
 #include "cache/maintenance.h"
 #include "cache/storage.h"
-#include "mrc/curve_estimator.h"
+#include "market/curve/curve_estimator.h"
 
 namespace memtide {
 

@@ -9,7 +9,7 @@
 #include "base/cache_statistics.h"
 #include "base/single_writer_counter.h"
 #include "base/types.h"
-#include "mrc/key_event.h"
+#include "market/curve/key_event.h"
 
 namespace memtide {
 

@@ -8,4 +8,4 @@ memtide_add_library(server
     running_tenant.cpp
     server.cpp
     tenant_set.cpp
-  DEPENDS memtide_admin memtide_frontend memtide_market memtide_cluster_tracker memtide_transport)
+  DEPENDS memtide_admin memtide_frontend memtide_market_auction memtide_cluster_tracker memtide_transport)

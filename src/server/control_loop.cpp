@@ -6,7 +6,7 @@
 #include "base/log.h"
 #include "base/random.h"
 #include "config/memory_limit.h"
-#include "tracker/market/market_policy.h"
+#include "market/auction/market_policy.h"
 
 namespace memtide {
 namespace {

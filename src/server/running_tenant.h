@@ -10,7 +10,7 @@
 #include "cache/cache.h"
 #include "cluster/core/effects.h"
 #include "frontend/frontend.h"
-#include "mrc/tenant_report.h"
+#include "market/curve/tenant_report.h"
 #include "server/burst_detector.h"
 #include "server/maintenance_pool.h"
 #include "server/observed_page_transfer.h"

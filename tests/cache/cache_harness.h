@@ -9,7 +9,7 @@
 #include <vector>
 
 #include "cache/cache_access.h"
-#include "mrc/curve_estimator.h"
+#include "market/curve/curve_estimator.h"
 #include "tests/cache/fake_network.h"
 
 namespace memtide {

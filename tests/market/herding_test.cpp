@@ -3,8 +3,8 @@
 #include <chrono>
 #include <vector>
 
-#include "tracker/market/lender_load.h"
-#include "tracker/market/offer_thinner.h"
+#include "market/auction/lender_load.h"
+#include "market/auction/offer_thinner.h"
 
 namespace memtide {
 namespace {

@@ -1,11 +1,11 @@
-#include "tracker/market/lender_selector.h"
+#include "market/auction/lender_selector.h"
 
 #include <gtest/gtest.h>
 
 #include <chrono>
 #include <vector>
 
-#include "tracker/market/bid_codec.h"
+#include "market/auction/bid_codec.h"
 
 namespace memtide {
 namespace {

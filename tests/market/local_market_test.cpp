@@ -1,11 +1,11 @@
-#include "tracker/market/local_market.h"
+#include "market/auction/local_market.h"
 
 #include <gtest/gtest.h>
 
 #include <utility>
 #include <vector>
 
-#include "tracker/market/bid_codec.h"
+#include "market/auction/bid_codec.h"
 
 namespace memtide {
 namespace {

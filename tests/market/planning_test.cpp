@@ -6,8 +6,8 @@
 #include <memory>
 #include <vector>
 
-#include "mrc/tenant_report.h"
-#include "tracker/market/market_policy.h"
+#include "market/auction/market_policy.h"
+#include "market/curve/tenant_report.h"
 
 namespace memtide {
 namespace {

@@ -8,9 +8,9 @@
 #include <utility>
 #include <vector>
 
-#include "tracker/market/auction.h"
-#include "tracker/market/bid_codec.h"
-#include "tracker/market/curve_valuation.h"
+#include "market/auction/auction.h"
+#include "market/auction/bid_codec.h"
+#include "market/valuation/curve_valuation.h"
 
 namespace memtide {
 namespace {

@@ -1,4 +1,4 @@
-#include "tracker/market/tenant_account.h"
+#include "market/valuation/tenant_account.h"
 
 #include <gtest/gtest.h>
 

@@ -6,7 +6,7 @@
 #include <random>
 
 #include "base/hash.h"
-#include "tracker/market/market_policy.h"
+#include "market/auction/market_policy.h"
 
 namespace memtide {
 namespace {

@@ -9,7 +9,7 @@
 #include <memory>
 #include <vector>
 
-#include "mrc/tenant_report.h"
+#include "market/curve/tenant_report.h"
 #include "tools/sim/faults/fleet.h"
 
 namespace memtide {

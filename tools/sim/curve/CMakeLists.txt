@@ -1,3 +1,3 @@
 memtide_add_library(sim_curve
   SOURCES curve_accuracy.cpp
-  DEPENDS memtide_mrc memtide_workload)
+  DEPENDS memtide_market_curve memtide_workload)

@@ -6,7 +6,7 @@
 #include <vector>
 
 #include "base/hash.h"
-#include "mrc/curve_estimator.h"
+#include "market/curve/curve_estimator.h"
 #include "tools/workload/lru_stack.h"
 
 namespace memtide::sim {

@@ -1,12 +1,12 @@
 #include "tools/sim/faults/fault_scenario.h"
 
 #include "base/hash.h"
+#include "market/auction/market_policy.h"
 #include "tools/sim/faults/fault_injector.h"
 #include "tools/sim/faults/promise_checker.h"
 #include "tools/sim/faults/random_policy.h"
 #include "tools/sim/faults/synthetic_workload.h"
 #include "tools/sim/faults/violation.h"
-#include "tracker/market/market_policy.h"
 
 namespace memtide::sim {
 namespace {

@@ -5,7 +5,7 @@
 
 #include <map>
 
-#include "mrc/tenant_report.h"
+#include "market/curve/tenant_report.h"
 #include "tools/sim/faults/fleet.h"
 
 namespace memtide::sim {

@@ -8,7 +8,7 @@
 #include <vector>
 
 #include "cluster/core/effects.h"
-#include "mrc/tenant_report.h"
+#include "market/curve/tenant_report.h"
 #include "tools/sim/scale/run_result.h"
 #include "tools/sim/scale/scenario.h"
 

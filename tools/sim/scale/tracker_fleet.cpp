@@ -14,7 +14,7 @@
 
 #include "base/hash.h"
 #include "cluster/tracker/tracker.h"
-#include "tracker/market/market_policy.h"
+#include "market/auction/market_policy.h"
 
 namespace memtide::sim::scale {
 namespace {

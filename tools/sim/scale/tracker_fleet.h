@@ -11,8 +11,8 @@
 #include <vector>
 
 #include "base/trading_mode.h"
+#include "market/valuation/market_options.h"
 #include "tools/sim/scale/tenant_model.h"
-#include "tracker/market/market_options.h"
 
 namespace memtide::sim::scale {
 

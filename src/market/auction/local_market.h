@@ -1,0 +1,70 @@
+// The market for one server's pages. Its sellers are the server's tenants and the remote tenants that lease
+// pages here. Its buyers are its tenants and remote requests. Not thread-safe.
+#pragma once
+
+#include <cstdint>
+#include <map>
+#include <span>
+#include <string>
+#include <vector>
+
+#include "cluster/core/policy.h"
+#include "market/auction/auction.h"
+#include "market/auction/lender_load.h"
+#include "market/auction/lender_selector.h"
+#include "market/valuation/market_options.h"
+#include "market/valuation/tenant_account.h"
+
+namespace memtide {
+
+class LocalMarket {
+ public:
+  explicit LocalMarket(const MarketOptions& options) : options_(options) {}
+
+  void apply_report(TenantId tenant, const TenantReport& report, TimePoint now) {
+    accounts_[tenant].apply_report(report, now);
+  }
+  // Brings the accounts up to date with the mechanism. References to those of current tenants stay valid.
+  void update_accounts(const MarketView& view);
+  const std::map<TenantId, TenantAccount>& get_accounts() const { return accounts_; }
+
+  // Buys up to `page_count` pages that cost about as much as at `alternatives` or less. Returns the count.
+  uint32_t buy_pages(Market& market, const TenantAccount& buyer, uint32_t page_count,
+                     std::span<const LenderCandidate> alternatives);
+  // Buys up to `page_count` idle pages to replace remote pages that earn hits. Returns the count.
+  uint32_t buy_replacement_pages(Market& market, const TenantAccount& buyer, uint32_t page_count);
+  // Gives up to `page_count` of the pages that `holder` has beyond its size to tenants below theirs.
+  void return_local_pages(Market& market, const TenantAccount& holder, uint32_t page_count,
+                          const TradeReason& reason);
+  RequestAnswer answer_request(const PageRequest& request, const MarketView& view);
+  Supply get_supply(const MarketView& view);
+
+ private:
+  struct ParsedBid {
+    std::string bytes;
+    PriceSchedule asks;
+  };
+
+  // The supply to state in gossip and quotes.
+  Supply compute_offer(std::vector<Seller> sellers, TimePoint now) const;
+  // The holders of this server's pages other than `buyer`. The result points into this object.
+  std::vector<Seller> list_sellers(const MarketView& view, TenantId buyer);
+  // Caps the prices of `sellers` for a buyer that holds less than its size.
+  void prefer_own_share(std::span<Seller> sellers, const TenantAccount& buyer,
+                        std::span<const LenderCandidate> alternatives) const;
+  // Moves the pages that `sellers` sold, up to `urgent_pages` of them without notice. Returns the count.
+  uint32_t settle_sales(Market& market, std::span<const Seller> sellers, TenantId buyer,
+                        uint32_t urgent_pages, const TradeReason& reason);
+
+  const MarketOptions options_;
+  std::map<TenantId, TenantAccount> accounts_;
+  std::map<LeaseId, ParsedBid> lease_bids_;
+  Supply supply_;
+  TimePoint supply_end_time_;
+  LenderLoad load_;
+};
+
+// The reason that the trade log shows for a purchase at these prices.
+TradeReason explain_purchase(float bid, float ask);
+
+}  // namespace memtide

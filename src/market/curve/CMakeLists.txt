@@ -1,0 +1,3 @@
+memtide_add_library(market_curve
+  SOURCES curve_estimator.cpp miss_curve.cpp reuse_history.cpp shadow_queue.cpp
+  DEPENDS memtide_base absl::flat_hash_map)

@@ -1,0 +1,154 @@
+#include "market/curve/curve_estimator.h"
+
+#include <algorithm>
+#include <array>
+#include <bit>
+#include <chrono>
+#include <mutex>
+#include <optional>
+#include <utility>
+#include <vector>
+
+#include "base/hash.h"
+#include "market/curve/reuse_history.h"
+#include "market/curve/shadow_queue.h"
+
+namespace memtide {
+namespace {
+
+constexpr size_t kEventsPerApplication = 128;
+// Reached only if the thread that holds the queue is descheduled. Further events are dropped.
+constexpr size_t kMaxBufferedEvents = 16'384;
+
+// Between these intervals, a new curve needs kEventsPerCurve or a share of the last one's window.
+constexpr auto kMinCurveInterval = std::chrono::milliseconds(20);
+constexpr auto kMaxCurveInterval = std::chrono::seconds(2);
+constexpr size_t kEventsPerCurve = 64;
+constexpr double kWindowSharePerCurve = 1.0 / 16;
+
+size_t choose_key_limit(uint64_t tenant_bytes) {
+  constexpr uint64_t kSlotBytes = 21;
+  const uint64_t slot_count =
+      std::bit_floor(std::clamp<uint64_t>(tenant_bytes / 200 / kSlotBytes, 1U << 15, 1U << 18));
+  return slot_count / 4 * 3;  // Up to this load the hash table reuses erased slots instead of growing.
+}
+
+// A hit on a key in the head generation changes nothing. This per-thread filter drops such repeats, so that
+// a hot key in the sample causes no shared write.
+bool is_repeated_hit(const KeyEvent& event, uint64_t generation_salt) {
+  thread_local std::array<uint64_t, 1024> recent_hits{};
+  if (event.kind != KeyEvent::Kind::kHit) return false;
+  const uint64_t fingerprint = event.hash ^ generation_salt;
+  return std::exchange(recent_hits[(event.hash >> 32) % recent_hits.size()], fingerprint) == fingerprint;
+}
+
+}  // namespace
+
+struct CurveEstimator::State {
+  State(uint64_t tenant_bytes, size_t key_limit, size_t events_per_second_budget)
+      : queue(tenant_bytes, key_limit, events_per_second_budget),
+        history(tenant_bytes),
+        curve(std::make_shared<MissCurve>(MissCurve{.tenant_bytes = tenant_bytes})) {}
+
+  std::mutex buffer_mutex;  // Guards the next two members. Held only to append or to swap.
+  std::vector<KeyEvent> buffered_events;
+  UnixSeconds unix_now = 0;
+
+  std::mutex queue_mutex;  // Guards the remaining members. Locked before buffer_mutex.
+  std::vector<KeyEvent> applied_events;
+  ShadowQueue queue;
+  ReuseHistory history;
+  std::shared_ptr<const MissCurve> curve;
+  ReuseCounts interval_counts;
+  size_t interval_event_count = 0;
+  std::optional<TimePoint> interval_start;
+  uint64_t interval_start_get_count = 0;
+};
+
+CurveEstimator::CurveEstimator(uint64_t tenant_bytes)
+    : CurveEstimator(tenant_bytes, choose_key_limit(tenant_bytes), ShadowQueue::kEventsPerSecondBudget) {}
+
+CurveEstimator::CurveEstimator(uint64_t tenant_bytes, size_t key_limit, size_t events_per_second_budget)
+    : state_(std::make_unique<State>(tenant_bytes, key_limit, events_per_second_budget)) {
+  publish_queue_state();
+}
+
+CurveEstimator::~CurveEstimator() = default;
+
+void CurveEstimator::record_events(std::span<const KeyEvent> events, UnixSeconds now) {
+  const uint64_t salt = generation_salt_.load(std::memory_order_relaxed);
+  std::unique_lock buffer_lock(state_->buffer_mutex, std::defer_lock);
+  std::vector<KeyEvent>& buffer = state_->buffered_events;
+  for (const KeyEvent& event : events) {
+    if (is_repeated_hit(event, salt)) continue;
+    if (!buffer_lock) buffer_lock.lock();
+    if (buffer.size() < kMaxBufferedEvents) buffer.push_back(event);
+  }
+  if (!buffer_lock) return;
+  state_->unix_now = now;
+  if (buffer.size() < kEventsPerApplication) return;
+  buffer_lock.unlock();
+  if (const std::unique_lock queue_lock(state_->queue_mutex, std::try_to_lock); queue_lock) {
+    apply_buffered_events();
+  }
+}
+
+void CurveEstimator::clear() {
+  const std::scoped_lock lock(state_->queue_mutex);
+  apply_buffered_events();
+  state_->queue.clear();
+  publish_queue_state();
+}
+
+std::shared_ptr<const MissCurve> CurveEstimator::estimate_curve(TimePoint now, uint64_t get_count) {
+  State& state = *state_;
+  const std::scoped_lock lock(state.queue_mutex);
+  apply_buffered_events();
+  if (state.interval_start) {
+    const Duration elapsed = now - *state.interval_start;
+    const bool is_outdated = state.interval_event_count >= kEventsPerCurve || elapsed >= kMaxCurveInterval ||
+                             to_seconds(elapsed) >= state.curve->window_seconds * kWindowSharePerCurve;
+    if (elapsed < kMinCurveInterval || !is_outdated) return state.curve;
+    state.history.add_interval(std::exchange(state.interval_counts, {}),
+                               static_cast<double>(get_count - state.interval_start_get_count),
+                               to_seconds(elapsed), state.queue);
+    state.curve = std::make_shared<MissCurve>(state.history.build_curve());
+    state.interval_event_count = 0;
+  }
+  state.interval_start = now;
+  state.interval_start_get_count = get_count;
+  return state.curve;
+}
+
+size_t CurveEstimator::get_memory_bytes() const {
+  const std::scoped_lock lock(state_->queue_mutex);
+  return sizeof(State) + state_->queue.get_memory_bytes();
+}
+
+void CurveEstimator::apply_buffered_events() {
+  State& state = *state_;
+  UnixSeconds unix_now = 0;
+  {
+    const std::scoped_lock lock(state.buffer_mutex);
+    state.applied_events.swap(state.buffered_events);
+    unix_now = state.unix_now;
+  }
+  if (state.applied_events.empty()) return;
+  for (const KeyEvent& event : state.applied_events) {
+    state.queue.apply_event(event, unix_now, state.interval_counts);
+  }
+  state.interval_event_count += state.applied_events.size();
+  state.applied_events.clear();
+  publish_queue_state();
+}
+
+void CurveEstimator::publish_queue_state() {
+  const auto store_if_changed = [](auto& target, auto value) {
+    if (target.load(std::memory_order_relaxed) != value) target.store(value, std::memory_order_relaxed);
+  };
+  store_if_changed(threshold_, state_->queue.get_threshold());
+  store_if_changed(generation_salt_,
+                   hash_integer(state_->queue.get_head_generation(), std::bit_cast<uintptr_t>(this)));
+}
+
+}  // namespace memtide

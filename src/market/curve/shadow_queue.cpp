@@ -1,0 +1,222 @@
+#include "market/curve/shadow_queue.h"
+
+#include <algorithm>
+#include <cmath>
+
+namespace memtide {
+namespace {
+
+// The head generation closes at this share of the tenant's size: half of the unmeasured bucket 0.
+constexpr double kHeadGenerationShare = 1.0 / 64;
+// A merged generation spans at most this share of its distance from the head.
+constexpr double kMergedGenerationShare = 0.05;
+// Beyond the event budget, at most this share of the key limit is spent on one tenant size.
+constexpr double kKeyShareOfTenantSize = 0.25;
+// A sweep of a full table leaves this share of the key limit.
+constexpr double kKeyShareAfterSweep = 0.875;
+constexpr size_t kMinEventsPerSweep = 256;
+constexpr size_t kMinKeysForMeanSize = 32;
+
+bool has_expired(UnixSeconds expiry, UnixSeconds now) { return expiry != 0 && expiry <= now; }
+
+// Compares generation numbers across wraparound.
+bool is_older(uint32_t number, uint32_t other) { return static_cast<int32_t>(number - other) < 0; }
+
+}  // namespace
+
+ShadowQueue::ShadowQueue(uint64_t tenant_bytes, size_t key_limit, size_t events_per_second_budget)
+    : tenant_bytes_(static_cast<double>(tenant_bytes)),
+      key_limit_(key_limit),
+      events_per_second_budget_(events_per_second_budget),
+      generations_{{0, 0}},
+      events_until_sweep_(kMinEventsPerSweep) {}
+
+void ShadowQueue::apply_event(const KeyEvent& event, UnixSeconds now, ReuseCounts& counts) {
+  using enum KeyEvent::Kind;
+  if (get_sample_bits(event.hash) >= threshold_) return;
+  count_event(now);
+  const Key key{static_cast<uint32_t>(event.hash), static_cast<uint32_t>(event.hash >> 32)};
+  const bool is_resident = event.kind == kHit || event.kind == kStore;
+
+  if (const auto found = entries_.find(key); found != entries_.end()) {
+    Entry& entry = found->second;
+    const Position position = find_position(entry.generation);
+    if (event.kind == kHit || event.kind == kMiss) count_get(event, entry, position, now, counts);
+    // A miss leaves the key where it is: it enters the cache with the store that follows.
+    if (event.kind != kMiss) {
+      generations_[position.generation_index].sampled_bytes -= std::exchange(entry.item_bytes, 0);
+    }
+    if (is_resident) move_to_head(event, entry);
+  } else {
+    if (event.kind == kMiss) counts.cold_misses += sample_weight_;
+    if (event.kind == kStore) {
+      counts.new_keys += sample_weight_;
+      counts.new_key_bytes += sample_weight_ * static_cast<float>(event.item_bytes);
+    }
+    if (event.kind == kHit) {
+      // The key is older than all that the queue holds.
+      const Position oldest = find_position(generations_.front().first_number);
+      count_reuse(static_cast<double>(oldest.newer_bytes + generations_.front().sampled_bytes), counts);
+    }
+    if (is_resident) move_to_head(event, entries_[key]);
+  }
+  if (--events_until_sweep_ == 0 || entries_.size() >= key_limit_) sweep_entries(now);
+}
+
+void ShadowQueue::clear() {
+  entries_ = {};
+  generations_ = {{get_head_generation() + 1, 0}};
+  events_until_sweep_ = kMinEventsPerSweep;
+  set_sampling_rate(1);
+}
+
+double ShadowQueue::get_bytes_since(uint32_t number) const {
+  const auto [index, newer_bytes] = find_position(number);
+  const Generation& generation = generations_[index];
+  double included_share = 1;
+  if (index + 1 < generations_.size() && !is_older(number, generation.first_number)) {
+    const uint32_t end_number = generations_[index + 1].first_number;
+    included_share = static_cast<double>(end_number - number) / (end_number - generation.first_number);
+  }
+  return (static_cast<double>(newer_bytes) + included_share * static_cast<double>(generation.sampled_bytes)) *
+         sample_weight_;
+}
+
+size_t ShadowQueue::get_memory_bytes() const {
+  const size_t slot_bytes = sizeof(decltype(entries_)::value_type) + 1;  // With its control byte.
+  return entries_.capacity() * slot_bytes + generations_.capacity() * sizeof(Generation);
+}
+
+ShadowQueue::Position ShadowQueue::find_position(uint32_t number) const {
+  Position position{generations_.size() - 1, 0};
+  while (position.generation_index > 0 &&
+         is_older(number, generations_[position.generation_index].first_number)) {
+    position.newer_bytes += generations_[position.generation_index--].sampled_bytes;
+  }
+  return position;
+}
+
+void ShadowQueue::count_event(UnixSeconds now) {
+  if (std::exchange(current_second_, now) != now) current_second_event_count_ = 0;
+  if (current_second_event_count_++ != events_per_second_budget_ || is_over_budget_) return;
+  is_over_budget_ = true;
+  events_until_sweep_ = std::min(events_until_sweep_, kMinEventsPerSweep);
+}
+
+void ShadowQueue::count_reuse(double sampled_distance, ReuseCounts& counts) const {
+  const double distance = sampled_distance * sample_weight_;
+  const size_t bucket = find_bucket(distance / tenant_bytes_);
+  if (bucket == kBucketCount) {
+    counts.cold_misses += sample_weight_;
+  } else if (bucket > 0) {
+    counts.reuses[bucket] += sample_weight_;
+    counts.max_reuse_bytes = std::max(counts.max_reuse_bytes, static_cast<float>(distance));
+  }
+}
+
+void ShadowQueue::count_get(const KeyEvent& event, const Entry& entry, Position position, UnixSeconds now,
+                            ReuseCounts& counts) const {
+  if (event.kind == KeyEvent::Kind::kMiss && (entry.item_bytes == 0 || has_expired(entry.expiry, now))) {
+    counts.invalidated_misses += sample_weight_;
+    return;
+  }
+  // The order within a generation is unknown. Hash bits spread its keys evenly over it.
+  const double share = (static_cast<uint8_t>((event.hash >> 24) + entry.generation) + 0.5) / 256;
+  const auto generation_bytes = static_cast<double>(generations_[position.generation_index].sampled_bytes);
+  count_reuse(static_cast<double>(position.newer_bytes) + share * generation_bytes, counts);
+}
+
+void ShadowQueue::move_to_head(const KeyEvent& event, Entry& entry) {
+  Generation& head = generations_.back();
+  entry = {head.first_number, event.item_bytes, event.expiry};
+  head.sampled_bytes += event.item_bytes;
+  if (static_cast<double>(head.sampled_bytes) * sample_weight_ >= tenant_bytes_ * kHeadGenerationShare) {
+    start_generation();
+  }
+}
+
+void ShadowQueue::invalidate_entry(Entry& entry) {
+  generations_[find_position(entry.generation).generation_index].sampled_bytes -=
+      std::exchange(entry.item_bytes, 0);
+}
+
+void ShadowQueue::start_generation() {
+  const uint32_t next_number = get_head_generation() + 1;
+  const double min_span = tenant_bytes_ * kHeadGenerationShare / sample_weight_;
+  // Compacts towards the back, merging each generation into its newer neighbor where both fit one span.
+  size_t target = generations_.size() - 1;
+  double newer_bytes = 0;
+  for (size_t source = target; source-- > 0;) {
+    const Generation older = generations_[source];
+    Generation& newer = generations_[target];
+    const uint64_t merged_bytes = older.sampled_bytes + newer.sampled_bytes;
+    if (static_cast<double>(merged_bytes) <= std::max(min_span, newer_bytes * kMergedGenerationShare)) {
+      newer = {older.first_number, merged_bytes};
+    } else {
+      newer_bytes += static_cast<double>(newer.sampled_bytes);
+      generations_[--target] = older;
+    }
+  }
+  generations_.erase(generations_.begin(), generations_.begin() + static_cast<ptrdiff_t>(target));
+  generations_.push_back({next_number, 0});
+}
+
+uint32_t ShadowQueue::find_oldest_reachable_generation() const {
+  const double reach = kReachFactor * tenant_bytes_ / sample_weight_;
+  size_t index = generations_.size() - 1;
+  for (double distance = 0; index > 0; --index) {
+    distance += static_cast<double>(generations_[index].sampled_bytes);
+    if (distance >= reach) break;
+  }
+  return generations_[index].first_number;
+}
+
+void ShadowQueue::sweep_entries(UnixSeconds now) {
+  const uint32_t oldest_number = find_oldest_reachable_generation();
+  size_t live_count = 0;
+  size_t invalid_count = 0;
+  double live_bytes = 0;
+  bool has_expiries = false;
+  for (auto& [key, entry] : entries_) {
+    if (is_older(entry.generation, oldest_number)) continue;
+    if (entry.item_bytes > 0 && has_expired(entry.expiry, now)) invalidate_entry(entry);
+    ++(entry.item_bytes > 0 ? live_count : invalid_count);
+    live_bytes += entry.item_bytes;
+    has_expiries |= entry.expiry != 0;
+  }
+  const bool erases_invalid = invalid_count > key_limit_ / 4;
+  const auto kept_count = static_cast<double>(live_count + (erases_invalid ? 0 : invalid_count));
+  const auto key_limit = static_cast<double>(key_limit_);
+
+  double rate = get_sampling_rate();
+  if (entries_.size() >= key_limit_ && kept_count > key_limit * kKeyShareAfterSweep) {
+    rate *= key_limit * kKeyShareAfterSweep / kept_count;
+  }
+  if (live_count >= kMinKeysForMeanSize) {
+    const double items_per_tenant_size = tenant_bytes_ * static_cast<double>(live_count) / live_bytes;
+    // The rate cannot rise in place, since the added keys would look cold. Restart if items have grown much.
+    if (4 * rate < std::min(1.0, key_limit / (kReachFactor * items_per_tenant_size))) return clear();
+    if (is_over_budget_) rate = std::min(rate, key_limit * kKeyShareOfTenantSize / items_per_tenant_size);
+  }
+  set_sampling_rate(rate);
+
+  absl::erase_if(entries_, [&](auto& element) {
+    auto& [key, entry] = element;
+    if (is_older(entry.generation, oldest_number)) return true;
+    if (get_sample_bits(key.first) < threshold_) return erases_invalid && entry.item_bytes == 0;
+    invalidate_entry(entry);
+    return true;
+  });
+  std::erase_if(generations_,
+                [&](const Generation& old) { return is_older(old.first_number, oldest_number); });
+  // Expired keys inflate distances until a sweep finds them.
+  events_until_sweep_ =
+      std::max(kMinEventsPerSweep, has_expiries ? entries_.size() / 4 : entries_.size() * 4);
+}
+
+void ShadowQueue::set_sampling_rate(double rate) {
+  threshold_ = std::max(1U, static_cast<uint32_t>(std::lround(rate * kSampleSpace)));
+  sample_weight_ = static_cast<float>(1 / get_sampling_rate());
+}
+
+}  // namespace memtide

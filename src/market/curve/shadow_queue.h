@@ -1,0 +1,85 @@
+// A hash-sampled, byte-weighted recency queue of a tenant's keys, both resident and evicted.
+//
+// Recency is approximate. Each key records the generation of its last access, and each generation the bytes
+// of its keys, so an access costs one hash lookup and no list update. Old generations are merged so that
+// none spans more than a few percent of its distance from the head. The sampling rate falls as needed to
+// keep the key count within its limit, and further once the events cost measurable time. Not thread-safe.
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <cstddef>
+#include <cstdint>
+#include <utility>
+#include <vector>
+
+#include "market/curve/key_event.h"
+#include "market/curve/reuse_counts.h"
+
+namespace memtide {
+
+class ShadowQueue {
+ public:
+  // These take under 1% of a core.
+  static constexpr size_t kEventsPerSecondBudget = 100'000;
+
+  ShadowQueue(uint64_t tenant_bytes, size_t key_limit, size_t events_per_second_budget);
+
+  // Adds the event's class to `counts`. Ignores keys outside the sample.
+  void apply_event(const KeyEvent& event, UnixSeconds now, ReuseCounts& counts);
+  // Removes all keys. Generation numbers keep increasing.
+  void clear();
+
+  // A key is in the sample if get_sample_bits(hash) is below the threshold.
+  uint32_t get_threshold() const { return threshold_; }
+  double get_sampling_rate() const { return static_cast<double>(threshold_) / kSampleSpace; }
+  uint32_t get_head_generation() const { return generations_.back().first_number; }
+  // The estimated bytes of all keys, sampled or not, accessed in generation `number` or later.
+  double get_bytes_since(uint32_t number) const;
+  size_t get_memory_bytes() const;
+
+ private:
+  // A pair of halves instead of uint64_t, whose alignment would add 4 bytes to each slot.
+  using Key = std::pair<uint32_t, uint32_t>;
+  struct Entry {
+    uint32_t generation;
+    uint32_t item_bytes;  // 0 for a deleted or expired key.
+    UnixSeconds expiry;
+  };
+  // Covers the numbers from first_number up to the next generation's.
+  struct Generation {
+    uint32_t first_number;
+    uint64_t sampled_bytes;
+  };
+  struct Position {
+    size_t generation_index;
+    uint64_t newer_bytes;  // Sampled bytes of all newer generations.
+  };
+
+  Position find_position(uint32_t number) const;
+  void count_event(UnixSeconds now);
+  void count_reuse(double sampled_distance, ReuseCounts& counts) const;
+  void count_get(const KeyEvent& event, const Entry& entry, Position position, UnixSeconds now,
+                 ReuseCounts& counts) const;
+  void move_to_head(const KeyEvent& event, Entry& entry);
+  void invalidate_entry(Entry& entry);
+  void start_generation();
+  // Invalidates expired keys, adapts the sampling rate and erases the keys that no longer belong.
+  void sweep_entries(UnixSeconds now);
+  uint32_t find_oldest_reachable_generation() const;
+  void set_sampling_rate(double rate);
+
+  const double tenant_bytes_;
+  const size_t key_limit_;
+  const size_t events_per_second_budget_;
+  UnixSeconds current_second_ = 0;
+  size_t current_second_event_count_ = 0;
+  bool is_over_budget_ = false;  // In any second so far.
+  uint32_t threshold_ = kSampleSpace;
+  float sample_weight_ = 1;  // The inverse of the sampling rate.
+  absl::flat_hash_map<Key, Entry> entries_;
+  std::vector<Generation> generations_;  // Oldest first. Never empty.
+  size_t events_until_sweep_;
+};
+
+}  // namespace memtide

@@ -1,0 +1,26 @@
+// What the market policy knows about one tenant's cache and workload at a tick.
+#pragma once
+
+#include <memory>
+
+#include "base/cache_statistics.h"
+#include "base/clock.h"
+#include "market/curve/curve_estimator.h"
+#include "market/curve/miss_curve.h"
+
+namespace memtide {
+
+struct TenantReport {
+  std::shared_ptr<const MissCurve> curve;  // Null before the first report.
+  CacheCounters counters;
+  CacheUsage usage;
+  uint32_t page_limit = 0;  // Cache::get_page_limit.
+};
+
+inline TenantReport make_tenant_report(CurveEstimator& estimator, const CacheCounters& counters,
+                                       const CacheUsage& usage, uint32_t page_limit, TimePoint now) {
+  const uint64_t get_count = counters[Counter::kGetHits] + counters[Counter::kGetMisses];
+  return {estimator.estimate_curve(now, get_count), counters, usage, page_limit};
+}
+
+}  // namespace memtide

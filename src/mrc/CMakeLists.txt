@@ -1,3 +1,0 @@
-memtide_add_library(mrc
-  SOURCES curve_estimator.cpp miss_curve.cpp reuse_history.cpp shadow_queue.cpp
-  DEPENDS memtide_base absl::flat_hash_map)

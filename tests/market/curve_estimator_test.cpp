@@ -1,0 +1,158 @@
+#include "market/curve/curve_estimator.h"
+
+#include <gtest/gtest.h>
+
+#include <cmath>
+#include <random>
+#include <thread>
+#include <vector>
+
+#include "base/types.h"
+#include "tests/market/estimator_driver.h"
+
+namespace memtide {
+namespace {
+
+constexpr uint64_t kTenantBytes = 32 * kMiB;
+constexpr uint32_t kItemBytes = 256;
+constexpr uint64_t kTenantItems = kTenantBytes / kItemBytes;
+
+class CurveEstimatorTest : public testing::Test {
+ protected:
+  void read_uniformly(uint64_t first_key, uint64_t key_count, uint64_t request_count) {
+    for (uint64_t request = 0; request < request_count; ++request)
+      driver_.request_key(first_key + (random_() % key_count));
+  }
+  double get_miss_ratio(double tenant_sizes) {
+    return driver_.get_curve().get_miss_ratio(tenant_sizes * kTenantBytes);
+  }
+
+  EstimatorDriver driver_{kTenantBytes, kItemBytes};
+  std::mt19937_64 random_{1};
+};
+
+TEST_F(CurveEstimatorTest, UniformReadsGiveALinearCurveFarBeyondTheTenantSize) {
+  read_uniformly(0, 12 * kTenantItems, 100 * kTenantItems);
+  for (const double sizes : {0.5, 1.0, 3.0, 6.0, 9.0, 15.0}) {
+    EXPECT_NEAR(get_miss_ratio(sizes), std::max(0.0, 1 - (sizes / 12)), 0.02) << sizes;
+  }
+  EXPECT_NEAR(driver_.get_curve().get_rate, EstimatorDriver::kRequestsPerSecond, 1000);
+}
+
+TEST_F(CurveEstimatorTest, LoopGivesACliff) {
+  for (uint64_t request = 0; request < 12 * kTenantItems; ++request)
+    driver_.request_key(request % (3 * kTenantItems));
+  EXPECT_GT(get_miss_ratio(2.6), 0.95);
+  EXPECT_LT(get_miss_ratio(3.4), 0.02);
+  EXPECT_NEAR(driver_.get_curve().max_reuse_bytes / kTenantBytes, 3, 0.15);
+}
+
+TEST_F(CurveEstimatorTest, ScanGivesOnlyColdMissesInBoundedMemory) {
+  for (uint64_t key = 0; key < 60 * kTenantItems; ++key) driver_.request_key(key);
+  EXPECT_EQ(driver_.get_curve().get_avoided_miss_rate(kTenantBytes, 16 * kTenantBytes), 0);
+  EXPECT_GT(get_miss_ratio(16), 0.95);
+  EXPECT_LT(driver_.get_estimator().get_memory_bytes(), 750'000);
+}
+
+TEST_F(CurveEstimatorTest, RereadOfADeletedOrExpiredKeyIsNoGain) {
+  for (uint64_t key = 0; key < 2 * kTenantItems; ++key) {
+    driver_.send_event(key, KeyEvent::Kind::kStore, key % 2 == 0 ? EstimatorDriver::kUnixNow : 0);
+    if (key % 2 == 1) driver_.send_event(key, KeyEvent::Kind::kDelete);
+  }
+  for (uint64_t key = 0; key < 2 * kTenantItems; ++key) driver_.send_event(key, KeyEvent::Kind::kMiss);
+  const MissCurve curve = driver_.get_curve();
+  EXPECT_GT(curve.invalidated_miss_rate, 0.4 * curve.get_rate);
+  EXPECT_EQ(curve.get_avoided_miss_rate(0, 16 * kTenantBytes), 0);
+}
+
+TEST_F(CurveEstimatorTest, ChangeOfWorkloadReplacesALongHistoryQuickly) {
+  read_uniformly(0, 2 * kTenantItems, 40 * kTenantItems);
+  ASSERT_GT(get_miss_ratio(0.5), 0.7);
+  read_uniformly(1'000'000'000, kTenantItems / 8, kTenantItems);
+  EXPECT_LT(get_miss_ratio(0.5), 0.05);
+  EXPECT_LT(driver_.get_curve().observed_bytes, 0.25 * kTenantBytes);
+}
+
+// Otherwise the refill after each burst of expiries would be extrapolated as a growing working set.
+TEST_F(CurveEstimatorTest, DeletesDoNotMoveTheFrontierBack) {
+  for (uint64_t key = 0; key < kTenantItems; ++key) driver_.request_key(key);
+  const double observed_bytes = driver_.get_curve().observed_bytes;
+  for (uint64_t key = 0; key < kTenantItems / 2; ++key) driver_.send_event(key, KeyEvent::Kind::kDelete);
+  for (uint64_t key = 0; key < kTenantItems / 4; ++key) driver_.request_key(kTenantItems + key);
+  EXPECT_GE(driver_.get_curve().observed_bytes, observed_bytes);
+}
+
+TEST_F(CurveEstimatorTest, StallKeepsTheHistory) {
+  read_uniformly(0, kTenantItems, 12 * kTenantItems);
+  const MissCurve before = driver_.get_curve();
+  driver_.pause_traffic(std::chrono::milliseconds(300));
+  read_uniformly(0, kTenantItems, kTenantItems / 10);
+  EXPECT_GT(driver_.get_curve().window_seconds, before.window_seconds / 2);
+  EXPECT_NEAR(driver_.get_curve().observed_bytes, before.observed_bytes, 0.1 * kTenantBytes);
+}
+
+TEST_F(CurveEstimatorTest, ClearMakesEveryKeyCold) {
+  read_uniformly(0, kTenantItems, 8 * kTenantItems);
+  driver_.get_estimator().clear();
+  for (uint64_t key = 0; key < kTenantItems; ++key) driver_.request_key(key);
+  EXPECT_GT(get_miss_ratio(16), 0.9);
+}
+
+TEST_F(CurveEstimatorTest, SamplingRateRecoversWhenItemsGrow) {
+  read_uniformly(0, 16 * kTenantItems, 16 * kTenantItems);
+  const uint32_t small_item_threshold = driver_.get_estimator().get_threshold();
+  driver_.set_item_bytes(100 * kItemBytes);
+  for (uint64_t request = 0; request < 80 * kTenantItems; ++request) {
+    driver_.request_key(1'000'000'000 + (request % (kTenantItems / 4)));
+  }
+  EXPECT_GT(driver_.get_estimator().get_threshold(), 4 * small_item_threshold);
+}
+
+TEST(CurveEstimatorBudgetTest, SamplingRateFallsOnlyAtAHighEventRate) {
+  constexpr uint32_t kLargeItemBytes = 2 * kKiB;
+  constexpr size_t kEventsPerSecondBudget = 1000;
+  CurveEstimator estimator(kTenantBytes, 24'576, kEventsPerSecondBudget);
+  const auto store_keys = [&](size_t key_count, UnixSeconds now) {
+    for (uint64_t key = 0; key < key_count; ++key) {
+      const KeyEvent event{hash_integer(key, 0), kLargeItemBytes, 0, KeyEvent::Kind::kStore};
+      estimator.record_events({&event, 1}, now);
+    }
+  };
+  for (UnixSeconds now = 1; now < 20; ++now) store_keys(kEventsPerSecondBudget / 2, now);
+  EXPECT_EQ(estimator.get_threshold(), kSampleSpace);
+  store_keys(4 * kEventsPerSecondBudget, 20);
+  EXPECT_LT(estimator.get_threshold(), kSampleSpace / 2);
+}
+
+TEST(CurveEstimatorMemoryTest, ProductionSizeTenantSpendsUnderHalfAPercent) {
+  EstimatorDriver driver(2 * kGiB, 16 * kKiB);
+  for (uint64_t key = 0; key < 4'000'000; ++key) driver.request_key(key);
+  EXPECT_LT(driver.get_estimator().get_memory_bytes(), 2 * kGiB / 200);
+}
+
+TEST(CurveEstimatorThreadTest, ConcurrentWorkersAllContribute) {
+  constexpr uint64_t kKeysPerWorker = 1000;
+  constexpr uint64_t kWorkerCount = 4;
+  CurveEstimator estimator(kTenantBytes);
+  TimePoint now;
+  estimator.estimate_curve(now, 0);
+  {
+    std::vector<std::jthread> workers;
+    workers.reserve(kWorkerCount);
+    for (uint64_t worker = 0; worker < kWorkerCount; ++worker) {
+      workers.emplace_back([&estimator, worker] {
+        for (uint64_t index = 0; index < kKeysPerWorker; ++index) {
+          const KeyEvent event{hash_integer((worker * kKeysPerWorker) + index, 0), 0, 0,
+                               KeyEvent::Kind::kMiss};
+          estimator.record_events({&event, 1}, 1);
+        }
+      });
+    }
+    for (int tick = 0; tick < 100; ++tick) estimator.estimate_curve(now, 0);
+  }
+  const auto curve = estimator.estimate_curve(now + std::chrono::seconds(1), kWorkerCount * kKeysPerWorker);
+  EXPECT_DOUBLE_EQ(curve->cold_miss_rate, kWorkerCount * kKeysPerWorker);
+}
+
+}  // namespace
+}  // namespace memtide
