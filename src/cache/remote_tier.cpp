@@ -156,7 +156,7 @@ bool RemoteTier::start_upload(TimePoint now) {
   lock.unlock();
 
   const bool has_started =
-      transfer_.try_write(upload.page, {segment->data, segment->used_bytes},
+      transfer_.try_write(upload.page, 0, {segment->data, segment->used_bytes},
                           [completions = completions_, upload](bool has_succeeded) {
                             const std::scoped_lock completion_lock(completions->mutex);
                             completions->uploads.push_back({upload.handle, upload.page, has_succeeded});
@@ -216,7 +216,7 @@ bool RemoteTier::start_read_back(Segment& segment, CleaningGoal goal, TimePoint 
   const std::scoped_lock lock(mutex_);
   if (segment.state != SegmentState::kRemote || !segment.remote_page.lender->is_usable(now)) return false;
   const bool has_started =
-      transfer_.try_read(segment.remote_page, segment.used_bytes,
+      transfer_.try_read(segment.remote_page, 0, segment.used_bytes,
                          [completions = completions_, handle = SegmentHandle(segment),
                           goal](std::shared_ptr<const char[]> bytes) {
                            const std::scoped_lock completion_lock(completions->mutex);

@@ -84,20 +84,20 @@ class PageReader {
 
 using PageImage = std::shared_ptr<const char[]>;  // NOLINT(modernize-avoid-c-arrays)
 
-// Transfers whole page images in the background. Thread-safe. A `try_` call returns false, and never
+// Transfers byte ranges of pages in the background. Thread-safe. A `try_` call returns false, and never
 // calls back, if the bounded transfer buffers are full. Otherwise it calls back exactly once, on another
-// thread, within a bounded time. Writes to one page take effect in the order of their calls, or fail.
+// thread, within a bounded time. Writes take effect in the order of their calls, or fail. A write leaves the
+// bytes outside its range readable and unchanged. `offset` plus the length is at most the page size.
 class PageTransfer {
  public:
   virtual ~PageTransfer() = default;
 
   // Copies `image` before it returns.
-  virtual bool try_write(const RemotePage& page, std::span<const char> image,
+  virtual bool try_write(const RemotePage& page, uint32_t offset, std::span<const char> image,
                          std::function<void(bool has_succeeded)> on_complete) = 0;
 
-  // Reads the first `length` bytes. `image` is null after a failure, and counts against the transfer
-  // buffers until it is destroyed.
-  virtual bool try_read(const RemotePage& page, uint32_t length,
+  // `image` is null after a failure, and counts against the transfer buffers until it is destroyed.
+  virtual bool try_read(const RemotePage& page, uint32_t offset, uint32_t length,
                         std::function<void(PageImage image)> on_complete) = 0;
 };
 

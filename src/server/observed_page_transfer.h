@@ -14,14 +14,14 @@ class ObservedPageTransfer final : public PageTransfer {
   ObservedPageTransfer(PageTransfer& transfer, std::function<void()> on_refusal)
       : transfer_(transfer), on_refusal_(std::move(on_refusal)) {}
 
-  bool try_write(const RemotePage& page, std::span<const char> image,
+  bool try_write(const RemotePage& page, uint32_t offset, std::span<const char> image,
                  std::function<void(bool)> on_complete) override {
-    return observe_outcome(transfer_.try_write(page, image, std::move(on_complete)));
+    return observe_outcome(transfer_.try_write(page, offset, image, std::move(on_complete)));
   }
 
-  bool try_read(const RemotePage& page, uint32_t length,
+  bool try_read(const RemotePage& page, uint32_t offset, uint32_t length,
                 std::function<void(PageImage)> on_complete) override {
-    return observe_outcome(transfer_.try_read(page, length, std::move(on_complete)));
+    return observe_outcome(transfer_.try_read(page, offset, length, std::move(on_complete)));
   }
 
  private:

@@ -18,24 +18,26 @@ bool FakeNetwork::enqueue_operation(std::function<void()> transfer) {
   return true;
 }
 
-bool FakeNetwork::try_write(const RemotePage& page, std::span<const char> image,
+bool FakeNetwork::try_write(const RemotePage& page, uint32_t offset, std::span<const char> image,
                             std::function<void(bool)> on_complete) {
-  return enqueue_operation([this, page, bytes = std::string(image.begin(), image.end()),
+  return enqueue_operation([this, page, offset, bytes = std::string(image.begin(), image.end()),
                             on_complete = std::move(on_complete)]() mutable {
     std::unique_lock lock(mutex_);
     const bool has_failed = draw_boolean(faults_.failure_rate);
     if (has_failed) bytes.resize(bytes.size() / 2);
-    pages_[{page.lender->get_incarnation(), page.page}] = std::move(bytes);
+    std::string& contents = pages_[{page.lender->get_incarnation(), page.page}];
+    contents.resize(std::max(contents.size(), offset + bytes.size()));
+    contents.replace(offset, bytes.size(), bytes);
     lock.unlock();
     on_complete(!has_failed);
   });
 }
 
-bool FakeNetwork::try_read(const RemotePage& page, uint32_t length,
+bool FakeNetwork::try_read(const RemotePage& page, uint32_t offset, uint32_t length,
                            std::function<void(std::shared_ptr<const char[]>)> on_complete) {
-  return enqueue_operation([this, page, length, on_complete = std::move(on_complete)] {
+  return enqueue_operation([this, page, offset, length, on_complete = std::move(on_complete)] {
     auto image = std::make_shared_for_overwrite<char[]>(length);
-    if (!read(page.lender->get_incarnation(), page.page, 0, {image.get(), length})) image.reset();
+    if (!read(page.lender->get_incarnation(), page.page, offset, {image.get(), length})) image.reset();
     on_complete(std::move(image));
   });
 }

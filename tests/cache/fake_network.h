@@ -28,9 +28,9 @@ class FakeNetwork final : public PageTransfer {
 
   void set_faults(const Faults& faults);
 
-  bool try_write(const RemotePage& page, std::span<const char> image,
+  bool try_write(const RemotePage& page, uint32_t offset, std::span<const char> image,
                  std::function<void(bool)> on_complete) override;
-  bool try_read(const RemotePage& page, uint32_t length,
+  bool try_read(const RemotePage& page, uint32_t offset, uint32_t length,
                 std::function<void(std::shared_ptr<const char[]>)> on_complete) override;
 
   // Completes the oldest transfer. Returns false if there is none.

@@ -106,7 +106,7 @@ void measure_page_writes(benchmark::State& state) {
   while (state.KeepRunning()) {
     page_index = (page_index + TestPeer::kPageCount + 1) % fleet.pages.size();
     while (!fleet.borrower.get_transport().get_page_transfer().try_write(
-        fleet.pages[page_index], image, [&](bool) { completions.release(); })) {
+        fleet.pages[page_index], 0, image, [&](bool) { completions.release(); })) {
       completions.acquire();
     }
   }

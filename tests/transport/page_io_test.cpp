@@ -77,6 +77,20 @@ TEST_F(PageIoTest, ReadsBackWhatWasWritten) {
   EXPECT_EQ(lender_.peer->get_transport().get_page_server_counters().written_bytes, kPageBytes);
 }
 
+TEST_F(PageIoTest, ConcurrentWritesToDisjointRangesOfAPageAllSucceed) {
+  constexpr uint32_t kSegmentBytes = 64 * kKiB;
+  const std::string image = make_image(5);
+  std::vector<std::jthread> writers;
+  for (uint32_t offset = 0; offset < kPageBytes; offset += kSegmentBytes) {
+    writers.emplace_back([&, offset] {
+      EXPECT_TRUE(borrower_.write_page(page_, image.substr(offset, kSegmentBytes), offset));
+    });
+  }
+  writers.clear();
+  EXPECT_TRUE(borrower_.read_page(page_, kPageBytes) == image);
+  EXPECT_TRUE(borrower_.read_page(page_, 100, kSegmentBytes) == image.substr(kSegmentBytes, 100));
+}
+
 TEST_F(PageIoTest, EmptyBatchCompletes) {
   borrower_.read_items({});
   EXPECT_EQ(lender_.peer->get_transport().get_page_server_counters().read_count, 0);
@@ -168,13 +182,14 @@ TEST_F(PageIoTest, PausedBorrowerDoesNotBlameTheLender) {
 TEST_F(PageIoTest, SilentLenderLeavesBuffersForOthersAndItsTransfersFail) {
   const LoopPause pause(lender_.peer->get_control_loop());
   const auto failure_count = std::make_shared<std::atomic<int>>();
+  const std::string segment(64 * kKiB, 'x');
   int accepted_count = 0;
   while (borrower_.get_transport().get_page_transfer().try_write(
-      page_, "bytes", [failure_count](bool has_succeeded) { *failure_count += has_succeeded ? 0 : 1; })) {
+      page_, 0, segment, [failure_count](bool has_succeeded) { *failure_count += has_succeeded ? 0 : 1; })) {
     ++accepted_count;
   }
-  EXPECT_EQ(accepted_count, 4);
-  EXPECT_TRUE(borrower_.get_transport().get_page_transfer().try_write(other_lender_.grant_page(0), "bytes",
+  EXPECT_EQ(accepted_count * segment.size(), 4 * kMiB);
+  EXPECT_TRUE(borrower_.get_transport().get_page_transfer().try_write(other_lender_.grant_page(0), 0, "bytes",
                                                                       [](bool) {}));
   EXPECT_TRUE(wait_until([&] { return *failure_count == accepted_count; }));
   EXPECT_TRUE(lender_.handle->is_suspect());
@@ -189,11 +204,11 @@ TEST_F(PageIoTest, ARetryToACongestedLenderGetsMoreTime) {
     {
       // The lender's own transfers complete on the thread that serves those of its borrowers.
       const LoopPause pause([&](const std::function<void()>& block) {
-        lender_.peer->get_transport().get_page_transfer().try_write(other_lender_.grant_page(0), "bytes",
+        lender_.peer->get_transport().get_page_transfer().try_write(other_lender_.grant_page(0), 0, "bytes",
                                                                     [block](bool) { block(); });
       });
       EXPECT_TRUE(borrower_.get_transport().get_page_transfer().try_write(
-          page_, "bytes", [result](bool has_succeeded) { result->set_value(has_succeeded); }));
+          page_, 0, "bytes", [result](bool has_succeeded) { result->set_value(has_succeeded); }));
       if (future.wait_for(delay) == std::future_status::ready) return std::nullopt;
     }
     return future.get();
@@ -213,7 +228,7 @@ TEST_F(PageIoTest, BorrowersThatKeepTheirTurnsDoNotBlockAnother) {
     lender_.peer->get_transport().get_fence().grant_page({index, index, 7});
     const RemotePage page{lender_.handle, index, 7};
     ASSERT_TRUE(holder.write_page(page, std::string(1000, 'x')));
-    ASSERT_TRUE(holder.get_transport().get_page_transfer().try_write(page, "bytes", [](bool) {}));
+    ASSERT_TRUE(holder.get_transport().get_page_transfer().try_write(page, 0, "bytes", [](bool) {}));
   }
   EXPECT_TRUE(borrower_.write_page(page_, "bytes"));
   holders.clear();

@@ -19,9 +19,10 @@ std::string encode_read(uint32_t offset, uint32_t length, Epoch epoch = kEpoch, 
   return std::string(get_frame_bytes(PageOperation{epoch, 0, page, offset, length}));
 }
 
-std::string encode_write(uint64_t sequence, const std::string& bytes, Epoch epoch = kEpoch) {
-  return std::string(
-             get_frame_bytes(PageOperation{epoch, sequence, kPage, 0, static_cast<uint32_t>(bytes.size())})) +
+std::string encode_write(uint64_t sequence, const std::string& bytes, Epoch epoch = kEpoch,
+                         uint32_t offset = 0) {
+  return std::string(get_frame_bytes(
+             PageOperation{epoch, sequence, kPage, offset, static_cast<uint32_t>(bytes.size())})) +
          bytes;
 }
 
@@ -118,6 +119,25 @@ TEST_F(PageRequestProcessorTest, DelayedWriteNeverOverwritesALaterOne) {
   EXPECT_EQ(process_input(connection_, encode_write(3, "newnew")), kOk);
   EXPECT_EQ(process_input(abandoned, "old" + encode_write(2, "oldold")), kFenced + kFenced);
   EXPECT_EQ(process_input(connection_, encode_read(0, 6)), "newnew" + kOk);
+}
+
+TEST_F(PageRequestProcessorTest, WriteAffectsOnlyItsOwnRange) {
+  ASSERT_EQ(process_input(connection_, encode_write(1, "abc") + encode_write(2, "ghi", kEpoch, 6)),
+            kOk + kOk);
+  EXPECT_EQ(process_input(connection_, encode_read(0, 9)), make_fenced_reply(9));
+  PageRequestProcessor writer(fence_, kBorrower);
+  const std::string write = encode_write(3, "CDEF", kEpoch, 2);
+  EXPECT_EQ(process_input(writer, write.substr(0, write.size() - 1)), "");
+  EXPECT_EQ(process_input(connection_, encode_read(0, 2) + encode_read(6, 3) + encode_read(0, 3)),
+            "ab" + kOk + "ghi" + kOk + make_fenced_reply(3));
+  EXPECT_EQ(process_input(writer, "F"), kOk);
+  EXPECT_EQ(process_input(connection_, encode_read(0, 9)), "abCDEFghi" + kOk);
+}
+
+TEST_F(PageRequestProcessorTest, SeparateRangesOfAPageAreBounded) {
+  for (uint32_t index = 1; index < 100; ++index)
+    process_input(connection_, encode_write(index, "x", kEpoch, 2 * index));
+  EXPECT_GT(connection_.take_counters().fenced_count, 90);
 }
 
 TEST_F(PageRequestProcessorTest, RequestBeyondAPageIsAProtocolError) {

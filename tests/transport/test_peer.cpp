@@ -79,19 +79,19 @@ std::optional<std::string> TestPeer::read_item(const RemotePage& page, uint32_t 
   return read.has_succeeded ? std::optional(bytes) : std::nullopt;
 }
 
-bool TestPeer::write_page(const RemotePage& page, std::string_view image) {
+bool TestPeer::write_page(const RemotePage& page, std::string_view image, uint32_t offset) {
   const auto outcome = std::make_shared<std::promise<bool>>();
   const auto report = [outcome](bool has_succeeded) { outcome->set_value(has_succeeded); };
-  return wait_until([&] { return transport_->get_page_transfer().try_write(page, image, report); }) &&
+  return wait_until([&] { return transport_->get_page_transfer().try_write(page, offset, image, report); }) &&
          outcome->get_future().get();
 }
 
-std::optional<std::string> TestPeer::read_page(const RemotePage& page, uint32_t length) {
+std::optional<std::string> TestPeer::read_page(const RemotePage& page, uint32_t length, uint32_t offset) {
   const auto outcome = std::make_shared<std::promise<std::optional<std::string>>>();
   const auto report = [outcome, length](const PageImage& image) {
     outcome->set_value(image ? std::optional(std::string(image.get(), length)) : std::nullopt);
   };
-  if (!wait_until([&] { return transport_->get_page_transfer().try_read(page, length, report); }))
+  if (!wait_until([&] { return transport_->get_page_transfer().try_read(page, offset, length, report); }))
     return std::nullopt;
   return outcome->get_future().get();
 }

@@ -47,8 +47,8 @@ class TestPeer {
   // These wait for the outcome.
   void read_items(std::span<PageRead> reads);
   std::optional<std::string> read_item(const RemotePage& page, uint32_t offset, uint32_t length);
-  bool write_page(const RemotePage& page, std::string_view image);
-  std::optional<std::string> read_page(const RemotePage& page, uint32_t length);
+  bool write_page(const RemotePage& page, std::string_view image, uint32_t offset = 0);
+  std::optional<std::string> read_page(const RemotePage& page, uint32_t length, uint32_t offset = 0);
 
  private:
   PageArena arena_;

@@ -6,23 +6,29 @@ namespace memtide {
 namespace {
 
 constexpr size_t kPoolBytes = 8 * kMiB;
-constexpr size_t kMinBufferCount = 2;
+constexpr size_t kMinPageCount = 2;
+// A buffer is a run of consecutive blocks.
+constexpr size_t kBlockBytes = kMinPageBytes;
+constexpr Incarnation kNoHolder = 0;
 
 }  // namespace
 
 TransferBufferPool::TransferBufferPool(uint32_t page_bytes)
-    : page_bytes_(page_bytes),
-      holders_(std::max(kPoolBytes / page_bytes, kMinBufferCount)),
-      memory_(holders_.size() * page_bytes) {}
+    : holders_(std::max(kPoolBytes, kMinPageCount * page_bytes) / kBlockBytes),
+      memory_(holders_.size() * kBlockBytes) {}
 
-TransferBuffer TransferBufferPool::try_acquire(Incarnation lender) {
+TransferBuffer TransferBufferPool::try_acquire(Incarnation lender, size_t byte_count) {
+  const auto block_count =
+      static_cast<ptrdiff_t>((std::max<size_t>(byte_count, 1) + kBlockBytes - 1) / kBlockBytes);
   const std::scoped_lock lock(mutex_);
-  if (std::ranges::count(holders_, lender) >= std::ranges::count(holders_, Incarnation{0})) return nullptr;
-  const auto index = static_cast<size_t>(std::ranges::find(holders_, Incarnation{0}) - holders_.begin());
-  holders_[index] = lender;
-  return {memory_.data() + (index * page_bytes_), [pool = shared_from_this(), index](char*) {
+  if (std::ranges::count(holders_, lender) >= std::ranges::count(holders_, kNoHolder)) return nullptr;
+  const auto blocks = std::ranges::search_n(holders_, block_count, kNoHolder);
+  if (blocks.empty()) return nullptr;
+  std::ranges::fill(blocks, lender);
+  return {memory_.data() + ((blocks.begin() - holders_.begin()) * kBlockBytes),
+          [pool = shared_from_this(), blocks](char*) {
             const std::scoped_lock release_lock(pool->mutex_);
-            pool->holders_[index] = 0;
+            std::ranges::fill(blocks, kNoHolder);
           }};
 }
 

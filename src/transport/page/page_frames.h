@@ -25,7 +25,7 @@ struct PageOperation {
   // 0 for a read. For a write, a number that increases over all writes of the borrower's incarnation.
   Wire64 write_sequence;
   Wire32 page;
-  Wire32 offset;  // 0 for a write.
+  Wire32 offset;
   Wire32 length;
 };
 

@@ -44,9 +44,9 @@ void PageRequestProcessor::read_header(std::span<const char>& input) {
 
 bool PageRequestProcessor::begin_request() {
   if (uint64_t{request_.offset} + request_.length > fence_.get_page_bytes()) return false;
-  if (is_write() && request_.offset != 0) return false;
   transferred_bytes_ = 0;
-  is_permitted_ = !is_write() || fence_.begin_write(get_capability(), request_.write_sequence);
+  is_permitted_ = !is_write() || fence_.begin_write(get_capability(), request_.write_sequence,
+                                                    request_.offset, request_.length);
   return true;
 }
 
@@ -70,8 +70,8 @@ void PageRequestProcessor::transfer_bytes(std::span<const char>& input, std::spa
 char PageRequestProcessor::finish_request() {
   header_bytes_ = 0;
   if (is_write()) {
-    is_permitted_ =
-        is_permitted_ && fence_.finish_write(get_capability(), request_.write_sequence, request_.length);
+    is_permitted_ = is_permitted_ && fence_.finish_write(get_capability(), request_.write_sequence,
+                                                         request_.offset, request_.length);
     ++counters_.write_count;
     counters_.written_bytes += request_.length;
   } else {

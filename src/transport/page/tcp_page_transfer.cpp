@@ -83,15 +83,15 @@ TcpPageTransfer::TcpPageTransfer(EventLoop& loop, const PeerConnector& connector
       settings_(settings),
       buffers_(std::make_shared<TransferBufferPool>(page_bytes)) {}
 
-bool TcpPageTransfer::try_write(const RemotePage& page, std::span<const char> image,
+bool TcpPageTransfer::try_write(const RemotePage& page, uint32_t offset, std::span<const char> image,
                                 std::function<void(bool)> on_complete) {
-  TransferBuffer buffer = buffers_->try_acquire(page.lender->get_incarnation());
+  TransferBuffer buffer = buffers_->try_acquire(page.lender->get_incarnation(), image.size());
   if (!buffer) return false;
   std::memcpy(buffer.get(), image.data(), image.size());
   const PageOperation request{.epoch = page.epoch,
-                              .write_sequence = ++last_write_sequence_,
+                              .write_sequence = 1,  // Assigned when the write is queued.
                               .page = page.page,
-                              .offset = 0,
+                              .offset = offset,
                               .length = static_cast<uint32_t>(image.size())};
   auto report = [on_complete = std::move(on_complete)](bool has_succeeded, const auto&) {
     on_complete(has_succeeded);
@@ -101,12 +101,12 @@ bool TcpPageTransfer::try_write(const RemotePage& page, std::span<const char> im
   return true;
 }
 
-bool TcpPageTransfer::try_read(const RemotePage& page, uint32_t length,
+bool TcpPageTransfer::try_read(const RemotePage& page, uint32_t offset, uint32_t length,
                                std::function<void(PageImage)> on_complete) {
-  TransferBuffer buffer = buffers_->try_acquire(page.lender->get_incarnation());
+  TransferBuffer buffer = buffers_->try_acquire(page.lender->get_incarnation(), length);
   if (!buffer) return false;
   const PageOperation request{
-      .epoch = page.epoch, .write_sequence = 0, .page = page.page, .offset = 0, .length = length};
+      .epoch = page.epoch, .write_sequence = 0, .page = page.page, .offset = offset, .length = length};
   auto report = [on_complete = std::move(on_complete)](bool has_succeeded, TransferBuffer image) {
     if (!has_succeeded) image.reset();
     on_complete(std::move(image));
@@ -121,6 +121,8 @@ void TcpPageTransfer::submit_transfer(std::shared_ptr<Lender> lender, std::share
   asio::post(loop_.get_context(), [this, lender = std::move(lender), transfer = std::move(transfer)] {
     const LinkPointer& link = get_link(lender);
     if (link->unanswered.empty() && link->unsent.empty()) link->tick_count = 0;
+    // A connection thus carries its writes in sequence, and the fence refuses only abandoned ones.
+    if (transfer->is_write()) transfer->request.write_sequence = ++last_write_sequence_;
     link->unsent.push_back(transfer);
     link->wake_timer.cancel();
   });

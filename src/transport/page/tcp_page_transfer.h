@@ -19,9 +19,9 @@ class TcpPageTransfer final : public PageTransfer {
   TcpPageTransfer(EventLoop& loop, const PeerConnector& connector, LenderMonitor& monitor,
                   const PageIoSettings& settings, uint32_t page_bytes);
 
-  bool try_write(const RemotePage& page, std::span<const char> image,
+  bool try_write(const RemotePage& page, uint32_t offset, std::span<const char> image,
                  std::function<void(bool has_succeeded)> on_complete) override;
-  bool try_read(const RemotePage& page, uint32_t length,
+  bool try_read(const RemotePage& page, uint32_t offset, uint32_t length,
                 std::function<void(PageImage image)> on_complete) override;
 
  private:
@@ -47,10 +47,10 @@ class TcpPageTransfer final : public PageTransfer {
   LenderMonitor& monitor_;
   const PageIoSettings& settings_;
   const std::shared_ptr<TransferBufferPool> buffers_;
-  std::atomic<uint64_t> last_write_sequence_{0};
 
   // Only the loop's thread uses these.
   absl::flat_hash_map<const Lender*, LinkPointer> links_;  // A link keeps its lender alive.
+  uint64_t last_write_sequence_ = 0;
   TimePoint bandwidth_free_time_;
   int stall_backoff_count_ = 0;
   TimePoint last_stall_time_;
