@@ -4,7 +4,8 @@ memtide_add_library(base
   SOURCES
     address.cpp
     file.cpp
+    listening_socket.cpp
     log.cpp
     mapped_region.cpp
     units.cpp
-  DEPENDS absl::strings fmt::fmt spdlog::spdlog_header_only tl::expected Threads::Threads)
+  DEPENDS absl::strings Boost::headers fmt::fmt spdlog::spdlog_header_only tl::expected Threads::Threads)

@@ -4,7 +4,6 @@
 
 #include <boost/asio/post.hpp>
 #include <boost/asio/use_future.hpp>
-#include <chrono>
 #include <future>
 #include <string_view>
 #include <utility>
@@ -13,9 +12,6 @@ namespace memtide {
 namespace {
 
 namespace asio = boost::asio;
-
-// After a failed accept, such as with EMFILE. The connection stays in the kernel's backlog meanwhile.
-constexpr Duration kAcceptBackoff = std::chrono::milliseconds(20);
 
 // A tenant may hold this many descriptors for each one that is still free. One tenant can therefore take
 // four fifths of the free descriptors, and a flood always leaves some to the others.
@@ -50,7 +46,7 @@ Endpoint::Endpoint(EndpointResources& resources, const TenantConfig& config, std
 }
 
 Endpoint::~Endpoint() {
-  run_and_wait(resources_.acceptor_context, [this] { listener_.reset(); });
+  run_and_wait(resources_.acceptor_context, [this] { acceptors_.clear(); });
   for (size_t index = 0; index < groups_.size(); ++index) {
     Worker& worker = *resources_.workers[index];
     std::promise<void> closed;
@@ -60,89 +56,26 @@ Endpoint::~Endpoint() {
   }
 }
 
-Result<> Endpoint::update_config(const TenantConfig& config) {
-  asio::io_context& context = resources_.acceptor_context;
-  boost::system::error_code error;
-  const auto addresses = Tcp::resolver(context).resolve(
-      config.listen.host, std::to_string(config.listen.port), Tcp::resolver::passive, error);
-  if (error) {
-    return make_error("tenant {:?} cannot resolve {}: {}", config.name, to_string(config.listen),
-                      error.message());
-  }
-  const Result<> result = run_and_wait(context, [&]() -> Result<> {
-    if (!listener_ || config.listen != policy_->get_config().listen) {
-      if (Result<> moved = move_listener(*addresses.begin()); !moved) {
-        return moved;
-      }
-    }
+void Endpoint::update_config(const TenantConfig& config) {
+  run_and_wait(resources_.acceptor_context, [&] {
     policy_ = std::make_shared<AccessPolicy>(config);
     for (size_t index = 0; index < groups_.size(); ++index) {
       run_and_wait(*resources_.workers[index], [&] { groups_[index]->update_policy(policy_); });
     }
-    return {};
   });
-  if (!result) {
-    return make_error("tenant {:?} cannot listen on {}: {}", config.name, to_string(config.listen),
-                      result.error());
-  }
-  return {};
 }
 
-Result<> Endpoint::open_listener(const Tcp::endpoint& address) {
-  asio::io_context& context = resources_.acceptor_context;
-  try {
-    Tcp::acceptor acceptor(context, address, /*reuse_addr=*/true);
-    port_ = acceptor.local_endpoint().port();
-    listener_ = std::make_shared<Listener>(Listener{std::move(acceptor), asio::steady_timer(context)});
-  } catch (const boost::system::system_error& error) {
-    return make_error("{}", error.code().message());
-  }
-  accept_next_connection();
-  return {};
+void Endpoint::set_sockets(const ListeningSockets& sockets) {
+  run_and_wait(resources_.acceptor_context, [&] {
+    acceptors_.clear();
+    for (const auto& socket : sockets) {
+      acceptors_.emplace_back(resources_.acceptor_context, socket,
+                              std::bind_front(&Endpoint::admit_connection, this));
+    }
+  });
 }
 
-Result<> Endpoint::move_listener(const Tcp::endpoint& address) {
-  if (!listener_ || address.port() != port_) {
-    return open_listener(address);
-  }
-  // A wildcard and a specific address cannot listen on one port at the same time.
-  const Tcp::endpoint previous_address = listener_->acceptor.local_endpoint();
-  listener_.reset();
-  Result<> result = open_listener(address);
-  if (!result && !open_listener(previous_address)) {
-    return make_error("{}, and the previous address is lost", result.error());
-  }
-  return result;
-}
-
-void Endpoint::accept_next_connection() {
-  const std::weak_ptr<Listener> lifetime = listener_;
-  listener_->acceptor.async_accept(
-      [this, lifetime](const boost::system::error_code& error, Tcp::socket socket) {
-        if (lifetime.expired()) {
-          return;
-        }
-        if (!error) {
-          admit_connection(std::move(socket));
-          accept_next_connection();
-          return;
-        }
-        listener_->backoff_timer.expires_after(kAcceptBackoff);
-        listener_->backoff_timer.async_wait([this, lifetime](const boost::system::error_code&) {
-          if (!lifetime.expired()) {
-            accept_next_connection();
-          }
-        });
-      });
-}
-
-void Endpoint::admit_connection(Tcp::socket socket) {
-  boost::system::error_code error;
-  const Tcp::endpoint peer = socket.remote_endpoint(error);
-  if (error) {
-    return;
-  }
-  const IpAddress address = get_ip_address(*peer.data());
+void Endpoint::admit_connection(Tcp::socket socket, const IpAddress& address) {
   if (!policy_->allows_address(address)) {
     tenant_.denied_connections.add(1);
     refuse_connection(socket, "CLIENT_ERROR address is not in the allow list\r\n");
@@ -157,6 +90,7 @@ void Endpoint::admit_connection(Tcp::socket socket) {
     return;
   }
   // These fail only if the peer has reset the connection, which the worker then finds.
+  boost::system::error_code error;
   std::ignore = socket.set_option(Tcp::no_delay(true), error);
   std::ignore = socket.set_option(Tcp::socket::keep_alive(true), error);
   tenant_.accepted_connections.add(1);

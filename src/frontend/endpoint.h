@@ -5,7 +5,7 @@
 #include <atomic>
 #include <boost/asio/io_context.hpp>
 #include <boost/asio/ip/tcp.hpp>
-#include <boost/asio/steady_timer.hpp>
+#include <list>
 #include <memory>
 #include <vector>
 
@@ -26,38 +26,27 @@ struct EndpointResources {
 
 class Endpoint final : public TenantEndpoint {
  public:
-  // Listens once update_config has succeeded.
   Endpoint(EndpointResources& resources, const TenantConfig& config, std::shared_ptr<Cache> cache);
   ~Endpoint() override;
   Endpoint(const Endpoint&) = delete;
   Endpoint& operator=(const Endpoint&) = delete;
 
-  Result<> update_config(const TenantConfig& config) override;
-  uint16_t get_port() const override { return port_; }
+  void update_config(const TenantConfig& config) override;
+  void set_sockets(const ListeningSockets& sockets) override;
   ConnectionCounters get_counters() const override { return tenant_.get_connection_counters(); }
 
  private:
   using Tcp = boost::asio::ip::tcp;
 
-  // Replaced when the address changes. Its pending handlers then find their weak_ptr expired.
-  struct Listener {
-    Tcp::acceptor acceptor;
-    boost::asio::steady_timer backoff_timer;
-  };
-
   // These run on the acceptor thread.
-  Result<> open_listener(const Tcp::endpoint& address);
-  Result<> move_listener(const Tcp::endpoint& address);
-  void accept_next_connection();
-  void admit_connection(Tcp::socket socket);
+  void admit_connection(Tcp::socket socket, const IpAddress& address);
   size_t select_worker();
 
   EndpointResources& resources_;
   TenantContext tenant_;
   std::vector<std::shared_ptr<ConnectionGroup>> groups_;  // One per worker, and used on its thread.
   std::shared_ptr<const AccessPolicy> policy_;
-  std::shared_ptr<Listener> listener_;
-  std::atomic<uint16_t> port_{0};
+  std::list<Acceptor> acceptors_;
 };
 
 }  // namespace memtide

@@ -49,11 +49,9 @@ Frontend::~Frontend() {
   parts_->acceptor_thread.join();
 }
 
-Result<std::unique_ptr<TenantEndpoint>> Frontend::open_endpoint(const TenantConfig& config,
-                                                                std::shared_ptr<Cache> cache) {
-  std::unique_ptr<TenantEndpoint> endpoint =
-      std::make_unique<Endpoint>(parts_->resources, config, std::move(cache));
-  return endpoint->update_config(config).map([&] { return std::move(endpoint); });
+std::unique_ptr<TenantEndpoint> Frontend::open_endpoint(const TenantConfig& config,
+                                                        std::shared_ptr<Cache> cache) {
+  return std::make_unique<Endpoint>(parts_->resources, config, std::move(cache));
 }
 
 }  // namespace memtide

@@ -8,15 +8,11 @@
 #include <functional>
 #include <memory>
 
-#include "base/result.h"
+#include "base/listening_socket.h"
 #include "cache/cache.h"
 #include "config/config.h"
 #include "frontend/connection_counters.h"
 #include "memory/page_io.h"
-
-namespace boost::asio {
-class io_context;  // NOLINT(readability-identifier-naming)
-}
 
 namespace memtide {
 
@@ -24,18 +20,18 @@ namespace memtide {
 // reader is destroyed after the thread has stopped and before its io_context.
 using PageReaderFactory = std::function<std::unique_ptr<PageReader>(boost::asio::io_context&)>;
 
-// One tenant's listening socket and client connections.
+// One tenant's client connections.
 class TenantEndpoint {
  public:
-  // Closes the socket and the connections, and waits for their pending remote reads. Afterwards no worker
+  // Stops accepting, closes the connections, and waits for their pending remote reads. Afterwards no worker
   // refers to the cache.
   virtual ~TenantEndpoint() = default;
 
-  // Applies `config`, or changes nothing and returns an error. Open connections stay, unless the new
-  // allow list or the new credentials exclude them.
-  virtual Result<> update_config(const TenantConfig& config) = 0;
+  // Open connections stay, unless the new allow list or the new credentials exclude them.
+  virtual void update_config(const TenantConfig& config) = 0;
+  // Accepts connections from these sockets only. No other endpoint may have any of them.
+  virtual void set_sockets(const ListeningSockets& sockets) = 0;
 
-  virtual uint16_t get_port() const = 0;
   virtual ConnectionCounters get_counters() const = 0;
 };
 
@@ -49,9 +45,8 @@ class Frontend {
   Frontend(const Frontend&) = delete;
   Frontend& operator=(const Frontend&) = delete;
 
-  // Starts to serve `cache`. Fails if the address cannot be bound. Port 0 selects a free port.
-  Result<std::unique_ptr<TenantEndpoint>> open_endpoint(const TenantConfig& config,
-                                                        std::shared_ptr<Cache> cache);
+  // The endpoint serves `cache` once it has sockets.
+  std::unique_ptr<TenantEndpoint> open_endpoint(const TenantConfig& config, std::shared_ptr<Cache> cache);
 
  private:
   struct Parts;

@@ -11,9 +11,11 @@
 #include <boost/beast/core/tcp_stream.hpp>
 #include <boost/beast/http.hpp>
 #include <deque>
+#include <list>
 #include <optional>
 #include <thread>
 
+#include "base/listening_socket.h"
 #include "base/types.h"
 
 namespace memtide {
@@ -27,7 +29,6 @@ constexpr size_t kMaxConnections = 64;
 constexpr uint32_t kMaxHeaderBytes = 16 * kKiB;
 constexpr uint64_t kMaxBodyBytes = 16 * kKiB;
 constexpr auto kIdleTimeout = std::chrono::seconds(30);
-constexpr auto kAcceptRetryDelay = std::chrono::milliseconds(100);
 
 class Connection : public std::enable_shared_from_this<Connection> {
  public:
@@ -110,18 +111,15 @@ class Connection : public std::enable_shared_from_this<Connection> {
 
 class BeastServer final : public HttpServer {
  public:
-  // Throws boost::system::system_error if it cannot listen.
-  explicit BeastServer(HttpServerOptions options)
-      : options_(std::move(options)),
-        acceptor_(context_, tcp::resolver(context_)
-                                .resolve(options_.listen.host, std::to_string(options_.listen.port))
-                                ->endpoint()),
-        thread_([this] {
-          pthread_setname_np(pthread_self(), "admin");
-          run_tick();
-          accept_connection();
-          context_.run();
-        }) {}
+  BeastServer(HttpServerOptions options, const ListeningSockets& sockets) : options_(std::move(options)) {
+    for (const auto& socket : sockets)
+      acceptors_.emplace_back(context_, socket, std::bind_front(&BeastServer::add_connection, this));
+    thread_ = std::thread([this] {
+      pthread_setname_np(pthread_self(), "admin");
+      run_tick();
+      context_.run();
+    });
+  }
   ~BeastServer() override { stop(); }
 
   void stop() override {
@@ -136,37 +134,22 @@ class BeastServer final : public HttpServer {
     tick_timer_.async_wait([this](beast::error_code) { run_tick(); });
   }
 
-  void accept_connection() {
-    acceptor_.async_accept(caller_, [this](beast::error_code error, tcp::socket socket) {
-      if (error) {  // Without a delay, a shortage of file descriptors would spin.
-        retry_timer_.expires_after(kAcceptRetryDelay);
-        retry_timer_.async_wait([this](beast::error_code) { accept_connection(); });
-        return;
-      }
-      add_connection(std::move(socket));
-      accept_connection();
-    });
-  }
-
   // At the limit, the oldest connection is closed, so that idle callers cannot block health checks.
-  void add_connection(tcp::socket socket) {
+  void add_connection(tcp::socket socket, const IpAddress& caller) {
     std::erase_if(connections_, [](const auto& connection) { return connection.expired(); });
     if (connections_.size() == kMaxConnections) {
       if (const auto oldest = connections_.front().lock()) oldest->close();
       connections_.pop_front();
     }
-    const auto connection =
-        std::make_shared<Connection>(std::move(socket), get_ip_address(*caller_.data()), options_);
+    const auto connection = std::make_shared<Connection>(std::move(socket), caller, options_);
     connections_.push_back(connection);
     connection->read_request();
   }
 
   HttpServerOptions options_;
   asio::io_context context_{1};
-  tcp::acceptor acceptor_;
-  tcp::endpoint caller_;
+  std::list<Acceptor> acceptors_;
   asio::steady_timer tick_timer_{context_};
-  asio::steady_timer retry_timer_{context_};
   std::deque<std::weak_ptr<Connection>> connections_;
   std::thread thread_;
 };
@@ -174,12 +157,9 @@ class BeastServer final : public HttpServer {
 }  // namespace
 
 Result<std::unique_ptr<HttpServer>> HttpServer::start(HttpServerOptions options) {
-  const std::string address = to_string(options.listen);
-  try {
-    return std::make_unique<BeastServer>(std::move(options));
-  } catch (const boost::system::system_error& error) {
-    return make_error("cannot listen on {}: {}", address, error.code().message());
-  }
+  const Result<ListeningSockets> sockets = open_listening_sockets(options.listen);
+  if (!sockets) return make_error("cannot listen on {}: {}", to_string(options.listen), sockets.error());
+  return std::make_unique<BeastServer>(std::move(options), *sockets);
 }
 
 HttpResponse make_text_response(unsigned status, std::string_view text) {

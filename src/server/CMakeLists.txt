@@ -8,4 +8,5 @@ memtide_add_library(server
     running_tenant.cpp
     server.cpp
     tenant_set.cpp
+    tenant_sockets.cpp
   DEPENDS memtide_admin memtide_frontend memtide_market_auction memtide_cluster_tracker memtide_transport)

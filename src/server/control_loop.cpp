@@ -11,7 +11,7 @@
 namespace memtide {
 namespace {
 
-// Of Cache::run_maintenance, and of retries to open an endpoint.
+// Of Cache::run_maintenance.
 constexpr Duration kMaintenanceInterval = std::chrono::seconds(1);
 // A peer that does not get the last messages reclaims its pages after the lease term instead.
 constexpr Duration kShutdownTimeout = std::chrono::seconds(1);
@@ -65,8 +65,11 @@ ControlLoop::ControlLoop(std::shared_ptr<const Config> config)
       timer_(loop_.get_context()),
       next_maintenance_time_(start_time_) {}
 
-Result<std::unique_ptr<ControlLoop>> ControlLoop::start(std::shared_ptr<const Config> config) {
-  std::unique_ptr<ControlLoop> control(new ControlLoop(std::move(config)));
+Result<std::unique_ptr<ControlLoop>> ControlLoop::start(const std::shared_ptr<const Config>& config) {
+  Result<TenantSockets> sockets = open_tenant_sockets(*config, {}, ReloadMode::kApply);
+  if (!sockets) return tl::unexpected(sockets.error());
+  std::unique_ptr<ControlLoop> control(new ControlLoop(config));
+  control->sockets_ = std::move(*sockets);
   Result<> opened;
   control->run_and_wait([&] {
     opened = control->open_components();
@@ -89,15 +92,15 @@ ControlLoop::~ControlLoop() {
   loop_.stop();
 }
 
-Result<> ControlLoop::reload_config(std::shared_ptr<const Config> next) {
-  return run_task([&](const Context&) {
-    return tenants_->check_reload(*config_, *next)
-        .and_then([&] { return apply_config(std::move(next)); })
-        .map([&] {
-          finish_step();
-          sync_endpoints();
-        });
-  });
+Result<> ControlLoop::reload_config(const std::shared_ptr<const Config>& next, ReloadMode mode) {
+  // Everything that can fail comes before the first change.
+  return run_task([&](const Context&) { return check_config(*next); })
+      .and_then([&] { return open_tenant_sockets(*next, sockets_, mode); })
+      .map([&](TenantSockets sockets) {
+        if (mode == ReloadMode::kDryRun) return;
+        run_and_wait([&] { apply_config(next, sockets); });
+        sockets_ = std::move(sockets);
+      });
 }
 
 void ControlLoop::run_and_wait(const std::function<void()>& step) {
@@ -147,18 +150,18 @@ Result<> ControlLoop::open_components() {
                                                          maintenance_, node.worker_threads, start_time_});
   executor_ =
       std::make_unique<EffectExecutor>(arena_, *transport_, *tenants_, static_cast<TenantObserver&>(*this));
-
-  if (Result<> applied = apply_config(config_); !applied) return applied;
-  finish_step();
-  Result<> listening = tenants_->sync_endpoints(*config_);
-  is_serving_ = listening.has_value();
-  return listening;
+  return check_config(*config_).map([this] {
+    apply_config(config_, sockets_);
+    is_serving_ = true;
+  });
 }
 
-Result<> ControlLoop::apply_config(std::shared_ptr<const Config> config) {
-  if (Result<> configured = tracker_.apply_settings(make_tracker_settings(*config), Clock::now());
-      !configured)
-    return configured;
+Result<> ControlLoop::check_config(const Config& config) const {
+  return tenants_->check_sizes(config).and_then(
+      [&] { return tracker_.check_settings(make_tracker_settings(config)); });
+}
+
+void ControlLoop::apply_config(std::shared_ptr<const Config> config, const TenantSockets& sockets) {
   config_ = std::move(config);
   transport_->replace_cluster_keys(config_->node.cluster_keys);
   PageIoSettings& settings = transport_->get_page_io_settings();
@@ -166,7 +169,10 @@ Result<> ControlLoop::apply_config(std::shared_ptr<const Config> config) {
   settings.injected_latency = config_->trading.injected_latency;
   settings.injected_jitter = config_->trading.injected_jitter;
   settings.max_bandwidth = config_->trading.max_bandwidth.value_or(0);
-  return {};
+  tenants_->release_sockets(sockets);
+  std::ignore = tracker_.apply_settings(make_tracker_settings(*config_), Clock::now());
+  finish_step();
+  tenants_->configure_endpoints(*config_, sockets);
 }
 
 void ControlLoop::finish_peer_message(const Result<>& outcome) {
@@ -179,7 +185,6 @@ void ControlLoop::run_due_work() {
   if (now >= next_maintenance_time_) {
     next_maintenance_time_ = now + kMaintenanceInterval - ((now - start_time_) % kMaintenanceInterval);
     for (const auto& [id, tenant] : tenants_->get_tenants()) tenant->request_maintenance();
-    sync_endpoints();
   }
   for (const auto& [id, tenant] : tenants_->get_tenants()) {
     if (now >= tenant->get_next_report_time()) tracker_.on_tenant_report(id, tenant->make_report(now), now);
@@ -187,17 +192,8 @@ void ControlLoop::run_due_work() {
   if (now >= tracker_.get_next_tick()) tracker_.run_tick(now);
 }
 
-void ControlLoop::sync_endpoints() {
-  if (const Result<> synced = tenants_->sync_endpoints(*config_); !synced) {
-    log_event(LogLevel::kWarning, "tenant_not_listening", "error={:?} action=retry", synced.error());
-  }
-}
-
 void ControlLoop::finish_step() {
-  for (Effect& effect : tracker_.take_effects()) {
-    executor_->execute_effect(effect);
-    if (std::holds_alternative<effect::StartTenant>(effect)) next_maintenance_time_ = start_time_;
-  }
+  for (Effect& effect : tracker_.take_effects()) executor_->execute_effect(effect);
   TimePoint wake_time = std::min(next_maintenance_time_, tracker_.get_next_tick());
   for (const auto& [id, tenant] : tenants_->get_tenants())
     wake_time = std::min(wake_time, tenant->get_next_report_time());
@@ -232,10 +228,7 @@ void ControlLoop::on_remote_pages_released(TenantId tenant, Incarnation lender,
 }
 
 void ControlLoop::on_tenant_stopped(TenantId tenant) {
-  post_step([this, tenant](TimePoint now) {
-    tracker_.on_tenant_stopped(tenant, now);
-    next_maintenance_time_ = start_time_;  // Its port is free now.
-  });
+  post_step([this, tenant](TimePoint now) { tracker_.on_tenant_stopped(tenant, now); });
 }
 
 }  // namespace memtide

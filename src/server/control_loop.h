@@ -28,14 +28,14 @@ class ControlLoop final : private TenantObserver {
   };
 
   // Returns once every tenant is served.
-  static Result<std::unique_ptr<ControlLoop>> start(std::shared_ptr<const Config> config);
+  static Result<std::unique_ptr<ControlLoop>> start(const std::shared_ptr<const Config>& config);
   // Returns all leases, waits up to 1 s for those messages to be sent, and stops every thread.
   ~ControlLoop() override;
   ControlLoop(const ControlLoop&) = delete;
   ControlLoop& operator=(const ControlLoop&) = delete;
 
-  // Applies `next`, which has passed check_reloadable, or changes nothing.
-  Result<> reload_config(std::shared_ptr<const Config> next);
+  // Applies all of `next`, which has passed check_reloadable, or changes nothing. Calls must not overlap.
+  Result<> reload_config(const std::shared_ptr<const Config>& next, ReloadMode mode);
 
   // Returns task(context). The effects that it causes have been carried out by then.
   template <typename Task>
@@ -57,10 +57,11 @@ class ControlLoop final : private TenantObserver {
 
   // These run on the control thread.
   Result<> open_components();
-  Result<> apply_config(std::shared_ptr<const Config> config);
+  Result<> check_config(const Config& config) const;
+  // Requires that `config` has passed check_config.
+  void apply_config(std::shared_ptr<const Config> config, const TenantSockets& sockets);
   void finish_peer_message(const Result<>& outcome);
   void run_due_work();
-  void sync_endpoints();
   // Carries out the effects, and sets the timer.
   void finish_step();
 
@@ -79,6 +80,7 @@ class ControlLoop final : private TenantObserver {
   std::unique_ptr<PeerTransport> transport_;
   std::unique_ptr<Frontend> frontend_;
   MaintenancePool maintenance_;
+  TenantSockets sockets_;  // Not used on the control thread after the start.
   std::unique_ptr<TenantSet> tenants_;
   std::unique_ptr<EffectExecutor> executor_;
 

@@ -40,24 +40,22 @@ RunningTenant::RunningTenant(const TenantResources& resources, const effect::Sta
 }
 
 RunningTenant::~RunningTenant() {
-  close_endpoint();
+  endpoint_.reset();
   resources_.maintenance.cancel_job(*job_);
 }
 
-Result<> RunningTenant::apply_endpoint_config(const TenantConfig& config) {
-  if (endpoint_ && config == endpoint_config_) return {};
-  if (endpoint_) {
-    if (Result<> updated = endpoint_->update_config(config); !updated) return updated;
-  } else {
-    Result<std::unique_ptr<TenantEndpoint>> opened = resources_.frontend.open_endpoint(config, cache_);
-    if (!opened) return tl::unexpected(opened.error());
-    endpoint_ = std::move(*opened);
+void RunningTenant::apply_endpoint_config(const TenantConfig& config) {
+  if (!endpoint_) {
+    endpoint_ = resources_.frontend.open_endpoint(config, cache_);
+  } else if (config != endpoint_config_) {
+    endpoint_->update_config(config);
   }
   endpoint_config_ = config;
-  return {};
 }
 
-void RunningTenant::close_endpoint() { endpoint_.reset(); }
+void RunningTenant::set_sockets(const ListeningSockets& sockets) {
+  if (std::exchange(sockets_, sockets) != sockets) endpoint_->set_sockets(sockets);
+}
 
 uint64_t RunningTenant::get_connection_count() const {
   return endpoint_ ? endpoint_->get_counters().open_connections : 0;

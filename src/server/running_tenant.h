@@ -40,9 +40,11 @@ class RunningTenant {
   const std::string& get_name() const { return name_; }
   Cache& get_cache() const { return *cache_; }
 
-  // Opens or updates the endpoint, unless it already has `config`. After an error it is unchanged.
-  Result<> apply_endpoint_config(const TenantConfig& config);
-  void close_endpoint();
+  // Opens or updates the endpoint, unless it already has `config`.
+  void apply_endpoint_config(const TenantConfig& config);
+  // No other tenant may have any of `sockets`. Requires an open endpoint, unless they are unchanged.
+  void set_sockets(const ListeningSockets& sockets);
+  const ListeningSockets& get_sockets() const { return sockets_; }
   uint64_t get_connection_count() const;
 
   void request_maintenance() { resources_.maintenance.request_run(job_); }
@@ -71,6 +73,7 @@ class RunningTenant {
   std::shared_ptr<Cache> cache_;
   std::unique_ptr<TenantEndpoint> endpoint_;
   TenantConfig endpoint_config_;
+  ListeningSockets sockets_;
 
   TimePoint last_report_time_;
   TimePoint next_report_time_;

@@ -50,7 +50,7 @@ Result<> Server::apply_config(Config config) {
   const auto next = std::make_shared<const Config>(std::move(config));
   return check_reloadable(*get_config(), *next)
       .and_then([&] { return check_pool_fits_memory(*next); })
-      .and_then([&] { return control_->reload_config(next); })
+      .and_then([&] { return control_->reload_config(next, ReloadMode::kApply); })
       .map([&] {
         set_log_level(next->node.log_level);
         const std::scoped_lock lock(config_mutex_);

@@ -10,6 +10,7 @@
 
 #include "config/config.h"
 #include "server/running_tenant.h"
+#include "server/tenant_sockets.h"
 
 namespace memtide {
 
@@ -26,12 +27,12 @@ class TenantSet {
   RunningTenant* find_tenant(const std::string& name) const;
   const std::map<TenantId, std::unique_ptr<RunningTenant>>& get_tenants() const { return tenants_; }
 
-  // Fails if a reload from `current` to `next` needs a port that is unusable, or a size that a running
-  // tenant's index cannot work with.
-  Result<> check_reload(const Config& current, const Config& next) const;
-  // Opens or updates each endpoint that differs from `config`, and returns the first error. A port can
-  // still be held by a tenant that is stopping, so a later call may succeed.
-  Result<> sync_endpoints(const Config& config) const;
+  // Fails if `next` has a size that a running tenant's index cannot work with.
+  Result<> check_sizes(const Config& next) const;
+  // Takes their sockets from the tenants that have other ones in `next`, or none.
+  void release_sockets(const TenantSockets& next) const;
+  // Requires that the running tenants are those of `config`, and that release_sockets has been called.
+  void configure_endpoints(const Config& config, const TenantSockets& sockets) const;
 
  private:
   const TenantResources resources_;

@@ -59,6 +59,12 @@ class GatedReader final : public PageReader {
   ReadGate& gate_;
 };
 
+uint16_t listen_on_free_port(TenantEndpoint& endpoint) {
+  const ListeningSockets sockets = open_listening_sockets({"127.0.0.1", 0}).value();
+  endpoint.set_sockets(sockets);
+  return sockets.front()->get_address().port();
+}
+
 // Two tenants on one worker.
 class EndpointTest : public testing::Test {
  protected:
@@ -75,18 +81,18 @@ class EndpointTest : public testing::Test {
     return request + "\r\n";
   }
 
-  TenantConfig config_{.name = "carts", .listen = {"127.0.0.1", 0}};
+  TenantConfig config_{.name = "carts"};
   CacheHarness harness_{kTieredCache};
   CacheHarness large_harness_{{.page_bytes = kMiB, .local_pages = 32}};
   ReadGate gate_;
   Frontend frontend_{NodeConfig{}, [this](boost::asio::io_context& context) {
                        return std::make_unique<GatedReader>(context, harness_.get_network(), gate_);
                      }};
-  std::unique_ptr<TenantEndpoint> endpoint_ = frontend_.open_endpoint(config_, share_cache(harness_)).value();
+  std::unique_ptr<TenantEndpoint> endpoint_ = frontend_.open_endpoint(config_, share_cache(harness_));
   std::unique_ptr<TenantEndpoint> large_endpoint_ =
-      frontend_.open_endpoint(config_, share_cache(large_harness_)).value();
-  const uint16_t port_ = endpoint_->get_port();
-  const uint16_t large_port_ = large_endpoint_->get_port();
+      frontend_.open_endpoint(config_, share_cache(large_harness_));
+  const uint16_t port_ = listen_on_free_port(*endpoint_);
+  const uint16_t large_port_ = listen_on_free_port(*large_endpoint_);
 };
 
 TEST_F(EndpointTest, FlushAffectsOneTenant) {
@@ -173,7 +179,7 @@ TEST_F(EndpointTest, SlowReaderIsBackpressuredAndLosesNothing) {
 
 TEST_F(EndpointTest, StalledConnectionsAreEvictedWithinTheBufferBound) {
   config_.max_buffered_bytes = 4 * kMiB;
-  ASSERT_TRUE(large_endpoint_->update_config(config_));
+  large_endpoint_->update_config(config_);
   std::deque<TcpClient> stalled;
   for (int index = 0; index < 7; ++index)
     stalled.emplace_back(large_port_).send_bytes("set k 0 0 900000\r\npartial");
@@ -188,7 +194,7 @@ TEST_F(EndpointTest, StalledConnectionsAreEvictedWithinTheBufferBound) {
 
 TEST_F(EndpointTest, ConcurrentLargeWritesAboveTheBufferBoundAllSucceed) {
   config_.max_buffered_bytes = 4 * kMiB;
-  ASSERT_TRUE(large_endpoint_->update_config(config_));
+  large_endpoint_->update_config(config_);
   const std::string request = fmt::format("ms k 900000\r\n{}\r\n", std::string(900'000, 'v'));
   std::vector<std::future<std::string>> replies(24);
   for (auto& reply : replies) {
@@ -288,7 +294,7 @@ TEST_F(EndpointTest, EndlessPipelineStarvesNoOtherTenant) {
 
 TEST_F(EndpointTest, ConnectionsAboveTheLimitAreRefused) {
   config_.max_connections = 1;
-  ASSERT_TRUE(endpoint_->update_config(config_));
+  endpoint_->update_config(config_);
   const TcpClient first(port_);
   EXPECT_EQ(TcpClient(port_).receive_until_closed(), "ERROR Too many open connections\r\n");
   EXPECT_EQ(endpoint_->get_counters().rejected_connections, 1);
@@ -313,11 +319,11 @@ TEST_F(EndpointTest, AcceptsAgainAfterDescriptorsRanOut) {
 
 TEST_F(EndpointTest, AllowListAppliesToNewAndOpenConnections) {
   config_.allow = {parse_network("127.0.0.0/8").value()};
-  ASSERT_TRUE(endpoint_->update_config(config_));
+  endpoint_->update_config(config_);
   const TcpClient client(port_);
   EXPECT_EQ(client.send_request("mn\r\n"), "MN\r\n");
   config_.allow = {parse_network("192.0.2.0/24").value()};
-  ASSERT_TRUE(endpoint_->update_config(config_));
+  endpoint_->update_config(config_);
   EXPECT_EQ(client.receive_until_closed(), "");
   EXPECT_THAT(TcpClient(port_).receive_until_closed(), HasSubstr("not in the allow list"));
   EXPECT_EQ(endpoint_->get_counters().denied_connections, 1);
@@ -328,26 +334,26 @@ TEST_F(EndpointTest, ChangedCredentialsApplyToOpenConnections) {
   const TcpClient revoked(port_);
   EXPECT_EQ(kept.send_request("mn\r\n"), "MN\r\n");
   config_.credentials = {{"a", "1"}, {"b", "2"}};
-  ASSERT_TRUE(endpoint_->update_config(config_));
+  endpoint_->update_config(config_);
   EXPECT_EQ(kept.send_request("mn\r\n"), "CLIENT_ERROR unauthenticated\r\n");
   EXPECT_EQ(kept.send_request("set k 0 0 3\r\na 1\r\n"), "STORED\r\n");
   EXPECT_EQ(revoked.send_request("set k 0 0 3\r\nb 2\r\n"), "STORED\r\n");
   config_.credentials.pop_back();
-  ASSERT_TRUE(endpoint_->update_config(config_));
+  endpoint_->update_config(config_);
   EXPECT_EQ(kept.send_request("mn\r\n"), "MN\r\n");
   EXPECT_EQ(revoked.receive_until_closed(), "");
 }
 
-TEST_F(EndpointTest, AddressChangesOnlyIfItCanBeBound) {
-  const TcpClient client(port_);
-  EXPECT_EQ(client.send_request("mn\r\n"), "MN\r\n");
-  config_.listen.port = large_port_;
-  EXPECT_THAT(endpoint_->update_config(config_).error(), HasSubstr("Address already in use"));
-  EXPECT_EQ(TcpClient(port_).send_request("mn\r\n"), "MN\r\n");
-  large_endpoint_.reset();
-  ASSERT_TRUE(endpoint_->update_config(config_));
-  EXPECT_EQ(TcpClient(large_port_).send_request("ms k 1\r\nx\r\n"), "HD\r\n");
-  EXPECT_EQ(client.send_request("mg k v\r\n"), "VA 1\r\nx\r\n");
+TEST_F(EndpointTest, SocketMovesToAnotherEndpointWithItsQueuedConnections) {
+  const TcpClient open_client(port_);
+  EXPECT_EQ(open_client.send_request("ms k 1\r\nx\r\n"), "HD\r\n");
+  const ListeningSockets sockets = open_listening_sockets({"127.0.0.1", 0}).value();
+  large_endpoint_->set_sockets(sockets);
+  large_endpoint_->set_sockets({});
+  const TcpClient queued_client(sockets.front()->get_address().port());
+  endpoint_->set_sockets(sockets);
+  EXPECT_EQ(queued_client.send_request("mg k v\r\n"), "VA 1\r\nx\r\n");
+  EXPECT_EQ(open_client.send_request("mg k v\r\n"), "VA 1\r\nx\r\n");
 }
 
 }  // namespace

@@ -2,6 +2,7 @@
 
 import signal
 import socket
+from contextlib import ExitStack
 
 import pytest
 
@@ -108,6 +109,52 @@ def test_unusable_port_rejects_the_whole_file(fleet, server):
         server.reload()
         assert f"{address}: Address already in use" in wait_for_rejection(server)
     assert get_sizes(server) == {"carts": 16, "search": 32}
+
+
+def send_line(endpoint, line):
+    with socket.create_connection(endpoint, timeout=60) as connection:
+        connection.sendall(line + b"\r\n")
+        return connection.makefile("rb").readline().strip()
+
+
+@pytest.mark.parametrize("moved_count", [1, 2])
+@pytest.mark.parametrize("new_host", ["127.0.0.2", "0.0.0.0"])
+def test_busy_address_with_the_same_port_rejects_the_whole_file(fleet, moved_count, new_host):
+    (fleet.directory / "passwords").write_text("user:secret\n")
+    server = fleet.add_server("a", *[make_tenant(name, "8MiB", password_file="passwords") for name in "xy"])
+    fleet.start()
+    endpoints = [server.get_endpoint(name) for name in "xy"]
+    with ExitStack() as stack:
+        for tenant, (_, port) in zip(server.config["tenant"][:moved_count], endpoints):
+            stack.enter_context(socket.create_server(("127.0.0.2", port)))
+            tenant.update(listen=f"{new_host}:{port}", size="16MiB")
+        (fleet.directory / "passwords").write_text("user:other\n")
+        server.reload()
+        wait_until(lambda: "reload" in server.read_log())
+        assert "config_reloaded" not in server.read_log()
+        assert "Address already in use" in wait_for_rejection(server)
+    assert get_sizes(server) == {"x": 8, "y": 8}
+    for endpoint in endpoints:
+        assert send_line(endpoint, b"set auth 0 0 11\r\nuser secret") == b"STORED"
+
+
+def test_tenant_moves_between_a_wildcard_and_a_specific_address(server):
+    tenant = server.get_tenant_config("search")
+    port = server.get_endpoint("search")[1]
+    for reload_count, host in enumerate(["0.0.0.0", "127.0.0.2", "0.0.0.0", "127.0.0.1"], 1):
+        tenant.update(listen=f"{host}:{port}", allow=["127.0.0.0/8"])
+        server.reload()
+        wait_until(lambda: server.read_log().count("config_reloaded") == reload_count)
+        for address in ("127.0.0.1", "127.0.0.2"):
+            assert is_listening((address, port)) == (host in (address, "0.0.0.0"))
+
+
+def test_two_names_of_one_address_reject_the_file(server):
+    port = server.get_endpoint("carts")[1]
+    server.get_tenant_config("search")["listen"] = f"[::ffff:127.0.0.1]:{port}"
+    server.get_tenant_config("search")["allow"] = ["127.0.0.0/8"]
+    server.reload()
+    assert "has that address too" in wait_for_rejection(server)
 
 
 def test_setting_that_needs_a_restart_is_rejected(server):

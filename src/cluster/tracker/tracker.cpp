@@ -51,11 +51,15 @@ Tracker::Tracker(const TrackerOptions& options, std::unique_ptr<MarketPolicy> po
 
 Tracker::~Tracker() = default;
 
+Result<> Tracker::check_settings(const TrackerSettings& settings) const {
+  return validate_identity(parts_->context.node).and_then([&] {
+    return parts_->pool.validate_settings(settings);
+  });
+}
+
 Result<> Tracker::apply_settings(const TrackerSettings& settings, TimePoint now) {
   Parts& parts = *parts_;
-  auto validity =
-      validate_identity(parts.context.node).and_then([&] { return parts.pool.validate_settings(settings); });
-  if (!validity) {
+  if (Result<> validity = check_settings(settings); !validity) {
     return validity;
   }
   parts.begin_step(now);

@@ -38,6 +38,8 @@ class Tracker {
   Tracker(const Tracker&) = delete;
   Tracker& operator=(const Tracker&) = delete;
 
+  // Fails if apply_settings would. Success lasts until other settings are applied.
+  Result<> check_settings(const TrackerSettings& settings) const;
   // Applies the first settings or a reload. After an error nothing has changed.
   Result<> apply_settings(const TrackerSettings& settings, TimePoint now);
 

@@ -1,0 +1,72 @@
+// Listening TCP sockets. Binding, listening and accepting are separate steps, so that a caller can bind all
+// the addresses that it needs before it changes anything, and can pass a socket from one acceptor to another.
+#pragma once
+
+#include <boost/asio/io_context.hpp>
+#include <boost/asio/ip/tcp.hpp>
+#include <boost/asio/steady_timer.hpp>
+#include <functional>
+#include <memory>
+#include <vector>
+
+#include "base/address.h"
+#include "base/result.h"
+
+namespace memtide {
+
+// Owns the descriptor. Thread-safe.
+class ListeningSocket {
+ public:
+  using Address = boost::asio::ip::tcp::endpoint;
+
+  ListeningSocket(int descriptor, Address address) : descriptor_(descriptor), address_(std::move(address)) {}
+  ~ListeningSocket();
+  ListeningSocket(const ListeningSocket&) = delete;
+  ListeningSocket& operator=(const ListeningSocket&) = delete;
+
+  // Does nothing if the socket listens already.
+  Result<> start_listening() const;
+  // SO_REUSEPORT. A wildcard and a specific address can listen on one port only while both sockets have it.
+  void set_port_shared(bool is_shared) const;
+  // True if one connection could reach either socket.
+  bool overlaps(const Address& other) const;
+
+  int get_descriptor() const { return descriptor_; }
+  const Address& get_address() const { return address_; }
+
+ private:
+  const int descriptor_;
+  const Address address_;
+};
+
+using ListeningSockets = std::vector<std::shared_ptr<const ListeningSocket>>;
+
+// Returns a bound socket for each address of `listen.host` that this machine has, and at least one. Blocks
+// while it resolves the name. A socket of `open_sockets` with the same address is reused. A new socket that
+// overlaps one of them is returned with its port shared, and so is that one. Errors do not name `listen`.
+Result<ListeningSockets> bind_sockets(const HostPort& listen, const ListeningSockets& open_sockets = {});
+
+// bind_sockets, and then start_listening on each.
+Result<ListeningSockets> open_listening_sockets(const HostPort& listen);
+
+// Accepts the connections of one socket until it is destroyed. The socket may have one acceptor at a time,
+// and queues connections while it has none. Used on the thread of `context`.
+class Acceptor {
+ public:
+  using Handler = std::function<void(boost::asio::ip::tcp::socket, const IpAddress& peer)>;
+
+  Acceptor(boost::asio::io_context& context, std::shared_ptr<const ListeningSocket> socket, Handler handler);
+  ~Acceptor();
+  Acceptor(const Acceptor&) = delete;
+  Acceptor& operator=(const Acceptor&) = delete;
+
+ private:
+  void accept_next_connection();
+
+  const std::shared_ptr<const ListeningSocket> socket_;
+  const std::shared_ptr<const Handler> handler_;  // Pending operations hold a weak_ptr to it.
+  boost::asio::ip::tcp::acceptor acceptor_;
+  boost::asio::steady_timer backoff_timer_;
+};
+
+}  // namespace memtide

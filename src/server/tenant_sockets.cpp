@@ -1,0 +1,59 @@
+#include "server/tenant_sockets.h"
+
+#include <fmt/format.h>
+
+namespace memtide {
+namespace {
+
+ListeningSockets list_sockets(const TenantSockets& sockets_by_tenant) {
+  ListeningSockets sockets;
+  for (const auto& [tenant, tenant_sockets] : sockets_by_tenant)
+    sockets.insert(sockets.end(), tenant_sockets.begin(), tenant_sockets.end());
+  return sockets;
+}
+
+tl::unexpected<std::string> make_listen_error(const TenantConfig& tenant, const std::string& cause) {
+  return make_error("tenant {:?} cannot listen on {}: {}", tenant.name, to_string(tenant.listen), cause);
+}
+
+// Adds to `sockets`, also if it fails.
+Result<> add_tenant_sockets(const Config& config, const ListeningSockets& open_sockets, ReloadMode mode,
+                            TenantSockets& sockets) {
+  // Different host names can have one address. The kernel does not report that for a reused or shared port.
+  std::multimap<uint16_t, std::pair<const ListeningSocket*, const TenantConfig*>> users_by_port;
+  for (const TenantConfig& tenant : config.tenants) {
+    const Result<ListeningSockets> bound = bind_sockets(tenant.listen, open_sockets);
+    if (!bound) return make_listen_error(tenant, bound.error());
+    sockets[tenant.name] = *bound;
+    for (const auto& socket : *bound) {
+      for (auto [user, end] = users_by_port.equal_range(tenant.listen.port); user != end; ++user) {
+        const auto [other_socket, other_tenant] = user->second;
+        if (other_socket->overlaps(socket->get_address()))
+          return make_listen_error(tenant,
+                                   fmt::format("tenant {:?} has that address too", other_tenant->name));
+      }
+      users_by_port.emplace(tenant.listen.port, std::pair(socket.get(), &tenant));
+    }
+  }
+  if (mode == ReloadMode::kDryRun) return {};
+  for (const auto& [port, user] : users_by_port) {
+    if (const Result<> listening = user.first->start_listening(); !listening)
+      return make_listen_error(*user.second, listening.error());
+  }
+  return {};
+}
+
+}  // namespace
+
+Result<TenantSockets> open_tenant_sockets(const Config& config, const TenantSockets& open_sockets,
+                                          ReloadMode mode) {
+  const ListeningSockets previous_sockets = list_sockets(open_sockets);
+  TenantSockets sockets;
+  const Result<> added = add_tenant_sockets(config, previous_sockets, mode, sockets);
+  for (const ListeningSockets& group : {previous_sockets, list_sockets(sockets)}) {
+    for (const auto& socket : group) socket->set_port_shared(false);
+  }
+  return added.map([&] { return std::move(sockets); });
+}
+
+}  // namespace memtide
