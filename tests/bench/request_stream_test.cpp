@@ -116,12 +116,12 @@ TEST(RequestStreamTest, PrefillStoresColdKeysBeforeHotOnes) {
 TEST(RequestStreamTest, TraceRepeatsWithItsOperationsAndSizes) {
   Workload workload = make_single_tenant_workload("rate = 100\nkeys = 1\nvalue_size = '77B'");
   Tenant& tenant = workload.tenants[0];
-  tenant.trace = std::make_shared<Trace>(Trace{{{0}, {1, Operation::kSet}, {0}}, {500, 0}});
-  tenant.traffic[1].pattern = Pattern::kTrace;
+  tenant.sources[0].trace = std::make_shared<Trace>(Trace{{{0}, {1, Operation::kSet}, {0}}, {500, 0}});
+  tenant.sources[0].traffic[1].pattern = Pattern::kTrace;
   const auto requests = list_requests(workload, tenant, 1);
   ASSERT_GT(requests.size(), 6);
   for (size_t index = 0; index < requests.size(); ++index)
-    ASSERT_EQ(requests[index], tenant.trace->requests[index % 3]);
+    ASSERT_EQ(requests[index], tenant.sources[0].trace->requests[index % 3]);
   EXPECT_EQ(get_value_bytes(tenant, 0), 500);
   EXPECT_EQ(get_value_bytes(tenant, 1), 77);
   EXPECT_THAT(collect_keys(list_requests(workload, tenant, 0)), testing::ElementsAre(2));

@@ -52,7 +52,7 @@ TEST(TraceTest, ReadsEachSpellingOfTheSameTrace) {
 
 TEST(TraceTest, ClampsSizesAndLeavesUnknownOnesZero) {
   EXPECT_THAT(parse_text("key,value_size\na,1\nb,99999999\nc,\n").value().value_sizes,
-              ElementsAre(kMinValueBytes, kMaxValueBytes, 0));
+              ElementsAre(kMinValueBytes, kDefaultMaxValueBytes, 0));
 }
 
 TEST(TraceTest, ErrorsNameTheLineAndTheCause) {

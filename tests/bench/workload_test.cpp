@@ -54,11 +54,11 @@ TEST(WorkloadTest, PhaseOverridesOnlyTheKeysThatItNames) {
   const Workload workload = parse_workload(kGroupWorkload, "test.toml", {}).value();
   const Tenant& shop = workload.tenants.front();
   EXPECT_EQ(shop.floor_bytes, 16 * kMiB);
-  EXPECT_EQ(shop.traffic[0].requests_per_second, 1000);
-  EXPECT_EQ(shop.traffic[0].pattern, Pattern::kZipf);
-  EXPECT_EQ(shop.traffic[1].requests_per_second, 9000);
-  EXPECT_EQ(shop.traffic[1].pattern, Pattern::kLoop);
-  EXPECT_EQ(shop.traffic[1].key_count, 1000);  // 30 + 946 + 24 bytes each.
+  EXPECT_EQ(shop.sources[0].traffic[0].requests_per_second, 1000);
+  EXPECT_EQ(shop.sources[0].traffic[0].pattern, Pattern::kZipf);
+  EXPECT_EQ(shop.sources[0].traffic[1].requests_per_second, 9000);
+  EXPECT_EQ(shop.sources[0].traffic[1].pattern, Pattern::kLoop);
+  EXPECT_EQ(shop.sources[0].traffic[1].key_count, 1000);  // 30 + 946 + 24 bytes each.
   EXPECT_EQ(shop.role, Role::kSurging);
   EXPECT_EQ(shop.surge_phase, 1);
   EXPECT_EQ(shop.last_surge_phase, 1);
@@ -71,8 +71,8 @@ TEST(WorkloadTest, PhaseOverridesOnlyTheKeysThatItNames) {
 TEST(WorkloadTest, SlowdownStretchesTimeAndKeepsTheRequestCount) {
   const Workload workload = parse_workload(kGroupWorkload, "test.toml", {.slowdown = 2}).value();
   EXPECT_EQ(workload.get_duration_seconds(), 124);
-  EXPECT_EQ(workload.tenants[0].traffic[1].requests_per_second, 4500);
-  EXPECT_EQ(workload.tenants[0].ttl_seconds, 6);
+  EXPECT_EQ(workload.tenants[0].sources[0].traffic[1].requests_per_second, 4500);
+  EXPECT_EQ(workload.tenants[0].sources[0].ttl_seconds, 6);
 }
 
 TEST(WorkloadTest, FingerprintIgnoresSpellingButNotMeaning) {
@@ -108,7 +108,7 @@ TEST(WorkloadTest, ErrorsNameTheLineAndTheCause) {
       {"\"0-1\"", "\"0-4\"", R"(test.toml:7: servers: "0-4" is not a server index or a range within "0-3")"},
       {"servers = 2", "servers = 1", "test.toml:1: server 2 has no tenant"},
       {"\"8MiB\"", "\"65MiB\"", "test.toml:18: floor exceeds size"},
-      {"\"946B\"", "\"2MiB\"", "test.toml:9: value_size: 2MiB is out of range"},
+      {"\"946B\"", "\"65MiB\"", "test.toml:9: value_size: 65MiB is out of range"},
       {"phase.big-sale", "phase.sael", R"(test.toml:13: unknown key "sael" in [tenant.phase])"},
       {"\"loop\"", "\"trace\"", "test.toml:13: the pattern trace requires"},
       {"\"archive\"", "\"shop-3\"", R"(test.toml:15: duplicate tenant name "shop-3")"},

@@ -4,7 +4,7 @@
 
 #include <random>
 
-#include "tests/cache/cache_harness.h"
+#include "tools/sim/cache/cache_harness.h"
 
 namespace memtide {
 namespace {

@@ -10,7 +10,7 @@
 #include <thread>
 
 #include "base/parallel.h"
-#include "tests/cache/cache_harness.h"
+#include "tools/sim/cache/cache_harness.h"
 
 namespace memtide {
 namespace {

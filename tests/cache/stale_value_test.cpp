@@ -6,7 +6,7 @@
 
 #include "cache/index_format.h"
 #include "cache/record.h"
-#include "tests/cache/cache_harness.h"
+#include "tools/sim/cache/cache_harness.h"
 
 namespace memtide {
 namespace {

@@ -8,7 +8,7 @@
 #include <string_view>
 
 #include "frontend/session.h"
-#include "tests/cache/cache_harness.h"
+#include "tools/sim/cache/cache_harness.h"
 
 namespace memtide {
 

@@ -13,7 +13,6 @@ namespace {
 
 constexpr size_t kMaxLineBytes = 1024;
 constexpr size_t kMaxQuotedBytes = 80;
-constexpr size_t kMaxReplyValueBytes = size_t{2} * kMaxValueBytes;
 
 std::string_view take_token(std::string_view& text) {
   const std::string_view token = text.substr(0, text.find(' '));
@@ -43,7 +42,7 @@ ParseStatus parse_text_reply(std::string_view input, TextReply& reply) {
   }
   size_t value_bytes = 0;
   const auto [end, error] = std::from_chars(arguments.begin(), arguments.end(), value_bytes);
-  if (error != std::errc{} || (end != arguments.end() && *end != ' ') || value_bytes > kMaxReplyValueBytes) {
+  if (error != std::errc{} || (end != arguments.end() && *end != ' ') || value_bytes > kMaxValueBytes) {
     return ParseStatus::kMalformed;
   }
   reply.total_bytes += value_bytes + 2;

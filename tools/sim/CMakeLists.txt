@@ -1,11 +1,14 @@
+add_subdirectory(cache)
 add_subdirectory(curve)
 add_subdirectory(faults)
 add_subdirectory(scale)
+add_subdirectory(search)
 
 add_executable(memtide-sim
   main.cpp
   curve/curve_command.cpp
   faults/faults_command.cpp
-  scale/market_command.cpp scale/result_table.cpp scale/workload_command.cpp)
-target_link_libraries(memtide-sim PRIVATE memtide_sim memtide_sim_curve memtide_sim_scale
+  scale/market_command.cpp scale/result_table.cpp scale/workload_command.cpp
+  search/search_command.cpp)
+target_link_libraries(memtide-sim PRIVATE memtide_sim memtide_sim_curve memtide_sim_scale memtide_sim_search
   CLI11::CLI11 nlohmann_json::nlohmann_json)

@@ -11,6 +11,8 @@ namespace memtide::sim {
 void add_faults_command(CLI::App& app);
 // The curve estimator's accuracy on a trace.
 void add_curve_command(CLI::App& app);
+// The cache beside an exact LRU, on generated or given workloads.
+void add_search_command(CLI::App& app);
 
 namespace scale {
 

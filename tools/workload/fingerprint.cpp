@@ -21,12 +21,17 @@ uint64_t compute_fingerprint(const Workload& workload, const TraceMap& traces) {
   for (const Tenant& tenant : workload.tenants) {
     add_values(tenant.seed, static_cast<int>(tenant.role), tenant.server_index, tenant.size_bytes,
                tenant.floor_bytes, tenant.weight, tenant.prefill_share, tenant.connection_count,
-               tenant.key_bytes, tenant.ttl_seconds);
-    for (const uint32_t size : *tenant.value_sizes) hash = hash_integer(size, hash);
-    for (const Traffic& traffic : tenant.traffic) {
-      add_values(traffic.requests_per_second, static_cast<int>(traffic.pattern), traffic.key_set,
-                 traffic.key_count, traffic.alpha, traffic.drift_keys_per_second, traffic.scan_share,
-                 traffic.write_share, traffic.delete_share, traffic.batch_size);
+               tenant.key_bytes);
+    for (const Source& source : tenant.sources) {
+      add_values(source.ttl_seconds, source.fills_misses);
+      for (const uint32_t size : *source.value_sizes) hash = hash_integer(size, hash);
+      for (const Traffic& traffic : source.traffic) {
+        add_values(traffic.requests_per_second, static_cast<int>(traffic.pattern), traffic.key_set,
+                   traffic.key_count, traffic.alpha, traffic.drift_keys_per_second, traffic.scan_share,
+                   traffic.load_share, traffic.write_share, traffic.delete_share, traffic.batch_size,
+                   traffic.read_share, traffic.read_count, traffic.read_delay_seconds, traffic.delay_spread,
+                   traffic.starts_with_miss);
+      }
     }
   }
   return hash;

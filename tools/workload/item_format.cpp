@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include <algorithm>
 #include <array>
 #include <cstring>
 
@@ -11,10 +12,10 @@
 namespace memtide::bench {
 namespace {
 
-constexpr size_t kBodyOffsetCount = 16384;  // Small, so that typical bodies stay in the CPU cache.
+using Block = std::array<uint64_t, 128>;
 
 struct ValueHeader {
-  uint32_t version;
+  uint32_t masked_version;
   uint32_t fingerprint;
 };
 static_assert(sizeof(ValueHeader) == kMinValueBytes);
@@ -25,15 +26,28 @@ std::array<char, kKeyIdDigits> format_key_id(KeyId key) {
   return digits;
 }
 
-std::string_view get_body(uint64_t key_hash, uint32_t version, uint32_t value_bytes) {
-  static const std::string random_bytes = [] {
-    std::string bytes(kBodyOffsetCount + kMaxValueBytes, '\0');
-    RandomEngine engine(kBodyOffsetCount);
-    for (char& byte : bytes) byte = static_cast<char>(engine());
-    return bytes;
+// Calls visit(offset, bytes) for each block of the value's body. A block is a fixed random block, XORed with
+// a word that no other block has, which is several times faster than a random number for each word.
+template <typename Visitor>
+void generate_body(uint64_t key_hash, uint32_t version, size_t value_bytes, const Visitor& visit) {
+  static const Block kRandomBlock = [] {
+    Block block{};
+    std::ranges::generate(block, RandomEngine(block.size()));
+    return block;
   }();
-  return {&random_bytes[hash_integer(version, key_hash) % kBodyOffsetCount],
-          value_bytes - sizeof(ValueHeader)};
+  Block block;
+  for (size_t offset = sizeof(ValueHeader); offset < value_bytes; offset += sizeof(Block)) {
+    const uint64_t mask = hash_integer(uint64_t{version} << 32 | offset, key_hash);
+    const size_t byte_count = std::min(sizeof(Block), value_bytes - offset);
+    for (size_t word = 0; word * sizeof(mask) < byte_count; word += 4) {
+      for (size_t lane = 0; lane < 4; ++lane) block[word + lane] = kRandomBlock[word + lane] ^ mask;
+    }
+    visit(offset, std::string_view(reinterpret_cast<const char*>(block.data()), byte_count));
+  }
+}
+
+uint32_t mask_version(uint32_t version, uint64_t key_hash) {
+  return version ^ static_cast<uint32_t>(key_hash >> 32);
 }
 
 ValueHeader read_header(std::string_view value) {
@@ -61,9 +75,10 @@ bool ItemFormat::matches_key(std::string_view text, KeyId key) const {
 
 void ItemFormat::append_value(std::string& output, KeyId key, uint32_t version, uint32_t value_bytes) const {
   const uint64_t key_hash = hash_integer(key, tenant_secret_);
-  const ValueHeader header{version, static_cast<uint32_t>(key_hash)};
+  const ValueHeader header{mask_version(version, key_hash), static_cast<uint32_t>(key_hash)};
   output.append(reinterpret_cast<const char*>(&header), sizeof(header));
-  output.append(get_body(key_hash, version, value_bytes));
+  generate_body(key_hash, version, value_bytes,
+                [&](size_t, std::string_view block) { output.append(block); });
 }
 
 ValueStatus ItemFormat::verify_value(std::string_view value, KeyId key, uint32_t value_bytes) const {
@@ -71,11 +86,16 @@ ValueStatus ItemFormat::verify_value(std::string_view value, KeyId key, uint32_t
   const uint64_t key_hash = hash_integer(key, tenant_secret_);
   const ValueHeader header = read_header(value);
   if (header.fingerprint != static_cast<uint32_t>(key_hash)) return ValueStatus::kForeign;
-  return value.substr(sizeof(ValueHeader)) == get_body(key_hash, header.version, value_bytes)
-             ? ValueStatus::kIntact
-             : ValueStatus::kCorrupt;
+  if (value.size() != value_bytes) return ValueStatus::kCorrupt;
+  bool is_equal = true;
+  generate_body(
+      key_hash, mask_version(header.masked_version, key_hash), value_bytes,
+      [&](size_t offset, std::string_view block) { is_equal &= value.substr(offset).starts_with(block); });
+  return is_equal ? ValueStatus::kIntact : ValueStatus::kCorrupt;
 }
 
-uint32_t ItemFormat::get_version(std::string_view value) { return read_header(value).version; }
+uint32_t ItemFormat::get_version(std::string_view value, KeyId key) const {
+  return mask_version(read_header(value).masked_version, hash_integer(key, tenant_secret_));
+}
 
 }  // namespace memtide::bench

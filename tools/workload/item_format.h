@@ -1,7 +1,7 @@
 // Self-describing keys and values, so that a reply can be verified without storing what was sent.
 //
-// A value is its version (4 bytes), a fingerprint of its tenant and key (4 bytes), and a body that is a
-// slice of a fixed random sequence, at an offset that depends on all three. Thread-safe.
+// A value is its version (4 bytes), a fingerprint of its tenant and key (4 bytes), and a pseudorandom body
+// that depends on all three. No compressor or dictionary can shrink it. Thread-safe.
 #pragma once
 
 #include <cstdint>
@@ -27,10 +27,10 @@ class ItemFormat {
 
   // `value_bytes` is between kMinValueBytes and kMaxValueBytes.
   void append_value(std::string& output, KeyId key, uint32_t version, uint32_t value_bytes) const;
-  // kIntact means that append_value produced `value` for this tenant and `key`, with get_version(value).
+  // kIntact means that append_value produced `value` for this tenant and `key`, with get_version.
   ValueStatus verify_value(std::string_view value, KeyId key, uint32_t value_bytes) const;
   // Requires an intact value.
-  static uint32_t get_version(std::string_view value);
+  uint32_t get_version(std::string_view value, KeyId key) const;
 
  private:
   std::string key_prefix_;

@@ -13,6 +13,11 @@ inline double sample_exponential(RandomEngine& engine, double mean) {
   return -mean * std::log(1 - sample_uniform(engine));
 }
 
+// Returns a log-uniform factor between 1 / spread and spread.
+inline double sample_spread(RandomEngine& engine, double spread) {
+  return std::pow(spread, 2 * sample_uniform(engine) - 1);
+}
+
 // Draws ranks in [0, rank_count) with probability proportional to (rank + 1)^-alpha, in constant time and
 // space, by rejection-inversion. Unlike absl::zipf_distribution, it accepts every alpha >= 0.
 class ZipfSampler {

@@ -21,8 +21,10 @@ struct Request {
 inline constexpr uint32_t kMinKeyBytes = 16;
 inline constexpr uint32_t kMaxKeyBytes = 250;
 
-// A value starts with an 8-byte header. The largest one fits memcached's default item size.
+// A value starts with an 8-byte header.
 inline constexpr uint32_t kMinValueBytes = 8;
-inline constexpr uint32_t kMaxValueBytes = 1'000'000;
+inline constexpr uint32_t kMaxValueBytes = 64 << 20;
+// The largest value that both memcached and memtide store with their default settings.
+inline constexpr uint32_t kDefaultMaxValueBytes = 1'000'000;
 
 }  // namespace memtide::bench

@@ -99,7 +99,8 @@ Result<uint32_t> parse_value_size(const std::string& text) {
       size != std::floor(size)) {
     return make_error("value_size '{}' is not a whole number of bytes without digit separators", text);
   }
-  return size == 0 ? 0 : static_cast<uint32_t>(std::clamp<double>(size, kMinValueBytes, kMaxValueBytes));
+  return size == 0 ? 0
+                   : static_cast<uint32_t>(std::clamp<double>(size, kMinValueBytes, kDefaultMaxValueBytes));
 }
 
 class TraceBuilder {

@@ -17,23 +17,31 @@
 
 namespace memtide::bench {
 
-enum class Pattern : uint8_t { kZipf, kLoop, kScan, kTrace };
+enum class Pattern : uint8_t { kZipf, kLoop, kScan, kSession, kTrace };
 
 // Selects the figures that a tenant contributes to. It has no effect on the system under test.
 enum class Role : uint8_t { kSurging, kDonor, kOther };
 
-// One tenant's requests during one phase.
+// One source's requests during one phase.
 struct Traffic {
-  double requests_per_second = 0;
+  double requests_per_second = 0;  // With kSession, new keys per second.
   Pattern pattern = Pattern::kZipf;
   std::string key_set;  // Key sets with different names are disjoint.
   uint32_t key_count = 0;
   double alpha = 0.9;
   double drift_keys_per_second = 0;
   double scan_share = 0;
-  double write_share = 0;
-  double delete_share = 0;
+  double load_share = 0;     // Of requests that set the key set's keys in order.
+  double write_share = 0;    // With kSession, of the reads that a set follows.
+  double delete_share = 0;   // With kSession, of the keys that are deleted after their last read.
   uint32_t batch_size = 16;  // Requests that are scheduled for the same instant.
+
+  // kSession stores each new key, and reads `read_share` of them `read_count` times.
+  double read_share = 1;
+  uint32_t read_count = 1;
+  double read_delay_seconds = 1;  // Before each read.
+  double delay_spread = 1;        // Each delay gets a factor between 1 / delay_spread and delay_spread.
+  bool starts_with_miss = false;  // A get precedes the key's first set.
 
   bool uses_key_set() const { return pattern == Pattern::kZipf || pattern == Pattern::kLoop; }
 };
@@ -43,6 +51,19 @@ struct Phase {
   double start_seconds = 0;
   double end_seconds = 0;
   bool is_measured = true;
+
+  double get_duration_seconds() const { return end_seconds - start_seconds; }
+};
+
+// One kind of item of a tenant. Sources have disjoint keys and independent arrivals.
+struct Source {
+  KeyId first_key = 0;  // Its keys end at the next source's first_key.
+  uint32_t ttl_seconds = 0;
+  bool fills_misses = true;  // A set follows each miss.
+  // Equally likely sizes. Each key keeps the one that its hash selects.
+  std::shared_ptr<const std::vector<uint32_t>> value_sizes;
+  std::shared_ptr<const Trace> trace;
+  std::vector<Traffic> traffic;  // One for each phase.
 };
 
 struct Tenant {
@@ -56,15 +77,23 @@ struct Tenant {
   double prefill_share = 0;  // Of size_bytes.
   uint32_t connection_count = 1;
   uint32_t key_bytes = 30;
-  uint32_t ttl_seconds = 0;
-  // Equally likely sizes. Each key keeps the one that its hash selects.
-  std::shared_ptr<const std::vector<uint32_t>> value_sizes;
-  std::shared_ptr<const Trace> trace;
-  std::vector<Traffic> traffic;   // One for each phase.
+  std::vector<Source> sources;    // Not empty. The prefill uses the first.
   uint32_t surge_phase = 0;       // The first phase that overrides the tenant's base traffic.
   uint32_t last_surge_phase = 0;  // The last such phase.
   uint64_t seed = 0;
 };
+
+size_t get_source_index(const Tenant& tenant, KeyId key);
+inline const Source& get_source(const Tenant& tenant, KeyId key) {
+  return tenant.sources[get_source_index(tenant, key)];
+}
+uint32_t get_value_bytes(const Tenant& tenant, KeyId key);
+// Key, value and kItemOverheadBytes.
+uint32_t get_item_bytes(const Tenant& tenant, KeyId key);
+// An upper bound of get_value_bytes, and at least kDefaultMaxValueBytes.
+uint32_t get_max_value_bytes(const Tenant& tenant);
+// The requests of all phases, without fills and without the later requests of sessions.
+double count_requests(const std::vector<Phase>& phases, const Tenant& tenant);
 
 struct Workload {
   std::string name;

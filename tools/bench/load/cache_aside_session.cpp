@@ -4,8 +4,6 @@
 
 #include <iterator>
 
-#include "tools/workload/request_stream.h"
-
 namespace memtide::bench {
 namespace {
 
@@ -48,8 +46,8 @@ void CacheAsideSession::submit_set(KeyId key, const Schedule& schedule) {
   const uint32_t version = ++state_.last_version;
   const uint32_t value_bytes = get_value_bytes(state_.tenant, key);
   state_.format.append_key(output_ += "set ", key);
-  fmt::format_to(std::back_inserter(output_), FMT_COMPILE(" 0 {} {}\r\n"), state_.tenant.ttl_seconds,
-                 value_bytes);
+  fmt::format_to(std::back_inserter(output_), FMT_COMPILE(" 0 {} {}\r\n"),
+                 get_source(state_.tenant, key).ttl_seconds, value_bytes);
   state_.format.append_value(output_, key, version, value_bytes);
   output_ += "\r\n";
   pending_.push_back({{key, Operation::kSet}, schedule, version});
@@ -126,7 +124,7 @@ void CacheAsideSession::verify_hit(const PendingRequest& get, std::string_view v
     ++(status == ValueStatus::kForeign ? counters.foreign_values : counters.corrupt_values);
     return;
   }
-  const uint32_t version = ItemFormat::get_version(value);
+  const uint32_t version = state_.format.get_version(value, key);
   if (version != get_versions(key).acknowledged && !state_.indeterminate_versions.contains(version)) {
     ++get_counters(get.schedule).stale_values;
   }
@@ -140,6 +138,7 @@ void CacheAsideSession::complete_miss(TimePoint now) {
   }
   ++get_counters(get.schedule).misses;
   ++state_.result.database_reads[get.schedule.interval_index];
+  if (!get_source(state_.tenant, get.request.key).fills_misses) return;
   submit_set(get.request.key, get.schedule);
   get_versions(get.request.key).last_fill = state_.last_version;
 }

@@ -16,15 +16,6 @@ constexpr auto kCheckInterval = std::chrono::milliseconds(50);
 // Prefill is closed-loop and all tenants run it at once, so replies can be much slower than later.
 constexpr auto kPrefillExtraTimeout = std::chrono::seconds(20);
 
-double count_requests(const Workload& workload, const Tenant& tenant) {
-  double count = 1;
-  for (size_t index = 0; index < workload.phases.size(); ++index) {
-    const Phase& phase = workload.phases[index];
-    count += tenant.traffic[index].requests_per_second * (phase.end_seconds - phase.start_seconds);
-  }
-  return count;
-}
-
 }  // namespace
 
 class LoadGenerator::Worker {
@@ -36,7 +27,7 @@ class LoadGenerator::Worker {
     TenantState state{tenant, format, make_tenant_result(workload_, tenant), get_latencies_};
     drivers_.push_back(
         std::make_unique<TenantDriver>(io_context_, workload_, endpoints, std::move(state), timeout));
-    request_count_ += count_requests(workload_, tenant);
+    request_count_ += 1 + count_requests(workload_.phases, tenant);
   }
 
   void run_prefill() {
@@ -116,7 +107,7 @@ Result<std::unique_ptr<LoadGenerator>> LoadGenerator::start(const Workload& work
   }
   // The busiest tenant goes first, each to the least loaded worker.
   std::ranges::sort(indexes, std::greater{},
-                    [&](size_t index) { return count_requests(workload, workload.tenants[index]); });
+                    [&](size_t index) { return count_requests(workload.phases, workload.tenants[index]); });
   const uint32_t run_id = std::random_device()();
   std::map<HostPort, uint32_t> tenant_counts;
   for (const size_t index : indexes) {

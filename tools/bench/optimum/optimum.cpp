@@ -1,12 +1,11 @@
 #include "tools/bench/optimum/optimum.h"
 
 #include <algorithm>
-#include <deque>
 #include <numeric>
 
 #include "base/parallel.h"
 #include "tools/bench/optimum/allocation.h"
-#include "tools/workload/lru_stack.h"
+#include "tools/workload/lru_cache.h"
 #include "tools/workload/request_stream.h"
 
 namespace memtide::bench {
@@ -18,59 +17,12 @@ constexpr double kLaterPhaseWeight = 1e-6;
 constexpr uint64_t kExactAllocationCells = 4'000'000;
 constexpr uint64_t kMaxExactPages = 4096;
 
-// An LRU cache whose items expire on whole seconds, as memcached's do, and free their memory at once.
-class ExpiringLruCache {
- public:
-  explicit ExpiringLruCache(const Tenant& tenant) : tenant_(tenant) {}
-
-  std::optional<uint64_t> get_distance(KeyId key) const { return stack_.get_distance(key); }
-
-  uint64_t get_used_bytes() const { return stack_.get_total_bytes(); }
-
-  void set_capacity(uint64_t capacity_bytes) {
-    capacity_bytes_ = capacity_bytes;
-    stack_.evict_to_capacity(capacity_bytes_);
-  }
-
-  void advance_time(double seconds) {
-    second_ = static_cast<uint32_t>(seconds);
-    for (; !expiry_queue_.empty() && expiry_queue_.front().second <= second_; expiry_queue_.pop_front()) {
-      const auto [key, expiry] = expiry_queue_.front();
-      if (expiry_by_key_[key] == expiry) stack_.erase_key(key);
-    }
-  }
-
-  // A get that misses stores its key, as a cache-aside client does.
-  void apply_request(const Request& request) {
-    if (request.operation == Operation::kDelete) {
-      stack_.erase_key(request.key);
-      return;
-    }
-    const bool is_stored = request.operation == Operation::kSet || !stack_.contains(request.key);
-    if (is_stored && tenant_.ttl_seconds != 0) {
-      if (request.key >= expiry_by_key_.size()) expiry_by_key_.resize(size_t{request.key} + 1);
-      expiry_by_key_[request.key] = second_ + tenant_.ttl_seconds;
-      expiry_queue_.emplace_back(request.key, expiry_by_key_[request.key]);
-    }
-    stack_.push_key(request.key, get_item_bytes(tenant_, request.key));
-    stack_.evict_to_capacity(capacity_bytes_);
-  }
-
- private:
-  const Tenant& tenant_;
-  LruStack stack_;
-  uint64_t capacity_bytes_ = tenant_.size_bytes;
-  uint32_t second_ = 0;
-  std::vector<uint32_t> expiry_by_key_;
-  std::deque<std::pair<KeyId, uint32_t>> expiry_queue_;
-};
-
 // Calls record_get(batch, distance, used_bytes) for each get. The distance is nullopt for a miss.
 template <typename RecordGet>
 void replay_tenant(const Workload& workload, const Tenant& tenant, const std::vector<uint64_t>& capacities,
                    const RecordGet& record_get) {
   RequestStream stream(workload.phases, tenant);
-  ExpiringLruCache cache(tenant);
+  LruCache cache(tenant, tenant.size_bytes, kItemOverheadBytes);
   for (const KeyId key : stream.list_prefill_keys()) cache.apply_request({key, Operation::kSet});
   size_t next_phase = 0;
   for (Batch batch; stream.generate_batch(batch);) {

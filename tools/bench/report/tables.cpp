@@ -146,8 +146,7 @@ std::string format_notes(const RunResult& run, const SystemResult& system) {
 std::string format_workload(const Workload& workload) {
   std::vector<TextRow> rows = {{"group", "tenants", "memory"}};
   for (const Phase& phase : workload.phases) {
-    rows.front().push_back(
-        fmt::format("{} ({})", phase.name, format_seconds(phase.end_seconds - phase.start_seconds)));
+    rows.front().push_back(fmt::format("{} ({})", phase.name, format_seconds(phase.get_duration_seconds())));
   }
   for (auto first = workload.tenants.begin(), last = first; first != workload.tenants.end(); first = last) {
     last = std::find_if(first, workload.tenants.end(),
@@ -158,7 +157,9 @@ std::string format_workload(const Workload& workload) {
         rows.emplace_back(TextRow{first->group, std::to_string(last - first), format_size(size_bytes)});
     for (size_t index = 0; index < workload.phases.size(); ++index) {
       double rate = 0;
-      for (auto tenant = first; tenant != last; ++tenant) rate += tenant->traffic[index].requests_per_second;
+      for (auto tenant = first; tenant != last; ++tenant) {
+        for (const Source& source : tenant->sources) rate += source.traffic[index].requests_per_second;
+      }
       row.push_back(format_count(rate) + " requests/s");
     }
   }

@@ -25,7 +25,7 @@ void run_workload_command(CommandOptions options) {
   const Result<bench::Workload> workload = bench::load_workload(options.path, options.workload);
   if (!workload) throw CLI::ValidationError("workload", workload.error());
   for (const bench::Tenant& tenant : workload->tenants) {
-    if (tenant.ttl_seconds == 0) continue;
+    if (std::ranges::max(tenant.sources, {}, &bench::Source::ttl_seconds).ttl_seconds == 0) continue;
     throw CLI::ValidationError("workload",
                                fmt::format("tenant '{}' has a ttl, which is not simulated", tenant.name));
   }

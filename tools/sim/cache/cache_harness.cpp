@@ -1,4 +1,4 @@
-#include "tests/cache/cache_harness.h"
+#include "tools/sim/cache/cache_harness.h"
 
 #include <cstring>
 #include <numeric>

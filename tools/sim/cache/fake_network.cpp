@@ -1,4 +1,4 @@
-#include "tests/cache/fake_network.h"
+#include "tools/sim/cache/fake_network.h"
 
 #include <algorithm>
 
@@ -11,17 +11,18 @@ void FakeNetwork::set_faults(const Faults& faults) {
 
 bool FakeNetwork::draw_boolean(double rate) { return rate > 0 && std::bernoulli_distribution(rate)(random_); }
 
-bool FakeNetwork::enqueue_operation(std::function<void()> transfer) {
+bool FakeNetwork::enqueue_operation(size_t byte_count, std::function<void()> transfer) {
   const std::scoped_lock lock(mutex_);
   if (draw_boolean(faults_.refusal_rate)) return false;
+  transferred_bytes_ += byte_count;
   transfers_.push_back(std::move(transfer));
   return true;
 }
 
 bool FakeNetwork::try_write(const RemotePage& page, uint32_t offset, std::span<const char> image,
                             std::function<void(bool)> on_complete) {
-  return enqueue_operation([this, page, offset, bytes = std::string(image.begin(), image.end()),
-                            on_complete = std::move(on_complete)]() mutable {
+  return enqueue_operation(image.size(), [this, page, offset, bytes = std::string(image.data(), image.size()),
+                                          on_complete = std::move(on_complete)]() mutable {
     std::unique_lock lock(mutex_);
     const bool has_failed = draw_boolean(faults_.failure_rate);
     if (has_failed) bytes.resize(bytes.size() / 2);
@@ -35,7 +36,7 @@ bool FakeNetwork::try_write(const RemotePage& page, uint32_t offset, std::span<c
 
 bool FakeNetwork::try_read(const RemotePage& page, uint32_t offset, uint32_t length,
                            std::function<void(std::shared_ptr<const char[]>)> on_complete) {
-  return enqueue_operation([this, page, offset, length, on_complete = std::move(on_complete)] {
+  return enqueue_operation(length, [this, page, offset, length, on_complete = std::move(on_complete)] {
     auto image = std::make_shared_for_overwrite<char[]>(length);
     if (!read(page.lender->get_incarnation(), page.page, offset, {image.get(), length})) image.reset();
     on_complete(std::move(image));

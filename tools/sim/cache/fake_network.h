@@ -3,6 +3,7 @@
 // Thread-safe.
 #pragma once
 
+#include <atomic>
 #include <deque>
 #include <functional>
 #include <map>
@@ -36,19 +37,21 @@ class FakeNetwork final : public PageTransfer {
   // Completes the oldest transfer. Returns false if there is none.
   bool deliver_transfer();
   bool has_transfer() const;
+  uint64_t get_transferred_bytes() const { return transferred_bytes_; }
 
   // Reads what the page holds now.
   bool read(Incarnation lender, PageIndex page, uint32_t offset, std::span<char> destination);
 
  private:
   bool draw_boolean(double rate);
-  bool enqueue_operation(std::function<void()> transfer);
+  bool enqueue_operation(size_t byte_count, std::function<void()> transfer);
 
   mutable std::recursive_mutex mutex_;
   std::mt19937_64 random_;
   Faults faults_;
   std::map<std::pair<Incarnation, PageIndex>, std::string> pages_;
   std::deque<std::function<void()>> transfers_;
+  std::atomic<uint64_t> transferred_bytes_ = 0;
 };
 
 // Holds one batch of item reads until the test delivers it. Not thread-safe.

@@ -10,7 +10,7 @@
 
 #include "cache/cache_access.h"
 #include "market/curve/curve_estimator.h"
-#include "tests/cache/fake_network.h"
+#include "tools/sim/cache/fake_network.h"
 
 namespace memtide {
 

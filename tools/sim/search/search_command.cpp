@@ -1,0 +1,199 @@
+#include <fmt/core.h>
+
+#include <CLI/CLI.hpp>
+#include <condition_variable>
+#include <memory>
+#include <mutex>
+#include <thread>
+
+#include "base/file.h"
+#include "base/parallel.h"
+#include "base/parsed_option.h"
+#include "base/units.h"
+#include "tools/sim/commands.h"
+#include "tools/sim/search/search_report.h"
+#include "tools/workload/random_workload.h"
+
+namespace memtide::sim {
+namespace {
+
+constexpr size_t kProgressInterval = 100;
+constexpr double kTraceRequestsPerSecond = 10'000;
+
+struct SearchOptions {
+  uint64_t first_seed = 1;
+  uint64_t seed_count = 100;
+  std::vector<std::string> workload_paths;
+  bench::WorkloadOptions workload;
+  std::vector<std::string> trace_sizes{"32MiB"};
+  std::string trace_value_size = "2KiB";
+  double trace_borrowing_factor = 0;
+  uint64_t max_tenant_bytes = kGiB;
+  uint64_t memory_bytes = 4 * kGiB;
+  unsigned job_count = std::max(1U, std::thread::hardware_concurrency());
+  size_t worst_count = 10;
+  std::filesystem::path output_directory = "search-results";
+  bool checks_bounds = false;
+};
+
+struct SearchCase {
+  bench::Workload workload;
+  std::string file_text;  // Empty unless the workload is generated.
+
+  uint64_t get_memory_bytes() const {
+    return workload.tenants.front().size_bytes + get_borrowed_bytes(workload);
+  }
+};
+
+template <typename T>
+T unwrap_result(Result<T> result) {
+  if (!result) throw CLI::ValidationError(result.error());
+  if constexpr (!std::is_void_v<T>) return std::move(*result);
+}
+
+// One pass over the trace, from an empty cache.
+bench::Workload make_trace_workload(const SearchOptions& options, const std::string& size,
+                                    size_t request_count) {
+  std::string text = fmt::format(
+      "servers = 1\nphase = {{ name = 'trace', duration = '{:.2f}s' }}\n[[tenant]]\nname = 'subject'\nsize = "
+      "{:?}\n"
+      "prefill = 0\ntrace = 'trace'\nrate = {}\nvalue_size = {:?}\n",
+      std::max(0.01, request_count / kTraceRequestsPerSecond), size, kTraceRequestsPerSecond,
+      options.trace_value_size);
+  if (options.trace_borrowing_factor > 0) {
+    text += fmt::format("[[tenant]]\nname = 'lender'\nsize = '{:.0f}B'\nfloor = 0\nrate = 0\n",
+                        options.trace_borrowing_factor * unwrap_result(parse_size(size)));
+  }
+  return unwrap_result(bench::parse_workload(text, options.workload.trace_path.filename(), options.workload));
+}
+
+std::vector<SearchCase> list_cases(const SearchOptions& options) {
+  std::vector<SearchCase> cases;
+  for (const std::string& path : options.workload_paths)
+    cases.push_back({unwrap_result(bench::load_workload(path, options.workload))});
+  if (!cases.empty()) return cases;
+  if (!options.workload.trace_path.empty()) {
+    const size_t request_count =
+        unwrap_result(bench::load_trace(options.workload.trace_path)).requests.size();
+    for (const std::string& size : options.trace_sizes)
+      cases.push_back({make_trace_workload(options, size, request_count)});
+    return cases;
+  }
+  for (uint64_t index = 0; index < options.seed_count; ++index) {
+    const uint64_t seed = options.first_seed + index;
+    const std::string text = bench::generate_workload_file(seed);
+    SearchCase generated{unwrap_result(bench::parse_workload(text, fmt::format("seed-{}.toml", seed), {})),
+                         text};
+    if (options.seed_count == 1 || generated.get_memory_bytes() <= options.max_tenant_bytes)
+      cases.push_back(std::move(generated));
+  }
+  if (cases.size() < options.seed_count) {
+    fmt::print("Skipping {} workloads with more than {} (--max-size).\n", options.seed_count - cases.size(),
+               format_size(options.max_tenant_bytes));
+  }
+  return cases;
+}
+
+// Runs as many cases at once as fit options.memory_bytes, and a larger one alone.
+std::vector<Comparison> run_cases(const std::vector<SearchCase>& cases, const SearchOptions& options) {
+  std::vector<Comparison> comparisons(cases.size());
+  std::mutex mutex;
+  std::condition_variable case_finished;
+  uint64_t used_bytes = 0;
+  size_t finished_count = 0;
+  run_in_parallel(cases.size(), options.job_count, [&](size_t index) {
+    const uint64_t bytes = cases[index].get_memory_bytes();
+    std::unique_lock lock(mutex);
+    case_finished.wait(lock, [&] { return used_bytes == 0 || used_bytes + bytes <= options.memory_bytes; });
+    used_bytes += bytes;
+    lock.unlock();
+    comparisons[index] = compare_with_lru(cases[index].workload);
+    lock.lock();
+    used_bytes -= bytes;
+    if (++finished_count % kProgressInterval == 0)
+      fmt::print(stderr, "{} of {} workloads\n", finished_count, cases.size());
+    case_finished.notify_all();
+  });
+  return comparisons;
+}
+
+// Returns the worst first. A wrong value is worse than any miss ratio.
+std::vector<Comparison> select_worst(std::vector<Comparison> comparisons, size_t count) {
+  std::ranges::stable_sort(comparisons, std::greater{}, [](const Comparison& comparison) {
+    return std::pair(comparison.wrong_values, comparison.total.get_bound_ratio(kTypicalBound));
+  });
+  comparisons.resize(std::min(count, comparisons.size()));
+  return comparisons;
+}
+
+void run_search_command(const SearchOptions& options) {
+  const std::vector<SearchCase> cases = list_cases(options);
+  const std::vector<Comparison> comparisons = run_cases(cases, options);
+  const bool is_generated = !cases.empty() && !cases.front().file_text.empty();
+  const std::vector<Comparison> listed =
+      is_generated ? select_worst(comparisons, options.worst_count) : comparisons;
+  if (cases.size() == 1) fmt::print("{}\n", format_phase_table(cases.front().workload, comparisons.front()));
+  fmt::print("{}\n{}", format_comparison_table(listed), format_search_summary(comparisons));
+  std::fflush(stdout);
+  for (const SearchCase& search_case : cases) {
+    const std::string& name = search_case.workload.name;
+    if (!is_generated || std::ranges::count(listed, name, &Comparison::name) == 0) continue;
+    unwrap_result(write_file(options.output_directory / (name + ".toml"), search_case.file_text));
+  }
+  unwrap_result(write_file(options.output_directory / "results.csv", format_comparison_csv(comparisons)));
+  fmt::print("\nWrote results.csv{} to {}\n", is_generated ? " and the listed workloads" : "",
+             options.output_directory.string());
+  const bool has_wrong_value = std::ranges::any_of(
+      comparisons, [](const Comparison& comparison) { return comparison.wrong_values > 0; });
+  if (has_wrong_value || (options.checks_bounds && !meets_bounds(comparisons))) throw CLI::RuntimeError(1);
+}
+
+}  // namespace
+
+void add_search_command(CLI::App& app) {
+  const auto options = std::make_shared<SearchOptions>();
+  CLI::App& command = *app.add_subcommand(
+      "search", "Compare the cache's misses with an exact LRU's on generated or given workloads");
+  CLI::Option* workloads =
+      command.add_option("workloads", options->workload_paths, "Workload files to run instead of seeds");
+  CLI::Option* trace = command.add_option("--trace", options->workload.trace_path,
+                                          "A trace to run instead of seeds, or the workloads' trace");
+  command
+      .add_option("--trace-directory", options->workload.trace_directory,
+                  "The base of the workloads' relative trace paths")
+      ->needs(workloads);
+  add_parsed_option(command, "--max-size", "SIZE", options->max_tenant_bytes, parse_size,
+                    "Skip seeds whose tenant has more memory; the largest have 16GiB [1GiB]");
+  add_parsed_option(command, "--memory", "SIZE", options->memory_bytes, parse_size,
+                    "The memory of all tenants that run at once [4GiB]");
+  command.option_defaults()->always_capture_default();
+  command.add_option("--first-seed", options->first_seed, "The first seed")
+      ->check(CLI::Range(0U, UINT32_MAX))
+      ->excludes(workloads, trace);
+  command.add_option("--seeds", options->seed_count, "The number of seeds")
+      ->check(CLI::Range(1, 100'000))
+      ->excludes(workloads, trace);
+  command.add_option("--size", options->trace_sizes, "The tenant sizes for the trace")
+      ->delimiter(',')
+      ->needs(trace)
+      ->excludes(workloads);
+  command.add_option("--value-size", options->trace_value_size, "For a trace without value sizes")
+      ->needs(trace)
+      ->excludes(workloads);
+  command
+      .add_option("--borrow", options->trace_borrowing_factor,
+                  "The trace's tenant also borrows this many times its size")
+      ->check(CLI::Range(0.0, 1000.0))
+      ->needs(trace)
+      ->excludes(workloads);
+  command.add_option("--jobs", options->job_count, "The number of threads")->check(CLI::Range(1, 1024));
+  command.add_option("--worst", options->worst_count,
+                     "The number of seeds to list and to write as workload files");
+  command.add_option("--output-directory", options->output_directory,
+                     "For results.csv and the workload files");
+  command.add_flag("--check", options->checks_bounds,
+                   "Exit with 1 if over 1% exceed the first bound, or any exceeds the second");
+  command.callback([options] { run_search_command(*options); });
+}
+
+}  // namespace memtide::sim
