@@ -70,6 +70,8 @@ struct PageRead {
   uint32_t length = 0;
   char* destination = nullptr;
   bool has_succeeded = false;
+  // A failure would lose the item, as for a mutation. The read is never shed, and waits for `read_timeout`.
+  bool is_required = false;
 };
 
 // Reads items for one worker thread. Not thread-safe.

@@ -45,6 +45,8 @@ class ScriptedPolicy : public sim::InactivePolicy {
 
 class ScriptedFleetTest : public testing::Test {
  protected:
+  explicit ScriptedFleetTest(const sim::CacheTiming& timing = {}) : cache_timing(timing) {}
+
   static sim::ServerOptions make_server_options() {
     return {
         .settings = {.seeds = {sim::get_server_address(0)},
@@ -119,6 +121,7 @@ class ScriptedFleetTest : public testing::Test {
   // A control message is lost if this returns false.
   std::function<bool(const wire::Control&)> filter_control = [](const auto&) { return true; };
   sim::PromiseChecker checker;
+  const sim::CacheTiming cache_timing;
   sim::Fleet fleet{{.seed = 1,
                     .make_policy =
                         [this](size_t server, uint64_t) {
@@ -126,6 +129,7 @@ class ScriptedFleetTest : public testing::Test {
                           policies[server] = policy.get();
                           return policy;
                         },
+                    .cache_timing = cache_timing,
                     .after_step =
                         [this](size_t server) {
                           if (checks_steps) {

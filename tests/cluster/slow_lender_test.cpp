@@ -151,12 +151,13 @@ TEST_F(SlowLenderTest, FullLinkLimitsGrantsForAWhile) {
   expect_exact_ownership();
 }
 
-TEST_F(SlowLenderTest, OverloadedLinkRecallsPagesAtOnce) {
+TEST_F(SlowLenderTest, OverloadedLinkRecallsPagesWithoutLosingItems) {
   borrow_pages(1, 0, 12);
   borrow_pages(2, 0, 12);
   run_step(0, [](Tracker& tracker, TimePoint now) { tracker.on_congestion(LinkLoad::kOverloaded, now); });
-  EXPECT_EQ(get_status(0).lent_pages, 23);
   run_for(1s);
+  EXPECT_EQ(get_status(0).lent_pages, 23);
+  EXPECT_EQ(get_cache(1).get_dropped_page_count() + get_cache(2).get_dropped_page_count(), 0);
   expect_exact_ownership();
 }
 

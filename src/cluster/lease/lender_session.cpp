@@ -34,6 +34,10 @@ uint32_t LenderSession::Lease::get_noticed_page_count() const {
                          [](uint32_t sum, const Notice& notice) { return sum + notice.page_count; });
 }
 
+TimePoint LenderSession::Lease::get_notice_expiry() const {
+  return notices.empty() ? TimePoint::max() : std::ranges::min(notices, {}, &Notice::expiry).expiry;
+}
+
 LenderSession::LenderSession(TrackerContext& context, LocalPool& pool,
                              std::vector<Incarnation>& changed_borrowers, const wire::Control& message)
     : context_(context),
@@ -115,6 +119,12 @@ void LenderSession::accept_returns(TenantId tenant, std::vector<LeasedPage> page
   std::erase_if(pages, [&](const LeasedPage& page) {
     return page.epoch > acknowledged_epoch_ || lease.pages.erase({page.epoch, page.page}) == 0;
   });
+  if (pages.empty()) {
+    return;
+  }
+  for (Notice& notice : lease.notices) {
+    notice.expiry = std::max(notice.expiry, context_.now + notice.progress_timeout);
+  }
   std::ranges::move(remove_pages(tenant, lease, pages), std::back_inserter(batches));
 }
 
@@ -274,7 +284,7 @@ void LenderSession::announce_notices(TenantId tenant, const Lease& lease) {
 std::vector<PageBatch> LenderSession::enforce_notices() {
   std::vector<PageBatch> batches;
   for (const auto& [tenant, lease] : leases_) {
-    while (!lease.notices.empty() && lease.notices.front().deadline <= context_.now) {
+    while (lease.get_notice_expiry() <= context_.now) {
       const Notice notice = lease.notices.front();
       batches.push_back(
           {.pages = recall_pages(tenant, notice.page_count), .destination = notice.destination});
@@ -349,9 +359,7 @@ uint32_t LenderSession::get_page_count() const {
 TimePoint LenderSession::get_next_deadline() const {
   TimePoint deadline = expiry_;
   for (const auto& [tenant, lease] : leases_) {
-    if (!lease.notices.empty()) {
-      deadline = std::min(deadline, lease.notices.front().deadline);
-    }
+    deadline = std::min(deadline, lease.get_notice_expiry());
   }
   return deadline;
 }

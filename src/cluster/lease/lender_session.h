@@ -19,11 +19,14 @@ class LenderSession {
  public:
   struct Notice {
     uint32_t page_count = 0;
-    TimePoint deadline;
+    TimePoint deadline;  // As announced to the borrower.
     PageDestination destination;
+    TimePoint expiry;             // When the remaining pages are fenced. Not before `deadline`.
+    Duration progress_timeout{};  // Each returned page moves `expiry` at least this far ahead.
   };
   struct Lease {
     uint32_t get_noticed_page_count() const;
+    TimePoint get_notice_expiry() const;
     uint32_t get_unnoticed_page_count() const { return pages.size() - get_noticed_page_count(); }
 
     std::string tenant_name;

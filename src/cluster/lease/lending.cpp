@@ -87,14 +87,14 @@ void Lending::on_congestion(LinkLoad load) {
   if (page_count == 0) {
     return;
   }
-  // Without notice, since moving the items would cross the same link. Each lease loses the same share.
+  // Each lease loses the same share.
   uint64_t share_sum = context_.draw_index(lent_pages);
   for (const auto& [borrower, session] : sessions_) {
     for (const auto& [tenant, lease] : session.get_leases()) {
       share_sum += uint64_t{page_count} * lease.pages.size();
       if (share_sum >= lent_pages) {
-        recall_pages({.borrower = borrower, .tenant = tenant}, share_sum / lent_pages, {}, Duration::zero(),
-                     {.text = "the lender's network link is overloaded"});
+        recall_pages({.borrower = borrower, .tenant = tenant}, share_sum / lent_pages, {},
+                     kMaxPreemptionNotice, {.text = "the lender's network link is overloaded"});
         share_sum %= lent_pages;
       }
     }
@@ -220,9 +220,12 @@ uint32_t Lending::recall_pages(LeaseId lease, uint32_t page_count, PageDestinati
   }
   LenderSession& session = entry->second;
   if (notice > Duration::zero()) {
-    page_count = session.add_notice(
-        lease.tenant,
-        {.page_count = page_count, .deadline = context_.now + notice, .destination = destination});
+    const Duration timeout = get_progress_timeout(notice);
+    page_count = session.add_notice(lease.tenant, {.page_count = page_count,
+                                                   .deadline = context_.now + notice,
+                                                   .destination = destination,
+                                                   .expiry = context_.now + std::max(notice, timeout),
+                                                   .progress_timeout = timeout});
   } else {
     std::vector<PageBatch> batches(1);
     batches[0] = {.pages = session.recall_pages(lease.tenant, page_count), .destination = destination};
@@ -237,6 +240,12 @@ uint32_t Lending::recall_pages(LeaseId lease, uint32_t page_count, PageDestinati
                          .to_tenant = pool_.get_tenant_name(destination.tenant),
                          .reason = reason});
   return page_count;
+}
+
+// The borrowers share this server's link, so each may need that many times longer for one page. A drain ends
+// when the operator said.
+Duration Lending::get_progress_timeout(Duration notice) const {
+  return is_draining_ ? Duration::zero() : std::min<Duration>(notice * sessions_.size(), context_.lease_term);
 }
 
 uint32_t Lending::recall_any_pages(uint32_t page_count, Duration notice, const TradeReason& reason) {

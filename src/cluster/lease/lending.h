@@ -66,6 +66,8 @@ class Lending {
   void record_slow_report(Incarnation borrower);
   // How many more pages the congestion limit allows.
   uint32_t get_grant_allowance() const;
+  // How long a borrower under `notice` may return no page before the rest is fenced.
+  Duration get_progress_timeout(Duration notice) const;
   void open_order(Incarnation borrower, const wire::Request& request);
   void grant_held_pages(Order& order, LenderSession& session);
   void finish_order(Order& order, LenderSession& session);
