@@ -1,10 +1,14 @@
 // How far a server trades pages.
 #pragma once
 
+#include <chrono>
 #include <cstdint>
 #include <string_view>
 
 namespace memtide {
+
+// Data that has been unused for `idle_age` may be taken from its tenant without a measured gain.
+inline constexpr std::chrono::hours kDefaultIdleAge{1};
 
 enum class TradingMode : uint8_t {
   kOff,    // Every tenant keeps its configured size.

@@ -44,7 +44,8 @@ std::vector<Config> make_configs(const ClusterOptions& options) {
     configs[i].node = {.name = fmt::format("server-{:0{}}", i, digit_count),
                        .worker_threads = options.worker_threads,
                        .page_bytes = options.page_bytes};
-    configs[i].trading = {.mode = options.mode, .injected_latency = options.injected_latency};
+    configs[i].trading = {
+        .mode = options.mode, .injected_latency = options.injected_latency, .idle_age = options.idle_age};
     for (uint32_t j = 0; j < options.tenants_per_server; ++j) {
       configs[i].tenants.push_back({.name = fmt::format("tenant-{}", tenant_index++),
                                     .size_bytes = size_bytes,

@@ -32,6 +32,7 @@ struct ClusterOptions {
   uint32_t worker_threads = 1;
   TradingMode mode = TradingMode::kFleet;
   Duration injected_latency{};
+  Duration idle_age = kDefaultIdleAge;
   std::string directory;
   bool prints_json = false;
 };

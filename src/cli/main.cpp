@@ -124,6 +124,8 @@ class CommandLine {
                       "fleet (default), local or off");
     add_parsed_option(command, "--injected-latency", "DURATION", cluster_.injected_latency, parse_duration,
                       "Added to each page operation");
+    add_parsed_option(command, "--idle-age", "DURATION", cluster_.idle_age, parse_duration,
+                      "Data unused for this long may be taken without a measured gain (default: 1h)");
     command.add_option("--directory", cluster_.directory, "Keep the configurations and logs here")
         ->type_name("PATH");
     command.add_flag("--json", cluster_.prints_json, "Print JSON");

@@ -50,6 +50,7 @@ struct TradingConfig {
   Duration injected_latency{};
   Duration injected_jitter{};
   std::optional<uint64_t> max_bandwidth;  // Bytes per second, above zero.
+  Duration idle_age = kDefaultIdleAge;
   Duration lease_term = std::chrono::seconds(5);
   Duration read_timeout = std::chrono::milliseconds(50);
 

@@ -120,15 +120,16 @@ class ConfigReader {
   }
 
   void read_trading(const toml::table& table) {
-    TableReader reader(
-        file_, table, "[trading]",
-        {"mode", "injected_latency", "injected_jitter", "max_bandwidth", "lease_term", "read_timeout"});
+    TableReader reader(file_, table, "[trading]",
+                       {"mode", "injected_latency", "injected_jitter", "max_bandwidth", "idle_age",
+                        "lease_term", "read_timeout"});
     TradingConfig& trading = config_.trading;
     reader.read_value("mode", trading.mode, parse_trading_mode);
     reader.read_value("injected_latency", trading.injected_latency,
                       restrict_range(parse_duration, "0", "10s"));
     reader.read_value("injected_jitter", trading.injected_jitter, restrict_range(parse_duration, "0", "10s"));
     reader.read_value("max_bandwidth", trading.max_bandwidth, restrict_range(parse_rate, "1KiB/s", "1TiB/s"));
+    reader.read_value("idle_age", trading.idle_age, restrict_range(parse_duration, "100ms", "30d"));
     reader.read_value("lease_term", trading.lease_term, restrict_range(parse_duration, "100ms", "20s"));
     reader.read_value("read_timeout", trading.read_timeout, restrict_range(parse_duration, "1ms", "10s"));
   }

@@ -51,6 +51,7 @@ toml::table to_table(const TradingConfig& trading) {
   toml::table table{{"mode", to_string(trading.mode)},
                     {"injected_latency", format_exact_duration(trading.injected_latency)},
                     {"injected_jitter", format_exact_duration(trading.injected_jitter)},
+                    {"idle_age", format_exact_duration(trading.idle_age)},
                     {"lease_term", format_exact_duration(trading.lease_term)},
                     {"read_timeout", format_exact_duration(trading.read_timeout)}};
   if (trading.max_bandwidth) table.insert("max_bandwidth", format_exact_size(*trading.max_bandwidth) + "/s");

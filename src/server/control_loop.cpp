@@ -47,7 +47,8 @@ TrackerSettings make_tracker_settings(const Config& config) {
                                 .max_remote_pages = tenant.max_remote_bytes
                                                         ? config.to_pages(*tenant.max_remote_bytes)
                                                         : kUnlimitedPages,
-                                .weight = tenant.weight});
+                                .weight = tenant.weight,
+                                .idle_age = config.trading.idle_age});
   }
   return settings;
 }

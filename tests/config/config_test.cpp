@@ -64,6 +64,7 @@ TEST_F(ConfigTest, AppliesDefaults) {
   EXPECT_EQ(config.node.page_bytes, kMiB);
   EXPECT_EQ(config.trading.mode, TradingMode::kLocal);
   EXPECT_EQ(config.trading.lease_term, 5s);
+  EXPECT_EQ(config.trading.idle_age, 1h);
   EXPECT_EQ(config.tenants[0].floor_bytes, 8 * kGiB);
   EXPECT_EQ(config.tenants[1].floor_bytes, 32 * kMiB);
   EXPECT_EQ(config.get_pool_bytes(), 32 * kGiB + 65 * kMiB);

@@ -36,6 +36,7 @@ struct TenantSettings {
   uint32_t floor_pages = 0;  // kMinTenantPages is enforced if this is lower.
   uint32_t max_remote_pages = kUnlimitedPages;
   double weight = 1.0;
+  Duration idle_age = kDefaultIdleAge;
 };
 
 // Everything that a reload can change.
@@ -50,6 +51,7 @@ struct Supply {
   uint32_t idle_pages = 0;      // Lendable at almost no loss. Gossip spreads these offers first.
   uint32_t lendable_pages = 0;  // Lendable to a high enough bid, including `idle_pages`.
   float price = 0;              // Of the cheapest lendable page.
+  float refill_misses = 0;      // The one-off cost of taking that page, in weighted misses.
 };
 
 // Why pages move, for operators.

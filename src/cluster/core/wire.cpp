@@ -134,15 +134,19 @@ wire::Supply encode_supply(const Supply& supply) {
   encoded.set_idle_pages(supply.idle_pages);
   encoded.set_lendable_pages(supply.lendable_pages);
   encoded.set_price(supply.price);
+  encoded.set_refill_misses(supply.refill_misses);
   return encoded;
 }
 
 Supply decode_supply(const wire::Supply& supply) {
-  if (std::isnan(supply.price()) || supply.price() < 0) {
+  if (std::isnan(supply.price()) || supply.price() < 0 || std::isnan(supply.refill_misses()) ||
+      supply.refill_misses() < 0) {
     return {};
   }
-  return {
-      .idle_pages = supply.idle_pages(), .lendable_pages = supply.lendable_pages(), .price = supply.price()};
+  return {.idle_pages = supply.idle_pages(),
+          .lendable_pages = supply.lendable_pages(),
+          .price = supply.price(),
+          .refill_misses = supply.refill_misses()};
 }
 
 uint32_t to_wire_milliseconds(Duration duration) {
