@@ -3,6 +3,7 @@
 memtide_add_library(base
   SOURCES
     address.cpp
+    clock.cpp
     file.cpp
     listening_socket.cpp
     log.cpp

@@ -1,9 +1,8 @@
-// Time types. Timeouts and leases use the monotonic clock; only item expiry uses Unix time.
+// Time types. Timeouts and leases use the monotonic clock. Item expiry uses a Unix time that never steps.
 #pragma once
 
 #include <chrono>
 #include <cstdint>
-#include <ctime>
 
 namespace memtide {
 
@@ -14,7 +13,9 @@ using Duration = Clock::duration;
 // Seconds since 1970. Unsigned, so it lasts until 2106.
 using UnixSeconds = uint32_t;
 
-inline UnixSeconds get_unix_time() { return static_cast<UnixSeconds>(std::time(nullptr)); }
+// The wall clock at the start of the process, plus the time since, which includes any suspension of the
+// machine. Later steps of the wall clock do not affect it. Thread-safe.
+UnixSeconds get_unix_time();
 
 inline double to_seconds(Duration duration) { return std::chrono::duration<double>(duration).count(); }
 inline Duration to_duration(double seconds) {
