@@ -24,8 +24,9 @@ constexpr uint32_t kHitsPerPromotion = 128;
 bool is_plain_get(const Operation& operation) {
   const OperationOptions* options = operation.options;
   return operation.opcode == Opcode::kGet &&
-         (options == nullptr || !(options->new_expiry || options->autovivify_expiry ||
-                                  options->recache_below_ttl || options->skips_access_update));
+         (options == nullptr ||
+          !(options->new_expiry || options->autovivify_expiry || options->recache_below_ttl ||
+            options->reports_idle_time || options->skips_access_update));
 }
 
 // Saves the call of memcmp for keys of the usual lengths.
@@ -220,6 +221,7 @@ void CacheAccess::add_key_event(const Operation& operation, KeyEvent::Kind kind,
 [[gnu::always_inline]] inline void CacheAccess::record_hit(const Operation& operation, const Lookup& lookup,
                                                            const Item& item) {
   record_key_event(operation, KeyEvent::Kind::kHit, &item);
+  parts_.access_times.record_read(operation.hash, unix_now_);
   if (lookup.is_remote) state_.add_count(Counter::kRemoteHits);
   IndexEntry entry = lookup.entry;
   const AccessPattern bit = 1U << storage_.segments.get_phase(storage_.format.get_segment(entry));
@@ -315,6 +317,12 @@ void CacheAccess::finish_command(const Operation& operation, const Lookup& looku
   if (decision.counter) state_.add_count(*decision.counter);
   if (opcode >= Opcode::kSet && opcode <= Opcode::kPrepend) state_.add_count(Counter::kSetCommands);
   result.was_accessed = lookup.is_found() && IndexFormat::get_pattern(lookup.entry) != 0;
+  if (const OperationOptions* options = operation.options) {
+    if (options->reports_idle_time && lookup.is_found())
+      result.idle_seconds = parts_.access_times.get_idle_seconds(operation.hash, result.item.cas, unix_now_);
+    if (options->new_cas && decision.action == Decision::Action::kWrite)
+      parts_.access_times.record_write(operation.hash, unix_now_);
+  }
 
   const bool skips_access = operation.options != nullptr && operation.options->skips_access_update;
   if ((opcode == Opcode::kGet || opcode == Opcode::kTouch) && !skips_access) {

@@ -71,10 +71,8 @@ CacheAccess::WriteStatus CacheAccess::write_item(const Operation& operation, con
                                       limits.may_use_spare_page ? SpareUse::kAllowed : SpareUse::kForbidden);
   if (!space) return WriteStatus::kNeedsPage;
   if (decision.needs_new_cas) {
-    // Records are longer than 8 bytes, so positions stay distinct. With several open segments, a later write
-    // can have a lower position.
-    item.cas = std::max<uint64_t>(
-        1, index.get_lock(operation.hash).take_cas_token(space.position / 8) & kCompactCasMask);
+    item.cas = index.get_lock(operation.hash)
+                   .take_cas_token(parts_.access_times.make_cas_token(worker_index_, unix_now_));
   }
   Record::encode_item(space.address, item, decision.value_suffix, unread_bytes);
   if (lookup.entry != 0 && decision.needs_new_cas) Record::set_overwritten(space.address, true);

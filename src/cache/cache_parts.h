@@ -6,6 +6,7 @@
 #include <mutex>
 
 #include "cache/cache.h"
+#include "cache/command/access_times.h"
 #include "cache/maintenance.h"
 #include "cache/storage.h"
 #include "market/curve/curve_estimator.h"
@@ -18,6 +19,7 @@ struct Cache::Parts {
       : storage(options, local_pages, arena, transfer),
         maintenance(storage),
         estimator(curve_estimator),
+        access_times(uint64_t{options.size_pages} * storage.page_bytes, options.worker_count, options.secret),
         max_value_bytes(std::min(storage.page_bytes, kMaxRecordBytes) - kMaxRecordOverheadBytes) {}
 
   // Sets the time of the next flush, and carries it out if that time has come.
@@ -33,6 +35,7 @@ struct Cache::Parts {
   Storage storage;
   Maintenance maintenance;
   CurveEstimator& estimator;
+  AccessTimes access_times;
   const uint32_t max_value_bytes;
 
  private:

@@ -15,6 +15,8 @@ namespace {
 using Action = Decision::Action;
 
 constexpr ClientExpiry kMaxRelativeExpiry = ClientExpiry{30} * 24 * 60 * 60;
+// 2101-01-01. From here to 2^32, an expiry is a negative number that a client has cast to 32 unsigned bits.
+constexpr ClientExpiry kMinWrappedExpiry = 4'133'980'800;
 constexpr OperationOptions kDefaultOptions;
 
 // The inputs and the output of one decision.
@@ -58,8 +60,14 @@ bool has_cas_mismatch(const Context& context) {
 }
 
 void apply_new_expiry(const Context& context) {
+  context.decision.result.previous_expiry = context.item.expiry;
   if (context.options.new_expiry)
     context.item.expiry = resolve_expiry(*context.options.new_expiry, context.now);
+}
+
+void autovivify_item(const Context& context) {
+  reset_item(context, *context.options.autovivify_expiry);
+  context.decision.result.was_autovivified = true;
 }
 
 void decide_get(const Context& context) {
@@ -68,20 +76,20 @@ void decide_get(const Context& context) {
   const Counter miss_counter = is_touch ? Counter::kTouchMisses : Counter::kGetMisses;
   if (!is_found) {
     if (!options.autovivify_expiry) return report_status(context, Status::kNotFound, miss_counter);
-    reset_item(context, *options.autovivify_expiry);
+    autovivify_item(context);
     item.has_recache_winner = decision.result.has_won_recache = true;
-    apply_new_expiry(context);
     return request_write(context, miss_counter);
   }
   decision.result.status = Status::kOk;
   decision.counter = is_touch ? Counter::kTouchHits : Counter::kGetHits;
   const UnixSeconds old_expiry = item.expiry;
-  const bool expires_soon =
-      options.recache_below_ttl && old_expiry != 0 && int64_t{old_expiry} - now < *options.recache_below_ttl;
+  apply_new_expiry(context);
+  const UnixSeconds compared_expiry = options.recache_follows_touch ? item.expiry : old_expiry;
+  const bool expires_soon = options.recache_below_ttl && compared_expiry != 0 &&
+                            compared_expiry < resolve_expiry(*options.recache_below_ttl, now);
   if (options.competes_for_recache && !item.has_recache_winner && (item.is_stale || expires_soon)) {
     item.has_recache_winner = decision.result.has_won_recache = true;
   }
-  apply_new_expiry(context);
   if (decision.result.has_won_recache || item.expiry != old_expiry) decision.action = Action::kWrite;
 }
 
@@ -143,7 +151,7 @@ void decide_arithmetic(const Context& context, NumberBuffer& buffer) {
   uint64_t number = options.initial_number;
   if (!is_found) {
     if (!options.autovivify_expiry) return report_status(context, Status::kNotFound, counter);
-    reset_item(context, *options.autovivify_expiry);
+    autovivify_item(context);
   } else {  // A stale number stays stale.
     if (!item.value.empty() && has_cas_mismatch(context)) return report_status(context, Status::kCasMismatch);
     if (!absl::SimpleAtoi({item.value.data(), item.value.size()}, &number)) {
@@ -151,10 +159,9 @@ void decide_arithmetic(const Context& context, NumberBuffer& buffer) {
     }
     number = is_increment ? number + options.delta : subtract_saturating(number, options.delta);
     counter = is_increment ? Counter::kIncrementHits : Counter::kDecrementHits;
+    apply_new_expiry(context);
   }
-  apply_new_expiry(context);
   item.value = {buffer.data(), std::to_chars(buffer.begin(), buffer.end(), number).ptr};
-  decision.result.was_autovivified = !is_found;
   request_write(context, counter);
 }
 
@@ -167,8 +174,11 @@ void decide_delete(const Context& context) {
     decision.action = Action::kRemove;
     return;
   }
+  if (options.removes_value_only) {  // An empty item replaces it.
+    reset_item(context, 0);
+    item.client_flags = operation.client_flags;
+  }
   item.has_recache_winner = false;
-  if (options.removes_value_only) item.value = {};
   item.is_stale = options.invalidates;
   apply_new_expiry(context);
   request_write(context, Counter::kDeleteHits);
@@ -205,7 +215,7 @@ void decide_delete(const Context& context) {
 }  // namespace
 
 UnixSeconds resolve_expiry(ClientExpiry expiry, UnixSeconds now) {
-  if (expiry < 0) return 1;
+  if (expiry < 0 || (expiry >= kMinWrappedExpiry && expiry <= UINT32_MAX)) return 1;
   if (expiry > 0 && expiry <= kMaxRelativeExpiry) expiry += now;
   return static_cast<UnixSeconds>(std::min<ClientExpiry>(expiry, UINT32_MAX));
 }

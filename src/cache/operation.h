@@ -14,7 +14,7 @@ namespace memtide {
 inline constexpr size_t kMaxKeyBytes = 250;
 
 // An expiry as clients send it: 0 is never, a negative value has already passed, up to 30 days is
-// relative, and anything larger is a Unix time.
+// relative, and anything larger is a Unix time. See resolve_expiry.
 using ClientExpiry = int64_t;
 
 enum class Opcode : uint8_t {
@@ -44,6 +44,8 @@ struct OperationOptions {
   bool invalidates = false;                       // I: mark stale instead of deleting or refusing
   bool removes_value_only = false;                // x
   bool competes_for_recache = false;              // Set by mg: the caller can be told that it won.
+  bool recache_follows_touch = false;             // T precedes R, so R compares the new expiry.
+  bool reports_idle_time = false;                 // l, and the `me` command
   bool skips_access_update = false;               // u, and the `me` command
 };
 
@@ -90,9 +92,11 @@ enum class Status : uint8_t {
 
 struct OperationResult {
   Status status = Status::kNotFound;
-  bool has_won_recache = false;   // W. `item.has_recache_winner` (Z) is then false.
-  bool was_accessed = false;      // h: the item had been read since it was stored or last aged.
-  bool was_autovivified = false;  // Arithmetic created the item.
+  bool has_won_recache = false;     // W. `item.has_recache_winner` (Z) is then false.
+  bool was_accessed = false;        // h: the item had been read since it was stored.
+  bool was_autovivified = false;    // A get or arithmetic created the item.
+  UnixSeconds previous_expiry = 0;  // With `new_expiry`, of an item that existed.
+  uint32_t idle_seconds = 0;        // With `reports_idle_time`.
   // With kOk, except after a delete: the item as it now is. Arithmetic leaves the number in `value`.
   Item item;
 };

@@ -32,8 +32,11 @@ class Session::ValueTransfer final : public AccessClient {
     has_received_value_ = true;
     std::array<char, 2> bytes{};
     const std::string_view terminator = get_terminator();
-    return session_.channel_.receive_value(destination, std::span(bytes).first(terminator.size())) &&
-           std::string_view(bytes.data(), terminator.size()) == terminator;
+    const bool is_valid =
+        session_.channel_.receive_value(destination, std::span(bytes).first(terminator.size())) &&
+        std::string_view(bytes.data(), terminator.size()) == terminator;
+    session_.decoder_.is_closed |= !is_valid;  // What follows may be more of the value.
+    return is_valid;
   }
 
   // Skips the rest of a partial set that the cache has refused.

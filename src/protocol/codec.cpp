@@ -7,6 +7,24 @@
 #include "protocol/text_codec.h"
 
 namespace memtide {
+namespace {
+
+// Skips part of a refused request's body. A data block that lacks its line end had a wrong length, and ends
+// the session: what follows may be more of the value.
+void discard_body(DecodeContext& context) {
+  DecoderState& state = context.state;
+  const size_t terminator_bytes = state.protocol == WireProtocol::kText ? kLineEnd.size() : 0;
+  size_t byte_count = 1;
+  if (state.discard_bytes > terminator_bytes) {
+    byte_count = std::min<uint64_t>(state.discard_bytes - terminator_bytes, context.input.size());
+  } else {
+    state.is_closed = context.input.front() != kLineEnd[terminator_bytes - state.discard_bytes];
+  }
+  context.input.remove_prefix(byte_count);
+  state.discard_bytes -= byte_count;
+}
+
+}  // namespace
 
 bool DecodeContext::try_add_partial_set(size_t value_offset, size_t value_bytes, const Request& request,
                                         Operation operation) {
@@ -43,9 +61,7 @@ size_t decode_requests(DecoderState& state, std::string_view input, RequestBatch
   bool has_progressed = true;
   while (has_progressed && !context.input.empty() && batch.size() < max_batch_size && !state.is_closed) {
     if (state.discard_bytes > 0) [[unlikely]] {
-      const size_t byte_count = std::min<uint64_t>(state.discard_bytes, context.input.size());
-      context.input.remove_prefix(byte_count);
-      state.discard_bytes -= byte_count;
+      discard_body(context);
     } else if (state.protocol == WireProtocol::kBinary) {
       has_progressed = decode_binary_request(context);
     } else {

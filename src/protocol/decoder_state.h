@@ -25,7 +25,7 @@ struct DecoderState {
   bool has_partial_set = false;
   uint32_t missing_bytes = 0;  // Of the incomplete request, if its length is known.
   uint32_t scanned_bytes = 0;  // Prefix of the incomplete line that has no line feed.
-  uint64_t discard_bytes = 0;  // Rest of the body of a refused request.
+  uint64_t discard_bytes = 0;  // Rest of the body of a refused request, with a data block's line end.
 
   // The undecoded part of a text retrieval line, which may have more keys than a batch holds.
   struct KeyList {

@@ -6,6 +6,14 @@
 
 namespace memtide {
 
+// True if `m` followed by `letter` is a command.
+inline bool is_meta_command(char letter) {
+  return letter == 'g' || letter == 's' || letter == 'd' || letter == 'a' || letter == 'e' || letter == 'n';
+}
+
+// Sets `value_bytes` from the line of an `ms`, or returns false if the length is uncertain.
+bool parse_meta_set_length(const CommandLine& line, uint32_t& value_bytes);
+
 // Decodes the command whose name is `m` followed by `letter`. Returns false if its data block is incomplete.
 bool decode_meta_command(DecodeContext& context, char letter, const CommandLine& line);
 

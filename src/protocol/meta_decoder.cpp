@@ -15,7 +15,7 @@ constexpr std::string_view kBadToken = "CLIENT_ERROR bad token in command line f
 constexpr std::string_view kOpaqueTooLong = "CLIENT_ERROR opaque token too long";
 constexpr std::string_view kBadKeyEncoding = "CLIENT_ERROR error decoding key";
 constexpr OperationOptions kPlainGetOptions{.competes_for_recache = true};
-constexpr OperationOptions kDebugOptions{.skips_access_update = true};
+constexpr OperationOptions kDebugOptions{.reports_idle_time = true, .skips_access_update = true};
 
 // Fills in a request and its operation from the key and the flags of a meta command. As in memcached,
 // every command accepts every flag and ignores those that do not apply to it.
@@ -68,11 +68,32 @@ class MetaParser : public RequestBatch::Slot {
     return {};
   }
 
+  // 0 is no item's token, since several commands take it to mean "unconditional". The server then chooses
+  // one.
+  std::string_view parse_new_cas(std::string_view token) {
+    uint64_t cas = 0;
+    const std::string_view error = parse_argument(token, cas);
+    if (cas != 0) {
+      get_options().new_cas = cas;
+    }
+    return error;
+  }
+
+  // The later of N and T sets the expiry of a created item.
+  std::string_view parse_new_expiry(std::string_view token) {
+    const std::string_view error = parse_argument(token, get_options().new_expiry.emplace());
+    if (options->autovivify_expiry) {
+      options->autovivify_expiry = options->new_expiry;
+    }
+    return error;
+  }
+
   std::string_view parse_flag(std::string_view token) {
     switch (token.front()) {
         // clang-format off
-      case 'c': case 'f': case 'h': case 'k': case 'l': case 's': case 't':
+      case 'c': case 'f': case 'h': case 'k': case 's': case 't':
         request.returns_flags = true; return {};
+      case 'l': request.returns_flags = get_options().reports_idle_time = true; return {};
       case 'L': case 'P': return {};
       case 'q': request.is_quiet = true; return {};
       case 'v': request.returns_value = true; return {};
@@ -88,15 +109,15 @@ class MetaParser : public RequestBatch::Slot {
       case 'C':
         return parse_argument(token, get_options().expected_cas.emplace());
       case 'E':
-        return parse_argument(token, get_options().new_cas.emplace());
+        return parse_new_cas(token);
       case 'N':
         return parse_argument(token, get_options().autovivify_expiry.emplace());
       case 'R':
+        get_options().recache_follows_touch = get_options().new_expiry.has_value();
         return parse_argument(token, get_options().recache_below_ttl.emplace());
       case 'T':
-        return parse_argument(token, request.type == RequestType::kMetaSet
-                                         ? operation.expiry
-                                         : get_options().new_expiry.emplace());
+        return request.type == RequestType::kMetaSet ? parse_argument(token, operation.expiry)
+                                                     : parse_new_expiry(token);
       case 'F':
         return parse_argument(token, operation.client_flags, kBadLineFormat);
       case 'D':
@@ -178,11 +199,17 @@ bool decode_get(DecodeContext& context, const CommandLine& line, std::string_vie
   return add_parsed_request(context, line);
 }
 
+bool refuse_set(DecodeContext& context, const CommandLine& line, std::string_view error) {
+  uint32_t value_bytes = 0;
+  return parse_meta_set_length(line, value_bytes) ? skip_data_block(context, line, value_bytes, error)
+                                                  : close_with_error(context, error);
+}
+
 [[gnu::noinline]] bool decode_set(DecodeContext& context, const CommandLine& line, std::string_view key,
                                   std::string_view flags) {
   uint32_t value_bytes = 0;
-  if (!parse_value_length(take_short_token(flags), value_bytes)) {
-    return add_fixed_reply(context, line, kBadLineFormat);
+  if (key.size() > kMaxKeyBytes || !parse_value_length(take_short_token(flags), value_bytes)) {
+    return refuse_set(context, line, key.empty() ? kUnknownCommand : kBadLineFormat);
   }
   MetaParser parser(context.batch, RequestType::kMetaSet, key, flags);
   std::string_view error = parser.parse_flags();
@@ -192,8 +219,7 @@ bool decode_get(DecodeContext& context, const CommandLine& line, std::string_vie
     error = "CLIENT_ERROR invalid mode for ms M token";
   }
   if (!error.empty()) {
-    context.state.discard_bytes = value_bytes + kLineEnd.size();
-    return add_fixed_reply(context, line, error);
+    return refuse_set(context, line, error);
   }
   if (parser.options != nullptr && parser.options->expected_cas) {
     // With a token, replace is cas. Add ignores the token, and append and prepend ignore a token of 0.
@@ -241,14 +267,22 @@ bool decode_get(DecodeContext& context, const CommandLine& line, std::string_vie
 
 }  // namespace
 
+bool parse_meta_set_length(const CommandLine& line, uint32_t& value_bytes) {
+  std::string_view arguments = line.arguments;
+  take_token(arguments);
+  return parse_value_length(take_short_token(arguments), value_bytes) && !has_numeric_token(arguments);
+}
+
 bool decode_meta_command(DecodeContext& context, char letter, const CommandLine& line) {
   if (letter == 'n') {
     return add_fixed_reply(context, line, "MN");
   }
   std::string_view flags = line.arguments;
   const std::string_view key = take_token(flags);
-  const bool is_known = letter == 'g' || letter == 's' || letter == 'd' || letter == 'a' || letter == 'e';
-  if (!is_known || (key.empty() && letter != 'e')) {
+  if (letter == 's') {
+    return decode_set(context, line, key, flags);
+  }
+  if (key.empty() && letter != 'e') {
     return add_fixed_reply(context, line, kUnknownCommand);
   }
   if (key.empty() || key.size() > kMaxKeyBytes) {
@@ -257,8 +291,6 @@ bool decode_meta_command(DecodeContext& context, char letter, const CommandLine&
   switch (letter) {
     case 'g':
       return decode_get(context, line, key, flags);
-    case 's':
-      return decode_set(context, line, key, flags);
     case 'd':
       return decode_update(context, line, RequestType::kMetaDelete, key, flags);
     case 'a':

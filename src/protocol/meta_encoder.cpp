@@ -8,8 +8,27 @@
 namespace memtide {
 namespace {
 
-int64_t get_remaining_ttl(const Item& item, UnixSeconds now) {
-  return item.expiry == 0 ? -1 : std::max<int64_t>(int64_t{item.expiry} - now, 0);
+int64_t get_remaining_ttl(UnixSeconds expiry, UnixSeconds now) {
+  return expiry == 0 ? -1 : std::max<int64_t>(int64_t{expiry} - now, 0);
+}
+
+// The expiry that the flag t reports if it precedes T and N, since flags take effect in their order.
+UnixSeconds get_initial_expiry(const Operation& operation, const OperationResult& result) {
+  if (result.was_autovivified) {
+    return 0;
+  }
+  return operation.options != nullptr && operation.options->new_expiry ? result.previous_expiry
+                                                                       : result.item.expiry;
+}
+
+bool has_value_reply(const Request& request, const Operation& operation, const OperationResult& result) {
+  if (!request.returns_value || result.status != Status::kOk) {
+    return false;
+  }
+  if (request.type == RequestType::kMetaGet) {  // With the flag C, the client may already have the value.
+    return operation.options->expected_cas != result.item.cas;
+  }
+  return request.type == RequestType::kMetaArithmetic;
 }
 
 // The flags that return a property of the item.
@@ -23,7 +42,7 @@ std::string_view get_item_flags(RequestType type, Status status) {
   return type == RequestType::kMetaGet ? "cfhlst" : "ct";
 }
 
-char* write_item_flag(char* cursor, char flag, const OperationResult& result, UnixSeconds now) {
+char* write_item_flag(char* cursor, char flag, const OperationResult& result, int64_t ttl) {
   *cursor++ = ' ';
   *cursor++ = flag;
   switch (flag) {
@@ -36,9 +55,9 @@ char* write_item_flag(char* cursor, char flag, const OperationResult& result, Un
     case 's':
       return write_number(cursor, result.item.value.size());
     case 't':
-      return write_number(cursor, get_remaining_ttl(result.item, now));
-    default:  // The time of the last access is not recorded.
-      return write_bytes(cursor, "0");
+      return write_number(cursor, ttl);
+    default:
+      return write_number(cursor, result.idle_seconds);
   }
 }
 
@@ -48,6 +67,7 @@ char* write_item_flag(char* cursor, char flag, const OperationResult& result, Un
                                               UnixSeconds now) {
   const std::string_view encoded_key = request.text.substr(0, request.encoded_key_bytes);
   const std::string_view item_flags = get_item_flags(request.type, result.status);
+  UnixSeconds expiry = get_initial_expiry(operation, result);
   // The first byte of an ms length is a digit or a sign, which matches no flag.
   std::string_view flags = request.text.substr(request.encoded_key_bytes);
   for (auto token = take_short_token(flags); !token.empty(); token = take_short_token(flags)) {
@@ -58,8 +78,10 @@ char* write_item_flag(char* cursor, char flag, const OperationResult& result, Un
       cursor = write_bytes(write_bytes(cursor, " k"), encoded_key);
       const bool is_base64 = operation.key.data() != encoded_key.data();
       cursor = is_base64 ? write_bytes(cursor, " b") : cursor;
+    } else if (flag == 'T' || (flag == 'N' && result.was_autovivified)) {
+      expiry = result.item.expiry;
     } else if (std::ranges::find(item_flags, flag) != item_flags.end()) {
-      cursor = write_item_flag(cursor, flag, result, now);
+      cursor = write_item_flag(cursor, flag, result, get_remaining_ttl(expiry, now));
     }
   }
   return cursor;
@@ -99,10 +121,10 @@ const char* get_return_code(RequestType type, Status status) {
     return;
   }
   const Item& item = result.item;
-  append_line(output,
-              fmt::format("ME {} exp={} la=0 cas={} fetch={} cls=1 size={}",
-                          request.text.substr(0, request.encoded_key_bytes), get_remaining_ttl(item, now),
-                          item.cas, result.was_accessed ? "yes" : "no", item.key.size() + item.value.size()));
+  append_line(output, fmt::format("ME {} exp={} la={} cas={} fetch={} cls=1 size={}",
+                                  request.text.substr(0, request.encoded_key_bytes),
+                                  get_remaining_ttl(item.expiry, now), result.idle_seconds, item.cas,
+                                  result.was_accessed ? "yes" : "no", item.key.size() + item.value.size()));
 }
 
 }  // namespace
@@ -118,12 +140,11 @@ void encode_meta_reply(const Request& request, const Operation& operation, const
     return;
   }
   const Status quiet_status = request.type == RequestType::kMetaGet ? Status::kNotFound : Status::kOk;
-  if (request.is_quiet && result.status == quiet_status && !result.was_autovivified) {
+  const bool has_value = has_value_reply(request, operation, result);
+  // As in memcached, a quiet `ma` returns the value only of an item that it creates.
+  if (request.is_quiet && result.status == quiet_status && !(has_value && result.was_autovivified)) {
     return;
   }
-  const bool has_value =
-      request.returns_value && result.status == Status::kOk &&
-      (request.type == RequestType::kMetaGet || request.type == RequestType::kMetaArithmetic);
   const std::string_view value = has_value ? result.item.value : std::string_view();
   // The key and the opaque token come from `text`. The length and each of six flags add a number.
   constexpr size_t kMaxFramingBytes = 32 + 7 * (2 + kMaxNumberBytes);

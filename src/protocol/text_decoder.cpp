@@ -1,9 +1,13 @@
 // The requests of the text protocol.
 #include "protocol/text_codec.h"
 
+#include <absl/strings/ascii.h>
+
+#include <algorithm>
 #include <array>
 #include <string>
 
+#include "protocol/binary_codec.h"
 #include "protocol/limits.h"
 #include "protocol/meta_codec.h"
 #include "protocol/text_syntax.h"
@@ -85,6 +89,11 @@ bool is_retrieval(std::string_view name) {
   return name == "get" || name == "gets" || name == "gat" || name == "gats";
 }
 
+bool is_text_storage(std::string_view name) {
+  return name == "set" || name == "add" || name == "replace" || name == "append" || name == "prepend" ||
+         name == "cas";
+}
+
 // Validates the whole line first, because an error cannot follow part of the values.
 [[gnu::noinline]] bool decode_retrieval(DecodeContext& context, std::string_view name,
                                         const CommandLine& line, size_t max_batch_size) {
@@ -117,10 +126,23 @@ bool is_retrieval(std::string_view name) {
   return decode_key_list(context, max_batch_size);
 }
 
+// Sets `value_bytes` from the arguments of a storage command, or returns the error if the length is
+// uncertain.
+std::string_view parse_storage_length(const Arguments& arguments, bool has_cas, uint32_t& value_bytes) {
+  const size_t required_count = has_cas ? 5 : 4;
+  if (!arguments.has_count(required_count) || (arguments.count == required_count && arguments.has_noreply)) {
+    return kUnknownCommand;
+  }
+  const bool is_certain = parse_value_length(arguments.tokens[3], value_bytes) &&
+                          !has_numeric_token(arguments.tokens[required_count]);
+  return is_certain ? std::string_view() : kBadLineFormat;
+}
+
 bool decode_storage(DecodeContext& context, const CommandLine& line, Opcode opcode, bool has_cas = false) {
   const Arguments arguments(line.arguments);
-  if (!arguments.has_count(has_cas ? 5 : 4)) {
-    return add_fixed_reply(context, line, kUnknownCommand);
+  uint32_t value_bytes = 0;
+  if (const std::string_view error = parse_storage_length(arguments, has_cas, value_bytes); !error.empty()) {
+    return close_with_error(context, error);
   }
   const RequestBatch::Slot slot = context.batch.stage_request();
   slot.request.type = RequestType::kTextStore;
@@ -129,13 +151,11 @@ bool decode_storage(DecodeContext& context, const CommandLine& line, Opcode opco
   operation.opcode = opcode;
   operation.is_result_ignored = arguments.has_noreply;
   operation.key = arguments.tokens[0];
-  uint32_t value_bytes = 0;
   uint64_t cas = 0;
   if (operation.key.size() > kMaxKeyBytes || !parse_number(arguments.tokens[1], operation.client_flags) ||
       !parse_number(arguments.tokens[2], operation.expiry) ||
-      !parse_value_length(arguments.tokens[3], value_bytes) ||
       (has_cas && !parse_number(arguments.tokens[4], cas))) {
-    return add_fixed_reply(context, line, kBadLineFormat, arguments.has_noreply);
+    return skip_data_block(context, line, value_bytes, kBadLineFormat, arguments.has_noreply);
   }
   if (has_cas) {
     OperationOptions& options = context.batch.add_options();
@@ -225,6 +245,16 @@ bool decode_verbosity(DecodeContext& context, const CommandLine& line) {
                          arguments.has_noreply);
 }
 
+// For a command that will not be executed: true if a data block or a binary value may follow its line.
+bool may_have_data_block(std::string_view name, const CommandLine& line) {
+  const std::string word =
+      absl::AsciiStrToLower(std::string(name.begin(), std::ranges::find_if_not(name, absl::ascii_isalpha)));
+  // Other servers' storage commands have the same form.
+  const Arguments arguments(line.arguments);
+  return is_text_storage(word) || word == "ms" || name.starts_with(static_cast<char>(kBinaryRequestMagic)) ||
+         (has_numeric_token(arguments.tokens[2]) && has_numeric_token(arguments.tokens[3]));
+}
+
 bool decode_administration(DecodeContext& context, std::string_view name, const CommandLine& line) {
   if (name == "flush_all") return decode_flush(context, line);
   if (name == "verbosity") return decode_verbosity(context, line);
@@ -243,32 +273,42 @@ bool decode_administration(DecodeContext& context, std::string_view name, const 
     context.state.is_closed = true;
     return add_fixed_reply(context, line, {}, /*is_quiet=*/true);
   }
-  return add_fixed_reply(context, line, kUnknownCommand);
+  return may_have_data_block(name, line) ? close_with_error(context, kUnknownCommand)
+                                         : add_fixed_reply(context, line, kUnknownCommand);
 }
 
-bool close_with_error(DecodeContext& context, std::string_view error) {
-  context.state.is_closed = true;
-  context.batch.add_request({.text = error});
-  return true;
+bool refuse_unauthenticated_command(DecodeContext& context, std::string_view name, const CommandLine& line) {
+  constexpr std::string_view kError = "CLIENT_ERROR unauthenticated";
+  if (is_retrieval(name) || !may_have_data_block(name, line)) {
+    return add_fixed_reply(context, line, kError);
+  }
+  uint32_t value_bytes = 0;
+  const bool has_length =
+      name == "ms" ? parse_meta_set_length(line, value_bytes)
+                   : is_text_storage(name) &&
+                         parse_storage_length(Arguments(line.arguments), name == "cas", value_bytes).empty();
+  return has_length ? skip_data_block(context, line, value_bytes, kError) : close_with_error(context, kError);
 }
 
 // The credentials are the value of a `set`: the user, a space and the password.
 [[gnu::noinline]] bool decode_authentication(DecodeContext& context, std::string_view name,
                                              const CommandLine& line) {
   if (name != "set") {
-    return add_fixed_reply(context, line, "CLIENT_ERROR unauthenticated");
+    return refuse_unauthenticated_command(context, name, line);
   }
   uint32_t value_bytes = 0;
-  if (!parse_value_length(Arguments(line.arguments).tokens[3], value_bytes)) {
-    return add_fixed_reply(context, line, kBadLineFormat);
+  if (!parse_storage_length(Arguments(line.arguments), /*has_cas=*/false, value_bytes).empty()) {
+    return close_with_error(context, kBadLineFormat);
   }
   if (value_bytes > kMaxCredentialBytes) {
-    context.state.discard_bytes = value_bytes + kLineEnd.size();
-    return add_fixed_reply(context, line, "CLIENT_ERROR authentication failure");
+    return skip_data_block(context, line, value_bytes, "CLIENT_ERROR authentication failure");
   }
   const size_t request_bytes = line.total_bytes + value_bytes + kLineEnd.size();
   if (!context.require_bytes(request_bytes)) {
     return false;
+  }
+  if (!context.input.substr(0, request_bytes).ends_with(kLineEnd)) {
+    return close_with_error(context, kBadDataChunk);
   }
   std::string_view password = context.input.substr(line.total_bytes, value_bytes);
   const std::string_view user = take_token(password);
@@ -280,7 +320,8 @@ bool close_with_error(DecodeContext& context, std::string_view error) {
 
 [[gnu::noinline]] bool decode_command(DecodeContext& context, std::string_view name,
                                       const CommandLine& line) {
-  if (name.size() == 2 && name.front() == 'm') return decode_meta_command(context, name.back(), line);
+  if (name.size() == 2 && name.front() == 'm' && is_meta_command(name.back()))
+    return decode_meta_command(context, name.back(), line);
   if (name == "set") return decode_storage(context, line, Opcode::kSet);
   if (name == "add") return decode_storage(context, line, Opcode::kAdd);
   if (name == "replace") return decode_storage(context, line, Opcode::kReplace);
@@ -326,7 +367,7 @@ bool decode_text_requests(DecodeContext& context, size_t max_batch_size) {
     line.arguments.remove_suffix(1);
   }
   const std::string_view text = line.arguments;
-  if (text.size() > 2 && text[0] == 'm' && text[1] != ' ' && text[2] == ' ' &&
+  if (text.size() > 2 && text[0] == 'm' && is_meta_command(text[1]) && text[2] == ' ' &&
       !state.requires_authentication) {
     line.arguments.remove_prefix(2);
     return decode_meta_command(context, text[1], line);

@@ -80,7 +80,7 @@ void encode_text_reply(const Request& request, const Operation& operation, const
                        ReplyBuffer& output) {
   if (request.is_text_get()) {
     encode_get_reply(request, operation, result, output);
-  } else if (!request.is_quiet) {
+  } else if (!request.is_quiet || result.status == Status::kReceiveFailed) {  // The latter ends the session.
     append_line(output, get_reply_line(request, result));
   }
 }

@@ -1,4 +1,7 @@
 // Tokens, numbers, data blocks and messages that the text and meta protocols share.
+//
+// No byte of a data block is ever decoded as a command. A refused storage command ends in skip_data_block if
+// the length of its block is certain, and in close_with_error otherwise.
 #pragma once
 
 #include <algorithm>
@@ -109,31 +112,54 @@ inline bool add_fixed_reply(DecodeContext& context, const CommandLine& line, std
   return true;
 }
 
+// Adds a request that replies with `error`, and ends the session.
+inline bool close_with_error(DecodeContext& context, std::string_view error) {
+  context.state.is_closed = true;
+  context.batch.add_request({.text = error});
+  return true;
+}
+
+// Consumes `line` and, unbuffered, its data block of `value_bytes`. Adds a request that replies with `error`.
+inline bool skip_data_block(DecodeContext& context, const CommandLine& line, uint32_t value_bytes,
+                            std::string_view error, bool is_quiet = false, const Operation& operation = {}) {
+  context.input.remove_prefix(line.total_bytes);
+  context.state.discard_bytes = value_bytes + kLineEnd.size();
+  context.batch.add_request({.is_quiet = is_quiet, .text = error}, operation);
+  return true;
+}
+
+// True if a token of `text` starts with a digit. After a command's length, it may be the real length, which a
+// space in the key has shifted.
+inline bool has_numeric_token(std::string_view text) {
+  for (auto token = take_short_token(text); !token.empty(); token = take_short_token(text)) {
+    if (token.front() >= '0' && token.front() <= '9') {
+      return true;
+    }
+  }
+  return false;
+}
+
 // Consumes `line` and its data block of `value_bytes`, and commits the staged `slot` with that value, or an
 // error. Returns false if the block is incomplete.
 [[gnu::always_inline]] inline bool add_storage_request(DecodeContext& context, const CommandLine& line,
                                                        uint32_t value_bytes, RequestBatch::Slot slot) {
   const auto [request, operation] = slot;
-  const bool hides_errors = request.is_quiet && request.type == RequestType::kTextStore;
   const size_t block_bytes = value_bytes + kLineEnd.size();
   if (value_bytes > context.state.max_value_bytes) {
-    context.input.remove_prefix(line.total_bytes);
-    context.state.discard_bytes = block_bytes;
-    context.batch.add_request({.is_quiet = hides_errors, .text = kValueTooLarge},
-                              make_oversized_store_operation(operation));
-    return true;
+    const bool hides_errors = request.is_quiet && request.type == RequestType::kTextStore;
+    return skip_data_block(context, line, value_bytes, kValueTooLarge, hides_errors,
+                           make_oversized_store_operation(operation));
   }
   if (!context.require_bytes(line.total_bytes + block_bytes)) {
     return context.try_add_partial_set(line.total_bytes, value_bytes, request, operation);
   }
   const std::string_view block = context.input.substr(line.total_bytes, block_bytes);
   context.input.remove_prefix(line.total_bytes + block_bytes);
-  if (block.ends_with(kLineEnd)) {
-    operation.value = block.substr(0, value_bytes);
-    context.batch.commit_request();
-  } else {
-    context.batch.add_request({.is_quiet = hides_errors, .text = kBadDataChunk});
+  if (!block.ends_with(kLineEnd)) {
+    return close_with_error(context, kBadDataChunk);
   }
+  operation.value = block.substr(0, value_bytes);
+  context.batch.commit_request();
   return true;
 }
 

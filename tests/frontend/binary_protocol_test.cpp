@@ -50,6 +50,8 @@ TEST_P(BinaryProtocolTest, ExpiryAboveThirtyDaysIsAnUnsignedUnixTime) {
   EXPECT_EQ(fetch_status(), 0);
   store_value("x", 0, 2'592'001);
   EXPECT_EQ(fetch_status(), 1);
+  store_value("x", 0, static_cast<uint32_t>(-1));
+  EXPECT_EQ(fetch_status(), 1);
 }
 
 TEST_P(BinaryProtocolTest, OversizedValueRemovesTheOldOne) {

@@ -100,15 +100,7 @@ std::string CommandGenerator::generate_text_command() {
                       "gat",
                       "gat 10",
                       "gat x key:0",
-                      "set key:0",
-                      "set key:0 0 0",
-                      "set key:0 x 0 1\r\nv",
-                      "set key:0 0 x 1 noreply",
-                      "set key:0 0 0 -1",
-                      "set key:0 0 0 1\r\nvwx",
-                      "set key:0 0 0 1 noreply\r\nvwx",
-                      "set key:0 0 0 1 2 3",
-                      "cas key:0 0 0 1",
+                      "set key:0 0 4294967295 1\r\nv",
                       "set key:0 0 0 1 other\r\nv",
                       "delete",
                       "delete key:0 0 0",
@@ -149,44 +141,28 @@ std::string CommandGenerator::generate_meta_command() {
                        choose_flags({ttl, cas, "F4294967295", "c", opaque}), value);
   }
   if (kind < 70) {
-    const std::string update =
-        is_counter ? choose_text({"", "", "T"}) : choose_text({"", "", "", "T", "N", "R"});
-    const std::string flag = update == "T" ? ttl : update == "N" ? vivify : update == "R" ? "R15000" : "";
-    return fmt::format("mg {}{} {}{}\r\n", key, common, flag,
-                       choose_flags({"s", "v", "t", opaque, "c", "f", "u"}));
+    // T, N, R and t depend on their order.
+    const std::string creation = is_counter ? "" : vivify;
+    const std::string recache = is_counter ? "" : "R15000";
+    const std::array updates{choose_flags({"t", ttl, recache}), choose_flags({recache, ttl, creation, "t"}),
+                             choose_flags({creation, ttl, "t"}), choose_flags({"t", creation})};
+    return fmt::format("mg {}{}{}{}\r\n", key, common, updates.at(draw_index(updates.size())),
+                       choose_flags({"s", "v", opaque, "c", "f", "u"}));
   }
   if (kind < (is_counter ? 74 : 94)) {
     return fmt::format("md {}{}{}\r\n", key, common, choose_flags({cas, opaque, is_counter ? "" : "I", ttl}));
   }
   if (kind < 94) {
     const std::string mode = choose_text({"", " MI", " M+", " MD", " M-"});
-    // No T: memcached loses it if an unsent reply refers to the item.
-    return fmt::format("ma {}{}{} J{}{}{}\r\n", key, common, mode, kInitialNumber, choose_flags({vivify}),
+    // No T: memcached loses it if an unsent reply refers to the item. No N with q: 1.6.18 then ignores q.
+    return fmt::format("ma {}{}{} J{}{}{}\r\n", key, common, mode, kInitialNumber,
+                       common.ends_with('q') ? "" : choose_flags({vivify}),
                        choose_flags({cas, "D17", "v", "t", "c", opaque}));
   }
-  return choose_text({"mn",
-                      "mg",
-                      "ms",
-                      "md",
-                      "ma",
-                      "me",
-                      "mz",
-                      "me absent",
-                      "mg key:0 v v",
-                      "mg key:0 !",
-                      "mg key:0 Tx",
-                      "mg = b",
-                      "ms key:0",
-                      "ms key:0 x",
-                      "ms key:0 1 !\r\nv",
-                      "ms key:0 1 MX\r\nv",
-                      "ms key:0 1 MSS\r\nv",
-                      "ms key:0 1 Fx\r\nv",
-                      "ms key:0 1 q\r\nvwx",
-                      "md key:0 Cx",
-                      "ma key:0 Dx",
-                      "ma key:0 MX",
-                      "mg absent Pproxy Lpath"}) +
+  return choose_text({"mn", "mg", "md", "ma", "me", "mz", "me absent", "mg key:0 v v", "mg key:0 !",
+                      "mg key:0 Tx", "mg = b", "ms key:0 1 !\r\nv", "ms key:0 1 MX\r\nv",
+                      "ms key:0 1 MSS\r\nv", "ms key:0 1 Fx\r\nv", "md key:0 Cx", "ma key:0 Dx",
+                      "ma key:0 MX", "mg absent Pproxy Lpath"}) +
          "\r\n";
 }
 

@@ -231,7 +231,8 @@ TEST_F(EndpointTest, LargeConditionalStoresAndBadTerminatorsKeepTheirMeaning) {
   EXPECT_EQ(client.send_request("add k 0 0 170000\r\n" + value + "\r\n"), "NOT_STORED\r\n");
   EXPECT_EQ(client.send_request("append k 0 0 170000\r\n" + value + "\r\n"), "STORED\r\n");
   EXPECT_EQ(client.send_request("set k 0 0 170000\r\n" + value + "xx"), "CLIENT_ERROR bad data chunk\r\n");
-  EXPECT_EQ(client.send_request("mg k s\r\n"), "HD s340000\r\n");
+  EXPECT_EQ(client.receive_until_closed(), "");
+  EXPECT_EQ(TcpClient(large_port_).send_request("mg k s\r\n"), "HD s340000\r\n");
 }
 
 TEST_F(EndpointTest, StalledReadersAboveTheWorkersBudgetBlockNobodyAndLoseNothing) {

@@ -45,8 +45,8 @@ TEST(LargeValueTest, ReceivedValueWithABadTerminatorChangesNothing) {
   client.send_request(make_set(0));
   const CacheUsage usage = harness.get_usage();
   const std::string request = fmt::format("set k0 0 0 {}\r\n{}xxmg k0 v\r\n", kValueBytes, make_value(1));
-  EXPECT_TRUE(client.send_request(request, 100, /*receives_values=*/true) ==
-              "CLIENT_ERROR bad data chunk\r\n" + make_hit(0));
+  EXPECT_EQ(client.send_request(request, 100, /*receives_values=*/true), "CLIENT_ERROR bad data chunk\r\n");
+  EXPECT_TRUE(SessionClient(harness).send_request("mg k0 v\r\n") == make_hit(0));
   EXPECT_EQ(client.get_received_value_count(), 1);
   EXPECT_EQ(harness.get_usage().item_count, usage.item_count);
 }

@@ -1,7 +1,10 @@
 // Meta features that the differential test cannot cover, because they depend on time or are newer than
 // Debian's memcached, and the transcripts on which clients rely.
+#include <absl/strings/str_split.h>
 #include <fmt/core.h>
 #include <gmock/gmock.h>
+
+#include <set>
 
 #include "tests/frontend/session_client.h"
 
@@ -26,7 +29,7 @@ TEST_P(MetaProtocolTest, ReturnsFlagsInRequestOrder) {
             "VA 2 t70 Oxy s2 c77 f4294967295 kk\r\nhi\r\n");
   EXPECT_EQ(send_request("mg absent s v Oxy k\r\n"), "EN Oxy kabsent\r\n");
   EXPECT_EQ(send_request("mg k T0 t\r\nme absent\r\n"), "HD t-1\r\nEN\r\n");
-  EXPECT_THAT(send_request("me k\r\n"), testing::StartsWith("ME k exp=-1 la=0 cas=77 fetch="));
+  EXPECT_THAT(send_request("me k\r\n"), testing::ContainsRegex("^ME k exp=-1 la=[0-9]+ cas=77 fetch="));
 }
 
 TEST_P(MetaProtocolTest, ReportsWhetherAnItemHasBeenRead) {
@@ -68,6 +71,74 @@ TEST_P(MetaProtocolTest, DeleteCanLeaveAnEmptyItemAndAppendCanCreateOne) {
   EXPECT_EQ(send_request("ms k 1 MA\r\nx\r\nms k 1 MA N50\r\nx\r\n"), "NS\r\nHD\r\n");
   EXPECT_EQ(send_request("ms k 1 MP N9 s\r\ny\r\nmg k v t\r\n"), "HD s2\r\nVA 2 t50\r\nyx\r\n");
   EXPECT_EQ(send_request("md k x\r\nmg k v\r\n"), "HD\r\nVA 0\r\n\r\n");
+}
+
+TEST_P(MetaProtocolTest, EmptiedItemHasNoFlagsAndNoTtl) {
+  send_request("ms y 2 F5 T100\r\nhi\r\n");
+  EXPECT_EQ(send_request("md y x\r\nmg y v f t\r\n"), "HD\r\nVA 0 f0 t-1\r\n\r\n");
+  EXPECT_EQ(send_request("md y x I T30\r\nmg y s t\r\n"), "HD\r\nHD s0 t30 X W\r\n");
+}
+
+TEST_P(MetaProtocolTest, GetOmitsTheValueIfTheCasTokenMatches) {
+  send_request("ms k 1 E5\r\nx\r\n");
+  EXPECT_EQ(send_request("mg k v C5 s T60 t\r\n"), "HD s1 t60\r\n");
+  EXPECT_EQ(send_request("mg k v C5\r\nmg k v C6\r\nmg absent v C5\r\n"), "HD\r\nVA 1\r\nx\r\nEN\r\n");
+}
+
+TEST_P(MetaProtocolTest, ServerChoosesTheCasTokenInPlaceOfZero) {
+  for (const char* request :
+       {"ms k 1 E0\r\n1\r\n", "ma k E0\r\n", "md k I E0\r\n", "md k\r\nmg k N0 E0\r\n"}) {
+    send_request(request);
+    EXPECT_THAT(send_request("mg k c\r\n"), testing::ContainsRegex("^HD c[1-9]")) << request;
+  }
+}
+
+TEST_P(MetaProtocolTest, QuietArithmeticCreatesAnItemSilently) {
+  EXPECT_EQ(send_request("ma k q N0 J7\r\nmg k v t\r\n"), "VA 1 t-1\r\n7\r\n");
+}
+
+TEST_P(MetaProtocolTest, TtlFlagsTakeEffectInRequestOrder) {
+  send_request("ms k 1 T100\r\n1\r\n");
+  EXPECT_EQ(send_request("mg k t T500\r\nmg k T20 t\r\nma k t T70\r\n"), "HD t100\r\nHD t20\r\nHD t20\r\n");
+  EXPECT_EQ(send_request("mg k T900 R100\r\nmg k R1000 T2000\r\n"), "HD\r\nHD W\r\n");
+  EXPECT_EQ(send_request("mg a t N30\r\nmg b T99 N30 t\r\nmg c N30 T99 t\r\nma d T99 N30 t\r\n"),
+            "HD t-1 W\r\nHD t30 W\r\nHD t99 W\r\nHD t30\r\n");
+}
+
+TEST_P(MetaProtocolTest, ReportsTheTimeSinceTheLastAccess) {
+  send_request("ms k 1\r\nx\r\n");
+  harness_.advance_time(seconds(100));
+  send_request("ms chosen 1 E5\r\nx\r\n");
+  harness_.advance_time(seconds(5));
+  EXPECT_EQ(send_request("mg k l u\r\nmg k l\r\nmg k l\r\nmg chosen l\r\n"),
+            "HD l105\r\nHD l105\r\nHD l0\r\nHD l5\r\n");
+  for (const char* access : {"get k\r\n", "touch k 900\r\n", "ms k 1\r\ny\r\n", "append k 0 0 1\r\nz\r\n"}) {
+    harness_.advance_time(seconds(60));
+    send_request(access);
+    harness_.advance_time(seconds(7));
+    EXPECT_THAT(send_request("me k\r\nmg k l\r\n"), testing::MatchesRegex("ME k .* la=7 .*HD l7\r\n"))
+        << access;
+  }
+  EXPECT_EQ(send_request("mg new l N30\r\n"), "HD l0 W\r\n");
+}
+
+// The table of reads is far smaller than this number of keys.
+TEST(MetaIdleTimeTest, UnknownReadsNeverMakeAnItemLookFresher) {
+  constexpr int kKeyCount = 30'000;
+  CacheHarness harness({.local_pages = 256});
+  SessionClient client(harness);
+  const auto send_for_each_key = [&](std::string_view pattern) {
+    std::string requests;
+    for (int index = 0; index < kKeyCount; ++index) requests += fmt::format(fmt::runtime(pattern), index);
+    return client.send_request(requests);
+  };
+  send_for_each_key("ms k{} 0\r\n\r\n");
+  harness.advance_time(seconds(40));
+  send_for_each_key("mg k{} l\r\n");
+  harness.advance_time(seconds(3));
+  const std::string replies = send_for_each_key("mg k{} l u\r\n");
+  const std::set<std::string> lines = absl::StrSplit(replies, "\r\n", absl::SkipEmpty());
+  EXPECT_THAT(lines, testing::ElementsAre("HD l3", "HD l43"));
 }
 
 TEST_P(MetaProtocolTest, ArithmeticCanUpdateTheTtl) {

@@ -33,6 +33,13 @@ TEST_P(TextProtocolTest, ExpiryAboveThirtyDaysIsAUnixTime) {
   EXPECT_EQ(send_request("get b c\r\n"), "VALUE c 0 1\r\nx\r\nEND\r\n");
 }
 
+TEST_P(TextProtocolTest, DistantDatesAreValid) {
+  for (const char* expiry : {"2147483648", "4102444800", "4294967296", "1800000000000"}) {
+    EXPECT_EQ(send_request(fmt::format("set k 0 {} 1\r\nx\r\nmg k\r\n", expiry)), "STORED\r\nHD\r\n")
+        << expiry;
+  }
+}
+
 TEST_P(TextProtocolTest, ItemsExpireAtTheirTime) {
   send_request(fmt::format("set a 0 10 1\r\nx\r\nset b 0 {} 1\r\nx\r\nset c 0 10 1\r\nx\r\n",
                            harness_.get_unix_time() + 10));
@@ -46,6 +53,10 @@ TEST_P(TextProtocolTest, ItemsExpireAtTheirTime) {
 TEST_P(TextProtocolTest, NegativeExpiryRemovesTheValue) {
   for (const auto& [request, reply] : {std::pair{"set k 0 -1 1\r\ny\r\n", "STORED\r\n"},
                                        {"replace k 0 -1 1\r\ny\r\n", "STORED\r\n"},
+                                       {"set k 0 4294967295 1\r\ny\r\n", "STORED\r\n"},
+                                       {"ms k 1 T4294963696\r\ny\r\n", "HD\r\n"},
+                                       {"touch k 4294967295\r\n", "TOUCHED\r\n"},
+                                       {"flush_all 4294967295\r\n", "OK\r\n"},
                                        {"touch k -1\r\n", "TOUCHED\r\n"},
                                        {"gat -1 k\r\n", "VALUE k 0 1\r\nx\r\nEND\r\n"}}) {
     send_request("set k 0 0 1\r\nx\r\n");
@@ -108,8 +119,8 @@ TEST_P(TextProtocolTest, OversizedKeyIsAnErrorOnAnOpenConnection) {
   const std::string key(kMaxKeyBytes + 1, 'k');
   send_request("set a 0 0 1\r\nx\r\n");
   for (const char* pattern :
-       {"get {}", "get a {} a", "gats 1 a {}", "set {} 0 0 1", "cas {} 0 0 1 1", "delete {}", "incr {} 1",
-        "touch {} 1", "mg {} v", "ms {} 1", "md {}", "ma {}", "me {}"}) {
+       {"get {}", "get a {} a", "gats 1 a {}", "set {} 0 0 1\r\nx", "cas {} 0 0 1 1\r\nx", "delete {}",
+        "incr {} 1", "touch {} 1", "mg {} v", "ms {} 1\r\nx", "md {}", "ma {}", "me {}"}) {
     EXPECT_EQ(send_request(fmt::format(fmt::runtime(pattern), key) + "\r\n"),
               "CLIENT_ERROR bad command line format\r\n")
         << pattern;
@@ -145,15 +156,8 @@ TEST_P(TextProtocolTest, AppendChangesTheCasTokenAndTouchDoesNot) {
 }
 
 TEST_P(TextProtocolTest, BadDataChunkStoresNothing) {
-  EXPECT_EQ(send_request("set k 0 0 1\r\nxyz\r\nget k\r\n"),
-            "CLIENT_ERROR bad data chunk\r\nERROR\r\nEND\r\n");
-}
-
-TEST_P(TextProtocolTest, NumbersOutOfRangeAreErrors) {
-  for (const char* line : {"set k 4294967296 0 1", "set k -1 0 1", "set k 0 0 -1", "set k 0 0 4294967296",
-                           "set k 0 1e3 1", "cas k 0 0 1 18446744073709551616"}) {
-    EXPECT_EQ(send_request(std::string(line) + "\r\n"), "CLIENT_ERROR bad command line format\r\n") << line;
-  }
+  EXPECT_EQ(send_request("set k 0 0 1\r\nxyz\r\n"), "CLIENT_ERROR bad data chunk\r\n");
+  EXPECT_EQ(SessionClient(harness_).send_request("get k\r\n"), "END\r\n");
 }
 
 TEST_P(TextProtocolTest, AcceptsBareLineFeedsAndRepeatedSpaces) {

@@ -1,0 +1,1 @@
+memtide_add_library(cache_command SOURCES access_times.cpp DEPENDS memtide_base)
