@@ -35,7 +35,7 @@ struct CacheCallbacks {
 struct CacheOptions {
   uint32_t size_pages = 0;    // The tenant's configured size. It fixes the index geometry.
   uint32_t worker_count = 1;  // Upper bound of CacheAccess's worker_index.
-  uint64_t secret = 0;        // Random. Seeds key hashes, checksums and CAS tokens.
+  uint64_t secret = 0;        // Random. Seeds key hashes and CAS tokens.
   // How long a writer without free space waits for the network before items are evicted instead.
   Duration max_upload_wait = std::chrono::milliseconds(10);
   // How long it waits in all before its write fails. Reached only if another worker is descheduled in a read

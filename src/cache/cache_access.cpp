@@ -179,10 +179,12 @@ void CacheAccess::examine_remote_candidate(const Operation& operation, bool may_
     lookup.state = Lookup::State::kNeedsRead;
   } else if (!bytes || bytes->empty()) {
     state_.add_count(Counter::kRemoteReadFailures);
-  } else if (const auto record =
-                 Record::parse_verified(*bytes, segment.get_checksum_seed(storage_.options.secret, offset))) {
-    lookup.state = record->get_key() == operation.key ? Lookup::State::kFound : Lookup::State::kAbsent;
-    record->decode_item(item);
+  } else if (const auto plaintext =
+                 state_.sealer.open(*segment.sealing_key, segment.sequence, offset, *bytes,
+                                    get_record_framing(), remote_items_.get_plaintext_buffer(*bytes))) {
+    const Record record(plaintext->data());
+    lookup.state = record.get_key() == operation.key ? Lookup::State::kFound : Lookup::State::kAbsent;
+    record.decode_item(item);
   } else {
     state_.add_count(Counter::kChecksumFailures);
   }

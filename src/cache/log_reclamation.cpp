@@ -127,6 +127,7 @@ void Log::recycle_segment(Segment& segment) {
   if (segment.has_large_record.exchange(false)) --large_segment_count_;
   segment.state = SegmentState::kFree;
   segment.remote_page = {};
+  segment.sealing_key.reset();
   segments_.get_address(segment.id) = nullptr;
   free_segments_.push_back(&segment);
 }

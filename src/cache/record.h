@@ -4,7 +4,7 @@
 //
 // The header holds both lengths and one bit of the access pattern, and says which optional fields follow. The
 // extension holds the top 16 bits of a CAS token that a client chose, and the meta protocol's state bits. In
-// the remote tier, an 8-byte checksum follows the value.
+// the remote tier, the record is encrypted, and a tag follows the value.
 #pragma once
 
 #include <bit>
@@ -15,6 +15,7 @@
 #include <string_view>
 
 #include "base/hash.h"
+#include "cache/codec/record_sealer.h"
 #include "cache/operation.h"
 
 namespace memtide {
@@ -22,9 +23,8 @@ namespace memtide {
 static_assert(std::endian::native == std::endian::little);
 
 inline constexpr uint32_t kRecordKeyOffset = 10;
-inline constexpr uint32_t kChecksumBytes = 8;
-inline constexpr uint32_t kMaxRecordBytes = uint32_t{1} << 20;  // Checksum included.
-inline constexpr uint32_t kMaxRecordOverheadBytes = kRecordKeyOffset + kMaxKeyBytes + 11 + kChecksumBytes;
+inline constexpr uint32_t kMaxRecordBytes = uint32_t{1} << 20;  // Tag included.
+inline constexpr uint32_t kMaxRecordOverheadBytes = kRecordKeyOffset + kMaxKeyBytes + 11 + kSealTagBytes;
 inline constexpr uint64_t kCompactCasMask = (uint64_t{1} << 48) - 1;
 
 // A view of one encoded record.
@@ -67,24 +67,11 @@ class Record {
     std::memcpy(data, &header, sizeof(header));
   }
 
-  // Returns the record at the start of untrusted `bytes` if it is whole and its checksum matches.
-  static std::optional<Record> parse_verified(std::span<const char> bytes, uint64_t checksum_seed) {
-    if (bytes.size() < kRecordKeyOffset + kChecksumBytes) return std::nullopt;
-    const Record record(bytes.data());
-    if (record.get_size() > bytes.size() - kChecksumBytes) return std::nullopt;
-    uint64_t checksum = 0;
-    std::memcpy(&checksum, bytes.data() + record.get_size(), kChecksumBytes);
-    if (checksum != record.compute_checksum(checksum_seed)) return std::nullopt;
-    return record;
-  }
-
-  uint64_t compute_checksum(uint64_t seed) const { return hash_bytes({data_, get_size()}, seed); }
-
   bool is_overwritten() const { return (header_ & kIsOverwritten) != 0; }
   const char* data() const { return data_; }
   std::string_view get_key() const { return {data_ + kRecordKeyOffset, get_key_bytes()}; }
 
-  // Without the checksum.
+  // Without the tag.
   uint32_t get_size() const {
     return kRecordKeyOffset + get_key_bytes() + ((header_ & kHasFlags) != 0 ? 4 : 0) +
            ((header_ & kHasExpiry) != 0 ? 4 : 0) + ((header_ & kHasExtension) != 0 ? 3 : 0) +
@@ -136,5 +123,8 @@ class Record {
   const char* data_ = nullptr;
   uint32_t header_ = 0;
 };
+
+inline size_t get_record_bytes(const char* header) { return Record(header).get_size(); }
+inline RecordFraming get_record_framing() { return {kRecordKeyOffset, get_record_bytes}; }
 
 }  // namespace memtide

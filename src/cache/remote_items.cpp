@@ -25,7 +25,7 @@ void RemoteItems::add_read(uint64_t position, const PageRead& read) {
 }
 
 std::span<PageRead> RemoteItems::allocate_destinations() {
-  buffer_ = std::make_unique_for_overwrite<char[]>(total_bytes_);
+  buffer_ = std::make_unique_for_overwrite<char[]>(2 * total_bytes_);
   char* destination = buffer_.get();
   for (PageRead& read : reads_) {
     read.destination = destination;

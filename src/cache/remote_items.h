@@ -20,7 +20,7 @@ class RemoteItems {
     if (!reads_.empty()) discard_reads();
   }
 
-  size_t get_byte_count() const { return total_bytes_ + reads_.capacity() * sizeof(PageRead); }
+  size_t get_byte_count() const { return 2 * total_bytes_ + reads_.capacity() * sizeof(PageRead); }
 
   // The remaining methods are for the cache.
 
@@ -37,6 +37,10 @@ class RemoteItems {
 
   // Returns nothing if `position` was not requested, and an empty span if its read failed.
   std::optional<std::span<const char>> find_bytes(uint64_t position);
+  // Space for the plaintext of a result of find_bytes.
+  char* get_plaintext_buffer(std::span<const char> bytes) {
+    return buffer_.get() + (bytes.data() - buffer_.get()) + total_bytes_;
+  }
 
  private:
   static constexpr size_t kMaxRoundBytes = 2 * kMiB;

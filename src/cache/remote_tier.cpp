@@ -4,6 +4,8 @@
 #include <tuple>
 #include <utility>
 
+#include "cache/record.h"
+
 namespace memtide {
 namespace {
 
@@ -75,6 +77,7 @@ void RemoteTier::drop_all_segments() {
     }
     return_free_pages(lender);
   }
+  sealing_key_ = std::make_shared<SealingKey>();
   // Last, because records move only into local segments.
   log_.drop_local_segments();
 }
@@ -149,19 +152,23 @@ bool RemoteTier::start_upload(TimePoint now) {
   lender->free_pages.pop_front();
   LeasedPage& page = lender->pages.at(page_index);
   page.segment = segment;
+  segment->sealing_key = sealing_key_;
   segment->set_claimed(true);
   ++lender->upload_count;
   ++upload_count_;
   const FinishedUpload upload{SegmentHandle(*segment), {lender->lender, page_index, page.epoch}};
   lock.unlock();
 
+  // A repeated upload has the same plaintext, so it may use the same nonces.
+  std::vector<char> image(segment->used_bytes);
+  sealer_.seal_image(*segment->sealing_key, segment->sequence, {segment->data, image.size()},
+                     get_record_framing(), image.data());
   const bool has_started =
-      transfer_.try_write(upload.page, 0, {segment->data, segment->used_bytes},
-                          [completions = completions_, upload](bool has_succeeded) {
-                            const std::scoped_lock completion_lock(completions->mutex);
-                            completions->uploads.push_back({upload.handle, upload.page, has_succeeded});
-                            completions->notify();
-                          });
+      transfer_.try_write(upload.page, 0, image, [completions = completions_, upload](bool has_succeeded) {
+        const std::scoped_lock completion_lock(completions->mutex);
+        completions->uploads.push_back({upload.handle, upload.page, has_succeeded});
+        completions->notify();
+      });
   // Full transfer buffers are not the lender's fault, so its retry time stays at `now`.
   if (!has_started) finish_upload(upload, now - kUploadRetryDelay);
   return has_started;

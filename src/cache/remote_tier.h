@@ -55,7 +55,7 @@ class RemoteTier {
   void release_remote_pages(Incarnation lender, uint32_t page_count);
   void drop_remote_pages(Incarnation lender, std::span<const PageIndex> pages);
 
-  // Drops the segments of both tiers and keeps their pages.
+  // Drops the segments of both tiers and keeps their pages. Retires the sealing key.
   void drop_all_segments();
 
   RemoteStatus get_status(TimePoint now) const;
@@ -123,9 +123,11 @@ class RemoteTier {
   PageTransfer& transfer_;
   const std::shared_ptr<CompletionQueue> completions_ = std::make_shared<CompletionQueue>();
   std::deque<SegmentImage> images_;  // Maintenance only.
+  RecordSealer sealer_;
 
   mutable std::mutex mutex_;
   std::map<Incarnation, LenderPages> lenders_;
+  std::shared_ptr<const SealingKey> sealing_key_ = std::make_shared<SealingKey>();
   uint32_t upload_count_ = 0;
   uint32_t read_back_count_ = 0;
   uint32_t lost_page_count_ = 0;

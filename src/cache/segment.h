@@ -19,6 +19,7 @@
 #include "base/clock.h"
 #include "base/hash.h"
 #include "base/mapped_region.h"
+#include "cache/codec/record_sealer.h"
 #include "cache/extent_allocator.h"
 #include "cache/index_format.h"
 #include "memory/page_io.h"
@@ -28,7 +29,7 @@ namespace memtide {
 enum class SegmentState : uint8_t { kFree, kLocal, kRemote, kDropped };
 
 // Clients write to probation. Items that are read move to main. Items that leave both are packed, with
-// checksums, into overflow segments, which are uploaded to leased pages.
+// gaps for their tags, into overflow segments, which are uploaded to leased pages.
 enum class Queue : uint8_t { kProbation, kMain, kOverflow };
 inline constexpr size_t kQueueCount = 3;
 
@@ -51,14 +52,10 @@ struct alignas(kCacheLineBytes) Segment : SegmentHook {
   bool is_claimed() const { return claimed_sequence == sequence; }
   void set_claimed(bool is_claimed) { claimed_sequence = is_claimed ? sequence.load() : 0; }
 
-  // Binds a remote record's checksum to the tenant, this use of the page and the record's offset.
-  uint64_t get_checksum_seed(uint64_t secret, uint32_t offset) const {
-    return hash_integer(get_position(offset), secret);
-  }
   // Identifies one record among all that the tenant ever wrote.
   uint64_t get_position(uint32_t offset) const { return (sequence * kMaxPageBytes) + offset; }
 
-  // Overflow only. `stored_bytes` includes the checksum.
+  // Overflow only. `stored_bytes` includes the tag.
   void record_size(IndexEntry entry, uint32_t stored_bytes) {
     size_bound_sum += IndexFormat::get_size_bound(entry);
     uint32_t& max_bytes = max_bytes_by_size_class[IndexFormat::get_size_class(entry)];
@@ -76,7 +73,8 @@ struct alignas(kCacheLineBytes) Segment : SegmentHook {
   std::atomic<uint64_t> sequence{0};    // The blocks of all earlier segments. Never repeats, unlike the id.
   std::atomic<uint32_t> used_bytes{0};  // Final one grace period after sealing.
 
-  RemotePage remote_page;       // Valid and constant while kRemote.
+  RemotePage remote_page;                         // Valid and constant while kRemote.
+  std::shared_ptr<const SealingKey> sealing_key;  // Likewise.
   uint64_t size_bound_sum = 0;  // Overflow only: scales the size of an entry that is removed unread.
   std::array<uint32_t, kSizeClassCount> max_bytes_by_size_class{};  // Overflow only.
 

@@ -38,7 +38,13 @@ SegmentCleaner::SegmentCleaner(Storage& storage, EvictionPolicy& policy, Segment
       queue_(Queue::kOverflow),
       block_count_(kBlocksPerPage),
       image_(std::move(image.bytes)),
-      bytes_(image_.get(), handle_.get_segment().used_bytes) {}
+      plaintext_(std::make_unique_for_overwrite<char[]>(handle_.get_segment().used_bytes)),
+      bytes_(plaintext_.get(), handle_.get_segment().used_bytes) {
+  const Segment& segment = handle_.get_segment();
+  verified_bytes_ =
+      state_.sealer.open_image(*segment.sealing_key, segment.sequence, {image_.get(), bytes_.size()},
+                               get_record_framing(), plaintext_.get());
+}
 
 SegmentCleaner::Progress SegmentCleaner::run_step(const CleaningConditions& conditions) {
   if (!handle_.is_valid()) return finish_cleaning(/*is_clean=*/false);
@@ -75,9 +81,8 @@ SegmentCleaner::Progress SegmentCleaner::run_step(const CleaningConditions& cond
 }
 
 std::optional<Record> SegmentCleaner::read_record(uint32_t offset) const {
-  if (!is_remote()) return Record(bytes_.data() + offset);
-  return Record::parse_verified(bytes_.subspan(offset),
-                                handle_.get_segment().get_checksum_seed(storage_.options.secret, offset));
+  if (offset >= verified_bytes_) return std::nullopt;
+  return Record(bytes_.data() + offset);
 }
 
 bool SegmentCleaner::clean_record(const PendingRecord& pending, const CleaningConditions& conditions) {
@@ -151,20 +156,14 @@ std::optional<IndexEntry> SegmentCleaner::copy_record(const PendingRecord& pendi
                                                       Destination destination) {
   const uint32_t record_bytes = pending.record.get_size();
   const bool is_demotion = destination.queue == Queue::kOverflow;
-  const uint32_t stored_bytes = record_bytes + (is_demotion ? kChecksumBytes : 0);
+  const uint32_t stored_bytes = record_bytes + (is_demotion ? kSealTagBytes : 0);
   const Reservation space = storage_.log.reserve_for_cleaner(destination.queue, stored_bytes, expiry);
   if (!space) return std::nullopt;
   std::memcpy(space.address, pending.record.data(), record_bytes);
   Record::set_overwritten(space.address, (destination.pattern & kOverwritten) != 0);
   const IndexEntry entry = storage_.format.make_entry(pending.hash, space.segment->id, space.offset,
                                                       stored_bytes, destination.pattern);
-  if (is_demotion) {
-    const uint64_t checksum =
-        Record(space.address)
-            .compute_checksum(space.segment->get_checksum_seed(storage_.options.secret, space.offset));
-    std::memcpy(space.address + record_bytes, &checksum, kChecksumBytes);
-    space.segment->record_size(entry, stored_bytes);
-  }
+  if (is_demotion) space.segment->record_size(entry, stored_bytes);
   state_.add_count(is_demotion ? Counter::kDemotedBytes : Counter::kRelocatedBytes, stored_bytes);
   state_.live_bytes.add(stored_bytes);  // The source's bytes are subtracted when its segment is freed.
   if (is_demotion == is_remote()) retained_bytes_ += stored_bytes;

@@ -55,7 +55,7 @@ class SegmentCleaner {
   };
 
   uint32_t get_stored_size(const Record& record) const {
-    return record.get_size() + (queue_ == Queue::kOverflow ? kChecksumBytes : 0);
+    return record.get_size() + (queue_ == Queue::kOverflow ? kSealTagBytes : 0);
   }
   std::optional<Record> read_record(uint32_t offset) const;
   // Returns false if it has to wait for free space.
@@ -74,7 +74,9 @@ class SegmentCleaner {
   const Queue queue_;
   const uint32_t block_count_;
   const std::shared_ptr<const char[]> image_;
+  const std::unique_ptr<char[]> plaintext_;  // Of `image_`.
   const std::span<const char> bytes_;
+  size_t verified_bytes_ = SIZE_MAX;
   uint32_t offset_ = 0;
   uint32_t retained_bytes_ = 0;
   bool is_out_of_space_ = false;  // The record at `offset_` has found no space once.

@@ -46,7 +46,7 @@ void Storage::account_removal(IndexEntry entry, ThreadState& state) const {
   uint32_t bytes = 0;
   if (const char* address = segments.get_address(segment.id)) {
     bytes = Record(address + format.get_offset(entry)).get_size() +
-            (segment.queue == Queue::kOverflow ? kChecksumBytes : 0);
+            (segment.queue == Queue::kOverflow ? kSealTagBytes : 0);
   } else if (segment.state == SegmentState::kRemote) {
     bytes = uint64_t{IndexFormat::get_size_bound(entry)} * segment.used_bytes / segment.size_bound_sum;
   }

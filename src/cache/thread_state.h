@@ -9,6 +9,7 @@
 #include "base/cache_statistics.h"
 #include "base/single_writer_counter.h"
 #include "base/types.h"
+#include "cache/codec/record_sealer.h"
 #include "market/curve/key_event.h"
 
 namespace memtide {
@@ -21,6 +22,7 @@ struct alignas(kCacheLineBytes) ThreadState {
   SingleWriterCounter<int64_t> entry_count;
   SingleWriterCounter<int64_t> live_bytes;
 
+  RecordSealer sealer;
   uint32_t promotion_candidate_count = 0;
   std::vector<KeyEvent> key_events;
 };

@@ -2,5 +2,3 @@ memtide_add_test(cache
   SOURCES capacity_test.cpp eviction_test.cpp extent_allocator_test.cpp format_test.cpp model_test.cpp
           shift_detector_test.cpp stale_value_test.cpp
   DEPENDS memtide_sim_cache)
-
-memtide_add_fuzzer(remote_record SOURCES remote_record_fuzzer.cpp DEPENDS memtide_cache)

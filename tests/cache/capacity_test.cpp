@@ -248,8 +248,8 @@ TEST(CapacityTest, ReadsNoMoreThanTheRecordOfARemoteItem) {
   store_range(client, 0, 600, 1000);
   EXPECT_EQ(count_hits(client, 0, 600, 1000), 600);
   ASSERT_GT(harness.get_counter(Counter::kRemoteHits), 300);
-  // The key has 30 bytes, the header 10 and the checksum 8.
-  EXPECT_EQ(client.get_remote_read_bytes(), harness.get_counter(Counter::kRemoteHits) * 1048);
+  // The key has 30 bytes, the header 10 and the tag 16.
+  EXPECT_EQ(client.get_remote_read_bytes(), harness.get_counter(Counter::kRemoteHits) * 1056);
 }
 
 TEST(CapacityTest, ReadsWholeRemoteRecordsOfDifferentSizesInOneSizeClass) {

@@ -48,7 +48,7 @@ TEST(RecordTest, HoldsTheLargestItemWithEveryOptionalField) {
   const std::string key(kMaxKeyBytes, 'k');
   const std::string value(kMaxRecordBytes - kMaxRecordOverheadBytes, 'v');
   const Item item{key, value, UINT64_MAX, UINT32_MAX, UINT32_MAX, true, true};
-  std::vector<char> bytes(kMaxRecordBytes - kChecksumBytes);
+  std::vector<char> bytes(kMaxRecordBytes - kSealTagBytes);
   ASSERT_EQ(Record::get_encoded_size(item, value.size()), bytes.size());
   EXPECT_FALSE(Record::encode_item(bytes.data(), item, {}).is_overwritten());
   Record::set_overwritten(bytes.data(), true);

@@ -10,6 +10,8 @@ from support.processes import BINARY_DIRECTORY, start_process
 
 Link = tuple[int, int]  # The source and the destination.
 
+CLEARTEXT_MARKER = "#chunk#:"  # history::kChunkMarker
+
 
 class FaultProxy:
     def __init__(self) -> None:
@@ -32,6 +34,10 @@ class FaultProxy:
 
     def get_corrupted_value_count(self) -> int:
         return int(self._send_faults()["corrupted_value_count"])
+
+    def get_cleartext_count(self) -> int:
+        """Returns the count of forwarded buffers that contained CLEARTEXT_MARKER."""
+        return int(self._send_faults()["cleartext_count"])
 
     @contextmanager
     def inject_fault(self, links: Iterable[Link], **fault: Any) -> Iterator[None]:

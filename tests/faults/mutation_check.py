@@ -28,8 +28,8 @@ MUTATIONS = [
     Mutation("fence", "src/transport/page/page_fence.cpp",
              "entry.borrower == capability.borrower && entry.epoch == capability.epoch &&", "",
              ["transport_test", "test_faults.py::test_delayed_writes_miss_recalled_pages"]),
-    Mutation("checksum", "src/cache/record.h",
-             "checksum != record.compute_checksum(checksum_seed)", "false",
+    Mutation("authentication tag", "src/cache/codec/record_sealer.cpp",
+             "cipher.verify_tag(bytes.data() + record_bytes)", "true",
              ["cache_test", "test_faults.py::test_corrupted_pages_become_misses"]),
     Mutation("compare-and-swap", "src/cache/segment_cleaner.cpp",
              "format.get_segment(candidates.get_entry()) != handle_.get_segment().id ||\n"

@@ -10,7 +10,7 @@
 
 namespace memtide::history {
 
-// Starts each chunk. The fault proxy searches for it to corrupt page contents and nothing else.
+// Starts each chunk. The fault proxy searches for it to detect cleartext between servers.
 inline constexpr std::string_view kChunkMarker = "#chunk#:";
 inline constexpr uint32_t kMinChunkBytes = 40;
 

@@ -24,7 +24,7 @@ struct LinkFault {
   // Datagrams are dropped. Stream bytes, and the end of a stream, are delivered once the link is unblocked.
   bool is_blocked = false;
   Duration delay{};                   // Before each forwarded piece of a stream.
-  double corruption_probability = 0;  // For each value of memtide-history in a stream.
+  double corruption_probability = 0;  // For each 64 bytes of page contents in a stream.
 };
 
 class Links {

@@ -38,7 +38,8 @@ json run_command(Proxy& proxy, const json& command) {
   } else {
     return {{"error", "unknown command " + name}};
   }
-  return {{"corrupted_value_count", proxy.get_corrupted_value_count()}};
+  return {{"corrupted_value_count", proxy.get_corrupted_value_count()},
+          {"cleartext_count", proxy.get_cleartext_count()}};
 }
 
 }  // namespace

@@ -14,6 +14,7 @@ namespace memtide::fault_proxy {
 namespace {
 
 constexpr size_t kBufferBytes = 256 * kKiB;
+constexpr size_t kMaxHandshakeBytes = 256;
 
 sockaddr_in make_loopback_address(uint16_t port) {
   return {.sin_family = AF_INET, .sin_port = htons(port), .sin_addr = {htonl(INADDR_LOOPBACK)}};
@@ -38,17 +39,19 @@ void prepare_reset(const Socket& socket) {
   shutdown(socket.get_descriptor(), SHUT_RD);
 }
 
-// Flips one bit in a value, or in the record header and key before it. Returns the count of changed values.
+// Flips bits in page contents and not in frames, which have zeros and small status bytes where ciphertext
+// rarely has. Returns the count of flipped bits.
 uint64_t corrupt_values(std::span<char> bytes, double probability, std::minstd_rand& random) {
-  // A key of memtide-history and a record header together are longer than this.
-  constexpr size_t kPrecedingBytes = 16;
-  const std::string_view text(bytes.data(), bytes.size());
+  constexpr size_t kWindowBytes = 64;
+  constexpr uint8_t kMaxStatusByte = 8;
   uint64_t count = 0;
-  for (size_t offset = text.find(history::kChunkMarker, kPrecedingBytes);
-       offset != std::string_view::npos && offset + history::kMinChunkBytes <= text.size();
-       offset = text.find(history::kChunkMarker, offset + 1)) {
-    if (!std::bernoulli_distribution(probability)(random)) continue;
-    char& byte = bytes[offset - kPrecedingBytes + (random() % (kPrecedingBytes + history::kMinChunkBytes))];
+  for (; bytes.size() >= kWindowBytes; bytes = bytes.subspan(kWindowBytes)) {
+    const std::span<char> window = bytes.first(kWindowBytes);
+    char& byte = window[(kWindowBytes / 2) - 4 + (random() % 8)];
+    if (!std::bernoulli_distribution(probability)(random) || std::ranges::count(window, 0) > 0 ||
+        static_cast<uint8_t>(byte) <= kMaxStatusByte) {
+      continue;
+    }
     byte = static_cast<char>(byte ^ (1 << (random() % 8)));
     ++count;
   }
@@ -107,8 +110,9 @@ void Proxy::serve_connection(Socket client, int server_index) {
     links_.wait_until_unblocked({server_index, links_.find_server(hello.client_incarnation)});
     return;
   }
-  const std::shared_ptr<Connection> connection(
-      new Connection{std::move(client), std::move(*server), hello.client_incarnation, server_index});
+  const std::shared_ptr<Connection> connection(new Connection{std::move(client), std::move(*server),
+                                                              hello.client_incarnation, server_index,
+                                                              hello.channel != Channel::kControl});
   {
     const std::scoped_lock guard(mutex_);
     std::erase_if(connections_, [](const std::weak_ptr<Connection>& entry) { return entry.expired(); });
@@ -123,18 +127,22 @@ void Proxy::forward_stream(Connection& connection, bool is_toward_server) {
   const Socket& output = is_toward_server ? connection.server : connection.client;
   std::vector<char> buffer(kBufferBytes);
   std::minstd_rand random(static_cast<uint32_t>(connection.client_incarnation));
-  while (true) {
+  for (size_t forwarded_bytes = 0;;) {
     const size_t byte_count = input.receive_some(buffer);
     Link link{links_.find_server(connection.client_incarnation), connection.server_index};
     if (!is_toward_server) std::swap(link.source, link.destination);
     const LinkFault fault = links_.wait_until_unblocked(link);
     if (connection.is_reset) return;
     std::this_thread::sleep_for(fault.delay);
-    if (fault.corruption_probability > 0) {
+    if (std::string_view(buffer.data(), byte_count).find(history::kChunkMarker) != std::string_view::npos)
+      ++cleartext_count_;
+    if (fault.corruption_probability > 0 && connection.carries_pages &&
+        forwarded_bytes > kMaxHandshakeBytes) {
       corrupted_value_count_ +=
           corrupt_values({buffer.data(), byte_count}, fault.corruption_probability, random);
     }
     if (byte_count == 0 || !output.send_all({buffer.data(), byte_count})) break;
+    forwarded_bytes += byte_count;
   }
   shutdown(output.get_descriptor(), SHUT_RDWR);
 }

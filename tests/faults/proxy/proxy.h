@@ -25,6 +25,8 @@ class Proxy {
 
   Links& get_links() { return links_; }
   uint64_t get_corrupted_value_count() const { return corrupted_value_count_; }
+  // The count of forwarded buffers that contained history::kChunkMarker.
+  uint64_t get_cleartext_count() const { return cleartext_count_; }
   // Resets both ends of each connection from or to the server, and returns the connection count.
   size_t reset_connections(int server_index);
 
@@ -34,6 +36,7 @@ class Proxy {
     Socket server;
     Incarnation client_incarnation = 0;
     int server_index = 0;
+    bool carries_pages = false;
     std::atomic<bool> is_reset = false;
   };
 
@@ -46,6 +49,7 @@ class Proxy {
   std::vector<Socket> datagram_sockets_;
   Links links_;
   std::atomic<uint64_t> corrupted_value_count_ = 0;
+  std::atomic<uint64_t> cleartext_count_ = 0;
   std::mutex mutex_;
   std::vector<std::weak_ptr<Connection>> connections_;
 };
