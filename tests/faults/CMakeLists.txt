@@ -5,7 +5,7 @@ target_link_libraries(history_checker PUBLIC memtide_base absl::inlined_vector)
 
 add_executable(memtide-history
   history/binary_protocol.cpp history/client.cpp history/main.cpp history/meta_protocol.cpp history/report.cpp
-  history/stats_poller.cpp history/text_protocol.cpp history/workload.cpp)
+  history/reply_stream.cpp history/stats_poller.cpp history/text_protocol.cpp history/workload.cpp)
 target_link_libraries(memtide-history PRIVATE
   test_socket history_checker CLI11::CLI11 nlohmann_json::nlohmann_json)
 

@@ -24,4 +24,5 @@ class RacingFleet(FaultFleet):
         return self
 
     def start_clients(self, **options: object) -> HistoryRun:
-        return HistoryRun(*self.endpoints, keys=KEY_COUNT, large_value_bytes=self.page_bytes - APPEND_BYTES, **options)
+        return HistoryRun(*self.endpoints, keys=KEY_COUNT, large_value_bytes=self.page_bytes - APPEND_BYTES,
+                          lender_outages=True, **options)

@@ -38,7 +38,7 @@ class SmallTenantFleet(FaultFleet):
     @contextmanager
     def run_clients(self, **options: object) -> Iterator[HistoryRun]:
         """The home server never stops, so no connection may fail."""
-        with HistoryRun(*self.endpoints, **options) as history:
+        with HistoryRun(*self.endpoints, lender_outages=True, **options) as history:
             history.wait_for_count("hits", 1)
             yield history
         failure_count = history.get_window().counts["failed_connections"]

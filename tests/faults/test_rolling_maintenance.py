@@ -53,7 +53,7 @@ def test_rolling_maintenance_keeps_values_and_hits(tmp_path):
             configure_keys(server, key_paths[:1])
         fleet.start()
         reader = fleet.borrowers[-1]
-        with (HistoryRun(*fleet.endpoints[:-1], keys=KEY_COUNT // 2, clients=2, preload=True),
+        with (HistoryRun(*fleet.endpoints[:-1], keys=KEY_COUNT // 2, clients=2, preload=True, lender_outages=True),
               HistoryRun(fleet.endpoints[-1], cache_aside=True, keys=KEY_COUNT, clients=2) as reads):
             reads.wait_for_hits(WARMUP_PASS_COUNT * KEY_COUNT, hits_per_timeout=KEY_COUNT)
             with measure_retention(reads, KEY_COUNT, [reader]) as retention:

@@ -115,7 +115,7 @@ TEST_P(DataBlockTest, BodyOfARefusedBinaryPacketIsSkipped) {
   for (const Packet& packet :
        {Packet{.opcode = 0x30, .value = value}, Packet{.opcode = 0x01, .key = "a", .value = value},
         Packet{.opcode = 0x01, .extras = make_store_extras(0, 0), .value = value},
-        Packet{.opcode = 0x0e, .key = "a", .value = value + padding + value}}) {
+        Packet{.opcode = 0x0e, .key = "a", .value = value + padding}}) {
     EXPECT_THAT(send_on_new_connection(packet.encode_request()), HasSubstr("\x81"));
   }
 }

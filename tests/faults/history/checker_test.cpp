@@ -35,7 +35,10 @@ class History {
     return add_overlapping(end_seconds_ + 1, end_seconds_ + 2, operation);
   }
 
-  bool is_linearizable() const {
+  bool is_linearizable() const { return count_losses().has_value(); }
+
+  // Returns nothing if the history is not linearizable.
+  std::optional<uint32_t> count_losses() const {
     KeyChecker checker;
     std::vector<uint64_t> ids(operations_.size());
     for (TimePoint now; now <= TimePoint(std::chrono::seconds(end_seconds_));
@@ -43,10 +46,11 @@ class History {
       for (size_t i = 0; i < operations_.size(); ++i) {
         const Operation& operation = operations_[i];
         if (operation.invoked_at == now) ids[i] = checker.record_invocation({.command = operation.command});
-        if (operation.completed_at == now && !checker.record_completion(ids[i], operation)) return false;
+        if (operation.completed_at == now && !checker.record_completion(ids[i], operation))
+          return std::nullopt;
       }
     }
-    return true;
+    return checker.get_loss_count();
   }
 
  private:
@@ -83,14 +87,15 @@ TEST(KeyChecker, RejectsStaleAndUnwrittenValues) {
 }
 
 TEST(KeyChecker, AcceptsValueAfterGetMiss) {
-  EXPECT_TRUE(start_with(kFirst).add_next({kGet, kAbsent}).add_next(make_hit(kFirst)).is_linearizable());
+  for (const Command command : {kGet, kGat, kTouch}) {
+    EXPECT_EQ(start_with(kFirst).add_next({command, kMiss}).add_next(make_hit(kFirst)).count_losses(), 0);
+  }
 }
 
 TEST(KeyChecker, RejectsResurrectionAfterRemovalOrReportedAbsence) {
   std::vector<Operation> removals = {{kDelete, kOk},    {kDelete, kSuppressed}, {kFlushAll, kOk},
                                      {kTouch, kOk, -1}, {kSet, kServerError},   make_write(kAdd, kSecond)};
-  for (const Command command :
-       {kGat, kGats, kReplace, kAppend, kPrepend, kCas, kIncrement, kDecrement, kTouch, kDelete}) {
+  for (const Command command : {kReplace, kAppend, kPrepend, kCas, kIncrement, kDecrement, kTouch, kDelete}) {
     removals.push_back({command, kAbsent});
   }
   for (const Operation& removal : removals) {
@@ -174,19 +179,93 @@ TEST(KeyChecker, LostWriteTakesEffectAtMostOnce) {
   EXPECT_FALSE(history.add_next(make_write(kSet, kThird)).add_next(make_hit(kSecond)).is_linearizable());
 }
 
+TEST(KeyChecker, AbandonedWriteCannotFollowALaterWrite) {
+  for (const Command command : {kSet, kReplace, kAdd}) {
+    const History history = start_with(kFirst).add_next(make_write(command, kSecond, kAbandoned));
+    EXPECT_TRUE(History(history).add_next(make_hit(kFirst)).add_next(make_hit(kSecond)).is_linearizable());
+    for (const Operation& later :
+         {make_write(kSet, kThird), make_write(kSet, kThird, kSuppressed), make_write(kAppend, kThird),
+          Operation{kDelete, kOk}, Operation{kDelete, kAbsent}, Operation{kFlushAll, kOk}}) {
+      EXPECT_TRUE(History(history).add_next(later).add_next({kTouch, kAbsent}).is_linearizable());
+      EXPECT_FALSE(History(history).add_next(later).add_next(make_hit(kSecond)).is_linearizable())
+          << to_string(later);
+    }
+  }
+}
+
+TEST(KeyChecker, AbandonedWriteCanFollowAWriteThatPrecededTheClose) {
+  const History history = History()
+                              .add_overlapping(1, 4, make_write(kSet, kFirst, kAbandoned))
+                              .add_overlapping(2, 3, make_write(kSet, kSecond));
+  EXPECT_TRUE(History(history).add_next(make_hit(kFirst)).is_linearizable());
+}
+
+TEST(KeyChecker, RetriedIncrementCountsOnceOrTwiceButNotAfterTheRetry) {
+  const History history = start_with({100}).add_next(make_write(kIncrement, {1}, kAbandoned));
+  EXPECT_TRUE(History(history).add_next(make_increment(1, 101)).is_linearizable());
+  EXPECT_TRUE(History(history).add_next(make_increment(1, 102)).is_linearizable());
+  EXPECT_FALSE(History(history).add_next(make_increment(1, 101)).add_next(make_hit({102})).is_linearizable());
+}
+
+TEST(KeyChecker, AcceptsExactlyTheErrorsOfASuspectLender) {
+  for (const Command command : {kGat, kSet, kAdd, kReplace, kAppend, kPrepend, kCas, kIncrement, kDecrement,
+                                kTouch, kDelete, kFlushAll}) {
+    const bool invalidates = command == kReplace || command == kAppend || command == kPrepend;
+    const bool can_fail = command != kGat && command != kSet && command != kDelete && command != kFlushAll;
+    const History history = start_with(kFirst).add_next(
+        {.command = command, .reply = kUnavailable, .allows_outage = true, .argument = kSecond});
+    EXPECT_EQ(history.is_linearizable(), can_fail) << to_string(command);
+    EXPECT_EQ(History(history).add_next(make_hit(kFirst)).is_linearizable(), can_fail && !invalidates)
+        << to_string(command);
+    EXPECT_FALSE(History(history).add_next(make_hit(kSecond)).is_linearizable()) << to_string(command);
+    EXPECT_FALSE(start_with(kFirst).add_next({command, kUnavailable}).is_linearizable())
+        << to_string(command);
+  }
+}
+
+TEST(KeyChecker, OnlyAnOutageExplainsASuppressedIncrementWithoutEffect) {
+  for (const bool allows_outage : {false, true}) {
+    const Operation increment{.command = kIncrement,
+                              .reply = kSuppressed,
+                              .allows_outage = allows_outage,
+                              .hides_errors = true,
+                              .argument = {1}};
+    EXPECT_EQ(start_with({100}).add_next(increment).add_next(make_hit({100})).is_linearizable(),
+              allows_outage);
+  }
+}
+
+TEST(KeyChecker, CountsTheItemsThatMustHaveBeenLost) {
+  const Operation addition = make_write(kAdd, kSecond);
+  EXPECT_EQ(
+      start_with(kFirst).add_next(addition).add_next({kTouch, kAbsent}).add_next(addition).count_losses(), 2);
+  EXPECT_EQ(
+      start_with(kFirst).add_overlapping(3, 6, addition).add_overlapping(4, 5, {kDelete, kOk}).count_losses(),
+      0);
+  const History expiring =
+      History().add_next({.command = kSet, .reply = kOk, .ttl_seconds = 10, .argument = kFirst});
+  EXPECT_EQ(History(expiring).add_overlapping(3, 4, addition).count_losses(), 1);
+  EXPECT_EQ(History(expiring).add_overlapping(9, 10, addition).count_losses(), 0);
+}
+
 // Tries every permutation that respects real time.
 bool is_linearizable_by_brute_force(std::vector<Operation> operations, const ItemState& state) {
-  if (std::ranges::all_of(operations, [](const Operation& operation) { return operation.reply == kLost; })) {
+  if (std::ranges::all_of(operations,
+                          [](const Operation& operation) { return is_unanswered(operation.reply); })) {
     return true;
   }
   for (size_t i = 0; i < operations.size(); ++i) {
     std::vector<Operation> others = operations;
     others.erase(others.begin() + static_cast<ptrdiff_t>(i));
     const bool is_minimal = std::ranges::none_of(others, [&](const Operation& other) {
-      return other.reply != kLost && other.completed_at < operations[i].invoked_at;
+      return !is_unanswered(other.reply) && other.completed_at < operations[i].invoked_at;
     });
-    for (const ItemState& next : apply_operation(state, operations[i])) {
-      if (is_minimal && is_linearizable_by_brute_force(others, next)) return true;
+    for (const Transition& next : apply_operation(state, operations[i])) {
+      std::vector<Operation> remaining = others;
+      std::erase_if(remaining, [&](const Operation& other) {
+        return next.is_write && other.reply == kAbandoned && other.completed_at < operations[i].invoked_at;
+      });
+      if (is_minimal && is_linearizable_by_brute_force(remaining, next.state)) return true;
     }
   }
   return false;
@@ -203,6 +282,7 @@ TEST(KeyChecker, AgreesWithBruteForce) {
       const Value value{.digest = random() % 3};
       const std::array choices = {make_write(kSet, value),
                                   make_write(kSet, value, kLost),
+                                  make_write(kSet, value, kAbandoned),
                                   make_write(kAdd, value, kSuppressed),
                                   make_write(kIncrement, {1}, kLost),
                                   make_write(kSet, value),
@@ -229,7 +309,7 @@ TEST(KeyChecker, AgreesWithBruteForce) {
 TEST(ValueCodec, DecodesConcatenatedChunksAndPaddedNumbers) {
   std::string bytes;
   append_chunk(bytes, {1, 2}, kFirst.digest, 45);
-  append_chunk(bytes, {1, 2}, kSecond.digest, 300);
+  append_chunk(bytes, {1, 2}, kSecond.digest, 300, /*vocabulary=*/7);
   EXPECT_EQ(decode_value(bytes, {1, 2}, 0), concatenate_values(kFirst, kSecond));
   EXPECT_EQ(decode_value("99 ", {1, 2}, 5), (Value{99, 0, 5}));
 }

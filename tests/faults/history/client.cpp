@@ -41,7 +41,11 @@ void Client::run_until_stopped(const std::stop_token& stop_token) {
     }
     scheduled_at = options_.rate > 0 ? scheduled_at + period : Clock::now();
     std::this_thread::sleep_until(scheduled_at);
-    run_batch(scheduled_at);
+    std::vector<Request> batch = workload_.make_batch();
+    if (run_batch(batch, scheduled_at, workload_.draw_abandon_timeout())) {
+      std::vector<Request> retry = workload_.make_retry(batch);
+      if (!retry.empty() && open_connection()) run_batch(retry, scheduled_at, std::nullopt);
+    }
   }
 }
 
@@ -57,29 +61,37 @@ bool Client::open_connection() {
   return true;
 }
 
-void Client::run_batch(TimePoint scheduled_at) {
-  std::vector<Request> batch = workload_.make_batch();
+bool Client::run_batch(std::span<Request> batch, TimePoint scheduled_at,
+                       std::optional<Duration> abandon_timeout) {
   for (Request& request : batch) {
     fill_key_and_value(request);
     record_invocation(request);
   }
-  const TimePoint sent_at = Clock::now();
-  if (!stream_->get_socket().send_all(protocol_.encode_batch(batch)) ||
-      !protocol_.read_replies(*stream_, batch, *this)) {
+  stream_->set_timeout(options_.reply_timeout);
+  bool is_usable = stream_->send_bytes(protocol_.encode_batch(batch));
+  const bool may_abandon = is_usable && abandon_timeout;
+  if (may_abandon) stream_->set_timeout(*abandon_timeout);
+  is_usable = is_usable && protocol_.read_replies(*stream_, batch, *this);
+  const bool is_abandoned = !is_usable && may_abandon && stream_->has_timed_out();
+  if (!is_usable) {
+    report_.add_count(is_abandoned ? "abandoned_batches" : "failed_connections", 1);
+    if (!is_abandoned && stream_->has_timed_out()) report_.add_count("reply_timeouts", 1);
+    const Reply reply = is_abandoned && stream_->deliver_close() ? Reply::kAbandoned : Reply::kLost;
     stream_.reset();
-    report_.add_count("failed_connections", 1);
-    if (Clock::now() - sent_at >= options_.reply_timeout) report_.add_count("reply_timeouts", 1);
     for (Request& request : batch) {
-      if (request.operation.reply == Reply::kPending) record_completion(request, Reply::kLost);
+      if (request.operation.reply == Reply::kPending) record_completion(request, reply);
     }
   }
   report_.add_batch(batch, protocol_.name, scheduled_at);
+  return is_abandoned;
 }
 
 // A flush_all is recorded as one operation on each key.
 void Client::record_invocation(Request& request) {
   Operation& operation = request.operation;
   operation.connection_id = connection_id_;
+  operation.allows_outage = options_.allows_outages;
+  operation.hides_errors = request.is_noreply && &protocol_ == &kTextProtocol;
   operation.invoked_at = Clock::now();
   const uint32_t end = operation.command == Command::kFlushAll ? options_.key_count : request.key_index + 1;
   for (uint32_t key_index = request.key_index; key_index < std::min(end, options_.key_count); ++key_index) {
@@ -88,7 +100,9 @@ void Client::record_invocation(Request& request) {
 }
 
 void Client::record_completion(Request& request, Reply reply) {
-  request.operation.reply = reply;
+  const Command command = request.operation.command;
+  const bool is_get = is_retrieval(command) || (command == Command::kTouch && &protocol_ == &kMetaProtocol);
+  request.operation.reply = reply == Reply::kAbsent && is_get ? Reply::kMiss : reply;
   request.operation.completed_at = Clock::now();
   uint32_t key_index = request.key_index;
   for (const uint64_t id : request.ids) {
@@ -97,7 +111,7 @@ void Client::record_completion(Request& request, Reply reply) {
     }
     ++key_index;
   }
-  if (reply == Reply::kAbsent && request.operation.command == Command::kGet) {
+  if (reply == Reply::kAbsent && command == Command::kGet) {
     workload_.report_miss(request.key_index);
   }
 }
@@ -119,8 +133,11 @@ void Client::fill_key_and_value(Request& request) const {
   if (request.chunk_bytes == 0) {
     request.value = fmt::to_string(operation.argument.digest);
   } else {
+    const Duration interval = options_.drift_interval;
+    const auto vocabulary = static_cast<uint32_t>(
+        interval > Duration::zero() ? 1 + (Clock::now().time_since_epoch() / interval) : 0);
     append_chunk(request.value, {history_.get_tenant_index(), request.key_index}, operation.argument.digest,
-                 request.chunk_bytes);
+                 request.chunk_bytes, vocabulary);
   }
 }
 

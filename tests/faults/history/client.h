@@ -14,12 +14,13 @@ class Client final : private ReplyRecorder {
  public:
   Client(const Options& options, TenantHistory& history, Report& report, uint32_t client_index);
 
-  // Sends one batch at a time, and reconnects after a failure.
+  // Sends one batch at a time, retries an abandoned one, and reconnects after a failure.
   void run_until_stopped(const std::stop_token& stop_token);
 
  private:
   bool open_connection();
-  void run_batch(TimePoint scheduled_at);
+  // Returns true if it abandoned the batch after `abandon_timeout`.
+  bool run_batch(std::span<Request> batch, TimePoint scheduled_at, std::optional<Duration> abandon_timeout);
   void record_invocation(Request& request);
   void fill_key_and_value(Request& request) const;
   std::string format_key(uint32_t key_index) const;

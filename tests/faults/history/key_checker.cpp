@@ -24,7 +24,7 @@ Result<> KeyChecker::record_completion(uint64_t id, const Operation& operation) 
   std::ranges::find_if(events_.rbegin(), events_.rend(), [&](const Event& event) {
     return event.id == id;
   })->operation = operation;
-  if (operation.reply != Reply::kLost && constrains_history(operation)) {
+  if (!is_unanswered(operation.reply) && constrains_history(operation)) {
     events_.push_back({.id = id, .is_completion = true});
   }
   auto event = events_.begin();
@@ -39,6 +39,12 @@ Result<> KeyChecker::record_completion(uint64_t id, const Operation& operation) 
   return {};
 }
 
+uint32_t KeyChecker::get_loss_count() const {
+  return configurations_.empty()
+             ? 0
+             : std::ranges::min(configurations_, {}, &Configuration::loss_count).loss_count;
+}
+
 Result<> KeyChecker::open_operation(uint64_t id, const Operation& operation) {
   if (!constrains_history(operation)) return {};
   const auto index = static_cast<size_t>(std::countr_one(open_mask_));
@@ -47,14 +53,18 @@ Result<> KeyChecker::open_operation(uint64_t id, const Operation& operation) {
   }
   OpenOperation opened{.id = id, .operation = operation};
   for (size_t i = 0; i < open_operations_.size(); ++i) {
-    if (open_operations_[i].operation.connection_id == operation.connection_id) {
+    const Operation& earlier = open_operations_[i].operation;
+    if (earlier.connection_id == operation.connection_id) {
       opened.predecessors |= get_bit(i) & open_mask_ & ~lost_mask_;
+    }
+    if (earlier.reply == Reply::kAbandoned && earlier.completed_at < operation.invoked_at) {
+      opened.superseded |= get_bit(i) & open_mask_;
     }
   }
   open_operations_.resize(std::max(open_operations_.size(), index + 1));
   open_operations_[index] = opened;
   open_mask_ |= get_bit(index);
-  if (operation.reply == Reply::kLost) lost_mask_ |= get_bit(index);
+  if (is_unanswered(operation.reply)) lost_mask_ |= get_bit(index);
   return {};
 }
 
@@ -88,8 +98,10 @@ std::vector<KeyChecker::Configuration> KeyChecker::linearize_through(OperationMa
       const auto index = static_cast<size_t>(std::countr_zero(rest));
       const OpenOperation& candidate = open_operations_[index];
       if ((candidate.predecessors & ~current.linearized) != 0) continue;
-      for (const ItemState& state : apply_operation(current.state, candidate.operation)) {
-        insert_configuration(queue, {state, current.linearized | get_bit(index)});
+      for (const auto& [state, is_write, loses_item] : apply_operation(current.state, candidate.operation)) {
+        insert_configuration(
+            queue, {state, current.linearized | get_bit(index) | (is_write ? candidate.superseded : 0),
+                    current.loss_count + (loses_item ? 1 : 0)});
       }
     }
   }
@@ -101,7 +113,8 @@ void KeyChecker::insert_configuration(std::vector<Configuration>& configurations
   // A lost operation that is not yet linearized may be linearized later or never.
   const bool is_redundant = std::ranges::any_of(configurations, [&](const Configuration& existing) {
     const OperationMask difference = existing.linearized ^ candidate.linearized;
-    return (difference & ~(lost_mask_ & candidate.linearized)) == 0 && existing.state == candidate.state;
+    return (difference & ~(lost_mask_ & candidate.linearized)) == 0 && existing.state == candidate.state &&
+           existing.loss_count <= candidate.loss_count;
   });
   if (!is_redundant) configurations.push_back(candidate);
 }
@@ -109,8 +122,16 @@ void KeyChecker::insert_configuration(std::vector<Configuration>& configurations
 void KeyChecker::release_operations(OperationMask operations) {
   open_mask_ &= ~operations;
   lost_mask_ &= ~operations;
-  for (OpenOperation& open : open_operations_) open.predecessors &= ~operations;
+  for (OpenOperation& open : open_operations_) {
+    open.predecessors &= ~operations;
+    open.superseded &= ~operations;
+  }
   for (Configuration& configuration : configurations_) configuration.linearized &= ~operations;
+  // Without this, configurations that differ only in their losses would accumulate.
+  std::ranges::sort(configurations_, {}, &Configuration::loss_count);
+  std::vector<Configuration> distinct;
+  for (const Configuration& configuration : configurations_) insert_configuration(distinct, configuration);
+  configurations_ = std::move(distinct);
 }
 
 std::string KeyChecker::format_history() const {

@@ -4,6 +4,10 @@
 // completion after its reply has arrived. Operations of one connection must also take effect in request
 // order. The checker keeps every configuration that explains the history so far, and linearizes an operation
 // only when a completion requires it. Not thread-safe.
+//
+// An unanswered operation takes effect once or not at all. An abandoned one moreover cannot follow a write
+// that was invoked after its connection had closed: the server must invalidate the key instead, which is an
+// eviction.
 #pragma once
 
 #include <cstdint>
@@ -24,6 +28,9 @@ class KeyChecker {
   // pending one are checked when that one completes. After an error, the key is no longer checked.
   Result<> record_completion(uint64_t id, const Operation& operation);
 
+  // The fewest losses of an unexpired item that explain the checked operations.
+  uint32_t get_loss_count() const;
+
  private:
   // Bit i stands for open_operations_[i].
   using OperationMask = uint64_t;
@@ -38,11 +45,13 @@ class KeyChecker {
     uint64_t id = 0;
     Operation operation;
     OperationMask predecessors = 0;  // Earlier open operations of the same connection.
+    OperationMask superseded = 0;    // Operations that were abandoned before the invocation.
   };
 
   struct Configuration {
     ItemState state;
-    OperationMask linearized = 0;
+    OperationMask linearized = 0;  // With the abandoned operations that can no longer take effect.
+    uint32_t loss_count = 0;
   };
 
   Result<> open_operation(uint64_t id, const Operation& operation);
@@ -58,7 +67,8 @@ class KeyChecker {
   std::vector<Event> events_;  // Not yet checked, since the first one's reply is pending.
   std::vector<OpenOperation> open_operations_;
   OperationMask open_mask_ = 0;
-  OperationMask lost_mask_ = 0;  // These stay open until every configuration has linearized them.
+  OperationMask lost_mask_ =
+      0;  // Unanswered operations, which stay open until every configuration has linearized them.
   std::vector<Configuration> configurations_{1};
   std::vector<Operation> recent_operations_;  // A ring buffer, for error messages.
   uint64_t closed_count_ = 0;

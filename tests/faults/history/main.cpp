@@ -56,10 +56,14 @@ void add_options(CLI::App& app, Options& options) {
       ->check(CLI::Range(100, 10'000'000));
   app.add_option("--value-bytes", options.value_bytes, "Mean value size")
       ->check(CLI::Range(kMinChunkBytes, 500'000U));
-  app.add_option(
-         "--large-value-bytes", options.large_value_bytes,
-         "1% of the racing values have a random size up to this. Leave 2 KB to item_size_max for appends")
-      ->check(CLI::Range(0, 1'048'576));
+  app.add_option("--large-value-bytes", options.large_value_bytes,
+                 "Large values have a random size up to this. Leave 2 KB to item_size_max for appends")
+      ->check(CLI::Range(0, 64 << 20));
+  app.add_option("--large-value-percent", options.large_value_percent,
+                 "Share of the racing values that are large")
+      ->check(CLI::Range(0.0, 100.0));
+  app.add_option("--oversized-bytes", options.oversized_bytes,
+                 "Size of the rare values that the server must refuse");
   app.add_option("--filler-percent", options.filler_percent,
                  "Share of unrecorded sets, which push recorded items to remote pages")
       ->check(CLI::Range(0, 90));
@@ -68,7 +72,14 @@ void add_options(CLI::App& app, Options& options) {
   app.add_option("--rate", options.rate,
                  "Requests per second to each tenant, with latency counted from the schedule. 0 is unlimited")
       ->check(CLI::NonNegativeNumber);
-  app.add_flag("!--no-ttls", options.uses_ttls, "Send no positive TTL. Required if server clocks step back");
+  app.add_flag("!--no-ttls", options.uses_ttls, "Send no positive TTL");
+  app.add_flag("--lender-outages", options.allows_outages, "Accept the replies that a suspect lender causes");
+  add_duration_option(app, "--abandon-timeout", options.abandon_timeout,
+                      "Half of the batches time out within this time. Their client then closes the "
+                      "connection and retries on a new one. 0 abandons none");
+  add_duration_option(app, "--drift-interval", options.drift_interval,
+                      "Values are compressible text, whose vocabulary changes at this interval. With 0 they "
+                      "are incompressible");
   add_duration_option(app, "--duration", options.duration, "Length of the run. SIGTERM ends it early");
   add_duration_option(app, "--flush-interval", options.flush_interval,
                       "Time between flush_all commands, which EMPTY the tenant. 0 sends none");
@@ -107,6 +118,8 @@ void run_clients(const Options& options, Report& report) {
   }
   print_intervals(options, signals, report);
   for (std::jthread& thread : threads) thread.request_stop();
+  threads.clear();
+  for (const TenantHistory& history : histories) report.add_count("lost_items", history.count_lost_items());
 }
 
 int run_recorder(int argument_count, char** arguments) {

@@ -14,10 +14,19 @@ bool is_visible(const ItemState& state, const Operation& operation) {
 
 ItemState apply_ttl(ItemState state, const Operation& operation) {
   if (operation.ttl_seconds < 0) return {};
-  state.visible_until =
-      operation.ttl_seconds == 0 || operation.reply == Reply::kLost
-          ? TimePoint::max()
-          : operation.completed_at + std::chrono::seconds(operation.ttl_seconds) + kExpiryTolerance;
+  const std::chrono::seconds ttl(operation.ttl_seconds);
+  const bool expires = operation.ttl_seconds > 0;
+  state.visible_until = expires && !is_unanswered(operation.reply)
+                            ? operation.completed_at + ttl + kExpiryTolerance
+                            : TimePoint::max();
+  state.unexpired_until = expires ? operation.invoked_at + ttl - kExpiryTolerance : TimePoint::max();
+  return state;
+}
+
+// A new version with the same expiry.
+ItemState replace_value(ItemState state, const Value& value) {
+  state.value = value;
+  state.cas_token = 0;
   return state;
 }
 
@@ -44,7 +53,7 @@ std::optional<ItemState> apply_arithmetic(const ItemState& state, const Operatio
   value.digest = operation.command == Command::kIncrement ? value.digest + delta
                                                           : subtract_saturating(value.digest, delta);
   if (operation.reply == Reply::kOk && operation.observed.digest != value.digest) return std::nullopt;
-  return ItemState{.value = value, .visible_until = state.visible_until};
+  return replace_value(state, value);
 }
 
 // The state after the operation has succeeded, if it can.
@@ -52,7 +61,9 @@ std::optional<ItemState> apply_success(const ItemState& state, const Operation& 
   const Command command = operation.command;
   const ItemState stored = apply_ttl({.value = operation.argument}, operation);
   if (command == Command::kSet || command == Command::kAdd) return stored;
-  if (command == Command::kFlushAll) return ItemState{};
+  // A delete does not read the item of a suspect lender, and reports success.
+  if (command == Command::kFlushAll || (command == Command::kDelete && operation.allows_outage))
+    return ItemState{};
   if (!is_visible(state, operation)) return std::nullopt;
   if (is_retrieval(command)) return apply_retrieval(state, operation);
   if (is_arithmetic(command)) return apply_arithmetic(state, operation);
@@ -62,12 +73,11 @@ std::optional<ItemState> apply_success(const ItemState& state, const Operation& 
     case Command::kCas:
       return matches_cas_token(state, operation) ? std::optional(stored) : std::nullopt;
     case Command::kAppend:
-      return ItemState{.value = concatenate_values(state.value, operation.argument),
-                       .visible_until = state.visible_until};
+      return replace_value(state, concatenate_values(state.value, operation.argument));
     case Command::kPrepend: {
       Value value = concatenate_values(operation.argument, state.value);
       value.flags = state.value.flags;
-      return ItemState{.value = value, .visible_until = state.visible_until};
+      return replace_value(state, value);
     }
     case Command::kTouch:
       return apply_ttl(state, operation);
@@ -82,24 +92,47 @@ bool can_report_existence(const ItemState& state, const Operation& operation) {
          (operation.command == Command::kCas && !matches_cas_token(state, operation));
 }
 
+// The transition of a command that acts as if the item were absent.
+Transition apply_absence(const ItemState& state, const Operation& operation, const ItemState& next = {}) {
+  return {next, operation.command == Command::kDelete || operation.command == Command::kAdd,
+          operation.completed_at < state.unexpired_until};
+}
+
+// A failed replace, append or prepend invalidates the key, and the other commands have no effect.
+Transitions apply_outage(const ItemState& state, const Operation& operation) {
+  if (!operation.allows_outage || !can_be_unavailable(operation.command)) return {};
+  return {
+      {operation.command == Command::kReplace || is_concatenation(operation.command) ? ItemState{} : state}};
+}
+
 }  // namespace
 
-ItemStates apply_operation(const ItemState& state, const Operation& operation) {
-  if (operation.reply == Reply::kAbsent) return {is_plain_read(operation.command) ? state : ItemState{}};
-  if (operation.reply == Reply::kServerError)
-    return {operation.command == Command::kSet ? ItemState{} : state};
-  ItemStates states;
-  if (operation.reply != Reply::kExists) {
-    if (const std::optional<ItemState> next = apply_success(state, operation)) states.push_back(*next);
+Transitions apply_operation(const ItemState& state, const Operation& operation) {
+  const Command command = operation.command;
+  const Reply reply = operation.reply;
+  if (reply == Reply::kMiss) return {{state}};
+  if (reply == Reply::kAbsent) return {apply_absence(state, operation)};
+  if (reply == Reply::kUnavailable) return apply_outage(state, operation);
+  if (reply == Reply::kServerError) return {{command == Command::kSet ? ItemState{} : state}};
+  Transitions transitions =
+      reply == Reply::kSuppressed && operation.hides_errors ? apply_outage(state, operation) : Transitions();
+  const size_t outage_count = transitions.size();
+  if (const std::optional<ItemState> next =
+          reply != Reply::kExists ? apply_success(state, operation) : std::nullopt) {
+    const bool is_write = !is_retrieval(command) && command != Command::kTouch;
+    transitions.push_back(command == Command::kAdd ? apply_absence(state, operation, *next)
+                                                   : Transition{*next, is_write});
   }
-  if (operation.reply != Reply::kOk && can_report_existence(state, operation)) states.push_back(state);
-  if (states.empty() && operation.reply == Reply::kSuppressed) states.emplace_back();
-  return states;
+  if (reply != Reply::kOk && can_report_existence(state, operation)) transitions.push_back({state});
+  if (reply == Reply::kSuppressed && transitions.size() == outage_count)
+    transitions.push_back(apply_absence(state, operation));
+  return transitions;
 }
 
 bool constrains_history(const Operation& operation) {
+  if (operation.reply == Reply::kMiss) return false;
   if (is_plain_read(operation.command)) return operation.reply == Reply::kOk;
-  return operation.reply != Reply::kLost ||
+  return !is_unanswered(operation.reply) ||
          (operation.command != Command::kDelete && operation.command != Command::kFlushAll);
 }
 

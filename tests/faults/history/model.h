@@ -1,8 +1,9 @@
 // The sequential specification of one cache key, written from the memcached protocol and not from the server.
 //
-// An item may be evicted at any time, so a report of absence is always legal. After a get's miss the value
-// may be seen again. After any other command's report of absence it may not. Every reply that is legal for an
-// absent item is also legal for a present one, so eviction needs no transition of its own.
+// An item may be evicted at any time, so a report of absence is always legal. After a retrieval's miss the
+// value may be seen again. After any other command's report of absence it may not, and the item counts as
+// lost. Every reply that is legal for an absent item is also legal for a present one, so eviction needs no
+// transition of its own.
 #pragma once
 
 #include <absl/container/inlined_vector.h>
@@ -21,14 +22,22 @@ struct ItemState {
   uint64_t cas_token = 0;  // 0 until a reply has shown this version's token.
   // An operation that is invoked later must not find the item. The default means absent.
   TimePoint visible_until = TimePoint::min();
+  // An operation that completes earlier finds the item, unless it has been lost.
+  TimePoint unexpired_until = TimePoint::min();
 
   bool operator==(const ItemState&) const = default;
 };
 
-using ItemStates = absl::InlinedVector<ItemState, 2>;
+struct Transition {
+  ItemState state;
+  bool is_write = false;    // It stored a value or removed the key.
+  bool loses_item = false;  // It requires that the server has evicted or lost an unexpired item.
+};
 
-// The states that can follow `state`. Empty if the operation's reply is illegal in `state`.
-ItemStates apply_operation(const ItemState& state, const Operation& operation);
+using Transitions = absl::InlinedVector<Transition, 3>;
+
+// Empty if the operation's reply is illegal in `state`.
+Transitions apply_operation(const ItemState& state, const Operation& operation);
 
 // False if the operation is legal in every state and leaves the set of legal replies unchanged.
 bool constrains_history(const Operation& operation);

@@ -13,7 +13,8 @@ constexpr auto kCommandNames =
     std::to_array<std::string_view>({"get", "gets", "gat", "gats", "set", "add", "replace", "append",
                                      "prepend", "cas", "incr", "decr", "touch", "delete", "flush_all"});
 constexpr auto kReplyNames =
-    std::to_array<std::string_view>({"pending", "ok", "absent", "exists", "server error", "noreply", "lost"});
+    std::to_array<std::string_view>({"pending", "ok", "miss", "absent", "exists", "unavailable",
+                                     "server error", "noreply", "lost", "abandoned"});
 
 std::string format_value(const Value& value) {
   return fmt::format("{:x}/{}/{:x}", value.digest, value.chunk_count, value.flags);

@@ -30,11 +30,15 @@ enum class Command : uint8_t {
 enum class Reply : uint8_t {
   kPending,
   kOk,           // A value, a number, STORED, TOUCHED, DELETED or OK.
-  kAbsent,       // A miss, NOT_FOUND, or NOT_STORED for any command but add.
+  kMiss,         // Of a retrieval, `mg T` included.
+  kAbsent,       // NOT_FOUND, or NOT_STORED for any command but add.
   kExists,       // EXISTS, or NOT_STORED for add.
-  kServerError,  // SERVER_ERROR.
+  kUnavailable,  // The SERVER_ERROR for an item at a suspect lender.
+  kServerError,  // Any other SERVER_ERROR.
   kSuppressed,   // Sent with noreply, and a later request on the connection was answered.
   kLost,         // The connection failed. The operation may take effect at any later time, or never.
+  kAbandoned,    // The client closed the connection. The request and the close have reached the server's
+                 // kernel.
 };
 
 // The identity of an item's bytes and flags. It is a number, or a sequence of chunks with unique ids.
@@ -54,7 +58,9 @@ struct Operation {
   Reply reply = Reply::kPending;
   int32_t ttl_seconds = 0;
   uint32_t connection_id = 0;
-  Value argument;  // The value to write. For incr and decr, `digest` is the delta.
+  bool allows_outage = false;  // A lender may be suspect.
+  bool hides_errors = false;   // Sent with the text protocol's noreply.
+  Value argument;              // The value to write. For incr and decr, `digest` is the delta.
   // The value or number in the reply. For cas, the value that came with `cas_token`.
   Value observed;
   uint64_t cas_token = 0;  // Returned by gets and gats, or sent by cas.
@@ -66,11 +72,24 @@ struct Operation {
 std::string_view to_string(Command command);
 std::string to_string(const Operation& operation);
 
+inline bool is_unanswered(Reply reply) { return reply == Reply::kLost || reply == Reply::kAbandoned; }
+
 inline bool is_retrieval(Command command) { return command <= Command::kGats; }
 inline bool is_plain_read(Command command) { return command <= Command::kGets; }
 inline bool is_storage(Command command) { return command >= Command::kSet && command <= Command::kCas; }
 inline bool is_arithmetic(Command command) {
   return command == Command::kIncrement || command == Command::kDecrement;
+}
+inline bool is_concatenation(Command command) {
+  return command == Command::kAppend || command == Command::kPrepend;
+}
+// True if the command takes effect whatever the key's item is.
+inline bool is_unconditional_write(Command command) {
+  return command == Command::kSet || command == Command::kDelete || command == Command::kFlushAll;
+}
+// True if the command may fail because the item's lender is suspect.
+inline bool can_be_unavailable(Command command) {
+  return !is_retrieval(command) && !is_unconditional_write(command);
 }
 inline bool returns_cas_token(Command command) {
   return command == Command::kGets || command == Command::kGats;

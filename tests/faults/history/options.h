@@ -26,11 +26,16 @@ struct Options {
   uint32_t key_count = 20'000;
   uint32_t value_bytes = 400;
   uint32_t large_value_bytes = 0;
+  double large_value_percent = 1;
+  uint32_t oversized_bytes = 2 << 20;
   uint32_t filler_percent = 10;
   uint32_t write_percent = 0;
   double rate = 0;
   bool uses_ttls = true;
   bool preloads_keys = false;
+  bool allows_outages = false;
+  Duration abandon_timeout{};
+  Duration drift_interval{};
   Duration duration = std::chrono::seconds(10);
   Duration flush_interval{};
   uint32_t min_requests_per_flush = 0;  // Of the client that flushes.

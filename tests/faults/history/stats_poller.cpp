@@ -15,12 +15,13 @@ namespace {
 using Stats = std::map<std::string, uint64_t>;
 
 constexpr auto kTimeout = std::chrono::seconds(2);
-constexpr auto kCounterNames =
-    std::to_array<const char*>({"get_hits", "touch_hits", "memtide_remote_hits",
-                                "memtide_remote_read_failures", "memtide_checksum_failures", "evictions"});
+constexpr auto kCounterNames = std::to_array<const char*>(
+    {"get_hits", "touch_hits", "memtide_remote_hits", "memtide_remote_read_failures",
+     "memtide_checksum_failures", "evictions", "memtide_abandoned_writes"});
 
 std::optional<Stats> fetch_stats(ReplyStream& stream) {
-  if (!stream.get_socket().send_all("stats\r\n")) return std::nullopt;
+  stream.set_timeout(kTimeout);
+  if (!stream.send_bytes("stats\r\n")) return std::nullopt;
   Stats stats;
   while (const std::optional<std::string_view> line = stream.read_line()) {
     if (!line->starts_with("STAT ")) return stats;

@@ -37,6 +37,13 @@ class TenantHistory {
     return key.checker.record_completion(id, operation);
   }
 
+  // Requires that no client runs.
+  uint64_t count_lost_items() const {
+    uint64_t count = 0;
+    for (const Key& key : keys_) count += key.checker.get_loss_count();
+    return count;
+  }
+
   // Clients publish the keys of their requests in flight, and choose from the published ones to race.
   std::atomic<uint32_t>& get_contended_key(uint64_t random_number) {
     return contended_keys_[random_number % contended_keys_.size()];

@@ -19,8 +19,10 @@ struct ChunkOwner {
   uint32_t key_index = 0;
 };
 
-// Appends `chunk_bytes` bytes, at least kMinChunkBytes, that depend only on the arguments.
-void append_chunk(std::string& output, ChunkOwner owner, uint64_t chunk_id, uint32_t chunk_bytes);
+// Appends `chunk_bytes` bytes, at least kMinChunkBytes, that depend only on the arguments. With a
+// `vocabulary` of 0 they are incompressible but for the marker. Otherwise they are text that it selects.
+void append_chunk(std::string& output, ChunkOwner owner, uint64_t chunk_id, uint32_t chunk_bytes,
+                  uint32_t vocabulary = 0);
 
 // Decodes a decimal number or a sequence of `owner`'s chunks. The error starts with "foreign" or "corrupt".
 Result<Value> decode_value(std::string_view bytes, ChunkOwner owner, uint32_t flags);

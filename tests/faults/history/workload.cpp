@@ -1,7 +1,6 @@
 #include "tests/faults/history/workload.h"
 
 #include "base/hash.h"
-#include "base/types.h"
 #include "tests/faults/history/value_codec.h"
 
 namespace memtide::history {
@@ -14,8 +13,9 @@ constexpr uint32_t kNumberKeyStride = 4;
 // These keys are seldom written, so that they live long enough to be promoted, compacted and to expire.
 constexpr uint32_t kReadMostlyKeyStride = 7;
 constexpr uint32_t kFillerKeyCount = 256;
-constexpr double kLargeValuePercent = 1;
-constexpr uint32_t kOversizedBytes = 2 * kMiB;
+// Of the batches, if any are abandoned.
+constexpr double kShortTimeoutPercent = 50;
+constexpr double kImmediateClosePercent = 0.2;
 constexpr uint32_t kMaxDelta = 1'000'000;
 constexpr int kNumberShift = 8;  // Keeps numbers far from overflow.
 
@@ -48,6 +48,35 @@ std::vector<Request> Workload::make_batch() {
   return batch;
 }
 
+std::optional<Duration> Workload::draw_abandon_timeout() {
+  if (options_.abandon_timeout == Duration::zero()) return std::nullopt;
+  if (draw_percent(kImmediateClosePercent)) return Duration::zero();
+  if (!draw_percent(kShortTimeoutPercent)) return std::nullopt;
+  return options_.abandon_timeout * (50 + draw_below(51)) / 100;
+}
+
+std::vector<Request> Workload::make_retry(std::span<const Request> batch) {
+  std::vector<Request> retry;
+  for (const Request& request : batch) {
+    const Command command = request.operation.command;
+    if (!is_unanswered(request.operation.reply) || is_plain_read(command) || request.ids.size() != 1)
+      continue;
+    // A newer value shows an overwrite by the abandoned request, which the same value would hide.
+    if (draw_percent(50)) {
+      retry.push_back(make_request(draw_percent(80) ? Command::kSet : Command::kDelete, request.key_index));
+    } else {
+      retry.push_back({.operation = {.command = command,
+                                     .ttl_seconds = request.operation.ttl_seconds,
+                                     .argument = request.operation.argument},
+                       .key_index = request.key_index,
+                       .chunk_bytes = request.chunk_bytes,
+                       .is_oversized = request.is_oversized});
+    }
+    rewritten_keys_.push_back(request.key_index);
+  }
+  return retry;
+}
+
 void Workload::report_miss(uint32_t key_index) {
   if (options_.mix == Mix::kCacheAside) missed_keys_.push_back(key_index);
 }
@@ -57,6 +86,11 @@ bool Workload::draw_percent(double percent) { return std::bernoulli_distribution
 uint32_t Workload::draw_below(uint32_t limit) { return static_cast<uint32_t>(random_() % limit); }
 
 uint32_t Workload::draw_racing_key(const std::vector<Request>& batch) {
+  if (!rewritten_keys_.empty() && draw_percent(1)) {
+    const uint32_t key_index = rewritten_keys_.front();
+    rewritten_keys_.pop_front();
+    return key_index;
+  }
   if (draw_percent(15)) return history_.get_contended_key(random_());
   if (!batch.empty() && batch.back().key_index < options_.key_count && draw_percent(10)) {
     return batch.back().key_index;
@@ -82,9 +116,10 @@ Request Workload::make_request(Command command, uint32_t key_index) {
   argument.chunk_count = 1;
   request.chunk_bytes = options_.value_bytes;
   if (options_.mix == Mix::kRaces) {
-    const bool is_concatenation = command == Command::kAppend || command == Command::kPrepend;
-    request.chunk_bytes = kMinChunkBytes + draw_below(is_concatenation ? 32 : 2 * options_.value_bytes);
-    if (!is_concatenation && options_.large_value_bytes > 0 && draw_percent(kLargeValuePercent)) {
+    request.chunk_bytes =
+        kMinChunkBytes + draw_below(is_concatenation(command) ? 32 : 2 * options_.value_bytes);
+    if (!is_concatenation(command) && options_.large_value_bytes > 0 &&
+        draw_percent(options_.large_value_percent)) {
       request.chunk_bytes = std::max(kMinChunkBytes, draw_below(options_.large_value_bytes));
     }
   }
@@ -114,7 +149,7 @@ Request Workload::make_racing_request(const std::vector<Request>& batch) {
   Request request = make_request(command, key_index);
   if (!is_plain_read(command)) request.operation.ttl_seconds = draw_ttl();
   if (command == Command::kSet && request.chunk_bytes > 0 && draw_percent(0.02)) {
-    request.chunk_bytes = kOversizedBytes;
+    request.chunk_bytes = options_.oversized_bytes;
     request.is_oversized = true;
   }
   request.is_noreply = !is_retrieval(command) && !request.is_oversized && draw_percent(15);

@@ -1,7 +1,10 @@
 // Chooses one client's requests. Not thread-safe.
 #pragma once
 
+#include <deque>
+#include <optional>
 #include <random>
+#include <span>
 #include <vector>
 
 #include "tests/faults/history/options.h"
@@ -26,6 +29,10 @@ class Workload {
   Workload(const Options& options, TenantHistory& history, uint32_t client_index);
 
   std::vector<Request> make_batch();
+  // Returns the time after which the client abandons its next batch, if it does.
+  std::optional<Duration> draw_abandon_timeout();
+  // Repeats or supersedes each unanswered write of an abandoned batch. The result can be empty.
+  std::vector<Request> make_retry(std::span<const Request> batch);
   // In the cache-aside mix, the next batch sets the key.
   void report_miss(uint32_t key_index);
 
@@ -46,6 +53,7 @@ class Workload {
   uint64_t requests_since_flush_ = 0;
   uint32_t next_preloaded_key_;
   std::vector<uint32_t> missed_keys_;
+  std::deque<uint32_t> rewritten_keys_;  // By retries. Later batches return to them.
 };
 
 }  // namespace memtide::history

@@ -1,0 +1,82 @@
+#include "tests/faults/history/reply_stream.h"
+
+#include <linux/sockios.h>
+#include <poll.h>
+#include <sys/ioctl.h>
+#include <sys/socket.h>
+
+#include <thread>
+
+namespace memtide::history {
+namespace {
+
+constexpr size_t kReceiveBytes = 65536;
+constexpr auto kCloseTimeout = std::chrono::milliseconds(250);  // Longer than a delayed acknowledgement.
+constexpr auto kClosePollInterval = std::chrono::milliseconds(1);
+
+}  // namespace
+
+bool ReplyStream::send_bytes(std::string_view bytes) {
+  while (true) {
+    const ssize_t sent_bytes =
+        send(socket_.get_descriptor(), bytes.data(), bytes.size(), MSG_NOSIGNAL | MSG_DONTWAIT);
+    if (sent_bytes < 0 && errno != EAGAIN) return false;
+    bytes.remove_prefix(std::max<ssize_t>(sent_bytes, 0));
+    if (bytes.empty()) return true;
+    const int events = wait_for_events(POLLIN | POLLOUT);
+    if (events == 0 || ((events & POLLIN) != 0 && !receive_bytes())) return false;
+  }
+}
+
+std::optional<std::string_view> ReplyStream::read_line() {
+  size_t length = 0;
+  while ((length = get_unread().find("\r\n")) == std::string_view::npos) {
+    if (!fill_buffer()) return std::nullopt;
+  }
+  return consume_bytes(length + 2).substr(0, length);
+}
+
+std::optional<std::string_view> ReplyStream::read_bytes(size_t byte_count) {
+  while (get_unread().size() < byte_count) {
+    if (!fill_buffer()) return std::nullopt;
+  }
+  return consume_bytes(byte_count);
+}
+
+bool ReplyStream::deliver_close() {
+  if (shutdown(socket_.get_descriptor(), SHUT_WR) != 0) return false;
+  for (set_timeout(kCloseTimeout); Clock::now() < deadline_;
+       std::this_thread::sleep_for(kClosePollInterval)) {
+    int unacknowledged_bytes = 0;
+    if (ioctl(socket_.get_descriptor(), SIOCOUTQ, &unacknowledged_bytes) != 0) return false;
+    if (unacknowledged_bytes == 0) return true;
+  }
+  return false;
+}
+
+std::string_view ReplyStream::consume_bytes(size_t byte_count) {
+  begin_ += byte_count;
+  return {buffer_.data() + begin_ - byte_count, byte_count};
+}
+
+int ReplyStream::wait_for_events(int16_t events) {
+  pollfd descriptor{.fd = socket_.get_descriptor(), .events = events};
+  const auto timeout = std::chrono::ceil<std::chrono::milliseconds>(deadline_ - Clock::now());
+  has_timed_out_ = timeout.count() <= 0 || poll(&descriptor, 1, static_cast<int>(timeout.count())) == 0;
+  return descriptor.revents;
+}
+
+bool ReplyStream::fill_buffer() { return wait_for_events(POLLIN) != 0 && receive_bytes(); }
+
+bool ReplyStream::receive_bytes() {
+  if (begin_ > 0) {
+    std::char_traits<char>::move(buffer_.data(), buffer_.data() + begin_, end_ - begin_);
+    end_ -= std::exchange(begin_, 0);
+  }
+  if (buffer_.size() < end_ + kReceiveBytes) buffer_.resize(end_ + kReceiveBytes);
+  const size_t received_bytes = socket_.receive_some(std::span(buffer_).subspan(end_));
+  end_ += received_bytes;
+  return received_bytes > 0;
+}
+
+}  // namespace memtide::history
