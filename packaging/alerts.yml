@@ -16,6 +16,27 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} knows only {{ $value }} servers."
 
+      - alert: MemtideDeadMembers
+        expr: max(memtide_dead_members) > 0
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "The fleet has lost {{ $value }} servers that did not shut down in order."
+
+      - alert: MemtideSeedsUnreachable
+        expr: memtide_seeds_unreachable == 1
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} reaches none of its seeds."
+
+      - alert: MemtideDuplicateName
+        expr: max(memtide_duplicate_names) > 0
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "Several servers have the same name."
+
       - alert: MemtideReloadRejected
         expr: memtide_last_reload_failed == 1
         labels: {severity: warning}

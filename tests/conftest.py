@@ -3,7 +3,20 @@
 import pytest
 
 from support.fleet import Fleet
+from support.namespace import is_in_namespace, run_in_namespace
 from support.remote_tenant import RemoteTenant
+
+
+def pytest_configure(config):
+    config.addinivalue_line("markers", "own_network: see support/namespace.py")
+
+
+@pytest.hookimpl(tryfirst=True)
+def pytest_pyfunc_call(pyfuncitem):
+    if pyfuncitem.get_closest_marker("own_network") is None or is_in_namespace():
+        return None
+    run_in_namespace(pyfuncitem.nodeid, pyfuncitem.funcargs["tmp_path"] / "namespace")
+    return True
 
 
 @pytest.fixture

@@ -6,9 +6,12 @@ memtide_add_library(admin
     dashboard_assets.cpp
     fleet_client.cpp
     fleet_proxy.cpp
+    fleet_summary.cpp
     history.cpp
+    member_json.cpp
     metrics.cpp
     reports.cpp
+    state_file.cpp
   DEPENDS memtide_config memtide_http memtide_cluster_tracker nlohmann_json::nlohmann_json OpenSSL::Crypto
           prometheus-cpp::core)
 target_compile_definitions(memtide_admin PRIVATE MEMTIDE_VERSION="${PROJECT_VERSION}")

@@ -115,11 +115,8 @@ class AdminRouter final : public AdminServer {
     }
     for (const MemberSnapshot& member : backend_.get_members()) {
       if (member.node.name != node) continue;
-      if (const Result<HostPort> address = parse_host_port(member.node.admin_address)) {
-        proxy_.forward_call(make_member_call({node, *address}, to_string(target)),
-                            make_proxy_callback(respond));
-        return;
-      }
+      proxy_.forward_call(make_member_call(member.node, to_string(target)), make_proxy_callback(respond));
+      return;
     }
     respond(make_text_response(kHttpNotFound,
                                fmt::format(R"(unknown server "{}")", escape_control_characters(node))));
@@ -140,7 +137,7 @@ class AdminRouter final : public AdminServer {
                     : make_text_response(kHttpInternalError, ledger.error());
     }
     if (path == "/v1/members")
-      return make_json_response(format_members(backend_.get_snapshot().tracker.node, backend_.get_members()));
+      return make_json_response(format_members(backend_.get_members(), Clock::now()));
     if (path == "/v1/trades")
       return make_json_response(format_trades(backend_.get_recent_trades(), Clock::now()));
     if (path == "/v1/tenant") return describe_tenant(target.parameters["name"]);

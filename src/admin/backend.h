@@ -39,6 +39,20 @@ struct CurveSample {
   double miss_ratio = 0;
 };
 
+enum class ReloadMode : uint8_t { kApply, kDryRun };
+
+// What a reload does, or would do.
+struct ReloadReport {
+  struct RemovedTenant {
+    std::string name;
+    uint64_t item_count = 0;
+  };
+
+  std::string path;
+  std::vector<std::string> changes;
+  std::vector<RemovedTenant> removed_tenants;
+};
+
 class AdminBackend {
  public:
   virtual ~AdminBackend() = default;
@@ -48,7 +62,7 @@ class AdminBackend {
   // Called once a second.
   virtual ServerSnapshot get_snapshot() = 0;
   virtual LedgerSnapshot get_ledger() = 0;
-  // The servers of the fleet in every zone, with or without this one.
+  // The servers of the fleet in every zone, also the dead and the stopped ones. This one is first.
   virtual std::vector<MemberSnapshot> get_members() = 0;
   // The estimated miss ratio curve in ascending pages. Empty for an unknown tenant or without samples.
   // Called once a second for each tenant that has gets and holds more or less than its size.
@@ -63,6 +77,11 @@ class AdminBackend {
   virtual void stop_drain() = 0;
   // Lets `tenant` hold `page_count` pages in total, from idle memory, for `duration`. 0 pages cancel it.
   virtual Result<> reserve_pages(const std::string& tenant, uint32_t page_count, Duration duration) = 0;
+  virtual Result<> forget_server(const std::string& name) = 0;
+  // Makes the drain, the reservations and the known servers survive a restart.
+  virtual Result<> save_state() = 0;
+  // Applies the configuration file, or returns why the present configuration stays in force.
+  virtual Result<ReloadReport> reload_config(ReloadMode mode) = 0;
 };
 
 }  // namespace memtide

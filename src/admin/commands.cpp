@@ -1,5 +1,7 @@
 #include "admin/commands.h"
 
+#include <algorithm>
+#include <array>
 #include <nlohmann/json.hpp>
 
 #include "admin/reports.h"
@@ -42,28 +44,70 @@ Result<json> reserve_pages(AdminBackend& backend, const json& arguments) {
   });
 }
 
-Result<json> dispatch_command(AdminBackend& backend, std::string_view path, const json& arguments) {
-  if (path == "/v1/reserve") return reserve_pages(backend, arguments);
-  if (path == "/v1/recall") return json{{"recalled_pages", backend.recall_pages()}};
-  if (path == "/v1/drain") {
-    return get_duration_argument(arguments, "notice").map([&](Duration notice) {
-      backend.start_drain(notice);
-      return json{{"draining", true}};
-    });
-  }
+Result<json> recall_pages(AdminBackend& backend, const json& /*arguments*/) {
+  return json{{"recalled_pages", backend.recall_pages()}};
+}
+
+Result<json> start_drain(AdminBackend& backend, const json& arguments) {
+  return get_duration_argument(arguments, "notice").map([&](Duration notice) {
+    backend.start_drain(notice);
+    return json{{"draining", true}};
+  });
+}
+
+Result<json> stop_drain(AdminBackend& backend, const json& /*arguments*/) {
   backend.stop_drain();
   return json{{"draining", false}};
 }
 
+Result<json> forget_server(AdminBackend& backend, const json& arguments) {
+  return get_argument(arguments, "node").and_then([&](const std::string& node) {
+    return backend.forget_server(node).map([&] { return json{{"forgotten", node}}; });
+  });
+}
+
+template <ReloadMode Mode>
+Result<json> reload_config(AdminBackend& backend, const json& /*arguments*/) {
+  return backend.reload_config(Mode).map([](const ReloadReport& report) {
+    json removed = json::array();
+    for (const auto& [name, item_count] : report.removed_tenants)
+      removed.push_back({{"name", name}, {"item_count", item_count}});
+    return json{{"path", report.path},
+                {"applied", Mode == ReloadMode::kApply},
+                {"changes", report.changes},
+                {"removed_tenants", removed}};
+  });
+}
+
+struct Command {
+  std::string_view path;
+  Result<json> (*execute)(AdminBackend& backend, const json& arguments);
+  bool changes_saved_state = false;
+};
+
+constexpr auto kCommands = std::to_array<Command>({
+    {"/v1/recall", recall_pages},
+    {"/v1/drain", start_drain, true},
+    {"/v1/undrain", stop_drain, true},
+    {"/v1/reserve", reserve_pages, true},
+    {"/v1/forget", forget_server, true},
+    {"/v1/reload", reload_config<ReloadMode::kApply>},
+    {"/v1/check-reload", reload_config<ReloadMode::kDryRun>},
+});
+
 }  // namespace
 
 bool is_command_path(std::string_view path) {
-  return path == "/v1/recall" || path == "/v1/drain" || path == "/v1/undrain" || path == "/v1/reserve";
+  return std::ranges::count(kCommands, path, &Command::path) > 0;
 }
 
 Result<std::string> execute_command(AdminBackend& backend, std::string_view path, std::string_view body) {
-  return dispatch_command(backend, path, json::parse(body, nullptr, /*allow_exceptions=*/false))
+  const Command& command = *std::ranges::find(kCommands, path, &Command::path);
+  return command.execute(backend, json::parse(body, nullptr, /*allow_exceptions=*/false))
       .map([&](json result) {
+        if (const Result<> saved = command.changes_saved_state ? backend.save_state() : Result<>(); !saved)
+          result["warning"] =
+              fmt::format("this lasts only until a restart: {}; set state_directory", saved.error());
         const std::shared_ptr<const Config> config = backend.get_config();
         result["node"] = config->node.name;
         result["page_bytes"] = config->node.page_bytes;

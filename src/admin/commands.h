@@ -12,7 +12,7 @@ namespace memtide {
 bool is_command_path(std::string_view path);
 
 // Executes the command at `path` with the arguments in the JSON object `body`, and returns a JSON object.
-// The caller has authorized it.
+// Requires is_command_path(path), and that the caller has authorized the command.
 Result<std::string> execute_command(AdminBackend& backend, std::string_view path, std::string_view body);
 
 }  // namespace memtide

@@ -3,11 +3,10 @@
 #include <fmt/format.h>
 
 #include <algorithm>
-#include <nlohmann/json.hpp>
 #include <set>
 
 #include "admin/authorization.h"
-#include "admin/reports.h"
+#include "admin/member_json.h"
 #include "base/text.h"
 
 namespace memtide {
@@ -15,18 +14,17 @@ namespace {
 
 using nlohmann::json;
 
-Result<std::vector<FleetMember>> parse_members(const HostPort& entry_address, const std::string& body) {
+Result<std::vector<MemberSnapshot>> parse_members(const HostPort& entry_address, const std::string& body) {
   try {
     const json document = json::parse(body);
-    std::vector<FleetMember> members = {{document.at("node"), entry_address}};
-    std::set<FleetMember> others;  // A restarted server may be listed once for each incarnation.
-    for (const json& member : document.at("members")) {
-      if (member.at("incarnation") == document.at("incarnation")) continue;
-      // An invalid address becomes an empty one, so that the member is reported as unreachable.
-      const Result<HostPort> address = parse_host_port(member.at("admin").get<std::string>());
-      others.insert({member.at("node"), address.value_or(HostPort())});
+    std::vector<MemberSnapshot> members = {{.node = {.name = document.at("node")}}};
+    for (const json& records : {document.at("members"), document.value("former_members", json::array())}) {
+      for (const json& record : records) {
+        const bool is_entry = record.at("incarnation") == document.at("incarnation");
+        (is_entry ? members.front() : members.emplace_back()) = decode_member(record, Clock::now());
+      }
     }
-    members.insert(members.end(), others.begin(), others.end());
+    members.front().node.admin_address = to_string(entry_address);
     return members;
   } catch (const json::exception&) {
     return make_error("the response is not a memtide member list");
@@ -35,13 +33,14 @@ Result<std::vector<FleetMember>> parse_members(const HostPort& entry_address, co
 
 }  // namespace
 
-HttpCall make_member_call(const FleetMember& member, std::string target) {
-  return {member.admin_address,
-          {.target = std::move(target), .headers = {{kNodeHeader, escape_control_characters(member.node)}}}};
+HttpCall make_member_call(const NodeIdentity& node, std::string target) {
+  // An invalid address becomes an empty one, so that the member is reported as unreachable.
+  return {parse_host_port(node.admin_address).value_or(HostPort()),
+          {.target = std::move(target), .headers = {{kNodeHeader, escape_control_characters(node.name)}}}};
 }
 
-Result<std::vector<FleetMember>> fetch_members(const HostPort& entry_address,
-                                               const HttpClientOptions& options) {
+Result<std::vector<MemberSnapshot>> fetch_members(const HostPort& entry_address,
+                                                  const HttpClientOptions& options) {
   return fetch_one({entry_address, {.target = "/v1/members"}}, options)
       .and_then([&](const std::string& body) { return parse_members(entry_address, body); })
       .map_error([&](const std::string& error) {
@@ -49,37 +48,26 @@ Result<std::vector<FleetMember>> fetch_members(const HostPort& entry_address,
       });
 }
 
-Result<FleetDocuments> fetch_fleet_documents(const HostPort& entry_address, const std::string& target,
-                                             const HttpClientOptions& options) {
-  Result<std::vector<FleetMember>> members = fetch_members(entry_address, options);
+Result<FleetStatus> fetch_fleet_status(const HostPort& entry_address, const HttpClientOptions& options) {
+  Result<std::vector<MemberSnapshot>> members = fetch_members(entry_address, options);
   if (!members) return tl::unexpected(members.error());
-  std::ranges::sort(*members);
+  std::ranges::stable_sort(*members, {}, [](const MemberSnapshot& member) { return member.node.name; });
   std::vector<HttpCall> calls;
-  for (const FleetMember& member : *members) calls.push_back(make_member_call(member, target));
-  std::vector<Result<std::string>> responses = fetch_all(calls, options);
-  FleetDocuments fleet;
+  for (const MemberSnapshot& member : *members) calls.push_back(make_member_call(member.node, "/v1/status"));
+  const std::vector<Result<std::string>> responses = fetch_all(calls, options);
+  FleetStatus fleet;
+  std::set<json> incarnations;  // A server that has changed its peer address has two records for a moment.
   for (size_t i = 0; i < responses.size(); ++i) {
-    if (responses[i] && json::accept(*responses[i])) {
-      fleet.documents.push_back(std::move(*responses[i]));
-    } else {
-      fleet.unreachable.push_back(
-          {(*members)[i], responses[i] ? "the response is not JSON" : responses[i].error()});
+    const MemberSnapshot& member = (*members)[i];
+    json status = json::parse(responses[i].value_or(""), nullptr, /*allow_exceptions=*/false);
+    if (!status.is_object()) {
+      (member.state == MemberState::kStopped ? fleet.stopped : fleet.unreachable)
+          .push_back({member, responses[i] ? "the response is not a JSON object" : responses[i].error()});
+    } else if (incarnations.insert(status["incarnation"]).second) {
+      fleet.servers.push_back({member.node, std::move(status)});
     }
   }
   return fleet;
-}
-
-std::string format_unreachable_members(const std::vector<UnreachableMember>& members) {
-  json array = json::array();
-  for (const auto& [member, error] : members) {
-    array.push_back({{"node", member.node}, {"admin", to_string(member.admin_address)}, {"error", error}});
-  }
-  return serialize_json(array);
-}
-
-std::string format_fleet_documents(const FleetDocuments& fleet) {
-  return fmt::format(R"({{"servers":[{}],"unreachable":{}}})", fmt::join(fleet.documents, ","),
-                     format_unreachable_members(fleet.unreachable));
 }
 
 }  // namespace memtide

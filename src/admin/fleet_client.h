@@ -1,48 +1,43 @@
-// Reads a document from every server of a fleet, starting from the member list of any one of them.
+// Reads the status of every server of a fleet, starting from the member list of any one of them. It also asks
+// the dead and the stopped ones, since a server that gossip cannot reach may well be running.
 #pragma once
 
+#include <nlohmann/json.hpp>
 #include <string>
 #include <vector>
 
 #include "base/address.h"
 #include "base/result.h"
+#include "cluster/core/snapshots.h"
 #include "http/client.h"
 
 namespace memtide {
 
-struct FleetMember {
-  std::string node;
-  HostPort admin_address;
-
-  auto operator<=>(const FleetMember&) const = default;
+struct RunningServer {
+  NodeIdentity node;
+  nlohmann::json status;  // Its /v1/status.
 };
 
-struct UnreachableMember {
-  FleetMember member;
+struct AbsentServer {
+  MemberSnapshot member;
   std::string error;
 };
 
-struct FleetDocuments {
-  std::vector<std::string> documents;  // Valid JSON, in the order of the servers' names.
-  std::vector<UnreachableMember> unreachable;
+// Each list is in the order of the servers' names.
+struct FleetStatus {
+  std::vector<RunningServer> servers;
+  std::vector<AbsentServer> unreachable;  // Includes the dead ones.
+  std::vector<AbsentServer> stopped;
 };
 
-// A request that only `member` accepts. Servers on different machines may advertise the same loopback
-// address.
-HttpCall make_member_call(const FleetMember& member, std::string target);
+// A request that only `node` accepts. Servers on different machines may advertise the same loopback address.
+HttpCall make_member_call(const NodeIdentity& node, std::string target);
 
-// The server at `entry_address` comes first, under that address.
-Result<std::vector<FleetMember>> fetch_members(const HostPort& entry_address,
-                                               const HttpClientOptions& options);
+// The server at `entry_address` comes first, under that address. Includes dead and stopped servers.
+Result<std::vector<MemberSnapshot>> fetch_members(const HostPort& entry_address,
+                                                  const HttpClientOptions& options);
 
 // Fails only if the server at `entry_address` gives no member list.
-Result<FleetDocuments> fetch_fleet_documents(const HostPort& entry_address, const std::string& target,
-                                             const HttpClientOptions& options);
-
-// Returns the JSON array of {"node", "admin", "error"}.
-std::string format_unreachable_members(const std::vector<UnreachableMember>& members);
-
-// Returns the JSON object {"servers": documents, "unreachable": members}.
-std::string format_fleet_documents(const FleetDocuments& fleet);
+Result<FleetStatus> fetch_fleet_status(const HostPort& entry_address, const HttpClientOptions& options);
 
 }  // namespace memtide

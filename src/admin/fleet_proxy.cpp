@@ -3,6 +3,8 @@
 #include <boost/asio/post.hpp>
 #include <boost/asio/thread_pool.hpp>
 
+#include "admin/fleet_summary.h"
+
 namespace memtide {
 namespace {
 
@@ -19,8 +21,7 @@ FleetProxy::~FleetProxy() = default;
 void FleetProxy::fetch_fleet_status(const HostPort& own_address, Callback callback) {
   const auto task = [this, own_address] {
     if (Clock::now() >= cache_expiry_) {
-      cached_status_ =
-          fetch_fleet_documents(own_address, "/v1/status", kClientOptions).map(format_fleet_documents);
+      cached_status_ = memtide::fetch_fleet_status(own_address, kClientOptions).map(format_fleet_status);
       cache_expiry_ = Clock::now() + kCacheLifetime;
     }
     return cached_status_;

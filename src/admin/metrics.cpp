@@ -93,6 +93,17 @@ void add_server_metrics(MetricSet& metrics, const ServerSnapshot& snapshot) {
   metrics.add_gauge("info", "The server's identity.", 1,
                     {{"node", status.node.name}, {"zone", status.node.zone}, {"version", MEMTIDE_VERSION}});
   metrics.add_gauge("members", "Live servers that this server knows, including itself.", status.member_count);
+  const MembershipStatus& membership = status.membership;
+  metrics.add_gauge("dead_members",
+                    "Servers that gossip no longer reaches, until they return or are forgotten.",
+                    membership.dead_count);
+  metrics.add_gauge("stopped_members",
+                    "Servers that have shut down in order, until they return or are forgotten.",
+                    membership.stopped_count);
+  metrics.add_gauge("seeds_unreachable", "1 if this server reaches none of its seeds.",
+                    membership.unreachable_seeds.empty() ? 0 : 1);
+  metrics.add_gauge("duplicate_names", "Names that several live servers have.",
+                    static_cast<double>(membership.duplicate_names.size()));
   metrics.add_gauge("page_bytes", "The page size.", page_bytes);
   metrics.add_gauge("pool_bytes", "The sum of the tenants' sizes.", status.total_pages * page_bytes);
   metrics.add_gauge("lent_bytes", "Memory leased to other servers.", status.lent_pages * page_bytes);

@@ -3,14 +3,14 @@
 #include <algorithm>
 #include <cmath>
 #include <nlohmann/json.hpp>
+
+#include "admin/member_json.h"
 #include "base/arithmetic.h"
 
 namespace memtide {
 namespace {
 
 using nlohmann::json;
-
-std::string format_incarnation(Incarnation incarnation) { return fmt::format("{:016x}", incarnation); }
 
 // Shortens documents, whose estimates have no more precision than this.
 double round_estimate(double value) { return std::round(value * 1e4) / 1e4; }
@@ -29,6 +29,7 @@ json describe_tenant(const TenantSnapshot& tenant, const History& history) {
           {"weight", tenant.settings.weight},
           {"size_pages", tenant.settings.size_pages},
           {"floor_pages", tenant.settings.floor_pages},
+          {"max_remote_pages", tenant.settings.max_remote_pages},
           {"local_pages", tenant.local_pages},
           {"remote_pages", tenant.remote_pages},
           {"lent_pages", count_lent_pages(tenant)},
@@ -69,6 +70,8 @@ std::string_view to_string(TradeKind kind) {
 
 }  // namespace
 
+std::string format_incarnation(Incarnation incarnation) { return fmt::format("{:016x}", incarnation); }
+
 std::string serialize_json(const json& document, int indent) {
   return document.dump(indent, ' ', /*ensure_ascii=*/false, json::error_handler_t::replace);
 }
@@ -90,6 +93,10 @@ std::string format_status(const ServerSnapshot& snapshot, const Config& config, 
       {"zone", status.node.zone},
       {"mode", to_string(config.trading.mode)},
       {"member_count", status.member_count},
+      {"dead_count", status.membership.dead_count},
+      {"stopped_count", status.membership.stopped_count},
+      {"unreachable_seeds", status.membership.unreachable_seeds},
+      {"duplicate_names", status.membership.duplicate_names},
       {"page_bytes", config.node.page_bytes},
       {"total_pages", status.total_pages},
       {"lent_pages", status.lent_pages},
@@ -138,16 +145,15 @@ Result<std::string> format_ledger(const LedgerSnapshot& ledger) {
                          {"borrowed", to_array(ledger.borrowed, describe_borrowed)}});
 }
 
-std::string format_members(const NodeIdentity& node, std::span<const MemberSnapshot> members) {
-  const auto describe_member = [](const MemberSnapshot& member) -> json {
-    return {
-        {"node", member.node.name},           {"incarnation", format_incarnation(member.node.incarnation)},
-        {"zone", member.node.zone},           {"peer", member.node.peer_address},
-        {"admin", member.node.admin_address}, {"suspect", member.is_suspect}};
-  };
-  return serialize_json({{"node", node.name},
-                         {"incarnation", format_incarnation(node.incarnation)},
-                         {"members", to_array(members, describe_member)}});
+std::string format_members(std::span<const MemberSnapshot> members, TimePoint now) {
+  json current = json::array();
+  json former = json::array();
+  for (const MemberSnapshot& member : members)
+    (member.is_member() ? current : former).push_back(encode_member(member, now));
+  return serialize_json({{"node", members.front().node.name},
+                         {"incarnation", format_incarnation(members.front().node.incarnation)},
+                         {"members", current},
+                         {"former_members", former}});
 }
 
 std::string format_trades(std::span<const Trade> trades, TimePoint now) {

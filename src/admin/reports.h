@@ -14,6 +14,8 @@ namespace memtide {
 // Formatting takes about 1 KB of memory and 3 us for each extent.
 inline constexpr size_t kMaxLedgerExtents = size_t{1} << 20;
 
+std::string format_incarnation(Incarnation incarnation);
+
 // Replaces invalid UTF-8, which a peer's names may contain. A negative `indent` gives one line.
 std::string serialize_json(const nlohmann::json& document, int indent = -1);
 
@@ -24,7 +26,8 @@ uint32_t count_borrowed_pages(const TenantSnapshot& tenant);
 std::string format_status(const ServerSnapshot& snapshot, const Config& config, const History& history);
 // Fails for more than kMaxLedgerExtents extents, owned and borrowed together.
 Result<std::string> format_ledger(const LedgerSnapshot& ledger);
-std::string format_members(const NodeIdentity& node, std::span<const MemberSnapshot> members);
+// The first of `members` is this server.
+std::string format_members(std::span<const MemberSnapshot> members, TimePoint now);
 std::string format_trades(std::span<const Trade> trades, TimePoint now);
 std::string format_tenant_details(std::span<const CurveSample> curve, std::span<const TenantSample> samples,
                                   TimePoint now);

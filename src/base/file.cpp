@@ -1,11 +1,26 @@
 #include "base/file.h"
 
+#include <fcntl.h>
+#include <unistd.h>
+
 #include <array>
 #include <fstream>
 
 #include "base/units.h"
 
 namespace memtide {
+namespace {
+
+Result<> sync_path(const std::filesystem::path& path) {
+  const int descriptor = open(path.c_str(), O_RDONLY | O_CLOEXEC);
+  Result<> result;
+  if (descriptor < 0 || fsync(descriptor) != 0)
+    result = make_error("cannot write {}: {}", path.string(), describe_errno());
+  if (descriptor >= 0) close(descriptor);
+  return result;
+}
+
+}  // namespace
 
 Result<std::string> read_file(const std::filesystem::path& path, uint64_t max_bytes) {
   std::ifstream file(path, std::ios::binary);
@@ -29,6 +44,17 @@ Result<> write_file(const std::filesystem::path& path, std::string_view contents
   file << contents << std::flush;
   if (!file) return make_error("cannot write {}: {}", path.string(), describe_errno());
   return {};
+}
+
+Result<> replace_file(const std::filesystem::path& path, std::string_view contents) {
+  const std::filesystem::path temporary_path = path.string() + ".new";
+  return write_file(temporary_path, contents)
+      .and_then([&] { return sync_path(temporary_path); })
+      .and_then([&]() -> Result<> {
+        if (rename(temporary_path.c_str(), path.c_str()) != 0)
+          return make_error("cannot write {}: {}", path.string(), describe_errno());
+        return sync_path(std::filesystem::absolute(path).parent_path());
+      });
 }
 
 }  // namespace memtide

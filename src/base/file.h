@@ -16,4 +16,7 @@ Result<std::string> read_file(const std::filesystem::path& path, uint64_t max_by
 // Replaces the file's contents, and creates it and its parent directories if they are missing.
 Result<> write_file(const std::filesystem::path& path, std::string_view contents);
 
+// Like write_file, but atomic and durable: after a crash the file has its old or its new contents.
+Result<> replace_file(const std::filesystem::path& path, std::string_view contents);
+
 }  // namespace memtide

@@ -7,7 +7,10 @@ memtide_add_library(cli
     fleet_view.cpp
     ledger_audit.cpp
     output.cpp
+    reservation_plan.cpp
+    reserve_command.cpp
     screen.cpp
+    server_requests.cpp
     status_commands.cpp
   DEPENDS memtide_admin memtide_launcher)
 

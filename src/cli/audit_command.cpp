@@ -2,6 +2,7 @@
 #include <nlohmann/json.hpp>
 #include <thread>
 
+#include "admin/fleet_summary.h"
 #include "admin/reports.h"
 #include "base/text.h"
 #include "cli/commands.h"
@@ -17,36 +18,88 @@ constexpr auto kFirstRereadDelay = std::chrono::milliseconds(20);
 constexpr auto kMaxRereadDelay = std::chrono::seconds(1);
 
 struct FleetAudit {
-  size_t server_count = 0;
-  std::vector<UnreachableMember> unreachable;
+  bool has_duplicate_name() const {
+    return std::ranges::count(problems, FleetProblem::Kind::kDuplicateName, &FleetProblem::kind) > 0;
+  }
+  bool is_complete() const { return fleet.unreachable.empty() && problems.empty(); }
+  // Gossip takes a moment to agree after a start, so a problem may pass as a mismatch may.
+  bool may_change() const {
+    return !result.mismatches.empty() || has_duplicate_name() ||
+           (fleet.unreachable.empty() && !problems.empty());
+  }
+
+  FleetStatus fleet;
+  std::vector<FleetProblem> problems;
   AuditResult result;
 };
 
-Result<FleetAudit> audit_fleet_once(const ClientOptions& client) {
-  return fetch_fleet_documents(client.admin_address, "/v1/ledger", client.http)
-      .and_then([](const FleetDocuments& fleet) {
-        std::set<std::string> unreachable_nodes;
-        for (const UnreachableMember& unreachable : fleet.unreachable)
-          unreachable_nodes.insert(unreachable.member.node);
-        return audit_ledgers(fleet.documents, unreachable_nodes).map([&](AuditResult result) {
-          return FleetAudit{fleet.documents.size(), fleet.unreachable, std::move(result)};
-        });
-      });
+// Moves the servers that give no ledger to `fleet.unreachable`.
+std::vector<std::string> fetch_ledgers(FleetStatus& fleet, const HttpClientOptions& options) {
+  std::vector<HttpCall> calls;
+  calls.reserve(fleet.servers.size());
+  for (const RunningServer& server : fleet.servers)
+    calls.push_back(make_member_call(server.node, "/v1/ledger"));
+  std::vector<Result<std::string>> responses = fetch_all(calls, options);
+  std::vector<RunningServer> servers = std::exchange(fleet.servers, {});
+  std::vector<std::string> ledgers;
+  for (size_t i = 0; i < servers.size(); ++i) {
+    if (responses[i]) {
+      ledgers.push_back(std::move(*responses[i]));
+      fleet.servers.push_back(std::move(servers[i]));
+    } else {
+      fleet.unreachable.push_back({{.node = servers[i].node}, responses[i].error()});
+    }
+  }
+  return ledgers;
 }
 
-// Keeps the mismatches that every read shows. There is at least one reread of a mismatch.
+// The servers that may have a ledger which was not read.
+std::set<std::string> list_unread_servers(const FleetAudit& audit) {
+  std::set<std::string> names;
+  if (!audit.problems.empty()) {  // The member list may lack the other side of a lease.
+    for (const RunningServer& server : audit.fleet.servers) {
+      for (const char* key : {"lent", "borrowed"}) {
+        for (const json& lease : server.status.value(key, json::array())) names.insert(lease.at("node"));
+      }
+    }
+    for (const RunningServer& server : audit.fleet.servers) names.erase(server.node.name);
+  }
+  for (const AbsentServer& server : audit.fleet.unreachable) names.insert(server.member.node.name);
+  return names;
+}
+
+Result<FleetAudit> audit_fleet_once(const ClientOptions& client) {
+  return fetch_fleet_status(client.admin_address, client.http).and_then([&](FleetStatus fleet) {
+    const std::vector<std::string> ledgers = fetch_ledgers(fleet, client.http);
+    FleetAudit audit{.fleet = std::move(fleet)};
+    audit.problems = find_problems(audit.fleet);
+    return audit_ledgers(ledgers, list_unread_servers(audit)).map([&](AuditResult result) {
+      audit.result = std::move(result);
+      return std::move(audit);
+    });
+  });
+}
+
+// Reads again until nothing may change, or for `settle_timeout`. Keeps the mismatches that every read shows.
 Result<FleetAudit> audit_until_settled(const ClientOptions& client, Duration settle_timeout) {
   Result<FleetAudit> audit = audit_fleet_once(client);
-  const TimePoint deadline = Clock::now() + settle_timeout;
+  TimePoint deadline = Clock::now() + settle_timeout;
   Duration delay = kFirstRereadDelay;
-  for (bool is_final_read = false; audit && !audit->result.mismatches.empty() && !is_final_read;) {
+  bool was_complete = audit && audit->is_complete();
+  for (bool is_final_read = false; audit && audit->may_change() && !is_final_read;) {
     std::this_thread::sleep_for(std::exchange(delay, std::min<Duration>(2 * delay, kMaxRereadDelay)));
     is_final_read = Clock::now() >= deadline;
-    AuditResult previous = std::move(audit->result);
+    FleetAudit previous = std::move(*audit);
     audit = audit_fleet_once(client);
     if (!audit) break;
-    audit->result.mismatches = intersect_violations(previous.mismatches, audit->result.mismatches);
-    audit->result.definite.merge(previous.definite);
+    audit->result.definite.merge(previous.result.definite);
+    if (audit->is_complete() &&
+        !std::exchange(was_complete, true)) {  // This read is the first of all ledgers.
+      deadline = Clock::now() + settle_timeout;
+      is_final_read = false;
+    } else {
+      audit->result.mismatches = intersect_violations(previous.result.mismatches, audit->result.mismatches);
+    }
   }
   return audit;
 }
@@ -62,26 +115,28 @@ std::string format_audit_json(const FleetAudit& audit, const Violations& violati
                      {"description", violation.description},
                      {"extents", extents}});
   }
-  return serialize_json({{"exact", violations.empty() && audit.unreachable.empty()},
-                         {"server_count", audit.server_count},
-                         {"total_pages", audit.result.total_pages},
-                         {"leased_pages", audit.result.leased_pages},
-                         {"violations", array},
-                         {"unreachable", json::parse(format_unreachable_members(audit.unreachable))}}) +
-         '\n';
+  json document = describe_membership(audit.fleet);
+  document.update({{"exact", violations.empty() && audit.is_complete()},
+                   {"server_count", audit.fleet.servers.size()},
+                   {"total_pages", audit.result.total_pages},
+                   {"leased_pages", audit.result.leased_pages},
+                   {"violations", array}});
+  return serialize_json(document) + '\n';
 }
 
-std::string format_audit_text(const FleetAudit& audit, const Violations& violations) {
-  std::string text = describe_unreachable_members(audit.unreachable);
+std::string format_audit_text(const FleetAudit& audit, const Violations& violations, int exit_code) {
+  std::string text = describe_fleet_faults(audit.fleet);
   for (const auto& [violation, pages] : violations) {
     text += escape_control_characters(
                 fmt::format("violation of promise {} on {}: {}{}", violation.promise, violation.node,
                             pages.empty() ? "" : format_pages(pages) + " ", violation.description)) +
             '\n';
   }
-  const char* outcome = !violations.empty() ? "violated" : audit.unreachable.empty() ? "exact" : "incomplete";
+  const char* outcome = exit_code == kExitSuccess   ? "exact"
+                        : exit_code == kExitFailure ? "violated"
+                                                    : "incomplete";
   return text + fmt::format("{}: {} servers, {} pages, {} of them leased between servers\n", outcome,
-                            audit.server_count, audit.result.total_pages, audit.result.leased_pages);
+                            audit.fleet.servers.size(), audit.result.total_pages, audit.result.leased_pages);
 }
 
 }  // namespace
@@ -91,10 +146,12 @@ int run_audit(const ClientOptions& client, Duration settle_timeout) {
   if (!audit) return report_error(kExitNoResult, audit.error());
   Violations violations = audit->result.definite;
   violations.merge(audit->result.mismatches);
+  const int exit_code = !violations.empty() || audit->has_duplicate_name() ? kExitFailure
+                        : audit->is_complete()                             ? kExitSuccess
+                                                                           : kExitNoResult;
   print_text(client.prints_json ? format_audit_json(*audit, violations)
-                                : format_audit_text(*audit, violations));
-  if (!violations.empty()) return kExitFailure;
-  return audit->unreachable.empty() ? kExitSuccess : kExitNoResult;
+                                : format_audit_text(*audit, violations, exit_code));
+  return exit_code;
 }
 
 }  // namespace memtide

@@ -40,6 +40,7 @@ struct ClusterOptions {
 struct ViewOptions {
   std::string sort_order = "misses";  // A key of get_sort_orders.
   std::string filter;                 // A substring of a tenant's or a server's name.
+  bool lists_shards = false;
 };
 
 struct TopOptions {
@@ -57,6 +58,7 @@ struct ReserveOptions {
   std::string tenant;
   uint64_t size_bytes = 0;
   std::optional<Duration> duration;
+  bool waits = false;
 };
 
 int run_check_config(const std::filesystem::path& path, bool prints_json);
@@ -68,5 +70,7 @@ int run_audit(const ClientOptions& client, Duration settle_timeout);
 int run_recall(const ClientOptions& client);
 int run_drain(const ClientOptions& client, const DrainOptions& options);
 int run_reserve(const ClientOptions& client, const ReserveOptions& options);
+int run_forget(const ClientOptions& client, const std::string& node);
+int run_reload(const ClientOptions& client, bool is_dry_run);
 
 }  // namespace memtide

@@ -2,7 +2,9 @@
 
 #include <algorithm>
 #include <nlohmann/json.hpp>
+#include <set>
 
+#include "admin/fleet_summary.h"
 #include "base/text_table.h"
 #include "base/units.h"
 #include "cli/output.h"
@@ -15,18 +17,15 @@ using nlohmann::json;
 // The summary, the table titles and the empty lines between them.
 constexpr size_t kFixedLineCount = 10;
 
-// A tenant's or a server's fields. A field that another version of the server lacks reads as 0.
 struct Row {
-  const json* server = nullptr;
-  const json* fields = nullptr;
+  TextRow cells;
   double sort_value = 0;
-
-  std::string get_node() const { return server->at("node"); }
-  double get_number(const std::string& key) const { return fields->value(key, 0.0); }
-  double get_bytes(const std::string& key) const {
-    return get_number(key) * server->at("page_bytes").get<double>();
-  }
 };
+
+// A field that another version of the server lacks reads as 0.
+double get_bytes(const json& server, const char* page_key) {
+  return server.value(page_key, 0.0) * server.value("page_bytes", 0.0);
+}
 
 std::string format_bytes(double bytes) {
   return bytes >= 1 ? format_size(static_cast<uint64_t>(bytes)) : "-";
@@ -43,16 +42,15 @@ double sum_field(const json& server, const char* array_name, const std::string& 
   return sum;
 }
 
-std::string format_summary(const std::vector<json>& servers, size_t unreachable_count) {
+std::string format_summary(const FleetStatus& fleet) {
   std::map<std::string, double> totals;
-  size_t tenant_count = 0;
-  for (const json& server : servers) {
-    const Row row{&server, &server};
-    tenant_count += server.at("tenants").size();
-    totals["pool"] += row.get_bytes("total_pages");
-    totals["idle"] += row.get_bytes("idle_pages");
-    totals["remote"] += row.get_bytes("lent_pages");
-    totals["borrowed"] += sum_field(server, "tenants", "borrowed_pages") * row.get_number("page_bytes");
+  std::set<json> tenant_names;
+  for (const auto& [node, server] : fleet.servers) {
+    for (const json& tenant : server.at("tenants")) tenant_names.insert(tenant.at("name"));
+    totals["pool"] += get_bytes(server, "total_pages");
+    totals["idle"] += get_bytes(server, "idle_pages");
+    totals["remote"] += get_bytes(server, "lent_pages");
+    totals["borrowed"] += sum_field(server, "tenants", "borrowed_pages") * server.value("page_bytes", 0.0);
     for (const char* name : {"gets", "misses", "misses_avoided"})
       totals[name] += sum_field(server, "tenants", std::string(name) + "_per_second");
   }
@@ -60,48 +58,55 @@ std::string format_summary(const std::vector<json>& servers, size_t unreachable_
     return format_size(static_cast<uint64_t>(totals[name]));
   };
   return fmt::format(
-      "Fleet:    {} servers, {} unreachable, {} tenants\n"
+      "Fleet:    {} servers, {} unreachable, {}{} tenants\n"
       "Memory:   {} in all, {} idle, {} borrowed, {} of it between servers\n"
-      "Traffic:  {} gets/s, hit ratio {}, {} misses/s, an estimated {} misses/s avoided\n",
-      servers.size() + unreachable_count, unreachable_count, tenant_count, format_total("pool"),
-      format_total("idle"), format_total("borrowed"), format_total("remote"), format_count(totals["gets"]),
-      format_hit_ratio(totals["gets"], totals["misses"]), format_count(totals["misses"]),
-      format_count(totals["misses_avoided"]));
+      "Traffic:  {} gets/s, hit ratio {}, {} misses/s, an estimated {} misses/s avoided{}\n",
+      fleet.servers.size() + fleet.unreachable.size() + fleet.stopped.size(), fleet.unreachable.size(),
+      fleet.stopped.empty() ? "" : fmt::format("{} stopped, ", fleet.stopped.size()), tenant_names.size(),
+      format_total("pool"), format_total("idle"), format_total("borrowed"), format_total("remote"),
+      format_count(totals["gets"]), format_hit_ratio(totals["gets"], totals["misses"]),
+      format_count(totals["misses"]), format_count(totals["misses_avoided"]),
+      fleet.unreachable.empty() ? "" : ", without the unreachable servers");
 }
 
-TextRow format_server_cells(const Row& row) {
-  const json& server = *row.server;
+TextRow format_server_cells(const json& server) {
   const double gets = sum_field(server, "tenants", "gets_per_second");
   const std::string zone = server.value("zone", "");
-  return {row.get_node(),
+  return {server.at("node"),
           zone.empty() ? "-" : zone,
           server.value("draining", false) ? "draining" : server.value("mode", "-"),
-          format_bytes(row.get_bytes("total_pages")),
-          format_bytes(row.get_bytes("idle_pages")),
-          format_bytes(row.get_bytes("lent_pages")),
-          format_bytes(sum_field(server, "tenants", "remote_pages") * row.get_number("page_bytes")),
+          format_bytes(get_bytes(server, "total_pages")),
+          format_bytes(get_bytes(server, "idle_pages")),
+          format_bytes(get_bytes(server, "lent_pages")),
+          format_bytes(sum_field(server, "tenants", "remote_pages") * server.value("page_bytes", 0.0)),
           format_count(gets),
           format_hit_ratio(gets, sum_field(server, "tenants", "misses_per_second")),
           format_count(sum_field(server, "tenants", "misses_avoided_per_second"))};
 }
 
-TextRow format_tenant_cells(const Row& row) {
-  TextRow cells = {row.fields->at("name"), row.get_node()};
-  for (const char* key : {"size_pages", "floor_pages", "local_pages", "lent_pages", "borrowed_pages"})
-    cells.push_back(format_bytes(row.get_bytes(key)));
-  cells.push_back(format_hit_ratio(row.get_number("gets_per_second"), row.get_number("misses_per_second")));
+TextRow format_tenant_cells(const json& tenant) {
+  const json& nodes = tenant.at("nodes");
+  TextRow cells = {tenant.at("name"),
+                   nodes.size() == 1 ? nodes[0].get<std::string>() : fmt::format("{} shards", nodes.size())};
+  for (const char* key : {"size_bytes", "floor_bytes", "local_bytes", "lent_bytes", "borrowed_bytes"})
+    cells.push_back(format_bytes(tenant.at(key)));
+  cells.push_back(format_hit_ratio(tenant.at("gets_per_second"), tenant.at("misses_per_second")));
   for (const char* key : {"misses_per_second", "marginal_utility", "misses_avoided_per_second"})
-    cells.push_back(format_count(row.get_number(key)));
+    cells.push_back(format_count(tenant.at(key)));
+  const double reserved_bytes = tenant.at("reserved_bytes");
+  cells.push_back(reserved_bytes == 0
+                      ? "-"
+                      : fmt::format("{} for {}", format_bytes(reserved_bytes),
+                                    format_duration(to_duration(tenant.at("reserved_seconds")))));
   return cells;
 }
 
-template <typename Formatter>
 std::string format_table(const TextRow& titles, size_t left_aligned_count, std::vector<Row> rows,
-                         size_t max_row_count, Formatter format_cells) {
+                         size_t max_row_count) {
   std::ranges::stable_sort(rows, std::greater(), &Row::sort_value);
   const size_t row_count = std::min(rows.size(), max_row_count);
   std::vector<TextRow> table = {titles};
-  for (size_t i = 0; i < row_count; ++i) table.push_back(format_cells(rows[i]));
+  for (size_t i = 0; i < row_count; ++i) table.push_back(std::move(rows[i].cells));
   return "\n" + format_text_table(table, left_aligned_count) +
          (row_count < rows.size() ? fmt::format("({} more)\n", rows.size() - row_count) : "");
 }
@@ -113,48 +118,43 @@ const std::map<std::string, std::string>& get_sort_orders() {
                                                                  {"gets", "gets_per_second"},
                                                                  {"avoided", "misses_avoided_per_second"},
                                                                  {"utility", "marginal_utility"},
-                                                                 {"borrowed", "borrowed_pages"},
-                                                                 {"lent", "lent_pages"},
+                                                                 {"borrowed", "borrowed_bytes"},
+                                                                 {"lent", "lent_bytes"},
                                                                  {"name", ""}};
   return kSortOrders;
 }
 
-std::string format_fleet_view(const FleetDocuments& fleet, const ViewOptions& options,
-                              size_t max_line_count) {
-  std::vector<json> servers;
-  servers.reserve(fleet.documents.size());
-  for (const std::string& document : fleet.documents) servers.push_back(json::parse(document));
+std::string format_fleet_view(const FleetStatus& fleet, const ViewOptions& options, size_t max_line_count) {
   const std::string& sort_key = get_sort_orders().at(options.sort_order);
-  const auto matches_filter = [&](const json& name) {
+  const auto contains_filter = [&](const json& name) {
     return name.get<std::string>().find(options.filter) != std::string::npos;
   };
-  std::vector<Row> server_rows;
+  const auto matches_filter = [&](const json& tenant) {
+    return contains_filter(tenant.at("name")) || std::ranges::any_of(tenant.at("nodes"), contains_filter);
+  };
   std::vector<Row> tenant_rows;
-  for (const json& server : servers) {
-    const size_t previous_count = tenant_rows.size();
-    for (const json& tenant : server.at("tenants")) {
-      if (matches_filter(server.at("node")) || matches_filter(tenant.at("name")))
-        tenant_rows.push_back({&server, &tenant, tenant.value(sort_key, 0.0)});
-    }
-    if (tenant_rows.size() > previous_count)
-      server_rows.push_back({&server, &server, sum_field(server, "tenants", sort_key)});
+  for (const json& tenant : summarize_tenants(fleet, !options.lists_shards)) {
+    if (matches_filter(tenant))
+      tenant_rows.push_back({format_tenant_cells(tenant), tenant.value(sort_key, 0.0)});
   }
-  if (sort_key.empty())
-    std::ranges::stable_sort(tenant_rows, {},
-                             [](const Row& row) -> const json& { return row.fields->at("name"); });
+  std::vector<Row> server_rows;
+  for (const RunningServer& server : fleet.servers) {
+    const std::vector<json> shards = summarize_tenants({.servers = {server}});
+    if (std::ranges::none_of(shards, matches_filter)) continue;
+    Row& row = server_rows.emplace_back(Row{format_server_cells(server.status)});
+    for (const json& shard : shards) row.sort_value += shard.value(sort_key, 0.0);
+  }
 
   size_t line_budget = std::max(max_line_count, kFixedLineCount + 4) - kFixedLineCount;
-  std::vector<UnreachableMember> unreachable = fleet.unreachable;
-  unreachable.resize(std::min(unreachable.size(), line_budget / 4));
-  line_budget -= unreachable.size();
+  const std::string faults = describe_fleet_faults(fleet, line_budget / 4);
+  line_budget -= std::ranges::count(faults, '\n');
   const size_t server_row_count = std::min(server_rows.size(), line_budget / 3);
   const TextRow server_titles = {"SERVER", "ZONE",     "TRADING", "POOL", "IDLE",
                                  "LENT",   "BORROWED", "GETS/S",  "HIT",  "AVOIDED/S"};
-  const TextRow tenant_titles = {"TENANT",   "SERVER", "SIZE",     "FLOOR",   "LOCAL",    "LENT",
-                                 "BORROWED", "HIT",    "MISSES/S", "UTILITY", "AVOIDED/S"};
-  return format_summary(servers, fleet.unreachable.size()) + describe_unreachable_members(unreachable) +
-         format_table(server_titles, 3, server_rows, server_row_count, format_server_cells) +
-         format_table(tenant_titles, 2, tenant_rows, line_budget - server_row_count, format_tenant_cells);
+  const TextRow tenant_titles = {"TENANT",   "SERVER", "SIZE",     "FLOOR",   "LOCAL",     "LENT",
+                                 "BORROWED", "HIT",    "MISSES/S", "UTILITY", "AVOIDED/S", "RESERVED"};
+  return format_summary(fleet) + faults + format_table(server_titles, 3, server_rows, server_row_count) +
+         format_table(tenant_titles, 2, tenant_rows, line_budget - server_row_count);
 }
 
 }  // namespace memtide

@@ -13,7 +13,7 @@ namespace memtide {
 const std::map<std::string, std::string>& get_sort_orders();
 
 // Shortens the tables so that the text has at most about `max_line_count` lines.
-std::string format_fleet_view(const FleetDocuments& fleet, const ViewOptions& options,
+std::string format_fleet_view(const FleetStatus& fleet, const ViewOptions& options,
                               size_t max_line_count = SIZE_MAX);
 
 }  // namespace memtide

@@ -86,13 +86,20 @@ class CommandLine {
     return command;
   }
 
-  CLI::App& add_control_command(const std::string& name, const std::string& description,
-                                const std::function<int()>& action) {
+  // A command that needs the cluster key.
+  CLI::App& add_signed_command(const std::string& name, const std::string& description,
+                               const std::function<int()>& action) {
     CLI::App& command = add_client_command(name, description, seconds(10), action);
-    command.add_option("--node", client_.node, "Act on this server of the fleet")->type_name("NAME");
     add_parsed_option(command, "--key-file,--cluster-key-file", "FILE", client_.cluster_key, load_cluster_key,
                       "The cluster key, if the fleet has one")
         ->envname("MEMTIDE_KEY_FILE");
+    return command;
+  }
+
+  CLI::App& add_control_command(const std::string& name, const std::string& description,
+                                const std::function<int()>& action) {
+    CLI::App& command = add_signed_command(name, description, action);
+    command.add_option("--node", client_.node, "Act on this server of the fleet")->type_name("NAME");
     return command;
   }
 
@@ -142,6 +149,8 @@ class CommandLine {
           ->excludes("--json");
       command->add_option("--filter", view_.filter, "Show only tenants or servers whose name contains this")
           ->excludes("--json");
+      command->add_flag("--shards", view_.lists_shards, "Show each shard of a tenant in its own row")
+          ->excludes("--json");
     }
     add_parsed_option(top, "--interval", "DURATION", top_.interval, parse_interval,
                       "Between updates (default: 2s)");
@@ -150,7 +159,7 @@ class CommandLine {
         "audit", "Cross-check all ledgers; exit with 0 if exact, 1 on a violation, 2 if incomplete",
         seconds(5), [this] { return run_audit(client_, settle_timeout_); });
     add_parsed_option(audit, "--settle", "DURATION", settle_timeout_, parse_interval,
-                      "How long a mismatch must persist; above lease_term (default: 10s)");
+                      "How long a mismatch must persist; above lease_term + 3s (default: 10s)");
   }
 
   void add_control_commands() {
@@ -167,9 +176,17 @@ class CommandLine {
                                             [this] { return run_reserve(client_, reserve_); });
     reserve.add_option("TENANT", reserve_.tenant, "The tenant's name")->required();
     add_parsed_option(reserve, "SIZE", "SIZE", reserve_.size_bytes, parse_size,
-                      "The memory to hold in all, its own included; 0 cancels")
+                      "The memory to hold in all, over all shards and with its own; 0 cancels")
         ->required();
     add_parsed_option(reserve, "--for", "DURATION", reserve_.duration, parse_duration, "How long to hold it");
+    reserve.add_flag("--wait", reserve_.waits, "Return once the tenant holds the memory");
+    add_control_command("reload", "Apply a server's configuration file, whole or not at all", [this] {
+      return run_reload(client_, is_dry_run_);
+    }).add_flag("--dry-run", is_dry_run_, "Only say what the reload would change and empty");
+    CLI::App& forget =
+        add_signed_command("forget", "Remove a dead or stopped server from the fleet's records",
+                           [this] { return run_forget(client_, forgotten_node_); });
+    forget.add_option("NODE", forgotten_node_, "The server's name")->required();
   }
 
   CLI::App app_{"A memcached-compatible cache fleet whose tenants borrow idle memory from other servers.",
@@ -186,6 +203,8 @@ class CommandLine {
   TopOptions top_;
   DrainOptions drain_;
   ReserveOptions reserve_;
+  bool is_dry_run_ = false;
+  std::string forgotten_node_;
 };
 
 }  // namespace

@@ -3,7 +3,6 @@
 
 #include <string>
 #include <string_view>
-#include <vector>
 
 #include "admin/fleet_client.h"
 
@@ -18,7 +17,7 @@ void print_text(std::string_view text);
 // Writes to standard error, and returns `exit_code`.
 int report_error(int exit_code, std::string_view message);
 
-// One line for each member.
-std::string describe_unreachable_members(const std::vector<UnreachableMember>& members);
+// One line for each problem of the membership, each unreachable server and each stopped one.
+std::string describe_fleet_faults(const FleetStatus& fleet, size_t max_line_count = SIZE_MAX);
 
 }  // namespace memtide

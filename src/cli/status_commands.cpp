@@ -1,6 +1,7 @@
 // `memtide status` and `memtide top`.
 #include <thread>
 
+#include "admin/fleet_summary.h"
 #include "cli/commands.h"
 #include "cli/fleet_view.h"
 #include "cli/output.h"
@@ -9,8 +10,8 @@
 namespace memtide {
 namespace {
 
-Result<FleetDocuments> fetch_statuses(const ClientOptions& client) {
-  return fetch_fleet_documents(client.admin_address, "/v1/status", client.http);
+Result<FleetStatus> fetch_statuses(const ClientOptions& client) {
+  return fetch_fleet_status(client.admin_address, client.http);
 }
 
 bool has_iteration(const TopOptions& options, uint32_t iteration) {
@@ -18,7 +19,7 @@ bool has_iteration(const TopOptions& options, uint32_t iteration) {
 }
 
 int run_full_screen(const ClientOptions& client, ViewOptions view, const TopOptions& options) {
-  Result<FleetDocuments> fleet = fetch_statuses(client);
+  Result<FleetStatus> fleet = fetch_statuses(client);
   if (!fleet) return report_error(kExitNoResult, fleet.error());
   const Screen screen;
   for (uint32_t iteration = 0; has_iteration(options, iteration); ++iteration) {
@@ -39,9 +40,9 @@ int run_full_screen(const ClientOptions& client, ViewOptions view, const TopOpti
 }  // namespace
 
 int run_status(const ClientOptions& client, const ViewOptions& view) {
-  const Result<FleetDocuments> fleet = fetch_statuses(client);
+  const Result<FleetStatus> fleet = fetch_statuses(client);
   if (!fleet) return report_error(kExitNoResult, fleet.error());
-  print_text(client.prints_json ? format_fleet_documents(*fleet) + '\n' : format_fleet_view(*fleet, view));
+  print_text(client.prints_json ? format_fleet_status(*fleet) + '\n' : format_fleet_view(*fleet, view));
   return kExitSuccess;
 }
 

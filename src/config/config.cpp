@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <array>
+#include <cstdlib>
 
 namespace memtide {
 
@@ -15,6 +16,16 @@ uint64_t Config::get_pool_bytes() const {
   return pool_bytes;
 }
 
+std::filesystem::path get_state_path(const Config& config, const std::filesystem::path& config_path,
+                                     std::string_view kind) {
+  std::filesystem::path directory = config.node.state_directory;
+  if (directory.empty()) {
+    const char* service_directory = secure_getenv("STATE_DIRECTORY");
+    directory = service_directory == nullptr ? config_path.parent_path() : service_directory;
+  }
+  return directory / fmt::format("{}.{}.json", config_path.stem().string(), kind);
+}
+
 Result<> check_reloadable(const Config& current, const Config& next) {
   const auto changes = std::to_array<std::pair<std::string_view, bool>>({
       {"name", current.node.name != next.node.name},
@@ -23,6 +34,7 @@ Result<> check_reloadable(const Config& current, const Config& next) {
       {"admin_listen", current.node.admin_listen != next.node.admin_listen},
       {"peer_advertise", current.node.peer_advertise != next.node.peer_advertise},
       {"admin_advertise", current.node.admin_advertise != next.node.admin_advertise},
+      {"state_directory", current.node.state_directory != next.node.state_directory},
       {"worker_threads", current.node.worker_threads != next.node.worker_threads},
       {"page_size", current.node.page_bytes != next.node.page_bytes},
       {"lease_term", current.trading.lease_term != next.trading.lease_term},

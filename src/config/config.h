@@ -38,7 +38,8 @@ struct NodeConfig {
   std::filesystem::path secondary_cluster_key_file;
   // The secrets in those files: none, one or two. The first one signs, and each one is accepted.
   std::vector<std::string> cluster_keys;
-  uint32_t worker_threads = 1;  // load_config's default depends on the core count.
+  std::filesystem::path state_directory;  // Empty selects the default of get_state_path.
+  uint32_t worker_threads = 1;            // load_config's default depends on the core count.
   uint32_t page_bytes = kMiB;
   std::string log_level = "info";  // "debug", "info", "warning" or "error", as spdlog names them.
 
@@ -105,6 +106,15 @@ std::string format_config(const Config& config);
 // Fails, naming the key, if `next` changes a setting that only a restart can change: a [node] key other
 // than seeds, the cluster keys and log_level, or lease_term.
 Result<> check_reloadable(const Config& current, const Config& next);
+
+// One line for each difference, such as `tenant "carts": size changes from "8MiB" to "16MiB"`. Shows no
+// secret.
+std::vector<std::string> describe_changes(const Config& current, const Config& next);
+
+// The file in which the server of `config_path` keeps `kind` of data across restarts: NAME.`kind`.json for
+// NAME.toml, in state_directory, or else in systemd's $STATE_DIRECTORY, or else beside the configuration.
+std::filesystem::path get_state_path(const Config& config, const std::filesystem::path& config_path,
+                                     std::string_view kind);
 
 // Fails if the pool exceeds the memory of the machine or of the process's cgroup.
 Result<> check_pool_fits_memory(const Config& config);

@@ -83,7 +83,7 @@ class ConfigReader {
     TableReader reader(file_, table, "[node]",
                        {"name", "peer_listen", "admin_listen", "seeds", "peer_advertise", "admin_advertise",
                         "cluster_key_file", "secondary_cluster_key_file", "worker_threads", "page_size",
-                        "zone", "log_level"});
+                        "zone", "log_level", "state_directory"});
     NodeConfig& node = config_.node;
     node.name = get_host_name();
     node.peer_listen = {"127.0.0.1", kDefaultPeerPort};
@@ -95,6 +95,11 @@ class ConfigReader {
                       restrict_range(parse_number<uint32_t>, "1", "256"));
     reader.read_value("page_size", node.page_bytes, parse_page_size);
     reader.read_value("log_level", node.log_level, parse_log_level);
+    reader.read_value("state_directory", node.state_directory,
+                      [&](const std::string& text) -> Result<std::filesystem::path> {
+                        if (text.empty()) return make_error("the path is empty");
+                        return std::filesystem::absolute(directory_ / text);
+                      });
     reader.read_list("seeds", node.seeds, parse_connect_address);
     read_listen_address(reader, "peer_listen", node.peer_listen, "peer_listen");
     read_listen_address(reader, "admin_listen", node.admin_listen, "admin_listen");

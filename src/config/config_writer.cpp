@@ -1,8 +1,11 @@
-// Writes a Config as TOML.
+// Writes a Config as TOML, and the differences between two.
+#include <absl/strings/ascii.h>
 #include <toml++/toml.h>
 
+#include <map>
 #include <sstream>
 
+#include "base/units.h"
 #include "config/config.h"
 
 namespace memtide {
@@ -42,6 +45,7 @@ toml::table to_table(const NodeConfig& node) {
   if (!node.zone.empty()) table.insert("zone", node.zone);
   if (node.peer_advertise.port != 0) table.insert("peer_advertise", to_string(node.peer_advertise));
   if (node.admin_advertise.port != 0) table.insert("admin_advertise", to_string(node.admin_advertise));
+  insert_path(table, "state_directory", node.state_directory);
   insert_path(table, "cluster_key_file", node.cluster_key_file);
   insert_path(table, "secondary_cluster_key_file", node.secondary_cluster_key_file);
   return table;
@@ -72,7 +76,54 @@ toml::table to_table(const TenantConfig& tenant) {
   return table;
 }
 
+void describe_table_changes(const std::string& subject, const toml::table& current, const toml::table& next,
+                            std::vector<std::string>& changes) {
+  const auto format_value = [](const toml::node& value) {
+    std::ostringstream text;
+    text << toml::toml_formatter(value, toml::format_flags::allow_unicode_strings);
+    std::string line = text.str();
+    absl::RemoveExtraAsciiWhitespace(&line);
+    return line;
+  };
+  std::map<std::string_view, std::pair<std::string, std::string>> values;
+  for (const auto& [key, value] : current) values[key.str()].first = format_value(value);
+  for (const auto& [key, value] : next) values[key.str()].second = format_value(value);
+  for (const auto& [key, pair] : values) {
+    const auto& [old_value, new_value] = pair;
+    if (old_value == new_value) continue;
+    changes.push_back(fmt::format("{}: {} changes from {} to {}", subject, key,
+                                  old_value.empty() ? "unset" : old_value,
+                                  new_value.empty() ? "unset" : new_value));
+  }
+}
+
 }  // namespace
+
+std::vector<std::string> describe_changes(const Config& current, const Config& next) {
+  std::vector<std::string> changes;
+  describe_table_changes("[node]", to_table(current.node), to_table(next.node), changes);
+  if (current.node.cluster_keys != next.node.cluster_keys)
+    changes.emplace_back("[node]: the cluster keys change");
+  describe_table_changes("[trading]", to_table(current.trading), to_table(next.trading), changes);
+  std::map<std::string, std::pair<const TenantConfig*, const TenantConfig*>> tenants;
+  for (const TenantConfig& tenant : current.tenants) tenants[tenant.name].first = &tenant;
+  for (const TenantConfig& tenant : next.tenants) tenants[tenant.name].second = &tenant;
+  for (const auto& [name, pair] : tenants) {
+    const auto [old_tenant, new_tenant] = pair;
+    const std::string subject = fmt::format(R"(tenant "{}")", name);
+    if (old_tenant == nullptr) {
+      changes.push_back(fmt::format("{}: added with {} on {}", subject, format_size(new_tenant->size_bytes),
+                                    to_string(new_tenant->listen)));
+    } else if (new_tenant == nullptr) {
+      changes.push_back(subject + ": removed");
+    } else {
+      describe_table_changes(subject, to_table(*old_tenant), to_table(*new_tenant), changes);
+      if (old_tenant->credentials != new_tenant->credentials)
+        changes.push_back(subject + ": the passwords change");
+    }
+  }
+  return changes;
+}
 
 std::string format_config(const Config& config) {
   std::ostringstream text;

@@ -6,6 +6,7 @@ memtide_add_library(server
     maintenance_pool.cpp
     run_server.cpp
     running_tenant.cpp
+    saved_state.cpp
     server.cpp
     tenant_set.cpp
     tenant_sockets.cpp

@@ -66,14 +66,15 @@ ControlLoop::ControlLoop(std::shared_ptr<const Config> config)
       timer_(loop_.get_context()),
       next_maintenance_time_(start_time_) {}
 
-Result<std::unique_ptr<ControlLoop>> ControlLoop::start(const std::shared_ptr<const Config>& config) {
+Result<std::unique_ptr<ControlLoop>> ControlLoop::start(const std::shared_ptr<const Config>& config,
+                                                        const SavedState& state) {
   Result<TenantSockets> sockets = open_tenant_sockets(*config, {}, ReloadMode::kApply);
   if (!sockets) return tl::unexpected(sockets.error());
   std::unique_ptr<ControlLoop> control(new ControlLoop(config));
   control->sockets_ = std::move(*sockets);
   Result<> opened;
   control->run_and_wait([&] {
-    opened = control->open_components();
+    opened = control->open_components(state);
     // No handler may run on components that are only partly open.
     if (!opened) control->loop_.get_context().stop();
   });
@@ -116,7 +117,7 @@ void ControlLoop::post_step(Step step) {
   });
 }
 
-Result<> ControlLoop::open_components() {
+Result<> ControlLoop::open_components(const SavedState& state) {
   const NodeConfig& node = config_->node;
   Result<std::unique_ptr<PeerTransport>> transport =
       PeerTransport::open(loop_.get_context(), arena_,
@@ -151,8 +152,10 @@ Result<> ControlLoop::open_components() {
                                                          maintenance_, node.worker_threads, start_time_});
   executor_ =
       std::make_unique<EffectExecutor>(arena_, *transport_, *tenants_, static_cast<TenantObserver&>(*this));
-  return check_config(*config_).map([this] {
+  return check_config(*config_).map([&] {
     apply_config(config_, sockets_);
+    restore_state(state, tracker_, Clock::now());
+    finish_step();
     is_serving_ = true;
   });
 }

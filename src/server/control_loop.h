@@ -13,6 +13,7 @@
 #include "cluster/tracker/tracker.h"
 #include "config/config.h"
 #include "server/effect_executor.h"
+#include "server/saved_state.h"
 #include "transport/peer/event_loop.h"
 
 namespace memtide {
@@ -28,7 +29,8 @@ class ControlLoop final : private TenantObserver {
   };
 
   // Returns once every tenant is served.
-  static Result<std::unique_ptr<ControlLoop>> start(const std::shared_ptr<const Config>& config);
+  static Result<std::unique_ptr<ControlLoop>> start(const std::shared_ptr<const Config>& config,
+                                                    const SavedState& state);
   // Returns all leases, waits up to 1 s for those messages to be sent, and stops every thread.
   ~ControlLoop() override;
   ControlLoop(const ControlLoop&) = delete;
@@ -56,7 +58,7 @@ class ControlLoop final : private TenantObserver {
   void post_step(Step step);
 
   // These run on the control thread.
-  Result<> open_components();
+  Result<> open_components(const SavedState& state);
   Result<> check_config(const Config& config) const;
   // Requires that `config` has passed check_config.
   void apply_config(std::shared_ptr<const Config> config, const TenantSockets& sockets);

@@ -13,6 +13,7 @@ namespace {
 
 constexpr int kExitFailure = 1;
 constexpr int kExitInvalidConfig = 2;
+constexpr timespec kSaveInterval{.tv_sec = 1};
 
 // A startup error is for a terminal, so it is plain text instead of a log line.
 int report_failure(const std::string& error, int exit_code) {
@@ -20,9 +21,9 @@ int report_failure(const std::string& error, int exit_code) {
   return exit_code;
 }
 
-Result<std::unique_ptr<Server>> start_server(const Config& config) {
+Result<std::unique_ptr<Server>> start_server(const Config& config, const std::filesystem::path& config_path) {
   try {
-    return check_pool_fits_memory(config).and_then([&] { return Server::start(config); });
+    return check_pool_fits_memory(config).and_then([&] { return Server::start(config, config_path); });
   } catch (const std::runtime_error& error) {
     // The system refused address space, a thread or a file descriptor.
     return make_error("cannot start the server: {}", error.what());
@@ -38,21 +39,19 @@ int run_server(const std::filesystem::path& config_path) {
   const Result<Config> config = load_config(config_path);
   if (!config) return report_failure(config.error(), kExitInvalidConfig);
   set_log_level(config->node.log_level);
-  const Result<std::unique_ptr<Server>> server = start_server(*config);
+  const Result<std::unique_ptr<Server>> server = start_server(*config, config_path);
   if (!server) return report_failure(server.error(), kExitFailure);
   log_event(LogLevel::kInfo, "server_started", "node={:?} peer={} admin={} tenants={} pool={:?}",
             config->node.name, to_string(config->node.peer_listen), to_string(config->node.admin_listen),
             config->tenants.size(), format_size(config->get_pool_bytes()));
 
   int signal_number = 0;
-  while (sigwait(&signals, &signal_number) == 0 && signal_number == SIGHUP) {
-    if (const Result<> reloaded = (*server)->reload_config(config_path)) {
-      log_event(LogLevel::kInfo, "config_reloaded", "path={:?}", config_path.string());
-    } else {
-      log_event(LogLevel::kError, "reload_rejected", "error={:?} action={:?}", reloaded.error(),
-                "the previous configuration stays in force");
-    }
+  while (signal_number != SIGINT && signal_number != SIGTERM) {
+    signal_number = sigtimedwait(&signals, nullptr, &kSaveInterval);
+    if (signal_number == SIGHUP) std::ignore = (*server)->reload_config(ReloadMode::kApply);
+    if (signal_number < 0) (*server)->save_changed_members(/*must_be_settled=*/true);
   }
+  (*server)->save_changed_members(/*must_be_settled=*/false);
   log_event(LogLevel::kInfo, "server_stopping", "signal=SIG{}", sigabbrev_np(signal_number));
   return 0;
 }

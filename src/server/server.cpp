@@ -1,5 +1,7 @@
 #include "server/server.h"
 
+#include <nlohmann/json.hpp>
+
 #include "base/log.h"
 #include "server/control_loop.h"
 
@@ -23,39 +25,90 @@ std::vector<NamedCounter> get_transport_counters(const PeerTransport& transport)
 
 }  // namespace
 
-Server::Server(std::shared_ptr<const Config> config, std::unique_ptr<ControlLoop> control)
-    : config_(std::move(config)), control_(std::move(control)) {}
+Server::Server(std::shared_ptr<const Config> config, std::filesystem::path config_path, StateFile state_file,
+               std::unique_ptr<ControlLoop> control)
+    : config_path_(std::move(config_path)),
+      state_file_(std::move(state_file)),
+      config_(std::move(config)),
+      control_(std::move(control)) {}
 
 Server::~Server() { admin_.reset(); }
 
-Result<std::unique_ptr<Server>> Server::start(Config config) {
+Result<std::unique_ptr<Server>> Server::start(Config config, const std::filesystem::path& config_path) {
   const auto shared_config = std::make_shared<const Config>(std::move(config));
-  Result<std::unique_ptr<ControlLoop>> control = ControlLoop::start(shared_config);
+  const StateFile state_file{get_state_path(*shared_config, config_path, "state"), shared_config->node.name,
+                             SavedState::kVersion};
+  SavedState state;
+  state_file.load_document(
+      [&](const nlohmann::json& document) { state = decode_state(document, Clock::now(), get_unix_time()); });
+  Result<std::unique_ptr<ControlLoop>> control = ControlLoop::start(shared_config, state);
   if (!control) return tl::unexpected(control.error());
-  std::unique_ptr<Server> server(new Server(shared_config, std::move(*control)));
+  std::unique_ptr<Server> server(new Server(shared_config, config_path, state_file, std::move(*control)));
   Result<std::unique_ptr<AdminServer>> admin = AdminServer::start(*server);
   if (!admin) return tl::unexpected(admin.error());
   server->admin_ = std::move(*admin);
   return server;
 }
 
-Result<> Server::reload_config(const std::filesystem::path& path) {
-  Result<> outcome =
-      load_config(path).and_then([this](Config config) { return apply_config(std::move(config)); });
-  last_reload_failed_ = !outcome;
-  return outcome;
+Result<ReloadReport> Server::reload_config(ReloadMode mode) {
+  const std::scoped_lock lock(reload_mutex_);
+  Result<ReloadReport> report = load_config(config_path_).and_then([&](Config config) {
+    return apply_config(std::make_shared<const Config>(std::move(config)), mode);
+  });
+  if (mode == ReloadMode::kDryRun) return report;
+  last_reload_failed_ = !report;
+  if (!report) {
+    log_event(LogLevel::kError, "reload_rejected", "error={:?} action={:?}", report.error(),
+              "the previous configuration stays in force");
+    return report;
+  }
+  for (const auto& [name, item_count] : report->removed_tenants)
+    log_event(LogLevel::kWarning, "tenant_removed", "tenant={:?} discarded_items={}", name, item_count);
+  if (!report->removed_tenants.empty()) std::ignore = save_state();  // Their reservations have ended.
+  log_event(LogLevel::kInfo, "config_reloaded", "path={:?} changes={:?}", report->path,
+            fmt::format("{}", fmt::join(report->changes, "; ")));
+  return report;
 }
 
-Result<> Server::apply_config(Config config) {
-  const auto next = std::make_shared<const Config>(std::move(config));
-  return check_reloadable(*get_config(), *next)
+Result<ReloadReport> Server::apply_config(const std::shared_ptr<const Config>& next, ReloadMode mode) {
+  const std::shared_ptr<const Config> current = get_config();
+  ReloadReport report{.path = config_path_.string(), .changes = describe_changes(*current, *next)};
+  for (const auto& [name, cache] : get_snapshot().caches) {
+    if (std::ranges::count(next->tenants, name, &TenantConfig::name) == 0)
+      report.removed_tenants.push_back({name, cache.usage.item_count});
+  }
+  return check_reloadable(*current, *next)
       .and_then([&] { return check_pool_fits_memory(*next); })
-      .and_then([&] { return control_->reload_config(next, ReloadMode::kApply); })
+      .and_then([&] { return control_->reload_config(next, mode); })
       .map([&] {
-        set_log_level(next->node.log_level);
-        const std::scoped_lock lock(config_mutex_);
-        config_ = next;
+        if (mode == ReloadMode::kApply) {
+          set_log_level(next->node.log_level);
+          const std::scoped_lock lock(config_mutex_);
+          config_ = next;
+        }
+        return report;
       });
+}
+
+Result<> Server::save_state() {
+  const std::scoped_lock lock(state_mutex_);
+  const SavedState state =
+      control_->run_task([](const Context& context) { return capture_state(context.tracker, context.now); });
+  Result<> saved = state_file_.save_document(encode_state(state, Clock::now(), get_unix_time()));
+  if (!saved)
+    log_event(LogLevel::kWarning, "state_not_saved", "error={:?} action={:?}", saved.error(),
+              "set state_directory");
+  return saved;
+}
+
+void Server::save_changed_members(bool must_be_settled) {
+  const StatusSnapshot status =
+      control_->run_task([](const Context& context) { return context.tracker.get_status(context.now); });
+  const MembershipStatus& membership = status.membership;
+  const bool is_settled = std::exchange(previous_digest_, membership.digest) == membership.digest;
+  const bool is_alone = status.member_count + membership.dead_count + membership.stopped_count == 1;
+  if ((is_alone && saved_digest_ == 0) || (must_be_settled && !is_settled)) return;
+  if (std::exchange(saved_digest_, membership.digest) != membership.digest) std::ignore = save_state();
 }
 
 std::shared_ptr<const Config> Server::get_config() {
@@ -135,6 +188,12 @@ Result<> Server::reserve_pages(const std::string& tenant, uint32_t page_count, D
         log_event(LogLevel::kInfo, "reservation_set", "tenant={:?} pages={} seconds={}", tenant, page_count,
                   to_seconds(duration));
       });
+}
+
+Result<> Server::forget_server(const std::string& name) {
+  return control_
+      ->run_task([&](const Context& context) { return context.tracker.forget_server(name, context.now); })
+      .map([&] { log_event(LogLevel::kInfo, "server_forgotten", "node={:?}", name); });
 }
 
 }  // namespace memtide

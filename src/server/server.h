@@ -1,5 +1,6 @@
 // One running server: the control loop with everything it owns, and the admin interface in front of it.
-// Destroying it returns the leases and stops all threads. Thread-safe.
+// Destroying it returns the leases and stops all threads. Thread-safe, except that only one thread may call
+// save_changed_members.
 #pragma once
 
 #include <atomic>
@@ -9,6 +10,7 @@
 
 #include "admin/admin_server.h"
 #include "admin/backend.h"
+#include "admin/state_file.h"
 #include "config/config.h"
 
 namespace memtide {
@@ -18,13 +20,14 @@ class ControlLoop;
 class Server final : public AdminBackend {
  public:
   // Returns once all ports are served.
-  static Result<std::unique_ptr<Server>> start(Config config);
+  static Result<std::unique_ptr<Server>> start(Config config, const std::filesystem::path& config_path);
   ~Server() override;
   Server(const Server&) = delete;
   Server& operator=(const Server&) = delete;
 
-  // Applies the file, or returns why the present configuration stays in force.
-  Result<> reload_config(const std::filesystem::path& path);
+  // Saves the state if the known servers have changed. With `must_be_settled`, only if they are the same as
+  // in the previous call.
+  void save_changed_members(bool must_be_settled);
 
   std::shared_ptr<const Config> get_config() override;
   ServerSnapshot get_snapshot() override;
@@ -36,11 +39,22 @@ class Server final : public AdminBackend {
   void start_drain(Duration notice) override;
   void stop_drain() override;
   Result<> reserve_pages(const std::string& tenant, uint32_t page_count, Duration duration) override;
+  Result<> forget_server(const std::string& name) override;
+  Result<> save_state() override;
+  Result<ReloadReport> reload_config(ReloadMode mode) override;
 
  private:
-  Server(std::shared_ptr<const Config> config, std::unique_ptr<ControlLoop> control);
-  Result<> apply_config(Config config);
+  Server(std::shared_ptr<const Config> config, std::filesystem::path config_path, StateFile state_file,
+         std::unique_ptr<ControlLoop> control);
+  Result<ReloadReport> apply_config(const std::shared_ptr<const Config>& next, ReloadMode mode);
 
+  const std::filesystem::path config_path_;
+  const StateFile state_file_;
+  std::mutex reload_mutex_;
+  std::mutex state_mutex_;  // Orders the writes of state_file_.
+  // Of MembershipStatus::digest. Used by save_changed_members.
+  uint32_t previous_digest_ = 0;
+  uint32_t saved_digest_ = 0;
   std::mutex config_mutex_;
   std::shared_ptr<const Config> config_;
   std::atomic<bool> last_reload_failed_{false};

@@ -5,6 +5,7 @@
 #include <map>
 #include <string>
 
+#include "admin/backend.h"
 #include "base/listening_socket.h"
 #include "config/config.h"
 
@@ -12,8 +13,6 @@ namespace memtide {
 
 // By tenant name.
 using TenantSockets = std::map<std::string, ListeningSockets>;
-
-enum class ReloadMode : uint8_t { kApply, kDryRun };
 
 // Returns the sockets of every tenant of `config`, and reuses those of `open_sockets` that have the same
 // address. All of `open_sockets` keep listening. In a dry run, new sockets are bound and do not listen.

@@ -19,6 +19,9 @@ class CheckingBackend final : public AdminBackend {
   std::vector<Trade> get_recent_trades() override { return {}; }
   uint32_t recall_pages() override { return 0; }
   void stop_drain() override {}
+  Result<> forget_server(const std::string& /*name*/) override { return {}; }
+  Result<> save_state() override { return {}; }
+  Result<ReloadReport> reload_config(ReloadMode /*mode*/) override { return {}; }
   void start_drain(Duration notice) override { check_duration(notice); }
   Result<> reserve_pages(const std::string& /*tenant*/, uint32_t /*page_count*/, Duration duration) override {
     check_duration(duration);
@@ -39,6 +42,7 @@ void check_request(const std::string& text) {
   if (has_loopback_host({.headers = {{"host", text + ".example"}}})) std::abort();
   CheckingBackend backend;
   std::ignore = execute_command(backend, "/v1/drain", text);
+  std::ignore = execute_command(backend, "/v1/forget", text);
   std::ignore = execute_command(backend, "/v1/reserve",
                                 R"({"tenant": "a", "size": "1G", "duration": ")" + text + "\"}");
 }

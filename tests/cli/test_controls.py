@@ -1,8 +1,10 @@
-"""`memtide recall`, `drain` and `reserve`."""
+"""`memtide recall`, `drain`, `reserve` and `reload`."""
 
 import json
 
-from support.fleet import make_tenant
+import pytest
+
+from support.fleet import is_listening, make_tenant, split_address
 from support.processes import run_memtide, wait_until
 
 
@@ -37,7 +39,8 @@ def test_reserve_finds_the_tenant_and_respects_floors(fleet):
     home = fleet.add_server("home", make_tenant("sale", "8MiB"))
     donor = fleet.add_server("donor", make_tenant("archive", "32MiB", floor="24MiB"))
     fleet.start()
-    assert "home: " in donor.run_command("reserve", "sale", "30 mb", "--for", "1h 30m").stdout
+    result = donor.run_command("reserve", "sale", "30 mb", "--for", "1h 30m", expected_code=1)
+    assert "home: " in result.stdout and "allow at most 16 MiB" in result.stderr
     wait_until(lambda: home.get_tenant_status("sale")["remote_pages"] == 8, "the donor's idle pages")
     assert donor.get_tenant_status("archive")["local_pages"] == 24
     assert 5000 < home.get_tenant_status("sale")["reserved_seconds"] <= 5400
@@ -45,6 +48,98 @@ def test_reserve_finds_the_tenant_and_respects_floors(fleet):
     assert home.get_tenant_status("sale")["reserved_pages"] == 0
     assert 'no server has a tenant "sail"' in donor.run_command("reserve", "sail", "0", expected_code=2).stderr
     assert 'no server "other"' in donor.run_command("drain", "--node", "other", expected_code=2).stderr
+
+
+def start_shards(fleet):
+    shards = [fleet.add_server(f"shard-{size}", make_tenant("sale", f"{size}MiB")) for size in (8, 16, 24)]
+    donor = fleet.add_server("donor", make_tenant("archive", "128MiB", floor="8MiB"))
+    fleet.start()
+    return shards, donor
+
+
+def test_reserve_splits_the_total_among_shards_and_waits(fleet):
+    shards, donor = start_shards(fleet)
+    result = json.loads(donor.run_command("reserve", "sale", "96MiB", "--for", "1h", "--wait", "--json").stdout)
+    assert (result["reserved_bytes"], result["held_bytes"], result["shortfall_bytes"]) == (96 << 20, 96 << 20, 0)
+    assert [shard.get_tenant_status("sale")["reserved_pages"] for shard in shards] == [16, 32, 48]
+    [row] = [line for line in donor.run_command("status").stdout.splitlines() if line.startswith("sale ")]
+    assert " ".join(row.split()).startswith("sale 3 shards 48 MiB 24 MiB") and "96 MiB for " in row
+    assert donor.run_command("status", "--shards").stdout.count("\nsale ") == 3
+
+    shards[0].kill()
+    assert "has a shard" in donor.run_command("reserve", "sale", "64MiB", "--for", "1h", expected_code=2).stderr
+    assert shards[1].get_tenant_status("sale")["reserved_pages"] == 32
+    donor.run_command("reserve", "sale", "0", expected_code=2)
+    assert [shard.get_tenant_status("sale")["reserved_pages"] for shard in shards[1:]] == [0, 0]
+
+
+def test_reserve_fails_on_a_shortfall(fleet):
+    _, donor = start_shards(fleet)
+    result = donor.run_command("reserve", "sale", "1TiB", "--for", "1h", expected_code=1)
+    assert "shortfall" in result.stderr and "allow at most 168 MiB" in result.stderr
+
+
+def test_reservations_and_drains_survive_a_restart(fleet):
+    server = fleet.add_server("a", make_tenant("sale", "8MiB"), make_tenant("archive", "64MiB"))
+    fleet.start()
+    server.run_command("reserve", "sale", "24MiB", "--for", "1h", "--wait")
+    server.run_command("drain")
+    server.restart()
+    assert server.get_status()["draining"]
+    assert 3000 < server.get_tenant_status("sale")["reserved_seconds"] <= 3600
+    wait_until(lambda: server.get_tenant_status("sale")["local_pages"] >= 24)
+    server.run_command("reserve", "sale", "0")
+    server.run_command("drain", "--undo")
+    server.restart()
+    assert not server.get_status()["draining"] and server.get_tenant_status("sale")["reserved_pages"] == 0
+
+
+@pytest.mark.parametrize("contents, cause", [('{"version": 2}', "has version 2"), ('{"vers', "malformed"),
+                                             ('{"version": 1, "node": "b"}', "belongs to server")])
+def test_an_unusable_state_file_is_kept_and_does_not_prevent_the_start(fleet, contents, cause):
+    server = fleet.add_server("a", make_tenant("sale", "8MiB"))
+    server.config_path.with_suffix(".state.json").write_text(contents)
+    fleet.start()
+    assert cause in server.read_log()
+    assert server.config_path.with_suffix(".state.json.rejected").read_text() == contents
+
+
+def test_a_drain_that_cannot_be_saved_applies_with_a_warning(fleet):
+    (fleet.directory / "file").touch()
+    server = fleet.add_server("a", make_tenant("sale", "8MiB"), node={"state_directory": "file/state"})
+    fleet.start()
+    assert "only until a restart" in server.run_command("drain").stderr
+    assert server.get_status()["draining"]
+
+
+def test_reload_says_what_it_changes_and_a_dry_run_changes_nothing(fleet):
+    server = fleet.add_server("a", make_tenant("carts", "8MiB"), make_tenant("search", "8MiB"))
+    fleet.start()
+    assert server.connect("carts").set("key", b"value")
+    new_address = fleet.reserve_address()
+    server.config["tenant"][0]["name"] = "crats"
+    server.config["tenant"][1].update(size="16MiB", listen=new_address)
+    server.write_config()
+    output = server.run_command("reload", "--dry-run").stdout
+    assert 'would empty tenant "carts", which has 1 items' in output and 'tenant "crats": added' in output
+    assert 'tenant "search": size changes from "8MiB" to "16MiB"' in output
+    assert server.connect("crats").get("key") == b"value" and not is_listening(split_address(new_address))
+
+    result = json.loads(server.run_command("reload", "--json").stdout)
+    assert result["applied"] and result["removed_tenants"] == [{"name": "carts", "item_count": 1}]
+    assert server.connect("crats").get("key") is None and server.connect("search").set("key", b"value")
+
+
+@pytest.mark.parametrize("change, cause", [({"size": "2GiB"}, "can grow to at most"), ({"sise": 1}, "sise"),
+                                           ({"listen": "192.0.2.1:11211", "allow": ["::1"]}, "cannot listen")])
+def test_reload_fails_if_the_server_rejects_the_file(fleet, change, cause):
+    server = fleet.add_server("a", make_tenant("carts", "8MiB"))
+    fleet.start()
+    server.config["tenant"][0].update(change)
+    server.write_config()
+    for options, has_failed in ((["--dry-run"], False), ([], True)):
+        assert cause in run_memtide("reload", "--admin", server.admin_address, *options, expected_code=1).stderr
+        assert server.get_status()["last_reload_failed"] == has_failed
 
 
 def test_commands_need_the_cluster_key(fleet):

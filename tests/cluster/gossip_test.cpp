@@ -1,3 +1,5 @@
+#include <gmock/gmock.h>
+
 #include "tests/cluster/scripted_fleet.h"
 
 namespace memtide {
@@ -64,6 +66,70 @@ TEST_F(GossipTest, DeadMembersDisappear) {
     fleet.crash_server(server);
   }
   EXPECT_TRUE(wait_for_member_count(67, 15s));
+}
+
+TEST_F(GossipTest, DeadMembersReachNewcomersAndAreForgottenEverywhere) {
+  start_servers(20);
+  ASSERT_TRUE(wait_for_member_count(20, 10s));
+  fleet.crash_server(7);
+  fleet.shut_down_server(8);
+  run_for(1h);
+  start_servers(1);
+  run_for(3s);
+  const sim::ServerProcess& newcomer = *fleet.get_process(20);
+  const std::vector<MemberSnapshot> members = newcomer.get_tracker().get_members();
+  const auto dead = std::ranges::find(members, MemberState::kDead, &MemberSnapshot::state);
+  ASSERT_NE(dead, members.end());
+  EXPECT_THAT(dead->summary.tenant_names, testing::ElementsAre("first", "second"));
+  EXPECT_NEAR(to_seconds(newcomer.get_local_time() - dead->departure_time), 3600, 10);
+
+  run_step(20, [](Tracker& tracker, TimePoint now) { EXPECT_TRUE(tracker.forget_server("cache-007", now)); });
+  run_for(3s);
+  for (size_t server = 9; server <= 20; ++server) {
+    EXPECT_EQ(get_status(server).membership.dead_count, 0);
+    EXPECT_EQ(get_status(server).membership.stopped_count, 1);
+  }
+  const uint64_t message_count = get_status(9).counters.gossip_messages_sent;
+  run_for(10s);
+  EXPECT_LE(get_status(9).counters.gossip_messages_sent - message_count, 10 * 6);
+  fleet.start_server(7);
+  EXPECT_TRUE(wait_for_member_count(20, 5s));
+}
+
+TEST_F(GossipTest, ForgottenServerThatIsRunningJoinsAgain) {
+  start_servers(5);
+  ASSERT_TRUE(wait_for_member_count(5, 10s));
+  run_step(0, [](Tracker& tracker, TimePoint now) { EXPECT_TRUE(tracker.forget_server("cache-003", now)); });
+  EXPECT_EQ(get_status(0).member_count, 4);
+  EXPECT_TRUE(wait_for_member_count(5, 5s));
+}
+
+TEST_F(GossipTest, RestoredRecordsYieldToTheFleetsAndAMovedServerIsForgotten) {
+  start_servers(5);
+  ASSERT_TRUE(wait_for_member_count(5, 10s));
+  std::vector<MemberSnapshot> members = fleet.get_process(4)->get_tracker().get_members();
+  members.front().node = {.incarnation = 1, .name = "cache-002", .peer_address = "former-address:7400"};
+  fleet.start_server(4);
+  run_step(4, [&](Tracker& tracker, TimePoint) { tracker.restore_members(members); });
+  EXPECT_EQ(get_status(4).membership.dead_count, 5);
+  for (int step = 0; step < 30; ++step) {
+    run_for(100ms);
+    EXPECT_EQ(std::ranges::count(fleet.get_process(1)->get_tracker().get_members(), MemberState::kAlive,
+                                 &MemberSnapshot::state),
+              5);
+  }
+  for (size_t server = 0; server < 5; ++server) EXPECT_EQ(get_status(server).membership.dead_count, 0);
+}
+
+TEST_F(GossipTest, SeedIsUnreachableWhileItIsDeadAndNotForgotten) {
+  start_servers(3);
+  ASSERT_TRUE(wait_for_member_count(3, 10s));
+  EXPECT_THAT(get_status(1).membership.unreachable_seeds, testing::IsEmpty());
+  fleet.crash_server(0);
+  ASSERT_TRUE(wait_for_member_count(2, 15s));
+  EXPECT_THAT(get_status(1).membership.unreachable_seeds, testing::ElementsAre(sim::get_server_address(0)));
+  run_step(1, [](Tracker& tracker, TimePoint now) { EXPECT_TRUE(tracker.forget_server("cache-000", now)); });
+  EXPECT_THAT(get_status(1).membership.unreachable_seeds, testing::IsEmpty());
 }
 
 TEST_F(GossipTest, RestartedServerReplacesItsIncarnationWithoutASeed) {
@@ -143,6 +209,7 @@ TEST_F(GossipTest, FewIdleServersAreFoundAndTheirOffersWithdrawn) {
 TEST_F(GossipTest, LongestIdentityFitsADatagram) {
   sim::ServerOptions options = make_server_options();
   options.zone = std::string(kMaxIdentityBytes - 37, 'z');
+  options.settings.tenants[0].name = std::string(kMaxSummaryBytes - 3, 't');
   start_servers(40, options);
   // A datagram above kMaxGossipBytes fails to parse, which the fleet reports as a violation.
   EXPECT_TRUE(wait_for_member_count(40, 10s));

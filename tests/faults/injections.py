@@ -98,7 +98,7 @@ def drain_server(_fleet: FaultFleet, server: Server) -> Iterator[None]:
 def reserve_memory(fleet: FaultFleet, server: Server) -> Iterator[None]:
     """Requests more than the fleet has, so that donors reach their floors."""
     command = ["reserve", "--node", server.name, server.config["tenant"][0]["name"]]
-    server.run_command(*command, fleet.format_pages(32_768), "--for", "1m")
+    server.run_command(*command, fleet.format_pages(32_768), "--for", "1m", expected_code=1)
     yield
     server.run_command(*command, "0")
 

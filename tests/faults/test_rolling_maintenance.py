@@ -34,6 +34,7 @@ def drain_and_restart(fleet, server):
     server.run_command("drain")
     server.stop()
     fleet.start_server(server)
+    server.run_command("drain", "--undo")
     fleet.measure_recovery()
 
 

@@ -1,1 +1,2 @@
 memtide_add_test(server SOURCES burst_detector_test.cpp maintenance_pool_test.cpp DEPENDS memtide_server)
+memtide_add_fuzzer(state SOURCES state_fuzzer.cpp DEPENDS memtide_server)

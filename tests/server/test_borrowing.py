@@ -43,6 +43,7 @@ def test_killed_lender_costs_only_misses(fleet):
         lender.kill()
         wait_until(lambda: get_lender_names(borrower) == {"spare"}, timeout=30)
         wait_for_remote_hits(borrower)
+    borrower.run_command("forget", lender.name)
     fleet.wait_until_exact()
 
 

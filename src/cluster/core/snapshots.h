@@ -47,11 +47,21 @@ struct TrackerCounters {
   uint64_t invalid_messages = 0;
 };
 
-// Costs time in proportion to tenants and leases, not pages.
+// What a server knows to be missing from its fleet, or wrong with it.
+struct MembershipStatus {
+  uint32_t dead_count = 0;
+  uint32_t stopped_count = 0;
+  std::vector<std::string> unreachable_seeds;  // Empty if any seed is reachable.
+  std::vector<std::string> duplicate_names;    // Of several live members.
+  uint32_t digest = 0;                         // Changes with any record of a member or a former member.
+};
+
+// Costs time in proportion to tenants, leases and members, not pages.
 struct StatusSnapshot {
   NodeIdentity node;
   TradingMode mode = TradingMode::kFleet;
   uint32_t member_count = 0;  // Includes this server.
+  MembershipStatus membership;
   uint32_t total_pages = 0;
   uint32_t lent_pages = 0;
   bool is_reloading = false;  // Pages are still moving to satisfy the latest settings.
@@ -92,9 +102,20 @@ struct LedgerSnapshot {
   std::vector<TenantSettings> tenants;   // As in TenantSnapshot.
 };
 
+enum class MemberState : uint8_t {
+  kAlive,
+  kSuspect,  // Reported unreachable, and about to be dead unless it answers.
+  kDead,     // Crashed, or partitioned from this server.
+  kStopped,  // Shut down in order.
+};
+
 struct MemberSnapshot {
+  bool is_member() const { return state == MemberState::kAlive || state == MemberState::kSuspect; }
+
   NodeIdentity node;
-  bool is_suspect = false;  // Reported unreachable, and about to be removed unless it answers.
+  MemberState state = MemberState::kAlive;
+  TimePoint departure_time;  // When it was reported unreachable or stopped.
+  ServerSummary summary;
 };
 
 enum class TradeKind : uint8_t {

@@ -19,6 +19,7 @@ inline constexpr uint32_t kUnlimitedPages = std::numeric_limits<uint32_t>::max()
 inline constexpr size_t kMaxControlMessageBytes = 8 * kMiB;
 inline constexpr size_t kMaxGossipBytes = 1350;   // 1,500 less IPv6, UDP and 100 bytes of authentication.
 inline constexpr size_t kMaxIdentityBytes = 560;  // Name, zone and both addresses of a server together.
+inline constexpr size_t kMaxSummaryBytes = 160;   // Of the encoded tenant names in a ServerSummary.
 
 // One incarnation of a server. Addresses are "host:port".
 struct NodeIdentity {
@@ -28,6 +29,15 @@ struct NodeIdentity {
   std::string admin_address;
   std::string zone;
   uint32_t page_bytes = 0;
+};
+
+// What the fleet knows of a server's configuration, so that it can say what was lost with the server.
+struct ServerSummary {
+  uint32_t pool_pages = 0;
+  uint32_t tenant_count = 0;
+  std::vector<std::string> tenant_names;  // The largest tenants, as far as kMaxSummaryBytes allows.
+
+  bool operator==(const ServerSummary&) const = default;
 };
 
 struct TenantSettings {

@@ -60,14 +60,18 @@ bool is_renewal_valid(const wire::Renewal& renewal) {
          });
 }
 
+}  // namespace
+
 bool is_member_valid(const wire::Member& member) {
   const size_t identity_bytes = member.peer_address().size() + member.admin_address().size() +
                                 member.name().size() + member.zone().size();
-  return member.incarnation() != 0 && !member.peer_address().empty() && identity_bytes <= kMaxIdentityBytes &&
+  size_t summary_bytes = 0;
+  for (const std::string& name : member.tenant_names()) summary_bytes += get_encoded_name_bytes(name);
+  return member.incarnation() != 0 && summary_bytes <= kMaxSummaryBytes &&
+         (!member.is_forgotten() || member.state() == wire::Member::STATE_LEFT) &&
+         !member.peer_address().empty() && identity_bytes <= kMaxIdentityBytes &&
          wire::Member::State_IsValid(member.state());
 }
-
-}  // namespace
 
 Result<wire::Control> parse_control(std::string_view bytes) {
   auto message = parse_message<wire::Control>(bytes, kMaxControlMessageBytes);

@@ -23,7 +23,11 @@ inline constexpr size_t kMaxNoticeSteps = 16;
 // After these succeed, every count and length in the message is within its limit.
 Result<wire::Control> parse_control(std::string_view bytes);
 Result<wire::Gossip> parse_gossip(std::string_view bytes);
+bool is_member_valid(const wire::Member& member);
 Result<> validate_identity(const NodeIdentity& node);
+
+// What `name` counts towards kMaxSummaryBytes.
+inline size_t get_encoded_name_bytes(std::string_view name) { return name.size() + 3; }
 
 void set_version(wire::Version& version);
 

@@ -4,6 +4,8 @@
 
 #include <span>
 
+#include "cluster/core/wire.h"
+
 namespace memtide {
 namespace {
 
@@ -25,28 +27,60 @@ constexpr int kMaxRecordDatagrams = 16;  // In answer to one summary.
 constexpr size_t kMaxPayloadBytes = kMaxGossipBytes - 32;
 constexpr size_t kFieldOverheadBytes = 10;
 
+ServerSummary summarize_tenants(std::vector<TenantSettings> tenants) {
+  std::ranges::stable_sort(tenants, std::greater(), &TenantSettings::size_pages);
+  ServerSummary summary{.tenant_count = static_cast<uint32_t>(tenants.size())};
+  size_t name_bytes = 0;
+  for (const TenantSettings& tenant : tenants) {
+    summary.pool_pages += tenant.size_pages;
+    name_bytes += get_encoded_name_bytes(tenant.name);
+    if (name_bytes <= kMaxSummaryBytes) summary.tenant_names.push_back(tenant.name);
+  }
+  return summary;
+}
+
 }  // namespace
 
 Gossip::Gossip(TrackerContext& context)
     : context_(context),
       members_(context),
       offers_(context, members_),
+      seeds_(context, members_),
       next_round_(context.now),
       next_outside_probe_(context.now),
       budget_time_(context.now - (kBudgetBurst * kBudgetInterval)) {}
 
-void Gossip::set_seeds(std::vector<std::string> seeds) {
-  std::erase(seeds, context_.node.peer_address);
-  seeds_ = std::move(seeds);
+void Gossip::apply_settings(const TrackerSettings& settings) {
+  seeds_.set_addresses(settings.seeds);
+  members_.set_own_summary(summarize_tenants(settings.tenants));
+}
+
+void Gossip::restore_member(const MemberSnapshot& member) {
+  const MemberTable::Record record{
+      .node = member.node,
+      .version = 0,
+      .state = member.state == MemberState::kStopped ? wire::Member::STATE_LEFT : wire::Member::STATE_DOWN,
+      .departure_time = member.is_member() ? context_.now : std::min(member.departure_time, context_.now),
+      .summary = member.summary};
+  if (const wire::Member encoded = record.encode_member(context_.now); is_member_valid(encoded))
+    members_.merge_record(encoded);
+}
+
+MembershipStatus Gossip::get_status() const {
+  MembershipStatus status = members_.get_status();
+  status.unreachable_seeds = seeds_.list_unreachable();
+  return status;
 }
 
 void Gossip::run_round() {
   if (context_.now < next_round_) {
     return;
   }
-  const bool is_joining = members_.get_member_count() == 1 && !seeds_.empty();
+  const bool is_joining = members_.get_member_count() == 1 && seeds_.draw_seed() != nullptr;
   next_round_ = context_.now + context_.add_jitter(is_joining ? kFastRoundInterval : kRoundInterval);
   members_.expire_suspects();
+  members_.check_names();
+  seeds_.log_reachability();
   retry_probes();
   probe_random_member();
   if (is_joining || context_.now >= next_outside_probe_) {
@@ -96,20 +130,23 @@ void Gossip::probe_random_member() {
 
 void Gossip::probe_outside_fleet() {
   const size_t member_count = members_.get_member_count();
-  if (!seeds_.empty() && context_.draw_index(member_count) < kOutsideProbeCount) {
-    send_probe(seeds_[context_.draw_index(seeds_.size())], false);
+  if (context_.draw_index(member_count) < kOutsideProbeCount || !seeds_.list_unreachable().empty()) {
+    if (const SeedList::Seed* seed = seeds_.draw_seed()) send_probe(seed->address, false, seed->hash);
   }
   if (context_.draw_index(member_count) < kOutsideProbeCount * members_.get_former_member_count()) {
-    const auto* former = members_.draw_record([](const auto& record) { return !record.is_member; });
+    const auto* former =
+        members_.draw_record([](const auto& record) { return !record.is_member && !record.is_forgotten; });
     send_probe(former->node.peer_address, false);
   }
 }
 
-void Gossip::send_probe(const std::string& address, bool is_reply) {
+void Gossip::send_probe(const std::string& address, bool is_reply, uint32_t seed_hash) {
   wire::Gossip message;
   wire::Probe& probe = *message.mutable_probe();
   probe.set_is_reply(is_reply);
-  *probe.mutable_sender() = members_.get_self().encode_member();
+  probe.set_seed_hash(seed_hash);
+  probe.set_former_digest(members_.get_former_digest());
+  *probe.mutable_sender() = members_.get_self().encode_member(context_.now);
   probe.mutable_bucket_digests()->Add(members_.get_bucket_digests().begin(),
                                       members_.get_bucket_digests().end());
   offers_.encode_offers(probe);
@@ -133,24 +170,32 @@ void Gossip::on_message(const wire::Gossip& message) {
 void Gossip::on_probe(const wire::Probe& probe) {
   const wire::Member& sender = probe.sender();
   if (sender.peer_address() == context_.node.peer_address) {
+    seeds_.record_answer(probe.seed_hash(), sender.peer_address());
     return;  // A seed is another name of this server.
   }
   if (const MemberTable::Record* newer = members_.merge_record(sender)) {
     send_record(sender.peer_address(), *newer);  // The sender will refute it.
   }
   std::erase_if(pending_probes_, [&](const auto& pending) { return pending.target == sender.incarnation(); });
-  if (!probe.is_reply()) {
-    send_probe(sender.peer_address(), true);
+  if (probe.is_reply()) {
+    seeds_.record_answer(probe.seed_hash(), sender.peer_address());
+  } else {
+    send_probe(sender.peer_address(), true, probe.seed_hash());
   }
   offers_.merge_offers(probe);
-  if (static_cast<size_t>(probe.bucket_digests_size()) == MemberTable::kBucketCount &&
-      !std::ranges::equal(probe.bucket_digests(), members_.get_bucket_digests())) {
-    send_summaries(probe);
+  if (static_cast<size_t>(probe.bucket_digests_size()) != MemberTable::kBucketCount) {
+    return;
+  }
+  const bool are_live_records_equal =
+      std::ranges::equal(probe.bucket_digests(), members_.get_bucket_digests());
+  if (!are_live_records_equal ||
+      (probe.has_former_digest() && probe.former_digest() != members_.get_former_digest())) {
+    send_summaries(probe, /*includes_all_buckets=*/are_live_records_equal);
     next_round_ = std::min(next_round_, context_.now + kFastRoundInterval);
   }
 }
 
-void Gossip::send_summaries(const wire::Probe& probe) {
+void Gossip::send_summaries(const wire::Probe& probe, bool includes_all_buckets) {
   wire::Gossip message;
   wire::Summary& summary = *message.mutable_summary();
   summary.set_sender_address(context_.node.peer_address);
@@ -167,7 +212,7 @@ void Gossip::send_summaries(const wire::Probe& probe) {
   for (size_t offset = 0; offset < MemberTable::kBucketCount; ++offset) {
     const size_t index = (first_index + offset) % MemberTable::kBucketCount;
     const uint32_t peer_digest = probe.bucket_digests(static_cast<int>(index));
-    if (peer_digest == members_.get_bucket_digests().at(index)) {
+    if (!includes_all_buckets && peer_digest == members_.get_bucket_digests().at(index)) {
       continue;
     }
     const auto& records = members_.get_bucket(index);
@@ -196,7 +241,7 @@ void Gossip::on_summary(const wire::Summary& summary) {
       if (known.contains(record->hash)) {
         continue;
       }
-      wire::Member member = record->encode_member();
+      wire::Member member = record->encode_member(context_.now);
       const size_t member_bytes = member.ByteSizeLong() + 3;
       if (payload_bytes + member_bytes > kMaxPayloadBytes) {
         // The first datagram is outside the budget, so that a busy seed still names peers to each new member.
@@ -218,7 +263,7 @@ void Gossip::on_summary(const wire::Summary& summary) {
 
 void Gossip::send_record(const std::string& address, const MemberTable::Record& record) {
   wire::Gossip message;
-  *message.mutable_records()->add_members() = record.encode_member();
+  *message.mutable_records()->add_members() = record.encode_member(context_.now);
   context_.send_gossip(address, message);
 }
 

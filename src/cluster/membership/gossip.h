@@ -9,6 +9,7 @@
 
 #include "cluster/membership/member_table.h"
 #include "cluster/membership/offer_cache.h"
+#include "cluster/membership/seed_list.h"
 
 namespace memtide {
 
@@ -16,7 +17,9 @@ class Gossip {
  public:
   explicit Gossip(TrackerContext& context);
 
-  void set_seeds(std::vector<std::string> seeds);
+  void apply_settings(const TrackerSettings& settings);
+  // Adds a server that an earlier incarnation knew. Any other record of its address supersedes this one.
+  void restore_member(const MemberSnapshot& member);
   void on_message(const wire::Gossip& message);
   // Does nothing before get_next_round().
   void run_round();
@@ -24,6 +27,8 @@ class Gossip {
   // Notifies a few members that this server has left. Gossip spreads it to the others.
   void leave_fleet();
 
+  MembershipStatus get_status() const;
+  MemberTable& get_members() { return members_; }
   const MemberTable& get_members() const { return members_; }
   OfferCache& get_offer_cache() { return offers_; }
   const OfferCache& get_offer_cache() const { return offers_; }
@@ -38,9 +43,9 @@ class Gossip {
   void retry_probes();
   void probe_random_member();
   void probe_outside_fleet();
-  void send_probe(const std::string& address, bool is_reply);
+  void send_probe(const std::string& address, bool is_reply, uint32_t seed_hash = 0);
   void on_probe(const wire::Probe& probe);
-  void send_summaries(const wire::Probe& probe);
+  void send_summaries(const wire::Probe& probe, bool includes_all_buckets);
   void on_summary(const wire::Summary& summary);
   void send_record(const std::string& address, const MemberTable::Record& record);
   // Takes one datagram from the budget for synchronization, if any is left.
@@ -49,7 +54,7 @@ class Gossip {
   TrackerContext& context_;
   MemberTable members_;
   OfferCache offers_;
-  std::vector<std::string> seeds_;
+  SeedList seeds_;
   std::vector<PendingProbe> pending_probes_;
   TimePoint next_round_;
   TimePoint next_outside_probe_;

@@ -1,5 +1,6 @@
 #include "cluster/membership/member_table.h"
 
+#include <numeric>
 #include <tuple>
 
 #include "base/hash.h"
@@ -21,7 +22,7 @@ bool can_trade(const NodeIdentity& left, const NodeIdentity& right) {
   return left.zone == right.zone && left.page_bytes == right.page_bytes;
 }
 
-wire::Member MemberTable::Record::encode_member() const {
+wire::Member MemberTable::Record::encode_member(TimePoint now) const {
   wire::Member member;
   member.set_peer_address(node.peer_address);
   member.set_incarnation(node.incarnation);
@@ -31,7 +32,19 @@ wire::Member MemberTable::Record::encode_member() const {
   member.set_admin_address(node.admin_address);
   member.set_zone(node.zone);
   member.set_page_bytes(node.page_bytes);
+  member.set_is_forgotten(is_forgotten);
+  if (!is_alive()) member.set_departure_age_s((now - departure_time) / std::chrono::seconds(1));
+  member.set_pool_pages(summary.pool_pages);
+  member.set_tenant_count(summary.tenant_count);
+  for (const std::string& name : summary.tenant_names) member.add_tenant_names(name);
   return member;
+}
+
+MemberSnapshot MemberTable::Record::make_snapshot() const {
+  const MemberState member_state = is_member ? (is_alive() ? MemberState::kAlive : MemberState::kSuspect)
+                                   : state == wire::Member::STATE_DOWN ? MemberState::kDead
+                                                                       : MemberState::kStopped;
+  return {.node = node, .state = member_state, .departure_time = departure_time, .summary = summary};
 }
 
 MemberTable::MemberTable(TrackerContext& context) : context_(context) {
@@ -42,27 +55,35 @@ const MemberTable::Record* MemberTable::merge_record(const wire::Member& member)
   const auto entry = records_by_address_.find(member.peer_address());
   Record* record = entry == records_by_address_.end() ? nullptr : entry->second;
   if (record != nullptr) {
-    const auto order = std::tuple(member.version(), member.state(), member.incarnation()) <=>
-                       std::tuple(record->version, record->state, record->node.incarnation);
+    const auto order =
+        std::tuple(member.version(), member.state(), member.is_forgotten(), member.incarnation()) <=>
+        std::tuple(record->version, record->state, record->is_forgotten, record->node.incarnation);
     if (order <= 0) {
       return order < 0 ? record : nullptr;
     }
     if (record == &get_self()) {
-      store_record(*record, {.node = context_.node, .version = member.version() + 1});
+      store_record(*record,
+                   {.node = context_.node, .version = member.version() + 1, .summary = record->summary});
       return record;
     }
   } else if (record = allocate_record(member.peer_address()); record == nullptr) {
     return nullptr;
   }
   const bool is_new_incarnation = record->node.incarnation != member.incarnation();
-  store_record(*record, {.node = {.incarnation = member.incarnation(),
-                                  .name = member.name(),
-                                  .peer_address = member.peer_address(),
-                                  .admin_address = member.admin_address(),
-                                  .zone = member.zone(),
-                                  .page_bytes = member.page_bytes()},
-                         .version = member.version(),
-                         .state = member.state()});
+  store_record(*record,
+               {.node = {.incarnation = member.incarnation(),
+                         .name = member.name(),
+                         .peer_address = member.peer_address(),
+                         .admin_address = member.admin_address(),
+                         .zone = member.zone(),
+                         .page_bytes = member.page_bytes()},
+                .version = member.version(),
+                .state = member.state(),
+                .is_forgotten = member.is_forgotten(),
+                .departure_time = context_.now - std::chrono::seconds(member.departure_age_s()),
+                .summary = {.pool_pages = member.pool_pages(),
+                            .tenant_count = member.tenant_count(),
+                            .tenant_names = {member.tenant_names().begin(), member.tenant_names().end()}}});
   if (is_new_incarnation && record->is_alive() && member.page_bytes() != context_.node.page_bytes) {
     context_.log_warning(
         fmt::format("'{}' has a page size of {} bytes and this server {}, so they cannot trade",
@@ -72,8 +93,68 @@ const MemberTable::Record* MemberTable::merge_record(const wire::Member& member)
 }
 
 void MemberTable::set_state(const Record& record, wire::Member::State state) {
-  store_record(*records_by_address_.at(record.node.peer_address),
-               {.node = record.node, .version = record.version, .state = state});
+  store_record(*records_by_address_.at(record.node.peer_address), {.node = record.node,
+                                                                   .version = record.version,
+                                                                   .state = state,
+                                                                   .departure_time = context_.now,
+                                                                   .summary = record.summary});
+}
+
+void MemberTable::set_own_summary(ServerSummary summary) {
+  Record& self = records_.front();
+  if (summary != self.summary)
+    store_record(self, {.node = self.node, .version = self.version + 1, .summary = std::move(summary)});
+}
+
+bool MemberTable::forget_server(std::string_view name) {
+  bool is_found = false;
+  for (Record& record : records_) {
+    if (&record != &get_self() && !record.is_forgotten && record.node.name == name) {
+      forget_record(record);
+      is_found = true;
+    }
+  }
+  return is_found;
+}
+
+void MemberTable::forget_record(Record& record) {
+  store_record(record, {.node = record.node,
+                        .version = record.version,
+                        .state = wire::Member::STATE_LEFT,
+                        .is_forgotten = true,
+                        .departure_time = context_.now});
+}
+
+void MemberTable::check_names() {
+  if (!std::exchange(is_name_check_due_, false)) return;
+  absl::flat_hash_map<std::string, const Record*> live_records;
+  std::vector<std::string> duplicates;
+  for (const Record& record : records_) {
+    if (!record.is_alive()) continue;
+    const auto [first, is_new] = live_records.emplace(record.node.name, &record);
+    if (is_new || std::ranges::count(duplicates, record.node.name) > 0) continue;
+    duplicates.push_back(record.node.name);
+    if (std::ranges::count(duplicate_names_, record.node.name) == 0) {
+      context_.log_warning(fmt::format("the servers at {} and {} are both named '{}'",
+                                       first->second->node.peer_address, record.node.peer_address,
+                                       record.node.name));
+    }
+  }
+  duplicate_names_ = std::move(duplicates);
+  for (Record& record : records_) {
+    if (!record.is_member && !record.is_forgotten && live_records.contains(record.node.name))
+      forget_record(record);
+  }
+}
+
+MembershipStatus MemberTable::get_status() const {
+  const uint32_t dead_count = std::ranges::count_if(records_, [](const Record& record) {
+    return !record.is_member && record.state == wire::Member::STATE_DOWN;
+  });
+  return {.dead_count = dead_count,
+          .stopped_count = get_former_member_count() - dead_count,
+          .duplicate_names = duplicate_names_,
+          .digest = std::accumulate(bucket_digests_.begin(), bucket_digests_.end(), former_digest_)};
 }
 
 MemberTable::Record* MemberTable::allocate_record(const std::string& address) {
@@ -81,11 +162,14 @@ MemberTable::Record* MemberTable::allocate_record(const std::string& address) {
   if (records_.size() < kMaxRecords) {
     record = &records_.emplace_back();
   } else {
-    record = &*std::ranges::min_element(
-        records_, {}, [](const Record& entry) { return std::pair(entry.is_member, entry.change_time); });
+    record = &*std::ranges::min_element(records_, {}, [](const Record& entry) {
+      return std::tuple(entry.is_member, !entry.is_forgotten, entry.change_time);
+    });
     if (record->is_member) {
       return nullptr;
     }
+    former_digest_ -= record->hash;
+    forgotten_count_ -= record->is_forgotten ? 1 : 0;
     records_by_address_.erase(record->node.peer_address);
     std::erase(buckets_.at(get_bucket_index(record->node.peer_address)), record);
   }
@@ -102,12 +186,16 @@ void MemberTable::store_record(Record& record, Record value) {
     suspects_.push_back(&record);
   }
   value.hash =
-      hash_integer(value.node.incarnation, (value.version * wire::Member::State_ARRAYSIZE) + value.state);
+      hash_integer(value.node.incarnation, (value.version * wire::Member::State_ARRAYSIZE) + value.state) +
+      (value.is_forgotten ? 1 : 0);
   value.change_time = context_.now;
   value.previous_incarnation = value.node.incarnation == record.node.incarnation ? record.previous_incarnation
                                                                                  : record.node.incarnation;
   bucket_digests_.at(get_bucket_index(value.node.peer_address)) +=
       (value.is_alive() ? value.hash : 0) - (record.is_alive() ? record.hash : 0);
+  former_digest_ += (value.is_alive() ? 0 : value.hash) - (record.is_alive() ? 0 : record.hash);
+  forgotten_count_ += (value.is_forgotten ? 1 : 0) - (record.is_forgotten ? 1 : 0);
+  is_name_check_due_ = true;
   set_membership(record, false);
   record = std::move(value);
   set_membership(record, record.is_alive() || is_suspect);
@@ -131,7 +219,8 @@ void MemberTable::expire_suspects() {
   std::erase_if(suspects_, [&](Record* record) {
     if (record->is_member && !record->is_alive() && context_.now - record->change_time >= kSuspicionTimeout) {
       set_membership(*record, false);
-      context_.log_event(fmt::format("member '{}' is unreachable and has been removed", record->node.name));
+      is_name_check_due_ = true;
+      context_.log_warning(fmt::format("member '{}' is unreachable and counts as dead", record->node.name));
     }
     return record->is_alive() || !record->is_member;
   });
@@ -142,14 +231,16 @@ const MemberTable::Record* MemberTable::find_member(Incarnation incarnation) con
   return entry == members_by_incarnation_.end() || entry->second == &get_self() ? nullptr : entry->second;
 }
 
-bool MemberTable::has_departed(const std::string& address, Incarnation incarnation) const {
+const MemberTable::Record* MemberTable::find_record(const std::string& address) const {
   const auto entry = records_by_address_.find(address);
-  if (entry == records_by_address_.end()) {
-    return false;
-  }
-  const Record& record = *entry->second;
-  return record.node.incarnation == incarnation ? !record.is_alive()
-                                                : record.previous_incarnation == incarnation;
+  return entry == records_by_address_.end() ? nullptr : entry->second;
+}
+
+bool MemberTable::has_departed(const std::string& address, Incarnation incarnation) const {
+  const Record* record = find_record(address);
+  return record != nullptr &&
+         (record->node.incarnation == incarnation ? !record->is_alive()
+                                                  : record->previous_incarnation == incarnation);
 }
 
 const MemberTable::Record* MemberTable::draw_record(

@@ -59,6 +59,7 @@ StatusSnapshot Mechanism::make_status_snapshot(TimePoint now) const {
       .node = context.node,
       .mode = pool.get_mode(),
       .member_count = get_member_count(),
+      .membership = gossip.get_status(),
       .total_pages = pool.get_ledger().get_total_page_count(),
       .lent_pages = lending.get_lent_page_count(),
       .is_reloading = pool.get_required_page_count() > 0 || !pool.get_stopping_tenants().empty(),

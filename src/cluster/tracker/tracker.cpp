@@ -67,7 +67,7 @@ Result<> Tracker::apply_settings(const TrackerSettings& settings, TimePoint now)
     parts.borrowing.remove_tenant(tenant);
   }
   parts.pool.apply_settings(settings);
-  parts.gossip.set_seeds(settings.seeds);
+  parts.gossip.apply_settings(settings);
   parts.borrowing.release_excess_pages();
   if (settings.mode != TradingMode::kFleet) {
     parts.lending.recall_any_pages(kUnlimitedPages, Duration::zero(), {.text = "reload"});
@@ -227,6 +227,17 @@ Result<> Tracker::reserve_pages(std::string_view tenant_name, uint32_t page_coun
   return {};
 }
 
+Result<> Tracker::forget_server(std::string_view name, TimePoint now) {
+  parts_->context.now = std::max(parts_->context.now, now);
+  if (!parts_->gossip.get_members().forget_server(name))
+    return make_error("the fleet has no other server named '{}'", name);
+  return {};
+}
+
+void Tracker::restore_members(std::span<const MemberSnapshot> members) {
+  for (const MemberSnapshot& member : members) parts_->gossip.restore_member(member);
+}
+
 void Tracker::shut_down(TimePoint now) {
   Parts& parts = *parts_;
   if (!std::exchange(parts.is_shut_down, true)) {
@@ -245,9 +256,7 @@ LedgerSnapshot Tracker::get_ledger(TimePoint now) const { return parts_->make_le
 std::vector<MemberSnapshot> Tracker::get_members() const {
   std::vector<MemberSnapshot> members;
   for (const MemberTable::Record& record : parts_->gossip.get_members().get_records()) {
-    if (record.is_member) {
-      members.push_back({.node = record.node, .is_suspect = !record.is_alive()});
-    }
+    if (!record.is_forgotten) members.push_back(record.make_snapshot());
   }
   return members;
 }

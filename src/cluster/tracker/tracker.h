@@ -71,13 +71,18 @@ class Tracker {
   void stop_drain(TimePoint now);
   // Lets the tenant hold `page_count` pages in all, if they are idle, for `duration`. 0 pages cancels.
   Result<> reserve_pages(std::string_view tenant_name, uint32_t page_count, Duration duration, TimePoint now);
+  // Removes the servers with this name from the fleet's records. One that is running joins again.
+  Result<> forget_server(std::string_view name, TimePoint now);
+  // Takes the result of an earlier incarnation's get_members. They are dead or stopped until gossip says
+  // otherwise.
+  void restore_members(std::span<const MemberSnapshot> members);
   // Ends all leases in both directions and leaves the fleet. The caller sends the resulting messages and
   // exits; it need not wait for replies.
   void shut_down(TimePoint now);
 
   StatusSnapshot get_status(TimePoint now) const;
   LedgerSnapshot get_ledger(TimePoint now) const;
-  // Includes this server.
+  // This server first, and then all others that have not been forgotten, in any state.
   std::vector<MemberSnapshot> get_members() const;
   // The latest trades, a few hundred at most, oldest first.
   std::vector<Trade> get_recent_trades() const;

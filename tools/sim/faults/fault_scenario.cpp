@@ -138,14 +138,15 @@ class FaultScenario {
     }
   }
 
-  // No server lists a dead incarnation. While a seed is running, each lists all running servers.
+  // No dead incarnation is a member. While a seed is running, all running servers are members everywhere.
   void check_membership() const {
     std::set<Incarnation> running;
     for (const ServerProcess* process : list_processes()) {
       running.insert(process->get_node().incarnation);
     }
     for (const ServerProcess* process : list_processes()) {
-      const std::vector<MemberSnapshot> members = process->get_tracker().get_members();
+      std::vector<MemberSnapshot> members = process->get_tracker().get_members();
+      std::erase_if(members, std::not_fn(&MemberSnapshot::is_member));
       const auto is_running = [&](const auto& member) { return running.contains(member.node.incarnation); };
       require_condition(std::ranges::all_of(members, is_running) &&
                             (members.size() == running.size() || injector_.are_seeds_lost()),

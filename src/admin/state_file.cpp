@@ -1,0 +1,51 @@
+#include "admin/state_file.h"
+
+#include <nlohmann/json.hpp>
+
+#include "admin/reports.h"
+#include "base/file.h"
+#include "base/log.h"
+
+namespace memtide {
+namespace {
+
+using nlohmann::json;
+
+constexpr uint64_t kMaxFileBytes = 256 * kMiB;
+
+}  // namespace
+
+Result<> StateFile::parse_document(std::string_view text, const Reader& read) const {
+  try {
+    const json document = json::parse(text);
+    if (const int file_version = document.at("version"); file_version != version)
+      return make_error("it has version {}, and this program reads version {}", file_version, version);
+    if (const std::string file_node = document.at("node"); file_node != node)
+      return make_error(R"(it belongs to server "{}")", file_node);
+    read(document);
+    return {};
+  } catch (const json::exception& error) {
+    return make_error("it is malformed: {}", error.what());
+  }
+}
+
+void StateFile::load_document(const Reader& read) const {
+  std::error_code ignored;
+  if (!std::filesystem::exists(path, ignored)) return;
+  const Result<> loaded = read_file(path, kMaxFileBytes).and_then([&](const std::string& text) {
+    return parse_document(text, read);
+  });
+  if (loaded) return;
+  const std::string kept_path = path.string() + ".rejected";
+  std::filesystem::rename(path, kept_path, ignored);
+  log_event(LogLevel::kError, "state_file_rejected", "path={:?} error={:?} kept_as={:?}", path.string(),
+            loaded.error(), kept_path);
+}
+
+Result<> StateFile::save_document(json document) const {
+  document["version"] = version;
+  document["node"] = node;
+  return replace_file(path, serialize_json(document) + '\n');
+}
+
+}  // namespace memtide

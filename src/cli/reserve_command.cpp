@@ -1,0 +1,160 @@
+// `memtide reserve`.
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <thread>
+
+#include "admin/reports.h"
+#include "base/text.h"
+#include "base/units.h"
+#include "cli/output.h"
+#include "cli/reservation_plan.h"
+#include "cli/server_requests.h"
+
+namespace memtide {
+namespace {
+
+using nlohmann::json;
+
+constexpr auto kPollInterval = std::chrono::milliseconds(250);
+// A server that takes longer to give its status does not delay the next poll.
+constexpr Duration kPollTimeout = std::chrono::seconds(2);
+// A reservation that makes no progress for this long has a shortfall.
+constexpr auto kStallTimeout = std::chrono::seconds(10);
+
+// With --node, a fleet of that server alone.
+Result<FleetStatus> fetch_candidate_servers(const ClientOptions& client) {
+  if (client.node.empty()) return fetch_fleet_status(client.admin_address, client.http);
+  return find_selected_server(client).and_then([&](const NodeIdentity& server) {
+    return fetch_status(client, server).map([&](json status) {
+      return FleetStatus{.servers = {{server, std::move(status)}}};
+    });
+  });
+}
+
+// A member's summary may omit its smaller tenants.
+Result<> check_all_shards_answer(const FleetStatus& fleet, const std::string& tenant) {
+  for (const auto* servers : {&fleet.unreachable, &fleet.stopped}) {
+    for (const auto& [member, error] : *servers) {
+      const ServerSummary& summary = member.summary;
+      const bool is_listed = std::ranges::count(summary.tenant_names, tenant) > 0;
+      if (!is_listed && summary.tenant_names.size() == summary.tenant_count) continue;
+      const std::string message = escape_control_characters(
+          fmt::format(R"(server "{}" {} a shard of tenant "{}" and does not answer)", member.node.name,
+                      is_listed ? "has" : "may have", tenant));
+      if (is_listed)
+        return make_error("{}; start it, `memtide forget` it, or select each shard with --node", message);
+      report_error(kExitSuccess, "warning: " + message);
+    }
+  }
+  return {};
+}
+
+// Returns once `total_bytes` are held, or without --wait available, or when that is out of reach or has
+// stalled.
+Result<ReservationProgress> follow_progress(const ClientOptions& client, const ReserveOptions& options,
+                                            const std::vector<ShardReservation>& shards,
+                                            uint64_t total_bytes) {
+  const HttpClientOptions http{.timeout = std::min(client.http.timeout, kPollTimeout)};
+  uint64_t most_held_bytes = 0;
+  for (TimePoint deadline = Clock::now() + kStallTimeout;;) {
+    std::this_thread::sleep_for(kPollInterval);
+    const Result<FleetStatus> fleet = fetch_fleet_status(client.admin_address, http);
+    if (!fleet && Clock::now() < deadline) continue;
+    if (!fleet) return make_error("cannot follow the reservation: {}", fleet.error());
+    const ReservationProgress progress = measure_progress(*fleet, options.tenant, shards);
+    if (progress.held_bytes > most_held_bytes) {
+      most_held_bytes = progress.held_bytes;
+      deadline = Clock::now() + kStallTimeout;
+      if (options.waits && !client.prints_json)
+        print_text(
+            fmt::format("{} of {} held\n", format_size(progress.held_bytes), format_size(total_bytes)));
+    }
+    const bool is_met = (options.waits ? progress.held_bytes : progress.available_bytes) >= total_bytes;
+    const bool has_all_shards = std::ranges::none_of(fleet->unreachable, [&](const AbsentServer& server) {
+      return std::ranges::count(shards, server.member.node.name,
+                                [](const auto& shard) { return shard.server.name; }) > 0;
+    });
+    if (is_met || (has_all_shards && progress.attainable_bytes < total_bytes) || Clock::now() >= deadline)
+      return progress;
+  }
+}
+
+std::string describe_shortfall(const ReserveOptions& options, const ReservationProgress& progress,
+                               uint64_t total_bytes) {
+  const std::string cause =
+      progress.attainable_bytes < total_bytes
+          ? fmt::format("floors, drains, zones, trading modes and max_remote allow at most {}",
+                        format_size(progress.attainable_bytes))
+          : fmt::format("it has gained no idle memory for {}", format_duration(kStallTimeout));
+  return fmt::format(
+      R"(shortfall: tenant "{}" holds {} of {}, and {}. The reservation stays in force until a size of 0 cancels it.)",
+      options.tenant, format_size(progress.held_bytes), format_size(total_bytes), cause);
+}
+
+// Returns the servers' responses.
+Result<json> send_reservations(const ClientOptions& client, const ReserveOptions& options,
+                               const std::vector<ShardReservation>& shards) {
+  const Duration duration = options.duration.value_or(Duration());
+  json responses = json::array();
+  for (const auto& [server, size_bytes] : shards) {
+    const Result<json> response = send_command(client, server, "/v1/reserve",
+                                               {{"tenant", options.tenant},
+                                                {"size", fmt::format("{}B", size_bytes)},
+                                                {"duration", fmt::format("{:f}s", to_seconds(duration))}});
+    if (!response)
+      return make_error("{}; {} of {} shards were changed", response.error(), responses.size(),
+                        shards.size());
+    responses.push_back(*response);
+    if (client.prints_json) continue;
+    print_progress(server, size_bytes == 0
+                               ? fmt::format(R"(tenant "{}" has no reservation now)", options.tenant)
+                               : fmt::format(R"(tenant "{}" reserves {} in all for {})", options.tenant,
+                                             format_size(size_bytes), format_duration(duration)));
+  }
+  return responses;
+}
+
+}  // namespace
+
+int run_reserve(const ClientOptions& client, const ReserveOptions& options) {
+  if (options.size_bytes > 0 && !options.duration)
+    return report_error(kExitNoResult, "--for DURATION is required unless SIZE is 0");
+  const Result<FleetStatus> fleet = fetch_candidate_servers(client);
+  if (!fleet) return report_error(kExitNoResult, fleet.error());
+  const Result<> complete = check_all_shards_answer(*fleet, options.tenant);
+  if (!complete && options.size_bytes > 0) return report_error(kExitNoResult, complete.error());
+  const std::vector<ShardReservation> shards = split_reservation(*fleet, options.tenant, options.size_bytes);
+  if (shards.empty() && complete) {
+    return report_error(kExitNoResult,
+                        client.node.empty()
+                            ? fmt::format(R"(no server has a tenant "{}")", options.tenant)
+                            : fmt::format(R"(server "{}" has no tenant "{}")", client.node, options.tenant));
+  }
+  const Result<json> responses = send_reservations(client, options, shards);
+  if (!responses) return report_error(kExitFailure, responses.error());
+  if (!complete) return report_error(kExitNoResult, complete.error());
+
+  uint64_t total_bytes = 0;
+  for (const ShardReservation& shard : shards) total_bytes += shard.size_bytes;
+  const Result<ReservationProgress> progress =
+      total_bytes == 0 ? ReservationProgress() : follow_progress(client, options, shards, total_bytes);
+  if (!progress) return report_error(kExitNoResult, progress.error());
+  const uint64_t shortfall_bytes =
+      total_bytes - (options.waits ? progress->held_bytes : progress->available_bytes);
+  if (client.prints_json) {
+    // A tenant with one shard also has the fields of its server's response.
+    json document = responses->size() == 1 ? responses->front() : json::object();
+    document.update({{"tenant", options.tenant},
+                     {"reserved_bytes", total_bytes},
+                     {"held_bytes", progress->held_bytes},
+                     {"shortfall_bytes", shortfall_bytes},
+                     {"shards", *responses}});
+    print_text(serialize_json(document) + '\n');
+  }
+  return shortfall_bytes == 0
+             ? kExitSuccess
+             : report_error(kExitFailure, describe_shortfall(options, *progress, total_bytes));
+}
+
+}  // namespace memtide

@@ -1,0 +1,62 @@
+#include "cli/server_requests.h"
+
+#include "admin/authorization.h"
+#include "admin/reports.h"
+#include "base/text.h"
+#include "cli/output.h"
+
+namespace memtide {
+namespace {
+
+using nlohmann::json;
+
+Result<json> fetch_json(const ClientOptions& client, const NodeIdentity& server, const HttpCall& call) {
+  const Result<std::string> body = fetch_one(call, client.http);
+  if (!body)
+    return tl::unexpected(escape_control_characters(
+        fmt::format("{} at {}: {}", server.name, server.admin_address, body.error())));
+  return json::parse(*body);
+}
+
+}  // namespace
+
+Result<NodeIdentity> find_selected_server(const ClientOptions& client) {
+  Result<std::vector<MemberSnapshot>> members = fetch_members(client.admin_address, client.http);
+  if (!members) return tl::unexpected(members.error());
+  if (client.node.empty()) return members->front().node;
+  std::erase_if(*members, [&](const MemberSnapshot& member) { return member.node.name != client.node; });
+  if (members->empty()) return make_error(R"(the fleet has no server "{}")", client.node);
+  if (members->size() > 1)
+    return make_error(R"(several servers are named "{}"; select one with --admin instead of --node)",
+                      client.node);
+  return members->front().node;
+}
+
+Result<json> fetch_status(const ClientOptions& client, const NodeIdentity& server) {
+  return fetch_json(client, server, make_member_call(server, "/v1/status"));
+}
+
+Result<json> send_command(const ClientOptions& client, const NodeIdentity& server, const std::string& path,
+                          const json& arguments) {
+  Result<json> result =
+      fetch_json(client, server, make_member_call(server, "/v1/nonce")).and_then([&](const json& challenge) {
+        HttpCall call = make_member_call(server, path);
+        call.request.method = "POST";
+        call.request.headers["content-type"] = "application/json";
+        call.request.body = serialize_json(arguments);
+        sign_command(call.request, challenge.at("nonce"), client.cluster_key);
+        return fetch_json(client, server, call);
+      });
+  if (result && result->contains("warning")) {
+    report_error(kExitSuccess,
+                 escape_control_characters(
+                     fmt::format("warning: {}: {}", server.name, result->at("warning").get<std::string>())));
+  }
+  return result;
+}
+
+void print_progress(const NodeIdentity& server, std::string_view text) {
+  print_text(escape_control_characters(fmt::format("{}: {}", server.name, text)) + '\n');
+}
+
+}  // namespace memtide

@@ -1,0 +1,26 @@
+// Requests to one server of the fleet, for the commands that change it.
+#pragma once
+
+#include <nlohmann/json.hpp>
+#include <string>
+
+#include "cli/commands.h"
+#include "cluster/core/tracker_types.h"
+
+namespace memtide {
+
+// The server that `client.node` names, or else the one at `client.admin_address`. Fails if several have that
+// name.
+Result<NodeIdentity> find_selected_server(const ClientOptions& client);
+
+Result<nlohmann::json> fetch_status(const ClientOptions& client, const NodeIdentity& server);
+
+// Signs and sends the command at `path`. Writes a warning in the response to standard error.
+Result<nlohmann::json> send_command(const ClientOptions& client, const NodeIdentity& server,
+                                    const std::string& path,
+                                    const nlohmann::json& arguments = nlohmann::json::object());
+
+// Prints "SERVER: `text`" on one line.
+void print_progress(const NodeIdentity& server, std::string_view text);
+
+}  // namespace memtide

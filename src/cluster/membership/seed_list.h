@@ -1,0 +1,43 @@
+// The configured seeds, and whether this server reaches any of them. A seed may be any name of a member, so
+// a probe of it carries its hash, and the reply tells which member that is. Not thread-safe.
+#pragma once
+
+#include <optional>
+#include <set>
+#include <string>
+#include <vector>
+
+#include "cluster/membership/member_table.h"
+
+namespace memtide {
+
+class SeedList {
+ public:
+  struct Seed {
+    std::string address;
+    uint32_t hash = 0;
+    std::set<std::string> member_addresses;  // `address` itself, and the members that have answered at it.
+  };
+
+  SeedList(TrackerContext& context, const MemberTable& members) : context_(context), members_(members) {}
+
+  void set_addresses(const std::vector<std::string>& addresses);
+  void record_answer(uint32_t seed_hash, const std::string& member_address);
+  // Logs a lasting failure to reach the seeds, and its end.
+  void log_reachability();
+
+  // A random seed other than this server's advertised address, or null.
+  const Seed* draw_seed() const;
+  // Empty if a seed is a member. This server counts as one once another has joined it. Omits the seeds that
+  // have stopped in order or were forgotten.
+  std::vector<std::string> list_unreachable() const;
+
+ private:
+  TrackerContext& context_;
+  const MemberTable& members_;
+  std::vector<Seed> seeds_;
+  std::optional<TimePoint> unreachable_since_;
+  bool has_warned_ = false;
+};
+
+}  // namespace memtide

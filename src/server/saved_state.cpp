@@ -1,0 +1,79 @@
+#include "server/saved_state.h"
+
+#include <algorithm>
+#include <nlohmann/json.hpp>
+
+#include "admin/member_json.h"
+#include "base/arithmetic.h"
+#include "base/log.h"
+
+namespace memtide {
+
+using nlohmann::json;
+using std::chrono::seconds;
+
+SavedState capture_state(const Tracker& tracker, TimePoint now) {
+  const StatusSnapshot status = tracker.get_status(now);
+  SavedState state{.is_draining = status.is_draining,
+                   .peer_address = status.node.peer_address,
+                   .members = tracker.get_members()};
+  state.members.erase(state.members.begin());
+  for (const TenantSnapshot& tenant : status.tenants) {
+    if (tenant.reserved_pages == 0) continue;
+    state.reservations.push_back({tenant.settings.name,
+                                  uint64_t{tenant.reserved_pages} * status.node.page_bytes,
+                                  now + tenant.reservation_remaining});
+  }
+  return state;
+}
+
+void restore_state(const SavedState& state, Tracker& tracker, TimePoint now) {
+  const NodeIdentity node = tracker.get_status(now).node;
+  if (state.peer_address == node.peer_address) tracker.restore_members(state.members);
+  if (state.is_draining) {
+    tracker.start_drain(Duration::zero(), now);
+    log_event(LogLevel::kInfo, "drain_restored", "action={:?}", "run `memtide drain --undo` to lend again");
+  }
+  for (const auto& [tenant, size_bytes, end_time] : state.reservations) {
+    if (end_time <= now) continue;
+    const uint32_t page_count = std::min<uint64_t>(size_bytes / node.page_bytes, kUnlimitedPages);
+    if (const Result<> reserved = tracker.reserve_pages(tenant, page_count, end_time - now, now)) {
+      log_event(LogLevel::kInfo, "reservation_restored", "tenant={:?} pages={} seconds={}", tenant,
+                page_count, to_seconds(end_time - now));
+    } else {
+      log_event(LogLevel::kWarning, "reservation_dropped", "error={:?}", reserved.error());
+    }
+  }
+}
+
+json encode_state(const SavedState& state, TimePoint now, UnixSeconds unix_time) {
+  json reservations = json::array();
+  for (const auto& [tenant, size_bytes, end_time] : state.reservations) {
+    reservations.push_back({{"tenant", tenant},
+                            {"size_bytes", size_bytes},
+                            {"end_time", unix_time + (end_time - now) / seconds(1)}});
+  }
+  json members = json::array();
+  for (const MemberSnapshot& member : state.members) members.push_back(encode_member(member, now));
+  return {{"time", unix_time},
+          {"draining", state.is_draining},
+          {"reservations", reservations},
+          {"peer", state.peer_address},
+          {"members", members}};
+}
+
+SavedState decode_state(const json& document, TimePoint now, UnixSeconds unix_time) {
+  // If the wall clock has stepped back, no time has passed.
+  const UnixSeconds save_time = document.at("time");
+  unix_time = std::max(unix_time, save_time);
+  SavedState state{.is_draining = document.at("draining"), .peer_address = document.at("peer")};
+  for (const json& reservation : document.at("reservations")) {
+    const seconds remaining(subtract_saturating(reservation.at("end_time").get<UnixSeconds>(), unix_time));
+    state.reservations.push_back({reservation.at("tenant"), reservation.at("size_bytes"), now + remaining});
+  }
+  for (const json& member : document.at("members"))
+    state.members.push_back(decode_member(member, now - seconds(unix_time - save_time)));
+  return state;
+}
+
+}  // namespace memtide

@@ -1,0 +1,136 @@
+"""What `memtide audit`, `status` and the metrics say about absent servers and split fleets, and `memtide forget`."""
+
+import json
+
+import pytest
+
+from support.fleet import make_tenant, split_address
+from support.namespace import drop_packets
+from support.processes import wait_until
+from support.remote_tenant import RemoteTenant
+
+
+def start_servers(fleet, names):
+    servers = [fleet.add_server(name, make_tenant(f"shop-{name}", "8MiB")) for name in names]
+    fleet.start()
+    return servers
+
+
+def run_audit(server, expected_code):
+    return server.run_command("audit", "--settle", "200ms", expected_code=expected_code).stdout
+
+
+def wait_for_member_count(servers, member_count):
+    wait_until(lambda: all(server.get_status()["member_count"] == member_count for server in servers))
+
+
+def test_a_dead_server_is_remembered_until_it_is_forgotten(fleet):
+    first, second, dead = start_servers(fleet, "abc")
+    assert "is running" in first.run_command("forget", "c", expected_code=1).stderr
+    dead.kill()
+    wait_for_member_count([first, second], 2)
+    assert "with 8 MiB and the tenants shop-c" in run_audit(first, expected_code=2)
+    assert "3 servers, 1 unreachable" in second.run_command("status").stdout
+
+    [newcomer] = start_servers(fleet, "d")
+    wait_until(lambda: newcomer.get_metric("dead_members") == 1)
+    [absent] = json.loads(newcomer.run_command("audit", "--json", expected_code=2).stdout)["unreachable"]
+    assert (absent["node"], absent["state"], absent["tenants"]) == ("c", "dead", ["shop-c"])
+    assert absent["age_seconds"] >= 5
+
+    assert "no other server named 'x'" in first.run_command("forget", "x", expected_code=1).stderr
+    first.run_command("forget", "c")
+    wait_until(lambda: all(server.get_metric("dead_members") == 0 for server in (first, second, newcomer)))
+    assert "exact: 3 servers" in run_audit(newcomer, expected_code=0)
+    dead.start()
+    fleet.wait_until_joined()
+
+
+def test_a_dead_server_is_remembered_after_all_others_have_restarted(fleet):
+    survivor = fleet.add_server("a", make_tenant("shop", "8MiB"), node={"seeds": []})
+    [dead] = start_servers(fleet, "b")
+    dead.kill()
+    survivor.stop()
+    survivor.start()
+    assert "unreachable: b" in run_audit(survivor, expected_code=2)
+    survivor.run_command("forget", "b")
+    survivor.restart()
+    run_audit(survivor, expected_code=0)
+
+
+def test_a_server_that_shuts_down_in_order_is_listed_as_stopped(fleet):
+    running, stopped = start_servers(fleet, "ab")
+    stopped.stop()
+    wait_for_member_count([running], 1)
+    assert "stopped: b" in run_audit(running, expected_code=0)
+    assert "0 unreachable, 1 stopped" in running.run_command("status").stdout
+    assert (running.get_metric("stopped_members"), running.get_metric("dead_members")) == (1, 0)
+    stopped.start()
+    wait_until(lambda: running.get_metric("stopped_members") == 0)
+
+
+def test_a_server_that_reaches_no_seed_says_so(fleet):
+    seed = fleet.add_server("seed", make_tenant("shop", "8MiB"), node={"seeds": []})
+    seed_name = f"localhost:{split_address(seed.peer_address)[1]}"
+    server = fleet.add_server("a", make_tenant("shop", "8MiB"), node={"seeds": [seed_name]})
+    server.start()
+    assert f"no seed: a can reach none of the seeds {seed_name}" in run_audit(server, expected_code=2)
+    assert "no seed: a" in server.run_command("status").stdout
+    assert server.get_metric("seeds_unreachable") == 1
+    wait_until(lambda: "reaches none of its seeds" in server.read_log())
+    seed.start()
+    wait_until(lambda: server.get_metric("seeds_unreachable") == 0)
+    assert "exact: 2 servers" in server.run_command("audit").stdout
+
+
+def test_a_server_that_is_its_only_seed_is_exact(fleet):
+    server = fleet.add_server("a", make_tenant("shop", "8MiB"))
+    server.config["node"]["seeds"] = [f"localhost:{split_address(server.peer_address)[1]}"]
+    server.start()
+    assert "exact" in server.run_command("audit").stdout
+
+
+def test_two_servers_with_one_name_are_reported(fleet):
+    first, second, other = start_servers(fleet, "aab")
+    output = run_audit(other, expected_code=1)
+    assert 'several servers are named "a"' in output and first.peer_address in output and second.peer_address in output
+    assert "duplicate name" in first.run_command("status").stdout
+    assert "several servers" in other.run_command("drain", "--node", "a", expected_code=2).stderr
+    wait_until(lambda: other.get_metric("duplicate_names") == 1 and "are both named 'a'" in first.read_log())
+    second.config["node"]["name"] = "c"
+    second.restart()
+    fleet.wait_until_exact()
+
+
+@pytest.mark.own_network
+def test_blocked_udp_is_a_split_and_no_violation(fleet):
+    tenant = RemoteTenant(fleet)
+    with drop_packets("meta l4proto udp"):
+        wait_for_member_count(fleet.servers, 1)
+        for server in fleet.servers:
+            output = run_audit(server, expected_code=2)
+            assert "split: 2 servers are running" in output and "violation" not in output
+            assert "split" in server.run_command("status").stdout
+        assert tenant.lender.get_status()["lent_pages"] >= 24
+    fleet.wait_until_exact()
+
+
+@pytest.mark.own_network
+def test_both_halves_of_a_split_fleet_are_incomplete(fleet):
+    servers = start_servers(fleet, "abcd")
+    ports = ["{%s}" % ", ".join(str(split_address(server.peer_address)[1]) for server in half)
+             for half in (servers[:2], servers[2:])]
+    with drop_packets(f"udp sport {ports[0]} udp dport {ports[1]}", f"udp sport {ports[1]} udp dport {ports[0]}"):
+        wait_for_member_count(servers, 2)
+        for server in servers:
+            assert "a reaches 2, b reaches 2, c reaches 2" in run_audit(server, expected_code=2)
+    fleet.wait_until_exact()
+
+
+@pytest.mark.own_network
+def test_a_restarted_server_that_cannot_rejoin_is_incomplete(fleet):
+    _, restarted = start_servers(fleet, "ab")
+    with drop_packets("meta l4proto udp"):
+        restarted.restart()
+        assert "no seed: b" in run_audit(restarted, expected_code=2)
+    fleet.wait_until_exact()

@@ -1,0 +1,48 @@
+// The reader of the state file. Whatever it accepts can be restored and saved again.
+#include <cstdlib>
+#include <nlohmann/json.hpp>
+
+#include "admin/state_file.h"
+#include "base/log.h"
+#include "market/auction/market_policy.h"
+#include "server/saved_state.h"
+
+namespace memtide {
+namespace {
+
+void check_state(const std::string& text) {
+  const TimePoint now(std::chrono::hours(1));
+  constexpr UnixSeconds kUnixTime = 1'800'000'000;
+  SavedState state;
+  const StateFile file{.node = "a", .version = SavedState::kVersion};
+  if (!file.parse_document(
+          text, [&](const nlohmann::json& document) { state = decode_state(document, now, kUnixTime); }))
+    return;
+  Tracker tracker({.node = {.incarnation = 1, .name = "a", .peer_address = "a:1", .page_bytes = kMiB},
+                   .max_page_count = 8},
+                  make_market_policy(1), now);
+  if (!tracker.apply_settings({.tenants = {{.name = "t", .size_pages = 8}}}, now)) std::abort();
+  restore_state(state, tracker, now);
+  tracker.run_tick(now);
+  if (decode_state(encode_state(capture_state(tracker, now), now, kUnixTime), now, kUnixTime).is_draining !=
+      state.is_draining)
+    std::abort();
+}
+
+}  // namespace
+}  // namespace memtide
+
+extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
+  memtide::set_log_level("error");
+  const std::string text(reinterpret_cast<const char*>(data), size);
+  const std::string prefix = R"({"version": 1, "node": "a", "draining": true, "peer": "a:1", )";
+  memtide::check_state(text);
+  memtide::check_state(
+      prefix + R"("time": 0, "members": [], "reservations": [{"tenant": "t", "size_bytes": 1, "end_time": )" +
+      text + "}]}");
+  memtide::check_state(
+      prefix +
+      R"("reservations": [], "members": [{"node": "b", "peer": "b:1", "admin": "b:2", "incarnation": "2", "state": "dead", "age_seconds": )" +
+      text + R"(}], "time": 0})");
+  return 0;
+}

@@ -1,0 +1,55 @@
+"""Runs a test that has the marker `own_network` in network and mount namespaces of its own.
+
+There it has only a loopback interface, and may drop packets and replace /etc/hosts.
+"""
+
+import os
+import subprocess
+import sys
+from collections.abc import Iterator
+from contextlib import contextmanager
+from pathlib import Path
+
+import pytest
+
+from support.processes import SOURCE_DIRECTORY
+
+UNSHARE_COMMAND = ["unshare", "--map-root-user", "--net", "--mount"]
+INSIDE_VARIABLE = "MEMTIDE_TEST_IS_IN_NAMESPACE"
+
+
+def is_in_namespace() -> bool:
+    return INSIDE_VARIABLE in os.environ
+
+
+def run_in_namespace(test_id: str, temporary_directory: Path) -> None:
+    if subprocess.run([*UNSHARE_COMMAND, "true"]).returncode != 0:
+        pytest.skip("this machine does not allow namespaces")
+    environment = os.environ | {INSIDE_VARIABLE: "1", "PATH": os.environ["PATH"] + ":/usr/sbin"}
+    result = subprocess.run([*UNSHARE_COMMAND, "sh", "-ec", 'ip link set lo up; exec "$@"', "sh", sys.executable, "-m",
+                             "pytest", "--quiet", f"--basetemp={temporary_directory}", test_id],
+                            cwd=SOURCE_DIRECTORY, env=environment, stdout=subprocess.PIPE, stderr=subprocess.STDOUT,
+                            text=True)
+    if result.returncode != 0:
+        pytest.fail(result.stdout, pytrace=False)
+
+
+@contextmanager
+def drop_packets(*matches: str) -> Iterator[None]:
+    """Silently drops each packet that satisfies one of the nftables expressions `matches`."""
+    assert is_in_namespace()
+    rules = "".join(f"{match} drop\n" for match in matches)
+    subprocess.run(["nft", "-f", "-"], check=True, text=True,
+                   input=f"table inet faults {{\nchain input {{\ntype filter hook input priority 0\n{rules}}}\n}}\n")
+    try:
+        yield
+    finally:
+        subprocess.run(["nft", "delete", "table", "inet", "faults"], check=True)
+
+
+def replace_hosts_file(directory: Path, addresses_by_name: dict[str, list[str]]) -> None:
+    assert is_in_namespace()
+    path = directory / "hosts"
+    path.write_text("".join(f"{address} {name}\n" for name, addresses in addresses_by_name.items()
+                            for address in addresses))
+    subprocess.run(["mount", "--bind", path, "/etc/hosts"], check=True)
