@@ -1,21 +1,94 @@
 #include "cache/eviction/eviction_policy.h"
 
+#include <algorithm>
+#include <cmath>
+
 namespace memtide::eviction {
 
-// LRU needs no samples.
-// NOLINTBEGIN(readability-convert-member-functions-to-static)
-bool EvictionPolicy::is_sampled(uint64_t /*hash*/) const { return false; }
-
-void EvictionPolicy::record_events(std::span<const AccessEvent> /*events*/, UnixSeconds /*now*/) {}
-
-int EvictionPolicy::get_lifetime_offset(ItemClass /*item_class*/, uint32_t /*item_bytes*/,
-                                        uint64_t /*hash*/) const {
-  return 0;
+void EvictionPolicy::record_events(std::span<const AccessEvent> events, UnixSeconds now) {
+  {
+    const std::scoped_lock lock(pending_mutex_);
+    now_ = std::max(now_, now);
+    // Bounds the memory while the thread that holds table_mutex_ is descheduled.
+    if (pending_events_.size() < kMaxSlotCount) {
+      pending_events_.insert(pending_events_.end(), events.begin(), events.end());
+    }
+  }
+  if (const std::unique_lock lock(table_mutex_, std::try_to_lock); lock) apply_pending_events();
 }
 
-void EvictionPolicy::advance_epoch(const EpochSummary& /*summary*/) {}
+bool EvictionPolicy::should_renew(ItemClass item_class, uint32_t item_bytes, uint64_t hash) const {
+  const int max_renewal_count = get_rule(item_class, item_bytes, hash);
+  // The index cannot count renewals. Instead, each key is refused in one of every max_renewal_count + 1
+  // periods, which makes its count uniform from 0 to max_renewal_count.
+  const uint64_t period = (epoch_.load(std::memory_order_relaxed) / kRenewalEpochs) + get_fingerprint(hash);
+  return max_renewal_count > 0 && period % (max_renewal_count + 1) != 0;
+}
 
-void EvictionPolicy::clear() {}
-// NOLINTEND(readability-convert-member-functions-to-static)
+void EvictionPolicy::advance_epoch(const EpochSummary& summary) {
+  epoch_ = summary.epoch;
+  const std::scoped_lock lock(table_mutex_);
+  apply_pending_events();
+  const bool has_regret = table_.get_regret_detector().finish_epoch();
+  if (has_regret) fallback_end_epoch_ = summary.epoch + kFallbackEpochs;
+  table_.advance_epoch(summary.capacity_bytes,
+                       has_regret ? kFallbackEvidenceShare : 1 - (1 / kEvidenceEpochs));
+
+  const int lru_lifetime = std::min(table_.get_lru_lifetime(), kMaxHorizon);
+  const bool uses_lru = summary.epoch < fallback_end_epoch_ || lru_lifetime == kMaxHorizon;
+  publish_rules(uses_lru ? LifetimePlan{} : plan_lifetimes(table_.get_histograms(), lru_lifetime),
+                lru_lifetime, summary.horizon);
+}
+
+void EvictionPolicy::clear() {
+  const std::scoped_lock lock(table_mutex_);
+  apply_pending_events();
+  table_.remove_all_keys();
+}
+
+void EvictionPolicy::apply_pending_events() {
+  {
+    const std::scoped_lock lock(pending_mutex_);
+    applied_events_.swap(pending_events_);
+    table_.set_time(now_);
+  }
+  for (const AccessEvent& event : applied_events_) table_.record_event(event);
+  applied_events_.clear();
+}
+
+// The cache, not the plan, determines the horizon: the real lifetime at offset 0. Scaling all lifetimes with
+// it spreads the plan's error over the groups in proportion.
+void EvictionPolicy::publish_rules(const LifetimePlan& plan, int lru_lifetime, int64_t horizon) {
+  const auto get_lifetime = [&](const GroupLifetimes& group, int lane) {
+    const double position = (lane + 0.5) / kLaneCount;
+    const double lifetime = position < plan.long_share ? group.long_lifetime : group.short_lifetime;
+    return lifetime > lru_lifetime ? lifetime * (1 + (kLifetimeSpread * (1 - position))) : lifetime;
+  };
+  double longest_lifetime = lru_lifetime;
+  for (const GroupLifetimes& group : plan.groups)
+    longest_lifetime = std::max(longest_lifetime, get_lifetime(group, 0));
+  // Items get older by one epoch in each, so the horizon can grow no faster.
+  reference_lifetime_ = std::min<double>(
+      {longest_lifetime, kMaxHorizon, std::max<double>(reference_lifetime_ + 1, lru_lifetime)});
+  const double scale =
+      static_cast<double>(std::clamp<int64_t>(horizon, 0, kMaxHorizon)) / reference_lifetime_;
+  const auto make_rule = [&](double lifetime) {
+    static_assert(2 * (1 + kLifetimeSpread) * kMaxLifetime / kRenewalEpochs < INT8_MAX);
+    return static_cast<Rule>(std::lround(lifetime > kMaxHorizon
+                                             ? 2 * (lifetime - kMaxHorizon) / kRenewalEpochs
+                                             : std::min(0.0, lifetime - reference_lifetime_) * scale));
+  };
+
+  const Rule lru_rule = make_rule(lru_lifetime);
+  auto planned = plan.groups.begin();
+  for (GroupIndex group = 0; group < kGroupCount; ++group) {
+    const bool is_planned = planned != plan.groups.end() && planned->group == group;
+    for (int lane = 0; lane < kLaneCount; ++lane) {
+      rules_[group][lane].store(is_planned ? make_rule(get_lifetime(*planned, lane)) : lru_rule,
+                                std::memory_order_relaxed);
+    }
+    if (is_planned) ++planned;
+  }
+}
 
 }  // namespace memtide::eviction

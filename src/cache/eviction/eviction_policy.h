@@ -1,34 +1,78 @@
-// Decides how long each class of item is kept. An item's deadline is the epoch of its last access plus its
-// lifetime offset, and the cache evicts items in the order of their deadlines. Equal offsets give LRU.
+// Decides how long each class and size of item is kept. An item's deadline is the epoch of its last access
+// plus its lifetime offset, and the cache evicts items in the order of their deadlines. Equal offsets give
+// LRU.
+//
+// The shadow table measures reuse, and the solver turns it into lifetimes. Offsets are never positive, so no
+// item is placed later than LRU would evict it, and a fallback to LRU needs no reordering.
 //
 // Thread-safe, except that calls of advance_epoch must not overlap.
 #pragma once
 
+#include <array>
+#include <atomic>
 #include <cstdint>
+#include <mutex>
 #include <span>
+#include <vector>
 
 #include "base/clock.h"
 #include "cache/eviction/access_event.h"
 #include "cache/eviction/item_class.h"
+#include "cache/eviction/lifetime_solver.h"
+#include "cache/eviction/shadow_table.h"
 
 namespace memtide::eviction {
 
 class EvictionPolicy {
  public:
-  // Whether record_events needs the operations on the key with this hash.
-  bool is_sampled(uint64_t hash) const;
-  // Ignores the events of keys that are not sampled.
+  // The oldest age that the index can represent with a safe margin.
+  static constexpr int kMaxHorizon = 3 * kEpochsPerTurnover;
+  // An item that should live longer is renewed: this is added to the epoch of its last access.
+  static constexpr int kRenewalEpochs = kMaxHorizon / 2;
+
+  // Whether record_events needs the event. It does not need a hit that changes neither the item's class nor
+  // its epoch. Lock-free.
+  bool is_sampled(const AccessEvent& event) const { return table_.get_sampler().is_sampled(event); }
+  // Does not wait for another thread's work on the shadow table.
   void record_events(std::span<const AccessEvent> events, UnixSeconds now);
 
-  // In epochs, at most kMaxLifetimeOffset in magnitude.
-  int get_lifetime_offset(ItemClass item_class, uint32_t item_bytes, uint64_t hash) const;
+  // From -kMaxHorizon to 0. Lock-free.
+  int get_lifetime_offset(ItemClass item_class, uint32_t item_bytes, uint64_t hash) const {
+    return std::min(0, get_rule(item_class, item_bytes, hash));
+  }
+  // Whether to renew an item that has reached its deadline at an age of at least kRenewalEpochs. Lock-free.
+  bool should_renew(ItemClass item_class, uint32_t item_bytes, uint64_t hash) const;
 
-  // Recomputes the offsets.
+  // Recomputes the lifetimes.
   void advance_epoch(const EpochSummary& summary);
   // Forgets all keys, after the cache has dropped all items.
   void clear();
 
-  static constexpr int kMaxLifetimeOffset = 3 * kEpochsPerTurnover;
+ private:
+  // A key's lane is a function of its hash. Lanes divide a group between lifetimes.
+  static constexpr int kLaneCount = 16;
+  // A rule of at most 0 is an offset. A positive rule is the most renewals that an item gets.
+  using Rule = int8_t;
+
+  int get_rule(ItemClass item_class, uint32_t item_bytes, uint64_t hash) const {
+    return rules_[get_group_index(item_class, item_bytes)][(hash / kSampleValueCount) % kLaneCount].load(
+        std::memory_order_relaxed);
+  }
+  void apply_pending_events();
+  void publish_rules(const LifetimePlan& plan, int lru_lifetime, int64_t horizon);
+
+  std::array<std::array<std::atomic<Rule>, kLaneCount>, kGroupCount> rules_{};
+  std::atomic<EvictionEpoch> epoch_{0};
+  EvictionEpoch fallback_end_epoch_ = 0;
+  double reference_lifetime_ = 0;  // The lifetime that has offset 0.
+
+  std::mutex pending_mutex_;  // Is taken after table_mutex_.
+  std::vector<AccessEvent> pending_events_;
+  UnixSeconds now_ = 0;
+
+  std::mutex table_mutex_;
+  std::vector<AccessEvent> applied_events_;
+  ShadowTable table_;
 };
 
 }  // namespace memtide::eviction

@@ -2,6 +2,7 @@
 // learns one lifetime for each class and size. A class implies no lifetime by itself.
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
 #include <optional>
 
@@ -18,9 +19,9 @@ inline constexpr ItemClass kRefilled = 2;     // A recently evicted key, after a
 inline constexpr ItemClass kOverwritten = 3;  // Replaced an unread item, or a recently evicted one.
 inline constexpr ItemClass kUpdated = 4;      // Replaced an item that had been read.
 // Classes of items that have been read.
-inline constexpr ItemClass kReadOnce = 5;
-inline constexpr ItemClass kReadTwice = 6;
-inline constexpr ItemClass kReadOften = 7;
+inline constexpr ItemClass kReadAtOnce = 5;  // Only in the epoch of its store, as by the same request.
+inline constexpr ItemClass kReadLater = 6;   // In one later epoch.
+inline constexpr ItemClass kReadOften = 7;   // In several later epochs.
 
 // What the cache knows about a key when it stores an item.
 struct WriteHistory {
@@ -38,8 +39,8 @@ constexpr ItemClass classify_write(const WriteHistory& history) {
 // `is_new_epoch` is whether the item's previous access was in an earlier epoch. Further hits within one epoch
 // do not change the class, so they need not write to the index.
 constexpr ItemClass classify_hit(ItemClass item_class, bool is_new_epoch) {
-  if (item_class < kReadOnce) return kReadOnce;
-  return is_new_epoch && item_class < kReadOften ? static_cast<ItemClass>(item_class + 1) : item_class;
+  if (!is_new_epoch) return std::max(item_class, kReadAtOnce);
+  return item_class < kReadLater ? kReadLater : kReadOften;
 }
 
 }  // namespace memtide::eviction

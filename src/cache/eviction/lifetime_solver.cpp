@@ -1,0 +1,133 @@
+#include "cache/eviction/lifetime_solver.h"
+
+#include <algorithm>
+#include <cmath>
+
+namespace memtide::eviction {
+namespace {
+
+// The bisection's range, in hits for each byte and epoch, and its steps, which resolve the price to 0.05%.
+constexpr double kMinPrice = 1e-13;
+constexpr double kMaxPrice = 1;
+constexpr int kBisectionStepCount = 16;
+// Replaces an exposure of zero, which gives an unbounded variance.
+constexpr double kMinExposureCount = 1e-6;
+
+// What a lifetime gives for each interval, relative to LRU's lifetime.
+struct Candidate {
+  int lifetime = 0;
+  double hit_count = 0;
+  double byte_epochs = 0;
+  // The standard error of hit_count, divided by the square root of the price. It assumes that the ages
+  // between the two lifetimes just earn their price, so an age without samples has a large error.
+  double error = 0;
+  double current_bytes = 0;  // Of the whole group.
+};
+
+struct Group {
+  GroupIndex index = 0;
+  std::vector<Candidate> candidates;
+  Candidate lru_candidate;
+};
+
+double get_mean_item_bytes(const ReuseHistogram& histogram) {
+  double count = kMinExposureCount;
+  double bytes = 0;
+  for (const AgeBin& bin : histogram) {
+    count += bin.exposure_count;
+    bytes += bin.exposure_bytes;
+  }
+  return bytes / count;
+}
+
+// A life table: integrates the survival function over the bins, within which the hazard is constant.
+Group list_candidates(GroupIndex index, const ReuseHistogram& histogram, int lru_lifetime) {
+  const double item_bytes = get_mean_item_bytes(histogram);
+  Group group{.index = index, .lru_candidate = {.lifetime = lru_lifetime}};
+  Candidate total;  // Its `error` is a variance.
+  Candidate lru_total;
+  double survival = 1;
+  for (int age_bin = 0; age_bin < kAgeBinCount; ++age_bin) {
+    const AgeBin& bin = histogram[age_bin];
+    if (bin.exposure_count == 0 && total.lifetime >= lru_lifetime) break;
+    const double exposure_count = std::max<double>({bin.exposure_count, bin.end_count, kMinExposureCount});
+    const double hazard = bin.end_count / exposure_count;
+    const int end_age = get_first_age(age_bin + 1);
+    const int bin_width = end_age - total.lifetime;
+    while (total.lifetime < end_age) {
+      const int lifetime = total.lifetime < lru_lifetime ? std::min(lru_lifetime, end_age) : end_age;
+      const double width = lifetime - total.lifetime;
+      const double end_probability = 1 - std::pow(1 - hazard, width);
+      const double epoch_count = survival * (end_probability > 0 ? end_probability / hazard : width);
+      total.lifetime = lifetime;
+      total.hit_count += epoch_count * bin.read_count / exposure_count;
+      // On average, an interval ends in the middle of its last epoch.
+      total.byte_epochs += epoch_count * (1 - (hazard / 2)) * item_bytes;
+      total.error += epoch_count * epoch_count * item_bytes / (exposure_count * width / bin_width);
+      total.current_bytes += bin.current_bytes * width / bin_width;
+      survival *= 1 - end_probability;
+      group.candidates.push_back(total);
+      if (lifetime == lru_lifetime) lru_total = total;
+    }
+  }
+  for (Candidate& candidate : group.candidates) {
+    candidate.hit_count -= lru_total.hit_count;
+    candidate.byte_epochs -= lru_total.byte_epochs;
+    candidate.error = std::sqrt(std::abs(candidate.error - lru_total.error));
+    candidate.current_bytes -= lru_total.current_bytes;
+  }
+  return group;
+}
+
+const Candidate& choose_candidate(const Group& group, double price) {
+  const double error_weight = kLifetimeConfidence * std::sqrt(price);
+  const Candidate* best = &group.lru_candidate;
+  double best_gain = 0;
+  for (const Candidate& candidate : group.candidates) {
+    const double gain =
+        candidate.hit_count - (price * candidate.byte_epochs) - (error_weight * candidate.error);
+    if (gain > best_gain) {
+      best = &candidate;
+      best_gain = gain;
+    }
+  }
+  return *best;
+}
+
+// Relative to LRU.
+double count_excess_bytes(const std::vector<Group>& groups, double price) {
+  double bytes = 0;
+  for (const Group& group : groups) bytes += choose_candidate(group, price).current_bytes;
+  return bytes;
+}
+
+}  // namespace
+
+LifetimePlan plan_lifetimes(const ReuseHistograms& histograms, int lru_lifetime) {
+  std::vector<Group> groups;
+  // In the order of their indexes, so that rounding does not depend on the order of the hash table.
+  for (GroupIndex index = 0; index < kGroupCount; ++index) {
+    if (const auto found = histograms.find(index); found != histograms.end()) {
+      groups.push_back(list_candidates(index, found->second, lru_lifetime));
+    }
+  }
+  double low_price = kMinPrice;
+  double high_price = kMaxPrice;
+  for (int step = 0; step < kBisectionStepCount; ++step) {
+    const double price = std::sqrt(low_price * high_price);
+    (count_excess_bytes(groups, price) > 0 ? low_price : high_price) = price;
+  }
+
+  LifetimePlan plan;
+  const double long_bytes = count_excess_bytes(groups, low_price);
+  const double short_bytes = count_excess_bytes(groups, high_price);
+  if (long_bytes > short_bytes)
+    plan.long_share = std::clamp(short_bytes / (short_bytes - long_bytes), 0.0, 1.0);
+  for (const Group& group : groups) {
+    plan.groups.push_back({group.index, choose_candidate(group, high_price).lifetime,
+                           choose_candidate(group, low_price).lifetime});
+  }
+  return plan;
+}
+
+}  // namespace memtide::eviction

@@ -1,0 +1,39 @@
+// The tuning constants of the eviction policy. journal/eviction-policy.md has the effect of each.
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+
+#include "cache/eviction/access_event.h"
+
+namespace memtide::eviction {
+
+// The shadow table has one slot for this many bytes of capacity, so it takes under 0.4% of them.
+inline constexpr uint64_t kCapacityBytesPerSlot = 8192;
+// Fewer slots measure the size of the shadow LRU no better than 4%. More gain under 1% of the misses.
+inline constexpr size_t kMinSlotCount = 4096;
+inline constexpr size_t kMaxSlotCount = 16384;
+
+// Keys are followed for this many epochs. Items that earn a longer lifetime are so small that it saves few
+// more misses.
+inline constexpr int kMaxLifetime = 64 * kEpochsPerTurnover;
+
+// The weight of an observation falls by a factor e in this many epochs. It can be long, since regret shortens
+// it after a change.
+inline constexpr double kEvidenceEpochs = 4 * kEpochsPerTurnover;
+
+// A lifetime other than LRU's must gain more than this many standard errors.
+inline constexpr double kLifetimeConfidence = 1;
+
+// Lifetimes above LRU's vary by this share with the key's hash. If they do not all fit, as at the cliff of a
+// loop, some keys then miss instead of all.
+inline constexpr double kLifetimeSpread = 0.2;
+
+// The policy falls back to LRU when its misses exceed the shadow LRU's by this many standard errors. The test
+// runs in every epoch, so it needs more confidence than a lifetime.
+inline constexpr double kRegretConfidence = 3;
+// A fallback lasts this long after the last significant regret, and keeps this share of the evidence.
+inline constexpr int kFallbackEpochs = kEpochsPerTurnover / 8;
+inline constexpr double kFallbackEvidenceShare = 0.7;
+
+}  // namespace memtide::eviction
