@@ -88,6 +88,8 @@ bool Cache::run_maintenance(TimePoint now, UnixSeconds unix_now) {
   return parts_->maintenance.run_step(now, unix_now);
 }
 
+void Cache::add_waiter(std::function<void()> callback) { parts_->waiters->add_waiter(std::move(callback)); }
+
 bool Cache::has_stalled_writer() const { return parts_->maintenance.has_stalled_writer(); }
 
 // Half of the ids are kept for segments that wait for a grace period or a sweep.

@@ -69,6 +69,9 @@ class Cache {
   // Does one bounded step of eviction, demotion, page release or index maintenance. Returns true if more work
   // is ready. Call it after request_maintenance, and at least once a second.
   bool run_maintenance(TimePoint now, UnixSeconds unix_now);
+  // Call after Status::kWouldBlock. `callback` is called once, on any thread and possibly at once, when a
+  // retry may succeed or must fail.
+  void add_waiter(std::function<void()> callback);
   // True while a write waits for run_maintenance to free space.
   bool has_stalled_writer() const;
 

@@ -9,6 +9,7 @@
 #include <utility>
 
 #include "cache/cache_parts.h"
+#include "cache/unavailable_item.h"
 
 namespace memtide {
 namespace {
@@ -72,7 +73,9 @@ CacheAccess::~CacheAccess() {
 OperationResult CacheAccess::execute_operation(const Operation& operation) {
   OperationResult result;
   if (!try_plain_get(operation, result)) execute_command(operation, result);
-  if (result.status != Status::kNeedsRemoteRead) remote_items_.reset_round_count();
+  if (result.status != Status::kNeedsRemoteRead && result.status != Status::kWouldBlock) {
+    remote_items_.reset_round_count();
+  }
   return result;
 }
 
@@ -106,7 +109,8 @@ void CacheAccess::start_remote_reads(std::span<const Operation> operations, Page
                               .page = segment.remote_page.page,
                               .epoch = segment.remote_page.epoch,
                               .offset = offset,
-                              .length = segment.get_read_length(entry, offset)});
+                              .length = segment.get_read_length(entry, offset),
+                              .is_required = waits_for_unavailable_item(operation)});
     }
   }
   reader.read(remote_items_.allocate_destinations(), std::move(on_complete));
@@ -173,15 +177,20 @@ void CacheAccess::examine_remote_candidate(const Operation& operation, bool may_
   lookup.state = Lookup::State::kUnreadable;
   if (!may_read_remote) return;
   const uint32_t offset = storage_.format.get_offset(lookup.entry);
-  const auto bytes = remote_items_.find_bytes(segment.get_position(offset));
-  if (!bytes && remote_items_.get_round_count() < kMaxReadRounds &&
-      segment.remote_page.lender->is_usable(now_)) {
-    lookup.state = Lookup::State::kNeedsRead;
-  } else if (!bytes || bytes->empty()) {
+  const PageRead* read = remote_items_.find_read(segment.get_position(offset));
+  if (read == nullptr || !read->has_succeeded) {
+    const Lender& lender = *segment.remote_page.lender;
+    const bool is_lost = !lender.has_lease(now_) || (read != nullptr && read->was_fenced);
+    if (!is_lost && (read == nullptr || waits_for_unavailable_item(operation)) && !lender.is_suspect() &&
+        remote_items_.get_round_count() < kMaxReadRounds) {
+      lookup.state = Lookup::State::kNeedsRead;
+      return;
+    }
+    if (!is_lost) lookup.state = Lookup::State::kUnavailable;
     state_.add_count(Counter::kRemoteReadFailures);
-  } else if (const auto plaintext =
-                 state_.sealer.open(*segment.sealing_key, segment.sequence, offset, *bytes,
-                                    get_record_framing(), remote_items_.get_plaintext_buffer(*bytes))) {
+  } else if (const auto plaintext = state_.sealer.open(
+                 *segment.sealing_key, segment.sequence, offset, {read->destination, read->length},
+                 get_record_framing(), remote_items_.get_plaintext_buffer(*read))) {
     const Record record(plaintext->data());
     lookup.state = record.get_key() == operation.key ? Lookup::State::kFound : Lookup::State::kAbsent;
     record.decode_item(item);
@@ -272,6 +281,7 @@ void CacheAccess::promote_item(const Operation& operation, const Lookup& lookup,
 
 [[gnu::noinline]] void CacheAccess::execute_command(const Operation& operation, OperationResult& result) {
   const auto decide_for = [&](const Lookup& lookup, Decision& decision) {
+    if (lookup.state == Lookup::State::kUnavailable) return decide_without_item(operation, decision);
     decide_action(operation, lookup.is_found(), unix_now_, parts_.max_value_bytes, number_buffer_, decision);
   };
   result.status = Status::kNeedsRemoteRead;
@@ -283,11 +293,19 @@ void CacheAccess::promote_item(const Operation& operation, const Lookup& lookup,
     if (decision.action == Decision::Action::kKeep) return finish_command(operation, lookup, decision);
   }
   WriteLimits limits;
-  for (bool has_space = true;;) {
+  for (bool has_space = true, has_waited = false;;) {
     result.status = Status::kNeedsRemoteRead;
     std::unique_lock guard(storage_.index.get_lock(operation.hash));
     const Lookup lookup = find_item(operation, needs_current_item(operation), result.item);
     if (lookup.state == Lookup::State::kNeedsRead) return;
+    const bool is_unavailable = lookup.state == Lookup::State::kUnavailable;
+    if (is_unavailable && waits_for_unavailable_item(operation) && !has_waited) {
+      guard.unlock();
+      result.status = wait_for_lender(lookup);
+      if (result.status != Status::kUnavailable) return;
+      has_waited = true;
+      continue;
+    }
     Decision decision{result};
     decide_for(lookup, decision);
     if (decision.action == Decision::Action::kWrite && !has_space) {
@@ -298,19 +316,31 @@ void CacheAccess::promote_item(const Operation& operation, const Lookup& lookup,
     WriteStatus status = WriteStatus::kDone;
     if (decision.action == Decision::Action::kWrite) {
       status = write_item(operation, lookup, limits, decision);
-    } else if (decision.action == Decision::Action::kRemove || !lookup.is_found()) {
-      // A value that this operation could not see must not return later.
-      remove_entries(operation, lookup);
+    } else {
+      admit_mutation(operation);
+      // A value that this operation has reported as absent must not return later.
+      if (decision.action == Decision::Action::kRemove || (!lookup.is_found() && !is_unavailable)) {
+        remove_entries(operation, lookup);
+      }
     }
     guard.unlock();
     if (replaced_count_ == replaced_entries_.size()) account_replaced_entries();
     if (status == WriteStatus::kDone) return finish_command(operation, lookup, decision);
-    if (status == WriteStatus::kReceiveFailed) {
-      result = {.status = Status::kReceiveFailed};
+    if (status == WriteStatus::kReceiveFailed || status == WriteStatus::kNotAdmitted) {
+      result = {.status =
+                    status == WriteStatus::kNotAdmitted ? Status::kNotAdmitted : Status::kReceiveFailed};
       return;
     }
     has_space = wait_for_space(operation, status, limits);
   }
+}
+
+Status CacheAccess::wait_for_lender(const Lookup& lookup) {
+  if (remote_items_.get_round_count() >= kMaxReadRounds) return Status::kUnavailable;
+  Lender& lender =
+      *storage_.segments.get_segment(storage_.format.get_segment(lookup.entry)).remote_page.lender;
+  if (lender.get_outage_wait().try_subscribe(parts_.waiters)) return Status::kWouldBlock;
+  return lender.is_suspect() ? Status::kUnavailable : Status::kNeedsRemoteRead;
 }
 
 void CacheAccess::finish_command(const Operation& operation, const Lookup& lookup, const Decision& decision) {

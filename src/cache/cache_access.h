@@ -40,6 +40,10 @@ class AccessClient {
   // Fills `destination` with the `unread_value_bytes` of the current operation, or returns false. Called at
   // most once for an operation, under a spin lock.
   virtual bool receive_value(std::span<char> destination) = 0;
+  // Called under the key's spin lock for every mutation, whatever its outcome, and possibly more than once.
+  // If it returns false, the operation writes no item. A write asks after it has reserved its space, so that
+  // a flush either precedes the call or drops the item.
+  virtual bool admit_mutation(uint64_t hash) = 0;
 
  protected:
   ~AccessClient() = default;
@@ -78,7 +82,8 @@ class CacheAccess {
  private:
   struct Lookup {
     // In increasing precedence, where several candidates have the key's tag.
-    enum class State : uint8_t { kAbsent, kUnreadable, kNeedsRead, kExpired, kFound };
+    // A kUnreadable item is lost, or need not be read. A kUnavailable one may be readable later.
+    enum class State : uint8_t { kAbsent, kUnreadable, kUnavailable, kNeedsRead, kExpired, kFound };
 
     bool is_found() const { return state == State::kFound; }
 
@@ -88,7 +93,14 @@ class CacheAccess {
     IndexEntry entry = 0;                     // Unless kAbsent.
   };
 
-  enum class WriteStatus : uint8_t { kDone, kNeedsPage, kNeedsIndexSlot, kSourceDropped, kReceiveFailed };
+  enum class WriteStatus : uint8_t {
+    kDone,
+    kNeedsPage,
+    kNeedsIndexSlot,
+    kSourceDropped,
+    kReceiveFailed,
+    kNotAdmitted
+  };
 
   // What a write may do after waiting has not helped.
   struct WriteLimits {
@@ -118,6 +130,11 @@ class CacheAccess {
 
   bool try_plain_get(const Operation& operation, OperationResult& result);
   void execute_command(const Operation& operation, OperationResult& result);
+  // Returns kWouldBlock, kNeedsRemoteRead if the lender has just recovered, or kUnavailable.
+  Status wait_for_lender(const Lookup& lookup);
+  bool admit_mutation(const Operation& operation) {
+    return client_ == nullptr || !is_mutation(operation) || client_->admit_mutation(operation.hash);
+  }
   void finish_command(const Operation& operation, const Lookup& lookup, const Decision& decision);
   // Must precede the end of the read section.
   void account_replaced_entries();

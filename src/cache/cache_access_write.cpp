@@ -87,6 +87,10 @@ CacheAccess::WriteStatus CacheAccess::write_item(const Operation& operation, con
   if (lookup.is_found() && returns_value(operation)) pattern |= 1;
   const IndexEntry entry =
       storage_.format.make_entry(operation.hash, space.segment->id, space.offset, record_bytes, pattern);
+  if (!admit_mutation(operation)) {
+    storage_.account_removal(entry, state_);
+    return WriteStatus::kNotAdmitted;
+  }
   if (unread_bytes > 0) {
     if (!client_->receive_value({space.address + record_bytes - unread_bytes, unread_bytes})) {
       storage_.account_removal(entry, state_);
@@ -110,7 +114,7 @@ void CacheAccess::remove_entries(const Operation& operation, const Lookup& looku
   const auto remove_entry = [&](IndexSlot& slot) { storage_.account_removal(slot.exchange(0), state_); };
   if (lookup.slot != nullptr) {
     remove_entry(*lookup.slot);
-  } else if (lookup.state == Lookup::State::kUnreadable) {
+  } else if (lookup.state == Lookup::State::kUnreadable || lookup.state == Lookup::State::kUnavailable) {
     for (Candidates candidates = storage_.index.find(operation.hash); candidates.find_next();) {
       const SegmentId segment = storage_.format.get_segment(candidates.get_entry());
       if (storage_.segments.get_address(segment) == nullptr) remove_entry(candidates.get_slot());

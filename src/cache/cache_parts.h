@@ -5,6 +5,7 @@
 #include <atomic>
 #include <mutex>
 
+#include "base/waiter_list.h"
 #include "cache/cache.h"
 #include "cache/command/access_times.h"
 #include "cache/maintenance.h"
@@ -36,6 +37,7 @@ struct Cache::Parts {
   Maintenance maintenance;
   CurveEstimator& estimator;
   AccessTimes access_times;
+  const std::shared_ptr<WaiterList> waiters = std::make_shared<WaiterList>();
   const uint32_t max_value_bytes;
 
  private:

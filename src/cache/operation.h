@@ -46,6 +46,7 @@ struct OperationOptions {
   bool competes_for_recache = false;              // Set by mg: the caller can be told that it won.
   bool recache_follows_touch = false;             // T precedes R, so R compares the new expiry.
   bool reports_idle_time = false;                 // l, and the `me` command
+  bool is_touch_only = false;                     // The touch command, which is no retrieval.
   bool skips_access_update = false;               // u, and the `me` command
 };
 
@@ -87,6 +88,9 @@ enum class Status : uint8_t {
   kTooLarge,         // The key's previous value has been removed, except for add, append and prepend.
   kOutOfMemory,      // The key's previous value has been removed.
   kReceiveFailed,    // AccessClient::receive_value failed, and nothing was stored.
+  kUnavailable,      // The item's lender does not answer. See decide_without_item.
+  kNotAdmitted,      // AccessClient::admit_mutation refused, and nothing was stored.
+  kWouldBlock,       // Nothing has changed. Execute the operation again after Cache::add_waiter's callback.
   kNeedsRemoteRead,  // Nothing has changed. See CacheAccess::start_remote_reads.
 };
 

@@ -34,15 +34,12 @@ std::span<PageRead> RemoteItems::allocate_destinations() {
   return reads_;
 }
 
-std::optional<std::span<const char>> RemoteItems::find_bytes(uint64_t position) {
+const PageRead* RemoteItems::find_read(uint64_t position) {
   for (size_t step = 0; step < positions_.size(); ++step) {
-    if (positions_[search_start_] == position) {
-      const PageRead& read = reads_[search_start_];
-      return std::span<const char>(read.destination, read.has_succeeded ? read.length : 0);
-    }
+    if (positions_[search_start_] == position) return &reads_[search_start_];
     search_start_ = search_start_ + 1 < positions_.size() ? search_start_ + 1 : 0;
   }
-  return std::nullopt;
+  return nullptr;
 }
 
 }  // namespace memtide

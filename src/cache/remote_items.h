@@ -4,7 +4,6 @@
 
 #include <cstdint>
 #include <memory>
-#include <optional>
 #include <span>
 #include <vector>
 
@@ -35,12 +34,10 @@ class RemoteItems {
   // Gives each read its destination.
   std::span<PageRead> allocate_destinations();
 
-  // Returns nothing if `position` was not requested, and an empty span if its read failed.
-  std::optional<std::span<const char>> find_bytes(uint64_t position);
-  // Space for the plaintext of a result of find_bytes.
-  char* get_plaintext_buffer(std::span<const char> bytes) {
-    return buffer_.get() + (bytes.data() - buffer_.get()) + total_bytes_;
-  }
+  // Returns null if `position` was not requested.
+  const PageRead* find_read(uint64_t position);
+  // Space for the plaintext of a result of find_read.
+  char* get_plaintext_buffer(const PageRead& read) const { return read.destination + total_bytes_; }
 
  private:
   static constexpr size_t kMaxRoundBytes = 2 * kMiB;

@@ -9,8 +9,8 @@
 namespace memtide {
 namespace {
 
-// An upload usually fails because the page has been recalled and the notice is on its way.
-constexpr Duration kUploadRetryDelay = std::chrono::milliseconds(20);
+// A transfer usually fails because the page has been recalled and the notice is on its way.
+constexpr Duration kRetryDelay = std::chrono::milliseconds(20);
 
 }  // namespace
 
@@ -116,16 +116,21 @@ RemoteStatus RemoteTier::get_status(TimePoint now) const {
 
 bool RemoteTier::run_transfers(TimePoint now) {
   std::vector<FinishedUpload> uploads;
-  bool has_new_image = false;  // Even a failed one lets another read-back start.
+  std::vector<SegmentImage> images;
   {
     const std::scoped_lock lock(completions_->mutex);
     uploads.swap(completions_->uploads);
-    has_new_image = !completions_->images.empty();
-    std::ranges::move(completions_->images, std::back_inserter(images_));
-    completions_->images.clear();
+    images.swap(completions_->images);
+  }
+  for (SegmentImage& image : images) {
+    if (image.bytes != nullptr) {
+      images_.push_back(std::move(image));
+    } else {
+      cancel_read_back(image.handle, now);
+    }
   }
   for (const FinishedUpload& upload : uploads) finish_upload(upload, now);
-  return start_upload(now) || !uploads.empty() || has_new_image;
+  return start_upload(now) || !uploads.empty() || !images.empty();
 }
 
 RemoteTier::LenderPages* RemoteTier::find_upload_target(TimePoint now) {
@@ -170,7 +175,7 @@ bool RemoteTier::start_upload(TimePoint now) {
         completions->notify();
       });
   // Full transfer buffers are not the lender's fault, so its retry time stays at `now`.
-  if (!has_started) finish_upload(upload, now - kUploadRetryDelay);
+  if (!has_started) finish_upload(upload, now - kRetryDelay);
   return has_started;
 }
 
@@ -185,7 +190,7 @@ void RemoteTier::finish_upload(const FinishedUpload& upload, TimePoint now) {
   const auto page = lender.pages.find(upload.page.page);
   if (page == lender.pages.end() || page->second.segment != &segment) return;
   if (!upload.has_succeeded) {
-    lender.retry_time = now + kUploadRetryDelay;
+    lender.retry_time = now + kRetryDelay;
     free_page(lender, upload.page.page);
     return;
   }
@@ -199,7 +204,7 @@ Segment* RemoteTier::find_oldest_segment(TimePoint now) {
   Segment* oldest = nullptr;
   for (auto& [incarnation, lender] : lenders_) {
     const auto found = std::ranges::find_if(lender.segments, is_unclaimed);
-    if (found == lender.segments.end() || !lender.lender->is_usable(now) || lender.lender->is_backlogged(now))
+    if (found == lender.segments.end() || !lender.is_usable(now) || lender.lender->is_backlogged(now))
       continue;
     if (oldest == nullptr || found->sequence < oldest->sequence) oldest = &*found;
   }
@@ -209,7 +214,7 @@ Segment* RemoteTier::find_oldest_segment(TimePoint now) {
 Segment* RemoteTier::find_segment_to_release(TimePoint now) {
   const std::scoped_lock lock(mutex_);
   for (auto& [incarnation, lender] : lenders_) {
-    if (!lender.lender->is_usable(now)) continue;
+    if (!lender.is_usable(now)) continue;
     uint32_t remaining_count = lender.release_count;
     for (auto segment = lender.segments.begin(); remaining_count > 0 && segment != lender.segments.end();
          ++segment, --remaining_count) {
@@ -236,11 +241,20 @@ bool RemoteTier::start_read_back(Segment& segment, CleaningGoal goal, TimePoint 
   return true;
 }
 
+void RemoteTier::cancel_read_back(const SegmentHandle& handle, TimePoint now) {
+  const std::scoped_lock lock(mutex_);
+  --read_back_count_;
+  if (!handle.is_valid()) return;
+  Segment& segment = handle.get_segment();
+  segment.set_claimed(false);
+  lenders_.at(segment.remote_page.lender->get_incarnation()).retry_time = now + kRetryDelay;
+}
+
 std::optional<SegmentImage> RemoteTier::take_image() {
   while (!images_.empty()) {
     SegmentImage image = std::move(images_.front());
     images_.pop_front();
-    if (image.bytes != nullptr && image.handle.is_valid()) return image;
+    if (image.handle.is_valid()) return image;
     finish_segment(image.handle, /*is_clean=*/false);
   }
   return std::nullopt;

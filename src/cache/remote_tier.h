@@ -69,7 +69,8 @@ class RemoteTier {
   Segment* find_oldest_segment(TimePoint now);
   Segment* find_segment_to_release(TimePoint now);
 
-  // Maintenance. Returns false if `segment` cannot be read now. A segment whose read fails is dropped.
+  // Maintenance. Returns false if `segment` cannot be read now. A segment whose read fails stays, and
+  // can be read again while its lease lasts.
   bool start_read_back(Segment& segment, CleaningGoal goal, TimePoint now);
   std::optional<SegmentImage> take_image();
 
@@ -92,7 +93,7 @@ class RemoteTier {
     SegmentList segments;              // Oldest first.
     uint32_t release_count = 0;
     uint32_t upload_count = 0;
-    TimePoint retry_time;  // After a failed upload.
+    TimePoint retry_time;  // After a failed transfer.
   };
 
   struct FinishedUpload {
@@ -111,6 +112,7 @@ class RemoteTier {
 
   bool start_upload(TimePoint now);
   void finish_upload(const FinishedUpload& upload, TimePoint now);
+  void cancel_read_back(const SegmentHandle& handle, TimePoint now);
 
   // These require the mutex.
   LenderPages* find_upload_target(TimePoint now);

@@ -8,10 +8,17 @@
 
 #include <atomic>
 #include <cstdint>
+#include <optional>
+#include <span>
+#include <utility>
 
 #include "base/address.h"
+#include "base/clock.h"
 
 namespace memtide {
+
+// Returns the wall clock's reading minus Clock's. It changes only when the wall clock is stepped.
+Duration measure_wall_clock_offset();
 
 // Owns the descriptor, and counts itself in the tenant's and the process's open connections.
 class ClientSocket {
@@ -33,8 +40,24 @@ class ClientSocket {
   ClientSocket(const ClientSocket&) = delete;
   ClientSocket& operator=(const ClientSocket&) = delete;
 
+  // Makes the kernel note when bytes arrive for the sockets that this one accepts, also before the accept.
+  static void enable_arrival_times(int listening_descriptor);
+
   int get_descriptor() const { return descriptor_; }
   const IpAddress& get_address() const { return address_; }
+
+  struct Receipt {
+    ssize_t byte_count = 0;  // As recv returns it.
+    // When the last of the bytes arrived. The kernel merges packets that wait in the socket, so this can be
+    // the time of a later one, or of the end of the stream. It is missing under kernel memory pressure.
+    std::optional<Duration> wall_time;
+  };
+
+  Receipt receive_bytes(std::span<char> destination) const;
+  // True if the end of the stream or a reset has arrived, even behind unread bytes.
+  bool has_peer_closed() const;
+  // Bounds when the latest packet with data arrived, to within two scheduler ticks.
+  std::pair<TimePoint, TimePoint> get_last_data_interval() const;
 
   size_t count_readable_bytes() const {
     int byte_count = 0;

@@ -30,19 +30,25 @@ Connection::Connection(std::unique_ptr<ClientSocket> socket, const SessionContex
       buffers_(buffers),
       on_resume_(std::move(on_resume)),
       session_(context, *this, [this] {
-        state_ = Session::State::kYielded;
-        const std::function<void()> resume = on_resume_;  // The call may destroy this connection.
-        resume();
+        const std::function<void()> callback = on_resume_;  // The call may destroy this connection.
+        callback();
       }) {}
 
 void Connection::record_events(uint32_t events) {
   has_peer_closed_ |= (events & (EPOLLRDHUP | EPOLLHUP | EPOLLERR)) != 0;
   is_readable_ |= (events & EPOLLIN) != 0 || has_peer_closed_;
   is_writable_ |= (events & (EPOLLOUT | EPOLLHUP | EPOLLERR)) != 0;
+  if (has_peer_closed_ && !retention_) {
+    session_.get_arrival().record_close();
+    retention_.emplace(context_.recent_writes);
+  }
+  if ((events & EPOLLIN) != 0 && (state_ != Session::State::kNeedsInput || is_sending_)) {
+    input_event_time_ = std::min(input_event_time_, Clock::now());
+  }
 }
 
 bool Connection::is_runnable() const {
-  if (is_closed() || is_awaiting_remote()) {
+  if (is_closed() || is_suspended()) {
     return false;
   }
   return is_sending_ ? is_writable_ : is_readable_ || state_ != Session::State::kNeedsInput;
@@ -51,6 +57,9 @@ bool Connection::is_runnable() const {
 size_t Connection::run_turn(TimePoint now, MemoryPressure pressure) {
   const uint64_t written_bytes = context_.get_counters().bytes_written.get_value();
   size_t cost = kTurnCost;
+  if (InputArrival& arrival = session_.get_arrival(); !arrival.has_closed()) {
+    arrival.record_open_time(buffers_.poll_time);
+  }
   if (!is_sending_) {
     if (input_.empty() || state_ == Session::State::kNeedsMemory) {
       progress_time_ = now;
@@ -141,7 +150,7 @@ Connection::Arrival Connection::receive_input(ByteBuffer& input, MemoryPressure 
     byte_count = missing_bytes > 0 ? missing_bytes : kMinReadBytes;
   }
   char* tail = input.reserve_tail(byte_count);
-  const ssize_t received_bytes = recv(socket_->get_descriptor(), tail, byte_count, MSG_DONTWAIT);
+  const auto [received_bytes, wall_time] = socket_->receive_bytes({tail, byte_count});
   if (received_bytes <= 0) {
     is_readable_ = false;
     if (received_bytes == 0 || errno != EAGAIN) {
@@ -150,9 +159,25 @@ Connection::Arrival Connection::receive_input(ByteBuffer& input, MemoryPressure 
     return Arrival::kNothing;
   }
   input.commit_tail(tail + received_bytes);
+  record_arrival(wall_time);
   context_.get_counters().bytes_read.add(received_bytes);
   is_readable_ = std::cmp_equal(received_bytes, byte_count) || has_peer_closed_;
   return Arrival::kInput;
+}
+
+void Connection::record_arrival(std::optional<Duration> wall_time) {
+  InputArrival& arrival = session_.get_arrival();
+  const TimePoint event_time = std::exchange(input_event_time_, TimePoint::max());
+  const TimePoint now = Clock::now();
+  if (!wall_time) return arrival.record_input(TimePoint(), now);
+  const TimePoint time = std::min(TimePoint(*wall_time - buffers_.wall_clock_offset), now);
+  TimePoint earliest_time = std::min(time, event_time);
+  if (has_peer_closed_) {  // `time` may be that of the close.
+    const auto [first_time, last_time] = socket_->get_last_data_interval();
+    if (last_time < time) earliest_time = std::min(earliest_time, first_time);
+  }
+  arrival.record_input(earliest_time, time);
+  arrival.record_open_time(arrival.get_arrival_time());
 }
 
 // Waits for the socket to hold the rest of the request. A request that is not a plain set, or that the kernel

@@ -30,6 +30,8 @@ struct WorkerBuffers {
   ReplyBuffer output;
   std::vector<iovec> parts;  // Of one sendmsg.
   BufferPool pool;
+  TimePoint poll_time;  // Every socket event before it has been recorded.
+  Duration wall_clock_offset{};
 };
 
 enum class MemoryPressure : uint8_t {
@@ -53,10 +55,14 @@ class Connection final : private ClientChannel {
   size_t run_turn(TimePoint now, MemoryPressure pressure);
   bool needs_memory() const { return state_ == Session::State::kNeedsMemory && !is_sending_; }
 
-  // Closes the socket. The object must live on while is_awaiting_remote().
+  // Closes the socket. The object must live on while is_suspended().
   void close();
   bool is_closed() const { return socket_ == nullptr; }
   bool is_awaiting_remote() const { return state_ == Session::State::kAwaitsRemote; }
+  // After a turn that ends so, the caller obtains a callback from Cache::add_waiter, which leads to resume.
+  bool is_blocked() const { return state_ == Session::State::kBlocked; }
+  bool is_suspended() const { return is_awaiting_remote() || is_blocked(); }
+  void resume() { state_ = Session::State::kYielded; }
   // True if the context's policy no longer admits this client.
   bool is_excluded() const;
 
@@ -83,8 +89,10 @@ class Connection final : private ClientChannel {
   size_t process_input(ByteBuffer& input, TimePoint now, MemoryPressure pressure);
   ByteBuffer& select_input_buffer();
   Arrival receive_input(ByteBuffer& input, MemoryPressure pressure);
+  void record_arrival(std::optional<Duration> wall_time);
   Arrival poll_large_request(MemoryPressure pressure);
   bool receive_value(std::span<char> value, std::span<char> terminator) override;
+  bool has_peer_closed() override { return socket_->has_peer_closed(); }
   void retain_input(ByteBuffer& input);
   void send_replies(ReplyBuffer& replies) override;
   void retain_replies(ReplyBuffer& replies, size_t sent_bytes);
@@ -104,6 +112,9 @@ class Connection final : private ClientChannel {
   bool is_buffering_request_ = false;   // The current large request is received into input_.
   bool expects_large_request_ = false;  // The previous one was large, so the next read is short.
   TimePoint progress_time_;
+  TimePoint input_event_time_ =
+      TimePoint::max();  // Of the first event since the last read, if it had to wait.
+  std::optional<RecentWrites::Retention> retention_;  // While input remains after the close.
   ByteBuffer input_;
   ByteBuffer output_;
 };

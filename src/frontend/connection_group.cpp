@@ -34,7 +34,12 @@ ConnectionGroup::Entry::Entry(ConnectionGroup& owner, std::unique_ptr<ClientSock
 ConnectionGroup::ConnectionGroup(Worker& worker, TenantContext& tenant,
                                  std::shared_ptr<const AccessPolicy> policy)
     : worker_(worker),
-      context_{tenant, std::move(policy), worker.get_index(), worker.get_page_reader(), worker.get_batch()},
+      context_{tenant,
+               std::move(policy),
+               worker.get_index(),
+               worker.get_page_reader(),
+               worker.get_batch(),
+               worker.get_recent_writes()},
       stall_timer_(worker.get_io_context()),
       retry_timer_(worker.get_io_context()) {}
 
@@ -90,7 +95,8 @@ void ConnectionGroup::schedule_connection(Entry& entry) {
 }
 
 void ConnectionGroup::resume_connection(Entry& entry) {
-  worker_.record_resumption();
+  if (entry.connection.is_awaiting_remote()) worker_.record_resumption();
+  entry.connection.resume();
   if (!entry.connection.is_closed()) {
     schedule_connection(entry);
     return;
@@ -117,6 +123,9 @@ size_t ConnectionGroup::run_first_connection(IntrusiveQueue<Entry>& queue) {
       connection.run_turn(Clock::now(), is_restricted() ? MemoryPressure::kWorker : tenant_pressure);
   if (connection.is_awaiting_remote()) {
     worker_.record_suspension();
+  } else if (connection.is_blocked()) {
+    context_.tenant.cache->add_waiter(
+        [this, &entry] { worker_.post_task([this, &entry] { resume_connection(entry); }); });
   }
   account_buffers(entry);
   if (entry.accounted_bytes > previous_bytes) {
@@ -182,7 +191,7 @@ bool ConnectionGroup::is_restricted() const {
 
 void ConnectionGroup::close_connection(Entry& entry) {
   entry.connection.close();
-  const bool is_destroyed = !entry.connection.is_awaiting_remote();
+  const bool is_destroyed = !entry.connection.is_suspended();
   account_buffers(entry, is_destroyed);
   if (is_destroyed) {
     entries_.erase(entry.position);
@@ -198,7 +207,7 @@ void ConnectionGroup::close_stalled_connections() {
   }
   close_connections_if([this, deadline = Clock::now() - kStallTimeout](const Connection& connection) {
     const bool is_stalled = connection.get_buffered_bytes() > 0 && !connection.needs_memory() &&
-                            connection.get_progress_time() < deadline;
+                            !connection.is_blocked() && connection.get_progress_time() < deadline;
     if (is_stalled) {
       record_eviction();
     }

@@ -17,6 +17,7 @@ namespace memtide {
 // What the endpoints of a Frontend share.
 struct EndpointResources {
   boost::asio::io_context acceptor_context{1};
+  RecentWrites recent_writes;
   std::vector<std::unique_ptr<Worker>> workers;
   uint32_t page_bytes = 0;
   uint32_t descriptor_budget = 0;  // For the client connections of all tenants.

@@ -14,9 +14,26 @@ constexpr size_t kGroupSize = 64;
 // Collecting statistics takes about as long as copying this much.
 constexpr size_t kControlRequestWorkBytes = 16 * kKiB;
 
+// The reply to an abandoned write that has invalidated its key, which a client can read after a half-close.
+// It is that of a store that was evicted at once, or of an update of an evicted item.
+Status get_invalidation_status(const Operation& operation) {
+  switch (operation.opcode) {
+    case Opcode::kSet:
+      return needs_current_item(operation) ? Status::kNotFound : Status::kOk;
+    case Opcode::kAdd:
+      return Status::kOk;
+    case Opcode::kReplace:
+    case Opcode::kAppend:
+    case Opcode::kPrepend:
+      return Status::kNotStored;
+    default:
+      return Status::kNotFound;
+  }
+}
+
 }  // namespace
 
-// Moves the large values of one group between the cache and the channel.
+// Moves the large values of one group between the cache and the channel, and orders its mutations.
 class Session::ValueTransfer final : public AccessClient {
  public:
   ValueTransfer(Session& session, ReplyBuffer& output) : session_(session), output_(output) {}
@@ -37,6 +54,14 @@ class Session::ValueTransfer final : public AccessClient {
         std::string_view(bytes.data(), terminator.size()) == terminator;
     session_.decoder_.is_closed |= !is_valid;  // What follows may be more of the value.
     return is_valid;
+  }
+
+  bool admit_mutation(uint64_t hash) override {
+    const InputArrival& arrival = session_.arrival_;
+    const TimePoint flush_time = session_.context_.tenant.get_flush_arrival_time();
+    return !arrival.is_overtaken(
+               session_.context_.recent_writes.record_mutation(hash, arrival.get_arrival_time())) &&
+           !arrival.is_overtaken({flush_time, flush_time});
   }
 
   // Skips the rest of a partial set that the cache has refused.
@@ -134,6 +159,9 @@ Session::Progress Session::execute_operations(std::string_view undecoded_input, 
   ValueTransfer transfer(*this, output);
   CacheAccess access(*context_.tenant.cache, context_.worker_index, remote_items_, now, unix_now, &transfer);
   access.prepare_operations(operations);
+  for (const Operation& operation : operations) {
+    if (operation.opcode > Opcode::kGet) context_.recent_writes.prefetch_key(operation.hash);
+  }
   State state = State::kYielded;
   size_t index = 0;
   for (; index < operations.size() && has_budget(output); ++index) {
@@ -144,6 +172,7 @@ Session::Progress Session::execute_operations(std::string_view undecoded_input, 
     const Operation& operation = operations[index];
     if (requests[index].is_control()) [[unlikely]] {
       if (requests[index].type != RequestType::kFlush) break;
+      context_.tenant.record_flush_arrival(arrival_.get_arrival_time());
       access.flush_items(operation.expiry);
       work_bytes_ += kMaxOutputBytes;  // Its cost grows with the tenant's pages.
       encode_reply(requests[index], operation, {.status = Status::kOk}, unix_now, output);
@@ -153,9 +182,9 @@ Session::Progress Session::execute_operations(std::string_view undecoded_input, 
       state = State::kNeedsMemory;
       break;
     }
-    const OperationResult result = access.execute_operation(operation);
-    if (result.status == Status::kNeedsRemoteRead) {
-      state = State::kAwaitsRemote;
+    const OperationResult result = execute_operation(access, operation);
+    if (result.status == Status::kNeedsRemoteRead || result.status == Status::kWouldBlock) {
+      state = result.status == Status::kWouldBlock ? State::kBlocked : State::kAwaitsRemote;
       break;
     }
     // A short request, such as touch or append, can copy a whole item.
@@ -171,6 +200,24 @@ Session::Progress Session::execute_operations(std::string_view undecoded_input, 
     transfer.discard_unread_value(operations.back());
   }
   return {state, index};
+}
+
+OperationResult Session::execute_operation(CacheAccess& access, const Operation& operation) {
+  OperationResult result = access.execute_operation(operation);
+  while (result.status == Status::kNotAdmitted) [[unlikely]] {
+    const TimePoint check_time = Clock::now();
+    if (arrival_.has_closed() || channel_.has_peer_closed()) {
+      arrival_.record_close();
+      Operation removal{.opcode = Opcode::kDelete, .is_result_ignored = true, .key = operation.key};
+      access.prepare_operations({&removal, 1});
+      access.execute_operation(removal);
+      context_.get_counters().abandoned_writes.add(1);
+      return {.status = get_invalidation_status(operation)};
+    }
+    arrival_.record_open_time(check_time);
+    result = access.execute_operation(operation);
+  }
+  return result;
 }
 
 size_t Session::execute_plain_gets(CacheAccess& access, size_t index, ReplyBuffer& output,

@@ -13,6 +13,7 @@
 
 #include "cache/cache_access.h"
 #include "frontend/access_policy.h"
+#include "frontend/input_arrival.h"
 #include "frontend/tenant_context.h"
 #include "protocol/codec.h"
 
@@ -27,6 +28,7 @@ struct SessionContext {
   uint32_t worker_index;
   PageReader& page_reader;
   RequestBatch& batch;
+  RecentWrites& recent_writes;
 };
 
 // The session's access to its connection's socket. No method blocks.
@@ -36,6 +38,8 @@ class ClientChannel {
   virtual void send_replies(ReplyBuffer& replies) = 0;
   // Fills `value` and then `terminator` with the bytes that follow the input. Returns false on an error.
   virtual bool receive_value(std::span<char> value, std::span<char> terminator) = 0;
+  // Asks the kernel whether the client has closed the connection, or its sending half.
+  virtual bool has_peer_closed() = 0;
 
  protected:
   ~ClientChannel() = default;
@@ -47,6 +51,7 @@ class Session {
     kNeedsInput,    // The input has no complete request.
     kYielded,       // It has done the most that one call may, and requests may remain.
     kAwaitsRemote,  // Call nothing but the const methods until `on_remote_complete` has been called.
+    kBlocked,       // The cache cannot execute the next request yet. See Cache::add_waiter.
     kNeedsMemory,   // The next request reads a large item, and the call was restricted.
     kClosed,        // The output is the last.
   };
@@ -78,6 +83,8 @@ class Session {
   Progress process_requests(ByteBuffer& input, ReplyBuffer& output, TimePoint now, UnixSeconds unix_now,
                             CallOptions options);
 
+  // The caller keeps this up to date.
+  InputArrival& get_arrival() { return arrival_; }
   // True if the incomplete request is a set whose value can be received straight into the cache.
   bool has_partial_set() const { return decoder_.has_partial_set; }
   // The bytes that the incomplete request lacks, or 0 if that is not known.
@@ -94,6 +101,7 @@ class Session {
   // Executes the batch up to a request that has to wait, or that needs execute_control_request.
   Progress execute_operations(std::string_view undecoded_input, ReplyBuffer& output, TimePoint now,
                               UnixSeconds unix_now);
+  OperationResult execute_operation(CacheAccess& access, const Operation& operation);
   // Executes the run of gets at `index` that CacheAccess::execute_plain_gets accepts, and returns its end.
   // Requires has_budget.
   size_t execute_plain_gets(CacheAccess& access, size_t index, ReplyBuffer& output, UnixSeconds unix_now);
@@ -106,6 +114,7 @@ class Session {
   std::function<void()> on_remote_complete_;
   DecoderState decoder_;
   RemoteItems remote_items_;
+  InputArrival arrival_;
   size_t work_bytes_ = 0;       // Of the current call.
   bool is_restricted_ = false;  // Likewise.
   std::optional<CredentialDigest> credential_;

@@ -42,6 +42,7 @@ class StatisticsCollector {
     add_statistic("memtide_buffered_bytes", counters_.connections.buffered_bytes);
     add_statistic("memtide_denied_connections", counters_.connections.denied_connections);
     add_statistic("memtide_evicted_connections", counters_.connections.evicted_connections);
+    add_statistic("memtide_abandoned_writes", counters_.connections.abandoned_writes);
   }
 
   void add_settings_group() {

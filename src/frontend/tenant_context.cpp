@@ -24,12 +24,20 @@ ConnectionCounters TenantContext::get_connection_counters() const {
   for (const WorkerCounters& counters : worker_counters) {
     total.open_connections += counters.open_connections.load(std::memory_order_relaxed);
     total.evicted_connections += counters.evicted_connections.get_value();
+    total.abandoned_writes += counters.abandoned_writes.get_value();
     total.authentication_commands += counters.authentication_commands.get_value();
     total.authentication_failures += counters.authentication_failures.get_value();
     total.bytes_read += counters.bytes_read.get_value();
     total.bytes_written += counters.bytes_written.get_value();
   }
   return total;
+}
+
+void TenantContext::record_flush_arrival(TimePoint arrival_time) {
+  TimePoint latest_time = flush_arrival_time_;
+  while (latest_time < arrival_time &&
+         !flush_arrival_time_.compare_exchange_weak(latest_time, arrival_time)) {
+  }
 }
 
 void TenantContext::reset_client_counters() {
@@ -46,8 +54,9 @@ TenantCounters TenantContext::get_client_counters() const {
   for (const auto member :
        {&ConnectionCounters::accepted_connections, &ConnectionCounters::rejected_connections,
         &ConnectionCounters::denied_connections, &ConnectionCounters::evicted_connections,
-        &ConnectionCounters::authentication_commands, &ConnectionCounters::authentication_failures,
-        &ConnectionCounters::bytes_read, &ConnectionCounters::bytes_written}) {
+        &ConnectionCounters::abandoned_writes, &ConnectionCounters::authentication_commands,
+        &ConnectionCounters::authentication_failures, &ConnectionCounters::bytes_read,
+        &ConnectionCounters::bytes_written}) {
     counters.connections.*member -= baseline_.connections.*member;
   }
   return counters;

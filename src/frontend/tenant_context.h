@@ -19,6 +19,7 @@ struct alignas(kCacheLineBytes) WorkerCounters {
   std::atomic<uint32_t> open_connections{0};     // The acceptor increments it and the worker decrements it.
   SingleWriterCounter<uint64_t> buffered_bytes;  // Decreases by unsigned wraparound.
   SingleWriterCounter<uint64_t> evicted_connections;
+  SingleWriterCounter<uint64_t> abandoned_writes;
   SingleWriterCounter<uint64_t> authentication_commands;
   SingleWriterCounter<uint64_t> authentication_failures;
   SingleWriterCounter<uint64_t> bytes_read;
@@ -41,6 +42,10 @@ class TenantContext {
   void reset_client_counters();
   TenantCounters get_client_counters() const;
 
+  // A flush counts as a mutation of every key. It is recorded before it is executed.
+  void record_flush_arrival(TimePoint arrival_time);
+  TimePoint get_flush_arrival_time() const { return flush_arrival_time_; }
+
   const std::shared_ptr<Cache> cache;
   const uint32_t page_bytes;
   const TimePoint start_time = Clock::now();
@@ -51,6 +56,7 @@ class TenantContext {
   SingleWriterCounter<uint64_t> denied_connections;
 
  private:
+  std::atomic<TimePoint> flush_arrival_time_;
   mutable std::mutex baseline_mutex_;
   TenantCounters baseline_;
 };

@@ -22,8 +22,10 @@ constexpr std::chrono::milliseconds kServiceInterval{5};
 
 }  // namespace
 
-Worker::Worker(uint32_t index, uint32_t worker_count, const PageReaderFactory& make_page_reader)
+Worker::Worker(uint32_t index, uint32_t worker_count, const PageReaderFactory& make_page_reader,
+               RecentWrites& recent_writes)
     : index_(index),
+      recent_writes_(recent_writes),
       epoll_set_(io_context_, epoll_create1(EPOLL_CLOEXEC)),
       interrupt_descriptor_(eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK)),
       page_reader_(make_page_reader(io_context_)) {
@@ -60,6 +62,7 @@ void Worker::schedule_group(ConnectionGroup& group) {
 void Worker::serve_clients() {
   is_service_pending_ = true;
   const TimePoint deadline = Clock::now() + kServiceInterval;
+  buffers_.wall_clock_offset = measure_wall_clock_offset();
   bool is_active = true;
   for (bool may_continue = true; may_continue;) {
     const bool may_block = runnable_groups_.empty() && suspended_count_ == 0;
@@ -78,6 +81,7 @@ void Worker::serve_clients() {
 
 bool Worker::poll_sockets(int timeout_milliseconds) {
   std::array<epoll_event, kMaxEventsPerPoll> events;
+  const TimePoint start_time = Clock::now();
   const int event_count =
       epoll_wait(epoll_set_.native_handle(), events.data(), kMaxEventsPerPoll, timeout_milliseconds);
   bool is_interrupted = false;
@@ -90,6 +94,7 @@ bool Worker::poll_sockets(int timeout_milliseconds) {
       is_interrupted = true;
     }
   }
+  if (event_count >= 0 && event_count < kMaxEventsPerPoll) buffers_.poll_time = start_time;
   return !is_interrupted;
 }
 

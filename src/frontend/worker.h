@@ -24,7 +24,8 @@ namespace memtide {
 
 class Worker {
  public:
-  Worker(uint32_t index, uint32_t worker_count, const PageReaderFactory& make_page_reader);
+  Worker(uint32_t index, uint32_t worker_count, const PageReaderFactory& make_page_reader,
+         RecentWrites& recent_writes);
   // Stops the thread. Requires that the worker has no ConnectionGroup.
   ~Worker();
   Worker(const Worker&) = delete;
@@ -34,6 +35,7 @@ class Worker {
   boost::asio::io_context& get_io_context() { return io_context_; }
   PageReader& get_page_reader() { return *page_reader_; }
   RequestBatch& get_batch() { return batch_; }
+  RecentWrites& get_recent_writes() { return recent_writes_; }
   WorkerBuffers& get_buffers() { return buffers_; }
 
   // Runs `task` on the worker's thread without delay. Tasks run in order.
@@ -61,6 +63,7 @@ class Worker {
   void wait_for_sockets();
 
   const uint32_t index_;
+  RecentWrites& recent_writes_;
   boost::asio::io_context io_context_{1};
   boost::asio::posix::stream_descriptor epoll_set_;
   const int interrupt_descriptor_;  // An eventfd in epoll_set_.

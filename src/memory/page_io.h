@@ -11,6 +11,7 @@
 
 #include "base/clock.h"
 #include "base/types.h"
+#include "memory/outage_wait.h"
 
 namespace memtide {
 
@@ -24,9 +25,8 @@ class Lender : public std::enable_shared_from_this<Lender> {
   const std::string& get_address() const { return address_; }
 
   // Checked before each use of a page at this lender.
-  bool is_usable(TimePoint now) const {
-    return !is_suspect() && now < lease_deadline_.load(std::memory_order_relaxed);
-  }
+  bool is_usable(TimePoint now) const { return !is_suspect() && has_lease(now); }
+  bool has_lease(TimePoint now) const { return now < lease_deadline_.load(std::memory_order_relaxed); }
   bool is_suspect() const { return is_suspect_.load(std::memory_order_relaxed); }
   // Page transfers wait in a long queue at this lender.
   bool is_congested(TimePoint now) const {
@@ -42,7 +42,12 @@ class Lender : public std::enable_shared_from_this<Lender> {
   // The tracker sets the deadline. The transport sets suspicion after a reset or a timeout, and clears it
   // when the same incarnation answers again.
   void set_lease_deadline(TimePoint deadline) { lease_deadline_.store(deadline, std::memory_order_relaxed); }
-  void set_suspect(bool is_suspect) { is_suspect_.store(is_suspect, std::memory_order_relaxed); }
+  void set_suspect(bool is_suspect) {
+    if (is_suspect) outage_wait_.start_period();
+    is_suspect_.store(is_suspect, std::memory_order_relaxed);
+    if (!is_suspect) outage_wait_.end_period();
+  }
+  OutageWait& get_outage_wait() { return outage_wait_; }
   void set_congested_until(TimePoint time) { congestion_end_time_.store(time, std::memory_order_relaxed); }
   void add_transfers(int count) { transfer_count_.fetch_add(count, std::memory_order_relaxed); }
 
@@ -53,6 +58,7 @@ class Lender : public std::enable_shared_from_this<Lender> {
   std::atomic<TimePoint> congestion_end_time_{TimePoint::min()};
   std::atomic<int> transfer_count_{0};  // Submitted and not finished.
   std::atomic<bool> is_suspect_{false};
+  OutageWait outage_wait_;
 };
 
 struct RemotePage {
@@ -72,6 +78,7 @@ struct PageRead {
   bool has_succeeded = false;
   // A failure would lose the item, as for a mutation. The read is never shed, and waits for `read_timeout`.
   bool is_required = false;
+  bool was_fenced = false;  // The lender answered that the page is no longer leased.
 };
 
 // Reads items for one worker thread. Not thread-safe.

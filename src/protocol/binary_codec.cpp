@@ -105,6 +105,7 @@ void decode_operation(const BinaryOpcodeTraits& traits, uint64_t cas, const Body
   OperationOptions& options = batch.add_options();
   operation.options = &options;
   if (traits.opcode == Opcode::kTouch) {
+    options.is_touch_only = traits.command == BinaryCommand::kTouch;
     options.new_expiry = load_integer<uint32_t>(body.extras, 0);
   } else if (cas != 0) {
     options.expected_cas = cas;
@@ -197,6 +198,8 @@ const BinaryStatus& get_failure_status(Opcode opcode, Status status) {
       return kBinaryNotANumber;
     case Status::kTooLarge:
       return kBinaryTooLarge;
+    case Status::kUnavailable:
+      return kBinaryTemporaryFailure;
     case Status::kOutOfMemory:
       return kBinaryOutOfMemory;
     default:
@@ -297,7 +300,8 @@ bool decode_binary_request(DecodeContext& context) {
 void encode_binary_reply(const Request& request, const Operation& operation, const OperationResult& result,
                          ReplyBuffer& output) {
   const bool is_ok = result.status == Status::kOk;
-  if (operation.opcode == Opcode::kGet || operation.opcode == Opcode::kTouch) {
+  if ((operation.opcode == Opcode::kGet || operation.opcode == Opcode::kTouch) &&
+      result.status != Status::kUnavailable) {
     encode_retrieval_reply(request, operation.key, result, output);
   } else if (request.type == RequestType::kBinaryFixedReply) {
     encode_status(request, {request.binary_status, request.text}, output);

@@ -172,6 +172,8 @@ inline std::string_view get_error_line(Status status) {
       return kValueTooLarge;
     case Status::kReceiveFailed:
       return kBadDataChunk;
+    case Status::kUnavailable:
+      return "SERVER_ERROR item is temporarily unavailable";
     case Status::kOutOfMemory:
       return "SERVER_ERROR out of memory storing object";
     default:

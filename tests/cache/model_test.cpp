@@ -31,14 +31,18 @@ class Model {
     const bool was_seen =
         reply.status == Status::kCasMismatch || reply.status == Status::kNotANumber ||
         (operation.opcode == Opcode::kAdd ? reply.status == Status::kNotStored
-                                          : reply.status == Status::kOk && needs_current_item(operation));
+                                          : reply.status == Status::kOk && needs_current_item(operation) &&
+                                                operation.opcode != Opcode::kDelete);
     if (was_seen) {
       ASSERT_TRUE(is_present);
     }
+    const bool is_retrieval = operation.opcode == Opcode::kTouch && !operation.options->is_touch_only;
+    const bool invalidates = operation.opcode >= Opcode::kReplace && operation.opcode <= Opcode::kPrepend;
+    if (reply.status == Status::kUnavailable && !invalidates) return;
     if (reply.status == Status::kOk && operation.opcode != Opcode::kDelete) {
       check_success(operation, reply, items_[key]);
-    } else if (operation.opcode == Opcode::kDelete ||
-               (!was_seen && operation.opcode != Opcode::kGet && reply.status != Status::kTooLarge)) {
+    } else if (operation.opcode == Opcode::kDelete || (!was_seen && operation.opcode != Opcode::kGet &&
+                                                       !is_retrieval && reply.status != Status::kTooLarge)) {
       items_.erase(key);  // A mutation that found nothing is as final as a delete.
     }
   }
@@ -112,7 +116,8 @@ class RandomClient {
                                                          std::string(padding, 'x')),
                           .expiry = random_() % 8 == 0 ? 2 : 0};
       if (operation.opcode == Opcode::kTouch) {
-        operation.options = &options_.emplace_back(OperationOptions{.new_expiry = random_() % 4});
+        operation.options = &options_.emplace_back(
+            OperationOptions{.new_expiry = random_() % 4, .is_touch_only = random_() % 2 == 0});
       } else if (operation.opcode == Opcode::kSet && random_() % 4 == 0) {
         operation.options = &options_.emplace_back(OperationOptions{.expected_cas = model_.get_cas(key)});
       }
@@ -150,6 +155,7 @@ class RandomTrader {
         break;
       case 2:
         harness_.get_lender(lender).set_suspect(random_() % 4 == 0);
+        if (random_() % 2 == 0) harness_.get_lender(lender).get_outage_wait().end_period();
         break;
       case 3:
         trade_local_pages();

@@ -40,6 +40,10 @@ class StaleValueTest : public testing::Test {
     for (const Incarnation lender : {1, 2}) harness_.get_lender(lender).set_suspect(is_suspect);
   }
 
+  void set_lease_deadline(TimePoint deadline) {
+    for (const Incarnation lender : {1, 2}) harness_.get_lender(lender).set_lease_deadline(deadline);
+  }
+
   // Starts the read-back of every remote page, with space for all items to survive.
   void start_evacuation() {
     for (const Incarnation lender : {1, 2}) {
@@ -148,7 +152,7 @@ TEST_F(StaleValueTest, KeysThatShareATagKeepTheirOwnValues) {
   EXPECT_EQ(client_.get(second), std::nullopt);
 }
 
-TEST_F(StaleValueTest, AMutationThatCannotReadTheItemRemovesIt) {
+TEST_F(StaleValueTest, AMutationThatFindsTheLeaseLostRemovesTheItem) {
   const OperationOptions cas{.expected_cas = 1};
   const OperationOptions touch{.new_expiry = 100};
   for (const Operation& operation :
@@ -158,11 +162,11 @@ TEST_F(StaleValueTest, AMutationThatCannotReadTheItemRemovesIt) {
         Operation{.opcode = Opcode::kTouch, .options = &touch},
         Operation{.opcode = Opcode::kGet, .options = &touch}, Operation{.opcode = Opcode::kDelete}}) {
     store_remote(kKey, "1");
-    set_suspect(true);
+    set_lease_deadline(harness_.get_time());
     Operation keyed = operation;
     keyed.key = kKey;
     EXPECT_NE(client_.execute_operation(keyed).status, Status::kOk);
-    set_suspect(false);
+    set_lease_deadline(TimePoint::max());
     EXPECT_EQ(client_.get(kKey), std::nullopt) << static_cast<int>(operation.opcode);
     client_.flush_items();
   }
@@ -174,8 +178,20 @@ TEST_F(StaleValueTest, ItemsMissWithoutWaitingWhileTheirLenderIsUnusable) {
   EXPECT_FALSE(is_remote(kKey));
   set_suspect(false);
   EXPECT_EQ(client_.get(kKey), "value");
-  for (const Incarnation lender : {1, 2}) harness_.get_lender(lender).set_lease_deadline(harness_.get_time());
+  set_lease_deadline(harness_.get_time());
   EXPECT_EQ(client_.get(kKey), std::nullopt);
+}
+
+TEST_F(StaleValueTest, AFailedReadBackIsRetried) {
+  store_remote(kKey, "value");
+  harness_.get_network().set_faults({.failure_rate = 1});
+  start_evacuation();
+  harness_.finish_maintenance();
+  harness_.get_network().set_faults({});
+  harness_.advance_time(std::chrono::seconds(1));
+  harness_.finish_maintenance();
+  EXPECT_EQ(harness_.get_usage().remote_pages, 0);
+  EXPECT_EQ(harness_.get_counter(Counter::kLostRemotePages), 0);
 }
 
 TEST_F(StaleValueTest, ASetThatIsTooLargeRemovesTheOldValue) {

@@ -39,7 +39,15 @@ SessionClient::SessionClient(CacheHarness& harness, const TenantConfig& config)
     : harness_(harness),
       reader_(harness.get_network()),
       tenant_(share_cache(harness), 1, kTieredCache.page_bytes),
-      context_{tenant_, std::make_shared<AccessPolicy>(config), 0, *this, batch_},
+      context_{tenant_, std::make_shared<AccessPolicy>(config), 0, *this, batch_, recent_writes_},
+      session_(context_, *this, [] {}) {}
+
+SessionClient::SessionClient(const SessionClient* other)
+    : harness_(other->harness_),
+      reader_(harness_.get_network()),
+      tenant_(nullptr, 0, 0),
+      context_{other->context_.tenant,       other->context_.policy, 0, *this, batch_,
+               other->context_.recent_writes},
       session_(context_, *this, [] {}) {}
 
 std::string SessionClient::send_request(std::string_view request, size_t chunk_bytes, bool receives_values) {

@@ -24,6 +24,8 @@ std::shared_ptr<Cache> share_cache(CacheHarness& harness);
 class SessionClient : private PageReader, private ClientChannel {
  public:
   explicit SessionClient(CacheHarness& harness, const TenantConfig& config = {});
+  // Another connection to the tenant of `other`.
+  explicit SessionClient(const SessionClient* other);
 
   // Delivers `request` in chunks of `chunk_bytes`, and returns the replies. With `receives_values`, the
   // session receives the rest of each partial set by itself.
@@ -32,8 +34,16 @@ class SessionClient : private PageReader, private ClientChannel {
 
   // Applies to the following requests, which then stop at one that needs a large buffer.
   void set_restricted(bool is_restricted) { is_restricted_ = is_restricted; }
+  // The following requests arrived at `time`, when the connection was open.
+  void set_arrival_time(TimePoint time) {
+    session_.get_arrival().record_input(time, time);
+    session_.get_arrival().record_open_time(time);
+  }
+  // The close has reached the kernel, and the worker has not polled since.
+  void close_connection() { has_closed_ = true; }
   void disable_maintenance() { runs_maintenance_ = false; }
   bool needs_memory() const { return state_ == Session::State::kNeedsMemory; }
+  bool is_blocked() const { return state_ == Session::State::kBlocked; }
   bool is_closed() const { return state_ == Session::State::kClosed; }
   size_t get_round_trip_count() const { return round_trip_count_; }
   size_t get_received_value_count() const { return received_value_count_; }
@@ -45,15 +55,18 @@ class SessionClient : private PageReader, private ClientChannel {
   void read(std::span<PageRead> reads, std::function<void()> on_complete) override;
   void send_replies(ReplyBuffer& replies) override;
   bool receive_value(std::span<char> value, std::span<char> terminator) override;
+  bool has_peer_closed() override { return has_closed_; }
 
   CacheHarness& harness_;
   FakeReader reader_;
   TenantContext tenant_;
   RequestBatch batch_;
+  RecentWrites recent_writes_{64};
   SessionContext context_;
   Session session_;
   Session::State state_ = Session::State::kNeedsInput;
   bool is_restricted_ = false;
+  bool has_closed_ = false;
   bool runs_maintenance_ = true;  // After each call of the session.
   ByteBuffer input_;
   std::string_view unread_request_;

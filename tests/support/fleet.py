@@ -8,6 +8,7 @@
 
 import http.client
 import json
+import os
 import signal
 import socket
 import subprocess
@@ -88,6 +89,12 @@ class Server:
         assert self.process is not None and self.is_running(), f"{self.name} has exited:\n{self.read_log()[-4000:]}"
         self._is_exit_expected |= signal_number in (signal.SIGKILL, signal.SIGTERM, signal.SIGINT)
         self.process.send_signal(signal_number)
+
+    def pause(self) -> None:
+        """Sends SIGSTOP, and waits until all threads have stopped."""
+        assert self.process is not None
+        self.send_signal(signal.SIGSTOP)
+        os.waitpid(self.process.pid, os.WUNTRACED)
 
     def wait_for_exit(self) -> int:
         assert self.process is not None

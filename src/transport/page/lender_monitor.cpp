@@ -52,6 +52,11 @@ asio::awaitable<void> LenderMonitor::probe_until_reachable(std::shared_ptr<Lende
       on_event_(lender->get_incarnation(), LenderEvent::kUnreachable);
   });
 
+  asio::steady_timer outage_timer(context_, OutageWait::kMaxDuration);
+  outage_timer.async_wait([lender](const ErrorCode& error) {
+    if (!error || lender->is_removed()) lender->get_outage_wait().end_period();
+  });
+
   asio::steady_timer timer(context_);
   for (Duration interval = kMinProbeInterval;; interval = std::min(2 * interval, kMaxProbeInterval)) {
     co_await wait_for_timer(timer, interval);
@@ -60,7 +65,10 @@ asio::awaitable<void> LenderMonitor::probe_until_reachable(std::shared_ptr<Lende
     if (is_reachable) break;
   }
   if (lender->is_removed()) co_return;
-  lender->set_suspect(false);
+  {
+    const std::scoped_lock lock(mutex_);
+    lender->set_suspect(false);
+  }
   log_event(LogLevel::kInfo, "lender_recovered", "lender={:?}", lender->get_address());
   on_event_(lender->get_incarnation(), LenderEvent::kReachable);
   report_stall(*lender, std::min(Clock::now() - start_time, kMaxSuspicionStallTimeouts * read_timeout));
@@ -70,7 +78,10 @@ asio::awaitable<bool> LenderMonitor::probe_lender(std::shared_ptr<Lender> lender
   const auto socket = std::make_shared<TcpSocket>(context_);
   const std::optional<PeerSession> session = co_await connector_.connect_peer(
       socket, lender->get_address(), Channel::kItemReads, lender->get_incarnation());
-  if (!session) co_return false;
+  if (!session) {  // It has crashed, or has been silent for longer than the wait lasts.
+    lender->get_outage_wait().end_period();
+    co_return false;
+  }
 
   // An empty read, which needs no lease. A lender that is slower than the read timeout stays suspect.
   const PageOperation request{};

@@ -212,6 +212,7 @@ bool TcpPageReader::parse_replies(Link& link, std::span<const char> bytes) {
     link.received_bytes += static_cast<uint32_t>(byte_count);
     if (byte_count == bytes.size()) break;
     read.has_succeeded = bytes[byte_count] == kPageStatusOk;
+    read.was_fenced = bytes[byte_count] == kPageStatusFenced;
     bytes = bytes.subspan(byte_count + 1);
     link.received_bytes = 0;
     finish_read(link.pending.front().batch_index);

@@ -95,6 +95,7 @@ bool TestClient::resume_batch() {
       access.start_remote_reads(operations_, reader_, [] {});
       return false;
     }
+    if (result.status == Status::kWouldBlock) return false;
     const Item item = result.status == Status::kOk ? result.item : Item{};
     replies_.push_back({result.status, std::string(item.value), item.cas, item.client_flags, item.expiry});
   }

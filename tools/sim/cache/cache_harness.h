@@ -87,8 +87,8 @@ class TestClient {
 
   // Starts a batch. `operations` and their bytes stay valid until it ends.
   void start_batch(std::span<Operation> operations);
-  // Delivers pending reads, and executes until the batch ends or needs another round trip. Returns true if
-  // it has ended.
+  // Delivers pending reads, and executes until the batch ends or needs another round trip or a wait. Returns
+  // true if it has ended.
   bool resume_batch();
   const std::vector<Reply>& get_replies() const { return replies_; }
   uint64_t get_remote_read_bytes() const { return reader_.get_read_bytes(); }

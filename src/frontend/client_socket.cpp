@@ -1,0 +1,72 @@
+#include "frontend/client_socket.h"
+
+#include <netinet/in.h>
+#include <netinet/tcp.h>
+#include <poll.h>
+
+#include <array>
+#include <cstring>
+
+namespace memtide {
+namespace {
+
+Duration to_duration(const timespec& time) {
+  return std::chrono::seconds(time.tv_sec) + std::chrono::nanoseconds(time.tv_nsec);
+}
+
+}  // namespace
+
+void ClientSocket::enable_arrival_times(int listening_descriptor) {
+  const int is_enabled = 1;
+  setsockopt(listening_descriptor, SOL_SOCKET, SO_TIMESTAMPNS, &is_enabled, sizeof(is_enabled));
+}
+
+// A preemption between the readings spoils a sample, so the narrowest one counts.
+Duration measure_wall_clock_offset() {
+  constexpr int kSampleCount = 2;
+  Duration offset{};
+  Duration min_width = Duration::max();
+  TimePoint start = Clock::now();
+  for (int index = 0; index < kSampleCount; ++index) {
+    const Duration wall_time = std::chrono::system_clock::now().time_since_epoch();
+    const TimePoint end = Clock::now();
+    if (end - start < min_width) {
+      min_width = end - start;
+      offset = wall_time - end.time_since_epoch();
+    }
+    start = end;
+  }
+  return offset;
+}
+
+ClientSocket::Receipt ClientSocket::receive_bytes(std::span<char> destination) const {
+  iovec part{destination.data(), destination.size()};
+  alignas(cmsghdr) std::array<char, CMSG_SPACE(sizeof(timespec))> control{};
+  msghdr message{
+      .msg_iov = &part, .msg_iovlen = 1, .msg_control = &control, .msg_controllen = control.size()};
+  Receipt receipt{.byte_count = recvmsg(descriptor_, &message, MSG_DONTWAIT)};
+  if (const cmsghdr* header = CMSG_FIRSTHDR(&message); receipt.byte_count > 0 && header != nullptr) {
+    timespec time{};
+    std::memcpy(&time, CMSG_DATA(header), sizeof(time));
+    receipt.wall_time = to_duration(time);
+  }
+  return receipt;
+}
+
+bool ClientSocket::has_peer_closed() const {
+  pollfd request{.fd = descriptor_, .events = POLLRDHUP};
+  return poll(&request, 1, 0) != 0;
+}
+
+std::pair<TimePoint, TimePoint> ClientSocket::get_last_data_interval() const {
+  tcp_info info{};
+  socklen_t info_bytes = sizeof(info);
+  timespec tick{};
+  clock_getres(CLOCK_MONOTONIC_COARSE, &tick);
+  const TimePoint start = Clock::now();
+  getsockopt(descriptor_, IPPROTO_TCP, TCP_INFO, &info, &info_bytes);
+  const std::chrono::milliseconds age(info.tcpi_last_data_recv);
+  return {start - age - to_duration(tick), Clock::now() - age + to_duration(tick)};
+}
+
+}  // namespace memtide

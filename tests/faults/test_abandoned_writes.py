@@ -1,0 +1,122 @@
+"""A write whose connection has closed never overwrites a newer one, and is otherwise stored."""
+
+import signal
+import socket
+import time
+from concurrent.futures import ThreadPoolExecutor
+
+import pytest
+
+from support.fleet import make_tenant
+from support.processes import wait_until
+from support.text_connection import TextConnection, format_store
+
+TRIAL_COUNT = 60
+
+
+@pytest.fixture
+def server(fleet):
+    home = fleet.add_server("home", make_tenant("shop", "512MiB"))
+    fleet.start()
+    return home
+
+
+def wait_for_closes(connection: TextConnection, open_count: int = 1) -> None:
+    """A server closes a connection only after it has executed or dropped all of its requests."""
+    wait_until(lambda: connection.get_statistic("curr_connections") == open_count, "closed connections")
+
+
+@pytest.mark.parametrize("newer_request, newer_value", [
+    (b"set %s 0 0 1\r\n9\r\n", b"9"), (b"delete %s\r\n", None), (b"flush_all\r\n", None)])
+def test_write_behind_a_remote_read_does_not_overwrite_a_newer_one(remote_tenant, newer_request, newer_value):
+    abandoned_requests = [
+        b"replace %s 0 0 1\r\n2\r\n", b"append %s 0 0 1\r\n2\r\n", b"prepend %s 0 0 1\r\n2\r\n", b"incr %s 1\r\n",
+        b"touch %s 1000\r\n", b"ms %s 1 MR\r\n2\r\n", b"get other\r\nset %s 0 0 1 noreply\r\n2\r\n",
+        b"get other\r\nadd %s 0 0 1\r\n2\r\n"]
+    keys = [b"key%d" % index for index in range(len(abandoned_requests))]
+    current = TextConnection(remote_tenant.endpoint)
+    for key in [b"other", *keys]:
+        assert current.send_request(format_store(key, b"1")) == b"STORED"
+    remote_tenant.demote_items()
+
+    remote_tenant.lender.pause()
+    clients = [TextConnection(remote_tenant.endpoint) for _ in keys]
+    for client, key, request in zip(clients, keys, abandoned_requests):
+        client.send_bytes(request % key)
+        client.close()
+    for key in keys:
+        # A delete that reports its result would wait for the read timeout too.
+        request = newer_request.replace(b"%s", key).replace(b"delete %s" % key, b"delete %s noreply" % key)
+        current.send_bytes(request + b"mn\r\n")
+        while current.read_line() != b"MN":
+            pass
+    remote_tenant.lender.send_signal(signal.SIGCONT)
+
+    wait_for_closes(current)
+    assert {key: current.get_value(key) for key in keys if current.get_value(key) not in (None, newer_value)} == {}
+
+
+@pytest.mark.parametrize("closes_before_retry", [True, False])
+def test_write_to_a_paused_server_does_not_overwrite_its_retry(server, closes_before_retry):
+    endpoint = server.get_endpoint("shop")
+    reader = TextConnection(endpoint)
+    keys = [b"key%d" % index for index in range(TRIAL_COUNT)]
+    # Half of the connections are accepted before the pause.
+    first = [TextConnection(endpoint) for _ in keys[::2]]
+    retries = [TextConnection(endpoint) for _ in keys]
+    for client in first + retries:
+        assert client.send_request(b"mn\r\n") == b"MN"
+    server.pause()
+    first += [TextConnection(endpoint) for _ in keys[1::2]]
+    for client, retry in zip(first, retries):
+        retry.send_bytes(b"mn\r\n")  # The server then finds this connection first.
+    for client, key in zip(first, keys):
+        client.send_bytes(format_store(key, b"old"))
+        if closes_before_retry:
+            client.close()
+    time.sleep(0.05)  # The clients' timeout.
+    for client, retry, key in zip(first, retries, keys):
+        retry.send_bytes(format_store(key, b"new"))
+        client.close()
+    server.send_signal(signal.SIGCONT)
+
+    for retry in retries:
+        assert (retry.read_line(), retry.read_line()) == (b"MN", b"STORED")
+    wait_for_closes(reader, 1 + len(retries))
+    assert [key for key in keys if reader.get_value(key) == b"old"] == []
+
+
+@pytest.mark.parametrize("is_paused", [False, True])
+def test_write_before_a_close_is_stored(server, is_paused):
+    endpoint = server.get_endpoint("shop")
+    reader = TextConnection(endpoint)
+    for index in range(TRIAL_COUNT):
+        client = TextConnection(endpoint)
+        assert reader.send_request(format_store(b"key", b"previous")) == b"STORED"
+        if is_paused:
+            server.pause()
+        # The connection's own earlier writes do not count.
+        client.send_bytes(b"flush_all noreply\r\n" * (index % 2) + format_store(b"key", b"first", b" noreply")
+                          + format_store(b"key", b"%d" % index, b" noreply"))
+        client.socket.shutdown(socket.SHUT_WR)
+        server.send_signal(signal.SIGCONT)
+        assert client.read_line() == b""
+        assert reader.get_value(b"key") == b"%d" % index
+
+
+def test_parallel_bulk_loads_with_a_half_close_store_everything(server):
+    endpoint = server.get_endpoint("shop")
+    loader_count, key_count = 4, 100_000
+    requests = [b"".join(format_store(b"%d:%d" % (loader, index), b"v" * 20, b" noreply") for index in range(key_count))
+                for loader in range(loader_count)]
+
+    def load_items(request: bytes) -> bytes:
+        client = TextConnection(endpoint)
+        client.send_bytes(request)
+        client.socket.shutdown(socket.SHUT_WR)
+        return client.read_line()
+
+    with ThreadPoolExecutor(loader_count) as executor:
+        assert list(executor.map(load_items, requests)) == [b""] * loader_count
+    reader = TextConnection(endpoint)
+    assert reader.get_statistic("total_items") == loader_count * key_count

@@ -1,0 +1,40 @@
+"""A client of the text protocol that leaves pipelining, reading and closing to the test."""
+
+import socket
+
+from support.fleet import TIMEOUT_SECONDS
+
+
+def format_store(key: bytes, value: bytes, suffix: bytes = b"", command: bytes = b"set") -> bytes:
+    return b"%s %s 0 0 %d%s\r\n%s\r\n" % (command, key, len(value), suffix, value)
+
+
+class TextConnection:
+    def __init__(self, endpoint: tuple[str, int]) -> None:
+        self.socket = socket.create_connection(endpoint, TIMEOUT_SECONDS)
+        self.socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+        self._reader = self.socket.makefile("rb")
+
+    def close(self) -> None:
+        self._reader.close()
+        self.socket.close()
+
+    def send_bytes(self, request: bytes) -> None:
+        self.socket.sendall(request)
+
+    def read_line(self) -> bytes:
+        """Returns the next line without its end, or b"" at the end of the stream."""
+        return self._reader.readline().removesuffix(b"\r\n")
+
+    def send_request(self, request: bytes) -> bytes:
+        """Returns the first line of the reply."""
+        self.send_bytes(request)
+        return self.read_line()
+
+    def get_value(self, key: bytes) -> bytes | None:
+        line = self.send_request(b"mg %s v\r\n" % key)
+        return None if line == b"EN" else self._reader.read(int(line.split()[1]) + 2)[:-2]
+
+    def get_statistic(self, name: str) -> int:
+        self.send_bytes(b"stats\r\n")
+        return int(dict(line.split()[1:3] for line in iter(self.read_line, b"END"))[name.encode()])
