@@ -4,11 +4,12 @@ import itertools
 
 from support.fleet import Fleet, Table, make_tenant
 from support.processes import wait_until
+from support.values import make_incompressible_value
 
 MIB = 1 << 20
 SIZE_MIB = 8
 REMOTE_MIB = 24
-FILLER_VALUE = b"f" * 8000
+FILLER_BYTES = 8000
 FILLER_BATCH_COUNT = 32
 FILLER_CONNECTION_COUNT = 4
 
@@ -43,8 +44,9 @@ class RemoteTenant:
         initial_count = self._get_unwritten_page_count()
         # Each worker fills a page of its own, which is demoted only once it is full.
         clients = [self.server.connect(self.name) for _ in range(FILLER_CONNECTION_COUNT)]
-        for index in range(3 * SIZE_MIB * MIB // (2 * FILLER_BATCH_COUNT * len(FILLER_VALUE))):
-            batch = {f"filler:{next(self._filler_indexes)}": FILLER_VALUE for _ in range(FILLER_BATCH_COUNT)}
+        for index in range(3 * SIZE_MIB * MIB // (2 * FILLER_BATCH_COUNT * FILLER_BYTES)):
+            keys = [f"filler:{next(self._filler_indexes)}" for _ in range(FILLER_BATCH_COUNT)]
+            batch = {key: make_incompressible_value(key, FILLER_BYTES) for key in keys}
             assert clients[index % len(clients)].set_many(batch) == []
             # A cache that outruns its page transfers evicts instead of demoting.
             wait_until(lambda: self._get_unwritten_page_count() < initial_count + 1, "page uploads")
@@ -53,7 +55,7 @@ class RemoteTenant:
 
     def store_remote_items(self) -> dict[str, bytes]:
         """Stores and demotes about half of the tenant's size in items, and returns them."""
-        items = {f"remote:{index}": b"%04d" % index * 1000 for index in range(1000)}
+        items = {f"remote:{index}": make_incompressible_value(str(index), 4000) for index in range(1000)}
         assert self.server.connect(self.name).set_many(items) == []
         self.demote_items()
         return items

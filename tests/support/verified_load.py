@@ -5,13 +5,15 @@ import threading
 from concurrent.futures import ThreadPoolExecutor
 
 from support.fleet import Server
+from support.values import make_incompressible_value
 
 BATCH_KEY_COUNT = 50
 VALUE_BYTES = 4000
 
 
 def make_value(key: str, version: int) -> bytes:
-    return f"{key}={version};".encode().ljust(VALUE_BYTES, b".")
+    label = f"{key}={version};"
+    return label.encode() + make_incompressible_value(label, VALUE_BYTES - len(label))
 
 
 class VerifiedLoad:
