@@ -1,5 +1,6 @@
 memtide_add_test(cache_codec
-  SOURCES record_sealer_test.cpp
+  SOURCES dictionary_trainer_test.cpp record_sealer_test.cpp value_compressor_test.cpp value_frame_test.cpp
   DEPENDS memtide_cache_codec)
 
 memtide_add_fuzzer(sealed_record SOURCES sealed_record_fuzzer.cpp DEPENDS memtide_cache_codec)
+memtide_add_fuzzer(value_frame SOURCES value_frame_fuzzer.cpp DEPENDS memtide_cache_codec)

@@ -1,0 +1,231 @@
+#include "cache/codec/dictionary_trainer.h"
+
+#include <absl/container/flat_hash_map.h>
+#include <absl/container/flat_hash_set.h>
+#include <zdict.h>
+
+#include <algorithm>
+#include <bit>
+#include <queue>
+#include <utility>
+
+#include "base/hash.h"
+#include "base/random.h"
+#include "cache/codec/mapped_allocator.h"
+#include "cache/codec/value_frame.h"
+
+namespace memtide {
+namespace {
+
+// A gram is a substring of fixed length. Short ones measure what a piece of content adds.
+constexpr size_t kShortGramBytes = 8;
+constexpr size_t kMaxPieceBytes = 1024;
+// Added to a piece's length in its score, since one long match is cheaper to encode than several short ones.
+constexpr double kPieceCostBytes = 64;
+// Bounds the tables for any input. Real values need a fraction of this.
+constexpr size_t kSampleBytesPerTableEntry = 32;
+constexpr size_t kMinContentBytes = 16;
+constexpr size_t kEntropySampleBytes = 256 * kKiB;
+constexpr size_t kMaxEntropyTableBytes = 2 * kKiB;
+constexpr int kMaxScrubRounds = 8;
+
+// Counts the samples, or pieces, that contain a gram.
+struct GramCount {
+  void add_occurrence(uint32_t text_number) {
+    count += std::exchange(last_text, text_number) != text_number ? 1 : 0;
+  }
+
+  uint32_t count = 0;
+  uint32_t last_text = UINT32_MAX;
+};
+
+// By the gram's hash under a random seed, so that no client can make a rare gram collide with a frequent one.
+using GramTable = absl::flat_hash_map<uint64_t, GramCount, absl::Hash<uint64_t>, std::equal_to<>,
+                                      MappedAllocator<std::pair<const uint64_t, GramCount>>>;
+
+using Pieces = MappedVector<std::string_view>;
+using ScoredPiece = std::pair<float, std::string_view>;
+
+class Trainer {
+ public:
+  Trainer(std::span<const std::string_view> samples, const std::stop_token& stop_token)
+      : samples_(samples), stop_token_(stop_token) {
+    for (const std::string_view sample : samples) sample_bytes_ += sample.size();
+  }
+
+  // Short pieces cover only what long ones have left. Otherwise they would displace longer matches.
+  std::string build_content(size_t max_bytes) const {
+    const Pieces long_pieces =
+        collect_pieces<kPrivateStringBytes>(count_frequent_grams<kPrivateStringBytes>(), kMaxPieceBytes);
+    GramTable short_grams = count_frequent_grams<kShortGramBytes>();
+    const Pieces short_pieces = collect_pieces<kShortGramBytes>(short_grams, kPrivateStringBytes - 1);
+    MappedVector<ScoredPiece> selected;
+    select_pieces(long_pieces, short_grams, max_bytes, selected);
+    select_pieces(short_pieces, short_grams, max_bytes, selected);
+    std::ranges::sort(selected, std::greater());
+    // The best pieces come last, where offsets are shortest.
+    std::string content(max_bytes, '\0');
+    size_t start = max_bytes;
+    for (const auto& [score, piece] : selected) {
+      if (piece.size() > start) continue;
+      start -= piece.size();
+      piece.copy(content.data() + start, piece.size());
+    }
+    return content.substr(start);
+  }
+
+  // Adjacent pieces can spell a rare string by chance. Overwrites a byte of each, and returns false if none
+  // was found.
+  bool scrub_rare_strings(std::string& content, char replacement) const {
+    GramTable grams;
+    for_each_gram<kPrivateStringBytes>(content, [&](uint64_t hash, size_t) { grams[hash]; });
+    for_each_sample_gram<kPrivateStringBytes>([&](uint64_t hash, uint32_t sample_index) {
+      if (const auto found = grams.find(hash); found != grams.end())
+        found->second.add_occurrence(sample_index);
+    });
+    bool has_changed = false;
+    for_each_gram<kPrivateStringBytes>(content, [&](uint64_t hash, size_t offset) {
+      const auto found = grams.find(hash);
+      if (found == grams.end() || found->second.count == 0 || found->second.count >= kMinKeyCount) return;
+      char& last_byte = content[offset + kPrivateStringBytes - 1];
+      last_byte = last_byte != replacement ? replacement : static_cast<char>(~replacement);
+      has_changed = true;
+    });
+    return has_changed;
+  }
+
+ private:
+  template <size_t GramBytes>
+  void for_each_gram(std::string_view text, auto visit_gram) const {
+    for (size_t offset = 0; offset + GramBytes <= text.size(); ++offset)
+      visit_gram(hash_bytes({text.data() + offset, GramBytes}, seed_), offset);
+  }
+
+  template <size_t GramBytes>
+  void for_each_sample_gram(auto visit_gram) const {
+    for (uint32_t index = 0; index < samples_.size() && !stop_token_.stop_requested(); ++index)
+      for_each_gram<GramBytes>(samples_[index], [&](uint64_t hash, size_t) { visit_gram(hash, index); });
+  }
+
+  size_t get_max_entry_count() const { return (sample_bytes_ / kSampleBytesPerTableEntry) + kKiB; }
+
+  // Returns grams that occur in kMinKeyCount samples or more. A sketch, which can only overestimate, selects
+  // the candidates to count exactly.
+  template <size_t GramBytes>
+  GramTable count_frequent_grams() const {
+    MappedVector<uint8_t> sketch(std::bit_ceil((sample_bytes_ / 4) + 1));
+    const auto get_counter = [&](uint64_t hash) -> uint8_t& { return sketch[hash & (sketch.size() - 1)]; };
+    for_each_sample_gram<GramBytes>([&](uint64_t hash, uint32_t) {
+      uint8_t& counter = get_counter(hash);
+      counter += counter < kMinKeyCount ? 1 : 0;
+    });
+    GramTable candidates;
+    for_each_sample_gram<GramBytes>([&](uint64_t hash, uint32_t sample_index) {
+      if (get_counter(hash) >= kMinKeyCount &&
+          (candidates.size() < get_max_entry_count() || candidates.contains(hash)))
+        candidates[hash].add_occurrence(sample_index);
+    });
+    GramTable frequent;
+    for (const auto& [hash, gram] : candidates) {
+      if (gram.count >= kMinKeyCount) frequent[hash].count = gram.count;
+    }
+    return frequent;
+  }
+
+  // Returns the distinct maximal runs of `frequent` grams, cut to `max_bytes`.
+  template <size_t GramBytes>
+  Pieces collect_pieces(const GramTable& frequent, size_t max_bytes) const {
+    Pieces pieces;
+    absl::flat_hash_set<uint64_t, absl::Hash<uint64_t>, std::equal_to<>, MappedAllocator<uint64_t>>
+        piece_hashes;
+    for (const std::string_view sample : samples_) {
+      if (stop_token_.stop_requested() || piece_hashes.size() >= get_max_entry_count()) break;
+      std::string_view run;
+      const auto finish_run = [&] {
+        if (!run.empty() && piece_hashes.insert(hash_bytes(run, seed_)).second) pieces.push_back(run);
+        run = {};
+      };
+      for_each_gram<GramBytes>(sample, [&](uint64_t hash, size_t offset) {
+        const bool is_frequent = frequent.contains(hash);
+        if (!is_frequent || run.size() == max_bytes) finish_run();
+        if (!is_frequent) return;
+        run = run.empty() ? sample.substr(offset, GramBytes) : std::string_view(run.data(), run.size() + 1);
+      });
+      finish_run();
+    }
+    return pieces;
+  }
+
+  // Greedy set cover with lazy updates. Removes the grams of each selected piece from `grams`.
+  void select_pieces(const Pieces& pieces, GramTable& grams, size_t max_bytes,
+                     MappedVector<ScoredPiece>& selected) const {
+    for (auto& [hash, gram] : grams) gram.last_text = 0;
+    uint32_t scoring_number = 0;
+    const auto compute_score = [&](std::string_view piece) {
+      uint64_t sum = 0;
+      ++scoring_number;
+      for_each_gram<kShortGramBytes>(piece, [&](uint64_t hash, size_t) {
+        const auto found = grams.find(hash);
+        if (found != grams.end() && std::exchange(found->second.last_text, scoring_number) != scoring_number)
+          sum += found->second.count;
+      });
+      return static_cast<float>(static_cast<double>(sum) /
+                                (static_cast<double>(piece.size()) + kPieceCostBytes));
+    };
+    std::priority_queue<ScoredPiece, MappedVector<ScoredPiece>> queue;
+    for (const std::string_view piece : pieces) queue.emplace(compute_score(piece), piece);
+    while (!queue.empty() && max_bytes >= kPrivateStringBytes && !stop_token_.stop_requested()) {
+      const auto [old_score, piece] = queue.top();
+      queue.pop();
+      const float score = piece.size() <= max_bytes ? compute_score(piece) : 0;
+      if (score == 0) continue;
+      if (score < 0.9F * old_score) {
+        queue.emplace(score, piece);
+        continue;
+      }
+      selected.emplace_back(score, piece);
+      max_bytes -= piece.size();
+      for_each_gram<kShortGramBytes>(piece, [&](uint64_t hash, size_t) { grams.erase(hash); });
+    }
+  }
+
+  const std::span<const std::string_view> samples_;
+  const std::stop_token& stop_token_;
+  const uint64_t seed_ = generate_secret();
+  size_t sample_bytes_ = 0;
+};
+
+// Prepends the entropy tables, which hold only symbol frequencies.
+std::string finalize_dictionary(std::string_view content, std::span<const std::string_view> samples) {
+  MappedVector<char> bytes;
+  MappedVector<size_t> sizes;
+  // Spread over the set, which is in the order of writing.
+  size_t total_bytes = 0;
+  for (const std::string_view sample : samples) total_bytes += sample.size();
+  for (size_t index = 0; index < samples.size(); index += (total_bytes / kEntropySampleBytes) + 1) {
+    bytes.insert(bytes.end(), samples[index].begin(), samples[index].end());
+    sizes.push_back(samples[index].size());
+  }
+  std::string dictionary(content.size() + kMaxEntropyTableBytes, '\0');
+  const size_t length = ZDICT_finalizeDictionary(dictionary.data(), dictionary.size(), content.data(),
+                                                 content.size(), bytes.data(), sizes.data(), sizes.size(),
+                                                 {.compressionLevel = kDictionaryCompressionLevel});
+  dictionary.resize(ZDICT_isError(length) != 0 ? 0 : length);
+  return dictionary;
+}
+
+}  // namespace
+
+std::string train_dictionary(std::span<const std::string_view> samples, size_t max_content_bytes,
+                             const std::stop_token& stop_token) {
+  const Trainer trainer(samples, stop_token);
+  std::string content = trainer.build_content(max_content_bytes);
+  if (content.size() < kMinContentBytes) return {};
+  for (int round = 0; round < kMaxScrubRounds; ++round) {
+    if (!trainer.scrub_rare_strings(content, static_cast<char>(0xF5 + round)))
+      return stop_token.stop_requested() ? std::string() : finalize_dictionary(content, samples);
+  }
+  return {};
+}
+
+}  // namespace memtide

@@ -1,0 +1,57 @@
+#include "cache/codec/training_schedule.h"
+
+#include <algorithm>
+
+namespace memtide {
+namespace {
+
+// Training costs about ten times as much for each byte as compressing does.
+constexpr uint32_t kMaxIntervalInSamples = 64;
+constexpr double kDriftFactor = 1.2;
+
+uint64_t get_max_sample_bytes(uint64_t capacity_bytes) {
+  return std::clamp(capacity_bytes / 4, TrainingSchedule::kMinSampleBytes, TrainingSchedule::kMaxSampleBytes);
+}
+
+}  // namespace
+
+std::optional<uint64_t> TrainingSchedule::poll_training(const WriteTotals& totals, uint64_t capacity_bytes) {
+  const uint64_t max_sample_bytes = get_max_sample_bytes(capacity_bytes);
+  detect_drift(totals, max_sample_bytes);
+  if (totals.plain_bytes < due_bytes_) return std::nullopt;
+  return is_compressible_ ? std::min(max_sample_bytes, totals.plain_bytes - start_bytes_) : kMinSampleBytes;
+}
+
+void TrainingSchedule::detect_drift(const WriteTotals& totals, uint64_t max_sample_bytes) {
+  const uint64_t window_bytes = totals.plain_bytes - window_start_.plain_bytes;
+  if (has_drifted_ || window_bytes < max_sample_bytes * window_scale_) return;
+  const double ratio = static_cast<double>(window_bytes) /
+                       std::max(1.0, static_cast<double>(totals.stored_bytes) - window_start_.stored_bytes);
+  window_start_ = totals;
+  if (!expected_ratio_) expected_ratio_ = ratio;
+  if (ratio < *expected_ratio_ * kDriftFactor && ratio > *expected_ratio_ / kDriftFactor) return;
+  // One more sample's worth of writes, so that the sample has only values from after the change.
+  has_drifted_ = true;
+  due_bytes_ = std::min(due_bytes_, totals.plain_bytes + max_sample_bytes);
+}
+
+void TrainingSchedule::record_start(const WriteTotals& totals, uint64_t capacity_bytes) {
+  interval_bytes_ =
+      std::min(4 * interval_bytes_, kMaxIntervalInSamples * get_max_sample_bytes(capacity_bytes));
+  due_bytes_ = totals.plain_bytes + interval_bytes_;
+}
+
+void TrainingSchedule::record_outcome(const WriteTotals& totals, TrainingOutcome outcome) {
+  if (has_drifted_)
+    window_scale_ = outcome.has_new_dictionary ? 1 : std::min(2 * window_scale_, kMaxIntervalInSamples);
+  if (outcome.is_compressible && !is_compressible_) {  // The small sample was a probe: start to grow it.
+    due_bytes_ = std::min(due_bytes_, totals.plain_bytes + kMinSampleBytes);
+    interval_bytes_ = 4 * kMinSampleBytes;
+  }
+  is_compressible_ = outcome.is_compressible;
+  has_drifted_ = false;
+  window_start_ = totals;
+  expected_ratio_.reset();
+}
+
+}  // namespace memtide

@@ -1,0 +1,77 @@
+// The stored form of a compressed value:
+//
+//   varint of (plain length << 5 | dictionary id << 1 | has block headers) | zstd blocks
+//
+// zstd's frame header is left out, and so is the block header of a value that is one compressed block. That
+// saves 9 bytes, where a whole value often takes 30. The functions are thread-safe.
+#pragma once
+
+#include <zstd.h>
+
+#include <cstdint>
+#include <memory>
+#include <optional>
+#include <span>
+#include <string_view>
+
+#include "base/types.h"
+
+namespace memtide {
+
+// 0 stands for no dictionary.
+using DictionaryId = uint8_t;
+inline constexpr uint32_t kDictionaryIdCount = 16;
+// One bit for each id.
+using DictionaryMask = uint16_t;
+
+// A worker compresses a value in one call, so these bound its other connections' wait to about 0.5 ms. Values
+// above the first limit gain little from a dictionary, and are compressed at a faster level.
+inline constexpr uint32_t kMaxDictionaryValueBytes = 64 * kKiB;
+inline constexpr uint32_t kMaxCompressibleBytes = 256 * kKiB;
+// Every value that incr accepts is shorter.
+inline constexpr uint32_t kMinCompressibleBytes = 32;
+inline constexpr int kDictionaryCompressionLevel = 6;
+
+// A trained zstd dictionary, prepared for one direction. Throws std::runtime_error if zstd rejects it.
+class EncodingDictionary {
+ public:
+  explicit EncodingDictionary(std::string_view bytes);
+  const ZSTD_CDict* get() const { return dictionary_.get(); }
+  size_t get_memory_bytes() const { return ZSTD_sizeof_CDict(get()); }
+
+ private:
+  std::unique_ptr<ZSTD_CDict, decltype(&ZSTD_freeCDict)> dictionary_;
+};
+
+class DecodingDictionary {
+ public:
+  explicit DecodingDictionary(std::string_view bytes);
+  const ZSTD_DDict* get() const { return dictionary_.get(); }
+  size_t get_memory_bytes() const { return ZSTD_sizeof_DDict(get()); }
+
+ private:
+  std::unique_ptr<ZSTD_DDict, decltype(&ZSTD_freeDDict)> dictionary_;
+};
+
+struct ValueFrame {
+  DictionaryMask get_dictionary_mask() const { return 1U << dictionary_id; }
+
+  uint32_t plain_bytes = 0;  // At most kMaxCompressibleBytes.
+  DictionaryId dictionary_id = 0;
+  bool has_block_headers = false;
+  std::string_view blocks;
+};
+
+// Returns nothing if the header is malformed. `stored` may be a prefix that includes the header.
+std::optional<ValueFrame> parse_frame(std::string_view stored);
+
+// Returns the stored form, or nothing if it would save less than an eighth. The result is valid until this
+// thread's next call. `value` has at most kMaxCompressibleBytes; `dictionary` is null if `dictionary_id` is
+// 0.
+std::optional<std::string_view> encode_frame(std::string_view value, DictionaryId dictionary_id,
+                                             const EncodingDictionary* dictionary);
+
+// Writes frame.plain_bytes bytes. Returns false, and stays within them, if the frame is malformed.
+bool decode_frame(const ValueFrame& frame, const DecodingDictionary* dictionary, char* destination);
+
+}  // namespace memtide
