@@ -6,9 +6,11 @@ memtide_add_test(bench
     request_stream_test.cpp
     round_session_test.cpp
     trace_test.cpp
+    values_test.cpp
     workload_test.cpp
   DEPENDS memtide_bench_throughput)
 
 memtide_add_fuzzer(bench_workload SOURCES workload_fuzzer.cpp DEPENDS memtide_workload DICTIONARY workload.dict)
+memtide_add_fuzzer(bench_corpus SOURCES corpus_fuzzer.cpp DEPENDS memtide_workload)
 memtide_add_fuzzer(bench_trace SOURCES trace_fuzzer.cpp DEPENDS memtide_workload)
 memtide_add_fuzzer(bench_reply SOURCES reply_fuzzer.cpp DEPENDS memtide_bench_throughput DICTIONARY reply.dict)

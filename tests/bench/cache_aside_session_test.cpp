@@ -50,7 +50,7 @@ class CacheAsideSessionTest : public testing::Test {
   const Counters& get_counters() const { return state_.result.phases[1]; }
 
   Workload workload_ = make_single_tenant_workload("rate = 1\nkeys = 9\nvalue_size = '40B'\nttl = '1m'");
-  std::vector<LatencyHistogram> latencies_{2};
+  std::vector<PhaseLatencies> latencies_{2};
   TenantState state_{workload_.tenants[0], ItemFormat(0, kMinKeyBytes, kSecret),
                      make_tenant_result(workload_, workload_.tenants[0]), latencies_};
   CacheAsideSession session_{state_};
@@ -70,7 +70,7 @@ TEST_F(CacheAsideSessionTest, CountsAndFillsTheKeysThatAReplySkips) {
   EXPECT_EQ(get_counters().misses, 2);
   EXPECT_EQ(get_counters().get_wrong_values(), 0);
   EXPECT_EQ(state_.result.database_reads[2], 2);
-  EXPECT_NEAR(to_seconds(latencies_[1].get_quantile(0.5)), 0.003, 0.0001);
+  EXPECT_NEAR(to_seconds(latencies_[1].cache.get_quantile(0.5)), 0.003, 0.0001);
   EXPECT_THAT(session_.get_output(), StartsWith("set " + format_key(1)));
   EXPECT_THAT(session_.get_output(), HasSubstr("set " + format_key(3)));
 }
@@ -83,6 +83,47 @@ TEST_F(CacheAsideSessionTest, GetsInFlightShareOneDatabaseRead) {
   EXPECT_EQ(get_counters().sets, 1);
   exchange_messages({{1}}, "STORED\r\nEND\r\n");
   EXPECT_EQ(get_counters().misses, 2);
+}
+
+TEST_F(CacheAsideSessionTest, FillsWaitForASaturatedDatabase) {
+  using std::chrono::milliseconds;
+  state_.database.emplace(Database{milliseconds(10), 2});
+  state_.database_timeout = milliseconds(25);
+  // The replies arrive at 3 ms. Two reads end at 13 ms, two at 23 ms, and the fifth times out at 28 ms.
+  exchange_messages({{1}, {2}, {3}, {4}, {5}}, "END\r\n");
+  exchange_messages({{1}}, "END\r\n");
+  EXPECT_EQ(get_counters().misses, 5);
+  EXPECT_EQ(get_counters().coalesced_misses, 1);
+  for (const auto& [quantile, seconds] : {std::pair(0.49, 0.013), {0.8, 0.023}, {1, 0.028}}) {
+    EXPECT_NEAR(to_seconds(latencies_[1].application.get_quantile(quantile)), seconds, 0.0005);
+  }
+  for (const auto& [time, set_count] : {std::pair(12, 0), {13, 2}, {22, 2}, {23, 4}, {1000, 4}}) {
+    session_.submit_due_fills(TimePoint(milliseconds(time)));
+    EXPECT_EQ(get_counters().sets, set_count) << time;
+  }
+}
+
+TEST_F(CacheAsideSessionTest, SourceWithoutFillsSendsNoSetAfterAMiss) {
+  workload_.tenants[0].sources[0].fills_misses = false;
+  exchange_messages({{1}, {1}}, "END\r\n");
+  EXPECT_EQ(get_counters().misses, 2);
+  EXPECT_EQ(session_.get_output(), "");
+}
+
+TEST_F(CacheAsideSessionTest, StoresAndVerifiesTheRecordsOfACorpus) {
+  Source& source = workload_.tenants[0].sources[0];
+  source.corpus = std::make_shared<Corpus>(Corpus{"first", "second"});
+  source.value_sizes = std::make_shared<std::vector<uint32_t>>(std::vector{5U, 6U});
+  submit_requests({{1, Operation::kSet}});
+  EXPECT_EQ(session_.get_output(), "set " + format_key(1) + " 0 60 6\r\nsecond\r\n");
+  exchange_messages({}, "STORED\r\n");
+  read_value(1, "second");
+  EXPECT_EQ(get_counters().get_wrong_values(), 0);
+  read_value(1, "first");
+  EXPECT_EQ(get_counters().corrupt_values, 1);
+  exchange_messages({{1, Operation::kDelete}}, "DELETED\r\n");
+  read_value(1, "second");
+  EXPECT_EQ(get_counters().stale_values, 1);
 }
 
 TEST_F(CacheAsideSessionTest, AcceptsRepliesSplitAtAnyByte) {
@@ -113,6 +154,13 @@ TEST_F(CacheAsideSessionTest, DetectsAValueThatSurvivesADeleteOrARefusedSet) {
   read_value(2, make_value(2, 2));
   EXPECT_EQ(get_counters().stale_values, 2);
   EXPECT_EQ(get_counters().failed_mutations, 1);
+}
+
+TEST_F(CacheAsideSessionTest, DetectsTheLatestSetAfterItsDelete) {
+  store_key(1);
+  exchange_messages({{1, Operation::kDelete}}, "DELETED\r\n");
+  read_value(1, make_value(1, 1));
+  EXPECT_EQ(get_counters().stale_values, 1);
 }
 
 TEST_F(CacheAsideSessionTest, DetectsAnotherTenantsOrKeysValue) {

@@ -9,7 +9,7 @@ namespace {
 
 void fuzz_cache_aside_session(std::string_view input) {
   static const Workload kWorkload = make_single_tenant_workload("rate = 1\nkeys = 9\nvalue_size = '8B'");
-  std::vector<LatencyHistogram> latencies(kWorkload.phases.size());
+  std::vector<PhaseLatencies> latencies(kWorkload.phases.size());
   TenantState state{kWorkload.tenants[0], ItemFormat(0, kMinKeyBytes, 0),
                     make_tenant_result(kWorkload, kWorkload.tenants[0]), latencies};
   CacheAsideSession session(state);

@@ -1,6 +1,7 @@
 #include <gmock/gmock.h>
 
 #include <algorithm>
+#include <map>
 #include <set>
 #include <span>
 
@@ -102,6 +103,77 @@ TEST(RequestStreamTest, DriftReplacesTheHotSet) {
   EXPECT_NEAR(collect_keys(requests).size(), 100 + 50 * 10, 15);
   const std::set<KeyId> first_keys = collect_keys(std::span(requests).first(500));
   for (const KeyId key : collect_keys(std::span(requests).last(500))) EXPECT_FALSE(first_keys.contains(key));
+}
+
+TEST(RequestStreamTest, LoadsSetTheKeysInOrder) {
+  KeyId expected_key = 0;
+  const auto requests = list_sale_requests("rate = 500\nkeys = 37\nphase.sale.loads = 0.5");
+  for (const Request& request : requests) {
+    if (request.operation != Operation::kSet) continue;
+    ASSERT_EQ(request.key, expected_key++ % 37);
+  }
+  EXPECT_NEAR(expected_key, requests.size() / 2.0, 150);
+}
+
+// For each key, the time and the operation of its requests.
+using KeyHistories = std::map<KeyId, std::vector<std::pair<double, Operation>>>;
+
+KeyHistories list_key_histories(const Workload& workload) {
+  KeyHistories histories;
+  RequestStream stream(workload.phases, workload.tenants[0]);
+  double previous_seconds = 0;
+  for (Batch batch; stream.generate_batch(batch);) {
+    EXPECT_GE(batch.seconds, std::exchange(previous_seconds, batch.seconds));
+    EXPECT_EQ(batch.phase_index, batch.seconds < 10 ? 0 : 1);
+    for (const Request& request : batch.requests)
+      histories[request.key].emplace_back(batch.seconds, request.operation);
+  }
+  return histories;
+}
+
+TEST(RequestStreamTest, SessionIsWrittenAndThenReadAfterEachDelay) {
+  using enum Operation;
+  const std::map<std::string, std::vector<Operation>> cases = {
+      {"", {kSet, kGet, kGet}},
+      {"first_request = 'get'", {kGet, kGet, kGet}},
+      {"first_request = 'get'\non_miss = 'nothing'", {kGet, kSet, kGet, kGet}},
+      {"writes = 1\ndeletes = 1", {kSet, kGet, kSet, kGet, kDelete}}};
+  for (const auto& [settings, expected] : cases) {
+    const KeyHistories histories = list_key_histories(make_single_tenant_workload(
+        "pattern = 'session'\nrate = 200\nreads = 2\nread_delay = '3s'\nphase.sale.rate = 0\n" + settings));
+    EXPECT_NEAR(histories.size(), 2000, 600);
+    for (const auto& [key, history] : histories) {
+      ASSERT_TRUE(std::ranges::equal(history, expected, {}, &std::pair<double, Operation>::second))
+          << settings;
+      ASSERT_NEAR(history.back().first - history.front().first, 6, 1e-9);
+    }
+  }
+}
+
+TEST(RequestStreamTest, ReadShareLeavesSessionsUnread) {
+  const KeyHistories histories = list_key_histories(make_single_tenant_workload(
+      "pattern = 'session'\nrate = 1000\nread_share = 0.25\ndelay_spread = 5\nphase.sale.rate = 0"));
+  const auto is_read = [](const auto& entry) { return entry.second.size() == 2; };
+  EXPECT_NEAR(std::ranges::count_if(histories, is_read), 0.25 * histories.size(), 200);
+}
+
+TEST(RequestStreamTest, SourcesHaveTheirOwnKeysAndItems) {
+  const Workload workload = make_single_tenant_workload(R"(rate = 100
+pattern = "scan"
+value_size = "10B"
+source = [{ rate = 300, pattern = "session", read_share = 0, value_size = "20B", ttl = "5s" },
+          { rate = 500, keys = 7, value_size = "3MiB", writes = 1 }])");
+  const Tenant& tenant = workload.tenants[0];
+  std::map<uint32_t, size_t> key_counts;
+  for (const auto& [key, history] : list_key_histories(workload)) {
+    const uint32_t value_bytes = get_value_bytes(tenant, key);
+    ++key_counts[value_bytes];
+    ASSERT_EQ(history.front().second, value_bytes == 10 ? Operation::kGet : Operation::kSet);
+    ASSERT_EQ(get_source(tenant, key).ttl_seconds, value_bytes == 20 ? 5 : 0);
+  }
+  EXPECT_NEAR(key_counts[10], 2000, 600);
+  EXPECT_NEAR(key_counts[20], 6000, 1000);
+  EXPECT_EQ(key_counts[3 * kMiB], 7);
 }
 
 TEST(RequestStreamTest, PrefillStoresColdKeysBeforeHotOnes) {

@@ -40,6 +40,7 @@ TEST(TraceTest, ReadsEachSpellingOfTheSameTrace) {
         "Export of Monday\n\nKey;Value Size;OPERATION\na;100;GET\n;;\n\nb;20.0;replace\na;;Delete\n",
         "time\toperation\tkey\tvalue-size\n1\tgets\ta\t1e2\n2\tadd\tb\t20\n3\tdelete\ta\t7\n",
         "\"key\", \"value_size\", \"operation\"\n\"a,1\", 100, get\n\"a,2\", 20, set,\n\"a,1\", 0, delete\n",
+        "key,op,size\na,GET,100\nb,SET_LEASE,20\na,DELETE,0\n",
         "key|value_size|operation\na|0|get\nb|20|set\nkey|value_size|operation\na|100|delete\n"}) {
     const Result<Trace> trace = parse_text(text);
     ASSERT_TRUE(trace) << trace.error() << " for " << text;
@@ -48,6 +49,12 @@ TEST(TraceTest, ReadsEachSpellingOfTheSameTrace) {
         << text;
     EXPECT_THAT(trace->value_sizes, ElementsAre(100, 20)) << text;
   }
+}
+
+TEST(TraceTest, NamesTheColumnsThatItIgnores) {
+  const Trace trace = parse_text("size,key,op_count,value_size,\n90,a,1,60,\n").value();
+  EXPECT_THAT(trace.ignored_columns, ElementsAre("size", "op_count"));
+  EXPECT_THAT(trace.value_sizes, ElementsAre(60));
 }
 
 TEST(TraceTest, ClampsSizesAndLeavesUnknownOnesZero) {
@@ -60,7 +67,7 @@ TEST(TraceTest, ErrorsNameTheLineAndTheCause) {
       {"", "test.csv:1: no header row with a 'key' column"},
       {"a,1\nb,2\n", "test.csv:1: no header row with a 'key' column"},
       {"key\n", "test.csv:2: the trace has no requests"},
-      {"key,Key\n", "test.csv:1: the column 'Key' appears twice"},
+      {"key,Key\n", "test.csv:1: the column 'key' appears twice"},
       {"key,value_size\na,1\n\nb\n", "test.csv:4: the row has 1 fields, but the header has 2"},
       {"key,value_size\na,1,024\n", "test.csv:2: the row has 3 fields"},
       {"key;value_size\na;1.000\n", "test.csv:2: value_size '1.000' is not a whole number"},

@@ -9,8 +9,9 @@ extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
       "servers = 1\nphase = [{name = 'base', duration = '1s'}, {name = 'sale', duration = '1s'}]\n"
       "[[tenant]]\nname = 'shop'\nsize = '4MiB'\nrate = 100\nkeys = 10\n";
   for (const std::string& document : {text, valid_start + text}) {
-    // A directory is no trace, so the input cannot make the reader open a file.
-    const auto workload = bench::parse_workload(document, "fuzz.toml", {.trace_path = "."});
+    // A directory is no trace or corpus, so the input cannot make the reader open a file.
+    const auto workload =
+        bench::parse_workload(document, "fuzz.toml", {.trace_path = ".", .corpus_path = "."});
     if (!workload || workload->tenants.back().size_bytes > 64 * kMiB) continue;
     bench::RequestStream stream(workload->phases, workload->tenants.back());
     bench::Batch batch;

@@ -1,1 +1,2 @@
 memtide_add_test(fault_scenario SOURCES fault_scenario_test.cpp DEPENDS memtide_sim)
+memtide_add_test(search SOURCES search_test.cpp DEPENDS memtide_sim_search)

@@ -4,5 +4,5 @@ add_subdirectory(report)
 add_subdirectory(systems)
 add_subdirectory(throughput)
 
-add_executable(memtide-bench main.cpp throughput_commands.cpp workload_commands.cpp)
+add_executable(memtide-bench density_command.cpp main.cpp throughput_commands.cpp workload_commands.cpp)
 target_link_libraries(memtide-bench PRIVATE memtide_bench_throughput CLI11::CLI11)

@@ -140,6 +140,8 @@ void add_workload_options(CLI::App& command, Arguments& arguments, int max_file_
   command.add_option("--trace", options.trace_path,
                      "CSV or .csv.zst file that replaces the workload's traces");
   command.add_option("--trace-directory", options.trace_directory, "Where the workload's traces are");
+  command.add_option("--corpus", options.corpus_path, "File of records that replaces the workload's corpora");
+  command.add_option("--corpus-directory", options.corpus_directory, "Where the workload's corpora are");
   command.add_option("--seed", options.seed, "Replaces the workload's seed");
   command.add_option("--slowdown", options.slowdown, "Multiplies durations and TTLs, and divides rates")
       ->check(CLI::Range(0.01, 100.0));

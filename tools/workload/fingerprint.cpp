@@ -12,6 +12,7 @@ uint64_t compute_fingerprint(const Workload& workload, const TraceMap& traces) {
     ((hash = hash_bytes(fmt::to_string(values), hash)), ...);
   };
   for (const Phase& phase : workload.phases) add_values(phase.name, phase.end_seconds, phase.is_measured);
+  if (workload.database) add_values(workload.database->latency.count(), workload.database->concurrency);
   for (const auto& [path, trace] : traces) {
     for (const Request& request : trace->requests) {
       hash = hash_integer(request.key, hash + static_cast<int>(request.operation));

@@ -10,7 +10,9 @@
 
 namespace memtide::bench {
 
-using TraceMap = std::map<std::filesystem::path, std::shared_ptr<const Trace>>;
+template <typename T>
+using FileMap = std::map<std::filesystem::path, std::shared_ptr<const T>>;
+using TraceMap = FileMap<Trace>;
 
 // `traces` has each trace of the workload's tenants once.
 uint64_t compute_fingerprint(const Workload& workload, const TraceMap& traces);

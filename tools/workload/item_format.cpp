@@ -81,21 +81,32 @@ void ItemFormat::append_value(std::string& output, KeyId key, uint32_t version, 
                 [&](size_t, std::string_view block) { output.append(block); });
 }
 
-ValueStatus ItemFormat::verify_value(std::string_view value, KeyId key, uint32_t value_bytes) const {
-  if (value.size() < sizeof(ValueHeader)) return ValueStatus::kCorrupt;
+ValueCheck ItemFormat::verify_value(std::string_view value, KeyId key, uint32_t value_bytes) const {
+  if (value.size() < sizeof(ValueHeader)) return {ValueStatus::kCorrupt};
   const uint64_t key_hash = hash_integer(key, tenant_secret_);
   const ValueHeader header = read_header(value);
-  if (header.fingerprint != static_cast<uint32_t>(key_hash)) return ValueStatus::kForeign;
-  if (value.size() != value_bytes) return ValueStatus::kCorrupt;
+  if (header.fingerprint != static_cast<uint32_t>(key_hash)) return {ValueStatus::kForeign};
+  if (value.size() != value_bytes) return {ValueStatus::kCorrupt};
+  const uint32_t version = mask_version(header.masked_version, key_hash);
   bool is_equal = true;
-  generate_body(
-      key_hash, mask_version(header.masked_version, key_hash), value_bytes,
-      [&](size_t offset, std::string_view block) { is_equal &= value.substr(offset).starts_with(block); });
-  return is_equal ? ValueStatus::kIntact : ValueStatus::kCorrupt;
+  generate_body(key_hash, version, value_bytes, [&](size_t offset, std::string_view block) {
+    is_equal &= value.substr(offset).starts_with(block);
+  });
+  return {is_equal ? ValueStatus::kIntact : ValueStatus::kCorrupt, version};
 }
 
-uint32_t ItemFormat::get_version(std::string_view value, KeyId key) const {
-  return mask_version(read_header(value).masked_version, hash_integer(key, tenant_secret_));
+void ItemFormat::append_value(std::string& output, const Tenant& tenant, KeyId key, uint32_t version) const {
+  if (const Source& source = get_source(tenant, key); source.corpus) {
+    output += source.corpus->at(key - source.first_key);
+  } else {
+    append_value(output, key, version, get_value_bytes(tenant, key));
+  }
+}
+
+ValueCheck ItemFormat::verify_value(std::string_view value, const Tenant& tenant, KeyId key) const {
+  const Source& source = get_source(tenant, key);
+  if (!source.corpus) return verify_value(value, key, get_value_bytes(tenant, key));
+  return {value == source.corpus->at(key - source.first_key) ? ValueStatus::kIntact : ValueStatus::kCorrupt};
 }
 
 }  // namespace memtide::bench

@@ -5,10 +5,11 @@
 #pragma once
 
 #include <cstdint>
+#include <optional>
 #include <string>
 #include <string_view>
 
-#include "tools/workload/request.h"
+#include "tools/workload/workload.h"
 
 namespace memtide::bench {
 
@@ -16,6 +17,11 @@ namespace memtide::bench {
 inline constexpr size_t kKeyIdDigits = 8;
 
 enum class ValueStatus : uint8_t { kIntact, kForeign, kCorrupt };
+
+struct ValueCheck {
+  ValueStatus status = ValueStatus::kCorrupt;
+  std::optional<uint32_t> version;  // Of an intact value. A corpus's record is the same in every version.
+};
 
 class ItemFormat {
  public:
@@ -27,10 +33,12 @@ class ItemFormat {
 
   // `value_bytes` is between kMinValueBytes and kMaxValueBytes.
   void append_value(std::string& output, KeyId key, uint32_t version, uint32_t value_bytes) const;
-  // kIntact means that append_value produced `value` for this tenant and `key`, with get_version.
-  ValueStatus verify_value(std::string_view value, KeyId key, uint32_t value_bytes) const;
-  // Requires an intact value.
-  uint32_t get_version(std::string_view value, KeyId key) const;
+  // kIntact means that append_value produced `value` for this tenant and `key`.
+  ValueCheck verify_value(std::string_view value, KeyId key, uint32_t value_bytes) const;
+
+  // These use the size or the corpus's record that `tenant` has for `key`.
+  void append_value(std::string& output, const Tenant& tenant, KeyId key, uint32_t version) const;
+  ValueCheck verify_value(std::string_view value, const Tenant& tenant, KeyId key) const;
 
  private:
   std::string key_prefix_;

@@ -6,14 +6,21 @@
 
 namespace memtide::bench {
 
-bool assign_key_ranges(const std::vector<Phase>& phases, Tenant& tenant) {
-  double key_count = 0;
+Result<> assign_key_ranges(const std::vector<Phase>& phases, Tenant& tenant) {
+  double total_count = 0;
   for (size_t index = 0; index < tenant.sources.size(); ++index) {
-    tenant.sources[index].first_key = static_cast<KeyId>(key_count);
-    key_count += std::ceil(bound_key_count(phases, tenant, index));
-    if (key_count > kMaxKeysPerTenant) return false;
+    Source& source = tenant.sources[index];
+    source.first_key = static_cast<KeyId>(total_count);
+    const double key_count = std::ceil(bound_key_count(phases, tenant, index));
+    if (source.corpus && key_count > static_cast<double>(source.corpus->size())) {
+      return make_error("the tenant could use {:.0f} keys of a corpus with {} distinct records", key_count,
+                        source.corpus->size());
+    }
+    total_count += key_count;
+    if (total_count > kMaxKeysPerTenant)
+      return make_error("the tenant could use more than {} keys", kMaxKeysPerTenant);
   }
-  return true;
+  return {};
 }
 
 RequestStream::RequestStream(const std::vector<Phase>& phases, const Tenant& tenant)

@@ -11,8 +11,9 @@ namespace memtide::bench {
 
 inline constexpr double kMaxKeysPerTenant = 2e9;
 
-// Sets each source's first_key. Returns false if the tenant could use more than kMaxKeysPerTenant keys.
-bool assign_key_ranges(const std::vector<Phase>& phases, Tenant& tenant);
+// Sets each source's first_key. Fails if the tenant could use more than kMaxKeysPerTenant keys, or a source
+// more keys than its corpus has records.
+Result<> assign_key_ranges(const std::vector<Phase>& phases, Tenant& tenant);
 
 class RequestStream {
  public:

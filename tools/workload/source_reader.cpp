@@ -83,6 +83,18 @@ Traffic read_traffic(TableReader& reader, Traffic traffic, const Source& source,
   return traffic;
 }
 
+// `option_name` is that of the command-line option that replaces `path`.
+template <typename T>
+Result<std::shared_ptr<const T>> load_once(const std::filesystem::path& path, std::string_view option_name,
+                                           Result<T> (*load)(const std::filesystem::path&),
+                                           FileMap<T>& files) {
+  if (const auto found = files.find(path); found != files.end()) return found->second;
+  if (std::error_code ignored; !std::filesystem::is_regular_file(path, ignored)) {
+    return make_error("{0} is not a file; pass --{1} or --{1}-directory", path.string(), option_name);
+  }
+  return load(path).map([&](T contents) { return files[path] = std::make_shared<T>(std::move(contents)); });
+}
+
 void record_surge_phase(Tenant& tenant, uint32_t phase_index) {
   tenant.surge_phase =
       tenant.role == Role::kSurging ? std::min(tenant.surge_phase, phase_index) : phase_index;
@@ -94,7 +106,7 @@ void record_surge_phase(Tenant& tenant, uint32_t phase_index) {
 
 std::vector<std::string_view> add_source_keys(std::vector<std::string_view> keys) {
   keys.insert(keys.end(),
-              {"value_size", "value_sigma", "max_value_size", "ttl", "on_miss", "trace", "phase"});
+              {"value_size", "value_sigma", "max_value_size", "ttl", "on_miss", "trace", "corpus", "phase"});
   return add_traffic_keys(std::move(keys));
 }
 
@@ -105,6 +117,7 @@ bool has_source_key(const TableReader& reader) {
 void SourceReader::add_source(TableReader& reader, Tenant& tenant) {
   reader.require_keys({"rate"});
   Source source = read_items(reader);
+  read_corpus(reader, tenant, source);
   if (file_.get_error()) return;
   const Traffic base = read_traffic(reader, {.pattern = source.trace ? Pattern::kTrace : Pattern::kZipf},
                                     source, tenant.key_bytes);
@@ -132,20 +145,33 @@ Source SourceReader::read_items(TableReader& reader) {
   reader.read_value("ttl", ttl, restrict_range(parse_duration, "1s", "1d"));
   source.ttl_seconds = static_cast<uint32_t>(std::ceil(to_seconds(ttl) * options_.slowdown));
   reader.read_value("on_miss", source.fills_misses, make_choice_parser<bool>({"nothing", "set"}));
-  reader.read_value("trace", source.trace, [this](const std::string& text) { return find_trace(text); });
+  reader.read_value("trace", source.trace, [this](const std::string& text) {
+    const std::filesystem::path& base =
+        options_.trace_directory.empty() ? directory_ : options_.trace_directory;
+    return load_once(options_.trace_path.empty() ? base / text : options_.trace_path, "trace", load_trace,
+                     traces_);
+  });
   return source;
 }
 
-Result<std::shared_ptr<const Trace>> SourceReader::find_trace(const std::string& name) {
-  std::filesystem::path path = options_.trace_path;
-  if (path.empty()) path = (options_.trace_directory.empty() ? directory_ : options_.trace_directory) / name;
-  std::shared_ptr<const Trace>& trace = traces_[path];
-  if (trace) return trace;
-  if (std::error_code ignored; !std::filesystem::is_regular_file(path, ignored)) {
-    return make_error("{} is not a file; pass --trace or --trace-directory", path.string());
+void SourceReader::read_corpus(TableReader& reader, const Tenant& tenant, Source& source) {
+  reader.read_value("corpus", source.corpus, [this](const std::string& text) {
+    const std::filesystem::path& base =
+        options_.corpus_directory.empty() ? directory_ : options_.corpus_directory;
+    return load_once(options_.corpus_path.empty() ? base / text : options_.corpus_path, "corpus", load_corpus,
+                     corpora_);
+  });
+  if (!source.corpus) return;
+  if (reader.has_key("value_size") || reader.has_key("value_sigma") || reader.has_key("max_value_size")) {
+    reader.report_error("corpus",
+                        "a corpus sets the value sizes; remove value_size, value_sigma and max_value_size");
+  } else if (std::ranges::count(tenant.sources, source.corpus, &Source::corpus) != 0) {
+    reader.report_error("corpus",
+                        "two sources of a tenant have this corpus, so a record would have two keys");
   }
-  return load_trace(path).map(
-      [&](Trace loaded) { return trace = std::make_shared<Trace>(std::move(loaded)); });
+  std::vector<uint32_t> sizes(source.corpus->size());
+  std::ranges::transform(*source.corpus, sizes.begin(), std::ranges::size);
+  source.value_sizes = std::make_shared<std::vector<uint32_t>>(std::move(sizes));
 }
 
 }  // namespace memtide::bench

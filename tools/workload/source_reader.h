@@ -29,13 +29,14 @@ class SourceReader {
 
  private:
   Source read_items(TableReader& reader);
-  Result<std::shared_ptr<const Trace>> find_trace(const std::string& name);
+  void read_corpus(TableReader& reader, const Tenant& tenant, Source& source);
 
   TomlFile& file_;
   const std::vector<std::string_view>& phase_names_;
   std::filesystem::path directory_;
   const WorkloadOptions& options_;
   TraceMap traces_;
+  FileMap<Corpus> corpora_;
 };
 
 }  // namespace memtide::bench

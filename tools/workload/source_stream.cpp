@@ -41,9 +41,11 @@ uint32_t advance_position(uint32_t& position, uint32_t count) {
 
 double bound_key_count(const std::vector<Phase>& phases, const Tenant& tenant, size_t source_index) {
   const Source& source = tenant.sources[source_index];
-  double key_count = get_prefill_bytes(tenant, source_index) /
-                     (tenant.key_bytes + std::ranges::min(*source.value_sizes) + kItemOverheadBytes);
-  key_count += 1 + (source.trace ? static_cast<double>(source.trace->value_sizes.size()) : 0);
+  double key_count = source.trace ? static_cast<double>(source.trace->value_sizes.size()) : 0;
+  if (!source.corpus) {
+    key_count += 1 + get_prefill_bytes(tenant, source_index) /
+                         (tenant.key_bytes + std::ranges::min(*source.value_sizes) + kItemOverheadBytes);
+  }
   for (const auto& [name, count] : count_keys_by_set(phases, source)) key_count += count;
   for (size_t index = 0; index < phases.size(); ++index) {
     const Traffic& traffic = source.traffic[index];
@@ -79,7 +81,8 @@ void SourceStream::plan_prefill(double prefill_bytes) {
   while (prefill_hot_count_ < hot_count && reserve_item(first_hot_key + prefill_hot_count_)) {
     ++prefill_hot_count_;
   }
-  while (reserve_item(first_cold_key_ + prefill_cold_count_)) ++prefill_cold_count_;
+  // A corpus has no records to spare for cold keys.
+  while (!source_.corpus && reserve_item(first_cold_key_ + prefill_cold_count_)) ++prefill_cold_count_;
 }
 
 std::vector<KeyId> SourceStream::list_prefill_keys() const {

@@ -2,14 +2,13 @@
 
 #include <absl/container/flat_hash_map.h>
 #include <absl/strings/ascii.h>
-#include <absl/strings/match.h>
 #include <absl/strings/numbers.h>
 #include <absl/strings/str_replace.h>
 #include <csv.h>
+#include <fmt/format.h>
 
 #include <algorithm>
 #include <cmath>
-#include <fstream>
 #include <optional>
 #include <string>
 
@@ -59,31 +58,47 @@ struct Header {
   std::optional<size_t> operation_column;
 };
 
+// Returns the column with the first of `candidates` that occurs in `names`.
+Result<std::optional<size_t>> find_column(const std::vector<std::string>& names, const Header& header,
+                                          std::initializer_list<std::string_view> candidates) {
+  for (const std::string_view candidate : candidates) {
+    const size_t index = std::ranges::find(names, candidate) - names.begin();
+    if (index == names.size()) continue;
+    if (std::ranges::count(names, candidate) > 1)
+      return make_error("the column '{}' appears twice", header.fields[index]);
+    return index;
+  }
+  return std::nullopt;
+}
+
 // Returns the header if `line` has a `key` column under one of kDelimiters.
 Result<std::optional<Header>> parse_header(std::string_view line, RowSplitter& splitter) {
   for (const char delimiter : kDelimiters) {
     Header header{.delimiter = delimiter, .fields = splitter.split_line(line, delimiter)};
-    for (size_t index = 0; index < header.fields.size(); ++index) {
-      const std::string name =
-          absl::StrReplaceAll(absl::AsciiStrToLower(header.fields[index]), {{"_", ""}, {" ", ""}, {"-", ""}});
-      std::optional<size_t>* column = name == "key"         ? &header.key_column
-                                      : name == "valuesize" ? &header.size_column
-                                      : name == "operation" ? &header.operation_column
-                                                            : nullptr;
-      if (column == nullptr) continue;
-      if (column->has_value()) return make_error("the column '{}' appears twice", header.fields[index]);
-      *column = index;
+    std::vector<std::string> names;
+    names.reserve(header.fields.size());
+    for (const std::string& field : header.fields) {
+      names.push_back(absl::StrReplaceAll(absl::AsciiStrToLower(field), {{"_", ""}, {" ", ""}, {"-", ""}}));
     }
-    if (header.key_column) return header;
+    if (std::ranges::count(names, "key") == 0) continue;
+    for (const auto& [column, found] :
+         {std::pair(&header.key_column, find_column(names, header, {"key"})),
+          {&header.size_column, find_column(names, header, {"valuesize", "size"})},
+          {&header.operation_column, find_column(names, header, {"operation", "op"})}}) {
+      if (!found) return tl::unexpected(found.error());
+      *column = *found;
+    }
+    return header;
   }
   return std::nullopt;
 }
 
 Result<Operation> parse_operation(const std::string& text) {
   const std::string name = absl::AsciiStrToLower(text);
-  if (name == "get" || name == "gets") return Operation::kGet;
+  if (name == "get" || name == "gets" || name == "get_lease") return Operation::kGet;
   if (name == "delete") return Operation::kDelete;
-  for (const char* mutation : {"set", "add", "replace", "cas", "append", "prepend", "incr", "decr"}) {
+  for (const char* mutation :
+       {"set", "set_lease", "add", "replace", "cas", "append", "prepend", "incr", "decr"}) {
     if (name == mutation) return Operation::kSet;
   }
   return make_error("operation '{}' is not get, set, delete or another memcached storage command", text);
@@ -107,7 +122,9 @@ class TraceBuilder {
  public:
   Result<> add_line(std::string_view line) {
     if (!header_) {
-      return parse_header(line, splitter_).map([this](auto header) { header_ = std::move(header); });
+      return parse_header(line, splitter_).map([this](const std::optional<Header>& header) {
+        if (header) set_header(*header);
+      });
     }
     const auto& fields = splitter_.split_line(line, header_->delimiter);
     const auto is_empty = [](const std::string& field) { return field.empty(); };
@@ -126,6 +143,16 @@ class TraceBuilder {
   Trace take_trace() { return std::move(trace_); }
 
  private:
+  void set_header(const Header& header) {
+    header_ = header;
+    for (size_t index = 0; index < header.fields.size(); ++index) {
+      if (header.fields[index].empty() || index == header.key_column || index == header.size_column ||
+          index == header.operation_column)
+        continue;
+      trace_.ignored_columns.push_back(header.fields[index]);
+    }
+  }
+
   Result<> add_row(const std::vector<std::string>& fields, const Header& header) {
     const std::string& key = fields[header.key_column.value_or(0)];
     if (key.empty()) return make_error("the key is empty");
@@ -186,12 +213,13 @@ Result<Trace> parse_trace(std::streambuf& input, std::string_view source_name) {
 }
 
 Result<Trace> load_trace(const std::filesystem::path& path) {
-  std::ifstream file(path, std::ios::binary);
-  if (!file) return make_error("cannot open {}: {}", path.string(), describe_errno());
-  if (!absl::EqualsIgnoreCase(path.extension().string(), ".zst"))
-    return parse_trace(*file.rdbuf(), path.string());
-  ZstdBuffer buffer(file);
-  return parse_trace(buffer, path.string());
+  Result<Trace> trace = parse_file(path, parse_trace);
+  if (trace && !trace->ignored_columns.empty()) {
+    fmt::print(stderr, "{}\n",
+               escape_control_characters(fmt::format("warning: {}: ignoring the columns {}", path.string(),
+                                                     fmt::join(trace->ignored_columns, ", "))));
+  }
+  return trace;
 }
 
 }  // namespace memtide::bench

@@ -20,6 +20,7 @@ size_t get_source_index(const Tenant& tenant, KeyId key) {
 
 uint32_t get_value_bytes(const Tenant& tenant, KeyId key) {
   const Source& source = get_source(tenant, key);
+  if (source.corpus) return source.value_sizes->at(key - source.first_key);
   if (const KeyId trace_key = key - source.first_key; source.trace &&
                                                       trace_key < source.trace->value_sizes.size() &&
                                                       source.trace->value_sizes[trace_key] != 0) {

@@ -13,6 +13,7 @@
 #include "base/clock.h"
 #include "base/result.h"
 #include "base/types.h"
+#include "tools/workload/corpus.h"
 #include "tools/workload/trace.h"
 
 namespace memtide::bench {
@@ -63,6 +64,9 @@ struct Source {
   // Equally likely sizes. Each key keeps the one that its hash selects.
   std::shared_ptr<const std::vector<uint32_t>> value_sizes;
   std::shared_ptr<const Trace> trace;
+  // If set, the key `first_key + index` has the record `index` as its value, and value_sizes has all their
+  // sizes.
+  std::shared_ptr<const Corpus> corpus;
   std::vector<Traffic> traffic;  // One for each phase.
 };
 
@@ -95,6 +99,12 @@ uint32_t get_max_value_bytes(const Tenant& tenant);
 // The requests of all phases, without fills and without the later requests of sessions.
 double count_requests(const std::vector<Phase>& phases, const Tenant& tenant);
 
+// Each tenant has one behind its cache.
+struct Database {
+  Duration latency{};
+  uint32_t concurrency = 1;  // Further reads wait in a queue.
+};
+
 struct Workload {
   std::string name;
   std::string description;
@@ -105,6 +115,7 @@ struct Workload {
   uint32_t worker_threads = 1;
   Duration injected_latency{};
   bool is_concurrent = false;
+  std::optional<Database> database;  // Without one, a miss is filled at once.
   std::vector<Phase> phases;
   std::vector<Tenant> tenants;
 
@@ -116,6 +127,8 @@ struct Workload {
 struct WorkloadOptions {
   std::filesystem::path trace_path;       // Replaces every trace that the file names.
   std::filesystem::path trace_directory;  // Base of relative trace paths. Default: the file's directory.
+  std::filesystem::path corpus_path;      // Likewise for corpora.
+  std::filesystem::path corpus_directory;
   std::optional<uint64_t> seed;
   double slowdown = 1;  // Multiplies durations and TTLs, and divides rates.
 };

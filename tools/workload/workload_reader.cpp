@@ -36,7 +36,7 @@ class WorkloadReader {
   Result<Workload> read_workload() {
     TableReader root(file_, file_.get_root(), "the top level",
                      {"description", "purpose", "seed", "servers", "page_size", "worker_threads",
-                      "injected_latency", "execution", "measure_from", "phase", "tenant"});
+                      "injected_latency", "execution", "measure_from", "database", "phase", "tenant"});
     root.require_keys({"servers", "phase", "tenant"});
     root.read_value("description", workload_.description, parse_text);
     root.read_value("purpose", workload_.purpose, parse_text);
@@ -49,6 +49,7 @@ class WorkloadReader {
                     restrict_range(parse_duration, "0", "1s"));
     root.read_value("execution", workload_.is_concurrent,
                     make_choice_parser<bool>({"sequential", "concurrent"}));
+    if (root.has_key("database")) read_database(root);
     read_phases(root);
     for (const toml::table* table : root.get_tables("tenant")) {
       if (!file_.get_error()) read_group(*table);
@@ -65,6 +66,15 @@ class WorkloadReader {
   }
 
  private:
+  void read_database(TableReader& root) {
+    TableReader reader(file_, root.get_table("database"), "[database]", {"latency", "concurrency"});
+    reader.require_keys({"latency", "concurrency"});
+    Database& database = workload_.database.emplace();
+    reader.read_value("latency", database.latency, restrict_range(parse_duration, "1us", "1s"));
+    reader.read_value("concurrency", database.concurrency, make_count_parser("1", "1000000"));
+    database.latency = to_duration(to_seconds(database.latency) * options_.slowdown);
+  }
+
   void read_phases(TableReader& root) {
     double seconds = 0;
     for (const toml::table* table : root.get_tables("phase")) {
@@ -151,8 +161,8 @@ class WorkloadReader {
       RandomEngine engine(~tenant.seed);
       const double rate_factor = sample_spread(engine, rate_spread);
       scale_traffic(tenant, rate_factor, sample_spread(engine, key_spread));
-      if (!assign_key_ranges(workload_.phases, tenant)) {
-        reader.report_error("name", "the tenant could use more than {} keys", kMaxKeysPerTenant);
+      if (const Result<> assigned = assign_key_ranges(workload_.phases, tenant); !assigned) {
+        reader.report_error("name", "{}", assigned.error());
       }
       workload_.tenants.push_back(std::move(tenant));
     }

@@ -2,11 +2,15 @@
 // file: reading throws std::ios::failure. Not thread-safe.
 #pragma once
 
+#include <absl/strings/match.h>
 #include <zstd.h>
 
-#include <istream>
+#include <filesystem>
+#include <fstream>
 #include <memory>
 #include <vector>
+
+#include "base/result.h"
 
 namespace memtide::bench {
 
@@ -40,5 +44,16 @@ class ZstdBuffer final : public std::streambuf {
   ZSTD_inBuffer input_{};
   bool is_frame_complete_ = true;
 };
+
+// Returns parse(contents, name) of the file, which is decompressed if its extension is ".zst".
+template <typename T>
+Result<T> parse_file(const std::filesystem::path& path,
+                     Result<T> (*parse)(std::streambuf&, std::string_view)) {
+  std::ifstream file(path, std::ios::binary);
+  if (!file) return make_error("cannot open {}: {}", path.string(), describe_errno());
+  if (!absl::EqualsIgnoreCase(path.extension().string(), ".zst")) return parse(*file.rdbuf(), path.string());
+  ZstdBuffer buffer(file);
+  return parse(buffer, path.string());
+}
 
 }  // namespace memtide::bench

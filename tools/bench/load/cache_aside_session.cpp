@@ -48,19 +48,20 @@ void CacheAsideSession::submit_set(KeyId key, const Schedule& schedule) {
   state_.format.append_key(output_ += "set ", key);
   fmt::format_to(std::back_inserter(output_), FMT_COMPILE(" 0 {} {}\r\n"),
                  get_source(state_.tenant, key).ttl_seconds, value_bytes);
-  state_.format.append_value(output_, key, version, value_bytes);
+  state_.format.append_value(output_, state_.tenant, key, version);
   output_ += "\r\n";
   pending_.push_back({{key, Operation::kSet}, schedule, version});
   ++get_counters(schedule).sets;
 }
 
-void CacheAsideSession::reject_requests(std::span<const Request> requests, const Schedule& schedule) {
+void CacheAsideSession::reject_requests(std::span<const Request> requests, const Schedule& schedule,
+                                        TimePoint now) {
   Counters& counters = get_counters(schedule);
   for (const Request& request : requests) {
     counters.gets += request.operation == Operation::kGet ? 1 : 0;
     counters.sets += request.operation == Operation::kSet ? 1 : 0;
     counters.deletes += request.operation == Operation::kDelete ? 1 : 0;
-    count_failure(request.operation, schedule);
+    count_failure(request.operation, schedule, now);
   }
 }
 
@@ -90,10 +91,11 @@ bool CacheAsideSession::process_reply(const TextReply& reply, TimePoint now) {
   const bool is_applied = operation == Operation::kSet ? reply.line == "STORED"
                                                        : reply.line == "DELETED" || reply.line == "NOT_FOUND";
   if (!is_applied && !is_server_error(reply)) return false;
-  if (!is_applied) count_failure(operation, pending.schedule);
+  if (!is_applied) count_failure(operation, pending.schedule, now);
   // A refused set must remove the previous value.
   if (is_applied || operation == Operation::kSet) {
-    get_versions(pending.request.key).acknowledged = is_applied ? pending.version : 0;
+    get_versions(pending.request.key).acknowledged =
+        is_applied && operation == Operation::kSet ? pending.version : 0;
   }
   pending_.pop_front();
   return true;
@@ -103,6 +105,7 @@ bool CacheAsideSession::process_get_reply(const TextReply& reply, TimePoint now)
   if (reply.has_value) {
     while (!pending_.front().is_end_marker) {
       if (state_.format.matches_key(reply.key, pending_.front().request.key)) {
+        record_application_latency(pending_.front().schedule, now);
         verify_hit(complete_get(now), reply.value);
         return true;
       }
@@ -118,35 +121,77 @@ bool CacheAsideSession::process_get_reply(const TextReply& reply, TimePoint now)
 
 void CacheAsideSession::verify_hit(const PendingRequest& get, std::string_view value) {
   const KeyId key = get.request.key;
-  const ValueStatus status = state_.format.verify_value(value, key, get_value_bytes(state_.tenant, key));
+  get_counters(get.schedule).hit_bytes += value.size();
+  const auto [status, version] = state_.format.verify_value(value, state_.tenant, key);
   if (status != ValueStatus::kIntact) {
     Counters& counters = get_counters(get.schedule);
     ++(status == ValueStatus::kForeign ? counters.foreign_values : counters.corrupt_values);
     return;
   }
-  const uint32_t version = state_.format.get_version(value, key);
-  if (version != get_versions(key).acknowledged && !state_.indeterminate_versions.contains(version)) {
-    ++get_counters(get.schedule).stale_values;
-  }
+  const uint32_t acknowledged = get_versions(key).acknowledged;
+  const bool is_current = version
+                              ? *version == acknowledged || state_.indeterminate_versions.contains(*version)
+                              : acknowledged != 0 || !state_.indeterminate_versions.empty();
+  if (!is_current) ++get_counters(get.schedule).stale_values;
 }
 
 void CacheAsideSession::complete_miss(TimePoint now) {
   const PendingRequest get = complete_get(now);
-  if (get_versions(get.request.key).last_fill > get.version) {
+  const KeyId key = get.request.key;
+  if (const auto fill = fill_times_.find(key);
+      fill != fill_times_.end() || get_versions(key).last_fill > get.version) {
     ++get_counters(get.schedule).coalesced_misses;
+    record_application_latency(get.schedule, fill == fill_times_.end() ? now : std::max(now, fill->second));
     return;
   }
   ++get_counters(get.schedule).misses;
-  ++state_.result.database_reads[get.schedule.interval_index];
-  if (!get_source(state_.tenant, get.request.key).fills_misses) return;
-  submit_set(get.request.key, get.schedule);
-  get_versions(get.request.key).last_fill = state_.last_version;
+  get_counters(get.schedule).missed_bytes += get_value_bytes(state_.tenant, key);
+  const std::optional<TimePoint> fill_time = read_database(get.schedule, now);
+  if (!fill_time || !get_source(state_.tenant, key).fills_misses) return;
+  if (state_.database) {
+    waiting_fills_.push_back(get);
+    fill_times_[key] = *fill_time;
+  } else {
+    submit_fill(key, get.schedule);
+  }
+}
+
+std::optional<TimePoint> CacheAsideSession::read_database(const Schedule& schedule, TimePoint now) {
+  ++state_.result.database_reads[schedule.interval_index];
+  if (!state_.database) return now;
+  const TimePoint deadline = now + state_.database_timeout;
+  const std::optional<TimePoint> completion_time = state_.database->start_read(now, deadline);
+  record_application_latency(schedule, completion_time.value_or(deadline));
+  return completion_time;
+}
+
+void CacheAsideSession::record_application_latency(const Schedule& schedule, TimePoint end) {
+  if (state_.database)
+    state_.get_latencies[schedule.phase_index].application.record_latency(end - schedule.time, 1);
+}
+
+void CacheAsideSession::submit_fill(KeyId key, const Schedule& schedule) {
+  submit_set(key, schedule);
+  get_versions(key).last_fill = state_.last_version;
+}
+
+std::optional<TimePoint> CacheAsideSession::get_next_fill_time() const {
+  if (waiting_fills_.empty()) return std::nullopt;
+  return fill_times_.at(waiting_fills_.front().request.key);
+}
+
+void CacheAsideSession::submit_due_fills(TimePoint now) {
+  for (; get_next_fill_time().value_or(TimePoint::max()) <= now; waiting_fills_.pop_front()) {
+    const PendingRequest& get = waiting_fills_.front();
+    fill_times_.erase(get.request.key);
+    submit_fill(get.request.key, get.schedule);
+  }
 }
 
 CacheAsideSession::PendingRequest CacheAsideSession::complete_get(TimePoint now) {
   const PendingRequest get = pending_.front();
   pending_.pop_front();
-  state_.get_latencies[get.schedule.phase_index].record_latency(now - get.schedule.time, 1);
+  state_.get_latencies[get.schedule.phase_index].cache.record_latency(now - get.schedule.time, 1);
   return get;
 }
 
@@ -154,7 +199,7 @@ void CacheAsideSession::fail_pending_requests(TimePoint now) {
   while (!pending_.empty()) {
     const PendingRequest& pending = pending_.front();
     const Operation operation = pending.request.operation;
-    if (!pending.is_end_marker) count_failure(operation, pending.schedule);
+    if (!pending.is_end_marker) count_failure(operation, pending.schedule, now);
     if (operation == Operation::kSet) state_.indeterminate_versions.insert(pending.version);
     if (operation == Operation::kGet && !pending.is_end_marker) {
       complete_get(now);
@@ -163,12 +208,14 @@ void CacheAsideSession::fail_pending_requests(TimePoint now) {
     }
   }
   output_.clear();
+  waiting_fills_.clear();
+  fill_times_.clear();
 }
 
-void CacheAsideSession::count_failure(Operation operation, const Schedule& schedule) {
+void CacheAsideSession::count_failure(Operation operation, const Schedule& schedule, TimePoint now) {
   if (operation == Operation::kGet) {
     ++get_counters(schedule).failed_gets;
-    ++state_.result.database_reads[schedule.interval_index];
+    read_database(schedule, now);
   } else {
     ++get_counters(schedule).failed_mutations;
   }

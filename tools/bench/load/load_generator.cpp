@@ -24,7 +24,12 @@ class LoadGenerator::Worker {
 
   void add_tenant(const Tenant& tenant, const Endpoints& endpoints, const ItemFormat& format,
                   Duration timeout) {
-    TenantState state{tenant, format, make_tenant_result(workload_, tenant), get_latencies_};
+    TenantState state{tenant,
+                      format,
+                      make_tenant_result(workload_, tenant),
+                      get_latencies_,
+                      std::optional<DatabaseModel>(workload_.database),
+                      timeout};
     drivers_.push_back(
         std::make_unique<TenantDriver>(io_context_, workload_, endpoints, std::move(state), timeout));
     request_count_ += 1 + count_requests(workload_.phases, tenant);
@@ -79,7 +84,7 @@ class LoadGenerator::Worker {
 
   const Workload& workload_;
   boost::asio::io_context io_context_{1};
-  std::vector<LatencyHistogram> get_latencies_;
+  std::vector<PhaseLatencies> get_latencies_;
   std::vector<std::unique_ptr<TenantDriver>> drivers_;
   double request_count_ = 0;
   std::atomic<uint64_t> database_reads_ = 0;

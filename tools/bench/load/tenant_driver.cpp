@@ -14,7 +14,10 @@ constexpr size_t kPrefillChunkBytes = 64 * kKiB;
 class TenantDriver::SessionConnection final : public Connection {
  public:
   SessionConnection(boost::asio::io_context& io_context, const Endpoints& endpoints, TenantDriver& driver)
-      : Connection(io_context, endpoints), driver_(driver), session_(driver.state_) {}
+      : Connection(io_context, endpoints),
+        driver_(driver),
+        session_(driver.state_),
+        fill_timer_(io_context) {}
 
   CacheAsideSession& get_session() { return session_; }
 
@@ -24,7 +27,10 @@ class TenantDriver::SessionConnection final : public Connection {
   Result<size_t> consume_replies(std::string_view input, TimePoint now) override {
     return session_.consume_replies(input, now);
   }
-  void handle_progress() override { driver_.resume_sending(); }
+  void handle_progress() override {
+    schedule_fills();
+    driver_.resume_sending();
+  }
   void handle_failure(const std::string& cause) override {
     if (driver_.first_error_.empty()) driver_.first_error_ = driver_.state_.tenant.name + ": " + cause;
     driver_.prefill_keys_.clear();
@@ -32,8 +38,22 @@ class TenantDriver::SessionConnection final : public Connection {
     driver_.resume_sending();
   }
 
+  void schedule_fills() {
+    const std::optional<TimePoint> fill_time = session_.get_next_fill_time();
+    if (!fill_time || std::exchange(is_fill_timer_armed_, true)) return;
+    fill_timer_.expires_at(*fill_time);
+    fill_timer_.async_wait([this](const boost::system::error_code&) {
+      is_fill_timer_armed_ = false;
+      session_.submit_due_fills(Clock::now());
+      flush_output();
+      schedule_fills();
+    });
+  }
+
   TenantDriver& driver_;
   CacheAsideSession session_;
+  boost::asio::steady_timer fill_timer_;
+  bool is_fill_timer_armed_ = false;
 };
 
 TenantDriver::TenantDriver(boost::asio::io_context& io_context, const Workload& workload,
@@ -126,7 +146,7 @@ void TenantDriver::dispatch_requests(const std::vector<Request>& requests, const
                          [&](const Request& request) { return request.key % connection_count == index; });
     CacheAsideSession& session = connections_[index]->get_session();
     if (is_expired || connections_[index]->get_state() == Connection::State::kClosed) {
-      session.reject_requests(connection_requests_, schedule);
+      session.reject_requests(connection_requests_, schedule, Clock::now());
     } else {
       session.submit_requests(connection_requests_, schedule);
     }

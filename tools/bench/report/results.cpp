@@ -12,8 +12,10 @@ NLOHMANN_JSON_SERIALIZE_ENUM(Role,
                              {{Role::kOther, "other"}, {Role::kSurging, "surging"}, {Role::kDonor, "donor"}})
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Phase, name, start_seconds, end_seconds, is_measured)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(LatencyHistogram, bucket_counts)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Counters, gets, misses, coalesced_misses, failed_gets, sets, deletes,
-                                   failed_mutations, stale_values, foreign_values, corrupt_values)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(PhaseLatencies, cache, application)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Counters, gets, misses, coalesced_misses, failed_gets, hit_bytes,
+                                   missed_bytes, sets, deletes, failed_mutations, stale_values,
+                                   foreign_values, corrupt_values)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(TenantResult, index, name, group, role, phases, database_reads,
                                    memory_bytes, remote_bytes, first_added_page_seconds,
                                    first_remote_page_seconds, stored_items, evicted_items)
@@ -62,10 +64,10 @@ bool has_consistent_sizes(const RunResult& result) {
 }  // namespace
 
 Counters& Counters::operator+=(const Counters& other) {
-  for (const auto member :
-       {&Counters::gets, &Counters::misses, &Counters::coalesced_misses, &Counters::failed_gets,
-        &Counters::sets, &Counters::deletes, &Counters::failed_mutations, &Counters::stale_values,
-        &Counters::foreign_values, &Counters::corrupt_values}) {
+  for (const auto member : {&Counters::gets, &Counters::misses, &Counters::coalesced_misses,
+                            &Counters::failed_gets, &Counters::hit_bytes, &Counters::missed_bytes,
+                            &Counters::sets, &Counters::deletes, &Counters::failed_mutations,
+                            &Counters::stale_values, &Counters::foreign_values, &Counters::corrupt_values}) {
     this->*member += other.*member;
   }
   return *this;
@@ -104,7 +106,8 @@ Result<> merge_results(SystemResult& total, SystemResult part) {
   }
   total.get_latencies.resize(std::max(total.get_latencies.size(), part.get_latencies.size()));
   for (size_t index = 0; index < part.get_latencies.size(); ++index) {
-    total.get_latencies[index] += part.get_latencies[index];
+    total.get_latencies[index].cache += part.get_latencies[index].cache;
+    total.get_latencies[index].application += part.get_latencies[index].application;
   }
   total.max_send_delay_seconds = std::max(total.max_send_delay_seconds, part.max_send_delay_seconds);
   if (total.first_error.empty()) total.first_error = part.first_error;

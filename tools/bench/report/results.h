@@ -34,6 +34,8 @@ struct Counters {
   uint64_t misses = 0;
   uint64_t coalesced_misses = 0;  // Not in `misses`: sent before an earlier miss on the key was filled.
   uint64_t failed_gets = 0;       // No reply, or an error reply.
+  uint64_t hit_bytes = 0;         // Of values.
+  uint64_t missed_bytes = 0;      // Of the values of `misses`.
   uint64_t sets = 0;              // Includes the sets that follow misses.
   uint64_t deletes = 0;
   uint64_t failed_mutations = 0;
@@ -64,12 +66,18 @@ struct TenantResult {
   uint64_t evicted_items = 0;
 };
 
+// Of the gets of one phase, from their scheduled time.
+struct PhaseLatencies {
+  LatencyHistogram cache;
+  LatencyHistogram application;  // Includes the database's time after a miss. Empty without a database.
+};
+
 struct SystemResult {
   std::string name;
-  std::vector<TenantResult> tenants;            // Sorted by index.
-  std::vector<LatencyHistogram> get_latencies;  // For each phase, from the scheduled time.
-  double max_send_delay_seconds = 0;            // The longest that a batch was sent after its scheduled time.
-  std::string first_error;                      // Of a connection.
+  std::vector<TenantResult> tenants;          // Sorted by index.
+  std::vector<PhaseLatencies> get_latencies;  // For each phase.
+  double max_send_delay_seconds = 0;          // The longest that a batch was sent after its scheduled time.
+  std::string first_error;                    // Of a connection.
   // The remaining members are set only for a system that memtide-bench started.
   uint64_t configured_bytes = 0;     // The sum of the tenants' sizes, or of memcached's -m values.
   uint64_t peak_resident_bytes = 0;  // Sum of RSS over its processes.

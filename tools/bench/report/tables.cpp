@@ -50,15 +50,19 @@ std::string format_reads_table(const RunResult& run) {
   return format_text_table(rows);
 }
 
-std::string format_latency_table(const RunResult& run) {
-  std::vector<TextRow> rows = {{"p50 / p99 / p99.9 (ms)"}};
+std::string format_latency_table(const RunResult& run, std::string_view title,
+                                 LatencyHistogram PhaseLatencies::* histogram) {
+  std::vector<TextRow> rows = {{fmt::format("{}p50 / p99 / p99.9 (ms)", title)}};
   for (const Phase& phase : run.phases) rows.front().push_back(phase.name);
   for (const SystemResult& system : run.systems) {
-    if (system.get_latencies.empty()) continue;
+    const auto is_empty = [&](const PhaseLatencies& phase) {
+      return (phase.*histogram).bucket_counts.empty();
+    };
+    if (std::ranges::all_of(system.get_latencies, is_empty)) continue;
     TextRow& row = rows.emplace_back(1, system.name);
-    for (const LatencyHistogram& latencies : system.get_latencies) {
+    for (const PhaseLatencies& latencies : system.get_latencies) {
       const auto get_milliseconds = [&](double quantile) {
-        return 1000 * to_seconds(latencies.get_quantile(quantile));
+        return 1000 * to_seconds((latencies.*histogram).get_quantile(quantile));
       };
       row.push_back(fmt::format("{:.2f} / {:.2f} / {:.1f}", get_milliseconds(0.5), get_milliseconds(0.99),
                                 get_milliseconds(0.999)));
@@ -177,7 +181,9 @@ std::string format_comparison(const RunResult& run) {
                                         fmt::join(measured_phases, ", "));
   std::string notes;
   for (const SystemResult& system : run.systems) notes += format_notes(run, system);
-  return escape_control_characters(title) + "\n\n" + format_reads_table(run) + format_latency_table(run) +
+  return escape_control_characters(title) + "\n\n" + format_reads_table(run) +
+         format_latency_table(run, "", &PhaseLatencies::cache) +
+         format_latency_table(run, "application ", &PhaseLatencies::application) +
          format_resource_table(run) + (notes.empty() ? "" : "\n" + notes);
 }
 

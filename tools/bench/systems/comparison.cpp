@@ -132,14 +132,18 @@ class Comparison {
     std::vector<MemcachedOptions> servers;
     servers.reserve(workload_.tenants.size());
     for (const Tenant& tenant : workload_.tenants) {
-      servers.push_back({tenant.size_bytes / kMiB, workload_.worker_threads, tenant.connection_count});
+      servers.push_back({tenant.size_bytes / kMiB, workload_.worker_threads, tenant.connection_count,
+                         get_max_value_bytes(tenant)});
     }
     const bool is_pooled = system.name == kPooledSystem;
     if (is_pooled) {
       MemcachedOptions pool{workload_.get_total_bytes() / kMiB,
                             std::min(workload_.server_count * workload_.worker_threads, kMaxPooledThreads),
                             0};
-      for (const MemcachedOptions& server : servers) pool.connection_count += server.connection_count;
+      for (const MemcachedOptions& server : servers) {
+        pool.connection_count += server.connection_count;
+        pool.max_value_bytes = std::max(pool.max_value_bytes, server.max_value_bytes);
+      }
       servers = {pool};
     }
     if (auto matched = match_memtide_memory(servers); !matched) return matched;

@@ -15,6 +15,7 @@ constexpr auto kAdminCommandTimeout = std::chrono::seconds(120);
 constexpr auto kPollInterval = std::chrono::milliseconds(10);
 constexpr size_t kQuotedLogBytes = 2000;
 constexpr uint32_t kSpareMemcachedConnections = 256;
+constexpr uint64_t kMaxMemcachedItemOverheadBytes = 512;  // With the key.
 
 // Truncates the log first.
 Result<ChildProcess> start_logged_process(const std::vector<std::string>& arguments,
@@ -72,9 +73,11 @@ Result<std::vector<HostPort>> ServerGroup::start_memcached(const std::vector<Mem
   std::vector<std::vector<std::string>> command_lines;
   command_lines.reserve(servers.size());
   for (const MemcachedOptions& server : servers) {
+    const uint64_t max_item_mib = (server.max_value_bytes + kMaxMemcachedItemOverheadBytes) / kMiB + 1;
     // memcached ignores -u unless it runs as root, where it requires it.
     command_lines.push_back({"memcached", "-u", "root", "-l", "127.0.0.1", "-U", "0", "-m",
-                             std::to_string(server.memory_mib), "-t", std::to_string(server.thread_count),
+                             std::to_string(std::max(server.memory_mib, 2 * max_item_mib)), "-I",
+                             fmt::format("{}m", max_item_mib), "-t", std::to_string(server.thread_count),
                              "-c", std::to_string(server.connection_count + kSpareMemcachedConnections)});
   }
   return start_programs(std::move(command_lines));

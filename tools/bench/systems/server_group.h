@@ -16,6 +16,7 @@ struct MemcachedOptions {
   uint64_t memory_mib = 64;
   uint32_t thread_count = 1;
   uint32_t connection_count = 1;
+  uint32_t max_value_bytes = 0;  // Raises the item size limit, and `memory_mib` to twice that, if necessary.
 };
 
 // Runs `arguments` to completion. Fails, quoting its output, unless the exit code is 0.

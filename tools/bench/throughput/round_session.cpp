@@ -135,7 +135,8 @@ void RoundSession::complete_slot(const WireReply& reply) {
   } else if (is_retrieval(slot.verb)) {
     ++counters_.hits;
     slot.number = reply.number;
-    const ValueStatus status = get_dataset_format().verify_value(reply.value, slot.key, dataset_.value_bytes);
+    const ValueStatus status =
+        get_dataset_format().verify_value(reply.value, slot.key, dataset_.value_bytes).status;
     if (status != ValueStatus::kIntact) ++counters_.wrong_values;
   } else if (is_arithmetic(slot.verb)) {
     slot.number = slot.verb == Verb::kIncrement ? slot.number + 1 : slot.number - 1;

@@ -80,9 +80,9 @@ class ComparisonRun {
       return false;
     }
     const ExpectedItem& expected = expected_items_[key];
-    if (format_.verify_value(*value, key, bench::get_value_bytes(tenant_, key)) !=
-            bench::ValueStatus::kIntact ||
-        format_.get_version(*value, key) != expected.version || expected.expiry_second <= second_) {
+    const bench::ValueCheck check = format_.verify_value(*value, tenant_, key);
+    if (check.status != bench::ValueStatus::kIntact || expected.version == 0 ||
+        check.version.value_or(expected.version) != expected.version || expected.expiry_second <= second_) {
       ++result_.wrong_values;
     }
     return true;
@@ -90,7 +90,7 @@ class ComparisonRun {
 
   void store_item(bench::KeyId key) {
     value_.clear();
-    format_.append_value(value_, key, ++last_version_, bench::get_value_bytes(tenant_, key));
+    format_.append_value(value_, tenant_, key, ++last_version_);
     const uint32_t ttl_seconds = bench::get_source(tenant_, key).ttl_seconds;
     expected_items_[key] = {last_version_, ttl_seconds == 0 ? UINT32_MAX : second_ + ttl_seconds};
     if (cache_.set_value(key_text_, value_, ttl_seconds)) return;

@@ -10,6 +10,7 @@
 #include "base/parallel.h"
 #include "base/parsed_option.h"
 #include "base/units.h"
+#include "config/value_parsers.h"
 #include "tools/sim/commands.h"
 #include "tools/sim/search/search_report.h"
 #include "tools/workload/random_workload.h"
@@ -26,7 +27,7 @@ struct SearchOptions {
   std::vector<std::string> workload_paths;
   bench::WorkloadOptions workload;
   std::vector<std::string> trace_sizes{"32MiB"};
-  std::string trace_value_size = "2KiB";
+  uint64_t trace_value_bytes = 2 * kKiB;
   double trace_borrowing_factor = 0;
   uint64_t max_tenant_bytes = kGiB;
   uint64_t memory_bytes = 4 * kGiB;
@@ -51,20 +52,27 @@ T unwrap_result(Result<T> result) {
   if constexpr (!std::is_void_v<T>) return std::move(*result);
 }
 
-// One pass over the trace, from an empty cache.
-bench::Workload make_trace_workload(const SearchOptions& options, const std::string& size,
-                                    size_t request_count) {
-  std::string text = fmt::format(
-      "servers = 1\nphase = {{ name = 'trace', duration = '{:.2f}s' }}\n[[tenant]]\nname = 'subject'\nsize = "
-      "{:?}\n"
-      "prefill = 0\ntrace = 'trace'\nrate = {}\nvalue_size = {:?}\n",
-      std::max(0.01, request_count / kTraceRequestsPerSecond), size, kTraceRequestsPerSecond,
-      options.trace_value_size);
-  if (options.trace_borrowing_factor > 0) {
-    text += fmt::format("[[tenant]]\nname = 'lender'\nsize = '{:.0f}B'\nfloor = 0\nrate = 0\n",
-                        options.trace_borrowing_factor * unwrap_result(parse_size(size)));
+// For each size, one pass over the trace from an empty cache.
+std::vector<SearchCase> list_trace_cases(const SearchOptions& options) {
+  bench::Workload workload = unwrap_result(
+      bench::parse_workload(fmt::format("servers = 1\nphase = {{ name = 'trace', duration = '1s' }}\n"
+                                        "[[tenant]]\nname = 'subject'\nsize = '4MiB'\nprefill = 0\ntrace = "
+                                        "'trace'\nrate = {}\nvalue_size = '{}B'\n"
+                                        "[[tenant]]\nname = 'lender'\nsize = '4MiB'\nfloor = 0\nrate = 0\n",
+                                        kTraceRequestsPerSecond, options.trace_value_bytes),
+                            options.workload.trace_path.filename(), options.workload));
+  workload.phases[0].end_seconds =
+      workload.tenants[0].sources[0].trace->requests.size() / kTraceRequestsPerSecond;
+  std::vector<SearchCase> cases;
+  for (const std::string& size : options.trace_sizes) {
+    const uint64_t page_count =
+        unwrap_result(restrict_range(parse_size, "4MiB", "1024GiB")(size)) / workload.page_bytes;
+    workload.tenants[0].size_bytes = page_count * workload.page_bytes;
+    workload.tenants[1].size_bytes =
+        static_cast<uint64_t>(options.trace_borrowing_factor * page_count) * workload.page_bytes;
+    cases.push_back({workload});
   }
-  return unwrap_result(bench::parse_workload(text, options.workload.trace_path.filename(), options.workload));
+  return cases;
 }
 
 std::vector<SearchCase> list_cases(const SearchOptions& options) {
@@ -72,13 +80,7 @@ std::vector<SearchCase> list_cases(const SearchOptions& options) {
   for (const std::string& path : options.workload_paths)
     cases.push_back({unwrap_result(bench::load_workload(path, options.workload))});
   if (!cases.empty()) return cases;
-  if (!options.workload.trace_path.empty()) {
-    const size_t request_count =
-        unwrap_result(bench::load_trace(options.workload.trace_path)).requests.size();
-    for (const std::string& size : options.trace_sizes)
-      cases.push_back({make_trace_workload(options, size, request_count)});
-    return cases;
-  }
+  if (!options.workload.trace_path.empty()) return list_trace_cases(options);
   for (uint64_t index = 0; index < options.seed_count; ++index) {
     const uint64_t seed = options.first_seed + index;
     const std::string text = bench::generate_workload_file(seed);
@@ -162,6 +164,10 @@ void add_search_command(CLI::App& app) {
       .add_option("--trace-directory", options->workload.trace_directory,
                   "The base of the workloads' relative trace paths")
       ->needs(workloads);
+  command
+      .add_option("--corpus-directory", options->workload.corpus_directory,
+                  "The base of the workloads' relative corpus paths")
+      ->needs(workloads);
   add_parsed_option(command, "--max-size", "SIZE", options->max_tenant_bytes, parse_size,
                     "Skip seeds whose tenant has more memory; the largest have 16GiB [1GiB]");
   add_parsed_option(command, "--memory", "SIZE", options->memory_bytes, parse_size,
@@ -177,7 +183,8 @@ void add_search_command(CLI::App& app) {
       ->delimiter(',')
       ->needs(trace)
       ->excludes(workloads);
-  command.add_option("--value-size", options->trace_value_size, "For a trace without value sizes")
+  add_parsed_option(command, "--value-size", "SIZE", options->trace_value_bytes,
+                    restrict_range(parse_size, "8B", "64MiB"), "For a trace without value sizes [2KiB]")
       ->needs(trace)
       ->excludes(workloads);
   command
