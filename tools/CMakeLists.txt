@@ -3,6 +3,5 @@ include_directories(${PROJECT_SOURCE_DIR})
 
 add_subdirectory(bench)
 add_subdirectory(client)
-add_subdirectory(latency)
 add_subdirectory(sim)
 add_subdirectory(workload)

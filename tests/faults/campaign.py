@@ -51,6 +51,8 @@ def print_summary(fleet: RacingFleet, history: HistoryRun, recovery_seconds: lis
     print(f"No violation in {window.counts['operations']:,} operations, {len(recovery_seconds)} rounds of faults "
           f"and {fleet.ledger_checker.snapshot_count:,} ledger snapshots")
     print(f"Hit ratio {window.get_hit_ratio():.1%}; remote share of hits {window.get_remote_share():.1%}")
+    print(f"{window.counts['abandoned_writes']:,} abandoned writes; "
+          f"{window.counts['unavailable_items']:,} errors for an unavailable item")
     print(f"Ownership exact after healing: median {statistics.median(recovery_seconds):.2f} s, "
           f"maximum {max(recovery_seconds):.2f} s")
     print(dict(window.counts))
@@ -63,6 +65,7 @@ def run_campaign() -> None:
     parser.add_argument("--lease-term", type=float, default=5, help="in seconds")
     parser.add_argument("--page-kib", type=int, default=32, choices=[32, 64, 128, 256, 512, 1024],
                         help="page size, which 1%% of the values approach; 1024 needs 3 GiB of memory")
+    parser.add_argument("--compressible", action="store_true", help="write text whose vocabulary changes every 10 s")
     arguments = parser.parse_args()
     generator = random.Random(arguments.seed)
     directory = Path(tempfile.mkdtemp(prefix="memtide-campaign-"))
@@ -71,7 +74,8 @@ def run_campaign() -> None:
     with RacingFleet(directory, arguments.lease_term, arguments.page_kib * 1024) as fleet:
         fleet.start()
         with fleet.start_clients(seed=arguments.seed, pipeline=48, flush_interval="20s",
-                                 report_interval="250ms") as history:
+                                 report_interval="250ms",
+                                 drift_interval="10s" if arguments.compressible else "0s") as history:
             history.wait_for_count("server_memtide_remote_hits", 10_000)
             counts = history.get_window().counts
             while not recovery_seconds or (counts["operations"] < arguments.operations and not counts["violations"]):

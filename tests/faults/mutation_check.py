@@ -74,7 +74,7 @@ MUTATIONS = [
 def copy_tree(destination: Path) -> None:
     for name in ("CMakeLists.txt", "setup.cfg"):
         shutil.copy(SOURCE_DIRECTORY / name, destination)
-    for name in ("bench", "cmake", "packaging", "sim", "src", "tests"):
+    for name in ("bench", "cmake", "packaging", "src", "tests", "tools"):
         shutil.copytree(SOURCE_DIRECTORY / name, destination / name)
 
 

@@ -24,5 +24,6 @@ class RacingFleet(FaultFleet):
         return self
 
     def start_clients(self, **options: object) -> HistoryRun:
-        return HistoryRun(*self.endpoints, keys=KEY_COUNT, large_value_bytes=self.page_bytes - APPEND_BYTES,
-                          lender_outages=True, **options)
+        defaults = {"keys": KEY_COUNT, "large_value_bytes": self.page_bytes - APPEND_BYTES, "lender_outages": True,
+                    "abandon_timeout": "20ms"}
+        return HistoryRun(*self.endpoints, **(defaults | options))

@@ -41,6 +41,16 @@ def wait_for_remote_majority(history):
     wait_until(has_remote_majority, "most hits to be remote")
 
 
+def start_reserved_pair(fleet):
+    """Returns a borrower whose tenant `carts` holds 800 remote pages, and its lender."""
+    borrower = fleet.add_proxied_server(fleet.make_tenant("carts", 40, 40))
+    lender = fleet.add_proxied_server(fleet.make_tenant("idle", 900, 100))
+    fleet.start()
+    borrower.run_command("reserve", "carts", fleet.format_pages(840), "--for", "1h")
+    wait_until(lambda: lender.get_status()["lent_pages"] == 800, "the reserved pages")
+    return borrower, lender
+
+
 def check_recovery(fleet, history):
     fleet.measure_recovery()
     wait_for_remote_majority(history)
@@ -79,14 +89,39 @@ def test_promises_hold(racing_fleet, history, inject, role, seconds):
         assert history.get_window().counts["failed_connections"] == 0
 
 
+@pytest.mark.parametrize("role", ["lender", "borrower"])
+def test_abandoned_writes_never_overwrite_their_retries(racing_fleet, role):
+    with racing_fleet.start_clients(preload=True, clients=6, pipeline=32) as history:
+        wait_for_remote_majority(history)
+        server = find_busiest_lender(racing_fleet.lenders) if role == "lender" else racing_fleet.borrowers[0]
+        for _ in range(8):
+            with injections.pause_server(racing_fleet, server):
+                time.sleep(0.15)
+            history.wait_for_count("operations", 20_000)
+        assert history.get_window().counts["abandoned_writes"] > 0
+
+
+@pytest.mark.parametrize("inject, seconds", [(injections.pause_server, 0.4), (injections.block_both_ways, 1.5)])
+def test_outage_within_the_term_loses_only_evicted_items(tmp_path, inject, seconds):
+    """A stored add, or a mutation's report of absence, shows that an item is lost."""
+    with FaultFleet(tmp_path, page_bytes=32 * 1024, lease_term="20s") as fleet:
+        borrower, lender = start_reserved_pair(fleet)
+        with HistoryRun(get_first_endpoint(borrower), preload=True, keys=10_000, rate=10_000, filler_percent=0,
+                        lender_outages=True) as history:
+            history.wait_for_count("server_memtide_remote_hits", 1000)
+            with inject(fleet, lender):
+                time.sleep(seconds)
+            history.wait_for_count("server_memtide_remote_hits", 5000)
+        eviction_count = borrower.connect("carts").stats()[b"evictions"]
+    counts = history.get_window().counts
+    # A write removes each unread remote entry with its key's tag, which is rarely another key's.
+    assert counts["lost_items"] <= eviction_count + counts["operations"] // 1000
+
+
 def test_pause_fails_no_waiting_write(tmp_path):
     """The pause outlasts the 2 s for which a write waits for a page. Slow uploads keep the writers waiting."""
     with FaultFleet(tmp_path, page_bytes=32 * 1024, injected_latency="8ms") as fleet:
-        borrower = fleet.add_proxied_server(fleet.make_tenant("carts", 40, 40))
-        lender = fleet.add_proxied_server(fleet.make_tenant("idle", 900, 100))
-        fleet.start()
-        borrower.run_command("reserve", "carts", fleet.format_pages(840), "--for", "1h")
-        wait_until(lambda: lender.get_status()["lent_pages"] == 800, "the reserved pages")
+        borrower, _ = start_reserved_pair(fleet)
         with HistoryRun(get_first_endpoint(borrower), cache_aside=True, preload=True, keys=2000, value_bytes=8000,
                         write_percent=90) as writes:
             writes.wait_for_count("operations", 200)
@@ -151,11 +186,7 @@ def test_delayed_writes_miss_recalled_pages(tmp_path):
     """
     value_bytes = 2000
     with FaultFleet(tmp_path, page_bytes=32 * 1024) as fleet, ExitStack() as stack:
-        borrower = fleet.add_proxied_server(fleet.make_tenant("carts", 40, 40))
-        lender = fleet.add_proxied_server(fleet.make_tenant("idle", 900, 100))
-        fleet.start()
-        borrower.run_command("reserve", "carts", fleet.format_pages(840), "--for", "1h")
-        wait_until(lambda: lender.get_status()["lent_pages"] == 800, "the reserved pages")
+        borrower, lender = start_reserved_pair(fleet)
         # The borrower is still writing to empty pages when the link is blocked.
         writes = stack.enter_context(HistoryRun(get_first_endpoint(borrower), cache_aside=True, preload=True,
                                                 clients=1, keys=10_000, value_bytes=value_bytes, rate=4000))

@@ -76,9 +76,6 @@ Result<> KeyChecker::close_operation(uint64_t id) {
     return make_error("no linearization explains\n  {}\nin the history\n{}", to_string(closed->operation),
                       format_history());
   }
-  if (recent_operations_.size() < kRecentOperationCount) recent_operations_.emplace_back();
-  recent_operations_[closed_count_++ % kRecentOperationCount] = closed->operation;
-
   OperationMask linearized_lost = lost_mask_;
   for (const Configuration& configuration : configurations_) linearized_lost &= configuration.linearized;
   release_operations(target | linearized_lost);
@@ -120,6 +117,11 @@ void KeyChecker::insert_configuration(std::vector<Configuration>& configurations
 }
 
 void KeyChecker::release_operations(OperationMask operations) {
+  for (OperationMask rest = operations; rest != 0; rest &= rest - 1) {
+    if (recent_operations_.size() < kRecentOperationCount) recent_operations_.emplace_back();
+    recent_operations_[closed_count_++ % kRecentOperationCount] =
+        open_operations_[std::countr_zero(rest)].operation;
+  }
   open_mask_ &= ~operations;
   lost_mask_ &= ~operations;
   for (OpenOperation& open : open_operations_) {
