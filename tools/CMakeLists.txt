@@ -3,5 +3,6 @@ include_directories(${PROJECT_SOURCE_DIR})
 
 add_subdirectory(bench)
 add_subdirectory(client)
+add_subdirectory(history)
 add_subdirectory(sim)
 add_subdirectory(workload)

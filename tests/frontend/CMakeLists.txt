@@ -3,4 +3,4 @@ memtide_add_test(frontend
           data_block_test.cpp differential_test.cpp endpoint_test.cpp large_value_test.cpp
           lender_outage_test.cpp meta_protocol_test.cpp session_client.cpp tcp_client.cpp
           text_protocol_test.cpp
-  DEPENDS memtide_sim_cache memtide_frontend memtide_launcher test_socket)
+  DEPENDS memtide_sim_cache memtide_frontend memtide_launcher memtide_history)

@@ -6,7 +6,7 @@
 #include <array>
 #include <utility>
 
-#include "tests/support/binary_packet.h"
+#include "tools/history/binary_packet.h"
 
 namespace memtide {
 namespace {

@@ -3,7 +3,7 @@
 #include <gmock/gmock.h>
 
 #include "tests/frontend/session_client.h"
-#include "tests/support/binary_packet.h"
+#include "tools/history/binary_packet.h"
 
 namespace memtide {
 namespace {

@@ -11,7 +11,7 @@
 #include "tests/frontend/command_generator.h"
 #include "tests/frontend/session_client.h"
 #include "tests/frontend/tcp_client.h"
-#include "tests/support/binary_packet.h"
+#include "tools/history/binary_packet.h"
 
 namespace memtide {
 namespace {

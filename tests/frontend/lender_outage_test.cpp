@@ -1,6 +1,6 @@
 // Requests for an item whose lender is suspect.
 #include "tests/frontend/session_client.h"
-#include "tests/support/binary_packet.h"
+#include "tools/history/binary_packet.h"
 
 namespace memtide {
 namespace {

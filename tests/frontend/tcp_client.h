@@ -5,7 +5,7 @@
 #include <string>
 #include <string_view>
 
-#include "tests/support/socket.h"
+#include "tools/history/socket.h"
 
 namespace memtide {
 

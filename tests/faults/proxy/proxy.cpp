@@ -7,7 +7,7 @@
 #include <random>
 #include <thread>
 
-#include "tests/faults/history/value_codec.h"
+#include "tools/history/value_codec.h"
 #include "transport/peer/handshake.h"
 
 namespace memtide::fault_proxy {

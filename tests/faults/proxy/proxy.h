@@ -9,7 +9,7 @@
 #include <vector>
 
 #include "tests/faults/proxy/links.h"
-#include "tests/support/socket.h"
+#include "tools/history/socket.h"
 
 namespace memtide::fault_proxy {
 

@@ -4,9 +4,9 @@
 #include <optional>
 #include <stop_token>
 
-#include "tests/faults/history/protocol.h"
-#include "tests/faults/history/report.h"
-#include "tests/faults/history/workload.h"
+#include "tools/history/protocol.h"
+#include "tools/history/report.h"
+#include "tools/history/workload.h"
 
 namespace memtide::history {
 

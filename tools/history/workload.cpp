@@ -1,7 +1,7 @@
-#include "tests/faults/history/workload.h"
+#include "tools/history/workload.h"
 
 #include "base/hash.h"
-#include "tests/faults/history/value_codec.h"
+#include "tools/history/value_codec.h"
 
 namespace memtide::history {
 namespace {

@@ -3,8 +3,8 @@
 #include <algorithm>
 #include <random>
 
-#include "tests/faults/history/key_checker.h"
-#include "tests/faults/history/value_codec.h"
+#include "tools/history/key_checker.h"
+#include "tools/history/value_codec.h"
 
 namespace memtide::history {
 namespace {

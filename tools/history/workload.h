@@ -7,8 +7,8 @@
 #include <span>
 #include <vector>
 
-#include "tests/faults/history/options.h"
-#include "tests/faults/history/tenant_history.h"
+#include "tools/history/options.h"
+#include "tools/history/tenant_history.h"
 
 namespace memtide::history {
 

@@ -15,7 +15,7 @@
 #include <vector>
 
 #include "base/result.h"
-#include "tests/faults/history/model.h"
+#include "tools/history/model.h"
 
 namespace memtide::history {
 

@@ -1,7 +1,7 @@
 #include <array>
 
-#include "tests/faults/history/protocol.h"
-#include "tests/support/binary_packet.h"
+#include "tools/history/binary_packet.h"
+#include "tools/history/protocol.h"
 
 namespace memtide::history {
 namespace {

@@ -1,4 +1,4 @@
-#include "tests/faults/history/operation.h"
+#include "tools/history/operation.h"
 
 #include <fmt/core.h>
 

@@ -1,4 +1,4 @@
-#include "tests/faults/history/report.h"
+#include "tools/history/report.h"
 
 #include <algorithm>
 #include <bit>

@@ -5,8 +5,8 @@
 #include <string>
 #include <string_view>
 
-#include "tests/faults/history/reply_stream.h"
-#include "tests/faults/history/workload.h"
+#include "tools/history/reply_stream.h"
+#include "tools/history/workload.h"
 
 namespace memtide::history {
 

@@ -4,7 +4,7 @@
 #include <stop_token>
 
 #include "base/address.h"
-#include "tests/faults/history/report.h"
+#include "tools/history/report.h"
 
 namespace memtide::history {
 

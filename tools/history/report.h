@@ -9,7 +9,7 @@
 #include <string>
 #include <vector>
 
-#include "tests/faults/history/workload.h"
+#include "tools/history/workload.h"
 
 namespace memtide::history {
 

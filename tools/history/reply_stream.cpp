@@ -1,4 +1,4 @@
-#include "tests/faults/history/reply_stream.h"
+#include "tools/history/reply_stream.h"
 
 #include <linux/sockios.h>
 #include <poll.h>

@@ -2,7 +2,7 @@
 #include <absl/strings/str_split.h>
 #include <fmt/format.h>
 
-#include "tests/faults/history/protocol.h"
+#include "tools/history/protocol.h"
 
 namespace memtide::history {
 namespace {

@@ -5,7 +5,7 @@
 #include <algorithm>
 #include <vector>
 
-#include "tests/faults/history/protocol.h"
+#include "tools/history/protocol.h"
 
 namespace memtide::history {
 namespace {

@@ -1,4 +1,4 @@
-#include "tests/support/socket.h"
+#include "tools/history/socket.h"
 
 #include <netdb.h>
 #include <netinet/tcp.h>

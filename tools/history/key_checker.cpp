@@ -1,4 +1,4 @@
-#include "tests/faults/history/key_checker.h"
+#include "tools/history/key_checker.h"
 
 #include <algorithm>
 #include <bit>

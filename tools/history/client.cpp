@@ -1,4 +1,4 @@
-#include "tests/faults/history/client.h"
+#include "tools/history/client.h"
 
 #include <absl/strings/escaping.h>
 #include <fmt/format.h>
@@ -6,7 +6,7 @@
 #include <algorithm>
 #include <thread>
 
-#include "tests/faults/history/value_codec.h"
+#include "tools/history/value_codec.h"
 
 namespace memtide::history {
 namespace {

@@ -10,7 +10,7 @@
 
 #include <chrono>
 
-#include "tests/faults/history/operation.h"
+#include "tools/history/operation.h"
 
 namespace memtide::history {
 

@@ -8,9 +8,9 @@
 #include "base/parsed_option.h"
 #include "base/signals.h"
 #include "base/units.h"
-#include "tests/faults/history/client.h"
-#include "tests/faults/history/stats_poller.h"
-#include "tests/faults/history/value_codec.h"
+#include "tools/history/client.h"
+#include "tools/history/stats_poller.h"
+#include "tools/history/value_codec.h"
 
 namespace memtide::history {
 namespace {

@@ -1,4 +1,4 @@
-#include "tests/faults/history/stats_poller.h"
+#include "tools/history/stats_poller.h"
 
 #include <absl/strings/numbers.h>
 #include <absl/strings/str_split.h>
@@ -7,7 +7,7 @@
 #include <thread>
 
 #include "base/arithmetic.h"
-#include "tests/faults/history/reply_stream.h"
+#include "tools/history/reply_stream.h"
 
 namespace memtide::history {
 namespace {

@@ -1,4 +1,4 @@
-#include "tests/faults/history/model.h"
+#include "tools/history/model.h"
 
 #include <algorithm>
 #include <optional>

@@ -1,4 +1,4 @@
-#include "tests/faults/history/value_codec.h"
+#include "tools/history/value_codec.h"
 
 #include <absl/strings/numbers.h>
 

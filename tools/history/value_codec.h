@@ -6,7 +6,7 @@
 #include <string_view>
 
 #include "base/result.h"
-#include "tests/faults/history/operation.h"
+#include "tools/history/operation.h"
 
 namespace memtide::history {
 

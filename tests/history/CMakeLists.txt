@@ -1,0 +1,1 @@
+memtide_add_test(history_checker SOURCES checker_test.cpp DEPENDS memtide_history)
