@@ -70,6 +70,30 @@ only the lease deadline, which was later, so until the next tick they could use 
 The lender still held the lease, so no promise broke. The simulator found it in 5 of 20,000 runs once it injected such
 reports. The caches now get the earlier of the two times.
 
+## The term is the outage, not the validity
+
+The manual promised that a partition shorter than the 5 s term loses nothing, and partitions of 3.9 s lost whole leases. The
+term ran from the last answered heartbeat, which is up to 1.15 s old when an outage starts, and TCP needs up to 1.5 s more to
+deliver again after it. The test had used 3.5 s. A lease is now valid for the term plus those times and one retry: 8 s.
+
+| Option | Outcome |
+| --- | --- |
+| Keep the lender's margin of a fifth on top | A dead borrower's pages return after 9.6 s, or 10.4 s on the simulator's slowest clock, above its limit of 10 s. Not built. |
+| Stop using the pages at 5 s, keep their items, and resume if the session still exists | A third state in every cache, and a burst of misses after each pause of the borrower. Not built. |
+| The lender recalls the pages at 8 s, and their quarantine lasts until 9.6 s | Chosen. A recall is safe at any time, so only lending them again needs the margin. |
+
+The heartbeat interval is capped at 1 s, since a fifth of the longest term, 20 s, would have put its quarantine beyond the 30 s
+of promise 3. The renewal states the validity in a new field, so a borrower trusts a lender of 0.1.0 only for the term.
+
+**A second way to lose items.** Half a second into an outage the tenant borrows replacements, and it vacated one page at the
+unreachable lender for each. A cache cannot read such a page back. The pages now only count as replaced, and count again if the
+lender returns.
+
+The cost is that a dead server's pages and items are given up 3 s later. The simulator's pauses and restarts were lengthened
+from 9 s to 13 s, so that they still outlast a session, and the real fault tests' from 2 to 3 terms. In 8,000 simulated runs there
+was no violation, and the longest recovery rose from 6.8 s to 8.9 s. Four real outages of 4.8 s (`test_short_outages.py`) lose
+nothing, and each of them fails on 0.1.0.
+
 ## Do the checks fail?
 
 Each safeguard was removed in turn, and the simulator run with both policies.

@@ -93,37 +93,75 @@ TEST_F(LeaseTest, PagesOfSilentBorrowerAreNotLentAgainWithinItsTerm) {
   EXPECT_EQ(policies[2]->outcomes.at(0).granted_pages, 0);
   EXPECT_EQ(get_cache(0).get_local_page_count(), 28);
 
-  run_for(5s);
+  run_for(8200ms);
   policies[0]->answer = ScriptedPolicy().answer;
   borrow_pages(2, 0, 30);
   EXPECT_EQ(get_cache(2).get_remote_page_count(), 30);
 }
 
-TEST_F(LeaseTest, BorrowerStopsBeforeTheLenderReclaims) {
-  borrow_pages(1, 0, 20);
+TEST_F(LeaseTest, BorrowerStopsBeforeTheLenderLendsItsPagesAgain) {
+  borrow_pages(1, 0, 30);
   isolate_server(1);
-  run_for(5s);
+  run_for(8s);
   EXPECT_EQ(get_cache(1).get_remote_page_count(), 0);
-  EXPECT_EQ(get_status(0).lent_pages, 20);
-  run_for(1s);
-  EXPECT_EQ(get_status(0).counters.expired_pages, 20);
+  EXPECT_EQ(get_status(0).counters.expired_pages, 30);
   expect_exact_ownership();
+  borrow_pages(2, 0, 30);
+  EXPECT_LE(get_cache(2).get_remote_page_count(), 10);
+  run_for(1600ms);
+  borrow_pages(2, 0, 30);
+  EXPECT_EQ(get_cache(2).get_remote_page_count(), 30);
 }
 
-TEST_F(LeaseTest, ShortPartitionLosesNoPage) {
+// The outages start at every phase of the heartbeats. Messages stay lost for 1.5 s more, as while TCP
+// recovers.
+TEST_F(LeaseTest, PartitionShorterThanTheTermLosesNoPage) {
   borrow_pages(1, 0, 20);
-  isolate_server(1);
-  run_for(3500ms);
-  fleet.get_network().unblock_links();
-  run_for(10s);
+  for (Duration offset{}; offset < 1200ms; offset += 10ms) {
+    const uint64_t heartbeat_count = get_status(1).counters.control_messages_sent;
+    while (get_status(1).counters.control_messages_sent == heartbeat_count) run_for(1ms);
+    run_for(offset);
+    isolate_server(1);
+    run_for(4999ms + 1500ms);
+    fleet.get_network().unblock_links();
+    run_for(2s);
+    ASSERT_EQ(get_cache(1).get_remote_page_count(), 20) << to_seconds(offset);
+  }
+}
+
+TEST_F(LeaseTest, PauseShorterThanTheTermLosesNoPage) {
+  borrow_pages(1, 0, 20);
+  for (int round = 0; round < 100; ++round) {
+    run_for(1s + round * 13ms);
+    fleet.get_process(round % 2)->set_paused(true);
+    run_for(4999ms);
+    fleet.get_process(round % 2)->set_paused(false);
+    ASSERT_TRUE(fleet.get_process(1)->can_use_lender(get_incarnation(0))) << round;
+  }
   EXPECT_EQ(get_cache(1).get_remote_page_count(), 20);
+}
+
+TEST_F(LeaseTest, LenderThatStatesNoValidityIsTrustedOnlyForItsTerm) {
+  borrow_pages(1, 0, 20);
+  wire::Control renewal;
+  filter_control = [&](const wire::Control& message) {
+    if (message.has_renewal()) renewal = message;
+    return !message.has_renewal();
+  };
+  run_for(1200ms);
+  renewal.mutable_renewal()->clear_validity_ms();
+  run_step(1, [&](Tracker& tracker, TimePoint now) {
+    EXPECT_TRUE(tracker.on_control_message(renewal.SerializeAsString(), now));
+  });
+  run_for(5s);
+  EXPECT_EQ(get_cache(1).get_remote_page_count(), 0);
 }
 
 TEST_F(LeaseTest, RenewalDoesNotCountWhileARecallIsMissing) {
   borrow_pages(1, 0, 20);
   filter_control = [](const wire::Control& message) { return message.renewal().changes().empty(); };
   recall_pages(1, 5);
-  run_for(5s);
+  run_for(8s);
   EXPECT_EQ(get_cache(1).get_remote_page_count(), 0);
 }
 
@@ -256,7 +294,7 @@ TEST_F(LeaseTest, DelayedHeartbeatDoesNotProlongTheLeaseOfDeadBorrower) {
   run_for(4s);
   run_step(0,
            [&](Tracker& tracker, TimePoint now) { EXPECT_TRUE(tracker.on_control_message(heartbeat, now)); });
-  run_for(1s);
+  run_for(3s);
   EXPECT_EQ(get_status(0).lent_pages, 20);
   run_for(1500ms);
   EXPECT_EQ(get_status(0).lent_pages, 0);
@@ -273,7 +311,7 @@ TEST_F(LeaseTest, DelayedRenewalCountsFromItsHeartbeat) {
   run_for(3s);
   run_step(1,
            [&](Tracker& tracker, TimePoint now) { EXPECT_TRUE(tracker.on_control_message(renewal, now)); });
-  run_for(1s);
+  run_for(4s);
   EXPECT_EQ(get_cache(1).get_remote_page_count(), 20);
   run_for(1s);
   EXPECT_EQ(get_cache(1).get_remote_page_count(), 0);

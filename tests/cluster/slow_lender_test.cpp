@@ -119,10 +119,26 @@ TEST_F(SlowLenderTest, UnreachableLenderKeepsItsPagesIfItRecoversWithinTheTerm) 
   EXPECT_EQ(get_cache(1).get_remote_page_count(), 8);
 }
 
+TEST_F(SlowLenderTest, PagesOfAnUnreachableLenderAreReplacedAndNotVacated) {
+  borrow_pages(1, 0, 8);
+  report_event(1, 0, LenderEvent::kUnreachable);
+  borrow_pages(1, 2, 5);
+  EXPECT_EQ(
+      run_action(1, [&](Market& market) { return market.return_pages(kFirst, get_incarnation(0), 8, {}); }),
+      3);
+  run_for(6s);
+  EXPECT_EQ(count_noticed_pages(1), 0);
+  EXPECT_EQ(policies[1]->get_market().get_tenants().at(0).remote_pages, 5);
+  report_event(1, 0, LenderEvent::kReachable);
+  run_for(10s);
+  EXPECT_EQ(policies[1]->get_market().get_tenants().at(0).remote_pages, 13);
+  EXPECT_EQ(get_status(0).lent_pages, 8);
+}
+
 TEST_F(SlowLenderTest, UnreachableLenderLosesItsSessionAlthoughHeartbeatsAreAnswered) {
   borrow_pages(1, 0, 8);
   report_event(1, 0, LenderEvent::kUnreachable);
-  run_for(5100ms);
+  run_for(8100ms);
   EXPECT_EQ(get_cache(1).get_remote_page_count(), 0);
   expect_exact_ownership();
 }
@@ -130,7 +146,7 @@ TEST_F(SlowLenderTest, UnreachableLenderLosesItsSessionAlthoughHeartbeatsAreAnsw
 TEST_F(SlowLenderTest, CachesStopUsingAnUnreachableLenderAtTheExpiryWithoutATick) {
   borrow_pages(1, 0, 8);
   report_event(1, 0, LenderEvent::kUnreachable);
-  run_for(4900ms);
+  run_for(7900ms);
   fleet.get_process(1)->set_paused(true);
   ASSERT_TRUE(fleet.get_process(1)->can_use_lender(get_incarnation(0)));
   run_for(200ms);

@@ -13,8 +13,8 @@ from faults.history_run import HistoryRun
 from faults.racing_fleet import RacingFleet
 from support.fleet import Server
 
-# Of the lease term.
-FAULT_DURATIONS = [0.02, 0.1, 0.3, 0.9, 1.1, 1.6]
+# Of the lease term. With the default, a lease expires after 1.4 to 1.6, and its session after 1.7 to 1.9.
+FAULT_DURATIONS = [0.02, 0.1, 0.3, 0.9, 1.1, 1.6, 1.8, 2.4]
 
 
 def choose_faults(fleet: RacingFleet, generator: random.Random) -> list[tuple[injections.Injection, Server]]:

@@ -12,7 +12,7 @@ from faults.history_run import HistoryRun, format_latencies
 PAGE_BYTES = 1024 * 1024
 LENDER_COUNT = 4
 KEY_COUNT = 300_000
-# Seconds from the fault. The lease term is 5 s.
+# Seconds from the fault. The lease expires after 7 to 8 s.
 WINDOWS = {"before": (-3, 0), "first 0.5 s": (0, 0.5), "0.5 s to 5 s": (0.5, 5), "5 s to 10 s": (5, 10)}
 
 

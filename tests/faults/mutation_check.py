@@ -42,7 +42,7 @@ MUTATIONS = [
              "set_quarantined(indexes, true)", "set_quarantined(indexes, false)",
              ["tracker_test", "fault_scenario_test"]),
     Mutation("lease expiry", "src/cluster/lease/lender_session.cpp",
-             "term_start_ + add_clock_margin(context_.lease_term)", "TimePoint::max()",
+             "validity = get_lease_validity(context_.lease_term)", "validity = std::chrono::hours(1000)",
              ["tracker_test", "test_faults.py::test_promises_hold[restart_server-borrower-0]"]),
     Mutation("grace period", "src/cache/log_reclamation.cpp",
              " && epochs_.has_elapsed(deferred_.front().grace_period)", "",

@@ -15,7 +15,7 @@ from support.processes import wait_until
 
 LEASE_TERM_SECONDS = 1
 WITHIN_TERM = 0.3 * LEASE_TERM_SECONDS
-BEYOND_TERM = 2 * LEASE_TERM_SECONDS
+BEYOND_TERM = 3 * LEASE_TERM_SECONDS  # A session with this term expires 2.8 s after its last heartbeat.
 
 
 @pytest.fixture

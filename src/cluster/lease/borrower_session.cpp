@@ -1,17 +1,16 @@
 #include "cluster/lease/borrower_session.h"
 
 #include "cluster/core/wire.h"
+#include "cluster/lease/lease_timing.h"
 
 namespace memtide {
 namespace {
 
 using namespace std::chrono_literals;
 
-constexpr int kHeartbeatsPerTerm = 5;
-constexpr int kRetriesPerTerm = 20;  // While the latest heartbeat has no answer.
 constexpr Duration kRequestTimeout = 3s;
 constexpr Duration kUnansweredRequestTimeout = 1s;  // While the lender has not answered at all.
-constexpr Duration kMinSlottedTerm = 5 * kHeartbeatsPerTerm * kHeartbeatSlot;
+constexpr Duration kMinSlottedInterval = 5 * kHeartbeatSlot;
 
 // Returns the start of the lender's slot that is nearest to `time`. `renewal` has arrived at `now`.
 TimePoint round_to_slot(TimePoint time, const wire::Renewal& renewal, TimePoint now) {
@@ -29,6 +28,7 @@ BorrowerSession::BorrowerSession(TrackerContext& context, const LocalPool& pool,
       lender_(std::move(lender)),
       id_(id),
       start_time_(context.now),
+      term_(context.lease_term),
       deadline_(context.now + context.lease_term),
       heartbeat_time_(context.now) {}
 
@@ -67,12 +67,14 @@ void BorrowerSession::extend_deadline(const wire::Renewal& renewal) {
   if (send_time <= renewed_send_time_) {
     return;
   }
-  const Duration term = std::min<Duration>(context_.lease_term, std::chrono::milliseconds(renewal.term_ms()));
+  term_ = std::min<Duration>(context_.lease_term, std::chrono::milliseconds(renewal.term_ms()));
   renewed_send_time_ = send_time;
-  deadline_ = send_time + term;
+  deadline_ = send_time + std::clamp<Duration>(std::chrono::milliseconds(renewal.validity_ms()), term_,
+                                               get_lease_validity(term_));
   if (send_time == last_send_time_ && heartbeat_time_ > context_.now) {
-    heartbeat_time_ = send_time + context_.add_jitter(term / kHeartbeatsPerTerm);
-    if (term >= kMinSlottedTerm) {
+    const Duration interval = get_heartbeat_interval(term_);
+    heartbeat_time_ = send_time + context_.add_jitter(interval);
+    if (interval >= kMinSlottedInterval) {
       heartbeat_time_ = round_to_slot(heartbeat_time_, renewal, context_.now);
     }
   }
@@ -191,6 +193,17 @@ uint32_t BorrowerSession::release_pages(TenantId tenant, uint32_t page_count, co
   return page_count;
 }
 
+uint32_t BorrowerSession::release_optional_pages(TenantId tenant, uint32_t page_count,
+                                                 const TradeReason& reason) {
+  const auto holding = holdings_.find(tenant);
+  if (is_reachable() || holding == holdings_.end()) {
+    return release_pages(tenant, page_count, reason);
+  }
+  page_count = std::min(page_count, holding->second.get_retained_page_count());
+  holding->second.replaced_pages += page_count;
+  return page_count;
+}
+
 void BorrowerSession::on_pages_released(TenantId tenant, std::span<const LeasedPage> pages) {
   return_pages(tenant, remove_pages(tenant, pages));
 }
@@ -246,7 +259,8 @@ TimePoint BorrowerSession::get_request_deadline(const OpenRequest& request) cons
 
 void BorrowerSession::set_reachable(bool is_reachable) {
   unreachable_deadline_ =
-      is_reachable ? TimePoint::max() : std::min(unreachable_deadline_, context_.now + context_.lease_term);
+      is_reachable ? TimePoint::max()
+                   : std::min(unreachable_deadline_, context_.now + get_lease_validity(context_.lease_term));
   if (renewed_send_time_ != TimePoint::min()) {
     publish_deadline();
   }
@@ -273,6 +287,7 @@ void BorrowerSession::update_holdings() {
   for (auto& [tenant, holding] : holdings_) {
     holding.is_leaving = is_leaving();
     holding.is_all_due &= is_leaving();
+    holding.replaced_pages = is_reachable() ? 0 : holding.replaced_pages;
   }
   context_.is_plan_due = true;
 }
@@ -291,7 +306,7 @@ void BorrowerSession::enforce_deadlines() {
   for (auto& [tenant, holding] : holdings_) {
     release_pages(tenant, holding.expire_notice_steps(context_.now), {.text = "recalled with notice"});
     if (const uint32_t page_count = holding.expire_replacement_timeout(context_.now); page_count > 0) {
-      release_pages(
+      release_optional_pages(
           tenant, page_count,
           {.text = holding.is_all_due ? "slow lender" : "recalled with notice, and no replacement found"});
     }
@@ -305,9 +320,9 @@ uint32_t BorrowerSession::replace_noticed_pages(TenantId tenant, uint32_t page_c
   }
   Holding& holding = entry->second;
   holding.restart_replacement_timeout(context_.now);
-  return release_pages(tenant, std::min(page_count, holding.get_noticed_page_count()),
-                       {.text = is_leaving() ? "slow or unreachable lender, and replaced"
-                                             : "recalled with notice, and replaced"});
+  return release_optional_pages(
+      tenant, std::min(page_count, holding.get_noticed_page_count()),
+      {.text = is_leaving() ? "slow lender, and replaced" : "recalled with notice, and replaced"});
 }
 
 TimePoint BorrowerSession::get_next_deadline() const {
@@ -354,7 +369,7 @@ void BorrowerSession::flush_heartbeat() {
   }
   context_.send_control(lender_.peer_address, message);
   last_send_time_ = context_.now;
-  heartbeat_time_ = context_.now + (context_.lease_term / kRetriesPerTerm);
+  heartbeat_time_ = context_.now + get_heartbeat_retry_interval(term_);
 }
 
 void BorrowerSession::end_session(const std::string& cause) {

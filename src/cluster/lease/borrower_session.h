@@ -41,12 +41,16 @@ class BorrowerSession {
   void request_pages(TenantId tenant, uint32_t page_count, std::string bid, const TradeReason& reason);
   // Tells the tenant's cache to vacate up to `page_count` pages. Returns the count.
   uint32_t release_pages(TenantId tenant, uint32_t page_count, const TradeReason& reason);
+  // Like release_pages, unless the lender is unreachable. The cache could not move the items then, so the
+  // pages only count as released until the lender is reachable again.
+  uint32_t release_optional_pages(TenantId tenant, uint32_t page_count, const TradeReason& reason);
   // Vacates up to `page_count` of the pages under notice, since the tenant has gained others.
   uint32_t replace_noticed_pages(TenantId tenant, uint32_t page_count);
   void on_pages_released(TenantId tenant, std::span<const LeasedPage> pages);
   // Drops and returns all pages of `tenant`, and discards its request.
   void remove_tenant(TenantId tenant);
-  // While the lender is unreachable, all pages count as noticed, and the session expires after one term.
+  // While the lender is unreachable, all pages count as noticed, and the session expires if that outlasts a
+  // lease.
   void set_reachable(bool is_reachable);
   // All pages count as noticed for kSlowLenderPenalty. With `is_all_due`, they need no replacement.
   void leave_slow_lender(bool is_all_due);
@@ -100,6 +104,7 @@ class BorrowerSession {
   std::map<TenantId, OpenRequest> requests_;
   uint64_t digest_ = 0;
   TimePoint start_time_;
+  Duration term_;  // The shorter of the two servers'.
   TimePoint deadline_;
   // Both are TimePoint::max() for a healthy lender.
   TimePoint unreachable_deadline_ = TimePoint::max();

@@ -51,6 +51,7 @@ void Borrowing::on_pages_released(TenantId tenant, Incarnation lender, std::span
 void Borrowing::set_lender_reachable(Incarnation lender, bool is_reachable) {
   if (const auto entry = sessions_.find(lender); entry != sessions_.end()) {
     entry->second.set_reachable(is_reachable);
+    release_excess_pages();  // Replaced pages count again, and a reload may have lowered the limit meanwhile.
   }
 }
 
@@ -155,7 +156,7 @@ uint32_t Borrowing::request_pages(TenantId tenant, const NodeIdentity& lender, u
 uint32_t Borrowing::release_pages(TenantId tenant, Incarnation lender, uint32_t page_count,
                                   const TradeReason& reason) {
   const auto entry = sessions_.find(lender);
-  return entry == sessions_.end() ? 0 : entry->second.release_pages(tenant, page_count, reason);
+  return entry == sessions_.end() ? 0 : entry->second.release_optional_pages(tenant, page_count, reason);
 }
 
 void Borrowing::replace_noticed_pages(TenantId tenant, uint32_t page_count) {

@@ -36,6 +36,7 @@ std::vector<LeasedPage> Holding::remove_pages(std::span<const LeasedPage> candid
   }
   // As in the cache, a dropped page counts towards a pending release.
   releasing_pages = subtract_saturating<uint32_t>(releasing_pages, removed.size());
+  replaced_pages = std::min<uint32_t>(replaced_pages, pages.size() - releasing_pages);
   return removed;
 }
 

@@ -20,8 +20,8 @@ struct Holding {
   // Removes those of `candidates` that it holds with the same epoch, and returns them.
   std::vector<LeasedPage> remove_pages(std::span<const LeasedPage> candidates);
 
-  // Without the pages that the cache is vacating.
-  uint32_t get_retained_page_count() const { return pages.size() - releasing_pages; }
+  // Without the pages that the cache is vacating, or that have been replaced.
+  uint32_t get_retained_page_count() const { return pages.size() - releasing_pages - replaced_pages; }
   // Retained pages that are vacated even without a replacement.
   uint32_t get_due_page_count() const;
   // Retained pages that the tenant should replace: the due ones, or all if it leaves the lender.
@@ -38,6 +38,7 @@ struct Holding {
 
   absl::btree_map<PageIndex, Epoch> pages;
   uint32_t releasing_pages = 0;
+  uint32_t replaced_pages = 0;  // While the lender is unreachable. They keep their items.
   std::vector<NoticeStep> notice_steps;
   bool is_leaving = false;  // The lender is slow or unreachable.
   bool is_all_due = false;

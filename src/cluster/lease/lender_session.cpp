@@ -4,6 +4,7 @@
 #include <tuple>
 
 #include "cluster/core/wire.h"
+#include "cluster/lease/lease_timing.h"
 
 namespace memtide {
 namespace {
@@ -57,10 +58,12 @@ void LenderSession::renew_term(const wire::Heartbeat& heartbeat) {
   // The borrower's term starts when it sends. The interval on its clock since its previous heartbeat bounds
   // that time, so a heartbeat that was delayed in the network does not prolong a dead borrower's lease.
   const uint64_t interval = static_cast<uint64_t>(heartbeat.send_time()) - heartbeat_send_time_;
-  const bool is_bounded = heartbeat_sequence_ > 0 && std::cmp_less(interval, context_.lease_term.count());
+  const Duration validity = get_lease_validity(context_.lease_term);
+  const bool is_bounded = heartbeat_sequence_ > 0 && std::cmp_less(interval, validity.count());
   term_start_ =
       is_bounded ? std::min(context_.now, term_start_ + add_clock_margin(Duration(interval))) : context_.now;
-  expiry_ = term_start_ + add_clock_margin(context_.lease_term);
+  lease_expiry_ = term_start_ + validity;
+  session_expiry_ = term_start_ + add_clock_margin(validity);
   heartbeat_sequence_ = heartbeat.sequence();
   heartbeat_send_time_ = heartbeat.send_time();
 }
@@ -225,19 +228,36 @@ void LenderSession::finish_request(uint64_t request_id, std::string quote) {
 
 std::vector<PageIndex> LenderSession::recall_pages(TenantId tenant, uint32_t page_count) {
   const auto entry = leases_.find(tenant);
-  if (entry == leases_.end() || entry->second.pages.empty() || page_count == 0) {
+  if (entry == leases_.end()) {
     return {};
   }
-  std::vector<LeasedPage> pages = get_newest_pages(entry->second, page_count);
+  std::vector<PageIndex> indexes = join_batches(quarantine_pages(tenant, entry->second, page_count));
+  context_.counters.recalled_pages += indexes.size();
+  return indexes;
+}
+
+std::vector<PageBatch> LenderSession::expire_leases() {
+  std::vector<PageBatch> batches;
+  for (auto& [tenant, lease] : leases_) {
+    std::ranges::move(quarantine_pages(tenant, lease, kUnlimitedPages), std::back_inserter(batches));
+  }
+  return batches;
+}
+
+std::vector<PageBatch> LenderSession::quarantine_pages(TenantId tenant, Lease& lease, uint32_t page_count) {
+  std::vector<LeasedPage> pages = get_newest_pages(lease, page_count);
+  if (pages.empty()) {
+    return {};
+  }
   const uint64_t old_digest = digest_;
-  std::vector<PageIndex> indexes = join_batches(remove_pages(tenant, entry->second, pages));
+  std::vector<PageBatch> batches = remove_pages(tenant, lease, pages);
+  const std::vector<PageIndex> indexes = join_batches(batches);
   pool_.get_ledger().set_quarantined(indexes, true);
   PendingChange& pending = append_change();
   *pending.change.mutable_recall() = encode_extents(tenant, std::move(pages));
   pending.digest_delta = digest_ - old_digest;
   pending.quarantined_pages = indexes;
-  context_.counters.recalled_pages += indexes.size();
-  return indexes;
+  return batches;
 }
 
 uint32_t LenderSession::add_notice(TenantId tenant, Notice notice) {
@@ -333,6 +353,7 @@ void LenderSession::flush_renewal(uint32_t borrower_count) {
   wire::Renewal& renewal = *message.mutable_renewal();
   renewal.set_heartbeat_send_time(heartbeat_send_time_);
   renewal.set_term_ms(to_wire_milliseconds(context_.lease_term));
+  renewal.set_validity_ms(to_wire_milliseconds(get_lease_validity(context_.lease_term)));
   renewal.set_slot_offset_us(context_.now.time_since_epoch() % kHeartbeatSlot / std::chrono::microseconds(1));
   renewal.set_borrower_count(borrower_count);
   renewal.set_last_sequence(last_sequence_);
@@ -357,7 +378,7 @@ uint32_t LenderSession::get_page_count() const {
 }
 
 TimePoint LenderSession::get_next_deadline() const {
-  TimePoint deadline = expiry_;
+  TimePoint deadline = get_page_count() > 0 ? lease_expiry_ : session_expiry_;
   for (const auto& [tenant, lease] : leases_) {
     deadline = std::min(deadline, lease.get_notice_expiry());
   }

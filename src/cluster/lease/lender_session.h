@@ -59,6 +59,8 @@ class LenderSession {
   uint32_t add_notice(TenantId tenant, Notice notice);
   void cancel_notices(PageDestination destination);
   std::vector<PageBatch> enforce_notices();
+  // Recalls all pages. Their quarantine outlasts the borrower's use of them, even if its clock is slow.
+  std::vector<PageBatch> expire_leases();
   // Takes back all pages. Requires that the borrower has stopped using them, or that none is lent again.
   std::vector<PageBatch> end_session();
 
@@ -71,7 +73,9 @@ class LenderSession {
   const std::string& get_borrower_name() const { return borrower_name_; }
   const std::map<TenantId, Lease>& get_leases() const { return leases_; }
   uint32_t get_page_count() const;
-  TimePoint get_expiry() const { return expiry_; }
+  TimePoint get_lease_expiry() const { return lease_expiry_; }
+  // By then the borrower has stopped using all pages.
+  TimePoint get_session_expiry() const { return session_expiry_; }
   TimePoint get_next_deadline() const;
 
  private:
@@ -90,6 +94,8 @@ class LenderSession {
   void announce_notices(TenantId tenant, const Lease& lease);
   // Fences pages of `lease`, moves them to escrow, and assigns them to its notices in order.
   std::vector<PageBatch> remove_pages(TenantId tenant, Lease& lease, const std::vector<LeasedPage>& pages);
+  // Removes the newest pages of `lease`, quarantines them and tells the borrower.
+  std::vector<PageBatch> quarantine_pages(TenantId tenant, Lease& lease, uint32_t page_count);
   void accept_returns(TenantId tenant, std::vector<LeasedPage> pages, std::vector<PageBatch>& batches);
   void reconcile_inventory(const wire::Heartbeat& heartbeat, std::vector<PageBatch>& batches);
   uint64_t get_acknowledged_digest() const;
@@ -104,7 +110,8 @@ class LenderSession {
   std::map<TenantId, Lease> leases_;
   uint64_t digest_ = 0;
   TimePoint term_start_;  // The borrower sent its latest heartbeat no later than this.
-  TimePoint expiry_;
+  TimePoint lease_expiry_;
+  TimePoint session_expiry_;
   uint64_t heartbeat_sequence_ = 0;
   int64_t heartbeat_send_time_ = 0;
   std::deque<PendingChange> changes_;  // The last has last_sequence_.

@@ -272,12 +272,9 @@ void Lending::enforce_deadlines() {
   session_deadline_ = TimePoint::max();
   for (auto next = sessions_.begin(); next != sessions_.end();) {
     auto& [borrower, session] = *next++;
-    if (context_.now < session.get_expiry()) {
-      route_pages(session.enforce_notices());
-      session_deadline_ = std::min(session_deadline_, session.get_next_deadline());
-      continue;
-    }
-    if (const uint32_t page_count = session.get_page_count(); page_count > 0) {
+    if (const uint32_t page_count = session.get_page_count();
+        page_count > 0 && context_.now >= session.get_lease_expiry()) {
+      route_pages(session.expire_leases());
       context_.counters.expired_pages += page_count;
       context_.log_warning(
           fmt::format("the lease of {} pages to '{}' has expired", page_count, session.get_borrower_name()));
@@ -288,7 +285,12 @@ void Lending::enforce_deadlines() {
                              .reason = {.text = "lease expired"}});
       context_.is_plan_due = true;
     }
-    end_session(borrower);
+    if (context_.now >= session.get_session_expiry()) {
+      end_session(borrower);
+      continue;
+    }
+    route_pages(session.enforce_notices());
+    session_deadline_ = std::min(session_deadline_, session.get_next_deadline());
   }
 }
 

@@ -9,6 +9,8 @@ using namespace std::chrono_literals;
 
 // Faults last from much less than the lease term to well beyond it.
 constexpr Duration kMaxFaultDuration = 9s;
+// Beyond the 9.6 s after which a lender ends a silent borrower's session.
+constexpr Duration kMaxDowntime = 13s;
 // Two clocks then differ by up to 17%, close to the lender's margin of 20%.
 constexpr double kMaxClockDrift = 0.08;
 constexpr uint32_t kTenantNameCount = 4;
@@ -120,7 +122,7 @@ void FaultInjector::partition_network(size_t server, bool is_one_way) {
 void FaultInjector::pause_server(size_t server) {
   record_fault("pause", server);
   fleet_.get_process(server)->set_paused(true);
-  fleet_.get_events().schedule_after(random_.draw_duration({}, kMaxFaultDuration), [this, server] {
+  fleet_.get_events().schedule_after(random_.draw_duration({}, kMaxDowntime), [this, server] {
     if (ServerProcess* process = fleet_.get_process(server)) {
       trace_(fmt::format("server {} resumes", server));
       process->set_paused(false);
@@ -129,7 +131,7 @@ void FaultInjector::pause_server(size_t server) {
 }
 
 void FaultInjector::restart_server_later(size_t server) {
-  const Duration delay = random_.draw_duration({}, random_.draw_boolean(0.5) ? 100ms : kMaxFaultDuration);
+  const Duration delay = random_.draw_duration({}, random_.draw_boolean(0.5) ? 100ms : kMaxDowntime);
   fleet_.get_events().schedule_after(delay, [this, server] { start_stopped_server(server); });
 }
 
@@ -224,7 +226,7 @@ void FaultInjector::report_lender_event(size_t server) {
   record_fault("unreachable lender", server);
   report_event(server, LenderEvent::kUnreachable);
   const auto end_fault = [=] { report_event(server, LenderEvent::kReachable); };
-  fleet_.get_events().schedule_after(random_.draw_duration({}, kMaxFaultDuration), end_fault);
+  fleet_.get_events().schedule_after(random_.draw_duration({}, kMaxDowntime), end_fault);
   healing_actions_.emplace_back(end_fault);
 }
 

@@ -1,0 +1,61 @@
+"""An outage just short of the default lease term loses no page and no item, also while TCP backs off."""
+
+import signal
+import time
+from contextlib import contextmanager
+
+import pytest
+
+from support.fleet import make_tenant, split_address
+from support.namespace import drop_packets
+from support.processes import wait_until
+from support.remote_tenant import RemoteTenant
+
+OUTAGE_SECONDS = 4.8
+
+
+@contextmanager
+def pause_server(server):
+    server.send_signal(signal.SIGSTOP)
+    try:
+        yield
+    finally:
+        server.send_signal(signal.SIGCONT)
+
+
+def partition_servers(*servers):
+    ports = "{%s}" % ", ".join(str(split_address(server.peer_address)[1]) for server in servers)
+    return drop_packets(f"th dport {ports}", f"th sport {ports}")
+
+
+@pytest.mark.own_network
+@pytest.mark.parametrize("outage", ["partition", "lender_unreachable", "lender_paused", "borrower_paused"])
+def test_outage_shorter_than_the_term_loses_nothing(fleet, outage):
+    tenant = RemoteTenant(fleet)
+    items = tenant.store_remote_items()
+    fleet.add_server("spare", make_tenant("archive", "256MiB"))
+    fleet.start()
+    # With the default timeout, a failed read makes the lender unreachable, and the tenant borrows replacements.
+    tenant.server.config["trading"]["read_timeout"] = "50ms"
+    tenant.server.reload()
+    wait_until(lambda: "config_reloaded" in tenant.server.read_log())
+    client = tenant.server.connect(tenant.name)
+
+    # The worst start is just before a heartbeat.
+    heartbeat_count = tenant.server.get_metric("control_messages_sent_total")
+    wait_until(lambda: tenant.server.get_metric("control_messages_sent_total") > heartbeat_count)
+    time.sleep(0.7)
+    with {"partition": lambda: partition_servers(tenant.server, tenant.lender),
+          "lender_unreachable": lambda: partition_servers(tenant.lender),
+          "lender_paused": lambda: pause_server(tenant.lender),
+          "borrower_paused": lambda: pause_server(tenant.server)}[outage]():
+        end_time = time.monotonic() + OUTAGE_SECONDS
+        if outage != "borrower_paused":
+            assert client.get_many(items) != items
+        time.sleep(max(0, end_time - time.monotonic()))
+
+    tenant.server.config["trading"]["read_timeout"] = "10s"
+    tenant.server.reload()
+    wait_until(lambda: client.get_many(items) == items, "all items", timeout=15)
+    assert tenant.server.get_metric("lost_pages_total") == tenant.lender.get_metric("expired_pages_total") == 0
+    fleet.wait_until_exact()
