@@ -37,7 +37,7 @@ enum class Counter : uint8_t {
   kRelocatedBytes,  // Rewritten within local memory.
   kDemotedBytes,    // Packed for the remote tier.
   kPromotedItems,
-  kLostRemotePages,  // Dropped with contents.
+  kLostRemotePages,  // The segments that were dropped with contents, in pages, rounded up.
   kCount,
 };
 

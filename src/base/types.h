@@ -20,10 +20,11 @@ inline constexpr uint32_t kMaxPageBytes = 16 * kMiB;
 // The fewest local pages with which a tenant's cache works.
 inline constexpr uint32_t kMinTenantPages = 4;
 
-// The fewest local pages for a tenant that starts with a size of `size_pages`. Its empty index takes 1/1024
-// of that size, rounded up to a power of two, and an index may fill only half of the local pages.
+// The fewest local pages for a tenant that starts with a size of `size_pages`. They hold at least 16
+// segments. Its empty index takes up to 1/1024 of that size, and an index may fill only half of the local
+// pages.
 constexpr uint32_t get_min_tenant_pages(uint32_t size_pages) {
-  return std::max(kMinTenantPages, 2 * ((std::bit_ceil(size_pages) / 1024) + 1));
+  return std::max(std::clamp(std::bit_floor(size_pages) / 16, kMinTenantPages, 16U), size_pages / 512);
 }
 
 // Position of a page in one server's arena.

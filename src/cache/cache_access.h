@@ -1,45 +1,40 @@
 // Executes one batch of a connection's operations, in order:
 //
-//   CacheAccess access(cache, worker_index, remote_items, now, unix_now);
+//   CacheAccess access(cache, worker_index, state, now, unix_now);
 //   access.prepare_operations(operations);
 //   for each operation:
 //     result = access.execute_operation(operation);
 //     if (result.status == Status::kNeedsRemoteRead) {
-//       access.start_remote_reads(this and all later operations, reader, resume);
+//       access.start_remote_reads(this and all later operations, max_bytes, reader, resume);
 //       return;  // `resume` makes a new CacheAccess and continues with this operation.
 //     }
-//   remote_items.clear();
+//     if (result.status == Status::kWouldBlock) return cache.add_waiter(resume);
+//   state.clear();
 //
-// A CacheAccess delays the reuse of pages, so it must not exist across a wait or a system call that can
-// block. A worker has at most one at a time. Not thread-safe.
+// No method waits. A CacheAccess delays the reuse of pages, so it must not exist across a wait or a system
+// call that can block. A worker has at most one at a time. Not thread-safe.
 #pragma once
 
+#include <absl/functional/function_ref.h>
+
 #include <array>
-#include <atomic>
 #include <functional>
+#include <optional>
 #include <span>
 
+#include "cache/access_state.h"
 #include "cache/cache.h"
-#include "cache/commands.h"
-#include "cache/index_format.h"
-#include "cache/operation.h"
-#include "cache/remote_items.h"
+#include "cache/command/commands.h"
+#include "cache/command/operation.h"
+#include "cache/store/eviction_clock.h"
 #include "market/curve/key_event.h"
 
 namespace memtide {
 
-class Candidates;
-struct Storage;
 struct ThreadState;
 
-// Lets a connection move large values between its socket and the log without a copy. No method may block.
 class AccessClient {
  public:
-  // The values of earlier results are about to become invalid.
-  virtual void release_values() = 0;
-  // Fills `destination` with the `unread_value_bytes` of the current operation, or returns false. Called at
-  // most once for an operation, under a spin lock.
-  virtual bool receive_value(std::span<char> destination) = 0;
   // Called under the key's spin lock for every mutation, whatever its outcome, and possibly more than once.
   // If it returns false, the operation writes no item. A write asks after it has reserved its space, so that
   // a flush either precedes the call or drops the item.
@@ -51,9 +46,16 @@ class AccessClient {
 
 class CacheAccess {
  public:
-  // `remote_items` belongs to the connection. It is default-constructible and has clear().
-  CacheAccess(Cache& cache, uint32_t worker_index, RemoteItems& remote_items, TimePoint now,
-              UnixSeconds unix_now, AccessClient* client = nullptr);
+  struct ValuePieces {
+    // kOk with at least one piece, kNeedsRemoteRead (see start_value_read), kWouldBlock, or kNotFound if the
+    // rest of the value is lost.
+    Status status = Status::kOk;
+    size_t count = 0;
+  };
+
+  // `state` belongs to the connection.
+  CacheAccess(Cache& cache, uint32_t worker_index, AccessState& state, TimePoint now, UnixSeconds unix_now,
+              AccessClient* client = nullptr);
   ~CacheAccess();
   CacheAccess(const CacheAccess&) = delete;
   CacheAccess& operator=(const CacheAccess&) = delete;
@@ -62,19 +64,36 @@ class CacheAccess {
   void prepare_operations(std::span<Operation> operations);
 
   // The result's views are valid until the next call on this object. A value of more than 20 bytes stays
-  // valid until AccessClient::release_values, start_remote_reads or the destructor.
+  // valid until remote reads start or the destructor. So does a chain, and beyond that with a ChainReference.
+  // If the operation needs the chain's value, all of its remote chunks have been verified.
   OperationResult execute_operation(const Operation& operation);
 
-  // Does what execute_operation would for the leading `operations` that are plain gets with a local hit or a
-  // certain miss, in a faster loop. Returns their number, which can be 0. It stops once `results` is full or
-  // the hits have `max_bytes` of keys and values. The views are valid as long as a large value is.
+  // Does what execute_operation would for the leading `operations` that are plain gets with a local record or
+  // a certain miss, in a faster loop. Returns their number, which can be 0. It stops once `results` is full
+  // or the hits have `max_bytes` of keys and values. The views are valid as long as a large value is.
   size_t execute_plain_gets(std::span<const Operation> operations, std::span<OperationResult> results,
                             size_t max_bytes);
 
-  // Reads the remote items that the prepared `operations` need, up to a bound on their bytes, in one round
-  // trip. `remote_items` must stay valid and unused until `on_complete` is called.
-  void start_remote_reads(std::span<const Operation> operations, PageReader& reader,
+  // Reads the remote items that the prepared `operations` need in one round trip: the first operation's, and
+  // further ones up to `max_bytes` in all. `state` must stay valid and unused until `on_complete` is called.
+  void start_remote_reads(std::span<const Operation> operations, size_t max_bytes, PageReader& reader,
                           std::function<void()> on_complete);
+
+  // Fills `pieces` with consecutive parts of a chain's value, starting at `offset`, which is below its size.
+  // They are valid as long as a large value is. Works also after the item has been replaced, until it is
+  // evicted.
+  ValuePieces read_value(Chain& chain, uint32_t offset, std::span<std::string_view> pieces);
+  // As start_remote_reads, for the chunks of `chain` from `offset` on.
+  void start_value_read(Chain& chain, uint32_t offset, size_t max_bytes, PageReader& reader,
+                        std::function<void()> on_complete);
+
+  // Appends up to `byte_count` of the missing bytes to the value of the prepared storage `operation`, and
+  // returns their number. Fewer than `byte_count` means kWouldBlock. `fill` writes each piece, under no lock.
+  // If it returns false, or chain ids are exhausted, the result is nothing and the upload is unusable. Each
+  // call adds at least one chunk, so callers pass kilobytes at a time.
+  std::optional<size_t> append_value(ValueUpload& upload, const Operation& operation, size_t byte_count,
+                                     absl::FunctionRef<bool(std::span<char>)> fill);
+  std::optional<size_t> append_value(ValueUpload& upload, const Operation& operation, std::string_view bytes);
 
   // Removes all items, now if `delay` is 0, and otherwise at that time.
   void flush_items(ClientExpiry delay);
@@ -83,29 +102,43 @@ class CacheAccess {
   struct Lookup {
     // In increasing precedence, where several candidates have the key's tag.
     // A kUnreadable item is lost, or need not be read. A kUnavailable one may be readable later.
-    enum class State : uint8_t { kAbsent, kUnreadable, kUnavailable, kNeedsRead, kExpired, kFound };
+    enum class State : uint8_t {
+      kAbsent,
+      kUnreadable,
+      kUnavailable,
+      kNeedsRead,
+      kNeedsLock,
+      kExpired,
+      kFound
+    };
 
     bool is_found() const { return state == State::kFound; }
 
     State state = State::kAbsent;
     bool is_remote = false;
-    std::atomic<IndexEntry>* slot = nullptr;  // With kFound and kExpired.
-    IndexEntry entry = 0;                     // Unless kAbsent.
+    IndexSlot* slot = nullptr;  // Once the key has been compared.
+    IndexEntry entry{};         // Unless kAbsent.
+    Lender* lender = nullptr;   // With kUnavailable.
   };
 
   enum class WriteStatus : uint8_t {
     kDone,
-    kNeedsPage,
+    kRepeat,  // The operation starts again.
+    kNeedsSegment,
     kNeedsIndexSlot,
-    kSourceDropped,
-    kReceiveFailed,
-    kNotAdmitted
+    kNeedsCopy,  // See copy_value.
+    kNotAdmitted,
   };
 
-  // What a write may do after waiting has not helped.
-  struct WriteLimits {
-    bool may_use_spare_page = false;
+  // One attempt to store an item.
+  struct Write {
+    const Operation& operation;
+    const Lookup& lookup;
+    Decision& decision;
     bool may_evict_entry = false;
+    bool copies_chain = false;  // Also if the value stays the same.
+    Placement placement;        // With kNeedsSegment.
+    uint32_t record_bytes = 0;
   };
 
   struct RecordRange {
@@ -113,48 +146,75 @@ class CacheAccess {
     uint32_t last_offset;  // Can lie beyond the page, but within the arena's mapping.
   };
 
+  // cache_access_prefetch.cpp
   void prefetch_group(std::span<Operation> operations);
-  RecordRange locate_record(const IndexFormat& format, Operation& operation, Candidates candidates);
+  RecordRange locate_record(Operation& operation, Candidates candidates);
 
-  // Sets `item` if the lookup's state is kFound.
-  Lookup find_item(const Operation& operation, bool may_read_remote, Item& item);
+  // cache_access.cpp. The lookups set `item` if their state is kFound.
+  Lookup find_item(const Operation& operation, bool is_locked, Item& item);
   IndexEntry find_likely_item(const Operation& operation, Item& item) const;
   bool is_certain_miss(const Operation& operation) const;
-  Lookup search_buckets(const Operation& operation, bool may_read_remote, Item& item);
+  Lookup search_buckets(const Operation& operation, bool is_locked, Item& item);
   Lookup find_item_unlocked(const Operation& operation, Item& item);
-  void examine_remote_candidate(const Operation& operation, bool may_read_remote, Lookup& lookup, Item& item);
   void record_hit(const Operation& operation, const Lookup& lookup, const Item& item);
-  void promote_item(const Operation& operation, const Lookup& lookup, const Item& item);
-  void record_key_event(const Operation& operation, KeyEvent::Kind kind, const Item* item);
-  void add_key_event(const Operation& operation, KeyEvent::Kind kind, const Item* item);
-
+  void record_miss(const Operation& operation);
+  void record_event(const Operation& operation, KeyEvent::Kind kind, const Item* item, IndexEntry entry);
   bool try_plain_get(const Operation& operation, OperationResult& result);
+  void decide_command(const Operation& operation, const Lookup& lookup, Decision& decision);
   void execute_command(const Operation& operation, OperationResult& result);
+  void finish_command(const Operation& operation, const Lookup& lookup, const Decision& decision);
+
+  // cache_access_remote.cpp
+  void examine_remote_record(const Operation& operation, Lookup& lookup, Item& item);
+  // The state of an item that has a remote part which the last round has not verified.
+  void examine_unread_part(const Segment& segment, RemoteItems::Outcome outcome, bool repeats_failed_read,
+                           Lookup& lookup);
+  void add_chunk_reads(Chain& chain, uint32_t offset, size_t max_bytes);
   // Returns kWouldBlock, kNeedsRemoteRead if the lender has just recovered, or kUnavailable.
-  Status wait_for_lender(const Lookup& lookup);
+  Status wait_for_lender(Lender& lender);
+  void promote_item(const Operation& operation, const Lookup& lookup, const Item& item);
+
+  // cache_access_chain.cpp. The first two require the shard's lock.
+  void examine_chain(const Operation& operation, Lookup& lookup, Item& item);
+  WriteStatus write_chain(Write& write, IndexSlot& slot, IndexEntry entry);
+  bool has_copy_of(const Operation& operation, const Decision& decision) const;
+  // Continues the state's ValueCopy of the decision's value. Returns kOk, kWouldBlock, kOutOfMemory, or
+  // kNotFound if the item has become unreadable.
+  Status copy_value(const Operation& operation, const Decision& decision);
+  Status copy_part(const Operation& operation, const ValueView& part, uint32_t part_offset);
+  bool start_upload(ValueUpload& upload, const Operation& operation);
+
+  // cache_access_write.cpp. All but the last four require the shard's lock.
+  WriteStatus write_item(Write& write);
+  WriteStatus write_record(Write& write, IndexSlot& slot, IndexEntry entry);
+  IndexSlot* find_slot(const Write& write);
+  IndexEntry classify_write(const Operation& operation, IndexEntry replaced_entry) const;
+  void assign_cas_token(const Write& write);
+  void commit_entry(const Write& write, IndexSlot& slot, IndexEntry entry);
+  void remove_entries(const Operation& operation, const Lookup& lookup);
+  // Gets what a write lacks. Returns kOk if the operation can be repeated at once.
+  Status prepare_retry(Write& write, WriteStatus status);
+  bool open_segment(const Placement& placement, uint32_t min_bytes);
   bool admit_mutation(const Operation& operation) {
     return client_ == nullptr || !is_mutation(operation) || client_->admit_mutation(operation.hash);
   }
-  void finish_command(const Operation& operation, const Lookup& lookup, const Decision& decision);
   // Must precede the end of the read section.
   void account_replaced_entries();
-  bool wait_for_space(const Operation& operation, WriteStatus status, WriteLimits& limits);
 
-  // These require the shard's lock.
-  WriteStatus write_item(const Operation& operation, const Lookup& lookup, WriteLimits limits,
-                         Decision& decision);
-  void remove_entries(const Operation& operation, const Lookup& lookup);
-
-  Cache::Parts& parts_;
-  Storage& storage_;
-  ThreadState& state_;
+  Cache& cache_;
+  ItemStore& store_;
+  ThreadState& thread_;
+  AccessState& state_;
   RemoteItems& remote_items_;
   AccessClient* const client_;
   const uint32_t worker_index_;
   uint64_t layout_version_ = 0;  // Of the index when the operations were prepared.
   const TimePoint now_;
   const UnixSeconds unix_now_;
+  const EvictionTime time_;
+  uint64_t item_count_ = 0;  // Read when it is first needed.
   NumberBuffer number_buffer_{};
+  IndexEntry written_entry_{};  // By the current operation.
   // Overwritten entries whose records are not yet counted as garbage. That takes a cache line from the worker
   // that wrote the record, which a hot key's lock should not wait for.
   std::array<IndexEntry, 32> replaced_entries_;

@@ -3,7 +3,7 @@
 #include <array>
 
 #include "cache/cache_access.h"
-#include "cache/cache_parts.h"
+#include "cache/store/item_store.h"
 
 namespace memtide {
 namespace {
@@ -24,8 +24,7 @@ void CacheAccess::prepare_operations(std::span<Operation> operations) {
 // TLB holds up retirement, so records are prefetched from a short loop without branches. A longer burst than
 // kRecordsPerBurst is slower. See journal/data-path-tuning.md.
 [[gnu::flatten]] void CacheAccess::prefetch_group(std::span<Operation> operations) {
-  Index& index = storage_.index;
-  const IndexFormat format = storage_.format;  // A copy is not loaded again after each atomic operation.
+  Index& index = store_.index;
   // NOLINTBEGIN(*-member-init): set before use.
   std::array<BucketPair, kPrefetchGroupSize> buckets;
   std::array<RecordRange, kRecordsPerBurst> records;
@@ -33,7 +32,7 @@ void CacheAccess::prepare_operations(std::span<Operation> operations) {
   for (size_t position = 0; position < operations.size(); ++position) {
     Operation& operation = operations[position];
     if (operation.opcode == Opcode::kNone) continue;
-    operation.hash = storage_.hash_key(operation.key);
+    operation.hash = store_.hash_key(operation.key);
     if (operation.opcode == Opcode::kGet) {
       buckets[position] = index.get_buckets(operation.hash);
       __builtin_prefetch(buckets[position][0]);
@@ -50,8 +49,7 @@ void CacheAccess::prepare_operations(std::span<Operation> operations) {
       operation.likely_slot = nullptr;
       operation.read_size_bound = 0;
       if (operation.opcode == Opcode::kNone) continue;
-      records[record_count] = locate_record(
-          format, operation, {buckets[position], format.get_hash_tag(operation.hash), format.get_tag_unit()});
+      records[record_count] = locate_record(operation, {buckets[position], index.get_tag(operation.hash)});
       record_count += records[record_count].first != nullptr ? 1 : 0;
     }
     for (const RecordRange& record : std::span(records).first(record_count)) {
@@ -65,26 +63,26 @@ void CacheAccess::prepare_operations(std::span<Operation> operations) {
 
 // Sets the operation's hints from its first candidate, and returns the bytes of a local one that it will
 // read.
-[[gnu::always_inline]] inline CacheAccess::RecordRange CacheAccess::locate_record(const IndexFormat& format,
-                                                                                  Operation& operation,
+[[gnu::always_inline]] inline CacheAccess::RecordRange CacheAccess::locate_record(Operation& operation,
                                                                                   Candidates candidates) {
   if (!candidates.find_next()) {
-    __builtin_prefetch(&storage_.index.get_lock(operation.hash));  // Its version confirms the miss.
+    __builtin_prefetch(&store_.index.get_lock(operation.hash));  // Its version confirms the miss.
     return {};
   }
   const IndexEntry entry = candidates.get_entry();
-  const SegmentId segment = format.get_segment(entry);
-  const bool is_get = operation.opcode == Opcode::kGet;
-  const uint32_t size_bound =
-      is_get || needs_current_item(operation) ? IndexFormat::get_size_bound(entry) : 0;
-  operation.read_size_bound = size_bound;
-  const char* page = storage_.segments.get_address(segment);
-  if (page == nullptr || !is_get) {
-    __builtin_prefetch(&storage_.segments.get_segment(segment));
+  if (entry.is_chain()) [[unlikely]] {
+    const Chain& chain = store_.chains.get_chain(entry.get_chain());
+    operation.read_size_bound = needs_current_value(operation) ? chain.value_bytes + kChunkHeaderBytes : 0;
+    return {};
   }
-  if (page == nullptr) return {};
+  const bool is_get = operation.opcode == Opcode::kGet;
+  const uint32_t size_bound = is_get || needs_current_item(operation) ? entry.get_size_bound() : 0;
+  operation.read_size_bound = size_bound;
+  const char* segment = store_.log.get_address(entry.segment);
+  if (segment == nullptr || !is_get) __builtin_prefetch(&store_.log.get_segment(entry.segment));
+  if (segment == nullptr) return {};
   operation.likely_slot = &candidates.get_slot();
-  return {page + format.get_offset(entry), std::max<uint32_t>(size_bound, kCacheLineBytes) - 1};
+  return {segment + entry.offset, std::max<uint32_t>(size_bound, kCacheLineBytes) - 1};
 }
 
 }  // namespace memtide

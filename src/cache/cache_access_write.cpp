@@ -1,125 +1,180 @@
 // The part of CacheAccess that changes the log and the index.
 #include <algorithm>
+#include <mutex>
 #include <utility>
 
 #include "cache/cache_access.h"
-#include "cache/cache_parts.h"
+#include "cache/space/space_manager.h"
 
 namespace memtide {
 namespace {
 
-bool returns_value(const Operation& operation) {
-  return operation.opcode == Opcode::kGet || operation.opcode == Opcode::kTouch ||
-         operation.opcode == Opcode::kIncrement || operation.opcode == Opcode::kDecrement;
-}
+// After this a writer whose shard is full evicts an entry, so it must outlast a descheduled maintenance
+// thread.
+constexpr Duration kMaxIndexWait = std::chrono::milliseconds(200);
 
 }  // namespace
+
+CacheAccess::WriteStatus CacheAccess::write_item(Write& write) {
+  const Operation& operation = write.operation;
+  const Lookup& lookup = write.lookup;
+  IndexSlot* slot = lookup.slot != nullptr ? lookup.slot : find_slot(write);
+  if (slot == nullptr) return WriteStatus::kNeedsIndexSlot;
+  // A get that rewrites its item keeps the value, and with it the item's history.
+  const bool is_retrieval =
+      lookup.is_found() && (operation.opcode == Opcode::kGet || operation.opcode == Opcode::kTouch);
+  IndexEntry entry = is_retrieval ? lookup.entry : classify_write(operation, lookup.entry);
+  if (is_retrieval && (operation.options == nullptr || !operation.options->skips_access_update)) {
+    entry = time_.apply_hit(entry);
+  }
+  const Item& item = write.decision.result.item;
+  const ValueView& suffix = write.decision.value_suffix;
+  const size_t record_bytes = Record::get_encoded_size(item, item.get_value_bytes() + suffix.size());
+  if (record_bytes > store_.geometry.max_record_bytes || item.chain != nullptr || suffix.chain != nullptr) {
+    return write_chain(write, *slot, entry);
+  }
+  write.record_bytes = record_bytes;
+  return write_record(write, *slot, entry);
+}
+
+// Returns a slot for a key that has none. If it is not empty, commit_entry replaces another key's entry.
+IndexSlot* CacheAccess::find_slot(const Write& write) {
+  const uint64_t hash = write.operation.hash;
+  if (IndexSlot* slot = store_.index.find_empty_slot(hash)) return slot;
+  // A sweep takes time in proportion to the index, so the write does not wait for it.
+  IndexSlot& slot = store_.index.find_lowest_slot(hash, [&](IndexEntry entry) {
+    return entry.has_address_of(write.lookup.entry) || store_.is_lost(entry) ? INT64_MIN
+                                                                             : time_.get_last_access(entry);
+  });
+  const IndexEntry entry = slot.load_entry();
+  return write.may_evict_entry || entry.has_address_of(write.lookup.entry) || store_.is_lost(entry) ? &slot
+                                                                                                    : nullptr;
+}
+
+IndexEntry CacheAccess::classify_write(const Operation& operation, IndexEntry replaced_entry) const {
+  eviction::WriteHistory history;
+  if (replaced_entry.is_empty()) {
+    history.was_evicted = store_.index.has_ghost(operation.hash);
+    history.follows_miss = store_.recent_misses.has_key(operation.hash);
+  } else {
+    history.replaced_class = static_cast<eviction::ItemClass>(replaced_entry.item_class);
+  }
+  return {.item_class = eviction::classify_write(history), .access_epoch = time_.get_access_epoch()};
+}
+
+CacheAccess::WriteStatus CacheAccess::write_record(Write& write, IndexSlot& slot, IndexEntry entry) {
+  const Operation& operation = write.operation;
+  const uint32_t record_bytes = write.record_bytes;
+  write.placement =
+      time_.place_write(store_.get_deadline(time_, entry, record_bytes, operation.hash), worker_index_);
+  const Reservation space = store_.log.try_reserve(write.placement, record_bytes, record_bytes);
+  if (!space) return WriteStatus::kNeedsSegment;
+  assign_cas_token(write);
+  Item& item = write.decision.result.item;
+  const std::string_view suffix = write.decision.value_suffix.bytes;
+  Record::encode_item(space.address, item, suffix);
+  if (item.expiry != 0) space.segment->schedule_expiry_scan(item.expiry);
+  // Decoding the record instead would wait for the stores to it.
+  const size_t value_bytes = item.value.size() + suffix.size();
+  item.key = {space.address + kRecordKeyOffset, item.key.size()};
+  item.value = {space.address + record_bytes - value_bytes, value_bytes};
+  thread_.live_bytes.add(record_bytes);
+
+  const bool is_admitted = admit_mutation(operation);
+  // The source is checked after the reservation: see Log::flush_segments.
+  if (!is_admitted ||
+      (write.lookup.is_found() && needs_current_item(operation) && store_.is_lost(write.lookup.entry))) {
+    ItemStore::account_garbage(*space.segment, record_bytes, thread_);
+    return is_admitted ? WriteStatus::kRepeat : WriteStatus::kNotAdmitted;
+  }
+  commit_entry(write, slot,
+               entry.move_to(IndexEntry::make_for_record(space.segment->id, space.offset, record_bytes)));
+  return WriteStatus::kDone;
+}
+
+void CacheAccess::assign_cas_token(const Write& write) {
+  if (!write.decision.needs_new_cas) return;
+  write.decision.result.item.cas =
+      store_.index.get_lock(write.operation.hash)
+          .take_cas_token(store_.access_times.make_cas_token(worker_index_, unix_now_));
+}
+
+void CacheAccess::commit_entry(const Write& write, IndexSlot& slot, IndexEntry entry) {
+  if (write.lookup.slot == nullptr) remove_entries(write.operation, write.lookup);
+  if (const IndexEntry replaced = slot.load_entry(); !replaced.is_empty()) {
+    if (&slot != write.lookup.slot && !store_.is_lost(replaced)) {
+      ItemStore::account_eviction(store_.get_record_bytes(replaced), thread_);
+    }
+    replaced_entries_[replaced_count_++] = replaced;
+  }
+  slot.store_entry(store_.index.get_tag(write.operation.hash), entry);
+  thread_.entry_count.add(1);
+  written_entry_ = entry;
+}
+
+// Removes the key's entry. If that has not been found, it removes every remote record with the key's tag,
+// unread: any of them may be the key's. A key therefore never has two entries.
+void CacheAccess::remove_entries(const Operation& operation, const Lookup& lookup) {
+  const auto remove_entry = [&](IndexSlot& slot) {
+    const IndexEntry entry = slot.load_entry();
+    slot.clear();
+    store_.account_removal(entry, thread_);
+  };
+  if (lookup.slot != nullptr) {
+    remove_entry(*lookup.slot);
+  } else if (lookup.state == Lookup::State::kUnreadable || lookup.state == Lookup::State::kUnavailable) {
+    for (Candidates candidates = store_.index.find(operation.hash); candidates.find_next();) {
+      const IndexEntry entry = candidates.get_entry();
+      if (!entry.is_chain() && store_.log.get_address(entry.segment) == nullptr)
+        remove_entry(candidates.get_slot());
+    }
+  }
+}
+
+Status CacheAccess::prepare_retry(Write& write, WriteStatus status) {
+  switch (status) {
+    case WriteStatus::kNeedsSegment:
+      if (open_segment(write.placement, write.record_bytes)) return Status::kOk;
+      break;
+    case WriteStatus::kNeedsIndexSlot:
+      if (!state_.index_wait_start_) state_.index_wait_start_ = now_;
+      write.may_evict_entry =
+          !cache_.space_->request_index_growth() || now_ - *state_.index_wait_start_ > kMaxIndexWait;
+      if (write.may_evict_entry) return Status::kOk;
+      break;
+    case WriteStatus::kNeedsCopy:
+      if (const Status copy_status = copy_value(write.operation, write.decision);
+          copy_status == Status::kWouldBlock || (copy_status != Status::kOk && write.copies_chain)) {
+        return copy_status;
+      } else if (copy_status == Status::kOutOfMemory) {
+        const std::scoped_lock guard(store_.index.get_lock(write.operation.hash));
+        Item item;
+        remove_entries(write.operation, search_buckets(write.operation, /*is_locked=*/true, item));
+        thread_.add_count(Counter::kStoreFailures);
+        return copy_status;
+      }
+      return Status::kOk;
+    case WriteStatus::kNotAdmitted:
+      return Status::kNotAdmitted;
+    default:
+      return Status::kOk;
+  }
+  cache_.space_->request_wakeup();
+  return Status::kWouldBlock;
+}
+
+bool CacheAccess::open_segment(const Placement& placement, uint32_t min_bytes) {
+  const bool has_space = store_.log.open_segment(placement, min_bytes);
+  store_.options.callbacks.request_maintenance();
+  return has_space;
+}
 
 void CacheAccess::account_replaced_entries() {
   const std::span entries(replaced_entries_.data(), std::exchange(replaced_count_, 0));
   for (const IndexEntry entry : entries) {
-    prefetch_for_write(&storage_.segments.get_segment(storage_.format.get_segment(entry)).dead_bytes);
+    if (!entry.is_chain()) prefetch_for_write(&store_.log.get_segment(entry.segment).dead_bytes);
   }
-  for (const IndexEntry entry : entries) storage_.account_removal(entry, state_);
-}
-
-bool CacheAccess::wait_for_space(const Operation& operation, WriteStatus status, WriteLimits& limits) {
-  if (status == WriteStatus::kSourceDropped) return true;
-  bool has_space = true;
-  const uint32_t bucket_count = storage_.index.get_shard_bucket_count(operation.hash);
-  if (client_ != nullptr) client_->release_values();
-  account_replaced_entries();
-  storage_.epochs.leave_section(worker_index_);
-  if (status == WriteStatus::kNeedsIndexSlot) {
-    limits.may_evict_entry =
-        !parts_.maintenance.wait_for_index_space(operation.hash, bucket_count, now_, unix_now_);
-  } else {
-    const std::optional<SpareUse> spare_use =
-        parts_.maintenance.wait_for_page(worker_index_, now_, unix_now_);
-    has_space = spare_use.has_value();
-    limits.may_use_spare_page = spare_use == SpareUse::kAllowed;
-  }
-  storage_.epochs.enter_section(worker_index_);
-  return has_space;
-}
-
-CacheAccess::WriteStatus CacheAccess::write_item(const Operation& operation, const Lookup& lookup,
-                                                 WriteLimits limits, Decision& decision) {
-  Index& index = storage_.index;
-  const uint32_t unread_bytes = operation.get_unread_value_bytes();
-  IndexSlot* slot = lookup.slot;
-  if (slot == nullptr) {
-    if (unread_bytes == 0) remove_entries(operation, lookup);  // Otherwise the request may yet be invalid.
-    slot = index.find_empty_slot(operation.hash);
-    // A sweep takes time in proportion to the index, so the write does not wait for it.
-    if (slot == nullptr) {
-      slot = index.find_replaceable_slot(operation.hash,
-                                         [&](IndexEntry entry) { return storage_.is_dropped(entry); });
-    }
-    if (slot == nullptr && !limits.may_evict_entry) return WriteStatus::kNeedsIndexSlot;
-    if (slot == nullptr) {
-      slot = &index.find_coldest_slot(operation.hash);
-      state_.add_count(Counter::kEvictedItems);
-    }
-  }
-
-  Item& item = decision.result.item;
-  const size_t value_bytes = item.value.size() + decision.value_suffix.size() + unread_bytes;
-  const uint32_t record_bytes = Record::get_encoded_size(item, value_bytes);
-  const Reservation space =
-      storage_.log.reserve_for_client(worker_index_, record_bytes, item.expiry,
-                                      limits.may_use_spare_page ? SpareUse::kAllowed : SpareUse::kForbidden);
-  if (!space) return WriteStatus::kNeedsPage;
-  if (decision.needs_new_cas) {
-    item.cas = index.get_lock(operation.hash)
-                   .take_cas_token(parts_.access_times.make_cas_token(worker_index_, unix_now_));
-  }
-  Record::encode_item(space.address, item, decision.value_suffix, unread_bytes);
-  if (lookup.entry != 0 && decision.needs_new_cas) Record::set_overwritten(space.address, true);
-  // Decoding the record instead would wait for the stores to it.
-  item.key = {space.address + kRecordKeyOffset, item.key.size()};
-  item.value = {space.address + record_bytes - value_bytes, value_bytes};
-  state_.live_bytes.add(record_bytes);
-  state_.entry_count.add(1);
-
-  AccessPattern pattern = IndexFormat::get_pattern(lookup.entry);
-  if (lookup.slot == nullptr && index.remove_ghost(operation.hash)) pattern = kReadBeforePass;
-  if (lookup.is_found() && returns_value(operation)) pattern |= 1;
-  const IndexEntry entry =
-      storage_.format.make_entry(operation.hash, space.segment->id, space.offset, record_bytes, pattern);
-  if (!admit_mutation(operation)) {
-    storage_.account_removal(entry, state_);
-    return WriteStatus::kNotAdmitted;
-  }
-  if (unread_bytes > 0) {
-    if (!client_->receive_value({space.address + record_bytes - unread_bytes, unread_bytes})) {
-      storage_.account_removal(entry, state_);
-      return WriteStatus::kReceiveFailed;
-    }
-    if (lookup.slot == nullptr) remove_entries(operation, lookup);
-  }
-  // The source is checked after the reservation: see Log::drop_local_segments.
-  if (lookup.is_found() && needs_current_item(operation) && storage_.is_dropped(lookup.entry)) {
-    storage_.account_removal(entry, state_);
-    return WriteStatus::kSourceDropped;
-  }
-  if (const IndexEntry replaced = *slot) replaced_entries_[replaced_count_++] = replaced;
-  slot->store(entry, std::memory_order_release);
-  return WriteStatus::kDone;
-}
-
-// Removes the key's entry. If that has not been found, it removes every entry with the key's tag that is not
-// local, unread: any of them may be the key's. A key therefore never has two entries.
-void CacheAccess::remove_entries(const Operation& operation, const Lookup& lookup) {
-  const auto remove_entry = [&](IndexSlot& slot) { storage_.account_removal(slot.exchange(0), state_); };
-  if (lookup.slot != nullptr) {
-    remove_entry(*lookup.slot);
-  } else if (lookup.state == Lookup::State::kUnreadable || lookup.state == Lookup::State::kUnavailable) {
-    for (Candidates candidates = storage_.index.find(operation.hash); candidates.find_next();) {
-      const SegmentId segment = storage_.format.get_segment(candidates.get_entry());
-      if (storage_.segments.get_address(segment) == nullptr) remove_entry(candidates.get_slot());
-    }
-  }
+  for (const IndexEntry entry : entries) store_.account_removal(entry, thread_);
 }
 
 }  // namespace memtide

@@ -6,7 +6,7 @@
 #include <cstdint>
 #include <string_view>
 
-#include "cache/operation.h"
+#include "cache/command/operation.h"
 
 namespace memtide {
 

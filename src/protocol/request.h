@@ -10,7 +10,7 @@
 #include <string_view>
 #include <vector>
 
-#include "cache/operation.h"
+#include "cache/command/operation.h"
 
 namespace memtide {
 

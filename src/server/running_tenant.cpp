@@ -1,5 +1,7 @@
 #include "server/running_tenant.h"
 
+#include <thread>
+
 #include "base/random.h"
 
 namespace memtide {
@@ -8,6 +10,9 @@ namespace {
 constexpr Duration kMinReportInterval = std::chrono::milliseconds(5);
 constexpr Duration kActiveReportInterval = std::chrono::milliseconds(100);
 constexpr Duration kIdleReportInterval = std::chrono::seconds(1);
+
+constexpr Duration kPollInterval = std::chrono::microseconds(50);
+constexpr uint32_t kUrgentYieldCount = 16;
 
 }  // namespace
 
@@ -23,7 +28,7 @@ RunningTenant::RunningTenant(const TenantResources& resources, const effect::Sta
                   report_pressure();
                 }),
       job_(std::make_shared<MaintenancePool::Job>(
-          [this] { return has_started_ && cache_->run_maintenance(Clock::now(), get_unix_time()); },
+          [this] { return has_started_ && run_maintenance_step(); },
           [this] { return has_started_ && cache_->has_stalled_writer(); })) {
   callbacks.request_maintenance = [this] {
     request_maintenance();
@@ -59,6 +64,18 @@ void RunningTenant::set_sockets(const ListeningSockets& sockets) {
 
 uint64_t RunningTenant::get_connection_count() const {
   return endpoint_ ? endpoint_->get_counters().open_connections : 0;
+}
+
+// A cache polls for a worker's read section, which takes microseconds unless the worker has been descheduled.
+bool RunningTenant::run_maintenance_step() {
+  const MaintenanceStatus status = cache_->run_maintenance(Clock::now(), get_unix_time());
+  poll_count_ = status == MaintenanceStatus::kPolling ? poll_count_ + 1 : 0;
+  if (poll_count_ > (cache_->has_stalled_writer() ? kUrgentYieldCount : 1)) {
+    std::this_thread::sleep_for(kPollInterval);
+  } else if (poll_count_ > 0) {
+    std::this_thread::yield();
+  }
+  return status != MaintenanceStatus::kIdle;
 }
 
 void RunningTenant::report_pressure() {

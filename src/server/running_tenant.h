@@ -58,6 +58,8 @@ class RunningTenant {
 
  private:
   // Thread-safe.
+  // Returns true if more work is ready.
+  bool run_maintenance_step();
   void report_pressure();
 
   const TenantResources resources_;
@@ -68,6 +70,7 @@ class RunningTenant {
   BurstDetector burst_detector_;
   std::atomic<bool> needs_transfer_retry_{false};  // The retry comes with the next report.
   ObservedPageTransfer transfer_;
+  uint32_t poll_count_ = 0;               // Of consecutive maintenance steps.
   std::atomic<bool> has_started_{false};  // Set once `cache_` is.
   std::shared_ptr<MaintenancePool::Job> job_;
   std::shared_ptr<Cache> cache_;

@@ -5,8 +5,8 @@
 #include <vector>
 
 #include "cache/index_format.h"
-#include "cache/index_maintainer.h"
-#include "cache/record.h"
+#include "cache/log/record.h"
+#include "cache/space/index_maintainer.h"
 
 namespace memtide {
 namespace {

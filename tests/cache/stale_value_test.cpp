@@ -5,7 +5,7 @@
 #include <map>
 
 #include "cache/index_format.h"
-#include "cache/record.h"
+#include "cache/log/record.h"
 #include "tools/sim/cache/cache_harness.h"
 
 namespace memtide {

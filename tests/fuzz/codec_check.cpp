@@ -4,7 +4,7 @@
 #include <map>
 #include <string>
 
-#include "cache/commands.h"
+#include "cache/command/commands.h"
 #include "protocol/codec.h"
 
 namespace memtide {

@@ -1,0 +1,72 @@
+// What a connection keeps between the attempts of an operation that has to wait. Neither class is
+// thread-safe, and neither may have contents when the cache is destroyed.
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <string>
+
+#include "cache/command/operation.h"
+#include "cache/log/chain.h"
+#include "cache/remote/remote_items.h"
+
+namespace memtide {
+
+// A value that is written to the log piece by piece, before its operation: see CacheAccess::append_value. If
+// it stalls until its chunks are evicted, the operation acts as if the item had been stored and then evicted.
+class ValueUpload {
+ public:
+  // A shorter value must be passed as Operation::value, since arithmetic reads no chain.
+  static constexpr uint32_t kMinValueBytes = 512;
+
+  ValueUpload() = default;
+  explicit ValueUpload(uint32_t total_bytes) : total_bytes_(total_bytes) {}
+
+  uint32_t get_missing_bytes() const { return total_bytes_ - get_written_bytes(); }
+  // For OperationOptions::uploaded_value, once no byte is missing. After the operation has completed, the
+  // upload can only be destroyed or replaced.
+  ValueView get_value() const { return {.chain = chain_.get(), .chain_bytes = total_bytes_}; }
+
+ private:
+  friend class CacheAccess;
+
+  uint32_t get_written_bytes() const { return chain_ ? chain_->value_bytes.load() : 0; }
+
+  ChainReference chain_;
+  uint32_t total_bytes_ = 0;
+  int lifetime_offset_ = 0;
+};
+
+class AccessState {
+ public:
+  // Call at the end of each batch. Cheap if the batch did not wait.
+  void clear() {
+    remote_items_.clear();
+    finish_operation();
+  }
+  // Frees the buffers of remote reads, which are then repeated if needed.
+  void discard_remote_reads() { remote_items_.clear(); }
+  size_t get_byte_count() const { return remote_items_.get_byte_count(); }
+
+ private:
+  friend class CacheAccess;
+
+  // The chain that an operation makes of its value and of the item's, as far as space has allowed.
+  struct ValueCopy {
+    ValueUpload upload;
+    ChainReference source_chain;  // The item's value that it was started from.
+    std::string source_bytes;
+  };
+
+  void finish_operation() {
+    remote_items_.reset_round_count();
+    copy_.reset();
+    index_wait_start_.reset();
+  }
+
+  RemoteItems remote_items_;
+  std::optional<ValueCopy> copy_;
+  std::optional<TimePoint> index_wait_start_;
+};
+
+}  // namespace memtide

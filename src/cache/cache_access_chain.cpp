@@ -1,0 +1,227 @@
+// The part of CacheAccess that writes and reads chained values.
+#include <algorithm>
+#include <mutex>
+#include <utility>
+
+#include "cache/cache_access.h"
+#include "cache/command/unavailable_item.h"
+#include "cache/space/space_manager.h"
+
+namespace memtide {
+namespace {
+
+void decode_chain(Chain& chain, Item& item) {
+  item = {.key = chain.key,
+          .chain = &chain,
+          .cas = chain.cas,
+          .chain_bytes = chain.value_bytes,
+          .client_flags = chain.client_flags,
+          .expiry = chain.expiry,
+          .is_stale = chain.is_stale,
+          .has_recache_winner = chain.has_recache_winner};
+}
+
+// The part of the decision's value that is not the operation's, and so is the item's present value.
+ValueView get_source(const Operation& operation, const Decision& decision) {
+  if (operation.opcode == Opcode::kPrepend) return decision.value_suffix;
+  const ValueView first = decision.result.item.get_value();
+  const ValueView operand = operation.get_value();
+  const bool is_operand = first.bytes.data() == operand.bytes.data() && first.chain == operand.chain;
+  return is_operand ? ValueView{} : first;
+}
+
+}  // namespace
+
+void CacheAccess::examine_chain(const Operation& operation, Lookup& lookup, Item& item) {
+  Chain& chain = store_.chains.get_chain(lookup.entry.get_chain());
+  thread_.chains.emplace_back(&chain);
+  decode_chain(chain, item);
+  lookup.state = Lookup::State::kFound;
+  if (item.is_expired(unix_now_)) return;
+  const bool needs_value = needs_current_value(operation);
+  for (const Chunk& chunk : chain.chunks) {
+    const Segment* segment = store_.log.find_live_segment(chunk.get_segment());
+    if (segment != nullptr && segment->state != SegmentState::kRemote) continue;
+    if (segment == nullptr || !segment->remote_page.lender->has_lease(now_)) {
+      lookup.state = Lookup::State::kUnreadable;
+      return;
+    }
+    if (!needs_value || !lookup.is_found()) continue;
+    lookup.is_remote = true;
+    if (const RemoteItems::Outcome outcome = remote_items_.find_chunk(chain, chunk);
+        outcome != RemoteItems::Outcome::kVerified) {
+      examine_unread_part(*segment, outcome, waits_for_unavailable_item(operation), lookup);
+    }
+  }
+}
+
+CacheAccess::ValuePieces CacheAccess::read_value(Chain& chain, uint32_t offset,
+                                                 std::span<std::string_view> pieces) {
+  std::unique_lock guard(store_.index.get_lock(chain.hash));
+  size_t count = 0;
+  Lookup lookup{.state = Lookup::State::kUnreadable};
+  for (const Chunk& chunk : std::span(chain.find_chunk(offset), chain.chunks.end())) {
+    if (count == pieces.size()) break;
+    const uint32_t skipped_bytes = offset - chunk.value_offset;
+    const uint32_t byte_count = chunk.value_bytes - skipped_bytes;
+    // Read first: the address is the chunk's only if the segment is live afterwards.
+    const char* address = store_.log.get_address(chunk.segment);
+    const Segment* segment = store_.log.find_live_segment(chunk.get_segment());
+    const std::string_view piece =
+        address != nullptr && segment != nullptr
+            ? std::string_view(address + chunk.offset + kChunkHeaderBytes + skipped_bytes, byte_count)
+            : remote_items_.find_value(chain, offset).substr(0, byte_count);
+    if (piece.empty()) {
+      if (count == 0 && segment != nullptr && segment->state == SegmentState::kRemote) {
+        examine_unread_part(*segment, remote_items_.find_chunk(chain, chunk), /*repeats_failed_read=*/true,
+                            lookup);
+      }
+      break;
+    }
+    pieces[count++] = piece;
+    offset += byte_count;
+  }
+  guard.unlock();
+  if (count > 0) {
+    remote_items_.reset_round_count();
+    return {Status::kOk, count};
+  }
+  if (lookup.state == Lookup::State::kNeedsRead) return {Status::kNeedsRemoteRead};
+  const Status status =
+      lookup.state == Lookup::State::kUnavailable ? wait_for_lender(*lookup.lender) : Status::kNotFound;
+  return {status == Status::kUnavailable ? Status::kNotFound : status};
+}
+
+bool CacheAccess::start_upload(ValueUpload& upload, const Operation& operation) {
+  upload.chain_ = store_.chains.create_chain(operation.key, operation.hash);
+  if (!upload.chain_) return false;
+  const std::scoped_lock guard(store_.index.get_lock(operation.hash));
+  Candidates candidates = store_.index.find(operation.hash);
+  const IndexEntry entry =
+      classify_write(operation, candidates.find_next() ? candidates.get_entry() : IndexEntry{});
+  upload.lifetime_offset_ = static_cast<int>(
+      store_.get_deadline(time_, entry, kRecordKeyOffset + operation.key.size() + upload.total_bytes_,
+                          operation.hash) -
+      time_.epoch);
+  return true;
+}
+
+std::optional<size_t> CacheAccess::append_value(ValueUpload& upload, const Operation& operation,
+                                                size_t byte_count,
+                                                absl::FunctionRef<bool(std::span<char>)> fill) {
+  if (!upload.chain_ && !start_upload(upload, operation)) return std::nullopt;
+  Chain& chain = *upload.chain_;
+  const Placement placement = time_.place_write(time_.epoch + upload.lifetime_offset_, worker_index_);
+  const UnixSeconds expiry = resolve_expiry(operation.expiry, unix_now_);
+  size_t written_bytes = 0;
+  while (written_bytes < byte_count) {
+    const uint32_t max_bytes =
+        std::min<size_t>(kChunkHeaderBytes + byte_count - written_bytes, store_.geometry.segment_bytes);
+    const uint32_t min_bytes = std::min(max_bytes, store_.geometry.min_chunk_bytes);
+    const Reservation space = store_.log.try_reserve(placement, min_bytes, max_bytes);
+    if (!space) {
+      if (open_segment(placement, min_bytes)) continue;
+      cache_.space_->request_wakeup();
+      break;
+    }
+    const Chunk chunk{space.segment->sequence, space.segment->id, space.offset, chain.value_bytes,
+                      space.byte_count - kChunkHeaderBytes};
+    thread_.live_bytes.add(space.byte_count);
+    if (expiry != 0) space.segment->schedule_expiry_scan(expiry);
+    const bool is_filled =
+        fill({Record::encode_chunk(space.address, chain.id, chunk.value_offset, chunk.value_bytes),
+              chunk.value_bytes});
+    const std::scoped_lock guard(store_.index.get_lock(chain.hash));
+    if (is_filled && !chain.is_evicted) {
+      chain.chunks.push_back(chunk);
+    } else {
+      ItemStore::account_garbage(*space.segment, space.byte_count, thread_);
+    }
+    if (!is_filled) return std::nullopt;
+    chain.value_bytes += chunk.value_bytes;
+    chain.write_epoch = time_.epoch;
+    written_bytes += chunk.value_bytes;
+  }
+  return written_bytes;
+}
+
+std::optional<size_t> CacheAccess::append_value(ValueUpload& upload, const Operation& operation,
+                                                std::string_view bytes) {
+  return append_value(upload, operation, bytes.size(), [&bytes](std::span<char> destination) {
+    bytes.remove_prefix(bytes.copy(destination.data(), destination.size()));
+    return true;
+  });
+}
+
+// The value is the item's own chain, the client's upload, or a copy that copy_value has completed.
+CacheAccess::WriteStatus CacheAccess::write_chain(Write& write, IndexSlot& slot, IndexEntry entry) {
+  Item& item = write.decision.result.item;
+  if (item.chain == nullptr || write.decision.value_suffix.size() > 0 || write.copies_chain) {
+    if (!has_copy_of(write.operation, write.decision) || state_.copy_->upload.get_missing_bytes() > 0) {
+      return WriteStatus::kNeedsCopy;
+    }
+    item.set_value(state_.copy_->upload.get_value());
+  }
+  if (!admit_mutation(write.operation)) return WriteStatus::kNotAdmitted;
+  assign_cas_token(write);
+  Chain& chain = *item.chain;
+  thread_.chains.emplace_back(&chain);
+  const bool is_lost = store_.is_lost(chain);
+  if (is_lost && write.copies_chain) return WriteStatus::kNotAdmitted;
+  if (is_lost) {  // As if it had been stored and then evicted.
+    remove_entries(write.operation, write.lookup);
+    return WriteStatus::kDone;
+  }
+  chain.cas = item.cas;
+  chain.client_flags = item.client_flags;
+  chain.expiry = item.expiry;
+  chain.is_stale = item.is_stale;
+  chain.has_recache_winner = item.has_recache_winner;
+  if (item.expiry != 0) {
+    for (const Chunk& chunk : chain.chunks)
+      store_.log.get_segment(chunk.segment).schedule_expiry_scan(item.expiry);
+  }
+  intrusive_ptr_add_ref(&chain);  // The entry's.
+  commit_entry(write, slot, entry.move_to(IndexEntry::make_for_chain(chain.id)));
+  return WriteStatus::kDone;
+}
+
+// False if the item has changed since the copy was started.
+bool CacheAccess::has_copy_of(const Operation& operation, const Decision& decision) const {
+  if (!state_.copy_) return false;
+  const AccessState::ValueCopy& copy = *state_.copy_;
+  const ValueView source = get_source(operation, decision);
+  return copy.source_chain == source.chain && copy.source_bytes == source.bytes &&
+         copy.upload.total_bytes_ == decision.result.item.get_value_bytes() + decision.value_suffix.size();
+}
+
+Status CacheAccess::copy_value(const Operation& operation, const Decision& decision) {
+  const ValueView first = decision.result.item.get_value();
+  if (!has_copy_of(operation, decision)) {
+    const ValueView source = get_source(operation, decision);
+    state_.copy_ = {ValueUpload(first.size() + decision.value_suffix.size()), source.chain,
+                    std::string(source.bytes)};
+  }
+  const Status status = copy_part(operation, first, 0);
+  return status == Status::kOk ? copy_part(operation, decision.value_suffix, first.size()) : status;
+}
+
+// `part` starts at `part_offset` of the copy.
+Status CacheAccess::copy_part(const Operation& operation, const ValueView& part, uint32_t part_offset) {
+  ValueUpload& upload = state_.copy_->upload;
+  while (upload.get_written_bytes() < part_offset + part.size()) {
+    const uint32_t offset = upload.get_written_bytes() - part_offset;
+    std::string_view piece = part.chain == nullptr ? part.bytes.substr(offset) : std::string_view();
+    if (part.chain != nullptr && read_value(*part.chain, offset, {&piece, 1}).status != Status::kOk) {
+      // The lookup finds out what has become of the item. A stalled upload that has left local memory is
+      // lost.
+      return part.chain == state_.copy_->source_chain ? Status::kNotFound : Status::kOutOfMemory;
+    }
+    const std::optional<size_t> byte_count = append_value(upload, operation, piece);
+    if (!byte_count) return Status::kOutOfMemory;
+    if (*byte_count < piece.size()) return Status::kWouldBlock;
+  }
+  return Status::kOk;
+}
+
+}  // namespace memtide

@@ -1,0 +1,131 @@
+// The part of CacheAccess that reads remote items, and moves the hottest ones home.
+#include <mutex>
+#include <utility>
+
+#include "cache/cache_access.h"
+#include "cache/command/unavailable_item.h"
+#include "cache/store/item_store.h"
+
+namespace memtide {
+namespace {
+
+using Outcome = RemoteItems::Outcome;
+
+// An item that keeps moving between remote pages, or whose reads keep failing, is unavailable after this many
+// round trips.
+constexpr uint32_t kMaxReadRounds = 3;
+
+bool is_readable(const Segment* segment, TimePoint now) {
+  return segment != nullptr && segment->state == SegmentState::kRemote &&
+         segment->remote_page.lender->is_usable(now);
+}
+
+}  // namespace
+
+void CacheAccess::start_remote_reads(std::span<const Operation> operations, size_t max_bytes,
+                                     PageReader& reader, std::function<void()> on_complete) {
+  // The first operation has just examined its chain, if it has one.
+  remote_items_.start_round(thread_.chains.empty() ? nullptr : thread_.chains.back().get());
+  for (const Operation& operation : operations) {
+    const bool is_first = &operation == operations.data();
+    if (!is_first && remote_items_.get_round_bytes() + operation.read_size_bound > max_bytes) break;
+    if (!needs_current_item(operation)) continue;
+    remote_items_.set_required(waits_for_unavailable_item(operation));
+    for (Candidates candidates = store_.index.find(operation.hash); candidates.find_next();) {
+      const IndexEntry entry = candidates.get_entry();
+      if (!entry.is_chain()) {
+        if (store_.log.get_address(entry.segment) != nullptr) continue;
+        const Segment& segment = store_.log.get_segment(entry.segment);
+        if (is_readable(&segment, now_)) remote_items_.add_record_read(store_.geometry, segment, entry);
+      } else if (needs_current_value(operation)) {
+        const std::scoped_lock guard(store_.index.get_lock(operation.hash));
+        Chain& chain = store_.chains.get_chain(entry.get_chain());
+        if (store_.index.find_slot(operation.hash, entry) != nullptr && chain.key == operation.key) {
+          add_chunk_reads(chain, 0, SIZE_MAX);
+        }
+      }
+    }
+  }
+  reader.read(remote_items_.allocate_destinations(), std::move(on_complete));
+}
+
+void CacheAccess::start_value_read(Chain& chain, uint32_t offset, size_t max_bytes, PageReader& reader,
+                                   std::function<void()> on_complete) {
+  remote_items_.start_round(nullptr);
+  remote_items_.set_required(true);  // The reply has begun.
+  {
+    const std::scoped_lock guard(store_.index.get_lock(chain.hash));
+    add_chunk_reads(chain, offset, max_bytes);
+  }
+  reader.read(remote_items_.allocate_destinations(), std::move(on_complete));
+}
+
+// Requires the shard's lock.
+void CacheAccess::add_chunk_reads(Chain& chain, uint32_t offset, size_t max_bytes) {
+  const bool has_kept_chunks = remote_items_.has_kept_chunks();
+  for (const Chunk& chunk : std::span(chain.find_chunk(offset), chain.chunks.end())) {
+    const Segment* segment = store_.log.find_live_segment(chunk.get_segment());
+    if (!is_readable(segment, now_)) continue;
+    if (has_kept_chunks && !remote_items_.find_value(chain, chunk.value_offset).empty()) continue;
+    remote_items_.add_chunk_read(store_.geometry, *segment, chain, chunk);
+    if (remote_items_.get_round_bytes() >= max_bytes) break;
+  }
+}
+
+void CacheAccess::examine_remote_record(const Operation& operation, Lookup& lookup, Item& item) {
+  const Segment& segment = store_.log.get_segment(lookup.entry.segment);
+  if (segment.state != SegmentState::kRemote || !store_.log.is_live(segment)) return;
+  lookup.is_remote = true;
+  lookup.state = Lookup::State::kUnreadable;
+  if (!needs_current_item(operation)) return;
+  Record record;
+  const Outcome outcome = remote_items_.find_record(thread_.sealer, segment, lookup.entry.offset, record);
+  if (outcome != Outcome::kVerified) {
+    return examine_unread_part(segment, outcome, waits_for_unavailable_item(operation), lookup);
+  }
+  lookup.state = record.get_key() == operation.key ? Lookup::State::kFound : Lookup::State::kAbsent;
+  record.decode_item(item);
+}
+
+void CacheAccess::examine_unread_part(const Segment& segment, Outcome outcome, bool repeats_failed_read,
+                                      Lookup& lookup) {
+  lookup.lender = segment.remote_page.lender.get();
+  if (outcome == Outcome::kDamaged || outcome == Outcome::kFenced || !lookup.lender->has_lease(now_)) {
+    lookup.state = Lookup::State::kUnreadable;
+  } else if ((outcome == Outcome::kNotRequested || repeats_failed_read) && !lookup.lender->is_suspect() &&
+             remote_items_.get_round_count() < kMaxReadRounds) {
+    lookup.state = Lookup::State::kNeedsRead;
+    return;
+  } else {
+    lookup.state = Lookup::State::kUnavailable;
+  }
+  thread_.add_count(outcome == Outcome::kDamaged ? Counter::kChecksumFailures : Counter::kRemoteReadFailures);
+}
+
+Status CacheAccess::wait_for_lender(Lender& lender) {
+  if (remote_items_.get_round_count() >= kMaxReadRounds) return Status::kUnavailable;
+  if (lender.get_outage_wait().try_subscribe(cache_.waiters_)) return Status::kWouldBlock;
+  return lender.is_suspect() ? Status::kUnavailable : Status::kNeedsRemoteRead;
+}
+
+// The get has its result, so the promotion gives up wherever a write would wait.
+void CacheAccess::promote_item(const Operation& operation, const Lookup& lookup, const Item& item) {
+  if (item_count_ == 0) item_count_ = store_.get_entry_count();
+  if (!thread_.promotion_filter.record_hit(operation.hash, item_count_)) return;
+  for (WriteStatus status = WriteStatus::kRepeat; status != WriteStatus::kDone;) {
+    std::unique_lock guard(store_.index.get_lock(operation.hash));
+    OperationResult result;
+    const Lookup locked = search_buckets(operation, /*is_locked=*/true, result.item);
+    if (!locked.is_found() || !locked.entry.has_address_of(lookup.entry) || result.item.chain != item.chain)
+      return;
+    Decision decision{.result = result, .action = Decision::Action::kWrite};
+    Write write{.operation = operation, .lookup = locked, .decision = decision, .copies_chain = true};
+    status = write_item(write);
+    guard.unlock();
+    account_replaced_entries();
+    if (prepare_retry(write, status) != Status::kOk) return;
+  }
+  thread_.add_count(Counter::kPromotedItems);
+}
+
+}  // namespace memtide

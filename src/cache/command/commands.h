@@ -1,0 +1,58 @@
+// The semantics of every single-key command, as a pure function of the operation and the key's current
+// item. Tiers, locks and memory are CacheAccess's concern.
+#pragma once
+
+#include <array>
+#include <optional>
+#include <string_view>
+
+#include "base/cache_statistics.h"
+#include "cache/command/operation.h"
+
+namespace memtide {
+
+// Space for the decimal digits of an arithmetic result.
+using NumberBuffer = std::array<char, 20>;
+
+struct Decision {
+  enum class Action : uint8_t { kKeep, kWrite, kRemove };
+
+  // With kWrite, `result.item` is the item to store.
+  OperationResult& result;
+  Action action = Action::kKeep;
+  ValueView value_suffix;  // Follows the value of `result.item`.
+  bool needs_new_cas = false;
+  std::optional<Counter> counter;
+};
+
+UnixSeconds resolve_expiry(ClientExpiry expiry, UnixSeconds now);
+
+// False if the outcome is the same whatever the current item is, so that a remote item need not be read.
+inline bool needs_current_item(const Operation& operation) {
+  const OperationOptions* options = operation.options;
+  if (operation.opcode == Opcode::kSet) return options != nullptr && options->expected_cas;
+  if (operation.opcode == Opcode::kDelete) return !operation.is_result_ignored || options != nullptr;
+  return operation.opcode != Opcode::kNone;
+}
+
+// True if the operation reads the bytes of a large value, and not just the item's other fields.
+inline bool needs_current_value(const Operation& operation) {
+  if (operation.opcode == Opcode::kAppend || operation.opcode == Opcode::kPrepend) return true;
+  return (operation.opcode == Opcode::kGet || operation.opcode == Opcode::kTouch) &&
+         (operation.options == nullptr || !operation.options->is_touch_only);
+}
+
+// True if the operation can change an existing item.
+inline bool is_mutation(const Operation& operation) {
+  if (operation.opcode != Opcode::kGet && operation.opcode != Opcode::kTouch) return true;
+  return operation.options != nullptr && operation.options->new_expiry;
+}
+
+// Fills in a new `decision`. If `is_found`, `decision.result.item` is the key's current item, and is changed
+// in place: copying a structure just after narrow stores to it stalls the processor. `is_found` is false if
+// the key is absent, expired or unreadable. The decision's views point into the operation, the current item's
+// record and `number_buffer`.
+void decide_action(const Operation& operation, bool is_found, UnixSeconds now, uint32_t max_value_bytes,
+                   NumberBuffer& number_buffer, Decision& decision);
+
+}  // namespace memtide

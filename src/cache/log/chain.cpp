@@ -1,0 +1,44 @@
+#include "cache/log/chain.h"
+
+#include <utility>
+
+namespace memtide {
+
+ChainReference ChainTable::create_chain(std::string_view key, uint64_t hash) {
+  std::unique_lock lock(mutex_);
+  Chain* chain = nullptr;
+  if (free_chains_.empty()) {
+    chain = chains_.add_element();
+    if (chain == nullptr) return nullptr;
+    chain->table = this;
+    chain->id = chains_.size() - 1;
+  } else {
+    chain = free_chains_.back();
+    free_chains_.pop_back();
+  }
+  lock.unlock();
+  chain->hash = hash;
+  chain->key = key;
+  chain->value_bytes = 0;
+  chain->expiry = 0;
+  chain->is_evicted = false;
+  chain->reference_count = 1;  // Publishes the other fields to the cleaner.
+  return {chain, /*add_ref=*/false};
+}
+
+void ChainTable::release_chain(Chain& chain) {
+  chain.next_released = released_chains_;
+  while (!released_chains_.compare_exchange_weak(chain.next_released, &chain)) {
+  }
+}
+
+void ChainTable::free_released_chains(absl::FunctionRef<void(Chain&)> on_free) {
+  for (Chain* chain = released_chains_.exchange(nullptr); chain != nullptr;) {
+    on_free(*chain);
+    chain->chunks.clear();
+    const std::scoped_lock lock(mutex_);
+    free_chains_.push_back(std::exchange(chain, chain->next_released));
+  }
+}
+
+}  // namespace memtide

@@ -1,0 +1,102 @@
+// An item that is too large for one record. Its value is a list of chunks, which fill segments to the end and
+// can be in either tier. The key and the other fields are on the heap, so only the value needs a remote read.
+//
+// The bytes of a value never change once they have been appended. The index entry, an upload in progress and
+// each reader hold a reference, and the chunks become garbage when the last one is released.
+#pragma once
+
+#include <absl/container/inlined_vector.h>
+#include <absl/functional/function_ref.h>
+
+#include <atomic>
+#include <boost/smart_ptr/intrusive_ptr.hpp>
+#include <cstdint>
+#include <mutex>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "cache/log/record.h"
+#include "cache/log/segment.h"
+#include "cache/log/stable_table.h"
+
+namespace memtide {
+
+class ChainTable;
+
+struct Chunk {
+  SegmentHandle get_segment() const { return {segment, sequence}; }
+
+  uint64_t sequence = 0;  // Of the segment, which may have been dropped and its id reused.
+  SegmentId segment = 0;
+  uint32_t offset = 0;  // Of the chunk's record.
+  uint32_t value_offset = 0;
+  uint32_t value_bytes = 0;
+};
+
+struct Chain {
+  using Chunks = absl::InlinedVector<Chunk, 2>;
+
+  // What the item would take as one record.
+  size_t get_record_bytes() const { return kRecordKeyOffset + key.size() + value_bytes; }
+
+  // The chunk that holds `value_offset`, or the end.
+  Chunks::iterator find_chunk(uint32_t value_offset) {
+    return std::ranges::upper_bound(
+        chunks, value_offset, {}, [](const Chunk& chunk) { return chunk.value_offset + chunk.value_bytes; });
+  }
+
+  // Constant while the chain has a reference.
+  ChainTable* table = nullptr;
+  ChainId id = 0;
+  std::atomic<uint32_t> reference_count{0};
+  uint64_t hash = 0;
+  std::string key;
+
+  // Written under the lock of the key's shard, and constant once the chain is in the index.
+  std::atomic<uint32_t> value_bytes{0};
+
+  // Guarded by that lock.
+  Chunks chunks;  // By value_offset. Empty if is_evicted.
+  uint64_t cas = 0;
+  uint32_t client_flags = 0;
+  UnixSeconds expiry = 0;
+  EvictionEpoch write_epoch = 0;
+  bool is_stale = false;
+  bool has_recache_winner = false;
+  bool is_evicted = false;
+
+  uint32_t pinned_bytes = 0;  // Maintenance only: see PinnedChains.
+  Chain* next_released = nullptr;
+};
+
+// Must not outlive the cache. Copying and destroying one is lock-free, on any thread.
+using ChainReference = boost::intrusive_ptr<Chain>;
+
+// Thread-safe. Only the maintenance thread frees chains, so it can use one without a reference.
+class ChainTable {
+ public:
+  Chain& get_chain(ChainId id) const { return chains_[id]; }
+
+  // Returns null if all ids are in use.
+  ChainReference create_chain(std::string_view key, uint64_t hash);
+  // For a chain whose last reference has been released.
+  void release_chain(Chain& chain);
+  // Maintenance. Calls `on_free` for each released chain, and then frees it.
+  void free_released_chains(absl::FunctionRef<void(Chain&)> on_free);
+
+ private:
+  StableTable<Chain> chains_{kChainIdCount};
+  std::atomic<Chain*> released_chains_{nullptr};
+  std::mutex mutex_;
+  std::vector<Chain*> free_chains_;
+};
+
+inline void intrusive_ptr_add_ref(Chain* chain) {
+  chain->reference_count.fetch_add(1, std::memory_order_relaxed);
+}
+inline void intrusive_ptr_release(Chain* chain) {
+  if (chain->reference_count.fetch_sub(1) == 1) chain->table->release_chain(*chain);
+}
+
+}  // namespace memtide

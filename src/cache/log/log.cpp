@@ -1,0 +1,199 @@
+// The part of Log that opens, fills and seals segments.
+#include "cache/log/log.h"
+
+#include <algorithm>
+#include <bit>
+#include <cstdlib>
+
+#include "base/prefetch.h"
+
+namespace memtide {
+namespace {
+
+// An open segment is half empty on average, so a small tenant has fewer of them.
+constexpr uint32_t kSlotsPerHead = 24;
+
+constexpr uint32_t kSurvivorHeadSet = 0;
+constexpr uint32_t kOverflowHeadSet = 1;
+constexpr uint32_t kCleanerHeadSetCount = 2;
+
+// The next atomic operation waits for a record's stores, so their cache lines are fetched this far ahead.
+constexpr uint32_t kAppendPrefetchDistance = 2 * kKiB;
+
+}  // namespace
+
+Log::Log(const Geometry& geometry, const PageArena& arena, ReadEpochs& epochs,
+         std::span<const PageIndex> pages, uint32_t client_head_set_count)
+    : geometry_(geometry),
+      base_(arena.get_page(0)),
+      segment_shift_(std::countr_zero(geometry.segment_bytes)),
+      epochs_(epochs),
+      head_sets_(kCleanerHeadSetCount + client_head_set_count),
+      allocator_(geometry.slots_per_page) {
+  add_pages(pages);
+}
+
+void Log::add_pages(std::span<const PageIndex> pages) {
+  const std::scoped_lock lock(mutex_);
+  for (const PageIndex page : pages) allocator_.add_page(page);
+  update_head_limit();
+}
+
+void Log::update_head_limit() {
+  head_limit_ =
+      std::clamp(allocator_.get_page_count() * geometry_.slots_per_page / kSlotsPerHead, 1U, kMaxHeadCount);
+}
+
+bool Log::is_complete(const Segment& segment) const {
+  const uint64_t grace_period = segment.seal_grace_period;
+  return grace_period != 0 && epochs_.has_elapsed(grace_period);
+}
+
+Log::HeadSet& Log::get_head_set(const Placement& placement) {
+  if (placement.kind == SegmentKind::kSurvivor) return head_sets_[kSurvivorHeadSet];
+  if (placement.kind == SegmentKind::kOverflow) return head_sets_[kOverflowHeadSet];
+  const uint32_t client_set_count = head_sets_.size() - kCleanerHeadSetCount;
+  return head_sets_[kCleanerHeadSetCount + (placement.worker_index % client_set_count)];
+}
+
+// Returns the head with the closest deadline, or null if another one should be opened.
+[[gnu::always_inline]] inline Segment* Log::find_head(const Placement& placement) {
+  const HeadSet& set = get_head_set(placement);
+  const uint32_t head_count = set.head_count;
+  Segment* closest = nullptr;
+  int64_t min_distance = head_count < head_limit_ ? placement.tolerance + 1 : INT64_MAX;
+  for (uint32_t index = 0; index < head_count; ++index) {
+    Segment* segment = set.heads[index];
+    if (segment == nullptr) continue;
+    const int64_t distance = std::abs(segment->deadline - placement.deadline);
+    if (distance < min_distance) std::tie(closest, min_distance) = std::pair(segment, distance);
+  }
+  return closest;
+}
+
+[[gnu::always_inline]] inline Reservation Log::try_reserve(Segment& segment, uint32_t min_bytes,
+                                                           uint32_t max_bytes) const {
+  prefetch_for_write(&segment.write_offset);
+  uint32_t offset = segment.write_offset.load(std::memory_order_relaxed);
+  uint32_t byte_count = 0;
+  do {
+    if (offset > geometry_.segment_bytes - min_bytes) return {};  // Also if the segment is sealed.
+    byte_count = std::min(max_bytes, geometry_.segment_bytes - offset);
+  } while (!segment.write_offset.compare_exchange_weak(offset, offset + byte_count));
+  char* address = get_slot_address(segment.slot) + offset;
+  if (byte_count <= kAppendPrefetchDistance) {
+    prefetch_range<PrefetchIntent::kWrite>(address, kAppendPrefetchDistance, byte_count);
+  }
+  return {&segment, offset, byte_count, address};
+}
+
+Reservation Log::try_reserve(const Placement& placement, uint32_t min_bytes, uint32_t max_bytes) {
+  Segment* head = find_head(placement);
+  return head != nullptr ? try_reserve(*head, min_bytes, max_bytes) : Reservation{};
+}
+
+Reservation Log::try_reserve_anywhere(SegmentKind kind, EvictionEpoch deadline, uint32_t min_bytes,
+                                      uint32_t max_bytes) {
+  Segment* closest = nullptr;
+  for (Segment* head : get_head_set({.kind = kind}).heads) {
+    if (head == nullptr || head->write_offset > geometry_.segment_bytes - min_bytes) continue;
+    if (closest == nullptr || std::abs(head->deadline - deadline) < std::abs(closest->deadline - deadline)) {
+      closest = head;
+    }
+  }
+  return closest != nullptr ? try_reserve(*closest, min_bytes, max_bytes) : Reservation{};
+}
+
+bool Log::open_segment(const Placement& placement, uint32_t min_bytes) {
+  const std::scoped_lock lock(mutex_);
+  Segment* head = find_head(placement);
+  if (head != nullptr && head->write_offset <= geometry_.segment_bytes - min_bytes) return true;
+  const bool is_client = placement.kind == SegmentKind::kClient;
+  const bool has_slot = allocator_.get_free_count() > (is_client ? kSpareSlotCount : 0);
+  Segment* segment = has_slot ? allocate_segment() : nullptr;
+  if (is_client) has_starved_writer_ = segment == nullptr;
+  HeadSet& set = get_head_set(placement);
+  // Only a sealed overflow segment can be uploaded, which frees its slot.
+  if (head != nullptr && (segment != nullptr || placement.kind == SegmentKind::kOverflow))
+    close_head(set, *head);
+  if (segment == nullptr) return false;
+
+  segment->sequence = next_sequence_++;
+  segment->deadline = placement.deadline;
+  segment->kind = placement.kind;
+  segment->slot = allocator_.allocate_slot(segment->id).value();
+  segment->max_stored_bytes = segment->stored_byte_sum = segment->size_bound_sum = 0;
+  segment->write_offset = 0;
+  segment->expiry_scan_time = kNeverExpires;
+  segment->seal_grace_period = 0;
+  segment->dead_bytes = 0;
+  segment->expiry_samples = {};
+  get_slot_number(segment->id) = segment->slot + 1;
+  segment->state = SegmentState::kLocal;
+  set.heads[set.head_count] = segment;
+  ++set.head_count;
+  changes_.opened.push_back(segment);
+  client_segment_count_ += is_client ? 1 : 0;
+  return true;
+}
+
+Segment* Log::allocate_segment() {
+  if (free_segments_.empty()) {
+    const SegmentId id = get_end_id();
+    Segment* segment = segments_.add_element();
+    if (segment != nullptr) segment->id = id;
+    return segment;
+  }
+  Segment* segment = free_segments_.back();
+  free_segments_.pop_back();
+  return segment;
+}
+
+void Log::close_head(HeadSet& set, Segment& segment) {
+  const auto head = std::ranges::find(set.heads, &segment, [](const auto& entry) { return entry.load(); });
+  if (head == set.heads.end()) return;
+  const uint32_t last = --set.head_count;
+  *head = set.heads[last].load();
+  set.heads[last] = nullptr;
+  segment.write_offset |= Segment::kSealedFlag;
+  segment.seal_grace_period = epochs_.start_grace_period();
+}
+
+void Log::close_head(Segment& segment) {
+  if (segment.is_sealed()) return;
+  for (HeadSet& set : head_sets_) close_head(set, segment);
+}
+
+void Log::seal_segment(Segment& segment) {
+  const std::scoped_lock lock(mutex_);
+  close_head(segment);
+}
+
+void Log::flush_segments() {
+  const std::scoped_lock lock(mutex_);
+  for (HeadSet& set : head_sets_) {
+    while (set.head_count > 0) close_head(set, *set.heads[0]);
+  }
+  first_live_sequence_ = next_sequence_;
+  for (SegmentId id = kFirstSegmentId, end = get_end_id(); id < end; ++id) {
+    get_slot_number(id).store(0, std::memory_order_release);
+  }
+}
+
+LogStatus Log::get_status() const {
+  const std::scoped_lock lock(mutex_);
+  LogStatus status{.page_count = allocator_.get_page_count(),
+                   .free_slot_count = allocator_.get_free_count(),
+                   .reclaiming_slot_count = reclaiming_slot_count_,
+                   .head_limit = head_limit_,
+                   .overflow_head_count = head_sets_[kOverflowHeadSet].head_count,
+                   .client_segment_count = client_segment_count_,
+                   .has_starved_writer = has_starved_writer_,
+                   .has_deferred_work = !deferred_.empty()};
+  for (const PageIndex page : allocator_.get_draining_pages()) {
+    status.draining_slot_count += allocator_.get_free_count(page);
+  }
+  return status;
+}
+
+}  // namespace memtide

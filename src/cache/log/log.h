@@ -1,0 +1,186 @@
+// The tenant's local pages and the segments of both tiers. It allocates, appends and reclaims, and decides
+// nothing about eviction.
+//
+// Writers append to open segments, called heads, each of which takes items of about one deadline. A full
+// segment is sealed, and is complete once the last writer has left its read section. Each local slot is free,
+// in a segment, in the index, or waiting for a grace period.
+//
+// Thread-safe, except that only the maintenance thread calls the methods so marked. Only they reclaim memory,
+// so that thread can read segments outside a read section. No method waits for more than the mutex.
+#pragma once
+
+#include <array>
+#include <atomic>
+#include <deque>
+#include <mutex>
+#include <optional>
+#include <span>
+#include <vector>
+
+#include "base/mapped_region.h"
+#include "cache/log/read_epochs.h"
+#include "cache/log/segment.h"
+#include "cache/log/slot_allocator.h"
+#include "cache/log/stable_table.h"
+#include "memory/page_arena.h"
+
+namespace memtide {
+
+// Which head a record belongs in.
+struct Placement {
+  SegmentKind kind = SegmentKind::kClient;
+  uint32_t worker_index = 0;  // With kClient.
+  EvictionEpoch deadline = 0;
+  int64_t tolerance = 0;  // The head's deadline may differ by this much.
+};
+
+// Space for one record. The caller writes the record before it leaves its read section.
+struct Reservation {
+  explicit operator bool() const { return segment != nullptr; }
+
+  Segment* segment = nullptr;
+  uint32_t offset = 0;
+  uint32_t byte_count = 0;
+  char* address = nullptr;
+};
+
+struct LogStatus {
+  uint32_t page_count = 0;
+  uint32_t free_slot_count = 0;
+  uint32_t draining_slot_count = 0;    // Free, in a page that is being released.
+  uint32_t reclaiming_slot_count = 0;  // Free after a grace period.
+  uint32_t head_limit = 0;             // Of each kind.
+  uint32_t overflow_head_count = 0;
+  uint64_t client_segment_count = 0;  // Cumulative.
+  bool has_starved_writer = false;    // The latest attempt to open a client segment failed.
+  bool has_deferred_work = false;
+};
+
+class Log {
+ public:
+  // Clients leave these slots to the cleaner, which needs space for survivors before it can free a segment.
+  static constexpr uint32_t kSpareSlotCount = 2;
+  static constexpr uint32_t kMaxHeadCount = 10;  // Of one kind.
+  static constexpr uint32_t kMaxSegmentCount = (1U << kSegmentIdBits) - kFirstSegmentId;
+
+  // The segments that the maintenance thread has not yet been told about.
+  struct Changes {
+    std::vector<Segment*> opened;
+    std::vector<Segment*> dropped;
+  };
+
+  Log(const Geometry& geometry, const PageArena& arena, ReadEpochs& epochs, std::span<const PageIndex> pages,
+      uint32_t client_head_set_count);
+
+  // Ids from kFirstSegmentId up to this one have been used.
+  SegmentId get_end_id() const { return kFirstSegmentId + segments_.size(); }
+  Segment& get_segment(SegmentId id) const { return segments_[id - kFirstSegmentId]; }
+  char* get_slot_address(SlotIndex slot) const { return base_ + (uint64_t{slot} << segment_shift_); }
+  // Null unless `id` is that of a local segment that has been neither dropped nor flushed.
+  const char* get_address(SegmentId id) const {
+    const uint32_t slot_number = get_slot_number(id);
+    return slot_number != 0 ? get_slot_address(slot_number - 1) : nullptr;
+  }
+  // False if the segment has been freed, dropped or flushed.
+  bool is_live(const Segment& segment) const {
+    const SegmentState state = segment.state;
+    return (state == SegmentState::kLocal || state == SegmentState::kRemote) &&
+           segment.sequence >= first_live_sequence_;
+  }
+  // A reused id gets its sequence before its state.
+  Segment* find_live_segment(SegmentHandle handle) const {
+    Segment& segment = get_segment(handle.id);
+    return is_live(segment) && segment.sequence == handle.sequence ? &segment : nullptr;
+  }
+  // Increases with each flush.
+  uint64_t get_first_live_sequence() const { return first_live_sequence_; }
+  bool is_complete(const Segment& segment) const;
+
+  // Reserves between `min_bytes` and `max_bytes`, if the head has space. Takes no lock.
+  Reservation try_reserve(const Placement& placement, uint32_t min_bytes, uint32_t max_bytes);
+  // The same in any head of `kind` that is not a client's, preferring those close to `deadline`.
+  Reservation try_reserve_anywhere(SegmentKind kind, EvictionEpoch deadline, uint32_t min_bytes,
+                                   uint32_t max_bytes);
+  // Gives the head of `placement` space for `min_bytes`. Returns false if no slot is free.
+  bool open_segment(const Placement& placement, uint32_t min_bytes);
+  void seal_segment(Segment& segment);
+
+  // Makes all items absent at once. No segment opens meanwhile, so a record that is copied to a later segment
+  // finds its source flushed. The maintenance thread drops the flushed segments.
+  void flush_segments();
+  // Makes a segment's items absent at once. The caller has freed its remote slot.
+  void drop_segment(Segment& segment);
+
+  void add_pages(std::span<const PageIndex> pages);
+  LogStatus get_status() const;
+
+  // Maintenance.
+  Changes take_changes();
+  // Frees the local slot of an uploaded segment.
+  void convert_to_remote(Segment& segment);
+  // Frees a sealed segment to which no index entry refers. The caller has freed its remote slot.
+  void free_segment(Segment& segment);
+  // Frees what has passed its grace period. Returns the bytes that freed segments still counted as live.
+  int64_t reclaim_slots();
+  // Leaves `retained_slot_count` free.
+  std::optional<SlotIndex> allocate_index_block(uint32_t retained_slot_count);
+  void free_index_block(SlotIndex slot);
+
+  // Maintenance, to release pages. Each leaves `retained_slot_count` free.
+  std::vector<PageIndex> take_empty_pages(uint32_t max_count, uint32_t retained_slot_count);
+  // Starts to drain the emptiest page unless one is draining. Returns the occupied slots of that page.
+  std::vector<std::pair<SlotIndex, SlotOwner>> drain_page(uint32_t retained_slot_count);
+  // Copies a complete segment to another slot. Returns false if none is free.
+  bool move_segment(Segment& segment, uint32_t retained_slot_count);
+  bool is_draining(const Segment& segment) const;
+
+ private:
+  struct alignas(kCacheLineBytes) HeadSet {
+    std::array<std::atomic<Segment*>, kMaxHeadCount> heads{};
+    std::atomic<uint32_t> head_count{0};  // The open heads are the first ones.
+  };
+
+  // A slot or a segment id that is free after its grace period.
+  struct Deferred {
+    uint64_t grace_period = 0;
+    std::optional<SlotIndex> slot;
+    Segment* segment = nullptr;
+  };
+
+  // One more than the slot, or 0. A dense array, because every hit reads it.
+  std::atomic_ref<uint32_t> get_slot_number(SegmentId id) const {
+    return std::atomic_ref(reinterpret_cast<uint32_t*>(slot_numbers_.data())[id]);
+  }
+  HeadSet& get_head_set(const Placement& placement);
+  Segment* find_head(const Placement& placement);
+  Reservation try_reserve(Segment& segment, uint32_t min_bytes, uint32_t max_bytes) const;
+
+  // These require the mutex.
+  void update_head_limit();
+  Segment* allocate_segment();
+  void close_head(HeadSet& set, Segment& segment);
+  void close_head(Segment& segment);
+  void defer_reclamation(std::optional<SlotIndex> slot, Segment* segment);
+
+  const Geometry geometry_;
+  char* const base_;
+  const int segment_shift_;
+  ReadEpochs& epochs_;
+  StableTable<Segment> segments_{kMaxSegmentCount};
+  MappedRegion slot_numbers_{sizeof(uint32_t) << kSegmentIdBits};
+  std::vector<HeadSet> head_sets_;  // For survivors, for overflow, and then the clients'.
+  std::atomic<uint32_t> head_limit_{1};
+  std::atomic<uint64_t> first_live_sequence_{0};
+
+  alignas(kCacheLineBytes) mutable std::mutex mutex_;
+  SlotAllocator allocator_;
+  uint64_t next_sequence_ = 1;
+  uint64_t client_segment_count_ = 0;
+  uint32_t reclaiming_slot_count_ = 0;
+  bool has_starved_writer_ = false;
+  std::vector<Segment*> free_segments_;
+  std::deque<Deferred> deferred_;
+  Changes changes_;
+};
+
+}  // namespace memtide

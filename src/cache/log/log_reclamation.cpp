@@ -1,0 +1,131 @@
+// The part of Log that frees segments and slots after their grace periods, and gives up pages.
+#include <cstring>
+#include <utility>
+
+#include "cache/log/log.h"
+
+namespace memtide {
+
+Log::Changes Log::take_changes() {
+  const std::scoped_lock lock(mutex_);
+  return std::exchange(changes_, {});
+}
+
+void Log::convert_to_remote(Segment& segment) {
+  const std::scoped_lock lock(mutex_);
+  segment.state = SegmentState::kRemote;
+  get_slot_number(segment.id) = 0;
+  defer_reclamation(segment.slot, nullptr);
+}
+
+void Log::drop_segment(Segment& segment) {
+  const std::scoped_lock lock(mutex_);
+  close_head(segment);
+  const SegmentState state = segment.state.exchange(SegmentState::kDropped);
+  if (state == SegmentState::kDropped) return;
+  get_slot_number(segment.id) = 0;
+  if (state == SegmentState::kLocal) defer_reclamation(segment.slot, nullptr);
+  changes_.dropped.push_back(&segment);
+}
+
+// A reader that has found an entry before its removal can still use the segment, so its state stays.
+void Log::free_segment(Segment& segment) {
+  const std::scoped_lock lock(mutex_);
+  defer_reclamation(segment.state == SegmentState::kLocal ? std::optional(segment.slot) : std::nullopt,
+                    &segment);
+}
+
+void Log::defer_reclamation(std::optional<SlotIndex> slot, Segment* segment) {
+  deferred_.push_back({epochs_.start_grace_period(), slot, segment});
+  if (!slot) return;
+  allocator_.set_owner(*slot, kPendingSlot);
+  ++reclaiming_slot_count_;
+}
+
+int64_t Log::reclaim_slots() {
+  const std::scoped_lock lock(mutex_);
+  int64_t live_bytes = 0;
+  for (; !deferred_.empty() && epochs_.has_elapsed(deferred_.front().grace_period); deferred_.pop_front()) {
+    if (Segment* segment = deferred_.front().segment) {
+      live_bytes += int64_t{segment->get_used_bytes()} - segment->dead_bytes;
+      segment->state = SegmentState::kFree;
+      segment->remote_page = {};
+      segment->sealing_key.reset();
+      get_slot_number(segment->id) = 0;
+      free_segments_.push_back(segment);
+    }
+    if (const std::optional<SlotIndex> slot = deferred_.front().slot) {
+      allocator_.set_owner(*slot, kFreeSlot);
+      --reclaiming_slot_count_;
+    }
+  }
+  return live_bytes;
+}
+
+std::optional<SlotIndex> Log::allocate_index_block(uint32_t retained_slot_count) {
+  const std::scoped_lock lock(mutex_);
+  if (allocator_.get_free_count() <= retained_slot_count) return std::nullopt;
+  return allocator_.allocate_slot(kIndexSlot);
+}
+
+void Log::free_index_block(SlotIndex slot) {
+  const std::scoped_lock lock(mutex_);
+  defer_reclamation(slot, nullptr);
+}
+
+std::vector<PageIndex> Log::take_empty_pages(uint32_t max_count, uint32_t retained_slot_count) {
+  const std::scoped_lock lock(mutex_);
+  std::vector<PageIndex> pages;
+  while (pages.size() < max_count) {
+    const auto& draining_pages = allocator_.get_draining_pages();
+    std::optional<PageIndex> page = allocator_.find_emptiest_page();
+    if (!draining_pages.empty() && allocator_.is_empty(*draining_pages.begin())) {
+      page = *draining_pages.begin();
+    } else if (!page || !allocator_.is_empty(*page) ||
+               allocator_.get_free_count() < retained_slot_count + geometry_.slots_per_page ||
+               pages.size() + draining_pages.size() == max_count) {
+      break;
+    }
+    allocator_.remove_page(*page);
+    pages.push_back(*page);
+  }
+  update_head_limit();
+  return pages;
+}
+
+std::vector<std::pair<SlotIndex, SlotOwner>> Log::drain_page(uint32_t retained_slot_count) {
+  const std::scoped_lock lock(mutex_);
+  if (allocator_.get_draining_pages().empty()) {
+    const std::optional<PageIndex> page = allocator_.find_emptiest_page();
+    if (!page || allocator_.get_free_count() < retained_slot_count + allocator_.get_free_count(*page))
+      return {};
+    allocator_.set_draining(*page, true);
+  }
+  const PageIndex page = *allocator_.get_draining_pages().begin();
+  std::vector<std::pair<SlotIndex, SlotOwner>> slots;
+  for (SlotIndex slot = page * geometry_.slots_per_page;
+       const SlotOwner owner : allocator_.get_owners(page)) {
+    if (owner != kFreeSlot && owner != kPendingSlot) slots.emplace_back(slot, owner);
+    ++slot;
+  }
+  return slots;
+}
+
+bool Log::move_segment(Segment& segment, uint32_t retained_slot_count) {
+  std::unique_lock lock(mutex_);
+  if (allocator_.get_free_count() <= retained_slot_count) return false;
+  const SlotIndex target = allocator_.allocate_slot(segment.id).value();
+  lock.unlock();
+  std::memcpy(get_slot_address(target), get_slot_address(segment.slot), segment.get_used_bytes());
+  lock.lock();
+  if (is_live(segment)) get_slot_number(segment.id) = target + 1;
+  defer_reclamation(std::exchange(segment.slot, target), nullptr);
+  return true;
+}
+
+bool Log::is_draining(const Segment& segment) const {
+  const std::scoped_lock lock(mutex_);
+  return allocator_.get_draining_pages().contains(geometry_.get_page(segment.slot));
+}
+
+}  // namespace memtide

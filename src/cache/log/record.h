@@ -1,0 +1,147 @@
+// The byte format of an item in a segment. Records are unaligned, and immutable once indexed:
+//
+//   header (4) | CAS token (6) | key | [client flags (4)] | [expiry (4)] | [extension (3)] | value
+//
+// The header holds both lengths, and says which optional fields follow. The extension holds the top 16 bits
+// of a CAS token that a client chose, and the meta protocol's state bits. A chunk of a chained value is a
+// record without a key:
+//
+//   header (4) | chain id (6) | offset in the value (4) | bytes of the value
+#pragma once
+
+#include <bit>
+#include <cstdint>
+#include <cstring>
+#include <string_view>
+
+#include "cache/command/operation.h"
+#include "cache/index/index_entry.h"
+
+namespace memtide {
+
+static_assert(std::endian::native == std::endian::little);
+
+inline constexpr uint32_t kRecordKeyOffset = 10;
+inline constexpr uint32_t kRecordHeaderBytes = 4;
+inline constexpr uint32_t kChunkHeaderBytes = kRecordKeyOffset + 4;
+inline constexpr uint64_t kCompactCasMask = (uint64_t{1} << 48) - 1;
+
+// A view of one encoded record.
+class Record {
+ public:
+  Record() = default;
+  explicit Record(const char* data) : data_(data) { std::memcpy(&header_, data, sizeof(header_)); }
+
+  // Also for a value that is too long for a record.
+  static size_t get_encoded_size(const Item& item, size_t value_bytes) {
+    return Record(make_header(item, 0)).get_size() + value_bytes;
+  }
+
+  // Writes `item` with `value_suffix` appended to its value.
+  static void encode_item(char* destination, const Item& item, std::string_view value_suffix) {
+    const uint32_t header = make_header(item, item.value.size() + value_suffix.size());
+    char* output = destination;
+    const auto write = [&output](const void* source, size_t length) {
+      std::memcpy(output, source, length);
+      output += length;
+    };
+    write(&header, 4);
+    write(&item.cas, 6);
+    write(item.key.data(), item.key.size());
+    if ((header & kHasFlags) != 0) write(&item.client_flags, 4);
+    if ((header & kHasExpiry) != 0) write(&item.expiry, 4);
+    if ((header & kHasExtension) != 0) {
+      const uint32_t extension = static_cast<uint32_t>(item.cas >> 48) | (item.is_stale ? kIsStale : 0) |
+                                 (item.has_recache_winner ? kHasWinner : 0);
+      write(&extension, 3);
+    }
+    if (!item.value.empty()) write(item.value.data(), item.value.size());
+    if (!value_suffix.empty()) write(value_suffix.data(), value_suffix.size());
+  }
+
+  // Returns where the caller writes the chunk's `value_bytes`.
+  static char* encode_chunk(char* destination, ChainId chain, uint32_t value_offset, uint32_t value_bytes) {
+    const uint32_t header = (value_bytes << 8) | kHasFlags;
+    const uint64_t chain_field = chain;
+    std::memcpy(destination, &header, 4);
+    std::memcpy(destination + 4, &chain_field, 6);
+    std::memcpy(destination + kRecordKeyOffset, &value_offset, 4);
+    return destination + kChunkHeaderBytes;
+  }
+
+  // Reads only kRecordHeaderBytes.
+  static size_t decode_size(const char* data) { return Record(data).get_size(); }
+
+  bool is_chunk() const { return get_key_bytes() == 0; }
+  // These three require a chunk.
+  ChainId get_chain() const { return load_field(4); }
+  uint32_t get_value_offset() const { return load_field(kRecordKeyOffset); }
+  std::string_view get_chunk_value() const { return {data_ + kChunkHeaderBytes, get_value_bytes()}; }
+
+  // 0 is never.
+  UnixSeconds get_expiry() const {
+    if ((header_ & kHasExpiry) == 0) return 0;
+    return load_field(kRecordKeyOffset + get_key_bytes() + ((header_ & kHasFlags) != 0 ? 4 : 0));
+  }
+
+  const char* data() const { return data_; }
+  std::string_view get_key() const { return {data_ + kRecordKeyOffset, get_key_bytes()}; }
+
+  uint32_t get_size() const {
+    return kRecordKeyOffset + get_key_bytes() + ((header_ & kHasFlags) != 0 ? 4 : 0) +
+           ((header_ & kHasExpiry) != 0 ? 4 : 0) + ((header_ & kHasExtension) != 0 ? 3 : 0) +
+           get_value_bytes();
+  }
+
+  [[gnu::always_inline]] void decode_item(Item& item) const {
+    item.key = get_key();
+    std::memcpy(&item.cas, data_ + 2, 8);
+    item.cas >>= 16;
+    const char* input = item.key.data() + item.key.size();
+    const auto read_if = [&](uint32_t header_bit, size_t length) {
+      uint32_t field = 0;
+      if ((header_ & header_bit) != 0) {
+        std::memcpy(&field, input, length);
+        input += length;
+      }
+      return field;
+    };
+    item.client_flags = read_if(kHasFlags, 4);
+    item.expiry = read_if(kHasExpiry, 4);
+    const uint32_t extension = read_if(kHasExtension, 3);
+    item.cas |= uint64_t{extension} << 48;
+    item.is_stale = (extension & kIsStale) != 0;
+    item.has_recache_winner = (extension & kHasWinner) != 0;
+    item.value = {input, get_value_bytes()};
+    item.chain = nullptr;
+  }
+
+ private:
+  static constexpr uint32_t kHasFlags = 1U << 28;
+  static constexpr uint32_t kHasExpiry = 1U << 29;
+  static constexpr uint32_t kHasExtension = 1U << 30;
+  static constexpr uint32_t kIsStale = 1U << 16;
+  static constexpr uint32_t kHasWinner = 1U << 17;
+
+  explicit Record(uint32_t header) : header_(header) {}
+
+  static uint32_t make_header(const Item& item, size_t value_bytes) {
+    const bool has_extension = item.cas > kCompactCasMask || item.is_stale || item.has_recache_winner;
+    return static_cast<uint32_t>(item.key.size() | (value_bytes << 8)) |
+           (item.client_flags != 0 ? kHasFlags : 0) | (item.expiry != 0 ? kHasExpiry : 0) |
+           (has_extension ? kHasExtension : 0);
+  }
+
+  uint32_t get_key_bytes() const { return header_ & 0xFF; }
+  uint32_t get_value_bytes() const { return (header_ >> 8) % (1U << kOffsetBits); }
+  uint32_t load_field(uint32_t offset) const {
+    uint32_t field = 0;
+    std::memcpy(&field, data_ + offset, sizeof(field));
+    return field;
+  }
+
+  const char* data_ = nullptr;
+  uint32_t header_ = 0;
+};
+
+}  // namespace memtide

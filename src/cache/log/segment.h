@@ -1,0 +1,98 @@
+// A segment is one slot of records. The index addresses items by segment id, so a segment can move to another
+// slot or to a leased page without an index update.
+//
+// A segment goes from kFree to kLocal, perhaps to kRemote, and back in one of two ways:
+//
+//   cleaned, so that no entry refers to it -> grace period -> kFree
+//   kDropped -> grace period -> index sweep -> grace period -> kFree
+//
+// An id is therefore never reused while an index entry or a reader refers to it. Each group of fields states
+// which threads use it.
+#pragma once
+
+#include <algorithm>
+#include <array>
+#include <atomic>
+#include <cstdint>
+#include <memory>
+
+#include "base/clock.h"
+#include "cache/codec/record_sealer.h"
+#include "cache/eviction/access_event.h"
+#include "cache/log/geometry.h"
+#include "memory/page_io.h"
+
+namespace memtide {
+
+using eviction::EvictionEpoch;
+
+enum class SegmentState : uint8_t { kFree, kLocal, kRemote, kDropped };
+
+enum class SegmentKind : uint8_t {
+  kClient,    // Written by clients.
+  kSurvivor,  // Written by the cleaner, to stay local.
+  kOverflow,  // Written by the cleaner, to be uploaded. Each record is followed by space for its tag.
+};
+
+inline uint32_t get_tag_bytes(SegmentKind kind) { return kind == SegmentKind::kOverflow ? kSealTagBytes : 0; }
+
+inline constexpr UnixSeconds kNeverExpires = UINT32_MAX;
+
+struct alignas(kCacheLineBytes) Segment {
+  static constexpr uint32_t kSealedFlag = 1U << 31;
+  static constexpr uint32_t kExpirySampleCount = 8;
+
+  uint32_t get_used_bytes() const { return write_offset & ~kSealedFlag; }
+  bool is_sealed() const { return (write_offset & kSealedFlag) != 0; }
+  uint32_t get_tag_bytes() const { return memtide::get_tag_bytes(kind); }
+
+  // Makes sure that the segment is scanned for expired items at `time`.
+  void schedule_expiry_scan(UnixSeconds time) {
+    UnixSeconds current = expiry_scan_time.load(std::memory_order_relaxed);
+    while (time < current && !expiry_scan_time.compare_exchange_weak(current, time)) {
+    }
+  }
+
+  // Read by workers. Constant while the segment is kLocal or kRemote, or as noted.
+  std::atomic<uint64_t> sequence{0};  // Never repeats, unlike the id.
+  EvictionEpoch deadline = 0;         // About that of its items when they were written.
+  SegmentId id = 0;
+  SlotIndex slot = 0;  // While kLocal. Changes only once the segment is complete.
+  std::atomic<SegmentState> state{SegmentState::kFree};
+  SegmentKind kind = SegmentKind::kClient;
+
+  // Of an overflow segment. Workers read them once it is kRemote.
+  RemotePage remote_page;
+  SlotIndex remote_slot = 0;
+  uint32_t max_stored_bytes = 0;  // Of the records that the index refers to directly, with their tags.
+  uint32_t stored_byte_sum = 0;   // Likewise.
+  uint32_t size_bound_sum = 0;    // Likewise. Scales the size of an entry that is removed unread.
+  std::shared_ptr<const SealingKey> sealing_key;
+
+  // Written by workers.
+  alignas(kCacheLineBytes) std::atomic<uint32_t> write_offset{0};  // With kSealedFlag.
+  std::atomic<UnixSeconds> expiry_scan_time{kNeverExpires};
+  std::atomic<uint64_t> seal_grace_period{0};  // 0 while the segment is open.
+
+  // Apart from write_offset: any worker adds to it, also while another appends.
+  alignas(kCacheLineBytes) std::atomic<uint32_t> dead_bytes{0};
+
+  // Used by the maintenance thread only, and reset when it takes the segment from Log::take_changes.
+  struct MaintenanceState {
+    bool is_listed = false;   // In the SegmentOrder.
+    bool is_claimed = false;  // Being transferred or cleaned.
+    uint8_t damaged_read_count = 0;
+    UnixSeconds scanned_time = 0;  // Items that had expired by then have been removed.
+  } maintenance;
+  std::array<UnixSeconds, kExpirySampleCount> expiry_samples{};  // Overflow only: at evenly spaced offsets.
+};
+
+// Identifies one use of a segment id, for work that can outlast it.
+struct SegmentHandle {
+  SegmentId id = 0;
+  uint64_t sequence = 0;
+};
+
+inline SegmentHandle make_handle(const Segment& segment) { return {segment.id, segment.sequence}; }
+
+}  // namespace memtide

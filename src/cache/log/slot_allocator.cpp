@@ -1,0 +1,60 @@
+#include "cache/log/slot_allocator.h"
+
+#include <algorithm>
+
+namespace memtide {
+
+void SlotAllocator::add_page(PageIndex page) {
+  pages_[page] = {.owners = absl::InlinedVector<SlotOwner, 4>(slots_per_page_, kFreeSlot),
+                  .free_count = slots_per_page_};
+  set_allocatable(page, true);
+}
+
+void SlotAllocator::remove_page(PageIndex page) {
+  set_allocatable(page, false);
+  draining_pages_.erase(page);
+  pages_.erase(page);
+}
+
+void SlotAllocator::set_draining(PageIndex page, bool is_draining) {
+  if (is_draining) {
+    draining_pages_.insert(page);
+  } else {
+    draining_pages_.erase(page);
+  }
+  set_allocatable(page, !is_draining);
+}
+
+std::optional<SlotIndex> SlotAllocator::allocate_slot(SlotOwner owner) {
+  if (allocatable_pages_.empty()) return std::nullopt;
+  const PageIndex page = allocatable_pages_.begin()->second;
+  const std::span owners = get_owners(page);
+  const SlotIndex slot = (page * slots_per_page_) + (std::ranges::find(owners, kFreeSlot) - owners.begin());
+  set_owner(slot, owner);
+  return slot;
+}
+
+void SlotAllocator::set_owner(SlotIndex slot, SlotOwner owner) {
+  const PageIndex index = slot / slots_per_page_;
+  Page& page = pages_.at(index);
+  set_allocatable(index, false);
+  page.owners[slot % slots_per_page_] = owner;
+  page.free_count = std::ranges::count(page.owners, kFreeSlot);
+  set_allocatable(index, !draining_pages_.contains(index));
+}
+
+std::optional<PageIndex> SlotAllocator::find_emptiest_page() const {
+  if (allocatable_pages_.empty()) return std::nullopt;
+  return allocatable_pages_.rbegin()->second;
+}
+
+void SlotAllocator::set_allocatable(PageIndex page, bool is_allocatable) {
+  const uint32_t count = get_free_count(page);
+  if (!is_allocatable) {
+    free_count_ -= allocatable_pages_.erase({count, page}) * count;
+  } else if (count > 0 && allocatable_pages_.emplace(count, page).second) {
+    free_count_ += count;
+  }
+}
+
+}  // namespace memtide

@@ -1,0 +1,64 @@
+// The slots of one server's pages: which are free, and what holds the others. It fills the fullest pages
+// first, so that others become empty. A draining page is on its way out, and its free slots are not
+// allocated. Not thread-safe.
+#pragma once
+
+#include <absl/container/btree_set.h>
+#include <absl/container/flat_hash_map.h>
+#include <absl/container/inlined_vector.h>
+
+#include <cstdint>
+#include <optional>
+#include <span>
+#include <utility>
+
+#include "cache/log/geometry.h"
+
+namespace memtide {
+
+// A segment id, or one of the following.
+using SlotOwner = uint32_t;
+inline constexpr SlotOwner kFreeSlot = 0;
+inline constexpr SlotOwner kIndexSlot = 1;
+inline constexpr SlotOwner kPendingSlot = 2;  // Waits for an upload or a grace period.
+
+class SlotAllocator {
+ public:
+  explicit SlotAllocator(uint32_t slots_per_page) : slots_per_page_(slots_per_page) {}
+
+  void add_page(PageIndex page);
+  // Also if slots of the page are in use.
+  void remove_page(PageIndex page);
+  void set_draining(PageIndex page, bool is_draining);
+
+  // Returns nothing if get_free_count is 0.
+  std::optional<SlotIndex> allocate_slot(SlotOwner owner);
+  // kFreeSlot frees the slot.
+  void set_owner(SlotIndex slot, SlotOwner owner);
+
+  uint32_t get_page_count() const { return pages_.size(); }
+  uint32_t get_free_count() const { return free_count_; }  // Without draining pages.
+  const absl::btree_set<PageIndex>& get_draining_pages() const { return draining_pages_; }
+  std::span<const SlotOwner> get_owners(PageIndex page) const { return pages_.at(page).owners; }
+  uint32_t get_free_count(PageIndex page) const { return pages_.at(page).free_count; }
+  bool is_empty(PageIndex page) const { return get_free_count(page) == slots_per_page_; }
+  // The page with the most free slots, if one that is not draining has any.
+  std::optional<PageIndex> find_emptiest_page() const;
+
+ private:
+  struct Page {
+    absl::InlinedVector<SlotOwner, 4> owners;
+    uint32_t free_count = 0;
+  };
+
+  // Adds the page's free slots to those that can be allocated, or removes them.
+  void set_allocatable(PageIndex page, bool is_allocatable);
+
+  uint32_t slots_per_page_;
+  uint32_t free_count_ = 0;
+  absl::flat_hash_map<PageIndex, Page> pages_;
+  absl::btree_set<std::pair<uint32_t, PageIndex>> allocatable_pages_;  // By their nonzero free_count.
+  absl::btree_set<PageIndex> draining_pages_;
+};
+
+}  // namespace memtide

@@ -1,0 +1,47 @@
+// An array that grows in blocks, so that its elements never move. One thread at a time adds elements, and any
+// thread may access those that have been added.
+#pragma once
+
+#include <array>
+#include <atomic>
+#include <cstdint>
+
+#include "base/mapped_region.h"
+
+namespace memtide {
+
+template <typename Element>
+class StableTable {
+ public:
+  explicit StableTable(uint32_t max_size)
+      : max_size_(max_size), directory_(((max_size / kBlockSize) + 1) * sizeof(Block*)) {}
+  ~StableTable() {
+    for (uint32_t index = 0; index < size_; index += kBlockSize) delete get_block(index);
+  }
+  StableTable(const StableTable&) = delete;
+  StableTable& operator=(const StableTable&) = delete;
+
+  uint32_t size() const { return size_; }
+  Element& operator[](uint32_t index) const { return (*get_block(index))[index % kBlockSize]; }
+
+  // Returns a default-constructed element at index size(), or null if the table is full.
+  Element* add_element() {
+    if (size_ == max_size_) return nullptr;
+    if (size_ % kBlockSize == 0) get_block(size_) = new Block;
+    return &(*this)[size_++];
+  }
+
+ private:
+  static constexpr uint32_t kBlockSize = 64;
+  using Block = std::array<Element, kBlockSize>;
+
+  Block*& get_block(uint32_t index) const {
+    return reinterpret_cast<Block**>(directory_.data())[index / kBlockSize];
+  }
+
+  const uint32_t max_size_;
+  MappedRegion directory_;
+  std::atomic<uint32_t> size_{0};
+};
+
+}  // namespace memtide

@@ -1,0 +1,127 @@
+#include "cache/remote/remote_items.h"
+
+#include <algorithm>
+#include <utility>
+
+namespace memtide {
+
+void RemoteItems::discard_reads() {
+  // Frees the storage too, since an idle connection keeps its RemoteItems.
+  reads_ = std::vector<Read>();
+  page_reads_ = std::vector<PageRead>();
+  record_buffer_.reset();
+  total_bytes_ = 0;
+  search_start_ = 0;
+}
+
+void RemoteItems::start_round(const Chain* kept_chain) {
+  std::vector<Read> reads = std::move(reads_);
+  discard_reads();
+  for (Read& read : reads) {
+    if (kept_chain == nullptr || read.chain != kept_chain || read.outcome != Outcome::kVerified) continue;
+    total_bytes_ += read.byte_count;
+    reads_.push_back(std::move(read));
+  }
+  ++round_count_;
+}
+
+void RemoteItems::add_read(const Geometry& geometry, const Segment& segment, uint32_t offset,
+                           uint32_t byte_count) {
+  reads_.push_back({.sequence = segment.sequence, .offset = offset, .byte_count = byte_count});
+  page_reads_.push_back({.lender = segment.remote_page.lender.get(),
+                         .page = segment.remote_page.page,
+                         .epoch = segment.remote_page.epoch,
+                         .offset = geometry.get_page_offset(segment.remote_slot) + offset,
+                         .length = byte_count,
+                         .is_required = is_required_});
+  total_bytes_ += byte_count;
+}
+
+void RemoteItems::add_record_read(const Geometry& geometry, const Segment& segment, IndexEntry entry) {
+  const uint32_t offset = entry.offset;
+  add_read(geometry, segment, offset,
+           std::min({entry.get_size_bound(), segment.max_stored_bytes, segment.get_used_bytes() - offset}));
+}
+
+void RemoteItems::add_chunk_read(const Geometry& geometry, const Segment& segment, Chain& chain,
+                                 const Chunk& chunk) {
+  add_read(geometry, segment, chunk.offset, kChunkHeaderBytes + chunk.value_bytes + kSealTagBytes);
+  reads_.back().chain = &chain;
+  reads_.back().key = segment.sealing_key;
+  has_unopened_chunk_ = true;
+}
+
+std::span<PageRead> RemoteItems::allocate_destinations() {
+  const std::span reads = std::span(reads_).last(page_reads_.size());
+  size_t record_bytes = 0;
+  for (const Read& read : reads) record_bytes += read.chain ? 0 : read.byte_count;
+  record_buffer_ = std::make_unique_for_overwrite<char[]>(record_bytes);
+  char* next_record = record_buffer_.get();
+  for (size_t index = 0; index < reads.size(); ++index) {
+    Read& read = reads[index];
+    if (read.chain) read.buffer = std::make_unique_for_overwrite<char[]>(read.byte_count);
+    read.bytes = read.chain ? read.buffer.get() : std::exchange(next_record, next_record + read.byte_count);
+    page_reads_[index].destination = read.bytes;
+  }
+  return page_reads_;
+}
+
+std::optional<size_t> RemoteItems::find_read(absl::FunctionRef<bool(const Read&)> predicate) {
+  for (size_t step = 0; step < reads_.size(); ++step) {
+    if (predicate(reads_[search_start_])) return search_start_;
+    search_start_ = search_start_ + 1 < reads_.size() ? search_start_ + 1 : 0;
+  }
+  return std::nullopt;
+}
+
+RemoteItems::Outcome RemoteItems::open_read(const RecordSealer& sealer, const SealingKey& key, size_t index) {
+  Read& read = reads_[index];
+  if (read.outcome) return *read.outcome;
+  const PageRead& page_read = page_reads_[index - (reads_.size() - page_reads_.size())];
+  if (!page_read.has_succeeded)
+    return read.outcome.emplace(page_read.was_fenced ? Outcome::kFenced : Outcome::kFailed);
+  const bool is_verified = sealer
+                               .open(key, read.sequence, read.offset, {read.bytes, read.byte_count},
+                                     {kRecordHeaderBytes, Record::decode_size}, read.bytes)
+                               .has_value();
+  return read.outcome.emplace(is_verified ? Outcome::kVerified : Outcome::kDamaged);
+}
+
+RemoteItems::Outcome RemoteItems::find_record(const RecordSealer& sealer, const Segment& segment,
+                                              uint32_t offset, Record& record) {
+  const uint64_t sequence = segment.sequence;
+  const auto index =
+      find_read([&](const Read& read) { return read.sequence == sequence && read.offset == offset; });
+  if (!index) return Outcome::kNotRequested;
+  const Outcome outcome = open_read(sealer, *segment.sealing_key, *index);
+  if (outcome == Outcome::kVerified) record = Record(reads_[*index].bytes);
+  return outcome;
+}
+
+void RemoteItems::open_chunks(const RecordSealer& sealer) {
+  if (!std::exchange(has_unopened_chunk_, false)) return;
+  for (size_t index = 0; index < reads_.size(); ++index) {
+    if (reads_[index].chain) open_read(sealer, *reads_[index].key, index);
+  }
+}
+
+RemoteItems::Outcome RemoteItems::find_chunk(const Chain& chain, const Chunk& chunk) {
+  // A chunk is only ever split, so one that has moved is still within what was read.
+  if (!find_value(chain, chunk.value_offset).empty()) return Outcome::kVerified;
+  const auto index = find_read(
+      [&](const Read& read) { return read.sequence == chunk.sequence && read.offset == chunk.offset; });
+  return index ? reads_[*index].outcome.value_or(Outcome::kNotRequested) : Outcome::kNotRequested;
+}
+
+std::string_view RemoteItems::find_value(const Chain& chain, uint32_t value_offset) {
+  const auto index = find_read([&](const Read& read) {
+    if (read.chain != &chain || read.outcome != Outcome::kVerified) return false;
+    const Record record(read.bytes);
+    return value_offset - record.get_value_offset() < record.get_chunk_value().size();
+  });
+  if (!index) return {};
+  const Record record(reads_[*index].bytes);
+  return record.get_chunk_value().substr(value_offset - record.get_value_offset());
+}
+
+}  // namespace memtide

@@ -1,0 +1,89 @@
+// The remote records that one connection has read for its current batch. A record is found by its log
+// position, so a result is used only while the index still refers to that very record. A chunk is found by
+// its chain and its offset in the value, whose bytes never change. Only verified bytes are returned. Not
+// thread-safe, and must not outlive the cache.
+#pragma once
+
+#include <cstdint>
+#include <memory>
+#include <optional>
+#include <span>
+#include <string_view>
+#include <vector>
+
+#include "cache/log/chain.h"
+#include "cache/log/record.h"
+#include "memory/page_io.h"
+
+namespace memtide {
+
+class RemoteItems {
+ public:
+  enum class Outcome : uint8_t { kNotRequested, kFailed, kFenced, kDamaged, kVerified };
+
+  // Called at the end of each batch, and cheap if the batch read nothing.
+  void clear() {
+    round_count_ = 0;
+    if (!reads_.empty()) discard_reads();
+  }
+
+  size_t get_byte_count() const {
+    return total_bytes_ + (reads_.capacity() * (sizeof(Read) + sizeof(PageRead)));
+  }
+
+  // The remaining methods are for the cache.
+
+  // Starts the next round trip. It discards the earlier results, except the verified chunks of `kept_chain`.
+  void start_round(const Chain* kept_chain);
+  // The round trips since an operation last completed.
+  uint32_t get_round_count() const { return round_count_; }
+  void reset_round_count() { round_count_ = 0; }
+
+  bool has_kept_chunks() const { return reads_.size() > page_reads_.size(); }
+  size_t get_round_bytes() const { return total_bytes_; }
+  // Each requires a remote segment, and a read section that lasts until the reads have started.
+  void add_record_read(const Geometry& geometry, const Segment& segment, IndexEntry entry);
+  void add_chunk_read(const Geometry& geometry, const Segment& segment, Chain& chain, const Chunk& chunk);
+  // Sets PageRead::is_required of the reads that are added from now on.
+  void set_required(bool is_required) { is_required_ = is_required; }
+  // Gives each read of this round its destination.
+  std::span<PageRead> allocate_destinations();
+
+  // Sets `record` with kVerified.
+  Outcome find_record(const RecordSealer& sealer, const Segment& segment, uint32_t offset, Record& record);
+  // Verifies the chunks that the last round has read. The next two methods require it.
+  void open_chunks(const RecordSealer& sealer);
+  Outcome find_chunk(const Chain& chain, const Chunk& chunk);
+  // The verified bytes of `chain` from `value_offset` to the end of a chunk. Empty if there are none.
+  std::string_view find_value(const Chain& chain, uint32_t value_offset);
+
+ private:
+  struct Read {
+    uint64_t sequence = 0;
+    uint32_t offset = 0;
+    uint32_t byte_count = 0;
+    std::optional<Outcome> outcome;  // Once it has been opened, in place.
+    char* bytes = nullptr;
+    // For a chunk, which can outlast its round and its segment.
+    ChainReference chain;
+    std::shared_ptr<const SealingKey> key;
+    std::unique_ptr<char[]> buffer;
+  };
+
+  void add_read(const Geometry& geometry, const Segment& segment, uint32_t offset, uint32_t byte_count);
+  // Returns the index of the first read that `predicate` accepts, searching from the previous result.
+  std::optional<size_t> find_read(absl::FunctionRef<bool(const Read&)> predicate);
+  Outcome open_read(const RecordSealer& sealer, const SealingKey& key, size_t index);
+  void discard_reads();
+
+  std::vector<Read> reads_;  // The kept ones, and then those of page_reads_.
+  std::vector<PageRead> page_reads_;
+  std::unique_ptr<char[]> record_buffer_;
+  size_t total_bytes_ = 0;
+  size_t search_start_ = 0;  // Operations look up their records in the order of the reads.
+  uint32_t round_count_ = 0;
+  bool is_required_ = false;
+  bool has_unopened_chunk_ = false;
+};
+
+}  // namespace memtide

@@ -1,0 +1,150 @@
+// The part of RemoteTier that accounts for leased pages.
+#include "cache/remote/remote_tier.h"
+
+#include <algorithm>
+#include <tuple>
+#include <utility>
+
+namespace memtide {
+
+RemoteTier::RemoteTier(const Geometry& geometry, Log& log, PageTransfer& transfer,
+                       std::function<void()> on_completion,
+                       std::function<void(std::vector<RemotePage>)> return_pages)
+    : geometry_(geometry), log_(log), transfer_(transfer), return_pages_(std::move(return_pages)) {
+  completions_->notify = std::move(on_completion);
+}
+
+RemoteTier::~RemoteTier() {
+  const std::scoped_lock lock(completions_->mutex);
+  completions_->notify = [] {};
+}
+
+void RemoteTier::add_remote_pages(std::span<const RemotePage> pages) {
+  const std::scoped_lock lock(mutex_);
+  for (const RemotePage& page : pages) {
+    LenderPages& lender = lenders_
+                              .try_emplace(page.lender->get_incarnation(),
+                                           LenderPages{.slots = SlotAllocator(geometry_.slots_per_page)})
+                              .first->second;
+    lender.lender = page.lender;
+    drop_page(lender, page.page);  // From an earlier lease.
+    lender.epochs[page.page] = page.epoch;
+    lender.slots.add_page(page.page);
+    update_release(lender);
+  }
+}
+
+void RemoteTier::release_remote_pages(Incarnation lender, uint32_t page_count) {
+  const std::scoped_lock lock(mutex_);
+  const auto found = lenders_.find(lender);
+  if (found == lenders_.end()) return;
+  LenderPages& pages = found->second;
+  pages.release_count = std::min<uint64_t>(uint64_t{pages.release_count} + page_count, pages.epochs.size());
+  update_release(pages);
+}
+
+void RemoteTier::drop_remote_pages(Incarnation lender, std::span<const PageIndex> pages) {
+  const std::scoped_lock lock(mutex_);
+  const auto found = lenders_.find(lender);
+  if (found == lenders_.end()) return;
+  LenderPages& held = found->second;
+  for (const PageIndex page : pages) {
+    if (drop_page(held, page) && held.release_count > 0) --held.release_count;
+  }
+  update_release(held);
+}
+
+// A segment that is still being uploaded stays local, and is uploaded again.
+bool RemoteTier::drop_page(LenderPages& lender, PageIndex page) {
+  if (lender.epochs.erase(page) == 0) return false;
+  for (const SlotOwner owner : lender.slots.get_owners(page)) {
+    if (owner < kFirstSegmentId) continue;
+    log_.drop_segment(log_.get_segment(owner));
+    ++counts_.lost_segment_count;
+  }
+  lender.slots.remove_page(page);
+  return true;
+}
+
+void RemoteTier::remove_segment(Segment& segment, bool is_clean) {
+  const std::scoped_lock lock(mutex_);
+  if (segment.state != SegmentState::kRemote) return;
+  set_slot_free(lenders_.at(segment.remote_page.lender->get_incarnation()), segment.remote_slot);
+  if (is_clean) {
+    log_.free_segment(segment);
+  } else {
+    counts_.lost_segment_count += log_.is_live(segment) ? 1 : 0;
+    log_.drop_segment(segment);
+  }
+}
+
+void RemoteTier::set_slot_free(LenderPages& lender, SlotIndex slot) {
+  lender.slots.set_owner(slot, kFreeSlot);
+  const PageIndex page = geometry_.get_page(slot);
+  if (lender.release_count == 0 || !lender.slots.is_empty(page)) return;
+  lender.slots.set_draining(page, false);  // update_release looks for empty pages among the others.
+  update_release(lender);
+}
+
+void RemoteTier::update_release(LenderPages& lender) {
+  std::vector<RemotePage> pages;
+  for (; lender.release_count > 0; --lender.release_count) {
+    const std::optional<PageIndex> page = lender.slots.find_emptiest_page();
+    if (!page || !lender.slots.is_empty(*page)) break;
+    lender.slots.remove_page(*page);
+    pages.push_back({lender.lender, *page, lender.epochs.extract(*page).mapped()});
+  }
+  const auto& draining_pages = lender.slots.get_draining_pages();
+  while (draining_pages.size() > lender.release_count)
+    lender.slots.set_draining(*draining_pages.rbegin(), false);
+  if (draining_pages.size() < lender.release_count)
+    drain_pages(lender, lender.release_count - draining_pages.size());
+  if (!pages.empty()) return_pages_(std::move(pages));
+}
+
+// Chooses the pages with the fewest segments, and of those the ones that are evicted soonest.
+void RemoteTier::drain_pages(LenderPages& lender, uint32_t page_count) const {
+  std::vector<std::tuple<int64_t, EvictionEpoch, PageIndex>> ranks;
+  for (const auto& [page, epoch] : lender.epochs) {
+    if (lender.slots.get_draining_pages().contains(page)) continue;
+    EvictionEpoch deadline_sum = 0;
+    for (const SlotOwner owner : lender.slots.get_owners(page)) {
+      deadline_sum += owner >= kFirstSegmentId ? log_.get_segment(owner).deadline : 0;
+    }
+    ranks.emplace_back(-int64_t{lender.slots.get_free_count(page)}, deadline_sum, page);
+  }
+  std::ranges::nth_element(ranks, ranks.begin() + page_count);
+  for (const auto& rank : std::span(ranks).first(page_count))
+    lender.slots.set_draining(std::get<2>(rank), true);
+}
+
+Segment* RemoteTier::find_segment_to_release(TimePoint now) const {
+  const std::scoped_lock lock(mutex_);
+  for (const auto& [incarnation, lender] : lenders_) {
+    if (!lender.is_usable(now)) continue;
+    for (const PageIndex page : lender.slots.get_draining_pages()) {
+      for (const SlotOwner owner : lender.slots.get_owners(page)) {
+        if (owner < kFirstSegmentId) continue;
+        Segment& segment = log_.get_segment(owner);
+        if (!segment.maintenance.is_claimed && log_.is_live(segment)) return &segment;
+      }
+    }
+  }
+  return nullptr;
+}
+
+RemoteStatus RemoteTier::get_status(TimePoint now) const {
+  const std::scoped_lock lock(mutex_);
+  RemoteStatus status = counts_;
+  for (const auto& [incarnation, lender] : lenders_) {
+    status.page_count += lender.epochs.size();
+    status.upload_count += lender.upload_count;
+    if (!lender.lender->is_usable(now)) continue;
+    status.usable_slot_count += (lender.epochs.size() - lender.release_count) * geometry_.slots_per_page;
+    status.free_slot_count += lender.slots.get_free_count();
+    if (lender.lender->is_backlogged(now)) status.backlogged_slot_count += lender.slots.get_free_count();
+  }
+  return status;
+}
+
+}  // namespace memtide

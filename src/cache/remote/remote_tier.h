@@ -1,0 +1,149 @@
+// The tenant's leased pages: seals and uploads overflow segments, reads segments back for the cleaner, and
+// gives pages up. It never reads or changes the index, and decides nothing about eviction.
+//
+// Thread-safe, except that only the maintenance thread calls the methods so marked. Its mutex is taken before
+// the Log's.
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <deque>
+#include <functional>
+#include <map>
+#include <memory>
+#include <mutex>
+#include <optional>
+#include <span>
+#include <vector>
+
+#include "cache/codec/record_sealer.h"
+#include "cache/log/log.h"
+
+namespace memtide {
+
+// The verified records of a remote segment.
+struct SegmentImage {
+  SegmentHandle handle;
+  std::unique_ptr<char[]> bytes;
+  uint32_t byte_count = 0;  // Less than the segment's if a record is damaged.
+  bool evicts = false;      // As passed to start_read_back.
+};
+
+// Slot counts are of usable lenders, without the pages that are to be released.
+struct RemoteStatus {
+  uint32_t page_count = 0;
+  uint32_t usable_slot_count = 0;
+  uint32_t free_slot_count = 0;
+  uint32_t backlogged_slot_count = 0;  // Free, at a lender that takes no further upload now.
+  uint32_t upload_count = 0;           // In flight.
+  uint32_t read_back_count = 0;        // In flight, waiting for the cleaner, or being cleaned.
+  uint64_t lost_segment_count = 0;     // Cumulative.
+  uint64_t transfer_count = 0;         // Cumulative, of those that have succeeded.
+};
+
+class RemoteTier {
+ public:
+  // Both callbacks can be called on any thread, under the mutex.
+  RemoteTier(const Geometry& geometry, Log& log, PageTransfer& transfer, std::function<void()> on_completion,
+             std::function<void(std::vector<RemotePage>)> return_pages);
+  ~RemoteTier();
+  RemoteTier(const RemoteTier&) = delete;
+  RemoteTier& operator=(const RemoteTier&) = delete;
+
+  // See the methods of Cache with these names.
+  void add_remote_pages(std::span<const RemotePage> pages);
+  void release_remote_pages(Incarnation lender, uint32_t page_count);
+  void drop_remote_pages(Incarnation lender, std::span<const PageIndex> pages);
+
+  RemoteStatus get_status(TimePoint now) const;
+
+  // Maintenance, as are all further methods. Later uploads use a new key.
+  void rotate_key();
+
+  // Claims and uploads a sealed overflow segment. Returns false if no lender can take it now.
+  bool start_upload(Segment& segment, TimePoint now);
+  // Applies the transfers that have ended. Returns the segments that have become remote.
+  std::vector<Segment*> finish_transfers(TimePoint now);
+
+  // Returns an unclaimed segment in a page that is to be released, at a lender that can be read.
+  Segment* find_segment_to_release(TimePoint now) const;
+  // Claims and reads a segment. Returns false if that cannot start now. A failed read ends the claim, and
+  // leaves the segment in place.
+  bool start_read_back(Segment& segment, bool evicts, TimePoint now);
+  // The caller then calls finish_read_back.
+  std::optional<SegmentImage> take_image();
+  void finish_read_back();
+
+  // Frees a remote segment and its slot, unless it has been dropped with its page. Index entries may remain
+  // only if `is_clean` is false.
+  void remove_segment(Segment& segment, bool is_clean);
+
+ private:
+  struct LenderPages {
+    bool is_usable(TimePoint now) const { return now >= retry_time && lender->is_usable(now); }
+
+    std::shared_ptr<Lender> lender;
+    SlotAllocator slots;
+    absl::flat_hash_map<PageIndex, Epoch> epochs;
+    uint32_t release_count = 0;  // This many pages are draining.
+    uint32_t upload_count = 0;
+    uint32_t failure_count = 0;  // Of consecutive transfers.
+    TimePoint retry_time;
+  };
+
+  struct Transfer {
+    SegmentHandle handle;
+    RemotePage page;
+    SlotIndex slot = 0;
+    bool is_upload = false;
+    bool evicts = false;
+    bool has_succeeded = false;
+    PageImage image;
+  };
+
+  // Shared with transfer callbacks, which can outlive this object.
+  struct CompletionQueue {
+    void add_transfer(Transfer transfer);
+
+    std::mutex mutex;
+    std::function<void()> notify;
+    std::vector<Transfer> transfers;
+  };
+
+  // A segment's ciphertext, kept while the transfer buffers are full.
+  struct SealedImage {
+    uint64_t sequence = 0;
+    std::unique_ptr<char[]> bytes;
+  };
+
+  std::span<const char> seal_segment(Segment& segment);
+
+  // These require the mutex.
+  LenderPages* find_upload_target(TimePoint now);
+  void record_outcome(const Transfer& transfer, TimePoint now);
+  // Returns the segment if it has become remote.
+  Segment* finish_upload(const Transfer& upload);
+  void set_slot_free(LenderPages& lender, SlotIndex slot);
+  bool drop_page(LenderPages& lender, PageIndex page);
+  // Returns empty pages, and makes release_count of the others drain.
+  void update_release(LenderPages& lender);
+  void drain_pages(LenderPages& lender, uint32_t page_count) const;
+
+  const Geometry geometry_;
+  Log& log_;
+  PageTransfer& transfer_;
+  const std::function<void(std::vector<RemotePage>)> return_pages_;
+  const std::shared_ptr<CompletionQueue> completions_ = std::make_shared<CompletionQueue>();
+
+  // Maintenance only.
+  RecordSealer sealer_;
+  std::shared_ptr<const SealingKey> key_;  // Created by the first upload that needs it.
+  SealedImage sealed_image_;
+  std::deque<Transfer> read_backs_;
+
+  mutable std::mutex mutex_;
+  std::map<Incarnation, LenderPages> lenders_;
+  RemoteStatus counts_;  // The counts that are not sums over the lenders.
+};
+
+}  // namespace memtide

@@ -1,0 +1,61 @@
+#include "cache/space/page_releaser.h"
+
+#include <algorithm>
+
+#include "base/arithmetic.h"
+
+namespace memtide {
+
+uint32_t PageReleaser::get_page_count(uint32_t local_page_count) const {
+  return std::min<uint32_t>(
+      requested_count_,
+      subtract_saturating(local_page_count, get_min_tenant_pages(store_.options.size_pages)));
+}
+
+MaintenanceStatus PageReleaser::run_step(const SpaceStatus& status) {
+  const uint32_t slots_per_page = store_.geometry.slots_per_page;
+  // A resize of the index must be able to finish, beside a head of each kind.
+  const uint32_t needed_slot_count = store_.index.get_peak_block_count() + Log::kSpareSlotCount + 3;
+  const uint32_t max_page_count =
+      std::min(status.release_count,
+               subtract_saturating(status.log.page_count * slots_per_page, needed_slot_count)) /
+      slots_per_page;
+  if (max_page_count == 0) return MaintenanceStatus::kIdle;
+  const bool is_writers_turn =
+      status.log.has_starved_writer && status.log.client_segment_count == client_segment_count_;
+  const uint32_t retained_slot_count = Log::kSpareSlotCount + (is_writers_turn ? 1 : 0);
+
+  MaintenanceStatus result = MaintenanceStatus::kIdle;
+  if (std::vector<PageIndex> pages = store_.log.take_empty_pages(max_page_count, retained_slot_count);
+      !pages.empty()) {
+    requested_count_ -= pages.size();
+    store_.options.callbacks.return_local_pages(std::move(pages));
+    result = MaintenanceStatus::kWorking;
+  } else {
+    for (const auto& [slot, owner] : store_.log.drain_page(retained_slot_count)) {
+      result = std::max(result, vacate_slot(slot, owner, retained_slot_count));
+    }
+  }
+  if (result == MaintenanceStatus::kWorking) client_segment_count_ = status.log.client_segment_count;
+  return result;
+}
+
+MaintenanceStatus PageReleaser::vacate_slot(SlotIndex slot, SlotOwner owner, uint32_t retained_slot_count) {
+  Log& log = store_.log;
+  if (owner == kIndexSlot) {
+    const std::optional<SlotIndex> target = log.allocate_index_block(retained_slot_count);
+    if (!target) return MaintenanceStatus::kIdle;
+    store_.index.move_block(slot, *target);
+    log.free_index_block(slot);
+    return MaintenanceStatus::kWorking;
+  }
+  Segment& segment = log.get_segment(owner);
+  if (!segment.maintenance.is_listed) return MaintenanceStatus::kPolling;
+  if (segment.maintenance.is_claimed) return MaintenanceStatus::kIdle;  // Its upload or cleaning will end.
+  log.seal_segment(segment);
+  if (!log.is_complete(segment)) return MaintenanceStatus::kPolling;
+  return log.move_segment(segment, retained_slot_count) ? MaintenanceStatus::kWorking
+                                                        : MaintenanceStatus::kIdle;
+}
+
+}  // namespace memtide

@@ -1,0 +1,318 @@
+#include "cache/space/segment_cleaner.h"
+
+#include <algorithm>
+#include <array>
+#include <cstring>
+#include <mutex>
+
+#include "base/prefetch.h"
+
+namespace memtide {
+namespace {
+
+constexpr size_t kPrefetchRecordCount = 32;
+// A record's header gives the next one's address, so the scan cannot overlap its own cache misses.
+constexpr uint32_t kScanPrefetchDistance = 4 * kKiB;
+constexpr size_t kBatchesPerStep = 16;
+
+// A segment is scanned again once this share of it has expired, which bounds the scans in its life.
+constexpr double kExpiredSharePerScan = 1.0 / 64;
+
+bool is_expired(UnixSeconds expiry, UnixSeconds now) { return expiry != 0 && expiry <= now; }
+
+// Lets the SpaceManager estimate how much of a remote segment has expired.
+void sample_expiry(const Reservation& space, uint32_t segment_bytes, UnixSeconds expiry) {
+  const uint32_t stride = segment_bytes / Segment::kExpirySampleCount;
+  for (uint32_t index = (space.offset + stride - 1) / stride;
+       index * stride < space.offset + space.byte_count; ++index) {
+    space.segment->expiry_samples[index] = expiry;
+  }
+}
+
+}  // namespace
+
+SegmentCleaner::SegmentCleaner(ItemStore& store, PinnedChains& pinned_chains, Segment& segment,
+                               CleaningPlan plan, std::optional<SegmentImage> image)
+    : store_(store),
+      state_(store.get_maintenance_state()),
+      pinned_chains_(pinned_chains),
+      segment_(segment),
+      handle_(make_handle(segment)),
+      plan_(plan),
+      image_(std::move(image)),
+      bytes_(image_ ? std::span<const char>(image_->bytes.get(), image_->byte_count)
+                    : std::span<const char>(store.log.get_slot_address(segment.slot),
+                                            segment.get_used_bytes())) {
+  if (plan.goal == CleaningGoal::kExpire) segment.expiry_scan_time = kNeverExpires;
+}
+
+SegmentCleaner::Progress SegmentCleaner::run_step(const CleaningConditions& conditions) {
+  if (store_.log.find_live_segment(handle_) == nullptr) return Progress::kAbandoned;
+  conditions_ = conditions;
+  time_ = store_.clock.get_time();
+  if (offset_ == 0) start_time_ = conditions.now;
+  for (size_t batch = 0; batch < kBatchesPerStep && offset_ < bytes_.size(); ++batch) {
+    std::array<PendingRecord, kPrefetchRecordCount> records;
+    size_t count = 0;
+    uint32_t end = offset_;
+    for (size_t step = 0; step < records.size() && end < bytes_.size(); ++step) {
+      const Record record(bytes_.data() + end);
+      const uint32_t offset = std::exchange(end, end + record.get_size() + segment_.get_tag_bytes());
+      if (end - offset < kScanPrefetchDistance / 2) {
+        prefetch_range<PrefetchIntent::kRead>(bytes_.data(), offset + kScanPrefetchDistance, end - offset);
+      }
+      if (record.is_chunk()) {
+        records[count++] = {record, offset};
+      } else if (needs_lookup(record)) {
+        records[count] = {record, offset, store_.hash_key(record.get_key())};
+        store_.index.prefetch_for_update(records[count++].hash);
+      } else if (record.get_expiry() > conditions.now) {
+        expiry_sizes_.emplace_back(record.get_expiry(), record.get_size());
+      }
+    }
+    for (const PendingRecord& pending : std::span(records).first(count)) {
+      if (!(pending.record.is_chunk() ? clean_chunk(pending) : clean_record(pending))) {
+        offset_ = pending.offset;
+        return std::exchange(is_out_of_space_, true) ? Progress::kWaiting : Progress::kAdvanced;
+      }
+      is_out_of_space_ = false;
+    }
+    offset_ = end;
+  }
+  if (offset_ < bytes_.size()) return Progress::kAdvanced;
+  if (plan_.goal == CleaningGoal::kExpire) schedule_next_scan();
+  if (offset_ == segment_.get_used_bytes()) return Progress::kFinished;
+  state_.add_count(Counter::kChecksumFailures);
+  return Progress::kAbandoned;
+}
+
+bool SegmentCleaner::needs_lookup(const Record& record) const {
+  if (plan_.goal != CleaningGoal::kExpire) return true;
+  const UnixSeconds expiry = record.get_expiry();
+  return expiry > segment_.maintenance.scanned_time && expiry <= conditions_.now;
+}
+
+void SegmentCleaner::schedule_next_scan() {
+  segment_.maintenance.scanned_time = start_time_;
+  std::ranges::sort(expiry_sizes_);
+  UnixSeconds scan_time = kNeverExpires;
+  double expired_bytes = 0;
+  for (const auto& [expiry, byte_count] : expiry_sizes_) {
+    if (expired_bytes >= kExpiredSharePerScan * store_.geometry.segment_bytes) break;
+    scan_time = expiry;
+    expired_bytes += byte_count;
+  }
+  segment_.schedule_expiry_scan(scan_time);
+}
+
+bool SegmentCleaner::clean_record(const PendingRecord& pending) {
+  const std::optional<Destination> destination = examine_record(pending);
+  if (!destination) return true;
+  const uint32_t record_bytes = pending.record.get_size();
+  const Reservation space = reserve_space(*destination, record_bytes, record_bytes);
+  if (!space && should_wait()) return false;
+  IndexEntry target{};
+  if (space) {
+    std::memcpy(space.address, pending.record.data(), record_bytes);
+    Segment& segment = *space.segment;
+    const uint32_t stored_bytes = record_bytes + segment.get_tag_bytes();
+    target = IndexEntry::make_for_record(segment.id, space.offset, stored_bytes);
+    if (segment.kind == SegmentKind::kOverflow) {
+      segment.max_stored_bytes = std::max(segment.max_stored_bytes, stored_bytes);
+      segment.stored_byte_sum += stored_bytes;
+      segment.size_bound_sum += target.get_size_bound();
+    }
+  }
+  const std::scoped_lock lock(store_.index.get_lock(pending.hash));
+  IndexSlot* slot = store_.index.find_slot(pending.hash, {.offset = pending.offset, .segment = segment_.id});
+  // The source is checked after the copy has its space: see Log::flush_segments.
+  if (slot == nullptr || !store_.log.is_live(segment_)) {
+    if (space) discard_space(space);
+  } else if (space) {
+    IndexEntry entry = slot->load_entry().move_to(target);
+    if (plan_.goal >= CleaningGoal::kDemote) entry.is_referenced = 0;
+    slot->store_entry(slot->get_tag(), entry);
+  } else {
+    evict_entry(*slot, pending.hash);
+  }
+  return true;
+}
+
+std::optional<SegmentCleaner::Destination> SegmentCleaner::examine_record(const PendingRecord& pending) {
+  const std::scoped_lock lock(store_.index.get_lock(pending.hash));
+  IndexSlot* slot = store_.index.find_slot(pending.hash, {.offset = pending.offset, .segment = segment_.id});
+  if (slot == nullptr) return std::nullopt;  // Overwritten or deleted.
+  const IndexEntry entry = slot->load_entry();
+  const UnixSeconds expiry = pending.record.get_expiry();
+  if (is_expired(expiry, conditions_.now)) {
+    slot->clear();
+    store_.account_removal(entry, state_);
+    state_.add_count(Counter::kExpiredItems);
+    return std::nullopt;
+  }
+  const EvictionEpoch deadline = store_.get_deadline(time_, entry, pending.record.get_size(), pending.hash);
+  if (!is_due(deadline)) return Destination{choose_placement(deadline, entry.is_referenced != 0), expiry};
+  evict_entry(*slot, pending.hash);
+  return std::nullopt;
+}
+
+// A record's bytes count as live until its segment is freed, which saves an atomic operation.
+void SegmentCleaner::evict_entry(IndexSlot& slot, uint64_t hash) {
+  const IndexEntry entry = slot.load_entry();
+  ItemStore::account_eviction(store_.get_record_bytes(entry), state_);
+  slot.clear();
+  store_.index.add_ghost(hash);
+  if (entry.is_chain()) {
+    store_.account_removal(entry, state_);
+  } else {
+    state_.entry_count.add(-1);
+  }
+}
+
+// A chunk is split if that fills the tail of a segment.
+bool SegmentCleaner::clean_chunk(const PendingRecord& pending) {
+  Chain& chain = store_.chains.get_chain(pending.record.get_chain());
+  if (chain.reference_count == 0) return true;
+  const std::optional<Destination> destination = examine_chunk(pending, chain);
+  if (!destination) return true;
+  absl::InlinedVector<Reservation, 3> spaces;
+  absl::InlinedVector<Chunk, 3> copies;
+  std::string_view value = pending.record.get_chunk_value();
+  for (uint32_t value_offset = pending.record.get_value_offset(); !value.empty();) {
+    const uint32_t max_bytes = kChunkHeaderBytes + value.size();
+    const Reservation space =
+        reserve_space(*destination, std::min(max_bytes, store_.geometry.min_chunk_bytes), max_bytes);
+    if (!space) break;
+    const uint32_t byte_count = space.byte_count - kChunkHeaderBytes;
+    value.copy(Record::encode_chunk(space.address, chain.id, value_offset, byte_count), byte_count);
+    spaces.push_back(space);
+    copies.push_back({space.segment->sequence, space.segment->id, space.offset, value_offset, byte_count});
+    value.remove_prefix(byte_count);
+    value_offset += byte_count;
+  }
+  const bool is_waiting = !value.empty() && should_wait();
+  const std::scoped_lock lock(store_.index.get_lock(chain.hash));
+  const bool is_current = holds_chunk(chain, pending) && store_.log.is_live(segment_);
+  if (is_current && value.empty()) {
+    const auto next = chain.chunks.erase(chain.find_chunk(pending.record.get_value_offset()));
+    chain.chunks.insert(next, copies.begin(), copies.end());
+    return true;
+  }
+  for (const Reservation& space : spaces) discard_space(space);
+  if (is_current && !is_waiting) evict_chain(chain);
+  return !is_waiting;
+}
+
+// The chain's id may have been reused since the chunk was written.
+bool SegmentCleaner::holds_chunk(Chain& chain, const PendingRecord& pending) const {
+  const auto* chunk = chain.find_chunk(pending.record.get_value_offset());
+  return chunk != chain.chunks.end() && chunk->sequence == handle_.sequence &&
+         chunk->offset == pending.offset;
+}
+
+std::optional<SegmentCleaner::Destination> SegmentCleaner::examine_chunk(const PendingRecord& pending,
+                                                                         Chain& chain) {
+  const std::scoped_lock lock(store_.index.get_lock(chain.hash));
+  if (!holds_chunk(chain, pending)) return std::nullopt;
+  IndexSlot* slot = store_.index.find_slot(chain.hash, IndexEntry::make_for_chain(chain.id));
+  if (slot != nullptr && is_expired(chain.expiry, conditions_.now)) {
+    store_.account_removal(slot->load_entry(), state_);
+    state_.add_count(Counter::kExpiredItems);
+    std::exchange(slot, nullptr)->clear();
+  }
+  if (chain.reference_count == 0) return std::nullopt;
+  if (plan_.goal == CleaningGoal::kExpire) {
+    if (chain.expiry > conditions_.now) expiry_sizes_.emplace_back(chain.expiry, pending.record.get_size());
+    return std::nullopt;
+  }
+  IndexEntry entry = slot != nullptr ? slot->load_entry() : IndexEntry{};
+  EvictionEpoch deadline = slot != nullptr
+                               ? store_.get_deadline(time_, entry, chain.get_record_bytes(), chain.hash)
+                               : chain.write_epoch;
+  const bool has_client = chain.reference_count > (slot != nullptr ? 1 : 0);
+  if (!has_client) pinned_chains_.unpin_chain(chain);
+  if (is_due(deadline)) {
+    deadline = time_.epoch;
+    if (!has_client || is_due(deadline) || !try_pin_chain(chain)) {
+      evict_chain(chain);
+      return std::nullopt;
+    }
+  }
+  const Destination destination{choose_placement(deadline, entry.is_referenced != 0), chain.expiry};
+  // The last chunk ends the chain's demotion pass.
+  if (slot != nullptr && plan_.goal >= CleaningGoal::kDemote &&
+      chain.chunks.back().sequence == handle_.sequence && chain.chunks.back().offset == pending.offset) {
+    entry.is_referenced = 0;
+    slot->store_entry(slot->get_tag(), entry);
+  }
+  return destination;
+}
+
+void SegmentCleaner::evict_chain(Chain& chain) {
+  if (IndexSlot* slot = store_.index.find_slot(chain.hash, IndexEntry::make_for_chain(chain.id))) {
+    evict_entry(*slot, chain.hash);
+  }
+  store_.discard_chunks(chain, state_);
+  pinned_chains_.unpin_chain(chain);
+}
+
+bool SegmentCleaner::try_pin_chain(Chain& chain) {
+  pinned_chains_.unpin_chain(chain);
+  if (pinned_chains_.byte_count + chain.value_bytes > pinned_chains_.max_byte_count) return false;
+  chain.pinned_bytes = chain.value_bytes;
+  pinned_chains_.byte_count += chain.pinned_bytes;
+  return true;
+}
+
+bool SegmentCleaner::is_due(EvictionEpoch deadline) const {
+  return plan_.goal == CleaningGoal::kEvict && deadline <= plan_.max_evicted_deadline;
+}
+
+Placement SegmentCleaner::choose_placement(EvictionEpoch deadline, bool is_referenced) const {
+  const bool prefers_overflow =
+      segment_.kind == SegmentKind::kOverflow
+          ? !conditions_.has_local_space
+          : plan_.goal == CleaningGoal::kDemoteAll || (plan_.goal == CleaningGoal::kDemote && !is_referenced);
+  return time_.place_survivor(
+      deadline, prefers_overflow && conditions_.can_demote ? SegmentKind::kOverflow : SegmentKind::kSurvivor);
+}
+
+// Without a free slot, a record goes to a head with another deadline, and then to one of the other tier.
+Reservation SegmentCleaner::reserve_space(const Destination& destination, uint32_t min_bytes,
+                                          uint32_t max_bytes) {
+  Log& log = store_.log;
+  const Placement& placement = destination.placement;
+  const uint32_t tag_bytes = get_tag_bytes(placement.kind);
+  Reservation space;
+  do {
+    space = log.try_reserve(placement, min_bytes + tag_bytes, max_bytes + tag_bytes);
+  } while (!space && log.open_segment(placement, min_bytes + tag_bytes));
+  const bool is_overflow = placement.kind == SegmentKind::kOverflow;
+  for (const SegmentKind kind :
+       {placement.kind, is_overflow ? SegmentKind::kSurvivor : SegmentKind::kOverflow}) {
+    if (space || (kind != placement.kind && should_wait())) break;
+    space = log.try_reserve_anywhere(kind, placement.deadline, min_bytes + get_tag_bytes(kind),
+                                     max_bytes + get_tag_bytes(kind));
+  }
+  if (!space) return space;
+
+  const bool is_demotion = space.segment->kind == SegmentKind::kOverflow;
+  state_.add_count(is_demotion ? Counter::kDemotedBytes : Counter::kRelocatedBytes, space.byte_count);
+  state_.live_bytes.add(space.byte_count);  // The source's bytes are subtracted when its segment is freed.
+  if (is_demotion == is_remote()) retained_bytes_ += space.byte_count;
+  if (destination.expiry != 0) {
+    space.segment->schedule_expiry_scan(destination.expiry);
+    if (is_demotion) sample_expiry(space, store_.geometry.segment_bytes, destination.expiry);
+  }
+  space.byte_count -= space.segment->get_tag_bytes();
+  return space;
+}
+
+void SegmentCleaner::discard_space(const Reservation& space) {
+  ItemStore::account_garbage(*space.segment, space.byte_count + space.segment->get_tag_bytes(), state_);
+}
+
+// A failed attempt can seal a segment, whose upload `conditions_` shows only in the next step.
+bool SegmentCleaner::should_wait() const { return conditions_.can_wait || !is_out_of_space_; }
+
+}  // namespace memtide

@@ -1,0 +1,51 @@
+#include "cache/space/segment_order.h"
+
+namespace memtide {
+namespace {
+
+// Bounds a step while many segments are at an unusable lender.
+constexpr size_t kMaxSkippedCount = 4096;
+
+Segment* find_first(const auto& segments, SegmentOrder::Predicate is_eligible) {
+  size_t skipped_count = 0;
+  for (const auto& [key, segment] : segments) {
+    if (is_eligible(*segment)) return segment;
+    if (++skipped_count == kMaxSkippedCount) break;
+  }
+  return nullptr;
+}
+
+}  // namespace
+
+void SegmentOrder::add_segment(Segment& segment) {
+  segment.maintenance.is_listed = true;
+  by_deadline_[static_cast<size_t>(segment.kind)].emplace(get_key(segment), &segment);
+  if (segment.kind != SegmentKind::kOverflow) by_sequence_.emplace(segment.sequence, &segment);
+}
+
+void SegmentOrder::move_to_remote(Segment& segment) {
+  by_deadline_[static_cast<size_t>(Group::kRemote)].insert(
+      by_deadline_[static_cast<size_t>(Group::kOverflow)].extract(get_key(segment)));
+}
+
+void SegmentOrder::remove_segment(Segment& segment) {
+  if (!std::exchange(segment.maintenance.is_listed, false)) return;
+  if (by_deadline_[static_cast<size_t>(segment.kind)].erase(get_key(segment)) == 0) {
+    by_deadline_[static_cast<size_t>(Group::kRemote)].erase(get_key(segment));
+  }
+  by_sequence_.erase(segment.sequence);
+}
+
+Segment* SegmentOrder::find_earliest(Group group, Predicate is_eligible) const {
+  return find_first(by_deadline_[static_cast<size_t>(group)], is_eligible);
+}
+
+Segment* SegmentOrder::find_oldest(Predicate is_eligible) const {
+  return find_first(by_sequence_, is_eligible);
+}
+
+Segment* SegmentOrder::choose_earlier(Segment* first, Segment* second) {
+  return second == nullptr || (first != nullptr && get_key(*first) < get_key(*second)) ? first : second;
+}
+
+}  // namespace memtide

@@ -1,0 +1,44 @@
+// The orders in which segments are cleaned: by deadline for eviction, and by age for demotion. It holds every
+// live segment that the maintenance thread knows of, open ones too. Only that thread uses it.
+#pragma once
+
+#include <absl/container/btree_map.h>
+#include <absl/functional/function_ref.h>
+
+#include <array>
+#include <cstdint>
+#include <utility>
+
+#include "cache/log/segment.h"
+
+namespace memtide {
+
+class SegmentOrder {
+ public:
+  // The first three are the local segments of each SegmentKind.
+  enum class Group : uint8_t { kClient, kSurvivor, kOverflow, kRemote };
+  using Predicate = absl::FunctionRef<bool(const Segment&)>;
+
+  void add_segment(Segment& segment);
+  void move_to_remote(Segment& segment);
+  // Does nothing if the segment is not listed.
+  void remove_segment(Segment& segment);
+
+  size_t get_count(Group group) const { return by_deadline_[static_cast<size_t>(group)].size(); }
+  // Each returns the first segment that `is_eligible` accepts, or null.
+  Segment* find_earliest(Group group, Predicate is_eligible) const;
+  // Of the groups kClient and kSurvivor.
+  Segment* find_oldest(Predicate is_eligible) const;
+
+  // Returns whichever comes first by deadline. Either can be null.
+  static Segment* choose_earlier(Segment* first, Segment* second);
+
+ private:
+  using Key = std::pair<EvictionEpoch, uint64_t>;
+  static Key get_key(const Segment& segment) { return {segment.deadline, segment.sequence}; }
+
+  std::array<absl::btree_map<Key, Segment*>, 4> by_deadline_;
+  absl::btree_map<uint64_t, Segment*> by_sequence_;
+};
+
+}  // namespace memtide

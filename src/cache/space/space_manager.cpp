@@ -1,0 +1,239 @@
+// The part of SpaceManager that follows the state of the space, and runs a step.
+#include "cache/space/space_manager.h"
+
+#include <algorithm>
+#include <cmath>
+#include <utility>
+
+#include "base/arithmetic.h"
+
+namespace memtide {
+namespace {
+
+// Each tier keeps this share of its slots free ahead of need, and under write pressure kMaxReserveFactor
+// times it.
+constexpr double kReserveShare = 1.0 / 512;
+constexpr double kMaxReserveFactor = 8;
+// Beyond this many slots, neither the reserve nor the transfers in progress gain throughput.
+constexpr uint32_t kMaxPipelineSlots = 32;
+
+// The write pressure is an average over this many client segments.
+constexpr double kPressureSegmentCount = 32;
+
+// Memory pressure is reported this many pages before eviction starts.
+constexpr uint32_t kPressureFreePages = 8;
+
+// Slow clients can keep this share of the capacity from being evicted.
+constexpr double kMaxPinnedShare = 0.25;
+
+// The index is local and covers both tiers. That sets `min_local_pages`, and can lower `max_remote_pages`.
+void apply_index_limits(CacheUsage& usage) {
+  if (usage.item_count == 0 || usage.live_bytes == 0) return;
+  // Local items are evicted along with their entries, so only the remote ones set a lower bound.
+  const double pages_per_index_page =
+      static_cast<double>(usage.live_bytes) / static_cast<double>(usage.item_count) / kIndexBytesPerEntry;
+  const double remote_pages_per_local_page =
+      std::max(1.0, pages_per_index_page - 1) / IndexMaintainer::kSlotsPerIndexBlock;
+  usage.min_local_pages =
+      std::max(usage.min_local_pages,
+               static_cast<uint32_t>(std::ceil(usage.remote_pages / remote_pages_per_local_page)));
+  usage.max_remote_pages = static_cast<uint32_t>(
+      std::min<double>(usage.local_pages * remote_pages_per_local_page, usage.max_remote_pages));
+}
+
+}  // namespace
+
+SpaceManager::SpaceManager(ItemStore& store, PageTransfer& transfer, WaiterList& waiters)
+    : store_(store),
+      waiters_(waiters),
+      remote_tier_(store.geometry, store.log, transfer, store.options.callbacks.request_maintenance,
+                   store.options.callbacks.return_remote_pages),
+      releaser_(store),
+      index_maintainer_(store) {}
+
+void SpaceManager::request_wakeup() {
+  waiters_.begin_wait();
+  has_waiting_writer_ = true;
+  store_.options.callbacks.request_maintenance();
+}
+
+MaintenanceStatus SpaceManager::run_step(TimePoint now, UnixSeconds unix_now) {
+  store_.apply_due_flush(unix_now);
+  apply_changes(now);
+  SpaceStatus status = get_status(now, unix_now);
+  update_pressure(status);
+  MaintenanceStatus result = std::max(releaser_.run_step(status), index_maintainer_.run_step(status));
+  if (result == MaintenanceStatus::kWorking) status = get_status(now, unix_now);
+  // A writer that finds no space after all waits again.
+  if (status.log.free_slot_count > Log::kSpareSlotCount && has_waiting_writer_.exchange(false))
+    waiters_.notify_waiters();
+
+  if (status.remote.transfer_count != std::exchange(transfer_count_, status.remote.transfer_count)) {
+    network_wait_start_.reset();
+  }
+  const auto is_uploadable = [&](const Segment& segment) {
+    return segment.is_sealed() && is_cleanable(segment);
+  };
+  Segment* staged = order_.find_earliest(Group::kOverflow, is_uploadable);
+  const bool has_started_upload = staged != nullptr && remote_tier_.start_upload(*staged, now);
+  if (has_started_upload) status = get_status(now, unix_now);
+  status.can_demote &= !network_wait_start_ || now - *network_wait_start_ <= store_.options.max_upload_wait;
+
+  if (update_clock(status) || has_started_upload) result = MaintenanceStatus::kWorking;
+  status.time = store_.clock.get_time();
+  result = std::max(result, run_cleaning(status));
+  return status.log.has_deferred_work ? std::max(result, MaintenanceStatus::kPolling) : result;
+}
+
+void SpaceManager::apply_changes(TimePoint now) {
+  ThreadState& state = store_.get_maintenance_state();
+  // Read first, so that the changes include every segment that this flush has reached.
+  if (const uint64_t sequence = store_.log.get_first_live_sequence();
+      sequence != std::exchange(first_live_sequence_, sequence)) {
+    remote_tier_.rotate_key();
+    next_inspected_id_ = kFirstSegmentId;
+  }
+  const Log::Changes changes = store_.log.take_changes();
+  for (Segment* segment : changes.opened) {
+    segment->maintenance = {};
+    order_.add_segment(*segment);
+  }
+  for (Segment* segment : changes.dropped) {
+    order_.remove_segment(*segment);
+    index_maintainer_.add_dropped_segment(*segment);
+  }
+  for (Segment* segment : remote_tier_.finish_transfers(now)) order_.move_to_remote(*segment);
+  store_.chains.free_released_chains([&](Chain& chain) {
+    store_.discard_chunks(chain, state);
+    pinned_chains_.unpin_chain(chain);
+  });
+  state.live_bytes.add(-store_.log.reclaim_slots());
+  staged_count_ = subtract_saturating<size_t>(order_.get_count(Group::kOverflow),
+                                              store_.log.get_status().overflow_head_count);
+}
+
+SpaceStatus SpaceManager::get_status(TimePoint now, UnixSeconds unix_now) const {
+  const uint32_t slots_per_page = store_.geometry.slots_per_page;
+  SpaceStatus status{now, unix_now, store_.clock.get_time(), store_.log.get_status(),
+                     remote_tier_.get_status(now)};
+  const LogStatus& log = status.log;
+  const RemoteStatus& remote = status.remote;
+  status.release_count = releaser_.get_page_count(log.page_count) * slots_per_page;
+  status.local_count = (log.page_count * slots_per_page) - status.release_count;
+  const double reserve_share = kReserveShare * (1 + ((kMaxReserveFactor - 1) * write_pressure_));
+  status.reserve_count =
+      Log::kSpareSlotCount + 1 +
+      std::min(kMaxPipelineSlots, static_cast<uint32_t>(status.local_count * reserve_share));
+  status.capacity_count =
+      status.local_count + (remote.page_count * slots_per_page) - status.reserve_count - (log.head_limit / 2);
+  status.local_surplus =
+      int64_t{log.free_slot_count} + log.draining_slot_count - status.reserve_count - status.release_count;
+  status.staged_count = staged_count_;
+  status.remote_surplus = int64_t{remote.free_slot_count} - remote.backlogged_slot_count -
+                          subtract_saturating(status.staged_count, remote.upload_count);
+  status.is_writer_waiting = has_waiting_writer_ && log.free_slot_count <= Log::kSpareSlotCount;
+  status.can_demote = remote.usable_slot_count > 0;
+  return status;
+}
+
+uint32_t SpaceManager::get_remote_reserve_count(const SpaceStatus& status) const {
+  const double reserve_share = kReserveShare * (1 + ((kMaxReserveFactor - 1) * write_pressure_));
+  return 1 +
+         std::min(kMaxPipelineSlots, static_cast<uint32_t>(status.remote.usable_slot_count * reserve_share));
+}
+
+uint32_t SpaceManager::get_max_staged_count(const SpaceStatus& status) {
+  return std::clamp((status.local_count + status.release_count) / 16, 1U, kMaxPipelineSlots);
+}
+
+void SpaceManager::update_pressure(const SpaceStatus& status) {
+  const uint32_t slots_per_page = store_.geometry.slots_per_page;
+  has_writer_waited_ |= status.is_writer_waiting;
+  const uint64_t count = status.log.client_segment_count;
+  if (count == client_segment_count_) return;
+  const double decay = std::exp(-static_cast<double>(count - std::exchange(client_segment_count_, count)) /
+                                kPressureSegmentCount);
+  write_pressure_ = (write_pressure_ * decay) + (std::exchange(has_writer_waited_, false) ? 1 - decay : 0);
+  if (count >= reported_segment_count_ + slots_per_page &&
+      status.local_surplus < int64_t{kPressureFreePages} * slots_per_page) {
+    reported_segment_count_ = count;
+    store_.options.callbacks.report_memory_pressure();
+  }
+}
+
+// Returns true if an epoch has passed.
+bool SpaceManager::update_clock(const SpaceStatus& status) {
+  const uint64_t capacity_bytes = uint64_t{status.capacity_count} * store_.geometry.segment_bytes;
+  pinned_chains_.max_byte_count =
+      static_cast<uint64_t>(static_cast<double>(capacity_bytes) * kMaxPinnedShare);
+  EvictionEpoch cutoff = status.time.epoch;
+  for (const Group group : {Group::kClient, Group::kSurvivor, Group::kOverflow, Group::kRemote}) {
+    const Segment* segment = order_.find_earliest(group, [](const Segment&) { return true; });
+    if (segment != nullptr) cutoff = std::min(cutoff, segment->deadline);
+  }
+  store_.clock.set_cutoff(cutoff);
+  const uint64_t index_bytes = uint64_t{store_.index.get_block_count()} * store_.geometry.segment_bytes;
+  if (!store_.clock.record_progress(store_.get_counter(Counter::kEvictedBytes), store_.get_live_bytes(),
+                                    subtract_saturating(capacity_bytes, index_bytes))) {
+    return false;
+  }
+  advance_epoch(status);
+  return true;
+}
+
+void SpaceManager::advance_epoch(const SpaceStatus& status) {
+  store_.clock.advance_epoch();
+  const EvictionTime time = store_.clock.get_time();
+  store_.policy.advance_epoch(
+      {.epoch = time.epoch,
+       .horizon = time.get_horizon(),
+       .capacity_bytes = uint64_t{status.capacity_count} * store_.geometry.segment_bytes,
+       .item_count = store_.get_entry_count(),
+       .hit_count = store_.get_counter(Counter::kGetHits),
+       .miss_count = store_.get_counter(Counter::kGetMisses)});
+}
+
+void SpaceManager::drop_segment(Segment& segment) {
+  order_.remove_segment(segment);
+  if (segment.state == SegmentState::kLocal) {
+    store_.log.drop_segment(segment);
+  } else {
+    remote_tier_.remove_segment(segment, /*is_clean=*/false);
+  }
+}
+
+// Half of the ids are kept for segments that wait for a grace period or a sweep.
+uint32_t SpaceManager::get_page_limit() const {
+  return Log::kMaxSegmentCount / 2 / store_.geometry.slots_per_page;
+}
+
+CacheUsage SpaceManager::get_usage(TimePoint now) const {
+  const SpaceStatus status = get_status(now, 0);
+  const Geometry& geometry = store_.geometry;
+  const auto count_pages = [&](int64_t slot_count) {
+    return static_cast<uint32_t>(std::max<int64_t>(slot_count, 0) / geometry.slots_per_page);
+  };
+  const float head_count = static_cast<float>(status.log.head_limit) / 2;  // Each is half empty.
+  const float local_overhead = static_cast<float>(status.reserve_count) + head_count;
+  const float remote_overhead =
+      local_overhead + static_cast<float>(get_remote_reserve_count(status)) + head_count;
+  const uint32_t index_block_count = store_.index.get_block_count();
+  CacheUsage usage{
+      .local_pages = status.log.page_count,
+      .remote_pages = status.remote.page_count,
+      .index_pages = count_pages(index_block_count + geometry.slots_per_page - 1),
+      .free_local_pages = count_pages(status.local_surplus + status.release_count),
+      .free_remote_pages = count_pages(status.remote_surplus + status.remote.backlogged_slot_count),
+      .min_local_pages = get_min_tenant_pages(store_.options.size_pages),
+      .max_remote_pages = subtract_saturating(get_page_limit(), status.log.page_count),
+      .local_overhead_pages = local_overhead / static_cast<float>(geometry.slots_per_page),
+      .remote_overhead_pages = remote_overhead / static_cast<float>(geometry.slots_per_page),
+      .index_bytes = uint64_t{index_block_count} * geometry.segment_bytes,
+      .item_count = store_.get_entry_count(),
+      .live_bytes = store_.get_live_bytes(),
+  };
+  apply_index_limits(usage);
+  return usage;
+}
+
+}  // namespace memtide

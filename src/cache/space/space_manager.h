@@ -1,0 +1,111 @@
+// The one owner of a tenant's space. It keeps free slots ahead of the writers, and decides what is compacted,
+// evicted, demoted, uploaded and released. Garbage goes first. Then items are demoted, oldest first, as long
+// as leased slots are free, and otherwise evicted in the order of their deadlines across both tiers.
+//
+// It works in short steps, on the maintenance thread: one thread at a time calls run_step. The other methods
+// are thread-safe. Workers never run a step; one that finds no space waits in `waiters`.
+#pragma once
+
+#include <atomic>
+#include <memory>
+#include <optional>
+
+#include "base/cache_statistics.h"
+#include "base/waiter_list.h"
+#include "cache/remote/remote_tier.h"
+#include "cache/space/index_maintainer.h"
+#include "cache/space/page_releaser.h"
+#include "cache/space/segment_cleaner.h"
+#include "cache/space/segment_order.h"
+#include "cache/store/item_store.h"
+
+namespace memtide {
+
+class SpaceManager {
+ public:
+  SpaceManager(ItemStore& store, PageTransfer& transfer, WaiterList& waiters);
+
+  MaintenanceStatus run_step(TimePoint now, UnixSeconds unix_now);
+
+  RemoteTier& get_remote_tier() { return remote_tier_; }
+  void release_local_pages(uint32_t page_count) { releaser_.request_release(page_count); }
+  // For a writer that is about to wait for a slot or for the index.
+  void request_wakeup();
+  bool has_waiting_writer() const { return has_waiting_writer_; }
+  // For a writer whose shard is full. Returns false if the index cannot grow.
+  bool request_index_growth() { return index_maintainer_.request_growth(); }
+
+  CacheUsage get_usage(TimePoint now) const;
+  uint32_t get_page_limit() const;
+
+ private:
+  using Group = SegmentOrder::Group;
+
+  static constexpr SegmentId kNoInspection = 0;
+
+  // space_manager.cpp: the state of the space.
+  SpaceStatus get_status(TimePoint now, UnixSeconds unix_now) const;
+  uint32_t get_remote_reserve_count(const SpaceStatus& status) const;
+  static uint32_t get_max_staged_count(const SpaceStatus& status);
+  void apply_changes(TimePoint now);
+  bool update_clock(const SpaceStatus& status);
+  void advance_epoch(const SpaceStatus& status);
+  void update_pressure(const SpaceStatus& status);
+  void drop_segment(Segment& segment);
+
+  // space_manager_cleaning.cpp: what is cleaned next.
+  MaintenanceStatus run_cleaning(const SpaceStatus& status);
+  MaintenanceStatus run_cleaner(const SpaceStatus& status);
+  MaintenanceStatus wait_for_network(const SpaceStatus& status);
+  void record_yield(const SpaceStatus& status, const Segment& segment);
+  MaintenanceStatus inspect_segments(const SpaceStatus& status);
+  // Returns nothing if the segment needs no further work.
+  std::optional<MaintenanceStatus> inspect_segment(const SpaceStatus& status, Segment& segment);
+  MaintenanceStatus free_local_slot(const SpaceStatus& status);
+  MaintenanceStatus start_cleaning(Segment& segment, CleaningPlan plan);
+  static bool can_read_back(const SpaceStatus& status);
+  bool free_remote_slot(const SpaceStatus& status);
+  bool start_evacuation(const SpaceStatus& status);
+  static CleaningPlan plan_eviction(const SpaceStatus& status, const Segment& segment, double stall);
+  double get_garbage_share(const Segment& segment, UnixSeconds now) const;
+  Segment* find_garbage(const SpaceStatus& status, SegmentState tier);
+  Segment* find_local_victim(double stall) const;
+  Segment* find_remote_victim(const SpaceStatus& status) const;
+  bool is_cleanable(const Segment& segment) const;
+  bool frees_slot(const Segment& segment) const;
+  bool is_readable(const Segment& segment, TimePoint now) const;
+
+  ItemStore& store_;
+  WaiterList& waiters_;
+  RemoteTier remote_tier_;
+  PageReleaser releaser_;
+  IndexMaintainer index_maintainer_;
+  SegmentOrder order_;
+  PinnedChains pinned_chains_;
+  std::optional<SegmentCleaner> cleaner_;
+
+  std::atomic<bool> has_waiting_writer_{false};
+  std::atomic<uint32_t> staged_count_{0};
+  // From 0 to 1: the recent share of client segments for which a writer had to wait. It trades memory for
+  // throughput, through a larger reserve and less compaction.
+  std::atomic<double> write_pressure_{0};
+  bool has_writer_waited_ = false;     // Since the last client segment.
+  uint64_t client_segment_count_ = 0;  // At the last update of write_pressure_.
+  uint64_t reported_segment_count_ = 0;
+
+  // How long cleaning has freed almost nothing. See record_yield.
+  double local_stall_ = 0;
+  double remote_stall_ = 0;
+
+  // Since when a writer has waited without a transfer ending.
+  std::optional<TimePoint> network_wait_start_;
+  uint64_t transfer_count_ = 0;
+
+  // Every segment is inspected once a second, and after a flush.
+  SegmentId next_inspected_id_ = kFirstSegmentId;
+  UnixSeconds inspection_time_ = 0;
+  uint64_t first_live_sequence_ = 0;
+  uint64_t garbage_search_count_ = 0;
+};
+
+}  // namespace memtide

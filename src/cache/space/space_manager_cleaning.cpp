@@ -1,0 +1,290 @@
+// The part of SpaceManager that decides which segment is cleaned next, and how.
+#include <algorithm>
+#include <utility>
+
+#include "base/arithmetic.h"
+#include "cache/space/space_manager.h"
+
+namespace memtide {
+namespace {
+
+// A segment with this share of garbage is compacted before any live item is evicted. Under write pressure,
+// and in leased pages, copying costs more than the memory that it saves.
+constexpr double kMinGarbageShare = 1.0 / 16;
+constexpr double kMinRemoteGarbageShare = 1.0 / 8;
+constexpr double kMinPressedGarbageShare = 1.0 / 4;
+// With this share it is compacted even if no space is needed, so that the memory shows as free.
+constexpr double kIdleGarbageShare = 1.0 / 2;
+
+constexpr uint32_t kGarbageSampleCount = 128;
+constexpr uint32_t kInspectionsPerStep = 1024;
+
+// While a writer waits, this many cleanings in a row that free almost nothing count as one stall.
+constexpr double kCleaningsPerStall = 4;
+
+}  // namespace
+
+MaintenanceStatus SpaceManager::run_cleaning(const SpaceStatus& status) {
+  const bool has_started_read =
+      can_read_back(status) && (free_remote_slot(status) || start_evacuation(status));
+  if (has_started_read) return MaintenanceStatus::kWorking;
+  // The survivors of a remote segment need local slots too.
+  if (!cleaner_ && status.log.free_slot_count >= Log::kSpareSlotCount) {
+    if (std::optional<SegmentImage> image = remote_tier_.take_image()) {
+      Segment& segment = store_.log.get_segment(image->handle.id);
+      const CleaningPlan plan =
+          image->evicts ? plan_eviction(status, segment, remote_stall_) : CleaningPlan{};
+      cleaner_.emplace(store_, pinned_chains_, segment, plan, std::move(image));
+    } else if (remote_tier_.get_status(status.now).read_back_count != status.remote.read_back_count) {
+      return MaintenanceStatus::kWorking;  // A read has failed, and can be repeated.
+    }
+  }
+  if (cleaner_) return run_cleaner(status);
+  // Inspection finds expired items, which go before live ones, but it frees no slot at once.
+  const MaintenanceStatus result =
+      status.is_writer_waiting ? free_local_slot(status) : inspect_segments(status);
+  if (result == MaintenanceStatus::kWorking) return result;
+  return std::max(result, status.is_writer_waiting ? inspect_segments(status) : free_local_slot(status));
+}
+
+MaintenanceStatus SpaceManager::run_cleaner(const SpaceStatus& status) {
+  const bool is_uploading = status.can_demote && status.remote.upload_count > 0;
+  const SegmentCleaner::Progress progress = cleaner_->run_step({
+      .now = status.unix_now,
+      // A remote item that survives has nowhere else to go, even while the network lags.
+      .can_demote = cleaner_->is_remote() ? status.remote.usable_slot_count > 0 : status.can_demote,
+      .has_local_space = status.local_surplus > int64_t{status.log.head_limit},
+      .can_wait = status.log.reclaiming_slot_count > 0 || is_uploading,
+  });
+  if (progress == SegmentCleaner::Progress::kAdvanced) return MaintenanceStatus::kWorking;
+  if (progress == SegmentCleaner::Progress::kWaiting) return wait_for_network(status);
+
+  if (cleaner_->is_remote()) remote_tier_.finish_read_back();
+  if (Segment* segment = store_.log.find_live_segment(cleaner_->get_handle())) {
+    segment->maintenance.is_claimed = false;
+    if (progress == SegmentCleaner::Progress::kAbandoned) {
+      drop_segment(*segment);
+    } else if (cleaner_->get_goal() != CleaningGoal::kExpire) {
+      record_yield(status, *segment);
+      order_.remove_segment(*segment);
+      if (cleaner_->is_remote()) {
+        remote_tier_.remove_segment(*segment, /*is_clean=*/true);
+      } else {
+        store_.log.free_segment(*segment);
+      }
+    }
+  }
+  cleaner_.reset();
+  return MaintenanceStatus::kWorking;
+}
+
+// The end of a transfer requests maintenance. Only a waiting writer needs the timeout too.
+MaintenanceStatus SpaceManager::wait_for_network(const SpaceStatus& status) {
+  if (!status.is_writer_waiting) return MaintenanceStatus::kIdle;
+  if (!network_wait_start_) network_wait_start_ = status.now;
+  return MaintenanceStatus::kPolling;
+}
+
+// Segments whose items have all been read free nothing, and can follow each other for a whole pass. That pass
+// counts as one stall, unless a writer is waiting for it.
+void SpaceManager::record_yield(const SpaceStatus& status, const Segment& segment) {
+  if (cleaner_->get_goal() == CleaningGoal::kCompact) return;
+  double& stall = cleaner_->is_remote() ? remote_stall_ : local_stall_;
+  if (cleaner_->get_retained_bytes() < (1 - kMinGarbageShare) * store_.geometry.segment_bytes) {
+    stall = 0;
+    return;
+  }
+  stall += 1 / (status.is_writer_waiting ? kCleaningsPerStall : std::max<double>(status.capacity_count, 1));
+  // Nothing is older, so only time can make an item due.
+  if (cleaner_->get_goal() == CleaningGoal::kEvict && segment.deadline >= status.time.epoch)
+    advance_epoch(status);
+}
+
+// From the second stall on, each doubles how early an item can be evicted.
+CleaningPlan SpaceManager::plan_eviction(const SpaceStatus& status, const Segment& segment, double stall) {
+  const int64_t step = status.time.get_deadline_step();
+  const int64_t margin =
+      stall < 2 ? step / 2 : step << std::min(static_cast<int>(stall) - 2, kAccessEpochBits + 1);
+  return {CleaningGoal::kEvict, segment.deadline + margin};
+}
+
+MaintenanceStatus SpaceManager::inspect_segments(const SpaceStatus& status) {
+  if (next_inspected_id_ == kNoInspection &&
+      status.unix_now != std::exchange(inspection_time_, status.unix_now)) {
+    next_inspected_id_ = kFirstSegmentId;
+  }
+  if (next_inspected_id_ == kNoInspection) return MaintenanceStatus::kIdle;
+  const SegmentId end_id = store_.log.get_end_id();
+  for (uint32_t count = 0; count < kInspectionsPerStep && next_inspected_id_ < end_id; ++count) {
+    if (const auto result = inspect_segment(status, store_.log.get_segment(next_inspected_id_)))
+      return *result;
+    ++next_inspected_id_;
+  }
+  if (next_inspected_id_ == end_id) next_inspected_id_ = kNoInspection;
+  return MaintenanceStatus::kWorking;
+}
+
+std::optional<MaintenanceStatus> SpaceManager::inspect_segment(const SpaceStatus& status, Segment& segment) {
+  if (!segment.maintenance.is_listed) return std::nullopt;
+  if (!store_.log.is_live(segment)) {
+    drop_segment(segment);
+    return std::nullopt;
+  }
+  if (segment.maintenance.is_claimed) return std::nullopt;
+  const bool is_garbage =
+      segment.is_sealed() && get_garbage_share(segment, status.unix_now) >= kIdleGarbageShare;
+  if (segment.state == SegmentState::kLocal) {
+    if (segment.expiry_scan_time <= status.unix_now) return start_cleaning(segment, {CleaningGoal::kExpire});
+    if (is_garbage && status.log.free_slot_count >= Log::kSpareSlotCount) return start_cleaning(segment, {});
+  } else if (is_garbage && is_readable(segment, status.now) &&
+             !segment.remote_page.lender->is_congested(status.now)) {
+    if (can_read_back(status) && remote_tier_.start_read_back(segment, /*evicts=*/false, status.now)) {
+      return MaintenanceStatus::kWorking;
+    }
+    if (status.remote.read_back_count + status.remote.upload_count > 0) return MaintenanceStatus::kIdle;
+  }
+  return std::nullopt;
+}
+
+MaintenanceStatus SpaceManager::free_local_slot(const SpaceStatus& status) {
+  const RemoteStatus& remote = status.remote;
+  // A staged segment frees its slot once it has a leased one.
+  const int64_t uploading_count =
+      status.can_demote ? std::max<int64_t>(remote.upload_count,
+                                            status.staged_count + std::min<int64_t>(status.remote_surplus, 0))
+                        : 0;
+  if (status.local_surplus + status.log.reclaiming_slot_count + uploading_count >= 0) {
+    return uploading_count > 0 ? wait_for_network(status) : MaintenanceStatus::kIdle;
+  }
+  if (status.log.free_slot_count < Log::kSpareSlotCount &&
+      status.log.reclaiming_slot_count + uploading_count > 0) {
+    return wait_for_network(status);
+  }
+  if (Segment* segment = find_garbage(status, SegmentState::kLocal)) return start_cleaning(*segment, {});
+  if (status.can_demote && status.remote_surplus > 0) {
+    if (status.staged_count >= get_max_staged_count(status)) return wait_for_network(status);
+    if (Segment* segment = order_.find_oldest([&](const Segment& other) { return frees_slot(other); })) {
+      return start_cleaning(*segment, {local_stall_ < 1 ? CleaningGoal::kDemote : CleaningGoal::kDemoteAll});
+    }
+  } else if (status.can_demote &&
+             (remote.upload_count > 0 ||
+              (remote.read_back_count > 0 && status.log.free_slot_count >= Log::kSpareSlotCount))) {
+    return wait_for_network(status);  // Older items or garbage in leased pages go first.
+  }
+  Segment* segment = find_local_victim(local_stall_);
+  return segment != nullptr ? start_cleaning(*segment, plan_eviction(status, *segment, local_stall_))
+                            : MaintenanceStatus::kIdle;
+}
+
+MaintenanceStatus SpaceManager::start_cleaning(Segment& segment, CleaningPlan plan) {
+  store_.log.seal_segment(segment);
+  if (!store_.log.is_complete(segment)) return MaintenanceStatus::kPolling;
+  segment.maintenance.is_claimed = true;
+  cleaner_.emplace(store_, pinned_chains_, segment, plan);
+  return MaintenanceStatus::kWorking;
+}
+
+// Survivors wait in local slots, so read-backs keep pace with the uploads.
+bool SpaceManager::can_read_back(const SpaceStatus& status) {
+  const RemoteStatus& remote = status.remote;
+  const uint32_t pending_count =
+      remote.read_back_count + (remote.free_slot_count > 0 ? status.staged_count : 0);
+  return remote.page_count > 0 && pending_count < get_max_staged_count(status);
+}
+
+// Leased slots are freed ahead of need, so that uploads do not wait for read-backs.
+bool SpaceManager::free_remote_slot(const SpaceStatus& status) {
+  const RemoteStatus& remote = status.remote;
+  if (remote.usable_slot_count == 0 || status.local_surplus > int64_t{status.log.head_limit} ||
+      status.remote_surplus + remote.read_back_count >= get_remote_reserve_count(status)) {
+    return false;
+  }
+  if (Segment* segment = find_garbage(status, SegmentState::kRemote)) {
+    return remote_tier_.start_read_back(*segment, /*evicts=*/false, status.now);
+  }
+  Segment* segment = find_remote_victim(status);
+  return segment != nullptr && SegmentOrder::choose_earlier(segment, find_local_victim(0)) == segment &&
+         remote_tier_.start_read_back(*segment, /*evicts=*/true, status.now);
+}
+
+bool SpaceManager::start_evacuation(const SpaceStatus& status) {
+  Segment* segment = remote_tier_.find_segment_to_release(status.now);
+  if (segment == nullptr) return false;
+  // Without space for its items, it is evicted if it would be the next anyway.
+  const bool has_space = status.local_surplus + status.remote_surplus > status.remote.read_back_count;
+  const bool evicts = !has_space && segment->deadline <= status.time.cutoff;
+  return remote_tier_.start_read_back(*segment, evicts, status.now);
+}
+
+// The tail that the next record did not fit in is no garbage, since a copy would leave one too.
+double SpaceManager::get_garbage_share(const Segment& segment, UnixSeconds now) const {
+  const uint32_t segment_bytes = store_.geometry.segment_bytes;
+  const uint32_t used_bytes = segment.get_used_bytes();
+  double live_bytes = subtract_saturating(used_bytes, segment.dead_bytes.load(std::memory_order_relaxed));
+  if (segment.state == SegmentState::kRemote) {
+    const auto expired_count = std::ranges::count_if(
+        segment.expiry_samples, [now](UnixSeconds expiry) { return expiry != 0 && expiry <= now; });
+    live_bytes *= 1 - (static_cast<double>(expired_count) / Segment::kExpirySampleCount);
+  }
+  const uint32_t tail_bytes = segment_bytes - used_bytes;
+  const bool is_full = tail_bytes < store_.geometry.max_record_bytes + kSealTagBytes;
+  return 1 - (live_bytes / (is_full ? used_bytes : segment_bytes));
+}
+
+// Samples evenly spaced ids, so that the cost does not grow with the tenant.
+Segment* SpaceManager::find_garbage(const SpaceStatus& status, SegmentState tier) {
+  const bool is_local = tier == SegmentState::kLocal;
+  double best_share = std::lerp(is_local ? kMinGarbageShare : kMinRemoteGarbageShare, kMinPressedGarbageShare,
+                                write_pressure_.load());
+  Segment* best = nullptr;
+  const SegmentId end_id = store_.log.get_end_id();
+  const uint32_t stride = ((end_id - kFirstSegmentId) / kGarbageSampleCount) + 1;
+  for (SegmentId id = kFirstSegmentId + (++garbage_search_count_ % stride); id < end_id && best_share < 1;
+       id += stride) {
+    Segment& segment = store_.log.get_segment(id);
+    if (!segment.maintenance.is_listed || segment.state != tier || !segment.is_sealed()) continue;
+    const double share = get_garbage_share(segment, status.unix_now);
+    if (share < best_share) continue;
+    if (is_local
+            ? frees_slot(segment) && store_.log.is_complete(segment)
+            : is_readable(segment, status.now) && !segment.remote_page.lender->is_congested(status.now)) {
+      best = &segment;
+      best_share = share;
+    }
+  }
+  return best;
+}
+
+// The cleaner packs items that are being read together. A writer does not wait for a long run of such
+// segments.
+Segment* SpaceManager::find_local_victim(double stall) const {
+  const auto is_eligible = [&](const Segment& segment) { return frees_slot(segment); };
+  Segment* victim = order_.find_earliest(Group::kClient, is_eligible);
+  if (victim != nullptr && stall >= 1 && victim->is_sealed()) return victim;
+  for (const Group group : {Group::kSurvivor, Group::kOverflow}) {
+    victim = SegmentOrder::choose_earlier(victim, order_.find_earliest(group, is_eligible));
+  }
+  return victim;
+}
+
+Segment* SpaceManager::find_remote_victim(const SpaceStatus& status) const {
+  return order_.find_earliest(Group::kRemote,
+                              [&](const Segment& segment) { return is_readable(segment, status.now); });
+}
+
+bool SpaceManager::is_cleanable(const Segment& segment) const {
+  return !segment.maintenance.is_claimed && store_.log.is_live(segment);
+}
+
+// A segment in a page that is being released is moved instead.
+bool SpaceManager::frees_slot(const Segment& segment) const {
+  return is_cleanable(segment) && !store_.log.is_draining(segment);
+}
+
+// One lender's queue must not hold all of the tenant's transfers.
+bool SpaceManager::is_readable(const Segment& segment, TimePoint now) const {
+  const Lender& lender = *segment.remote_page.lender;
+  return is_cleanable(segment) && lender.is_usable(now) && !lender.is_backlogged(now);
+}
+
+}  // namespace memtide

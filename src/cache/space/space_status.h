@@ -1,0 +1,31 @@
+// The state of a tenant's space at the start of a maintenance step. Amounts are in slots unless named
+// otherwise.
+#pragma once
+
+#include <cstdint>
+
+#include "cache/log/log.h"
+#include "cache/remote/remote_tier.h"
+#include "cache/store/eviction_clock.h"
+
+namespace memtide {
+
+struct SpaceStatus {
+  TimePoint now;
+  UnixSeconds unix_now = 0;
+  EvictionTime time;
+  LogStatus log;
+  RemoteStatus remote;
+
+  uint32_t local_count = 0;     // Without the pages that are to be released.
+  uint32_t release_count = 0;   // In those pages.
+  uint32_t capacity_count = 0;  // What items and the index can fill, in both tiers.
+  uint32_t reserve_count = 0;   // Kept free ahead of the writers.
+  int64_t local_surplus = 0;    // Free beyond the reserve and the release.
+  int64_t remote_surplus = 0;   // Free beyond the segments that wait for their upload.
+  uint32_t staged_count = 0;    // Sealed overflow segments in local slots.
+  bool is_writer_waiting = false;
+  bool can_demote = false;
+};
+
+}  // namespace memtide

@@ -1,0 +1,3 @@
+memtide_add_library(cache_store
+  SOURCES eviction_clock.cpp item_store.cpp
+  DEPENDS memtide_cache_remote memtide_market_curve)

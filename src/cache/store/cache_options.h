@@ -1,0 +1,41 @@
+// What the owner of a Cache supplies to it.
+#pragma once
+
+#include <cstdint>
+#include <functional>
+#include <vector>
+
+#include "base/clock.h"
+#include "base/types.h"
+#include "memory/page_io.h"
+
+namespace memtide {
+
+// Called on any thread, possibly under the cache's mutexes: a callback only posts its work to another thread.
+struct CacheCallbacks {
+  // The cache has work for run_maintenance.
+  std::function<void()> request_maintenance = [] {};
+  // The cache is being written to, and is close to evicting. At most one call for each page written.
+  std::function<void()> report_memory_pressure = [] {};
+  // Pages given up after release_local_pages. No thread accesses them any more.
+  std::function<void(std::vector<PageIndex>)> return_local_pages = [](const auto&) {};
+  // Pages given up after release_remote_pages.
+  std::function<void(std::vector<RemotePage>)> return_remote_pages = [](const auto&) {};
+};
+
+struct CacheOptions {
+  uint32_t size_pages = 0;    // The tenant's configured size. It fixes the Geometry.
+  uint32_t worker_count = 1;  // Upper bound of CacheAccess's worker_index.
+  uint64_t secret = 0;        // Random. Seeds key hashes and CAS tokens.
+  // While a writer waits and no transfer ends for this long, items are evicted instead of demoted.
+  Duration max_upload_wait = std::chrono::milliseconds(25);
+  CacheCallbacks callbacks;
+};
+
+enum class MaintenanceStatus : uint8_t {
+  kIdle,     // Until the next request.
+  kPolling,  // It waits for a worker or a timeout, of which no request will tell.
+  kWorking,
+};
+
+}  // namespace memtide

@@ -1,0 +1,83 @@
+// The time in which items age, and how it maps deadlines to open segments.
+//
+// An epoch passes whenever a fixed share of the tenant's capacity has been evicted or newly filled. The
+// cutoff is the earliest deadline of any segment, and the horizon is the age at which an item is evicted now.
+//
+// Thread-safe. Only the maintenance thread advances it.
+#pragma once
+
+#include <algorithm>
+#include <atomic>
+#include <cstdint>
+
+#include "cache/log/log.h"
+
+namespace memtide {
+
+// The clock at one instant.
+struct EvictionTime {
+  static constexpr int64_t kMaxAge = (1 << kAccessEpochBits) - 1;
+  // Survivors are sorted into this many deadlines, which bounds how far eviction departs from their order.
+  static constexpr int64_t kDeadlineStepCount = 8;
+
+  int64_t get_horizon() const { return epoch - cutoff; }
+  int64_t get_deadline_step() const { return std::max<int64_t>(1, get_horizon() / kDeadlineStepCount); }
+
+  uint64_t get_access_epoch() const { return epoch & kMaxAge; }
+  // An age above kMaxAge wraps around, which can only keep an item for longer.
+  EvictionEpoch get_last_access(IndexEntry entry) const {
+    return epoch - ((epoch - entry.access_epoch) & kMaxAge);
+  }
+
+  IndexEntry apply_hit(IndexEntry entry) const {
+    entry.item_class = eviction::classify_hit(entry.item_class, entry.access_epoch != get_access_epoch());
+    entry.access_epoch = get_access_epoch();
+    entry.is_referenced = 1;
+    return entry;
+  }
+
+  // A write outlives the segments that are being evicted. No deadline is later than `epoch`, so every item is
+  // examined at least once in a horizon.
+  Placement place_write(EvictionEpoch deadline, uint32_t worker_index) const {
+    deadline = std::min(std::max(deadline, cutoff + 1), epoch);
+    return {SegmentKind::kClient, worker_index, deadline, (deadline - cutoff) / kDeadlineStepCount};
+  }
+  Placement place_survivor(EvictionEpoch deadline, SegmentKind kind) const {
+    const int64_t step = get_deadline_step();
+    deadline = std::clamp(((std::max<EvictionEpoch>(deadline, 0) + (step / 2)) / step) * step, cutoff, epoch);
+    return {kind, 0, deadline, step / 2};
+  }
+
+  EvictionEpoch epoch = 0;
+  EvictionEpoch cutoff = 0;  // At most `epoch`.
+};
+
+class EvictionClock {
+ public:
+  EvictionTime get_time() const {
+    const EvictionEpoch cutoff = cutoff_.load(std::memory_order_acquire);
+    return {epoch_.load(std::memory_order_relaxed), cutoff};
+  }
+
+  void set_cutoff(EvictionEpoch cutoff) {
+    if (cutoff != cutoff_) cutoff_ = cutoff;
+  }
+  void advance_epoch() { ++epoch_; }
+
+  // Counts the bytes that have been evicted since the last call, and those by which `live_bytes` has grown.
+  // Returns true if the next epoch is due.
+  bool record_progress(uint64_t evicted_byte_count, uint64_t live_bytes, uint64_t capacity_bytes);
+
+ private:
+  // Deadlines of the first items can lie before it.
+  static constexpr EvictionEpoch kFirstEpoch = 1 << kAccessEpochBits;
+
+  std::atomic<EvictionEpoch> epoch_{kFirstEpoch};
+  std::atomic<EvictionEpoch> cutoff_{kFirstEpoch};
+
+  alignas(kCacheLineBytes) uint64_t evicted_byte_count_ = 0;  // Cumulative.
+  double peak_live_bytes_ = 0;
+  double progress_ = 0;  // In epochs.
+};
+
+}  // namespace memtide

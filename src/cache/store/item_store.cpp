@@ -1,0 +1,120 @@
+#include "cache/store/item_store.h"
+
+#include <algorithm>
+#include <functional>
+#include <utility>
+
+#include "market/curve/curve_estimator.h"
+
+namespace memtide {
+namespace {
+
+// An open segment is half empty on average, so only large tenants get heads for each worker.
+constexpr uint32_t kSlotsPerClientHeadSet = 256;
+
+uint64_t sum_over_threads(const std::vector<ThreadState>& states, auto get_thread_counter) {
+  int64_t sum = 0;
+  for (const ThreadState& state : states) sum += std::invoke(get_thread_counter, state).get_value();
+  return std::max<int64_t>(sum, 0);  // The threads' values are not read at one instant.
+}
+
+std::vector<SlotIndex> allocate_empty_index(const Geometry& geometry, Log& log) {
+  std::vector<SlotIndex> blocks(geometry.index.get_min_block_count());
+  for (SlotIndex& block : blocks) block = log.allocate_index_block(0).value();
+  return blocks;
+}
+
+}  // namespace
+
+ItemStore::ItemStore(CacheOptions cache_options, std::span<const PageIndex> local_pages,
+                     const PageArena& arena, CurveEstimator& curve_estimator)
+    : options(std::move(cache_options)),
+      geometry(arena.get_page_bytes(), options.size_pages),
+      epochs(options.worker_count),
+      log(geometry, arena, epochs, local_pages,
+          std::clamp(options.size_pages * geometry.slots_per_page / kSlotsPerClientHeadSet, 1U,
+                     options.worker_count)),
+      index(geometry.index, log.get_slot_address(0), allocate_empty_index(geometry, log)),
+      estimator(curve_estimator),
+      access_times(uint64_t{options.size_pages} * geometry.page_bytes, options.worker_count, options.secret),
+      thread_states_(options.worker_count + 1) {}
+
+uint64_t ItemStore::get_counter(Counter counter) const {
+  return sum_over_threads(thread_states_, [counter](const ThreadState& state) -> auto& {
+    return state.counters[static_cast<size_t>(counter)];
+  });
+}
+
+uint64_t ItemStore::get_entry_count() const {
+  return sum_over_threads(thread_states_, &ThreadState::entry_count);
+}
+
+uint64_t ItemStore::get_live_bytes() const {
+  return sum_over_threads(thread_states_, &ThreadState::live_bytes);
+}
+
+bool ItemStore::is_lost(IndexEntry entry) const {
+  if (entry.is_chain()) return is_lost(chains.get_chain(entry.get_chain()));
+  return log.get_address(entry.segment) == nullptr && !log.is_live(log.get_segment(entry.segment));
+}
+
+bool ItemStore::is_lost(const Chain& chain) const {
+  return chain.is_evicted || std::ranges::any_of(chain.chunks, [&](const Chunk& chunk) {
+           return log.find_live_segment(chunk.get_segment()) == nullptr;
+         });
+}
+
+size_t ItemStore::get_record_bytes(IndexEntry entry) const {
+  if (entry.is_chain()) return chains.get_chain(entry.get_chain()).get_record_bytes();
+  if (const char* address = log.get_address(entry.segment))
+    return Record::decode_size(address + entry.offset);
+  const Segment& segment = log.get_segment(entry.segment);
+  if (segment.state != SegmentState::kRemote) return 0;
+  const uint64_t stored_bytes =
+      uint64_t{entry.get_size_bound()} * segment.stored_byte_sum / segment.size_bound_sum;
+  return stored_bytes - kSealTagBytes;
+}
+
+void ItemStore::account_removal(IndexEntry entry, ThreadState& state) const {
+  state.entry_count.add(-1);
+  if (entry.is_chain()) return intrusive_ptr_release(&chains.get_chain(entry.get_chain()));
+  Segment& segment = log.get_segment(entry.segment);
+  account_garbage(segment, get_record_bytes(entry) + segment.get_tag_bytes(), state);
+}
+
+void ItemStore::account_eviction(size_t record_bytes, ThreadState& state) {
+  state.add_count(Counter::kEvictedItems);
+  state.add_count(Counter::kEvictedBytes, static_cast<int64_t>(record_bytes));
+}
+
+void ItemStore::account_garbage(Segment& segment, uint32_t byte_count, ThreadState& state) {
+  segment.dead_bytes.fetch_add(byte_count, std::memory_order_relaxed);
+  state.live_bytes.add(-int64_t{byte_count});
+}
+
+void ItemStore::discard_chunks(Chain& chain, ThreadState& state) const {
+  for (const Chunk& chunk : chain.chunks) {
+    if (Segment* segment = log.find_live_segment(chunk.get_segment())) {
+      account_garbage(*segment, kChunkHeaderBytes + chunk.value_bytes + segment->get_tag_bytes(), state);
+    }
+  }
+  chain.chunks.clear();
+  chain.is_evicted = true;
+}
+
+void ItemStore::schedule_flush(UnixSeconds time, UnixSeconds now) {
+  const std::scoped_lock lock(flush_mutex_);
+  flush_time_ = time;
+  flush_if_due(now);
+}
+
+void ItemStore::flush_if_due(UnixSeconds now) {
+  if (flush_time_ > now) return;
+  log.flush_segments();
+  flush_time_ = kNoFlush;
+  estimator.clear();
+  policy.clear();
+  options.callbacks.request_maintenance();
+}
+
+}  // namespace memtide

@@ -1,0 +1,95 @@
+// One tenant's items: the index, the log and the chains, and the accounting that ties them together. Workers
+// use it through CacheAccess, and the SpaceManager removes and moves items. It decides nothing about space.
+//
+// A key has at most one entry. An entry refers to a record or holds a reference to a chain, and a record that
+// no entry or chain refers to is counted in its segment's dead_bytes. Thread-safe as its members are.
+#pragma once
+
+#include <atomic>
+#include <mutex>
+#include <span>
+#include <vector>
+
+#include "base/hash.h"
+#include "cache/command/access_times.h"
+#include "cache/eviction/eviction_policy.h"
+#include "cache/index/index.h"
+#include "cache/log/chain.h"
+#include "cache/log/log.h"
+#include "cache/log/record.h"
+#include "cache/store/cache_options.h"
+#include "cache/store/eviction_clock.h"
+#include "cache/store/recent_misses.h"
+#include "cache/store/thread_state.h"
+
+namespace memtide {
+
+class CurveEstimator;
+
+class ItemStore {
+ public:
+  ItemStore(CacheOptions cache_options, std::span<const PageIndex> local_pages, const PageArena& arena,
+            CurveEstimator& curve_estimator);
+
+  uint64_t hash_key(std::string_view key) const { return hash_bytes(key, options.secret); }
+
+  ThreadState& get_worker_state(uint32_t worker_index) { return thread_states_[worker_index]; }
+  ThreadState& get_maintenance_state() { return thread_states_.back(); }
+  uint64_t get_counter(Counter counter) const;
+  uint64_t get_entry_count() const;
+  uint64_t get_live_bytes() const;
+
+  // When the item of `entry` is due for eviction.
+  EvictionEpoch get_deadline(EvictionTime time, IndexEntry entry, size_t record_bytes, uint64_t hash) const {
+    return time.get_last_access(entry) +
+           policy.get_lifetime_offset(entry.item_class, record_bytes + kIndexBytesPerEntry, hash);
+  }
+
+  // These require a read section or the maintenance thread, and for a chain its key's lock.
+
+  // True if a part of the item is in a segment that has been dropped or flushed.
+  bool is_lost(IndexEntry entry) const;
+  bool is_lost(const Chain& chain) const;
+  // The size of the item's record, as if its value were not chained. An estimate for a remote one.
+  size_t get_record_bytes(IndexEntry entry) const;
+  // Accounts for an entry that has left the index: its record becomes garbage. Needs no lock.
+  void account_removal(IndexEntry entry, ThreadState& state) const;
+  static void account_eviction(size_t record_bytes, ThreadState& state);
+  static void account_garbage(Segment& segment, uint32_t byte_count, ThreadState& state);
+  // Makes the chunks of `chain` garbage, so that its holders can no longer read it.
+  void discard_chunks(Chain& chain, ThreadState& state) const;
+
+  // Sets the time of the next flush, and carries it out if that time has come.
+  void schedule_flush(UnixSeconds time, UnixSeconds now);
+  // Every batch calls this first, so none sees an item after the time of its flush.
+  void apply_due_flush(UnixSeconds now) {
+    if (flush_time_ > now) return;
+    const std::scoped_lock lock(flush_mutex_);
+    flush_if_due(now);
+  }
+
+  const CacheOptions options;
+  const Geometry geometry;
+  ReadEpochs epochs;
+  Log log;
+  Index index;
+  ChainTable chains;
+  eviction::EvictionPolicy policy;
+  EvictionClock clock;
+  CurveEstimator& estimator;
+  AccessTimes access_times;
+  RecentMisses recent_misses;
+  std::atomic<uint32_t> max_value_bytes{0};
+
+ private:
+  static constexpr UnixSeconds kNoFlush = UINT32_MAX;
+
+  // Requires the flush mutex.
+  void flush_if_due(UnixSeconds now);
+
+  std::vector<ThreadState> thread_states_;  // The workers', then maintenance's.
+  std::mutex flush_mutex_;
+  std::atomic<UnixSeconds> flush_time_{kNoFlush};
+};
+
+}  // namespace memtide

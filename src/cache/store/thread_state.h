@@ -1,0 +1,36 @@
+// What one thread counts and buffers for one tenant, so that a hit writes no shared cache line. Only its
+// thread writes it; any thread may read the counts.
+#pragma once
+
+#include <array>
+#include <cstdint>
+#include <vector>
+
+#include "base/cache_statistics.h"
+#include "base/single_writer_counter.h"
+#include "base/types.h"
+#include "cache/codec/record_sealer.h"
+#include "cache/eviction/access_event.h"
+#include "cache/log/chain.h"
+#include "cache/remote/promotion_filter.h"
+#include "market/curve/key_event.h"
+
+namespace memtide {
+
+struct alignas(kCacheLineBytes) ThreadState {
+  void add_count(Counter counter, int64_t amount = 1) { counters[static_cast<size_t>(counter)].add(amount); }
+
+  std::array<SingleWriterCounter<int64_t>, static_cast<size_t>(Counter::kCount)> counters;
+  // This thread's net changes. Only the sums over threads are meaningful.
+  SingleWriterCounter<int64_t> entry_count;
+  SingleWriterCounter<int64_t> live_bytes;
+
+  RecordSealer sealer;
+  PromotionFilter promotion_filter;
+  // Of the current batch.
+  std::vector<KeyEvent> key_events;
+  std::vector<eviction::AccessEvent> access_events;
+  std::vector<ChainReference> chains;  // Those that its results refer to.
+};
+
+}  // namespace memtide
