@@ -39,7 +39,7 @@ bool is_plain_get(const Operation& operation) {
   return first == second;
 }
 
-bool was_read(IndexEntry entry) { return entry.item_class >= eviction::kReadOnce; }
+bool was_read(IndexEntry entry) { return entry.item_class >= eviction::kReadAtOnce; }
 
 }  // namespace
 
@@ -165,14 +165,13 @@ inline CacheAccess::Lookup CacheAccess::find_item_unlocked(const Operation& oper
   return find_item(operation, /*is_locked=*/true, item);
 }
 
-// `item` is null for a miss or a delete.
+// `item` is null for a miss or a delete. `entry` is empty if the operation has not changed its class or
+// epoch.
 [[gnu::always_inline]] inline void CacheAccess::record_event(const Operation& operation, KeyEvent::Kind kind,
                                                              const Item* item, IndexEntry entry) {
   const bool is_curve_sample = store_.estimator.is_sampled(operation.hash);
-  const bool is_policy_sample = store_.policy.is_sampled(operation.hash);
-  if (!is_curve_sample && !is_policy_sample) [[likely]] {
-    return;
-  }
+  const bool concerns_policy = kind != KeyEvent::Kind::kHit || !entry.is_empty();
+  if (!is_curve_sample && !concerns_policy) return;
   const uint32_t item_bytes =
       item != nullptr ? Record::get_encoded_size(*item, item->get_value_bytes()) + kIndexBytesPerEntry : 0;
   const UnixSeconds expiry = item != nullptr ? item->expiry : 0;
@@ -180,21 +179,21 @@ inline CacheAccess::Lookup CacheAccess::find_item_unlocked(const Operation& oper
     thread_.key_events.push_back(
         {.hash = operation.hash, .item_bytes = item_bytes, .expiry = expiry, .kind = kind});
   }
-  if (is_policy_sample) {
-    thread_.access_events.push_back({.hash = operation.hash,
-                                     .item_bytes = item_bytes,
-                                     .expiry = expiry,
-                                     .kind = static_cast<eviction::AccessEvent::Kind>(kind),
-                                     .item_class = static_cast<eviction::ItemClass>(entry.item_class)});
-  }
+  const eviction::AccessEvent event{.hash = operation.hash,
+                                    .item_bytes = item_bytes,
+                                    .expiry = expiry,
+                                    .kind = static_cast<eviction::AccessEvent::Kind>(kind),
+                                    .item_class = static_cast<eviction::ItemClass>(entry.item_class)};
+  if (concerns_policy && store_.policy.is_sampled(event)) thread_.access_events.push_back(event);
 }
 
 // Only the first hit in an epoch writes to the index.
 [[gnu::always_inline]] inline void CacheAccess::record_hit(const Operation& operation, const Lookup& lookup,
                                                            const Item& item) {
   const IndexEntry entry = time_.apply_hit(lookup.entry);
-  if (entry != lookup.entry) lookup.slot->try_update_entry(lookup.entry, entry);
-  record_event(operation, KeyEvent::Kind::kHit, &item, entry);
+  const bool has_changed = entry != lookup.entry;
+  if (has_changed) lookup.slot->try_update_entry(lookup.entry, entry);
+  record_event(operation, KeyEvent::Kind::kHit, &item, has_changed ? entry : IndexEntry{});
   store_.access_times.record_read(operation.hash, unix_now_);
 }
 

@@ -150,7 +150,7 @@ std::optional<SegmentCleaner::Destination> SegmentCleaner::examine_record(const 
     state_.add_count(Counter::kExpiredItems);
     return std::nullopt;
   }
-  const EvictionEpoch deadline = store_.get_deadline(time_, entry, pending.record.get_size(), pending.hash);
+  const EvictionEpoch deadline = review_entry(*slot, pending.record.get_size(), pending.hash);
   if (!is_due(deadline)) return Destination{choose_placement(deadline, entry.is_referenced != 0), expiry};
   evict_entry(*slot, pending.hash);
   return std::nullopt;
@@ -225,10 +225,8 @@ std::optional<SegmentCleaner::Destination> SegmentCleaner::examine_chunk(const P
     if (chain.expiry > conditions_.now) expiry_sizes_.emplace_back(chain.expiry, pending.record.get_size());
     return std::nullopt;
   }
-  IndexEntry entry = slot != nullptr ? slot->load_entry() : IndexEntry{};
-  EvictionEpoch deadline = slot != nullptr
-                               ? store_.get_deadline(time_, entry, chain.get_record_bytes(), chain.hash)
-                               : chain.write_epoch;
+  EvictionEpoch deadline =
+      slot != nullptr ? review_entry(*slot, chain.get_record_bytes(), chain.hash) : chain.write_epoch;
   const bool has_client = chain.reference_count > (slot != nullptr ? 1 : 0);
   if (!has_client) pinned_chains_.unpin_chain(chain);
   if (is_due(deadline)) {
@@ -238,6 +236,7 @@ std::optional<SegmentCleaner::Destination> SegmentCleaner::examine_chunk(const P
       return std::nullopt;
     }
   }
+  IndexEntry entry = slot != nullptr ? slot->load_entry() : IndexEntry{};
   const Destination destination{choose_placement(deadline, entry.is_referenced != 0), chain.expiry};
   // The last chunk ends the chain's demotion pass.
   if (slot != nullptr && plan_.goal >= CleaningGoal::kDemote &&
@@ -262,6 +261,20 @@ bool SegmentCleaner::try_pin_chain(Chain& chain) {
   chain.pinned_bytes = chain.value_bytes;
   pinned_chains_.byte_count += chain.pinned_bytes;
   return true;
+}
+
+// An entry cannot represent a great age, so an item that deserves one is made younger when it is due.
+EvictionEpoch SegmentCleaner::review_entry(IndexSlot& slot, size_t record_bytes, uint64_t hash) const {
+  constexpr int kRenewalEpochs = eviction::EvictionPolicy::kRenewalEpochs;
+  IndexEntry entry = slot.load_entry();
+  const EvictionEpoch deadline = store_.get_deadline(time_, entry, record_bytes, hash);
+  if (!is_due(deadline) || time_.epoch - time_.get_last_access(entry) < kRenewalEpochs ||
+      !store_.policy.should_renew(entry.item_class, record_bytes + kIndexBytesPerEntry, hash)) {
+    return deadline;
+  }
+  entry.access_epoch += kRenewalEpochs;
+  slot.store_entry(slot.get_tag(), entry);
+  return deadline + kRenewalEpochs;
 }
 
 bool SegmentCleaner::is_due(EvictionEpoch deadline) const {

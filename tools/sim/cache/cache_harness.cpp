@@ -11,11 +11,8 @@ CacheHarness::CacheHarness(const HarnessOptions& options)
       network_(options.seed),
       estimator_(uint64_t{options.page_bytes} * options.local_pages),
       leased_pages_(kLenderCount) {
-  CacheOptions cache_options{.size_pages = options.local_pages,
-                             .worker_count = options.worker_count,
-                             .secret = options.seed,
-                             .max_upload_wait = std::chrono::microseconds(100),
-                             .max_page_wait = options.max_page_wait};
+  CacheOptions cache_options{
+      .size_pages = options.local_pages, .worker_count = options.worker_count, .secret = options.seed};
   cache_options.callbacks.request_maintenance = [this] { is_maintenance_requested_ = true; };
   cache_options.callbacks.return_local_pages = [this](const std::vector<PageIndex>& pages) {
     const std::scoped_lock lock(mutex_);
@@ -29,6 +26,7 @@ CacheHarness::CacheHarness(const HarnessOptions& options)
   std::vector<PageIndex> pages(options.local_pages);
   std::iota(pages.begin(), pages.end(), 0);
   cache_ = std::make_unique<Cache>(cache_options, pages, arena_, network_, estimator_);
+  cache_->set_max_value_bytes(std::min(64 * kMiB, uint64_t{options.page_bytes} * options.local_pages / 2));
   for (Incarnation lender = 1; lender <= kLenderCount; ++lender) {
     lenders_.push_back(std::make_shared<Lender>(lender, "lender"));
     lenders_.back()->set_lease_deadline(TimePoint::max());
@@ -79,28 +77,54 @@ void CacheHarness::finish_maintenance() {
   }
 }
 
+bool CacheHarness::run_maintenance_step() {
+  const std::scoped_lock lock(maintenance_mutex_);
+  const MaintenanceStatus status = cache_->run_maintenance(get_time(), get_unix_time());
+  return status == MaintenanceStatus::kWorking ||
+         (status == MaintenanceStatus::kPolling && !cache_->has_stalled_writer());
+}
+
+void CacheHarness::serve_blocked_client() {
+  if (!run_maintenance_step() && !network_.deliver_transfer()) advance_time(std::chrono::milliseconds(1));
+}
+
 void TestClient::start_batch(std::span<Operation> operations) {
   operations_ = operations;
   replies_.clear();
 }
 
 bool TestClient::resume_batch() {
+  const Status status = execute_batch();
+  if (status == Status::kWouldBlock) harness_.serve_blocked_client();
+  return status == Status::kOk;
+}
+
+Status TestClient::execute_batch() {
   reader_.deliver_reads();
-  CacheAccess access(harness_.get_cache(), worker_index_, remote_items_, harness_.get_time(),
+  CacheAccess access(harness_.get_cache(), worker_index_, state_, harness_.get_time(),
                      harness_.get_unix_time());
   access.prepare_operations(operations_);
   for (; !operations_.empty(); operations_ = operations_.subspan(1)) {
     const OperationResult result = access.execute_operation(operations_.front());
-    if (result.status == Status::kNeedsRemoteRead) {
-      access.start_remote_reads(operations_, reader_, [] {});
-      return false;
-    }
-    if (result.status == Status::kWouldBlock) return false;
+    if (result.status == Status::kNeedsRemoteRead)
+      access.start_remote_reads(operations_, 2 * kMiB, reader_, [] {});
+    if (result.status == Status::kNeedsRemoteRead || result.status == Status::kWouldBlock)
+      return result.status;
     const Item item = result.status == Status::kOk ? result.item : Item{};
-    replies_.push_back({result.status, std::string(item.value), item.cas, item.client_flags, item.expiry});
+    Reply reply{result.status, std::string(item.value), item.cas, item.client_flags, item.expiry};
+    if (item.chain != nullptr && needs_current_value(operations_.front())) {
+      reply.value.reserve(item.chain_bytes);
+      for (std::string_view piece;
+           reply.value.size() < item.chain_bytes &&
+           access.read_value(*item.chain, reply.value.size(), {&piece, 1}).status == Status::kOk;) {
+        reply.value += piece;
+      }
+    }
+    reply.is_truncated = reply.value.size() < item.get_value_bytes();
+    replies_.push_back(std::move(reply));
   }
-  remote_items_.clear();
-  return true;
+  state_.clear();
+  return Status::kOk;
 }
 
 Reply TestClient::execute_operation(Operation operation) {
@@ -124,8 +148,7 @@ Status TestClient::set(std::string_view key, std::string_view value, ClientExpir
 }
 
 void TestClient::flush_items(ClientExpiry delay) {
-  CacheAccess(harness_.get_cache(), worker_index_, remote_items_, harness_.get_time(),
-              harness_.get_unix_time())
+  CacheAccess(harness_.get_cache(), worker_index_, state_, harness_.get_time(), harness_.get_unix_time())
       .flush_items(delay);
 }
 

@@ -20,7 +20,6 @@ struct HarnessOptions {
   uint32_t remote_pages = 0;
   uint32_t worker_count = 1;
   uint64_t seed = 1;
-  Duration max_page_wait = std::chrono::seconds(2);
 };
 
 // Thread-safe.
@@ -47,7 +46,10 @@ class CacheHarness {
   void restore_local_pages();
   size_t get_released_local_count() const;
 
-  bool run_maintenance_step() { return cache_->run_maintenance(get_time(), get_unix_time()); }
+  // Returns true if more work is ready.
+  bool run_maintenance_step();
+  // What happens while a connection is parked: a step, or else a transfer, or else a millisecond passes.
+  void serve_blocked_client();
   // Runs maintenance and delivers transfers until nothing is left to do.
   void finish_maintenance();
   void finish_requested_maintenance() {
@@ -62,6 +64,7 @@ class CacheHarness {
   std::atomic<int64_t> milliseconds_{0};
   std::atomic<bool> is_maintenance_requested_{false};
 
+  std::mutex maintenance_mutex_;
   std::mutex tracker_mutex_;  // Keeps leases and recalls in order.
   mutable std::mutex mutex_;
   std::vector<PageIndex> released_local_pages_;
@@ -77,6 +80,8 @@ struct Reply {
   uint64_t cas = 0;
   uint32_t client_flags = 0;
   UnixSeconds expiry = 0;
+  // The value is a chain that the operation did not need, or that moved or was evicted as it was being read.
+  bool is_truncated = false;
 };
 
 // One connection. Not thread-safe.
@@ -93,6 +98,7 @@ class TestClient {
   const std::vector<Reply>& get_replies() const { return replies_; }
   uint64_t get_remote_read_bytes() const { return reader_.get_read_bytes(); }
 
+  // Runs maintenance only as long as the operation is blocked.
   Reply execute_operation(Operation operation);
   std::optional<std::string> get(std::string_view key);
   // Lets maintenance catch up afterwards.
@@ -100,10 +106,13 @@ class TestClient {
   void flush_items(ClientExpiry delay = 0);
 
  private:
+  // Returns kOk, or why the batch has to wait.
+  Status execute_batch();
+
   CacheHarness& harness_;
   const uint32_t worker_index_;
   FakeReader reader_;
-  RemoteItems remote_items_;
+  AccessState state_;
   std::span<Operation> operations_;
   std::vector<Reply> replies_;
 };

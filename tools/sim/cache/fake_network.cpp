@@ -45,7 +45,7 @@ bool FakeNetwork::try_read(const RemotePage& page, uint32_t offset, uint32_t len
 
 bool FakeNetwork::deliver_transfer() {
   std::unique_lock lock(mutex_);
-  if (transfers_.empty()) return false;
+  if (transfers_.empty() || faults_.is_silent) return false;
   const std::function<void()> transfer = std::move(transfers_.front());
   transfers_.pop_front();
   lock.unlock();

@@ -23,6 +23,7 @@ class FakeNetwork final : public PageTransfer {
     double corruption_rate = 0;  // A read returns a flipped bit.
     double wrong_page_rate = 0;  // A read returns the same range of another page.
     double refusal_rate = 0;     // The transfer buffers are full.
+    bool is_silent = false;      // No transfer is delivered.
   };
 
   explicit FakeNetwork(uint64_t seed) : random_(seed) {}
