@@ -159,7 +159,7 @@ Segment* Log::allocate_segment() {
 }
 
 void Log::close_head(HeadSet& set, Segment& segment) {
-  const auto head = std::ranges::find(set.heads, &segment, [](const auto& entry) { return entry.load(); });
+  auto* const head = std::ranges::find(set.heads, &segment, [](const auto& entry) { return entry.load(); });
   if (head == set.heads.end()) return;
   const uint32_t last = --set.head_count;
   *head = set.heads[last].load();

@@ -196,7 +196,7 @@ bool SegmentCleaner::clean_chunk(const PendingRecord& pending) {
   const std::scoped_lock lock(store_.index.get_lock(chain.hash));
   const bool is_current = holds_chunk(chain, pending) && store_.log.is_live(segment_);
   if (is_current && value.empty()) {
-    const auto next = chain.chunks.erase(chain.find_chunk(pending.record.get_value_offset()));
+    const auto* next = chain.chunks.erase(chain.find_chunk(pending.record.get_value_offset()));
     chain.chunks.insert(next, copies.begin(), copies.end());
     return true;
   }
