@@ -62,7 +62,8 @@ MaintenanceStatus SpaceManager::run_step(TimePoint now, UnixSeconds unix_now) {
   apply_changes(now);
   SpaceStatus status = get_status(now, unix_now);
   update_pressure(status);
-  MaintenanceStatus result = std::max(releaser_.run_step(status), index_maintainer_.run_step(status));
+  MaintenanceStatus result = index_maintainer_.run_step(status);
+  result = std::max(result, releaser_.run_step(status));
   if (result == MaintenanceStatus::kWorking) status = get_status(now, unix_now);
   // A writer that finds no space after all waits again.
   if (status.log.client_slot_count > 0 && has_waiting_writer_.exchange(false)) waiters_.notify_waiters();
