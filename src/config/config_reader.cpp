@@ -142,7 +142,7 @@ class ConfigReader {
   void read_tenant(const toml::table& table) {
     TableReader reader(file_, table, "[[tenant]]",
                        {"name", "listen", "size", "floor", "weight", "max_remote", "allow", "password_file",
-                        "max_connections", "max_buffered"});
+                        "max_connections", "max_buffered", "max_value_size", "idle_timeout"});
     reader.require_keys({"name", "listen", "size"});
     TenantConfig& tenant = config_.tenants.emplace_back();
     reader.read_value("name", tenant.name, parse_name);
@@ -156,6 +156,7 @@ class ConfigReader {
     reader.read_value("max_connections", tenant.max_connections,
                       restrict_range(parse_number<uint32_t>, "1", "1000000"));
     reader.read_value("max_buffered", tenant.max_buffered_bytes, restrict_range(parse_size, "4MiB", "1TiB"));
+    reader.read_value("idle_timeout", tenant.idle_timeout, restrict_range(parse_duration, "1s", "30d"));
     reader.read_list("allow", tenant.allow, parse_network);
     if (reader.has_key("allow") && tenant.allow.empty())
       reader.report_error("allow", "allow is empty: list at least one network");
@@ -195,6 +196,13 @@ class ConfigReader {
                           pool_pages_, kMaxPoolPages);
     }
     tenant.size_bytes = size_pages * page_bytes;
+    tenant.max_value_bytes = std::min(tenant.max_value_bytes, tenant.size_bytes / 2);
+    reader.read_value("max_value_size", tenant.max_value_bytes, restrict_range(parse_size, "1KiB", "64MiB"));
+    if (tenant.max_value_bytes > tenant.size_bytes / 2) {
+      reader.report_error("max_value_size",
+                          R"(max_value_size {} of tenant "{}" is above half of its size {})",
+                          format_size(tenant.max_value_bytes), tenant.name, format_size(size_bytes));
+    }
     tenant.floor_bytes = std::min((floor_bytes + page_bytes - 1) / page_bytes, size_pages) * page_bytes;
   }
 

@@ -68,9 +68,11 @@ toml::table to_table(const TenantConfig& tenant) {
                     {"size", format_exact_size(tenant.size_bytes)},
                     {"floor", format_exact_size(tenant.floor_bytes)},
                     {"weight", tenant.weight},
+                    {"max_value_size", format_exact_size(tenant.max_value_bytes)},
                     {"max_connections", tenant.max_connections},
                     {"max_buffered", format_exact_size(tenant.max_buffered_bytes)}};
   if (tenant.max_remote_bytes) table.insert("max_remote", format_exact_size(*tenant.max_remote_bytes));
+  if (tenant.idle_timeout) table.insert("idle_timeout", format_exact_duration(*tenant.idle_timeout));
   if (!tenant.allow.empty()) table.insert("allow", to_string_array(tenant.allow));
   insert_path(table, "password_file", tenant.password_file);
   return table;

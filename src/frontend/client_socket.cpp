@@ -3,6 +3,7 @@
 #include <netinet/in.h>
 #include <netinet/tcp.h>
 #include <poll.h>
+#include <sys/ioctl.h>
 
 #include <array>
 #include <cstring>
@@ -10,15 +11,19 @@
 namespace memtide {
 namespace {
 
+// The kernel would otherwise take megabytes for each client that does not read.
+constexpr int kMaxUnsentBytes = 256 * 1024;
+
 Duration to_duration(const timespec& time) {
   return std::chrono::seconds(time.tv_sec) + std::chrono::nanoseconds(time.tv_nsec);
 }
 
 }  // namespace
 
-void ClientSocket::enable_arrival_times(int listening_descriptor) {
+void ClientSocket::configure_listener(int listening_descriptor) {
   const int is_enabled = 1;
   setsockopt(listening_descriptor, SOL_SOCKET, SO_TIMESTAMPNS, &is_enabled, sizeof(is_enabled));
+  setsockopt(listening_descriptor, IPPROTO_TCP, TCP_NOTSENT_LOWAT, &kMaxUnsentBytes, sizeof(kMaxUnsentBytes));
 }
 
 // A preemption between the readings spoils a sample, so the narrowest one counts.
@@ -53,8 +58,25 @@ ClientSocket::Receipt ClientSocket::receive_bytes(std::span<char> destination) c
   return receipt;
 }
 
+size_t ClientSocket::count_readable_bytes() const {
+  int byte_count = 0;
+  return ioctl(descriptor_, FIONREAD, &byte_count) == 0 ? byte_count : 0;
+}
+
 bool ClientSocket::has_peer_closed() const {
   pollfd request{.fd = descriptor_, .events = POLLRDHUP};
+  return poll(&request, 1, 0) != 0;
+}
+
+ssize_t ClientSocket::send_parts(std::span<iovec> parts) const {
+  constexpr int kFlags = MSG_DONTWAIT | MSG_NOSIGNAL;
+  if (parts.size() == 1) return send(descriptor_, parts[0].iov_base, parts[0].iov_len, kFlags);
+  const msghdr message{.msg_iov = parts.data(), .msg_iovlen = parts.size()};
+  return sendmsg(descriptor_, &message, kFlags);
+}
+
+bool ClientSocket::is_writable() const {
+  pollfd request{.fd = descriptor_, .events = POLLOUT};
   return poll(&request, 1, 0) != 0;
 }
 

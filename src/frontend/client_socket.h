@@ -2,7 +2,6 @@
 // One thread uses it at a time.
 #pragma once
 
-#include <sys/ioctl.h>
 #include <sys/socket.h>
 #include <unistd.h>
 
@@ -40,8 +39,8 @@ class ClientSocket {
   ClientSocket(const ClientSocket&) = delete;
   ClientSocket& operator=(const ClientSocket&) = delete;
 
-  // Makes the kernel note when bytes arrive for the sockets that this one accepts, also before the accept.
-  static void enable_arrival_times(int listening_descriptor);
+  // Sets the options that accepted sockets inherit, and that must hold before the accept.
+  static void configure_listener(int listening_descriptor);
 
   int get_descriptor() const { return descriptor_; }
   const IpAddress& get_address() const { return address_; }
@@ -54,19 +53,16 @@ class ClientSocket {
   };
 
   Receipt receive_bytes(std::span<char> destination) const;
+  size_t count_readable_bytes() const;
   // True if the end of the stream or a reset has arrived, even behind unread bytes.
   bool has_peer_closed() const;
   // Bounds when the latest packet with data arrived, to within two scheduler ticks.
   std::pair<TimePoint, TimePoint> get_last_data_interval() const;
 
-  size_t count_readable_bytes() const {
-    int byte_count = 0;
-    return ioctl(descriptor_, FIONREAD, &byte_count) == 0 ? byte_count : 0;
-  }
-  // The socket is reported as readable once it has `byte_count` bytes, or earlier if its buffer is full.
-  bool set_low_water_mark(int byte_count) const {
-    return setsockopt(descriptor_, SOL_SOCKET, SO_RCVLOWAT, &byte_count, sizeof(byte_count)) == 0;
-  }
+  // Returns what sendmsg does.
+  ssize_t send_parts(std::span<iovec> parts) const;
+  // If this is false, an epoll event follows.
+  bool is_writable() const;
 
  private:
   const int descriptor_;

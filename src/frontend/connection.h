@@ -1,120 +1,121 @@
 // One client connection: moves bytes between its socket and its Session, in bounded turns.
 //
 // A turn normally makes one recv and one send, through the worker's buffers. The connection allocates buffers
-// of its own only for what a turn leaves over, so an idle one holds none. Readiness is edge-triggered: a
-// short read or write shows that the socket is exhausted without a further call.
-//
-// Large values bypass the buffers. A large request stays in the socket until all of it has arrived, so that a
-// set's value can be received into the log in one call that the client cannot prolong.
+// of its own only for what a turn leaves over, so an idle one holds none, and neither does one that stalls
+// within a large value. Readiness is edge-triggered: a short read or write shows that the socket is exhausted
+// without a further call.
 //
 // Not thread-safe.
 #pragma once
 
 #include <sys/uio.h>
 
-#include <algorithm>
 #include <cstdint>
 #include <functional>
 #include <memory>
+#include <optional>
 #include <vector>
 
-#include "frontend/buffer_pool.h"
 #include "frontend/client_socket.h"
+#include "frontend/remote_window.h"
 #include "frontend/session.h"
 
 namespace memtide {
 
 // Shared by all connections of a worker.
-struct WorkerBuffers {
+struct WorkerState {
   ByteBuffer input;  // Both are empty between turns.
   ReplyBuffer output;
   std::vector<iovec> parts;  // Of one sendmsg.
-  BufferPool pool;
-  TimePoint poll_time;  // Every socket event before it has been recorded.
+  TimePoint poll_time;       // Every socket event before it has been recorded.
   Duration wall_clock_offset{};
-};
-
-enum class MemoryPressure : uint8_t {
-  kNone,
-  kTenant,  // A turn reads little more than the rest of the current request.
-  kWorker,  // Also, it allocates no large buffer. If it needs one, needs_memory() becomes true.
 };
 
 class Connection final : private ClientChannel {
  public:
-  // `on_resume` is called when remote reads have completed, after which the connection is runnable.
-  Connection(std::unique_ptr<ClientSocket> socket, const SessionContext& context, WorkerBuffers& buffers,
-             std::function<void()> on_resume);
+  // A turn that is short of memory leaves about this much in the connection's buffers at most.
+  static constexpr size_t kSmallBufferBytes = 16 * kKiB;
+
+  struct Callbacks {
+    std::function<void()> on_remote_complete;  // The callee calls resume, or destroys the connection.
+    std::function<void()> on_runnable;
+  };
+
+  Connection(std::unique_ptr<ClientSocket> socket, const SessionContext& context, WorkerState& worker,
+             RemoteWindow& remote_window, Callbacks callbacks);
 
   // Records the epoll `events` of the socket.
   void record_events(uint32_t events);
 
   // True if run_turn can make progress.
   bool is_runnable() const;
-  // Returns the turn's cost, in units of about one small request.
-  size_t run_turn(TimePoint now, MemoryPressure pressure);
-  bool needs_memory() const { return state_ == Session::State::kNeedsMemory && !is_sending_; }
+  // Does about `work_bytes` of work, and returns how much it did. `free_bytes` is the memory that buffers may
+  // still take. Without any, the connection reads little, and writes only if the socket has space.
+  size_t run_turn(TimePoint now, size_t work_bytes, size_t free_bytes);
+  // See turn_queue.h.
+  size_t get_queue_level() const { return get_level(busy_work_bytes_); }
 
-  // Closes the socket. The object must live on while is_suspended().
-  void close();
-  bool is_closed() const { return socket_ == nullptr; }
   bool is_awaiting_remote() const { return state_ == Session::State::kAwaitsRemote; }
   // After a turn that ends so, the caller obtains a callback from Cache::add_waiter, which leads to resume.
   bool is_blocked() const { return state_ == Session::State::kBlocked; }
   bool is_suspended() const { return is_awaiting_remote() || is_blocked(); }
   void resume() { state_ = Session::State::kYielded; }
+
+  // Closes the socket. The object must live on while is_suspended().
+  void close();
+  bool is_closed() const { return socket_ == nullptr; }
   // True if the context's policy no longer admits this client.
   bool is_excluded() const;
 
-  size_t get_allocated_bytes() const {
+  size_t get_buffered_bytes() const {
     return input_.capacity() + output_.capacity() + session_.get_remote_bytes();
   }
-  // Also counts the part of a large request that is to wait in the socket.
-  size_t get_buffered_bytes() const {
-    const bool is_in_socket = has_large_request(input_) && !is_buffering_request_;
-    return get_allocated_bytes() + (is_in_socket ? session_.get_missing_bytes() : 0);
+  // Those that the RemoteWindow does not bound.
+  size_t get_budgeted_bytes() const {
+    return get_buffered_bytes() - (remote_share_.is_held() ? session_.get_remote_bytes() : 0);
   }
-  // When the connection last executed a request, or started to buffer.
-  TimePoint get_progress_time() const { return progress_time_; }
+  // True if the next turn would extend a long retrieval line, which cannot be executed in parts.
+  bool has_long_line() const {
+    return state_ == Session::State::kNeedsInput && input_.size() > kSmallBufferBytes &&
+           session_.get_missing_bytes() == 0;
+  }
+  // True if only the client can end the connection's wait.
+  bool is_waiting_for_client() const {
+    return !is_runnable() && !is_suspended() && !remote_share_.is_waiting();
+  }
+  TimePoint get_last_turn_time() const { return last_turn_time_; }
 
  private:
-  static constexpr size_t kMaxSmallRequestBytes = 64 * kKiB;
-
-  enum class Arrival : uint8_t { kNothing, kInput, kValueInSocket };
-
-  bool has_large_request(const ByteBuffer& input) const {
-    return !input.empty() && session_.get_missing_bytes() > 0 &&
-           input.size() + session_.get_missing_bytes() > kMaxSmallRequestBytes;
-  }
-  size_t process_input(ByteBuffer& input, TimePoint now, MemoryPressure pressure);
-  ByteBuffer& select_input_buffer();
-  Arrival receive_input(ByteBuffer& input, MemoryPressure pressure);
-  void record_arrival(std::optional<Duration> wall_time);
-  Arrival poll_large_request(MemoryPressure pressure);
-  bool receive_value(std::span<char> value, std::span<char> terminator) override;
-  bool has_peer_closed() override { return socket_->has_peer_closed(); }
+  size_t process_input(TimePoint now, const Session::Limits& limits);
+  // Returns the buffer that has the input, or null if nothing has arrived.
+  ByteBuffer* receive_input(size_t max_bytes);
   void retain_input(ByteBuffer& input);
-  void send_replies(ReplyBuffer& replies) override;
-  void retain_replies(ReplyBuffer& replies, size_t sent_bytes);
+  size_t count_readable_bytes() override { return is_readable_ ? socket_->count_readable_bytes() : 0; }
+  size_t receive_bytes(std::span<char> destination) override;
+  void record_arrival(std::optional<Duration> wall_time);
+  bool has_peer_closed() override { return socket_->has_peer_closed(); }
+  size_t send_replies(ReplyBuffer& replies, size_t repeatable_bytes) override;
+  void retain_replies(ReplyBuffer& replies, size_t first_offset, size_t end_offset);
+  bool reserve_remote_bytes(size_t byte_count) override;
+  void update_remote_share(size_t free_bytes);
 
   std::unique_ptr<ClientSocket> socket_;
   const SessionContext& context_;
-  WorkerBuffers& buffers_;
-  std::function<void()> on_resume_;
+  WorkerState& worker_;
   Session session_;
+  RemoteWindow::Share remote_share_;
   Session::State state_ = Session::State::kNeedsInput;
   bool is_readable_ = false;
   bool is_writable_ = true;
-  bool has_peer_closed_ = false;  // The end of the stream follows the readable bytes without another event.
-  bool is_sending_ = false;       // output_ is the rest of a short write, not replies held for a remote read.
-  bool has_failed_ = false;       // The turn ends by closing the socket.
-  bool has_low_water_mark_ = false;
-  bool is_buffering_request_ = false;   // The current large request is received into input_.
-  bool expects_large_request_ = false;  // The previous one was large, so the next read is short.
-  TimePoint progress_time_;
+  bool has_short_write_ = false;      // output_ is the rest of one, and not replies held for a remote read.
+  bool has_ended_ = false;            // The end of the stream has been read.
+  bool has_failed_ = false;           // The turn ends by closing the socket.
+  bool expects_large_value_ = false;  // The previous one was large, so the next read is short.
+  size_t busy_work_bytes_ = 0;        // Since the connection was last idle.
+  TimePoint last_turn_time_ = Clock::now();
   TimePoint input_event_time_ =
       TimePoint::max();  // Of the first event since the last read, if it had to wait.
-  std::optional<RecentWrites::Retention> retention_;  // While input remains after the close.
+  std::optional<RecentWrites::Retention> retention_;  // From the peer's close on.
   ByteBuffer input_;
   ByteBuffer output_;
 };

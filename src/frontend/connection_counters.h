@@ -13,6 +13,7 @@ struct ConnectionCounters {
   uint64_t rejected_connections = 0;  // Over max_connections, or over the tenant's share of descriptors.
   uint64_t denied_connections = 0;    // Not in the allow list.
   uint64_t evicted_connections = 0;   // Closed because of max_buffered_bytes.
+  uint64_t idle_connections = 0;      // Closed because of idle_timeout.
   uint64_t abandoned_writes = 0;      // Writes of closed connections that invalidated their key.
   uint64_t authentication_commands = 0;
   uint64_t authentication_failures = 0;

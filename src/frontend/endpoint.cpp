@@ -69,7 +69,7 @@ void Endpoint::set_sockets(const ListeningSockets& sockets) {
   run_and_wait(resources_.acceptor_context, [&] {
     acceptors_.clear();
     for (const auto& socket : sockets) {
-      ClientSocket::enable_arrival_times(socket->get_descriptor());
+      ClientSocket::configure_listener(socket->get_descriptor());
       acceptors_.emplace_back(resources_.acceptor_context, socket,
                               std::bind_front(&Endpoint::admit_connection, this));
     }

@@ -35,8 +35,7 @@ Frontend::Frontend(const NodeConfig& node, const PageReaderFactory& make_page_re
   resources.page_bytes = node.page_bytes;
   resources.descriptor_budget = compute_descriptor_budget();
   for (uint32_t index = 0; index < node.worker_threads; ++index) {
-    resources.workers.push_back(
-        std::make_unique<Worker>(index, node.worker_threads, make_page_reader, resources.recent_writes));
+    resources.workers.push_back(std::make_unique<Worker>(index, make_page_reader, resources.recent_writes));
   }
   parts_->acceptor_thread = std::thread([&context = resources.acceptor_context] {
     pthread_setname_np(pthread_self(), "acceptor");

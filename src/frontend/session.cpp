@@ -1,6 +1,6 @@
 #include "frontend/session.h"
 
-#include <array>
+#include <algorithm>
 #include <utility>
 #include <vector>
 
@@ -11,7 +11,8 @@ namespace {
 
 // Requests whose memory accesses are prefetched together.
 constexpr size_t kGroupSize = 64;
-// Collecting statistics takes about as long as copying this much.
+// Each takes about as long as copying this much.
+constexpr size_t kRequestWorkBytes = 128;
 constexpr size_t kControlRequestWorkBytes = 16 * kKiB;
 
 // The reply to an abandoned write that has invalidated its key, which a client can read after a half-close.
@@ -33,79 +34,18 @@ Status get_invalidation_status(const Operation& operation) {
 
 }  // namespace
 
-// Moves the large values of one group between the cache and the channel, and orders its mutations.
-class Session::ValueTransfer final : public AccessClient {
- public:
-  ValueTransfer(Session& session, ReplyBuffer& output) : session_(session), output_(output) {}
-
-  void release_values() override {
-    if (output_.has_references()) {
-      session_.work_bytes_ += output_.size();
-      session_.channel_.send_replies(output_);
-    }
-  }
-
-  bool receive_value(std::span<char> destination) override {
-    has_received_value_ = true;
-    std::array<char, 2> bytes{};
-    const std::string_view terminator = get_terminator();
-    const bool is_valid =
-        session_.channel_.receive_value(destination, std::span(bytes).first(terminator.size())) &&
-        std::string_view(bytes.data(), terminator.size()) == terminator;
-    session_.decoder_.is_closed |= !is_valid;  // What follows may be more of the value.
-    return is_valid;
-  }
-
-  bool admit_mutation(uint64_t hash) override {
-    const InputArrival& arrival = session_.arrival_;
-    const TimePoint flush_time = session_.context_.tenant.get_flush_arrival_time();
-    return !arrival.is_overtaken(
-               session_.context_.recent_writes.record_mutation(hash, arrival.get_arrival_time())) &&
-           !arrival.is_overtaken({flush_time, flush_time});
-  }
-
-  // Skips the rest of a partial set that the cache has refused.
-  void discard_unread_value(const Operation& operation) const {
-    if (!has_received_value_ && operation.get_unread_value_bytes() > 0) {
-      session_.decoder_.discard_bytes = operation.get_unread_value_bytes() + get_terminator().size();
-    }
-  }
-
- private:
-  std::string_view get_terminator() const {
-    return session_.decoder_.protocol == WireProtocol::kBinary ? "" : "\r\n";
-  }
-
-  Session& session_;
-  ReplyBuffer& output_;
-  bool has_received_value_ = false;
-};
-
 Session::Session(const SessionContext& context, ClientChannel& channel,
                  std::function<void()> on_remote_complete)
-    : context_(context),
-      channel_(channel),
-      on_remote_complete_(std::move(on_remote_complete)),
-      decoder_{.max_value_bytes = context.tenant.cache->get_max_value_bytes()} {}
+    : context_(context), channel_(channel), on_remote_complete_(std::move(on_remote_complete)) {}
 
 Session::Progress Session::process_requests(ByteBuffer& input, ReplyBuffer& output, TimePoint now,
-                                            UnixSeconds unix_now, CallOptions options) {
-  Progress total{.state = State::kYielded};
-  work_bytes_ = 0;
-  // Large remote items are freed soonest by finishing the input.
-  is_restricted_ = options.is_restricted && get_remote_bytes() <= 2 * kMaxRestrictedBytes;
-  decoder_.decodes_partial_set = options.receives_value;
-  while (total.state == State::kYielded && total.request_count < kMaxRequestsPerCall && has_budget(output)) {
-    const Progress group = process_group(input, output, now, unix_now);
-    total = {group.state, total.request_count + group.request_count, work_bytes_};
-    if (is_restricted_ && total.state == State::kNeedsMemory && output.size() + work_bytes_ > 0) {
-      return {State::kYielded, total.request_count, work_bytes_};  // The request may fit the next call.
-    }
-  }
-  if (total.state == State::kNeedsInput) {
-    remote_items_.clear();
-  }
-  return total;
+                                            UnixSeconds unix_now, const Limits& limits) {
+  Call call{input, output, now, unix_now, limits};
+  do {
+    process_group(call);
+  } while (call.progress.state == State::kYielded && call.has_budget() && !download_);
+  if (call.progress.state == State::kNeedsInput) access_state_.clear();
+  return call.progress;
 }
 
 bool Session::has_revoked_credential() const {
@@ -113,93 +53,107 @@ bool Session::has_revoked_credential() const {
   return credential_ && policy.requires_authentication() && !policy.accepts_credential(*credential_);
 }
 
-Session::Progress Session::process_group(ByteBuffer& input, ReplyBuffer& output, TimePoint now,
-                                         UnixSeconds unix_now) {
-  decoder_.offers_authentication = context_.policy->requires_authentication();
-  decoder_.requires_authentication = decoder_.offers_authentication && !credential_;
+CacheAccess Session::access_cache(const Call& call) {
+  return {*context_.tenant.cache, context_.worker_index, access_state_, call.now, call.unix_now, this};
+}
+
+void Session::process_group(Call& call) {
+  if (!has_upload()) {  // The command of an upload is decoded repeatedly, and a reload must not change it.
+    decoder_.max_value_bytes = context_.tenant.cache->get_max_value_bytes();
+    decoder_.offers_authentication = context_.policy->requires_authentication();
+    decoder_.requires_authentication = decoder_.offers_authentication && !credential_;
+  }
   // Authentication changes how the next request is decoded.
-  const size_t group_size = decoder_.requires_authentication ? 1 : kGroupSize;
+  const size_t group_size = decoder_.requires_authentication || has_upload() ? 1 : kGroupSize;
   const DecoderState initial_decoder = decoder_;
+  ByteBuffer& input = call.input;
   RequestBatch& batch = context_.batch;
   batch.clear();
   const size_t decoded_bytes = decode_requests(decoder_, input.get_bytes(), batch, group_size);
   const std::span<Operation> operations = batch.get_operations();
   const std::span<const Request> requests = batch.get_requests();
+  if (initial_decoder.uploaded_bytes > 0 && !operations.empty()) {
+    attach_upload(operations.front());
+    call.progress.upload_bytes = initial_decoder.uploaded_bytes;
+  }
 
-  auto [state, index, work_bytes] =
-      execute_operations(input.get_bytes().substr(decoded_bytes), output, now, unix_now);
+  State& state = call.progress.state;
+  size_t index = execute_operations(call, input.get_bytes().substr(decoded_bytes));
   // These take locks and can block, which is not allowed during a CacheAccess.
-  if (state == State::kYielded && index < operations.size() && requests[index].is_control() &&
+  if (state == State::kYielded && !download_ && index < operations.size() && requests[index].is_control() &&
       requests[index].type != RequestType::kFlush) {
-    execute_control_request(requests[index], operations[index], output);
-    work_bytes_ += kControlRequestWorkBytes;
+    execute_control_request(requests[index], operations[index], call.output);
+    call.progress.work_bytes += kControlRequestWorkBytes;
     ++index;
   }
+  call.progress.request_count += index;
+  call.progress.work_bytes += index * kRequestWorkBytes;
+  if (initial_decoder.uploaded_bytes > 0 && index > 0) upload_ = {};
 
   if (index < operations.size()) {  // Rewinds to the first unexecuted request.
     decoder_ = initial_decoder;
     batch.clear();
     input.consume(decode_requests(decoder_, input.get_bytes(), batch, index));
-    return {state, index};
+    return;
   }
   input.consume(decoded_bytes);
+  if (download_ || state != State::kYielded) return;
   if (decoder_.is_closed) {
-    return {State::kClosed, index};
+    state = State::kClosed;
+  } else if (wants_upload(call.limits)) {
+    if (operations.empty() && decoded_bytes == 0) continue_upload(call);  // Otherwise in the next group.
+  } else if (index < group_size || input.empty()) {
+    state = State::kNeedsInput;
   }
-  return {index < group_size || input.empty() ? State::kNeedsInput : State::kYielded, index};
 }
 
-Session::Progress Session::execute_operations(std::string_view undecoded_input, ReplyBuffer& output,
-                                              TimePoint now, UnixSeconds unix_now) {
+size_t Session::execute_operations(Call& call, std::string_view undecoded_input) {
   const std::span<Operation> operations = context_.batch.get_operations();
   const std::span<const Request> requests = context_.batch.get_requests();
-  if (operations.empty()) {
-    return {State::kYielded};
-  }
-  ValueTransfer transfer(*this, output);
-  CacheAccess access(*context_.tenant.cache, context_.worker_index, remote_items_, now, unix_now, &transfer);
+  if (operations.empty() && !download_) return 0;
+  CacheAccess access = access_cache(call);
   access.prepare_operations(operations);
   for (const Operation& operation : operations) {
     if (operation.opcode > Opcode::kGet) context_.recent_writes.prefetch_key(operation.hash);
   }
-  State state = State::kYielded;
+  State& state = call.progress.state;
   size_t index = 0;
-  for (; index < operations.size() && has_budget(output); ++index) {
-    if (operations[index].opcode == Opcode::kGet && !is_restricted_) {
-      index = execute_plain_gets(access, index, output, unix_now);
-      if (index == operations.size() || !has_budget(output)) break;
+  while ((!download_ || queue_download(call, access)) && index < operations.size() && call.has_budget()) {
+    download_.reset();
+    if (operations[index].opcode == Opcode::kGet) {
+      index = execute_plain_gets(call, access, index);
+      if (index == operations.size() || !call.has_budget()) break;
     }
     const Operation& operation = operations[index];
+    OperationResult result{.status = Status::kOk};
     if (requests[index].is_control()) [[unlikely]] {
       if (requests[index].type != RequestType::kFlush) break;
       context_.tenant.record_flush_arrival(arrival_.get_arrival_time());
       access.flush_items(operation.expiry);
-      work_bytes_ += kMaxOutputBytes;  // Its cost grows with the tenant's pages.
-      encode_reply(requests[index], operation, {.status = Status::kOk}, unix_now, output);
-      continue;
+      call.progress.work_bytes += call.limits.work_bytes;  // Its cost grows with the tenant's pages.
+    } else {
+      result = execute_operation(access, operation);
     }
-    if (is_restricted_ && output.size() + work_bytes_ + operation.read_size_bound > kMaxRestrictedBytes) {
-      state = State::kNeedsMemory;
-      break;
-    }
-    const OperationResult result = execute_operation(access, operation);
     if (result.status == Status::kNeedsRemoteRead || result.status == Status::kWouldBlock) {
       state = result.status == Status::kWouldBlock ? State::kBlocked : State::kAwaitsRemote;
       break;
     }
     // A short request, such as touch or append, can copy a whole item.
     if (operation.opcode != Opcode::kGet && operation.opcode != Opcode::kSet) {
-      work_bytes_ += result.item.value.size();
+      call.progress.work_bytes += result.item.get_value_bytes();
     }
-    encode_reply(requests[index], operation, result, unix_now, output);
+    encode_reply(requests[index++], operation, result, call.unix_now, call.output);
+    if (std::optional<std::string> suffix = call.output.take_suffix()) {
+      download_ = {result.item.chain, result.item.chain_bytes, std::move(*suffix)};
+    }
   }
-  transfer.release_values();
-  if (state == State::kAwaitsRemote) {
-    start_remote_reads(access, undecoded_input, index);
-  } else if (index == operations.size()) {
-    transfer.discard_unread_value(operations.back());
+  send_referenced_values(call);
+  if (state == State::kAwaitsRemote && download_) {
+    start_value_read(call, access);
+  } else if (state == State::kAwaitsRemote) {
+    start_remote_reads(call, access, undecoded_input, index);
   }
-  return {state, index};
+  return index;
 }
 
 OperationResult Session::execute_operation(CacheAccess& access, const Operation& operation) {
@@ -220,39 +174,58 @@ OperationResult Session::execute_operation(CacheAccess& access, const Operation&
   return result;
 }
 
-size_t Session::execute_plain_gets(CacheAccess& access, size_t index, ReplyBuffer& output,
-                                   UnixSeconds unix_now) {
+bool Session::admit_mutation(uint64_t hash) {
+  const TimePoint flush_time = context_.tenant.get_flush_arrival_time();
+  return !arrival_.is_overtaken(context_.recent_writes.record_mutation(hash, arrival_.get_arrival_time())) &&
+         !arrival_.is_overtaken({flush_time, flush_time});
+}
+
+size_t Session::execute_plain_gets(Call& call, CacheAccess& access, size_t index) {
   RequestBatch& batch = context_.batch;
   const std::span<OperationResult> results = batch.get_results();
   size_t count = 0;
   do {
     const std::span<const Operation> operations = batch.get_operations().subspan(index);
-    count = access.execute_plain_gets(operations, results, kMaxOutputBytes - output.size() - work_bytes_);
+    count = access.execute_plain_gets(
+        operations, results,
+        std::min(call.get_remaining_bytes(), call.limits.output_bytes - call.output.size()));
     encode_replies(
-        {batch.get_requests().subspan(index, count), operations.first(count), results.first(count)}, unix_now,
-        output);
+        {batch.get_requests().subspan(index, count), operations.first(count), results.first(count)},
+        call.unix_now, call.output);
     index += count;
-  } while (count == results.size() && index < batch.size() && has_budget(output));
+  } while (count == results.size() && index < batch.size() && call.has_budget());
   return index;
 }
 
 // Decodes beyond the group, so that one round trip covers a whole multi-get or pipeline.
-void Session::start_remote_reads(CacheAccess& access, std::string_view undecoded_input, size_t first_index) {
+void Session::start_remote_reads(Call& call, CacheAccess& access, std::string_view undecoded_input,
+                                 size_t first_index) {
   RequestBatch& batch = context_.batch;
-  const size_t prepared_count = batch.size();
-  decode_requests(decoder_, undecoded_input, batch, RequestBatch::kCapacity);
-  const std::span<Operation> operations = batch.get_operations();
-  for (size_t index = prepared_count; index < operations.size(); index += kGroupSize) {
-    access.prepare_operations(operations.subspan(index, std::min(kGroupSize, operations.size() - index)));
+  size_t prepared_count = batch.size();
+  size_t byte_count = batch.get_operations()[first_index].read_size_bound;
+  size_t end_index = first_index + 1;
+  for (; end_index < RequestBatch::kCapacity; ++end_index) {
+    if (end_index == prepared_count) {
+      const size_t max_batch_size = std::min(prepared_count + kGroupSize, RequestBatch::kCapacity);
+      undecoded_input.remove_prefix(decode_requests(decoder_, undecoded_input, batch, max_batch_size));
+      if (batch.size() == prepared_count) break;
+      access.prepare_operations(batch.get_operations().subspan(std::exchange(prepared_count, batch.size())));
+    }
+    const size_t size_bound = batch.get_operations()[end_index].read_size_bound;
+    if (byte_count + size_bound > call.get_round_bytes()) break;
+    byte_count += size_bound;
   }
-  size_t end_index = is_restricted_ ? first_index + 1 : operations.size();
-  for (size_t byte_count = operations[first_index].read_size_bound; end_index < operations.size();
-       ++end_index) {
-    byte_count += operations[end_index].read_size_bound;
-    if (byte_count > kMaxRestrictedBytes) break;
-  }
-  access.start_remote_reads(operations.subspan(first_index, end_index - first_index), context_.page_reader,
-                            on_remote_complete_);
+  if (!reserve_remote_round(call, byte_count)) return;
+  access.start_remote_reads(batch.get_operations().subspan(first_index, end_index - first_index), byte_count,
+                            context_.page_reader, on_remote_complete_);
+  call.progress.work_bytes += get_remote_bytes();
+}
+
+bool Session::reserve_remote_round(Call& call, size_t byte_count) {
+  if (channel_.reserve_remote_bytes(byte_count)) return true;
+  drop_remote_items();
+  call.progress.state = State::kDeferred;
+  return false;
 }
 
 void Session::execute_control_request(const Request& request, const Operation& operation,

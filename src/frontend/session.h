@@ -3,6 +3,9 @@
 //
 // A session keeps no decoded requests between calls. When it has to stop, it leaves the unexecuted ones in
 // the input and decodes them again later, so that all connections of a worker share one RequestBatch.
+//
+// A large value is never buffered. It moves from the socket to the log while its command stays in the input,
+// and from the log to the socket as fast as that takes it.
 #pragma once
 
 #include <cstdint>
@@ -10,7 +13,9 @@
 #include <memory>
 #include <optional>
 #include <span>
+#include <string>
 
+#include "base/arithmetic.h"
 #include "cache/cache_access.h"
 #include "frontend/access_policy.h"
 #include "frontend/input_arrival.h"
@@ -34,10 +39,14 @@ struct SessionContext {
 // The session's access to its connection's socket. No method blocks.
 class ClientChannel {
  public:
-  // Sends or copies `replies`, and clears them.
-  virtual void send_replies(ReplyBuffer& replies) = 0;
-  // Fills `value` and then `terminator` with the bytes that follow the input. Returns false on an error.
-  virtual bool receive_value(std::span<char> value, std::span<char> terminator) = 0;
+  // Sends or copies `replies`, and clears them. Of their last `repeatable_bytes`, it drops instead of copying
+  // those that the socket does not take, and returns their number.
+  virtual size_t send_replies(ReplyBuffer& replies, size_t repeatable_bytes) = 0;
+  // The bytes that follow the input, and that receive_bytes can return at once.
+  virtual size_t count_readable_bytes() = 0;
+  virtual size_t receive_bytes(std::span<char> destination) = 0;
+  // Asks for the memory of a round of remote reads. After false, the session is called again later.
+  virtual bool reserve_remote_bytes(size_t byte_count) = 0;
   // Asks the kernel whether the client has closed the connection, or its sending half.
   virtual bool has_peer_closed() = 0;
 
@@ -45,35 +54,30 @@ class ClientChannel {
   ~ClientChannel() = default;
 };
 
-class Session {
+class Session final : private AccessClient {
  public:
   enum class State : uint8_t {
     kNeedsInput,    // The input has no complete request.
     kYielded,       // It has done the most that one call may, and requests may remain.
+    kDeferred,      // The same, because the channel has refused remote reads.
     kAwaitsRemote,  // Call nothing but the const methods until `on_remote_complete` has been called.
     kBlocked,       // The cache cannot execute the next request yet. See Cache::add_waiter.
-    kNeedsMemory,   // The next request reads a large item, and the call was restricted.
     kClosed,        // The output is the last.
   };
 
-  struct CallOptions {
-    // Replies and remote reads each stay within kMaxRestrictedBytes.
-    bool is_restricted = false;
-    // The channel can receive the missing bytes at once. Requires has_partial_set().
-    bool receives_value = false;
+  // One call ends at these. One request may exceed them.
+  struct Limits {
+    size_t work_bytes = 256 * kKiB;    // Bytes received and sent, plus Progress::work_bytes.
+    size_t output_bytes = 256 * kKiB;  // Replies that the channel may have to copy.
+    size_t input_bytes = 128 * kKiB;   // A longer incomplete value moves to the log, as a chained one does.
   };
 
   struct Progress {
     State state = State::kNeedsInput;
     size_t request_count = 0;
-    size_t work_bytes = 0;  // Work that the input and the output do not show, in copied bytes.
+    size_t work_bytes = 0;    // Work that the input and the output do not show, in copied bytes.
+    size_t upload_bytes = 0;  // The length of a value that has moved to the log, or is doing so.
   };
-
-  // One call ends once the output plus `work_bytes`, or the executed requests, reach these. One request may
-  // exceed the first.
-  static constexpr size_t kMaxOutputBytes = 256 * kKiB;
-  static constexpr size_t kMaxRequestsPerCall = 1024;
-  static constexpr size_t kMaxRestrictedBytes = 32 * kKiB;
 
   // `context` and `channel` outlive the session.
   Session(const SessionContext& context, ClientChannel& channel, std::function<void()> on_remote_complete);
@@ -81,42 +85,85 @@ class Session {
   // Consumes requests from `input` and appends their replies to `output`. Replies that refer to a value go to
   // the channel before the call returns, with everything before them.
   Progress process_requests(ByteBuffer& input, ReplyBuffer& output, TimePoint now, UnixSeconds unix_now,
-                            CallOptions options);
+                            const Limits& limits);
 
   // The caller keeps this up to date.
   InputArrival& get_arrival() { return arrival_; }
-  // True if the incomplete request is a set whose value can be received straight into the cache.
-  bool has_partial_set() const { return decoder_.has_partial_set; }
+  bool has_upload() const { return decoder_.uploaded_bytes > 0; }
   // The bytes that the incomplete request lacks, or 0 if that is not known.
   size_t get_missing_bytes() const { return decoder_.missing_bytes; }
-  size_t get_remote_bytes() const { return remote_items_.get_byte_count(); }
+  size_t get_remote_bytes() const { return access_state_.get_byte_count(); }
+  // They are read again when they are needed.
+  void drop_remote_items() { access_state_.discard_remote_reads(); }
   // True if the session authenticated with a credential that the context's policy no longer has.
   bool has_revoked_credential() const;
 
  private:
-  class ValueTransfer;
+  // The rest of a reply whose value is a chain.
+  struct Download {
+    size_t get_total_bytes() const { return value_bytes + suffix.size(); }
 
-  bool has_budget(const ReplyBuffer& output) const { return output.size() + work_bytes_ < kMaxOutputBytes; }
-  Progress process_group(ByteBuffer& input, ReplyBuffer& output, TimePoint now, UnixSeconds unix_now);
-  // Executes the batch up to a request that has to wait, or that needs execute_control_request.
-  Progress execute_operations(std::string_view undecoded_input, ReplyBuffer& output, TimePoint now,
-                              UnixSeconds unix_now);
+    ChainReference chain;
+    uint32_t value_bytes = 0;
+    std::string suffix;       // Follows the value.
+    size_t offset = 0;        // In the value and the suffix, of the first byte that the output lacks.
+    size_t queued_bytes = 0;  // At the end of the output.
+  };
+
+  // The arguments and the progress of one process_requests.
+  struct Call {
+    size_t get_remaining_bytes() const {
+      return subtract_saturating(limits.work_bytes, output.size() + transferred_bytes + progress.work_bytes);
+    }
+    // Several turns' worth, so that a long reply needs few round trips.
+    size_t get_round_bytes() const { return 4 * limits.output_bytes; }
+    bool has_budget() const { return get_remaining_bytes() > 0 && output.size() < limits.output_bytes; }
+
+    ByteBuffer& input;
+    ReplyBuffer& output;
+    const TimePoint now;
+    const UnixSeconds unix_now;
+    const Limits& limits;
+    Progress progress{.state = State::kYielded};
+    size_t transferred_bytes = 0;
+  };
+
+  // session.cpp
+  CacheAccess access_cache(const Call& call);
+  void process_group(Call& call);
+  // Executes the batch up to a request that has to wait, or that needs execute_control_request. Returns the
+  // number of executed requests.
+  size_t execute_operations(Call& call, std::string_view undecoded_input);
   OperationResult execute_operation(CacheAccess& access, const Operation& operation);
+  bool admit_mutation(uint64_t hash) override;
   // Executes the run of gets at `index` that CacheAccess::execute_plain_gets accepts, and returns its end.
-  // Requires has_budget.
-  size_t execute_plain_gets(CacheAccess& access, size_t index, ReplyBuffer& output, UnixSeconds unix_now);
-  void start_remote_reads(CacheAccess& access, std::string_view undecoded_input, size_t first_index);
+  size_t execute_plain_gets(Call& call, CacheAccess& access, size_t index);
+  void start_remote_reads(Call& call, CacheAccess& access, std::string_view undecoded_input,
+                          size_t first_index);
+  // Returns false, and defers the call, if the reads have to wait.
+  bool reserve_remote_round(Call& call, size_t byte_count);
   void execute_control_request(const Request& request, const Operation& operation, ReplyBuffer& output);
   bool authenticate_client(const Operation& credentials);
+
+  // session_values.cpp
+  bool wants_upload(const Limits& limits) const;
+  // Moves what has arrived of the incomplete request's value to the log.
+  void continue_upload(Call& call);
+  void attach_upload(Operation& operation);
+  // Adds as much of the download to the output as the call may. Returns true if that is the rest of it.
+  bool queue_download(Call& call, CacheAccess& access);
+  // Must precede the end of a CacheAccess, and its remote reads.
+  void send_referenced_values(Call& call);
+  void start_value_read(Call& call, CacheAccess& access);
 
   const SessionContext& context_;
   ClientChannel& channel_;
   std::function<void()> on_remote_complete_;
   DecoderState decoder_;
-  RemoteItems remote_items_;
+  AccessState access_state_;
   InputArrival arrival_;
-  size_t work_bytes_ = 0;       // Of the current call.
-  bool is_restricted_ = false;  // Likewise.
+  ValueUpload upload_;  // While has_upload().
+  std::optional<Download> download_;
   std::optional<CredentialDigest> credential_;
 };
 

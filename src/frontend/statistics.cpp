@@ -42,6 +42,7 @@ class StatisticsCollector {
     add_statistic("memtide_buffered_bytes", counters_.connections.buffered_bytes);
     add_statistic("memtide_denied_connections", counters_.connections.denied_connections);
     add_statistic("memtide_evicted_connections", counters_.connections.evicted_connections);
+    add_statistic("idle_kicks", counters_.connections.idle_connections);
     add_statistic("memtide_abandoned_writes", counters_.connections.abandoned_writes);
   }
 
@@ -60,6 +61,8 @@ class StatisticsCollector {
     add_statistic("auth_enabled_sasl", has_credentials);
     add_statistic("auth_enabled_ascii", has_credentials);
     add_statistic("item_size_max", tenant_.cache->get_max_value_bytes());
+    add_statistic("idle_timeout",
+                  std::chrono::ceil<std::chrono::seconds>(config_.idle_timeout.value_or(Duration())).count());
     add_statistic("flush_enabled", "yes");
     add_statistic("lru_crawler", "no");
     add_statistic("ssl_enabled", "no");

@@ -19,6 +19,7 @@ struct alignas(kCacheLineBytes) WorkerCounters {
   std::atomic<uint32_t> open_connections{0};     // The acceptor increments it and the worker decrements it.
   SingleWriterCounter<uint64_t> buffered_bytes;  // Decreases by unsigned wraparound.
   SingleWriterCounter<uint64_t> evicted_connections;
+  SingleWriterCounter<uint64_t> idle_connections;
   SingleWriterCounter<uint64_t> abandoned_writes;
   SingleWriterCounter<uint64_t> authentication_commands;
   SingleWriterCounter<uint64_t> authentication_failures;

@@ -14,16 +14,13 @@
 namespace memtide {
 namespace {
 
-// For the connection buffers of all workers. Each tenant adds a share of its size.
-constexpr size_t kBaseBufferBudgetBytes = 4 * kMiB;
 constexpr int kMaxEventsPerPoll = 256;
 // The longest wait in the worker's own epoll set, and the time after which it visits the io_context.
 constexpr std::chrono::milliseconds kServiceInterval{5};
 
 }  // namespace
 
-Worker::Worker(uint32_t index, uint32_t worker_count, const PageReaderFactory& make_page_reader,
-               RecentWrites& recent_writes)
+Worker::Worker(uint32_t index, const PageReaderFactory& make_page_reader, RecentWrites& recent_writes)
     : index_(index),
       recent_writes_(recent_writes),
       epoll_set_(io_context_, epoll_create1(EPOLL_CLOEXEC)),
@@ -33,7 +30,6 @@ Worker::Worker(uint32_t index, uint32_t worker_count, const PageReaderFactory& m
   if (epoll_ctl(epoll_set_.native_handle(), EPOLL_CTL_ADD, interrupt_descriptor_, &event) != 0) {
     throw std::system_error(errno, std::system_category(), "cannot create a worker's eventfd");
   }
-  buffers_.pool.update_budget(0, kBaseBufferBudgetBytes / worker_count);
   wait_for_sockets();
   thread_ = std::thread([this] {
     pthread_setname_np(pthread_self(), "worker");
@@ -62,7 +58,7 @@ void Worker::schedule_group(ConnectionGroup& group) {
 void Worker::serve_clients() {
   is_service_pending_ = true;
   const TimePoint deadline = Clock::now() + kServiceInterval;
-  buffers_.wall_clock_offset = measure_wall_clock_offset();
+  state_.wall_clock_offset = measure_wall_clock_offset();
   bool is_active = true;
   for (bool may_continue = true; may_continue;) {
     const bool may_block = runnable_groups_.empty() && suspended_count_ == 0;
@@ -79,22 +75,25 @@ void Worker::serve_clients() {
   }
 }
 
+// Takes all pending events, so that the queues' levels and not the kernel's list decide who is served first.
 bool Worker::poll_sockets(int timeout_milliseconds) {
   std::array<epoll_event, kMaxEventsPerPoll> events;
-  const TimePoint start_time = Clock::now();
-  const int event_count =
-      epoll_wait(epoll_set_.native_handle(), events.data(), kMaxEventsPerPoll, timeout_milliseconds);
   bool is_interrupted = false;
-  for (int index = 0; index < event_count; ++index) {
-    if (auto* entry = static_cast<ConnectionGroup::Entry*>(events[index].data.ptr)) {
-      entry->group.handle_events(*entry, events[index].events);
-    } else {
-      eventfd_t interrupt_count = 0;
-      eventfd_read(interrupt_descriptor_, &interrupt_count);
-      is_interrupted = true;
+  for (int event_count = kMaxEventsPerPoll; event_count == kMaxEventsPerPoll;) {
+    const TimePoint start_time = Clock::now();
+    event_count = epoll_wait(epoll_set_.native_handle(), events.data(), kMaxEventsPerPoll,
+                             std::exchange(timeout_milliseconds, 0));
+    for (int index = 0; index < event_count; ++index) {
+      if (auto* entry = static_cast<ConnectionGroup::Entry*>(events[index].data.ptr)) {
+        entry->group.handle_events(*entry, events[index].events);
+      } else {
+        eventfd_t interrupt_count = 0;
+        eventfd_read(interrupt_descriptor_, &interrupt_count);
+        is_interrupted = true;
+      }
     }
+    if (event_count >= 0 && event_count < kMaxEventsPerPoll) state_.poll_time = start_time;
   }
-  if (event_count >= 0 && event_count < kMaxEventsPerPoll) buffers_.poll_time = start_time;
   return !is_interrupted;
 }
 

@@ -24,8 +24,7 @@ namespace memtide {
 
 class Worker {
  public:
-  Worker(uint32_t index, uint32_t worker_count, const PageReaderFactory& make_page_reader,
-         RecentWrites& recent_writes);
+  Worker(uint32_t index, const PageReaderFactory& make_page_reader, RecentWrites& recent_writes);
   // Stops the thread. Requires that the worker has no ConnectionGroup.
   ~Worker();
   Worker(const Worker&) = delete;
@@ -36,7 +35,7 @@ class Worker {
   PageReader& get_page_reader() { return *page_reader_; }
   RequestBatch& get_batch() { return batch_; }
   RecentWrites& get_recent_writes() { return recent_writes_; }
-  WorkerBuffers& get_buffers() { return buffers_; }
+  WorkerState& get_state() { return state_; }
 
   // Runs `task` on the worker's thread without delay. Tasks run in order.
   template <typename Task>
@@ -69,7 +68,7 @@ class Worker {
   const int interrupt_descriptor_;  // An eventfd in epoll_set_.
   std::unique_ptr<PageReader> page_reader_;
   RequestBatch batch_;
-  WorkerBuffers buffers_;
+  WorkerState state_;
   IntrusiveQueue<ConnectionGroup> runnable_groups_;
   size_t suspended_count_ = 0;
   bool is_service_pending_ = false;  // serve_clients is posted or running.

@@ -18,6 +18,7 @@ struct Body {
   std::string_view extras;
   std::string_view key;
   std::string_view value;
+  const Item* item = nullptr;  // Has the value instead.
 };
 
 template <typename Integer>
@@ -162,7 +163,8 @@ void add_command(DecodeContext& context, Request request, uint64_t cas, const Bo
 
 void encode_packet(const Request& request, uint16_t status, const Body& body, uint64_t cas,
                    ReplyBuffer& output) {
-  const size_t body_bytes = body.extras.size() + body.key.size() + body.value.size();
+  const ValueView value = body.item != nullptr ? body.item->get_value() : ValueView{body.value};
+  const size_t body_bytes = body.extras.size() + body.key.size() + value.size();
   const BinaryHeader header{.magic = kBinaryResponseMagic,
                             .opcode = request.binary_opcode,
                             .key_bytes = static_cast<uint16_t>(body.key.size()),
@@ -172,11 +174,11 @@ void encode_packet(const Request& request, uint16_t status, const Body& body, ui
                             .body_bytes = static_cast<uint32_t>(body_bytes),
                             .opaque = request.binary_opaque,
                             .cas = cas};
-  char* cursor = output.reserve_reply(sizeof(header) + body.extras.size() + body.key.size(), body.value);
+  char* cursor = output.reserve_reply(sizeof(header) + body.extras.size() + body.key.size(), value.bytes);
   std::memcpy(cursor, &header, sizeof(header));
   cursor = write_bytes(cursor + sizeof(header), body.extras);
   cursor = write_bytes(cursor, body.key);
-  output.commit_reply(output.write_value(cursor, body.value));
+  output.commit_reply(output.write_value(cursor, value));
 }
 
 void encode_status(const Request& request, const BinaryStatus& status, ReplyBuffer& output) {
@@ -213,9 +215,8 @@ void encode_retrieval_reply(const Request& request, std::string_view key, const 
   key = traits.returns_key ? key : std::string_view();
   if (result.status == Status::kOk) {
     const uint32_t flags = boost::endian::native_to_big(result.item.client_flags);
-    const std::string_view value =
-        traits.command == BinaryCommand::kTouch ? std::string_view() : result.item.value;
-    encode_packet(request, kBinaryOk.code, {view_bytes(flags), key, value}, result.item.cas, output);
+    const Item* item = traits.command == BinaryCommand::kTouch ? nullptr : &result.item;
+    encode_packet(request, kBinaryOk.code, {view_bytes(flags), key, {}, item}, result.item.cas, output);
   } else if (!request.is_quiet) {
     const std::string_view message = traits.returns_key ? std::string_view() : kBinaryNotFound.message;
     encode_packet(request, kBinaryNotFound.code, {.key = key, .value = message}, 0, output);
@@ -270,23 +271,21 @@ bool decode_binary_request(DecodeContext& context) {
     return close_with_error(context, request, kBinaryInvalidArguments);
   }
   const bool is_oversized = value_bytes > state.max_value_bytes;
-  const size_t packet_bytes = sizeof(header) + value_offset + (is_oversized ? 0 : value_bytes);
-  const bool is_complete = context.require_bytes(packet_bytes);
-  if (context.input.size() < sizeof(header) + value_offset) {
+  if (!context.require_bytes(sizeof(header) + value_offset)) {
     return false;
   }
-  const std::string_view bytes = context.input.substr(sizeof(header), packet_bytes - sizeof(header));
-  const Body body{bytes.substr(0, header.extras_bytes), bytes.substr(header.extras_bytes, key_bytes),
-                  bytes.substr(value_offset)};
-  if (!is_complete) {
-    if (traits.opcode != Opcode::kSet || header.cas != 0) {
+  const std::string_view bytes = context.input.substr(sizeof(header), value_offset);
+  Body body{bytes.substr(0, header.extras_bytes), bytes.substr(header.extras_bytes)};
+  if (!is_oversized && value_bytes > 0) {
+    const auto value = context.require_value(sizeof(header) + value_offset, value_bytes, 0);
+    if (!value) {
+      if (is_sasl) state.value_bytes = 0;  // It is no storage command.
+      decode_operation(traits, header.cas, body, context.batch, context.batch.stage_request().operation);
       return false;
     }
-    Operation operation;
-    decode_operation(traits, 0, body, context.batch, operation);
-    return context.try_add_partial_set(sizeof(header) + value_offset, value_bytes, request, operation);
+    body.value = *value;
   }
-  context.input.remove_prefix(packet_bytes);
+  context.input.remove_prefix(sizeof(header) + value_offset + body.value.size());
   if (is_oversized) {
     state.discard_bytes = value_bytes;
     add_fixed_reply(context.batch, request, kBinaryTooLarge,

@@ -6,6 +6,12 @@
 
 namespace memtide {
 
+void ByteBuffer::erase(size_t offset, size_t byte_count) {
+  char* gap = storage_.get() + begin_ + offset;
+  std::memmove(gap, gap + byte_count, size() - offset - byte_count);
+  end_ -= byte_count;
+}
+
 void ByteBuffer::ensure_capacity(size_t byte_count) {
   const std::string_view contents = get_bytes();
   if (contents.size() + byte_count <= capacity_) {

@@ -39,6 +39,8 @@ class ByteBuffer {
       clear();
     }
   }
+  // Removes `byte_count` bytes at `offset`.
+  void erase(size_t offset, size_t byte_count);
   void clear() { begin_ = end_ = 0; }
   // Clears the buffer and frees its storage.
   void release() { *this = ByteBuffer(); }

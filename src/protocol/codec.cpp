@@ -26,29 +26,6 @@ void discard_body(DecodeContext& context) {
 
 }  // namespace
 
-bool DecodeContext::try_add_partial_set(size_t value_offset, size_t value_bytes, const Request& request,
-                                        Operation operation) {
-  operation.value = input.substr(value_offset);
-  const bool is_conditional = operation.options != nullptr && operation.options->expected_cas;
-  if (operation.opcode != Opcode::kSet || is_conditional || operation.value.size() >= value_bytes) {
-    return false;
-  }
-  if (!state.decodes_partial_set) {
-    state.has_partial_set = true;
-    return false;
-  }
-  OperationOptions& options = batch.add_options();
-  if (operation.options != nullptr) {
-    options = *operation.options;
-  }
-  options.unread_value_bytes = static_cast<uint32_t>(value_bytes - operation.value.size());
-  operation.options = &options;
-  batch.add_request(request, operation);
-  state.missing_bytes = 0;
-  input = {};
-  return true;
-}
-
 size_t decode_requests(DecoderState& state, std::string_view input, RequestBatch& batch,
                        size_t max_batch_size) {
   if (state.protocol == WireProtocol::kUnknown && !input.empty()) {
@@ -56,7 +33,7 @@ size_t decode_requests(DecoderState& state, std::string_view input, RequestBatch
     state.protocol = is_binary ? WireProtocol::kBinary : WireProtocol::kText;
   }
   state.missing_bytes = 0;
-  state.has_partial_set = false;
+  state.value_bytes = 0;
   DecodeContext context{state, input, batch};
   bool has_progressed = true;
   while (has_progressed && !context.input.empty() && batch.size() < max_batch_size && !state.is_closed) {

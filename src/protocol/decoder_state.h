@@ -17,12 +17,16 @@ struct DecoderState {
   uint32_t max_value_bytes = 0;
   bool requires_authentication = false;  // Only requests that authenticate are decoded.
   bool offers_authentication = false;    // SASL commands exist.
-  bool decodes_partial_set = false;      // The input is one partial set, and the rest of it can be received.
+  // The first bytes of the first request's value, which the caller has removed from the input. That request
+  // is decoded, with an empty value, only when this is the whole value. The decoder then resets it.
+  uint32_t uploaded_bytes = 0;
 
   WireProtocol protocol = WireProtocol::kUnknown;  // The connection's first byte decides.
   bool is_closed = false;                          // After quit or an unrecoverable error.
-  // The incomplete request is an unconditional set that lacks part of its value.
-  bool has_partial_set = false;
+  // If the incomplete request is a storage command with all of its parameters: where its value starts in the
+  // undecoded input, and its length. RequestBatch::get_staged_operation has the parameters.
+  uint32_t value_offset = 0;
+  uint32_t value_bytes = 0;
   uint32_t missing_bytes = 0;  // Of the incomplete request, if its length is known.
   uint32_t scanned_bytes = 0;  // Prefix of the incomplete line that has no line feed.
   uint64_t discard_bytes = 0;  // Rest of the body of a refused request, with a data block's line end.
@@ -51,10 +55,20 @@ struct DecodeContext {
     return true;
   }
 
-  // Call for an incomplete storage command whose value starts at `value_offset` in `input`. Returns true if
-  // it added the command with `unread_value_bytes`, and consumed the input.
-  bool try_add_partial_set(size_t value_offset, size_t value_bytes, const Request& request,
-                           Operation operation);
+  // Call for a staged storage command whose value starts at `value_offset` in `input`. Returns the part of
+  // the value that is in `input`, or nothing if the command cannot be decoded yet.
+  std::optional<std::string_view> require_value(size_t value_offset, uint32_t value_bytes,
+                                                size_t terminator_bytes) {
+    const uint32_t byte_count = value_bytes - state.uploaded_bytes;
+    if (!require_bytes(value_offset + byte_count + terminator_bytes) ||
+        (state.uploaded_bytes > 0 && byte_count > 0)) {
+      state.value_offset = static_cast<uint32_t>(value_offset);
+      state.value_bytes = value_bytes;
+      return std::nullopt;
+    }
+    state.uploaded_bytes = 0;
+    return input.substr(value_offset, byte_count);
+  }
 };
 
 }  // namespace memtide

@@ -53,7 +53,7 @@ char* write_item_flag(char* cursor, char flag, const OperationResult& result, in
     case 'h':
       return write_bytes(cursor, result.was_accessed ? "1" : "0");
     case 's':
-      return write_number(cursor, result.item.value.size());
+      return write_number(cursor, result.item.get_value_bytes());
     case 't':
       return write_number(cursor, ttl);
     default:
@@ -121,10 +121,11 @@ const char* get_return_code(RequestType type, Status status) {
     return;
   }
   const Item& item = result.item;
-  append_line(output, fmt::format("ME {} exp={} la={} cas={} fetch={} cls=1 size={}",
-                                  request.text.substr(0, request.encoded_key_bytes),
-                                  get_remaining_ttl(item.expiry, now), result.idle_seconds, item.cas,
-                                  result.was_accessed ? "yes" : "no", item.key.size() + item.value.size()));
+  append_line(output,
+              fmt::format("ME {} exp={} la={} cas={} fetch={} cls=1 size={}",
+                          request.text.substr(0, request.encoded_key_bytes),
+                          get_remaining_ttl(item.expiry, now), result.idle_seconds, item.cas,
+                          result.was_accessed ? "yes" : "no", item.key.size() + item.get_value_bytes()));
 }
 
 }  // namespace
@@ -145,10 +146,10 @@ void encode_meta_reply(const Request& request, const Operation& operation, const
   if (request.is_quiet && result.status == quiet_status && !(has_value && result.was_autovivified)) {
     return;
   }
-  const std::string_view value = has_value ? result.item.value : std::string_view();
+  const ValueView value = has_value ? result.item.get_value() : ValueView();
   // The key and the opaque token come from `text`. The length and each of six flags add a number.
   constexpr size_t kMaxFramingBytes = 32 + 7 * (2 + kMaxNumberBytes);
-  char* cursor = output.reserve_reply(kMaxFramingBytes + request.text.size(), value);
+  char* cursor = output.reserve_reply(kMaxFramingBytes + request.text.size(), value.bytes);
   cursor = has_value ? write_short_number(write_bytes(cursor, "VA "), static_cast<uint32_t>(value.size()))
                      : write_bytes(cursor, {get_return_code(request.type, result.status), 2});
   cursor = write_bytes(write_flags(cursor, request, operation, result, now), kLineEnd);

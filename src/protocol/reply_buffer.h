@@ -4,10 +4,14 @@
 
 #include <algorithm>
 #include <cstddef>
+#include <optional>
+#include <string>
 #include <string_view>
+#include <utility>
 #include <vector>
 
 #include "base/types.h"
+#include "cache/command/operation.h"
 #include "protocol/byte_buffer.h"
 
 namespace memtide {
@@ -32,7 +36,24 @@ class ReplyBuffer {
     add_reference(cursor, value);
     return cursor;
   }
+  // As write_value. The value of a chain is left out: see take_suffix.
+  char* write_value(char* cursor, const ValueView& value) {
+    if (value.chain == nullptr) [[likely]] {
+      return write_value(cursor, value.bytes);
+    }
+    gap_offset_ = cursor - bytes_.get_bytes().data();
+    return cursor;
+  }
   void commit_reply(const char* cursor) { bytes_.commit_tail(cursor); }
+
+  // If the last reply lacks a chain's value, removes and returns what follows that value.
+  std::optional<std::string> take_suffix() {
+    if (!gap_offset_) return std::nullopt;
+    std::string suffix(bytes_.get_bytes().substr(*gap_offset_));
+    bytes_.erase(*std::exchange(gap_offset_, std::nullopt), suffix.size());
+    return suffix;
+  }
+  void append_value(std::string_view value) { commit_reply(write_value(reserve_reply(0, value), value)); }
 
   // Calls `visit` with each contiguous part of the contents, in order. A part can be empty.
   template <typename Visitor>
@@ -66,6 +87,7 @@ class ReplyBuffer {
   ByteBuffer bytes_;
   std::vector<Reference> references_;
   size_t referenced_bytes_ = 0;
+  std::optional<size_t> gap_offset_;  // In bytes_.
 };
 
 }  // namespace memtide

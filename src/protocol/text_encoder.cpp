@@ -23,11 +23,11 @@ void encode_value(const Request& request, std::string_view key, const Item& item
   char* cursor = output.reserve_reply(kMaxFramingBytes + key.size(), item.value);
   cursor = write_key(write_bytes(cursor, "VALUE "), key);
   cursor = write_short_number(write_bytes(cursor, " "), item.client_flags);
-  cursor = write_short_number(write_bytes(cursor, " "), static_cast<uint32_t>(item.value.size()));
+  cursor = write_short_number(write_bytes(cursor, " "), static_cast<uint32_t>(item.get_value_bytes()));
   if (request.type == RequestType::kTextGetWithCas) {
     cursor = write_number(write_bytes(cursor, " "), item.cas);
   }
-  cursor = output.write_value(write_bytes(cursor, kLineEnd), item.value);
+  cursor = output.write_value(write_bytes(cursor, kLineEnd), item.get_value());
   output.commit_reply(write_bytes(cursor, kLineEnd));
 }
 
@@ -80,7 +80,7 @@ void encode_text_reply(const Request& request, const Operation& operation, const
                        ReplyBuffer& output) {
   if (request.is_text_get()) {
     encode_get_reply(request, operation, result, output);
-  } else if (!request.is_quiet || result.status == Status::kReceiveFailed) {  // The latter ends the session.
+  } else if (!request.is_quiet) {
     append_line(output, get_reply_line(request, result));
   }
 }

@@ -144,21 +144,21 @@ inline bool has_numeric_token(std::string_view text) {
 [[gnu::always_inline]] inline bool add_storage_request(DecodeContext& context, const CommandLine& line,
                                                        uint32_t value_bytes, RequestBatch::Slot slot) {
   const auto [request, operation] = slot;
-  const size_t block_bytes = value_bytes + kLineEnd.size();
   if (value_bytes > context.state.max_value_bytes) {
     const bool hides_errors = request.is_quiet && request.type == RequestType::kTextStore;
     return skip_data_block(context, line, value_bytes, kValueTooLarge, hides_errors,
                            make_oversized_store_operation(operation));
   }
-  if (!context.require_bytes(line.total_bytes + block_bytes)) {
-    return context.try_add_partial_set(line.total_bytes, value_bytes, request, operation);
+  const auto value = context.require_value(line.total_bytes, value_bytes, kLineEnd.size());
+  if (!value) {
+    return false;
   }
-  const std::string_view block = context.input.substr(line.total_bytes, block_bytes);
-  context.input.remove_prefix(line.total_bytes + block_bytes);
-  if (!block.ends_with(kLineEnd)) {
+  const std::string_view terminator = context.input.substr(line.total_bytes + value->size(), kLineEnd.size());
+  context.input.remove_prefix(line.total_bytes + value->size() + kLineEnd.size());
+  if (terminator != kLineEnd) {
     return close_with_error(context, kBadDataChunk);
   }
-  operation.value = block.substr(0, value_bytes);
+  operation.value = *value;
   context.batch.commit_request();
   return true;
 }
@@ -170,8 +170,6 @@ inline std::string_view get_error_line(Status status) {
       return "CLIENT_ERROR cannot increment or decrement non-numeric value";
     case Status::kTooLarge:
       return kValueTooLarge;
-    case Status::kReceiveFailed:
-      return kBadDataChunk;
     case Status::kUnavailable:
       return "SERVER_ERROR item is temporarily unavailable";
     case Status::kOutOfMemory:

@@ -59,7 +59,7 @@ TEST_P(BinaryProtocolTest, OversizedValueRemovesTheOldOne) {
   EXPECT_THAT(exchange_packets({{.opcode = 0x11,
                                  .extras = make_store_extras(0, 0),
                                  .key = "k",
-                                 .value = std::string(99'999, 'v')}}),
+                                 .value = std::string(300'000, 'v')}}),
               ElementsAre(Packet{.opcode = 0x11, .status = 3, .value = "Too large."}));
   EXPECT_EQ(fetch_status(), 1);
 }

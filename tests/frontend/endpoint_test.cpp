@@ -84,6 +84,16 @@ class EndpointTest : public testing::Test {
   TenantConfig config_{.name = "carts"};
   CacheHarness harness_{kTieredCache};
   CacheHarness large_harness_{{.page_bytes = kMiB, .local_pages = 32}};
+  // Serves the writers that wait for space.
+  std::jthread maintenance_thread_{[this](const std::stop_token& stop) {
+    while (!stop.stop_requested()) {
+      if (large_harness_.get_cache().has_stalled_writer()) {
+        large_harness_.serve_blocked_client();
+      } else {
+        std::this_thread::sleep_for(milliseconds(1));
+      }
+    }
+  }};
   ReadGate gate_;
   Frontend frontend_{NodeConfig{}, [this](boost::asio::io_context& context) {
                        return std::make_unique<GatedReader>(context, harness_.get_network(), gate_);
@@ -171,25 +181,64 @@ TEST_F(EndpointTest, RemovalWaitsForPendingRemoteReads) {
 TEST_F(EndpointTest, SlowReaderIsBackpressuredAndLosesNothing) {
   const TcpClient reader(large_port_);
   reader.send_bytes(make_large_retrieval(200));
-  ASSERT_TRUE(wait_until([&] { return large_endpoint_->get_counters().buffered_bytes > 1000; }));
+  ASSERT_TRUE(wait_until([&] { return large_endpoint_->get_counters().bytes_written > 1000; }));
   EXPECT_EQ(TcpClient(large_port_).send_request("mn\r\n"), "MN\r\n");
-  EXPECT_LT(large_endpoint_->get_counters().buffered_bytes, kMiB);
+  EXPECT_LT(large_endpoint_->get_counters().buffered_bytes, 65 * kKiB);
   EXPECT_EQ(reader.receive_until("END\r\n").size(), (200 * 500'020) + 5);
 }
 
-TEST_F(EndpointTest, StalledConnectionsAreEvictedWithinTheBufferBound) {
+TEST_F(EndpointTest, StalledWritersHoldNoBuffersAndAreNotClosed) {
+  const std::string request = fmt::format("ms k 900000\r\n{}\r\n", std::string(900'000, 'v'));
+  std::deque<TcpClient> stalled;
+  for (int index = 0; index < 20; ++index)
+    stalled.emplace_back(large_port_).send_bytes(request.substr(0, 450'000));
+  ASSERT_TRUE(wait_until([&] { return large_endpoint_->get_counters().bytes_read == 20 * 450'000; }));
+  EXPECT_EQ(TcpClient(large_port_).send_request("mn\r\n"), "MN\r\n");
+  EXPECT_LE(large_endpoint_->get_counters().buffered_bytes, 20 * 16 * kKiB);
+  for (const TcpClient& client : stalled) EXPECT_EQ(client.send_request(request.substr(450'000)), "HD\r\n");
+}
+
+TEST_F(EndpointTest, LongLinesTakeTurnsAndOnlyAStalledOneIsClosed) {
   config_.max_buffered_bytes = 4 * kMiB;
   large_endpoint_->update_config(config_);
-  std::deque<TcpClient> stalled;
-  for (int index = 0; index < 7; ++index)
-    stalled.emplace_back(large_port_).send_bytes("set k 0 0 900000\r\npartial");
+  std::string line = "get";
+  for (int index = 0; index < 10'000; ++index) line += fmt::format(" {:0199}", index);
+  const TcpClient stalled(large_port_);
+  stalled.send_bytes(line);
+  ASSERT_TRUE(wait_until([&] { return large_endpoint_->get_counters().bytes_read == line.size(); }));
+  std::vector<std::future<std::string>> replies(16);
+  for (auto& reply : replies) {
+    reply =
+        std::async(std::launch::async, [&] { return TcpClient(large_port_).send_request(line + "\r\n"); });
+  }
   EXPECT_TRUE(wait_until([&] {
+    EXPECT_EQ(TcpClient(large_port_).send_request("mn\r\n"), "MN\r\n");
     const ConnectionCounters counters = large_endpoint_->get_counters();
-    EXPECT_LE(counters.buffered_bytes, config_.max_buffered_bytes);
-    EXPECT_EQ(TcpClient(port_).send_request("mn\r\n"), "MN\r\n");
-    return counters.evicted_connections >= 3;
+    EXPECT_LT(counters.buffered_bytes, 6 * kMiB);
+    return counters.evicted_connections > 0;
   }));
-  EXPECT_EQ(TcpClient(large_port_).send_request("mn\r\n"), "MN\r\n");
+  EXPECT_EQ(stalled.receive_until_closed(), "");
+  for (auto& reply : replies) EXPECT_EQ(reply.get(), "END\r\n");
+}
+
+TEST_F(EndpointTest, IdleTimeoutSparesActiveAndSuspendedConnections) {
+  store_remote_item();
+  gate_.is_open = false;
+  const TcpClient suspended(port_);
+  suspended.send_bytes("mg remote v\r\n");
+  ASSERT_TRUE(wait_until([&] { return gate_.started_count == 1; }));
+  const TcpClient idle(port_);
+  const TcpClient active(port_);
+  EXPECT_EQ(idle.send_request("mn\r\nmg"), "MN\r\n");
+  config_.idle_timeout = std::chrono::seconds(1);
+  endpoint_->update_config(config_);
+  ASSERT_TRUE(wait_until([&] {
+    EXPECT_EQ(active.send_request("mn\r\n"), "MN\r\n");
+    return endpoint_->get_counters().idle_connections == 1;
+  }));
+  EXPECT_EQ(idle.receive_until_closed(), "");
+  gate_.is_open = true;
+  EXPECT_EQ(suspended.receive_until("r\r\n"), "VA 1\r\nr\r\n");
 }
 
 TEST_F(EndpointTest, ConcurrentLargeWritesAboveTheBufferBoundAllSucceed) {
@@ -209,11 +258,11 @@ TEST_F(EndpointTest, IncompleteLargeSetDelaysNobodyAndIsNotVisible) {
   const std::string value = std::string(450'000, 'a') + std::string(450'000, 'b');
   EXPECT_EQ(reader.send_request("ms k 3\r\nold\r\n"), "HD\r\n");
   writer.send_bytes("ms k 900000\r\n" + value.substr(0, 500'000));
-  ASSERT_TRUE(wait_until([&] { return large_endpoint_->get_counters().buffered_bytes >= value.size(); }));
+  ASSERT_TRUE(wait_until([&] { return large_endpoint_->get_counters().bytes_read > 500'000; }));
   EXPECT_EQ(reader.send_request("mg k v\r\n", "old\r\n"), "VA 3\r\nold\r\n");
   EXPECT_EQ(writer.send_request(value.substr(500'000) + "\r\n"), "HD\r\n");
   EXPECT_TRUE(reader.send_request("mg k v\r\n", "b\r\n") == "VA 900000\r\n" + value + "\r\n");
-  EXPECT_EQ(writer.send_request("mn\r\n"), "MN\r\n");  // The low-water mark has been reset.
+  EXPECT_EQ(writer.send_request("mn\r\n"), "MN\r\n");
 }
 
 TEST_F(EndpointTest, ConnectionThatEndsWithinALargeSetIsClosed) {
@@ -235,40 +284,43 @@ TEST_F(EndpointTest, LargeConditionalStoresAndBadTerminatorsKeepTheirMeaning) {
   EXPECT_EQ(TcpClient(large_port_).send_request("mg k s\r\n"), "HD s340000\r\n");
 }
 
-TEST_F(EndpointTest, StalledReadersAboveTheWorkersBudgetBlockNobodyAndLoseNothing) {
-  const std::string request = make_large_retrieval(20);
+TEST_F(EndpointTest, StalledReadersOfSmallValuesStayWithinTheBoundAndLoseNothing) {
+  config_.max_buffered_bytes = 4 * kMiB;
+  large_endpoint_->update_config(config_);
+  TestClient(large_harness_).set("k", std::string(2000, 'v'));
+  std::string request = "get";
+  for (int index = 0; index < 1000; ++index) request += " k";
   std::deque<TcpClient> stalled;
-  ASSERT_TRUE(wait_until([&] {
-    stalled.emplace_back(large_port_).send_bytes(request);
-    // Otherwise a slow worker accumulates clients beyond half of max_buffered_bytes, and must close them.
-    EXPECT_TRUE(stalled.back().wait_until_readable());
-    std::this_thread::sleep_for(milliseconds(5));
-    return large_endpoint_->get_counters().buffered_bytes > 5 * kMiB;
-  }));
-  EXPECT_EQ(TcpClient(large_port_).send_request("mg k v\r\n", "v\r\n").size(), 500'013);
+  for (int index = 0; index < 100; ++index) stalled.emplace_back(large_port_).send_bytes(request + "\r\n");
+  for (const TcpClient& client : stalled) ASSERT_TRUE(client.wait_until_readable());
+  EXPECT_EQ(TcpClient(large_port_).send_request(request + "\r\n", "END\r\n").size(), (1000 * 2018) + 5);
+  EXPECT_LT(large_endpoint_->get_counters().buffered_bytes, config_.max_buffered_bytes);
   for (const TcpClient& client : stalled)
-    EXPECT_EQ(client.receive_until("END\r\n").size(), (20 * 500'020) + 5);
-  EXPECT_EQ(large_endpoint_->get_counters().evicted_connections, 0);
+    EXPECT_EQ(client.receive_until("END\r\n").size(), (1000 * 2018) + 5);
 }
 
-TEST_F(EndpointTest, RemoteReadsStayWithinTheWorkersBudget) {
-  const std::string value(15'000, 'r');
-  TestClient(harness_).set("remote", value);
-  demote_all_items(harness_);
+TEST_F(EndpointTest, LargeRemoteReadsShareAWindowThatSmallOnesDoNotWaitFor) {
+  TestClient(harness_).set("large", std::string(15'000, 'r'));
+  store_remote_item();
   std::string request;
-  for (int index = 0; index < 60; ++index) request += "mg remote s\r\n";
+  for (int index = 0; index < 60; ++index) request += "mg large s\r\n";
   gate_.is_open = false;
   std::deque<TcpClient> clients;
   for (int index = 0; index < 24; ++index) clients.emplace_back(port_).send_bytes(request + "mn\r\n");
-  ASSERT_TRUE(wait_until([&] { return gate_.started_count == 24; }));
-  EXPECT_LT(endpoint_->get_counters().buffered_bytes, 6 * kMiB);  // Unrestricted, each holds 0.9 MiB.
+  ASSERT_TRUE(wait_until([&] { return endpoint_->get_counters().bytes_read == 24 * (request.size() + 4); }));
+  const TcpClient small(port_);
+  EXPECT_EQ(small.send_request("mn\r\n"), "MN\r\n");
+  EXPECT_LT(endpoint_->get_counters().buffered_bytes, 3 * kMiB);  // Without the window, each holds 0.9 MiB.
+  const int started_count = gate_.started_count;
+  small.send_bytes("mg remote s\r\n");
+  EXPECT_TRUE(wait_until([&] { return gate_.started_count == started_count + 1; }));
   gate_.is_open = true;
   for (const TcpClient& client : clients) {
     EXPECT_EQ(client.receive_until("MN\r\n").size(), (60 * std::string_view("HD s15000\r\n").size()) + 4);
   }
 }
 
-TEST_F(EndpointTest, ConcurrentLargeReadsAboveTheWorkersBudgetAllSucceed) {
+TEST_F(EndpointTest, ConcurrentLargeReadsAllSucceed) {
   const std::string request = make_large_retrieval(12);
   std::vector<std::future<std::string>> replies(32);
   for (auto& reply : replies) {

@@ -148,7 +148,7 @@ TEST_P(MetaProtocolTest, ArithmeticCanUpdateTheTtl) {
 
 TEST_P(MetaProtocolTest, OversizedValueIsAnErrorInQuietModeToo) {
   send_request("ms k 1\r\nx\r\n");
-  EXPECT_EQ(send_request(fmt::format("ms k 20000 q\r\n{}\r\nmg k\r\n", std::string(20'000, 'v'))),
+  EXPECT_EQ(send_request(fmt::format("ms k 300000 q\r\n{}\r\nmg k\r\n", std::string(300'000, 'v'))),
             "SERVER_ERROR object too large for cache\r\nEN\r\n");
 }
 

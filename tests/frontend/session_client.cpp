@@ -51,44 +51,49 @@ SessionClient::SessionClient(const SessionClient* other)
       session_(context_, *this, [] {}) {}
 
 std::string SessionClient::send_request(std::string_view request, size_t chunk_bytes, bool receives_values) {
-  ReplyBuffer output;
+  const auto waits_for_lender = [this] {
+    return is_blocked() && (harness_.get_lender(1).is_suspect() || harness_.get_lender(2).is_suspect());
+  };
+  receives_values_ = receives_values;
+  std::string replies;
   for (unread_request_ = request; !unread_request_.empty() && !is_closed();) {
-    Session::CallOptions options{.receives_value = receives_values && session_.has_partial_set() &&
-                                                   session_.get_missing_bytes() <= unread_request_.size()};
-    if (!options.receives_value) {
-      input_.append(unread_request_.substr(0, chunk_bytes));
-      unread_request_.remove_prefix(std::min(chunk_bytes, unread_request_.size()));
-    }
+    input_.append(unread_request_.substr(0, chunk_bytes));
+    unread_request_.remove_prefix(std::min(chunk_bytes, unread_request_.size()));
     do {
-      options.is_restricted = is_restricted_;
-      const size_t previous_bytes = replies_.size();
-      state_ = session_
-                   .process_requests(input_, output, harness_.get_time(), harness_.get_unix_time(),
-                                     std::exchange(options, {}))
-                   .state;
-      ++call_count_;
-      EXPECT_FALSE(output.has_references());
-      reader_.deliver_reads();
-      if (runs_maintenance_) harness_.finish_requested_maintenance();
-      send_replies(output);
-      peak_output_bytes_ = std::max(peak_output_bytes_, replies_.size() - previous_bytes);
-    } while (state_ == Session::State::kYielded || state_ == Session::State::kAwaitsRemote);
+      replies += run_turn();
+    } while (!needs_input() && !is_closed() && !waits_for_lender());
     peak_input_bytes_ = std::max(peak_input_bytes_, input_.size());
   }
+  return replies;
+}
+
+std::string SessionClient::run_turn() {
+  ReplyBuffer output;
+  state_ =
+      session_.process_requests(input_, output, harness_.get_time(), harness_.get_unix_time(), limits_).state;
+  ++call_count_;
+  EXPECT_FALSE(output.has_references());
+  reader_.deliver_reads();
+  if (is_blocked()) harness_.serve_blocked_client();
+  harness_.finish_requested_maintenance();
+  send_replies(output, 0);
+  peak_output_bytes_ = std::max(peak_output_bytes_, replies_.size());
   return std::exchange(replies_, {});
 }
 
-void SessionClient::send_replies(ReplyBuffer& replies) {
+size_t SessionClient::send_replies(ReplyBuffer& replies, size_t repeatable_bytes) {
   replies.visit_parts([this](std::string_view part) { replies_ += part; });
   replies.clear();
+  const size_t dropped_bytes = subtract_saturating(repeatable_bytes, max_sent_bytes_);
+  replies_.resize(replies_.size() - dropped_bytes);
+  return dropped_bytes;
 }
 
-bool SessionClient::receive_value(std::span<char> value, std::span<char> terminator) {
-  ++received_value_count_;
-  for (const std::span<char> part : {value, terminator}) {
-    unread_request_.remove_prefix(unread_request_.copy(part.data(), part.size()));
-  }
-  return true;
+size_t SessionClient::receive_bytes(std::span<char> destination) {
+  const size_t byte_count = unread_request_.copy(destination.data(), destination.size());
+  unread_request_.remove_prefix(byte_count);
+  received_bytes_ += byte_count;
+  return byte_count;
 }
 
 void SessionClient::read(std::span<PageRead> reads, std::function<void()> on_complete) {

@@ -28,12 +28,18 @@ class SessionClient : private PageReader, private ClientChannel {
   explicit SessionClient(const SessionClient* other);
 
   // Delivers `request` in chunks of `chunk_bytes`, and returns the replies. With `receives_values`, the
-  // session receives the rest of each partial set by itself.
+  // session can receive the rest of each value by itself. Returns early if a mutation waits for a suspect
+  // lender.
   std::string send_request(std::string_view request, size_t chunk_bytes = SIZE_MAX,
                            bool receives_values = false);
+  // Calls the session once, and returns its replies.
+  std::string run_turn();
+  void append_input(std::string_view bytes) { input_.append(bytes); }
 
-  // Applies to the following requests, which then stop at one that needs a large buffer.
-  void set_restricted(bool is_restricted) { is_restricted_ = is_restricted; }
+  void set_limits(const Session::Limits& limits) { limits_ = limits; }
+  // Of each send of repeatable bytes.
+  void set_max_sent_bytes(size_t byte_count) { max_sent_bytes_ = byte_count; }
+  void drop_remote_items() { session_.drop_remote_items(); }
   // The following requests arrived at `time`, when the connection was open.
   void set_arrival_time(TimePoint time) {
     session_.get_arrival().record_input(time, time);
@@ -41,20 +47,21 @@ class SessionClient : private PageReader, private ClientChannel {
   }
   // The close has reached the kernel, and the worker has not polled since.
   void close_connection() { has_closed_ = true; }
-  void disable_maintenance() { runs_maintenance_ = false; }
-  bool needs_memory() const { return state_ == Session::State::kNeedsMemory; }
+  bool needs_input() const { return state_ == Session::State::kNeedsInput; }
   bool is_blocked() const { return state_ == Session::State::kBlocked; }
   bool is_closed() const { return state_ == Session::State::kClosed; }
   size_t get_round_trip_count() const { return round_trip_count_; }
-  size_t get_received_value_count() const { return received_value_count_; }
+  size_t get_received_bytes() const { return received_bytes_; }
   size_t get_call_count() const { return call_count_; }
   size_t get_peak_input_bytes() const { return peak_input_bytes_; }
   size_t get_peak_output_bytes() const { return peak_output_bytes_; }
 
  private:
   void read(std::span<PageRead> reads, std::function<void()> on_complete) override;
-  void send_replies(ReplyBuffer& replies) override;
-  bool receive_value(std::span<char> value, std::span<char> terminator) override;
+  size_t send_replies(ReplyBuffer& replies, size_t repeatable_bytes) override;
+  size_t count_readable_bytes() override { return receives_values_ ? unread_request_.size() : 0; }
+  size_t receive_bytes(std::span<char> destination) override;
+  bool reserve_remote_bytes(size_t /*byte_count*/) override { return true; }
   bool has_peer_closed() override { return has_closed_; }
 
   CacheHarness& harness_;
@@ -65,13 +72,14 @@ class SessionClient : private PageReader, private ClientChannel {
   SessionContext context_;
   Session session_;
   Session::State state_ = Session::State::kNeedsInput;
-  bool is_restricted_ = false;
+  Session::Limits limits_;
+  size_t max_sent_bytes_ = SIZE_MAX;
+  bool receives_values_ = false;
   bool has_closed_ = false;
-  bool runs_maintenance_ = true;  // After each call of the session.
   ByteBuffer input_;
   std::string_view unread_request_;
   std::string replies_;
-  size_t received_value_count_ = 0;
+  size_t received_bytes_ = 0;  // By the session itself.
   size_t round_trip_count_ = 0;
   size_t call_count_ = 0;
   size_t peak_input_bytes_ = 0;

@@ -245,7 +245,7 @@ TEST_F(TextLimitTest, OutputIsBoundedWithinOneRequest) {
     expected += "VALUE " + block;
   }
   EXPECT_TRUE(client_.send_request(request + "\r\n") == expected + "END\r\n");
-  EXPECT_LT(client_.get_peak_output_bytes(), Session::kMaxOutputBytes + 2 * block.size());
+  EXPECT_LT(client_.get_peak_output_bytes(), Session::Limits().output_bytes + 2 * block.size());
 }
 
 TEST(TextSessionTest, RunsOfMixedGetsAreAnsweredAndCountedOnce) {
@@ -278,7 +278,8 @@ TEST(TextSessionTest, ShortRequestsThatAreExpensiveYieldToOtherConnections) {
     std::string pipeline;
     for (size_t index = 0; index < kRequestCount; ++index) pipeline += command;
     EXPECT_EQ(std::ranges::count(client.send_request(pipeline), '\n'), kRequestCount);
-    EXPECT_GE(client.get_call_count(), kRequestCount * kValueBytes / (Session::kMaxOutputBytes + kValueBytes))
+    EXPECT_GE(client.get_call_count(),
+              kRequestCount * kValueBytes / (Session::Limits().work_bytes + kValueBytes))
         << command;
   }
 }

@@ -18,7 +18,8 @@ from typing import Any
 import tomli_w
 from pymemcache.client.base import Client
 
-from support.processes import MEMTIDE, assert_no_sanitizer_report, run_memtide, start_process, wait_until
+from support.processes import (MEMTIDE, assert_no_sanitizer_report, get_memory_bytes, run_memtide, start_process,
+                               wait_until)
 
 Table = dict[str, Any]
 
@@ -134,8 +135,7 @@ class Server:
     def get_resident_bytes(self, field: str = "RssAnon") -> int:
         """`field` is one of /proc/PID/status."""
         assert self.process is not None
-        lines = Path(f"/proc/{self.process.pid}/status").read_text().splitlines()
-        return next(int(line.split()[1]) for line in lines if line.startswith(f"{field}:")) * 1024
+        return get_memory_bytes(self.process.pid, field)
 
     def read_log(self) -> str:
         return self.log_path.read_text(errors="replace")

@@ -26,6 +26,12 @@ def start_process(*arguments: object, **popen_options: Any) -> subprocess.Popen:
     return _starter_thread.submit(subprocess.Popen, command, **popen_options).result()
 
 
+def get_memory_bytes(process_id: int, field: str) -> int:
+    """`field` is one of /proc/PID/status."""
+    lines = Path(f"/proc/{process_id}/status").read_text().splitlines()
+    return next(int(line.split()[1]) for line in lines if line.startswith(f"{field}:")) * 1024
+
+
 def is_sanitizer_build() -> bool:
     """Returns whether `memtide` was built with AddressSanitizer or ThreadSanitizer."""
     return re.search(rb"__[at]san_init", MEMTIDE.read_bytes()) is not None

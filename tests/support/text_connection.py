@@ -10,8 +10,11 @@ def format_store(key: bytes, value: bytes, suffix: bytes = b"", command: bytes =
 
 
 class TextConnection:
-    def __init__(self, endpoint: tuple[str, int]) -> None:
-        self.socket = socket.create_connection(endpoint, TIMEOUT_SECONDS)
+    def __init__(self, endpoint: tuple[str, int], max_segment_bytes: int = 0) -> None:
+        self.socket = socket.socket()
+        self.socket.settimeout(TIMEOUT_SECONDS)
+        self.socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_MAXSEG, max_segment_bytes)
+        self.socket.connect(endpoint)
         self.socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
         self._reader = self.socket.makefile("rb")
 
@@ -19,21 +22,27 @@ class TextConnection:
         self._reader.close()
         self.socket.close()
 
-    def send_bytes(self, request: bytes) -> None:
+    def send_bytes(self, request: bytes | memoryview) -> None:
         self.socket.sendall(request)
 
     def read_line(self) -> bytes:
         """Returns the next line without its end, or b"" at the end of the stream."""
         return self._reader.readline().removesuffix(b"\r\n")
 
-    def send_request(self, request: bytes) -> bytes:
+    def read_value(self, byte_count: int) -> bytes:
+        value = self._reader.read(byte_count)
+        if self._reader.read(2) != b"\r\n":
+            raise ConnectionResetError
+        return value
+
+    def send_request(self, request: bytes | memoryview) -> bytes:
         """Returns the first line of the reply."""
         self.send_bytes(request)
         return self.read_line()
 
     def get_value(self, key: bytes) -> bytes | None:
         line = self.send_request(b"mg %s v\r\n" % key)
-        return None if line == b"EN" else self._reader.read(int(line.split()[1]) + 2)[:-2]
+        return None if line == b"EN" else self.read_value(int(line.split()[1]))
 
     def get_statistic(self, name: str) -> int:
         self.send_bytes(b"stats\r\n")

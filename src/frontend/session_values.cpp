@@ -1,0 +1,125 @@
+// The part of Session that moves chained values between the channel and the log.
+#include <algorithm>
+#include <array>
+#include <utility>
+
+#include "frontend/session.h"
+
+namespace memtide {
+namespace {
+
+// Each piece of an upload costs a chunk's metadata, so shorter ones wait in the input.
+constexpr size_t kMinUploadPieceBytes = 16 * kKiB;
+constexpr size_t kMinDownloadPieceBytes = 16 * kKiB;
+// A shorter value shares its send with the next replies, and so is copied if the socket does not take it.
+constexpr size_t kMaxBatchedValueBytes = 64 * kKiB;
+
+}  // namespace
+
+bool Session::wants_upload(const Limits& limits) const {
+  if (decoder_.value_bytes < ValueUpload::kMinValueBytes) return false;
+  if (has_upload()) return decoder_.uploaded_bytes < decoder_.value_bytes;
+  return decoder_.value_bytes >
+         std::min<size_t>(context_.tenant.cache->get_max_record_bytes(), limits.input_bytes);
+}
+
+void Session::continue_upload(Call& call) {
+  call.progress.upload_bytes = decoder_.value_bytes;
+  const size_t missing_bytes = decoder_.value_bytes - decoder_.uploaded_bytes;
+  std::string_view buffered = call.input.get_bytes().substr(decoder_.value_offset, missing_bytes);
+  const size_t buffered_bytes = buffered.size();
+  size_t byte_count = buffered_bytes;
+  if (byte_count < missing_bytes) {
+    byte_count +=
+        std::min({channel_.count_readable_bytes(), missing_bytes - byte_count, call.limits.work_bytes});
+  }
+  if (byte_count < std::min({missing_bytes, kMinUploadPieceBytes, call.limits.input_bytes})) {
+    call.progress.state = State::kNeedsInput;
+    return;
+  }
+  if (!has_upload()) upload_ = ValueUpload(decoder_.value_bytes);
+  Operation& operation = context_.batch.get_staged_operation();
+  CacheAccess access = access_cache(call);
+  access.prepare_operations({&operation, 1});
+  const std::optional<size_t> appended_bytes =
+      access.append_value(upload_, operation, byte_count, [&](std::span<char> destination) {
+        const size_t copied_bytes = buffered.copy(destination.data(), destination.size());
+        buffered.remove_prefix(copied_bytes);
+        destination = destination.subspan(copied_bytes);
+        return destination.empty() || channel_.receive_bytes(destination) == destination.size();
+      });
+  if (!appended_bytes) {
+    call.progress.state = State::kClosed;
+    return;
+  }
+  call.input.erase(decoder_.value_offset, buffered_bytes - buffered.size());
+  call.transferred_bytes += *appended_bytes;
+  decoder_.uploaded_bytes += *appended_bytes;
+  if (!has_upload()) upload_ = {};
+  if (*appended_bytes < byte_count) {
+    call.progress.state = State::kBlocked;
+  } else if (byte_count < missing_bytes) {
+    call.progress.state = State::kNeedsInput;
+  }
+}
+
+void Session::attach_upload(Operation& operation) {
+  OperationOptions& options = context_.batch.add_options();
+  if (operation.options != nullptr) options = *operation.options;
+  options.uploaded_value = upload_.get_value();
+  operation.options = &options;
+}
+
+bool Session::queue_download(Call& call, CacheAccess& access) {
+  Download& download = *download_;
+  const auto queue_bytes = [&](std::string_view bytes) {
+    call.output.append_value(bytes);
+    download.offset += bytes.size();
+    download.queued_bytes += bytes.size();
+  };
+  const size_t end_offset = std::min<size_t>(
+      download.value_bytes, download.offset + std::max(call.get_remaining_bytes(), kMinDownloadPieceBytes));
+  while (download.offset < end_offset) {
+    std::array<std::string_view, 16> pieces;
+    const auto [status, count] = access.read_value(*download.chain, download.offset, pieces);
+    if (status != Status::kOk) {
+      // A reply that has begun cannot become a miss.
+      const State state = status == Status::kNotFound ? State::kClosed : State::kBlocked;
+      call.progress.state = status == Status::kNeedsRemoteRead ? State::kAwaitsRemote : state;
+      if (status == Status::kNotFound) context_.get_counters().evicted_connections.add(1);
+      return false;
+    }
+    for (const std::string_view piece : std::span(pieces).first(count)) {
+      queue_bytes(piece.substr(0, end_offset - download.offset));
+    }
+  }
+  if (download.offset < download.value_bytes) return false;
+  queue_bytes(std::string_view(download.suffix).substr(download.offset - download.value_bytes));
+  if (download.queued_bytes < kMaxBatchedValueBytes) return true;
+  send_referenced_values(call);
+  return !download_;
+}
+
+void Session::send_referenced_values(Call& call) {
+  const size_t repeatable_bytes = download_ ? std::exchange(download_->queued_bytes, 0) : 0;
+  size_t dropped_bytes = 0;
+  if (call.output.has_references() || repeatable_bytes >= kMinDownloadPieceBytes) {
+    call.transferred_bytes += call.output.size();
+    dropped_bytes = channel_.send_replies(call.output, repeatable_bytes);
+  }
+  if (!download_) return;
+  download_->offset -= dropped_bytes;
+  // The part that needed the wait is no longer the next one.
+  if (dropped_bytes > 0 && call.progress.state != State::kClosed) call.progress.state = State::kYielded;
+  if (download_->offset == download_->get_total_bytes()) download_.reset();
+}
+
+void Session::start_value_read(Call& call, CacheAccess& access) {
+  const size_t byte_count = std::min(download_->value_bytes - download_->offset, call.get_round_bytes());
+  if (!reserve_remote_round(call, byte_count)) return;
+  access.start_value_read(*download_->chain, download_->offset, byte_count, context_.page_reader,
+                          on_remote_complete_);
+  call.progress.work_bytes += get_remote_bytes();
+}
+
+}  // namespace memtide
