@@ -94,7 +94,7 @@ def test_application_latency_includes_the_database(bench):
     text = WORKLOAD.format(sale_duration="1s")
     (bench.directory / "sale.toml").write_text('database = { latency = "200ms", concurrency = 1000 }' + text)
     output = bench.run_command("run", "sale.toml", "--systems", "static", "--timeout", "60s")
-    sale_p99_milliseconds = float(output.split("application p50")[1].splitlines()[1].split("/")[-2])
+    sale_p99_milliseconds = float(output.split("application: p50")[1].splitlines()[1].split("/")[-3])
     assert sale_p99_milliseconds >= 195
     assert bench.load_results("sale")["summary"]["static"]["wrong_values"] == 0
 

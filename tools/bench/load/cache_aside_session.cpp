@@ -191,7 +191,9 @@ void CacheAsideSession::submit_due_fills(TimePoint now) {
 CacheAsideSession::PendingRequest CacheAsideSession::complete_get(TimePoint now) {
   const PendingRequest get = pending_.front();
   pending_.pop_front();
-  state_.get_latencies[get.schedule.phase_index].cache.record_latency(now - get.schedule.time, 1);
+  PhaseLatencies& latencies = state_.get_latencies[get.schedule.phase_index];
+  latencies.cache.record_latency(now - get.schedule.time, 1);
+  if (state_.tenant.role == Role::kDonor) latencies.donors.record_latency(now - get.schedule.time, 1);
   return get;
 }
 

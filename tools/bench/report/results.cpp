@@ -12,7 +12,7 @@ NLOHMANN_JSON_SERIALIZE_ENUM(Role,
                              {{Role::kOther, "other"}, {Role::kSurging, "surging"}, {Role::kDonor, "donor"}})
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Phase, name, start_seconds, end_seconds, is_measured)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(LatencyHistogram, bucket_counts)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(PhaseLatencies, cache, application)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(PhaseLatencies, cache, donors, application)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Counters, gets, misses, coalesced_misses, failed_gets, hit_bytes,
                                    missed_bytes, sets, deletes, failed_mutations, stale_values,
                                    foreign_values, corrupt_values)
@@ -106,8 +106,10 @@ Result<> merge_results(SystemResult& total, SystemResult part) {
   }
   total.get_latencies.resize(std::max(total.get_latencies.size(), part.get_latencies.size()));
   for (size_t index = 0; index < part.get_latencies.size(); ++index) {
-    total.get_latencies[index].cache += part.get_latencies[index].cache;
-    total.get_latencies[index].application += part.get_latencies[index].application;
+    for (const auto histogram :
+         {&PhaseLatencies::cache, &PhaseLatencies::donors, &PhaseLatencies::application}) {
+      total.get_latencies[index].*histogram += part.get_latencies[index].*histogram;
+    }
   }
   total.max_send_delay_seconds = std::max(total.max_send_delay_seconds, part.max_send_delay_seconds);
   if (total.first_error.empty()) total.first_error = part.first_error;

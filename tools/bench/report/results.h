@@ -69,6 +69,7 @@ struct TenantResult {
 // Of the gets of one phase, from their scheduled time.
 struct PhaseLatencies {
   LatencyHistogram cache;
+  LatencyHistogram donors;       // The part of `cache` of the tenants with Role::kDonor.
   LatencyHistogram application;  // Includes the database's time after a miss. Empty without a database.
 };
 

@@ -52,7 +52,7 @@ std::string format_reads_table(const RunResult& run) {
 
 std::string format_latency_table(const RunResult& run, std::string_view title,
                                  LatencyHistogram PhaseLatencies::* histogram) {
-  std::vector<TextRow> rows = {{fmt::format("{}p50 / p99 / p99.9 (ms)", title)}};
+  std::vector<TextRow> rows = {{fmt::format("{}p50 / p99 / p99.9 / max (ms)", title)}};
   for (const Phase& phase : run.phases) rows.front().push_back(phase.name);
   for (const SystemResult& system : run.systems) {
     const auto is_empty = [&](const PhaseLatencies& phase) {
@@ -64,8 +64,8 @@ std::string format_latency_table(const RunResult& run, std::string_view title,
       const auto get_milliseconds = [&](double quantile) {
         return 1000 * to_seconds((latencies.*histogram).get_quantile(quantile));
       };
-      row.push_back(fmt::format("{:.2f} / {:.2f} / {:.1f}", get_milliseconds(0.5), get_milliseconds(0.99),
-                                get_milliseconds(0.999)));
+      row.push_back(fmt::format("{:.2f} / {:.2f} / {:.1f} / {:.1f}", get_milliseconds(0.5),
+                                get_milliseconds(0.99), get_milliseconds(0.999), get_milliseconds(1)));
     }
   }
   return rows.size() > 1 ? "\n" + format_text_table(rows) : "";
@@ -181,9 +181,13 @@ std::string format_comparison(const RunResult& run) {
                                         fmt::join(measured_phases, ", "));
   std::string notes;
   for (const SystemResult& system : run.systems) notes += format_notes(run, system);
+  const bool has_surging_tenant = std::ranges::any_of(run.systems, [](const SystemResult& system) {
+    return std::ranges::count(system.tenants, Role::kSurging, &TenantResult::role) != 0;
+  });
   return escape_control_characters(title) + "\n\n" + format_reads_table(run) +
          format_latency_table(run, "", &PhaseLatencies::cache) +
-         format_latency_table(run, "application ", &PhaseLatencies::application) +
+         (has_surging_tenant ? format_latency_table(run, "donors: ", &PhaseLatencies::donors) : "") +
+         format_latency_table(run, "application: ", &PhaseLatencies::application) +
          format_resource_table(run) + (notes.empty() ? "" : "\n" + notes);
 }
 
