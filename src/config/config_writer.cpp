@@ -76,6 +76,17 @@ toml::table to_table(const TenantConfig& tenant) {
   return table;
 }
 
+// The benchmarks also start earlier releases, which refuse the keys that they do not know.
+template <typename Section>
+toml::table to_table_without_defaults(const Section& section) {
+  toml::table table = to_table(section);
+  for (const auto& [key, default_value] : to_table(Section{})) {
+    // The default floor depends on the size.
+    if (key != "floor" && table[key] == toml::node_view(default_value)) table.erase(key);
+  }
+  return table;
+}
+
 void describe_table_changes(const std::string& subject, const toml::table& current, const toml::table& next,
                             std::vector<std::string>& changes) {
   const auto format_value = [](const toml::node& value) {
@@ -132,8 +143,9 @@ std::string format_config(const Config& config) {
          << toml::toml_formatter(table, toml::format_flags::allow_unicode_strings) << "\n\n";
   };
   write_table("[node]", to_table(config.node));
-  write_table("[trading]", to_table(config.trading));
-  for (const TenantConfig& tenant : config.tenants) write_table("[[tenant]]", to_table(tenant));
+  write_table("[trading]", to_table_without_defaults(config.trading));
+  for (const TenantConfig& tenant : config.tenants)
+    write_table("[[tenant]]", to_table_without_defaults(tenant));
   return text.str();
 }
 
