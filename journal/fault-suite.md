@@ -236,3 +236,32 @@ The other 13 mutations were detected by all of their tests.
 | --- | --- |
 | Campaign, lease term 1 s, under AddressSanitizer and UBSan; under ThreadSanitizer | 10.1 and 5.0 million operations, 29 and 40 rounds, no violation or report |
 | `memtide-sim faults --seeds 10000` | 20,000 runs, 115 million steps, no violation; exact at most 6.8 s after healing |
+
+## Abandoned writes and lost items in the model
+
+The model let an unanswered write take effect "once or not at all", at any later time, so 192 million checked operations
+missed that an abandoned write could overwrite an acknowledged one.
+
+| Rule for an abandoned write W | Outcome |
+| --- | --- |
+| W takes effect before its close | Too strict: a write with `noreply` and a close must be stored, however late |
+| W cannot follow a write that was invoked after W was sent | Unsound. The server may find the connection open, the client close it, and W be stored an instant later. No history can tell that from a violation. |
+| W cannot follow a write that was invoked after W's close was acknowledged | Chosen. The write that precedes the close is left to `test_abandoned_writes.py`. |
+
+Linearizing such a write marks W as consumed, which also frees its slot among the 64 open operations of a key. The client
+sends FIN and waits until `SIOCOUTQ` is 0, so the rule holds across a real network too; without the acknowledgement W stays
+unordered. Half of the retries write a new value, since a retry of the same value hides the overwrite. With release 0.1.0 the
+new test failed within 4 s, with the lender paused and with the home server paused.
+
+A mutation that deletes a live item is legal as an eviction, so no single history shows it. A mode in which any absence is a
+violation was rejected: a tenant whose lender is silent has nowhere to demote to, and rightly evicts. The checker instead
+keeps, for each configuration, the number of unexpired items that must have vanished, and a test compares the minimum with
+the server's evictions.
+
+| Lender | Release 0.1.0: lost items, evictions | After the fix |
+| --- | --- | --- |
+| Paused for 0.4 s | 873, 380 | 0, 0 |
+| Cut off for 1.5 s | 2,679, 1,369 | 406, 1,013 |
+
+A meta error has no opaque token and is sent for quiet requests too, so the client follows each quiet mutation that can fail
+with `mn`. Text `noreply` hides the error, so there the model also allows "no effect", but only with `--lender-outages`.

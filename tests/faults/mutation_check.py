@@ -56,6 +56,17 @@ MUTATIONS = [
     Mutation("terminator check", "src/frontend/session.cpp",
              "std::string_view(bytes.data(), terminator.size()) == terminator", "true",
              ["frontend_test", "test_small_tenants.py::test_promises_hold[abandon_large_requests]"]),
+    Mutation("terminator check of a skipped value", "src/protocol/codec.cpp",
+             "context.input.front() != kLineEnd[terminator_bytes - state.discard_bytes]", "false",
+             ["frontend_test"]),
+    Mutation("order of abandoned writes", "src/frontend/input_arrival.h",
+             "history.arrival_bound > open_time_", "false",
+             ["frontend_test", "test_faults.py::test_abandoned_writes_never_overwrite_their_retries[lender]",
+              "test_faults.py::test_abandoned_writes_never_overwrite_their_retries[borrower]"]),
+    Mutation("invalidation by a failed append", "src/cache/unavailable_item.h",
+             "decision.action = Decision::Action::kRemove;\n    }", "}",
+             ["frontend_test",
+              "test_faults.py::test_outage_within_the_term_loses_only_evicted_items[block_both_ways-1.5]"]),
     Mutation("key comparison of a prefetched entry", "src/cache/cache_access.cpp",
              "if (!are_keys_equal(record.get_key(), operation.key)) return 0;", "",
              ["cache_test"]),
@@ -108,17 +119,21 @@ def check_mutation(tree: Path, mutation: Mutation, job_count: int) -> bool:
 def check_mutations() -> int:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--jobs", type=int, default=len(os.sched_getaffinity(0)), help="parallel compilers")
+    parser.add_argument("names", nargs="*", metavar="NAME", help="the mutations to check; by default all")
     arguments = parser.parse_args()
+    mutations = [mutation for mutation in MUTATIONS if mutation.name in arguments.names or not arguments.names]
+    if len(mutations) < len(set(arguments.names)):
+        parser.error(f"NAME must be one of {[mutation.name for mutation in MUTATIONS]}")
     with tempfile.TemporaryDirectory(prefix="memtide-mutation-") as directory:
         tree = Path(directory)
         copy_tree(tree)
         subprocess.run(["cmake", "-S", ".", "-B", "build", "-G", "Ninja"], cwd=tree, stdout=sys.stderr, check=True)
-        all_tests = sorted({test for mutation in MUTATIONS for test in mutation.tests})
+        all_tests = sorted({test for mutation in mutations for test in mutation.tests})
         exit_codes = run_tests(tree, all_tests, arguments.jobs)
         if any(exit_codes.values()):
             sys.exit(f"tests fail without a mutation: {exit_codes}")
         print("with every check: all of these tests pass", flush=True)
-        return 0 if all([check_mutation(tree, mutation, arguments.jobs) for mutation in MUTATIONS]) else 1
+        return 0 if all([check_mutation(tree, mutation, arguments.jobs) for mutation in mutations]) else 1
 
 
 if __name__ == "__main__":
