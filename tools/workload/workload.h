@@ -12,6 +12,7 @@
 
 #include "base/clock.h"
 #include "base/result.h"
+#include "base/trading_mode.h"
 #include "base/types.h"
 #include "tools/workload/corpus.h"
 #include "tools/workload/trace.h"
@@ -114,6 +115,7 @@ struct Workload {
   uint32_t page_bytes = kMiB;
   uint32_t worker_threads = 1;
   Duration injected_latency{};
+  Duration idle_age = kDefaultIdleAge;
   bool is_concurrent = false;
   std::optional<Database> database;  // Without one, a miss is filled at once.
   std::vector<Phase> phases;

@@ -34,9 +34,10 @@ class WorkloadReader {
   }
 
   Result<Workload> read_workload() {
-    TableReader root(file_, file_.get_root(), "the top level",
-                     {"description", "purpose", "seed", "servers", "page_size", "worker_threads",
-                      "injected_latency", "execution", "measure_from", "database", "phase", "tenant"});
+    TableReader root(
+        file_, file_.get_root(), "the top level",
+        {"description", "purpose", "seed", "servers", "page_size", "worker_threads", "injected_latency",
+         "idle_age", "execution", "measure_from", "database", "phase", "tenant"});
     root.require_keys({"servers", "phase", "tenant"});
     root.read_value("description", workload_.description, parse_text);
     root.read_value("purpose", workload_.purpose, parse_text);
@@ -47,6 +48,8 @@ class WorkloadReader {
     root.read_value("worker_threads", workload_.worker_threads, make_count_parser("1", "256"));
     root.read_value("injected_latency", workload_.injected_latency,
                     restrict_range(parse_duration, "0", "1s"));
+    root.read_value("idle_age", workload_.idle_age, restrict_range(parse_duration, "100ms", "30d"));
+    workload_.idle_age = to_duration(to_seconds(workload_.idle_age) * options_.slowdown);
     root.read_value("execution", workload_.is_concurrent,
                     make_choice_parser<bool>({"sequential", "concurrent"}));
     if (root.has_key("database")) read_database(root);

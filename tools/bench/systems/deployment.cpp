@@ -87,7 +87,8 @@ std::vector<Config> make_server_configs(const Workload& workload, TradingMode mo
                            .admin_listen = any_port,
                            .worker_threads = workload.worker_threads,
                            .page_bytes = workload.page_bytes};
-    configs[index].trading = {.mode = mode, .injected_latency = workload.injected_latency};
+    configs[index].trading = {
+        .mode = mode, .injected_latency = workload.injected_latency, .idle_age = workload.idle_age};
   }
   for (const Tenant& tenant : workload.tenants) {
     configs[tenant.server_index].tenants.push_back({.name = tenant.name,
