@@ -7,11 +7,11 @@
 namespace memtide {
 namespace {
 
-// The resolved endpoint or the error, or "pending".
+// The first resolved endpoint or the error, or "pending".
 std::string describe_answer(AddressResolver& resolver, const std::string& address) {
   const auto answer = resolver.try_resolve(address);
   if (!answer) return "pending";
-  return *answer ? format_endpoint(**answer) : answer->error();
+  return *answer ? format_endpoint((*answer)->front()) : answer->error();
 }
 
 TEST(AddressResolverTest, AddressesTakeTheFamilyOfThePeerPort) {
@@ -27,7 +27,7 @@ TEST(AddressResolverTest, SlowNameDelaysNeitherOtherNamesNorDestruction) {
   AddressResolver resolver(asio::ip::udp::v4(),
                            [ended = test_end.get_future().share()](const std::string& host, auto) {
                              if (host == "slow") ended.wait();
-                             return Result<asio::ip::address>(asio::ip::address_v4::loopback());
+                             return Result<AddressResolver::Addresses>({asio::ip::address_v4::loopback()});
                            });
   EXPECT_EQ(describe_answer(resolver, "slow:1"), "pending");
   EXPECT_TRUE(wait_until([&] { return describe_answer(resolver, "fast:2") == "127.0.0.1:2"; }));
@@ -38,9 +38,9 @@ TEST(AddressResolverTest, SlowNameDelaysNeitherOtherNamesNorDestruction) {
 TEST(AddressResolverTest, RetriesAFailureAndKeepsAnAnswerThroughAnOutage) {
   const auto lookup_count = std::make_shared<std::atomic<int>>();
   AddressResolver resolver(asio::ip::udp::v4(),
-                           [lookup_count](const auto&, auto) -> Result<asio::ip::address> {
+                           [lookup_count](const auto&, auto) -> Result<AddressResolver::Addresses> {
                              if (++*lookup_count != 2) return make_error("outage");
-                             return asio::ip::address_v4::loopback();
+                             return AddressResolver::Addresses{asio::ip::address_v4::loopback()};
                            });
   ASSERT_TRUE(wait_until([&] { return describe_answer(resolver, "peer:1") == "outage"; }));
   ASSERT_TRUE(wait_until([&] { return describe_answer(resolver, "peer:1") == "127.0.0.1:1"; }));

@@ -1,4 +1,4 @@
-// Turns "host:port" into an endpoint without blocking a loop. Names are looked up on short-lived threads, so
+// Turns "host:port" into endpoints without blocking a loop. Names are looked up on short-lived threads, so
 // one slow name does not delay the others. An old answer stays in use until a new one arrives, so an outage
 // of the name service does not cut off known peers.
 //
@@ -8,6 +8,7 @@
 #include <functional>
 #include <memory>
 #include <string>
+#include <vector>
 
 #include "transport/peer/networking.h"
 
@@ -16,23 +17,25 @@ namespace memtide {
 class AddressResolver {
  public:
   using Endpoint = asio::ip::udp::endpoint;
+  using Endpoints = std::vector<Endpoint>;  // Never empty.
+  using Addresses = std::vector<asio::ip::address>;
   // Blocks. It may still run after the resolver has been destroyed.
-  using HostLookup =
-      std::function<Result<asio::ip::address>(const std::string& host, const asio::ip::udp& protocol)>;
+  using HostLookup = std::function<Result<Addresses>(const std::string& host, const asio::ip::udp& protocol)>;
 
   // Answers use `protocol`'s address family, which is that of the peer port.
   explicit AddressResolver(const asio::ip::udp& protocol, HostLookup look_up_host = look_up_system_host);
 
   // Returns nullopt while the first lookup of a name is pending.
-  std::optional<Result<Endpoint>> try_resolve(const std::string& address);
+  std::optional<Result<Endpoints>> try_resolve(const std::string& address);
   // Waits for that lookup, for about 2 s at most.
-  asio::awaitable<Result<Endpoint>> resolve_address(std::string address);
+  asio::awaitable<Result<Endpoints>> resolve_address(std::string address);
+  // Makes `endpoint` the last answer for `address`, so that the next connection tries another one.
+  void report_failure(const std::string& address, const Endpoint& endpoint);
 
  private:
   class HostCache;
 
-  static Result<asio::ip::address> look_up_system_host(const std::string& host,
-                                                       const asio::ip::udp& protocol);
+  static Result<Addresses> look_up_system_host(const std::string& host, const asio::ip::udp& protocol);
 
   const asio::ip::udp protocol_;
   const std::shared_ptr<HostCache> hosts_;  // Shared with the lookup threads.

@@ -23,19 +23,19 @@ void DatagramChannel::send_datagram(const std::string& address, std::string payl
               payload.size(), kMaxDatagramPayloadBytes);
     return;
   }
-  if (const auto destination = resolver_.try_resolve(address); destination && *destination) {
-    send_payload(**destination, std::move(payload));
+  if (const auto destinations = resolver_.try_resolve(address); destinations && *destinations) {
+    for (const Endpoint& destination : **destinations) send_payload(destination, payload);
   } else {
     spawn_task(socket_.get_executor(), resolve_and_send(address, std::move(payload)));
   }
 }
 
 asio::awaitable<void> DatagramChannel::resolve_and_send(std::string address, std::string payload) {
-  const Result<Endpoint> destination = co_await resolver_.resolve_address(address);
-  if (destination) {
-    send_payload(*destination, std::move(payload));
+  const Result<AddressResolver::Endpoints> destinations = co_await resolver_.resolve_address(address);
+  if (destinations) {
+    for (const Endpoint& destination : *destinations) send_payload(destination, payload);
   } else {
-    log_event(LogLevel::kWarning, "peer_unresolved", "error={:?}", destination.error());
+    log_event(LogLevel::kWarning, "peer_unresolved", "error={:?}", destinations.error());
   }
 }
 

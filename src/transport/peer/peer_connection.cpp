@@ -55,9 +55,12 @@ asio::awaitable<std::optional<PeerSession>> PeerConnector::connect_peer(std::sha
   if (!resolved) co_return log_refusal(address, resolved.error());
 
   const HandshakeDeadline deadline(socket);
-  const asio::ip::tcp::endpoint endpoint(resolved->address(), resolved->port());
+  const asio::ip::tcp::endpoint endpoint(resolved->front().address(), resolved->front().port());
   auto [error] = co_await socket->async_connect(endpoint, kAwait);
-  if (error) co_return log_unreachable(address, error);
+  if (error) {
+    resolver_.report_failure(address, resolved->front());
+    co_return log_unreachable(address, error);
+  }
   configure_peer_socket(*socket);
 
   ClientHandshake handshake(identity_, channel, incarnation);
