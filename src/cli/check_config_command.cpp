@@ -6,6 +6,7 @@
 #include "base/units.h"
 #include "cli/commands.h"
 #include "cli/output.h"
+#include "config/resource_limits.h"
 
 namespace memtide {
 namespace {
@@ -46,7 +47,7 @@ int run_check_config(const std::filesystem::path& path, bool prints_json) {
   if (!config) return report_error(kExitNoResult, config.error());
   print_text(prints_json ? format_summary_json(*config) : format_summary_text(path, *config));
   // The file may be meant for another machine.
-  const Result<> fits = check_pool_fits_memory(*config);
+  const Result<Config> fits = fit_to_memory(*config, read_memory_limits());
   return fits ? kExitSuccess
               : report_error(kExitSuccess, "warning: it cannot be served here: " + fits.error());
 }

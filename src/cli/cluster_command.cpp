@@ -9,6 +9,7 @@
 #include "base/text_table.h"
 #include "cli/commands.h"
 #include "cli/output.h"
+#include "config/resource_limits.h"
 #include "launcher/local_fleet.h"
 
 namespace memtide {
@@ -32,7 +33,10 @@ uint64_t select_tenant_bytes(const ClusterOptions& options) {
 Result<> check_fleet_fits_memory(const ClusterOptions& options) {
   const uint64_t tenant_bytes =
       std::min(select_tenant_bytes(options), UINT64_MAX / 2 / count_tenants(options));
-  return check_pool_fits_memory({.tenants = {{.size_bytes = tenant_bytes * count_tenants(options)}}});
+  MemoryLimits limits = read_memory_limits();
+  limits.address_space_bytes = UINT64_MAX;  // Each process has its own.
+  return fit_to_memory({.tenants = {{.size_bytes = tenant_bytes * count_tenants(options)}}}, limits)
+      .map([](const Config&) {});
 }
 
 std::vector<Config> make_configs(const ClusterOptions& options) {

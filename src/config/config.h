@@ -25,6 +25,9 @@ inline constexpr size_t kMaxNameBytes = 128;
 
 inline constexpr uint16_t kDefaultAdminPort = 7401;
 
+// The lowest max_buffered.
+inline constexpr uint64_t kMinBufferedBytes = 4 * kMiB;
+
 struct NodeConfig {
   std::string name;
   std::string zone;
@@ -39,7 +42,7 @@ struct NodeConfig {
   // The secrets in those files: none, one or two. The first one signs, and each one is accepted.
   std::vector<std::string> cluster_keys;
   std::filesystem::path state_directory;  // Empty selects the default of get_state_path.
-  uint32_t worker_threads = 1;            // load_config's default depends on the core count.
+  uint32_t worker_threads = 1;            // load_config's default depends on the available CPUs.
   uint32_t page_bytes = kMiB;
   std::string log_level = "info";  // "debug", "info", "warning" or "error", as spdlog names them.
 
@@ -115,9 +118,6 @@ std::vector<std::string> describe_changes(const Config& current, const Config& n
 // NAME.toml, in state_directory, or else in systemd's $STATE_DIRECTORY, or else beside the configuration.
 std::filesystem::path get_state_path(const Config& config, const std::filesystem::path& config_path,
                                      std::string_view kind);
-
-// Fails if the pool exceeds the memory of the machine or of the process's cgroup.
-Result<> check_pool_fits_memory(const Config& config);
 
 // Accepts "fleet", "local" and "off" in any letter case.
 Result<TradingMode> parse_trading_mode(const std::string& text);

@@ -7,11 +7,11 @@
 #include <array>
 #include <climits>
 #include <map>
-#include <thread>
 
 #include "base/file.h"
 #include "base/units.h"
 #include "config/config.h"
+#include "config/resource_limits.h"
 #include "config/secrets.h"
 #include "config/table_reader.h"
 #include "config/value_parsers.h"
@@ -88,7 +88,9 @@ class ConfigReader {
     node.name = get_host_name();
     node.peer_listen = {"127.0.0.1", kDefaultPeerPort};
     node.admin_listen = {"127.0.0.1", kDefaultAdminPort};
-    node.worker_threads = std::clamp(std::thread::hardware_concurrency(), 1U, kMaxDefaultWorkerThreads);
+    // Read once, so that a changed quota does not make a reload ask for a restart.
+    static const uint32_t kCpuCount = count_available_cpus();
+    node.worker_threads = std::min(kCpuCount, kMaxDefaultWorkerThreads);
     reader.read_value("name", node.name, parse_name);
     reader.read_value("zone", node.zone, parse_name);
     reader.read_value("worker_threads", node.worker_threads,

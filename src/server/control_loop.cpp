@@ -5,7 +5,7 @@
 
 #include "base/log.h"
 #include "base/random.h"
-#include "config/memory_limit.h"
+#include "config/resource_limits.h"
 #include "market/auction/market_policy.h"
 
 namespace memtide {
@@ -17,9 +17,8 @@ constexpr Duration kMaintenanceInterval = std::chrono::seconds(1);
 constexpr Duration kShutdownTimeout = std::chrono::seconds(1);
 constexpr Duration kShutdownPollInterval = std::chrono::milliseconds(20);
 
-// A reload can grow the pool up to the machine's memory. Only address space is reserved for that.
 uint32_t get_max_page_count(const Config& config) {
-  return config.to_pages(std::max(get_machine_memory_bytes(), config.get_pool_bytes()));
+  return config.to_pages(get_max_pool_bytes(config, read_memory_limits()));
 }
 
 // The size of the maintenance pool, and of the page server's.

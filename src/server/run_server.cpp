@@ -1,11 +1,14 @@
 #include "server/run_server.h"
 
+#include <malloc.h>
+
 #include <csignal>
 #include <cstring>
 
 #include "base/log.h"
 #include "base/signals.h"
 #include "base/units.h"
+#include "config/resource_limits.h"
 #include "server/server.h"
 
 namespace memtide {
@@ -23,7 +26,7 @@ int report_failure(const std::string& error, int exit_code) {
 
 Result<std::unique_ptr<Server>> start_server(const Config& config, const std::filesystem::path& config_path) {
   try {
-    return check_pool_fits_memory(config).and_then([&] { return Server::start(config, config_path); });
+    return Server::start(config, config_path);
   } catch (const std::runtime_error& error) {
     // The system refused address space, a thread or a file descriptor.
     return make_error("cannot start the server: {}", error.what());
@@ -35,6 +38,9 @@ Result<std::unique_ptr<Server>> start_server(const Config& config, const std::fi
 int run_server(const std::filesystem::path& config_path) {
   const sigset_t signals = block_signals({SIGHUP, SIGINT, SIGTERM});
   static_cast<void>(std::signal(SIGPIPE, SIG_IGN));
+  // Each further arena of malloc reserves 64 MiB of address space.
+  if (read_memory_limits().address_space_bytes != UINT64_MAX)
+    mallopt(M_ARENA_MAX, 1);  // NOLINT(concurrency-mt-unsafe)
 
   const Result<Config> config = load_config(config_path);
   if (!config) return report_failure(config.error(), kExitInvalidConfig);

@@ -3,6 +3,7 @@
 #include <nlohmann/json.hpp>
 
 #include "base/log.h"
+#include "config/resource_limits.h"
 #include "server/control_loop.h"
 
 namespace memtide {
@@ -23,6 +24,12 @@ std::vector<NamedCounter> get_transport_counters(const PeerTransport& transport)
   };
 }
 
+void log_lowered_buffers(const Config& configured, const Config& fitted) {
+  if (configured.tenants == fitted.tenants) return;
+  log_event(LogLevel::kWarning, "max_buffered_lowered", "cause={:?} changes={:?}", "the memory limit",
+            fmt::format("{}", fmt::join(describe_changes(configured, fitted), "; ")));
+}
+
 }  // namespace
 
 Server::Server(std::shared_ptr<const Config> config, std::filesystem::path config_path, StateFile state_file,
@@ -34,8 +41,12 @@ Server::Server(std::shared_ptr<const Config> config, std::filesystem::path confi
 
 Server::~Server() { admin_.reset(); }
 
-Result<std::unique_ptr<Server>> Server::start(Config config, const std::filesystem::path& config_path) {
-  const auto shared_config = std::make_shared<const Config>(std::move(config));
+Result<std::unique_ptr<Server>> Server::start(const Config& config,
+                                              const std::filesystem::path& config_path) {
+  const Result<Config> fitted = fit_to_memory(config, read_memory_limits());
+  if (!fitted) return tl::unexpected(fitted.error());
+  log_lowered_buffers(config, *fitted);
+  const auto shared_config = std::make_shared<const Config>(*fitted);
   const StateFile state_file{get_state_path(*shared_config, config_path, "state"), shared_config->node.name,
                              SavedState::kVersion};
   SavedState state;
@@ -52,9 +63,12 @@ Result<std::unique_ptr<Server>> Server::start(Config config, const std::filesyst
 
 Result<ReloadReport> Server::reload_config(ReloadMode mode) {
   const std::scoped_lock lock(reload_mutex_);
-  Result<ReloadReport> report = load_config(config_path_).and_then([&](Config config) {
-    return apply_config(std::make_shared<const Config>(std::move(config)), mode);
-  });
+  Result<ReloadReport> report =
+      load_config(config_path_)
+          .and_then([](Config config) { return fit_to_memory(std::move(config), read_memory_limits()); })
+          .and_then([&](Config config) {
+            return apply_config(std::make_shared<const Config>(std::move(config)), mode);
+          });
   if (mode == ReloadMode::kDryRun) return report;
   last_reload_failed_ = !report;
   if (!report) {
@@ -78,7 +92,6 @@ Result<ReloadReport> Server::apply_config(const std::shared_ptr<const Config>& n
       report.removed_tenants.push_back({name, cache.usage.item_count});
   }
   return check_reloadable(*current, *next)
-      .and_then([&] { return check_pool_fits_memory(*next); })
       .and_then([&] { return control_->reload_config(next, mode); })
       .map([&] {
         if (mode == ReloadMode::kApply) {

@@ -20,7 +20,8 @@ class ControlLoop;
 class Server final : public AdminBackend {
  public:
   // Returns once all ports are served.
-  static Result<std::unique_ptr<Server>> start(Config config, const std::filesystem::path& config_path);
+  static Result<std::unique_ptr<Server>> start(const Config& config,
+                                               const std::filesystem::path& config_path);
   ~Server() override;
   Server(const Server&) = delete;
   Server& operator=(const Server&) = delete;

@@ -5,7 +5,7 @@
 
 #include <fstream>
 
-#include "config/memory_limit.h"
+#include "config/resource_limits.h"
 
 namespace memtide {
 namespace {
@@ -174,20 +174,48 @@ TEST_F(ConfigTest, OnlyLiveSettingsAreReloadable) {
             "changing admin_listen requires a restart");
 }
 
-TEST_F(ConfigTest, ThePoolMustFitTheMemory) {
-  EXPECT_TRUE(check_pool_fits_memory({.tenants = {{.size_bytes = 64 * kMiB}}}));
-  EXPECT_THAT(check_pool_fits_memory({.tenants = {{.size_bytes = kGiB * kMiB}}}).error(),
-              HasSubstr("the pool of 1024 TiB"));
+TEST_F(ConfigTest, ThePoolMustFitEachMemoryLimit) {
+  const Config config{.tenants = {{.size_bytes = 256 * kMiB}}};
+  EXPECT_EQ(fit_to_memory(config, {}), config);
+  EXPECT_THAT(fit_to_memory(config, {.machine_bytes = 280 * kMiB}).error(),
+              HasSubstr("machine's memory of 280 MiB"));
+  EXPECT_THAT(fit_to_memory(config, {.cgroup_bytes = 280 * kMiB}).error(),
+              HasSubstr("cgroup's memory of 280 MiB"));
+  EXPECT_THAT(fit_to_memory(config, {.address_space_bytes = 400 * kMiB}).error(),
+              HasSubstr("(ulimit -v) of 400 MiB"));
 }
 
-TEST_F(ConfigTest, TheLowestCgroupLimitApplies) {
-  EXPECT_EQ(read_cgroup_memory_limit(directory_), UINT64_MAX);
+TEST_F(ConfigTest, BuffersShrinkToTheMemoryThatRemains) {
+  const Config config{
+      .tenants = {{.size_bytes = 250 * kMiB}, {.size_bytes = 250 * kMiB, .max_buffered_bytes = 24 * kMiB}}};
+  const Config fitted = fit_to_memory(config, {.cgroup_bytes = (500 + 34 + 48) * kMiB}).value();
+  EXPECT_EQ(fitted.tenants[0].max_buffered_bytes, 34 * kMiB);
+  EXPECT_EQ(fitted.tenants[1].max_buffered_bytes, 14 * kMiB);
+}
+
+TEST_F(ConfigTest, TheLowestCgroupMemoryLimitApplies) {
+  EXPECT_EQ(read_memory_limits(directory_).cgroup_bytes, UINT64_MAX);
   create_file("proc/self/cgroup", "4:memory:/legacy\n0::/system.slice/memtide.service\n");
   create_file("sys/fs/cgroup/system.slice/memtide.service/memory.max", "max\n");
   create_file("sys/fs/cgroup/system.slice/memory.max", "2000\n");
-  EXPECT_EQ(read_cgroup_memory_limit(directory_), 2000U);
+  EXPECT_EQ(read_memory_limits(directory_).cgroup_bytes, 2000U);
+  create_file("sys/fs/cgroup/system.slice/memtide.service/memory.high", "1500\n");
+  EXPECT_EQ(read_memory_limits(directory_).cgroup_bytes, 1500U);
   create_file("sys/fs/cgroup/memory/legacy/memory.limit_in_bytes", "1000\n");
-  EXPECT_EQ(read_cgroup_memory_limit(directory_), 1000U);
+  EXPECT_EQ(read_memory_limits(directory_).cgroup_bytes, 1000U);
+}
+
+TEST_F(ConfigTest, CpuQuotasAreRoundedUp) {
+  const uint32_t affinity_count = count_available_cpus(directory_);
+  create_file("proc/self/cgroup", "3:cpu,cpuacct:/legacy\n0::/pod/container\n");
+  create_file("sys/fs/cgroup/pod/container/cpu.max", "max 100000\n");
+  create_file("sys/fs/cgroup/cpu,cpuacct/legacy/cpu.cfs_quota_us", "-1\n");
+  create_file("sys/fs/cgroup/cpu,cpuacct/legacy/cpu.cfs_period_us", "100000\n");
+  EXPECT_EQ(count_available_cpus(directory_), affinity_count);
+  create_file("sys/fs/cgroup/pod/cpu.max", "150000 100000\n");
+  EXPECT_EQ(count_available_cpus(directory_), std::min(affinity_count, 2U));
+  create_file("sys/fs/cgroup/cpu,cpuacct/legacy/cpu.cfs_quota_us", "20000\n");
+  EXPECT_EQ(count_available_cpus(directory_), 1U);
 }
 
 }  // namespace

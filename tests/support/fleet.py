@@ -53,6 +53,7 @@ class Server:
         self.config_path = fleet.directory / f"server-{len(fleet.servers)}.toml"
         self.log_path = self.config_path.with_suffix(".log")
         self.process: subprocess.Popen | None = None
+        self.command_prefix: list[str] = []  # Such as prlimit and its options.
         self._fleet = fleet
         self._is_exit_expected = False
 
@@ -67,7 +68,8 @@ class Server:
         assert not self.is_running()
         self.write_config()
         with self.log_path.open("ab") as log:
-            self.process = start_process(MEMTIDE, "serve", "--config", self.config_path, stdout=log, stderr=log)
+            self.process = start_process(*self.command_prefix, MEMTIDE, "serve", "--config", self.config_path,
+                                         stdout=log, stderr=log)
         self._is_exit_expected = False
         if wait:
             self.wait_until_healthy()

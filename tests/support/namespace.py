@@ -1,6 +1,6 @@
 """Runs a test that has the marker `own_network` in network and mount namespaces of its own.
 
-There it has only a loopback interface, and may drop packets and replace /etc/hosts.
+There it has only a loopback interface, and may drop packets and replace system files.
 """
 
 import os
@@ -53,3 +53,13 @@ def replace_hosts_file(directory: Path, addresses_by_name: dict[str, list[str]])
     path.write_text("".join(f"{address} {name}\n" for name, addresses in addresses_by_name.items()
                             for address in addresses))
     subprocess.run(["mount", "--bind", path, "/etc/hosts"], check=True)
+
+
+def replace_cgroup_files(directory: Path, contents_by_name: dict[str, str]) -> None:
+    """Makes these the only files of the root group. The kernel does not enforce them."""
+    assert is_in_namespace()
+    path = directory / "cgroup"
+    path.mkdir()
+    for name, contents in contents_by_name.items():
+        (path / name).write_text(contents)
+    subprocess.run(["mount", "--bind", path, "/sys/fs/cgroup"], check=True)

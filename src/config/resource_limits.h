@@ -1,0 +1,33 @@
+// The limits on this process's memory and CPU time, and what a configuration needs of them. The limits come
+// from the machine, from resource limits and affinity, and from control groups of version 1 or 2.
+#pragma once
+
+#include <cstdint>
+#include <filesystem>
+
+#include "config/config.h"
+
+namespace memtide {
+
+// UINT64_MAX means no limit.
+struct MemoryLimits {
+  uint64_t machine_bytes = UINT64_MAX;
+  uint64_t cgroup_bytes = UINT64_MAX;  // The lower of memory.max and memory.high.
+  uint64_t address_space_bytes = UINT64_MAX;
+};
+
+// `root` is the directory that holds proc/ and sys/.
+MemoryLimits read_memory_limits(const std::filesystem::path& root = "/");
+
+// The CPUs in the affinity mask, or the CPU quota rounded up if that is less.
+uint32_t count_available_cpus(const std::filesystem::path& root = "/");
+
+// Lowers the tenants' max_buffered in proportion until the whole server fits `limits`. Fails if it does not
+// fit with the smallest buffers.
+Result<Config> fit_to_memory(Config config, const MemoryLimits& limits);
+
+// The size up to which a reload can grow the pool, for which the server reserves address space. At least the
+// pool.
+uint64_t get_max_pool_bytes(const Config& config, const MemoryLimits& limits);
+
+}  // namespace memtide
