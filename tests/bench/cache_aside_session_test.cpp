@@ -107,6 +107,7 @@ TEST_F(CacheAsideSessionTest, SourceWithoutFillsSendsNoSetAfterAMiss) {
   workload_.tenants[0].sources[0].fills_misses = false;
   exchange_messages({{1}, {1}}, "END\r\n");
   EXPECT_EQ(get_counters().misses, 2);
+  EXPECT_EQ(get_counters().unfilled_misses, 2);
   EXPECT_EQ(session_.get_output(), "");
 }
 

@@ -235,7 +235,7 @@ class WorkloadGenerator {
     if (kind == SourceKind::kSession) {
       draw_sessions(plan);
     } else if (kind == SourceKind::kScan) {
-      plan.entries.push_back(R"(pattern = "scan")");
+      plan.entries.emplace_back(R"(pattern = "scan")");
       plan.entries.push_back(fmt::format("writes = {:d}", !source.fills_misses || draw_chance(0.5)));
     } else {
       draw_key_set(source, kind, item_count, plan);
@@ -272,7 +272,7 @@ class WorkloadGenerator {
     const double stores_per_request =
         load_share + write_share + (source.fills_misses ? miss_ratio + delete_share : 0);
     plan.rate /= std::clamp(stores_per_request, memory_bytes_ > kLargeTenantBytes ? 0.4 : 0.15, 1.0);
-    plan.entries.push_back(kind == SourceKind::kLoop ? R"(pattern = "loop")" : R"(pattern = "zipf")");
+    plan.entries.emplace_back(kind == SourceKind::kLoop ? R"(pattern = "loop")" : R"(pattern = "zipf")");
     plan.entries.push_back(fmt::format("keys = {:.0f}", plan.key_count));
     for (const auto& [key, value] : {std::pair("alpha", alpha),
                                      {"drift", drift},

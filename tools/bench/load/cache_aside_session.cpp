@@ -147,12 +147,13 @@ void CacheAsideSession::complete_miss(TimePoint now) {
   ++get_counters(get.schedule).misses;
   get_counters(get.schedule).missed_bytes += get_value_bytes(state_.tenant, key);
   const std::optional<TimePoint> fill_time = read_database(get.schedule, now);
-  if (!fill_time || !get_source(state_.tenant, key).fills_misses) return;
-  if (state_.database) {
+  if (!get_source(state_.tenant, key).fills_misses) {
+    ++get_counters(get.schedule).unfilled_misses;
+  } else if (!state_.database) {
+    submit_fill(key, get.schedule);
+  } else if (fill_time) {
     waiting_fills_.push_back(get);
     fill_times_[key] = *fill_time;
-  } else {
-    submit_fill(key, get.schedule);
   }
 }
 

@@ -13,8 +13,8 @@ NLOHMANN_JSON_SERIALIZE_ENUM(Role,
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Phase, name, start_seconds, end_seconds, is_measured)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(LatencyHistogram, bucket_counts)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(PhaseLatencies, cache, donors, application)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Counters, gets, misses, coalesced_misses, failed_gets, hit_bytes,
-                                   missed_bytes, sets, deletes, failed_mutations, stale_values,
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Counters, gets, misses, coalesced_misses, unfilled_misses, failed_gets,
+                                   hit_bytes, missed_bytes, sets, deletes, failed_mutations, stale_values,
                                    foreign_values, corrupt_values)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(TenantResult, index, name, group, role, phases, database_reads,
                                    memory_bytes, remote_bytes, first_added_page_seconds,
@@ -34,6 +34,7 @@ nlohmann::json format_summary(const Summary& summary) {
   return {{"gets", summary.measured.gets},
           {"database_reads", summary.measured.get_database_reads()},
           {"coalesced_misses", summary.measured.coalesced_misses},
+          {"unfilled_misses", summary.measured.unfilled_misses},
           {"failed_gets", summary.measured.failed_gets},
           {"wrong_values", summary.wrong_values},
           {"peak_reads_per_second", summary.peak_reads_per_second},
@@ -64,10 +65,11 @@ bool has_consistent_sizes(const RunResult& result) {
 }  // namespace
 
 Counters& Counters::operator+=(const Counters& other) {
-  for (const auto member : {&Counters::gets, &Counters::misses, &Counters::coalesced_misses,
-                            &Counters::failed_gets, &Counters::hit_bytes, &Counters::missed_bytes,
-                            &Counters::sets, &Counters::deletes, &Counters::failed_mutations,
-                            &Counters::stale_values, &Counters::foreign_values, &Counters::corrupt_values}) {
+  for (const auto member :
+       {&Counters::gets, &Counters::misses, &Counters::coalesced_misses, &Counters::unfilled_misses,
+        &Counters::failed_gets, &Counters::hit_bytes, &Counters::missed_bytes, &Counters::sets,
+        &Counters::deletes, &Counters::failed_mutations, &Counters::stale_values, &Counters::foreign_values,
+        &Counters::corrupt_values}) {
     this->*member += other.*member;
   }
   return *this;

@@ -33,6 +33,7 @@ struct Counters {
   uint64_t gets = 0;
   uint64_t misses = 0;
   uint64_t coalesced_misses = 0;  // Not in `misses`: sent before an earlier miss on the key was filled.
+  uint64_t unfilled_misses = 0;   // In `misses`: of sources whose items only the cache has.
   uint64_t failed_gets = 0;       // No reply, or an error reply.
   uint64_t hit_bytes = 0;         // Of values.
   uint64_t missed_bytes = 0;      // Of the values of `misses`.

@@ -121,6 +121,9 @@ std::string format_notes(const RunResult& run, const SystemResult& system) {
     add_note(fmt::format("the results cover {} of {} tenants", system.tenants.size(), run.tenant_count));
   }
   if (!system.first_error.empty()) add_note("first connection error: " + system.first_error);
+  if (const uint64_t count = summarize_system(run, system).measured.unfilled_misses; count != 0) {
+    add_note(fmt::format("{} of the database reads were misses that no set follows", count));
+  }
   if (total.failed_mutations != 0)
     add_note(fmt::format("{} sets and deletes failed", total.failed_mutations));
   if (system.max_send_delay_seconds > kMaxTolerableDelaySeconds) {

@@ -65,7 +65,8 @@ class ComparisonRun {
       cache_.delete_key(key_text_);
       expected_items_[request.key] = {};
     } else {
-      const MissCounts counts{1, !read_item(request.key), !is_small_lru_hit, !is_equal_lru_hit};
+      const MissCounts counts{1, read_item(request.key) ? 0U : 1U, is_small_lru_hit ? 0U : 1U,
+                              is_equal_lru_hit ? 0U : 1U};
       result_.phases[phase_index_][bench::get_source_index(tenant_, request.key)] += counts;
       if (workload_.phases[phase_index_].is_measured) result_.total += counts;
       if (equal_lru_.get_stored_bytes() < turnover_end_bytes_) result_.first_turnover += counts;

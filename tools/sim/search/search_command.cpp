@@ -60,7 +60,13 @@ std::vector<SearchCase> list_trace_cases(const SearchOptions& options) {
                                         "'trace'\nrate = {}\nvalue_size = '{}B'\n"
                                         "[[tenant]]\nname = 'lender'\nsize = '4MiB'\nfloor = 0\nrate = 0\n",
                                         kTraceRequestsPerSecond, options.trace_value_bytes),
-                            options.workload.trace_path.filename(), options.workload));
+                            "trace.toml", {}));
+  const auto trace =
+      std::make_shared<bench::Trace>(unwrap_result(bench::load_trace(options.workload.trace_path)));
+  bench::Source& source = workload.tenants[0].sources[0];
+  source.trace = trace;
+  source.traffic[0].pattern = bench::Pattern::kTrace;
+  workload.name = options.workload.trace_path.stem();
   workload.phases[0].end_seconds =
       workload.tenants[0].sources[0].trace->requests.size() / kTraceRequestsPerSecond;
   std::vector<SearchCase> cases;
@@ -77,6 +83,7 @@ std::vector<SearchCase> list_trace_cases(const SearchOptions& options) {
 
 std::vector<SearchCase> list_cases(const SearchOptions& options) {
   std::vector<SearchCase> cases;
+  cases.reserve(options.workload_paths.size());
   for (const std::string& path : options.workload_paths)
     cases.push_back({unwrap_result(bench::load_workload(path, options.workload))});
   if (!cases.empty()) return cases;
