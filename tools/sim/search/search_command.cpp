@@ -54,21 +54,19 @@ T unwrap_result(Result<T> result) {
 
 // For each size, one pass over the trace from an empty cache.
 std::vector<SearchCase> list_trace_cases(const SearchOptions& options) {
-  bench::Workload workload = unwrap_result(
-      bench::parse_workload(fmt::format("servers = 1\nphase = {{ name = 'trace', duration = '1s' }}\n"
-                                        "[[tenant]]\nname = 'subject'\nsize = '4MiB'\nprefill = 0\ntrace = "
-                                        "'trace'\nrate = {}\nvalue_size = '{}B'\n"
-                                        "[[tenant]]\nname = 'lender'\nsize = '4MiB'\nfloor = 0\nrate = 0\n",
-                                        kTraceRequestsPerSecond, options.trace_value_bytes),
-                            "trace.toml", {}));
+  const std::string text = fmt::format(R"(servers = 1
+phase = {{ name = "trace", duration = "1s" }}
+tenant = [{{ name = "subject", size = "4MiB", prefill = 0, keys = 1, rate = {}, value_size = "{}B" }},
+          {{ name = "lender", size = "4MiB", floor = 0, rate = 0 }}])",
+                                       kTraceRequestsPerSecond, options.trace_value_bytes);
+  bench::Workload workload = unwrap_result(bench::parse_workload(text, "trace.toml", {}));
   const auto trace =
       std::make_shared<bench::Trace>(unwrap_result(bench::load_trace(options.workload.trace_path)));
   bench::Source& source = workload.tenants[0].sources[0];
   source.trace = trace;
   source.traffic[0].pattern = bench::Pattern::kTrace;
   workload.name = options.workload.trace_path.stem();
-  workload.phases[0].end_seconds =
-      workload.tenants[0].sources[0].trace->requests.size() / kTraceRequestsPerSecond;
+  workload.phases[0].end_seconds = trace->requests.size() / kTraceRequestsPerSecond;
   std::vector<SearchCase> cases;
   for (const std::string& size : options.trace_sizes) {
     const uint64_t page_count =
