@@ -61,11 +61,11 @@ void EvictionPolicy::apply_pending_events() {
 void EvictionPolicy::publish_rules(const LifetimePlan& plan, int lru_lifetime, int64_t horizon) {
   const auto get_lifetime = [&](const GroupLifetimes& group, int lane) {
     const double position = (lane + 0.5) / kLaneCount;
-    const double lifetime = position < plan.long_share ? group.long_lifetime : group.short_lifetime;
+    const double lifetime = group.lifetimes[lane];
     return lifetime > lru_lifetime ? lifetime * (1 + (kLifetimeSpread * (1 - position))) : lifetime;
   };
   double longest_lifetime = lru_lifetime;
-  for (const GroupLifetimes& group : plan.groups)
+  for (const GroupLifetimes& group : plan)
     longest_lifetime = std::max(longest_lifetime, get_lifetime(group, 0));
   // Items get older by one epoch in each, so the horizon can grow no faster.
   reference_lifetime_ = std::min<double>(
@@ -80,9 +80,9 @@ void EvictionPolicy::publish_rules(const LifetimePlan& plan, int lru_lifetime, i
   };
 
   const Rule lru_rule = make_rule(lru_lifetime);
-  auto planned = plan.groups.begin();
+  auto planned = plan.begin();
   for (GroupIndex group = 0; group < kGroupCount; ++group) {
-    const bool is_planned = planned != plan.groups.end() && planned->group == group;
+    const bool is_planned = planned != plan.end() && planned->group == group;
     for (int lane = 0; lane < kLaneCount; ++lane) {
       rules_[group][lane].store(is_planned ? make_rule(get_lifetime(*planned, lane)) : lru_rule,
                                 std::memory_order_relaxed);

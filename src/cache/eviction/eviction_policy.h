@@ -49,8 +49,6 @@ class EvictionPolicy {
   void clear();
 
  private:
-  // A key's lane is a function of its hash. Lanes divide a group between lifetimes.
-  static constexpr int kLaneCount = 16;
   // A rule of at most 0 is an offset. A positive rule is the most renewals that an item gets.
   using Rule = int8_t;
 

@@ -2,14 +2,16 @@
 
 #include <algorithm>
 #include <cmath>
+#include <deque>
+#include <numeric>
 
 namespace memtide::eviction {
 namespace {
 
-// The bisection's range, in hits for each byte and epoch, and its steps, which resolve the price to 0.05%.
+// The bisection's range, in hits for each byte and epoch.
 constexpr double kMinPrice = 1e-13;
 constexpr double kMaxPrice = 1;
-constexpr int kBisectionStepCount = 16;
+
 // Replaces an exposure of zero, which gives an unbounded variance.
 constexpr double kMinExposureCount = 1e-6;
 
@@ -111,21 +113,36 @@ LifetimePlan plan_lifetimes(const ReuseHistograms& histograms, int lru_lifetime)
       groups.push_back(list_candidates(index, found->second, lru_lifetime));
     }
   }
+  const double lane_factor = std::pow(1 + kLanePriceSpread, 1.0 / kLaneCount);
   double low_price = kMinPrice;
   double high_price = kMaxPrice;
-  for (int step = 0; step < kBisectionStepCount; ++step) {
+  while (high_price > low_price * lane_factor) {
     const double price = std::sqrt(low_price * high_price);
     (count_excess_bytes(groups, price) > 0 ? low_price : high_price) = price;
   }
 
+  // All lanes fit at high_price or more. Move the most expensive lane to the cheap end for as long as they
+  // do.
+  std::deque<double> lane_bytes;
+  for (int lane = 0; lane < kLaneCount; ++lane) {
+    lane_bytes.push_back(count_excess_bytes(groups, high_price * std::pow(lane_factor, lane)));
+  }
+  double first_price = high_price;
+  for (int step = 0; step < kLaneCount; ++step) {
+    lane_bytes.pop_back();
+    lane_bytes.push_front(count_excess_bytes(groups, first_price / lane_factor));
+    if (std::accumulate(lane_bytes.begin(), lane_bytes.end(), 0.0) > 0) break;
+    first_price /= lane_factor;
+  }
+
   LifetimePlan plan;
-  const double long_bytes = count_excess_bytes(groups, low_price);
-  const double short_bytes = count_excess_bytes(groups, high_price);
-  if (long_bytes > short_bytes)
-    plan.long_share = std::clamp(short_bytes / (short_bytes - long_bytes), 0.0, 1.0);
   for (const Group& group : groups) {
-    plan.groups.push_back({group.index, choose_candidate(group, high_price).lifetime,
-                           choose_candidate(group, low_price).lifetime});
+    GroupLifetimes& planned = plan.emplace_back(GroupLifetimes{group.index});
+    double price = first_price;
+    for (int& lifetime : planned.lifetimes) {
+      lifetime = choose_candidate(group, price).lifetime;
+      price *= lane_factor;
+    }
   }
   return plan;
 }

@@ -6,24 +6,22 @@
 // lifetimes hold no more bytes than LRU's.
 #pragma once
 
+#include <array>
 #include <vector>
 
 #include "cache/eviction/reuse_histogram.h"
 
 namespace memtide::eviction {
 
-// The two lifetimes differ only if the group is indifferent between them at the price, as a loop is between
-// keeping an item for a lap and not at all.
+// A key's lane is a function of its hash. Each lane pays a slightly higher price than the one before. Where a
+// lifetime earns all or nothing, as in a loop, the cache thus keeps a stable subset of the keys.
+inline constexpr int kLaneCount = 16;
+
 struct GroupLifetimes {
   GroupIndex group = 0;
-  int short_lifetime = 0;
-  int long_lifetime = 0;
+  std::array<int, kLaneCount> lifetimes{};
 };
-
-struct LifetimePlan {
-  std::vector<GroupLifetimes> groups;  // In the order of their indexes.
-  double long_share = 0;               // The share of keys that get long_lifetime.
-};
+using LifetimePlan = std::vector<GroupLifetimes>;  // In the order of the groups' indexes.
 
 // `lru_lifetime` is from 1 to kMaxLifetime.
 LifetimePlan plan_lifetimes(const ReuseHistograms& histograms, int lru_lifetime);

@@ -25,6 +25,10 @@ inline constexpr double kEvidenceEpochs = 4 * kEpochsPerTurnover;
 // A lifetime other than LRU's must gain more than this many standard errors.
 inline constexpr double kLifetimeConfidence = 1;
 
+// The range of the lanes' prices. It should exceed the noise between groups of equal value, or they take
+// turns.
+inline constexpr double kLanePriceSpread = 0.1;
+
 // Lifetimes above LRU's vary by this share with the key's hash. If they do not all fit, as at the cliff of a
 // loop, some keys then miss instead of all.
 inline constexpr double kLifetimeSpread = 0.2;
