@@ -68,8 +68,8 @@ void EvictionPolicy::publish_rules(const LifetimePlan& plan, int lru_lifetime, i
   for (const GroupLifetimes& group : plan)
     longest_lifetime = std::max(longest_lifetime, get_lifetime(group, 0));
   // Items get older by one epoch in each, so the horizon can grow no faster.
-  reference_lifetime_ = std::min<double>(
-      {longest_lifetime, kMaxHorizon, std::max<double>(reference_lifetime_ + 1, lru_lifetime)});
+  reference_lifetime_ = std::clamp<double>(reference_lifetime_ + 1, lru_lifetime,
+                                           std::min<double>(longest_lifetime, kMaxHorizon));
   const double scale =
       static_cast<double>(std::clamp<int64_t>(horizon, 0, kMaxHorizon)) / reference_lifetime_;
   const auto make_rule = [&](double lifetime) {

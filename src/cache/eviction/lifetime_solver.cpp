@@ -13,7 +13,7 @@ constexpr double kMinPrice = 1e-13;
 constexpr double kMaxPrice = 1;
 
 // Replaces an exposure of zero, which gives an unbounded variance.
-constexpr double kMinExposureCount = 1e-6;
+constexpr float kMinExposureCount = 1e-6;
 
 // What a lifetime gives for each interval, relative to LRU's lifetime.
 struct Candidate {
@@ -52,7 +52,7 @@ Group list_candidates(GroupIndex index, const ReuseHistogram& histogram, int lru
   for (int age_bin = 0; age_bin < kAgeBinCount; ++age_bin) {
     const AgeBin& bin = histogram[age_bin];
     if (bin.exposure_count == 0 && total.lifetime >= lru_lifetime) break;
-    const double exposure_count = std::max<double>({bin.exposure_count, bin.end_count, kMinExposureCount});
+    const double exposure_count = std::max({bin.exposure_count, bin.end_count, kMinExposureCount});
     const double hazard = bin.end_count / exposure_count;
     const int end_age = get_first_age(age_bin + 1);
     const int bin_width = end_age - total.lifetime;
