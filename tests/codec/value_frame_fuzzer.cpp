@@ -27,7 +27,7 @@ std::optional<std::string> decode_value(std::string_view stored, const DecodingD
 
 void check_input(std::string_view input) {
   static const std::string dictionary = make_dictionary();
-  static const EncodingDictionary encoder(dictionary);
+  static const EncodingDictionary encoder(dictionary, kMiB);
   static const DecodingDictionary decoder(dictionary);
   decode_value(input, decoder);
   const std::string value = make_row(1, input.size()) + std::string(input.substr(0, 64 * kKiB));

@@ -20,10 +20,9 @@ constexpr size_t kMaxEvaluationCount = 2048;
 // A new dictionary makes the cleaner compress its survivors again, so it must be clearly better.
 constexpr double kMinGain = 0.03;
 
-// Above 120 KiB, zstd's tables for a dictionary grow from 0.9 MiB to 3.3 MiB.
-size_t get_max_content_bytes(uint64_t capacity_bytes) {
-  return capacity_bytes < 128 * kMiB ? 120 * kKiB : 512 * kKiB;
-}
+// A dictionary takes at most about 4% of a small tenant.
+size_t get_max_content_bytes(uint64_t capacity_bytes) { return std::min(capacity_bytes / 128, 512 * kKiB); }
+size_t get_max_table_bytes(uint64_t capacity_bytes) { return capacity_bytes / 48; }
 
 double count_stored_bytes(std::span<const std::string_view> values, const EncodingDictionary* encoder) {
   size_t stored_bytes = 0;
@@ -113,7 +112,7 @@ DictionaryManager::TrainingResult DictionaryManager::run_job(const Job& job,
       train_dictionary(training_values, get_max_content_bytes(job.capacity_bytes), stop_token);
   if (bytes.empty()) return {.is_compressible = is_compressible(active_bytes)};
 
-  Dictionary dictionary{std::make_shared<EncodingDictionary>(bytes),
+  Dictionary dictionary{std::make_shared<EncodingDictionary>(bytes, get_max_table_bytes(job.capacity_bytes)),
                         std::make_unique<DecodingDictionary>(bytes)};
   const double new_bytes = count_stored_bytes(evaluation_values, dictionary.encoder.get());
   const double gain = 1 - (new_bytes / active_bytes);

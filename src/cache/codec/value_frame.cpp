@@ -1,6 +1,9 @@
+#define ZSTD_STATIC_LINKING_ONLY  // The stable API cannot size a dictionary's tables.
 #include "cache/codec/value_frame.h"
 
+#include <algorithm>
 #include <array>
+#include <bit>
 #include <cstring>
 #include <new>
 #include <stdexcept>
@@ -10,6 +13,8 @@ namespace memtide {
 namespace {
 
 constexpr int kFastCompressionLevel = 3;
+constexpr size_t kBytesPerTableEntry = 6;
+constexpr unsigned kMinHashLog = 12;
 constexpr size_t kMaxVarintBytes = 4;
 
 // RFC 8878, section 3.1.1: the magic number, a descriptor without optional fields, and a window of 1 MiB.
@@ -49,10 +54,14 @@ char* prepend_varint(uint32_t value, char* end) {
 
 }  // namespace
 
-EncodingDictionary::EncodingDictionary(std::string_view bytes)
-    : dictionary_(ZSTD_createCDict(bytes.data(), bytes.size(), kDictionaryCompressionLevel),
-                  &ZSTD_freeCDict) {
-  if (dictionary_ == nullptr) throw std::runtime_error("ZSTD_createCDict failed");
+EncodingDictionary::EncodingDictionary(std::string_view bytes, size_t max_table_bytes)
+    : dictionary_(nullptr, &ZSTD_freeCDict) {
+  ZSTD_compressionParameters parameters = ZSTD_getCParams(kDictionaryCompressionLevel, 0, bytes.size());
+  const size_t entry_count = std::min(max_table_bytes / kBytesPerTableEntry, 2 * bytes.size());
+  parameters.hashLog = parameters.chainLog = std::max<unsigned>(std::bit_width(entry_count / 2), kMinHashLog);
+  dictionary_.reset(ZSTD_createCDict_advanced(bytes.data(), bytes.size(), ZSTD_dlm_byCopy, ZSTD_dct_auto,
+                                              parameters, ZSTD_defaultCMem));
+  if (dictionary_ == nullptr) throw std::runtime_error("ZSTD_createCDict_advanced failed");
 }
 
 DecodingDictionary::DecodingDictionary(std::string_view bytes)

@@ -35,7 +35,8 @@ inline constexpr int kDictionaryCompressionLevel = 6;
 // A trained zstd dictionary, prepared for one direction. Throws std::runtime_error if zstd rejects it.
 class EncodingDictionary {
  public:
-  explicit EncodingDictionary(std::string_view bytes);
+  // The match table takes about `max_table_bytes` at most. Less than 6 for each of `bytes` costs some ratio.
+  EncodingDictionary(std::string_view bytes, size_t max_table_bytes);
   const ZSTD_CDict* get() const { return dictionary_.get(); }
   size_t get_memory_bytes() const { return ZSTD_sizeof_CDict(get()); }
 
