@@ -18,12 +18,21 @@ install(CODE "
 install(FILES ${service_file} DESTINATION lib/systemd/system COMPONENT runtime)
 install(FILES memtide.sysusers DESTINATION lib/sysusers.d RENAME memtide.conf COMPONENT runtime)
 
-set(manual_file ${CMAKE_CURRENT_BINARY_DIR}/memtide.1.gz)
-add_custom_command(OUTPUT ${manual_file}
-  COMMAND gzip -9 --no-name < ${CMAKE_CURRENT_SOURCE_DIR}/memtide.1 > ${manual_file}
-  DEPENDS memtide.1)
-add_custom_target(manual ALL DEPENDS ${manual_file})
-install(FILES ${manual_file} DESTINATION ${CMAKE_INSTALL_MANDIR}/man1 COMPONENT runtime)
+set(maintainer "memtide maintainers <maintainers@users.noreply.peer-traded-memory-pool-for-multi-tenant.example>")
+string(TIMESTAMP build_date "%a, %d %b %Y %H:%M:%S +0000" UTC)
+configure_file(debian/changelog.in changelog @ONLY)
+
+# Installs the file at `path` as `destination`/NAME.gz.
+function(install_compressed path destination)
+  get_filename_component(name ${path} NAME)
+  add_custom_command(OUTPUT ${name}.gz COMMAND gzip -9 --no-name < ${path} > ${name}.gz DEPENDS ${path})
+  add_custom_target(compress_${name} ALL DEPENDS ${name}.gz)
+  install(FILES ${CMAKE_CURRENT_BINARY_DIR}/${name}.gz DESTINATION ${destination} COMPONENT runtime)
+endfunction()
+install_compressed(${CMAKE_CURRENT_BINARY_DIR}/changelog ${CMAKE_INSTALL_DOCDIR})
+foreach(program memtide memtide-bench memtide-sim)
+  install_compressed(${CMAKE_CURRENT_SOURCE_DIR}/${program}.1 ${CMAKE_INSTALL_MANDIR}/man1)
+endforeach()
 
 install(DIRECTORY ${PROJECT_SOURCE_DIR}/docs/ TYPE DOC COMPONENT runtime)
 install(FILES debian/copyright ${PROJECT_SOURCE_DIR}/CHANGELOG.md TYPE DOC COMPONENT runtime)
@@ -35,7 +44,7 @@ install(FILES memtide.toml DESTINATION /etc/memtide COMPONENT configuration EXCL
 set(CPACK_GENERATOR DEB)
 set(CPACK_DEB_COMPONENT_INSTALL ON)
 set(CPACK_COMPONENTS_GROUPING ALL_COMPONENTS_IN_ONE)
-set(CPACK_PACKAGE_CONTACT "The memtide project")
+set(CPACK_PACKAGE_CONTACT ${maintainer})
 set(CPACK_PACKAGE_DESCRIPTION_SUMMARY "memcached-compatible cache fleet that trades idle memory")
 set(CPACK_PACKAGE_DESCRIPTION "Tenants that are short on memory borrow idle memory from other servers.
 Applications use their ordinary memcached clients.")
@@ -46,6 +55,6 @@ set(CPACK_DEBIAN_PACKAGE_SHLIBDEPS ON)
 set(CPACK_DEBIAN_PACKAGE_DEPENDS "systemd | systemd-standalone-sysusers | systemd-sysusers")
 set(CPACK_DEBIAN_PACKAGE_SUGGESTS "gnuplot-nox, memcached, prometheus")
 set(CPACK_DEBIAN_PACKAGE_CONTROL_STRICT_PERMISSION ON)
-set(CPACK_DEBIAN_PACKAGE_CONTROL_EXTRA debian/conffiles debian/postinst debian/prerm)
+set(CPACK_DEBIAN_PACKAGE_CONTROL_EXTRA debian/conffiles debian/postinst debian/postrm debian/prerm)
 list(TRANSFORM CPACK_DEBIAN_PACKAGE_CONTROL_EXTRA PREPEND ${CMAKE_CURRENT_SOURCE_DIR}/)
 include(CPack)

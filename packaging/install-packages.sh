@@ -1,6 +1,7 @@
 #!/bin/bash
 # Usage: install-packages.sh LIST...
 # Installs the packages in debian-packages/LIST.txt that this machine lacks, as root or through sudo.
+# Their system services are neither started nor left enabled, since only their programs are needed.
 set -euo pipefail
 
 packages=()
@@ -22,14 +23,27 @@ done
 ((${#missing[@]} > 0)) || exit 0
 
 echo "Installing missing Debian packages: ${missing[*]}"
-apt_get=(env DEBIAN_FRONTEND=noninteractive apt-get --quiet --yes --option DPkg::Lock::Timeout=600)
+as_root=()
 if ((EUID != 0)); then
   if ! command -v sudo > /dev/null; then
     echo "That needs root or sudo. As root, run: apt-get update && apt-get install ${missing[*]}" >&2
     exit 1
   fi
-  apt_get=(sudo "${apt_get[@]}")
+  as_root=(sudo)
 fi
+# With SYSTEMD_OFFLINE, systemctl ignores requests to start a unit. RUNLEVEL does that for sysvinit.
+apt_get=("${as_root[@]}" env DEBIAN_FRONTEND=noninteractive SYSTEMD_OFFLINE=1 RUNLEVEL=1
+  apt-get --quiet --yes --option DPkg::Lock::Timeout=600)
+
+# update-rc.d also disables the systemd unit of the same name.
+disable_new_services() {
+  local script
+  for script in $(dpkg-query --listfiles "${missing[@]}" 2> /dev/null | grep '^/etc/init\.d/.'); do
+    echo "Disabling the service ${script##*/}"
+    "${as_root[@]}" update-rc.d "${script##*/}" disable
+  done
+}
+trap disable_new_services EXIT
 # One broken source fails the update, although the others may have every package.
 "${apt_get[@]}" update || true
 "${apt_get[@]}" install --no-install-recommends "${missing[@]}"

@@ -32,3 +32,7 @@ def test_installation_and_package(tmp_path):
     assert "libssl3" in run_program("dpkg-deb", "--field", package, "Depends")
     assert (tmp_path / "root/DEBIAN/conffiles").read_text() == "/etc/memtide/memtide.toml\n"
     assert (tmp_path / "root/etc/memtide/memtide.toml").is_file()
+
+    # The project has no licence yet.
+    assert run_program("lintian", "--allow-root", "--fail-on", "error,warning", "--suppress-tags",
+                       "copyright-without-copyright-notice", package) == ""
