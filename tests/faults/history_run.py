@@ -29,10 +29,10 @@ class Window:
 
 def format_latencies(histogram: Counter[int]) -> str:
     """Returns p50, p99, p99.9 and the maximum in milliseconds."""
-    return " / ".join(f"{_get_percentile(histogram, percentile) / 1000:.2f}" for percentile in (50, 99, 99.9, 100))
+    return " / ".join(f"{get_percentile(histogram, percentile) / 1000:.2f}" for percentile in (50, 99, 99.9, 100))
 
 
-def _get_percentile(histogram: Counter[int], percentile: float) -> int:
+def get_percentile(histogram: Counter[int], percentile: float) -> int:
     remaining_count = histogram.total() * percentile / 100
     for bound in sorted(histogram):
         remaining_count -= histogram[bound]

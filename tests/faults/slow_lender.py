@@ -46,7 +46,8 @@ def pause_repeatedly(server: Server, pause_seconds: float, run_seconds: float) -
 @contextmanager
 def drop_packets(servers: list[Server], percent: int) -> Iterator[None]:
     ports = ", ".join(str(split_address(server.peer_address)[1]) for server in servers)
-    rules = "".join(f"th {side} {{ {ports} }} numgen random mod 100 < {percent} drop\n" for side in ("sport", "dport"))
+    rules = "".join(f"th {side} {{ {ports} }} numgen random mod 100 <= {percent - 1} drop\n"
+                    for side in ("sport", "dport"))
     subprocess.run(["nft", "-f", "-"], check=True, text=True,
                    input=f"table ip loss {{\nchain input {{\ntype filter hook input priority 0\n{rules}}}\n}}\n")
     try:
