@@ -6,8 +6,6 @@
 #include <algorithm>
 #include <charconv>
 
-#include "tools/workload/request.h"
-
 namespace memtide::bench {
 namespace {
 
@@ -42,7 +40,7 @@ ParseStatus parse_text_reply(std::string_view input, TextReply& reply) {
   }
   size_t value_bytes = 0;
   const auto [end, error] = std::from_chars(arguments.begin(), arguments.end(), value_bytes);
-  if (error != std::errc{} || (end != arguments.end() && *end != ' ') || value_bytes > kMaxValueBytes) {
+  if (error != std::errc{} || (end != arguments.end() && *end != ' ') || value_bytes > kMaxReplyValueBytes) {
     return ParseStatus::kMalformed;
   }
   reply.total_bytes += value_bytes + 2;

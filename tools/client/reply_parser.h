@@ -9,6 +9,9 @@
 
 namespace memtide::bench {
 
+// A reply that announces a larger value is malformed. This is the highest limit that memcached can be given.
+inline constexpr size_t kMaxReplyValueBytes = size_t{1} << 30;
+
 enum class ParseStatus : uint8_t { kComplete, kIncomplete, kMalformed };
 
 // The views point into the input.

@@ -8,14 +8,10 @@
 #include <cstring>
 #include <iterator>
 
-#include "tools/workload/request.h"
+#include "tools/client/binary_frame.h"
 
 namespace memtide::bench {
 namespace {
-
-using boost::endian::big_uint16_buf_t;
-using boost::endian::big_uint32_buf_t;
-using boost::endian::big_uint64_buf_t;
 
 struct VerbEncoding {
   std::string_view text_prefix;  // Before the key.
@@ -44,22 +40,7 @@ constexpr std::array<VerbEncoding, 13> kVerbEncodings = {{
     {"delete ", "", "DELETED", "md ", "", 0x04, 0},
 }};
 
-constexpr uint8_t kRequestMagic = 0x80;
-constexpr uint8_t kResponseMagic = 0x81;
 constexpr uint16_t kStatusKeyNotFound = 1;
-
-struct BinaryHeader {
-  uint8_t magic;
-  uint8_t opcode;
-  big_uint16_buf_t key_bytes;
-  uint8_t extras_bytes;
-  uint8_t data_type;
-  big_uint16_buf_t status;
-  big_uint32_buf_t body_bytes;
-  big_uint32_buf_t opaque;
-  big_uint64_buf_t cas_token;
-};
-static_assert(sizeof(BinaryHeader) == 24);
 
 const VerbEncoding& get_encoding(Verb verb) { return kVerbEncodings[static_cast<size_t>(verb)]; }
 
@@ -79,20 +60,14 @@ void append_line_request(std::string& output, bool is_meta, const WireRequest& r
 
 void append_binary_request(std::string& output, const WireRequest& request) {
   const VerbEncoding& encoding = get_encoding(request.verb);
-  const std::string_view value = is_storage(request.verb) ? request.value : "";
-  BinaryHeader header{};
-  header.magic = kRequestMagic;
-  header.opcode = encoding.opcode;
-  header.key_bytes = static_cast<uint16_t>(request.key.size());
-  header.extras_bytes = encoding.extras_bytes;
-  header.body_bytes = static_cast<uint32_t>(encoding.extras_bytes + request.key.size() + value.size());
-  header.cas_token = request.verb == Verb::kCas ? request.cas_token : 0;
-  output.append(reinterpret_cast<const char*>(&header), sizeof(header));
   // All extras are zero, except an arithmetic command's delta, which is their first 8 bytes.
-  const size_t extras_offset = output.size();
-  output.append(encoding.extras_bytes, '\0');
-  if (is_arithmetic(request.verb)) output[extras_offset + 7] = 1;
-  output.append(request.key).append(value);
+  std::array<char, 20> extras{};
+  extras[7] = is_arithmetic(request.verb) ? 1 : 0;
+  append_request_frame(output, {.opcode = encoding.opcode,
+                                .extras = {extras.data(), encoding.extras_bytes},
+                                .key = request.key,
+                                .value = is_storage(request.verb) ? request.value : "",
+                                .cas_token = request.verb == Verb::kCas ? request.cas_token : 0});
 }
 
 bool parse_decimal(std::string_view text, uint64_t& number) {
@@ -125,25 +100,17 @@ ParseStatus parse_line_reply(std::string_view input, bool is_meta, Verb verb, Wi
 }
 
 ParseStatus parse_binary_reply(std::string_view input, Verb verb, WireReply& reply) {
-  BinaryHeader header{};
-  if (input.size() < sizeof(header)) return ParseStatus::kIncomplete;
-  std::memcpy(&header, input.data(), sizeof(header));
-  const size_t prefix_bytes = size_t{header.extras_bytes} + header.key_bytes.value();
-  const size_t body_bytes = header.body_bytes.value();
-  if (header.magic != kResponseMagic || header.opcode != get_encoding(verb).opcode ||
-      prefix_bytes > body_bytes || body_bytes > size_t{2} * kMaxValueBytes) {
-    return ParseStatus::kMalformed;
-  }
-  if (input.size() < sizeof(header) + body_bytes) return ParseStatus::kIncomplete;
-  reply = {.value = input.substr(sizeof(header) + prefix_bytes, body_bytes - prefix_bytes),
-           .number = header.cas_token.value(),
-           .total_bytes = sizeof(header) + body_bytes};
-  if (header.status.value() != 0) {
-    if (is_retrieval(verb) && header.status.value() == kStatusKeyNotFound) reply.outcome = Outcome::kMiss;
+  BinaryFrame frame;
+  if (const ParseStatus status = parse_response_frame(input, frame); status != ParseStatus::kComplete)
+    return status;
+  if (frame.opcode != get_encoding(verb).opcode) return ParseStatus::kMalformed;
+  reply = {.value = frame.value, .number = frame.cas_token, .total_bytes = frame.get_total_bytes()};
+  if (frame.status != 0) {
+    if (is_retrieval(verb) && frame.status == kStatusKeyNotFound) reply.outcome = Outcome::kMiss;
     return ParseStatus::kComplete;
   }
   if (is_arithmetic(verb)) {
-    big_uint64_buf_t number{};
+    boost::endian::big_uint64_buf_t number{};
     if (reply.value.size() != sizeof(number)) return ParseStatus::kMalformed;
     std::memcpy(number.data(), reply.value.data(), sizeof(number));
     reply.number = number.value();

@@ -1,4 +1,4 @@
-// Builds and splits packets of the binary protocol, independently of the codec.
+// A frame of the binary protocol that owns its bytes, and the contents of its extras.
 #pragma once
 
 #include <absl/strings/escaping.h>
@@ -9,6 +9,8 @@
 #include <string>
 #include <string_view>
 #include <vector>
+
+#include "tools/client/binary_frame.h"
 
 namespace memtide {
 
@@ -33,11 +35,6 @@ inline std::string make_arithmetic_extras(uint64_t delta, uint64_t initial_numbe
 }
 
 struct Packet {
-  static constexpr size_t kHeaderBytes = 24;
-  static constexpr char kResponseMagic = '\x81';
-
-  static size_t get_body_bytes(std::string_view header) { return decode_big_endian(header.substr(8, 4)); }
-
   uint8_t opcode = 0;
   uint16_t status = 0;
   std::string extras;
@@ -49,10 +46,9 @@ struct Packet {
   bool operator==(const Packet&) const = default;
 
   std::string encode_request() const {
-    return encode_big_endian(0x8000 | opcode, 2) + encode_big_endian(key.size(), 2) +
-           encode_big_endian(extras.size() << 24, 4) +
-           encode_big_endian(extras.size() + key.size() + value.size(), 4) + encode_big_endian(opaque, 4) +
-           encode_big_endian(cas, 8) + extras + key + value;
+    std::string bytes;
+    bench::append_request_frame(bytes, {opcode, status, extras, key, value, cas, opaque});
+    return bytes;
   }
 
   std::string describe_packet() const {
@@ -64,23 +60,22 @@ struct Packet {
 
 inline void PrintTo(const Packet& packet, std::ostream* stream) { *stream << packet.describe_packet(); }
 
+inline Packet copy_frame(const bench::BinaryFrame& frame) {
+  return {frame.opcode,
+          frame.status,
+          std::string(frame.extras),
+          std::string(frame.key),
+          std::string(frame.value),
+          frame.cas_token,
+          frame.opaque};
+}
+
 // Stops at an incomplete packet, or at one that is not a response.
 inline std::vector<Packet> split_responses(std::string_view bytes) {
   std::vector<Packet> packets;
-  while (bytes.size() >= Packet::kHeaderBytes && bytes.front() == Packet::kResponseMagic) {
-    const auto read_field = [&](size_t offset, size_t size) {
-      return decode_big_endian(bytes.substr(offset, size));
-    };
-    const std::string body(bytes.substr(Packet::kHeaderBytes, Packet::get_body_bytes(bytes)));
-    if (body.size() < Packet::get_body_bytes(bytes)) break;
-    packets.push_back({.opcode = static_cast<uint8_t>(read_field(1, 1)),
-                       .status = static_cast<uint16_t>(read_field(6, 2)),
-                       .extras = body.substr(0, read_field(4, 1)),
-                       .key = body.substr(read_field(4, 1), read_field(2, 2)),
-                       .value = body.substr(read_field(4, 1) + read_field(2, 2)),
-                       .cas = read_field(16, 8),
-                       .opaque = static_cast<uint32_t>(read_field(12, 4))});
-    bytes.remove_prefix(Packet::kHeaderBytes + body.size());
+  for (bench::BinaryFrame frame; parse_response_frame(bytes, frame) == bench::ParseStatus::kComplete;
+       bytes.remove_prefix(frame.get_total_bytes())) {
+    packets.push_back(copy_frame(frame));
   }
   return packets;
 }

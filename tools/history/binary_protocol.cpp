@@ -108,12 +108,9 @@ bool record_response(Request& request, const Packet& response, ReplyRecorder& re
 
 bool read_replies(ReplyStream& stream, std::span<Request> batch, ReplyRecorder& recorder) {
   for (size_t next_index = 0;; ++next_index) {
-    std::optional<std::string> bytes(stream.read_bytes(Packet::kHeaderBytes));
-    if (!bytes) return false;
-    if (bytes->front() != Packet::kResponseMagic) return recorder.reject_reply(batch.back(), *bytes);
-    const std::optional<std::string_view> body = stream.read_bytes(Packet::get_body_bytes(*bytes));
-    if (!body) return false;
-    const Packet response = split_responses(bytes->append(*body)).at(0);
+    const std::optional<bench::BinaryFrame> frame = stream.read_binary_reply();
+    if (!frame) return false;
+    const Packet response = copy_frame(*frame);
     for (; next_index < std::min<size_t>(response.opaque, batch.size()) && is_quiet(batch[next_index]);
          ++next_index) {
       recorder.record_completion(batch[next_index], get_quiet_reply(batch[next_index].operation.command));

@@ -72,6 +72,8 @@ bool Client::run_batch(std::span<Request> batch, TimePoint scheduled_at,
   const bool may_abandon = is_usable && abandon_timeout;
   if (may_abandon) stream_->set_timeout(*abandon_timeout);
   is_usable = is_usable && protocol_.read_replies(*stream_, batch, *this);
+  if (const std::string_view bytes = stream_->get_malformed_bytes(); !bytes.empty())
+    reject_reply(batch.back(), bytes);
   const bool is_abandoned = !is_usable && may_abandon && stream_->has_timed_out();
   if (!is_usable) {
     report_.add_count(is_abandoned ? "abandoned_batches" : "failed_connections", 1);

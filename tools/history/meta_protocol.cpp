@@ -84,60 +84,58 @@ std::optional<Reply> parse_status(const Request& request, std::string_view line)
   return status == absent_status ? std::optional(Reply::kAbsent) : std::nullopt;
 }
 
-bool read_value(ReplyStream& stream, Request& request, const std::string& line, const Tokens& tokens,
-                ReplyRecorder& recorder) {
+bool record_value(Request& request, const bench::TextReply& text, const Tokens& tokens,
+                  ReplyRecorder& recorder) {
   Operation& operation = request.operation;
-  uint32_t byte_count = 0;
   uint32_t flags = 0;
-  if (tokens.size() < 2 || !absl::SimpleAtoi(tokens[1], &byte_count) ||
+  if (!text.has_value ||
       !(is_arithmetic(operation.command) ||
         (is_retrieval(operation.command) && parse_flag(tokens, 'f', flags))) ||
       (returns_cas_token(operation.command) && !parse_flag(tokens, 'c', operation.cas_token))) {
-    return recorder.reject_reply(request, line);
+    return recorder.reject_reply(request, text.line);
   }
-  const std::optional<std::string_view> bytes = stream.read_bytes(size_t{byte_count} + 2);
-  if (!bytes) return false;
-  recorder.record_hit(request, bytes->substr(0, byte_count), flags);
+  recorder.record_hit(request, text.value, flags);
   return true;
 }
 
-// `line` is the first that belongs to `request`. Also consumes the reply to its marker.
-bool read_reply(ReplyStream& stream, Request& request, const std::string& line, const Tokens& tokens,
+// `text` is the first reply that belongs to `request`. Also consumes the reply to its marker.
+bool read_reply(ReplyStream& stream, Request& request, const bench::TextReply& text, const Tokens& tokens,
                 ReplyRecorder& recorder) {
-  if (has_marker(request) && line == "MN") {
+  if (has_marker(request) && text.line == "MN") {
     recorder.record_completion(request, get_quiet_reply(request.operation.command));
     return true;
   }
-  if (tokens[0] == "VA") return read_value(stream, request, line, tokens, recorder);
-  const std::optional<Reply> reply = parse_status(request, line);
-  if (!reply) return recorder.reject_reply(request, line);
+  if (tokens[0] == "VA") return record_value(request, text, tokens, recorder);
+  const std::optional<Reply> reply = parse_status(request, text.line);
+  if (!reply) return recorder.reject_reply(request, text.line);
   recorder.record_completion(request, *reply);
   if (!has_marker(request)) return true;
-  const std::optional<std::string_view> marker = stream.read_line();
-  return marker && (*marker == "MN" || recorder.reject_reply(request, *marker));
+  const std::optional<bench::TextReply> marker = stream.read_text_reply();
+  return marker && (marker->line == "MN" || recorder.reject_reply(request, marker->line));
 }
 
 bool read_replies(ReplyStream& stream, std::span<Request> batch, ReplyRecorder& recorder) {
   for (size_t next_index = 0;; ++next_index) {
-    const std::optional<std::string> line(stream.read_line());
-    if (!line) return false;
-    const Tokens tokens = absl::StrSplit(*line, ' ');
+    const std::optional<bench::TextReply> text = stream.read_text_reply();
+    if (!text) return false;
+    const std::string_view line = text->line;
+    const Tokens tokens = absl::StrSplit(absl::string_view(line.data(), line.size()), ' ');
     // A reply without an opaque token belongs to the next request that is not quiet or has a marker.
     size_t index = batch.size();
     const bool has_opaque = parse_flag(tokens, 'O', index);
     // It has no token and is sent for quiet requests too, so the failed request is unknown.
-    if (line->starts_with("SERVER_ERROR out of memory") && next_index < batch.size()) {
-      return recorder.reject_reply(batch[next_index], *line);
+    if (line.starts_with("SERVER_ERROR out of memory") && next_index < batch.size()) {
+      return recorder.reject_reply(batch[next_index], line);
     }
     for (; next_index < std::min(index, batch.size()) && is_quiet(batch[next_index]) &&
            !has_marker(batch[next_index]);
          ++next_index) {
       recorder.record_completion(batch[next_index], get_quiet_reply(batch[next_index].operation.command));
     }
-    if (next_index == batch.size()) return *line == "MN" || recorder.reject_reply(batch.back(), *line);
+    if (next_index == batch.size()) return line == "MN" || recorder.reject_reply(batch.back(), line);
     Request& request = batch[next_index];
-    if (has_opaque && index != next_index) return recorder.reject_reply(request, *line);
-    if (!read_reply(stream, request, *line, tokens, recorder)) return false;
+    if (has_opaque && index != next_index) return recorder.reject_reply(request, line);
+    if (!read_reply(stream, request, *text, tokens, recorder)) return false;
   }
 }
 

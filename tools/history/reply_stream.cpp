@@ -28,19 +28,26 @@ bool ReplyStream::send_bytes(std::string_view bytes) {
   }
 }
 
-std::optional<std::string_view> ReplyStream::read_line() {
-  size_t length = 0;
-  while ((length = get_unread().find("\r\n")) == std::string_view::npos) {
-    if (!fill_buffer()) return std::nullopt;
+template <typename Reply>
+std::optional<Reply> ReplyStream::receive_reply(bench::ParseStatus (*parse)(std::string_view, Reply&)) {
+  for (Reply reply;;) {
+    const bench::ParseStatus status = parse(get_unread(), reply);
+    if (status == bench::ParseStatus::kComplete) return reply;
+    is_malformed_ = status == bench::ParseStatus::kMalformed;
+    if (is_malformed_ || !fill_buffer()) return std::nullopt;
   }
-  return consume_bytes(length + 2).substr(0, length);
 }
 
-std::optional<std::string_view> ReplyStream::read_bytes(size_t byte_count) {
-  while (get_unread().size() < byte_count) {
-    if (!fill_buffer()) return std::nullopt;
-  }
-  return consume_bytes(byte_count);
+std::optional<bench::TextReply> ReplyStream::read_text_reply() {
+  const auto reply = receive_reply(bench::parse_text_reply);
+  if (reply) begin_ += reply->total_bytes;
+  return reply;
+}
+
+std::optional<bench::BinaryFrame> ReplyStream::read_binary_reply() {
+  const auto frame = receive_reply(bench::parse_response_frame);
+  if (frame) begin_ += frame->get_total_bytes();
+  return frame;
 }
 
 bool ReplyStream::deliver_close() {
@@ -52,11 +59,6 @@ bool ReplyStream::deliver_close() {
     if (unacknowledged_bytes == 0) return true;
   }
   return false;
-}
-
-std::string_view ReplyStream::consume_bytes(size_t byte_count) {
-  begin_ += byte_count;
-  return {buffer_.data() + begin_ - byte_count, byte_count};
 }
 
 int ReplyStream::wait_for_events(int16_t events) {

@@ -23,9 +23,9 @@ std::optional<Stats> fetch_stats(ReplyStream& stream) {
   stream.set_timeout(kTimeout);
   if (!stream.send_bytes("stats\r\n")) return std::nullopt;
   Stats stats;
-  while (const std::optional<std::string_view> line = stream.read_line()) {
-    if (!line->starts_with("STAT ")) return stats;
-    const std::vector<std::string> fields = absl::StrSplit(std::string(*line), ' ');
+  while (const std::optional<bench::TextReply> reply = stream.read_text_reply()) {
+    if (!reply->line.starts_with("STAT ")) return stats;
+    const std::vector<std::string> fields = absl::StrSplit(std::string(reply->line), ' ');
     uint64_t value = 0;
     if (fields.size() == 3 && absl::SimpleAtoi(fields[2], &value)) stats[fields[1]] = value;
   }

@@ -51,31 +51,28 @@ std::optional<Reply> parse_status_word(Command command, std::string_view line) {
   return std::nullopt;
 }
 
-bool read_values(ReplyStream& stream, std::span<Request> requests, std::string_view first_line,
+bool read_values(ReplyStream& stream, std::span<Request> requests, const bench::TextReply& first_reply,
                  ReplyRecorder& recorder) {
   const Request& first = requests.front();
   const size_t field_count = returns_cas_token(first.operation.command) ? 5 : 4;
-  std::optional<std::string_view> line = first_line;
-  for (; line && *line != "END"; line = stream.read_line()) {
+  std::optional<bench::TextReply> reply = first_reply;
+  for (; reply && reply->line != "END"; reply = stream.read_text_reply()) {
     const std::vector<absl::string_view> fields =
-        absl::StrSplit(absl::string_view(line->data(), line->size()), ' ');
-    if (fields.size() != field_count || fields[0] != "VALUE") return recorder.reject_reply(first, *line);
-    for (; !requests.empty() && fields[1] != requests.front().key; requests = requests.subspan(1)) {
+        absl::StrSplit(absl::string_view(reply->line.data(), reply->line.size()), ' ');
+    if (fields.size() != field_count || fields[0] != "VALUE")
+      return recorder.reject_reply(first, reply->line);
+    for (; !requests.empty() && reply->key != requests.front().key; requests = requests.subspan(1)) {
       recorder.record_completion(requests.front(), Reply::kAbsent);
     }
     uint32_t flags = 0;
-    uint32_t value_bytes = 0;
     if (requests.empty() || !absl::SimpleAtoi(fields[2], &flags) ||
-        !absl::SimpleAtoi(fields[3], &value_bytes) ||
         (field_count == 5 && !absl::SimpleAtoi(fields[4], &requests.front().operation.cas_token))) {
-      return recorder.reject_reply(first, *line);
+      return recorder.reject_reply(first, reply->line);
     }
-    const std::optional<std::string_view> bytes = stream.read_bytes(size_t{value_bytes} + 2);
-    if (!bytes) return false;
-    recorder.record_hit(requests.front(), bytes->substr(0, value_bytes), flags);
+    recorder.record_hit(requests.front(), reply->value, flags);
     requests = requests.subspan(1);
   }
-  if (!line) return false;
+  if (!reply) return false;
   for (Request& request : requests) recorder.record_completion(request, Reply::kAbsent);
   return true;
 }
@@ -92,18 +89,18 @@ bool record_status(Request& request, std::string_view line, ReplyRecorder& recor
 
 bool read_replies(ReplyStream& stream, std::span<Request> batch, ReplyRecorder& recorder) {
   while (!batch.empty()) {
-    const std::optional<std::string_view> line = stream.read_line();
-    if (!line) return false;
+    const std::optional<bench::TextReply> reply = stream.read_text_reply();
+    if (!reply) return false;
     for (; batch.front().is_noreply; batch = batch.subspan(1)) {
       recorder.record_completion(batch.front(), Reply::kSuppressed);
       if (batch.size() == 1)
-        return line->starts_with("VERSION ") || recorder.reject_reply(batch.front(), *line);
+        return reply->line.starts_with("VERSION ") || recorder.reject_reply(batch.front(), reply->line);
     }
     size_t count = 1;
     while (count < batch.size() && batch[count].extends_previous) ++count;
     const bool is_usable = is_retrieval(batch.front().operation.command)
-                               ? read_values(stream, batch.first(count), *line, recorder)
-                               : record_status(batch.front(), *line, recorder);
+                               ? read_values(stream, batch.first(count), *reply, recorder)
+                               : record_status(batch.front(), reply->line, recorder);
     if (!is_usable) return false;
     batch = batch.subspan(count);
   }
