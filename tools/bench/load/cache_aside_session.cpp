@@ -147,12 +147,13 @@ void CacheAsideSession::complete_miss(TimePoint now) {
   ++get_counters(get.schedule).misses;
   get_counters(get.schedule).missed_bytes += get_value_bytes(state_.tenant, key);
   const std::optional<TimePoint> fill_time = read_database(get.schedule, now);
-  if (!fill_time || !get_source(state_.tenant, key).fills_misses) return;
-  if (state_.database) {
+  if (!get_source(state_.tenant, key).fills_misses) {
+    ++get_counters(get.schedule).unfilled_misses;
+  } else if (!state_.database) {
+    submit_fill(key, get.schedule);
+  } else if (fill_time) {
     waiting_fills_.push_back(get);
     fill_times_[key] = *fill_time;
-  } else {
-    submit_fill(key, get.schedule);
   }
 }
 
@@ -191,7 +192,9 @@ void CacheAsideSession::submit_due_fills(TimePoint now) {
 CacheAsideSession::PendingRequest CacheAsideSession::complete_get(TimePoint now) {
   const PendingRequest get = pending_.front();
   pending_.pop_front();
-  state_.get_latencies[get.schedule.phase_index].cache.record_latency(now - get.schedule.time, 1);
+  PhaseLatencies& latencies = state_.get_latencies[get.schedule.phase_index];
+  latencies.cache.record_latency(now - get.schedule.time, 1);
+  if (state_.tenant.role == Role::kDonor) latencies.donors.record_latency(now - get.schedule.time, 1);
   return get;
 }
 
