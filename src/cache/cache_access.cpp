@@ -107,7 +107,7 @@ void CacheAccess::flush_items(ClientExpiry delay) {
   const IndexEntry entry = operation.likely_slot->load_entry();
   const char* segment = store_.log.get_address(entry.segment);  // Null also for an empty entry.
   if (segment == nullptr) return {};
-  const Record record(segment + entry.offset);
+  const Record record(segment + store_.geometry.get_offset(entry));
   if (!are_keys_equal(record.get_key(), operation.key)) return {};
   record.decode_item(item);
   return entry;
@@ -127,7 +127,7 @@ CacheAccess::Lookup CacheAccess::search_buckets(const Operation& operation, bool
   for (Candidates candidates = store_.index.find(operation.hash); candidates.find_next();) {
     Lookup lookup{.slot = &candidates.get_slot(), .entry = candidates.get_entry()};
     if (const char* segment = store_.log.get_address(lookup.entry.segment)) {
-      const Record record(segment + lookup.entry.offset);
+      const Record record(segment + store_.geometry.get_offset(lookup.entry));
       if (record.get_key() != operation.key) continue;
       record.decode_item(item);
       lookup.state = Lookup::State::kFound;
@@ -136,7 +136,7 @@ CacheAccess::Lookup CacheAccess::search_buckets(const Operation& operation, bool
       if (!lookup.is_found()) lookup.slot = nullptr;
     } else if (!is_locked) {
       return {.state = Lookup::State::kNeedsLock};
-    } else if (store_.chains.get_chain(lookup.entry.get_chain()).key == operation.key) {
+    } else if (store_.get_chain(lookup.entry).key == operation.key) {
       examine_chain(operation, lookup, item);
     } else {
       continue;

@@ -33,7 +33,7 @@ ValueView get_source(const Operation& operation, const Decision& decision) {
 }  // namespace
 
 void CacheAccess::examine_chain(const Operation& operation, Lookup& lookup, Item& item) {
-  Chain& chain = store_.chains.get_chain(lookup.entry.get_chain());
+  Chain& chain = store_.get_chain(lookup.entry);
   thread_.chains.emplace_back(&chain);
   decode_chain(chain, item);
   lookup.state = Lookup::State::kFound;
@@ -182,7 +182,7 @@ CacheAccess::WriteStatus CacheAccess::write_chain(Write& write, IndexSlot& slot,
       store_.log.get_segment(chunk.segment).schedule_expiry_scan(item.expiry);
   }
   intrusive_ptr_add_ref(&chain);  // The entry's.
-  commit_entry(write, slot, entry.move_to(IndexEntry::make_for_chain(chain.id)));
+  commit_entry(write, slot, entry.move_to(store_.geometry.make_chain_entry(chain.id)));
   return WriteStatus::kDone;
 }
 

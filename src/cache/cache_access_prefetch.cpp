@@ -49,7 +49,7 @@ void CacheAccess::prepare_operations(std::span<Operation> operations) {
       operation.likely_slot = nullptr;
       operation.read_size_bound = 0;
       if (operation.opcode == Opcode::kNone) continue;
-      records[record_count] = locate_record(operation, {buckets[position], index.get_tag(operation.hash)});
+      records[record_count] = locate_record(operation, index.find(operation.hash, buckets[position]));
       record_count += records[record_count].first != nullptr ? 1 : 0;
     }
     for (const RecordRange& record : std::span(records).first(record_count)) {
@@ -71,7 +71,7 @@ void CacheAccess::prepare_operations(std::span<Operation> operations) {
   }
   const IndexEntry entry = candidates.get_entry();
   if (entry.is_chain()) [[unlikely]] {
-    const Chain& chain = store_.chains.get_chain(entry.get_chain());
+    const Chain& chain = store_.get_chain(entry);
     operation.read_size_bound = needs_current_value(operation) ? chain.value_bytes + kChunkHeaderBytes : 0;
     return {};
   }
@@ -82,7 +82,7 @@ void CacheAccess::prepare_operations(std::span<Operation> operations) {
   if (segment == nullptr || !is_get) __builtin_prefetch(&store_.log.get_segment(entry.segment));
   if (segment == nullptr) return {};
   operation.likely_slot = &candidates.get_slot();
-  return {segment + entry.offset, std::max<uint32_t>(size_bound, kCacheLineBytes) - 1};
+  return {segment + store_.geometry.get_offset(entry), std::max<uint32_t>(size_bound, kCacheLineBytes) - 1};
 }
 
 }  // namespace memtide

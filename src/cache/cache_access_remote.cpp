@@ -39,7 +39,7 @@ void CacheAccess::start_remote_reads(std::span<const Operation> operations, size
         if (is_readable(&segment, now_)) remote_items_.add_record_read(store_.geometry, segment, entry);
       } else if (needs_current_value(operation)) {
         const std::scoped_lock guard(store_.index.get_lock(operation.hash));
-        Chain& chain = store_.chains.get_chain(entry.get_chain());
+        Chain& chain = store_.get_chain(entry);
         if (store_.index.find_slot(operation.hash, entry) != nullptr && chain.key == operation.key) {
           add_chunk_reads(chain, 0, SIZE_MAX);
         }
@@ -79,7 +79,8 @@ void CacheAccess::examine_remote_record(const Operation& operation, Lookup& look
   lookup.state = Lookup::State::kUnreadable;
   if (!needs_current_item(operation)) return;
   Record record;
-  const Outcome outcome = remote_items_.find_record(thread_.sealer, segment, lookup.entry.offset, record);
+  const Outcome outcome =
+      remote_items_.find_record(thread_.sealer, segment, store_.geometry.get_offset(lookup.entry), record);
   if (outcome != Outcome::kVerified) {
     return examine_unread_part(segment, outcome, waits_for_unavailable_item(operation), lookup);
   }

@@ -1,34 +1,12 @@
 // What the cache retains: memory use, reclamation order, eviction, and pages that come and go.
-#include <fmt/core.h>
 #include <gtest/gtest.h>
 
 #include <random>
 
-#include "tools/sim/cache/cache_harness.h"
+#include "tests/cache/numbered_items.h"
 
 namespace memtide {
 namespace {
-
-std::string make_key(uint32_t index) { return fmt::format("key:{:026}", index); }
-std::string make_value(uint32_t index, size_t bytes) { return fmt::format("{:#<{}}", index, bytes); }
-
-void store_range(TestClient& client, uint32_t first, uint32_t count, size_t value_bytes,
-                 ClientExpiry expiry = 0) {
-  for (uint32_t index = first; index < first + count; ++index) {
-    ASSERT_EQ(client.set(make_key(index), make_value(index, value_bytes), expiry), Status::kOk);
-  }
-}
-
-uint32_t count_hits(TestClient& client, uint32_t first, uint32_t count, size_t value_bytes) {
-  uint32_t hit_count = 0;
-  for (uint32_t index = first; index < first + count; ++index) {
-    const auto value = client.get(make_key(index));
-    if (!value) continue;
-    EXPECT_EQ(*value, make_value(index, value_bytes));
-    ++hit_count;
-  }
-  return hit_count;
-}
 
 double get_unused_pages(const CacheHarness& harness, double page_bytes) {
   const CacheUsage usage = harness.get_usage();
@@ -44,7 +22,7 @@ TEST(CapacityTest, EvictsNothingWhileTheIndexGrowsAndPagesAreFree) {
   EXPECT_EQ(harness.get_usage().live_bytes, 100'000 * 50);
 }
 
-TEST(CapacityTest, GrowsTheIndexWithoutAMaintenanceThread) {
+TEST(CapacityTest, GrowsTheIndexWhenMaintenanceRunsOnlyForBlockedWriters) {
   CacheHarness harness({.local_pages = 128});
   TestClient client(harness);
   for (uint32_t index = 0; index < 10'000; ++index) {
@@ -72,7 +50,7 @@ TEST(CapacityTest, AFastFillOfFixedPagesLeavesNoSpareIndexCapacity) {
     while (harness.run_maintenance_step()) harness.advance_time(std::chrono::milliseconds(1));
   }
   const CacheUsage usage = harness.get_usage();
-  EXPECT_LT(usage.index_bytes, 12 * usage.item_count);
+  EXPECT_LT(usage.index_bytes, 13 * usage.item_count);
 }
 
 TEST(CapacityTest, ASmallTenantLeavesLessThanAPageUnused) {
@@ -80,7 +58,7 @@ TEST(CapacityTest, ASmallTenantLeavesLessThanAPageUnused) {
   TestClient client(harness);
   store_range(client, 0, 40'000, 360);
   EXPECT_LT(get_unused_pages(harness, 256 * kKiB), 1);
-  // Each released page is assembled from blocks all over the log.
+  // Each released page is assembled from slots all over the log.
   for (uint32_t page_count = 31; page_count >= 8; --page_count) {
     harness.get_cache().release_local_pages(1);
     harness.finish_maintenance();
@@ -90,7 +68,7 @@ TEST(CapacityTest, ASmallTenantLeavesLessThanAPageUnused) {
   }
 }
 
-TEST(CapacityTest, ASmallIndexTakesBlocksAndLetsEveryPageBeReleased) {
+TEST(CapacityTest, ASmallIndexTakesSlotsAndLetsEveryPageBeReleased) {
   CacheHarness harness({.page_bytes = 256 * kKiB, .local_pages = 32});
   TestClient client(harness);
   store_range(client, 0, 20'000, 1000);
@@ -102,33 +80,6 @@ TEST(CapacityTest, ASmallIndexTakesBlocksAndLetsEveryPageBeReleased) {
   harness.restore_local_pages();
   store_range(client, 0, 50'000, 10);
   EXPECT_EQ(count_hits(client, 0, 50'000, 10), 50'000);
-}
-
-TEST(CapacityTest, UsesWholePagesOnlyWhileItHoldsALargeValue) {
-  constexpr uint32_t kLargeBytes = 200'000;
-  CacheHarness harness({.page_bytes = 256 * kKiB, .local_pages = 32});
-  TestClient client(harness);
-  store_range(client, 1, 40'000, 360);
-  store_range(client, 0, 1, kLargeBytes);
-  EXPECT_EQ(count_hits(client, 0, 1, kLargeBytes), 1);
-  client.execute_operation({.opcode = Opcode::kDelete, .key = make_key(0)});
-  for (uint32_t first = 40'001; first < 140'000; first += 1000) {
-    store_range(client, first, 1000, 360);
-    count_hits(client, first, 1000, 360);
-    harness.advance_time(std::chrono::seconds(1));
-  }
-  EXPECT_LT(get_unused_pages(harness, 256 * kKiB), 1);
-}
-
-TEST(CapacityTest, AFullSmallTenantEvictsAtMostOnePageToStartDemoting) {
-  CacheHarness harness({.page_bytes = 256 * kKiB, .local_pages = 32});
-  TestClient client(harness);
-  store_range(client, 0, 40'000, 360);
-  const uint64_t evicted_bytes = harness.get_counter(Counter::kEvictedBytes);
-  harness.lease_pages(1, 64);
-  store_range(client, 40'000, 30'000, 360);
-  EXPECT_LE(harness.get_counter(Counter::kEvictedBytes) - evicted_bytes, 256 * kKiB);
-  EXPECT_EQ(count_hits(client, 40'000, 30'000, 360), 30'000);
 }
 
 TEST(CapacityTest, ShrinksTheIndexWhenItemsGetLarger) {
@@ -196,17 +147,6 @@ TEST(CapacityTest, ReclaimsDeletedRemoteBytesBeforeLiveOnes) {
   EXPECT_EQ(count_hits(client, 0, 1, 200), 1);
 }
 
-TEST(CapacityTest, ReclaimsExpiredBytesBeforeLiveOnes) {
-  CacheHarness harness({.local_pages = 128});
-  TestClient client(harness);
-  store_range(client, 0, 4000, 200);
-  for (uint32_t round = 0; round < 50; ++round) {
-    store_range(client, 4000 + (round * 1000), 1000, 200, 1);
-    harness.advance_time(std::chrono::seconds(1));
-  }
-  EXPECT_EQ(count_hits(client, 0, 4000, 200), 4000);
-}
-
 TEST(CapacityTest, KeepsItemsThatAScanWouldEvictUnderLru) {
   CacheHarness harness({.local_pages = 128});
   TestClient client(harness);
@@ -223,73 +163,24 @@ TEST(CapacityTest, KeepsItemsThatAScanWouldEvictUnderLru) {
   EXPECT_GT(hit_count, 1500);
 }
 
-TEST(CapacityTest, TheSmallestTenantStoresTheLargestValues) {
-  CacheHarness harness({.local_pages = kMinTenantPages});
-  TestClient client(harness);
-  const uint32_t value_bytes = harness.get_cache().get_max_value_bytes();
-  for (uint32_t index = 0; index < 20; ++index) {
-    store_range(client, index, 1, value_bytes);
-    EXPECT_EQ(count_hits(client, index, 1, value_bytes), 1);
-  }
-}
-
-TEST(CapacityTest, FillsRemotePagesBeforeEvicting) {
-  CacheHarness harness({.local_pages = 32, .remote_pages = 128});
-  TestClient client(harness);
-  store_range(client, 0, 8500, 200);
-  EXPECT_EQ(harness.get_counter(Counter::kEvictedItems), 0);
-  EXPECT_EQ(count_hits(client, 0, 8500, 200), 8500);
-  EXPECT_GT(harness.get_counter(Counter::kRemoteHits), 6500);
-}
-
-TEST(CapacityTest, ReadsNoMoreThanTheRecordOfARemoteItem) {
-  CacheHarness harness({.local_pages = 16, .remote_pages = 64});
-  TestClient client(harness);
-  store_range(client, 0, 600, 1000);
-  EXPECT_EQ(count_hits(client, 0, 600, 1000), 600);
-  ASSERT_GT(harness.get_counter(Counter::kRemoteHits), 300);
-  // The key has 30 bytes, the header 10 and the tag 16.
-  EXPECT_EQ(client.get_remote_read_bytes(), harness.get_counter(Counter::kRemoteHits) * 1056);
-}
-
-TEST(CapacityTest, ReadsWholeRemoteRecordsOfDifferentSizesInOneSizeClass) {
-  CacheHarness harness({.local_pages = 16, .remote_pages = 64});
-  TestClient client(harness);
-  const auto get_value_bytes = [](uint32_t index) { return 750 + (index * 37 % 200); };
-  for (uint32_t index = 0; index < 600; ++index) store_range(client, index, 1, get_value_bytes(index));
-  for (uint32_t index = 0; index < 600; ++index)
-    ASSERT_EQ(count_hits(client, index, 1, get_value_bytes(index)), 1) << "index " << index;
-  EXPECT_GT(harness.get_counter(Counter::kRemoteHits), 300);
-}
-
-TEST(CapacityTest, PromotesOnlyRemoteItemsThatAreReadOften) {
-  CacheHarness harness({.local_pages = 32, .remote_pages = 128});
-  TestClient client(harness);
-  store_range(client, 0, 8000, 200);
-  count_hits(client, 0, 8000, 200);
-  EXPECT_EQ(harness.get_counter(Counter::kPromotedItems), 0);
-  for (int round = 0; round < 4000; ++round) count_hits(client, 0, 1, 200);
-  EXPECT_EQ(harness.get_counter(Counter::kPromotedItems), 1);
-}
-
 TEST(CapacityTest, ReleasesLocalPagesDownToTheMinimum) {
   CacheHarness harness({.local_pages = 128});
   TestClient client(harness);
   store_range(client, 0, 50'000, 10);
-  harness.get_cache().release_local_pages(128 - kMinTenantPages);
+  harness.get_cache().release_local_pages(128);
   harness.finish_maintenance();
-  EXPECT_EQ(harness.get_released_local_count(), 128 - kMinTenantPages);
+  EXPECT_EQ(harness.get_released_local_count(), 128 - get_min_tenant_pages(128));
   store_range(client, 0, 10, 10);
   EXPECT_EQ(count_hits(client, 0, 10, 10), 10);
 }
 
 TEST(CapacityTest, AReleaseAndASaturatingWriterBothMakeProgress) {
-  for (const uint32_t page_count : {120, 400}) {  // With blocks, and with whole pages.
+  for (const uint32_t page_count : {120, 400}) {  // With 4 slots in a page, and with 1.
     CacheHarness harness({.local_pages = page_count});
     TestClient client(harness);
     store_range(client, 0, 40'000, 216);  // 64 items a page.
     harness.get_cache().release_local_pages(100);
-    // Only the writer runs maintenance.
+    // Maintenance runs only while the writer is blocked.
     for (uint32_t index = 0; index < 30 * 64; ++index) {
       const std::string value = make_value(index, 216);
       ASSERT_EQ(
@@ -346,71 +237,36 @@ TEST(CapacityTest, ReleasesLocalPagesAtAnyStepOfAnIndexResize) {
     }
     for (uint32_t step = 0; step < step_count; ++step) harness.run_maintenance_step();
     client.flush_items();
-    harness.get_cache().release_local_pages(kLocalPages - kMinTenantPages);
+    harness.get_cache().release_local_pages(kLocalPages - get_min_tenant_pages(kLocalPages));
     harness.finish_maintenance();
-    ASSERT_EQ(harness.get_released_local_count(), kLocalPages - kMinTenantPages) << step_count;
+    ASSERT_EQ(harness.get_released_local_count(), kLocalPages - get_min_tenant_pages(kLocalPages))
+        << step_count;
     store_range(client, 0, 10, 10);
     EXPECT_EQ(count_hits(client, 0, 10, 10), 10);
   }
 }
 
-TEST(CapacityTest, EvacuatesALenderToAnotherWithoutLoss) {
-  CacheHarness harness({.local_pages = 32});
+TEST(CapacityTest, ATenantGrowsToAHundredTimesItsFirstSize) {
+  CacheHarness harness({.local_pages = 8, .spare_pages = 792});
   TestClient client(harness);
-  harness.lease_pages(1, 100);
-  store_range(client, 0, 7000, 200);
-  harness.lease_pages(2, 100);
-  harness.get_cache().release_remote_pages(1, 100);
-  harness.finish_maintenance();
-  EXPECT_EQ(harness.get_usage().remote_pages, 100);
-  harness.get_lender(1).set_suspect(true);
-  EXPECT_EQ(count_hits(client, 0, 7000, 200), 7000);
-}
-
-TEST(CapacityTest, UploadsPreferALenderThatIsNotCongested) {
-  CacheHarness harness({.local_pages = 32, .remote_pages = 200});
-  TestClient client(harness);
-  harness.get_lender(1).set_congested_until(TimePoint::max());
-  store_range(client, 0, 7000, 200);
-  harness.get_lender(1).set_suspect(true);
-  EXPECT_EQ(count_hits(client, 0, 7000, 200), 7000);
-}
-
-TEST(CapacityTest, BackloggedLenderGetsNoFurtherTransfer) {
-  CacheHarness harness({.local_pages = 32, .remote_pages = 100});
-  TestClient client(harness);
-  harness.get_lender(1).set_congested_until(TimePoint::max());
-  harness.get_lender(1).add_transfers(1);
-  store_range(client, 0, 14'000, 200);
-  EXPECT_GT(harness.get_counter(Counter::kDemotedBytes), 50 * 16 * kKiB);
-  EXPECT_GE(harness.get_usage().free_remote_pages, 45);
-  harness.get_cache().drop_remote_pages(1, std::vector<PageIndex>{0, 1, 2, 3});
-  EXPECT_EQ(harness.get_counter(Counter::kLostRemotePages), 0);
-}
-
-TEST(CapacityTest, MovesRemoteItemsHomeWhenLocalPagesAreFree) {
-  CacheHarness harness({.local_pages = 160, .remote_pages = 100});
-  TestClient client(harness);
-  harness.get_cache().release_local_pages(128);
-  harness.finish_maintenance();
-  store_range(client, 0, 7000, 200);
+  store_range(client, 0, 1000, 100);
   harness.restore_local_pages();
-  for (const Incarnation lender : {1, 2}) harness.get_cache().release_remote_pages(lender, 50);
-  harness.finish_maintenance();
-  EXPECT_EQ(harness.get_usage().remote_pages, 0);
-  EXPECT_EQ(count_hits(client, 0, 7000, 200), 7000);
+  store_range(client, 0, 75'000, 100);
+  EXPECT_EQ(count_hits(client, 0, 75'000, 100), 75'000);
 }
 
-TEST(CapacityTest, EvictsInsteadOfBlockingWhenTheNetworkIsSilent) {
-  CacheHarness harness({.local_pages = 16, .remote_pages = 64});
+// Each value is read once, after 45% of the cache has been rewritten, and no set follows a miss.
+TEST(CapacityTest, KeepsValuesUntilTheirOnlyRead) {
+  CacheHarness harness({.page_bytes = kMiB, .local_pages = 128});
   TestClient client(harness);
-  for (uint32_t index = 0; index < 5000; ++index) {
-    const std::string value = make_value(index, 200);
-    ASSERT_EQ(
-        client.execute_operation({.opcode = Opcode::kSet, .key = make_key(index), .value = value}).status,
-        Status::kOk);
+  constexpr uint32_t kDelayCount = 128 * kMiB * 45 / 100 / 2050;
+  store_range(client, 0, kDelayCount, 2000);
+  uint32_t hit_count = 0;
+  for (uint32_t index = 0; index < 250'000; ++index) {
+    store_range(client, index + kDelayCount, 1, 2000);
+    hit_count += count_hits(client, index, 1, 2000);
   }
-  EXPECT_EQ(count_hits(client, 4900, 100, 200), 100);
+  EXPECT_EQ(hit_count, 250'000);
 }
 
 }  // namespace

@@ -4,61 +4,76 @@
 #include <string>
 #include <vector>
 
-#include "cache/index_format.h"
+#include "cache/log/log.h"
 #include "cache/log/record.h"
-#include "cache/space/index_maintainer.h"
 
 namespace memtide {
 namespace {
 
-TEST(IndexFormatTest, HoldsTheLastAddressOfTenantsUpTo256GiB) {
-  for (const uint32_t size_pages : {kMinTenantPages, 32U, 1000U, 32'768U, 262'144U}) {
-    const IndexFormat format(kMiB, size_pages);
-    ASSERT_GE(format.get_segment_id_count(), 8 * size_pages);
-    const SegmentId segment = format.get_segment_id_count() - 1;
-    const uint64_t hash = 0x9E3779B97F4A7C15;
-    const IndexEntry entry = format.make_entry(hash, segment, kMiB - 1, kMaxRecordBytes, kReadBeforePass);
-    EXPECT_EQ(format.get_segment(entry), segment);
-    EXPECT_EQ(format.get_offset(entry), kMiB - 1);
-    EXPECT_EQ(IndexFormat::get_pattern(entry), kReadBeforePass);
-    EXPECT_EQ(format.get_entry_tag(entry), format.get_hash_tag(hash));
-    EXPECT_GE(std::countr_zero(format.get_shard_count()) + std::countl_zero(format.get_tag_unit()) + 1, 33);
+TEST(IndexEntryTest, HoldsTheLastRecordAndTheLastChain) {
+  const IndexEntry record =
+      IndexEntry::make_for_record(kFirstSegmentId + Log::kMaxSegmentCount - 1, kMiB - 1, 1);
+  EXPECT_FALSE(record.is_chain());
+  EXPECT_EQ(record.segment, kFirstSegmentId + Log::kMaxSegmentCount - 1);
+  EXPECT_EQ(record.tagged_offset, kMiB - 1);
+  const Geometry geometry(kMiB, 1024);
+  for (const ChainId id : {0U, geometry.get_chain_id_count() - 1}) {
+    const IndexEntry chain = geometry.make_chain_entry(id);
+    EXPECT_TRUE(chain.is_chain() && !chain.is_empty());
+    EXPECT_EQ(geometry.get_chain(chain), id);
   }
 }
 
-TEST(IndexFormatTest, TheEmptyIndexFitsTheInitialPagesOfEveryTenant) {
+TEST(IndexEntryTest, TheSizeBoundExceedsEverySizeByAtMostAQuarter) {
+  for (uint32_t bytes = 32; bytes <= kMiB; ++bytes) {
+    const uint32_t bound = IndexEntry::make_for_record(kFirstSegmentId, 0, bytes).get_size_bound();
+    ASSERT_TRUE(bound >= bytes && bound <= bytes + (bytes / 4)) << bytes << " has the bound " << bound;
+  }
+}
+
+TEST(GeometryTest, TheInitialPagesOfEveryTenantHoldItsIndexAndSixteenSlots) {
   for (uint32_t page_bytes = kMinPageBytes; page_bytes <= kMaxPageBytes; page_bytes *= 2) {
     for (uint32_t size_pages = kMinTenantPages; size_pages <= 1U << 24; size_pages += size_pages / 3) {
-      const uint32_t index_pages = Index::get_min_page_count(IndexFormat(page_bytes, size_pages), page_bytes);
-      ASSERT_EQ(get_min_tenant_pages(size_pages), IndexMaintainer::get_min_local_pages(index_pages));
+      SCOPED_TRACE(testing::Message() << size_pages << " pages of " << page_bytes);
+      const Geometry geometry(page_bytes, size_pages);
+      const uint32_t slot_count = get_min_tenant_pages(size_pages) * geometry.slots_per_page;
       ASSERT_LE(get_min_tenant_pages(size_pages), size_pages);
+      ASSERT_GE(slot_count, 16);
+      ASSERT_LE(2 * geometry.index.get_min_block_count(), slot_count);
     }
   }
 }
 
-TEST(IndexFormatTest, TheSizeBoundExceedsEverySizeByAtMostHalf) {
-  const IndexFormat format(kMiB, 64);
-  for (uint32_t bytes = 32; bytes <= kMaxRecordBytes; ++bytes) {
-    const uint32_t bound = IndexFormat::get_size_bound(format.make_entry(1, 0, 0, bytes, 0));
-    ASSERT_TRUE(bound >= bytes && bound <= bytes + (bytes / 2)) << bytes << " has the bound " << bound;
-  }
-}
-
-TEST(RecordTest, HoldsTheLargestItemWithEveryOptionalField) {
+TEST(RecordTest, HoldsAnItemWithEveryOptionalField) {
   const std::string key(kMaxKeyBytes, 'k');
-  const std::string value(kMaxRecordBytes - kMaxRecordOverheadBytes, 'v');
-  const Item item{key, value, UINT64_MAX, UINT32_MAX, UINT32_MAX, true, true};
-  std::vector<char> bytes(kMaxRecordBytes - kSealTagBytes);
-  ASSERT_EQ(Record::get_encoded_size(item, value.size()), bytes.size());
-  EXPECT_FALSE(Record::encode_item(bytes.data(), item, {}).is_overwritten());
-  Record::set_overwritten(bytes.data(), true);
+  const std::string value(64 * kKiB, 'v');
+  const Item item{.key = key,
+                  .value = value,
+                  .cas = UINT64_MAX,
+                  .client_flags = UINT32_MAX,
+                  .expiry = UINT32_MAX - 1,
+                  .is_stale = true,
+                  .has_recache_winner = true};
+  std::vector<char> bytes(Record::get_encoded_size(item, value.size()));
+  Record::encode_item(bytes.data(), item, {});
   const Record record(bytes.data());
-  EXPECT_TRUE(record.is_overwritten());
+  EXPECT_EQ(record.get_size(), bytes.size());
+  EXPECT_EQ(record.get_expiry(), item.expiry);
   Item copy;
   record.decode_item(copy);
   EXPECT_EQ(std::tie(copy.key, copy.value, copy.cas, copy.client_flags, copy.expiry),
             std::tie(item.key, item.value, item.cas, item.client_flags, item.expiry));
   EXPECT_TRUE(copy.is_stale && copy.has_recache_winner);
+}
+
+TEST(RecordTest, HoldsAChunkThatFillsTheLargestSegment) {
+  std::vector<char> bytes(kMiB);
+  Record::encode_chunk(bytes.data(), UINT32_MAX, 64 * kMiB, kMiB - kChunkHeaderBytes);
+  const Record record(bytes.data());
+  EXPECT_TRUE(record.is_chunk());
+  EXPECT_EQ(record.get_size(), kMiB);
+  EXPECT_EQ(record.get_chain(), UINT32_MAX);
+  EXPECT_EQ(record.get_value_offset(), 64 * kMiB);
 }
 
 }  // namespace

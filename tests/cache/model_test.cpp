@@ -68,8 +68,9 @@ class Model {
     if (operation.options != nullptr && operation.options->expected_cas) {
       ASSERT_EQ(operation.options->expected_cas, item.cas);
     }
-    ASSERT_EQ(reply.value, expected);
+    ASSERT_EQ(reply.value, reply.is_truncated ? expected.substr(0, reply.value.size()) : expected);
     item = reply;
+    item.value = expected;
   }
 
   std::map<std::string, Reply> items_;
@@ -202,9 +203,12 @@ void expect_no_leak(CacheHarness& harness, const RandomTrader& trader) {
   harness.finish_maintenance();
   EXPECT_EQ(harness.get_usage().item_count, 0);
   EXPECT_EQ(harness.get_usage().live_bytes, 0);
-  harness.get_cache().release_local_pages(kLocalPages - 2);  // All but the index and the spare page.
+  harness.get_cache().release_local_pages(kLocalPages - kMinTenantPages);
   harness.finish_maintenance();
-  EXPECT_EQ(harness.get_released_local_count(), kLocalPages - 2);
+  EXPECT_EQ(harness.get_released_local_count(), kLocalPages - kMinTenantPages);
+  // What is left is the index, the reserve, and no segment.
+  const CacheUsage usage = harness.get_usage();
+  EXPECT_GE(usage.free_local_pages + usage.index_pages + 1, kMinTenantPages);
 }
 
 // Runs a maintenance thread and a client on each worker. Returns their hits.
@@ -238,10 +242,12 @@ TEST_P(ModelTest, InterleavedConnectionsSeeOnlyTheLatestValue) {
   Model model;
   std::deque<RandomClient> clients;
   for (uint64_t index = 0; index < 4; ++index) clients.emplace_back(harness, model, 0, (seed * 4) + index);
+  // With even seeds, half of the values are chains.
+  for (RandomClient& client : clients) client.set_max_padding(seed % 2 == 0 ? 30'000 : 6000);
   RandomTrader trader(harness, seed);
   std::mt19937_64 random(seed);
   for (int step = 0; step < 30'000 && !HasFailure(); ++step) {
-    clients[random() % clients.size()].run_step("key", 4000);
+    clients[random() % clients.size()].run_step("key", seed % 2 == 0 ? 800 : 4000);
     for (uint64_t count = random() % 4; count > 0; --count) harness.run_maintenance_step();
     if (random() % 2 == 0) harness.get_network().deliver_transfer();
     if (random() % 50 == 0) trader.trade_once();
@@ -251,7 +257,7 @@ TEST_P(ModelTest, InterleavedConnectionsSeeOnlyTheLatestValue) {
     }
   }
   EXPECT_GT(model.get_hit_count(), 5000);
-  EXPECT_GT(harness.get_counter(Counter::kRemoteHits), 500);
+  EXPECT_GT(harness.get_counter(Counter::kRemoteHits), seed % 2 == 0 ? 50 : 500);
   expect_no_leak(harness, trader);
 }
 
@@ -270,11 +276,11 @@ TEST_P(ModelTest, ConcurrentWorkersSeeOnlyTheLatestValue) {
   expect_no_leak(harness, trader);
 }
 
-// Small values and no remote pages make segments blocks, which move while workers read them.
-TEST_P(ModelTest, ConcurrentWorkersSeeOnlyTheLatestValueWhileTheSegmentSizeChanges) {
+// Segments and index blocks move to release pages, while workers read them.
+TEST_P(ModelTest, ConcurrentWorkersSeeOnlyTheLatestValueWhileLocalPagesAreReleased) {
   constexpr uint32_t kWorkerCount = 3;
   const uint64_t seed = GetParam();
-  const uint32_t scale = seed % 2 == 0 ? 1 : 8;  // With larger items, the index is in blocks too.
+  const uint32_t scale = seed % 2 == 0 ? 1 : 8;  // Pages of 4 and of 16 slots.
   CacheHarness harness({.page_bytes = scale * 16 * 1024,
                         .local_pages = kLocalPages,
                         .worker_count = kWorkerCount,
@@ -282,7 +288,7 @@ TEST_P(ModelTest, ConcurrentWorkersSeeOnlyTheLatestValueWhileTheSegmentSizeChang
   RandomTrader trader(harness, seed);
   const uint64_t hit_count =
       run_workers(harness, kWorkerCount, seed, [&](uint32_t worker, RandomClient& client, int step) {
-        client.set_max_padding(size_t{scale} * (step % 4000 < 30 ? 6000 : 1500));
+        client.set_max_padding(size_t{scale} * (step % 4000 < 300 ? 12'000 : 1500));
         if (worker != 0) return;
         if (step % 20 == 0) trader.trade_local_pages();
         if (step == 2000) harness.lease_pages(1, 8);
@@ -310,7 +316,7 @@ TEST(ConcurrencyTest, NoIncrementIsLost) {
   EXPECT_EQ(TestClient(harness).get("counter"), std::to_string(kWorkerCount * kIncrementCount));
 }
 
-// The writers take every free block, and must not take the space that the cleaner has opened.
+// The writers take every free slot, and must not take the space that the cleaner has opened.
 TEST(ConcurrencyTest, SaturatingOverwritesEvictNothingThatFits) {
   constexpr uint32_t kWorkerCount = 3;
   CacheHarness harness({.page_bytes = 64 * kKiB, .local_pages = 16, .worker_count = kWorkerCount});

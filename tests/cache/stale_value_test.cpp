@@ -4,8 +4,8 @@
 
 #include <map>
 
-#include "cache/index_format.h"
-#include "cache/log/record.h"
+#include "base/hash.h"
+#include "cache/log/geometry.h"
 #include "tools/sim/cache/cache_harness.h"
 
 namespace memtide {
@@ -55,12 +55,14 @@ class StaleValueTest : public testing::Test {
 
   // Two keys that the index cannot tell apart.
   static std::pair<std::string, std::string> find_colliding_keys() {
-    const IndexFormat format(kOptions.page_bytes, kOptions.local_pages);
-    std::map<std::pair<uint32_t, uint64_t>, std::string> keys;
+    const Geometry geometry(kOptions.page_bytes, kOptions.local_pages);
+    std::vector<Bucket> block(geometry.segment_bytes / sizeof(Bucket));
+    const Index table(geometry.index, reinterpret_cast<char*>(block.data()), std::array{0U});
+    std::map<std::pair<uint32_t, Tag>, std::string> keys;
     for (uint32_t index = 0;; ++index) {
       const std::string key = fmt::format("c{}", index);
       const uint64_t hash = hash_bytes(key, kOptions.seed);
-      const auto [found, is_new] = keys.try_emplace({format.get_shard(hash), format.get_hash_tag(hash)}, key);
+      const auto [found, is_new] = keys.try_emplace({table.get_shard(hash), table.get_tag(hash)}, key);
       if (!is_new) return {found->second, key};
     }
   }
@@ -196,41 +198,48 @@ TEST_F(StaleValueTest, AFailedReadBackIsRetried) {
 
 TEST_F(StaleValueTest, ASetThatIsTooLargeRemovesTheOldValue) {
   store_remote(kKey, "old");
-  EXPECT_EQ(client_.set(kKey, std::string(kOptions.page_bytes, 'x')), Status::kTooLarge);
+  EXPECT_EQ(client_.set(kKey, std::string(harness_.get_cache().get_max_value_bytes() + 1, 'x')),
+            Status::kTooLarge);
   EXPECT_EQ(client_.get(kKey), std::nullopt);
 }
 
-TEST_F(StaleValueTest, ASetThatFindsNoMemoryRemovesTheOldValue) {
-  for (const bool is_old_value_remote : {false, true}) {
-    CacheHarness harness({.local_pages = 16,
-                          .remote_pages = 64,
-                          .worker_count = 2,
-                          .max_page_wait = std::chrono::milliseconds(50)});
+TEST_F(StaleValueTest, ASetThatFindsNoSpaceChangesNothingUntilItIsRepeated) {
+  for (const size_t value_bytes : {500, 20'000}) {
+    CacheHarness harness({.local_pages = 16, .worker_count = 2});
     TestClient client(harness);
-    const std::string large_value(harness.get_cache().get_max_value_bytes(), 'x');
+    const std::string value(value_bytes, 'x');
+    std::string key;
+    Operation set{.opcode = Opcode::kSet, .value = value};
+    for (int count = 0; count < 1000; ++count) client.set(fmt::format("filler{}", filler_count_++), value);
     client.set(kKey, "old");
-    for (int index = 0; is_old_value_remote && index < 30; ++index) {
-      client.set(fmt::format("filler{}", index), large_value);
+    // Fills the free slots, without maintenance.
+    AccessState state;
+    for (Status status = Status::kOk; status == Status::kOk;) {
+      CacheAccess access(harness.get_cache(), 1, state, harness.get_time(), harness.get_unix_time());
+      set.key = key = fmt::format("filler{}", filler_count_++);
+      access.prepare_operations({&set, 1});
+      status = access.execute_operation(set).status;
     }
-    ASSERT_EQ(client.get(kKey), "old");
-    ASSERT_EQ(harness.get_counter(Counter::kRemoteHits), is_old_value_remote ? 1 : 0);
-    {
-      // No page is reclaimed while another worker stays in its read section.
-      RemoteItems remote_items;
-      const CacheAccess stalled_access(harness.get_cache(), 1, remote_items, harness.get_time(),
-                                       harness.get_unix_time());
-      const auto set_large_value = [&](std::string_view key) {
-        return client.execute_operation({.opcode = Opcode::kSet, .key = key, .value = large_value}).status;
-      };
-      while (set_large_value("other") == Status::kOk) {
-      }
-      ASSERT_EQ(client.get(kKey), "old");
-      EXPECT_EQ(set_large_value(kKey), Status::kOutOfMemory);
-      EXPECT_EQ(client.get(kKey), std::nullopt);
-    }
-    harness.finish_maintenance();
-    EXPECT_EQ(client.get(kKey), std::nullopt);
-    EXPECT_EQ(client.set(kKey, large_value), Status::kOk);
+    state.clear();
+    set.key = kKey;
+    const std::string new_value =
+        value + std::string(100, 'y');  // Fits in no tail that the fillers have left.
+    set.value = new_value;
+    const auto execute_set = [&] {
+      CacheAccess access(harness.get_cache(), 1, state, harness.get_time(), harness.get_unix_time());
+      access.prepare_operations({&set, 1});
+      return access.execute_operation(set).status;
+    };
+    ASSERT_EQ(execute_set(), Status::kWouldBlock);
+    EXPECT_EQ(client.get(kKey), "old");
+    do {
+      bool is_notified = false;
+      harness.get_cache().add_waiter([&] { is_notified = true; });
+      EXPECT_FALSE(is_notified);
+      harness.finish_maintenance();
+      ASSERT_TRUE(is_notified);
+    } while (execute_set() == Status::kWouldBlock);
+    EXPECT_EQ(client.get(kKey), new_value);
   }
 }
 
@@ -285,8 +294,8 @@ TEST_F(StaleValueTest, APageIsNotReleasedDuringAReadSection) {
   constexpr uint32_t kReleasedPages = kOptions.local_pages / 2;
   write_filler(2 * kOptions.local_pages);
   {
-    RemoteItems remote_items;
-    CacheAccess access(harness_.get_cache(), 0, remote_items, harness_.get_time(), harness_.get_unix_time());
+    AccessState state;
+    CacheAccess access(harness_.get_cache(), 0, state, harness_.get_time(), harness_.get_unix_time());
     access.flush_items(0);
     harness_.get_cache().release_local_pages(kReleasedPages);
     for (int step = 0; step < 100; ++step) harness_.run_maintenance_step();

@@ -5,7 +5,7 @@
 #include <algorithm>
 
 #include "admin/reports.h"
-#include "cache/index_format.h"
+#include "cache/log/log.h"
 #include "cluster/core/wire.h"
 #include "cluster/membership/member_table.h"
 #include "config/config.h"
@@ -113,13 +113,8 @@ TEST_P(LargePoolTest, TheLedgerLeasesAllPagesToTheLargestFleet) {
 }
 
 TEST_P(LargePoolTest, AnIndexEntryAddressesEveryPage) {
-  const IndexFormat format(page_bytes_, page_count_);
-  ASSERT_GE(format.get_segment_id_count(), page_count_);
-  const SegmentId segment = format.get_segment_id_count() - 1;
-  const IndexEntry entry = format.make_entry(UINT64_MAX, segment, page_bytes_ - 1, 1, kReadBeforePass);
-  EXPECT_EQ(format.get_segment(entry), segment);
-  EXPECT_EQ(format.get_offset(entry), page_bytes_ - 1);
-  EXPECT_EQ(format.get_entry_tag(entry), format.get_hash_tag(UINT64_MAX));
+  const Geometry geometry(page_bytes_, page_count_);
+  EXPECT_LE(uint64_t{page_count_} * geometry.slots_per_page, Log::kMaxSegmentCount / 2);
 }
 
 TEST_P(LargePoolTest, TheInventoryOfAFragmentedSessionFitsOneMessage) {

@@ -21,8 +21,9 @@
 
 namespace memtide {
 
-// kTagBits of a key's hash. Its low 16 bits, the short tag, are not all zero.
-using Tag = uint32_t;
+// Bits of a key's hash. The low 16, the short tag, are not all zero. The others are those of
+// IndexEntry::tagged_offset, with zeros for the offset.
+using Tag = uint64_t;
 
 class IndexSlot {
  public:
@@ -33,9 +34,12 @@ class IndexSlot {
   }
 
   // These require the shard's lock.
-  Tag get_tag() { return (static_cast<Tag>(load_entry().tag_bits) << 16) | get_short_tag(); }
+  Tag get_tag(uint32_t offset_mask) {
+    return (Tag{load_entry().tagged_offset & ~offset_mask} << 16) | get_short_tag();
+  }
+  // `entry` has this tag or none.
   void store_entry(Tag tag, IndexEntry entry) {
-    entry.tag_bits = tag >> 16;
+    entry.tagged_offset |= tag >> 16;
     entry_.store(entry, std::memory_order_release);
     get_short_tag().store(static_cast<uint16_t>(tag), std::memory_order_release);
   }
@@ -89,10 +93,11 @@ using BucketPair = std::array<Bucket*, 2>;
 // The slots of two buckets whose tag matched when they were read.
 class Candidates {
  public:
-  [[gnu::always_inline]] Candidates(BucketPair buckets, Tag tag)
+  [[gnu::always_inline]] Candidates(BucketPair buckets, Tag tag, uint32_t offset_mask)
       : first_bucket_(buckets[0]),
         second_bucket_(buckets[1]),
-        tag_(tag),
+        entry_tag_(tag >> 16),
+        offset_mask_(offset_mask),
         mask_(match_short_tag(buckets, static_cast<uint16_t>(tag))) {}
 
   // Advances to the next candidate. Returns false if there is none.
@@ -102,7 +107,7 @@ class Candidates {
       mask_ &= mask_ - 1;
       slot_ = &(bit < 8 ? first_bucket_ : second_bucket_)->slots[bit & 7];
       entry_ = slot_->load_entry();
-      if (entry_.tag_bits == tag_ >> 16 && !entry_.is_empty()) return true;
+      if ((entry_.tagged_offset ^ entry_tag_) <= offset_mask_ && !entry_.is_empty()) return true;
     }
     return false;
   }
@@ -113,7 +118,8 @@ class Candidates {
  private:
   Bucket* first_bucket_;
   Bucket* second_bucket_;
-  Tag tag_;
+  uint32_t entry_tag_;
+  uint32_t offset_mask_;
   uint32_t mask_;
   IndexSlot* slot_ = nullptr;
   IndexEntry entry_{};

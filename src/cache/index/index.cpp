@@ -20,7 +20,7 @@ constexpr double kShardImbalanceSigmas = 4;
 constexpr int kGhostBits = 8;
 constexpr uint32_t kGhostMask = (1U << kGhostBits) - 1;
 
-uint32_t get_ghost_fingerprint(Tag tag) { return std::max(1U, tag & kGhostMask); }
+uint32_t get_ghost_fingerprint(Tag tag) { return std::max<uint32_t>(1, tag & kGhostMask); }
 
 }  // namespace
 
@@ -37,6 +37,7 @@ Index::Index(IndexGeometry geometry, char* base, std::span<const uint32_t> block
       shard_bits_(std::countr_zero(geometry.shard_count)),
       block_shift_(std::countr_zero(geometry.block_bytes / sizeof(Bucket))),
       block_mask_((1U << block_shift_) - 1),
+      offset_mask_(geometry.block_bytes - 1),
       locks_(std::min(geometry.shard_count, kMaxLockCount)),
       block_count_(blocks.size()),
       table_(make_table(block_count_)) {
@@ -45,6 +46,7 @@ Index::Index(IndexGeometry geometry, char* base, std::span<const uint32_t> block
 }
 
 IndexSlot* Index::find_slot(uint64_t hash, IndexEntry entry) const {
+  entry.tagged_offset |= get_tag(hash) >> 16;
   for (Candidates candidates = find(hash); candidates.find_next();) {
     if (candidates.get_entry().has_address_of(entry)) return &candidates.get_slot();
   }
@@ -79,14 +81,14 @@ IndexSlot* Index::vacate_slot(const Table& table, uint32_t shard, Bucket& bucket
   }
   std::array<Bucket*, Bucket::kSlotCount> alternatives{};
   for (uint32_t index = 0; index < Bucket::kSlotCount; ++index) {
-    const BucketPair buckets = get_buckets(table, shard, bucket.slots[index].get_tag());
+    const BucketPair buckets = get_buckets(table, shard, bucket.slots[index].get_tag(offset_mask_));
     alternatives[index] = buckets[0] == &bucket ? buckets[1] : buckets[0];
     __builtin_prefetch(alternatives[index]);
   }
   for (uint32_t index = 0; index < Bucket::kSlotCount; ++index) {
     if (IndexSlot* target = vacate_slot(table, shard, *alternatives[index], move_count - 1)) {
       IndexSlot& source = bucket.slots[index];
-      target->store_entry(source.get_tag(), source.load_entry());
+      target->store_entry(source.get_tag(offset_mask_), source.load_entry());
       source.clear();
       return &source;
     }
@@ -148,7 +150,7 @@ void Index::move_block(uint32_t block, uint32_t target) {
     for (uint32_t index = 0; index <= block_mask_; ++index) {
       copy[index].ghosts = source[index].ghosts;
       for (uint32_t slot = 0; slot < Bucket::kSlotCount; ++slot) {
-        copy[index].slots[slot].store_entry(source[index].slots[slot].get_tag(),
+        copy[index].slots[slot].store_entry(source[index].slots[slot].get_tag(offset_mask_),
                                             source[index].slots[slot].load_entry());
       }
     }
@@ -201,7 +203,7 @@ std::vector<uint32_t> Index::migrate_shard(absl::FunctionRef<void(IndexEntry)> o
       for (IndexSlot& source : get_bucket(*table_, shard, index).slots) {
         const IndexEntry entry = source.load_entry();
         if (entry.is_empty()) continue;
-        const Tag tag = source.get_tag();
+        const Tag tag = source.get_tag(offset_mask_);
         if (IndexSlot* target = find_empty_slot(*next_table_, shard, tag)) {
           target->store_entry(tag, entry);
         } else {

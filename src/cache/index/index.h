@@ -39,7 +39,7 @@ struct IndexGeometry {
   uint32_t get_required_block_count(double entry_count) const;
 
   uint32_t shard_count = 0;  // Both are powers of two.
-  uint32_t block_bytes = 0;
+  uint32_t block_bytes = 0;  // Also the size of a segment.
 };
 
 class Index {
@@ -53,7 +53,7 @@ class Index {
 
   uint32_t get_shard(uint64_t hash) const { return static_cast<uint32_t>(hash >> (64 - shard_bits_)); }
   Tag get_tag(uint64_t hash) const {
-    const auto tag = static_cast<Tag>((hash << shard_bits_) >> (64 - kTagBits));
+    const Tag tag = ((hash << shard_bits_) >> (64 - 16 - kTaggedOffsetBits)) & ~(Tag{offset_mask_} << 16);
     return tag | static_cast<Tag>(static_cast<uint16_t>(tag) == 0);
   }
   ShardLock& get_lock(uint64_t hash) { return get_shard_lock(get_shard(hash)); }
@@ -72,7 +72,10 @@ class Index {
     return buckets;
   }
 
-  [[gnu::always_inline]] Candidates find(uint64_t hash) const { return {get_buckets(hash), get_tag(hash)}; }
+  [[gnu::always_inline]] Candidates find(uint64_t hash) const { return find(hash, get_buckets(hash)); }
+  [[gnu::always_inline]] Candidates find(uint64_t hash, BucketPair buckets) const {
+    return {buckets, get_tag(hash), offset_mask_};
+  }
 
   // A bucket or slot that was found after this call is current for as long as the result stays the same.
   uint64_t get_layout_version() const { return layout_version_; }
@@ -133,7 +136,7 @@ class Index {
   // Returns two different buckets.
   [[gnu::always_inline]] BucketPair get_buckets(const Table& table, uint32_t shard, Tag tag) const {
     const uint64_t count = table.buckets_per_shard;
-    const uint64_t first = (tag * count) >> kTagBits;
+    const uint64_t first = (((tag * 0xD6E8FEB86659FD93) >> 32) * count) >> 32;
     const uint64_t mixed_tag = (tag * 0x9E3779B97F4A7C15) >> 32;
     uint64_t second = first + 1 + ((mixed_tag * (count - 1)) >> 32);
     second -= second >= count ? count : 0;
@@ -151,6 +154,7 @@ class Index {
   const int shard_bits_;
   const int block_shift_;  // log2 of the buckets in a block.
   const uint32_t block_mask_;
+  const uint32_t offset_mask_;
   std::vector<ShardLock> locks_;
   std::atomic<const Table*> published_table_;
   std::atomic<uint64_t> layout_version_{0};

@@ -76,6 +76,8 @@ using ChainReference = boost::intrusive_ptr<Chain>;
 // Thread-safe. Only the maintenance thread frees chains, so it can use one without a reference.
 class ChainTable {
  public:
+  explicit ChainTable(uint32_t id_count) : chains_(id_count) {}
+
   Chain& get_chain(ChainId id) const { return chains_[id]; }
 
   // Returns null if all ids are in use.
@@ -86,7 +88,7 @@ class ChainTable {
   void free_released_chains(absl::FunctionRef<void(Chain&)> on_free);
 
  private:
-  StableTable<Chain> chains_{kChainIdCount};
+  StableTable<Chain> chains_;
   std::atomic<Chain*> released_chains_{nullptr};
   std::mutex mutex_;
   std::vector<Chain*> free_chains_;

@@ -24,7 +24,7 @@ struct Geometry {
     const uint64_t preferred_bytes = std::max(size_bytes / 1024, std::min(size_bytes / 256, 128 * kKiB));
     segment_bytes =
         std::clamp<uint64_t>(preferred_bytes, std::max<uint64_t>(4 * kKiB, page_bytes / kMaxSlotsPerPage),
-                             std::min(page_bytes, 1U << kOffsetBits));
+                             std::min(page_bytes, 1U << kMaxOffsetBits));
     slots_per_page = page_bytes / segment_bytes;
     max_record_bytes = std::max<uint32_t>(segment_bytes / 16, kKiB);
     min_chunk_bytes = segment_bytes / 64;
@@ -37,6 +37,13 @@ struct Geometry {
 
   PageIndex get_page(SlotIndex slot) const { return slot / slots_per_page; }
   uint32_t get_page_offset(SlotIndex slot) const { return slot % slots_per_page * segment_bytes; }
+
+  uint32_t get_offset(IndexEntry entry) const { return entry.tagged_offset & (segment_bytes - 1); }
+  uint32_t get_chain_id_count() const { return kFirstSegmentId * segment_bytes; }
+  ChainId get_chain(IndexEntry entry) const { return (entry.segment * segment_bytes) + get_offset(entry); }
+  IndexEntry make_chain_entry(ChainId chain) const {
+    return {.tagged_offset = chain % segment_bytes, .segment = chain / segment_bytes, .size_class = 1};
+  }
 
   uint32_t page_bytes;
   uint32_t segment_bytes;

@@ -5,6 +5,7 @@
 #include <bit>
 #include <cstdlib>
 
+#include "base/arithmetic.h"
 #include "base/prefetch.h"
 
 namespace memtide {
@@ -42,6 +43,11 @@ void Log::add_pages(std::span<const PageIndex> pages) {
 void Log::update_head_limit() {
   head_limit_ =
       std::clamp(allocator_.get_page_count() * geometry_.slots_per_page / kSlotsPerHead, 1U, kMaxHeadCount);
+}
+
+uint32_t Log::get_client_slot_count() const {
+  return subtract_saturating(allocator_.get_free_count(),
+                             kSpareSlotCount + (client_credit_ > 0 ? 0 : withheld_slot_count_));
 }
 
 bool Log::is_complete(const Segment& segment) const {
@@ -109,7 +115,7 @@ bool Log::open_segment(const Placement& placement, uint32_t min_bytes) {
   Segment* head = find_head(placement);
   if (head != nullptr && head->write_offset <= geometry_.segment_bytes - min_bytes) return true;
   const bool is_client = placement.kind == SegmentKind::kClient;
-  const bool has_slot = allocator_.get_free_count() > (is_client ? kSpareSlotCount : 0);
+  const bool has_slot = (is_client ? get_client_slot_count() : allocator_.get_free_count()) > 0;
   Segment* segment = has_slot ? allocate_segment() : nullptr;
   if (is_client) has_starved_writer_ = segment == nullptr;
   HeadSet& set = get_head_set(placement);
@@ -133,7 +139,10 @@ bool Log::open_segment(const Placement& placement, uint32_t min_bytes) {
   set.heads[set.head_count] = segment;
   ++set.head_count;
   changes_.opened.push_back(segment);
-  client_segment_count_ += is_client ? 1 : 0;
+  if (is_client) {
+    ++client_segment_count_;
+    client_credit_ = subtract_saturating(client_credit_, 1U);
+  }
   return true;
 }
 
@@ -184,10 +193,12 @@ LogStatus Log::get_status() const {
   const std::scoped_lock lock(mutex_);
   LogStatus status{.page_count = allocator_.get_page_count(),
                    .free_slot_count = allocator_.get_free_count(),
+                   .client_slot_count = get_client_slot_count(),
                    .reclaiming_slot_count = reclaiming_slot_count_,
                    .head_limit = head_limit_,
                    .overflow_head_count = head_sets_[kOverflowHeadSet].head_count,
                    .client_segment_count = client_segment_count_,
+                   .client_credit = client_credit_,
                    .has_starved_writer = has_starved_writer_,
                    .has_deferred_work = !deferred_.empty()};
   for (const PageIndex page : allocator_.get_draining_pages()) {

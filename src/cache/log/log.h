@@ -47,11 +47,13 @@ struct Reservation {
 struct LogStatus {
   uint32_t page_count = 0;
   uint32_t free_slot_count = 0;
+  uint32_t client_slot_count = 0;      // Of those, the ones that clients may take.
   uint32_t draining_slot_count = 0;    // Free, in a page that is being released.
   uint32_t reclaiming_slot_count = 0;  // Free after a grace period.
   uint32_t head_limit = 0;             // Of each kind.
   uint32_t overflow_head_count = 0;
   uint64_t client_segment_count = 0;  // Cumulative.
+  uint32_t client_credit = 0;         // See withhold_slots.
   bool has_starved_writer = false;    // The latest attempt to open a client segment failed.
   bool has_deferred_work = false;
 };
@@ -126,7 +128,10 @@ class Log {
   std::optional<SlotIndex> allocate_index_block(uint32_t retained_slot_count);
   void free_index_block(SlotIndex slot);
 
-  // Maintenance, to release pages. Each leaves `retained_slot_count` free.
+  // Maintenance, to release pages. Clients leave `slot_count` more slots free, after they have taken
+  // `credit`.
+  void withhold_slots(uint32_t slot_count, uint32_t credit);
+  // Each of these leaves `retained_slot_count` free.
   std::vector<PageIndex> take_empty_pages(uint32_t max_count, uint32_t retained_slot_count);
   // Starts to drain the emptiest page unless one is draining. Returns the occupied slots of that page.
   std::vector<std::pair<SlotIndex, SlotOwner>> drain_page(uint32_t retained_slot_count);
@@ -157,6 +162,7 @@ class Log {
 
   // These require the mutex.
   void update_head_limit();
+  uint32_t get_client_slot_count() const;
   Segment* allocate_segment();
   void close_head(HeadSet& set, Segment& segment);
   void close_head(Segment& segment);
@@ -177,6 +183,8 @@ class Log {
   uint64_t next_sequence_ = 1;
   uint64_t client_segment_count_ = 0;
   uint32_t reclaiming_slot_count_ = 0;
+  uint32_t withheld_slot_count_ = 0;
+  uint32_t client_credit_ = 0;
   bool has_starved_writer_ = false;
   std::vector<Segment*> free_segments_;
   std::deque<Deferred> deferred_;

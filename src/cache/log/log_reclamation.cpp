@@ -73,6 +73,12 @@ void Log::free_index_block(SlotIndex slot) {
   defer_reclamation(slot, nullptr);
 }
 
+void Log::withhold_slots(uint32_t slot_count, uint32_t credit) {
+  const std::scoped_lock lock(mutex_);
+  withheld_slot_count_ = slot_count;
+  client_credit_ = credit;
+}
+
 std::vector<PageIndex> Log::take_empty_pages(uint32_t max_count, uint32_t retained_slot_count) {
   const std::scoped_lock lock(mutex_);
   std::vector<PageIndex> pages;

@@ -133,7 +133,7 @@ class Record {
   }
 
   uint32_t get_key_bytes() const { return header_ & 0xFF; }
-  uint32_t get_value_bytes() const { return (header_ >> 8) % (1U << kOffsetBits); }
+  uint32_t get_value_bytes() const { return (header_ >> 8) % (1U << kMaxOffsetBits); }
   uint32_t load_field(uint32_t offset) const {
     uint32_t field = 0;
     std::memcpy(&field, data_ + offset, sizeof(field));

@@ -32,7 +32,7 @@ class StableTable {
   }
 
  private:
-  static constexpr uint32_t kBlockSize = 64;
+  static constexpr uint32_t kBlockSize = 256;
   using Block = std::array<Element, kBlockSize>;
 
   Block*& get_block(uint32_t index) const {

@@ -38,7 +38,7 @@ void RemoteItems::add_read(const Geometry& geometry, const Segment& segment, uin
 }
 
 void RemoteItems::add_record_read(const Geometry& geometry, const Segment& segment, IndexEntry entry) {
-  const uint32_t offset = entry.offset;
+  const uint32_t offset = geometry.get_offset(entry);
   add_read(geometry, segment, offset,
            std::min({entry.get_size_bound(), segment.max_stored_bytes, segment.get_used_bytes() - offset}));
 }

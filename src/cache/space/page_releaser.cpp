@@ -1,6 +1,7 @@
 #include "cache/space/page_releaser.h"
 
 #include <algorithm>
+#include <utility>
 
 #include "base/arithmetic.h"
 
@@ -20,23 +21,24 @@ MaintenanceStatus PageReleaser::run_step(const SpaceStatus& status) {
       std::min(status.release_count,
                subtract_saturating(status.log.page_count * slots_per_page, needed_slot_count)) /
       slots_per_page;
-  if (max_page_count == 0) return MaintenanceStatus::kIdle;
-  const bool is_writers_turn =
-      status.log.has_starved_writer && status.log.client_segment_count == client_segment_count_;
+  if (const bool is_active = max_page_count > 0; is_active != std::exchange(is_active_, is_active)) {
+    store_.log.withhold_slots(is_active ? slots_per_page : 0, slots_per_page);
+    return MaintenanceStatus::kWorking;
+  }
+  if (!is_active_) return MaintenanceStatus::kIdle;
+  const bool is_writers_turn = status.log.has_starved_writer && status.log.client_credit > 0;
   const uint32_t retained_slot_count = Log::kSpareSlotCount + (is_writers_turn ? 1 : 0);
-
-  MaintenanceStatus result = MaintenanceStatus::kIdle;
   if (std::vector<PageIndex> pages = store_.log.take_empty_pages(max_page_count, retained_slot_count);
       !pages.empty()) {
     requested_count_ -= pages.size();
+    store_.log.withhold_slots(slots_per_page, slots_per_page);
     store_.options.callbacks.return_local_pages(std::move(pages));
-    result = MaintenanceStatus::kWorking;
-  } else {
-    for (const auto& [slot, owner] : store_.log.drain_page(retained_slot_count)) {
-      result = std::max(result, vacate_slot(slot, owner, retained_slot_count));
-    }
+    return MaintenanceStatus::kWorking;
   }
-  if (result == MaintenanceStatus::kWorking) client_segment_count_ = status.log.client_segment_count;
+  MaintenanceStatus result = MaintenanceStatus::kIdle;
+  for (const auto& [slot, owner] : store_.log.drain_page(retained_slot_count)) {
+    result = std::max(result, vacate_slot(slot, owner, retained_slot_count));
+  }
   return result;
 }
 

@@ -28,7 +28,7 @@ class PageReleaser {
 
   ItemStore& store_;
   std::atomic<uint32_t> requested_count_{0};
-  uint64_t client_segment_count_ = UINT64_MAX;  // When it last took a slot.
+  bool is_active_ = false;  // The log withholds slots from clients.
 };
 
 }  // namespace memtide

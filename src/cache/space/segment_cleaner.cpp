@@ -124,14 +124,15 @@ bool SegmentCleaner::clean_record(const PendingRecord& pending) {
     }
   }
   const std::scoped_lock lock(store_.index.get_lock(pending.hash));
-  IndexSlot* slot = store_.index.find_slot(pending.hash, {.offset = pending.offset, .segment = segment_.id});
+  IndexSlot* slot =
+      store_.index.find_slot(pending.hash, {.tagged_offset = pending.offset, .segment = segment_.id});
   // The source is checked after the copy has its space: see Log::flush_segments.
   if (slot == nullptr || !store_.log.is_live(segment_)) {
     if (space) discard_space(space);
   } else if (space) {
     IndexEntry entry = slot->load_entry().move_to(target);
     if (plan_.goal >= CleaningGoal::kDemote) entry.is_referenced = 0;
-    slot->store_entry(slot->get_tag(), entry);
+    slot->store_entry(store_.index.get_tag(pending.hash), entry);
   } else {
     evict_entry(*slot, pending.hash);
   }
@@ -140,7 +141,8 @@ bool SegmentCleaner::clean_record(const PendingRecord& pending) {
 
 std::optional<SegmentCleaner::Destination> SegmentCleaner::examine_record(const PendingRecord& pending) {
   const std::scoped_lock lock(store_.index.get_lock(pending.hash));
-  IndexSlot* slot = store_.index.find_slot(pending.hash, {.offset = pending.offset, .segment = segment_.id});
+  IndexSlot* slot =
+      store_.index.find_slot(pending.hash, {.tagged_offset = pending.offset, .segment = segment_.id});
   if (slot == nullptr) return std::nullopt;  // Overwritten or deleted.
   const IndexEntry entry = slot->load_entry();
   const UnixSeconds expiry = pending.record.get_expiry();
@@ -214,7 +216,7 @@ std::optional<SegmentCleaner::Destination> SegmentCleaner::examine_chunk(const P
                                                                          Chain& chain) {
   const std::scoped_lock lock(store_.index.get_lock(chain.hash));
   if (!holds_chunk(chain, pending)) return std::nullopt;
-  IndexSlot* slot = store_.index.find_slot(chain.hash, IndexEntry::make_for_chain(chain.id));
+  IndexSlot* slot = store_.index.find_slot(chain.hash, store_.geometry.make_chain_entry(chain.id));
   if (slot != nullptr && is_expired(chain.expiry, conditions_.now)) {
     store_.account_removal(slot->load_entry(), state_);
     state_.add_count(Counter::kExpiredItems);
@@ -242,13 +244,13 @@ std::optional<SegmentCleaner::Destination> SegmentCleaner::examine_chunk(const P
   if (slot != nullptr && plan_.goal >= CleaningGoal::kDemote &&
       chain.chunks.back().sequence == handle_.sequence && chain.chunks.back().offset == pending.offset) {
     entry.is_referenced = 0;
-    slot->store_entry(slot->get_tag(), entry);
+    slot->store_entry(store_.index.get_tag(chain.hash), entry);
   }
   return destination;
 }
 
 void SegmentCleaner::evict_chain(Chain& chain) {
-  if (IndexSlot* slot = store_.index.find_slot(chain.hash, IndexEntry::make_for_chain(chain.id))) {
+  if (IndexSlot* slot = store_.index.find_slot(chain.hash, store_.geometry.make_chain_entry(chain.id))) {
     evict_entry(*slot, chain.hash);
   }
   store_.discard_chunks(chain, state_);
@@ -268,12 +270,17 @@ EvictionEpoch SegmentCleaner::review_entry(IndexSlot& slot, size_t record_bytes,
   constexpr int kRenewalEpochs = eviction::EvictionPolicy::kRenewalEpochs;
   IndexEntry entry = slot.load_entry();
   const EvictionEpoch deadline = store_.get_deadline(time_, entry, record_bytes, hash);
-  if (!is_due(deadline) || time_.epoch - time_.get_last_access(entry) < kRenewalEpochs ||
+  if (!is_due(deadline)) return deadline;
+  const int64_t age = time_.epoch - time_.get_last_access(entry);
+  // The policy cannot tell ages within an epoch apart, so it counts on an item outliving that of its last
+  // access.
+  if (age == 0) return std::min(plan_.max_evicted_deadline + 1, time_.epoch);
+  if (age < kRenewalEpochs ||
       !store_.policy.should_renew(entry.item_class, record_bytes + kIndexBytesPerEntry, hash)) {
     return deadline;
   }
   entry.access_epoch += kRenewalEpochs;
-  slot.store_entry(slot.get_tag(), entry);
+  slot.store_entry(store_.index.get_tag(hash), entry);
   return deadline + kRenewalEpochs;
 }
 

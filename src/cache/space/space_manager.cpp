@@ -66,8 +66,7 @@ MaintenanceStatus SpaceManager::run_step(TimePoint now, UnixSeconds unix_now) {
   result = std::max(result, releaser_.run_step(status));
   if (result == MaintenanceStatus::kWorking) status = get_status(now, unix_now);
   // A writer that finds no space after all waits again.
-  if (status.log.free_slot_count > Log::kSpareSlotCount && has_waiting_writer_.exchange(false))
-    waiters_.notify_waiters();
+  if (status.log.client_slot_count > 0 && has_waiting_writer_.exchange(false)) waiters_.notify_waiters();
 
   if (status.remote.transfer_count != std::exchange(transfer_count_, status.remote.transfer_count)) {
     network_wait_start_.reset();
@@ -83,7 +82,9 @@ MaintenanceStatus SpaceManager::run_step(TimePoint now, UnixSeconds unix_now) {
   if (update_clock(status) || has_started_upload) result = MaintenanceStatus::kWorking;
   status.time = store_.clock.get_time();
   result = std::max(result, run_cleaning(status));
-  return status.log.has_deferred_work ? std::max(result, MaintenanceStatus::kPolling) : result;
+  const bool has_deferred_work =
+      result == MaintenanceStatus::kIdle && store_.log.get_status().has_deferred_work;
+  return has_deferred_work ? MaintenanceStatus::kPolling : result;
 }
 
 void SpaceManager::apply_changes(TimePoint now) {
@@ -132,7 +133,7 @@ SpaceStatus SpaceManager::get_status(TimePoint now, UnixSeconds unix_now) const 
   status.staged_count = staged_count_;
   status.remote_surplus = int64_t{remote.free_slot_count} - remote.backlogged_slot_count -
                           subtract_saturating(status.staged_count, remote.upload_count);
-  status.is_writer_waiting = has_waiting_writer_ && log.free_slot_count <= Log::kSpareSlotCount;
+  status.is_writer_waiting = has_waiting_writer_ && log.client_slot_count == 0;
   status.can_demote = remote.usable_slot_count > 0;
   return status;
 }

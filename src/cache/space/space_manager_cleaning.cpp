@@ -163,7 +163,8 @@ MaintenanceStatus SpaceManager::free_local_slot(const SpaceStatus& status) {
   if (Segment* segment = find_garbage(status, SegmentState::kLocal)) return start_cleaning(*segment, {});
   if (status.can_demote && status.remote_surplus > 0) {
     if (status.staged_count >= get_max_staged_count(status)) return wait_for_network(status);
-    if (Segment* segment = order_.find_oldest([&](const Segment& other) { return frees_slot(other); })) {
+    if (Segment* segment = order_.find_oldest(
+            [&](const Segment& other) { return other.is_sealed() && frees_slot(other); })) {
       return start_cleaning(*segment, {local_stall_ < 1 ? CleaningGoal::kDemote : CleaningGoal::kDemoteAll});
     }
   } else if (status.can_demote &&

@@ -7,7 +7,8 @@ namespace memtide {
 
 bool EvictionClock::record_progress(uint64_t evicted_byte_count, uint64_t live_bytes,
                                     uint64_t capacity_bytes) {
-  const double epoch_bytes = static_cast<double>(capacity_bytes + 1) / eviction::kEpochsPerTurnover;
+  const double epoch_bytes =
+      static_cast<double>(std::max(capacity_bytes, live_bytes) + 1) / eviction::kEpochsPerTurnover;
   const auto live = static_cast<double>(live_bytes);
   const auto horizon = static_cast<double>(get_time().get_horizon());
   // A tenant can grow without bound and evict nothing. Its clock then slows, so that ages stay below kMaxAge.

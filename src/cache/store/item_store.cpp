@@ -35,6 +35,7 @@ ItemStore::ItemStore(CacheOptions cache_options, std::span<const PageIndex> loca
           std::clamp(options.size_pages * geometry.slots_per_page / kSlotsPerClientHeadSet, 1U,
                      options.worker_count)),
       index(geometry.index, log.get_slot_address(0), allocate_empty_index(geometry, log)),
+      chains(geometry.get_chain_id_count()),
       estimator(curve_estimator),
       access_times(uint64_t{options.size_pages} * geometry.page_bytes, options.worker_count, options.secret),
       thread_states_(options.worker_count + 1) {}
@@ -54,7 +55,7 @@ uint64_t ItemStore::get_live_bytes() const {
 }
 
 bool ItemStore::is_lost(IndexEntry entry) const {
-  if (entry.is_chain()) return is_lost(chains.get_chain(entry.get_chain()));
+  if (entry.is_chain()) return is_lost(get_chain(entry));
   return log.get_address(entry.segment) == nullptr && !log.is_live(log.get_segment(entry.segment));
 }
 
@@ -65,9 +66,9 @@ bool ItemStore::is_lost(const Chain& chain) const {
 }
 
 size_t ItemStore::get_record_bytes(IndexEntry entry) const {
-  if (entry.is_chain()) return chains.get_chain(entry.get_chain()).get_record_bytes();
+  if (entry.is_chain()) return get_chain(entry).get_record_bytes();
   if (const char* address = log.get_address(entry.segment))
-    return Record::decode_size(address + entry.offset);
+    return Record::decode_size(address + geometry.get_offset(entry));
   const Segment& segment = log.get_segment(entry.segment);
   if (segment.state != SegmentState::kRemote) return 0;
   const uint64_t stored_bytes =
@@ -77,7 +78,7 @@ size_t ItemStore::get_record_bytes(IndexEntry entry) const {
 
 void ItemStore::account_removal(IndexEntry entry, ThreadState& state) const {
   state.entry_count.add(-1);
-  if (entry.is_chain()) return intrusive_ptr_release(&chains.get_chain(entry.get_chain()));
+  if (entry.is_chain()) return intrusive_ptr_release(&get_chain(entry));
   Segment& segment = log.get_segment(entry.segment);
   account_garbage(segment, get_record_bytes(entry) + segment.get_tag_bytes(), state);
 }

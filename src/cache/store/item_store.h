@@ -39,6 +39,8 @@ class ItemStore {
   uint64_t get_entry_count() const;
   uint64_t get_live_bytes() const;
 
+  Chain& get_chain(IndexEntry entry) const { return chains.get_chain(geometry.get_chain(entry)); }
+
   // When the item of `entry` is due for eviction.
   EvictionEpoch get_deadline(EvictionTime time, IndexEntry entry, size_t record_bytes, uint64_t hash) const {
     return time.get_last_access(entry) +

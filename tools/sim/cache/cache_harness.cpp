@@ -7,10 +7,12 @@
 namespace memtide {
 
 CacheHarness::CacheHarness(const HarnessOptions& options)
-    : arena_(options.page_bytes, options.local_pages),
+    : arena_(options.page_bytes, options.local_pages + options.spare_pages),
       network_(options.seed),
       estimator_(uint64_t{options.page_bytes} * options.local_pages),
+      released_local_pages_(options.spare_pages),
       leased_pages_(kLenderCount) {
+  std::iota(released_local_pages_.begin(), released_local_pages_.end(), options.local_pages);
   CacheOptions cache_options{
       .size_pages = options.local_pages, .worker_count = options.worker_count, .secret = options.seed};
   cache_options.callbacks.request_maintenance = [this] { is_maintenance_requested_ = true; };
@@ -85,7 +87,9 @@ bool CacheHarness::run_maintenance_step() {
 }
 
 void CacheHarness::serve_blocked_client() {
-  if (!run_maintenance_step() && !network_.deliver_transfer()) advance_time(std::chrono::milliseconds(1));
+  if (!run_maintenance_step() && !network_.deliver_transfer() && cache_->has_stalled_writer()) {
+    advance_time(std::chrono::milliseconds(1));
+  }
 }
 
 void TestClient::start_batch(std::span<Operation> operations) {

@@ -18,6 +18,7 @@ struct HarnessOptions {
   uint32_t page_bytes = 16 * kKiB;
   uint32_t local_pages = 16;
   uint32_t remote_pages = 0;
+  uint32_t spare_pages = 0;  // Count as released, so that restore_local_pages adds them.
   uint32_t worker_count = 1;
   uint64_t seed = 1;
 };

@@ -1,0 +1,73 @@
+// Expired items become empty memory without being read, and before live items are evicted.
+#include <gtest/gtest.h>
+
+#include "tests/cache/numbered_items.h"
+
+namespace memtide {
+namespace {
+
+void pass_seconds(CacheHarness& harness, int second_count) {
+  for (int second = 0; second < second_count; ++second) {
+    harness.advance_time(std::chrono::seconds(1));
+    harness.finish_maintenance();
+  }
+}
+
+TEST(ExpiryTest, ReclaimsExpiredBytesBeforeLiveOnes) {
+  CacheHarness harness({.local_pages = 128});
+  TestClient client(harness);
+  store_range(client, 0, 4000, 200);
+  for (uint32_t round = 0; round < 50; ++round) {
+    store_range(client, 4000 + (round * 1000), 1000, 200, 1);
+    harness.advance_time(std::chrono::seconds(1));
+  }
+  EXPECT_EQ(count_hits(client, 0, 4000, 200), 4000);
+}
+
+TEST(ExpiryTest, UnreadItemsAreGoneWithinASecond) {
+  for (const uint32_t remote_pages : {0, 200}) {
+    for (const uint32_t value_bytes : {200, 30'000}) {
+      SCOPED_TRACE(testing::Message() << remote_pages << " remote pages, " << value_bytes << " bytes");
+      CacheHarness harness(
+          {.page_bytes = 64 * kKiB, .local_pages = 240 - remote_pages, .remote_pages = remote_pages});
+      TestClient client(harness);
+      const uint32_t item_count = 8'000'000 / value_bytes;
+      store_range(client, 0, item_count, value_bytes, 5);
+      pass_seconds(harness, 4);
+      EXPECT_EQ(harness.get_usage().item_count, item_count);
+      pass_seconds(harness, 1);
+      const CacheUsage usage = harness.get_usage();
+      EXPECT_EQ(usage.item_count, 0);
+      EXPECT_EQ(usage.live_bytes, 0);
+      EXPECT_GE(usage.free_local_pages + usage.free_remote_pages, 230);
+      EXPECT_EQ(harness.get_counter(Counter::kExpiredItems), item_count);
+    }
+  }
+}
+
+TEST(ExpiryTest, ItemsExpireAmongOthersThatStay) {
+  CacheHarness harness({.page_bytes = 64 * kKiB, .local_pages = 256});
+  TestClient client(harness);
+  for (uint32_t index = 0; index < 30'000; ++index) store_range(client, index, 1, 200, 10 * (index % 3));
+  pass_seconds(harness, 10);
+  EXPECT_EQ(harness.get_usage().item_count, 20'000);
+  pass_seconds(harness, 10);
+  EXPECT_EQ(harness.get_usage().item_count, 10'000);
+  EXPECT_EQ(harness.get_usage().live_bytes, 10'000 * 240);
+  EXPECT_EQ(count_hits(client, 0, 30'000, 200), 10'000);
+}
+
+TEST(ExpiryTest, ATouchMovesTheExpiryOfALargeValue) {
+  CacheHarness harness({.local_pages = 64});
+  TestClient client(harness);
+  store_range(client, 0, 1, 100'000, 2);
+  const OperationOptions options{.new_expiry = 5, .is_touch_only = true};
+  client.execute_operation({.opcode = Opcode::kTouch, .key = make_key(0), .options = &options});
+  pass_seconds(harness, 4);
+  EXPECT_EQ(count_hits(client, 0, 1, 100'000), 1);
+  pass_seconds(harness, 1);
+  EXPECT_EQ(harness.get_usage().live_bytes, 0);
+}
+
+}  // namespace
+}  // namespace memtide

@@ -1,0 +1,219 @@
+// Values that are chains of chunks.
+#include <gtest/gtest.h>
+
+#include <optional>
+
+#include "tests/cache/numbered_items.h"
+
+namespace memtide {
+namespace {
+
+constexpr HarnessOptions kOptions{.page_bytes = 64 * kKiB, .local_pages = 32};
+constexpr uint32_t kValueBytes = 200'000;
+
+// A connection that writes or reads one value slowly.
+class SlowClient {
+ public:
+  SlowClient(CacheHarness& harness, uint32_t index)
+      : harness_(harness), reader_(harness.get_network()), key_(make_key(index)) {}
+
+  void upload_bytes(std::string_view bytes, uint32_t total_bytes) {
+    if (!upload_) upload_.emplace(total_bytes);
+    for (; !bytes.empty(); harness_.finish_maintenance()) {
+      CacheAccess access = start_access();
+      bytes.remove_prefix(access.append_value(*upload_, prepare(access, Opcode::kSet), bytes).value());
+    }
+  }
+
+  Status finish_upload(Opcode opcode) {
+    const OperationOptions options{.uploaded_value = upload_->get_value()};
+    return TestClient(harness_)
+        .execute_operation({.opcode = opcode, .key = key_, .options = &options})
+        .status;
+  }
+
+  void start_get() {
+    CacheAccess access = start_access();
+    chain_ = access.execute_operation(prepare(access, Opcode::kGet)).item.chain;
+    ASSERT_TRUE(chain_);
+  }
+
+  // Returns nothing if the value has been lost.
+  std::optional<std::string> finish_get() {
+    std::string value;
+    while (value.size() < chain_->value_bytes) {
+      reader_.deliver_reads();
+      CacheAccess access = start_access();
+      std::string_view piece;
+      const Status status = access.read_value(*chain_, value.size(), {&piece, 1}).status;
+      if (status == Status::kNotFound) return std::nullopt;
+      if (status == Status::kNeedsRemoteRead)
+        access.start_value_read(*chain_, value.size(), 20'000, reader_, [] {});
+      value += piece;
+    }
+    return value;
+  }
+
+ private:
+  CacheAccess start_access() {
+    return {harness_.get_cache(), 0, state_, harness_.get_time(), harness_.get_unix_time()};
+  }
+  Operation prepare(CacheAccess& access, Opcode opcode) const {
+    Operation operation{.opcode = opcode, .key = key_};
+    access.prepare_operations({&operation, 1});
+    return operation;
+  }
+
+  CacheHarness& harness_;
+  FakeReader reader_;
+  const std::string key_;
+  AccessState state_;
+  std::optional<ValueUpload> upload_;
+  ChainReference chain_;
+};
+
+TEST(LargeValueTest, ValuesOfAnySizeFillAtLeast95PercentOfEitherTier) {
+  for (const uint32_t remote_pages : {0, 48}) {
+    for (const uint32_t value_bytes : {100'000, 270'000, 550'000, 1'050'000}) {
+      CacheHarness harness(
+          {.page_bytes = kMiB, .local_pages = 64 - remote_pages, .remote_pages = remote_pages});
+      TestClient client(harness);
+      const uint32_t item_count = 80 * kMiB / value_bytes;
+      store_range(client, 0, item_count, value_bytes);
+      EXPECT_GE(count_hits(client, 0, item_count, value_bytes) * static_cast<double>(value_bytes),
+                0.95 * 64 * kMiB)
+          << value_bytes << " bytes with " << remote_pages << " remote pages";
+    }
+  }
+}
+
+TEST(LargeValueTest, TheSmallestTenantStoresItsLargestValues) {
+  CacheHarness harness({.local_pages = kMinTenantPages});
+  TestClient client(harness);
+  const uint32_t value_bytes = harness.get_cache().get_max_value_bytes();
+  for (uint32_t index = 0; index < 20; ++index) {
+    store_range(client, index, 1, value_bytes);
+    EXPECT_EQ(count_hits(client, index, 1, value_bytes), 1);
+  }
+}
+
+TEST(LargeValueTest, AValueCanBeLargerThanTheLocalPages) {
+  CacheHarness harness({.page_bytes = 64 * kKiB, .local_pages = 32, .remote_pages = 400});
+  harness.get_cache().set_max_value_bytes(5 * kMiB);
+  TestClient client(harness);
+  store_range(client, 0, 4, 5 * kMiB);
+  EXPECT_EQ(count_hits(client, 0, 4, 5 * kMiB), 4);
+}
+
+TEST(LargeValueTest, AppendAndPrependGrowARecordIntoAChainInEitherTier) {
+  CacheHarness harness({.page_bytes = 64 * kKiB, .local_pages = 16, .remote_pages = 400});
+  TestClient client(harness);
+  std::string expected = "value";
+  client.set("key", expected);
+  for (uint32_t round = 0; round < 12; ++round) {
+    const std::string operand = make_value(round, 100U << round);
+    const bool is_append = round % 2 == 0;
+    ASSERT_EQ(
+        client
+            .execute_operation(
+                {.opcode = is_append ? Opcode::kAppend : Opcode::kPrepend, .key = "key", .value = operand})
+            .status,
+        Status::kOk);
+    expected.insert(is_append ? expected.size() : 0, operand);
+    if (round % 3 != 0) store_range(client, 100 * round, 100, 15'000);
+  }
+  EXPECT_TRUE(client.get("key") == expected);
+}
+
+TEST(LargeValueTest, ADamagedOrLostChunkMakesTheWholeValueMiss) {
+  CacheHarness harness({.page_bytes = 64 * kKiB, .local_pages = 16, .remote_pages = 64});
+  TestClient client(harness);
+  store_range(client, 0, 20, kValueBytes);
+  harness.get_network().set_faults({.wrong_page_rate = 0.1});
+  EXPECT_LT(count_hits(client, 0, 10, kValueBytes), 10);
+  harness.get_network().set_faults({});
+  EXPECT_EQ(count_hits(client, 0, 20, kValueBytes), 20);
+  harness.recall_pages(1, 3);
+  const uint32_t hit_count = count_hits(client, 0, 20, kValueBytes);
+  EXPECT_LT(hit_count, 20);
+  harness.finish_maintenance();
+  EXPECT_EQ(harness.get_usage().item_count, hit_count);
+}
+
+TEST(LargeValueTest, AValueThatIsReadOftenMovesHome) {
+  CacheHarness harness({.page_bytes = 64 * kKiB, .local_pages = 32, .remote_pages = 128});
+  TestClient client(harness);
+  store_range(client, 0, 200, 20'000);
+  for (int round = 0; round < 100; ++round) {
+    ASSERT_EQ(count_hits(client, 0, 1, 20'000), 1);
+    harness.finish_maintenance();
+  }
+  EXPECT_GT(harness.get_counter(Counter::kRemoteHits), 0);
+  EXPECT_LT(harness.get_counter(Counter::kRemoteHits), 20);
+}
+
+TEST(LargeValueTest, AnUploadIsInvisibleUntilItsOperation) {
+  CacheHarness harness(kOptions);
+  TestClient client(harness);
+  const std::string value = make_value(0, kValueBytes);
+  client.set(make_key(0), "old");
+  SlowClient writer(harness, 0);
+  writer.upload_bytes(value.substr(0, 70'000), kValueBytes);
+  // The upload outlasts several turnovers, and the compaction of its segments.
+  for (uint32_t round = 0; round < 100; ++round) {
+    store_range(client, 1 + (round * 100), 100, 500);
+    ASSERT_EQ(client.get(make_key(0)), "old");
+  }
+  writer.upload_bytes(value.substr(70'000), kValueBytes);
+  EXPECT_EQ(writer.finish_upload(Opcode::kSet), Status::kOk);
+  EXPECT_TRUE(client.get(make_key(0)) == value);
+}
+
+TEST(LargeValueTest, AnUploadThatAFlushInterruptsLeavesNoValue) {
+  CacheHarness harness(kOptions);
+  TestClient client(harness);
+  const std::string value = make_value(0, kValueBytes);
+  SlowClient writer(harness, 0);
+  writer.upload_bytes(value.substr(0, 70'000), kValueBytes);
+  client.flush_items();
+  store_range(client, 1, 3000, 500);
+  client.set(make_key(0), "old");
+  writer.upload_bytes(value.substr(70'000), kValueBytes);
+  EXPECT_EQ(writer.finish_upload(Opcode::kSet), Status::kOk);
+  EXPECT_EQ(client.get(make_key(0)), std::nullopt);
+}
+
+TEST(LargeValueTest, ASlowReaderFinishesAValueThatHasBeenReplacedOrDemoted) {
+  for (const uint32_t remote_pages : {0, 128}) {
+    CacheHarness harness({.page_bytes = 64 * kKiB, .local_pages = 32, .remote_pages = remote_pages});
+    TestClient client(harness);
+    store_range(client, 0, 1, kValueBytes);
+    SlowClient reader(harness, 0);
+    reader.start_get();
+    client.set(make_key(0), "new");
+    store_range(client, 1, 30'000, 500);
+    EXPECT_TRUE(reader.finish_get() == make_value(0, kValueBytes)) << remote_pages;
+  }
+}
+
+TEST(LargeValueTest, StalledReadersKeepAtMostAQuarterOfTheTenant) {
+  CacheHarness harness(kOptions);
+  TestClient client(harness);
+  std::deque<SlowClient> readers;
+  for (uint32_t index = 0; index < 50; ++index) {
+    store_range(client, index, 1, 100'000);
+    readers.emplace_back(harness, index).start_get();
+  }
+  store_range(client, 100, 20'000, 500);
+  EXPECT_GT(count_hits(client, 100, 20'000, 500) * 550.0, 0.65 * 2 * kMiB);
+  uint32_t finished_count = 0;
+  for (uint32_t index = 0; index < readers.size(); ++index) {
+    const std::optional<std::string> value = readers[index].finish_get();
+    EXPECT_TRUE(!value || value == make_value(index, 100'000));
+    finished_count += value ? 1 : 0;
+  }
+  EXPECT_GE(finished_count, 4);
+}
+
+}  // namespace
+}  // namespace memtide

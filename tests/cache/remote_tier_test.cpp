@@ -1,0 +1,154 @@
+// Which items are in leased pages, and what moves them.
+#include <gtest/gtest.h>
+
+#include "tests/cache/numbered_items.h"
+
+namespace memtide {
+namespace {
+
+TEST(RemoteTierTest, FillsRemotePagesBeforeEvicting) {
+  CacheHarness harness({.local_pages = 32, .remote_pages = 128});
+  TestClient client(harness);
+  store_range(client, 0, 8500, 200);
+  EXPECT_EQ(harness.get_counter(Counter::kEvictedItems), 0);
+  EXPECT_EQ(count_hits(client, 0, 8500, 200), 8500);
+  EXPECT_GT(harness.get_counter(Counter::kRemoteHits), 6500);
+}
+
+TEST(RemoteTierTest, AFullSmallTenantEvictsAtMostOnePageToStartDemoting) {
+  CacheHarness harness({.page_bytes = 256 * kKiB, .local_pages = 32});
+  TestClient client(harness);
+  store_range(client, 0, 40'000, 360);
+  const uint64_t evicted_bytes = harness.get_counter(Counter::kEvictedBytes);
+  harness.lease_pages(1, 64);
+  store_range(client, 40'000, 30'000, 360);
+  EXPECT_LE(harness.get_counter(Counter::kEvictedBytes) - evicted_bytes, 256 * kKiB);
+  EXPECT_EQ(count_hits(client, 40'000, 30'000, 360), 30'000);
+}
+
+TEST(RemoteTierTest, ReadsNoMoreThanTheRecordOfARemoteItem) {
+  CacheHarness harness({.local_pages = 16, .remote_pages = 64});
+  TestClient client(harness);
+  store_range(client, 0, 600, 900);
+  EXPECT_EQ(count_hits(client, 0, 600, 900), 600);
+  ASSERT_GT(harness.get_counter(Counter::kRemoteHits), 300);
+  // The key has 30 bytes, the header 10 and the tag 16.
+  EXPECT_EQ(client.get_remote_read_bytes(), harness.get_counter(Counter::kRemoteHits) * 956);
+}
+
+TEST(RemoteTierTest, ReadsWholeRemoteRecordsOfDifferentSizesInOneSizeClass) {
+  CacheHarness harness({.local_pages = 16, .remote_pages = 64});
+  TestClient client(harness);
+  const auto get_value_bytes = [](uint32_t index) { return 750 + (index * 37 % 200); };
+  for (uint32_t index = 0; index < 600; ++index) store_range(client, index, 1, get_value_bytes(index));
+  for (uint32_t index = 0; index < 600; ++index)
+    ASSERT_EQ(count_hits(client, index, 1, get_value_bytes(index)), 1) << "index " << index;
+  EXPECT_GT(harness.get_counter(Counter::kRemoteHits), 300);
+}
+
+TEST(RemoteTierTest, PromotesOnlyRemoteItemsThatAreReadOften) {
+  CacheHarness harness({.local_pages = 32, .remote_pages = 128});
+  TestClient client(harness);
+  store_range(client, 0, 8000, 200);
+  count_hits(client, 0, 8000, 200);
+  EXPECT_EQ(harness.get_counter(Counter::kPromotedItems), 0);
+  for (int round = 0; round < 10; ++round) count_hits(client, 0, 1, 200);
+  EXPECT_EQ(harness.get_counter(Counter::kPromotedItems), 1);
+}
+
+TEST(RemoteTierTest, EvacuatesALenderToAnotherWithoutLoss) {
+  CacheHarness harness({.local_pages = 32});
+  TestClient client(harness);
+  harness.lease_pages(1, 100);
+  store_range(client, 0, 7000, 200);
+  harness.lease_pages(2, 100);
+  harness.get_cache().release_remote_pages(1, 100);
+  harness.finish_maintenance();
+  EXPECT_EQ(harness.get_usage().remote_pages, 100);
+  harness.get_lender(1).set_suspect(true);
+  EXPECT_EQ(count_hits(client, 0, 7000, 200), 7000);
+}
+
+TEST(RemoteTierTest, UploadsPreferALenderThatIsNotCongested) {
+  CacheHarness harness({.local_pages = 32, .remote_pages = 200});
+  TestClient client(harness);
+  harness.get_lender(1).set_congested_until(TimePoint::max());
+  store_range(client, 0, 7000, 200);
+  harness.get_lender(1).set_suspect(true);
+  EXPECT_EQ(count_hits(client, 0, 7000, 200), 7000);
+}
+
+TEST(RemoteTierTest, BackloggedLenderGetsNoFurtherTransfer) {
+  CacheHarness harness({.local_pages = 32, .remote_pages = 100});
+  TestClient client(harness);
+  harness.get_lender(1).set_congested_until(TimePoint::max());
+  harness.get_lender(1).add_transfers(1);
+  store_range(client, 0, 14'000, 200);
+  EXPECT_GT(harness.get_counter(Counter::kDemotedBytes), 50 * 16 * kKiB);
+  EXPECT_GE(harness.get_usage().free_remote_pages, 45);
+  harness.get_cache().drop_remote_pages(1, std::vector<PageIndex>{0, 1, 2, 3});
+  EXPECT_EQ(harness.get_counter(Counter::kLostRemotePages), 0);
+}
+
+TEST(RemoteTierTest, MovesRemoteItemsHomeWhenLocalPagesAreFree) {
+  CacheHarness harness({.local_pages = 160, .remote_pages = 100});
+  TestClient client(harness);
+  harness.get_cache().release_local_pages(128);
+  harness.finish_maintenance();
+  store_range(client, 0, 7000, 200);
+  harness.restore_local_pages();
+  for (const Incarnation lender : {1, 2}) harness.get_cache().release_remote_pages(lender, 50);
+  harness.finish_maintenance();
+  EXPECT_EQ(harness.get_usage().remote_pages, 0);
+  EXPECT_EQ(count_hits(client, 0, 7000, 200), 7000);
+}
+
+TEST(RemoteTierTest, EvictsInsteadOfBlockingWhenTheNetworkIsSilent) {
+  CacheHarness harness({.local_pages = 16, .remote_pages = 64});
+  harness.get_network().set_faults({.is_silent = true});
+  TestClient client(harness);
+  for (uint32_t index = 0; index < 5000; ++index) {
+    const std::string value = make_value(index, 200);
+    ASSERT_EQ(
+        client.execute_operation({.opcode = Opcode::kSet, .key = make_key(index), .value = value}).status,
+        Status::kOk);
+  }
+  EXPECT_EQ(count_hits(client, 4900, 100, 200), 100);
+  EXPECT_LT(harness.get_time(), TimePoint(std::chrono::milliseconds(50)));
+}
+
+TEST(RemoteTierTest, ATenantBorrowsSixteenTimesItsSize) {
+  CacheHarness harness({.page_bytes = 64 * kKiB, .local_pages = 32, .remote_pages = 512});
+  TestClient client(harness);
+  store_range(client, 0, 55'000, 560);
+  EXPECT_GE(harness.get_usage().max_remote_pages, 512);
+  EXPECT_EQ(count_hits(client, 0, 55'000, 560), 55'000);
+}
+
+TEST(RemoteTierTest, ItemsThatAreBeingReadStayLocal) {
+  CacheHarness harness({.page_bytes = 64 * kKiB, .local_pages = 32, .remote_pages = 512});
+  TestClient client(harness);
+  store_range(client, 0, 1000, 500);
+  for (uint32_t first = 1000; first < 40'000; first += 1000) {
+    ASSERT_EQ(count_hits(client, 0, 1000, 500), 1000);
+    store_range(client, first, 1000, 500);
+  }
+  EXPECT_EQ(harness.get_counter(Counter::kRemoteHits), 0);
+}
+
+TEST(RemoteTierTest, ADamagedReadBackIsRepeated) {
+  CacheHarness harness({.local_pages = 32});
+  TestClient client(harness);
+  harness.lease_pages(1, 100);
+  store_range(client, 0, 6000, 200);
+  harness.lease_pages(2, 100);
+  harness.get_network().set_faults({.corruption_rate = 0.03});
+  harness.get_cache().release_remote_pages(1, 100);
+  harness.finish_maintenance();
+  harness.get_network().set_faults({});
+  EXPECT_EQ(harness.get_usage().remote_pages, 100);
+  EXPECT_EQ(count_hits(client, 0, 6000, 200), 6000);
+}
+
+}  // namespace
+}  // namespace memtide
