@@ -27,6 +27,11 @@ constexpr uint32_t get_min_tenant_pages(uint32_t size_pages) {
   return std::max(std::clamp(std::bit_floor(size_pages) / 16, kMinTenantPages, 16U), size_pages / 512);
 }
 
+// The most pages that a tenant can be configured with: half of its segment ids, for segments of up to 1 MiB.
+constexpr uint32_t get_max_tenant_pages(uint32_t page_bytes) {
+  return (uint32_t{1} << 21) / std::max<uint32_t>(1, page_bytes / kMiB);
+}
+
 // Position of a page in one server's arena.
 using PageIndex = uint32_t;
 

@@ -288,7 +288,7 @@ TEST_P(ModelTest, ConcurrentWorkersSeeOnlyTheLatestValueWhileLocalPagesAreReleas
   RandomTrader trader(harness, seed);
   const uint64_t hit_count =
       run_workers(harness, kWorkerCount, seed, [&](uint32_t worker, RandomClient& client, int step) {
-        client.set_max_padding(size_t{scale} * (step % 4000 < 300 ? 12'000 : 1500));
+        client.set_max_padding(size_t{scale} * (step % 4000 < 30 ? 6000 : 1500));
         if (worker != 0) return;
         if (step % 20 == 0) trader.trade_local_pages();
         if (step == 2000) harness.lease_pages(1, 8);

@@ -112,9 +112,11 @@ TEST_P(LargePoolTest, TheLedgerLeasesAllPagesToTheLargestFleet) {
   expect_leases_of_whole_pool(MemberTable::kMaxRecords);
 }
 
-TEST_P(LargePoolTest, AnIndexEntryAddressesEveryPage) {
-  const Geometry geometry(page_bytes_, page_count_);
-  EXPECT_LE(uint64_t{page_count_} * geometry.slots_per_page, Log::kMaxSegmentCount / 2);
+TEST_P(LargePoolTest, TheSegmentIdsCoverTheLargestTenant) {
+  const uint32_t page_count = get_max_tenant_pages(page_bytes_);
+  EXPECT_EQ(uint64_t{page_count} * Geometry(page_bytes_, page_count).slots_per_page,
+            1U << (kSegmentIdBits - 1));
+  EXPECT_TRUE(page_count >= page_count_ || page_bytes_ < 128 * kKiB);
 }
 
 TEST_P(LargePoolTest, TheInventoryOfAFragmentedSessionFitsOneMessage) {

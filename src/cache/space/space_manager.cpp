@@ -206,7 +206,7 @@ void SpaceManager::drop_segment(Segment& segment) {
 
 // Half of the ids are kept for segments that wait for a grace period or a sweep.
 uint32_t SpaceManager::get_page_limit() const {
-  return Log::kMaxSegmentCount / 2 / store_.geometry.slots_per_page;
+  return (1U << (kSegmentIdBits - 1)) / store_.geometry.slots_per_page;
 }
 
 CacheUsage SpaceManager::get_usage(TimePoint now) const {

@@ -163,8 +163,7 @@ MaintenanceStatus SpaceManager::free_local_slot(const SpaceStatus& status) {
   if (Segment* segment = find_garbage(status, SegmentState::kLocal)) return start_cleaning(*segment, {});
   if (status.can_demote && status.remote_surplus > 0) {
     if (status.staged_count >= get_max_staged_count(status)) return wait_for_network(status);
-    if (Segment* segment = order_.find_oldest(
-            [&](const Segment& other) { return other.is_sealed() && frees_slot(other); })) {
+    if (Segment* segment = find_demotion_victim(status)) {
       return start_cleaning(*segment, {local_stall_ < 1 ? CleaningGoal::kDemote : CleaningGoal::kDemoteAll});
     }
   } else if (status.can_demote &&
@@ -266,6 +265,14 @@ Segment* SpaceManager::find_local_victim(double stall) const {
     victim = SegmentOrder::choose_earlier(victim, order_.find_earliest(group, is_eligible));
   }
   return victim;
+}
+
+// An open segment has recent items too, so it waits for a second lap.
+Segment* SpaceManager::find_demotion_victim(const SpaceStatus& status) const {
+  Segment* oldest = order_.find_oldest([&](const Segment& segment) { return frees_slot(segment); });
+  Segment* sealed =
+      order_.find_oldest([&](const Segment& segment) { return segment.is_sealed() && frees_slot(segment); });
+  return sealed == nullptr || sealed->sequence - oldest->sequence > status.local_count ? oldest : sealed;
 }
 
 Segment* SpaceManager::find_remote_victim(const SpaceStatus& status) const {
