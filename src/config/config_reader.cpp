@@ -187,12 +187,6 @@ class ConfigReader {
       reader.report_error("size", R"(size {} of tenant "{}" is below the minimum of {} pages of {})",
                           format_size(size_bytes), tenant.name, kMinTenantPages, format_size(page_bytes));
     }
-    if (size_pages > get_max_tenant_pages(page_bytes)) {
-      reader.report_error(
-          "size", R"(size {} of tenant "{}" is above the maximum of {} with a page_size of {})",
-          format_size(size_bytes), tenant.name,
-          format_size(uint64_t{get_max_tenant_pages(page_bytes)} * page_bytes), format_size(page_bytes));
-    }
     if (floor_bytes > size_bytes) {
       reader.report_error("floor", R"(floor {} of tenant "{}" is above its size {})",
                           format_size(floor_bytes), tenant.name, format_size(size_bytes));
@@ -202,6 +196,12 @@ class ConfigReader {
       reader.report_error("size",
                           "the tenants' sizes add up to {} pages, above the limit of {}; raise page_size",
                           pool_pages_, kMaxPoolPages);
+    }
+    if (size_pages > get_max_tenant_pages(page_bytes)) {
+      reader.report_error(
+          "size", R"(size {} of tenant "{}" is above the maximum of {} with a page_size of {})",
+          format_size(size_bytes), tenant.name,
+          format_size(uint64_t{get_max_tenant_pages(page_bytes)} * page_bytes), format_size(page_bytes));
     }
     tenant.size_bytes = size_pages * page_bytes;
     tenant.max_value_bytes = std::min(tenant.max_value_bytes, tenant.size_bytes / 2);

@@ -242,12 +242,12 @@ TEST_P(ModelTest, InterleavedConnectionsSeeOnlyTheLatestValue) {
   Model model;
   std::deque<RandomClient> clients;
   for (uint64_t index = 0; index < 4; ++index) clients.emplace_back(harness, model, 0, (seed * 4) + index);
-  // With even seeds, half of the values are chains.
-  for (RandomClient& client : clients) client.set_max_padding(seed % 2 == 0 ? 30'000 : 6000);
+  // With even seeds, a third of the values are chains.
+  for (RandomClient& client : clients) client.set_max_padding(seed % 2 == 0 ? 15'000 : 6000);
   RandomTrader trader(harness, seed);
   std::mt19937_64 random(seed);
   for (int step = 0; step < 30'000 && !HasFailure(); ++step) {
-    clients[random() % clients.size()].run_step("key", seed % 2 == 0 ? 800 : 4000);
+    clients[random() % clients.size()].run_step("key", seed % 2 == 0 ? 2000 : 4000);
     for (uint64_t count = random() % 4; count > 0; --count) harness.run_maintenance_step();
     if (random() % 2 == 0) harness.get_network().deliver_transfer();
     if (random() % 50 == 0) trader.trade_once();

@@ -83,6 +83,8 @@ struct alignas(kCacheLineBytes) Segment {
     bool is_claimed = false;  // Being transferred or cleaned.
     uint8_t damaged_read_count = 0;
     UnixSeconds scanned_time = 0;  // Items that had expired by then have been removed.
+    uint32_t requeued_bytes = 0;   // Its size when it was last passed over for demotion.
+    uint64_t queue_position = 0;   // In the order of demotion.
   } maintenance;
   std::array<UnixSeconds, kExpirySampleCount> expiry_samples{};  // Overflow only: at evenly spaced offsets.
 };

@@ -20,7 +20,12 @@ Segment* find_first(const auto& segments, SegmentOrder::Predicate is_eligible) {
 void SegmentOrder::add_segment(Segment& segment) {
   segment.maintenance.is_listed = true;
   by_deadline_[static_cast<size_t>(segment.kind)].emplace(get_key(segment), &segment);
-  if (segment.kind != SegmentKind::kOverflow) by_sequence_.emplace(segment.sequence, &segment);
+  if (segment.kind != SegmentKind::kOverflow) requeue_segment(segment);
+}
+
+void SegmentOrder::requeue_segment(Segment& segment) {
+  by_age_.erase(std::exchange(segment.maintenance.queue_position, ++last_position_));
+  by_age_.emplace(last_position_, &segment);
 }
 
 void SegmentOrder::move_to_remote(Segment& segment) {
@@ -33,16 +38,14 @@ void SegmentOrder::remove_segment(Segment& segment) {
   if (by_deadline_[static_cast<size_t>(segment.kind)].erase(get_key(segment)) == 0) {
     by_deadline_[static_cast<size_t>(Group::kRemote)].erase(get_key(segment));
   }
-  by_sequence_.erase(segment.sequence);
+  by_age_.erase(segment.maintenance.queue_position);
 }
 
 Segment* SegmentOrder::find_earliest(Group group, Predicate is_eligible) const {
   return find_first(by_deadline_[static_cast<size_t>(group)], is_eligible);
 }
 
-Segment* SegmentOrder::find_oldest(Predicate is_eligible) const {
-  return find_first(by_sequence_, is_eligible);
-}
+Segment* SegmentOrder::find_oldest(Predicate is_eligible) const { return find_first(by_age_, is_eligible); }
 
 Segment* SegmentOrder::choose_earlier(Segment* first, Segment* second) {
   return second == nullptr || (first != nullptr && get_key(*first) < get_key(*second)) ? first : second;

@@ -21,6 +21,8 @@ class SegmentOrder {
 
   void add_segment(Segment& segment);
   void move_to_remote(Segment& segment);
+  // Makes a segment the newest for demotion.
+  void requeue_segment(Segment& segment);
   // Does nothing if the segment is not listed.
   void remove_segment(Segment& segment);
 
@@ -38,7 +40,8 @@ class SegmentOrder {
   static Key get_key(const Segment& segment) { return {segment.deadline, segment.sequence}; }
 
   std::array<absl::btree_map<Key, Segment*>, 4> by_deadline_;
-  absl::btree_map<uint64_t, Segment*> by_sequence_;
+  absl::btree_map<uint64_t, Segment*> by_age_;
+  uint64_t last_position_ = 0;
 };
 
 }  // namespace memtide

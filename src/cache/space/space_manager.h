@@ -70,7 +70,7 @@ class SpaceManager {
   double get_garbage_share(const Segment& segment, UnixSeconds now) const;
   Segment* find_garbage(const SpaceStatus& status, SegmentState tier);
   Segment* find_local_victim(double stall) const;
-  Segment* find_demotion_victim(const SpaceStatus& status) const;
+  Segment* find_demotion_victim();
   Segment* find_remote_victim(const SpaceStatus& status) const;
   bool is_cleanable(const Segment& segment) const;
   bool frees_slot(const Segment& segment) const;

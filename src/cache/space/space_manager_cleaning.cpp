@@ -163,7 +163,7 @@ MaintenanceStatus SpaceManager::free_local_slot(const SpaceStatus& status) {
   if (Segment* segment = find_garbage(status, SegmentState::kLocal)) return start_cleaning(*segment, {});
   if (status.can_demote && status.remote_surplus > 0) {
     if (status.staged_count >= get_max_staged_count(status)) return wait_for_network(status);
-    if (Segment* segment = find_demotion_victim(status)) {
+    if (Segment* segment = find_demotion_victim()) {
       return start_cleaning(*segment, {local_stall_ < 1 ? CleaningGoal::kDemote : CleaningGoal::kDemoteAll});
     }
   } else if (status.can_demote &&
@@ -267,12 +267,19 @@ Segment* SpaceManager::find_local_victim(double stall) const {
   return victim;
 }
 
-// An open segment has recent items too, so it waits for a second lap.
-Segment* SpaceManager::find_demotion_victim(const SpaceStatus& status) const {
-  Segment* oldest = order_.find_oldest([&](const Segment& segment) { return frees_slot(segment); });
-  Segment* sealed =
-      order_.find_oldest([&](const Segment& segment) { return segment.is_sealed() && frees_slot(segment); });
-  return sealed == nullptr || sealed->sequence - oldest->sequence > status.local_count ? oldest : sealed;
+// An open segment has recent items too, so it goes to the back for as long as it grows.
+Segment* SpaceManager::find_demotion_victim() {
+  while (true) {
+    Segment* segment = order_.find_oldest([&](const Segment& other) { return frees_slot(other); });
+    if (segment == nullptr) return nullptr;
+    Segment::MaintenanceState& state = segment->maintenance;
+    const uint32_t used_bytes = segment->get_used_bytes();
+    if ((segment->is_sealed() && state.requeued_bytes == 0) ||
+        std::exchange(state.requeued_bytes, used_bytes) == used_bytes) {
+      return segment;
+    }
+    order_.requeue_segment(*segment);
+  }
 }
 
 Segment* SpaceManager::find_remote_victim(const SpaceStatus& status) const {
