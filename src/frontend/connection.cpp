@@ -42,13 +42,12 @@ bool Connection::is_runnable() const {
   return is_readable_ || has_short_write_ || state_ != Session::State::kNeedsInput;
 }
 
-size_t Connection::run_turn(TimePoint now, size_t work_bytes, size_t free_bytes) {
+void Connection::run_turn(TimePoint now, size_t work_bytes, size_t free_bytes) {
   last_turn_time_ = now;
   if (InputArrival& arrival = session_.get_arrival(); !arrival.has_closed()) {
     arrival.record_open_time(worker_.poll_time);
   }
-  const WorkerCounters& counters = context_.get_counters();
-  const uint64_t initial_bytes = counters.bytes_read.get_value() + counters.bytes_written.get_value();
+  const uint64_t initial_bytes = count_transferred_bytes();
   size_t done_bytes = kTurnWorkBytes;
   if (has_short_write_) send_replies(worker_.output, 0);
   if (free_bytes == 0 && is_writable_) is_writable_ = socket_->is_writable();
@@ -63,13 +62,13 @@ size_t Connection::run_turn(TimePoint now, size_t work_bytes, size_t free_bytes)
       send_replies(worker_.output, 0);
     }
   }
-  done_bytes += counters.bytes_read.get_value() + counters.bytes_written.get_value() - initial_bytes;
+  done_bytes += count_transferred_bytes() - initial_bytes;
   const bool is_idle = state_ == Session::State::kNeedsInput && is_writable_ && !is_readable_ &&
                        !session_.has_upload() && !has_long_line();
-  busy_work_bytes_ = is_idle ? 0 : busy_work_bytes_ + done_bytes;
+  jobs_.add_work(done_bytes);
+  if (is_idle) jobs_.finish_job();
   update_remote_share(free_bytes);
   if (has_failed_ || (state_ == Session::State::kClosed && !has_short_write_)) close();
-  return done_bytes;
 }
 
 // Receives and executes requests until the socket is exhausted or the turn has done enough. Returns the work
@@ -77,10 +76,6 @@ size_t Connection::run_turn(TimePoint now, size_t work_bytes, size_t free_bytes)
 size_t Connection::process_input(TimePoint now, const Session::Limits& limits) {
   // Replies that have waited for a remote read are sent before the next requests can start another.
   const bool may_read_again = state_ == Session::State::kNeedsInput;
-  const WorkerCounters& counters = context_.get_counters();
-  const auto count_transferred_bytes = [&] {
-    return counters.bytes_read.get_value() + counters.bytes_written.get_value();
-  };
   const uint64_t initial_bytes = count_transferred_bytes();
   size_t hidden_bytes = 0;
   do {
@@ -106,6 +101,12 @@ size_t Connection::process_input(TimePoint now, const Session::Limits& limits) {
                limits.work_bytes);
   if (has_ended_ && state_ == Session::State::kNeedsInput) state_ = Session::State::kClosed;
   return hidden_bytes;
+}
+
+// By all connections of the group.
+uint64_t Connection::count_transferred_bytes() const {
+  const WorkerCounters& counters = context_.get_counters();
+  return counters.bytes_read.get_value() + counters.bytes_written.get_value();
 }
 
 void Connection::close() {
@@ -225,8 +226,7 @@ void Connection::retain_replies(ReplyBuffer& replies, size_t first_offset, size_
 }
 
 bool Connection::reserve_remote_bytes(size_t byte_count) {
-  return is_writable_ &&
-         remote_share_.try_acquire_bytes(get_level(busy_work_bytes_ + byte_count), byte_count);
+  return is_writable_ && remote_share_.try_acquire_bytes(jobs_.get_level(byte_count), byte_count);
 }
 
 // A connection keeps its share only while nothing but the server delays it.

@@ -49,11 +49,11 @@ class Connection final : private ClientChannel {
 
   // True if run_turn can make progress.
   bool is_runnable() const;
-  // Does about `work_bytes` of work, and returns how much it did. `free_bytes` is the memory that buffers may
+  // Does about `work_bytes` of work. `free_bytes` is the memory that buffers may
   // still take. Without any, the connection reads little, and writes only if the socket has space.
-  size_t run_turn(TimePoint now, size_t work_bytes, size_t free_bytes);
+  void run_turn(TimePoint now, size_t work_bytes, size_t free_bytes);
   // See turn_queue.h.
-  size_t get_queue_level() const { return get_level(busy_work_bytes_); }
+  size_t get_queue_level() const { return jobs_.get_level(); }
 
   bool is_awaiting_remote() const { return state_ == Session::State::kAwaitsRemote; }
   // After a turn that ends so, the caller obtains a callback from Cache::add_waiter, which leads to resume.
@@ -87,6 +87,7 @@ class Connection final : private ClientChannel {
 
  private:
   size_t process_input(TimePoint now, const Session::Limits& limits);
+  uint64_t count_transferred_bytes() const;
   // Returns the buffer that has the input, or null if nothing has arrived.
   ByteBuffer* receive_input(size_t max_bytes);
   void retain_input(ByteBuffer& input);
@@ -111,7 +112,7 @@ class Connection final : private ClientChannel {
   bool has_ended_ = false;            // The end of the stream has been read.
   bool has_failed_ = false;           // The turn ends by closing the socket.
   bool expects_large_value_ = false;  // The previous one was large, so the next read is short.
-  size_t busy_work_bytes_ = 0;        // Since the connection was last idle.
+  JobTracker jobs_;
   TimePoint last_turn_time_ = Clock::now();
   TimePoint input_event_time_ =
       TimePoint::max();  // Of the first event since the last read, if it had to wait.

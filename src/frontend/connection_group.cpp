@@ -13,8 +13,8 @@ namespace {
 constexpr Duration kStallTimeout = std::chrono::seconds(1);
 constexpr Duration kCheckInterval = std::chrono::milliseconds(250);
 
-// The work of each level after which the worker polls its sockets and turns to other tenants.
-constexpr size_t kWorkBytesPerRound = 512 * kKiB;
+// The time of each level after which the worker polls its sockets and turns to other tenants.
+constexpr Duration kLevelTimeSlice = std::chrono::microseconds(250);
 // The connections of a level share this work in each pass over them, within the bounds of a turn.
 constexpr size_t kWorkBytesPerPass = 16 * kMiB;
 constexpr size_t kMinTurnBytes = 32 * kKiB;
@@ -52,11 +52,13 @@ void ConnectionGroup::handle_events(Entry& entry, uint32_t events) {
 }
 
 bool ConnectionGroup::run_connections() {
+  TimePoint now = Clock::now();
   for (size_t level = 0; level < kLevelCount; ++level) {
-    for (size_t done_bytes = 0; done_bytes < kWorkBytesPerRound && runnable_entries_.get_size(level) > 0;) {
+    for (const TimePoint end = now + kLevelTimeSlice; now < end && runnable_entries_.get_size(level) > 0;
+         now = Clock::now()) {
       const size_t work_bytes = std::clamp(kWorkBytesPerPass / runnable_entries_.get_size(level),
                                            kMinTurnBytes, Session::Limits().work_bytes);
-      done_bytes += run_connection(runnable_entries_.pop_element(level), work_bytes);
+      run_connection(runnable_entries_.pop_element(level), now, work_bytes);
     }
   }
   return !runnable_entries_.empty();
@@ -95,24 +97,20 @@ void ConnectionGroup::resume_connection(Entry& entry) {
   if (entries_.empty() && on_closed_) std::exchange(on_closed_, nullptr)();
 }
 
-size_t ConnectionGroup::run_connection(Entry& entry, size_t work_bytes) {
+void ConnectionGroup::run_connection(Entry& entry, TimePoint now, size_t work_bytes) {
   Connection& connection = entry.connection;
-  if (connection.has_long_line() && !may_extend_line(entry)) return 0;
-  const size_t done_bytes = connection.run_turn(Clock::now(), work_bytes, get_free_bytes());
+  if (connection.has_long_line() && !may_extend_line(entry)) return;
+  connection.run_turn(now, work_bytes, get_free_bytes());
   if (connection.is_awaiting_remote()) {
     worker_.record_suspension();
   } else if (connection.is_blocked()) {
     context_.tenant.cache->add_waiter(
         [this, &entry] { worker_.post_task([this, &entry] { resume_connection(entry); }); });
   }
-  if (connection.is_closed()) {
-    close_connection(entry);
-    return done_bytes;
-  }
+  if (connection.is_closed()) return close_connection(entry);
   account_buffers(entry);
   if (entry.budgeted_bytes <= Connection::kSmallBufferBytes) release_line_turn(entry);
   schedule_connection(entry);
-  return done_bytes;
 }
 
 bool ConnectionGroup::may_extend_line(Entry& entry) {

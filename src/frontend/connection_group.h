@@ -50,7 +50,7 @@ class ConnectionGroup : public QueueHook, public std::enable_shared_from_this<Co
  private:
   void schedule_connection(Entry& entry);
   void resume_connection(Entry& entry);
-  size_t run_connection(Entry& entry, size_t work_bytes);
+  void run_connection(Entry& entry, TimePoint now, size_t work_bytes);
   // Returns false if `entry` has to wait for that.
   bool may_extend_line(Entry& entry);
   void release_line_turn(Entry& entry);

@@ -17,7 +17,7 @@ namespace memtide {
 class RemoteWindow {
  public:
   // Of each level. A larger share is granted when it is the only one.
-  static constexpr size_t kWindowBytes = 2 * kMiB;
+  static constexpr size_t kWindowBytes = kMiB;
 
   // One connection's part of the window.
   class Share : public QueueHook {

@@ -116,7 +116,7 @@ class Session final : private AccessClient {
       return subtract_saturating(limits.work_bytes, output.size() + transferred_bytes + progress.work_bytes);
     }
     // Several turns' worth, so that a long reply needs few round trips.
-    size_t get_round_bytes() const { return 4 * limits.output_bytes; }
+    size_t get_round_bytes() const { return 2 * limits.output_bytes; }
     bool has_budget() const { return get_remaining_bytes() > 0 && output.size() < limits.output_bytes; }
 
     ByteBuffer& input;

@@ -1,7 +1,10 @@
-// A multilevel queue of the connections that wait for a turn. A connection's level rises with the work that
-// it has caused since it was last idle, and the levels get equal shares of the worker. So a small request
-// waits for other small requests, and for one turn of each higher level, however many greedy clients there
-// are.
+// A multilevel queue of the connections that wait for a turn. A job is the work that a connection causes
+// between two idle moments, and its level rises with that work. The levels get equal shares of the worker, so
+// a small request waits for other small requests and for one round of each other level, however many clients
+// are greedy.
+//
+// A greedy job also starts small. So each size has two levels: for jobs like those that their connection has
+// completed before, and for the others. A burst of greedy or stalling clients passes through the second only.
 //
 // Not thread-safe.
 #pragma once
@@ -10,18 +13,34 @@
 #include <array>
 #include <boost/intrusive/list.hpp>
 #include <cstddef>
+#include <utility>
 
 #include "base/types.h"
 
 namespace memtide {
 
-// Work is measured in copied bytes. Each level ends at one of these, and the last one is unbounded.
-inline constexpr std::array kLevelEndBytes = {64 * kKiB, 512 * kKiB, 4 * kMiB};
-inline constexpr size_t kLevelCount = kLevelEndBytes.size() + 1;
+// Work is measured in copied bytes. Each size of job ends at one of these, and the last one is unbounded.
+inline constexpr std::array kJobSizeEndBytes = {64 * kKiB, 512 * kKiB, 4 * kMiB};
+inline constexpr size_t kLevelCount = 2 * (kJobSizeEndBytes.size() + 1);
 
-inline size_t get_level(size_t work_bytes) {
-  return std::ranges::upper_bound(kLevelEndBytes, work_bytes) - kLevelEndBytes.begin();
-}
+// The jobs of one connection.
+class JobTracker {
+ public:
+  void add_work(size_t byte_count) { work_bytes_ += byte_count; }
+  void finish_job() { max_finished_bytes_ = std::max(max_finished_bytes_, std::exchange(work_bytes_, 0)); }
+
+  // The level of the current job after `added_bytes` of further work.
+  size_t get_level(size_t added_bytes = 0) const {
+    const size_t byte_count = work_bytes_ + added_bytes;
+    const size_t size_index =
+        std::ranges::upper_bound(kJobSizeEndBytes, byte_count) - kJobSizeEndBytes.begin();
+    return (2 * size_index) + (byte_count < 2 * max_finished_bytes_ ? 0 : 1);
+  }
+
+ private:
+  size_t work_bytes_ = 0;
+  size_t max_finished_bytes_ = 0;
+};
 
 // Membership of at most one queue, which ends when the member is destroyed.
 using QueueHook =

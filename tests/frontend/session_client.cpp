@@ -7,27 +7,17 @@
 namespace memtide {
 
 void demote_all_items(CacheHarness& harness) {
-  // An item that has been read stays local for one more pass over the local pages per hit that it counts.
-  constexpr size_t kPassCount = 5;
-  constexpr size_t kValueBytes = 3900;
-  constexpr size_t kFillerCount =
-      kPassCount * kTieredCache.local_pages * kTieredCache.page_bytes / kValueBytes;
-  // Moving to new leases drops the previous filler, so that there is space and nothing is evicted.
-  for (const Incarnation lender : {1, 2}) {
-    harness.lease_pages(lender, (kPassCount + 1) * kTieredCache.local_pages);
-    harness.get_cache().release_remote_pages(3 - lender, UINT32_MAX);
-    harness.finish_maintenance();
-  }
-  const std::string value(kValueBytes, 'f');
   TestClient client(harness);
+  // The filler stays until the next call, since compaction would bring items back to empty local pages.
   for (size_t index = 0; index < kFillerCount; ++index) {
-    const std::string key = "filler:" + std::to_string(index);
-    client.set(key, value);
-    client.get(key);  // Unread filler would not displace items that have been read.
+    client.execute_operation(
+        {.opcode = Opcode::kDelete, .is_result_ignored = true, .key = "filler:" + std::to_string(index)});
   }
-  for (size_t index = 0; index < kFillerCount; ++index) {
-    client.execute_operation({.opcode = Opcode::kDelete, .key = "filler:" + std::to_string(index)});
-  }
+  if (harness.get_usage().remote_pages == 0)
+    harness.lease_pages(1, (kFillerPassCount + 3) * kTieredCache.local_pages);
+  harness.finish_maintenance();
+  const std::string value(kFillerBytes, 'f');
+  for (size_t index = 0; index < kFillerCount; ++index) client.set("filler:" + std::to_string(index), value);
   harness.finish_maintenance();
 }
 

@@ -14,7 +14,13 @@ namespace memtide {
 
 inline constexpr HarnessOptions kTieredCache{.page_bytes = 16 * kKiB, .local_pages = 32};
 
-// Moves every item of a kTieredCache to a lender, by writing and then deleting filler items.
+// An item that has been read stays local for one more pass over the local pages.
+inline constexpr size_t kFillerPassCount = 3;
+inline constexpr size_t kFillerBytes = 3900;
+inline constexpr size_t kFillerCount =
+    kFillerPassCount * kTieredCache.local_pages * kTieredCache.page_bytes / kFillerBytes;
+
+// Moves every item of a kTieredCache to a lender, by writing filler items.
 void demote_all_items(CacheHarness& harness);
 
 // A shared_ptr that does not own the harness's cache.

@@ -193,11 +193,12 @@ TEST_P(TextProtocolTest, HttpRequestEndsTheSession) {
 TEST_P(TextProtocolTest, StatisticsCountCommandsAndCanBeReset) {
   send_request("set k 0 0 1\r\nx\r\n");
   EXPECT_EQ(send_request("stats reset\r\n"), "RESET\r\n");
+  const uint64_t item_count = GetParam() == Delivery::kRemoteItems ? 1 + kFillerCount : 1;
   EXPECT_THAT(client_.send_request("get k a b\r\ncas k 0 0 1 0\r\nx\r\nstats\r\n"),
               AllOf(HasSubstr("STAT cmd_get 3\r\n"), HasSubstr("STAT get_hits 1\r\n"),
                     HasSubstr("STAT cmd_set 1\r\n"), HasSubstr("STAT cas_badval 1\r\n"),
                     HasSubstr("STAT cas_hits 0\r\n"), HasSubstr("STAT cas_misses 0\r\n"),
-                    HasSubstr("STAT curr_items 1\r\n")));
+                    HasSubstr(fmt::format("STAT curr_items {}\r\n", item_count))));
   // Exporters read a colon as the separator of a slab class.
   EXPECT_THAT(send_request("stats\r\n"), MatchesRegex("(STAT [a-z_]+ [^ \r]+\r\n)+END\r\n"));
   EXPECT_THAT(send_request("stats items\r\n"), MatchesRegex("(STAT items:1:[a-z_]+ [0-9]+\r\n)+END\r\n"));
@@ -296,8 +297,7 @@ TEST_F(TextLimitTest, ThousandRemoteKeysTakeOneRoundTrip) {
   const uint64_t earlier_hits = harness_.get_counter(Counter::kRemoteHits);
   EXPECT_EQ(client_.send_request(request + "\r\n"), expected + "END\r\n");
   EXPECT_EQ(client_.get_round_trip_count(), 1);
-  // The others are in an overflow segment that is still open.
-  EXPECT_GE(harness_.get_counter(Counter::kRemoteHits) - earlier_hits, 950);
+  EXPECT_GT(harness_.get_counter(Counter::kRemoteHits) - earlier_hits, 950);  // An open segment stays local.
 }
 
 }  // namespace

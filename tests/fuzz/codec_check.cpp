@@ -60,13 +60,17 @@ std::string serve_stream(std::string_view stream, bool is_protected, size_t chun
   ModelCache cache;
   std::string replies;
   std::vector<char> input;
+  std::string upload;  // The value of an incomplete request, which leaves the input as in a session.
   for (size_t offset = 0; offset < stream.size() && !state.is_closed; offset += chunk_bytes) {
     input.insert(input.end(), stream.begin() + offset,
                  stream.begin() + std::min(offset + chunk_bytes, stream.size()));
     input.shrink_to_fit();  // Exact sizes, here and for `output`, let ASan see every overrun.
+    size_t moved_bytes = 0;
     do {
       batch.clear();
       const size_t consumed_bytes = decode_requests(state, {input.data(), input.size()}, batch, batch_size);
+      const bool ends_upload = !upload.empty() && batch.size() > 0;
+      if (ends_upload) batch.get_operations().front().value = upload;
       for (size_t index = 0; index < batch.size(); ++index) {
         const Request& request = batch.get_requests()[index];
         const Operation& operation = batch.get_operations()[index];
@@ -81,7 +85,17 @@ std::string serve_stream(std::string_view stream, bool is_protected, size_t chun
         output.visit_parts([&](std::string_view part) { replies += part; });
       }
       input.erase(input.begin(), input.begin() + consumed_bytes);
-    } while (batch.size() == batch_size);
+      if (ends_upload) upload.clear();
+      moved_bytes = state.value_bytes == 0 ? 0
+                                           : std::min<size_t>(state.value_bytes - state.uploaded_bytes,
+                                                              input.size() - state.value_offset);
+      if (moved_bytes > 0) {
+        const auto value = input.begin() + state.value_offset;
+        upload.append(value, value + moved_bytes);
+        input.erase(value, value + moved_bytes);
+        state.uploaded_bytes += moved_bytes;
+      }
+    } while (batch.size() == batch_size || moved_bytes > 0);
   }
   return replies;
 }

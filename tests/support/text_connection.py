@@ -46,4 +46,5 @@ class TextConnection:
 
     def get_statistic(self, name: str) -> int:
         self.send_bytes(b"stats\r\n")
-        return int(dict(line.split()[1:3] for line in iter(self.read_line, b"END"))[name.encode()])
+        rows = [line.split() for line in iter(self.read_line, b"END")]
+        return next(int(row[2]) for row in rows if row[1] == name.encode())

@@ -1,0 +1,75 @@
+// Which level a connection's job has, and who waits for remote reads.
+#include <gtest/gtest.h>
+
+#include <deque>
+
+#include "frontend/remote_window.h"
+
+namespace memtide {
+namespace {
+
+size_t get_level(size_t finished_bytes, size_t work_bytes) {
+  JobTracker jobs;
+  jobs.add_work(finished_bytes);
+  jobs.finish_job();
+  jobs.add_work(work_bytes);
+  return jobs.get_level();
+}
+
+TEST(JobLevelTest, UsualJobSharesNoLevelWithNewOrMuchLargerOnes) {
+  for (const size_t usual_bytes : {20 * kKiB, 200 * kKiB}) {
+    const size_t level = get_level(usual_bytes, usual_bytes);
+    for (size_t work_bytes = 0; work_bytes < 16 * kMiB; work_bytes += 10 * kKiB) {
+      EXPECT_NE(get_level(0, work_bytes), level);
+      EXPECT_TRUE(work_bytes < 4 * usual_bytes || get_level(16 * kMiB, work_bytes) != level);
+    }
+  }
+}
+
+TEST(JobLevelTest, SmallJobFollowsALargeOneWithoutPenalty) {
+  EXPECT_EQ(get_level(100 * kMiB, kKiB), get_level(kKiB, kKiB));
+}
+
+class RemoteWindowTest : public testing::Test {
+ protected:
+  static constexpr size_t kHalf = RemoteWindow::kWindowBytes / 2;
+
+  RemoteWindowTest() {
+    for (int index = 0; index < 4; ++index)
+      shares_.emplace_back(window_, [this, index] { grants_.push_back(index); });
+  }
+
+  RemoteWindow window_;
+  std::vector<int> grants_;
+  std::deque<RemoteWindow::Share> shares_;
+};
+
+TEST_F(RemoteWindowTest, OversizedShareGetsTheWindowAloneAndInOrder) {
+  EXPECT_TRUE(shares_[0].try_acquire_bytes(0, kHalf));
+  EXPECT_FALSE(shares_[1].try_acquire_bytes(0, 64 * kMiB));
+  EXPECT_FALSE(shares_[2].try_acquire_bytes(0, 1));
+  EXPECT_TRUE(shares_[3].try_acquire_bytes(1, kHalf));
+  shares_[0].release_bytes();
+  EXPECT_EQ(grants_, std::vector{1});
+  EXPECT_TRUE(shares_[1].try_acquire_bytes(0, 64 * kMiB));
+  shares_[1].shrink_to(kHalf);
+  EXPECT_EQ(grants_, (std::vector{1, 2}));
+}
+
+TEST_F(RemoteWindowTest, NextRoundQueuesBehindTheWaiters) {
+  EXPECT_TRUE(shares_[0].try_acquire_bytes(0, 2 * kHalf));
+  EXPECT_FALSE(shares_[1].try_acquire_bytes(0, 2 * kHalf));
+  EXPECT_FALSE(shares_[0].try_acquire_bytes(0, 1));
+  EXPECT_EQ(grants_, std::vector{1});
+}
+
+TEST_F(RemoteWindowTest, WaiterThatLeavesUnblocksTheNext) {
+  EXPECT_TRUE(shares_[0].try_acquire_bytes(0, kHalf));
+  EXPECT_FALSE(shares_[3].try_acquire_bytes(0, 2 * kHalf));
+  EXPECT_FALSE(shares_[1].try_acquire_bytes(0, kHalf));
+  shares_.pop_back();
+  EXPECT_EQ(grants_, std::vector{1});
+}
+
+}  // namespace
+}  // namespace memtide
