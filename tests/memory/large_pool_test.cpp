@@ -102,6 +102,11 @@ TEST_P(LargePoolTest, TheConfigurationAcceptsThePool) {
     size = "256GiB")",
                                                          page_bytes_),
                                              "server.toml");
+  if (page_count_ > get_max_tenant_pages(page_bytes_)) {  // With such pages it takes several tenants.
+    ASSERT_FALSE(config);
+    EXPECT_THAT(config.error(), testing::HasSubstr("above the maximum of 32 GiB with a page_size of 16 KiB"));
+    return;
+  }
   ASSERT_TRUE(config) << config.error();
   EXPECT_EQ(config->to_pages(config->get_pool_bytes()), page_count_);
 }
