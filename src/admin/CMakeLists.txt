@@ -12,6 +12,8 @@ memtide_add_library(admin
     metrics.cpp
     reports.cpp
     state_file.cpp
+    usage_history.cpp
+    usage_recorder.cpp
   DEPENDS memtide_config memtide_http memtide_cluster_tracker nlohmann_json::nlohmann_json OpenSSL::Crypto
           prometheus-cpp::core)
 target_compile_definitions(memtide_admin PRIVATE MEMTIDE_VERSION="${PROJECT_VERSION}")

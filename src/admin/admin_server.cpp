@@ -9,8 +9,10 @@
 #include "admin/history.h"
 #include "admin/metrics.h"
 #include "admin/reports.h"
+#include "base/arithmetic.h"
 #include "base/log.h"
 #include "base/text.h"
+#include "base/units.h"
 #include "http/server.h"
 #include "http/target.h"
 
@@ -37,15 +39,18 @@ FleetProxy::Callback make_proxy_callback(HttpResponder respond) {
 // Routes requests. Apart from start and the destructor, everything runs on the HTTP server's thread.
 class AdminRouter final : public AdminServer {
  public:
-  explicit AdminRouter(AdminBackend& backend) : backend_(backend), startup_config_(backend.get_config()) {}
+  AdminRouter(AdminBackend& backend, UsageRecorder& usage)
+      : backend_(backend), usage_(usage), startup_config_(backend.get_config()) {}
   ~AdminRouter() override {
     if (server_) server_->stop();
   }
 
   Result<> start_listening() {
     const auto record_history = [this] {
-      history_.record_snapshot(backend_.get_snapshot(), std::bind_front(&AdminBackend::get_curve, &backend_),
-                               Clock::now());
+      usage_.record_intervals(
+          history_.record_snapshot(backend_.get_snapshot(),
+                                   std::bind_front(&AdminBackend::get_curve, &backend_), Clock::now()),
+          get_unix_time());
     };
     return HttpServer::start({.listen = get_node().admin_listen,
                               .handle_request = std::bind_front(&AdminRouter::handle_request, this),
@@ -141,6 +146,7 @@ class AdminRouter final : public AdminServer {
     if (path == "/v1/trades")
       return make_json_response(format_trades(backend_.get_recent_trades(), Clock::now()));
     if (path == "/v1/tenant") return describe_tenant(target.parameters["name"]);
+    if (path == "/v1/usage") return describe_usage(target.parameters["since"]);
     if (path == "/v1/nonce")
       return make_json_response(fmt::format(R"({{"nonce":"{}"}})", authorizer_.issue_nonce(Clock::now())));
     return find_dashboard_asset(path).value_or(make_text_response(kHttpNotFound, "unknown path"));
@@ -156,7 +162,17 @@ class AdminRouter final : public AdminServer {
         format_tenant_details(backend_.get_curve(name), history_.get_samples(name), Clock::now()));
   }
 
+  HttpResponse describe_usage(const std::string& since) {
+    return make_json_response(parse_duration(since).map([&](Duration age) {
+      const UnixSeconds seconds =
+          std::min<int64_t>(age / std::chrono::seconds(1), UsageHistory::kRetentionSeconds);
+      return usage_.format_usage(*backend_.get_config(), subtract_saturating(get_unix_time(), seconds));
+    }),
+                              kHttpBadRequest);
+  }
+
   AdminBackend& backend_;
+  UsageRecorder& usage_;
   std::shared_ptr<const Config> startup_config_;
   History history_;
   CommandAuthorizer authorizer_;
@@ -166,8 +182,8 @@ class AdminRouter final : public AdminServer {
 
 }  // namespace
 
-Result<std::unique_ptr<AdminServer>> AdminServer::start(AdminBackend& backend) {
-  auto router = std::make_unique<AdminRouter>(backend);
+Result<std::unique_ptr<AdminServer>> AdminServer::start(AdminBackend& backend, UsageRecorder& usage) {
+  auto router = std::make_unique<AdminRouter>(backend, usage);
   if (const Result<> started = router->start_listening(); !started)
     return make_error("admin_listen: {}", started.error());
   return router;

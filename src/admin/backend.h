@@ -65,7 +65,7 @@ class AdminBackend {
   // The servers of the fleet in every zone, also the dead and the stopped ones. This one is first.
   virtual std::vector<MemberSnapshot> get_members() = 0;
   // The estimated miss ratio curve in ascending pages. Empty for an unknown tenant or without samples.
-  // Called once a second for each tenant that has gets and holds more or less than its size.
+  // Called once a second for each tenant that has gets.
   virtual std::vector<CurveSample> get_curve(const std::string& tenant) = 0;
   // A bounded history, oldest first.
   virtual std::vector<Trade> get_recent_trades() = 0;

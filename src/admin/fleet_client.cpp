@@ -70,4 +70,23 @@ Result<FleetStatus> fetch_fleet_status(const HostPort& entry_address, const Http
   return fleet;
 }
 
+std::vector<std::string> fetch_documents(FleetStatus& fleet, const std::string& target,
+                                         const HttpClientOptions& options) {
+  std::vector<HttpCall> calls;
+  calls.reserve(fleet.servers.size());
+  for (const RunningServer& server : fleet.servers) calls.push_back(make_member_call(server.node, target));
+  std::vector<Result<std::string>> responses = fetch_all(calls, options);
+  std::vector<RunningServer> servers = std::exchange(fleet.servers, {});
+  std::vector<std::string> documents;
+  for (size_t i = 0; i < servers.size(); ++i) {
+    if (responses[i]) {
+      documents.push_back(std::move(*responses[i]));
+      fleet.servers.push_back(std::move(servers[i]));
+    } else {
+      fleet.unreachable.push_back({{.node = servers[i].node}, responses[i].error()});
+    }
+  }
+  return documents;
+}
+
 }  // namespace memtide

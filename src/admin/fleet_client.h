@@ -40,4 +40,8 @@ Result<std::vector<MemberSnapshot>> fetch_members(const HostPort& entry_address,
 // Fails only if the server at `entry_address` gives no member list.
 Result<FleetStatus> fetch_fleet_status(const HostPort& entry_address, const HttpClientOptions& options);
 
+// Returns the response of each running server. Moves the servers that give none to `fleet.unreachable`.
+std::vector<std::string> fetch_documents(FleetStatus& fleet, const std::string& target,
+                                         const HttpClientOptions& options);
+
 }  // namespace memtide

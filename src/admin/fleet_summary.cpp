@@ -96,7 +96,7 @@ void add_shard(json& total, const RunningServer& server, const json& shard) {
         total.value(name + "_bytes", uint64_t{0}) + shard.value(name + "_pages", uint64_t{0}) * page_bytes;
   }
   for (const char* key : {"gets_per_second", "misses_per_second", "evictions_per_second",
-                          "misses_avoided_per_second", "misses_avoided"})
+                          "misses_avoided_per_second", "capacity_misses_per_second", "misses_avoided"})
     total[key] = total.value(key, 0.0) + shard.value(key, 0.0);
   for (const char* key : {"marginal_utility", "reserved_seconds"})
     total[key] = std::max(total.value(key, 0.0), shard.value(key, 0.0));

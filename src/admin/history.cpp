@@ -25,12 +25,13 @@ uint32_t count_effective_pages(const TenantSnapshot& tenant, const CacheUsage& u
 TenantRates compute_rates(const TenantSample& first, const TenantSample& last) {
   const double seconds = to_seconds(last.time - first.time);
   if (seconds <= 0) return {};
-  return {.gets = static_cast<double>(last.gets - first.gets) / seconds,
-          .misses = static_cast<double>(last.misses - first.misses) / seconds,
-          .evictions = static_cast<double>(last.evictions - first.evictions) / seconds,
-          .misses_avoided =
-              ((last.misses_avoided - first.misses_avoided) - (last.misses_added - first.misses_added)) /
-              seconds};
+  return {
+      .gets = static_cast<double>(last.gets - first.gets) / seconds,
+      .misses = static_cast<double>(last.misses - first.misses) / seconds,
+      .evictions = static_cast<double>(last.evictions - first.evictions) / seconds,
+      .misses_avoided =
+          ((last.misses_avoided - first.misses_avoided) - (last.misses_added - first.misses_added)) / seconds,
+      .capacity_misses = (last.capacity_misses - first.capacity_misses) / seconds};
 }
 
 double interpolate_miss_ratio(std::span<const CurveSample> curve, double pages) {
@@ -42,7 +43,9 @@ double interpolate_miss_ratio(std::span<const CurveSample> curve, double pages) 
   return std::lerp(below.miss_ratio, above->miss_ratio, (pages - below.pages) / (above->pages - below.pages));
 }
 
-void History::record_snapshot(const ServerSnapshot& snapshot, const CurveSource& get_curve, TimePoint now) {
+std::vector<TenantInterval> History::record_snapshot(const ServerSnapshot& snapshot,
+                                                     const CurveSource& get_curve, TimePoint now) {
+  std::vector<TenantInterval> intervals;
   std::erase_if(series_, [&](const auto& entry) { return !snapshot.caches.contains(entry.first); });
   for (const TenantSnapshot& tenant : snapshot.tracker.tenants) {
     const std::string& name = tenant.settings.name;
@@ -62,18 +65,36 @@ void History::record_snapshot(const ServerSnapshot& snapshot, const CurveSource&
       series_.erase(name);
       previous = {};
     }
-    double avoided = 0;
-    const uint32_t effective_pages = count_effective_pages(tenant, cache->second.usage);
-    if (sample.gets > previous.gets && effective_pages != tenant.settings.size_pages) {
-      const std::vector<CurveSample> curve = get_curve(name);
-      avoided = static_cast<double>(sample.gets - previous.gets) *
-                (interpolate_miss_ratio(curve, tenant.settings.size_pages) -
-                 interpolate_miss_ratio(curve, effective_pages));
+    const CacheUsage& usage = cache->second.usage;
+    TenantInterval& interval = intervals.emplace_back(
+        TenantInterval{.tenant = name,
+                       .page_bytes = snapshot.tracker.node.page_bytes,
+                       .size_pages = tenant.settings.size_pages,
+                       .held_pages = count_effective_pages(tenant, usage),
+                       .used_pages = subtract_saturating(tenant.local_pages + tenant.remote_pages,
+                                                         usage.free_local_pages + usage.free_remote_pages),
+                       .seconds = series_.contains(name) ? to_seconds(now - previous.time) : 0,
+                       .gets = sample.gets - previous.gets,
+                       .misses = sample.misses - previous.misses});
+    if (interval.gets > 0) interval.curve = get_curve(name);
+    const auto count_saved_misses = [&](double pages) {
+      return static_cast<double>(interval.gets) *
+             (interpolate_miss_ratio(interval.curve, interval.size_pages) -
+              interpolate_miss_ratio(interval.curve, pages));
+    };
+    interval.misses_avoided = count_saved_misses(interval.held_pages);
+    sample.misses_avoided = previous.misses_avoided + std::max(interval.misses_avoided, 0.0);
+    sample.misses_added = previous.misses_added + std::max(-interval.misses_avoided, 0.0);
+    sample.capacity_misses = previous.capacity_misses +
+                             count_saved_misses(2.0 * std::max(interval.size_pages, interval.held_pages));
+    if (interval.seconds > 0) {
+      const TenantRates rates = compute_rates(previous, sample);
+      sample.peak_misses = rates.misses;
+      sample.peak_misses_without_trading = std::max(0.0, rates.misses + rates.misses_avoided);
     }
-    sample.misses_avoided = previous.misses_avoided + std::max(avoided, 0.0);
-    sample.misses_added = previous.misses_added + std::max(-avoided, 0.0);
     series_[name].append_sample(sample);
   }
+  return intervals;
 }
 
 TenantSample History::get_latest_sample(const std::string& tenant) const {
@@ -99,8 +120,16 @@ std::vector<TenantSample> History::get_samples(const std::string& tenant) const 
 void History::Series::append_sample(const TenantSample& sample) {
   fine.push_back(sample);
   if (fine.size() <= kMaxFineSamples) return;
-  if (coarse.empty() || fine.front().time - coarse.back().time >= kCoarseInterval)
-    coarse.push_back(fine.front());
+  // The last coarse sample advances, and keeps its peaks, until it is a whole interval after the one before
+  // it.
+  TenantSample oldest = fine.front();
+  if (coarse.size() >= 2 && coarse.back().time - coarse[coarse.size() - 2].time < kCoarseInterval) {
+    oldest.peak_misses = std::max(oldest.peak_misses, coarse.back().peak_misses);
+    oldest.peak_misses_without_trading =
+        std::max(oldest.peak_misses_without_trading, coarse.back().peak_misses_without_trading);
+    coarse.pop_back();
+  }
+  coarse.push_back(oldest);
   if (coarse.size() > kMaxCoarseSamples) coarse.pop_front();
   fine.pop_front();
 }

@@ -19,10 +19,28 @@ struct TenantSample {
   uint64_t gets = 0;
   uint64_t misses = 0;
   uint64_t evictions = 0;
-  double misses_avoided = 0;  // While the tenant held more than its size.
-  double misses_added = 0;    // While it held less.
+  double misses_avoided = 0;   // While the tenant held more than its size.
+  double misses_added = 0;     // While it held less.
+  double capacity_misses = 0;  // At its size, less those at twice the memory that it held.
   uint32_t local_pages = 0;
   uint32_t remote_pages = 0;
+  // The highest rates of one second since the previous sample. They are not cumulative.
+  double peak_misses = 0;
+  double peak_misses_without_trading = 0;
+};
+
+// One tenant between two snapshots.
+struct TenantInterval {
+  std::string tenant;
+  uint32_t page_bytes = 0;
+  uint32_t size_pages = 0;
+  uint32_t held_pages = 0;  // Without borrowed pages that are empty.
+  uint32_t used_pages = 0;  // Without any empty pages.
+  double seconds = 0;
+  uint64_t gets = 0;
+  uint64_t misses = 0;
+  double misses_avoided = 0;       // Negative if lending has added misses.
+  std::vector<CurveSample> curve;  // Empty without gets, or without an estimate.
 };
 
 // Events per second.
@@ -31,6 +49,7 @@ struct TenantRates {
   double misses = 0;
   double evictions = 0;
   double misses_avoided = 0;  // Less those added.
+  double capacity_misses = 0;
 };
 
 TenantRates compute_rates(const TenantSample& first, const TenantSample& last);
@@ -43,7 +62,8 @@ class History {
   using CurveSource = std::function<std::vector<CurveSample>(const std::string& tenant)>;
 
   // Call it about once a second. Erases tenants that are not in `snapshot`.
-  void record_snapshot(const ServerSnapshot& snapshot, const CurveSource& get_curve, TimePoint now);
+  std::vector<TenantInterval> record_snapshot(const ServerSnapshot& snapshot, const CurveSource& get_curve,
+                                              TimePoint now);
 
   // For a tenant without samples, these return zeros or nothing.
   TenantSample get_latest_sample(const std::string& tenant) const;

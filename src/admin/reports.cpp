@@ -43,6 +43,7 @@ json describe_tenant(const TenantSnapshot& tenant, const History& history) {
           {"misses_per_second", round_estimate(rates.misses)},
           {"evictions_per_second", round_estimate(rates.evictions)},
           {"misses_avoided_per_second", round_estimate(rates.misses_avoided)},
+          {"capacity_misses_per_second", round_estimate(rates.capacity_misses)},
           {"misses_avoided", std::llround(latest.misses_avoided - latest.misses_added)}};
 }
 
@@ -177,12 +178,15 @@ std::string format_tenant_details(std::span<const CurveSample> curve, std::span<
   json history = json::array();
   for (size_t i = 1; i < samples.size(); ++i) {
     const TenantRates rates = compute_rates(samples[i - 1], samples[i]);
-    history.push_back({{"age_seconds", round_estimate(to_seconds(now - samples[i].time))},
-                       {"local_pages", samples[i].local_pages},
-                       {"remote_pages", samples[i].remote_pages},
-                       {"gets_per_second", round_estimate(rates.gets)},
-                       {"misses_per_second", round_estimate(rates.misses)},
-                       {"misses_avoided_per_second", round_estimate(rates.misses_avoided)}});
+    history.push_back(
+        {{"age_seconds", round_estimate(to_seconds(now - samples[i].time))},
+         {"local_pages", samples[i].local_pages},
+         {"remote_pages", samples[i].remote_pages},
+         {"gets_per_second", round_estimate(rates.gets)},
+         {"misses_per_second", round_estimate(rates.misses)},
+         {"peak_misses_per_second", round_estimate(samples[i].peak_misses)},
+         {"peak_misses_without_trading", round_estimate(samples[i].peak_misses_without_trading)},
+         {"misses_avoided_per_second", round_estimate(rates.misses_avoided)}});
   }
   const auto describe_point = [](const CurveSample& point) -> json {
     return {{"pages", round_estimate(point.pages)}, {"miss_ratio", round_estimate(point.miss_ratio)}};

@@ -7,10 +7,12 @@ memtide_add_library(cli
     fleet_view.cpp
     ledger_audit.cpp
     output.cpp
+    report_command.cpp
     reservation_plan.cpp
     reserve_command.cpp
     screen.cpp
     server_requests.cpp
+    sizing_report.cpp
     status_commands.cpp
   DEPENDS memtide_admin memtide_launcher)
 

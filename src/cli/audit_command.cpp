@@ -33,26 +33,6 @@ struct FleetAudit {
   AuditResult result;
 };
 
-// Moves the servers that give no ledger to `fleet.unreachable`.
-std::vector<std::string> fetch_ledgers(FleetStatus& fleet, const HttpClientOptions& options) {
-  std::vector<HttpCall> calls;
-  calls.reserve(fleet.servers.size());
-  for (const RunningServer& server : fleet.servers)
-    calls.push_back(make_member_call(server.node, "/v1/ledger"));
-  std::vector<Result<std::string>> responses = fetch_all(calls, options);
-  std::vector<RunningServer> servers = std::exchange(fleet.servers, {});
-  std::vector<std::string> ledgers;
-  for (size_t i = 0; i < servers.size(); ++i) {
-    if (responses[i]) {
-      ledgers.push_back(std::move(*responses[i]));
-      fleet.servers.push_back(std::move(servers[i]));
-    } else {
-      fleet.unreachable.push_back({{.node = servers[i].node}, responses[i].error()});
-    }
-  }
-  return ledgers;
-}
-
 // The servers that may have a ledger which was not read.
 std::set<std::string> list_unread_servers(const FleetAudit& audit) {
   std::set<std::string> names;
@@ -70,7 +50,7 @@ std::set<std::string> list_unread_servers(const FleetAudit& audit) {
 
 Result<FleetAudit> audit_fleet_once(const ClientOptions& client) {
   return fetch_fleet_status(client.admin_address, client.http).and_then([&](FleetStatus fleet) {
-    const std::vector<std::string> ledgers = fetch_ledgers(fleet, client.http);
+    const std::vector<std::string> ledgers = fetch_documents(fleet, "/v1/ledger", client.http);
     FleetAudit audit{.fleet = std::move(fleet)};
     audit.problems = find_problems(audit.fleet);
     return audit_ledgers(ledgers, list_unread_servers(audit)).map([&](AuditResult result) {

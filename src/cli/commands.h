@@ -61,12 +61,18 @@ struct ReserveOptions {
   bool waits = false;
 };
 
+struct ReportOptions {
+  Duration since = std::chrono::days(7);
+  bool prints_csv = false;
+};
+
 int run_check_config(const std::filesystem::path& path, bool prints_json);
 int run_cluster(const ClusterOptions& options);
 int run_status(const ClientOptions& client, const ViewOptions& view);
 int run_top(const ClientOptions& client, const ViewOptions& view, const TopOptions& options);
 // Reads mismatches again until they disappear or `settle_timeout` has passed.
 int run_audit(const ClientOptions& client, Duration settle_timeout);
+int run_report(const ClientOptions& client, const ReportOptions& options);
 int run_recall(const ClientOptions& client);
 int run_drain(const ClientOptions& client, const DrainOptions& options);
 int run_reserve(const ClientOptions& client, const ReserveOptions& options);

@@ -160,6 +160,11 @@ class CommandLine {
         seconds(5), [this] { return run_audit(client_, settle_timeout_); });
     add_parsed_option(audit, "--settle", "DURATION", settle_timeout_, parse_interval,
                       "How long a mismatch must persist; above lease_term + 3s (default: 10s)");
+    CLI::App& report = add_client_command("report", "Advise on sizes, and show what trading has saved",
+                                          seconds(10), [this] { return run_report(client_, report_); });
+    add_parsed_option(report, "--since", "DURATION", report_.since,
+                      restrict_range(parse_duration, "1s", "35d"), "How far to look back (default: 7d)");
+    report.add_flag("--csv", report_.prints_csv, "Print a CSV row for each tenant")->excludes("--json");
   }
 
   void add_control_commands() {
@@ -201,6 +206,7 @@ class CommandLine {
   ClusterOptions cluster_;
   ViewOptions view_;
   TopOptions top_;
+  ReportOptions report_;
   DrainOptions drain_;
   ReserveOptions reserve_;
   bool is_dry_run_ = false;

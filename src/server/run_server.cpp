@@ -55,9 +55,9 @@ int run_server(const std::filesystem::path& config_path) {
   while (signal_number != SIGINT && signal_number != SIGTERM) {
     signal_number = sigtimedwait(&signals, nullptr, &kSaveInterval);
     if (signal_number == SIGHUP) std::ignore = (*server)->reload_config(ReloadMode::kApply);
-    if (signal_number < 0) (*server)->save_changed_members(/*must_be_settled=*/true);
+    if (signal_number < 0) (*server)->save_files(/*is_stopping=*/false);
   }
-  (*server)->save_changed_members(/*must_be_settled=*/false);
+  (*server)->save_files(/*is_stopping=*/true);
   log_event(LogLevel::kInfo, "server_stopping", "signal=SIG{}", sigabbrev_np(signal_number));
   return 0;
 }

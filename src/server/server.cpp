@@ -36,6 +36,7 @@ Server::Server(std::shared_ptr<const Config> config, std::filesystem::path confi
                std::unique_ptr<ControlLoop> control)
     : config_path_(std::move(config_path)),
       state_file_(std::move(state_file)),
+      usage_(get_state_path(*config, config_path_, "usage"), config->node.name),
       config_(std::move(config)),
       control_(std::move(control)) {}
 
@@ -55,7 +56,7 @@ Result<std::unique_ptr<Server>> Server::start(const Config& config,
   Result<std::unique_ptr<ControlLoop>> control = ControlLoop::start(shared_config, state);
   if (!control) return tl::unexpected(control.error());
   std::unique_ptr<Server> server(new Server(shared_config, config_path, state_file, std::move(*control)));
-  Result<std::unique_ptr<AdminServer>> admin = AdminServer::start(*server);
+  Result<std::unique_ptr<AdminServer>> admin = AdminServer::start(*server, server->usage_);
   if (!admin) return tl::unexpected(admin.error());
   server->admin_ = std::move(*admin);
   return server;
@@ -112,6 +113,11 @@ Result<> Server::save_state() {
     log_event(LogLevel::kWarning, "state_not_saved", "error={:?} action={:?}", saved.error(),
               "set state_directory");
   return saved;
+}
+
+void Server::save_files(bool is_stopping) {
+  save_changed_members(/*must_be_settled=*/!is_stopping);
+  is_stopping ? usage_.save_history() : usage_.save_if_due(Clock::now());
 }
 
 void Server::save_changed_members(bool must_be_settled) {

@@ -1,6 +1,6 @@
 // One running server: the control loop with everything it owns, and the admin interface in front of it.
 // Destroying it returns the leases and stops all threads. Thread-safe, except that only one thread may call
-// save_changed_members.
+// save_files.
 #pragma once
 
 #include <atomic>
@@ -26,9 +26,9 @@ class Server final : public AdminBackend {
   Server(const Server&) = delete;
   Server& operator=(const Server&) = delete;
 
-  // Saves the state if the known servers have changed. With `must_be_settled`, only if they are the same as
-  // in the previous call.
-  void save_changed_members(bool must_be_settled);
+  // Saves the known servers and the usage history if that is due. Call it about once a second, and last with
+  // `is_stopping`.
+  void save_files(bool is_stopping);
 
   std::shared_ptr<const Config> get_config() override;
   ServerSnapshot get_snapshot() override;
@@ -48,9 +48,12 @@ class Server final : public AdminBackend {
   Server(std::shared_ptr<const Config> config, std::filesystem::path config_path, StateFile state_file,
          std::unique_ptr<ControlLoop> control);
   Result<ReloadReport> apply_config(const std::shared_ptr<const Config>& next, ReloadMode mode);
+  // With `must_be_settled`, only if they are the same as in the previous call.
+  void save_changed_members(bool must_be_settled);
 
   const std::filesystem::path config_path_;
   const StateFile state_file_;
+  UsageRecorder usage_;
   std::mutex reload_mutex_;
   std::mutex state_mutex_;  // Orders the writes of state_file_.
   // Of MembershipStatus::digest. Used by save_changed_members.

@@ -54,6 +54,19 @@ TEST_F(HistoryTest, ARecreatedTenantStartsAgain) {
   EXPECT_DOUBLE_EQ(history_.get_recent_rates("shop").misses, 300);
 }
 
+TEST_F(HistoryTest, OldSamplesKeepThePeakOfOneSecond) {
+  record_seconds(90, 100);
+  cache_.counters[Counter::kGetMisses] += 9000;
+  record_seconds(3600, 100);
+  EXPECT_DOUBLE_EQ(std::ranges::max(history_.get_samples("shop"), {}, &TenantSample::peak_misses).peak_misses,
+                   9300);
+}
+
+TEST_F(HistoryTest, CapacityMissesAreThoseThatMoreMemoryWouldRemove) {
+  record_seconds(10, 100);
+  EXPECT_NEAR(history_.get_recent_rates("shop").capacity_misses, 200, 1e-6);
+}
+
 TEST_F(HistoryTest, KeepsSixHoursInBoundedMemory) {
   record_seconds(8 * 3600, 100);
   const std::vector<TenantSample> samples = history_.get_samples("shop");

@@ -1,8 +1,9 @@
-// The reader of the state file. Whatever it accepts can be restored and saved again.
+// The readers of the state file and the usage file. Whatever they accept can be restored and saved again.
 #include <cstdlib>
 #include <nlohmann/json.hpp>
 
 #include "admin/state_file.h"
+#include "admin/usage_history.h"
 #include "base/log.h"
 #include "market/auction/market_policy.h"
 #include "server/saved_state.h"
@@ -29,6 +30,17 @@ void check_state(const std::string& text) {
     std::abort();
 }
 
+void check_usage(const std::string& text) {
+  const StateFile file{.node = "a", .version = UsageHistory::kVersion};
+  UsageHistory history;
+  if (!file.parse_document(
+          text, [&](const nlohmann::json& document) { history = UsageHistory::decode_periods(document); }))
+    return;
+  format_usage(history, {.tenants = {{.name = "t"}}}, 0);
+  if (UsageHistory::decode_periods(history.encode_periods()).count_periods() != history.count_periods())
+    std::abort();
+}
+
 }  // namespace
 }  // namespace memtide
 
@@ -44,5 +56,7 @@ extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
       prefix +
       R"("reservations": [], "members": [{"node": "b", "peer": "b:1", "admin": "b:2", "incarnation": "2", "state": "dead", "age_seconds": )" +
       text + R"(}], "time": 0})");
+  memtide::check_usage(R"({"version": 1, "node": "a", "tenants": {"t": [[0, 1, 2, 3, )" + text +
+                       ", 5, 6, 7]]}}");
   return 0;
 }

@@ -1,0 +1,34 @@
+// A UsageHistory with its file. One thread records and reads it, and another saves it, so that a slow disk
+// delays no request. Thread-safe.
+#pragma once
+
+#include <mutex>
+
+#include "admin/state_file.h"
+#include "admin/usage_history.h"
+
+namespace memtide {
+
+class UsageRecorder {
+ public:
+  // Loads the file.
+  UsageRecorder(std::filesystem::path path, std::string node);
+
+  void record_intervals(const std::vector<TenantInterval>& intervals, UnixSeconds now);
+  std::string format_usage(const Config& config, UnixSeconds since) const;
+
+  // Saves soon after gets, less often as the file grows, and hourly without gets. Logs the first of a run of
+  // failures. Calls of these two must not overlap.
+  void save_if_due(TimePoint now);
+  void save_history();
+
+ private:
+  const StateFile file_;
+  mutable std::mutex mutex_;
+  UsageHistory history_;
+  bool has_unsaved_gets_ = false;
+  TimePoint save_time_ = Clock::now();
+  bool has_failed_ = false;
+};
+
+}  // namespace memtide
