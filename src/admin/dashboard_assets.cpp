@@ -9,10 +9,7 @@
 
 MEMTIDE_EMBED_FILE(memtide_index_html, MEMTIDE_DASHBOARD_DIRECTORY "/index.html");
 MEMTIDE_EMBED_FILE(memtide_dashboard_css, MEMTIDE_DASHBOARD_DIRECTORY "/dashboard.css");
-MEMTIDE_EMBED_FILE(memtide_dashboard_js, MEMTIDE_DASHBOARD_DIRECTORY "/dashboard.js");
-MEMTIDE_EMBED_FILE(memtide_charts_js, MEMTIDE_DASHBOARD_DIRECTORY "/charts.js");
-MEMTIDE_EMBED_FILE(memtide_format_js, MEMTIDE_DASHBOARD_DIRECTORY "/format.js");
-MEMTIDE_EMBED_FILE(memtide_table_js, MEMTIDE_DASHBOARD_DIRECTORY "/table.js");
+MEMTIDE_EMBED_FILE(memtide_dashboard_js, MEMTIDE_DASHBOARD_BUNDLE);
 MEMTIDE_EMBED_FILE(memtide_chart_library_js, MEMTIDE_CHART_LIBRARY);
 
 namespace memtide {
@@ -28,9 +25,6 @@ constexpr auto kAssets =
     std::to_array<Asset>({{"/", "text/html", memtide_index_html},
                           {"/dashboard.css", "text/css", memtide_dashboard_css},
                           {"/dashboard.js", "text/javascript", memtide_dashboard_js},
-                          {"/charts.js", "text/javascript", memtide_charts_js},
-                          {"/format.js", "text/javascript", memtide_format_js},
-                          {"/table.js", "text/javascript", memtide_table_js},
                           {"/chart.min.js", "text/javascript", memtide_chart_library_js}});
 
 }  // namespace

@@ -159,15 +159,11 @@ std::string format_members(std::span<const MemberSnapshot> members, TimePoint no
 
 std::string format_trades(std::span<const Trade> trades, TimePoint now) {
   const auto describe_trade = [&](const Trade& trade) -> json {
-    return {{"age_seconds", round_estimate(to_seconds(now - trade.time))},
-            {"kind", to_string(trade.kind)},
-            {"page_count", trade.page_count},
-            {"from_node", trade.from_node},
-            {"from_tenant", trade.from_tenant},
-            {"to_node", trade.to_node},
-            {"to_tenant", trade.to_tenant},
-            {"reason", trade.reason.text},
-            {"gain", trade.reason.gain},
+    return {{"sequence", trade.sequence},    {"age_seconds", round_estimate(to_seconds(now - trade.time))},
+            {"kind", to_string(trade.kind)}, {"page_count", trade.page_count},
+            {"from_node", trade.from_node},  {"from_tenant", trade.from_tenant},
+            {"to_node", trade.to_node},      {"to_tenant", trade.to_tenant},
+            {"reason", trade.reason.text},   {"gain", trade.reason.gain},
             {"loss", trade.reason.loss}};
   };
   return serialize_json({{"trades", to_array(trades, describe_trade)}});

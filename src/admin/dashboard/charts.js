@@ -1,13 +1,15 @@
-// The three charts of the selected tenant.
+// The three charts of the selected shard.
 
-import {formatCount, formatDuration, formatPercent} from './format.js';
+import {formatClockTime, formatCount, formatPercent} from './format.js';
+
+const MAX_TIME_TICKS = 5;
+const TICK_STEPS_SECONDS = [2, 5, 10, 30, 60, 120, 300, 600, 900, 1800, 3600, 7200];
 
 const getColor = (name) => getComputedStyle(document.documentElement).getPropertyValue(`--${name}`).trim();
-const formatAge = (seconds) => (seconds === 0 ? 'now' : `−${formatDuration(-seconds)}`);
 
 // Memory axes count in one unit, so that their ticks are round numbers.
 function selectMemoryUnit(tenant) {
-  const [name, bytes] = tenant.size >= 2 ** 31 ? ['GiB', 2 ** 30] : ['MiB', 2 ** 20];
+  const [name, bytes] = tenant.size_pages * tenant.page_bytes >= 2 ** 31 ? ['GiB', 2 ** 30] : ['MiB', 2 ** 20];
   return {perPage: tenant.page_bytes / bytes, format: (value) => `${formatCount(value)} ${name}`};
 }
 
@@ -18,8 +20,12 @@ function makeLine(label, colorName, data, options = {}) {
 
 // Replaces the contents of the chart on the canvas `id`. An axis has a `format` and Chart.js scale options.
 function drawChart(id, datasets, xAxis, yAxis) {
-  const makeScale = ({format, ...options}) =>
-    ({type: 'linear', grid: {color: getColor('line')}, ticks: {callback: format, maxTicksLimit: 7, maxRotation: 0, includeBounds: false}, ...options});
+  const makeScale = ({format, formatTick = format, ...options}) => ({
+    type: 'linear',
+    grid: {color: getColor('line')},
+    ticks: {color: getColor('muted'), callback: formatTick, maxTicksLimit: 7, maxRotation: 0, includeBounds: false},
+    ...options,
+  });
   const chart = Chart.getChart(id) ?? new Chart(id, {type: 'line'});
   chart.data.datasets = datasets;
   chart.options = {
@@ -29,7 +35,7 @@ function drawChart(id, datasets, xAxis, yAxis) {
     interaction: {mode: 'nearest', axis: 'x', intersect: false},
     scales: {x: makeScale(xAxis), y: makeScale({beginAtZero: true, ...yAxis})},
     plugins: {
-      legend: {position: 'bottom', onClick: null, labels: {boxWidth: 14, boxHeight: 2}},
+      legend: {position: 'bottom', onClick: null, labels: {color: getColor('muted'), boxWidth: 14, boxHeight: 2}},
       tooltip: {callbacks: {
         title: ([item]) => xAxis.format(item.parsed.x),
         label: (item) => `${item.dataset.label}: ${yAxis.format(item.parsed.y)}`,
@@ -52,10 +58,26 @@ function drawCurve(tenant, curve, unit) {
   {format: formatPercent, max: 1});
 }
 
-export function drawTenantCharts(tenant, {curve, history}) {
+// Unix seconds, with ticks at round clock times.
+function makeTimeAxis(min, max) {
+  const step = TICK_STEPS_SECONDS.find((seconds) => max - min <= MAX_TIME_TICKS * seconds) ?? TICK_STEPS_SECONDS.at(-1);
+  const zoneOffset = 60 * new Date().getTimezoneOffset();
+  const ticks = [];
+  for (let value = Math.ceil((min - zoneOffset) / step) * step + zoneOffset; value <= max; value += step) ticks.push({value});
+  return {
+    min,
+    max,
+    format: formatClockTime,
+    formatTick: (value) => formatClockTime(value, {hasSeconds: step < 60}),
+    afterBuildTicks: (scale) => scale.ticks = ticks.map((tick) => ({...tick})),
+  };
+}
+
+// The ages in `history` count back from `unixSeconds`.
+export function drawShardCharts(tenant, {curve, history}, unixSeconds) {
   const unit = selectMemoryUnit(tenant);
-  const makeSeries = (getValue) => history.map((sample) => ({x: -sample.age_seconds, y: getValue(sample)}));
-  const timeAxis = {format: formatAge, max: 0, min: -Math.max(10, history[0]?.age_seconds ?? 0)};
+  const makeSeries = (getValue) => history.map((sample) => ({x: unixSeconds - sample.age_seconds, y: getValue(sample)}));
+  const timeAxis = makeTimeAxis(unixSeconds - Math.max(10, history[0]?.age_seconds ?? 0), unixSeconds);
   drawCurve(tenant, curve, unit);
   drawChart('memory-chart', [
     makeLine('Size', 'text', makeSeries(() => tenant.size_pages * unit.perPage), {borderDash: [5, 4], borderWidth: 1.5}),
@@ -63,9 +85,8 @@ export function drawTenantCharts(tenant, {curve, history}) {
     makeLine('With remote', 'remote', makeSeries((sample) => (sample.local_pages + sample.remote_pages) * unit.perPage), {fill: '-1'}),
   ], timeAxis, {format: unit.format, grace: '5%'});
   drawChart('misses-chart', [
-    makeLine('Measured', 'misses', makeSeries((sample) => sample.misses_per_second)),
-    makeLine('Estimate without trading', 'muted',
-      makeSeries((sample) => Math.max(0, sample.misses_per_second + sample.misses_avoided_per_second)),
+    makeLine('Measured', 'misses', makeSeries((sample) => sample.peak_misses_per_second)),
+    makeLine('Estimate without trading', 'muted', makeSeries((sample) => sample.peak_misses_without_trading),
       {borderDash: [5, 4], borderWidth: 1.5}),
   ], timeAxis, {format: formatCount});
 }

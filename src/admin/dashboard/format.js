@@ -25,6 +25,13 @@ export function formatDuration(seconds) {
   return seconds < 7200 ? `${Math.round(seconds / 60)} min` : `${(seconds / 3600).toFixed(1)} h`;
 }
 
+// In the browser's time zone, with the date unless it is within the last day.
+export function formatClockTime(unixSeconds, {hasSeconds = true} = {}) {
+  const date = Date.now() / 1000 - unixSeconds > 24 * 3600 ? {month: 'short', day: 'numeric'} : {};
+  const time = {hour: '2-digit', minute: '2-digit', second: hasSeconds ? '2-digit' : undefined, hourCycle: 'h23'};
+  return new Date(1000 * unixSeconds).toLocaleString('en', {...date, ...time});
+}
+
 export function formatOwner(node, tenant) {
   return tenant ? `${tenant} @ ${node}` : node;
 }
