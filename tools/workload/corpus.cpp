@@ -15,6 +15,17 @@ namespace {
 
 constexpr uint64_t kMaxCorpusBytes = 16 * kGiB;
 
+// Returns false if `input` ends first. It reads in steps, so that a wrong length allocates little.
+bool read_record(std::streambuf& input, size_t record_bytes, std::string& record) {
+  while (record.size() < record_bytes) {
+    const size_t offset = record.size();
+    record.resize(std::min(record_bytes, offset + (64 * kKiB)));
+    const auto step_bytes = static_cast<std::streamsize>(record.size() - offset);
+    if (input.sgetn(&record[offset], step_bytes) != step_bytes) return false;
+  }
+  return true;
+}
+
 }  // namespace
 
 Result<Corpus> parse_corpus(std::streambuf& input, std::string_view source_name) try {
@@ -32,8 +43,8 @@ Result<Corpus> parse_corpus(std::streambuf& input, std::string_view source_name)
           "little-endian length",
           source_name, record_number, record_bytes, kMaxValueBytes);
     }
-    std::string record(has_prefix ? record_bytes : 0, '\0');
-    if (!has_prefix || input.sgetn(record.data(), record_bytes) != record_bytes) {
+    std::string record;
+    if (!has_prefix || !read_record(input, record_bytes, record)) {
       return make_error("{}: record {} is truncated", source_name, record_number);
     }
     total_bytes += prefix.size() + record_bytes;
