@@ -297,7 +297,7 @@ TEST_F(TextLimitTest, ThousandRemoteKeysTakeOneRoundTrip) {
   const uint64_t earlier_hits = harness_.get_counter(Counter::kRemoteHits);
   EXPECT_EQ(client_.send_request(request + "\r\n"), expected + "END\r\n");
   EXPECT_EQ(client_.get_round_trip_count(), 1);
-  EXPECT_GT(harness_.get_counter(Counter::kRemoteHits) - earlier_hits, 950);  // An open segment stays local.
+  EXPECT_EQ(harness_.get_counter(Counter::kRemoteHits) - earlier_hits, 1000);
 }
 
 }  // namespace

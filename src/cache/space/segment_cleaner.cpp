@@ -289,12 +289,15 @@ bool SegmentCleaner::is_due(EvictionEpoch deadline) const {
 }
 
 Placement SegmentCleaner::choose_placement(EvictionEpoch deadline, bool is_referenced) const {
-  const bool prefers_overflow =
-      segment_.kind == SegmentKind::kOverflow
-          ? !conditions_.has_local_space
-          : plan_.goal == CleaningGoal::kDemoteAll || (plan_.goal == CleaningGoal::kDemote && !is_referenced);
-  return time_.place_survivor(
+  const bool is_overflow = segment_.kind == SegmentKind::kOverflow;
+  const bool prefers_overflow = is_overflow ? !conditions_.has_local_space
+                                            : plan_.goal == CleaningGoal::kDemoteAll ||
+                                                  (plan_.goal == CleaningGoal::kDemote && !is_referenced);
+  Placement placement = time_.place_survivor(
       deadline, prefers_overflow && conditions_.can_demote ? SegmentKind::kOverflow : SegmentKind::kSurvivor);
+  // A head of their own would never fill.
+  if (is_overflow && plan_.goal >= CleaningGoal::kDemote) placement.tolerance = INT32_MAX;
+  return placement;
 }
 
 // Without a free slot, a record goes to a head with another deadline, and then to one of the other tier.

@@ -20,7 +20,7 @@ Segment* find_first(const auto& segments, SegmentOrder::Predicate is_eligible) {
 void SegmentOrder::add_segment(Segment& segment) {
   segment.maintenance.is_listed = true;
   by_deadline_[static_cast<size_t>(segment.kind)].emplace(get_key(segment), &segment);
-  if (segment.kind != SegmentKind::kOverflow) requeue_segment(segment);
+  requeue_segment(segment);
 }
 
 void SegmentOrder::requeue_segment(Segment& segment) {
@@ -29,6 +29,7 @@ void SegmentOrder::requeue_segment(Segment& segment) {
 }
 
 void SegmentOrder::move_to_remote(Segment& segment) {
+  by_age_.erase(segment.maintenance.queue_position);
   by_deadline_[static_cast<size_t>(Group::kRemote)].insert(
       by_deadline_[static_cast<size_t>(Group::kOverflow)].extract(get_key(segment)));
 }

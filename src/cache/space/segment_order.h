@@ -29,7 +29,7 @@ class SegmentOrder {
   size_t get_count(Group group) const { return by_deadline_[static_cast<size_t>(group)].size(); }
   // Each returns the first segment that `is_eligible` accepts, or null.
   Segment* find_earliest(Group group, Predicate is_eligible) const;
-  // Of the groups kClient and kSurvivor.
+  // Of the local segments.
   Segment* find_oldest(Predicate is_eligible) const;
 
   // Returns whichever comes first by deadline. Either can be null.

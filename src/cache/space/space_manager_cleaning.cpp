@@ -267,19 +267,21 @@ Segment* SpaceManager::find_local_victim(double stall) const {
   return victim;
 }
 
-// An open segment has recent items too, so it goes to the back for as long as it grows.
+// A segment that fills slowly has recent items too, so it goes to the back until it has not grown for a lap.
+// An overflow segment that stays open for that long is merged into another.
 Segment* SpaceManager::find_demotion_victim() {
-  while (true) {
-    Segment* segment = order_.find_oldest([&](const Segment& other) { return frees_slot(other); });
-    if (segment == nullptr) return nullptr;
-    Segment::MaintenanceState& state = segment->maintenance;
+  const auto is_eligible = [&](const Segment& segment) {
+    return frees_slot(segment) && !(segment.kind == SegmentKind::kOverflow && segment.is_sealed());
+  };
+  while (Segment* segment = order_.find_oldest(is_eligible)) {
     const uint32_t used_bytes = segment->get_used_bytes();
-    if ((segment->is_sealed() && state.requeued_bytes == 0) ||
-        std::exchange(state.requeued_bytes, used_bytes) == used_bytes) {
+    if ((segment->kind == SegmentKind::kClient && segment->is_sealed()) ||
+        std::exchange(segment->maintenance.requeued_bytes, used_bytes) == used_bytes) {
       return segment;
     }
     order_.requeue_segment(*segment);
   }
+  return nullptr;
 }
 
 Segment* SpaceManager::find_remote_victim(const SpaceStatus& status) const {
