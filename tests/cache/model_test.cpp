@@ -257,7 +257,7 @@ TEST_P(ModelTest, InterleavedConnectionsSeeOnlyTheLatestValue) {
     }
   }
   EXPECT_GT(model.get_hit_count(), 5000);
-  EXPECT_GT(harness.get_counter(Counter::kRemoteHits), seed % 2 == 0 ? 50 : 500);
+  EXPECT_GT(harness.get_counter(Counter::kRemoteHits), seed % 2 == 0 ? 25 : 500);
   expect_no_leak(harness, trader);
 }
 

@@ -14,8 +14,8 @@ namespace memtide {
 
 inline constexpr HarnessOptions kTieredCache{.page_bytes = 16 * kKiB, .local_pages = 32};
 
-// An item that has been read stays local for one more pass over the local pages.
-inline constexpr size_t kFillerPassCount = 3;
+// An item that has been read, or is in a segment that stays open, is local for further passes over the pages.
+inline constexpr size_t kFillerPassCount = 6;
 inline constexpr size_t kFillerBytes = 3900;
 inline constexpr size_t kFillerCount =
     kFillerPassCount * kTieredCache.local_pages * kTieredCache.page_bytes / kFillerBytes;
