@@ -85,6 +85,8 @@ class RandomClient {
 
   void set_max_padding(size_t bytes) { max_padding_bytes_ = bytes; }
 
+  bool is_waiting() const { return checked_count_ < operations_.size(); }
+
   // Runs until the next round trip, on keys that start with `key_prefix`.
   void run_step(std::string_view key_prefix, uint32_t key_count) {
     if (checked_count_ == operations_.size()) make_batch(key_prefix, key_count);
@@ -225,7 +227,10 @@ uint64_t run_workers(CacheHarness& harness, uint32_t worker_count, uint64_t seed
     Model model;
     RandomClient client(harness, model, worker, (seed * worker_count) + worker);
     for (int step = 0; step < 8000 && !testing::Test::HasFailure(); ++step) {
-      client.run_step(fmt::format("worker{}:", worker), 1300);
+      // A wait for space lasts as long as another thread is descheduled, so it does not use up steps.
+      do {
+        client.run_step(fmt::format("worker{}:", worker), 1300);
+      } while (client.is_waiting() && harness.get_cache().has_stalled_writer());
       finish_step(worker, client, step);
     }
     hit_count += model.get_hit_count();

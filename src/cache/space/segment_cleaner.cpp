@@ -295,8 +295,9 @@ Placement SegmentCleaner::choose_placement(EvictionEpoch deadline, bool is_refer
                                                   (plan_.goal == CleaningGoal::kDemote && !is_referenced);
   Placement placement = time_.place_survivor(
       deadline, prefers_overflow && conditions_.can_demote ? SegmentKind::kOverflow : SegmentKind::kSurvivor);
-  // A head of their own would never fill.
-  if (is_overflow && plan_.goal >= CleaningGoal::kDemote) placement.tolerance = INT32_MAX;
+  // A head of their own would never fill, so they join the items that are being demoted now.
+  if (is_overflow && plan_.goal >= CleaningGoal::kDemote)
+    placement = {placement.kind, 0, time_.epoch, INT32_MAX};
   return placement;
 }
 
