@@ -232,6 +232,12 @@ inline void CacheAccess::decide_command(const Operation& operation, const Lookup
                 store_.max_value_bytes.load(std::memory_order_relaxed), number_buffer_, decision);
 }
 
+bool CacheAccess::would_miss(const Operation& operation) {
+  Item item;
+  const Lookup lookup = find_item_unlocked(operation, item);
+  return !lookup.is_found() && lookup.state != Lookup::State::kNeedsRead;
+}
+
 [[gnu::noinline]] void CacheAccess::execute_command(const Operation& operation, OperationResult& result) {
   result.status = Status::kNeedsRemoteRead;
   if (!is_mutation(operation)) {  // Most gets with options change nothing, and so need no lock.

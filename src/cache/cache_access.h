@@ -68,6 +68,9 @@ class CacheAccess {
   // If the operation needs the chain's value, all of its remote chunks have been verified.
   OperationResult execute_operation(const Operation& operation);
 
+  // True if the prepared get would miss, without a remote read first. It counts as no access.
+  bool would_miss(const Operation& operation);
+
   // Does what execute_operation would for the leading `operations` that are plain gets with a local record or
   // a certain miss, in a faster loop. Returns their number, which can be 0. It stops once `results` is full
   // or the hits have `max_bytes` of keys and values. The views are valid as long as a large value is.

@@ -79,6 +79,7 @@ struct TenantConfig {
   std::filesystem::path password_file;
   std::vector<Credential> credentials;  // From password_file. Empty requires no authentication.
   uint64_t max_value_bytes = kMiB;      // At most half of size_bytes.
+  Duration miss_wait{};
   std::optional<Duration> idle_timeout;
   uint32_t max_connections = 16384;
   uint64_t max_buffered_bytes = 64 * kMiB;  // Over all of the tenant's connections.

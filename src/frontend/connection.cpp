@@ -18,12 +18,13 @@ constexpr size_t kTurnWorkBytes = 16 * kKiB;
 }  // namespace
 
 Connection::Connection(std::unique_ptr<ClientSocket> socket, const SessionContext& context,
-                       WorkerState& worker, RemoteWindow& remote_window, Callbacks callbacks)
+                       WorkerState& worker, RemoteWindow& remote_window, Session::Callbacks callbacks,
+                       std::function<void()> on_runnable)
     : socket_(std::move(socket)),
       context_(context),
       worker_(worker),
-      session_(context, *this, std::move(callbacks.on_remote_complete)),
-      remote_share_(remote_window, std::move(callbacks.on_runnable)) {}
+      session_(context, *this, std::move(callbacks)),
+      remote_share_(remote_window, std::move(on_runnable)) {}
 
 void Connection::record_events(uint32_t events) {
   if ((events & (EPOLLRDHUP | EPOLLHUP | EPOLLERR)) != 0 && !retention_) {

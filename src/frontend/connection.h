@@ -36,13 +36,10 @@ class Connection final : private ClientChannel {
   // A turn that is short of memory leaves about this much in the connection's buffers at most.
   static constexpr size_t kSmallBufferBytes = 16 * kKiB;
 
-  struct Callbacks {
-    std::function<void()> on_remote_complete;  // The callee calls resume, or destroys the connection.
-    std::function<void()> on_runnable;
-  };
-
+  // After `on_remote_complete` the owner calls resume, or destroys the connection. `on_runnable` reports that
+  // is_runnable has become true by itself.
   Connection(std::unique_ptr<ClientSocket> socket, const SessionContext& context, WorkerState& worker,
-             RemoteWindow& remote_window, Callbacks callbacks);
+             RemoteWindow& remote_window, Session::Callbacks callbacks, std::function<void()> on_runnable);
 
   // Records the epoll `events` of the socket.
   void record_events(uint32_t events);
@@ -58,7 +55,10 @@ class Connection final : private ClientChannel {
   bool is_awaiting_remote() const { return state_ == Session::State::kAwaitsRemote; }
   // After a turn that ends so, the caller obtains a callback from Cache::add_waiter, which leads to resume.
   bool is_blocked() const { return state_ == Session::State::kBlocked; }
-  bool is_suspended() const { return is_awaiting_remote() || is_blocked(); }
+  // After a turn that ends so, the caller calls resume after `on_fill`, or at the deadline.
+  bool is_awaiting_fill() const { return state_ == Session::State::kAwaitsFill; }
+  TimePoint get_fill_deadline() const { return session_.get_fill_deadline(); }
+  bool is_suspended() const { return is_awaiting_remote() || is_blocked() || is_awaiting_fill(); }
   void resume() { state_ = Session::State::kYielded; }
 
   // Closes the socket. The object must live on while is_suspended().

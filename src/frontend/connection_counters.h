@@ -14,6 +14,7 @@ struct ConnectionCounters {
   uint64_t denied_connections = 0;    // Not in the allow list.
   uint64_t evicted_connections = 0;   // Closed because of max_buffered_bytes.
   uint64_t idle_connections = 0;      // Closed because of idle_timeout.
+  uint64_t miss_waits = 0;            // Gets that waited for another client to store their key.
   uint64_t abandoned_writes = 0;      // Writes of closed connections that invalidated their key.
   uint64_t authentication_commands = 0;
   uint64_t authentication_failures = 0;

@@ -23,9 +23,11 @@ constexpr size_t kMinTurnBytes = 32 * kKiB;
 
 ConnectionGroup::Entry::Entry(ConnectionGroup& owner, std::unique_ptr<ClientSocket> socket)
     : group(owner),
+      fill_timer(std::make_shared<boost::asio::steady_timer>(owner.worker_.get_io_context())),
       connection(std::move(socket), owner.context_, owner.worker_.get_state(), owner.remote_window_,
                  {.on_remote_complete = [this] { group.resume_connection(*this); },
-                  .on_runnable = [this] { group.schedule_connection(*this); }}) {}
+                  .on_fill = [this] { group.end_fill_wait(*this); }},
+                 [this] { group.schedule_connection(*this); }) {}
 
 ConnectionGroup::ConnectionGroup(Worker& worker, TenantContext& tenant,
                                  std::shared_ptr<const AccessPolicy> policy)
@@ -87,7 +89,8 @@ void ConnectionGroup::schedule_connection(Entry& entry) {
 }
 
 void ConnectionGroup::resume_connection(Entry& entry) {
-  if (entry.connection.is_awaiting_remote()) worker_.record_resumption();
+  if (entry.connection.is_awaiting_remote() || entry.connection.is_awaiting_fill())
+    worker_.record_resumption();
   entry.connection.resume();
   if (!entry.connection.is_closed()) {
     schedule_connection(entry);
@@ -97,12 +100,23 @@ void ConnectionGroup::resume_connection(Entry& entry) {
   if (entries_.empty() && on_closed_) std::exchange(on_closed_, nullptr)();
 }
 
+void ConnectionGroup::end_fill_wait(const Entry& entry) {
+  worker_.post_task([lifetime = std::weak_ptr(entry.fill_timer)] {
+    if (const auto timer = lifetime.lock()) timer->cancel();
+  });
+}
+
 void ConnectionGroup::run_connection(Entry& entry, TimePoint now, size_t work_bytes) {
   Connection& connection = entry.connection;
   if (connection.has_long_line() && !may_extend_line(entry)) return;
   connection.run_turn(now, work_bytes, get_free_bytes());
   if (connection.is_awaiting_remote()) {
     worker_.record_suspension();
+  } else if (connection.is_awaiting_fill()) {
+    worker_.record_suspension();
+    entry.fill_timer->expires_at(connection.get_fill_deadline());
+    entry.fill_timer->async_wait(
+        [this, &entry](const boost::system::error_code&) { resume_connection(entry); });
   } else if (connection.is_blocked()) {
     context_.tenant.cache->add_waiter(
         [this, &entry] { worker_.post_task([this, &entry] { resume_connection(entry); }); });
@@ -151,6 +165,7 @@ void ConnectionGroup::close_connection(Entry& entry) {
   runnable_entries_.remove_element(entry);
   entry.QueueHook::unlink();
   entry.connection.close();
+  entry.fill_timer->cancel();
   release_line_turn(entry);
   const bool is_destroyed = !entry.connection.is_suspended();
   account_buffers(entry, is_destroyed);

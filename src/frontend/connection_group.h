@@ -28,6 +28,7 @@ class ConnectionGroup : public QueueHook, public std::enable_shared_from_this<Co
     Entry(ConnectionGroup& owner, std::unique_ptr<ClientSocket> socket);
 
     ConnectionGroup& group;
+    const std::shared_ptr<boost::asio::steady_timer> fill_timer;
     Connection connection;
     std::list<Entry>::iterator position;
     size_t buffered_bytes = 0;  // As the sums include them.
@@ -50,6 +51,8 @@ class ConnectionGroup : public QueueHook, public std::enable_shared_from_this<Co
  private:
   void schedule_connection(Entry& entry);
   void resume_connection(Entry& entry);
+  // Any thread may call this.
+  void end_fill_wait(const Entry& entry);
   void run_connection(Entry& entry, TimePoint now, size_t work_bytes);
   // Returns false if `entry` has to wait for that.
   bool may_extend_line(Entry& entry);

@@ -34,17 +34,23 @@ Status get_invalidation_status(const Operation& operation) {
 
 }  // namespace
 
-Session::Session(const SessionContext& context, ClientChannel& channel,
-                 std::function<void()> on_remote_complete)
-    : context_(context), channel_(channel), on_remote_complete_(std::move(on_remote_complete)) {}
+Session::Session(const SessionContext& context, ClientChannel& channel, Callbacks callbacks)
+    : context_(context),
+      channel_(channel),
+      on_remote_complete_(std::move(callbacks.on_remote_complete)),
+      fill_client_(context.tenant.pending_fills, std::move(callbacks.on_fill)) {}
 
 Session::Progress Session::process_requests(ByteBuffer& input, ReplyBuffer& output, TimePoint now,
                                             UnixSeconds unix_now, const Limits& limits) {
   Call call{input, output, now, unix_now, limits};
+  if (fill_wait_) fill_client_.end_wait();
   do {
     process_group(call);
   } while (call.progress.state == State::kYielded && call.has_budget() && !download_);
-  if (call.progress.state == State::kNeedsInput) access_state_.clear();
+  if (call.progress.state == State::kNeedsInput) {
+    access_state_.clear();
+    fill_wait_.reset();
+  }
   return call.progress;
 }
 
@@ -117,10 +123,16 @@ size_t Session::execute_operations(Call& call, std::string_view undecoded_input)
     if (operation.opcode > Opcode::kGet) context_.recent_writes.prefetch_key(operation.hash);
   }
   State& state = call.progress.state;
+  const bool has_miss_wait = context_.policy->get_config().miss_wait > Duration::zero();
   size_t index = 0;
   while ((!download_ || queue_download(call, access)) && index < operations.size() && call.has_budget()) {
     download_.reset();
-    if (operations[index].opcode == Opcode::kGet) {
+    if (operations[index].opcode == Opcode::kGet && has_miss_wait) {
+      if (waits_for_fill(call, access, requests[index], operations[index])) {
+        state = State::kAwaitsFill;
+        break;
+      }
+    } else if (operations[index].opcode == Opcode::kGet) {
       index = execute_plain_gets(call, access, index);
       if (index == operations.size() || !call.has_budget()) break;
     }
@@ -137,6 +149,10 @@ size_t Session::execute_operations(Call& call, std::string_view undecoded_input)
     if (result.status == Status::kNeedsRemoteRead || result.status == Status::kWouldBlock) {
       state = result.status == Status::kWouldBlock ? State::kBlocked : State::kAwaitsRemote;
       break;
+    }
+    if (result.status == Status::kOk && operation.opcode >= Opcode::kSet &&
+        operation.opcode != Opcode::kDelete) {
+      context_.tenant.pending_fills.record_store(operation.hash);
     }
     // A short request, such as touch or append, can copy a whole item.
     if (operation.opcode != Opcode::kGet && operation.opcode != Opcode::kSet) {
@@ -172,6 +188,21 @@ OperationResult Session::execute_operation(CacheAccess& access, const Operation&
     result = access.execute_operation(operation);
   }
   return result;
+}
+
+bool Session::waits_for_fill(const Call& call, CacheAccess& access, const Request& request,
+                             const Operation& operation) {
+  const bool creates_item = operation.options != nullptr && operation.options->autovivify_expiry;
+  if (creates_item || request.type == RequestType::kMetaDebug || !access.would_miss(operation)) return false;
+  const bool may_wait =
+      !fill_wait_ || (fill_wait_->hash != operation.hash && call.now < fill_wait_->last_deadline);
+  const std::optional<TimePoint> deadline =
+      fill_client_.record_miss(operation.hash, call.now, context_.policy->get_config().miss_wait, may_wait);
+  if (!deadline) return false;
+  const TimePoint last_deadline = fill_wait_ ? fill_wait_->last_deadline : *deadline;
+  fill_wait_ = {operation.hash, std::min(*deadline, last_deadline), last_deadline};
+  context_.get_counters().miss_waits.add(1);
+  return true;
 }
 
 bool Session::admit_mutation(uint64_t hash) {

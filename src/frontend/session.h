@@ -62,6 +62,7 @@ class Session final : private AccessClient {
     kDeferred,      // The same, because the channel has refused remote reads.
     kAwaitsRemote,  // Call nothing but the const methods until `on_remote_complete` has been called.
     kBlocked,       // The cache cannot execute the next request yet. See Cache::add_waiter.
+    kAwaitsFill,    // Call again after `on_fill`, or at get_fill_deadline(). See PendingFills.
     kClosed,        // The output is the last.
   };
 
@@ -79,8 +80,13 @@ class Session final : private AccessClient {
     size_t upload_bytes = 0;  // The length of a value that has moved to the log, or is doing so.
   };
 
+  struct Callbacks {
+    std::function<void()> on_remote_complete;
+    std::function<void()> on_fill;  // Called on any thread, also shortly after the wait has timed out.
+  };
+
   // `context` and `channel` outlive the session.
-  Session(const SessionContext& context, ClientChannel& channel, std::function<void()> on_remote_complete);
+  Session(const SessionContext& context, ClientChannel& channel, Callbacks callbacks);
 
   // Consumes requests from `input` and appends their replies to `output`. Replies that refer to a value go to
   // the channel before the call returns, with everything before them.
@@ -89,6 +95,7 @@ class Session final : private AccessClient {
 
   // The caller keeps this up to date.
   InputArrival& get_arrival() { return arrival_; }
+  TimePoint get_fill_deadline() const { return fill_wait_->deadline; }
   bool has_upload() const { return decoder_.uploaded_bytes > 0; }
   // The bytes that the incomplete request lacks, or 0 if that is not known.
   size_t get_missing_bytes() const { return decoder_.missing_bytes; }
@@ -108,6 +115,13 @@ class Session final : private AccessClient {
     std::string suffix;       // Follows the value.
     size_t offset = 0;        // In the value and the suffix, of the first byte that the output lacks.
     size_t queued_bytes = 0;  // At the end of the output.
+  };
+
+  // The requests of one input share their waits for fills.
+  struct FillWait {
+    uint64_t hash = 0;        // Of the latest one.
+    TimePoint deadline;       // Likewise.
+    TimePoint last_deadline;  // Of all: that of the first.
   };
 
   // The arguments and the progress of one process_requests.
@@ -135,6 +149,9 @@ class Session final : private AccessClient {
   // number of executed requests.
   size_t execute_operations(Call& call, std::string_view undecoded_input);
   OperationResult execute_operation(CacheAccess& access, const Operation& operation);
+  // Returns true if the get has to wait for another client's fill.
+  bool waits_for_fill(const Call& call, CacheAccess& access, const Request& request,
+                      const Operation& operation);
   bool admit_mutation(uint64_t hash) override;
   // Executes the run of gets at `index` that CacheAccess::execute_plain_gets accepts, and returns its end.
   size_t execute_plain_gets(Call& call, CacheAccess& access, size_t index);
@@ -164,6 +181,8 @@ class Session final : private AccessClient {
   InputArrival arrival_;
   ValueUpload upload_;  // While has_upload().
   std::optional<Download> download_;
+  PendingFills::Client fill_client_;
+  std::optional<FillWait> fill_wait_;
   std::optional<CredentialDigest> credential_;
 };
 

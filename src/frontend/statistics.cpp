@@ -43,6 +43,7 @@ class StatisticsCollector {
     add_statistic("memtide_denied_connections", counters_.connections.denied_connections);
     add_statistic("memtide_evicted_connections", counters_.connections.evicted_connections);
     add_statistic("idle_kicks", counters_.connections.idle_connections);
+    add_statistic("memtide_miss_waits", counters_.connections.miss_waits);
     add_statistic("memtide_abandoned_writes", counters_.connections.abandoned_writes);
   }
 

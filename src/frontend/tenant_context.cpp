@@ -25,6 +25,7 @@ ConnectionCounters TenantContext::get_connection_counters() const {
     total.open_connections += counters.open_connections.load(std::memory_order_relaxed);
     total.evicted_connections += counters.evicted_connections.get_value();
     total.idle_connections += counters.idle_connections.get_value();
+    total.miss_waits += counters.miss_waits.get_value();
     total.abandoned_writes += counters.abandoned_writes.get_value();
     total.authentication_commands += counters.authentication_commands.get_value();
     total.authentication_failures += counters.authentication_failures.get_value();
@@ -55,9 +56,10 @@ TenantCounters TenantContext::get_client_counters() const {
   for (const auto member :
        {&ConnectionCounters::accepted_connections, &ConnectionCounters::rejected_connections,
         &ConnectionCounters::denied_connections, &ConnectionCounters::evicted_connections,
-        &ConnectionCounters::idle_connections, &ConnectionCounters::abandoned_writes,
-        &ConnectionCounters::authentication_commands, &ConnectionCounters::authentication_failures,
-        &ConnectionCounters::bytes_read, &ConnectionCounters::bytes_written}) {
+        &ConnectionCounters::idle_connections, &ConnectionCounters::miss_waits,
+        &ConnectionCounters::abandoned_writes, &ConnectionCounters::authentication_commands,
+        &ConnectionCounters::authentication_failures, &ConnectionCounters::bytes_read,
+        &ConnectionCounters::bytes_written}) {
     counters.connections.*member -= baseline_.connections.*member;
   }
   return counters;

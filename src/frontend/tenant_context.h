@@ -1,4 +1,5 @@
-// What all workers share about one tenant: its cache and its connection counters. Thread-safe.
+// What all workers share about one tenant: its cache, its pending fills and its connection counters.
+// Thread-safe.
 #pragma once
 
 #include <atomic>
@@ -11,6 +12,7 @@
 #include "base/single_writer_counter.h"
 #include "cache/cache.h"
 #include "frontend/connection_counters.h"
+#include "frontend/pending_fills.h"
 
 namespace memtide {
 
@@ -20,6 +22,7 @@ struct alignas(kCacheLineBytes) WorkerCounters {
   SingleWriterCounter<uint64_t> buffered_bytes;  // Decreases by unsigned wraparound.
   SingleWriterCounter<uint64_t> evicted_connections;
   SingleWriterCounter<uint64_t> idle_connections;
+  SingleWriterCounter<uint64_t> miss_waits;
   SingleWriterCounter<uint64_t> abandoned_writes;
   SingleWriterCounter<uint64_t> authentication_commands;
   SingleWriterCounter<uint64_t> authentication_failures;
@@ -51,6 +54,7 @@ class TenantContext {
   const uint32_t page_bytes;
   const TimePoint start_time = Clock::now();
   std::vector<WorkerCounters> worker_counters;
+  PendingFills pending_fills;
   // Written by the acceptor.
   SingleWriterCounter<uint64_t> accepted_connections;
   SingleWriterCounter<uint64_t> rejected_connections;

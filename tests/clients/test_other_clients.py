@@ -7,9 +7,9 @@ from pathlib import Path
 import pytest
 from pymemcache.client.base import Client
 
-from support.fleet import is_listening, make_tenant, split_address
-from support.processes import start_process, wait_until
+from support.fleet import make_tenant
 from support.remote_tenant import RemoteTenant
+from support.twemproxy import run_twemproxy
 
 SCRIPT_DIRECTORY = Path(__file__).parent
 
@@ -62,15 +62,8 @@ def test_dalli_authenticates_with_sasl(fleet):
 
 def test_twemproxy_with_two_shards(fleet):
     shards = [RemoteTenant(fleet, name) for name in ("east", "west")]
-    address = fleet.reserve_address()
-    config_path = fleet.directory / "twemproxy.yml"
-    config_path.write_text(f"shop:\n  listen: {address}\n  distribution: ketama\n  hash: md5\n  servers:\n" + "".join(
-        "    - %s:%d:1 %s\n" % (*shard.endpoint, shard.name) for shard in shards))
-    proxy = start_process("/usr/sbin/nutcracker", "--conf-file", config_path, "--stats-addr", "127.0.0.1",
-                          "--stats-port", fleet.reserve_port(), "--output", fleet.directory / "twemproxy.log")
-    try:
-        wait_until(lambda: is_listening(split_address(address)), "twemproxy")
-        client = Client(split_address(address), default_noreply=False, timeout=60)
+    with run_twemproxy(fleet, {shard.name: shard.endpoint for shard in shards}) as endpoint:
+        client = Client(endpoint, default_noreply=False, timeout=60)
         items = {f"item:{index}": str(index).encode() for index in range(1000)}
         assert client.set_many(items) == []
         for shard in shards:
@@ -80,9 +73,6 @@ def test_twemproxy_with_two_shards(fleet):
         assert client.cas("item:1", b"swapped", client.gets("item:1")[1]) is True
         assert client.delete("item:2") and client.get("item:2") is None
         assert all(shard.get_remote_hit_count() >= 300 for shard in shards)
-    finally:
-        proxy.kill()
-        proxy.wait()
 
 
 @pytest.mark.parametrize("protocol_option", ["-a", "-b"])

@@ -228,8 +228,8 @@ SCENARIOS: dict[str, Callable[[Target], None]] = {
 
 def print_outcome(scenario: str, server: str, outcome: Outcome) -> None:
     seconds = outcome.probe_seconds
-    print(f"{scenario:16} {server:10} failed {outcome.failure_count:4}  misses {outcome.miss_count:5}  healthy p99 / max "
-          f"{1000 * seconds[len(seconds) * 99 // 100]:6.1f} / {1000 * seconds[-1]:6.1f} ms  "
+    print(f"{scenario:16} {server:10} failed {outcome.failure_count:4}  misses {outcome.miss_count:5}  "
+          f"healthy p99 / max {1000 * seconds[len(seconds) * 99 // 100]:6.1f} / {1000 * seconds[-1]:6.1f} ms  "
           f"peak RSS +{outcome.added_bytes // MIB} MiB  took {outcome.seconds:.1f} s", flush=True)
 
 

@@ -30,7 +30,7 @@ SessionClient::SessionClient(CacheHarness& harness, const TenantConfig& config)
       reader_(harness.get_network()),
       tenant_(share_cache(harness), 1, kTieredCache.page_bytes),
       context_{tenant_, std::make_shared<AccessPolicy>(config), 0, *this, batch_, recent_writes_},
-      session_(context_, *this, [] {}) {}
+      session_(context_, *this, {[] {}, [this] { is_woken_ = true; }}) {}
 
 SessionClient::SessionClient(const SessionClient* other)
     : harness_(other->harness_),
@@ -38,7 +38,7 @@ SessionClient::SessionClient(const SessionClient* other)
       tenant_(nullptr, 0, 0),
       context_{other->context_.tenant,       other->context_.policy, 0, *this, batch_,
                other->context_.recent_writes},
-      session_(context_, *this, [] {}) {}
+      session_(context_, *this, {[] {}, [this] { is_woken_ = true; }}) {}
 
 std::string SessionClient::send_request(std::string_view request, size_t chunk_bytes, bool receives_values) {
   const auto waits_for_lender = [this] {
@@ -51,13 +51,14 @@ std::string SessionClient::send_request(std::string_view request, size_t chunk_b
     unread_request_.remove_prefix(std::min(chunk_bytes, unread_request_.size()));
     do {
       replies += run_turn();
-    } while (!needs_input() && !is_closed() && !waits_for_lender());
+    } while (!needs_input() && !is_closed() && !is_awaiting_fill() && !waits_for_lender());
     peak_input_bytes_ = std::max(peak_input_bytes_, input_.size());
   }
   return replies;
 }
 
 std::string SessionClient::run_turn() {
+  is_woken_ = false;
   ReplyBuffer output;
   state_ =
       session_.process_requests(input_, output, harness_.get_time(), harness_.get_unix_time(), limits_).state;

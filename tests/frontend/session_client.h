@@ -35,7 +35,7 @@ class SessionClient : private PageReader, private ClientChannel {
 
   // Delivers `request` in chunks of `chunk_bytes`, and returns the replies. With `receives_values`, the
   // session can receive the rest of each value by itself. Returns early if a mutation waits for a suspect
-  // lender.
+  // lender, or a get for a fill.
   std::string send_request(std::string_view request, size_t chunk_bytes = SIZE_MAX,
                            bool receives_values = false);
   // Calls the session once, and returns its replies.
@@ -53,6 +53,9 @@ class SessionClient : private PageReader, private ClientChannel {
   }
   // The close has reached the kernel, and the worker has not polled since.
   void close_connection() { has_closed_ = true; }
+  bool is_awaiting_fill() const { return state_ == Session::State::kAwaitsFill; }
+  TimePoint get_fill_deadline() const { return session_.get_fill_deadline(); }
+  bool is_woken() const { return is_woken_; }
   bool needs_input() const { return state_ == Session::State::kNeedsInput; }
   bool is_blocked() const { return state_ == Session::State::kBlocked; }
   bool is_closed() const { return state_ == Session::State::kClosed; }
@@ -82,6 +85,7 @@ class SessionClient : private PageReader, private ClientChannel {
   size_t max_sent_bytes_ = SIZE_MAX;
   bool receives_values_ = false;
   bool has_closed_ = false;
+  bool is_woken_ = false;
   ByteBuffer input_;
   std::string_view unread_request_;
   std::string replies_;
