@@ -172,6 +172,7 @@ CacheAccess::WriteStatus CacheAccess::write_chain(Write& write, IndexSlot& slot,
     remove_entries(write.operation, write.lookup);
     return WriteStatus::kDone;
   }
+  chain.was_indexed = true;
   chain.cas = item.cas;
   chain.client_flags = item.client_flags;
   chain.expiry = item.expiry;

@@ -14,6 +14,8 @@ using Outcome = RemoteItems::Outcome;
 // An item that keeps moving between remote pages, or whose reads keep failing, is unavailable after this many
 // round trips.
 constexpr uint32_t kMaxReadRounds = 3;
+// A longer value takes several round trips. One would outlast the read timeout, and delay all other reads.
+constexpr size_t kMaxChainRoundBytes = kMiB;
 
 bool is_readable(const Segment* segment, TimePoint now) {
   return segment != nullptr && segment->state == SegmentState::kRemote &&
@@ -41,7 +43,7 @@ void CacheAccess::start_remote_reads(std::span<const Operation> operations, size
         const std::scoped_lock guard(store_.index.get_lock(operation.hash));
         Chain& chain = store_.get_chain(entry);
         if (store_.index.find_slot(operation.hash, entry) != nullptr && chain.key == operation.key) {
-          add_chunk_reads(chain, 0, SIZE_MAX);
+          add_chunk_reads(chain, 0, remote_items_.get_round_bytes() + kMaxChainRoundBytes);
         }
       }
     }

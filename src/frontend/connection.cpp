@@ -226,7 +226,8 @@ void Connection::retain_replies(ReplyBuffer& replies, size_t first_offset, size_
   replies.clear();
 }
 
-bool Connection::reserve_remote_bytes(size_t byte_count) {
+bool Connection::reserve_remote_bytes(size_t byte_count, bool repeats_request) {
+  if (repeats_request && remote_share_.is_held()) return true;
   return is_writable_ && remote_share_.try_acquire_bytes(jobs_.get_level(byte_count), byte_count);
 }
 
@@ -234,7 +235,7 @@ bool Connection::reserve_remote_bytes(size_t byte_count) {
 void Connection::update_remote_share(size_t free_bytes) {
   if (remote_share_.is_waiting() && is_writable_) return;
   if (is_awaiting_remote() || is_runnable()) {
-    remote_share_.shrink_to(session_.get_remote_bytes());
+    remote_share_.shrink_to(session_.get_needed_remote_bytes());
     return;
   }
   remote_share_.release_bytes();

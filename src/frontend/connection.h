@@ -97,7 +97,7 @@ class Connection final : private ClientChannel {
   bool has_peer_closed() override { return socket_->has_peer_closed(); }
   size_t send_replies(ReplyBuffer& replies, size_t repeatable_bytes) override;
   void retain_replies(ReplyBuffer& replies, size_t first_offset, size_t end_offset);
-  bool reserve_remote_bytes(size_t byte_count) override;
+  bool reserve_remote_bytes(size_t byte_count, bool repeats_request) override;
   void update_remote_share(size_t free_bytes);
 
   std::unique_ptr<ClientSocket> socket_;

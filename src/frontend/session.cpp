@@ -164,6 +164,7 @@ size_t Session::execute_operations(Call& call, std::string_view undecoded_input)
     }
   }
   send_referenced_values(call);
+  if (index > 0) awaited_item_bytes_ = 0;
   if (state == State::kAwaitsRemote && download_) {
     start_value_read(call, access);
   } else if (state == State::kAwaitsRemote) {
@@ -247,13 +248,14 @@ void Session::start_remote_reads(Call& call, CacheAccess& access, std::string_vi
     byte_count += size_bound;
   }
   if (!reserve_remote_round(call, byte_count)) return;
+  awaited_item_bytes_ = batch.get_operations()[first_index].read_size_bound;
   access.start_remote_reads(batch.get_operations().subspan(first_index, end_index - first_index), byte_count,
                             context_.page_reader, on_remote_complete_);
   call.progress.work_bytes += get_remote_bytes();
 }
 
 bool Session::reserve_remote_round(Call& call, size_t byte_count) {
-  if (channel_.reserve_remote_bytes(byte_count)) return true;
+  if (channel_.reserve_remote_bytes(byte_count, awaited_item_bytes_ > 0)) return true;
   drop_remote_items();
   call.progress.state = State::kDeferred;
   return false;

@@ -8,6 +8,7 @@
 // and from the log to the socket as fast as that takes it.
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
 #include <functional>
 #include <memory>
@@ -45,8 +46,9 @@ class ClientChannel {
   // The bytes that follow the input, and that receive_bytes can return at once.
   virtual size_t count_readable_bytes() = 0;
   virtual size_t receive_bytes(std::span<char> destination) = 0;
-  // Asks for the memory of a round of remote reads. After false, the session is called again later.
-  virtual bool reserve_remote_bytes(size_t byte_count) = 0;
+  // Asks for the memory of a round of remote reads. After false, the session is called again later. With
+  // `repeats_request`, the previous round was for the same request, and its memory is still needed.
+  virtual bool reserve_remote_bytes(size_t byte_count, bool repeats_request) = 0;
   // Asks the kernel whether the client has closed the connection, or its sending half.
   virtual bool has_peer_closed() = 0;
 
@@ -100,8 +102,13 @@ class Session final : private AccessClient {
   // The bytes that the incomplete request lacks, or 0 if that is not known.
   size_t get_missing_bytes() const { return decoder_.missing_bytes; }
   size_t get_remote_bytes() const { return access_state_.get_byte_count(); }
+  // Also counts the rest of a value that takes several round trips.
+  size_t get_needed_remote_bytes() const { return std::max(get_remote_bytes(), awaited_item_bytes_); }
   // They are read again when they are needed.
-  void drop_remote_items() { access_state_.discard_remote_reads(); }
+  void drop_remote_items() {
+    access_state_.discard_remote_reads();
+    awaited_item_bytes_ = 0;
+  }
   // True if the session authenticated with a credential that the context's policy no longer has.
   bool has_revoked_credential() const;
 
@@ -178,6 +185,7 @@ class Session final : private AccessClient {
   std::function<void()> on_remote_complete_;
   DecoderState decoder_;
   AccessState access_state_;
+  size_t awaited_item_bytes_ = 0;  // Of the next request, once its remote reads have started.
   InputArrival arrival_;
   ValueUpload upload_;  // While has_upload().
   std::optional<Download> download_;

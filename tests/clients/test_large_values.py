@@ -52,10 +52,10 @@ def test_limit_is_reloaded_for_open_connections(fleet):
     assert client.get_value(b"k") == b"v" * (MIB + 1)
 
 
-def test_borrowed_value_of_several_pages(fleet):
+def test_borrowed_value_that_takes_several_round_trips(fleet):
     tenant = RemoteTenant(fleet, max_value_size="4MiB")
     client = tenant.server.connect("shop")
-    value = random.randbytes(3 * MIB)
+    value = random.randbytes(4 * MIB)
     client.set("k", value)
     tenant.demote_items()
     assert client.get("k") == value

@@ -65,6 +65,7 @@ struct Chain {
   bool is_stale = false;
   bool has_recache_winner = false;
   bool is_evicted = false;
+  bool was_indexed = false;  // Otherwise it is an upload, which can have no reader.
 
   uint32_t pinned_bytes = 0;  // Maintenance only: see PinnedChains.
   Chain* next_released = nullptr;

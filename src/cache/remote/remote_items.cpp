@@ -15,10 +15,13 @@ void RemoteItems::discard_reads() {
 }
 
 void RemoteItems::start_round(const Chain* kept_chain) {
+  const size_t kept_count = reads_.size() - page_reads_.size();
   std::vector<Read> reads = std::move(reads_);
   discard_reads();
-  for (Read& read : reads) {
+  for (size_t index = 0; index < reads.size(); ++index) {
+    Read& read = reads[index];
     if (kept_chain == nullptr || read.chain != kept_chain || read.outcome != Outcome::kVerified) continue;
+    if (index >= kept_count) round_count_ = 0;
     total_bytes_ += read.byte_count;
     reads_.push_back(std::move(read));
   }

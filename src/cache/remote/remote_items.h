@@ -35,7 +35,7 @@ class RemoteItems {
 
   // Starts the next round trip. It discards the earlier results, except the verified chunks of `kept_chain`.
   void start_round(const Chain* kept_chain);
-  // The round trips since an operation last completed.
+  // The round trips since an operation last completed, or gained a chunk.
   uint32_t get_round_count() const { return round_count_; }
   void reset_round_count() { round_count_ = 0; }
 

@@ -233,7 +233,7 @@ std::optional<SegmentCleaner::Destination> SegmentCleaner::examine_chunk(const P
   if (!has_client) pinned_chains_.unpin_chain(chain);
   if (is_due(deadline)) {
     deadline = time_.epoch;
-    if (!has_client || is_due(deadline) || !try_pin_chain(chain)) {
+    if (!has_client || !try_pin_chain(chain)) {
       evict_chain(chain);
       return std::nullopt;
     }
@@ -252,6 +252,8 @@ std::optional<SegmentCleaner::Destination> SegmentCleaner::examine_chunk(const P
 void SegmentCleaner::evict_chain(Chain& chain) {
   if (IndexSlot* slot = store_.index.find_slot(chain.hash, store_.geometry.make_chain_entry(chain.id))) {
     evict_entry(*slot, chain.hash);
+  } else {  // The eviction clock must advance also while uploads fill the cache.
+    state_.add_count(Counter::kEvictedBytes, chain.value_bytes);
   }
   store_.discard_chunks(chain, state_);
   pinned_chains_.unpin_chain(chain);
@@ -259,7 +261,9 @@ void SegmentCleaner::evict_chain(Chain& chain) {
 
 bool SegmentCleaner::try_pin_chain(Chain& chain) {
   pinned_chains_.unpin_chain(chain);
-  if (pinned_chains_.byte_count + chain.value_bytes > pinned_chains_.max_byte_count) return false;
+  // Uploads leave half to readers, whose connections the loss of a chain would close.
+  const uint64_t max_byte_count = pinned_chains_.max_byte_count / (chain.was_indexed ? 1 : 2);
+  if (pinned_chains_.byte_count + chain.value_bytes > max_byte_count) return false;
   chain.pinned_bytes = chain.value_bytes;
   pinned_chains_.byte_count += chain.pinned_bytes;
   return true;
