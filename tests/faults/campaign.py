@@ -1,4 +1,4 @@
-"""Injects random overlapping faults under racing clients until enough operations have been checked."""
+"""Injects random overlapping faults under racing clients for a given time."""
 
 import argparse
 import random
@@ -60,11 +60,11 @@ def print_summary(fleet: RacingFleet, history: HistoryRun, recovery_seconds: lis
 
 def run_campaign() -> None:
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.ArgumentDefaultsHelpFormatter)
-    parser.add_argument("--operations", type=int, default=100_000_000, help="operations to record")
+    parser.add_argument("--minutes", type=float, default=10, help="no round of faults starts after this time")
     parser.add_argument("--seed", type=int, default=1, help="seed of the faults and the requests")
     parser.add_argument("--lease-term", type=float, default=5, help="in seconds")
     parser.add_argument("--page-kib", type=int, default=32, choices=[32, 64, 128, 256, 512, 1024],
-                        help="page size, which 1%% of the values approach; 1024 needs 3 GiB of memory")
+                        help="page size; values have up to 10 pages; 1024 needs 3 GiB of memory")
     parser.add_argument("--compressible", action="store_true", help="write text whose vocabulary changes every 10 s")
     arguments = parser.parse_args()
     generator = random.Random(arguments.seed)
@@ -78,7 +78,8 @@ def run_campaign() -> None:
                                  drift_interval="10s" if arguments.compressible else "0s") as history:
             history.wait_for_count("server_memtide_remote_hits", 10_000)
             counts = history.get_window().counts
-            while not recovery_seconds or (counts["operations"] < arguments.operations and not counts["violations"]):
+            deadline = time.monotonic() + 60 * arguments.minutes
+            while not recovery_seconds or (time.monotonic() < deadline and not counts["violations"]):
                 recovery_seconds.append(run_round(fleet, history, generator, arguments.lease_term))
                 counts = history.get_window().counts
                 print(f"    exact after {recovery_seconds[-1]:.2f} s; {counts['operations']:,} operations")

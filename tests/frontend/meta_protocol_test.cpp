@@ -35,6 +35,14 @@ TEST_P(MetaProtocolTest, ReturnsFlagsInRequestOrder) {
 TEST_P(MetaProtocolTest, ReportsWhetherAnItemHasBeenRead) {
   send_request("ms k 1\r\nx\r\n");
   EXPECT_EQ(send_request("mg k h u\r\nmg k h\r\nmg k h\r\n"), "HD h0\r\nHD h0\r\nHD h1\r\n");
+  for (const char* write : {"ms k 1\r\n1\r\n", "incr k 1\r\n", "append k 0 0 1\r\n1\r\n"}) {
+    for (const char* read : {"get k\r\n", "touch k 100\r\n", "mg k T200\r\n"}) {
+      send_request(write);
+      EXPECT_EQ(send_request("mg k h u\r\n"), "HD h0\r\n") << write;
+      send_request(read);
+      EXPECT_EQ(send_request("mg k h\r\n"), "HD h1\r\n") << read;
+    }
+  }
 }
 
 TEST_P(MetaProtocolTest, Base64KeysMayHoldAnyByte) {

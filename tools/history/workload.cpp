@@ -1,5 +1,7 @@
 #include "tools/history/workload.h"
 
+#include <cmath>
+
 #include "base/hash.h"
 #include "tools/history/value_codec.h"
 
@@ -100,6 +102,14 @@ uint32_t Workload::draw_racing_key(const std::vector<Request>& batch) {
   return key_index;
 }
 
+// Log-uniform, so that each size at which the server changes its method has values on both sides.
+uint32_t Workload::draw_large_value_bytes() {
+  const double ratio = static_cast<double>(options_.value_bytes) / options_.large_value_bytes;
+  const double bytes =
+      options_.large_value_bytes * std::pow(ratio, std::uniform_real_distribution()(random_));
+  return std::max(kMinChunkBytes, static_cast<uint32_t>(bytes));
+}
+
 int32_t Workload::draw_ttl() {
   if (draw_percent(1)) return -1;
   if (!options_.uses_ttls || draw_percent(70)) return 0;
@@ -120,7 +130,7 @@ Request Workload::make_request(Command command, uint32_t key_index) {
         kMinChunkBytes + draw_below(is_concatenation(command) ? 32 : 2 * options_.value_bytes);
     if (!is_concatenation(command) && options_.large_value_bytes > 0 &&
         draw_percent(options_.large_value_percent)) {
-      request.chunk_bytes = std::max(kMinChunkBytes, draw_below(options_.large_value_bytes));
+      request.chunk_bytes = draw_large_value_bytes();
     }
   }
   return request;

@@ -40,6 +40,7 @@ class Workload {
   bool draw_percent(double percent);
   uint32_t draw_below(uint32_t limit);
   uint32_t draw_racing_key(const std::vector<Request>& batch);
+  uint32_t draw_large_value_bytes();
   int32_t draw_ttl();
   Request make_request(Command command, uint32_t key_index);
   Request make_racing_request(const std::vector<Request>& batch);
