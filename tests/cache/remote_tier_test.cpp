@@ -117,6 +117,31 @@ TEST(RemoteTierTest, EvictsInsteadOfBlockingWhenTheNetworkIsSilent) {
   EXPECT_LT(harness.get_time(), TimePoint(std::chrono::milliseconds(50)));
 }
 
+TEST(RemoteTierTest, DemotesAfterAWriterHasWaitedForAReadSection) {
+  CacheHarness harness({.local_pages = 16, .worker_count = 2});
+  TestClient client(harness);
+  // Every segment has garbage, and live items that need a free slot.
+  store_range(client, 10'000, 900, 200);
+  for (uint32_t index = 10'000; index < 10'900; index += 4)
+    client.execute_operation({.opcode = Opcode::kDelete, .key = make_key(index)});
+  {
+    AccessState reader_state;
+    const CacheAccess reader(harness.get_cache(), 1, reader_state, harness.get_time(),
+                             harness.get_unix_time());
+    const std::string value(200, 'v');
+    for (uint32_t index = 0; index < 5000; ++index) {  // The reader keeps the writer blocked.
+      const std::string key = make_key(index);
+      Operation operation{.opcode = Opcode::kSet, .key = key, .value = value};
+      client.start_batch({&operation, 1});
+      client.resume_batch();
+    }
+  }
+  harness.advance_time(std::chrono::seconds(1));
+  harness.lease_pages(1, 128);
+  store_range(client, 5000, 5000, 200);
+  EXPECT_EQ(count_hits(client, 5000, 5000, 200), 5000);
+}
+
 TEST(RemoteTierTest, ATenantBorrowsSixteenTimesItsSize) {
   CacheHarness harness({.page_bytes = 64 * kKiB, .local_pages = 32, .remote_pages = 512});
   TestClient client(harness);

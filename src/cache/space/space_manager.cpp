@@ -68,7 +68,11 @@ MaintenanceStatus SpaceManager::run_step(TimePoint now, UnixSeconds unix_now) {
   // A writer that finds no space after all waits again.
   if (status.log.client_slot_count > 0 && has_waiting_writer_.exchange(false)) waiters_.notify_waiters();
 
-  if (status.remote.transfer_count != std::exchange(transfer_count_, status.remote.transfer_count)) {
+  // A writer can also wait for a grace period. No transfer would then end the wait, and none would start.
+  const bool is_network_idle =
+      status.remote.upload_count + status.remote.read_back_count + status.staged_count == 0;
+  if (status.remote.transfer_count != std::exchange(transfer_count_, status.remote.transfer_count) ||
+      is_network_idle) {
     network_wait_start_.reset();
   }
   const auto is_uploadable = [&](const Segment& segment) {
