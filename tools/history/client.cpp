@@ -122,7 +122,7 @@ void Client::record_hit(Request& request, std::string_view value_bytes, uint32_t
   const Result<Value> value =
       decode_value(value_bytes, {history_.get_tenant_index(), request.key_index}, flags);
   if (!value) report_violation(request.key_index, value.error());
-  if (value_bytes.size() > options_.large_value_bytes / 2 && options_.large_value_bytes > 0)
+  if (value_bytes.size() > options_.large_value_bytes / 10 && options_.large_value_bytes > 0)
     report_.add_count("large_hits", 1);
   request.operation.observed = value.value_or(Value{});
   record_completion(request, value ? Reply::kOk : Reply::kLost);
