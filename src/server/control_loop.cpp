@@ -190,7 +190,8 @@ void ControlLoop::run_due_work() {
     for (const auto& [id, tenant] : tenants_->get_tenants()) tenant->request_maintenance();
   }
   for (const auto& [id, tenant] : tenants_->get_tenants()) {
-    if (now >= tenant->get_next_report_time()) tracker_.on_tenant_report(id, tenant->make_report(now), now);
+    if (now >= tenant->get_next_report_time())
+      tracker_.on_tenant_report(id, tenant->make_report(config_->trading.idle_age, now), now);
   }
   if (now >= tracker_.get_next_tick()) tracker_.run_tick(now);
 }

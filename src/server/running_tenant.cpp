@@ -87,11 +87,11 @@ void RunningTenant::expedite_report() {
   next_report_time_ = std::min(next_report_time_, last_report_time_ + kMinReportInterval);
 }
 
-TenantReport RunningTenant::make_report(TimePoint now) {
+TenantReport RunningTenant::make_report(Duration idle_age, TimePoint now) {
   has_reported_pressure_ = false;
   if (needs_transfer_retry_.exchange(false)) request_maintenance();
   TenantReport report = make_tenant_report(estimator_, cache_->get_counters(), cache_->get_usage(now),
-                                           cache_->get_page_limit(), now);
+                                           cache_->get_page_limit(), idle_age, now);
   burst_detector_.start_interval();
   const bool is_active = report.counters.values != reported_counters_.values;
   // Due times are aligned, so that all tenants of a server report in one wake-up.

@@ -52,7 +52,7 @@ class RunningTenant {
   TimePoint get_next_report_time() const { return next_report_time_; }
   // Makes the next report due as soon as the minimum interval allows.
   void expedite_report();
-  TenantReport make_report(TimePoint now);
+  TenantReport make_report(Duration idle_age, TimePoint now);
   // As of the last report. Null before the first one.
   const MissCurve* get_curve() const { return curve_.get(); }
 

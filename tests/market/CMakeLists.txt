@@ -1,7 +1,7 @@
 memtide_add_test(market
-  SOURCES herding_test.cpp lender_selector_test.cpp local_market_test.cpp market_policy_test.cpp
-          planning_test.cpp pricing_test.cpp scale_simulator_test.cpp tenant_account_test.cpp test_fleet.cpp
-  DEPENDS memtide_sim memtide_sim_scale)
+  SOURCES auction_test.cpp fleet_outcome_test.cpp herding_test.cpp lender_selector_test.cpp market_policy_test.cpp
+          scale_simulator_test.cpp test_fleet.cpp
+  DEPENDS memtide_sim memtide_sim_fleet_search)
 memtide_add_test(curve
   SOURCES curve_estimator_test.cpp
   DEPENDS memtide_market_curve)

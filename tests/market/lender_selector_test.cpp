@@ -20,9 +20,9 @@ class LenderSelectorTest : public testing::Test {
   // Returns 0 if no lender is chosen.
   Incarnation choose_lender() {
     const std::vector<LenderCandidate> candidates =
-        selector_.list_candidates(kTenant, leases_, offers_, now_);
+        selector_.list_candidates(kTenant, leases_, offers_, 1, now_);
     const TenantState tenant{.id = kTenant, .settings = {.size_pages = 1000}};
-    return selector_.choose_lender(candidates, 1, tenant, LenderSelection::kSticky, random_)
+    return selector_.choose_lender(candidates, make_live_price(1), tenant, random_)
         .value_or(LenderCandidate{})
         .lender;
   }
@@ -43,9 +43,9 @@ class LenderSelectorTest : public testing::Test {
 
 TEST_F(LenderSelectorTest, WaitsForACurrentLenderAndAvoidsItAfterARefusal) {
   EXPECT_EQ(choose_lender(), 1);
-  selector_.record_request(1, 1);
+  selector_.record_request(1, make_live_price(1));
   EXPECT_EQ(choose_lender(), 0);
-  selector_.record_outcome({.lender = 1, .quote = encode_quote(5)}, now_, random_);
+  selector_.record_outcome({.lender = 1, .quote = encode_quote(make_live_price(5))}, now_, random_);
   EXPECT_EQ(choose_lender(), 1000);
   now_ += 2s;
   EXPECT_EQ(choose_lender(), 1);
@@ -55,8 +55,8 @@ TEST_F(LenderSelectorTest, NewOfferEndsTheBackoffAfterTimeoutsOnlyIfNoOtherLende
   record_timeouts(1000);
   now_ += 1s;
   const auto count_candidates = [&] {
-    selector_.list_candidates(kTenant, leases_, offers_, now_);  // Ends backoffs for the next call.
-    return selector_.list_candidates(kTenant, leases_, offers_, now_).size();
+    selector_.list_candidates(kTenant, leases_, offers_, 1, now_);  // Ends backoffs for the next call.
+    return selector_.list_candidates(kTenant, leases_, offers_, 1, now_).size();
   };
   offers_[0].time = now_;
   EXPECT_EQ(count_candidates(), 1);

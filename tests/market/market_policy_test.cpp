@@ -69,7 +69,7 @@ TEST_F(MarketPolicyTest, ScanReturnsItsCredit) {
   shop_.set_traffic(kSaleGetsPerSecond, make_scan_keys());
   fleet_.run_for(1s);
   EXPECT_GT(shop_.get_remote_pages(), 0);
-  fleet_.run_for(9s);
+  fleet_.run_for(17s);  // It has passed through all the memory that it could hold.
   EXPECT_EQ(shop_.get_remote_pages(), 0);
   for (const TestTenant* donor : donors_) EXPECT_EQ(donor->get_miss_ratio(), 0);
 }
@@ -77,7 +77,7 @@ TEST_F(MarketPolicyTest, ScanReturnsItsCredit) {
 TEST_F(MarketPolicyTest, SaleTakesMemoryFromAScan) {
   competitor_ = &fleet_.add_tenant(1);
   start_donors(2);
-  competitor_->set_traffic(1000, make_scan_keys());
+  competitor_->set_traffic(2500, make_scan_keys());
   fleet_.run_for(7s);
   ASSERT_GT(competitor_->get_remote_pages(), kTestTenantPages);
   shop_.set_traffic(kSaleGetsPerSecond, make_uniform_keys(200));
@@ -167,6 +167,20 @@ TEST_F(MarketPolicyTest, ReservationHoldsIdleMemoryButYieldsToItsOwner) {
   EXPECT_GE(donors_[0]->get_local_pages(), 60);
 }
 
+TEST(MarketModeTest, ReservationTakesNoItemsYoungerThanTheIdleAge) {
+  TestFleet fleet(TradingMode::kFleet, 1min);
+  const TestTenant& shop = fleet.add_tenant(0);
+  const TestTenant& neighbor = fleet.add_tenant(0);
+  const TestTenant& lender = fleet.add_tenant(1);
+  fleet.run_for(10s);
+  fleet.reserve_pages(shop, 150);
+  fleet.run_for(45s);
+  EXPECT_EQ(neighbor.get_pages(), kTestTenantPages);
+  EXPECT_EQ(lender.get_pages(), kTestTenantPages);
+  fleet.run_for(10s);
+  EXPECT_EQ(shop.get_pages(), 150);
+}
+
 TEST(MarketModeTest, IdleLocalPagesComeFirstAndReplaceRemoteOnes) {
   TestFleet fleet;
   TestTenant& shop = fleet.add_tenant(0);
@@ -178,7 +192,7 @@ TEST(MarketModeTest, IdleLocalPagesComeFirstAndReplaceRemoteOnes) {
   fleet.run_for(10s);
   ASSERT_GT(shop.get_remote_pages(), 15);
   neighbor.set_traffic(kSaleGetsPerSecond, make_uniform_keys(8));
-  fleet.run_for(10s);
+  fleet.run_for(200s);  // Its former hits have left the long window.
   EXPECT_EQ(shop.get_remote_pages(), 0);
   EXPECT_GT(shop.get_local_pages(), 80);
 }
@@ -191,7 +205,7 @@ TEST(MarketModeTest, ScanReturnsLocalPagesToTheirOwner) {
   scanner.set_traffic(kSaleGetsPerSecond, make_scan_keys());
   fleet.run_for(2s);
   ASSERT_GT(scanner.get_pages(), kTestTenantPages);
-  fleet.run_for(8s);
+  fleet.run_for(16s);
   EXPECT_EQ(donor.get_pages(), kTestTenantPages);
 }
 

@@ -37,10 +37,10 @@ KeySource make_scan_keys() {
   return [key = get_first_key(3, 0)]() mutable { return key++; };
 }
 
-TestTenant::TestTenant(size_t server_index) : server_index_(server_index) {
-  for (uint64_t key = 0; key < (kTestTenantPages - kOverheadPages) * kItemsPerPage; ++key) {
-    positions_[key] = items_.insert(items_.begin(), key);
-  }
+TestTenant::TestTenant(size_t server_index, Duration idle_age)
+    : server_index_(server_index), idle_age_(idle_age) {
+  for (uint64_t key = 0; key < (kTestTenantPages - kOverheadPages) * kItemsPerPage; ++key) request_key(key);
+  reset_statistics();
 }
 
 void TestTenant::set_traffic(uint32_t gets_per_second, KeySource keys) {
@@ -64,7 +64,7 @@ TenantReport TestTenant::serve_requests(const sim::ModelCache& pages, Duration d
   usage_.local_overhead_pages = usage_.remote_overhead_pages = kOverheadPages;
   usage_.item_count = items_.size();
   usage_.live_bytes = items_.size() * kItemBytes;
-  return make_tenant_report(estimator_, counters_, usage_, kPageLimit, now);
+  return make_tenant_report(estimator_, counters_, usage_, kPageLimit, idle_age_, now);
 }
 
 double TestTenant::get_miss_ratio() const {
@@ -101,15 +101,16 @@ void TestTenant::evict_items(size_t max_item_count) {
   }
 }
 
-TestFleet::TestFleet(TradingMode mode)
+TestFleet::TestFleet(TradingMode mode, Duration idle_age)
     : mode_(mode),
+      idle_age_(idle_age),
       fleet_({.seed = 1, .make_policy = [](size_t, uint64_t seed) { return make_market_policy(seed); }}) {}
 
 TestTenant& TestFleet::add_tenant(size_t server_index, double weight, uint32_t max_remote_pages) {
   servers_.resize(server_index + 1, {mode_, {sim::get_server_address(0)}});
-  servers_[server_index].tenants.push_back(
-      {std::to_string(tenants_.size()), kTestTenantPages, kTestFloorPages, max_remote_pages, weight});
-  return *tenants_.emplace_back(std::make_unique<TestTenant>(server_index));
+  servers_[server_index].tenants.push_back({std::to_string(tenants_.size()), kTestTenantPages,
+                                            kTestFloorPages, max_remote_pages, weight, idle_age_});
+  return *tenants_.emplace_back(std::make_unique<TestTenant>(server_index, idle_age_));
 }
 
 TestTenant& TestFleet::add_donor(size_t server_index) {

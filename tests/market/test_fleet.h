@@ -28,7 +28,7 @@ KeySource make_scan_keys();
 
 class TestTenant {
  public:
-  explicit TestTenant(size_t server_index);
+  TestTenant(size_t server_index, Duration idle_age);
 
   void set_traffic(uint32_t gets_per_second, KeySource keys);
   // Serves the gets of `duration` with the pages of `pages`, and reports.
@@ -54,6 +54,7 @@ class TestTenant {
   void evict_items(size_t max_item_count);
 
   size_t server_index_;
+  Duration idle_age_;
   CurveEstimator estimator_{kTestTenantPages * kMiB};
   std::list<uint64_t> items_;  // Most recently used first.
   absl::flat_hash_map<uint64_t, std::list<uint64_t>::iterator> positions_;
@@ -66,7 +67,7 @@ class TestTenant {
 
 class TestFleet {
  public:
-  explicit TestFleet(TradingMode mode = TradingMode::kFleet);
+  explicit TestFleet(TradingMode mode = TradingMode::kFleet, Duration idle_age = std::chrono::seconds(4));
 
   // Tenants are added in the order of their servers, and before the first run_for.
   TestTenant& add_tenant(size_t server_index, double weight = 1, uint32_t max_remote_pages = kUnlimitedPages);
@@ -80,6 +81,7 @@ class TestFleet {
 
  private:
   TradingMode mode_;
+  Duration idle_age_;
   sim::Fleet fleet_;
   std::vector<TrackerSettings> servers_;
   std::vector<std::unique_ptr<TestTenant>> tenants_;  // A tenant's name is its index.

@@ -4,17 +4,17 @@
 #include <functional>
 #include <tuple>
 
+#include "market/auction/auction.h"
 #include "market/auction/bid_codec.h"
+#include "market/valuation/fill_rate_estimator.h"
 
 namespace memtide {
 namespace {
 
-// A quote lasts this long, doubled for each consecutive refusal up to kMaxBackoffDoublings, with jitter.
-constexpr double kQuoteSeconds = 0.5;
+// A quote lasts for kLeadTime with jitter, doubled for each consecutive refusal up to this many times.
 constexpr uint32_t kMaxBackoffDoublings = 4;
-constexpr Duration kContactRetention = std::chrono::seconds(10);
+// Offers are a second old, and so are only good to this factor.
 constexpr float kPriceTolerance = 1.5F;
-constexpr float kNegligibleBidShare = 0.02F;
 
 // Limits what one lender's failure costs: the lease exceeds the tenant's size and half of its remote pages.
 bool is_concentrated(const LenderCandidate& candidate, const TenantState& tenant) {
@@ -25,18 +25,21 @@ bool is_concentrated(const LenderCandidate& candidate, const TenantState& tenant
 
 std::vector<LenderCandidate> LenderSelector::list_candidates(TenantId tenant,
                                                              std::span<const BorrowedLease> leases,
-                                                             std::span<const Offer> offers, TimePoint now) {
+                                                             std::span<const Offer> offers,
+                                                             double demand_seconds, TimePoint now) {
   std::erase_if(contacts_, [&](const auto& entry) {
-    return !entry.second.has_open_request && now > entry.second.quote_end_time + kContactRetention;
+    return !entry.second.has_open_request &&
+           now > entry.second.quote_end_time + (kLeadTime * (1U << kMaxBackoffDoublings));
   });
   std::vector<LenderCandidate> candidates;
   const auto add_candidate = [&](Incarnation lender, const Supply& supply, uint32_t lease_pages) {
-    float price = supply.lendable_pages > 0 ? supply.price : kInfinitePrice;
+    Price price = get_supply_price(supply).amortize_cost(demand_seconds);
     if (const auto found = contacts_.find(lender);
         found != contacts_.end() && now < found->second.quote_end_time) {
       price = std::max(price, found->second.quoted_price);
     }
-    if (price < kReservedPrice) candidates.push_back({lender, price, supply.idle_pages, lease_pages});
+    if (price != kUnavailablePrice)
+      candidates.push_back({lender, price, price.is_idle() ? supply.idle_pages : 0, lease_pages});
   };
 
   std::vector<Incarnation> current_lenders;
@@ -64,21 +67,20 @@ void LenderSelector::end_timeout_backoffs(std::span<const Offer> offers) {
     const auto found = contacts_.find(offer.lender);
     if (found == contacts_.end() || offer.time <= found->second.timeout_time) continue;
     Contact& contact = found->second;
-    contact.quote_end_time =
-        std::min(contact.quote_end_time, contact.timeout_time + to_duration(kQuoteSeconds));
+    contact.quote_end_time = std::min(contact.quote_end_time, contact.timeout_time + kLeadTime);
     contact.refusal_count = 0;
   }
 }
 
 std::optional<LenderCandidate> LenderSelector::choose_lender(std::span<const LenderCandidate> candidates,
-                                                             float price_limit, const TenantState& tenant,
-                                                             LenderSelection selection,
+                                                             const Price& price_limit,
+                                                             const TenantState& tenant,
+
                                                              std::mt19937_64& random) const {
   std::vector<LenderCandidate> eligible;
   bool is_waiting_for_preferred = false;
   const auto is_preferred = [&](const LenderCandidate& candidate) {
-    return selection == LenderSelection::kSticky && candidate.lease_pages > 0 &&
-           !is_concentrated(candidate, tenant);
+    return candidate.lease_pages > 0 && !is_concentrated(candidate, tenant);
   };
   for (const LenderCandidate& candidate : candidates) {
     if (candidate.price > price_limit) continue;
@@ -97,13 +99,12 @@ std::optional<LenderCandidate> LenderSelector::choose_lender(std::span<const Len
   const auto get_rank = [&](const LenderCandidate& candidate) {
     return std::tuple(is_concentrated(candidate, tenant), candidate.price, -int64_t{candidate.idle_pages});
   };
-  if (selection == LenderSelection::kCheapest) return std::ranges::min(eligible, {}, get_rank);
   const LenderCandidate& first = eligible[random() % eligible.size()];
   const LenderCandidate& second = eligible[random() % eligible.size()];
   return std::ranges::min(first, second, {}, get_rank);
 }
 
-void LenderSelector::record_request(Incarnation lender, float price_limit) {
+void LenderSelector::record_request(Incarnation lender, const Price& price_limit) {
   Contact& contact = contacts_[lender];
   contact.has_open_request = true;
   contact.price_limit = price_limit;
@@ -115,25 +116,24 @@ void LenderSelector::record_outcome(const RequestOutcome& outcome, TimePoint now
   // A refusal does not inherit the backoff of earlier timeouts.
   if (!outcome.has_timed_out && contact.timeout_time != TimePoint::max()) contact.refusal_count = 0;
   contact.timeout_time = outcome.has_timed_out ? now : TimePoint::max();
-  contact.quoted_price = outcome.has_timed_out ? kInfinitePrice : decode_quote(outcome.quote);
+  contact.quoted_price = outcome.has_timed_out ? kUnavailablePrice : decode_quote(outcome.quote);
   contact.refusal_count =
       outcome.granted_pages > 0 ? 0 : std::min(contact.refusal_count + 1, kMaxBackoffDoublings);
   // A refusal that the price does not explain would be repeated at once.
   if (outcome.granted_pages == 0 && contact.quoted_price <= contact.price_limit) {
-    contact.quoted_price = kInfinitePrice;
+    contact.quoted_price = kUnavailablePrice;
   }
   const double jitter = std::uniform_real_distribution(0.5, 1.5)(random);
-  contact.quote_end_time = now + to_duration(kQuoteSeconds * jitter * (1U << contact.refusal_count));
+  contact.quote_end_time = now + to_duration(to_seconds(kLeadTime) * jitter * (1U << contact.refusal_count));
 }
 
-float compute_price_limit(std::span<const LenderCandidate> candidates, float bid) {
-  const float lowest_price = find_lowest_price(candidates);
-  // No donor loses any hits while idle pages exist.
-  return std::max(lowest_price * kPriceTolerance, lowest_price > kIdlePrice ? bid * kNegligibleBidShare : 0);
+Price compute_price_limit(std::span<const LenderCandidate> candidates) {
+  const Price lowest = find_lowest_price(candidates);
+  return {lowest.page_class, lowest.hits_per_second * kPriceTolerance};
 }
 
-float find_lowest_price(std::span<const LenderCandidate> candidates) {
-  return candidates.empty() ? kInfinitePrice
+Price find_lowest_price(std::span<const LenderCandidate> candidates) {
+  return candidates.empty() ? kUnavailablePrice
                             : std::ranges::min(candidates, {}, &LenderCandidate::price).price;
 }
 

@@ -28,10 +28,14 @@ class LocalMarket {
   void update_accounts(const MarketView& view);
   const std::map<TenantId, TenantAccount>& get_accounts() const { return accounts_; }
 
+  // Takes back up to `page_count` pages of the buyer's size. `fleet_idle_pages` are on offer at other
+  // servers. Returns the count.
+  uint32_t recall_own_pages(Market& market, const TenantAccount& buyer, uint32_t page_count,
+                            std::span<const LenderCandidate> alternatives, uint32_t fleet_idle_pages);
   // Buys up to `page_count` pages that cost about as much as at `alternatives` or less. Returns the count.
   uint32_t buy_pages(Market& market, const TenantAccount& buyer, uint32_t page_count,
                      std::span<const LenderCandidate> alternatives);
-  // Buys up to `page_count` idle pages to replace remote pages that earn hits. Returns the count.
+  // Buys up to `page_count` idle pages to replace remote pages that hold valued items. Returns the count.
   uint32_t buy_replacement_pages(Market& market, const TenantAccount& buyer, uint32_t page_count);
   // Gives up to `page_count` of the pages that `holder` has beyond its size to tenants below theirs.
   void return_local_pages(Market& market, const TenantAccount& holder, uint32_t page_count,
@@ -46,12 +50,9 @@ class LocalMarket {
   };
 
   // The supply to state in gossip and quotes.
-  Supply compute_offer(std::vector<Seller> sellers, TimePoint now) const;
+  Supply compute_offer(std::vector<Seller> sellers, double demand_seconds, TimePoint now) const;
   // The holders of this server's pages other than `buyer`. The result points into this object.
   std::vector<Seller> list_sellers(const MarketView& view, TenantId buyer);
-  // Caps the prices of `sellers` for a buyer that holds less than its size.
-  void prefer_own_share(std::span<Seller> sellers, const TenantAccount& buyer,
-                        std::span<const LenderCandidate> alternatives) const;
   // Moves the pages that `sellers` sold, up to `urgent_pages` of them without notice. Returns the count.
   uint32_t settle_sales(Market& market, std::span<const Seller> sellers, TenantId buyer,
                         uint32_t urgent_pages, const TradeReason& reason);
@@ -60,11 +61,11 @@ class LocalMarket {
   std::map<TenantId, TenantAccount> accounts_;
   std::map<LeaseId, ParsedBid> lease_bids_;
   Supply supply_;
-  TimePoint supply_end_time_;
+  TimePoint supply_end_time_;  // A trade ends it early.
   LenderLoad load_;
 };
 
 // The reason that the trade log shows for a purchase at these prices.
-TradeReason explain_purchase(float bid, float ask);
+TradeReason explain_purchase(const Price& bid, const Price& ask);
 
 }  // namespace memtide

@@ -1,7 +1,6 @@
 #include "market/auction/market_policy.h"
 
 #include <algorithm>
-#include <cmath>
 #include <map>
 #include <random>
 #include <vector>
@@ -16,30 +15,18 @@
 namespace memtide {
 namespace {
 
-// Reports trigger most plans.
-constexpr Duration kMaxPlanInterval = std::chrono::milliseconds(500);
-constexpr uint32_t kMaxRequestsPerPlan = 4;
-// A tenant that found no pages tries again when it has written this share of its size, or after this time.
+// A tenant that found no pages tries again when it has written this share of its size.
 constexpr double kRetryFillShare = 0.002;
-constexpr double kMaxRetrySeconds = 20;
-constexpr double kMaxReservationRetrySeconds = 0.5;
-// Limits the traffic of returning remote pages and of exchanging them for local ones.
-constexpr Duration kReturnInterval = std::chrono::milliseconds(250);
-constexpr uint32_t kMaxReturnPages = 64;
-
-Duration compute_retry_delay(const TenantAccount& account) {
-  const TenantState& state = account.get_state();
-  const double fill_seconds =
-      kRetryFillShare * state.settings.size_pages / account.get_fill_pages_per_second();
-  return to_duration(
-      std::min(state.reserved_pages > 0 ? kMaxReservationRetrySeconds : kMaxRetrySeconds, fill_seconds));
-}
+// Even where memory is scarce, an offer may have this many idle pages that were just emptied or recalled.
+constexpr uint32_t kTransientIdlePages = 3;
+// Limits the traffic of returning remote pages and of exchanging them for local ones, in each kLeadTime.
+constexpr uint32_t kMaxReturnPages = 128;
 
 // Returns at once the pages under notice that the tenant does not need meanwhile, and their count.
 uint32_t return_noticed_pages(Market& market, const TenantAccount& account,
                               std::span<const BorrowedLease> leases) {
   const TenantId tenant = account.get_state().id;
-  const uint32_t page_count = account.get_returnable_pages(account.get_state().noticed_pages);
+  const uint32_t page_count = account.get_returnable_pages();
   uint32_t returned_pages = 0;
   for (const BorrowedLease& lease : leases) {
     const uint32_t count =
@@ -61,9 +48,8 @@ class UtilityMarketPolicy final : public MarketPolicy {
   void on_request_outcome(const RequestOutcome& outcome, TimePoint now) override {
     Buyer& buyer = buyers_[outcome.tenant];
     buyer.selector.record_outcome(outcome, now, random_);
-    buyer.is_refused = outcome.granted_pages == 0;
-    buyer.failure_time = buyer.is_refused ? now : TimePoint::min();
-    if (buyer.is_refused) offer_thinner_.record_refusal(now);
+    buyer.has_failed = outcome.granted_pages == 0;
+    if (buyer.has_failed) offer_thinner_.record_refusal(now);
   }
   RequestAnswer answer_request(const PageRequest& request, const MarketView& view) override {
     return local_market_.answer_request(request, view);
@@ -80,21 +66,21 @@ class UtilityMarketPolicy final : public MarketPolicy {
   struct Buyer {
     LenderSelector selector;
     TimePoint next_return_time;
-    // After an attempt that acquired nothing, the next one waits for the retry delay, a notice or a higher
-    // bid. The delay follows the present fill rate, so a failure before a surge does not hold it back.
-    TimePoint failure_time = TimePoint::min();
-    bool is_refused = false;  // Another lender may accept, so the retry does not wait for the next report.
-    float last_bid = 0;
+    // Of the last attempt to acquire pages.
+    bool has_failed = false;
+    double growth_bytes = 0;
+    TimePoint attempt_time;
   };
 
   // Covers the tenant's demand from this server and then from others.
   void acquire_pages(Market& market, const TenantAccount& account, std::span<const BorrowedLease> leases);
-  // The lenders whose price is below the tenant's bid.
+  // The lenders whose price is below the tenant's remote bid.
   std::vector<LenderCandidate> list_lenders(const MarketView& view, const TenantAccount& account,
-                                            std::span<const BorrowedLease> leases, uint32_t demand_pages);
+                                            std::span<const BorrowedLease> leases, std::vector<Offer> offers,
+                                            uint32_t demand_pages);
   void request_remote_pages(Market& market, const TenantAccount& account, uint32_t page_count,
                             std::span<const LenderCandidate> candidates);
-  // Returns zero-gain borrowed pages, remote ones first, and remote pages that idle local ones can replace.
+  // Returns idle borrowed pages, remote ones first, and remote pages that idle local ones can replace.
   void return_borrowed_pages(Market& market, const TenantAccount& account, std::vector<BorrowedLease> leases);
 
   const MarketOptions options_;
@@ -109,25 +95,21 @@ TimePoint UtilityMarketPolicy::plan_trades(Market& market) {
   local_market_.update_accounts(market);
   std::erase_if(buyers_,
                 [&](const auto& entry) { return !local_market_.get_accounts().contains(entry.first); });
-  if (market.get_mode() == TradingMode::kOff) return now + kMaxPlanInterval;
+  if (market.get_mode() == TradingMode::kOff) return now + kLeadTime;
 
   std::vector<const TenantAccount*> accounts;
   for (const auto& [id, account] : local_market_.get_accounts()) accounts.push_back(&account);
   std::ranges::stable_sort(accounts, std::greater(), &TenantAccount::get_bid);
   const std::vector<BorrowedLease> leases = market.get_borrowed_leases();
-  TimePoint next_plan_time = now + kMaxPlanInterval;
   for (const TenantAccount* account : accounts) {
     acquire_pages(market, *account, leases);
     Buyer& buyer = buyers_[account->get_state().id];
-    if (const TimePoint retry_time = buyer.failure_time + compute_retry_delay(*account);
-        buyer.is_refused && retry_time > now)
-      next_plan_time = std::min(next_plan_time, retry_time);
     if (account->get_borrowed_pages() > 0 && now >= buyer.next_return_time) {
-      buyer.next_return_time = now + kReturnInterval;
+      buyer.next_return_time = now + kLeadTime;
       return_borrowed_pages(market, *account, leases);
     }
   }
-  return next_plan_time;
+  return now + kLeadTime;
 }
 
 std::string UtilityMarketPolicy::get_bid(TenantId tenant, Incarnation lender, const MarketView& view) {
@@ -139,7 +121,7 @@ std::string UtilityMarketPolicy::get_bid(TenantId tenant, Incarnation lender, co
     if (lease.tenant == tenant && lease.lender == lender) lease_pages = lease.page_count;
   }
   const TenantAccount& account = found->second;
-  return encode_bid({{.asks = slice_asks(account.get_valuation().asks, account.get_state(), lease_pages)}});
+  return encode_bid({.asks = slice_asks(account.get_valuation().asks, account.get_state(), lease_pages)});
 }
 
 void UtilityMarketPolicy::acquire_pages(Market& market, const TenantAccount& account,
@@ -149,37 +131,49 @@ void UtilityMarketPolicy::acquire_pages(Market& market, const TenantAccount& acc
   Buyer& buyer = buyers_[state.id];
   const uint32_t noticed_pages = state.noticed_pages - return_noticed_pages(market, account, leases);
   uint32_t demand_pages = account.get_demand_pages(noticed_pages);
-  const float bid = account.get_bid();
-  const bool is_waiting =
-      now < buyer.failure_time + compute_retry_delay(account) && bid <= 2 * buyer.last_bid;
-  if (demand_pages == 0 || (is_waiting && noticed_pages == 0)) return;
+  if (demand_pages == 0) return;
+  const double growth_bytes = account.get_fill().get_total_growth_bytes();
+  const double retry_bytes = kRetryFillShare * state.settings.size_pages * market.get_node().page_bytes;
+  const bool is_due =
+      growth_bytes >= buyer.growth_bytes + retry_bytes || noticed_pages > 0 ||
+      (state.reserved_pages > account.get_position() && now >= buyer.attempt_time + kLeadTime);
+  if (buyer.has_failed && !is_due) return;
 
-  const std::vector<LenderCandidate> candidates = list_lenders(market, account, leases, demand_pages);
+  const std::vector<Offer> offers =
+      market.get_mode() == TradingMode::kFleet ? market.get_offers() : std::vector<Offer>();
+  uint32_t fleet_idle_pages = 0;
+  for (const Offer& offer : offers)
+    fleet_idle_pages +=
+        std::min(kMaxRequestPages, subtract_saturating(offer.supply.idle_pages, kTransientIdlePages));
+  const std::vector<LenderCandidate> candidates = list_lenders(market, account, leases, offers, demand_pages);
   const uint32_t old_position = account.get_position();
+  demand_pages -= local_market_.recall_own_pages(market, account, demand_pages, candidates, fleet_idle_pages);
   demand_pages -= local_market_.buy_pages(market, account, demand_pages, candidates);
   request_remote_pages(market, account, std::min(demand_pages, account.get_remote_allowance_pages()),
                        candidates);
-  buyer.last_bid = bid;
-  buyer.failure_time = account.get_position() == old_position ? now : TimePoint::min();
-  buyer.is_refused = false;
+  buyer.has_failed = account.get_position() == old_position;
+  buyer.growth_bytes = growth_bytes;
+  buyer.attempt_time = now;
 }
 
 std::vector<LenderCandidate> UtilityMarketPolicy::list_lenders(const MarketView& view,
                                                                const TenantAccount& account,
                                                                std::span<const BorrowedLease> leases,
+                                                               std::vector<Offer> offers,
                                                                uint32_t demand_pages) {
   if (view.get_mode() != TradingMode::kFleet || account.get_remote_allowance_pages() == 0) return {};
   const TenantState& state = account.get_state();
-  std::vector<Offer> offers = view.get_offers();
   if (options_.thins_offers) {
     const uint64_t seed = hash_integer(state.id, view.get_node().incarnation);
     offer_thinner_.thin_offers(offers, view.get_member_count(),
                                {seed, state.settings.size_pages, demand_pages}, view.get_time());
   }
-  std::vector<LenderCandidate> candidates =
-      buyers_[state.id].selector.list_candidates(state.id, leases, offers, view.get_time());
-  std::erase_if(candidates, [bid = account.get_bid()](const LenderCandidate& candidate) {
-    return candidate.price >= bid;
+  std::vector<LenderCandidate> candidates = buyers_[state.id].selector.list_candidates(
+      state.id, leases, offers, account.get_demand_seconds(), view.get_time());
+  std::erase_if(candidates, [&, bid = account.get_remote_bid()](const LenderCandidate& candidate) {
+    // A few idle pages would not even open the remote tier.
+    return candidate.price >= bid ||
+           (candidate.price.is_idle() && candidate.idle_pages <= account.get_opening_pages());
   });
   return candidates;
 }
@@ -189,23 +183,23 @@ void UtilityMarketPolicy::request_remote_pages(Market& market, const TenantAccou
                                                std::span<const LenderCandidate> candidates) {
   LenderSelector& selector = buyers_[account.get_state().id].selector;
   const Valuation& valuation = account.get_valuation();
-  const float price_limit = compute_price_limit(candidates, account.get_remote_bid());
-  for (uint32_t request = 0; request < kMaxRequestsPerPlan && page_count > 0; ++request) {
-    const float bid = account.get_remote_bid();
+  const Price price_limit = compute_price_limit(candidates);
+  while (page_count > 0 && find_lowest_price(candidates) < account.get_remote_bid()) {
+    const Price bid = account.get_remote_bid();
     const std::optional<LenderCandidate> candidate =
-        selector.choose_lender(candidates, std::min(price_limit, std::nextafter(bid, -1.0F)),
-                               account.get_state(), options_.lender_selection, random_);
+        selector.choose_lender(candidates, std::min(price_limit, bid), account.get_state(), random_);
     if (!candidate) return;
     const uint32_t opening_pages = account.get_opening_pages();
     page_count = std::min(page_count + opening_pages, account.get_remote_allowance_pages());
     const uint32_t count = std::min(
         {page_count, kMaxRequestPages, candidate->idle_pages > 0 ? candidate->idle_pages : page_count});
-    LeaseBid lease_bid{{.asks = slice_asks(valuation.asks, account.get_state(), candidate->lease_pages)},
-                       price_limit};
+    LeaseBid lease_bid{.asks = slice_asks(valuation.asks, account.get_state(), candidate->lease_pages),
+                       .price_limit = price_limit,
+                       .demand_seconds = account.get_demand_seconds()};
     if (opening_pages > 0) {
-      lease_bid.valuation.bids.append_step(count, bid);
+      lease_bid.bids.append_step(count, bid);
     } else {
-      lease_bid.valuation.bids = slice_bids(valuation.bids, account.get_position(), count);
+      lease_bid.bids = slice_bids(valuation.bids, account.get_position(), count);
     }
     const uint32_t accepted_pages =
         market.request_pages(account.get_state().id, candidate->lender, count, encode_bid(lease_bid),
@@ -214,8 +208,9 @@ void UtilityMarketPolicy::request_remote_pages(Market& market, const TenantAccou
     if (accepted_pages == 0) {
       selector.record_outcome({.lender = candidate->lender, .has_timed_out = true}, market.get_time(),
                               random_);
+      return;
     }
-    page_count -= accepted_pages > 0 ? accepted_pages : std::min(page_count, opening_pages);
+    page_count -= accepted_pages;
     local_market_.update_accounts(market);
   }
 }
@@ -224,7 +219,7 @@ void UtilityMarketPolicy::return_borrowed_pages(Market& market, const TenantAcco
                                                 std::vector<BorrowedLease> leases) {
   const TenantId tenant = account.get_state().id;
   uint32_t page_count = std::min(account.get_surplus_pages(market.get_time()), kMaxReturnPages);
-  const TradeReason reason{page_count > 0 ? "pages earn no hits" : "replaced by local pages"};
+  const TradeReason reason{page_count > 0 ? "pages are idle" : "replaced by local pages"};
   if (page_count == 0) {
     page_count = local_market_.buy_replacement_pages(
         market, account, std::min(account.get_state().remote_pages, kMaxReturnPages));

@@ -20,11 +20,11 @@ constexpr size_t kEventsPerApplication = 128;
 // Reached only if the thread that holds the queue is descheduled. Further events are dropped.
 constexpr size_t kMaxBufferedEvents = 16'384;
 
-// Between these intervals, a new curve needs kEventsPerCurve or a share of the last one's window.
-constexpr auto kMinCurveInterval = std::chrono::milliseconds(20);
-constexpr auto kMaxCurveInterval = std::chrono::seconds(2);
+// These limit the time spent on curves. A new one needs this many events, this share of the last one's
+// window, or the maximum interval, which bounds how far before its start a surge can be dated.
 constexpr size_t kEventsPerCurve = 64;
 constexpr double kWindowSharePerCurve = 1.0 / 16;
+constexpr Duration kMaxCurveInterval = std::chrono::seconds(2);
 
 size_t choose_key_limit(uint64_t tenant_bytes) {
   constexpr uint64_t kSlotBytes = 21;
@@ -100,19 +100,36 @@ void CurveEstimator::clear() {
   publish_queue_state();
 }
 
-std::shared_ptr<const MissCurve> CurveEstimator::estimate_curve(TimePoint now, uint64_t get_count) {
+void CurveEstimator::set_tenant_bytes(uint64_t tenant_bytes) {
+  const std::scoped_lock lock(state_->queue_mutex);
+  const uint64_t old_bytes = state_->curve->tenant_bytes;
+  if (tenant_bytes <= 2 * old_bytes && old_bytes <= 2 * tenant_bytes) return;
+  state_->queue = {tenant_bytes, choose_key_limit(tenant_bytes), ShadowQueue::kEventsPerSecondBudget};
+  state_->history = ReuseHistory(tenant_bytes);
+  state_->curve = std::make_shared<MissCurve>(MissCurve{.tenant_bytes = tenant_bytes});
+  state_->interval_counts = {};
+  publish_queue_state();
+}
+
+std::shared_ptr<const MissCurve> CurveEstimator::estimate_curve(TimePoint now, uint64_t get_count,
+                                                                Duration idle_age) {
   State& state = *state_;
   const std::scoped_lock lock(state.queue_mutex);
   apply_buffered_events();
+  state.queue.record_time(now);
   if (state.interval_start) {
     const Duration elapsed = now - *state.interval_start;
+    const double window_seconds = std::min(state.curve->window_seconds, to_seconds(idle_age));
     const bool is_outdated = state.interval_event_count >= kEventsPerCurve || elapsed >= kMaxCurveInterval ||
-                             to_seconds(elapsed) >= state.curve->window_seconds * kWindowSharePerCurve;
-    if (elapsed < kMinCurveInterval || !is_outdated) return state.curve;
+                             to_seconds(elapsed) >= window_seconds * kWindowSharePerCurve;
+    if (elapsed <= Duration::zero() || !is_outdated) return state.curve;
     state.history.add_interval(std::exchange(state.interval_counts, {}),
                                static_cast<double>(get_count - state.interval_start_get_count),
-                               to_seconds(elapsed), state.queue);
-    state.curve = std::make_shared<MissCurve>(state.history.build_curve());
+                               to_seconds(elapsed), idle_age, state.queue);
+    state.queue.set_pause_generation(state.history.get_pause_generation());
+    auto curve = std::make_shared<MissCurve>(state.history.build_curve());
+    state.queue.measure_idle_times(now, idle_age, *curve);
+    state.curve = std::move(curve);
     state.interval_event_count = 0;
   }
   state.interval_start = now;

@@ -11,6 +11,7 @@
 #include <span>
 
 #include "base/clock.h"
+#include "base/trading_mode.h"
 #include "market/curve/key_event.h"
 #include "market/curve/miss_curve.h"
 
@@ -34,10 +35,13 @@ class CurveEstimator {
   void record_events(std::span<const KeyEvent> events, UnixSeconds now);
   // Removes all keys, as flush_all does.
   void clear();
+  // Follows a resized tenant. A change by more than a factor of 2 starts over, with all items counted as new.
+  void set_tenant_bytes(uint64_t tenant_bytes);
 
   // Returns the current curve, never null. `get_count` is the tenant's cumulative count of gets, sampled or
   // not. Cheap enough for every tick: it returns the same object until enough has changed.
-  std::shared_ptr<const MissCurve> estimate_curve(TimePoint now, uint64_t get_count);
+  std::shared_ptr<const MissCurve> estimate_curve(TimePoint now, uint64_t get_count,
+                                                  Duration idle_age = kDefaultIdleAge);
 
   size_t get_memory_bytes() const;
 

@@ -6,8 +6,6 @@
 namespace memtide {
 namespace {
 
-constexpr double kFirstBucketLimit = kReachFactor / (1U << kOctaveCount);
-
 const std::array<double, kBucketCount>& get_bucket_limits() {
   static const auto limits = [] {
     std::array<double, kBucketCount> result{};
@@ -27,6 +25,24 @@ size_t find_bucket(double relative_distance) {
   if (relative_distance <= kFirstBucketLimit) return 0;
   const float octaves = std::log2(static_cast<float>(relative_distance / kFirstBucketLimit));
   return std::min(kBucketCount, 1 + static_cast<size_t>(octaves * kBucketsPerOctave));
+}
+
+ReuseCounts& ReuseCounts::operator+=(const ReuseCounts& other) {
+  cold_misses += other.cold_misses;
+  invalidated_misses += other.invalidated_misses;
+  new_keys += other.new_keys;
+  new_key_bytes += other.new_key_bytes;
+  stored_bytes += other.stored_bytes;
+  max_reuse_bytes = std::max(max_reuse_bytes, other.max_reuse_bytes);
+  for (size_t bucket = 0; bucket < kBucketCount; ++bucket) {
+    reuses[bucket] += other.reuses[bucket];
+    returns[bucket] += other.returns[bucket];
+  }
+  return *this;
+}
+
+double MissCurve::get_bucket_start(size_t bucket) const {
+  return bucket > 0 ? get_bucket_limit(bucket - 1) * static_cast<double>(tenant_bytes) : 0;
 }
 
 double MissCurve::get_miss_rate(double cache_bytes) const {

@@ -3,175 +3,204 @@
 #include <algorithm>
 #include <cmath>
 #include <numeric>
+#include <span>
 
 namespace memtide {
 namespace {
 
-// A merged interval spans at most this share of its age.
+// The long window. With the default idle_age it includes the previous peak of a daily cycle.
+constexpr double kHistoryIdleAges = 32;
+// A merged interval spans at most this share of its age, which leaves about 40 intervals.
 constexpr double kMergedIntervalShare = 0.5;
-// A change counts if a rate differs by this factor, and by this log-likelihood ratio (about 5 sigma).
-constexpr double kChangeFactor = 2;
-constexpr double kChangeLogLikelihood = 12;
-// A window ends once it has this many samples: more would add delay but no useful precision.
-constexpr double kMaxWindowSamples = 50'000;
-// Given kMinWindowSamples, a window starts where this share of the distances observed now had been filled.
-constexpr double kMinObservedShare = 0.75;
+// While a surge advances, the window shrinks towards its frontier, but not below the samples that give a
+// price within about 10%.
 constexpr double kMinWindowSamples = 300;
-// The traffic rate is averaged over at least this time, the longer one below kMinTraffic requests, and while
-// it is stable, over this share of the history, up to the maximum. Pages would otherwise follow fluctuations
-// that are much shorter than the time to fill them.
-constexpr double kMinTrafficSeconds = 0.5;
-constexpr double kMinSparseTrafficSeconds = 5;
-constexpr double kMinTraffic = 1000;
-constexpr double kStableTrafficHistoryShare = 0.25;
-constexpr double kMaxTrafficSeconds = 600;
-
-// The log-likelihood ratio of two Poisson rates against a common one, or 0 if they are within kChangeFactor.
-double score_change(double old_count, double old_traffic, double new_count, double new_traffic) {
-  if (old_traffic < 1 || new_traffic < 1) return 0;
-  const double old_rate = old_count / old_traffic;
-  const double new_rate = new_count / new_traffic;
-  if (std::max(old_rate, new_rate) <= kChangeFactor * std::min(old_rate, new_rate)) return 0;
-  const double common_rate = (old_count + new_count) / (old_traffic + new_traffic);
-  const auto get_term = [&](double count, double rate) {
-    return count > 0 ? count * std::log(rate / common_rate) : 0;
-  };
-  return get_term(old_count, old_rate) + get_term(new_count, new_rate);
-}
 
 }  // namespace
 
-ReuseHistory::Interval& ReuseHistory::Interval::operator+=(const Interval& later) {
-  counts += later.counts;
-  for (size_t index = 0; index < kSeriesCount; ++index) series[index] += later.series[index];
-  get_count += later.get_count;
-  seconds += later.seconds;
+ReuseHistory::Totals& ReuseHistory::Totals::operator+=(const Totals& other) {
+  for (size_t index = 0; index < kSeriesCount; ++index) series[index] += other.series[index];
+  sampled_traffic += other.sampled_traffic;
+  traffic += other.traffic;
+  get_count += other.get_count;
+  seconds += other.seconds;
   return *this;
 }
 
 void ReuseHistory::add_interval(const ReuseCounts& counts, double get_count, double seconds,
-                                const ShadowQueue& queue) {
-  Interval interval{counts, {}, get_count, seconds, next_generation_, observed_bytes_};
-  interval.series[kNewKeySeries] = counts.new_keys;
-  interval.series[kColdMissSeries] = counts.cold_misses;
-  for (size_t bucket = 1; bucket < kBucketCount; ++bucket) {
-    interval.series[kColdMissSeries + 1 + (bucket - 1) / kBucketsPerOctave] += counts.reuses[bucket];
-  }
-  intervals_.push_back(interval);
+                                Duration idle_age, const ShadowQueue& queue) {
   sampling_rate_ = queue.get_sampling_rate();
-  erase_before_change(queue);
-  merge_old_intervals();
+  const double traffic = get_count + counts.new_keys;
+  Totals totals{{}, traffic * sampling_rate_, traffic, get_count, seconds};
+  totals.series[kNewKeySeries] = counts.new_keys;
+  totals.series[kColdMissSeries] = counts.cold_misses;
+  for (size_t bucket = 1; bucket < kBucketCount; ++bucket)
+    totals.series[kFirstOctaveSeries + ((bucket - 1) / kBucketsPerOctave)] += counts.reuses[bucket];
+  for (double& count : totals.series) count *= sampling_rate_;
+  intervals_.push_back({counts, totals, next_generation_, frontier_bytes_});
+  if (pause_.exposure == 0 || score_change(pause_, {traffic, seconds}) < kChangeLogLikelihood)
+    intervals_.back().counts.returns = {};
   next_generation_ = queue.get_head_generation();
+  surge_seconds_ += seconds;
+  surge_stored_bytes_ += counts.stored_bytes;
   // A high-water mark, so that the refill after a burst of expiries does not count as an advance.
-  observed_bytes_ = std::max(observed_bytes_, queue.get_bytes_since(surge_generation_));
+  frontier_bytes_ = std::max(frontier_bytes_, queue.get_bytes_since(surge_generation_));
+
+  detect_shape_change(queue);
+  detect_rate_change(queue);
+  compact_intervals(kHistoryIdleAges * to_seconds(idle_age));
 }
 
-void ReuseHistory::merge_old_intervals() {
+ReuseHistory::Totals ReuseHistory::sum_totals(size_t first_index) const {
+  Totals totals;
+  for (size_t index = first_index; index < intervals_.size(); ++index) totals += intervals_[index].totals;
+  return totals;
+}
+
+template <typename ScoreSplit>
+std::optional<ReuseHistory::Split> ReuseHistory::find_change(size_t first_index,
+                                                             const ScoreSplit& score_split) const {
+  std::vector<Totals> suffix_totals(intervals_.size() - first_index + 1);
+  for (size_t offset = suffix_totals.size() - 1; offset-- > 0;) {
+    suffix_totals[offset] = suffix_totals[offset + 1];
+    suffix_totals[offset] += intervals_[first_index + offset].totals;
+  }
+  std::optional<Split> best_split;
+  double best_score = kChangeLogLikelihood;
+  Totals before;
+  for (size_t index = first_index + 1; index < intervals_.size(); ++index) {
+    before += intervals_[index - 1].totals;
+    const Totals& after = suffix_totals[index - first_index];
+    if (const double score = score_split(before, after); score > best_score) {
+      best_score = score;
+      best_split = {index, before, after};
+    }
+  }
+  return best_split;
+}
+
+void ReuseHistory::detect_shape_change(const ShadowQueue& queue) {
+  const auto score_series = [](const Totals& before, const Totals& after, size_t series) {
+    if (before.traffic < 1 || after.traffic < 1) return 0.0;
+    return score_change({before.series[series], before.sampled_traffic},
+                        {after.series[series], after.sampled_traffic});
+  };
+  const std::optional<Split> split =
+      find_change(shape_change_index_, [&](const Totals& before, const Totals& after) {
+        double score = 0;
+        for (size_t series = 0; series < kSeriesCount; ++series)
+          score = std::max(score, std::abs(score_series(before, after, series)));
+        return score;
+      });
+  if (!split) return;
+  shape_change_index_ = split->index;
+  // The change is established, so half of the evidence suffices to classify it.
+  if (std::max(score_series(split->before, split->after, kNewKeySeries),
+               score_series(split->before, split->after, kColdMissSeries)) > kChangeLogLikelihood / 2) {
+    start_surge(queue);
+  }
+}
+
+// The verdict is not stored, so a false one ends when the rate is back.
+void ReuseHistory::detect_rate_change(const ShadowQueue& queue) {
+  // Requests come in batches and clients stall. A change counts once it amounts to one request for each item.
+  const double min_traffic = queue.get_items_per_tenant_size();
+  const auto score_split = [&](const Totals& before, const Totals& after) {
+    const double expected_traffic = before.traffic / before.seconds * after.seconds;
+    if (std::max(after.traffic, expected_traffic) < min_traffic) return 0.0;
+    return std::abs(score_change({before.traffic, before.seconds}, {after.traffic, after.seconds}));
+  };
+  rate_change_index_ = shape_change_index_;
+  while (const std::optional<Split> split = find_change(rate_change_index_, score_split))
+    rate_change_index_ = split->index;
+  if (rate_change_index_ == 0) return;
+  const Totals& before = intervals_[rate_change_index_ - 1].totals;
+  const Totals after = sum_totals(rate_change_index_);
+  if (score_change({before.traffic, before.seconds}, {after.traffic, after.seconds}) < 0) {
+    pause_ = {after.traffic, after.seconds};
+    pause_generation_ = intervals_[rate_change_index_].first_generation;
+  }
+}
+
+void ReuseHistory::start_surge(const ShadowQueue& queue) {
+  surge_generation_ = intervals_[shape_change_index_].first_generation;
+  frontier_bytes_ = queue.get_bytes_since(surge_generation_);
+  surge_seconds_ = 0;
+  surge_stored_bytes_ = 0;
+  for (Interval& interval : std::span(intervals_).subspan(shape_change_index_)) {
+    interval.frontier_bytes =
+        std::max(0.0, frontier_bytes_ - queue.get_bytes_since(interval.first_generation));
+    surge_seconds_ += interval.totals.seconds;
+    surge_stored_bytes_ += interval.counts.stored_bytes;
+  }
+}
+
+void ReuseHistory::compact_intervals(double max_seconds) {
+  const auto erase_intervals = [&](size_t first_index, size_t count) {
+    const auto first = intervals_.begin() + static_cast<ptrdiff_t>(first_index);
+    intervals_.erase(first, first + static_cast<ptrdiff_t>(count));
+    for (size_t* index : {&shape_change_index_, &rate_change_index_}) {
+      if (*index > first_index) *index -= std::min(count, *index - first_index);
+    }
+  };
   double age_seconds = 0;
   for (size_t index = intervals_.size() - 1; index > 0; --index) {
-    const double seconds = intervals_[index].seconds;
-    if (seconds + intervals_[index - 1].seconds <= age_seconds * kMergedIntervalShare) {
-      intervals_[index - 1] += intervals_[index];
-      intervals_.erase(intervals_.begin() + static_cast<ptrdiff_t>(index));
+    const Interval& later = intervals_[index];
+    Interval& earlier = intervals_[index - 1];
+    if (age_seconds + later.totals.seconds >= max_seconds) return erase_intervals(0, index);
+    if (later.totals.seconds + earlier.totals.seconds > age_seconds * kMergedIntervalShare ||
+        index == shape_change_index_ || index == rate_change_index_) {
+      age_seconds += later.totals.seconds;
     } else {
-      age_seconds += seconds;
+      earlier.counts += later.counts;
+      earlier.totals += later.totals;
+      erase_intervals(index, 1);
     }
-  }
-}
-
-void ReuseHistory::erase_before_change(const ShadowQueue& queue) {
-  SeriesCounts totals{};
-  double total_traffic = 0;
-  for (const Interval& interval : intervals_) {
-    for (size_t index = 0; index < kSeriesCount; ++index) totals[index] += interval.series[index];
-    total_traffic += interval.get_traffic();
-  }
-
-  SeriesCounts old_counts{};
-  double old_traffic = 0;
-  double best_score = kChangeLogLikelihood / sampling_rate_;  // The counts are scaled up from the sample.
-  size_t best_split = 0;
-  bool is_surge = false;
-  for (size_t split = 1; split < intervals_.size(); ++split) {
-    old_traffic += intervals_[split - 1].get_traffic();
-    const double new_traffic = total_traffic - old_traffic;
-    for (size_t index = 0; index < kSeriesCount; ++index)
-      old_counts[index] += intervals_[split - 1].series[index];
-    const auto is_rising = [&](size_t index) {
-      const double new_count = totals[index] - old_counts[index];
-      return new_count * old_traffic > old_counts[index] * new_traffic &&
-             score_change(old_counts[index], old_traffic, new_count, new_traffic) * sampling_rate_ >
-                 kChangeLogLikelihood / 2;
-    };
-    for (size_t index = 0; index < kSeriesCount; ++index) {
-      const double score =
-          score_change(old_counts[index], old_traffic, totals[index] - old_counts[index], new_traffic);
-      if (score <= best_score) continue;
-      best_score = score;
-      best_split = split;
-      is_surge = is_rising(kNewKeySeries) || is_rising(kColdMissSeries);
-    }
-  }
-
-  intervals_.erase(intervals_.begin(), intervals_.begin() + static_cast<ptrdiff_t>(best_split));
-  if (!is_surge) return;
-  surge_generation_ = intervals_.front().first_generation;
-  const double surge_bytes = queue.get_bytes_since(surge_generation_);
-  observed_bytes_ = surge_bytes;
-  for (Interval& interval : intervals_) {
-    interval.observed_bytes = std::max(0.0, surge_bytes - queue.get_bytes_since(interval.first_generation));
   }
 }
 
 MissCurve ReuseHistory::build_curve() const {
-  MissCurve curve{.tenant_bytes = tenant_bytes_, .frontier_bytes = observed_bytes_};
-  Interval window;
-  for (auto interval = intervals_.rbegin(); interval != intervals_.rend(); ++interval) {
-    const double sample_count = std::reduce(window.series.begin(), window.series.end()) * sampling_rate_;
-    if (sample_count >= kMaxWindowSamples) break;
-    if (sample_count >= kMinWindowSamples && interval->observed_bytes < observed_bytes_ * kMinObservedShare) {
+  const Totals recent = sum_totals(rate_change_index_);
+  MissCurve curve{.tenant_bytes = tenant_bytes_,
+                  .interval_seconds = intervals_.back().totals.seconds,
+                  .sampling_rate = sampling_rate_,
+                  .demand_seconds = rate_change_index_ > shape_change_index_
+                                        ? std::min(recent.seconds, surge_seconds_)
+                                        : surge_seconds_,
+                  .surge_stored_bytes = surge_stored_bytes_,
+                  .frontier_bytes = frontier_bytes_};
+  for (const Interval& interval : intervals_) {
+    curve.history += interval.counts;
+    curve.history_seconds += interval.totals.seconds;
+  }
+
+  ReuseCounts counts;
+  Totals totals;
+  for (size_t index = intervals_.size(); index-- > shape_change_index_;) {
+    const Interval& interval = intervals_[index];
+    if (interval.frontier_bytes < frontier_bytes_ * kObservedShare &&
+        std::reduce(totals.series.begin(), totals.series.end()) >= kMinWindowSamples) {
       break;
     }
-    window += *interval;
-    curve.observed_bytes = std::min(interval->observed_bytes, observed_bytes_);
+    counts += interval.counts;
+    totals += interval.totals;
+    curve.observed_bytes = interval.frontier_bytes;
   }
-  curve.window_seconds = window.seconds;
-  if (window.get_traffic() == 0) return curve;
+  curve.window_seconds = totals.seconds;
+  if (recent.traffic == 0 || totals.traffic == 0) return curve;
 
-  const double rate_per_count = estimate_traffic_rate() / window.get_traffic();
+  const double rate_per_count = recent.traffic / recent.seconds / totals.traffic;
   curve.rate_per_sample = rate_per_count / sampling_rate_;
-  if (window.counts.new_key_bytes > 0) {
-    curve.retained_share =
-        std::min(1.0, (observed_bytes_ - curve.observed_bytes) / window.counts.new_key_bytes);
-  }
-  curve.max_reuse_bytes = window.counts.max_reuse_bytes;
-  curve.get_rate = window.get_count * rate_per_count;
-  curve.cold_miss_rate = window.counts.cold_misses * rate_per_count;
-  curve.invalidated_miss_rate = window.counts.invalidated_misses * rate_per_count;
-  curve.new_key_rate = window.counts.new_keys * rate_per_count;
-  for (size_t bucket = 0; bucket < kBucketCount; ++bucket) {
-    curve.reuse_rates[bucket] = static_cast<float>(window.counts.reuses[bucket] * rate_per_count);
-  }
+  if (counts.new_key_bytes > 0)
+    curve.retained_share = std::min(1.0, (frontier_bytes_ - curve.observed_bytes) / counts.new_key_bytes);
+  curve.max_reuse_bytes = counts.max_reuse_bytes;
+  curve.get_rate = totals.get_count * rate_per_count;
+  curve.cold_miss_rate = counts.cold_misses * rate_per_count;
+  curve.invalidated_miss_rate = counts.invalidated_misses * rate_per_count;
+  curve.new_key_rate = counts.new_keys * rate_per_count;
+  for (size_t bucket = 0; bucket < kBucketCount; ++bucket)
+    curve.reuse_rates[bucket] = static_cast<float>(counts.reuses[bucket] * rate_per_count);
   return curve;
-}
-
-double ReuseHistory::estimate_traffic_rate() const {
-  double history_seconds = 0;
-  for (const Interval& interval : intervals_) history_seconds += interval.seconds;
-  const double stable_seconds = std::min(kMaxTrafficSeconds, history_seconds * kStableTrafficHistoryShare);
-  double traffic = 0;
-  double seconds = 0;
-  for (auto interval = intervals_.rbegin(); interval != intervals_.rend(); ++interval) {
-    if (seconds >= (traffic >= kMinTraffic ? kMinTrafficSeconds : kMinSparseTrafficSeconds)) {
-      const double expected_traffic = traffic / seconds * interval->seconds;
-      const bool is_stable = interval->get_traffic() <= expected_traffic * kChangeFactor &&
-                             interval->get_traffic() >= expected_traffic / kChangeFactor;
-      if (!is_stable || seconds >= stable_seconds) break;
-    }
-    traffic += interval->get_traffic();
-    seconds += interval->seconds;
-  }
-  return traffic / seconds;
 }
 
 }  // namespace memtide

@@ -1,18 +1,18 @@
-// Turns a series of ReuseCounts into a curve by choosing the window to average over.
+// Turns a series of ReuseCounts into a curve by choosing the windows to average over.
 //
-// No window is a constant in seconds. It is as long as possible, but excludes what preceded a significant
-// change of the workload, is limited in samples, and stays short while a surge is filling new distances.
-// Changes are detected in shares of the traffic, not in rates, so a burst or a stall keeps the history; the
-// shares are then scaled by the recent traffic rate.
-// Intervals merge as they age, so their number is logarithmic in the window's length. Not thread-safe.
+// No window is a constant in seconds. The curve's shape comes from the time since the last significant change
+// in the shares of the traffic, and its scale from the time since the last change in the request rate. So a
+// burst or a stall keeps the shape. The long window is a multiple of idle_age.
+// Intervals merge as they age, so their number is logarithmic in the long window's length. Not thread-safe.
 #pragma once
 
 #include <array>
 #include <cstdint>
+#include <optional>
 #include <vector>
 
+#include "market/curve/change_test.h"
 #include "market/curve/miss_curve.h"
-#include "market/curve/reuse_counts.h"
 #include "market/curve/shadow_queue.h"
 
 namespace memtide {
@@ -22,41 +22,64 @@ class ReuseHistory {
   explicit ReuseHistory(uint64_t tenant_bytes) : tenant_bytes_(tenant_bytes) {}
 
   // Appends the interval of `seconds` that has just ended. `queue` produced `counts`.
-  void add_interval(const ReuseCounts& counts, double get_count, double seconds, const ShadowQueue& queue);
+  void add_interval(const ReuseCounts& counts, double get_count, double seconds, Duration idle_age,
+                    const ShadowQueue& queue);
+  // Requires an interval. The curve lacks the idle times of the items.
   MissCurve build_curve() const;
+  // The queue's head generation when the request rate last fell.
+  uint32_t get_pause_generation() const { return pause_generation_; }
 
  private:
-  // Changes are detected in these series: new keys, cold misses, and the reuses of each octave.
+  // Changes of the shape are detected in these series: new keys, cold misses, and the reuses of each octave.
   static constexpr size_t kNewKeySeries = 0;
   static constexpr size_t kColdMissSeries = 1;
-  static constexpr size_t kSeriesCount = 2 + kOctaveCount;
-  using SeriesCounts = std::array<double, kSeriesCount>;
+  static constexpr size_t kFirstOctaveSeries = 2;
+  static constexpr size_t kSeriesCount = kFirstOctaveSeries + 1 + ((kBucketCount - 2) / kBucketsPerOctave);
 
-  struct Interval {
-    ReuseCounts counts;
-    SeriesCounts series{};
+  struct Totals {
+    std::array<double, kSeriesCount> series{};  // In samples.
+    double sampled_traffic = 0;
+    double traffic = 0;  // Gets and new keys.
     double get_count = 0;
     double seconds = 0;
-    uint32_t first_generation = 0;
-    double observed_bytes = 0;  // At its start: the bytes accessed since the last surge began.
 
-    double get_traffic() const { return get_count + counts.new_keys; }
-    // Appends `later`.
-    Interval& operator+=(const Interval& later);
+    Totals& operator+=(const Totals& other);
+  };
+  struct Interval {
+    ReuseCounts counts;
+    Totals totals;
+    uint32_t first_generation = 0;
+    double frontier_bytes = 0;  // At its start.
+  };
+  struct Split {
+    size_t index = 0;  // Of the first interval after the change.
+    Totals before;
+    Totals after;
   };
 
-  void merge_old_intervals();
-  // Recent gets and new keys per second.
-  double estimate_traffic_rate() const;
-  // Erases the intervals before the most significant change, if there is one. Detects a surge's start.
-  void erase_before_change(const ShadowQueue& queue);
+  Totals sum_totals(size_t first_index) const;
+  // The split of the intervals from `first_index` on that `score_split` rates highest, if that is
+  // significant.
+  template <typename ScoreSplit>
+  std::optional<Split> find_change(size_t first_index, const ScoreSplit& score_split) const;
+  void detect_shape_change(const ShadowQueue& queue);
+  void detect_rate_change(const ShadowQueue& queue);
+  void start_surge(const ShadowQueue& queue);
+  void compact_intervals(double max_seconds);
 
-  const uint64_t tenant_bytes_;
+  uint64_t tenant_bytes_;
   std::vector<Interval> intervals_;  // Oldest first.
+  // The first interval after the latest change. The second index is never below the first.
+  size_t shape_change_index_ = 0;
+  size_t rate_change_index_ = 0;
   double sampling_rate_ = 1;
-  uint32_t surge_generation_ = 0;  // The queue's head generation when the last surge began.
-  uint32_t next_generation_ = 0;   // The same, and the observed bytes, at the end of the last interval.
-  double observed_bytes_ = 0;
+  uint32_t next_generation_ = 0;  // The queue's head generation at the end of the last interval.
+  EventCount pause_;              // The traffic and the seconds from the last fall of the rate until it rose.
+  uint32_t pause_generation_ = 0;
+  uint32_t surge_generation_ = 0;
+  double surge_seconds_ = 0;
+  double surge_stored_bytes_ = 0;
+  double frontier_bytes_ = 0;
 };
 
 }  // namespace memtide

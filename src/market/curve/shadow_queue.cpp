@@ -2,20 +2,25 @@
 
 #include <algorithm>
 #include <cmath>
+#include <numbers>
 
 namespace memtide {
 namespace {
 
-// The head generation closes at this share of the tenant's size: half of the unmeasured bucket 0.
-constexpr double kHeadGenerationShare = 1.0 / 64;
-// A merged generation spans at most this share of its distance from the head.
-constexpr double kMergedGenerationShare = 0.05;
+// A generation spans at most half of a bucket: of bucket 0 at the head, and otherwise as a share of its
+// distance.
+constexpr double kHeadGenerationShare = kFirstBucketLimit / 2;
+constexpr double kMergedGenerationShare = std::numbers::ln2 / kBucketsPerOctave / 2;
+
+// These bound the table's memory and time. They change the precision of a curve, and not its expectation.
 // Beyond the event budget, at most this share of the key limit is spent on one tenant size.
 constexpr double kKeyShareOfTenantSize = 0.25;
 // A sweep of a full table leaves this share of the key limit.
 constexpr double kKeyShareAfterSweep = 0.875;
 constexpr size_t kMinEventsPerSweep = 256;
 constexpr size_t kMinKeysForMeanSize = 32;
+
+double get_reach_factor() { return get_bucket_limit(kBucketCount - 1); }
 
 bool has_expired(UnixSeconds expiry, UnixSeconds now) { return expiry != 0 && expiry <= now; }
 
@@ -41,12 +46,19 @@ void ShadowQueue::apply_event(const KeyEvent& event, UnixSeconds now, ReuseCount
   if (const auto found = entries_.find(key); found != entries_.end()) {
     Entry& entry = found->second;
     const Position position = find_position(entry.generation);
-    if (event.kind == kHit || event.kind == kMiss) count_get(event, entry, position, now, counts);
-    // A miss leaves the key where it is: it enters the cache with the store that follows.
-    if (event.kind != kMiss) {
-      generations_[position.generation_index].sampled_bytes -= std::exchange(entry.item_bytes, 0);
+    Generation& generation = generations_[position.generation_index];
+    const bool is_valid = entry.item_bytes > 0 && !has_expired(entry.expiry, now);
+    if (event.kind == kMiss && !is_valid) {
+      counts.invalidated_misses += sample_weight_;
+    } else if (event.kind == kHit || event.kind == kMiss) {
+      count_reuse(estimate_distance(event, entry, generation, position.newer_bytes),
+                  is_older(entry.generation, pause_generation_), counts);
     }
-    if (is_resident) move_to_head(event, entry);
+    const uint32_t old_bytes = std::exchange(entry.item_bytes, 0);
+    generation.sampled_bytes -= old_bytes;
+    if (is_resident) move_to_head(event.item_bytes, event.expiry, entry);
+    // A larger cache would have hit, whether or not a store follows.
+    if (event.kind == kMiss && is_valid) move_to_head(old_bytes, entry.expiry, entry);
   } else {
     if (event.kind == kMiss) counts.cold_misses += sample_weight_;
     if (event.kind == kStore) {
@@ -56,10 +68,12 @@ void ShadowQueue::apply_event(const KeyEvent& event, UnixSeconds now, ReuseCount
     if (event.kind == kHit) {
       // The key is older than all that the queue holds.
       const Position oldest = find_position(generations_.front().first_number);
-      count_reuse(static_cast<double>(oldest.newer_bytes + generations_.front().sampled_bytes), counts);
+      count_reuse(static_cast<double>(oldest.newer_bytes + generations_.front().sampled_bytes), false,
+                  counts);
     }
-    if (is_resident) move_to_head(event, entries_[key]);
+    if (is_resident) move_to_head(event.item_bytes, event.expiry, entries_[key]);
   }
+  if (event.kind == kStore) counts.stored_bytes += sample_weight_ * static_cast<float>(event.item_bytes);
   if (--events_until_sweep_ == 0 || entries_.size() >= key_limit_) sweep_entries(now);
 }
 
@@ -68,6 +82,26 @@ void ShadowQueue::clear() {
   generations_ = {{get_head_generation() + 1, 0}};
   events_until_sweep_ = kMinEventsPerSweep;
   set_sampling_rate(1);
+}
+
+void ShadowQueue::record_time(TimePoint now) {
+  for (auto generation = generations_.rbegin();
+       generation != generations_.rend() && generation->last_use_time > now; ++generation) {
+    generation->last_use_time = now;
+  }
+}
+
+void ShadowQueue::measure_idle_times(TimePoint now, Duration idle_age, MissCurve& curve) const {
+  size_t bucket = 0;
+  double newer_bytes = 0;
+  for (size_t index = generations_.size(); index-- > 0;) {
+    const Duration idle_time = now - generations_[index].last_use_time;
+    if (idle_time >= idle_age) curve.active_bytes = std::min(curve.active_bytes, newer_bytes);
+    newer_bytes += static_cast<double>(generations_[index].sampled_bytes) * sample_weight_;
+    // Items that the sample's error puts beyond the queue count as its oldest ones.
+    for (; bucket < kBucketCount && (index == 0 || curve.get_bucket_start(bucket) < newer_bytes); ++bucket)
+      curve.idle_seconds[bucket] = static_cast<float>(to_seconds(idle_time));
+  }
 }
 
 double ShadowQueue::get_bytes_since(uint32_t number) const {
@@ -103,33 +137,31 @@ void ShadowQueue::count_event(UnixSeconds now) {
   events_until_sweep_ = std::min(events_until_sweep_, kMinEventsPerSweep);
 }
 
-void ShadowQueue::count_reuse(double sampled_distance, ReuseCounts& counts) const {
+void ShadowQueue::count_reuse(double sampled_distance, bool is_return, ReuseCounts& counts) const {
   const double distance = sampled_distance * sample_weight_;
   const size_t bucket = find_bucket(distance / tenant_bytes_);
   if (bucket == kBucketCount) {
     counts.cold_misses += sample_weight_;
   } else if (bucket > 0) {
     counts.reuses[bucket] += sample_weight_;
+    if (is_return) counts.returns[bucket] += sample_weight_;
     counts.max_reuse_bytes = std::max(counts.max_reuse_bytes, static_cast<float>(distance));
   }
 }
 
-void ShadowQueue::count_get(const KeyEvent& event, const Entry& entry, Position position, UnixSeconds now,
-                            ReuseCounts& counts) const {
-  if (event.kind == KeyEvent::Kind::kMiss && (entry.item_bytes == 0 || has_expired(entry.expiry, now))) {
-    counts.invalidated_misses += sample_weight_;
-    return;
-  }
+double ShadowQueue::estimate_distance(const KeyEvent& event, const Entry& entry, const Generation& generation,
+                                      uint64_t newer_bytes) {
   // The order within a generation is unknown. Hash bits spread its keys evenly over it.
   const double share = (static_cast<uint8_t>((event.hash >> 24) + entry.generation) + 0.5) / 256;
-  const auto generation_bytes = static_cast<double>(generations_[position.generation_index].sampled_bytes);
-  count_reuse(static_cast<double>(position.newer_bytes) + share * generation_bytes, counts);
+  return static_cast<double>(newer_bytes) + std::lerp(static_cast<double>(entry.item_bytes),
+                                                      static_cast<double>(generation.sampled_bytes), share);
 }
 
-void ShadowQueue::move_to_head(const KeyEvent& event, Entry& entry) {
+void ShadowQueue::move_to_head(uint32_t item_bytes, UnixSeconds expiry, Entry& entry) {
   Generation& head = generations_.back();
-  entry = {head.first_number, event.item_bytes, event.expiry};
-  head.sampled_bytes += event.item_bytes;
+  entry = {head.first_number, item_bytes, expiry};
+  head.sampled_bytes += item_bytes;
+  head.last_use_time = TimePoint::max();
   if (static_cast<double>(head.sampled_bytes) * sample_weight_ >= tenant_bytes_ * kHeadGenerationShare) {
     start_generation();
   }
@@ -151,7 +183,7 @@ void ShadowQueue::start_generation() {
     Generation& newer = generations_[target];
     const uint64_t merged_bytes = older.sampled_bytes + newer.sampled_bytes;
     if (static_cast<double>(merged_bytes) <= std::max(min_span, newer_bytes * kMergedGenerationShare)) {
-      newer = {older.first_number, merged_bytes};
+      newer = {older.first_number, merged_bytes, newer.last_use_time};
     } else {
       newer_bytes += static_cast<double>(newer.sampled_bytes);
       generations_[--target] = older;
@@ -162,7 +194,7 @@ void ShadowQueue::start_generation() {
 }
 
 uint32_t ShadowQueue::find_oldest_reachable_generation() const {
-  const double reach = kReachFactor * tenant_bytes_ / sample_weight_;
+  const double reach = get_reach_factor() * tenant_bytes_ / sample_weight_;
   size_t index = generations_.size() - 1;
   for (double distance = 0; index > 0; --index) {
     distance += static_cast<double>(generations_[index].sampled_bytes);
@@ -193,10 +225,10 @@ void ShadowQueue::sweep_entries(UnixSeconds now) {
     rate *= key_limit * kKeyShareAfterSweep / kept_count;
   }
   if (live_count >= kMinKeysForMeanSize) {
-    const double items_per_tenant_size = tenant_bytes_ * static_cast<double>(live_count) / live_bytes;
+    items_per_tenant_size_ = tenant_bytes_ * static_cast<double>(live_count) / live_bytes;
     // The rate cannot rise in place, since the added keys would look cold. Restart if items have grown much.
-    if (4 * rate < std::min(1.0, key_limit / (kReachFactor * items_per_tenant_size))) return clear();
-    if (is_over_budget_) rate = std::min(rate, key_limit * kKeyShareOfTenantSize / items_per_tenant_size);
+    if (4 * rate < std::min(1.0, key_limit / (get_reach_factor() * items_per_tenant_size_))) return clear();
+    if (is_over_budget_) rate = std::min(rate, key_limit * kKeyShareOfTenantSize / items_per_tenant_size_);
   }
   set_sampling_rate(rate);
 

@@ -1,9 +1,10 @@
 // A hash-sampled, byte-weighted recency queue of a tenant's keys, both resident and evicted.
 //
 // Recency is approximate. Each key records the generation of its last access, and each generation the bytes
-// of its keys, so an access costs one hash lookup and no list update. Old generations are merged so that
-// none spans more than a few percent of its distance from the head. The sampling rate falls as needed to
-// keep the key count within its limit, and further once the events cost measurable time. Not thread-safe.
+// of its keys and the time of its last access, so an access costs one hash lookup and no list update. Old
+// generations are merged so that none spans more than a few percent of its distance from the head. The
+// sampling rate falls as needed to keep the key count within its limit, and further once the events cost
+// measurable time. Not thread-safe.
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
@@ -14,7 +15,7 @@
 #include <vector>
 
 #include "market/curve/key_event.h"
-#include "market/curve/reuse_counts.h"
+#include "market/curve/miss_curve.h"
 
 namespace memtide {
 
@@ -29,6 +30,10 @@ class ShadowQueue {
   void apply_event(const KeyEvent& event, UnixSeconds now, ReuseCounts& counts);
   // Removes all keys. Generation numbers keep increasing.
   void clear();
+  // Dates the accesses since the previous call at `now`. So no item appears older than it is.
+  void record_time(TimePoint now);
+  // Reuses of keys from generations before `number` count as returns.
+  void set_pause_generation(uint32_t number) { pause_generation_ = number; }
 
   // A key is in the sample if get_sample_bits(hash) is below the threshold.
   uint32_t get_threshold() const { return threshold_; }
@@ -36,6 +41,10 @@ class ShadowQueue {
   uint32_t get_head_generation() const { return generations_.back().first_number; }
   // The estimated bytes of all keys, sampled or not, accessed in generation `number` or later.
   double get_bytes_since(uint32_t number) const;
+  // Sets the curve's idle_seconds and active_bytes. Requires record_time(now).
+  void measure_idle_times(TimePoint now, Duration idle_age, MissCurve& curve) const;
+  // At the mean item size of the last sweep, or 0 before there was one.
+  double get_items_per_tenant_size() const { return items_per_tenant_size_; }
   size_t get_memory_bytes() const;
 
  private:
@@ -50,6 +59,7 @@ class ShadowQueue {
   struct Generation {
     uint32_t first_number;
     uint64_t sampled_bytes;
+    TimePoint last_use_time = TimePoint::max();  // The default stands for the next record_time.
   };
   struct Position {
     size_t generation_index;
@@ -58,10 +68,10 @@ class ShadowQueue {
 
   Position find_position(uint32_t number) const;
   void count_event(UnixSeconds now);
-  void count_reuse(double sampled_distance, ReuseCounts& counts) const;
-  void count_get(const KeyEvent& event, const Entry& entry, Position position, UnixSeconds now,
-                 ReuseCounts& counts) const;
-  void move_to_head(const KeyEvent& event, Entry& entry);
+  void count_reuse(double sampled_distance, bool is_return, ReuseCounts& counts) const;
+  static double estimate_distance(const KeyEvent& event, const Entry& entry, const Generation& generation,
+                                  uint64_t newer_bytes);
+  void move_to_head(uint32_t item_bytes, UnixSeconds expiry, Entry& entry);
   void invalidate_entry(Entry& entry);
   void start_generation();
   // Invalidates expired keys, adapts the sampling rate and erases the keys that no longer belong.
@@ -69,9 +79,9 @@ class ShadowQueue {
   uint32_t find_oldest_reachable_generation() const;
   void set_sampling_rate(double rate);
 
-  const double tenant_bytes_;
-  const size_t key_limit_;
-  const size_t events_per_second_budget_;
+  double tenant_bytes_;
+  size_t key_limit_;
+  size_t events_per_second_budget_;
   UnixSeconds current_second_ = 0;
   size_t current_second_event_count_ = 0;
   bool is_over_budget_ = false;  // In any second so far.
@@ -79,6 +89,8 @@ class ShadowQueue {
   float sample_weight_ = 1;  // The inverse of the sampling rate.
   absl::flat_hash_map<Key, Entry> entries_;
   std::vector<Generation> generations_;  // Oldest first. Never empty.
+  uint32_t pause_generation_ = 0;
+  double items_per_tenant_size_ = 0;
   size_t events_until_sweep_;
 };
 

@@ -18,9 +18,10 @@ struct TenantReport {
 };
 
 inline TenantReport make_tenant_report(CurveEstimator& estimator, const CacheCounters& counters,
-                                       const CacheUsage& usage, uint32_t page_limit, TimePoint now) {
+                                       const CacheUsage& usage, uint32_t page_limit, Duration idle_age,
+                                       TimePoint now) {
   const uint64_t get_count = counters[Counter::kGetHits] + counters[Counter::kGetMisses];
-  return {estimator.estimate_curve(now, get_count), counters, usage, page_limit};
+  return {estimator.estimate_curve(now, get_count, idle_age), counters, usage, page_limit};
 }
 
 }  // namespace memtide

@@ -1,3 +1,3 @@
 memtide_add_library(market_valuation
-  SOURCES credit.cpp curve_valuation.cpp fill_rate_estimator.cpp price_schedule.cpp tenant_account.cpp
+  SOURCES fill_rate_estimator.cpp measured_prices.cpp price_schedule.cpp tenant_account.cpp valuation.cpp
   DEPENDS memtide_cluster_core memtide_market_curve)

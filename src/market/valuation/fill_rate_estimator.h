@@ -2,29 +2,36 @@
 // Not thread-safe.
 #pragma once
 
+#include <chrono>
 #include <cstdint>
 
 #include "market/curve/tenant_report.h"
 
 namespace memtide {
 
+// The longest that pages normally take to arrive: a recall's notice and a report interval. It is the market's
+// only unit of time besides idle_age, and belongs to the lease protocol rather than to a workload.
+inline constexpr Duration kLeadTime = std::chrono::milliseconds(500);
+
 // The mean size of a live record. Never 0.
 double compute_item_bytes(const CacheUsage& usage);
 
 class FillRateEstimator {
  public:
-  // Accounts for the `seconds` from `previous` to `report`. Returns the growth in that time, in bytes.
-  double record_interval(const TenantReport& previous, const TenantReport& report, double seconds,
-                         uint32_t page_bytes);
+  // Accounts for the `seconds` from `previous` to `report`.
+  void record_interval(const TenantReport& previous, const TenantReport& report, double seconds,
+                       uint32_t page_bytes);
 
-  double get_bytes_per_second() const { return bytes_per_second_; }
-  // Decays within seconds.
-  double get_peak_bytes_per_second() const { return peak_bytes_per_second_; }
+  // The growth to expect within kLeadTime.
+  double get_lead_bytes() const { return bytes_per_second_ * to_seconds(kLeadTime); }
+  bool is_growing() const { return is_growing_; }  // In the last interval.
+  double get_total_growth_bytes() const { return total_growth_bytes_; }
 
  private:
   double written_bytes_mark_ = 0;
   double bytes_per_second_ = 0;
-  double peak_bytes_per_second_ = 0;
+  double total_growth_bytes_ = 0;
+  bool is_growing_ = false;
 };
 
 }  // namespace memtide

@@ -1,30 +1,26 @@
-// Alternatives of the market policy. The server uses the defaults. The simulator selects the others, whose
-// results are in journal/market.md.
+// Switches for the market's rules. The server uses the defaults. The simulator turns off one rule at a time,
+// and journal/scale-free-market.md has what each gains.
 #pragma once
-
-#include <cstdint>
 
 namespace memtide {
 
-enum class LenderSelection : uint8_t {
-  kSticky,    // A current lender if one is about as cheap as any, else the better of two random ones.
-  kSampled,   // The same without the preference. Sends a fifth more messages for no gain.
-  kCheapest,  // Always the best offer known. Sends a tenth more messages for no gain.
-};
-
 struct MarketOptions {
-  // Borrow idle memory before a gain is measured. Saves a loop one pass of misses.
+  // Take idle memory before a gain is measured.
   bool uses_credit = true;
   // Extend the curve to the distances that a surge has not reached yet.
   bool extrapolates_curve = true;
-  LenderSelection lender_selection = LenderSelection::kSticky;
+  // Price pages by the reuses that followed earlier pauses.
+  bool values_returns = true;
+  // Price live items by their idle time.
+  bool values_idle_time = true;
+  // Make a buyer pay for the one-off misses of the seller.
+  bool charges_refill = true;
   // Ignore some of the offers that many other servers know too.
   bool thins_offers = true;
+  // Worsen the offer of a lender that gets many requests.
+  bool sheds_requests = true;
   // A page moves only if the gain exceeds the loss by this factor, beyond the error of both estimates.
-  double margin = 1.25;
-  // The margin rises to this for pages that take minutes to pay back, since a wrong move takes as long to
-  // undo.
-  double slow_margin = 1.75;
+  double margin = 1.5;
 };
 
 }  // namespace memtide

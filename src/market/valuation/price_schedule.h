@@ -1,19 +1,13 @@
-// A price for each page that a tenant could hold, as a non-increasing step function of the page's position:
-// position 0 is the most valuable page. Prices are weighted hits per second per page.
-// Not thread-safe.
+// A price for each page that a tenant could hold, as a step function of the page's position: position 0 is
+// the most valuable page. No member of the price rises with the position. Not thread-safe.
 #pragma once
 
 #include <cstdint>
-#include <limits>
 #include <vector>
 
-namespace memtide {
+#include "market/valuation/price.h"
 
-// Pages below this price earn no measurable hits. Credit is priced within this range.
-inline constexpr float kIdlePrice = 1e-6F;
-// The ask for pages under an operator's reservation. It exceeds any bid.
-inline constexpr float kReservedPrice = 1e30F;
-inline constexpr float kInfinitePrice = std::numeric_limits<float>::infinity();
+namespace memtide {
 
 class PriceSchedule {
  public:
@@ -21,37 +15,32 @@ class PriceSchedule {
   struct Step {
     uint32_t first_page;
     uint32_t end_page;
-    float price;
+    Price price;
   };
 
-  // Extends the schedule to `end_page`. Lowers `price` to the last step's, and ignores a step that is empty
-  // or has no positive price, so any input keeps the invariant.
-  void append_step(uint32_t end_page, float price);
+  // Extends the schedule to `end_page`. Lowers `price` to the last step's, and ignores a step that has no
+  // positions or the class kEmpty, so any input keeps the invariant.
+  void append_step(uint32_t end_page, Price price);
+  // Raises each position to at least its price in `other`.
+  void raise_prices(const PriceSchedule& other);
   // Raises the positions below `end_page` to at least `price`.
-  void raise_prices(uint32_t end_page, float price);
-  // Sets the price of `end_page` and all later positions to 0.
+  void raise_prices(uint32_t end_page, const Price& price);
+  // Makes `end_page` and all later positions empty.
   void truncate_prices(uint32_t end_page);
 
-  // Beyond the last step this is an unbounded step with price 0.
+  // Beyond the last step this is an unbounded step of the class kEmpty.
   Step find_step(uint32_t position) const;
-  float get_price(uint32_t position) const { return find_step(position).price; }
+  Price get_price(uint32_t position) const { return find_step(position).price; }
   // The number of positions whose price is above `price`.
-  uint32_t count_pages_above(float price) const;
+  uint32_t count_pages_above(const Price& price) const;
   // The highest mean price of any run of positions from `position` on, if `extra_pages` without a price count
   // towards the mean.
-  float compute_best_mean_price(uint32_t position, uint32_t extra_pages) const;
+  Price compute_best_mean_price(uint32_t position, uint32_t extra_pages) const;
   const std::vector<Step>& get_steps() const { return steps_; }
-
- private:
   uint32_t get_end_page() const { return steps_.empty() ? 0 : steps_.back().end_page; }
 
+ private:
   std::vector<Step> steps_;
-};
-
-// A tenant buys a page below its bid and sells one above its ask. No ask is below the bid at its position.
-struct Valuation {
-  PriceSchedule bids;
-  PriceSchedule asks;
 };
 
 }  // namespace memtide

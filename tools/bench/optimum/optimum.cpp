@@ -111,6 +111,10 @@ TenantResult count_misses(const Workload& workload, const Tenant& tenant,
 
 }  // namespace
 
+TenantResult replay_static_tenant(const Workload& workload, const Tenant& tenant) {
+  return count_misses(workload, tenant, std::vector(workload.phases.size(), tenant.size_bytes));
+}
+
 SystemResult compute_optimum(const Workload& workload, unsigned thread_count) {
   const size_t tenant_count = workload.tenants.size();
   std::vector<std::vector<UtilityCurve>> utility(tenant_count);

@@ -10,4 +10,7 @@ namespace memtide::bench {
 // Replays every tenant's requests twice: for its exact hit curves, then under the chosen allocations.
 SystemResult compute_optimum(const Workload& workload, unsigned thread_count);
 
+// The same LRU cache at the tenant's own size.
+TenantResult replay_static_tenant(const Workload& workload, const Tenant& tenant);
+
 }  // namespace memtide::bench

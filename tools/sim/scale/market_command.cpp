@@ -81,10 +81,20 @@ void add_choice(CLI::App& command, const std::string& name, Enum& value, const s
 
 }  // namespace
 
+void add_market_options(CLI::App& command, MarketOptions& market) {
+  command.add_flag("!--no-credit", market.uses_credit, "Wait for measured gain before borrowing");
+  command.add_flag("!--no-extrapolation", market.extrapolates_curve, "Bid from measured reuses only");
+  command.add_flag("!--no-returns", market.values_returns, "Ignore the reuses that followed earlier pauses");
+  command.add_flag("!--no-idle-time", market.values_idle_time, "Ignore the idle time of live items");
+  command.add_flag("!--no-refill-cost", market.charges_refill, "Ignore the one-off cost of taking a page");
+  command.add_flag("!--no-thinning", market.thins_offers, "Pursue every offer");
+  command.add_flag("!--no-shedding", market.sheds_requests, "Keep the offer of a lender with many requests");
+  command.add_option("--margin", market.margin, "Least ratio of gain to loss")->check(CLI::Range(1.0, 100.0));
+}
+
 void add_market_command(CLI::App& app) {
   const auto options = std::make_shared<CommandOptions>();
   ScenarioOptions& scenario = options->scenario;
-  MarketOptions& market = options->fleet.market;
 
   CLI::App& command =
       *app.add_subcommand("market", "Compare the market with a central allocator in a mass spike");
@@ -101,16 +111,7 @@ void add_market_command(CLI::App& app) {
   command.add_option("--seed", scenario.seed, "Random seed");
   add_choice(command, "--trading", options->fleet.mode, "Trading mode",
              {{"fleet", TradingMode::kFleet}, {"local", TradingMode::kLocal}, {"off", TradingMode::kOff}});
-  command.add_flag("!--no-credit", market.uses_credit, "Wait for measured gain before borrowing");
-  command.add_flag("!--no-extrapolation", market.extrapolates_curve, "Bid from measured reuses only");
-  command.add_flag("!--no-thinning", market.thins_offers, "Pursue every offer");
-  add_choice(command, "--lenders", market.lender_selection, "Lender selection",
-             {{"sticky", LenderSelection::kSticky},
-              {"sampled", LenderSelection::kSampled},
-              {"cheapest", LenderSelection::kCheapest}});
-  command.add_option("--margin", market.margin, "Least ratio of gain to loss")->check(CLI::Range(1.0, 100.0));
-  command.add_option("--slow-margin", market.slow_margin, "The same for pages that take minutes to pay back")
-      ->check(CLI::Range(1.0, 100.0));
+  add_market_options(command, options->fleet.market);
   command.add_option("--shadow-keys", options->shadow_key_limit, "Keys in each shadow queue")
       ->check(CLI::Range(1024, 1 << 20));
   command.add_option("--threads", options->fleet.thread_count, "Threads")->check(CLI::Range(1, 1024));

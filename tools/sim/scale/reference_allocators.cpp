@@ -99,7 +99,7 @@ RunResult run_reference_allocator(const Scenario& scenario, ReferenceAllocator a
     for (Holder& holder : holders) holder.cache.advance_to(second + 1);
   }
   for (const Holder& holder : holders)
-    result.add_tenant(holder.cache.get_totals().spike_period_misses, holder.flow);
+    result.add_tenant({holder.cache.get_totals().spike_period_misses}, holder.flow);
   return result;
 }
 

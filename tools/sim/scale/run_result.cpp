@@ -21,8 +21,8 @@ double PageFlow::get_reversed_pages() const {
   return earlier_reversed_pages_ + std::min(minute_gained_pages_, minute_lost_pages_);
 }
 
-void RunResult::add_tenant(double tenant_misses, const PageFlow& flow) {
-  misses += tenant_misses;
+void RunResult::add_tenant(const TenantOutcome& outcome, const PageFlow& flow) {
+  misses += outcome.misses;
   moved_pages += flow.get_gained_pages();
   net_pages += std::max(0.0, flow.get_net_pages());
   reversed_pages += flow.get_reversed_pages();

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <cstdint>
+#include <vector>
 
 namespace memtide::sim::scale {
 
@@ -33,6 +34,15 @@ class PageFlow {
   double earlier_reversed_pages_ = 0;
 };
 
+struct TenantOutcome {
+  double misses = 0;
+  // Those on items that it lost after they had been unused for longer than idle_age, and than any item that
+  // the tenant had read until then.
+  double unforeseen_misses = 0;
+  // Items younger than idle_age that it lost from its own size while a server kept offering idle pages.
+  double misordered_items = 0;
+};
+
 // All figures cover the measured period.
 struct RunResult {
   double misses = 0;
@@ -46,7 +56,9 @@ struct RunResult {
   uint32_t max_lender_count = 0;    // Of one tenant at any time.
   double tracker_seconds = 0;       // Time spent in all trackers and in estimate_curve.
 
-  void add_tenant(double tenant_misses, const PageFlow& flow);
+  std::vector<TenantOutcome> tenants;  // In the order of the model.
+
+  void add_tenant(const TenantOutcome& outcome, const PageFlow& flow);
 };
 
 }  // namespace memtide::sim::scale

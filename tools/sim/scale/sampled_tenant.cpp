@@ -13,6 +13,7 @@ namespace {
 
 constexpr double kWarmUpStepSeconds = 300;
 constexpr uint64_t kSpikeKeyOffset = uint64_t{1} << 40;
+constexpr uint64_t kColdKeyOffset = uint64_t{2} << 40;
 
 }  // namespace
 
@@ -42,6 +43,11 @@ SampledTenant::SampledTenant(const TenantProfile& profile, size_t shadow_key_lim
   samples_.emplace_back(profile.base.keys, sampling_rate_, 0);
   if (profile.spike) samples_.emplace_back(profile.spike->keys, sampling_rate_, kSpikeKeyOffset);
   estimator_.estimate_curve(to_time_point(-kWarmUpSeconds), 0);
+  const double cold_item_count =
+      (double{kTenantPages} * kPageBytes / profile.item_bytes) -
+      profile.base.keys.get_coverage(kWarmUpSeconds * profile.base.gets_per_second).key_count;
+  for (uint64_t key = 0; static_cast<double>(key) < cold_item_count * sampling_rate_; ++key)
+    request_key(kColdKeyOffset + key);
   for (int step = 1; step <= kWarmUpSeconds / kWarmUpStepSeconds; ++step) {
     const double seconds = step * kWarmUpStepSeconds;
     send_requests(samples_.front(), kWarmUpStepSeconds * profile.base.gets_per_second);
@@ -76,7 +82,8 @@ TenantReport SampledTenant::make_report() {
                  kPageLimit);
   usage.item_count = live_bytes / profile_.item_bytes;
   usage.live_bytes = live_bytes;
-  return make_tenant_report(estimator_, counters, usage, kPageLimit, to_time_point(get_seconds()));
+  return make_tenant_report(estimator_, counters, usage, kPageLimit, kDefaultIdleAge,
+                            to_time_point(get_seconds()));
 }
 
 bool SampledTenant::needs_report(double seconds) const {
@@ -87,19 +94,23 @@ bool SampledTenant::needs_report(double seconds) const {
 
 void SampledTenant::send_requests(KeySample& sample, double request_count) {
   if (request_count <= 0) return;
-  const auto sample_space = static_cast<uint64_t>(sampling_rate_ * kSampleSpace);
   // std::poisson_distribution calls lgamma, which writes a global variable.
   const double mean_count = request_count * sample.request_share;
   for (int count = mean_count > 0 ? boost::random::poisson_distribution<>(mean_count)(random_) : 0; count > 0;
        --count) {
     const auto [first_key, key_count] = sample.key_ranges[sample.class_distribution(random_)];
-    const uint64_t bits = hash_integer(first_key + (random_() % key_count), profile_.seed);
-    const uint64_t hash = (bits / kSampleSpace * kSampleSpace) + (hash_integer(bits, 0) % sample_space);
-    // A miss and its fill have the same effect on the curve as a hit.
-    const std::array<KeyEvent, 2> events{
-        {{hash, 0, 0, KeyEvent::Kind::kMiss}, {hash, profile_.item_bytes, 0, KeyEvent::Kind::kStore}}};
-    if (estimator_.is_sampled(hash)) estimator_.record_events(events, 1);
+    request_key(first_key + (random_() % key_count));
   }
+}
+
+void SampledTenant::request_key(uint64_t key) {
+  const auto sample_space = static_cast<uint64_t>(sampling_rate_ * kSampleSpace);
+  const uint64_t bits = hash_integer(key, profile_.seed);
+  const uint64_t hash = (bits / kSampleSpace * kSampleSpace) + (hash_integer(bits, 0) % sample_space);
+  // A miss and its fill have the same effect on the curve as a hit.
+  const std::array<KeyEvent, 2> events{
+      {{hash, 0, 0, KeyEvent::Kind::kMiss}, {hash, profile_.item_bytes, 0, KeyEvent::Kind::kStore}}};
+  if (estimator_.is_sampled(hash)) estimator_.record_events(events, 1);
 }
 
 FleetModel make_fleet_model(const Scenario& scenario, size_t shadow_key_limit) {

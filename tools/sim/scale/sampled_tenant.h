@@ -34,9 +34,10 @@ class SampledTenant final : public TenantModel {
 
   void serve_traffic() override;
   void apply_page_count() override { cache_.set_capacity(get_page_count()); }
-  double get_measured_misses() const override { return cache_.get_totals().spike_period_misses; }
+  TenantOutcome get_outcome() const override { return {cache_.get_totals().spike_period_misses}; }
 
   void send_requests(KeySample& sample, double request_count);
+  void request_key(uint64_t key);
 
   const TenantProfile& profile_;
   const double sampling_rate_;

@@ -68,8 +68,15 @@ void TenantModel::collect_remote_reads(std::map<Incarnation, RemoteReads>& reads
   remote_reads_ = {};
 }
 
-void TenantModel::add_to_result(RunResult& result) const {
-  result.add_tenant(get_measured_misses(), flow_);
+void TenantModel::settle_lost_items(bool had_idle_offer) {
+  if (had_idle_offer) misordered_item_count_ += lost_item_count_;
+  lost_item_count_ = 0;
+}
+
+void TenantModel::add_to_result(size_t tenant_index, RunResult& result) const {
+  TenantOutcome& outcome = result.tenants[tenant_index] = get_outcome();
+  outcome.misordered_items = static_cast<double>(misordered_item_count_);
+  result.add_tenant(outcome, flow_);
   result.max_lender_count = std::max(result.max_lender_count, max_lender_count_);
 }
 

@@ -40,7 +40,9 @@ class TenantModel {
 
   // Adds the remote hits since the previous call. Each remote page has an equal share.
   void collect_remote_reads(std::map<Incarnation, RemoteReads>& reads_by_lender);
-  void add_to_result(RunResult& result) const;
+  // The young items lost since the previous call count as misordered if `had_idle_offer`.
+  void settle_lost_items(bool had_idle_offer);
+  void add_to_result(size_t tenant_index, RunResult& result) const;
 
  protected:
   double get_seconds() const { return seconds_; }
@@ -50,13 +52,14 @@ class TenantModel {
     ++remote_reads_.count;
     remote_reads_.bytes += item_bytes;
   }
+  void record_lost_item() { ++lost_item_count_; }
   // Sets the page counts. The free pages are remote as far as possible.
   CacheUsage make_usage(uint32_t free_pages, uint32_t page_limit) const;
 
  private:
   virtual void serve_traffic() = 0;  // Up to get_seconds().
   virtual void apply_page_count() = 0;
-  virtual double get_measured_misses() const = 0;
+  virtual TenantOutcome get_outcome() const = 0;
 
   void apply_page_change(ptrdiff_t page_delta);
 
@@ -66,6 +69,8 @@ class TenantModel {
   uint32_t page_count_ = 0;
   uint32_t max_lender_count_ = 0;
   RemoteReads remote_reads_;
+  uint64_t lost_item_count_ = 0;
+  uint64_t misordered_item_count_ = 0;
   PageFlow flow_;
 };
 

@@ -27,6 +27,10 @@ constexpr uint64_t kStepsPerLinkCheck = kStepsPerSecond / 2;
 // Reads queue at a link that is utilized more than this.
 constexpr double kFullUtilization = 0.9;
 
+// An offer is known to all once it has had this many idle pages for this many seconds.
+constexpr uint32_t kKnownOfferPages = 8;
+constexpr uint32_t kKnownOfferSeconds = 4;
+
 struct Message {
   uint32_t destination = 0;
   bool is_gossip = false;
@@ -47,6 +51,10 @@ class ScaleServer {
   void run_step(double seconds);
   // Called after each whole second.
   void sample_counters(double seconds);
+  bool has_known_idle_offer() const { return idle_offer_seconds_ >= kKnownOfferSeconds; }
+  void settle_lost_items(bool had_idle_offer) {
+    for (auto& [id, tenant] : tenants_) tenant->settle_lost_items(had_idle_offer);
+  }
   void collect_remote_reads(std::map<Incarnation, RemoteReads>& reads_by_lender);
   // The `reads` of this server's borrowers count as misses beyond `capacity_bytes`.
   void apply_link_limit(const RemoteReads& reads, double capacity_bytes);
@@ -92,6 +100,8 @@ class ScaleServer {
   Incarnation incarnation_ = 0;
   std::unique_ptr<Tracker> tracker_;
   std::map<TenantId, std::unique_ptr<TenantModel>> tenants_;
+  std::map<TenantId, size_t> tenant_indexes_;  // In the model.
+  uint32_t idle_offer_seconds_ = 0;
   double seconds_ = 0;
   double report_seconds_ = 0;
   TrackerCounters counters_;  // At the last sample.
@@ -155,7 +165,9 @@ void ScaleServer::tick_tracker() {
 }
 
 void ScaleServer::sample_counters(double seconds) {
-  const TrackerCounters old = std::exchange(counters_, tracker_->get_status(get_time()).counters);
+  const StatusSnapshot status = tracker_->get_status(get_time());
+  idle_offer_seconds_ = status.supply.idle_pages >= kKnownOfferPages ? idle_offer_seconds_ + 1 : 0;
+  const TrackerCounters old = std::exchange(counters_, status.counters);
   if (seconds <= model_.measure_start_seconds) return;
   const auto get_increase = [&](uint64_t TrackerCounters::* counter) {
     return static_cast<double>(counters_.*counter - old.*counter);
@@ -182,7 +194,7 @@ void ScaleServer::apply_link_limit(const RemoteReads& reads, double capacity_byt
 }
 
 void ScaleServer::add_to_result(RunResult& result) {
-  for (auto& [id, tenant] : tenants_) get_advanced_tenant(id).add_to_result(result);
+  for (auto& [id, tenant] : tenants_) get_advanced_tenant(id).add_to_result(tenant_indexes_.at(id), result);
   result.misses += result_.misses;
   result.messages += result_.messages;
   result.requests += result_.requests;
@@ -205,7 +217,8 @@ void ScaleServer::apply_effects() {
 
 void ScaleServer::apply_effect(effect::StartTenant& start) {
   const PageFlow flow(model_.measure_start_seconds, model_.end_seconds);
-  tenants_[start.tenant] = model_.tenants[std::stoul(start.settings.name)].make_model(flow);
+  const size_t index = tenant_indexes_[start.tenant] = std::stoul(start.settings.name);
+  tenants_[start.tenant] = model_.tenants[index].make_model(flow);
   tenants_[start.tenant]->add_local_pages(start.pages);
 }
 
@@ -248,7 +261,11 @@ RunResult run_tracker_fleet(const FleetModel& model, const FleetOptions& options
         servers[message.destination]->inbox.push_back(std::move(message));
       server->outbox.clear();
     }
-    if (step % kStepsPerSecond == 0) options.report_progress(get_seconds());
+    if (step % kStepsPerSecond == 0) {
+      const bool has_idle_offer = std::ranges::any_of(servers, &ScaleServer::has_known_idle_offer);
+      for (const auto& server : servers) server->settle_lost_items(has_idle_offer);
+      options.report_progress(get_seconds());
+    }
     ++step;
     next_index = 0;
   });
@@ -268,6 +285,7 @@ RunResult run_tracker_fleet(const FleetModel& model, const FleetOptions& options
   }
 
   RunResult result;
+  result.tenants.resize(model.tenants.size());
   for (const auto& server : servers) server->add_to_result(result);
   return result;
 }

@@ -24,11 +24,6 @@ struct CommandOptions {
 void run_workload_command(CommandOptions options) {
   const Result<bench::Workload> workload = bench::load_workload(options.path, options.workload);
   if (!workload) throw CLI::ValidationError("workload", workload.error());
-  for (const bench::Tenant& tenant : workload->tenants) {
-    if (std::ranges::max(tenant.sources, {}, &bench::Source::ttl_seconds).ttl_seconds == 0) continue;
-    throw CLI::ValidationError("workload",
-                               fmt::format("tenant '{}' has a ttl, which is not simulated", tenant.name));
-  }
   const FleetModel model = make_fleet_model(*workload, options.overhead_pages);
   options.fleet.report_progress = make_progress_printer(model.end_seconds);
   nlohmann::ordered_json rows;
@@ -56,7 +51,9 @@ void add_workload_command(CLI::App& app) {
   command.add_option("workload", options->path, "Workload file")->required();
   command.add_option("--trace-directory", options->workload.trace_directory, "Base of relative trace paths");
   command.add_option("--seed", options->workload.seed, "Replaces the workload's seed");
-  command.add_option("--overhead-pages", options->overhead_pages, "Pages of each tenant that hold no items")
+  command
+      .add_option("--overhead-pages", options->overhead_pages,
+                  "Pages of each tenant, and of its remote tier, that hold no items")
       ->capture_default_str()
       ->check(CLI::Range(0, 64));
   add_parsed_option(command, "--link-bandwidth", "RATE", options->fleet.link_bytes_per_second, parse_rate,

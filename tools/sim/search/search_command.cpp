@@ -46,12 +46,6 @@ struct SearchCase {
   }
 };
 
-template <typename T>
-T unwrap_result(Result<T> result) {
-  if (!result) throw CLI::ValidationError(result.error());
-  if constexpr (!std::is_void_v<T>) return std::move(*result);
-}
-
 // For each size, one pass over the trace from an empty cache.
 std::vector<SearchCase> list_trace_cases(const SearchOptions& options) {
   const std::string text = fmt::format(R"(servers = 1
@@ -205,7 +199,10 @@ void add_search_command(CLI::App& app) {
                      "For results.csv and the workload files");
   command.add_flag("--check", options->checks_bounds,
                    "Exit with 1 if over 1% exceed the first bound, or any exceeds the second");
-  command.callback([options] { run_search_command(*options); });
+  add_fleet_search_command(command);
+  command.callback([options, &command] {
+    if (command.get_subcommands().empty()) run_search_command(*options);
+  });
 }
 
 }  // namespace memtide::sim

@@ -1,0 +1,25 @@
+// What each page is worth to one tenant, from its curve and the idle time of its items. docs/trading.md has
+// the rules and their reasons.
+#pragma once
+
+#include "market/curve/miss_curve.h"
+#include "market/valuation/market_options.h"
+#include "market/valuation/price_schedule.h"
+#include "market/valuation/tenant_facts.h"
+
+namespace memtide {
+
+// No ask is below a bid at its position.
+struct Valuation {
+  PriceSchedule bids;  // For any page. They rest on evidence.
+  // For the pages of its own size that others hold. They also cover the items that it would evict.
+  PriceSchedule recall_bids;
+  PriceSchedule asks;
+  uint32_t active_pages = 0;  // The items beyond these positions are cold.
+  uint32_t credit_pages = 0;  // Nothing justifies the positions beyond these, whatever they hold.
+};
+
+// The schedules do not depend on which pages are empty.
+Valuation evaluate_pages(const MissCurve& curve, const TenantFacts& tenant, const MarketOptions& options);
+
+}  // namespace memtide
