@@ -1,6 +1,8 @@
 // Which items are in leased pages, and what moves them.
 #include <gtest/gtest.h>
 
+#include <random>
+
 #include "tests/cache/numbered_items.h"
 
 namespace memtide {
@@ -114,7 +116,7 @@ TEST(RemoteTierTest, EvictsInsteadOfBlockingWhenTheNetworkIsSilent) {
         Status::kOk);
   }
   EXPECT_EQ(count_hits(client, 4900, 100, 200), 100);
-  EXPECT_LT(harness.get_time(), TimePoint(std::chrono::milliseconds(50)));
+  EXPECT_LT(harness.get_time(), TimePoint(std::chrono::milliseconds(100)));
 }
 
 TEST(RemoteTierTest, DemotesAfterAWriterHasWaitedForAReadSection) {
@@ -159,6 +161,30 @@ TEST(RemoteTierTest, ItemsThatAreBeingReadStayLocal) {
     store_range(client, first, 500, 500);
   }
   EXPECT_EQ(harness.get_counter(Counter::kRemoteHits), 0);
+}
+
+// Maintenance runs only while the writer is blocked, and the transfer buffers are often full.
+TEST(RemoteTierTest, ASaturatingWriterLosesNothingThatFits) {
+  for (const uint32_t max_value_bytes : {500, 5000, 300'000}) {
+    CacheHarness harness({.page_bytes = 256 * kKiB, .local_pages = 16, .remote_pages = 120});
+    harness.get_network().set_faults({.refusal_rate = 0.3});
+    TestClient client(harness);
+    const auto get_value_bytes = [&](uint32_t index) {
+      return max_value_bytes / 2 + (index * 7919 % max_value_bytes / 2);
+    };
+    const uint32_t item_count = 20 * kMiB / (max_value_bytes + 100);
+    std::mt19937 random(1);
+    for (uint32_t step = 0; step < 4 * item_count; ++step) {
+      const uint32_t index = step < item_count ? step : random() % (step % 2 == 0 ? 3 : item_count);
+      client.execute_operation({.opcode = Opcode::kSet,
+                                .key = make_key(index),
+                                .value = make_value(index, get_value_bytes(index))});
+      const uint32_t read_index = random() % std::min(step + 1, item_count);
+      ASSERT_EQ(count_hits(client, read_index, 1, get_value_bytes(read_index)), 1)
+          << max_value_bytes << " at " << step;
+    }
+    EXPECT_EQ(harness.get_counter(Counter::kEvictedItems), 0) << max_value_bytes;
+  }
 }
 
 TEST(RemoteTierTest, ADamagedReadBackIsRepeated) {

@@ -23,6 +23,9 @@ constexpr double kPressureSegmentCount = 32;
 // Memory pressure is reported this many pages before eviction starts.
 constexpr uint32_t kPressureFreePages = 8;
 
+// A longer gap between steps means that this process was not running, which is no fault of the network.
+constexpr Duration kMaxCountedStepGap = std::chrono::milliseconds(1);
+
 // Slow clients can keep this share of the capacity from being evicted.
 constexpr double kMaxPinnedShare = 0.25;
 
@@ -68,20 +71,13 @@ MaintenanceStatus SpaceManager::run_step(TimePoint now, UnixSeconds unix_now) {
   // A writer that finds no space after all waits again.
   if (status.log.client_slot_count > 0 && has_waiting_writer_.exchange(false)) waiters_.notify_waiters();
 
-  // A writer can also wait for a grace period. No transfer would then end the wait, and none would start.
-  const bool is_network_idle =
-      status.remote.upload_count + status.remote.read_back_count + status.staged_count == 0;
-  if (status.remote.transfer_count != std::exchange(transfer_count_, status.remote.transfer_count) ||
-      is_network_idle) {
-    network_wait_start_.reset();
-  }
   const auto is_uploadable = [&](const Segment& segment) {
     return segment.is_sealed() && is_cleanable(segment);
   };
   Segment* staged = order_.find_earliest(Group::kOverflow, is_uploadable);
   const bool has_started_upload = staged != nullptr && remote_tier_.start_upload(*staged, now);
   if (has_started_upload) status = get_status(now, unix_now);
-  status.can_demote &= !network_wait_start_ || now - *network_wait_start_ <= store_.options.max_upload_wait;
+  status.can_demote &= !is_network_lagging(status);
 
   if (update_clock(status) || has_started_upload) result = MaintenanceStatus::kWorking;
   status.time = store_.clock.get_time();
@@ -89,6 +85,19 @@ MaintenanceStatus SpaceManager::run_step(TimePoint now, UnixSeconds unix_now) {
   const bool has_deferred_work =
       result == MaintenanceStatus::kIdle && store_.log.get_status().has_deferred_work;
   return has_deferred_work ? MaintenanceStatus::kPolling : result;
+}
+
+// True once a writer has waited for max_upload_wait without a transfer ending, until one does.
+bool SpaceManager::is_network_lagging(const SpaceStatus& status) {
+  const RemoteStatus& remote = status.remote;
+  const Duration elapsed = status.now - std::exchange(step_time_, status.now);
+  if (remote.transfer_count != std::exchange(transfer_count_, remote.transfer_count) ||
+      remote.upload_count + remote.read_back_count + status.staged_count == 0) {
+    network_wait_ = {};
+  } else if (status.is_writer_waiting) {
+    network_wait_ += std::min(elapsed, kMaxCountedStepGap);
+  }
+  return network_wait_ > store_.options.max_upload_wait;
 }
 
 void SpaceManager::apply_changes(TimePoint now) {

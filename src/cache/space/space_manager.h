@@ -47,6 +47,7 @@ class SpaceManager {
   SpaceStatus get_status(TimePoint now, UnixSeconds unix_now) const;
   uint32_t get_remote_reserve_count(const SpaceStatus& status) const;
   static uint32_t get_max_staged_count(const SpaceStatus& status);
+  bool is_network_lagging(const SpaceStatus& status);
   void apply_changes(TimePoint now);
   bool update_clock(const SpaceStatus& status);
   void advance_epoch(const SpaceStatus& status);
@@ -56,7 +57,6 @@ class SpaceManager {
   // space_manager_cleaning.cpp: what is cleaned next.
   MaintenanceStatus run_cleaning(const SpaceStatus& status);
   MaintenanceStatus run_cleaner(const SpaceStatus& status);
-  MaintenanceStatus wait_for_network(const SpaceStatus& status);
   void record_yield(const SpaceStatus& status, const Segment& segment);
   MaintenanceStatus inspect_segments(const SpaceStatus& status);
   // Returns nothing if the segment needs no further work.
@@ -98,8 +98,8 @@ class SpaceManager {
   double local_stall_ = 0;
   double remote_stall_ = 0;
 
-  // Since when a writer has waited without a transfer ending.
-  std::optional<TimePoint> network_wait_start_;
+  Duration network_wait_{};  // See is_network_lagging.
+  TimePoint step_time_;
   uint64_t transfer_count_ = 0;
 
   // Every segment is inspected once a second, and after a flush.

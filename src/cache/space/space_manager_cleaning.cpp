@@ -22,6 +22,17 @@ constexpr uint32_t kInspectionsPerStep = 1024;
 // While a writer waits, this many cleanings in a row that free almost nothing count as one stall.
 constexpr double kCleaningsPerStall = 4;
 
+// The staged segments that have a leased slot, and so will free their local one.
+int64_t count_uploads(const SpaceStatus& status) {
+  return std::max<int64_t>(status.remote.upload_count,
+                           status.staged_count + std::min<int64_t>(status.remote_surplus, 0));
+}
+
+// The end of a transfer requests maintenance. Only a waiting writer needs the timeout too.
+MaintenanceStatus wait_for_network(const SpaceStatus& status) {
+  return status.is_writer_waiting ? MaintenanceStatus::kPolling : MaintenanceStatus::kIdle;
+}
+
 }  // namespace
 
 MaintenanceStatus SpaceManager::run_cleaning(const SpaceStatus& status) {
@@ -48,7 +59,7 @@ MaintenanceStatus SpaceManager::run_cleaning(const SpaceStatus& status) {
 }
 
 MaintenanceStatus SpaceManager::run_cleaner(const SpaceStatus& status) {
-  const bool is_uploading = status.can_demote && status.remote.upload_count > 0;
+  const bool is_uploading = status.can_demote && count_uploads(status) > 0;
   const SegmentCleaner::Progress progress = cleaner_->run_step({
       .now = status.unix_now,
       // A remote item that survives has nowhere else to go, even while the network lags.
@@ -76,13 +87,6 @@ MaintenanceStatus SpaceManager::run_cleaner(const SpaceStatus& status) {
   }
   cleaner_.reset();
   return MaintenanceStatus::kWorking;
-}
-
-// The end of a transfer requests maintenance. Only a waiting writer needs the timeout too.
-MaintenanceStatus SpaceManager::wait_for_network(const SpaceStatus& status) {
-  if (!status.is_writer_waiting) return MaintenanceStatus::kIdle;
-  if (!network_wait_start_) network_wait_start_ = status.now;
-  return MaintenanceStatus::kPolling;
 }
 
 // Segments whose items have all been read free nothing, and can follow each other for a whole pass. That pass
@@ -148,11 +152,7 @@ std::optional<MaintenanceStatus> SpaceManager::inspect_segment(const SpaceStatus
 
 MaintenanceStatus SpaceManager::free_local_slot(const SpaceStatus& status) {
   const RemoteStatus& remote = status.remote;
-  // A staged segment frees its slot once it has a leased one.
-  const int64_t uploading_count =
-      status.can_demote ? std::max<int64_t>(remote.upload_count,
-                                            status.staged_count + std::min<int64_t>(status.remote_surplus, 0))
-                        : 0;
+  const int64_t uploading_count = status.can_demote ? count_uploads(status) : 0;
   if (status.local_surplus + status.log.reclaiming_slot_count + uploading_count >= 0) {
     return uploading_count > 0 ? wait_for_network(status) : MaintenanceStatus::kIdle;
   }

@@ -28,7 +28,7 @@ struct CacheOptions {
   uint32_t worker_count = 1;  // Upper bound of CacheAccess's worker_index.
   uint64_t secret = 0;        // Random. Seeds key hashes and CAS tokens.
   // While a writer waits and no transfer ends for this long, items are evicted instead of demoted.
-  Duration max_upload_wait = std::chrono::milliseconds(25);
+  Duration max_upload_wait = std::chrono::milliseconds(50);
   CacheCallbacks callbacks;
 };
 
