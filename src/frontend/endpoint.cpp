@@ -8,6 +8,8 @@
 #include <string_view>
 #include <utility>
 
+#include "base/log.h"
+
 namespace memtide {
 namespace {
 
@@ -34,12 +36,24 @@ void refuse_connection(asio::ip::tcp::socket& socket, std::string_view line) {
   send(socket.native_handle(), line.data(), line.size(), MSG_DONTWAIT | MSG_NOSIGNAL);
 }
 
+// Lowers max_connections to what the descriptors allow one tenant, so that `stats` reports the real limit.
+std::shared_ptr<const AccessPolicy> make_policy(TenantConfig config, const EndpointResources& resources) {
+  const uint32_t reachable_count =
+      resources.descriptor_budget - resources.descriptor_budget / (kHeldPerFreeDescriptor + 1);
+  if (reachable_count < config.max_connections) {
+    log_event(LogLevel::kWarning, "max_connections_lowered", "tenant={:?} max_connections={} action={:?}",
+              config.name, reachable_count, "raise ulimit -n");
+    config.max_connections = reachable_count;
+  }
+  return std::make_shared<AccessPolicy>(config);
+}
+
 }  // namespace
 
 Endpoint::Endpoint(EndpointResources& resources, const TenantConfig& config, std::shared_ptr<Cache> cache)
     : resources_(resources),
       tenant_(std::move(cache), static_cast<uint32_t>(resources.workers.size()), resources.page_bytes),
-      policy_(std::make_shared<AccessPolicy>(config)) {
+      policy_(make_policy(config, resources)) {
   for (const auto& worker : resources.workers) {
     groups_.push_back(std::make_shared<ConnectionGroup>(*worker, tenant_, policy_));
   }
@@ -58,7 +72,7 @@ Endpoint::~Endpoint() {
 
 void Endpoint::update_config(const TenantConfig& config) {
   run_and_wait(resources_.acceptor_context, [&] {
-    policy_ = std::make_shared<AccessPolicy>(config);
+    policy_ = make_policy(config, resources_);
     for (size_t index = 0; index < groups_.size(); ++index) {
       run_and_wait(*resources_.workers[index], [&] { groups_[index]->update_policy(policy_); });
     }

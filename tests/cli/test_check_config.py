@@ -46,7 +46,7 @@ def test_a_port_in_use_is_named(fleet, key):
 
 
 def test_a_pool_beyond_the_memory_is_refused(fleet):
-    server = fleet.add_server("a", make_tenant("shop", "15TiB"))
+    server = fleet.add_server("a", *(make_tenant(f"shop-{index}", "1TiB") for index in range(15)))
     server.write_config()
     result = run_memtide("serve", "--config", server.config_path, expected_code=None)
     assert result.returncode != 0 and "the pool of 15 TiB" in result.stderr

@@ -130,10 +130,10 @@ def test_reload_says_what_it_changes_and_a_dry_run_changes_nothing(fleet):
     assert server.connect("crats").get("key") is None and server.connect("search").set("key", b"value")
 
 
-@pytest.mark.parametrize("change, cause", [({"size": "2GiB"}, "can grow to at most"), ({"sise": 1}, "sise"),
+@pytest.mark.parametrize("change, cause", [({"size": "4MiB"}, "can shrink to no less"), ({"sise": 1}, "sise"),
                                            ({"listen": "192.0.2.1:11211", "allow": ["::1"]}, "cannot listen")])
 def test_reload_fails_if_the_server_rejects_the_file(fleet, change, cause):
-    server = fleet.add_server("a", make_tenant("carts", "8MiB"))
+    server = fleet.add_server("a", make_tenant("carts", "128MiB"))
     fleet.start()
     server.config["tenant"][0].update(change)
     server.write_config()

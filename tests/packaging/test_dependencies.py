@@ -16,7 +16,7 @@ def test_includes_follow_the_acyclic_targets():
     links = {directory: {directories[target] for target in re.findall(r"memtide_(\w+)", script)
                          if target in directories} - {directory}
              for directory, script in scripts.items()}
-    assert "base" in links["cache"]
+    assert "base" in links["memory"]
     for name in graphlib.TopologicalSorter(links).static_order():
         links[name] = links[name].union(*(links[dependency] for dependency in links[name]))
         for path in [*(SOURCE_ROOT / name).glob("*.h"), *(SOURCE_ROOT / name).glob("*.cpp")]:

@@ -8,6 +8,7 @@ import pytest
 
 from support.fleet import is_listening, make_tenant, split_address
 from support.processes import wait_until
+from support.values import make_incompressible_value
 from support.verified_load import VerifiedLoad
 
 ITEMS = {f"key{index}": f"value{index}".encode() for index in range(100)}
@@ -163,10 +164,14 @@ def test_setting_that_needs_a_restart_is_rejected(server):
     assert "worker_threads" in wait_for_rejection(server)
 
 
-def test_growth_beyond_the_index_is_rejected(server):
+def test_tenant_grows_to_many_times_its_size_and_uses_it(server):
     server.get_tenant_config("carts")["size"] = "600MiB"
     server.reload()
-    assert "can grow to at most" in wait_for_rejection(server)
+    wait_until(lambda: get_sizes(server)["carts"] == 600)
+    client = server.connect("carts")
+    items = {f"large{index}": make_incompressible_value(str(index), 100_000) for index in range(1000)}
+    assert client.set_many(items) == []
+    assert client.get_many(items) == items
 
 
 def test_shrinking_below_the_empty_index_is_rejected(fleet):
@@ -174,10 +179,10 @@ def test_shrinking_below_the_empty_index_is_rejected(fleet):
     fleet.start()
     server.get_tenant_config("search")["size"] = "128KiB"
     server.reload()
-    assert "can shrink to no less than 544 KiB" in wait_for_rejection(server)
-    server.get_tenant_config("search")["size"] = "544KiB"
+    assert "can shrink to no less than 512 KiB" in wait_for_rejection(server)
+    server.get_tenant_config("search")["size"] = "512KiB"
     server.reload()
-    wait_until(lambda: server.get_status()["total_pages"] == 34)
+    wait_until(lambda: server.get_status()["total_pages"] == 32)
     assert server.connect("search").set("key", b"value")
 
 

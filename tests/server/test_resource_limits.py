@@ -1,4 +1,4 @@
-"""CPU affinity, `ulimit -v` and the memory limit of a cgroup."""
+"""CPU affinity, `ulimit -n`, `ulimit -v` and the memory limit of a cgroup."""
 
 import os
 import socket
@@ -35,6 +35,19 @@ def test_default_worker_count_follows_the_cpu_affinity(fleet):
     fleet.start()
     thread_names = [path.read_text() for path in Path(f"/proc/{server.process.pid}/task").glob("*/comm")]
     assert sum(name.startswith("worker") for name in thread_names) == 1
+
+
+def test_stats_report_the_connection_limit_that_the_descriptors_allow(fleet):
+    server = fleet.add_server("a", make_tenant("shop", "8MiB"))
+    server.command_prefix = ["prlimit", "--nofile=256"]
+    fleet.start()
+    first_client = server.connect("shop")
+    limit = first_client.stats()[b"max_connections"]
+    assert 100 < limit < 256 and f"max_connections={limit} " in server.read_log()
+    clients = [server.connect("shop") for _ in range(limit - 1)]
+    assert all(client.version() for client in clients)
+    with socket.create_connection(server.get_endpoint("shop"), timeout=60) as connection:
+        assert connection.recv(100) == b"ERROR Too many open connections\r\n"
 
 
 @without_sanitizers
