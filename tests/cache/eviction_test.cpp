@@ -145,7 +145,8 @@ INSTANTIATE_TEST_SUITE_P(
                     Workload{"DriftingHotSet", 1.1, draw_drifting_key},
                     Workload{"NewHotSet", 1.2, draw_sale_key},
                     Workload{"ZipfWithScan", 0.7, draw_key_during_scan},
-                    Workload{"ZipfWithOverwrites", 1.08, draw_mostly_cached_key, get_usual_size,
+                    // A remote record has a tag, and remote segments keep more garbage to save transfers.
+                    Workload{"ZipfWithOverwrites", 1.2, draw_mostly_cached_key, get_usual_size,
                              /*has_writes=*/true},
                     Workload{"ZipfWithUnreadOverwrites", 0.85, draw_key_by_operation, get_usual_size,
                              /*has_writes=*/true},

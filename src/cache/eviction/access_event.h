@@ -26,11 +26,8 @@ struct AccessEvent {
 // The tenant's state at the start of `epoch`.
 struct EpochSummary {
   EvictionEpoch epoch = 0;
-  int64_t horizon = 0;          // `epoch` minus the deadline of the last evicted segment.
-  uint64_t capacity_bytes = 0;  // The item_bytes that both tiers hold when they are full.
-  uint64_t item_count = 0;
-  uint64_t hit_count = 0;  // Of all keys, since the cache was created.
-  uint64_t miss_count = 0;
+  int64_t horizon = 0;          // `epoch` minus the earliest deadline of any segment.
+  uint64_t capacity_bytes = 0;  // The item_bytes that both tiers hold, plus their free space.
 };
 
 }  // namespace memtide::eviction

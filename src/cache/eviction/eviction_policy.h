@@ -27,7 +27,7 @@ class EvictionPolicy {
  public:
   // The oldest age that the index can represent with a safe margin.
   static constexpr int kMaxHorizon = 3 * kEpochsPerTurnover;
-  // An item that should live longer is renewed: this is added to the epoch of its last access.
+  // An item that should live longer is renewed: its age is reduced by up to this.
   static constexpr int kRenewalEpochs = kMaxHorizon / 2;
 
   // Whether record_events needs the event. It does not need a hit that changes neither the item's class nor
@@ -40,7 +40,7 @@ class EvictionPolicy {
   int get_lifetime_offset(ItemClass item_class, uint32_t item_bytes, uint64_t hash) const {
     return std::min(0, get_rule(item_class, item_bytes, hash));
   }
-  // Whether to renew an item that has reached its deadline at an age of at least kRenewalEpochs. Lock-free.
+  // Whether to renew an item that has reached its deadline. Lock-free.
   bool should_renew(ItemClass item_class, uint32_t item_bytes, uint64_t hash) const;
 
   // Recomputes the lifetimes.

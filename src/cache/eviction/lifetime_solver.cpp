@@ -42,9 +42,32 @@ double get_mean_item_bytes(const ReuseHistogram& histogram) {
   return bytes / count;
 }
 
+// Too few reads at a great age would end the lifetime of items that cost almost nothing. So a bin beyond
+// `lru_lifetime` that falls short of the trend is pulled towards it, and the trend continues for one doubling
+// of the age beyond the last sample. The trend is a read rate that is inversely proportional to age.
+ReuseHistogram extrapolate_reads(ReuseHistogram histogram, int lru_lifetime) {
+  double read_rate = 0;
+  int empty_count = 0;
+  for (int age_bin = 0; age_bin < kAgeBinCount; ++age_bin) {
+    AgeBin bin = histogram[age_bin];
+    const int age = get_first_age(age_bin);
+    if (age >= lru_lifetime && bin.exposure_count == 0 && ++empty_count > kAgeBinsPerDoubling) break;
+    if (age > 0 && bin.read_count <= read_rate * bin.exposure_count) {
+      const double trend_rate = std::max(kMinPrice, read_rate * age / get_first_age(age_bin + 1));
+      bin.exposure_count += static_cast<float>(kTrendReadCount / trend_rate);
+      bin.read_count += kTrendReadCount;
+      bin.end_count += kTrendReadCount;
+    }
+    read_rate = bin.read_count / std::max(bin.exposure_count, kMinExposureCount);
+    if (age >= lru_lifetime) histogram[age_bin] = bin;
+  }
+  return histogram;
+}
+
 // A life table: integrates the survival function over the bins, within which the hazard is constant.
-Group list_candidates(GroupIndex index, const ReuseHistogram& histogram, int lru_lifetime) {
-  const double item_bytes = get_mean_item_bytes(histogram);
+Group list_candidates(GroupIndex index, const ReuseHistogram& samples, int lru_lifetime) {
+  const double item_bytes = get_mean_item_bytes(samples);
+  const ReuseHistogram histogram = extrapolate_reads(samples, lru_lifetime);
   Group group{.index = index, .lru_candidate = {.lifetime = lru_lifetime}};
   Candidate total;  // Its `error` is a variance.
   Candidate lru_total;

@@ -8,8 +8,8 @@
 
 namespace memtide::eviction {
 
-// The shadow table has one slot for this many bytes of capacity, so it takes under 0.4% of them.
-inline constexpr uint64_t kCapacityBytesPerSlot = 8192;
+// The shadow table has at most one slot for this many bytes of capacity, and then takes 0.6% of them.
+inline constexpr uint64_t kCapacityBytesPerSlot = 3584;
 // Fewer slots measure the size of the shadow LRU no better than 4%. More gain under 1% of the misses.
 inline constexpr size_t kMinSlotCount = 4096;
 inline constexpr size_t kMaxSlotCount = 16384;
@@ -21,6 +21,10 @@ inline constexpr int kMaxLifetime = 64 * kEpochsPerTurnover;
 // The weight of an observation falls by a factor e in this many epochs. It can be long, since regret shortens
 // it after a change.
 inline constexpr double kEvidenceEpochs = 4 * kEpochsPerTurnover;
+
+// Beyond LRU's lifetime, reads are rare and the oldest ages have no samples yet. The trend of the earlier
+// ages counts as this many reads there.
+inline constexpr double kTrendReadCount = 3;
 
 // A lifetime other than LRU's must gain more than this many standard errors.
 inline constexpr double kLifetimeConfidence = 1;

@@ -29,13 +29,15 @@ constexpr GroupIndex get_group_index(ItemClass item_class, uint32_t item_bytes) 
   return (get_size_bin(item_bytes) * kItemClassCount) + item_class;
 }
 
-// Ages below 8 epochs have one bin each. Then there are four bins for each power of two.
+// Ages below 8 epochs have one bin each.
+inline constexpr int kAgeBinsPerDoubling = 4;
 constexpr int get_age_bin(int age) {
   const int shift = std::max<int>(std::bit_width(static_cast<unsigned>(age)), 3) - 3;
-  return (4 * shift) + (age >> shift);
+  return (kAgeBinsPerDoubling * shift) + (age >> shift);
 }
 constexpr int get_first_age(int age_bin) {
-  return age_bin < 8 ? age_bin : (4 + (age_bin % 4)) << ((age_bin / 4) - 1);
+  const int shift = std::max(age_bin / kAgeBinsPerDoubling, 1) - 1;
+  return (age_bin - (kAgeBinsPerDoubling * shift)) << shift;
 }
 inline constexpr int kAgeBinCount = get_age_bin(kMaxLifetime);
 

@@ -12,7 +12,7 @@ namespace memtide {
 namespace {
 
 // An open segment is half empty on average, so a small tenant has fewer of them.
-constexpr uint32_t kSlotsPerHead = 24;
+constexpr uint32_t kSlotsPerHead = 128;
 
 constexpr uint32_t kSurvivorHeadSet = 0;
 constexpr uint32_t kOverflowHeadSet = 1;
@@ -41,8 +41,8 @@ void Log::add_pages(std::span<const PageIndex> pages) {
 }
 
 void Log::update_head_limit() {
-  head_limit_ =
-      std::clamp(allocator_.get_page_count() * geometry_.slots_per_page / kSlotsPerHead, 1U, kMaxHeadCount);
+  const uint32_t slot_count = allocator_.get_page_count() * geometry_.slots_per_page;
+  head_limit_ = std::min(1 + ((slot_count + (kSlotsPerHead / 2)) / kSlotsPerHead), kMaxHeadCount);
 }
 
 uint32_t Log::get_client_slot_count() const {

@@ -271,21 +271,21 @@ bool SegmentCleaner::try_pin_chain(Chain& chain) {
 
 // An entry cannot represent a great age, so an item that deserves one is made younger when it is due.
 EvictionEpoch SegmentCleaner::review_entry(IndexSlot& slot, size_t record_bytes, uint64_t hash) const {
-  constexpr int kRenewalEpochs = eviction::EvictionPolicy::kRenewalEpochs;
   IndexEntry entry = slot.load_entry();
   const EvictionEpoch deadline = store_.get_deadline(time_, entry, record_bytes, hash);
-  if (!is_due(deadline)) return deadline;
   const int64_t age = time_.epoch - time_.get_last_access(entry);
+  const EvictionEpoch early_deadline = deadline - (age / kEarlyEvictionDivisor);
+  if (!is_due(early_deadline)) return deadline;
   // The policy cannot tell ages within an epoch apart, so it counts on an item outliving that of its last
   // access.
   if (age == 0) return std::min(plan_.max_evicted_deadline + 1, time_.epoch);
-  if (age < kRenewalEpochs ||
-      !store_.policy.should_renew(entry.item_class, record_bytes + kIndexBytesPerEntry, hash)) {
-    return deadline;
+  if (!store_.policy.should_renew(entry.item_class, record_bytes + kIndexBytesPerEntry, hash)) {
+    return early_deadline;
   }
-  entry.access_epoch += kRenewalEpochs;
+  const int64_t renewal = std::min<int64_t>(age, eviction::EvictionPolicy::kRenewalEpochs);
+  entry.access_epoch += renewal;
   slot.store_entry(store_.index.get_tag(hash), entry);
-  return deadline + kRenewalEpochs;
+  return deadline + renewal;
 }
 
 bool SegmentCleaner::is_due(EvictionEpoch deadline) const {

@@ -47,6 +47,9 @@ struct PinnedChains {
 
 class SegmentCleaner {
  public:
+  // An item is evicted, not copied, if the time until its deadline is at most its age divided by this.
+  static constexpr int64_t kEarlyEvictionDivisor = 8;
+
   enum class Progress : uint8_t {
     kAdvanced,
     kWaiting,    // For a free slot.

@@ -199,13 +199,16 @@ bool SpaceManager::update_clock(const SpaceStatus& status) {
 void SpaceManager::advance_epoch(const SpaceStatus& status) {
   store_.clock.advance_epoch();
   const EvictionTime time = store_.clock.get_time();
-  store_.policy.advance_epoch(
-      {.epoch = time.epoch,
-       .horizon = time.get_horizon(),
-       .capacity_bytes = uint64_t{status.capacity_count} * store_.geometry.segment_bytes,
-       .item_count = store_.get_entry_count(),
-       .hit_count = store_.get_counter(Counter::kGetHits),
-       .miss_count = store_.get_counter(Counter::kGetMisses)});
+  // The policy compares the cache with an LRU of equally many items, so garbage and tags do not count.
+  const uint64_t entry_count = store_.get_entry_count();
+  const uint64_t tag_count =
+      entry_count * order_.get_count(Group::kRemote) / std::max(1U, status.capacity_count);
+  const uint64_t free_count = std::max<int64_t>(0, status.local_surplus + status.remote_surplus);
+  const uint64_t capacity_bytes =
+      subtract_saturating(store_.get_live_bytes() + (entry_count * kIndexBytesPerEntry),
+                          tag_count * kSealTagBytes) +
+      (free_count * store_.geometry.segment_bytes);
+  store_.policy.advance_epoch({time.epoch, time.get_horizon(), capacity_bytes});
 }
 
 void SpaceManager::drop_segment(Segment& segment) {

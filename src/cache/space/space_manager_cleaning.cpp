@@ -33,6 +33,13 @@ MaintenanceStatus wait_for_network(const SpaceStatus& status) {
   return status.is_writer_waiting ? MaintenanceStatus::kPolling : MaintenanceStatus::kIdle;
 }
 
+// How far a stalled cleaner departs from the order of deadlines, in epochs. Each stall doubles it.
+int64_t get_stall_margin(EvictionTime time, double stall) {
+  if (stall < 1) return 0;
+  return (1 + (time.get_horizon() / SegmentCleaner::kEarlyEvictionDivisor))
+         << std::min(static_cast<int>(stall) - 1, kAccessEpochBits + 1);
+}
+
 }  // namespace
 
 MaintenanceStatus SpaceManager::run_cleaning(const SpaceStatus& status) {
@@ -106,10 +113,7 @@ void SpaceManager::record_yield(const SpaceStatus& status, const Segment& segmen
 
 // From the second stall on, each doubles how early an item can be evicted.
 CleaningPlan SpaceManager::plan_eviction(const SpaceStatus& status, const Segment& segment, double stall) {
-  const int64_t step = status.time.get_deadline_step();
-  const int64_t margin =
-      stall < 2 ? step / 2 : step << std::min(static_cast<int>(stall) - 2, kAccessEpochBits + 1);
-  return {CleaningGoal::kEvict, segment.deadline + margin};
+  return {CleaningGoal::kEvict, segment.deadline + get_stall_margin(status.time, stall - 1)};
 }
 
 MaintenanceStatus SpaceManager::inspect_segments(const SpaceStatus& status) {
@@ -259,12 +263,15 @@ Segment* SpaceManager::find_garbage(const SpaceStatus& status, SegmentState tier
 // segments.
 Segment* SpaceManager::find_local_victim(double stall) const {
   const auto is_eligible = [&](const Segment& segment) { return frees_slot(segment); };
-  Segment* victim = order_.find_earliest(Group::kClient, is_eligible);
-  if (victim != nullptr && stall >= 1 && victim->is_sealed()) return victim;
+  Segment* client = order_.find_earliest(Group::kClient, is_eligible);
+  Segment* victim = client;
   for (const Group group : {Group::kSurvivor, Group::kOverflow}) {
     victim = SegmentOrder::choose_earlier(victim, order_.find_earliest(group, is_eligible));
   }
-  return victim;
+  const bool skips_run =
+      client != nullptr && client->is_sealed() &&
+      client->deadline < victim->deadline + get_stall_margin(store_.clock.get_time(), stall);
+  return skips_run ? client : victim;
 }
 
 // A segment that fills slowly has recent items too, so it goes to the back until it has not grown for a lap.

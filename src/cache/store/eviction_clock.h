@@ -17,11 +17,8 @@ namespace memtide {
 // The clock at one instant.
 struct EvictionTime {
   static constexpr int64_t kMaxAge = (1 << kAccessEpochBits) - 1;
-  // Survivors are sorted into this many deadlines, which bounds how far eviction departs from their order.
-  static constexpr int64_t kDeadlineStepCount = 8;
 
   int64_t get_horizon() const { return epoch - cutoff; }
-  int64_t get_deadline_step() const { return std::max<int64_t>(1, get_horizon() / kDeadlineStepCount); }
 
   uint64_t get_access_epoch() const { return epoch & kMaxAge; }
   // An age above kMaxAge wraps around, which can only keep an item for longer.
@@ -37,15 +34,15 @@ struct EvictionTime {
   }
 
   // A write outlives the segments that are being evicted. No deadline is later than `epoch`, so every item is
-  // examined at least once in a horizon.
+  // examined at least once in a horizon. Open segments waste space, so a deadline gets its own only if it
+  // differs from theirs by half of its remaining time.
   Placement place_write(EvictionEpoch deadline, uint32_t worker_index) const {
     deadline = std::min(std::max(deadline, cutoff + 1), epoch);
-    return {SegmentKind::kClient, worker_index, deadline, (deadline - cutoff) / kDeadlineStepCount};
+    return {SegmentKind::kClient, worker_index, deadline, (deadline - cutoff) / 2};
   }
   Placement place_survivor(EvictionEpoch deadline, SegmentKind kind) const {
-    const int64_t step = get_deadline_step();
-    deadline = std::clamp(((std::max<EvictionEpoch>(deadline, 0) + (step / 2)) / step) * step, cutoff, epoch);
-    return {kind, 0, deadline, step / 2};
+    deadline = std::clamp(deadline, cutoff, epoch);
+    return {kind, 0, deadline, 1 + ((deadline - cutoff) / 2)};
   }
 
   EvictionEpoch epoch = 0;
