@@ -109,7 +109,7 @@ void ConnectionGroup::end_fill_wait(const Entry& entry) {
 void ConnectionGroup::run_connection(Entry& entry, TimePoint now, size_t work_bytes) {
   Connection& connection = entry.connection;
   if (connection.has_long_line() && !may_extend_line(entry)) return;
-  connection.run_turn(now, work_bytes, get_free_bytes());
+  connection.run_turn(now, work_bytes, subtract_saturating(get_share_bytes() / 4, budgeted_bytes_));
   if (connection.is_awaiting_remote()) {
     worker_.record_suspension();
   } else if (connection.is_awaiting_fill()) {
@@ -128,7 +128,7 @@ void ConnectionGroup::run_connection(Entry& entry, TimePoint now, size_t work_by
 }
 
 bool ConnectionGroup::may_extend_line(Entry& entry) {
-  if (line_owner_ == &entry || get_free_bytes() > 0) return true;
+  if (line_owner_ == &entry || budgeted_bytes_ < get_share_bytes() / 4 * 3) return true;
   if (line_owner_ != nullptr) {
     line_waiters_.push_back(entry);
     return false;
@@ -155,10 +155,8 @@ void ConnectionGroup::account_buffers(Entry& entry, bool is_destroyed) {
   arm_timer();
 }
 
-size_t ConnectionGroup::get_free_bytes() const {
-  const size_t share_bytes =
-      context_.policy->get_config().max_buffered_bytes / context_.tenant.worker_counters.size();
-  return subtract_saturating(share_bytes / 4, budgeted_bytes_);
+size_t ConnectionGroup::get_share_bytes() const {
+  return context_.policy->get_config().max_buffered_bytes / context_.tenant.worker_counters.size();
 }
 
 void ConnectionGroup::close_connection(Entry& entry) {

@@ -2,8 +2,8 @@
 //
 // No connection waits for another's memory, since a stalled client would then stall healthy ones. Once the
 // group's buffers take a quarter of its share of `max_buffered`, turns leave next to nothing in them instead.
-// Only a long retrieval line cannot be handled so: then one connection at a time extends one. While the
-// tenant exceeds `max_buffered`, a client that has stalled with a large buffer is closed.
+// Only a long retrieval line cannot be handled so: above three quarters, one connection at a time extends
+// one. While the tenant exceeds `max_buffered`, a client that has stalled with a large buffer is closed.
 //
 // Used only on the worker's thread.
 #pragma once
@@ -59,7 +59,8 @@ class ConnectionGroup : public QueueHook, public std::enable_shared_from_this<Co
   void release_line_turn(Entry& entry);
   // Records the connection's buffers, or none if it is about to be destroyed.
   void account_buffers(Entry& entry, bool is_destroyed = false);
-  size_t get_free_bytes() const;
+  // Of `max_buffered`.
+  size_t get_share_bytes() const;
   // Destroys `entry` unless it is suspended.
   void close_connection(Entry& entry);
   void close_connections_if(const std::function<bool(const Entry&)>& predicate);

@@ -202,7 +202,7 @@ TEST_F(EndpointTest, LongLinesTakeTurnsAndOnlyAStalledOneIsClosed) {
   config_.max_buffered_bytes = 4 * kMiB;
   large_endpoint_->update_config(config_);
   std::string line = "get";
-  for (int index = 0; index < 10'000; ++index) line += fmt::format(" {:0199}", index);
+  for (int index = 0; index < 17'000; ++index) line += fmt::format(" {:0199}", index);
   const TcpClient stalled(large_port_);
   stalled.send_bytes(line);
   ASSERT_TRUE(wait_until([&] { return large_endpoint_->get_counters().bytes_read == line.size(); }));
@@ -214,7 +214,7 @@ TEST_F(EndpointTest, LongLinesTakeTurnsAndOnlyAStalledOneIsClosed) {
   EXPECT_TRUE(wait_until([&] {
     EXPECT_EQ(TcpClient(large_port_).send_request("mn\r\n"), "MN\r\n");
     const ConnectionCounters counters = large_endpoint_->get_counters();
-    EXPECT_LT(counters.buffered_bytes, 6 * kMiB);
+    EXPECT_LT(counters.buffered_bytes, 12 * kMiB);
     return counters.evicted_connections > 0;
   }));
   EXPECT_EQ(stalled.receive_until_closed(), "");
