@@ -6,6 +6,8 @@
 #include <cerrno>
 #include <utility>
 
+#include "base/arithmetic.h"
+
 namespace memtide {
 namespace {
 
@@ -151,6 +153,12 @@ void Connection::retain_input(ByteBuffer& input) {
   input_ = std::move(retained);
 }
 
+size_t Connection::count_readable_bytes(size_t max_bytes) {
+  if (!is_readable_) return 0;
+  if (readable_bytes_ < max_bytes) readable_bytes_ = socket_->count_readable_bytes();
+  return std::min(readable_bytes_, max_bytes);
+}
+
 size_t Connection::receive_bytes(std::span<char> destination) {
   if (!is_readable_) return 0;
   const auto [received_bytes, wall_time] = socket_->receive_bytes(destination);
@@ -159,6 +167,7 @@ size_t Connection::receive_bytes(std::span<char> destination) {
     has_ended_ = received_bytes == 0 || errno != EAGAIN;
     return 0;
   }
+  readable_bytes_ = subtract_saturating<size_t>(readable_bytes_, received_bytes);
   record_arrival(wall_time);
   context_.get_counters().bytes_read.add(received_bytes);
   // The end of the stream follows the readable bytes without another event.

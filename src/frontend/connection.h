@@ -91,7 +91,7 @@ class Connection final : private ClientChannel {
   // Returns the buffer that has the input, or null if nothing has arrived.
   ByteBuffer* receive_input(size_t max_bytes);
   void retain_input(ByteBuffer& input);
-  size_t count_readable_bytes() override { return is_readable_ ? socket_->count_readable_bytes() : 0; }
+  size_t count_readable_bytes(size_t max_bytes) override;
   size_t receive_bytes(std::span<char> destination) override;
   void record_arrival(std::optional<Duration> wall_time);
   bool has_peer_closed() override { return socket_->has_peer_closed(); }
@@ -112,6 +112,7 @@ class Connection final : private ClientChannel {
   bool has_ended_ = false;            // The end of the stream has been read.
   bool has_failed_ = false;           // The turn ends by closing the socket.
   bool expects_large_value_ = false;  // The previous one was large, so the next read is short.
+  size_t readable_bytes_ = 0;         // The socket has at least this many.
   JobTracker jobs_;
   TimePoint last_turn_time_ = Clock::now();
   TimePoint input_event_time_ =

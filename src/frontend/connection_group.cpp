@@ -100,6 +100,17 @@ void ConnectionGroup::resume_connection(Entry& entry) {
   if (entries_.empty() && on_closed_) std::exchange(on_closed_, nullptr)();
 }
 
+// One callback of the cache serves all of the group's parked connections.
+void ConnectionGroup::park_connection(Entry& entry) {
+  parked_entries_.push_back(&entry);
+  if (parked_entries_.size() > 1) return;
+  context_.tenant.cache->add_waiter([this] {
+    worker_.post_task([this] {
+      for (Entry* parked : std::exchange(parked_entries_, {})) resume_connection(*parked);
+    });
+  });
+}
+
 void ConnectionGroup::end_fill_wait(const Entry& entry) {
   worker_.post_task([lifetime = std::weak_ptr(entry.fill_timer)] {
     if (const auto timer = lifetime.lock()) timer->cancel();
@@ -118,8 +129,7 @@ void ConnectionGroup::run_connection(Entry& entry, TimePoint now, size_t work_by
     entry.fill_timer->async_wait(
         [this, &entry](const boost::system::error_code&) { resume_connection(entry); });
   } else if (connection.is_blocked()) {
-    context_.tenant.cache->add_waiter(
-        [this, &entry] { worker_.post_task([this, &entry] { resume_connection(entry); }); });
+    park_connection(entry);
   }
   if (connection.is_closed()) return close_connection(entry);
   account_buffers(entry);

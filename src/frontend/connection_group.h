@@ -12,6 +12,7 @@
 #include <functional>
 #include <list>
 #include <memory>
+#include <vector>
 
 #include "frontend/connection.h"
 #include "frontend/turn_queue.h"
@@ -51,6 +52,7 @@ class ConnectionGroup : public QueueHook, public std::enable_shared_from_this<Co
  private:
   void schedule_connection(Entry& entry);
   void resume_connection(Entry& entry);
+  void park_connection(Entry& entry);
   // Any thread may call this.
   void end_fill_wait(const Entry& entry);
   void run_connection(Entry& entry, TimePoint now, size_t work_bytes);
@@ -72,6 +74,7 @@ class ConnectionGroup : public QueueHook, public std::enable_shared_from_this<Co
   RemoteWindow remote_window_;
   std::list<Entry> entries_;
   TurnQueue<Entry> runnable_entries_;
+  std::vector<Entry*> parked_entries_;  // Blocked by the cache.
   IntrusiveQueue<Entry> line_waiters_;
   Entry* line_owner_ = nullptr;  // May extend its long line although memory is scarce.
   size_t budgeted_bytes_ = 0;

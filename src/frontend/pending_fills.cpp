@@ -66,7 +66,7 @@ void PendingFills::erase_fill(Fill& fill) {
     waiter->awaited_fill_ = nullptr;
     waiter->on_wake_();
   }
-  fills_.erase(uint64_t{fill.hash});
+  fills_.erase(fills_.find(fill.hash));
   has_keys_.store(!fills_.empty(), std::memory_order_relaxed);
 }
 
@@ -80,7 +80,7 @@ void PendingFills::assign_filler(Fill& fill, Client* client) {
 void PendingFills::remove_waiter(Client& client) {
   if (client.awaited_fill_ == nullptr) return;
   std::vector<Client*>& waiters = std::exchange(client.awaited_fill_, nullptr)->waiters;
-  *std::find(waiters.rbegin(), waiters.rend(), &client) = waiters.back();
+  *std::ranges::find(waiters.rbegin(), waiters.rend(), &client) = waiters.back();
   waiters.pop_back();
 }
 

@@ -43,8 +43,8 @@ class ClientChannel {
   // Sends or copies `replies`, and clears them. Of their last `repeatable_bytes`, it drops instead of copying
   // those that the socket does not take, and returns their number.
   virtual size_t send_replies(ReplyBuffer& replies, size_t repeatable_bytes) = 0;
-  // The bytes that follow the input, and that receive_bytes can return at once.
-  virtual size_t count_readable_bytes() = 0;
+  // How many of the `max_bytes` that follow the input receive_bytes can return at once.
+  virtual size_t count_readable_bytes(size_t max_bytes) = 0;
   virtual size_t receive_bytes(std::span<char> destination) = 0;
   // Asks for the memory of a round of remote reads. After false, the session is called again later. With
   // `repeats_request`, the previous round was for the same request, and its memory is still needed.

@@ -28,11 +28,8 @@ void Session::continue_upload(Call& call) {
   const size_t missing_bytes = decoder_.value_bytes - decoder_.uploaded_bytes;
   std::string_view buffered = call.input.get_bytes().substr(decoder_.value_offset, missing_bytes);
   const size_t buffered_bytes = buffered.size();
-  size_t byte_count = buffered_bytes;
-  if (byte_count < missing_bytes) {
-    byte_count +=
-        std::min({channel_.count_readable_bytes(), missing_bytes - byte_count, call.limits.work_bytes});
-  }
+  const size_t byte_count = buffered_bytes + channel_.count_readable_bytes(std::min(
+                                                 missing_bytes - buffered_bytes, call.limits.work_bytes));
   if (byte_count < std::min({missing_bytes, kMinUploadPieceBytes, call.limits.input_bytes})) {
     call.progress.state = State::kNeedsInput;
     return;

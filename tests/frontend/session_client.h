@@ -68,7 +68,9 @@ class SessionClient : private PageReader, private ClientChannel {
  private:
   void read(std::span<PageRead> reads, std::function<void()> on_complete) override;
   size_t send_replies(ReplyBuffer& replies, size_t repeatable_bytes) override;
-  size_t count_readable_bytes() override { return receives_values_ ? unread_request_.size() : 0; }
+  size_t count_readable_bytes(size_t max_bytes) override {
+    return receives_values_ ? std::min(unread_request_.size(), max_bytes) : 0;
+  }
   size_t receive_bytes(std::span<char> destination) override;
   bool reserve_remote_bytes(size_t /*byte_count*/, bool /*repeats_request*/) override { return true; }
   bool has_peer_closed() override { return has_closed_; }

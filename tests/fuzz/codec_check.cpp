@@ -32,7 +32,7 @@ class ModelCache {
     if (decision.action == Decision::Action::kWrite) {
       Item& item = result.item;
       Entry& entry = entries_[key];
-      entry.value = std::string(item.value).append(decision.value_suffix);
+      entry.value = std::string(item.value).append(decision.value_suffix.bytes);
       item.key = entries_.find(key)->first;
       item.value = entry.value;
       item.cas = decision.needs_new_cas ? ++last_cas_ : item.cas;
