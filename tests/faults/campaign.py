@@ -32,9 +32,10 @@ def run_round(fleet: RacingFleet, history: HistoryRun, generator: random.Random,
     faults = choose_faults(fleet, generator)
     seconds = generator.choice(FAULT_DURATIONS) * lease_term_seconds
     print(f"{seconds:4.1f} s of", *(f"{inject.__name__}({server.name})" for inject, server in faults), flush=True)
-    with ExitStack() as stack:
+    # A surge ends with its checks, whose tenant may be borrowing through a link that another fault delays.
+    with ExitStack() as surges, ExitStack() as other_faults:
         for inject, server in faults:
-            stack.enter_context(inject(fleet, server))
+            (surges if inject is injections.surge_tenant else other_faults).enter_context(inject(fleet, server))
         time.sleep(seconds)
     recovery_seconds = fleet.measure_recovery()
     time.sleep(generator.uniform(0, 2))
