@@ -1,9 +1,9 @@
-"""The command line of memtide-sim search."""
+"""A quick search for losses against LRU, and the command line of memtide-sim search."""
 
 import csv
 import subprocess
 
-from support.processes import BINARY_DIRECTORY
+from support.processes import BINARY_DIRECTORY, is_sanitizer_build
 
 
 def run_search(directory, *arguments):
@@ -12,6 +12,13 @@ def run_search(directory, *arguments):
                             capture_output=True, timeout=600)
     assert result.returncode == 0, result.stdout + result.stderr
     return list(csv.DictReader((directory / "search-results" / "results.csv").read_text().splitlines())), result.stderr
+
+
+def test_cache_stays_within_the_bounds_of_lru(tmp_path):
+    # The results do not depend on the build, so a slow one runs only enough seeds to check memory accesses.
+    seed_count, max_size = ("8", "64MiB") if is_sanitizer_build() else ("32", "128MiB")
+    rows, _ = run_search(tmp_path, "--seeds", seed_count, "--max-size", max_size, "--jobs", "4", "--check")
+    assert rows
 
 
 def test_written_workload_file_repeats_its_seed(tmp_path):
