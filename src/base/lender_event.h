@@ -8,7 +8,9 @@ namespace memtide {
 enum class LenderEvent : uint8_t {
   kUnreachable,  // It has been suspect for longer than a brief fault explains.
   kReachable,    // Ends kUnreachable.
-  kSlow,         // It answers, but keeps reads waiting for much of the time. Repeated while that lasts.
+  // These two are repeated while their cause lasts.
+  kCongested,  // The link to it has no spare bandwidth.
+  kSlow,       // It answers, but for much of the time its reads wait or are shed.
 };
 
 }  // namespace memtide

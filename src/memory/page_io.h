@@ -28,13 +28,14 @@ class Lender : public std::enable_shared_from_this<Lender> {
   bool is_usable(TimePoint now) const { return !is_suspect() && has_lease(now); }
   bool has_lease(TimePoint now) const { return now < lease_deadline_.load(std::memory_order_relaxed); }
   bool is_suspect() const { return is_suspect_.load(std::memory_order_relaxed); }
-  // Page transfers wait in a long queue at this lender.
+  // The link to this lender has no spare bandwidth, so page transfers are slowed.
   bool is_congested(TimePoint now) const {
     return now < congestion_end_time_.load(std::memory_order_relaxed);
   }
-  // It is congested, and one of this server's transfers is already waiting there.
+  // Start no transfer that can wait: item reads fill the link, or it is congested and has a transfer already.
   bool is_backlogged(TimePoint now) const {
-    return transfer_count_.load(std::memory_order_relaxed) > 0 && is_congested(now);
+    return now < full_end_time_.load(std::memory_order_relaxed) ||
+           (transfer_count_.load(std::memory_order_relaxed) > 0 && is_congested(now));
   }
   // The session has ended. A later one has a new Lender.
   bool is_removed() const { return lease_deadline_.load(std::memory_order_relaxed) == TimePoint::min(); }
@@ -49,6 +50,7 @@ class Lender : public std::enable_shared_from_this<Lender> {
   }
   OutageWait& get_outage_wait() { return outage_wait_; }
   void set_congested_until(TimePoint time) { congestion_end_time_.store(time, std::memory_order_relaxed); }
+  void set_full_until(TimePoint time) { full_end_time_.store(time, std::memory_order_relaxed); }
   void add_transfers(int count) { transfer_count_.fetch_add(count, std::memory_order_relaxed); }
 
  private:
@@ -56,6 +58,7 @@ class Lender : public std::enable_shared_from_this<Lender> {
   const std::string address_;
   std::atomic<TimePoint> lease_deadline_{TimePoint::min()};
   std::atomic<TimePoint> congestion_end_time_{TimePoint::min()};
+  std::atomic<TimePoint> full_end_time_{TimePoint::min()};
   std::atomic<int> transfer_count_{0};  // Submitted and not finished.
   std::atomic<bool> is_suspect_{false};
   OutageWait outage_wait_;
@@ -87,7 +90,9 @@ class PageReader {
   virtual ~PageReader() = default;
 
   // Starts all `reads` in parallel. Calls `on_complete` once, on the same thread, after this call has
-  // returned and within the read timeout. The caller keeps `reads` and the destinations valid until then.
+  // returned and within a bounded time. The caller keeps `reads` and the destinations valid until then.
+  // A read also fails if it is shed or misses its deadline, so a failure does not mean that the bytes are
+  // lost.
   virtual void read(std::span<PageRead> reads, std::function<void()> on_complete) = 0;
 };
 

@@ -136,11 +136,6 @@ Result<> ControlLoop::open_components(const SavedState& state) {
                                [this](Incarnation lender, LenderEvent event) {
                                  tracker_.on_lender_event(lender, event, Clock::now());
                                  finish_step();
-                               },
-                           .on_congestion =
-                               [this](LinkLoad load) {
-                                 tracker_.on_congestion(load, Clock::now());
-                                 finish_step();
                                }});
   if (!transport) return tl::unexpected(transport.error());
   transport_ = std::move(*transport);

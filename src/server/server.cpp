@@ -13,14 +13,18 @@ using Context = ControlLoop::Context;
 
 std::vector<NamedCounter> get_transport_counters(const PeerTransport& transport) {
   const PageServerCounters served = transport.get_page_server_counters();
+  const BorrowerCounters& failed = transport.get_borrower_counters();
   return {
       {"page_server_reads", "Reads served to borrowers.", served.read_count},
       {"page_server_read_bytes", "Bytes sent to borrowers.", served.read_bytes},
-      {"page_server_writes", "Page images received from borrowers.", served.write_count},
+      {"page_server_writes", "Chunks of pages received from borrowers.", served.write_count},
       {"page_server_written_bytes", "Bytes received from borrowers.", served.written_bytes},
       {"page_server_fenced_operations", "Reads and writes that the fence refused.", served.fenced_count},
       {"lender_suspicions", "Times that a lender became suspect after a reset or a timeout.",
-       transport.get_suspicion_count()},
+       failed.suspicion_count},
+      {"shed_reads", "Remote reads that were not sent because the link was full.", failed.shed_read_count},
+      {"overdue_reads", "Remote reads that failed because the lender was silent past the deadline.",
+       failed.overdue_read_count},
   };
 }
 

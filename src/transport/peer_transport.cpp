@@ -47,12 +47,8 @@ struct PeerTransport::Parts {
         resolver(sockets.datagram.local_endpoint().protocol()),
         connector(identity, resolver),
         monitor(context, connector, settings, options.on_lender_event),
-        scheduler(transfer_loop.get_context(), settings,
-                  [&context, on_congestion = options.on_congestion](LinkLoad load) {
-                    asio::post(context, std::bind_front(on_congestion, load));
-                  }),
-        page_server(fence, options.page_server_threads, transfer_loop, scheduler),
-        page_transfer(transfer_loop, connector, monitor, settings, arena.get_page_bytes()),
+        page_server(fence, options.page_server_threads, transfer_loop),
+        page_transfer(transfer_loop, monitor, settings, arena.get_page_bytes()),
         control(context, connector, keys, options.on_message),
         datagrams(std::move(sockets.datagram), resolver, keys, options.on_datagram),
         listener(std::move(sockets.stream), identity, [this](TcpSocket socket, PeerSession session) {
@@ -77,7 +73,6 @@ struct PeerTransport::Parts {
   PeerConnector connector;
   LenderMonitor monitor;
   EventLoop transfer_loop{"page-transfers", EventLoop::Priority::kBackground};
-  TransferScheduler scheduler;
   PageServer page_server;
   TcpPageTransfer page_transfer;
   ControlChannel control;
@@ -125,13 +120,15 @@ PageFence& PeerTransport::get_fence() { return parts_->fence; }
 PageTransfer& PeerTransport::get_page_transfer() { return parts_->page_transfer; }
 
 std::unique_ptr<PageReader> PeerTransport::create_page_reader(asio::io_context& worker_loop) {
-  return std::make_unique<TcpPageReader>(worker_loop, parts_->connector, parts_->monitor, parts_->settings);
+  return std::make_unique<TcpPageReader>(worker_loop, parts_->monitor, parts_->settings);
 }
 
 PageServerCounters PeerTransport::get_page_server_counters() const {
   return parts_->page_server.get_counters();
 }
 
-uint64_t PeerTransport::get_suspicion_count() const { return parts_->monitor.get_suspicion_count(); }
+const BorrowerCounters& PeerTransport::get_borrower_counters() const {
+  return parts_->monitor.get_counters();
+}
 
 }  // namespace memtide

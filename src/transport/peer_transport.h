@@ -14,12 +14,12 @@
 
 #include "base/address.h"
 #include "base/lender_event.h"
-#include "base/link_load.h"
 #include "base/result.h"
 #include "memory/page_arena.h"
 #include "memory/page_io.h"
+#include "transport/flow_control/page_io_settings.h"
+#include "transport/page/borrower_counters.h"
 #include "transport/page/page_fence.h"
-#include "transport/page/page_io_settings.h"
 #include "transport/page/page_request_processor.h"
 
 namespace boost::asio {
@@ -37,8 +37,6 @@ struct TransportOptions {
   std::function<void(Incarnation sender, std::string_view message)> on_message = [](auto, auto) {};
   std::function<void(std::string_view payload)> on_datagram = [](auto) {};
   std::function<void(Incarnation lender, LenderEvent event)> on_lender_event = [](auto, auto) {};
-  // Called repeatedly while the item reads of this server's borrowers fill its link.
-  std::function<void(LinkLoad load)> on_congestion = [](auto) {};
 };
 
 class PeerTransport {
@@ -66,7 +64,7 @@ class PeerTransport {
   // Destroy the reader after `worker_loop` has stopped, and before the transport.
   std::unique_ptr<PageReader> create_page_reader(boost::asio::io_context& worker_loop);
   PageServerCounters get_page_server_counters() const;
-  uint64_t get_suspicion_count() const;
+  const BorrowerCounters& get_borrower_counters() const;
 
  private:
   struct Parts;

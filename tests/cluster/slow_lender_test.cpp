@@ -153,28 +153,21 @@ TEST_F(SlowLenderTest, CachesStopUsingAnUnreachableLenderAtTheExpiryWithoutATick
   EXPECT_FALSE(fleet.get_process(1)->can_use_lender(get_incarnation(0)));
 }
 
-TEST_F(SlowLenderTest, FullLinkLimitsGrantsForAWhile) {
+TEST_F(SlowLenderTest, CongestedLenderKeepsItsPagesAndGetsNoMoreForAMoment) {
   borrow_pages(1, 0, 16);
-  run_step(0, [](Tracker& tracker, TimePoint now) { tracker.on_congestion(LinkLoad::kFull, now); });
-  borrow_pages(2, 0, 8);
+  report_event(1, 0, LenderEvent::kCongested);
+  EXPECT_FALSE(has_offer(1, 0));
+  EXPECT_EQ(borrow_pages(1, 0, 8), 0);
+  EXPECT_EQ(count_noticed_pages(1), 0);
+  run_for(3s);
   EXPECT_EQ(get_status(0).lent_pages, 16);
-  run_for(5s);
-  borrow_pages(2, 0, 8);
-  EXPECT_EQ(get_status(0).lent_pages, 18);
-  run_for(10s);
-  borrow_pages(2, 0, 8);
-  EXPECT_EQ(get_status(0).lent_pages, 26);
-  expect_exact_ownership();
+  EXPECT_EQ(borrow_pages(1, 0, 8), 8);
 }
 
-TEST_F(SlowLenderTest, OverloadedLinkRecallsPagesWithoutLosingItems) {
-  borrow_pages(1, 0, 12);
-  borrow_pages(2, 0, 12);
-  run_step(0, [](Tracker& tracker, TimePoint now) { tracker.on_congestion(LinkLoad::kOverloaded, now); });
-  run_for(1s);
-  EXPECT_EQ(get_status(0).lent_pages, 23);
-  EXPECT_EQ(get_cache(1).get_dropped_page_count() + get_cache(2).get_dropped_page_count(), 0);
-  expect_exact_ownership();
+TEST_F(SlowLenderTest, BorrowerWithACongestedLinkOfItsOwnKeepsOneLender) {
+  for (const size_t lender : {0, 2, 3}) borrow_pages(1, lender, 8);
+  for (const size_t lender : {0, 2, 3}) report_event(1, lender, LenderEvent::kCongested);
+  EXPECT_EQ(borrow_pages(1, 3, 4), 4);
 }
 
 }  // namespace

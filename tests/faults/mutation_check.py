@@ -93,9 +93,8 @@ MUTATIONS = [
     Mutation("maximum in a remote read's length", "src/cache/space/segment_cleaner.cpp",
              "std::max(segment.max_stored_bytes, stored_bytes);", "stored_bytes;",
              ["cache_test", "test_faults.py::test_promises_hold[terminate_server-lender-0]"]),
-    Mutation("expiry of a turn", "src/transport/page/transfer_scheduler.cpp",
-             "return now >= holder->expiry_;", "return false;",
-             ["test_transfer_turns.py::test_failed_borrowers_do_not_block_another[pause_server]"]),
+    Mutation("shedding of reads", "src/transport/flow_control/link_controller.cpp",
+             "opening_time_ = opening_time;", "", ["transport_test"]),
 ]
 
 

@@ -1,21 +1,28 @@
-"""A lender whose borrowers all wait in one queue. The proxy's delay is such a queue, since TCP ends at the proxy."""
+"""A lender whose borrowers wait in a queue. The proxy's delay is such a queue, since TCP ends at the proxy."""
+
+import pytest
 
 from faults.fault_fleet import FaultFleet, get_first_endpoint
 from faults.history_run import HistoryRun
 from support.processes import wait_until
 
 
-def test_lender_recalls_pages_while_its_link_is_overloaded(tmp_path):
+@pytest.mark.parametrize("borrower_count", [1, 14])
+def test_full_link_sheds_reads_and_loses_no_page(tmp_path, borrower_count):
     with FaultFleet(tmp_path, page_bytes=32 * 1024, read_timeout="200ms") as fleet:
-        donor = fleet.add_proxied_server(fleet.make_tenant("idle", 500, 100))
-        borrowers = [fleet.add_proxied_server(fleet.make_tenant("carts", 16, 16), worker_threads=1) for _ in range(14)]
+        donor = fleet.add_proxied_server(fleet.make_tenant("idle", 1500, 100))
+        borrowers = [fleet.add_proxied_server(fleet.make_tenant("carts", 16, 16), worker_threads=1)
+                     for _ in range(borrower_count)]
         fleet.start()
         with HistoryRun(*map(get_first_endpoint, borrowers), cache_aside=True, keys=2000, value_bytes=1000,
                         write_percent=5, clients=1, rate=400) as history:
-            wait_until(lambda: len(donor.get_status()["lent"]) == len(borrowers), "a lease of each borrower")
+            wait_until(lambda: all(borrower.get_metric("tenant_remote_hits_total", "carts") > 200
+                                   for borrower in borrowers), "remote hits of each borrower")
             with fleet.proxy.inject_fault(fleet.get_links_to(donor), delay_ms=60):
-                wait_until(lambda: "link is overloaded" in str(donor.get_json("/v1/trades")), "a recall")
-                assert "lending is limited" in donor.read_log()
-                history.wait_for_count("server_memtide_remote_hits", 200)
+                wait_until(lambda: all(borrower.get_metric("shed_reads_total") > 0 for borrower in borrowers),
+                           "shed reads at each borrower")
+                history.wait_for_count("server_memtide_remote_hits", 20)
+            history.wait_for_count("server_memtide_remote_hits", 1000)
         fleet.measure_recovery()
+        assert sum(borrower.get_metric("lost_pages_total") for borrower in borrowers) == 0
     assert history.get_window().counts["server_memtide_checksum_failures"] == 0

@@ -155,9 +155,10 @@ TEST_P(LargePoolTest, APageRequestReachesTheLastPage) {
   requests += get_frame_bytes(PageOperation{kMaxEpoch, 0, last_page_, 0, 4});
   requests += get_frame_bytes(PageOperation{UINT32_MAX, 0, last_page_, 0, 1});  // A truncated epoch.
   std::span<const char> input = requests;
-  std::string replies(16, '?');
+  std::string replies(32, '?');
   replies.resize(PageRequestProcessor(fence, kBorrower).process_requests(input, replies).value_or(0));
-  EXPECT_EQ(replies, fmt::format("{0}data{0}{1}{2}", kPageStatusOk, '\0', kPageStatusFenced));
+  EXPECT_EQ(replies, fmt::format("{3}{0}{3}data{0}{3}{1}{2}", kPageStatusOk, '\0', kPageStatusFenced,
+                                 get_frame_bytes(HoldTime(0))));
   EXPECT_EQ(std::string_view(arena.get_page(0) + kPoolBytes - page_bytes_, 4), "data");
 }
 

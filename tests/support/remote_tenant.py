@@ -37,7 +37,7 @@ class RemoteTenant:
         """Returns the pages that the tenant has packed for demotion, minus the fleet's page writes."""
         packed_count = self.server.get_metric("tenant_demoted_bytes_total", self.name) / MIB
         servers = self._fleet.get_running_servers()
-        return packed_count - sum(server.get_metric("page_server_writes_total") for server in servers)
+        return packed_count - sum(server.get_metric("page_server_written_bytes_total") for server in servers) / MIB
 
     def demote_items(self) -> None:
         """Writes filler until the items stored so far have left local memory for leased pages."""

@@ -2,13 +2,11 @@ memtide_add_test(transport
   SOURCES
     address_resolver_test.cpp
     authentication_test.cpp
+    link_controller_test.cpp
     messaging_test.cpp
     page_io_test.cpp
     page_request_processor_test.cpp
-    stall_budget_test.cpp
     test_peer.cpp
-    transfer_turn_test.cpp
-    transfer_window_test.cpp
   DEPENDS memtide_transport)
 
 memtide_add_fuzzer(handshake SOURCES handshake_fuzzer.cpp DEPENDS memtide_transport)

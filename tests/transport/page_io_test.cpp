@@ -195,47 +195,6 @@ TEST_F(PageIoTest, SilentLenderLeavesBuffersForOthersAndItsTransfersFail) {
   EXPECT_TRUE(lender_.handle->is_suspect());
 }
 
-TEST_F(PageIoTest, ARetryToACongestedLenderGetsMoreTime) {
-  // The lender answers only after `delay`. The result is empty if the transfer ended before that.
-  const auto write_slowly = [&](milliseconds delay) -> std::optional<bool> {
-    EXPECT_TRUE(borrower_.write_page(page_, "connects"));
-    const auto result = std::make_shared<std::promise<bool>>();
-    std::future<bool> future = result->get_future();
-    {
-      // The lender's own transfers complete on the thread that serves those of its borrowers.
-      const LoopPause pause([&](const std::function<void()>& block) {
-        lender_.peer->get_transport().get_page_transfer().try_write(other_lender_.grant_page(0), 0, "bytes",
-                                                                    [block](bool) { block(); });
-      });
-      EXPECT_TRUE(borrower_.get_transport().get_page_transfer().try_write(
-          page_, 0, "bytes", [result](bool has_succeeded) { result->set_value(has_succeeded); }));
-      if (future.wait_for(delay) == std::future_status::ready) return std::nullopt;
-    }
-    return future.get();
-  };
-  EXPECT_EQ(write_slowly(std::chrono::seconds(20)), std::nullopt);
-  EXPECT_EQ(write_slowly(milliseconds(1500)), true);
-}
-
-TEST_F(PageIoTest, BorrowersThatKeepTheirTurnsDoNotBlockAnother) {
-  lender_.peer->get_transport().get_page_io_settings().read_timeout = milliseconds(100);
-  // After its first write, each of these waits for max_bandwidth in its turn. They outnumber the turns.
-  std::vector<std::unique_ptr<TestPeer>> holders;
-  for (PageIndex index = 10; index < 20; ++index) {
-    TestPeer& holder = *holders.emplace_back(
-        std::make_unique<TestPeer>(TestPeerOptions{.incarnation = index, .page_bytes = kPageBytes}));
-    holder.get_transport().get_page_io_settings().max_bandwidth = 1;
-    lender_.peer->get_transport().get_fence().grant_page({index, index, 7});
-    const RemotePage page{lender_.handle, index, 7};
-    ASSERT_TRUE(holder.write_page(page, std::string(1000, 'x')));
-    ASSERT_TRUE(holder.get_transport().get_page_transfer().try_write(page, 0, "bytes", [](bool) {}));
-  }
-  EXPECT_TRUE(borrower_.write_page(page_, "bytes"));
-  holders.clear();
-  EXPECT_EQ(borrower_.read_page(page_, 5), "bytes");
-  EXPECT_FALSE(lender_.handle->is_suspect());
-}
-
 TEST_F(PageIoTest, InjectedLatencyDelaysOperationsWithoutTimingThemOut) {
   get_settings().injected_latency = milliseconds(100);
   get_settings().injected_jitter = milliseconds(1);

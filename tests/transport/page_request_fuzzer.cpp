@@ -30,7 +30,7 @@ void fuzz_page_requests(FuzzedDataProvider& input) {
     do {
       byte_count = processor.process_requests(remaining, replies);
       if (std::ranges::count(std::span(replies).first(byte_count.value_or(0)), kSecretByte) > 0) std::abort();
-    } while (byte_count == replies.size() || processor.take_turn_frame());
+    } while (byte_count == replies.size());
     is_open = byte_count.has_value();
     if (is_open && !remaining.empty()) std::abort();
   }

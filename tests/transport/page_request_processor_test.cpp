@@ -12,8 +12,10 @@ namespace {
 constexpr Incarnation kBorrower = 9;
 constexpr PageIndex kPage = 3;
 constexpr Epoch kEpoch = 5;
-const std::string kOk(1, kPageStatusOk);
-const std::string kFenced(1, kPageStatusFenced);
+const std::string kHoldTime(sizeof(HoldTime), '\0');
+// The replies to a write.
+const std::string kOk = kHoldTime + kPageStatusOk;
+const std::string kFenced = kHoldTime + kPageStatusFenced;
 
 std::string encode_read(uint32_t offset, uint32_t length, Epoch epoch = kEpoch, PageIndex page = kPage) {
   return std::string(get_frame_bytes(PageOperation{epoch, 0, page, offset, length}));
@@ -26,7 +28,10 @@ std::string encode_write(uint64_t sequence, const std::string& bytes, Epoch epoc
          bytes;
 }
 
-std::string make_fenced_reply(size_t length) { return std::string(length, '\0') + kFenced; }
+std::string make_fenced_reply(size_t length) {
+  return kHoldTime + std::string(length, '\0') + kPageStatusFenced;
+}
+std::string make_reply(const std::string& bytes) { return kHoldTime + bytes + kPageStatusOk; }
 
 std::optional<std::string> process_input(PageRequestProcessor& processor, std::string_view requests,
                                          size_t buffer_bytes = 4096) {
@@ -51,7 +56,7 @@ class PageRequestProcessorTest : public testing::Test {
 };
 
 TEST_F(PageRequestProcessorTest, RepliesDoNotDependOnHowBytesAreSplit) {
-  const std::string expected = kOk + "world" + kOk + kOk + "hello" + kOk;
+  const std::string expected = kOk + make_reply("world") + kOk + make_reply("hello");
   uint64_t sequence = 0;
   for (size_t chunk_bytes = 1; chunk_bytes < 100; ++chunk_bytes) {
     const std::string requests =
@@ -82,7 +87,7 @@ TEST_F(PageRequestProcessorTest, AnotherEpochPeerOrPageIsFenced) {
   PageRequestProcessor other_borrower(fence_, kBorrower + 1);
   EXPECT_EQ(process_input(other_borrower, encode_read(0, 3) + encode_write(3, "xyz")),
             make_fenced_reply(3) + kFenced);
-  EXPECT_EQ(process_input(connection_, encode_read(0, 3)), "abc" + kOk);
+  EXPECT_EQ(process_input(connection_, encode_read(0, 3)), make_reply("abc"));
   EXPECT_EQ(connection_.take_counters().fenced_count, 3);
 }
 
@@ -105,10 +110,10 @@ TEST_F(PageRequestProcessorTest, RevocationWithholdsTheRestOfAHalfDoneRead) {
   ASSERT_EQ(process_input(connection_, encode_write(1, "aaaabbbb")), kOk);
   const std::string read = encode_read(0, 8);
   std::span<const char> input = read;
-  std::string first_half(4, '?');
-  ASSERT_EQ(connection_.process_requests(input, first_half), 4);
+  std::string first_half(kHoldTime.size() + 4, '?');
+  ASSERT_EQ(connection_.process_requests(input, first_half), first_half.size());
   fence_.revoke_page(kPage);
-  EXPECT_EQ(process_input(connection_, ""), make_fenced_reply(4));
+  EXPECT_EQ(process_input(connection_, ""), make_fenced_reply(4).substr(kHoldTime.size()));
 }
 
 TEST_F(PageRequestProcessorTest, DelayedWriteNeverOverwritesALaterOne) {
@@ -118,7 +123,7 @@ TEST_F(PageRequestProcessorTest, DelayedWriteNeverOverwritesALaterOne) {
   EXPECT_EQ(process_input(connection_, encode_read(0, 3)), make_fenced_reply(3));
   EXPECT_EQ(process_input(connection_, encode_write(3, "newnew")), kOk);
   EXPECT_EQ(process_input(abandoned, "old" + encode_write(2, "oldold")), kFenced + kFenced);
-  EXPECT_EQ(process_input(connection_, encode_read(0, 6)), "newnew" + kOk);
+  EXPECT_EQ(process_input(connection_, encode_read(0, 6)), make_reply("newnew"));
 }
 
 TEST_F(PageRequestProcessorTest, WriteAffectsOnlyItsOwnRange) {
@@ -129,15 +134,23 @@ TEST_F(PageRequestProcessorTest, WriteAffectsOnlyItsOwnRange) {
   const std::string write = encode_write(3, "CDEF", kEpoch, 2);
   EXPECT_EQ(process_input(writer, write.substr(0, write.size() - 1)), "");
   EXPECT_EQ(process_input(connection_, encode_read(0, 2) + encode_read(6, 3) + encode_read(0, 3)),
-            "ab" + kOk + "ghi" + kOk + make_fenced_reply(3));
+            make_reply("ab") + make_reply("ghi") + make_fenced_reply(3));
   EXPECT_EQ(process_input(writer, "F"), kOk);
-  EXPECT_EQ(process_input(connection_, encode_read(0, 9)), "abCDEFghi" + kOk);
+  EXPECT_EQ(process_input(connection_, encode_read(0, 9)), make_reply("abCDEFghi"));
 }
 
 TEST_F(PageRequestProcessorTest, SeparateRangesOfAPageAreBounded) {
   for (uint32_t index = 1; index < 100; ++index)
     process_input(connection_, encode_write(index, "x", kEpoch, 2 * index));
   EXPECT_GT(connection_.take_counters().fenced_count, 90);
+}
+
+TEST_F(PageRequestProcessorTest, ReplyStatesTheHoldTime) {
+  const std::string read = encode_read(0, 0);
+  std::span<const char> input = read;
+  std::string reply(kOk.size(), '?');
+  ASSERT_EQ(connection_.process_requests(input, reply, std::chrono::milliseconds(70)), reply.size());
+  EXPECT_EQ(load_frame<HoldTime>(reply), 70'000);
 }
 
 TEST_F(PageRequestProcessorTest, RequestBeyondAPageIsAProtocolError) {

@@ -7,6 +7,13 @@ namespace {
 constexpr size_t kLendersPerSlowLender = 4;
 // A tenant gives up at most one page in this many, without a replacement, to leave a slow lender.
 constexpr uint32_t kPagesPerDispensablePage = 8;
+// Spans a few of the transport's reports.
+constexpr Duration kCongestionPenalty = std::chrono::seconds(2);
+
+bool has_other_idle_pages(Incarnation lender, std::span<const Offer> offers) {
+  return std::ranges::any_of(
+      offers, [&](const Offer& offer) { return offer.lender != lender && offer.supply.idle_pages > 0; });
+}
 
 }  // namespace
 
@@ -66,9 +73,7 @@ void Borrowing::on_lender_slow(Incarnation lender, std::span<const Offer> offers
     return;
   }
   const bool can_do_without = is_dispensable(entry->second);
-  if (!can_do_without && std::ranges::none_of(offers, [&](const Offer& offer) {
-        return offer.lender != lender && offer.supply.idle_pages > 0;
-      })) {
+  if (!can_do_without && !has_other_idle_pages(lender, offers)) {
     return;
   }
   entry->second.report_slow_lender();
@@ -82,6 +87,13 @@ void Borrowing::on_lender_slow(Incarnation lender, std::span<const Offer> offers
   entry->second.leave_slow_lender(can_do_without);
 }
 
+void Borrowing::on_lender_congested(Incarnation lender, std::span<const Offer> offers) {
+  std::erase_if(congestion_end_times_, [&](const auto& entry) { return context_.now >= entry.second; });
+  if (sessions_.contains(lender) && has_other_idle_pages(lender, offers)) {
+    congestion_end_times_[lender] = context_.now + kCongestionPenalty;
+  }
+}
+
 bool Borrowing::is_dispensable(const BorrowerSession& session) const {
   return std::ranges::all_of(session.get_holdings(), [&](const auto& entry) {
     const auto& [tenant, holding] = entry;
@@ -93,9 +105,12 @@ bool Borrowing::is_dispensable(const BorrowerSession& session) const {
 
 bool Borrowing::is_avoided(Incarnation lender) const {
   const auto session = sessions_.find(lender);
-  const auto penalty = penalty_end_times_.find(lender);
+  const auto is_penalized = [&](const std::map<Incarnation, TimePoint>& end_times) {
+    const auto entry = end_times.find(lender);
+    return entry != end_times.end() && context_.now < entry->second;
+  };
   return (session != sessions_.end() && !session->second.is_reachable()) ||
-         (penalty != penalty_end_times_.end() && context_.now < penalty->second);
+         is_penalized(penalty_end_times_) || is_penalized(congestion_end_times_);
 }
 
 void Borrowing::end_session(Incarnation lender, const std::string& cause) {

@@ -22,6 +22,8 @@ class Borrowing {
   void set_lender_reachable(Incarnation lender, bool is_reachable);
   // Avoids the lender for kSlowLenderPenalty and moves off it, unless the tenants depend on its memory.
   void on_lender_slow(Incarnation lender, std::span<const Offer> offers);
+  // Requests no pages from the lender for a moment, unless no other has idle ones.
+  void on_lender_congested(Incarnation lender, std::span<const Offer> offers);
   // Whether requests to `lender` are refused.
   bool is_avoided(Incarnation lender) const;
   // Enforces the terms of sessions, the deadlines of notices and the timeouts of requests.
@@ -61,6 +63,7 @@ class Borrowing {
   BorrowerCallbacks callbacks_;
   std::map<Incarnation, BorrowerSession> sessions_;
   std::map<Incarnation, TimePoint> penalty_end_times_;  // Of slow lenders. They outlast the sessions.
+  std::map<Incarnation, TimePoint> congestion_end_times_;
   uint64_t last_session_ = 0;
 };
 

@@ -77,35 +77,6 @@ void Lending::record_slow_report(Incarnation borrower) {
   suspension_end_time_ = context_.now + duration;
 }
 
-void Lending::on_congestion(LinkLoad load) {
-  const uint32_t lent_pages = get_lent_page_count();
-  if (!congestion_limit_.get_page_limit(context_.now)) {
-    context_.log_warning(
-        fmt::format("lending is limited, because reads of {} lent pages fill the network link", lent_pages));
-  }
-  const uint32_t page_count = congestion_limit_.record_congestion(load, lent_pages, context_.now);
-  if (page_count == 0) {
-    return;
-  }
-  // Each lease loses the same share.
-  uint64_t share_sum = context_.draw_index(lent_pages);
-  for (const auto& [borrower, session] : sessions_) {
-    for (const auto& [tenant, lease] : session.get_leases()) {
-      share_sum += uint64_t{page_count} * lease.pages.size();
-      if (share_sum >= lent_pages) {
-        recall_pages({.borrower = borrower, .tenant = tenant}, share_sum / lent_pages, {},
-                     kMaxPreemptionNotice, {.text = "the lender's network link is overloaded"});
-        share_sum %= lent_pages;
-      }
-    }
-  }
-}
-
-uint32_t Lending::get_grant_allowance() const {
-  const std::optional<uint32_t> page_limit = congestion_limit_.get_page_limit(context_.now);
-  return page_limit ? subtract_saturating(*page_limit, get_lent_page_count()) : kUnlimitedPages;
-}
-
 void Lending::on_close(const wire::Control& message) {
   const auto entry = sessions_.find(message.borrower());
   if (message.lender() == context_.node.incarnation && entry != sessions_.end() &&
@@ -131,7 +102,7 @@ void Lending::end_session(Incarnation borrower) {
 void Lending::open_order(Incarnation borrower, const wire::Request& request) {
   ++context_.counters.requests_received;
   const LeaseId lease{.borrower = borrower, .tenant = request.tenant()};
-  uint32_t remaining_pages = std::min({request.page_count(), kMaxRequestPages, get_grant_allowance()});
+  uint32_t remaining_pages = std::min(request.page_count(), kMaxRequestPages);
   const bool is_compatible =
       request.zone() == context_.node.zone && request.page_bytes() == context_.node.page_bytes;
   Order order{.borrower = borrower, .request = request, .deadline = context_.now + kOrderTimeout};
@@ -341,7 +312,7 @@ void Lending::shut_down() {
 
 bool Lending::can_lend() const {
   return context_.now >= suspension_end_time_ && pool_.get_mode() == TradingMode::kFleet && !is_draining_ &&
-         !is_shut_down_ && pool_.get_required_page_count() == 0 && get_grant_allowance() > 0;
+         !is_shut_down_ && pool_.get_required_page_count() == 0;
 }
 
 uint32_t Lending::get_lent_page_count() const {

@@ -7,7 +7,6 @@
 #include <vector>
 
 #include "cluster/core/policy.h"
-#include "cluster/lease/congestion_limit.h"
 #include "cluster/lease/lender_session.h"
 
 namespace memtide {
@@ -20,8 +19,6 @@ class Lending {
 
   void on_heartbeat(const wire::Control& message);
   void on_close(const wire::Control& message);
-  // Limits the lent pages, and recalls a few if the link is overloaded.
-  void on_congestion(LinkLoad load);
   // Enforces the terms of sessions, the deadlines of notices and the timeouts of orders.
   void enforce_deadlines();
   TimePoint get_next_deadline() const;
@@ -64,8 +61,6 @@ class Lending {
   LenderSession* find_or_open_session(const wire::Control& message);
   void end_session(Incarnation borrower);
   void record_slow_report(Incarnation borrower);
-  // How many more pages the congestion limit allows.
-  uint32_t get_grant_allowance() const;
   // How long a borrower under `notice` may return no page before the rest is fenced.
   Duration get_progress_timeout(Duration notice) const;
   void open_order(Incarnation borrower, const wire::Request& request);
@@ -84,7 +79,6 @@ class Lending {
   uint64_t last_order_ = 0;
   std::map<Incarnation, TimePoint> slow_report_times_;  // By borrower.
   TimePoint suspension_end_time_;  // Until then this server counts as slow, and grants nothing.
-  CongestionLimit congestion_limit_;
   bool is_draining_ = false;
   bool is_drain_immediate_ = false;  // A drain without notice may have pages left to recall.
   bool is_shut_down_ = false;

@@ -151,15 +151,11 @@ void Tracker::on_lender_event(Incarnation lender, LenderEvent event, TimePoint n
   parts_->begin_step(now);
   if (event == LenderEvent::kSlow) {
     parts_->borrowing.on_lender_slow(lender, parts_->get_offers());
+  } else if (event == LenderEvent::kCongested) {
+    parts_->borrowing.on_lender_congested(lender, parts_->get_offers());
   } else {
     parts_->borrowing.set_lender_reachable(lender, event == LenderEvent::kReachable);
   }
-  parts_->end_step();
-}
-
-void Tracker::on_congestion(LinkLoad load, TimePoint now) {
-  parts_->begin_step(now);
-  parts_->lending.on_congestion(load);
   parts_->end_step();
 }
 

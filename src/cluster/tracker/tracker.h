@@ -12,7 +12,6 @@
 #include <vector>
 
 #include "base/lender_event.h"
-#include "base/link_load.h"
 #include "base/result.h"
 #include "cluster/core/effects.h"
 #include "cluster/core/snapshots.h"
@@ -54,8 +53,6 @@ class Tracker {
 
   // The transport's verdict on page operations at `lender`.
   void on_lender_event(Incarnation lender, LenderEvent event, TimePoint now);
-  // The transport's verdict on this server's own link. Repeated while `load` is above kNormal.
-  void on_congestion(LinkLoad load, TimePoint now);
 
   // Events of a tenant's cache. Those of a tenant that has stopped are ignored.
   void on_tenant_report(TenantId tenant, const TenantReport& report, TimePoint now);

@@ -1,7 +1,7 @@
 memtide_add_library(flow_control
   SOURCES
-    stall_budget.cpp
-    tcp_info.cpp
+    link_controller.cpp
+    read_gate.cpp
     transfer_buffer_pool.cpp
-    transfer_window.cpp
-  DEPENDS memtide_base)
+    transfer_pacer.cpp
+  DEPENDS memtide_base memtide_memory)

@@ -1,11 +1,10 @@
 memtide_add_library(page
   SOURCES
     lender_monitor.cpp
+    page_connection.cpp
     page_fence.cpp
     page_request_processor.cpp
     page_server.cpp
     tcp_page_reader.cpp
     tcp_page_transfer.cpp
-    transfer_scheduler.cpp
-    transfer_turn.cpp
   DEPENDS memtide_flow_control memtide_memory memtide_peer)

@@ -7,7 +7,7 @@
 #include <random>
 
 #include "base/random.h"
-#include "transport/page/page_io_settings.h"
+#include "transport/flow_control/page_io_settings.h"
 #include "transport/peer/networking.h"
 
 namespace memtide {

@@ -12,9 +12,8 @@ constexpr Duration kMinProbeInterval = std::chrono::milliseconds(5);
 constexpr Duration kMaxProbeInterval = std::chrono::milliseconds(500);
 
 // In multiples of the read timeout.
-constexpr int kUnreachableTimeouts = 10;       // How long a lender is suspect before it is unreachable.
-constexpr int kMaxSuspicionStallTimeouts = 4;  // The most that a suspicion or a late probe counts as a stall.
-constexpr int kStallReserveTimeouts = 10;      // The reserve of a StallBudget.
+constexpr int kUnreachableTimeouts = 10;  // How long a lender is suspect before it is unreachable.
+constexpr int kMaxOutageTimeouts = 4;     // The most that a suspicion or a late probe counts as an outage.
 
 }  // namespace
 
@@ -24,22 +23,22 @@ void LenderMonitor::report_failure(const std::shared_ptr<Lender>& lender, std::s
     if (!lender->is_usable(Clock::now())) return;
     lender->set_suspect(true);
   }
-  ++suspicion_count_;
+  ++counters_.suspicion_count;
   log_event(LogLevel::kWarning, "lender_suspect", "lender={:?} cause={:?}", lender->get_address(), cause);
   spawn_task(context_.get_executor(), probe_until_reachable(lender));
 }
 
-void LenderMonitor::report_stall(const Lender& lender, Duration duration) {
+std::shared_ptr<LinkController> LenderMonitor::get_controller(const std::shared_ptr<Lender>& lender) {
   const std::scoped_lock lock(mutex_);
-  const TimePoint now = Clock::now();
-  if (!budgets_.contains(lender.get_incarnation()))
-    absl::erase_if(budgets_, [&](const auto& entry) { return entry.second.is_full(now); });
-  if (budgets_[lender.get_incarnation()].charge_stall(
-          now, duration, kStallReserveTimeouts * settings_.read_timeout.load())) {
-    asio::post(context_, [this, incarnation = lender.get_incarnation()] {
-      on_event_(incarnation, LenderEvent::kSlow);
-    });
+  std::erase_if(controllers_, [](const auto& entry) { return entry.first.expired(); });
+  std::shared_ptr<LinkController>& controller = controllers_[lender];
+  if (!controller) {
+    controller = std::make_shared<LinkController>(
+        *lender, settings_, [this, incarnation = lender->get_incarnation()](LenderEvent event) {
+          asio::post(context_, [this, incarnation, event] { on_event_(incarnation, event); });
+        });
   }
+  return controller;
 }
 
 asio::awaitable<void> LenderMonitor::probe_until_reachable(std::shared_ptr<Lender> lender) {
@@ -71,7 +70,8 @@ asio::awaitable<void> LenderMonitor::probe_until_reachable(std::shared_ptr<Lende
   }
   log_event(LogLevel::kInfo, "lender_recovered", "lender={:?}", lender->get_address());
   on_event_(lender->get_incarnation(), LenderEvent::kReachable);
-  report_stall(*lender, std::min(Clock::now() - start_time, kMaxSuspicionStallTimeouts * read_timeout));
+  const TimePoint now = Clock::now();
+  get_controller(lender)->record_outage(std::min(now - start_time, kMaxOutageTimeouts * read_timeout), now);
 }
 
 asio::awaitable<bool> LenderMonitor::probe_lender(std::shared_ptr<Lender> lender) {
@@ -90,10 +90,10 @@ asio::awaitable<bool> LenderMonitor::probe_lender(std::shared_ptr<Lender> lender
   socket->async_wait(TcpSocket::wait_read, [timer](const ErrorCode&) { timer->cancel(); });
   co_await wait_for_timer(*timer, settings_.read_timeout);
   // Also after the timeout, since the reply may have arrived while this thread was not running.
-  char status = 0;
-  if (receive_available(*socket, {&status, 1}) == 1) co_return true;
+  char byte = 0;
+  if (receive_available(*socket, {&byte, 1}) == 1) co_return true;
   // It accepts connections, so it is slow rather than down.
-  report_stall(*lender, kMaxSuspicionStallTimeouts * settings_.read_timeout.load());
+  get_controller(lender)->record_outage(kMaxOutageTimeouts * settings_.get_read_timeout(), Clock::now());
   co_return false;
 }
 

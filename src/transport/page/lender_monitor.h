@@ -1,21 +1,20 @@
-// Judges lenders by their failures and stalls, and reports the lasting ones.
+// What a borrower's connections share: each lender's LinkController, and the suspicion of lenders that fail.
 //
 // A lender that fails is suspect until the same incarnation answers one read within the read timeout. A
 // longer suspicion would turn its items into misses, and keep the borrower from moving them.
 #pragma once
 
-#include <absl/container/flat_hash_map.h>
-
-#include <atomic>
 #include <functional>
+#include <map>
 #include <memory>
 #include <mutex>
 #include <string_view>
 
 #include "base/lender_event.h"
 #include "memory/page_io.h"
-#include "transport/flow_control/stall_budget.h"
-#include "transport/page/page_io_settings.h"
+#include "transport/flow_control/link_controller.h"
+#include "transport/flow_control/page_io_settings.h"
+#include "transport/page/borrower_counters.h"
 #include "transport/peer/peer_connection.h"
 
 namespace memtide {
@@ -31,11 +30,11 @@ class LenderMonitor {
 
   // Ignores a lender without a valid lease, whose idle connections may end for any reason.
   void report_failure(const std::shared_ptr<Lender>& lender, std::string_view cause);
-  // The lender has kept a read waiting during the last `duration`, while this server was running.
-  void report_stall(const Lender& lender, Duration duration);
+  // The same one for as long as `lender` exists.
+  std::shared_ptr<LinkController> get_controller(const std::shared_ptr<Lender>& lender);
+  const PeerConnector& get_connector() const { return connector_; }
 
-  // How often a lender has become suspect.
-  uint64_t get_suspicion_count() const { return suspicion_count_; }
+  BorrowerCounters& get_counters() { return counters_; }
 
  private:
   // Ends early if the lender is removed.
@@ -47,8 +46,8 @@ class LenderMonitor {
   const PageIoSettings& settings_;
   const EventHandler on_event_;
   std::mutex mutex_;  // Also makes the test and the setting of suspicion one step, so each has one probe.
-  absl::flat_hash_map<Incarnation, StallBudget> budgets_;
-  std::atomic<uint64_t> suspicion_count_{0};
+  std::map<std::weak_ptr<Lender>, std::shared_ptr<LinkController>, std::owner_less<>> controllers_;
+  BorrowerCounters counters_;
 };
 
 }  // namespace memtide

@@ -1,21 +1,12 @@
 // The page protocol. Replies come in request order.
 //
-//   read    PageOperation                    ->  `length` bytes, PageStatus
-//   write   PageOperation, `length` bytes    ->  PageStatus
+//   read    PageOperation                    ->  HoldTime, `length` bytes, PageStatus
+//   write   PageOperation, `length` bytes    ->  HoldTime, PageStatus
 //
 // The status comes last, so that the lender can stream a long read without pinning the page. Bytes that
 // the fence withholds are sent as zeros.
-//
-// A borrower sends page transfers only during a turn:
-//
-//   TurnCommand::kRequest  ->  any number of TurnReply::kWait, then another TurnReply, which grants the turn
-//   TurnCommand::kBegin    ->  no reply; precedes the turn's first transfer
-//   TurnCommand::kEnd      ->  no reply
-//
-// It sends a command only when all its transfers are answered. A request also ends the previous turn.
 #pragma once
 
-#include "base/clock.h"
 #include "transport/peer/wire.h"
 
 namespace memtide {
@@ -27,27 +18,14 @@ struct PageOperation {
   Wire32 page;
   Wire32 offset;
   Wire32 length;
+
+  bool is_write() const { return write_sequence != 0; }
 };
+
+// The microseconds from the request's arrival at the lender's machine to the start of the reply.
+using HoldTime = Wire32;
 
 inline constexpr char kPageStatusOk = 1;
 inline constexpr char kPageStatusFenced = 0;
-
-enum class TurnCommand : uint64_t { kRequest = UINT64_MAX - 2, kBegin, kEnd };
-
-// Takes the place of a PageOperation, whose `write_sequence` is never as high as a command.
-struct TurnFrame {
-  Wire64 unused;
-  Wire64 command;
-  Wire32 response_delay_us;  // For kBegin, the time since the grant arrived at the borrower's machine.
-  Wire64 padding;
-};
-
-enum class TurnReply : char {
-  kWait = 2,
-  kOneTransfer,
-  kManyTransfers,  // The borrower may start transfers for kLongTurnDuration.
-};
-
-inline constexpr Duration kLongTurnDuration = std::chrono::milliseconds(50);
 
 }  // namespace memtide

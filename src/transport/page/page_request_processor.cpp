@@ -1,7 +1,6 @@
 #include "transport/page/page_request_processor.h"
 
 #include <algorithm>
-#include <bit>
 
 namespace memtide {
 namespace {
@@ -12,23 +11,21 @@ constexpr size_t kPrefetchDepth = 12;
 }  // namespace
 
 std::optional<size_t> PageRequestProcessor::process_requests(std::span<const char>& input,
-                                                             std::span<char> output) {
+                                                             std::span<char> output, Duration hold_time) {
   const size_t output_capacity = output.size();
-  while (!output.empty() && !turn_frame_) {
+  while (!output.empty()) {
     if (!has_request()) {
       if (input.empty()) break;
       if (header_bytes_ == 0) prefetch_reads(input);
       read_header(input);
       if (!has_request()) break;
-      if (request_.write_sequence >= static_cast<uint64_t>(TurnCommand::kRequest)) {
-        turn_frame_ = std::bit_cast<TurnFrame>(request_);
-        header_bytes_ = 0;
-        break;
-      }
       if (!begin_request()) return std::nullopt;
     }
+    if (!request_.is_write()) write_hold_time(hold_time, output);
     transfer_bytes(input, output);
-    if (transferred_bytes_ < request_.length || output.empty()) break;
+    if (transferred_bytes_ < request_.length) break;
+    write_hold_time(hold_time, output);
+    if (output.empty()) break;
     output.front() = finish_request();
     output = output.subspan(1);
   }
@@ -45,17 +42,18 @@ void PageRequestProcessor::read_header(std::span<const char>& input) {
 bool PageRequestProcessor::begin_request() {
   if (uint64_t{request_.offset} + request_.length > fence_.get_page_bytes()) return false;
   transferred_bytes_ = 0;
-  is_permitted_ = !is_write() || fence_.begin_write(get_capability(), request_.write_sequence,
-                                                    request_.offset, request_.length);
+  hold_time_bytes_ = 0;
+  is_permitted_ = !request_.is_write() || fence_.begin_write(get_capability(), request_.write_sequence,
+                                                             request_.offset, request_.length);
   return true;
 }
 
 void PageRequestProcessor::transfer_bytes(std::span<const char>& input, std::span<char>& output) {
   const uint32_t offset = request_.offset + transferred_bytes_;
-  const size_t byte_count =
-      std::min<size_t>(request_.length - transferred_bytes_, is_write() ? input.size() : output.size());
+  const size_t byte_count = std::min<size_t>(request_.length - transferred_bytes_,
+                                             request_.is_write() ? input.size() : output.size());
   if (byte_count == 0) return;
-  if (is_write()) {
+  if (request_.is_write()) {
     is_permitted_ = is_permitted_ && fence_.write_bytes(get_capability(), request_.write_sequence, offset,
                                                         input.first(byte_count));
     input = input.subspan(byte_count);
@@ -67,9 +65,19 @@ void PageRequestProcessor::transfer_bytes(std::span<const char>& input, std::spa
   transferred_bytes_ += static_cast<uint32_t>(byte_count);
 }
 
+// Writes what is missing of it, as far as `output` has space.
+void PageRequestProcessor::write_hold_time(Duration hold_time, std::span<char>& output) {
+  if (hold_time_bytes_ == 0)
+    hold_time_ =
+        static_cast<uint32_t>(std::min<int64_t>(hold_time / std::chrono::microseconds(1), UINT32_MAX));
+  const size_t byte_count = get_frame_bytes(hold_time_).copy(output.data(), output.size(), hold_time_bytes_);
+  hold_time_bytes_ += byte_count;
+  output = output.subspan(byte_count);
+}
+
 char PageRequestProcessor::finish_request() {
   header_bytes_ = 0;
-  if (is_write()) {
+  if (request_.is_write()) {
     is_permitted_ = is_permitted_ && fence_.finish_write(get_capability(), request_.write_sequence,
                                                          request_.offset, request_.length);
     ++counters_.write_count;
@@ -87,7 +95,7 @@ void PageRequestProcessor::prefetch_reads(std::span<const char> input) {
   const size_t request_count = std::min(input.size() / sizeof(PageOperation), kPrefetchDepth);
   for (; prefetched_count_ < request_count; ++prefetched_count_) {
     const auto request = load_frame<PageOperation>(input.subspan(prefetched_count_ * sizeof(PageOperation)));
-    if (request.write_sequence != 0) break;
+    if (request.is_write()) break;
     fence_.prefetch_read(request.page, request.offset, request.length);
   }
   if (prefetched_count_ > 0) --prefetched_count_;

@@ -6,6 +6,7 @@
 #include <span>
 #include <utility>
 
+#include "base/clock.h"
 #include "transport/page/page_fence.h"
 #include "transport/page/page_frames.h"
 
@@ -25,22 +26,21 @@ class PageRequestProcessor {
 
   // Consumes `input` until it is empty or `output` is full, and returns the number of reply bytes. Requests
   // may be split anywhere. Returns nullopt for a request that no page could satisfy; the connection must
-  // then be closed. Also stops after a TurnFrame, until that is taken.
-  std::optional<size_t> process_requests(std::span<const char>& input, std::span<char> output);
-
-  std::optional<TurnFrame> take_turn_frame() { return std::exchange(turn_frame_, std::nullopt); }
+  // then be closed. `hold_time` is how long `input` has been on this machine.
+  std::optional<size_t> process_requests(std::span<const char>& input, std::span<char> output,
+                                         Duration hold_time = {});
 
   // Returns the counts since the previous call.
   PageServerCounters take_counters() { return std::exchange(counters_, {}); }
 
  private:
   bool has_request() const { return header_bytes_ == sizeof(request_); }
-  bool is_write() const { return request_.write_sequence != 0; }
   PageCapability get_capability() const { return {borrower_, request_.page, request_.epoch}; }
 
   void read_header(std::span<const char>& input);
   bool begin_request();
   void transfer_bytes(std::span<const char>& input, std::span<char>& output);
+  void write_hold_time(Duration hold_time, std::span<char>& output);
   char finish_request();
   void prefetch_reads(std::span<const char> input);
 
@@ -49,9 +49,10 @@ class PageRequestProcessor {
   PageOperation request_{};
   size_t header_bytes_ = 0;
   uint32_t transferred_bytes_ = 0;
+  HoldTime hold_time_ = 0;
+  size_t hold_time_bytes_ = 0;  // Written to the output.
   bool is_permitted_ = false;
   size_t prefetched_count_ = 0;  // Of the requests after the current one.
-  std::optional<TurnFrame> turn_frame_;
   PageServerCounters counters_;
 };
 

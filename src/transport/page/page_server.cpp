@@ -20,9 +20,8 @@ ThreadBuffers& get_thread_buffers() {
 
 }  // namespace
 
-PageServer::PageServer(PageFence& fence, uint32_t read_thread_count, EventLoop& transfer_loop,
-                       TransferScheduler& scheduler)
-    : fence_(fence), transfer_loop_(transfer_loop), scheduler_(scheduler) {
+PageServer::PageServer(PageFence& fence, uint32_t read_thread_count, EventLoop& transfer_loop)
+    : fence_(fence), transfer_loop_(transfer_loop) {
   for (uint32_t index = 0; index < read_thread_count; ++index) {
     read_loops_.push_back(std::make_unique<EventLoop>("page-reads"));
   }
@@ -39,40 +38,29 @@ void PageServer::add_connection(TcpSocket socket, const PeerSession& session) {
   const asio::ip::tcp protocol = socket.local_endpoint(error).protocol();
   if (error) return;
   asio::io_context& context = loop.get_context();
-  const bool has_turns = session.channel == Channel::kPageTransfers;
-  spawn_task(context.get_executor(), serve_connection(TcpSocket(context, protocol, socket.release()),
-                                                      session.peer_incarnation, has_turns));
+  spawn_task(context.get_executor(),
+             serve_connection(TcpSocket(context, protocol, socket.release()), session.peer_incarnation));
 }
 
-asio::awaitable<void> PageServer::serve_connection(TcpSocket socket, Incarnation borrower, bool has_turns) {
-  ClientPointer client;
-  if (has_turns) client = std::make_shared<TransferScheduler::Client>(socket, borrower);
-  co_await serve_requests(socket, borrower, client);
-  if (client) scheduler_.end_turn(client);
-}
-
-asio::awaitable<void> PageServer::serve_requests(TcpSocket& socket, Incarnation borrower,
-                                                 ClientPointer client) {
+asio::awaitable<void> PageServer::serve_connection(TcpSocket socket, Incarnation borrower) {
+  enable_arrival_times(socket);
   ThreadBuffers& buffers = get_thread_buffers();
   PageRequestProcessor processor(fence_, borrower);
   while (true) {
     const auto [wait_error] = co_await socket.async_wait(TcpSocket::wait_read, kAwait);
-    if (client) client->record_arrival(socket);
+    TimePoint arrival_time;
     const std::optional<size_t> received_bytes =
-        wait_error ? std::nullopt : receive_available(socket, buffers.requests);
+        wait_error ? std::nullopt : receive_available(socket, buffers.requests, &arrival_time);
     if (!received_bytes) co_return;
 
     std::span<const char> input(buffers.requests.data(), *received_bytes);
     std::vector<char> saved_input;
-    const auto save_input = [&] { input = saved_input = std::vector<char>(input.begin(), input.end()); };
     for (bool has_more_replies = true; has_more_replies || !input.empty();) {
-      const std::optional<size_t> reply_bytes = processor.process_requests(input, buffers.replies);
-      const std::optional<TurnFrame> turn_frame = processor.take_turn_frame();
-      if (!reply_bytes || (turn_frame && !client)) {
+      const std::optional<size_t> reply_bytes =
+          processor.process_requests(input, buffers.replies, Clock::now() - arrival_time);
+      if (!reply_bytes) {
         log_event(LogLevel::kWarning, "page_connection_failed", "peer={:?} error={:?}",
-                  format_remote_endpoint(socket),
-                  reply_bytes ? "a turn command on a connection without turns"
-                              : "a request's offset and length do not fit a page");
+                  format_remote_endpoint(socket), "a request's offset and length do not fit a page");
         co_return;
       }
       has_more_replies = *reply_bytes == buffers.replies.size();
@@ -83,16 +71,11 @@ asio::awaitable<void> PageServer::serve_requests(TcpSocket& socket, Incarnation 
         if (!sent_bytes) co_return;
         if (const std::span<const char> unsent = replies.subspan(*sent_bytes); !unsent.empty()) {
           const std::vector<char> saved_replies(unsent.begin(), unsent.end());
-          save_input();
+          input = saved_input = std::vector<char>(input.begin(), input.end());
           const auto [error, byte_count] =
               co_await asio::async_write(socket, asio::buffer(saved_replies), kAwait);
           if (error) co_return;
         }
-      }
-      if (turn_frame && scheduler_.apply_frame(client, *turn_frame)) {
-        save_input();
-        const bool is_granted = co_await client->send_replies(socket);
-        if (!is_granted) co_return;
       }
     }
   }

@@ -2,6 +2,8 @@
 
 #include <netinet/tcp.h>
 
+#include <cstring>
+
 namespace memtide {
 namespace {
 
@@ -22,6 +24,17 @@ std::optional<size_t> to_transferred_bytes(ssize_t result) {
   if (result > 0) return static_cast<size_t>(result);
   if (result < 0 && errno == EAGAIN) return 0;
   return std::nullopt;
+}
+
+TimePoint get_arrival_time(const msghdr& message) {
+  const cmsghdr* const header = CMSG_FIRSTHDR(&message);
+  if (header == nullptr) return Clock::now();
+  timespec timestamp{};
+  std::memcpy(&timestamp, CMSG_DATA(header), sizeof(timestamp));
+  // The timestamp is of the wall clock, so a step of that clock falsifies one result.
+  const Duration age = std::chrono::system_clock::now().time_since_epoch() -
+                       std::chrono::seconds(timestamp.tv_sec) - std::chrono::nanoseconds(timestamp.tv_nsec);
+  return Clock::now() - std::max(age, Duration::zero());
 }
 
 }  // namespace
@@ -59,13 +72,28 @@ void abort_socket(TcpSocket& socket) {
   socket.close();
 }
 
-std::optional<size_t> receive_available(TcpSocket& socket, std::span<char> buffer) {
-  return to_transferred_bytes(recv(socket.native_handle(), buffer.data(), buffer.size(), MSG_DONTWAIT));
+void enable_arrival_times(TcpSocket& socket) {
+  const int is_enabled = 1;
+  setsockopt(socket.native_handle(), SOL_SOCKET, SO_TIMESTAMPNS, &is_enabled, sizeof(is_enabled));
 }
 
-std::optional<size_t> send_available(TcpSocket& socket, std::span<const char> bytes) {
-  return to_transferred_bytes(
-      send(socket.native_handle(), bytes.data(), bytes.size(), MSG_DONTWAIT | MSG_NOSIGNAL));
+std::optional<size_t> receive_available(TcpSocket& socket, std::span<char> buffer, TimePoint* arrival_time) {
+  iovec part{buffer.data(), buffer.size()};
+  alignas(cmsghdr) std::array<char, CMSG_SPACE(sizeof(timespec))> control{};
+  msghdr message{
+      .msg_iov = &part, .msg_iovlen = 1, .msg_control = control.data(), .msg_controllen = control.size()};
+  const std::optional<size_t> byte_count =
+      to_transferred_bytes(recvmsg(socket.native_handle(), &message, MSG_DONTWAIT));
+  if (arrival_time != nullptr && byte_count > 0) *arrival_time = get_arrival_time(message);
+  return byte_count;
+}
+
+std::optional<size_t> send_available(TcpSocket& socket, std::span<const char> bytes,
+                                     std::span<const char> payload) {
+  std::array parts = {iovec{const_cast<char*>(bytes.data()), bytes.size()},
+                      iovec{const_cast<char*>(payload.data()), payload.size()}};
+  const msghdr message{.msg_iov = parts.data(), .msg_iovlen = parts.size()};
+  return to_transferred_bytes(sendmsg(socket.native_handle(), &message, MSG_DONTWAIT | MSG_NOSIGNAL));
 }
 
 std::string format_remote_endpoint(const TcpSocket& socket) {

@@ -46,10 +46,17 @@ void set_acknowledgement_timeout(TcpSocket& socket, Duration timeout);
 // Closes with a reset, which discards unsent data.
 void abort_socket(TcpSocket& socket);
 
-// Receives without waiting. Returns 0 if nothing has arrived, and nullopt if the connection has ended.
-std::optional<size_t> receive_available(TcpSocket& socket, std::span<char> buffer);
-// Sends without waiting. Returns the number of bytes sent, or nullopt if the connection has ended.
-std::optional<size_t> send_available(TcpSocket& socket, std::span<const char> bytes);
+// Makes the kernel record when each segment arrives.
+void enable_arrival_times(TcpSocket& socket);
+
+// Receives without waiting. Returns 0 if nothing has arrived, and nullopt if the connection has ended. Sets
+// `arrival_time` to that of the last byte, or to the current time if the kernel has no record of it.
+std::optional<size_t> receive_available(TcpSocket& socket, std::span<char> buffer,
+                                        TimePoint* arrival_time = nullptr);
+// Sends `bytes` and then `payload` without waiting. Returns the number of bytes sent, or nullopt if the
+// connection has ended.
+std::optional<size_t> send_available(TcpSocket& socket, std::span<const char> bytes,
+                                     std::span<const char> payload = {});
 
 template <typename Endpoint>
 std::string format_endpoint(const Endpoint& endpoint) {

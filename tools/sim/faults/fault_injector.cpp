@@ -202,9 +202,6 @@ void FaultInjector::report_lender_event(size_t server) {
   const std::vector<LeaseSnapshot> leases =
       process.get_tracker().get_status(process.get_local_time()).borrowed;
   if (leases.empty()) {
-    record_fault("overloaded link", server);
-    process.run_step(
-        [](Tracker& tracker, TimePoint now) { tracker.on_congestion(LinkLoad::kOverloaded, now); });
     return;
   }
   const Incarnation lender = random_.draw_element(leases).peer_incarnation;
@@ -218,7 +215,7 @@ void FaultInjector::report_lender_event(size_t server) {
     record_fault("slow lender", server);
     for (size_t borrower = 0; borrower < fleet_.get_server_count(); ++borrower) {
       if (borrower == server || random_.draw_boolean(0.5)) {
-        report_event(borrower, LenderEvent::kSlow);
+        report_event(borrower, random_.draw_boolean(0.75) ? LenderEvent::kSlow : LenderEvent::kCongested);
       }
     }
     return;

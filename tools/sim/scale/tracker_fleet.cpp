@@ -26,6 +26,8 @@ constexpr double kMinReportSeconds = 0.1;
 constexpr uint64_t kStepsPerLinkCheck = kStepsPerSecond / 2;
 // Reads queue at a link that is utilized more than this.
 constexpr double kFullUtilization = 0.9;
+// Beyond this, borrowers shed enough reads to find the lender slow.
+constexpr double kSlowUtilization = 1.05;
 
 // An offer is known to all once it has had this many idle pages for this many seconds.
 constexpr uint32_t kKnownOfferPages = 8;
@@ -56,8 +58,10 @@ class ScaleServer {
     for (auto& [id, tenant] : tenants_) tenant->settle_lost_items(had_idle_offer);
   }
   void collect_remote_reads(std::map<Incarnation, RemoteReads>& reads_by_lender);
-  // The `reads` of this server's borrowers count as misses beyond `capacity_bytes`.
-  void apply_link_limit(const RemoteReads& reads, double capacity_bytes);
+  // The `reads` of this server's borrowers count as misses beyond `capacity_bytes`. Returns the link's
+  // utilization.
+  double apply_link_limit(const RemoteReads& reads, double capacity_bytes);
+  void report_lender_event(Incarnation lender, LenderEvent event);
   void add_to_result(RunResult& result);
   Incarnation get_incarnation() const { return incarnation_; }
 
@@ -184,12 +188,15 @@ void ScaleServer::collect_remote_reads(std::map<Incarnation, RemoteReads>& reads
   for (auto& [id, tenant] : tenants_) tenant->collect_remote_reads(reads_by_lender);
 }
 
-void ScaleServer::apply_link_limit(const RemoteReads& reads, double capacity_bytes) {
+double ScaleServer::apply_link_limit(const RemoteReads& reads, double capacity_bytes) {
   const double utilization = reads.bytes / capacity_bytes;
-  if (utilization <= kFullUtilization) return;
   if (utilization > 1 && seconds_ > model_.measure_start_seconds)
     result_.misses += reads.count * (1 - (1 / utilization));
-  tracker_->on_congestion(utilization > 1 ? LinkLoad::kOverloaded : LinkLoad::kFull, get_time());
+  return utilization;
+}
+
+void ScaleServer::report_lender_event(Incarnation lender, LenderEvent event) {
+  tracker_->on_lender_event(lender, event, get_time());
   apply_effects();
 }
 
@@ -238,8 +245,16 @@ void check_links(std::span<const std::unique_ptr<ScaleServer>> servers, uint64_t
       static_cast<double>(link_bytes_per_second) * kStepsPerLinkCheck / kStepsPerSecond;
   std::map<Incarnation, RemoteReads> reads_by_lender;
   for (const auto& server : servers) server->collect_remote_reads(reads_by_lender);
-  for (const auto& server : servers)
-    server->apply_link_limit(reads_by_lender[server->get_incarnation()], capacity_bytes);
+  for (const auto& lender : servers) {
+    const double utilization =
+        lender->apply_link_limit(reads_by_lender[lender->get_incarnation()], capacity_bytes);
+    if (utilization <= kFullUtilization) continue;
+    for (const auto& server : servers) {
+      server->report_lender_event(lender->get_incarnation(), LenderEvent::kCongested);
+      if (utilization > kSlowUtilization)
+        server->report_lender_event(lender->get_incarnation(), LenderEvent::kSlow);
+    }
+  }
 }
 
 }  // namespace

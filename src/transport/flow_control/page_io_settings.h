@@ -10,7 +10,9 @@ namespace memtide {
 
 // Thread-safe.
 struct PageIoSettings {
-  // Counted from when the request is sent. The injected latency comes on top.
+  Duration get_read_timeout() const { return read_timeout.load(std::memory_order_relaxed); }
+
+  // The longest time without progress. The injected latency comes on top.
   std::atomic<Duration> read_timeout{std::chrono::milliseconds(50)};
   std::atomic<Duration> injected_latency{};
   std::atomic<Duration> injected_jitter{};

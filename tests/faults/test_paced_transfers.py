@@ -1,4 +1,4 @@
-"""Faults while borrowers hold and await turns for page transfers at one lender."""
+"""Faults while the page transfers of many borrowers are slowed, and half done, at one lender."""
 
 import time
 from contextlib import ExitStack, contextmanager
@@ -13,13 +13,13 @@ from support.processes import wait_until
 BORROWER_COUNT = 10
 LENDABLE_PAGES = 900
 PAGE_BYTES = 32 * 1024
-# A waiting borrower gets a turn after 1 s in any case. At that rate, wait_until times out before this count.
+# In pages. A borrower whose transfers stay stopped needs 0.8 s for each, so wait_until times out before this count.
 UPLOAD_COUNT = 200
-DELAYED_UPLOAD_COUNT = 40  # The window of turns needs 24 delayed grants to shrink to one.
+DELAYED_UPLOAD_COUNT = 40
 
 
 @pytest.fixture
-def turn_fleet(tmp_path):
+def shared_fleet(tmp_path):
     """The lender is the first server.
 
     The borrowers gain equally from a page, and together need more than it has. So without max_remote, the market may
@@ -44,14 +44,14 @@ def start_writers(borrowers):
 
 
 def wait_for_uploads(lender, upload_count):
-    start_count = lender.get_metric("page_server_writes_total")
-    wait_until(lambda: lender.get_metric("page_server_writes_total") >= start_count + upload_count,
+    expected_bytes = lender.get_metric("page_server_written_bytes_total") + upload_count * PAGE_BYTES
+    wait_until(lambda: lender.get_metric("page_server_written_bytes_total") >= expected_bytes,
                f"{upload_count} more uploads")
 
 
 @contextmanager
 def queue_borrowers(fleet):
-    """Delays the lender's link until it grants one turn at a time, so that the other borrowers await theirs."""
+    """Delays the lender's link so that the borrowers slow their transfers."""
     lender = fleet.servers[0]
     with fleet.proxy.inject_fault(fleet.get_links_to(lender), delay_ms=25):
         wait_for_uploads(lender, DELAYED_UPLOAD_COUNT)
@@ -68,30 +68,30 @@ def wait_for_transfers_of_each(borrowers):
 
 
 @pytest.mark.parametrize("inject", [injections.pause_server, injections.kill_server, injections.block_both_ways])
-def test_failed_borrowers_do_not_block_another(turn_fleet, inject):
-    lender, survivor, *others = turn_fleet.servers
+def test_failed_borrowers_do_not_block_another(shared_fleet, inject):
+    lender, survivor, *others = shared_fleet.servers
     with start_writers([survivor]) as survivor_history, start_writers(others):
         with ExitStack() as faults:
-            with queue_borrowers(turn_fleet):
+            with queue_borrowers(shared_fleet):
                 for borrower in others:
-                    faults.enter_context(inject(turn_fleet, borrower))
+                    faults.enter_context(inject(shared_fleet, borrower))
             wait_for_uploads(lender, UPLOAD_COUNT)
             survivor_history.wait_for_count("server_memtide_remote_hits", 100)
-        turn_fleet.measure_recovery()
-        wait_for_transfers_of_each(turn_fleet.servers[1:])
+        shared_fleet.measure_recovery()
+        wait_for_transfers_of_each(shared_fleet.servers[1:])
     assert survivor_history.get_window().counts["failed_connections"] == 0
 
 
 @pytest.mark.parametrize("inject", [injections.pause_server, injections.kill_server, injections.block_both_ways,
                                     injections.reset_connections])
-def test_borrowers_resume_after_the_lender_fails_during_turns(turn_fleet, inject):
-    lender, *borrowers = turn_fleet.servers
+def test_borrowers_resume_after_the_lender_fails_during_transfers(shared_fleet, inject):
+    lender, *borrowers = shared_fleet.servers
     with start_writers(borrowers) as history:
         with ExitStack() as faults:
-            with queue_borrowers(turn_fleet):
-                faults.enter_context(inject(turn_fleet, lender))
+            with queue_borrowers(shared_fleet):
+                faults.enter_context(inject(shared_fleet, lender))
             time.sleep(2)  # Beyond the transfer timeout.
             history.wait_for_count("operations", 2000)
-        turn_fleet.measure_recovery()
+        shared_fleet.measure_recovery()
         wait_for_transfers_of_each(borrowers)
     assert history.get_window().counts["failed_connections"] == 0

@@ -1,0 +1,118 @@
+#include "transport/flow_control/link_controller.h"
+
+#include <cmath>
+
+namespace memtide {
+namespace {
+
+// A read timeout above this declares a slow network, and scales the limits below.
+constexpr Duration kMinTimeScale = std::chrono::milliseconds(50);
+// The time scale is divided by these. The comments give the results for its minimum.
+constexpr int kDelayTargetDivisor = 100;  // 0.5 ms, to which half of the base round trip is added.
+constexpr int kUsualSilenceDivisor = 25;  // 2 ms
+constexpr int kMinDeadlineDivisor = 6;    // 8.3 ms
+
+// Fewer samples say nothing about a silence that one read in thousands meets.
+constexpr uint64_t kMinProgressCount = 1000;
+// In delay targets. Shorter gaps between chunks also occur while this borrower has the link to itself.
+constexpr int kCongestedGap = 2;
+// How long a lender counts as congested after the latest sign of it.
+constexpr Duration kCongestionDuration = std::chrono::milliseconds(500);
+// A lender is slow if its outages, which decay over 200 read timeouts, add up to 10: 5% of the time.
+constexpr int kOutageDecayTimeouts = 200;
+constexpr int kSlowOutageTimeouts = 10;
+
+}  // namespace
+
+void LinkController::record_read(const RoundTrip& round_trip) {
+  const std::scoped_lock lock(mutex_);
+  const DelaySample sample = measure_delay(round_trip);
+  pacer_.record_sample(sample);
+  apply_sample(sample);
+}
+
+void LinkController::record_chunk(const RoundTrip& round_trip, size_t chunk_bytes, size_t unanswered_bytes) {
+  const std::scoped_lock lock(mutex_);
+  const DelaySample sample = measure_delay(round_trip);
+  last_chunk_time_ = sample.send_time;
+  pacer_.record_chunk(sample, chunk_bytes, unanswered_bytes);
+  apply_sample(sample);
+}
+
+Duration LinkController::get_time_scale() const {
+  return std::max(settings_.get_read_timeout(), kMinTimeScale);
+}
+
+DelaySample LinkController::measure_delay(const RoundTrip& round_trip) {
+  base_round_trip_.record_sample(round_trip.get_network_time(), round_trip.arrival_time);
+  const Duration base = base_round_trip_.get_value();
+  return {.send_time = round_trip.send_time,
+          .arrival_time = round_trip.arrival_time,
+          .queueing_delay = round_trip.get_network_time() - base,
+          .delay_target = (get_time_scale() / kDelayTargetDivisor) + (base / 2)};
+}
+
+void LinkController::apply_sample(const DelaySample& sample) {
+  const TimePoint now = sample.arrival_time;
+  const bool has_transfers = now - last_chunk_time_ < kCongestionDuration && now >= pacer_.get_resume_time();
+  if (gate_.record_sample(sample, has_transfers)) {
+    pacer_.stop_transfers(now);
+    lender_.set_full_until(pacer_.get_resume_time());
+  }
+  if (const TimePoint opening_time = gate_.get_opening_time(); opening_time > opening_time_.load()) {
+    opening_time_ = opening_time;
+    add_outage(opening_time - now, opening_time);
+  }
+  if (pacer_.get_gap() < kCongestedGap * sample.delay_target) return;
+  lender_.set_congested_until(now + kCongestionDuration);
+  if (now >= next_congestion_event_time_) {
+    next_congestion_event_time_ = now + kCongestionDuration;
+    on_event_(LenderEvent::kCongested);
+  }
+}
+
+void LinkController::record_progress(Duration silence, TimePoint now) {
+  // A longer one is a fault, which says nothing about the reads after it.
+  if (silence > settings_.get_read_timeout()) return;
+  const std::scoped_lock lock(mutex_);
+  longest_silence_.record_value(silence, now);
+  ++progress_count_;
+}
+
+void LinkController::record_outage(Duration duration, TimePoint now) {
+  const std::scoped_lock lock(mutex_);
+  add_outage(duration, now);
+}
+
+// Outages that several workers report at once count once.
+void LinkController::add_outage(Duration duration, TimePoint end_time) {
+  if (end_time <= outage_end_time_) return;
+  const Duration timeout = settings_.get_read_timeout();
+  const Duration elapsed = end_time - std::exchange(outage_end_time_, end_time);
+  const double decay_factor = std::exp(-to_seconds(elapsed) / to_seconds(kOutageDecayTimeouts * timeout));
+  recent_outage_ =
+      std::chrono::duration_cast<Duration>(decay_factor * recent_outage_) + std::min(duration, elapsed);
+  if (recent_outage_ <= kSlowOutageTimeouts * timeout) return;
+  recent_outage_ = {};
+  on_event_(LenderEvent::kSlow);
+}
+
+Duration LinkController::get_read_deadline() const {
+  const Duration timeout = settings_.get_read_timeout();
+  const std::scoped_lock lock(mutex_);
+  if (progress_count_ < kMinProgressCount) return timeout;
+  const Duration silence = longest_silence_.get_value().value_or(timeout);
+  return std::min(std::max(2 * silence, get_time_scale() / kMinDeadlineDivisor), timeout);
+}
+
+Duration LinkController::get_usual_silence() const {
+  const std::scoped_lock lock(mutex_);
+  return (get_time_scale() / kUsualSilenceDivisor) + (2 * base_round_trip_.get_value());
+}
+
+LinkController::TransferAllowance LinkController::get_transfer_allowance(size_t unanswered_bytes) const {
+  const std::scoped_lock lock(mutex_);
+  return {.chunk_bytes = pacer_.get_chunk_bytes(unanswered_bytes), .gap = pacer_.get_gap()};
+}
+
+}  // namespace memtide

@@ -1,0 +1,84 @@
+// The one owner of flow control on the link from this borrower to one lender. From the round trips of all
+// its connections it decides how fast pages move, which reads are shed, how long a get waits, and when the
+// cache and the market should use other lenders. See journal/flow-control.md.
+//
+// A round trip counts only time in the network: both servers take arrival times from their kernels, and the
+// lender reports how long it held each request. So a busy CPU is never taken for a full link, and a full link
+// is seen wherever it is, also at the borrower. All limits are proportional to `read_timeout`.
+//
+// Thread-safe. It performs no I/O and reads no clock.
+#pragma once
+
+#include <atomic>
+#include <functional>
+#include <mutex>
+
+#include "base/lender_event.h"
+#include "memory/page_io.h"
+#include "transport/flow_control/page_io_settings.h"
+#include "transport/flow_control/read_gate.h"
+#include "transport/flow_control/transfer_pacer.h"
+
+namespace memtide {
+
+struct RoundTrip {
+  TimePoint send_time;
+  TimePoint arrival_time;
+  Duration hold_time{};  // At the lender.
+
+  Duration get_network_time() const {
+    return std::max(arrival_time - send_time - hold_time, Duration::zero());
+  }
+};
+
+class LinkController {
+ public:
+  struct TransferAllowance {
+    size_t chunk_bytes = 0;  // 0 while the window is full.
+    Duration gap{};          // After the previous chunk.
+  };
+
+  // `lender` must exist during each call of a method. `on_event` is called with a lock held.
+  LinkController(Lender& lender, const PageIoSettings& settings, std::function<void(LenderEvent)> on_event)
+      : lender_(lender), settings_(settings), on_event_(std::move(on_event)) {}
+
+  void record_read(const RoundTrip& round_trip);
+  // A connection with unanswered reads has received bytes after `silence`.
+  void record_progress(Duration silence, TimePoint now);
+  // `unanswered_bytes` includes the chunk.
+  void record_chunk(const RoundTrip& round_trip, size_t chunk_bytes, size_t unanswered_bytes);
+  // The lender has served no reads during the last `duration`, while this server was running.
+  void record_outage(Duration duration, TimePoint now);
+
+  bool admits_reads(TimePoint now) const { return now >= opening_time_.load(std::memory_order_relaxed); }
+  // How long a get may wait without progress: twice the longest recent silence, at least a sixth of
+  // `read_timeout`, and all of it while little is known.
+  Duration get_read_deadline() const;
+  // A shorter silence is neither a lost segment nor an outage.
+  Duration get_usual_silence() const;
+  TransferAllowance get_transfer_allowance(size_t unanswered_bytes) const;
+
+ private:
+  Duration get_time_scale() const;
+  DelaySample measure_delay(const RoundTrip& round_trip);
+  void apply_sample(const DelaySample& sample);
+  void add_outage(Duration duration, TimePoint end_time);
+
+  Lender& lender_;
+  const PageIoSettings& settings_;
+  const std::function<void(LenderEvent)> on_event_;
+  std::atomic<TimePoint> opening_time_{TimePoint::min()};  // A copy of the gate's.
+
+  mutable std::mutex mutex_;
+  BaseRoundTrip base_round_trip_;
+  TransferPacer pacer_;
+  ReadGate gate_;
+  TimePoint last_chunk_time_;
+  TimePoint next_congestion_event_time_;
+  RecentExtremum<std::greater<>> longest_silence_;
+  uint64_t progress_count_ = 0;
+  Duration recent_outage_{};  // Decayed to outage_end_time_.
+  TimePoint outage_end_time_;
+};
+
+}  // namespace memtide

@@ -1,0 +1,58 @@
+#include "transport/flow_control/transfer_pacer.h"
+
+namespace memtide {
+namespace {
+
+constexpr size_t kMaxWindowBytes = 2 * kMiB;
+constexpr size_t kChunksPerWindow = 4;
+// In delay targets.
+constexpr int kStandingInterval = 4;
+constexpr int kMinGapDivisor = 4;
+constexpr Duration kMaxGap = std::chrono::milliseconds(200);
+// The window grows by this share in each round trip, and the gap shrinks by it with each timely sample.
+constexpr int kIncreaseDivisor = 8;
+
+}  // namespace
+
+void TransferPacer::record_sample(const DelaySample& sample) {
+  const Duration min_gap = sample.delay_target / kMinGapDivisor;
+  if (detector_.record_sample(sample, 1, kStandingInterval)) {
+    if (!try_begin_decrease(sample)) return;
+    if (window_bytes_ == kMinWindowBytes) gap_ = std::min(std::max(2 * gap_, min_gap), kMaxGap);
+    window_bytes_ = std::max(window_bytes_ / 2, kMinWindowBytes);
+  } else if (sample.queueing_delay <= sample.delay_target && sample.arrival_time >= resume_time_) {
+    gap_ = gap_ < min_gap / 2 ? Duration::zero() : gap_ - (gap_ / kIncreaseDivisor);
+  }
+}
+
+void TransferPacer::record_chunk(const DelaySample& sample, size_t chunk_bytes, size_t unanswered_bytes) {
+  record_sample(sample);
+  if (sample.queueing_delay <= sample.delay_target) {
+    // A window that is not in use has not been tested.
+    if (gap_ == Duration::zero() && 2 * unanswered_bytes > window_bytes_)
+      window_bytes_ = std::min(window_bytes_ + (chunk_bytes / kIncreaseDivisor), kMaxWindowBytes);
+  } else if (window_bytes_ > kMinWindowBytes && try_begin_decrease(sample)) {
+    const double factor = std::max(to_seconds(sample.delay_target) / to_seconds(sample.queueing_delay), 0.5);
+    window_bytes_ =
+        std::max(static_cast<size_t>(factor * static_cast<double>(window_bytes_)), kMinWindowBytes);
+  }
+}
+
+void TransferPacer::stop_transfers(TimePoint now) {
+  resume_time_ = now + kMaxGap;
+  window_bytes_ = kMinWindowBytes;
+  gap_ = kMaxGap;
+}
+
+size_t TransferPacer::get_chunk_bytes(size_t unanswered_bytes) const {
+  const size_t chunk_bytes = window_bytes_ / kChunksPerWindow;
+  return unanswered_bytes + chunk_bytes <= window_bytes_ ? chunk_bytes : 0;
+}
+
+bool TransferPacer::try_begin_decrease(const DelaySample& sample) {
+  if (sample.send_time < decrease_time_) return false;
+  decrease_time_ = sample.arrival_time;
+  return true;
+}
+
+}  // namespace memtide

@@ -1,0 +1,15 @@
+// The failures of a borrower's page operations, by cause. Thread-safe.
+#pragma once
+
+#include <atomic>
+#include <cstdint>
+
+namespace memtide {
+
+struct BorrowerCounters {
+  std::atomic<uint64_t> suspicion_count{0};     // How often a lender has become suspect.
+  std::atomic<uint64_t> shed_read_count{0};     // Not sent, because the link was full.
+  std::atomic<uint64_t> overdue_read_count{0};  // Failed, because the lender was silent past the deadline.
+};
+
+}  // namespace memtide

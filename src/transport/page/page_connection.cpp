@@ -1,0 +1,158 @@
+#include "transport/page/page_connection.h"
+
+#include <algorithm>
+
+namespace memtide {
+namespace {
+
+constexpr size_t kReceiveBufferBytes = 128 * kKiB;
+
+// Moves as much of `bytes` as belongs to a field of `field_bytes`, of which `offset` have arrived before.
+size_t take_field(std::span<const char>& bytes, char* field, size_t field_bytes, size_t offset) {
+  const size_t byte_count = std::min(field_bytes - offset, bytes.size());
+  if (field != nullptr) std::copy_n(bytes.data(), byte_count, field + offset);
+  bytes = bytes.subspan(byte_count);
+  return byte_count;
+}
+
+}  // namespace
+
+PageConnection::PageConnection(asio::io_context& context, LenderMonitor& monitor,
+                               std::shared_ptr<Lender> lender)
+    : monitor_(monitor),
+      lender_(std::move(lender)),
+      controller_(monitor.get_controller(lender_)),
+      socket_(std::make_shared<TcpSocket>(context)) {}
+
+void PageConnection::open(Channel channel) {
+  // Posted, since a connection that fails at once calls back.
+  asio::post(socket_->get_executor(), [self = shared_from_this(), channel] {
+    spawn_task(self->socket_->get_executor(), self->connect_socket(self, channel));
+  });
+}
+
+asio::awaitable<void> PageConnection::connect_socket(std::shared_ptr<PageConnection> /*self*/,
+                                                     Channel channel) {
+  const std::optional<PeerSession> session = co_await monitor_.get_connector().connect_peer(
+      socket_, lender_->get_address(), channel, lender_->get_incarnation());
+  if (is_closed()) co_return;
+  if (session) {
+    state_ = State::kOpen;
+    enable_arrival_times(*socket_);
+    wait_for_replies();
+    unflushed_count_ = requests_.size();
+    flush_requests();
+  } else {
+    close("cannot connect");
+  }
+  finish_event();
+}
+
+void PageConnection::add_request(const PageOperation& operation, char* destination, uint64_t tag) {
+  unsent_bytes_ += get_frame_bytes(operation);
+  requests_.push_back({operation, destination, tag, TimePoint::max()});
+  ++unflushed_count_;
+}
+
+void PageConnection::flush_requests(std::span<const char> payload) {
+  const TimePoint now = Clock::now();
+  for (auto request = requests_.rbegin(); unflushed_count_ > 0; --unflushed_count_)
+    (request++)->send_time = now;
+  send_bytes(payload);
+}
+
+void PageConnection::send_bytes(std::span<const char> payload) {
+  if (is_closed() || unsent_bytes_.empty()) return;
+  const std::optional<size_t> sent_bytes =
+      is_open() && !is_waiting_to_send_ ? send_available(*socket_, unsent_bytes_, payload) : 0;
+  if (!sent_bytes) {
+    close("connection reset");
+    return;
+  }
+  payload = payload.subspan(std::max(*sent_bytes, unsent_bytes_.size()) - unsent_bytes_.size());
+  unsent_bytes_.erase(0, *sent_bytes).append(payload.data(), payload.size());
+  if (unsent_bytes_.empty() || !is_open() || std::exchange(is_waiting_to_send_, true)) return;
+  socket_->async_wait(TcpSocket::wait_write, [self = shared_from_this()](const ErrorCode&) {
+    self->is_waiting_to_send_ = false;
+    self->flush_requests();
+    self->finish_event();
+  });
+}
+
+void PageConnection::wait_for_replies() {
+  socket_->async_wait(TcpSocket::wait_read, [self = shared_from_this()](const ErrorCode&) {
+    self->receive_replies();
+    if (self->is_open()) self->wait_for_replies();
+    self->finish_event();
+  });
+}
+
+bool PageConnection::receive_replies() {
+  if (!is_open()) return false;
+  static thread_local std::vector<char> buffer(kReceiveBufferBytes);
+  TimePoint arrival_time;
+  const std::optional<size_t> byte_count = receive_available(*socket_, buffer, &arrival_time);
+  if (byte_count == 0) return false;
+  std::optional<RoundTrip> round_trip;
+  if (!byte_count || !parse_replies({buffer.data(), *byte_count}, arrival_time, round_trip)) {
+    close(byte_count ? "reply without a request" : "connection reset");
+    return false;
+  }
+  // The link delivers faster than this thread receives, so the delay is that of a closed receive window.
+  if (round_trip && *byte_count == buffer.size() &&
+      Clock::now() - arrival_time > round_trip->get_network_time() / 4)
+    round_trip->hold_time += round_trip->get_network_time();
+  record_arrival(arrival_time, round_trip);
+  return true;
+}
+
+// The arrival time is that of the last byte, so it overstates the round trips of the earlier replies.
+bool PageConnection::parse_replies(std::span<const char> bytes, TimePoint arrival_time,
+                                   std::optional<RoundTrip>& shortest) {
+  while (!bytes.empty()) {
+    if (requests_.size() == unflushed_count_) return false;
+    const Request& request = requests_.front();
+    if (received_bytes_ < sizeof(HoldTime)) {
+      received_bytes_ +=
+          take_field(bytes, reinterpret_cast<char*>(&hold_time_), sizeof(HoldTime), received_bytes_);
+      if (received_bytes_ < sizeof(HoldTime)) break;
+      const RoundTrip round_trip{request.send_time, arrival_time,
+                                 std::chrono::microseconds(hold_time_.value())};
+      if (!shortest || round_trip.get_network_time() < shortest->get_network_time()) shortest = round_trip;
+    }
+    const size_t length = request.operation.is_write() ? 0 : request.operation.length.value();
+    received_bytes_ += take_field(bytes, request.destination, length, received_bytes_ - sizeof(HoldTime));
+    if (bytes.empty()) break;
+    finish_request(request, bytes.front() == kPageStatusOk);
+    bytes = bytes.subspan(1);
+    requests_.pop_front();
+    received_bytes_ = 0;
+  }
+  return true;
+}
+
+void PageConnection::fail_requests(std::string_view cause) {
+  if (is_open()) {
+    close(cause);
+    return;
+  }
+  monitor_.report_failure(lender_, cause);
+  discard_requests();
+}
+
+void PageConnection::close(std::string_view cause) {
+  if (std::exchange(state_, State::kClosed) == State::kClosed) return;
+  if (!cause.empty()) monitor_.report_failure(lender_, cause);
+  abort_socket(*socket_);
+  discard_requests();
+  handle_close();
+}
+
+void PageConnection::discard_requests() {
+  for (const Request& request : requests_) finish_request(request, false);
+  requests_.clear();
+  unsent_bytes_.clear();
+  unflushed_count_ = 0;
+}
+
+}  // namespace memtide

@@ -1,0 +1,84 @@
+// A borrower's pipelined connection to one lender's page server. It frames requests, matches replies to them,
+// and measures their round trips. Subclasses decide what to send, and when to give up.
+//
+// Runs on one loop. Owned by shared_ptr.
+#pragma once
+
+#include <deque>
+#include <memory>
+#include <string>
+
+#include "transport/page/lender_monitor.h"
+#include "transport/page/page_frames.h"
+
+namespace memtide {
+
+class PageConnection : public std::enable_shared_from_this<PageConnection> {
+ public:
+  virtual ~PageConnection() = default;
+  PageConnection(const PageConnection&) = delete;
+  PageConnection& operator=(const PageConnection&) = delete;
+
+  // Starts to connect. Requests wait for that.
+  void open(Channel channel);
+  // Sends the requests that have been added. Only the last of them may be a write, whose bytes are `payload`.
+  void flush_requests(std::span<const char> payload = {});
+
+ protected:
+  struct Request {
+    PageOperation operation;
+    char* destination = nullptr;  // Of a read. Null discards the bytes.
+    uint64_t tag = 0;             // The subclass's.
+    TimePoint send_time;
+  };
+
+  PageConnection(asio::io_context& context, LenderMonitor& monitor, std::shared_ptr<Lender> lender);
+
+  void add_request(const PageOperation& operation, char* destination, uint64_t tag);
+  // Receives without waiting. Returns true if more may have arrived.
+  bool receive_replies();
+  // Fails all requests, and makes the lender suspect. A handshake continues, since on a slow network it can
+  // take longer than a request may wait. An open connection is closed.
+  void fail_requests(std::string_view cause);
+  // Fails all requests. An empty `cause` means that the lender is not at fault.
+  void close(std::string_view cause);
+
+  bool is_open() const { return state_ == State::kOpen; }
+  bool is_closed() const { return state_ == State::kClosed; }
+  Lender& get_lender() const { return *lender_; }
+  LinkController& get_controller() const { return *controller_; }
+  // In request order.
+  std::deque<Request>& get_unanswered_requests() { return requests_; }
+
+  // These may not add requests or close the connection.
+  virtual void finish_request(const Request& request, bool has_succeeded) = 0;
+  // Bytes have arrived. `round_trip` is the shortest among the replies that begin in them.
+  virtual void record_arrival(TimePoint time, const std::optional<RoundTrip>& round_trip) = 0;
+  virtual void handle_close() = 0;
+  // The last step of each of this class's handlers.
+  virtual void finish_event() = 0;
+
+ private:
+  enum class State : uint8_t { kConnecting, kOpen, kClosed };
+
+  asio::awaitable<void> connect_socket(std::shared_ptr<PageConnection> self, Channel channel);
+  void send_bytes(std::span<const char> payload);
+  void wait_for_replies();
+  bool parse_replies(std::span<const char> bytes, TimePoint arrival_time, std::optional<RoundTrip>& shortest);
+  void discard_requests();
+
+  LenderMonitor& monitor_;
+  const std::shared_ptr<Lender> lender_;
+  const std::shared_ptr<LinkController> controller_;
+  const std::shared_ptr<TcpSocket> socket_;
+  State state_ = State::kConnecting;
+  bool is_waiting_to_send_ = false;
+  std::string unsent_bytes_;
+  std::deque<Request> requests_;
+  size_t unflushed_count_ = 0;  // At the end of `requests_`.
+  // Of the first request's reply.
+  size_t received_bytes_ = 0;
+  HoldTime hold_time_ = 0;
+};
+
+}  // namespace memtide

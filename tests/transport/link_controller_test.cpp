@@ -1,0 +1,243 @@
+// LinkControllers of borrowers that share one simulated link, in virtual time.
+#include "transport/flow_control/link_controller.h"
+
+#include <gtest/gtest.h>
+
+#include <deque>
+#include <map>
+
+#include "tools/workload/random.h"
+
+namespace memtide {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr double kLinkBytesPerSecond = 125e6;
+constexpr size_t kItemBytes = 4000;
+constexpr Duration kBaseRoundTrip = 100us;
+constexpr TimePoint kStart{1h};
+
+Duration to_duration(double seconds) {
+  return std::chrono::round<Duration>(std::chrono::duration<double>(seconds));
+}
+
+struct Traffic {
+  double read_load = 0;  // As a share of the link.
+  bool has_transfers = false;
+  Duration mean_jitter{};     // In the network.
+  Duration mean_hold_time{};  // At the lender.
+};
+
+struct Outcome {
+  Duration get_p99() {
+    const auto quantile = read_delays.begin() + (std::ssize(read_delays) * 99 / 100);
+    std::ranges::nth_element(read_delays, quantile);
+    return *quantile;
+  }
+
+  std::vector<Duration> read_delays;
+  double shed_share = 0;
+  // As shares of the link.
+  double read_load = 0;
+  double transfer_load = 0;
+  std::map<LenderEvent, int> event_counts;
+};
+
+// A first-in, first-out queue without a limit.
+class SharedLink {
+ public:
+  explicit SharedLink(size_t borrower_count) {
+    while (borrowers_.size() < borrower_count) borrowers_.emplace_back(*this);
+    // The base round trips are learned on an idle link.
+    run_traffic({.read_load = 0.1}, static_cast<int>(borrower_count) * 20ms);
+  }
+
+  Outcome run_traffic(const Traffic& traffic, Duration duration) {
+    traffic_ = traffic;
+    outcome_ = {};
+    const TimePoint end_time = now_ + duration;
+    for (Borrower& borrower : borrowers_) send_chunks(borrower);
+    double read_count = 0;
+    for (TimePoint read_time = now_; read_time < end_time; ++read_count) {
+      for (; !events_.empty() && events_.begin()->first <= read_time; events_.erase(events_.begin())) {
+        now_ = events_.begin()->first;
+        events_.begin()->second();
+      }
+      now_ = read_time;
+      send_read(borrowers_[random_() % borrowers_.size()]);
+      read_time += draw_delay(to_duration(kItemBytes / kLinkBytesPerSecond / traffic.read_load));
+    }
+    const double capacity_bytes = kLinkBytesPerSecond * to_seconds(duration);
+    outcome_.shed_share /= read_count;
+    outcome_.read_load /= capacity_bytes;
+    outcome_.transfer_load /= capacity_bytes;
+    return outcome_;
+  }
+
+ private:
+  struct Borrower {
+    explicit Borrower(SharedLink& link)
+        : controller(lender, link.settings_,
+                     [&link](LenderEvent event) { ++link.outcome_.event_counts[event]; }) {}
+
+    Lender lender{1, ""};
+    LinkController controller;
+    size_t unanswered_bytes = 0;
+    TimePoint chunk_time;
+    bool is_waiting = false;
+  };
+
+  Duration draw_delay(Duration mean) {
+    return to_duration(bench::sample_exponential(random_, to_seconds(mean)));
+  }
+
+  RoundTrip send_bytes(size_t byte_count) {
+    free_time_ =
+        std::max(free_time_, now_) + to_duration(static_cast<double>(byte_count) / kLinkBytesPerSecond);
+    const Duration hold_time = draw_delay(traffic_.mean_hold_time);
+    return {now_, free_time_ + kBaseRoundTrip + draw_delay(traffic_.mean_jitter) + hold_time, hold_time};
+  }
+
+  void send_read(Borrower& borrower) {
+    if (!borrower.controller.admits_reads(now_)) {
+      ++outcome_.shed_share;
+      return;
+    }
+    const RoundTrip round_trip = send_bytes(kItemBytes);
+    outcome_.read_load += kItemBytes;
+    outcome_.read_delays.push_back(round_trip.arrival_time - now_);
+    events_.emplace(round_trip.arrival_time,
+                    [&borrower, round_trip] { borrower.controller.record_read(round_trip); });
+  }
+
+  void send_chunks(Borrower& borrower) {
+    while (traffic_.has_transfers && !borrower.is_waiting) {
+      const auto allowance = borrower.controller.get_transfer_allowance(borrower.unanswered_bytes);
+      if (allowance.chunk_bytes == 0) return;
+      if (now_ < borrower.chunk_time + allowance.gap) {
+        borrower.is_waiting = true;
+        events_.emplace(std::min(borrower.chunk_time + allowance.gap, now_ + 5ms), [this, &borrower] {
+          borrower.is_waiting = false;
+          send_chunks(borrower);
+        });
+        return;
+      }
+      const RoundTrip round_trip = send_bytes(allowance.chunk_bytes);
+      borrower.chunk_time = now_;
+      borrower.unanswered_bytes += allowance.chunk_bytes;
+      outcome_.transfer_load += static_cast<double>(allowance.chunk_bytes);
+      events_.emplace(round_trip.arrival_time, [this, &borrower, round_trip, allowance] {
+        borrower.controller.record_chunk(round_trip, allowance.chunk_bytes, borrower.unanswered_bytes);
+        borrower.unanswered_bytes -= allowance.chunk_bytes;
+        send_chunks(borrower);
+      });
+    }
+  }
+
+  PageIoSettings settings_;
+  RandomEngine random_{kItemBytes};
+  std::deque<Borrower> borrowers_;
+  std::multimap<TimePoint, std::function<void()>> events_;
+  TimePoint now_ = kStart;
+  TimePoint free_time_;
+  Traffic traffic_;
+  Outcome outcome_;
+};
+
+class SharedLinkTest : public testing::TestWithParam<size_t> {
+ protected:
+  Outcome measure_steady_state(const Traffic& traffic) {
+    link_.run_traffic(traffic, 10s);
+    return link_.run_traffic(traffic, 5s);
+  }
+
+  SharedLink link_{GetParam()};
+};
+
+TEST_P(SharedLinkTest, TransfersUseTheSpareBandwidthWithoutQueueing) {
+  Outcome outcome = measure_steady_state({.read_load = 0.4, .has_transfers = true});
+  EXPECT_GT(outcome.transfer_load, 0.4);
+  EXPECT_LT(outcome.get_p99(), GetParam() <= 8 ? 2ms : 10ms);
+  EXPECT_LT(outcome.shed_share, 0.002);
+}
+
+TEST_P(SharedLinkTest, FullLinkStopsTransfersAndThenShedsReads) {
+  Outcome outcome = measure_steady_state({.read_load = 1.5, .has_transfers = true});
+  EXPECT_LT(outcome.get_p99(), 5ms);
+  EXPECT_GT(outcome.read_load, 0.8);
+  EXPECT_LT(outcome.transfer_load, 0.15);
+  EXPECT_GT(outcome.event_counts[LenderEvent::kCongested], 0);
+  EXPECT_GT(outcome.event_counts[LenderEvent::kSlow], 0);
+
+  outcome = measure_steady_state({.read_load = 0.3, .has_transfers = true});
+  EXPECT_LT(outcome.shed_share, 0.005);
+  EXPECT_GT(outcome.transfer_load, 0.4);
+}
+
+TEST_P(SharedLinkTest, BusyLenderIsNoFullLink) {
+  const Outcome outcome = measure_steady_state({.read_load = 0.6, .mean_hold_time = 10ms});
+  EXPECT_EQ(outcome.shed_share, 0);
+  EXPECT_TRUE(outcome.event_counts.empty());
+}
+
+TEST_P(SharedLinkTest, JitterIsNoFullLink) {
+  const Outcome outcome = measure_steady_state({.read_load = 0.3, .has_transfers = true, .mean_jitter = 2ms});
+  EXPECT_LT(outcome.shed_share, 0.005);
+  EXPECT_GT(outcome.transfer_load, 0.1);
+}
+
+INSTANTIATE_TEST_SUITE_P(BorrowerCounts, SharedLinkTest, testing::Values(1, 8, 64, 400));
+
+class LinkControllerTest : public testing::Test {
+ protected:
+  void record_silences(Duration silence, Duration duration) {
+    for (const TimePoint end_time = now_ + duration; now_ < end_time; now_ += 1ms)
+      controller_.record_progress(silence, now_);
+  }
+
+  TimePoint now_ = kStart;
+  Lender lender_{1, ""};
+  PageIoSettings settings_;
+  std::vector<LenderEvent> events_;
+  LinkController controller_{lender_, settings_, [this](LenderEvent event) { events_.push_back(event); }};
+};
+
+TEST_F(LinkControllerTest, DeadlineIsShortOnlyAfterManyFastReplies) {
+  record_silences(100us, 100ms);
+  EXPECT_EQ(controller_.get_read_deadline(), 50ms);
+  record_silences(100us, 2s);
+  EXPECT_LT(controller_.get_read_deadline(), 10ms);
+}
+
+TEST_F(LinkControllerTest, DeadlineCoversTheRecentStallsOfABusyLenderButNotAFault) {
+  record_silences(100us, 2s);
+  controller_.record_progress(3s, now_);
+  EXPECT_LT(controller_.get_read_deadline(), 10ms);
+  controller_.record_progress(15ms, now_);
+  record_silences(100us, 25s);
+  EXPECT_GT(controller_.get_read_deadline(), 20ms);
+  record_silences(100us, 40s);
+  EXPECT_LT(controller_.get_read_deadline(), 10ms);
+}
+
+TEST_F(LinkControllerTest, OneLargeBatchIsNoFullLink) {
+  for (int count = 0; count < 100; ++count) controller_.record_read({now_, now_ + kBaseRoundTrip});
+  for (Duration delay = 1ms; delay < 500ms; delay += 1ms) {
+    controller_.record_read({now_ + 1ms, now_ + 1ms + delay});
+    ASSERT_TRUE(controller_.admits_reads(now_ + 1ms + delay));
+  }
+}
+
+TEST_F(LinkControllerTest, LenderIsSlowIfOutagesTakeMuchOfTheTime) {
+  for (int count = 0; count < 1000; ++count) {
+    now_ += 1s;
+    for (int worker = 0; worker < 16; ++worker) controller_.record_outage(20ms, now_);
+  }
+  EXPECT_TRUE(events_.empty());
+  for (int count = 0; count < 30; ++count) controller_.record_outage(20ms, now_ += 100ms);
+  EXPECT_EQ(events_, std::vector{LenderEvent::kSlow});
+}
+
+}  // namespace
+}  // namespace memtide
