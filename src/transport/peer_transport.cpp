@@ -42,16 +42,15 @@ struct PeerTransport::Parts {
         PeerSockets sockets)
       : port(sockets.stream.local_endpoint().port()),
         keys(options.cluster_keys),
-        identity{.incarnation = options.incarnation, .page_bytes = arena.get_page_bytes(), .keys = &keys},
         fence(arena),
         resolver(sockets.datagram.local_endpoint().protocol()),
-        connector(identity, resolver),
+        connector({.incarnation = options.incarnation, .page_bytes = arena.get_page_bytes()}, keys, resolver),
         monitor(context, connector, settings, options.on_lender_event),
         page_server(fence, options.page_server_threads, transfer_loop),
         page_transfer(transfer_loop, monitor, settings, arena.get_page_bytes()),
         control(context, connector, keys, options.on_message),
         datagrams(std::move(sockets.datagram), resolver, keys, options.on_datagram),
-        listener(std::move(sockets.stream), identity, [this](TcpSocket socket, PeerSession session) {
+        listener(std::move(sockets.stream), connector, [this](TcpSocket socket, PeerSession session) {
           dispatch_connection(std::move(socket), std::move(session));
         }) {}
 
@@ -66,7 +65,6 @@ struct PeerTransport::Parts {
 
   const uint16_t port;
   ClusterKeys keys;
-  const PeerIdentity identity;
   PageIoSettings settings;
   PageFence fence;
   AddressResolver resolver;

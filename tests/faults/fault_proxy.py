@@ -23,6 +23,10 @@ class FaultProxy:
         """`routes` has each server's advertised port and listening port."""
         self._run_command("start_routes", routes=routes)
 
+    def replace_keys(self, keys: list[str]) -> None:
+        """`keys` are all the cluster keys that servers will use, at most two."""
+        self._run_command("replace_keys", keys=keys)
+
     def close(self) -> None:
         self._process.communicate()
 

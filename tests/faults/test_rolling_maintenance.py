@@ -52,6 +52,7 @@ def test_rolling_maintenance_keeps_values_and_hits(tmp_path):
     with RacingFleet(tmp_path, lease_term_seconds=5) as fleet:
         for server in fleet.servers:
             configure_keys(server, key_paths[:1])
+        fleet.proxy.replace_keys([path.read_text() for path in key_paths])
         fleet.start()
         reader = fleet.borrowers[-1]
         with (HistoryRun(*fleet.endpoints[:-1], keys=KEY_COUNT // 2, clients=2, preload=True, lender_outages=True),

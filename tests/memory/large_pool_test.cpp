@@ -77,9 +77,9 @@ Result<wire::Control> transmit_control_message(wire::Control message) {
   message.set_borrower(UINT64_MAX);
   message.set_sender_name(std::string(kMaxIdentityBytes, 'n'));
   std::string frame;
-  ControlEncoder(Mac{}).append_frame(message.SerializeAsString(), frame);
+  append_control_frame(message.SerializeAsString(), frame);
   std::string_view input = frame;
-  return ControlDecoder(Mac{}).take_frame(input).and_then(
+  return take_control_frame(input).and_then(
       [](std::optional<std::string_view> payload) { return parse_control(payload.value_or("")); });
 }
 

@@ -1,106 +1,99 @@
-// The handshake, control frames and datagrams, without sockets.
+// TLS, the handshake, control frames and datagrams, without sockets.
 #include <gmock/gmock.h>
 
 #include "transport/peer/control_frames.h"
 #include "transport/peer/datagram_codec.h"
 #include "transport/peer/handshake.h"
+#include "transport/peer/tls_stream.h"
 
 namespace memtide {
 namespace {
 
 using testing::HasSubstr;
 
-class HandshakeTest : public testing::Test {
+class TlsStreamTest : public testing::Test {
  protected:
-  // Returns the client's outcome.
-  Result<PeerSession> run_handshake(Incarnation expected_incarnation = 0) {
-    ClientHandshake client(client_, Channel::kItemReads, expected_incarnation);
-    const ServerHandshake server(server_, client.get_hello());
-    const Result<MacSet> proofs = client.answer_challenge(server.get_challenge());
-    EXPECT_EQ(server.check_hello().has_value(), proofs.has_value());
-    if (!proofs) return tl::unexpected(proofs.error());
-    Outcome outcome{};
-    server_session_ = server.check_proofs(*proofs, outcome);
-    return client.check_outcome(outcome);
+  // Returns the errors of the server and the client.
+  std::vector<std::string> run_handshake(TlsStream& client) {
+    std::vector<std::string> errors;
+    std::string flight;
+    for (TlsStream* receiver : {&client, &server_, &client, &server_}) {
+      if (const auto plaintext = receiver->decrypt(flight); !plaintext) errors.push_back(plaintext.error());
+      flight = receiver->take_handshake_output();
+      if (receiver == &client) client_flights_ += flight;
+      if (errors.size() == 2) break;
+    }
+    return errors;
   }
 
-  ClusterKeys client_keys_{{"key"}};
-  ClusterKeys server_keys_{{"key"}};
-  PeerIdentity client_{.incarnation = 1, .page_bytes = kMiB, .keys = &client_keys_};
-  PeerIdentity server_{.incarnation = 2, .page_bytes = kMiB, .keys = &server_keys_};
-  Result<PeerSession> server_session_;
+  ClusterKeys keys_{{"newer", "common"}};
+  TlsStream server_{keys_};
+  TlsStream client_{"common", false};
+  std::string client_flights_;
 };
 
-TEST_F(HandshakeTest, BothSidesDeriveOneFreshSessionKey) {
-  const PeerSession session = run_handshake(2).value();
-  EXPECT_EQ(session.peer_incarnation, 2);
-  EXPECT_EQ(server_session_->peer_incarnation, 1);
-  EXPECT_EQ(server_session_->channel, Channel::kItemReads);
-  EXPECT_EQ(session.session_key, server_session_->session_key);
-  EXPECT_NE(session.session_key, run_handshake()->session_key);
-}
-
-TEST_F(HandshakeTest, AnyCommonKeySuffices) {
-  client_keys_.replace_keys({"older", "common"});
-  server_keys_.replace_keys({"newer", "common"});
-  EXPECT_EQ(run_handshake().value().cluster_key, "common");
-}
-
-TEST_F(HandshakeTest, DifferentOrMissingKeyIsNamedOnBothSides) {
-  for (const auto& keys : {std::vector<std::string>{"other"}, std::vector<std::string>{}}) {
-    client_keys_.replace_keys(keys);
-    EXPECT_THAT(run_handshake().error(), HasSubstr("different cluster keys"));
-    EXPECT_THAT(server_session_.error(), HasSubstr("different cluster keys"));
+TEST_F(TlsStreamTest, EitherKeyOfTheServerCarriesDataInAnyPieces) {
+  ASSERT_THAT(run_handshake(client_), testing::IsEmpty());
+  EXPECT_EQ(server_.get_cluster_key(), "common");
+  const std::string payload(100'000, 'x');
+  for (const size_t piece_bytes : {1, 1000, 16'406, 200'000}) {
+    const std::string records(client_.encrypt("header", payload));
+    EXPECT_THAT(records, testing::Not(HasSubstr("xxxxxxxx")));
+    std::string received;
+    for (size_t offset = 0; offset < records.size(); offset += piece_bytes)
+      received += server_.decrypt(std::string_view(records).substr(offset, piece_bytes)).value();
+    EXPECT_TRUE(received == "header" + payload) << piece_bytes;
   }
 }
 
-TEST_F(HandshakeTest, NegotiatesTheHighestCommonVersion) {
-  client_.versions = {1, 3};
-  server_.versions = {2, 5};
-  EXPECT_EQ(run_handshake().value().version, 3);
-  server_.versions = {4, 5};
-  EXPECT_THAT(run_handshake().error(), HasSubstr("versions 1 to 3 and the accepting server 4 to 5"));
+TEST_F(TlsStreamTest, DifferentOrMissingKeyIsNamedOnBothSides) {
+  TlsStream keyless("", false);
+  EXPECT_THAT(run_handshake(keyless),
+              testing::ElementsAre(HasSubstr("different cluster keys"), HasSubstr("different cluster keys")));
+  EXPECT_FALSE(server_.is_established() || keyless.is_established());
 }
 
-TEST_F(HandshakeTest, RefusesAnotherIncarnationOrPageSize) {
-  EXPECT_THAT(run_handshake(7).error(), HasSubstr("has restarted"));
-  client_.page_bytes = kMinPageBytes;
-  EXPECT_THAT(run_handshake().error(), HasSubstr("page_size differs: 16384"));
+TEST_F(TlsStreamTest, RecordedHandshakeFails) {
+  ASSERT_THAT(run_handshake(client_), testing::IsEmpty());
+  TlsStream other_server(keys_);
+  EXPECT_FALSE(other_server.decrypt(client_flights_));
 }
 
-TEST_F(HandshakeTest, RecordedOrReflectedProofsFail) {
-  ClientHandshake client(client_, Channel::kControl, 0);
-  const ServerHandshake original(server_, client.get_hello());
-  const MacSet proofs = client.answer_challenge(original.get_challenge()).value();
-  Outcome outcome{};
-  EXPECT_FALSE(ServerHandshake(server_, client.get_hello()).check_proofs(proofs, outcome));
-  EXPECT_FALSE(client.check_outcome({Refusal::kNone, proofs[0]}));
+TEST_F(TlsStreamTest, RepeatedRecordFails) {
+  ASSERT_THAT(run_handshake(client_), testing::IsEmpty());
+  const std::string record(client_.encrypt("message"));
+  EXPECT_EQ(server_.decrypt(record).value(), "message");
+  EXPECT_FALSE(server_.decrypt(record));
 }
 
-TEST(ControlFramesTest, DecodesOnlyWholeFramesInOrder) {
-  const Mac key = compute_mac("key", {});
+TEST(HandshakeTest, RefusesAnotherVersionPageSizeOrIncarnation) {
+  const Welcome server{.incarnation = 2, .page_bytes = kMiB, .min_version = 4, .max_version = 5};
+  Hello hello{.client = {.incarnation = 1, .page_bytes = kMinPageBytes, .min_version = 1, .max_version = 3},
+              .server_incarnation = 7};
+  EXPECT_THAT(check_compatible(hello, server).error(),
+              HasSubstr("versions 1 to 3 and the accepting server 4 to 5"));
+  hello.client.max_version = 4;
+  EXPECT_THAT(check_compatible(hello, server).error(), HasSubstr("page_size differs: 16384"));
+  hello.client.page_bytes = kMiB;
+  EXPECT_THAT(check_compatible(hello, server).error(), HasSubstr("has restarted"));
+  hello.server_incarnation = 2;
+  EXPECT_TRUE(check_compatible(hello, server));
+}
+
+TEST(ControlFramesTest, DecodesOnlyWholeFrames) {
   std::string stream;
-  ControlEncoder encoder(key);
-  encoder.append_frame("first", stream);
-  const std::string first_frame = stream;
-  encoder.append_frame("", stream);
-  stream += first_frame;
-
-  ControlDecoder decoder(key);
-  std::string_view partial = std::string_view(first_frame).substr(0, first_frame.size() - 1);
-  EXPECT_EQ(decoder.take_frame(partial).value(), std::nullopt);
+  append_control_frame("first", stream);
+  std::string_view partial = std::string_view(stream).substr(0, stream.size() - 1);
+  EXPECT_EQ(take_control_frame(partial).value(), std::nullopt);
+  append_control_frame("", stream);
   std::string_view input = stream;
-  EXPECT_EQ(decoder.take_frame(input).value(), "first");
-  EXPECT_EQ(decoder.take_frame(input).value(), "");
-  EXPECT_THAT(decoder.take_frame(input).error(), HasSubstr("invalid MAC"));
-
-  input = first_frame;
-  EXPECT_FALSE(ControlDecoder(compute_mac("another session", {})).take_frame(input));
+  EXPECT_EQ(take_control_frame(input).value(), "first");
+  EXPECT_EQ(take_control_frame(input).value(), "");
 }
 
 TEST(ControlFramesTest, RefusesAnOversizedFrameFromItsLength) {
   std::string_view input = "\xff\xff\xff\x7f";
-  EXPECT_THAT(ControlDecoder({}).take_frame(input).error(), HasSubstr("exceeds the limit"));
+  EXPECT_THAT(take_control_frame(input).error(), HasSubstr("exceeds the limit"));
 }
 
 class DatagramCodecTest : public testing::Test {

@@ -1,9 +1,10 @@
-// Feeds arbitrary frames to both halves of the handshake and to the control decoder. Nothing may
-// authenticate, since the input does not know the key.
+// Feeds arbitrary bytes to the handshake's frames, to the control decoder and to both sides of TLS. Nothing
+// may authenticate, since the input does not know the key.
 #include <fuzzer/FuzzedDataProvider.h>
 
 #include "transport/peer/control_frames.h"
 #include "transport/peer/handshake.h"
+#include "transport/peer/tls_stream.h"
 
 namespace memtide {
 namespace {
@@ -17,21 +18,20 @@ Frame consume_frame(FuzzedDataProvider& input) {
 
 void fuzz_handshake(FuzzedDataProvider& input) {
   static const ClusterKeys kKeys({"first key", "second key"});
-  const PeerIdentity identity{.incarnation = 1, .page_bytes = kMiB, .keys = &kKeys};
-
-  const ServerHandshake server(identity, consume_frame<Hello>(input));
-  Outcome outcome{};
-  if (server.check_hello() && server.check_proofs(consume_frame<MacSet>(input), outcome)) std::abort();
-
-  ClientHandshake client(identity, Channel::kControl, 0);
-  if (client.answer_challenge(consume_frame<Challenge>(input)) &&
-      client.check_outcome(consume_frame<Outcome>(input))) {
-    std::abort();
-  }
+  const auto hello = consume_frame<Hello>(input);
+  const auto welcome = consume_frame<Welcome>(input);
+  if (check_compatible(hello, welcome) && hello.client.page_bytes != welcome.page_bytes) std::abort();
 
   const std::string stream = input.ConsumeRemainingBytesAsString();
   std::string_view remaining = stream;
-  if (ControlDecoder(compute_mac("session", {})).take_frame(remaining).value_or(std::nullopt)) std::abort();
+  while (take_control_frame(remaining).value_or(std::nullopt)) {
+  }
+
+  TlsStream server(kKeys);
+  TlsStream client("first key", false);
+  for (TlsStream* receiver : {&server, &client}) {
+    if (!receiver->decrypt(stream).value_or("").empty() || receiver->is_established()) std::abort();
+  }
 }
 
 }  // namespace

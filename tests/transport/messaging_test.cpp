@@ -68,6 +68,13 @@ TEST(MessagingTest, KeyRotationLosesNoMessage) {
   }
 }
 
+TEST(MessagingTest, AnyCommonKeySuffices) {
+  TestPeer sender({.incarnation = 1, .keys = {"older", "common"}});
+  TestPeer receiver({.incarnation = 2, .keys = {"newer", "common"}});
+  sender.send_message(receiver.get_address(), "message");
+  EXPECT_TRUE(wait_until([&] { return !receiver.get_messages().empty(); }));
+}
+
 TEST(MessagingTest, RemovedKeyCutsOffAnEstablishedPeer) {
   TestPeer outdated({.incarnation = 1, .keys = {"old"}});
   TestPeer current({.incarnation = 3, .keys = {"new"}});

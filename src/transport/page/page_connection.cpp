@@ -5,8 +5,6 @@
 namespace memtide {
 namespace {
 
-constexpr size_t kReceiveBufferBytes = 128 * kKiB;
-
 // Moves as much of `bytes` as belongs to a field of `field_bytes`, of which `offset` have arrived before.
 size_t take_field(std::span<const char>& bytes, char* field, size_t field_bytes, size_t offset) {
   const size_t byte_count = std::min(field_bytes - offset, bytes.size());
@@ -38,6 +36,7 @@ asio::awaitable<void> PageConnection::connect_socket(std::shared_ptr<PageConnect
   if (is_closed()) co_return;
   if (session) {
     state_ = State::kOpen;
+    tls_ = session->tls;
     enable_arrival_times(*socket_);
     wait_for_replies();
     unflushed_count_ = requests_.size();
@@ -49,32 +48,38 @@ asio::awaitable<void> PageConnection::connect_socket(std::shared_ptr<PageConnect
 }
 
 void PageConnection::add_request(const PageOperation& operation, char* destination, uint64_t tag) {
-  unsent_bytes_ += get_frame_bytes(operation);
+  unsent_frames_ += get_frame_bytes(operation);
   requests_.push_back({operation, destination, tag, TimePoint::max()});
   ++unflushed_count_;
 }
 
-void PageConnection::flush_requests(std::span<const char> payload) {
+void PageConnection::flush_requests(std::string_view payload) {
+  std::string_view records;
+  if (is_open()) {
+    records = tls_->encrypt(unsent_frames_, payload);
+    unsent_frames_.clear();
+  }
   const TimePoint now = Clock::now();
   for (auto request = requests_.rbegin(); unflushed_count_ > 0; --unflushed_count_)
     (request++)->send_time = now;
-  send_bytes(payload);
+  if (unsent_records_.empty()) {
+    send_records(records);
+  } else {
+    unsent_records_ += records;
+  }
 }
 
-void PageConnection::send_bytes(std::span<const char> payload) {
-  if (is_closed() || unsent_bytes_.empty()) return;
-  const std::optional<size_t> sent_bytes =
-      is_open() && !is_waiting_to_send_ ? send_available(*socket_, unsent_bytes_, payload) : 0;
+void PageConnection::send_records(std::string_view records) {
+  if (!is_open() || records.empty()) return;
+  const std::optional<size_t> sent_bytes = send_available(*socket_, records);
   if (!sent_bytes) {
     close("connection reset");
     return;
   }
-  payload = payload.subspan(std::max(*sent_bytes, unsent_bytes_.size()) - unsent_bytes_.size());
-  unsent_bytes_.erase(0, *sent_bytes).append(payload.data(), payload.size());
-  if (unsent_bytes_.empty() || !is_open() || std::exchange(is_waiting_to_send_, true)) return;
+  unsent_records_ = records.substr(*sent_bytes);
+  if (unsent_records_.empty()) return;
   socket_->async_wait(TcpSocket::wait_write, [self = shared_from_this()](const ErrorCode&) {
-    self->is_waiting_to_send_ = false;
-    self->flush_requests();
+    self->send_records(std::exchange(self->unsent_records_, {}));
     self->finish_event();
   });
 }
@@ -89,17 +94,17 @@ void PageConnection::wait_for_replies() {
 
 bool PageConnection::receive_replies() {
   if (!is_open()) return false;
-  static thread_local std::vector<char> buffer(kReceiveBufferBytes);
   TimePoint arrival_time;
-  const std::optional<size_t> byte_count = receive_available(*socket_, buffer, &arrival_time);
-  if (byte_count == 0) return false;
+  const std::optional<std::string_view> bytes = receive_plaintext(*socket_, *tls_, &arrival_time);
+  if (bytes && bytes->empty()) return false;
   std::optional<RoundTrip> round_trip;
-  if (!byte_count || !parse_replies({buffer.data(), *byte_count}, arrival_time, round_trip)) {
-    close(byte_count ? "reply without a request" : "connection reset");
+  if (!bytes || !parse_replies(*bytes, arrival_time, round_trip)) {
+    close(bytes ? "reply without a request" : "connection reset");
     return false;
   }
-  // The link delivers faster than this thread receives, so the delay is that of a closed receive window.
-  if (round_trip && *byte_count == buffer.size() &&
+  // If much has waited long for this thread, the delay is that of a closed receive window and not of the
+  // link.
+  if (round_trip && bytes->size() > kMaxReceiveBytes / 2 &&
       Clock::now() - arrival_time > round_trip->get_network_time() / 4)
     round_trip->hold_time += round_trip->get_network_time();
   record_arrival(arrival_time, round_trip);
@@ -151,7 +156,7 @@ void PageConnection::close(std::string_view cause) {
 void PageConnection::discard_requests() {
   for (const Request& request : requests_) finish_request(request, false);
   requests_.clear();
-  unsent_bytes_.clear();
+  unsent_frames_.clear();
   unflushed_count_ = 0;
 }
 

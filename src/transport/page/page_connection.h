@@ -21,8 +21,8 @@ class PageConnection : public std::enable_shared_from_this<PageConnection> {
 
   // Starts to connect. Requests wait for that.
   void open(Channel channel);
-  // Sends the requests that have been added. Only the last of them may be a write, whose bytes are `payload`.
-  void flush_requests(std::span<const char> payload = {});
+  // Sends the requests that have been added. On an open connection, the last may be a write of `payload`.
+  void flush_requests(std::string_view payload = {});
 
  protected:
   struct Request {
@@ -62,7 +62,7 @@ class PageConnection : public std::enable_shared_from_this<PageConnection> {
   enum class State : uint8_t { kConnecting, kOpen, kClosed };
 
   asio::awaitable<void> connect_socket(std::shared_ptr<PageConnection> self, Channel channel);
-  void send_bytes(std::span<const char> payload);
+  void send_records(std::string_view records);
   void wait_for_replies();
   bool parse_replies(std::span<const char> bytes, TimePoint arrival_time, std::optional<RoundTrip>& shortest);
   void discard_requests();
@@ -72,8 +72,9 @@ class PageConnection : public std::enable_shared_from_this<PageConnection> {
   const std::shared_ptr<LinkController> controller_;
   const std::shared_ptr<TcpSocket> socket_;
   State state_ = State::kConnecting;
-  bool is_waiting_to_send_ = false;
-  std::string unsent_bytes_;
+  std::shared_ptr<TlsStream> tls_;  // Once open.
+  std::string unsent_frames_;
+  std::string unsent_records_;  // Not empty while the socket is full.
   std::deque<Request> requests_;
   size_t unflushed_count_ = 0;  // At the end of `requests_`.
   // Of the first request's reply.

@@ -5,18 +5,7 @@
 namespace memtide {
 namespace {
 
-constexpr size_t kBufferBytes = 128 * kKiB;
-
-// Shared by a thread's connections, so an idle connection holds no buffer. Not valid across a suspension.
-struct ThreadBuffers {
-  std::vector<char> requests = std::vector<char>(kBufferBytes);
-  std::vector<char> replies = std::vector<char>(kBufferBytes);
-};
-
-ThreadBuffers& get_thread_buffers() {
-  static thread_local ThreadBuffers buffers;
-  return buffers;
-}
+constexpr size_t kReplyBufferBytes = 128 * kKiB;
 
 }  // namespace
 
@@ -39,41 +28,42 @@ void PageServer::add_connection(TcpSocket socket, const PeerSession& session) {
   if (error) return;
   asio::io_context& context = loop.get_context();
   spawn_task(context.get_executor(),
-             serve_connection(TcpSocket(context, protocol, socket.release()), session.peer_incarnation));
+             serve_connection(TcpSocket(context, protocol, socket.release()), session));
 }
 
-asio::awaitable<void> PageServer::serve_connection(TcpSocket socket, Incarnation borrower) {
+asio::awaitable<void> PageServer::serve_connection(TcpSocket socket, PeerSession session) {
   enable_arrival_times(socket);
-  ThreadBuffers& buffers = get_thread_buffers();
-  PageRequestProcessor processor(fence_, borrower);
+  // Shared by the thread's connections, so an idle one holds no buffer. Not valid across a suspension.
+  static thread_local std::vector<char> replies(kReplyBufferBytes);
+  PageRequestProcessor processor(fence_, session.peer_incarnation);
   while (true) {
     const auto [wait_error] = co_await socket.async_wait(TcpSocket::wait_read, kAwait);
     TimePoint arrival_time;
-    const std::optional<size_t> received_bytes =
-        wait_error ? std::nullopt : receive_available(socket, buffers.requests, &arrival_time);
-    if (!received_bytes) co_return;
+    const std::optional<std::string_view> requests =
+        wait_error ? std::nullopt : receive_plaintext(socket, *session.tls, &arrival_time);
+    if (!requests) co_return;
 
-    std::span<const char> input(buffers.requests.data(), *received_bytes);
+    std::span<const char> input = *requests;
     std::vector<char> saved_input;
     for (bool has_more_replies = true; has_more_replies || !input.empty();) {
       const std::optional<size_t> reply_bytes =
-          processor.process_requests(input, buffers.replies, Clock::now() - arrival_time);
+          processor.process_requests(input, replies, Clock::now() - arrival_time);
       if (!reply_bytes) {
         log_event(LogLevel::kWarning, "page_connection_failed", "peer={:?} error={:?}",
                   format_remote_endpoint(socket), "a request's offset and length do not fit a page");
         co_return;
       }
-      has_more_replies = *reply_bytes == buffers.replies.size();
+      has_more_replies = *reply_bytes == replies.size();
       if (*reply_bytes > 0) {
         add_counters(processor.take_counters());
-        const std::span<const char> replies(buffers.replies.data(), *reply_bytes);
-        const std::optional<size_t> sent_bytes = send_available(socket, replies);
+        const std::span<const char> records = session.tls->encrypt({replies.data(), *reply_bytes});
+        const std::optional<size_t> sent_bytes = send_available(socket, records);
         if (!sent_bytes) co_return;
-        if (const std::span<const char> unsent = replies.subspan(*sent_bytes); !unsent.empty()) {
-          const std::vector<char> saved_replies(unsent.begin(), unsent.end());
+        if (const std::span<const char> unsent = records.subspan(*sent_bytes); !unsent.empty()) {
+          const std::vector<char> saved_records(unsent.begin(), unsent.end());
           input = saved_input = std::vector<char>(input.begin(), input.end());
           const auto [error, byte_count] =
-              co_await asio::async_write(socket, asio::buffer(saved_replies), kAwait);
+              co_await asio::async_write(socket, asio::buffer(saved_records), kAwait);
           if (error) co_return;
         }
       }

@@ -8,8 +8,7 @@
 
 #include "transport/page/page_request_processor.h"
 #include "transport/peer/event_loop.h"
-#include "transport/peer/handshake.h"
-#include "transport/peer/networking.h"
+#include "transport/peer/peer_connection.h"
 
 namespace memtide {
 
@@ -28,7 +27,7 @@ class PageServer {
   PageServerCounters get_counters() const;
 
  private:
-  asio::awaitable<void> serve_connection(TcpSocket socket, Incarnation borrower);
+  asio::awaitable<void> serve_connection(TcpSocket socket, PeerSession session);
   void add_counters(const PageServerCounters& counters);
 
   PageFence& fence_;

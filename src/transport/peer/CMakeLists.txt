@@ -10,4 +10,5 @@ memtide_add_library(peer
     networking.cpp
     peer_connection.cpp
     peer_listener.cpp
-  DEPENDS memtide_base absl::flat_hash_map Boost::headers OpenSSL::Crypto)
+    tls_stream.cpp
+  DEPENDS memtide_base absl::flat_hash_map Boost::headers OpenSSL::SSL)

@@ -22,10 +22,6 @@ Mac compute_mac(std::string_view key, MacInput input) {
   return mac;
 }
 
-bool is_same_mac(const Mac& left, const Mac& right) {
-  return CRYPTO_memcmp(left.data(), right.data(), left.size()) == 0;
-}
-
 void ClusterKeys::replace_keys(std::vector<std::string> keys) {
   if (keys.empty()) keys.emplace_back();
   const std::scoped_lock lock(mutex_);
@@ -43,12 +39,12 @@ MacSet ClusterKeys::compute_macs(MacInput input) const {
   return {first, keys.size() == 1 ? first : compute_mac(keys.back(), input)};
 }
 
-std::optional<std::string> ClusterKeys::find_signing_key(const MacSet& macs, MacInput input) const {
-  for (const std::string& key : get_keys()) {
+bool ClusterKeys::verify_macs(const MacSet& macs, MacInput input) const {
+  return std::ranges::any_of(get_keys(), [&](const std::string& key) {
     const Mac expected = compute_mac(key, input);
-    if (std::ranges::any_of(macs, [&](const Mac& mac) { return is_same_mac(mac, expected); })) return key;
-  }
-  return std::nullopt;
+    return std::ranges::any_of(
+        macs, [&](const Mac& mac) { return CRYPTO_memcmp(mac.data(), expected.data(), mac.size()) == 0; });
+  });
 }
 
 std::vector<std::string> ClusterKeys::get_keys() const {

@@ -1,10 +1,9 @@
-// The cluster's shared secrets, and message authentication with them.
+// The cluster's shared secrets, and the authentication of datagrams with them.
 #pragma once
 
 #include <array>
 #include <initializer_list>
 #include <mutex>
-#include <optional>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -23,8 +22,6 @@ using MacSet = std::array<Mac, kMaxClusterKeys>;
 using MacInput = std::initializer_list<std::string_view>;
 
 Mac compute_mac(std::string_view key, MacInput input);
-// Compares in constant time.
-bool is_same_mac(const Mac& left, const Mac& right);
 
 // Thread-safe. A server without a key uses the empty key, which only other keyless servers accept.
 class ClusterKeys {
@@ -34,14 +31,14 @@ class ClusterKeys {
   // `keys` has at most kMaxClusterKeys elements.
   void replace_keys(std::vector<std::string> keys);
   bool contains_key(const std::string& key) const;
-
-  MacSet compute_macs(MacInput input) const;
-  // Returns the key that produced one of `macs`.
-  std::optional<std::string> find_signing_key(const MacSet& macs, MacInput input) const;
-
- private:
+  // At least one.
   std::vector<std::string> get_keys() const;
 
+  MacSet compute_macs(MacInput input) const;
+  // Whether one of the keys has produced one of `macs`.
+  bool verify_macs(const MacSet& macs, MacInput input) const;
+
+ private:
   mutable std::mutex mutex_;
   std::vector<std::string> keys_;
 };

@@ -11,7 +11,8 @@ namespace {
 // After a silent partition a connection is replaced this soon, instead of waiting out TCP's backoff.
 constexpr Duration kAcknowledgementTimeout = std::chrono::milliseconds(1500);
 constexpr Duration kIdleTimeout = std::chrono::seconds(20);
-constexpr size_t kReceiveChunkBytes = 16 * kKiB;
+// Bounds the thread's buffer in TlsStream.
+constexpr size_t kMaxEncryptBytes = 64 * kKiB;
 
 }  // namespace
 
@@ -66,35 +67,36 @@ asio::awaitable<void> ControlChannel::run_link(std::string address, std::shared_
 
 // Returns when the connection has ended, is idle, or was authenticated with a key that has been removed.
 asio::awaitable<void> ControlChannel::send_queued_messages(std::shared_ptr<Link> link, PeerSession session) {
-  ControlEncoder encoder(session.session_key);
-  while (link->socket->is_open() && keys_.contains_key(session.cluster_key)) {
+  while (link->socket->is_open() && keys_.contains_key(session.tls->get_cluster_key())) {
     if (link->queue.empty()) {
       const bool is_idle = co_await wait_for_timer(link->wake_timer, kIdleTimeout);
       if (is_idle) co_return;
       continue;
     }
     std::string frames;
-    for (const std::string& message : std::exchange(link->queue, {})) encoder.append_frame(message, frames);
+    for (const std::string& message : std::exchange(link->queue, {})) append_control_frame(message, frames);
+    std::string records;
+    for (size_t offset = 0; offset < frames.size(); offset += kMaxEncryptBytes)
+      records += session.tls->encrypt(std::string_view(frames).substr(offset, kMaxEncryptBytes));
     const size_t message_bytes = link->unsent_bytes;
-    const auto [error, sent_bytes] = co_await asio::async_write(*link->socket, asio::buffer(frames), kAwait);
+    const auto [error, sent_bytes] = co_await asio::async_write(*link->socket, asio::buffer(records), kAwait);
     link->unsent_bytes -= message_bytes;
     if (error) co_return;
   }
 }
 
 asio::awaitable<void> ControlChannel::receive_messages(TcpSocket socket, PeerSession session) {
-  static thread_local std::array<char, kReceiveChunkBytes> chunk;
-  ControlDecoder decoder(session.session_key);
   std::string received;
   while (true) {
     const auto [error] = co_await socket.async_wait(TcpSocket::wait_read, kAwait);
-    const std::optional<size_t> byte_count = error ? std::nullopt : receive_available(socket, chunk);
-    if (!byte_count || !keys_.contains_key(session.cluster_key)) co_return;
-    received.append(chunk.data(), *byte_count);
+    const std::optional<std::string_view> plaintext =
+        error ? std::nullopt : receive_plaintext(socket, *session.tls);
+    if (!plaintext || !keys_.contains_key(session.tls->get_cluster_key())) co_return;
+    received += *plaintext;
 
     std::string_view input = received;
     while (true) {
-      const Result<std::optional<std::string_view>> frame = decoder.take_frame(input);
+      const Result<std::optional<std::string_view>> frame = take_control_frame(input);
       if (!frame) {
         log_event(LogLevel::kWarning, "control_connection_failed", "peer={:?} error={:?}",
                   format_remote_endpoint(socket), frame.error());

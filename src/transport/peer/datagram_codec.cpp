@@ -34,8 +34,8 @@ DecodedDatagram DatagramCodec::decode_datagram(std::string_view datagram) {
   Refusal refusal = Refusal::kNone;
   if (header.min_version > versions_.max || header.max_version < versions_.min) {
     refusal = Refusal::kVersion;
-  } else if (!keys_.find_signing_key(load_frame<MacSet>(datagram.substr(signed_bytes.size())),
-                                     {kDatagramPurpose, signed_bytes})) {
+  } else if (!keys_.verify_macs(load_frame<MacSet>(datagram.substr(signed_bytes.size())),
+                                {kDatagramPurpose, signed_bytes})) {
     refusal = Refusal::kKey;
   }
   if (refusal != Refusal::kNone || header.receiver_token != token_) {

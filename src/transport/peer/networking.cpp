@@ -88,12 +88,9 @@ std::optional<size_t> receive_available(TcpSocket& socket, std::span<char> buffe
   return byte_count;
 }
 
-std::optional<size_t> send_available(TcpSocket& socket, std::span<const char> bytes,
-                                     std::span<const char> payload) {
-  std::array parts = {iovec{const_cast<char*>(bytes.data()), bytes.size()},
-                      iovec{const_cast<char*>(payload.data()), payload.size()}};
-  const msghdr message{.msg_iov = parts.data(), .msg_iovlen = parts.size()};
-  return to_transferred_bytes(sendmsg(socket.native_handle(), &message, MSG_DONTWAIT | MSG_NOSIGNAL));
+std::optional<size_t> send_available(TcpSocket& socket, std::span<const char> bytes) {
+  return to_transferred_bytes(
+      send(socket.native_handle(), bytes.data(), bytes.size(), MSG_DONTWAIT | MSG_NOSIGNAL));
 }
 
 std::string format_remote_endpoint(const TcpSocket& socket) {

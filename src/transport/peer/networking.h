@@ -53,10 +53,9 @@ void enable_arrival_times(TcpSocket& socket);
 // `arrival_time` to that of the last byte, or to the current time if the kernel has no record of it.
 std::optional<size_t> receive_available(TcpSocket& socket, std::span<char> buffer,
                                         TimePoint* arrival_time = nullptr);
-// Sends `bytes` and then `payload` without waiting. Returns the number of bytes sent, or nullopt if the
+// Sends without waiting. Returns the number of bytes sent, or nullopt if the
 // connection has ended.
-std::optional<size_t> send_available(TcpSocket& socket, std::span<const char> bytes,
-                                     std::span<const char> payload = {});
+std::optional<size_t> send_available(TcpSocket& socket, std::span<const char> bytes);
 
 template <typename Endpoint>
 std::string format_endpoint(const Endpoint& endpoint) {

@@ -22,17 +22,70 @@ class HandshakeDeadline {
   asio::steady_timer timer_;
 };
 
-template <typename Frame>
-asio::awaitable<ErrorCode> send_frame(TcpSocket& socket, const Frame& frame) {
-  co_return std::get<ErrorCode>(
-      co_await asio::async_write(socket, asio::buffer(&frame, sizeof(frame)), kAwait));
-}
+// The frames of one handshake on one socket. After a failure, each step does nothing.
+class HandshakeExchange {
+ public:
+  HandshakeExchange(TcpSocket& socket, TlsStream& tls) : socket_(socket), tls_(tls) {}
 
-template <typename Frame>
-asio::awaitable<ErrorCode> receive_frame(TcpSocket& socket, Frame& frame) {
-  co_return std::get<ErrorCode>(
-      co_await asio::async_read(socket, asio::buffer(&frame, sizeof(frame)), kAwait));
-}
+  asio::awaitable<void> establish_tls() {
+    apply_input({});
+    while (!has_failed() && !tls_.is_established()) co_await exchange_records();
+  }
+
+  asio::awaitable<bool> send_frame(std::string frame) {
+    if (has_failed()) co_return false;
+    output_ += tls_.encrypt(frame);
+    co_await send_output();
+    co_return !has_failed();
+  }
+
+  // The peer sends nothing more until it has the answer.
+  template <typename Frame>
+  asio::awaitable<std::optional<Frame>> receive_frame() {
+    while (!has_failed() && plaintext_.size() < sizeof(Frame)) co_await exchange_records();
+    co_return has_failed() ? std::nullopt : std::optional(load_frame<Frame>(plaintext_));
+  }
+
+  // One of these is set after a failure.
+  const ErrorCode& get_network_error() const { return network_error_; }
+  const std::string& get_tls_error() const { return tls_error_; }
+
+ private:
+  bool has_failed() const { return network_error_ || !tls_error_.empty(); }
+
+  void apply_input(std::string_view ciphertext) {
+    const Result<std::string_view> plaintext = tls_.decrypt(ciphertext);
+    output_ += tls_.take_handshake_output();
+    if (plaintext) {
+      plaintext_ += *plaintext;
+    } else {
+      tls_error_ = plaintext.error();
+      send_available(socket_, output_);  // The alert.
+    }
+  }
+
+  asio::awaitable<void> send_output() {
+    if (output_.empty()) co_return;
+    network_error_ = std::get<ErrorCode>(co_await asio::async_write(socket_, asio::buffer(output_), kAwait));
+    output_.clear();
+  }
+
+  asio::awaitable<void> exchange_records() {
+    co_await send_output();
+    if (has_failed()) co_return;
+    std::array<char, kKiB> input{};
+    const auto [error, byte_count] = co_await socket_.async_read_some(asio::buffer(input), kAwait);
+    network_error_ = error;
+    if (!error) apply_input({input.data(), byte_count});
+  }
+
+  TcpSocket& socket_;
+  TlsStream& tls_;
+  std::string output_;
+  std::string plaintext_;
+  ErrorCode network_error_;
+  std::string tls_error_;
+};
 
 // Failures of the network are routine, and the tracker reports their consequences.
 std::nullopt_t log_unreachable(const std::string& address, const ErrorCode& error) {
@@ -46,6 +99,11 @@ std::nullopt_t log_refusal(const std::string& address, const std::string& error)
   return std::nullopt;
 }
 
+std::nullopt_t log_failure(const std::string& address, const HandshakeExchange& exchange) {
+  return exchange.get_network_error() ? log_unreachable(address, exchange.get_network_error())
+                                      : log_refusal(address, exchange.get_tls_error());
+}
+
 }  // namespace
 
 asio::awaitable<std::optional<PeerSession>> PeerConnector::connect_peer(std::shared_ptr<TcpSocket> socket,
@@ -56,53 +114,59 @@ asio::awaitable<std::optional<PeerSession>> PeerConnector::connect_peer(std::sha
 
   const HandshakeDeadline deadline(socket);
   const asio::ip::tcp::endpoint endpoint(resolved->front().address(), resolved->front().port());
-  auto [error] = co_await socket->async_connect(endpoint, kAwait);
-  if (error) {
-    resolver_.report_failure(address, resolved->front());
-    co_return log_unreachable(address, error);
+  const Hello hello{.client = identity_, .channel = channel, .server_incarnation = incarnation};
+  const std::vector<std::string> keys = keys_.get_keys();
+  for (size_t index = 0;; ++index) {
+    const auto [error] = co_await socket->async_connect(endpoint, kAwait);
+    if (error) {
+      resolver_.report_failure(address, resolved->front());
+      co_return log_unreachable(address, error);
+    }
+    configure_peer_socket(*socket);
+
+    const auto tls = std::make_shared<TlsStream>(keys[index], index + 1 < keys.size());
+    HandshakeExchange exchange(*socket, *tls);
+    co_await exchange.establish_tls();
+    co_await exchange.send_frame(std::string(get_frame_bytes(hello)));
+    const std::optional<Welcome> welcome = co_await exchange.receive_frame<Welcome>();
+    if (welcome) {
+      if (const Result<> compatible = check_compatible(hello, *welcome); !compatible)
+        co_return log_refusal(address, compatible.error());
+      co_return PeerSession{channel, welcome->incarnation, tls};
+    }
+    if (!tls->has_next_key() || !socket->is_open()) co_return log_failure(address, exchange);
+    abort_socket(*socket);
   }
-  configure_peer_socket(*socket);
-
-  ClientHandshake handshake(identity_, channel, incarnation);
-  Challenge challenge{};
-  error = co_await send_frame(*socket, handshake.get_hello());
-  if (!error) error = co_await receive_frame(*socket, challenge);
-  if (error) co_return log_unreachable(address, error);
-  const Result<MacSet> proofs = handshake.answer_challenge(challenge);
-  if (!proofs) co_return log_refusal(address, proofs.error());
-
-  Outcome outcome{};
-  error = co_await send_frame(*socket, *proofs);
-  if (!error) error = co_await receive_frame(*socket, outcome);
-  if (error) co_return log_unreachable(address, error);
-  Result<PeerSession> session = handshake.check_outcome(outcome);
-  if (!session) co_return log_refusal(address, session.error());
-  co_return std::move(*session);
 }
 
-asio::awaitable<std::optional<PeerSession>> accept_handshake(std::shared_ptr<TcpSocket> socket,
-                                                             PeerIdentity identity) {
+asio::awaitable<std::optional<PeerSession>> PeerConnector::accept_peer(
+    std::shared_ptr<TcpSocket> socket) const {
   const HandshakeDeadline deadline(socket);
   const std::string address = format_remote_endpoint(*socket);
   configure_peer_socket(*socket);
 
-  Hello hello{};
-  ErrorCode error = co_await receive_frame(*socket, hello);
-  if (error) co_return log_unreachable(address, error);
-  const ServerHandshake handshake(identity, hello);
-  error = co_await send_frame(*socket, handshake.get_challenge());
-  if (const Result<> compatible = handshake.check_hello(); !compatible)
+  const auto tls = std::make_shared<TlsStream>(keys_);
+  HandshakeExchange exchange(*socket, *tls);
+  const std::optional<Hello> hello = co_await exchange.receive_frame<Hello>();
+  if (!hello) co_return tls->has_next_key() ? std::nullopt : log_failure(address, exchange);
+  const bool is_sent = co_await exchange.send_frame(std::string(get_frame_bytes(identity_)));
+  if (!is_sent) co_return log_failure(address, exchange);
+  if (const Result<> compatible = check_compatible(*hello, identity_); !compatible)
     co_return log_refusal(address, compatible.error());
+  co_return PeerSession{hello->channel, hello->client.incarnation, tls};
+}
 
-  MacSet proofs{};
-  if (!error) error = co_await receive_frame(*socket, proofs);
-  if (error) co_return log_unreachable(address, error);
-  Outcome outcome{};
-  Result<PeerSession> session = handshake.check_proofs(proofs, outcome);
-  error = co_await send_frame(*socket, outcome);
-  if (!session) co_return log_refusal(address, session.error());
-  if (error) co_return log_unreachable(address, error);
-  co_return std::move(*session);
+std::optional<std::string_view> receive_plaintext(TcpSocket& socket, TlsStream& tls,
+                                                  TimePoint* arrival_time) {
+  static thread_local std::vector<char> ciphertext(kMaxReceiveBytes);
+  const std::optional<size_t> byte_count = receive_available(socket, ciphertext, arrival_time);
+  if (!byte_count) return std::nullopt;
+  if (*byte_count == 0) return std::string_view();
+  const Result<std::string_view> plaintext = tls.decrypt({ciphertext.data(), *byte_count});
+  if (plaintext) return *plaintext;
+  log_event(LogLevel::kWarning, "peer_connection_failed", "peer={:?} error={:?}",
+            format_remote_endpoint(socket), plaintext.error());
+  return std::nullopt;
 }
 
 }  // namespace memtide

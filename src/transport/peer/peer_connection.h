@@ -1,4 +1,4 @@
-// Opens and accepts authenticated peer connections.
+// Opens and accepts authenticated peer connections, and receives on them.
 #pragma once
 
 #include <memory>
@@ -7,30 +7,43 @@
 #include "transport/peer/address_resolver.h"
 #include "transport/peer/handshake.h"
 #include "transport/peer/networking.h"
+#include "transport/peer/tls_stream.h"
 
 namespace memtide {
 
 // Bounds connecting and the handshake. A new attempt then starts without TCP's backoff.
 inline constexpr Duration kConnectTimeout = std::chrono::seconds(2);
+// The most that one call of receive_plaintext takes from the socket.
+inline constexpr size_t kMaxReceiveBytes = 128 * kKiB;
+
+// The result of a successful handshake.
+struct PeerSession {
+  Channel channel = Channel::kControl;
+  Incarnation peer_incarnation = 0;
+  std::shared_ptr<TlsStream> tls;
+};
 
 // Thread-safe.
 class PeerConnector {
  public:
-  PeerConnector(const PeerIdentity& identity, AddressResolver& resolver)
-      : identity_(identity), resolver_(resolver) {}
+  PeerConnector(const PeerIdentity& identity, const ClusterKeys& keys, AddressResolver& resolver)
+      : identity_(identity), keys_(keys), resolver_(resolver) {}
 
   // Connects `socket`, on whose loop this runs. `incarnation` 0 accepts any server. Logs a failure.
   asio::awaitable<std::optional<PeerSession>> connect_peer(std::shared_ptr<TcpSocket> socket,
                                                            std::string address, Channel channel,
                                                            Incarnation incarnation) const;
+  // Performs the server's half of the handshake. Logs a refusal.
+  asio::awaitable<std::optional<PeerSession>> accept_peer(std::shared_ptr<TcpSocket> socket) const;
 
  private:
   const PeerIdentity identity_;
+  const ClusterKeys& keys_;
   AddressResolver& resolver_;
 };
 
-// Performs the server's half of the handshake. Logs a refusal.
-asio::awaitable<std::optional<PeerSession>> accept_handshake(std::shared_ptr<TcpSocket> socket,
-                                                             PeerIdentity identity);
+// Like receive_available, but returns what TlsStream::decrypt does. Logs a record that fails verification.
+std::optional<std::string_view> receive_plaintext(TcpSocket& socket, TlsStream& tls,
+                                                  TimePoint* arrival_time = nullptr);
 
 }  // namespace memtide

@@ -5,7 +5,6 @@
 #include <algorithm>
 
 #include "base/log.h"
-#include "transport/peer/peer_connection.h"
 
 namespace memtide {
 namespace {
@@ -14,9 +13,9 @@ constexpr Duration kAcceptRetryInterval = std::chrono::milliseconds(100);
 
 }  // namespace
 
-PeerListener::PeerListener(asio::ip::tcp::acceptor acceptor, const PeerIdentity& identity,
+PeerListener::PeerListener(asio::ip::tcp::acceptor acceptor, const PeerConnector& connector,
                            Handler on_authenticated)
-    : acceptor_(std::move(acceptor)), identity_(identity), on_authenticated_(std::move(on_authenticated)) {
+    : acceptor_(std::move(acceptor)), connector_(connector), on_authenticated_(std::move(on_authenticated)) {
   spawn_task(acceptor_.get_executor(), accept_connections());
 }
 
@@ -42,7 +41,7 @@ asio::awaitable<void> PeerListener::accept_connections() {
 
 asio::awaitable<void> PeerListener::authenticate_peer(std::shared_ptr<TcpSocket> socket,
                                                       uint64_t connection_number) {
-  std::optional<PeerSession> session = co_await accept_handshake(socket, identity_);
+  std::optional<PeerSession> session = co_await connector_.accept_peer(socket);
   unauthenticated_.erase(connection_number);
   if (session && socket->is_open()) on_authenticated_(std::move(*socket), std::move(*session));
 }

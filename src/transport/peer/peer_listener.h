@@ -5,8 +5,7 @@
 #include <map>
 #include <memory>
 
-#include "transport/peer/handshake.h"
-#include "transport/peer/networking.h"
+#include "transport/peer/peer_connection.h"
 
 namespace memtide {
 
@@ -17,14 +16,14 @@ class PeerListener {
  public:
   using Handler = std::function<void(TcpSocket, PeerSession)>;
 
-  PeerListener(asio::ip::tcp::acceptor acceptor, const PeerIdentity& identity, Handler on_authenticated);
+  PeerListener(asio::ip::tcp::acceptor acceptor, const PeerConnector& connector, Handler on_authenticated);
 
  private:
   asio::awaitable<void> accept_connections();
   asio::awaitable<void> authenticate_peer(std::shared_ptr<TcpSocket> socket, uint64_t connection_number);
 
   asio::ip::tcp::acceptor acceptor_;
-  const PeerIdentity identity_;
+  const PeerConnector& connector_;
   const Handler on_authenticated_;
   std::map<uint64_t, std::shared_ptr<TcpSocket>> unauthenticated_;  // By connection number.
 };

@@ -23,8 +23,8 @@ struct VersionRange {
   uint16_t max = 3;
 };
 
-// Why a server refuses a connection or a datagram. Values are on the wire.
-enum class Refusal : uint8_t { kNone, kVersion, kKey, kPageSize, kIncarnation, kChannel };
+// Why a server refuses a datagram. Values are on the wire.
+enum class Refusal : uint8_t { kNone, kVersion, kKey };
 
 template <typename Frame>
 std::string_view get_frame_bytes(const Frame& frame) {

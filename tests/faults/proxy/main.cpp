@@ -31,6 +31,8 @@ json run_command(Proxy& proxy, const json& command) {
     if (const Result<> started = proxy.start_routes(routes); !started) return {{"error", started.error()}};
   } else if (name == "add_incarnation") {
     proxy.get_links().add_incarnation(command.at("incarnation"), command.at("server"));
+  } else if (name == "replace_keys") {
+    proxy.get_keys().replace_keys(command.at("keys"));
   } else if (name == "replace_faults") {
     proxy.get_links().replace_faults(parse_faults(command.at("faults")));
   } else if (name == "reset_connections") {

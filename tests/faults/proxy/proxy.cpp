@@ -86,8 +86,8 @@ size_t Proxy::reset_connections(int server_index) {
       continue;
     }
     connection->is_reset = true;
-    prepare_reset(connection->client);
-    prepare_reset(connection->server);
+    prepare_reset(connection->client->get_socket());
+    prepare_reset(connection->server->get_socket());
     ++count;
   }
   return count;
@@ -101,50 +101,86 @@ void Proxy::accept_connections(const Socket& listener, int server_index) {
   }
 }
 
-void Proxy::serve_connection(Socket client, int server_index) {
-  Hello hello{};
-  if (recv(client.get_descriptor(), &hello, sizeof(hello), MSG_PEEK | MSG_WAITALL) != sizeof(hello)) return;
-  client.disable_nagle();
-  Result<Socket> server = Socket::connect_tcp({"127.0.0.1", routes_[server_index].server_port}, {});
-  if (!server) {
-    links_.wait_until_unblocked({server_index, links_.find_server(hello.client_incarnation)});
+std::optional<std::string> Proxy::TlsSocket::apply_input(std::string_view ciphertext) {
+  const std::scoped_lock guard(mutex_);
+  const Result<std::string_view> plaintext = tls_.decrypt(ciphertext);
+  return socket_.send_all(tls_.take_handshake_output()) && plaintext ? std::optional<std::string>(*plaintext)
+                                                                     : std::nullopt;
+}
+
+std::optional<std::string> Proxy::TlsSocket::receive_records() {
+  static thread_local std::vector<char> buffer(kBufferBytes);
+  const size_t byte_count = socket_.receive_some(buffer);
+  return byte_count == 0 ? std::nullopt : apply_input({buffer.data(), byte_count});
+}
+
+bool Proxy::TlsSocket::establish_tls() {
+  bool is_open = apply_input({}).has_value();
+  while (is_open && !tls_.is_established()) is_open = receive_records().has_value();
+  return is_open;
+}
+
+std::string Proxy::TlsSocket::receive_some() {
+  std::optional<std::string> plaintext = "";
+  while (plaintext && plaintext->empty()) plaintext = receive_records();
+  return plaintext.value_or("");
+}
+
+bool Proxy::TlsSocket::send_all(std::string_view plaintext) {
+  std::unique_lock guard(mutex_);
+  const std::string_view records = tls_.encrypt(plaintext);
+  guard.unlock();
+  return socket_.send_all(records);
+}
+
+void Proxy::serve_connection(Socket client_socket, int server_index) {
+  client_socket.disable_nagle();
+  auto client = std::make_unique<TlsSocket>(std::move(client_socket), keys_);
+  const std::string first_frame = client->receive_some();
+  if (first_frame.size() != sizeof(Hello)) return;
+  const auto hello = load_frame<Hello>(first_frame);
+  Result<Socket> server_socket = Socket::connect_tcp({"127.0.0.1", routes_[server_index].server_port}, {});
+  const auto make_server = [&](Socket& socket) {
+    return std::make_unique<TlsSocket>(std::move(socket), client->get_cluster_key(), true);
+  };
+  std::unique_ptr<TlsSocket> server = server_socket ? make_server(*server_socket) : nullptr;
+  if (!server || !server->establish_tls()) {
+    links_.wait_until_unblocked({server_index, links_.find_server(hello.client.incarnation)});
     return;
   }
-  const std::shared_ptr<Connection> connection(new Connection{std::move(client), std::move(*server),
-                                                              hello.client_incarnation, server_index,
+  const std::shared_ptr<Connection> connection(new Connection{std::move(client), std::move(server),
+                                                              hello.client.incarnation, server_index,
                                                               hello.channel != Channel::kControl});
   {
     const std::scoped_lock guard(mutex_);
     std::erase_if(connections_, [](const std::weak_ptr<Connection>& entry) { return entry.expired(); });
     connections_.push_back(connection);
   }
-  const std::jthread replies([&] { forward_stream(*connection, /*is_toward_server=*/false); });
-  forward_stream(*connection, /*is_toward_server=*/true);
+  const std::jthread replies([&] { forward_stream(*connection, /*is_toward_server=*/false, {}); });
+  forward_stream(*connection, /*is_toward_server=*/true, first_frame);
 }
 
-void Proxy::forward_stream(Connection& connection, bool is_toward_server) {
-  const Socket& input = is_toward_server ? connection.client : connection.server;
-  const Socket& output = is_toward_server ? connection.server : connection.client;
-  std::vector<char> buffer(kBufferBytes);
+// `buffer` has been received already.
+void Proxy::forward_stream(Connection& connection, bool is_toward_server, std::string buffer) {
+  TlsSocket& input = is_toward_server ? *connection.client : *connection.server;
+  TlsSocket& output = is_toward_server ? *connection.server : *connection.client;
   std::minstd_rand random(static_cast<uint32_t>(connection.client_incarnation));
-  for (size_t forwarded_bytes = 0;;) {
-    const size_t byte_count = input.receive_some(buffer);
+  for (size_t forwarded_bytes = 0;; buffer.clear()) {
+    if (buffer.empty()) buffer = input.receive_some();
     Link link{links_.find_server(connection.client_incarnation), connection.server_index};
     if (!is_toward_server) std::swap(link.source, link.destination);
     const LinkFault fault = links_.wait_until_unblocked(link);
     if (connection.is_reset) return;
     std::this_thread::sleep_for(fault.delay);
-    if (std::string_view(buffer.data(), byte_count).find(history::kChunkMarker) != std::string_view::npos)
-      ++cleartext_count_;
+    if (buffer.find(history::kChunkMarker) != std::string::npos) ++cleartext_count_;
     if (fault.corruption_probability > 0 && connection.carries_pages &&
         forwarded_bytes > kMaxHandshakeBytes) {
-      corrupted_value_count_ +=
-          corrupt_values({buffer.data(), byte_count}, fault.corruption_probability, random);
+      corrupted_value_count_ += corrupt_values(buffer, fault.corruption_probability, random);
     }
-    if (byte_count == 0 || !output.send_all({buffer.data(), byte_count})) break;
-    forwarded_bytes += byte_count;
+    if (buffer.empty() || !output.send_all(buffer)) break;
+    forwarded_bytes += buffer.size();
   }
-  shutdown(output.get_descriptor(), SHUT_RDWR);
+  shutdown(output.get_socket().get_descriptor(), SHUT_RDWR);
 }
 
 // A datagram leaves from its sender's advertised port, so that a reply to its source passes the proxy too.

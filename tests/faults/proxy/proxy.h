@@ -1,7 +1,8 @@
 // Forwards the peer traffic of servers on loopback. Each server advertises its port at the proxy.
 //
-// A connection's source is the incarnation in its Hello, and a datagram's is its source port. The threads are
-// detached, so a Proxy lives until the process exits. Thread-safe.
+// It terminates TLS on both sides with the key that the client has used, so it sees and changes the
+// plaintext. A connection's source is the incarnation in its Hello, and a datagram's is its source port. The
+// threads are detached, so a Proxy lives until the process exits. Thread-safe.
 #pragma once
 
 #include <atomic>
@@ -10,6 +11,7 @@
 
 #include "tests/faults/proxy/links.h"
 #include "tools/history/socket.h"
+#include "transport/peer/tls_stream.h"
 
 namespace memtide::fault_proxy {
 
@@ -23,6 +25,7 @@ class Proxy {
   // A route's index is its server's index.
   Result<> start_routes(std::vector<Route> routes);
 
+  ClusterKeys& get_keys() { return keys_; }
   Links& get_links() { return links_; }
   uint64_t get_corrupted_value_count() const { return corrupted_value_count_; }
   // The count of forwarded buffers that contained history::kChunkMarker.
@@ -31,9 +34,33 @@ class Proxy {
   size_t reset_connections(int server_index);
 
  private:
+  // One thread may send while another receives.
+  class TlsSocket {
+   public:
+    template <typename... Arguments>
+    explicit TlsSocket(Socket socket, const Arguments&... tls_arguments)
+        : socket_(std::move(socket)), tls_(tls_arguments...) {}
+
+    const Socket& get_socket() const { return socket_; }
+    const std::string& get_cluster_key() const { return tls_.get_cluster_key(); }
+    // The client's half of the handshake. receive_some performs the server's.
+    bool establish_tls();
+    // Empty after the end of the stream or an error.
+    std::string receive_some();
+    bool send_all(std::string_view plaintext);
+
+   private:
+    std::optional<std::string> apply_input(std::string_view ciphertext);
+    std::optional<std::string> receive_records();
+
+    Socket socket_;
+    std::mutex mutex_;
+    TlsStream tls_;
+  };
+
   struct Connection {
-    Socket client;
-    Socket server;
+    std::unique_ptr<TlsSocket> client;
+    std::unique_ptr<TlsSocket> server;
     Incarnation client_incarnation = 0;
     int server_index = 0;
     bool carries_pages = false;
@@ -41,12 +68,13 @@ class Proxy {
   };
 
   void accept_connections(const Socket& listener, int server_index);
-  void serve_connection(Socket client, int server_index);
-  void forward_stream(Connection& connection, bool is_toward_server);
+  void serve_connection(Socket client_socket, int server_index);
+  void forward_stream(Connection& connection, bool is_toward_server, std::string buffer);
   void forward_datagrams(int server_index);
 
   std::vector<Route> routes_;
   std::vector<Socket> datagram_sockets_;
+  ClusterKeys keys_{{}};
   Links links_;
   std::atomic<uint64_t> corrupted_value_count_ = 0;
   std::atomic<uint64_t> cleartext_count_ = 0;

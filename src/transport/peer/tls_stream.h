@@ -1,0 +1,61 @@
+// One TLS 1.3 connection between peers, without a socket. A pre-shared key that is derived from a cluster key
+// authenticates both sides, and there are no certificates.
+//
+// Not thread-safe. The views that encrypt and decrypt return are in buffers of the calling thread, so an idle
+// connection holds none. Each is valid until the thread's next call of the same method on any stream.
+#pragma once
+
+#include <openssl/types.h>
+
+#include <string>
+#include <string_view>
+#include <utility>
+
+#include "base/result.h"
+#include "transport/peer/cluster_keys.h"
+
+namespace memtide {
+
+class TlsStream {
+ public:
+  // The accepting side, which takes any of `keys`. They outlive the handshake.
+  explicit TlsStream(const ClusterKeys& keys);
+  // The connecting side. A handshake offers one key, so `has_next_key` tells the server of another attempt.
+  TlsStream(std::string key, bool has_next_key);
+  ~TlsStream();
+  TlsStream(const TlsStream&) = delete;
+  TlsStream& operator=(const TlsStream&) = delete;
+
+  // Consumes all of `ciphertext`, and returns the plaintext of the records that it completes. It also
+  // advances the handshake, which a client starts with no input. After an error the connection must be
+  // closed.
+  Result<std::string_view> decrypt(std::string_view ciphertext);
+  // What the handshake, or an alert, needs sent after a call of decrypt.
+  std::string take_handshake_output() { return std::exchange(handshake_output_, {}); }
+  // Requires is_established(). Encrypts `plaintext` and then `payload`.
+  std::string_view encrypt(std::string_view plaintext, std::string_view payload = {});
+
+  bool is_established() const;
+  // The key that the handshake has proved.
+  const std::string& get_cluster_key() const { return key_; }
+  // Whether the client will try another key after a refusal.
+  bool has_next_key() const { return has_next_key_; }
+
+ private:
+  struct Callbacks;
+
+  void create_connection();
+
+  SSL* connection_ = nullptr;
+  const ClusterKeys* accepted_keys_ = nullptr;
+  std::string key_;
+  bool has_next_key_ = false;
+  bool has_unknown_key_ = false;
+  uint64_t record_count_ = 0;  // Sent under the current traffic key.
+  std::string handshake_output_;
+  // What OpenSSL reads and writes during a call.
+  std::string_view input_;
+  std::string* output_ = &handshake_output_;
+};
+
+}  // namespace memtide
