@@ -16,7 +16,7 @@ def run_search(directory, *arguments):
 
 def test_cache_stays_within_the_bounds_of_lru(tmp_path):
     # The results do not depend on the build, so a slow one runs only enough seeds to check memory accesses.
-    seed_count, max_size = ("8", "64MiB") if is_sanitizer_build() else ("32", "128MiB")
+    seed_count, max_size = ("20", "64MiB") if is_sanitizer_build() else ("32", "128MiB")
     rows, _ = run_search(tmp_path, "--seeds", seed_count, "--max-size", max_size, "--jobs", "4", "--check")
     assert rows
 
