@@ -1,4 +1,4 @@
-// Checks the policy's promises on scripted events, without a cache. tests/cache/eviction_test.cpp counts
+// Checks the policy's promises on scripted events, without a cache. miss_ratio_test.cpp counts
 // misses.
 #include "cache/eviction/eviction_policy.h"
 
