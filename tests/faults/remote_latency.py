@@ -29,7 +29,6 @@ CLIENT = BINARY_DIRECTORY / "memtide-latency"
 GETS_PER_SECOND = 12_000
 VALUE_BYTES = 4000
 TENANT_MIB = 64  # The keys in use have 229 MiB.
-LENDABLE_MIB = 256  # Of all lenders.
 COLUMNS = ("Scenario", "Phase", "p99", "Floor", "p99.9", "Floor", "Max", "p99 without trading",
            "Database reads / without trading", "Failed remote reads", "Transfer bytes per hit byte",
            "Application p99 / memcached's", "Neighbor p99: borrower, lender / without trading")
@@ -39,6 +38,7 @@ COLUMNS = ("Scenario", "Phase", "p99", "Floor", "p99.9", "Floor", "Max", "p99 wi
 class Scenario:
     lender_count: int
     phases: tuple[str, ...]
+    lendable_mib: int = 256  # Of all lenders. Half of it is full within the second phase.
     lender_mbit: int | None = None  # Of the first lender.
     borrower_mbit: int | None = None  # Shared with its clients.
 
@@ -46,7 +46,8 @@ class Scenario:
 SALE = ("start", "fill", "turnover")
 SCENARIOS = {
     "loopback": Scenario(3, (*SALE, "drain", "refill", "recall", "refill", "pause", "cut", "crash")),
-    "shaped": Scenario(1, (*SALE, "pause", "cut", "drain"), lender_mbit=400),
+    "scarce": Scenario(3, SALE, lendable_mib=128),
+    "shaped": Scenario(1, (*SALE, "pause", "cut", "drain"), lendable_mib=128, lender_mbit=400),
     "full-lender": Scenario(1, SALE, lender_mbit=120),
     "full-borrower": Scenario(3, SALE, borrower_mbit=360),
 }
@@ -133,7 +134,7 @@ class Testbed(ExitStack):
         self.borrower, static = (self.add_server(self.add_host(scenario.borrower_mbit), mode, TENANT_MIB, TENANT_MIB)
                                  for mode in ("fleet", "off"))
         self.lenders = [self.add_server(self.add_host(scenario.lender_mbit if index == 0 else None), "fleet",
-                                        LENDABLE_MIB // scenario.lender_count + 8, 8)
+                                        scenario.lendable_mib // scenario.lender_count + 8, 8)
                         for index in range(scenario.lender_count)]
         bare_host = self.add_host(scenario.lender_mbit or scenario.borrower_mbit)
         idle = self.add_server(bare_host, "off", 8, 8)
