@@ -6,9 +6,11 @@ from pathlib import Path
 import pytest
 
 from support.fleet import make_tenant
-from support.processes import wait_until
+from support.processes import is_sanitizer_build, wait_until
 
 HOUR_SECONDS = 3600
+
+pytestmark = pytest.mark.skipif(is_sanitizer_build(), reason="libfaketime crashes in a sanitizer's initialization")
 
 
 @pytest.fixture
