@@ -49,6 +49,13 @@ struct CacheCounters {
 };
 
 struct CacheUsage {
+  // Of whole records, keys and headers included.
+  double get_compression_ratio() const {
+    return live_bytes > 0
+               ? 1 + (static_cast<double>(compression_saved_bytes) / static_cast<double>(live_bytes))
+               : 1;
+  }
+
   uint32_t local_pages = 0;        // Held now, including index, free and not yet released pages.
   uint32_t remote_pages = 0;       // Held now, including free and not yet released pages.
   uint32_t index_pages = 0;        // `index_bytes`, rounded up.
@@ -61,7 +68,10 @@ struct CacheUsage {
   float remote_overhead_pages = 0;
   uint64_t index_bytes = 0;  // In local pages.
   uint64_t item_count = 0;
-  uint64_t live_bytes = 0;  // Log bytes of indexed items in both tiers.
+  uint64_t live_bytes = 0;               // Log bytes of indexed items in both tiers.
+  uint64_t compression_saved_bytes = 0;  // What they would take more without compression. An estimate.
+  uint64_t dictionary_bytes = 0;         // Included in the overhead pages.
+  uint32_t dictionary_count = 0;
 };
 
 }  // namespace memtide

@@ -59,6 +59,12 @@ void Cache::set_max_value_bytes(uint32_t byte_count) { store_->max_value_bytes =
 
 uint32_t Cache::get_max_record_bytes() const { return store_->geometry.max_record_bytes; }
 
+void Cache::set_compression_enabled(bool is_enabled) { store_->compressor.set_enabled(is_enabled); }
+
+void Cache::set_max_training_bytes(uint64_t byte_count) {
+  store_->compressor.set_max_training_bytes(byte_count);
+}
+
 CacheUsage Cache::get_usage(TimePoint now) const { return space_->get_usage(now); }
 
 CacheCounters Cache::get_counters() const {

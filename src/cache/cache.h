@@ -65,6 +65,10 @@ class Cache {
   void set_max_value_bytes(uint32_t byte_count);
   // A value of more than this many bytes is always a chain. One that is up to 300 bytes shorter can be.
   uint32_t get_max_record_bytes() const;
+  // Applies to the values that are written from now on. It starts disabled.
+  void set_compression_enabled(bool is_enabled);
+  // Bounds the memory that the training of a dictionary takes while it runs.
+  void set_max_training_bytes(uint64_t byte_count);
   CacheUsage get_usage(TimePoint now) const;
   CacheCounters get_counters() const;
 

@@ -25,6 +25,12 @@ bool is_plain_get(const Operation& operation) {
             options->reports_idle_time || options->skips_access_update));
 }
 
+// Such a command stores its result uncompressed, so a value that grows by appends is not compressed each
+// time.
+bool modifies_value(const Operation& operation) {
+  return operation.opcode >= Opcode::kAppend && operation.opcode <= Opcode::kDecrement;
+}
+
 // Saves the call of memcmp for keys of the usual lengths.
 [[gnu::always_inline]] inline bool are_keys_equal(std::string_view first, std::string_view second) {
 #ifdef __SSE2__
@@ -74,7 +80,11 @@ CacheAccess::~CacheAccess() {
 
 OperationResult CacheAccess::execute_operation(const Operation& operation) {
   OperationResult result;
-  if (!try_plain_get(operation, result)) execute_command(operation, result);
+  if (operation.opcode >= Opcode::kSet && operation.opcode <= Opcode::kReplace) {
+    execute_store(operation, result);
+  } else if (!try_plain_get(operation, result)) {
+    execute_command(operation, result);
+  }
   if (result.status != Status::kNeedsRemoteRead && result.status != Status::kWouldBlock &&
       result.status != Status::kNotAdmitted) {
     state_.finish_operation();
@@ -222,6 +232,7 @@ inline void CacheAccess::record_miss(const Operation& operation) {
   result.was_accessed = was_read(entry);
   thread_.add_count(Counter::kGetHits);
   record_hit(operation, {.slot = operation.likely_slot, .entry = entry}, item);
+  if (item.is_compressed && !decompress_item(nullptr, item)) result.status = Status::kNotFound;
   return true;
 }
 
@@ -250,8 +261,12 @@ bool CacheAccess::would_miss(const Operation& operation) {
   for (bool may_evict_entry = false, has_waited = false;;) {
     result.status = Status::kNeedsRemoteRead;
     std::unique_lock guard(store_.index.get_lock(operation.hash));
-    const Lookup lookup = find_item(operation, /*is_locked=*/true, result.item);
+    Lookup lookup = find_item(operation, /*is_locked=*/true, result.item);
     if (lookup.state == Lookup::State::kNeedsRead) return;
+    if (modifies_value(operation) && lookup.is_found() && result.item.is_compressed &&
+        !decompress_item(lookup.chain_copy, result.item)) {
+      lookup.state = Lookup::State::kUnreadable;
+    }
     const bool is_unavailable = lookup.state == Lookup::State::kUnavailable;
     if (is_unavailable && waits_for_unavailable_item(operation) && !std::exchange(has_waited, true)) {
       guard.unlock();
@@ -318,6 +333,11 @@ void CacheAccess::finish_command(const Operation& operation, const Lookup& looku
     record_event(operation, KeyEvent::Kind::kDelete, nullptr, {});
   }
   if (result.has_won_recache) result.item.has_recache_winner = false;
+  // Last, since the events and a promotion concern the stored bytes.
+  if (result.item.is_compressed && !operation.get_value().is_compressed && result.status == Status::kOk &&
+      !decompress_item(lookup.chain_copy, result.item)) {
+    result.status = Status::kNotFound;
+  }
 }
 
 }  // namespace memtide

@@ -19,6 +19,7 @@
 
 #include <array>
 #include <functional>
+#include <memory_resource>
 #include <optional>
 #include <span>
 
@@ -120,9 +121,10 @@ class CacheAccess {
 
     State state = State::kAbsent;
     bool is_remote = false;
-    IndexSlot* slot = nullptr;  // Once the key has been compared.
-    IndexEntry entry{};         // Unless kAbsent.
-    Lender* lender = nullptr;   // With kUnavailable.
+    IndexSlot* slot = nullptr;         // Once the key has been compared.
+    IndexEntry entry{};                // Unless kAbsent.
+    Lender* lender = nullptr;          // With kUnavailable.
+    const char* chain_copy = nullptr;  // The bytes of a compressed chain whose value is needed.
   };
 
   enum class WriteStatus : uint8_t {
@@ -167,6 +169,19 @@ class CacheAccess {
   void decide_command(const Operation& operation, const Lookup& lookup, Decision& decision);
   void execute_command(const Operation& operation, OperationResult& result);
   void finish_command(const Operation& operation, const Lookup& lookup, const Decision& decision);
+
+  // cache_access_compression.cpp
+  char* allocate_buffer(size_t byte_count);
+  // Executes a storage command whose value may be worth compressing.
+  void execute_store(const Operation& operation, OperationResult& result);
+  // True if a flush has come since the operation's value was compressed. The item then counts as stored
+  // before it, so that the flush leaves no old dictionary in use.
+  bool has_flushed_dictionary(const Operation& operation) const;
+  // Requires the shard's lock. Returns null if a part of the chain is neither local nor verified.
+  const char* copy_chain(const Chain& chain);
+  // Gives `item` its plain value. Without `chain_copy`, a chain gets only its plain size. Returns false if
+  // the stored bytes are malformed.
+  bool decompress_item(const char* chain_copy, Item& item);
 
   // cache_access_remote.cpp
   void examine_remote_record(const Operation& operation, Lookup& lookup, Item& item);
@@ -218,7 +233,9 @@ class CacheAccess {
   const EvictionTime time_;
   uint64_t item_count_ = 0;  // Read when it is first needed.
   NumberBuffer number_buffer_{};
-  IndexEntry written_entry_{};  // By the current operation.
+  std::optional<std::pmr::monotonic_buffer_resource> buffers_;  // For decompressed values.
+  uint64_t first_live_sequence_ = 0;  // Of the log, before the current operation's value was compressed.
+  IndexEntry written_entry_{};        // By the current operation.
   // Overwritten entries whose records are not yet counted as garbage. That takes a cache line from the worker
   // that wrote the record, which a hot key's lock should not wait for.
   std::array<IndexEntry, 32> replaced_entries_;

@@ -18,15 +18,18 @@ void decode_chain(Chain& chain, Item& item) {
           .client_flags = chain.client_flags,
           .expiry = chain.expiry,
           .is_stale = chain.is_stale,
-          .has_recache_winner = chain.has_recache_winner};
+          .has_recache_winner = chain.has_recache_winner,
+          .is_compressed = chain.compression.is_compressed()};
 }
 
-// The part of the decision's value that is not the operation's, and so is the item's present value.
+// The part of the decision's value that is not the operation's, and so is the item's present value. A
+// compressed operand counts too, since each attempt can compress it differently.
 ValueView get_source(const Operation& operation, const Decision& decision) {
   if (operation.opcode == Opcode::kPrepend) return decision.value_suffix;
   const ValueView first = decision.result.item.get_value();
   const ValueView operand = operation.get_value();
-  const bool is_operand = first.bytes.data() == operand.bytes.data() && first.chain == operand.chain;
+  const bool is_operand =
+      !operand.is_compressed && first.bytes.data() == operand.bytes.data() && first.chain == operand.chain;
   return is_operand ? ValueView{} : first;
 }
 
@@ -53,6 +56,10 @@ void CacheAccess::examine_chain(const Operation& operation, Lookup& lookup, Item
       examine_unread_part(*segment, outcome, waits_for_unavailable_item(operation), lookup);
     }
   }
+  if (!item.is_compressed || !needs_value || !lookup.is_found()) return;
+  lookup.chain_copy = copy_chain(chain);
+  // A segment has just been uploaded or dropped. The next lookup finds out which.
+  if (lookup.chain_copy == nullptr) lookup.state = Lookup::State::kNeedsRead;
 }
 
 CacheAccess::ValuePieces CacheAccess::read_value(Chain& chain, uint32_t offset,
@@ -64,14 +71,12 @@ CacheAccess::ValuePieces CacheAccess::read_value(Chain& chain, uint32_t offset,
     if (count == pieces.size()) break;
     const uint32_t skipped_bytes = offset - chunk.value_offset;
     const uint32_t byte_count = chunk.value_bytes - skipped_bytes;
-    // Read first: the address is the chunk's only if the segment is live afterwards.
-    const char* address = store_.log.get_address(chunk.segment);
-    const Segment* segment = store_.log.find_live_segment(chunk.get_segment());
-    const std::string_view piece =
-        address != nullptr && segment != nullptr
-            ? std::string_view(address + chunk.offset + kChunkHeaderBytes + skipped_bytes, byte_count)
-            : remote_items_.find_value(chain, offset).substr(0, byte_count);
+    const std::string_view local_value = store_.find_local_value(chunk);
+    const std::string_view piece = !local_value.empty()
+                                       ? local_value.substr(skipped_bytes)
+                                       : remote_items_.find_value(chain, offset).substr(0, byte_count);
     if (piece.empty()) {
+      const Segment* segment = store_.log.find_live_segment(chunk.get_segment());
       if (count == 0 && segment != nullptr && segment->state == SegmentState::kRemote) {
         examine_unread_part(*segment, remote_items_.find_chunk(chain, chunk), /*repeats_failed_read=*/true,
                             lookup);
@@ -156,23 +161,32 @@ std::optional<size_t> CacheAccess::append_value(ValueUpload& upload, const Opera
 // The value is the item's own chain, the client's upload, or a copy that copy_value has completed.
 CacheAccess::WriteStatus CacheAccess::write_chain(Write& write, IndexSlot& slot, IndexEntry entry) {
   Item& item = write.decision.result.item;
+  const Chain* const source_chain = item.chain;
+  CompressionSummary compression;
+  if (item.is_compressed)
+    compression = source_chain != nullptr ? source_chain->compression : summarize_frame(item.value);
   if (item.chain == nullptr || write.decision.value_suffix.size() > 0 || write.copies_chain) {
     if (!has_copy_of(write.operation, write.decision) || state_.copy_->upload.get_missing_bytes() > 0) {
       return WriteStatus::kNeedsCopy;
     }
     item.set_value(state_.copy_->upload.get_value());
+    item.is_compressed = compression.is_compressed();
   }
   if (!admit_mutation(write.operation)) return WriteStatus::kNotAdmitted;
   assign_cas_token(write);
   Chain& chain = *item.chain;
   thread_.chains.emplace_back(&chain);
-  const bool is_lost = store_.is_lost(chain);
+  const bool is_lost = store_.is_lost(chain) || has_flushed_dictionary(write.operation);
   if (is_lost && write.copies_chain) return WriteStatus::kNotAdmitted;
   if (is_lost) {  // As if it had been stored and then evicted.
     remove_entries(write.operation, write.lookup);
     return WriteStatus::kDone;
   }
   chain.was_indexed = true;
+  if (item.is_compressed && &chain != source_chain) {
+    chain.compression = compression;
+    store_.add_compressed_chunks(chain, chain.chunks);
+  }
   chain.cas = item.cas;
   chain.client_flags = item.client_flags;
   chain.expiry = item.expiry;

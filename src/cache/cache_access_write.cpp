@@ -87,6 +87,14 @@ CacheAccess::WriteStatus CacheAccess::write_record(Write& write, IndexSlot& slot
     ItemStore::account_garbage(*space.segment, record_bytes, thread_);
     return is_admitted ? WriteStatus::kRepeat : WriteStatus::kNotAdmitted;
   }
+  if (item.is_compressed) {
+    if (has_flushed_dictionary(operation)) {
+      ItemStore::account_garbage(*space.segment, record_bytes, thread_);
+      remove_entries(operation, write.lookup);
+      return WriteStatus::kDone;
+    }
+    store_.log.add_compressed_value(*space.segment, summarize_frame(item.value));
+  }
   commit_entry(write, slot,
                entry.move_to(IndexEntry::make_for_record(space.segment->id, space.offset, record_bytes)));
   return WriteStatus::kDone;

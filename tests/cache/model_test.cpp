@@ -10,6 +10,7 @@
 #include <thread>
 
 #include "base/parallel.h"
+#include "tests/codec/sample_values.h"
 #include "tools/sim/cache/cache_harness.h"
 
 namespace memtide {
@@ -84,6 +85,8 @@ class RandomClient {
       : harness_(harness), model_(model), client_(harness, worker_index), random_(seed) {}
 
   void set_max_padding(size_t bytes) { max_padding_bytes_ = bytes; }
+  // From now on, the padding is a row of `schema` and some random bytes.
+  void set_schema(uint64_t schema) { schema_ = schema; }
 
   bool is_waiting() const { return checked_count_ < operations_.size(); }
 
@@ -98,6 +101,13 @@ class RandomClient {
   }
 
  private:
+  std::string make_padding(size_t byte_count) {
+    if (!schema_ || byte_count == 0) return std::string(byte_count, 'x');
+    const uint64_t seed = random_();
+    return make_row(*schema_, seed, std::min<size_t>(byte_count / 32, 64)) +
+           make_random_bytes(seed, byte_count / 2);
+  }
+
   void make_batch(std::string_view key_prefix, uint32_t key_count) {
     static constexpr std::array kOpcodes{
         Opcode::kGet,     Opcode::kGet,   Opcode::kGet,       Opcode::kGet,     Opcode::kGet,
@@ -111,13 +121,13 @@ class RandomClient {
       const std::string& key = strings_.emplace_back(fmt::format("{}{}", key_prefix, key_index));
       const size_t padding =
           random_() % 4 == 0 ? 0 : random_() % (max_padding_bytes_ / (random_() % 50 == 0 ? 1 : 10));
-      Operation operation{.opcode = kOpcodes[random_() % kOpcodes.size()],
-                          .is_result_ignored = random_() % 2 == 0,
-                          .client_flags = static_cast<uint32_t>(random_() % 3),
-                          .key = key,
-                          .value = strings_.emplace_back(std::to_string(random_() % 1'000'000'000) +
-                                                         std::string(padding, 'x')),
-                          .expiry = random_() % 8 == 0 ? 2 : 0};
+      Operation operation{
+          .opcode = kOpcodes[random_() % kOpcodes.size()],
+          .is_result_ignored = random_() % 2 == 0,
+          .client_flags = static_cast<uint32_t>(random_() % 3),
+          .key = key,
+          .value = strings_.emplace_back(std::to_string(random_() % 1'000'000'000) + make_padding(padding)),
+          .expiry = random_() % 8 == 0 ? 2 : 0};
       if (operation.opcode == Opcode::kTouch) {
         operation.options = &options_.emplace_back(
             OperationOptions{.new_expiry = random_() % 4, .is_touch_only = random_() % 2 == 0});
@@ -139,6 +149,7 @@ class RandomClient {
   std::deque<OperationOptions> options_;
   size_t checked_count_ = 0;
   size_t max_padding_bytes_ = 6000;
+  std::optional<uint64_t> schema_;
 };
 
 // Acts as the tracker and the transport.
@@ -205,6 +216,7 @@ void expect_no_leak(CacheHarness& harness, const RandomTrader& trader) {
   harness.finish_maintenance();
   EXPECT_EQ(harness.get_usage().item_count, 0);
   EXPECT_EQ(harness.get_usage().live_bytes, 0);
+  EXPECT_EQ(harness.get_usage().dictionary_count, 0);
   harness.get_cache().release_local_pages(kLocalPages - kMinTenantPages);
   harness.finish_maintenance();
   EXPECT_EQ(harness.get_released_local_count(), kLocalPages - kMinTenantPages);
@@ -278,6 +290,35 @@ TEST_P(ModelTest, ConcurrentWorkersSeeOnlyTheLatestValue) {
         if (worker == 0 && step % 20 == 0) trader.trade_once();
       });
   EXPECT_GT(hit_count, 3000);
+  expect_no_leak(harness, trader);
+}
+
+// Compressed values are records and chains in both tiers, and their dictionaries are replaced and freed.
+TEST_P(ModelTest, ConcurrentWorkersSeeOnlyTheLatestValueWhileDictionariesRotate) {
+  constexpr uint32_t kWorkerCount = 3;
+  const uint64_t seed = GetParam();
+  CacheHarness harness({.local_pages = kLocalPages,
+                        .remote_pages = 48,
+                        .worker_count = kWorkerCount,
+                        .seed = seed,
+                        .compresses_values = true});
+  harness.get_network().set_faults(kFaults);
+  RandomTrader trader(harness, seed);
+  std::atomic<uint32_t> max_dictionary_count = 0;
+  const uint64_t hit_count =
+      run_workers(harness, kWorkerCount, seed, [&](uint32_t worker, RandomClient& client, int step) {
+        client.set_schema(step / 1000);
+        client.set_max_padding(seed % 2 == 0 ? 30'000 : 8000);
+        if (worker != 0) return;
+        if (step % 20 == 0) trader.trade_once();
+        if (step % 1000 == 0) {  // Restarts the training schedule.
+          harness.get_cache().set_compression_enabled(false);
+          harness.get_cache().set_compression_enabled(true);
+        }
+        max_dictionary_count = std::max(max_dictionary_count.load(), harness.get_usage().dictionary_count);
+      });
+  EXPECT_GT(hit_count, 3000);
+  EXPECT_GE(max_dictionary_count, 2);
   expect_no_leak(harness, trader);
 }
 

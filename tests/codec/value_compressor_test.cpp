@@ -17,6 +17,8 @@ constexpr uint64_t kRandomSchema = 0;
 // Writes rows as a cache would, and samples the latest ones.
 class CompressionTest : public testing::Test {
  protected:
+  CompressionTest() { compressor_.set_enabled(true); }
+
   static std::string make_value(uint64_t schema, uint64_t index) {
     return schema == kRandomSchema ? make_random_bytes(index, 400) : make_row(schema, index);
   }
@@ -52,7 +54,7 @@ class CompressionTest : public testing::Test {
 
   ValueCompressor compressor_{1, /*uses_cpu_budget=*/false};
   DictionaryTable& dictionaries_ = compressor_.get_dictionaries();
-  DictionaryManager manager_{compressor_, {.trains_inline = true}};
+  DictionaryManager manager_{compressor_, {.size_bytes = kCapacityBytes / 2, .trains_inline = true}};
   uint64_t row_count_ = 0;
   uint64_t sampled_count_ = 0;
 };

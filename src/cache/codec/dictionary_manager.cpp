@@ -31,6 +31,15 @@ double count_stored_bytes(std::span<const std::string_view> values, const Encodi
   return static_cast<double>(stored_bytes);
 }
 
+// Without memory or a thread for a training, the tenant keeps its dictionary until the next one is due.
+void run_logging_failure(auto function) {
+  try {
+    function();
+  } catch (const std::exception& error) {
+    log_event(LogLevel::kWarning, "dictionary_training_failed", "error={:?}", error.what());
+  }
+}
+
 }  // namespace
 
 DictionaryManager::DictionaryManager(ValueCompressor& compressor, Options options)
@@ -38,24 +47,20 @@ DictionaryManager::DictionaryManager(ValueCompressor& compressor, Options option
       dictionaries_(compressor.get_dictionaries()),
       options_(std::move(options)),
       generation_(dictionaries_.get_generation()),
-      schedule_(get_write_totals()) {}
+      schedule_(get_write_totals(), options_.size_bytes) {}
 
 void DictionaryManager::update_training(uint64_t capacity_bytes) {
   const WriteTotals totals = get_write_totals();
   if (const uint64_t generation = dictionaries_.get_generation(); generation != generation_) {
     generation_ = generation;
-    schedule_ = TrainingSchedule(totals);
+    schedule_ = TrainingSchedule(totals, options_.size_bytes);
     job_.reset();
     thread_.request_stop();
   }
   if (result_.valid()) {
     if (result_.wait_for(std::chrono::seconds(0)) != std::future_status::ready) return;
     TrainingResult result;
-    try {
-      result = result_.get();
-    } catch (const std::exception& error) {
-      log_event(LogLevel::kWarning, "dictionary_training_failed", "error={:?}", error.what());
-    }
+    run_logging_failure([&] { result = result_.get(); });
     if (result_generation_ != generation_) return;
     const bool has_new_dictionary =
         result.dictionary.decoder != nullptr &&
@@ -63,8 +68,8 @@ void DictionaryManager::update_training(uint64_t capacity_bytes) {
     schedule_.record_outcome(totals, {result.is_compressible, has_new_dictionary});
   }
   if (job_ != nullptr || !compressor_.is_enabled() || !dictionaries_.has_free_id()) return;
-  if (const auto sample_bytes = schedule_.poll_training(totals, capacity_bytes))
-    start_sampling(*sample_bytes, capacity_bytes);
+  if (const auto sample_bytes = schedule_.poll_training(totals))
+    run_logging_failure([&] { start_sampling(*sample_bytes, capacity_bytes); });
 }
 
 void DictionaryManager::start_sampling(uint64_t sample_bytes, uint64_t capacity_bytes) {
@@ -72,10 +77,12 @@ void DictionaryManager::start_sampling(uint64_t sample_bytes, uint64_t capacity_
   if (!options_.trains_inline && is_permit_taken.test_and_set()) return;
   TrainingPermit permit(options_.trains_inline ? nullptr : &is_permit_taken,
                         [](std::atomic_flag* flag) { flag->clear(); });
+  schedule_.record_start(get_write_totals());
+  // The trainer's tables take about as much as the sample.
+  sample_bytes = std::min(sample_bytes, compressor_.get_max_training_bytes() / 2);
   // NOLINTNEXTLINE(modernize-make-unique): a SampleSet is not movable.
   job_.reset(new Job{std::move(permit), SampleSet(sample_bytes),
                      dictionaries_.get_dictionary(dictionaries_.get_active_id()).encoder, capacity_bytes});
-  schedule_.record_start(get_write_totals(), capacity_bytes);
 }
 
 void DictionaryManager::start_training() {
@@ -84,13 +91,13 @@ void DictionaryManager::start_training() {
   result_ = task.get_future();
   result_generation_ = generation_;
   if (options_.trains_inline) return task(std::move(job_), {});
-  thread_ =
-      std::jthread([this, task = std::move(task), job = std::move(job_)](std::stop_token stop_token) mutable {
-        pthread_setname_np(pthread_self(), "training");
-        setpriority(PRIO_PROCESS, 0, kTrainingNiceness);  // On Linux it applies to this thread.
-        task(std::move(job), std::move(stop_token));
-        options_.on_training_finished();
-      });
+  auto run_task = [this, task = std::move(task), job = std::move(job_)](std::stop_token stop_token) mutable {
+    pthread_setname_np(pthread_self(), "training");
+    setpriority(PRIO_PROCESS, 0, kTrainingNiceness);  // On Linux it applies to this thread.
+    task(std::move(job), std::move(stop_token));
+    options_.on_training_finished();
+  };
+  run_logging_failure([&] { thread_ = std::jthread(std::move(run_task)); });
 }
 
 DictionaryManager::TrainingResult DictionaryManager::run_job(const Job& job,

@@ -20,6 +20,7 @@ class DictionaryManager {
  public:
   struct Options {
     uint32_t client_thread_count = 1;  // The compressor's first threads. Their writes drive the schedule.
+    uint64_t size_bytes = 0;           // The tenant's, which bounds the sample.
     bool trains_inline = false;        // For virtual time: start_training returns when it has finished.
     std::function<void()> on_training_finished = [] {};  // Called on the training's thread.
   };

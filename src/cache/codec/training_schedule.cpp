@@ -9,22 +9,23 @@ namespace {
 constexpr uint32_t kMaxIntervalInSamples = 64;
 constexpr double kDriftFactor = 1.2;
 
-uint64_t get_max_sample_bytes(uint64_t capacity_bytes) {
-  return std::clamp(capacity_bytes / 4, TrainingSchedule::kMinSampleBytes, TrainingSchedule::kMaxSampleBytes);
-}
-
 }  // namespace
 
-std::optional<uint64_t> TrainingSchedule::poll_training(const WriteTotals& totals, uint64_t capacity_bytes) {
-  const uint64_t max_sample_bytes = get_max_sample_bytes(capacity_bytes);
-  detect_drift(totals, max_sample_bytes);
+TrainingSchedule::TrainingSchedule(const WriteTotals& totals, uint64_t size_bytes)
+    : max_sample_bytes_(std::clamp(size_bytes / 2, kMinSampleBytes, kMaxSampleBytes)),
+      start_bytes_(totals.plain_bytes),
+      due_bytes_(start_bytes_ + kMinSampleBytes),
+      window_start_(totals) {}
+
+std::optional<uint64_t> TrainingSchedule::poll_training(const WriteTotals& totals) {
+  detect_drift(totals);
   if (totals.plain_bytes < due_bytes_) return std::nullopt;
-  return is_compressible_ ? std::min(max_sample_bytes, totals.plain_bytes - start_bytes_) : kMinSampleBytes;
+  return is_compressible_ ? std::min(max_sample_bytes_, totals.plain_bytes - start_bytes_) : kMinSampleBytes;
 }
 
-void TrainingSchedule::detect_drift(const WriteTotals& totals, uint64_t max_sample_bytes) {
+void TrainingSchedule::detect_drift(const WriteTotals& totals) {
   const uint64_t window_bytes = totals.plain_bytes - window_start_.plain_bytes;
-  if (has_drifted_ || window_bytes < max_sample_bytes * window_scale_) return;
+  if (has_drifted_ || window_bytes < max_sample_bytes_ * window_scale_) return;
   const double ratio = static_cast<double>(window_bytes) /
                        std::max(1.0, static_cast<double>(totals.stored_bytes) - window_start_.stored_bytes);
   window_start_ = totals;
@@ -32,12 +33,11 @@ void TrainingSchedule::detect_drift(const WriteTotals& totals, uint64_t max_samp
   if (ratio < *expected_ratio_ * kDriftFactor && ratio > *expected_ratio_ / kDriftFactor) return;
   // One more sample's worth of writes, so that the sample has only values from after the change.
   has_drifted_ = true;
-  due_bytes_ = std::min(due_bytes_, totals.plain_bytes + max_sample_bytes);
+  due_bytes_ = std::min(due_bytes_, totals.plain_bytes + max_sample_bytes_);
 }
 
-void TrainingSchedule::record_start(const WriteTotals& totals, uint64_t capacity_bytes) {
-  interval_bytes_ =
-      std::min(4 * interval_bytes_, kMaxIntervalInSamples * get_max_sample_bytes(capacity_bytes));
+void TrainingSchedule::record_start(const WriteTotals& totals) {
+  interval_bytes_ = std::min(4 * interval_bytes_, kMaxIntervalInSamples * max_sample_bytes_);
   due_bytes_ = totals.plain_bytes + interval_bytes_;
 }
 

@@ -22,17 +22,18 @@ class TrainingSchedule {
   static constexpr uint64_t kMinSampleBytes = 256 * kKiB;
   static constexpr uint64_t kMaxSampleBytes = 32 * kMiB;
 
-  explicit TrainingSchedule(const WriteTotals& totals)
-      : start_bytes_(totals.plain_bytes), due_bytes_(start_bytes_ + kMinSampleBytes), window_start_(totals) {}
+  // A sample has at most half of the tenant's `size_bytes`.
+  TrainingSchedule(const WriteTotals& totals, uint64_t size_bytes);
 
-  // Returns the size of the sample if a training is due. `capacity_bytes` covers both tiers.
-  std::optional<uint64_t> poll_training(const WriteTotals& totals, uint64_t capacity_bytes);
-  void record_start(const WriteTotals& totals, uint64_t capacity_bytes);
+  // Returns the size of the sample if a training is due.
+  std::optional<uint64_t> poll_training(const WriteTotals& totals);
+  void record_start(const WriteTotals& totals);
   void record_outcome(const WriteTotals& totals, TrainingOutcome outcome);
 
  private:
-  void detect_drift(const WriteTotals& totals, uint64_t max_sample_bytes);
+  void detect_drift(const WriteTotals& totals);
 
+  uint64_t max_sample_bytes_;
   uint64_t start_bytes_;  // Of this generation of dictionaries.
   uint64_t due_bytes_;
   uint64_t interval_bytes_ = kMinSampleBytes;

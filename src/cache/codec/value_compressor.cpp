@@ -19,26 +19,32 @@ void ValueCompressor::set_enabled(bool is_enabled) {
   if (is_enabled_.exchange(is_enabled) != is_enabled) dictionaries_.start_generation();
 }
 
-std::optional<std::string_view> ValueCompressor::compress_value(uint32_t thread_index,
-                                                                std::string_view value) {
-  if (!is_eligible(value.size())) return std::nullopt;
+bool ValueCompressor::start_attempt(uint32_t thread_index, size_t value_bytes) {
+  if (value_bytes < kMinCompressibleBytes || value_bytes > kMaxCompressibleBytes || !is_enabled())
+    return false;
   ThreadState& state = threads_[thread_index];
-  const DictionaryId active_id = dictionaries_.get_active_id();
-  if (active_id != state.backoff_dictionary_id) {
-    state.backoff_dictionary_id = active_id;
+  if (const DictionaryId id = dictionaries_.get_active_id(); id != state.backoff_dictionary_id) {
+    state.backoff_dictionary_id = id;
     state.backoff_by_size = {};
   }
+  if (Backoff& backoff = state.backoff_by_size[std::bit_width(value_bytes)]; backoff.skip_count > 0) {
+    --backoff.skip_count;
+  } else {
+    static thread_local CpuBudget cpu_budget;
+    // A refusal says nothing about the values, so it is not in the totals.
+    return !uses_cpu_budget_ || cpu_budget.try_spend(value_bytes, Clock::now());
+  }
+  if (value_bytes <= kMaxDictionaryValueBytes) state.plain_bytes.add(value_bytes);
+  return false;
+}
+
+std::optional<std::string_view> ValueCompressor::finish_attempt(uint32_t thread_index,
+                                                                std::string_view value) {
+  ThreadState& state = threads_[thread_index];
+  Backoff& backoff = state.backoff_by_size[std::bit_width(value.size())];
   const bool suits_dictionary = value.size() <= kMaxDictionaryValueBytes;
   if (suits_dictionary) state.plain_bytes.add(value.size());
-  Backoff& backoff = state.backoff_by_size[std::bit_width(value.size())];
-  if (backoff.skip_count > 0) {
-    --backoff.skip_count;
-    return std::nullopt;
-  }
-  static thread_local CpuBudget cpu_budget;
-  if (uses_cpu_budget_ && !cpu_budget.try_spend(value.size(), Clock::now())) return std::nullopt;
-
-  const DictionaryId id = suits_dictionary ? active_id : 0;
+  const DictionaryId id = suits_dictionary ? dictionaries_.get_active_id() : 0;
   const auto stored = encode_frame(value, id, dictionaries_.get_dictionary(id).encoder.get());
   if (stored) {
     backoff.failure_count = 0;

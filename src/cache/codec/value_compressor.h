@@ -28,16 +28,20 @@ class ValueCompressor {
   ValueCompressor(uint32_t thread_count, bool uses_cpu_budget)
       : threads_(thread_count), uses_cpu_budget_(uses_cpu_budget) {}
 
-  // Stored values remain readable while it is disabled.
+  // It starts disabled. Stored values remain readable while it is disabled.
   void set_enabled(bool is_enabled);
   bool is_enabled() const { return is_enabled_.load(std::memory_order_relaxed); }
-  bool is_eligible(size_t value_bytes) const {
-    return value_bytes >= kMinCompressibleBytes && value_bytes <= kMaxCompressibleBytes && is_enabled();
-  }
+  void set_max_training_bytes(uint64_t byte_count) { max_training_bytes_ = byte_count; }
+  uint64_t get_max_training_bytes() const { return max_training_bytes_; }
 
   // Returns the stored form, valid until this thread's next compression, or nothing to store `value` as it
   // is.
-  std::optional<std::string_view> compress_value(uint32_t thread_index, std::string_view value);
+  std::optional<std::string_view> compress_value(uint32_t thread_index, std::string_view value) {
+    return start_attempt(thread_index, value.size()) ? finish_attempt(thread_index, value) : std::nullopt;
+  }
+  // The two parts of compress_value, for a value that would have to be copied first.
+  bool start_attempt(uint32_t thread_index, size_t value_bytes);
+  std::optional<std::string_view> finish_attempt(uint32_t thread_index, std::string_view value);
   // True if the active dictionary suits the value and is not the one that `frame` uses.
   bool is_outdated(const ValueFrame& frame) const;
   // Writes frame.plain_bytes bytes. Returns false if the frame is malformed.
@@ -64,7 +68,8 @@ class ValueCompressor {
 
   std::vector<ThreadState> threads_;
   const bool uses_cpu_budget_;
-  std::atomic<bool> is_enabled_{true};
+  std::atomic<bool> is_enabled_{false};
+  std::atomic<uint64_t> max_training_bytes_{UINT64_MAX};
   DictionaryTable dictionaries_;
 };
 

@@ -66,6 +66,20 @@ struct ValueFrame {
 // Returns nothing if the header is malformed. `stored` may be a prefix that includes the header.
 std::optional<ValueFrame> parse_frame(std::string_view stored);
 
+// What the log records about a value, in order to keep its dictionary and to report the saving.
+struct CompressionSummary {
+  bool is_compressed() const { return dictionary_mask != 0; }
+
+  uint32_t saved_bytes = 0;
+  DictionaryMask dictionary_mask = 0;
+};
+
+// Requires a result of encode_frame.
+inline CompressionSummary summarize_frame(std::string_view stored) {
+  const ValueFrame frame = parse_frame(stored).value();
+  return {static_cast<uint32_t>(frame.plain_bytes - stored.size()), frame.get_dictionary_mask()};
+}
+
 // Returns the stored form, or nothing if it would save less than an eighth. The result is valid until this
 // thread's next call. `value` has at most kMaxCompressibleBytes; `dictionary` is null if `dictionary_id` is
 // 0.

@@ -23,6 +23,7 @@ struct ValueView {
   std::string_view bytes;
   Chain* chain = nullptr;
   uint32_t chain_bytes = 0;
+  bool is_compressed = false;  // The bytes are a ValueFrame. Never true outside the cache.
 };
 
 // An expiry as clients send it: 0 is never, a negative value has already passed, up to 30 days is
@@ -76,8 +77,8 @@ struct Operation {
   uint32_t read_size_bound = 0;  // Of the item that the operation would have read at that time, or 0.
 
   ValueView get_value() const {
-    return options != nullptr && options->uploaded_value.chain != nullptr ? options->uploaded_value
-                                                                          : ValueView{value};
+    return options != nullptr && options->uploaded_value.size() > 0 ? options->uploaded_value
+                                                                    : ValueView{value};
   }
 };
 
@@ -92,10 +93,12 @@ struct Item {
   UnixSeconds expiry = 0;  // 0 is never.
   bool is_stale = false;
   bool has_recache_winner = false;
+  bool is_compressed = false;  // As in ValueView.
 
-  ValueView get_value() const { return {value, chain, chain_bytes}; }
+  ValueView get_value() const { return {value, chain, chain_bytes, is_compressed}; }
   void set_value(const ValueView& view) {
-    std::tie(value, chain, chain_bytes) = std::tie(view.bytes, view.chain, view.chain_bytes);
+    std::tie(value, chain, chain_bytes, is_compressed) =
+        std::tie(view.bytes, view.chain, view.chain_bytes, view.is_compressed);
   }
   size_t get_value_bytes() const { return get_value().size(); }
   bool is_expired(UnixSeconds now) const { return expiry != 0 && expiry <= now; }

@@ -22,6 +22,7 @@ ChainReference ChainTable::create_chain(std::string_view key, uint64_t hash) {
   chain->value_bytes = 0;
   chain->expiry = 0;
   chain->is_evicted = chain->was_indexed = false;
+  chain->compression = {};
   chain->reference_count = 1;  // Publishes the other fields to the cleaner.
   return {chain, /*add_ref=*/false};
 }

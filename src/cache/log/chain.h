@@ -61,6 +61,7 @@ struct Chain {
   uint64_t cas = 0;
   uint32_t client_flags = 0;
   UnixSeconds expiry = 0;
+  CompressionSummary compression;  // Set when the chain enters the index.
   EvictionEpoch write_epoch = 0;
   bool is_stale = false;
   bool has_recache_winner = false;

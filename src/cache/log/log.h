@@ -107,6 +107,11 @@ class Log {
   bool open_segment(const Placement& placement, uint32_t min_bytes);
   void seal_segment(Segment& segment);
 
+  // Keeps the value's dictionary referenced until `segment` is reclaimed. Call it before the index refers to
+  // the value there, in the read section in which the dictionary was active or the value's source was live.
+  void add_compressed_value(Segment& segment, CompressionSummary summary);
+  DictionaryMask get_referenced_dictionaries() const;
+
   // Makes all items absent at once. No segment opens meanwhile, so a record that is copied to a later segment
   // finds its source flushed. The maintenance thread drops the flushed segments.
   void flush_segments();
@@ -177,6 +182,7 @@ class Log {
   std::vector<HeadSet> head_sets_;  // For survivors, for overflow, and then the clients'.
   std::atomic<uint32_t> head_limit_{1};
   std::atomic<uint64_t> first_live_sequence_{0};
+  std::array<std::atomic<uint32_t>, kDictionaryIdCount> segment_counts_by_dictionary_{};
 
   alignas(kCacheLineBytes) mutable std::mutex mutex_;
   SlotAllocator allocator_;

@@ -1,4 +1,5 @@
 // The part of Log that frees segments and slots after their grace periods, and gives up pages.
+#include <bit>
 #include <cstring>
 #include <utility>
 
@@ -42,6 +43,22 @@ void Log::defer_reclamation(std::optional<SlotIndex> slot, Segment* segment) {
   ++reclaiming_slot_count_;
 }
 
+void Log::add_compressed_value(Segment& segment, CompressionSummary summary) {
+  const DictionaryMask mask = summary.dictionary_mask;
+  segment.saved_bytes.fetch_add(summary.saved_bytes, std::memory_order_relaxed);
+  if ((segment.dictionary_mask & mask) != mask && (segment.dictionary_mask.fetch_or(mask) & mask) == 0) {
+    ++segment_counts_by_dictionary_[std::countr_zero(mask)];
+  }
+}
+
+DictionaryMask Log::get_referenced_dictionaries() const {
+  DictionaryMask mask = 0;
+  for (DictionaryId id = 0; id < kDictionaryIdCount; ++id) {
+    if (segment_counts_by_dictionary_[id] > 0) mask |= 1U << id;
+  }
+  return mask;
+}
+
 int64_t Log::reclaim_slots() {
   const std::scoped_lock lock(mutex_);
   int64_t live_bytes = 0;
@@ -51,6 +68,10 @@ int64_t Log::reclaim_slots() {
       segment->state = SegmentState::kFree;
       segment->remote_page = {};
       segment->sealing_key.reset();
+      segment->saved_bytes = 0;
+      for (uint32_t mask = segment->dictionary_mask.exchange(0); mask != 0; mask &= mask - 1) {
+        --segment_counts_by_dictionary_[std::countr_zero(mask)];
+      }
       get_slot_number(segment->id) = 0;
       free_segments_.push_back(segment);
     }

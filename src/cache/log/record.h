@@ -2,9 +2,9 @@
 //
 //   header (4) | CAS token (6) | key | [client flags (4)] | [expiry (4)] | [extension (3)] | value
 //
-// The header holds both lengths, and says which optional fields follow. The extension holds the top 16 bits
-// of a CAS token that a client chose, and the meta protocol's state bits. A chunk of a chained value is a
-// record without a key:
+// The header holds both lengths, and says which optional fields follow and whether the value is compressed.
+// The extension holds the top 16 bits of a CAS token that a client chose, and the meta protocol's state bits.
+// A chunk of a chained value is a record without a key:
 //
 //   header (4) | chain id (6) | offset in the value (4) | bytes of the value
 #pragma once
@@ -84,6 +84,9 @@ class Record {
     return load_field(kRecordKeyOffset + get_key_bytes() + ((header_ & kHasFlags) != 0 ? 4 : 0));
   }
 
+  bool is_compressed() const { return (header_ & kIsCompressed) != 0; }
+  std::string_view get_value() const { return {data_ + get_size() - get_value_bytes(), get_value_bytes()}; }
+
   const char* data() const { return data_; }
   std::string_view get_key() const { return {data_ + kRecordKeyOffset, get_key_bytes()}; }
 
@@ -114,12 +117,14 @@ class Record {
     item.has_recache_winner = (extension & kHasWinner) != 0;
     item.value = {input, get_value_bytes()};
     item.chain = nullptr;
+    item.is_compressed = is_compressed();
   }
 
  private:
   static constexpr uint32_t kHasFlags = 1U << 28;
   static constexpr uint32_t kHasExpiry = 1U << 29;
   static constexpr uint32_t kHasExtension = 1U << 30;
+  static constexpr uint32_t kIsCompressed = 1U << 31;
   static constexpr uint32_t kIsStale = 1U << 16;
   static constexpr uint32_t kHasWinner = 1U << 17;
 
@@ -129,7 +134,7 @@ class Record {
     const bool has_extension = item.cas > kCompactCasMask || item.is_stale || item.has_recache_winner;
     return static_cast<uint32_t>(item.key.size() | (value_bytes << 8)) |
            (item.client_flags != 0 ? kHasFlags : 0) | (item.expiry != 0 ? kHasExpiry : 0) |
-           (has_extension ? kHasExtension : 0);
+           (has_extension ? kHasExtension : 0) | (item.is_compressed ? kIsCompressed : 0);
   }
 
   uint32_t get_key_bytes() const { return header_ & 0xFF; }

@@ -18,6 +18,7 @@
 
 #include "base/clock.h"
 #include "cache/codec/record_sealer.h"
+#include "cache/codec/value_frame.h"
 #include "cache/eviction/access_event.h"
 #include "cache/log/geometry.h"
 #include "memory/page_io.h"
@@ -71,6 +72,8 @@ struct alignas(kCacheLineBytes) Segment {
 
   // Written by workers.
   alignas(kCacheLineBytes) std::atomic<uint32_t> write_offset{0};  // With kSealedFlag.
+  std::atomic<uint32_t> saved_bytes{0};                            // By compression, garbage included.
+  std::atomic<DictionaryMask> dictionary_mask{0};  // Of the values that have been stored in it.
   std::atomic<UnixSeconds> expiry_scan_time{kNeverExpires};
   std::atomic<uint64_t> seal_grace_period{0};  // 0 while the segment is open.
 

@@ -14,6 +14,7 @@ constexpr size_t kPrefetchRecordCount = 32;
 // A record's header gives the next one's address, so the scan cannot overlap its own cache misses.
 constexpr uint32_t kScanPrefetchDistance = 4 * kKiB;
 constexpr size_t kBatchesPerStep = 16;
+constexpr size_t kMaxRecompressedBytesPerStep = 32 * kKiB;
 
 // A segment is scanned again once this share of it has expired, which bounds the scans in its life.
 constexpr double kExpiredSharePerScan = 1.0 / 64;
@@ -49,6 +50,7 @@ SegmentCleaner::SegmentCleaner(ItemStore& store, PinnedChains& pinned_chains, Se
 SegmentCleaner::Progress SegmentCleaner::run_step(const CleaningConditions& conditions) {
   if (store_.log.find_live_segment(handle_) == nullptr) return Progress::kAbandoned;
   conditions_ = conditions;
+  recompressed_bytes_ = 0;
   time_ = store_.clock.get_time();
   if (offset_ == 0) start_time_ = conditions.now;
   for (size_t batch = 0; batch < kBatchesPerStep && offset_ < bytes_.size(); ++batch) {
@@ -71,6 +73,10 @@ SegmentCleaner::Progress SegmentCleaner::run_step(const CleaningConditions& cond
       }
     }
     for (const PendingRecord& pending : std::span(records).first(count)) {
+      if (recompressed_bytes_ >= kMaxRecompressedBytesPerStep) {
+        offset_ = pending.offset;
+        return Progress::kAdvanced;
+      }
       if (!(pending.record.is_chunk() ? clean_chunk(pending) : clean_record(pending))) {
         offset_ = pending.offset;
         return std::exchange(is_out_of_space_, true) ? Progress::kWaiting : Progress::kAdvanced;
@@ -108,12 +114,13 @@ void SegmentCleaner::schedule_next_scan() {
 bool SegmentCleaner::clean_record(const PendingRecord& pending) {
   const std::optional<Destination> destination = examine_record(pending);
   if (!destination) return true;
-  const uint32_t record_bytes = pending.record.get_size();
+  const Record record = recompress_record(pending.record);
+  const uint32_t record_bytes = record.get_size();
   const Reservation space = reserve_space(*destination, record_bytes, record_bytes);
   if (!space && should_wait()) return false;
   IndexEntry target{};
   if (space) {
-    std::memcpy(space.address, pending.record.data(), record_bytes);
+    std::memcpy(space.address, record.data(), record_bytes);
     Segment& segment = *space.segment;
     const uint32_t stored_bytes = record_bytes + segment.get_tag_bytes();
     target = IndexEntry::make_for_record(segment.id, space.offset, stored_bytes);
@@ -130,6 +137,8 @@ bool SegmentCleaner::clean_record(const PendingRecord& pending) {
   if (slot == nullptr || !store_.log.is_live(segment_)) {
     if (space) discard_space(space);
   } else if (space) {
+    if (record.is_compressed())
+      store_.log.add_compressed_value(*space.segment, summarize_frame(record.get_value()));
     IndexEntry entry = slot->load_entry().move_to(target);
     if (plan_.goal >= CleaningGoal::kDemote) entry.is_referenced = 0;
     slot->store_entry(store_.index.get_tag(pending.hash), entry);
@@ -137,6 +146,38 @@ bool SegmentCleaner::clean_record(const PendingRecord& pending) {
     evict_entry(*slot, pending.hash);
   }
   return true;
+}
+
+// This frees old dictionaries, and reaches values that were appended to, or stored while CPU was short.
+Record SegmentCleaner::recompress_record(Record record) {
+  ValueCompressor& compressor = store_.compressor;
+  if (conditions_.is_writer_waiting || !compressor.is_enabled()) return record;
+  std::string_view value = record.get_value();
+  if (record.is_compressed()) {
+    const ValueFrame frame = parse_frame(value).value();
+    if (!compressor.is_outdated(frame)) return record;
+    buffer_.resize(frame.plain_bytes);
+    if (!compressor.decompress_value(frame, buffer_.data())) return record;
+    value = buffer_;
+    recompressed_bytes_ += value.size();
+  }
+  const std::optional<std::string_view> stored =
+      compressor.compress_value(store_.options.worker_count, value);
+  if (!stored) return record;
+  if (!record.is_compressed()) recompressed_bytes_ += value.size();
+  // An old dictionary may suit an old value better, and is worth keeping while ids are plentiful.
+  const bool has_spare_ids = compressor.get_dictionaries().get_dictionary_count() < kDictionaryIdCount / 2;
+  Item item;
+  record.decode_item(item);
+  const size_t record_bytes = Record::get_encoded_size(item, stored->size());
+  if (record_bytes > store_.geometry.max_record_bytes ||
+      (has_spare_ids && record_bytes > record.get_size() + (record.get_size() / 8))) {
+    return record;
+  }
+  item.set_value({.bytes = *stored, .is_compressed = true});
+  buffer_.resize(record_bytes);
+  Record::encode_item(buffer_.data(), item, {});
+  return Record(buffer_.data());
 }
 
 std::optional<SegmentCleaner::Destination> SegmentCleaner::examine_record(const PendingRecord& pending) {
@@ -198,6 +239,7 @@ bool SegmentCleaner::clean_chunk(const PendingRecord& pending) {
   if (is_current && value.empty()) {
     const auto* next = chain.chunks.erase(chain.find_chunk(pending.record.get_value_offset()));
     chain.chunks.insert(next, copies.begin(), copies.end());
+    if (chain.compression.is_compressed()) store_.add_compressed_chunks(chain, copies);
     return true;
   }
   for (const Reservation& space : spaces) discard_space(space);

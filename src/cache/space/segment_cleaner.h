@@ -8,6 +8,7 @@
 
 #include <optional>
 #include <span>
+#include <string>
 #include <utility>
 #include <vector>
 
@@ -35,6 +36,7 @@ struct CleaningConditions {
   bool can_demote = false;       // Overflow segments can be uploaded.
   bool has_local_space = false;  // Moving a remote item home evicts nothing.
   bool can_wait = false;         // A local slot will become free without this cleaning.
+  bool is_writer_waiting = false;
 };
 
 // The chains that are kept beyond their deadline because a client is still reading or writing them.
@@ -88,6 +90,9 @@ class SegmentCleaner {
   bool clean_record(const PendingRecord& pending);
   bool clean_chunk(const PendingRecord& pending);
 
+  // Returns a record whose value is compressed with the active dictionary where that pays, or else `record`.
+  Record recompress_record(Record record);
+
   // Each takes the key's lock, and returns nothing if the record needs no copy.
   std::optional<Destination> examine_record(const PendingRecord& pending);
   std::optional<Destination> examine_chunk(const PendingRecord& pending, Chain& chain);
@@ -120,7 +125,9 @@ class SegmentCleaner {
   UnixSeconds start_time_ = 0;
   uint32_t offset_ = 0;
   uint32_t retained_bytes_ = 0;
-  bool is_out_of_space_ = false;  // The record at `offset_` has found no space once.
+  size_t recompressed_bytes_ = 0;  // In the current step.
+  std::string buffer_;             // For recompress_record.
+  bool is_out_of_space_ = false;   // The record at `offset_` has found no space once.
   std::vector<std::pair<UnixSeconds, uint32_t>>
       expiry_sizes_;  // With kExpire: of the items that expire later.
 };

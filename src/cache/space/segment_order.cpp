@@ -48,6 +48,11 @@ Segment* SegmentOrder::find_earliest(Group group, Predicate is_eligible) const {
 
 Segment* SegmentOrder::find_oldest(Predicate is_eligible) const { return find_first(by_age_, is_eligible); }
 
+Segment* SegmentOrder::find_newest(uint64_t end_position) const {
+  const auto end = by_age_.lower_bound(end_position);
+  return end != by_age_.begin() ? std::prev(end)->second : nullptr;
+}
+
 Segment* SegmentOrder::choose_earlier(Segment* first, Segment* second) {
   return second == nullptr || (first != nullptr && get_key(*first) < get_key(*second)) ? first : second;
 }

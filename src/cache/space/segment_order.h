@@ -31,6 +31,8 @@ class SegmentOrder {
   Segment* find_earliest(Group group, Predicate is_eligible) const;
   // Of the local segments.
   Segment* find_oldest(Predicate is_eligible) const;
+  // Likewise: the last one whose queue_position is below `end_position`.
+  Segment* find_newest(uint64_t end_position) const;
 
   // Returns whichever comes first by deadline. Either can be null.
   static Segment* choose_earlier(Segment* first, Segment* second);

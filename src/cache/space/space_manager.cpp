@@ -52,7 +52,8 @@ SpaceManager::SpaceManager(ItemStore& store, PageTransfer& transfer, WaiterList&
       remote_tier_(store.geometry, store.log, transfer, store.options.callbacks.request_maintenance,
                    store.options.callbacks.return_remote_pages),
       releaser_(store),
-      index_maintainer_(store) {}
+      index_maintainer_(store),
+      dictionary_maintainer_(store, order_) {}
 
 void SpaceManager::request_wakeup() {
   waiters_.begin_wait();
@@ -81,7 +82,7 @@ MaintenanceStatus SpaceManager::run_step(TimePoint now, UnixSeconds unix_now) {
 
   if (update_clock(status) || has_started_upload) result = MaintenanceStatus::kWorking;
   status.time = store_.clock.get_time();
-  result = std::max(result, run_cleaning(status));
+  result = std::max({result, run_cleaning(status), dictionary_maintainer_.run_step(status)});
   const bool has_deferred_work =
       result == MaintenanceStatus::kIdle && store_.log.get_status().has_deferred_work;
   return has_deferred_work ? MaintenanceStatus::kPolling : result;
@@ -138,7 +139,8 @@ SpaceStatus SpaceManager::get_status(TimePoint now, UnixSeconds unix_now) const 
   const double reserve_share = kReserveShare * (1 + ((kMaxReserveFactor - 1) * write_pressure_));
   status.reserve_count =
       Log::kSpareSlotCount + 1 +
-      std::min(kMaxPipelineSlots, static_cast<uint32_t>(status.local_count * reserve_share));
+      std::min(kMaxPipelineSlots, static_cast<uint32_t>(status.local_count * reserve_share)) +
+      dictionary_maintainer_.get_slot_count(status.local_count);
   status.capacity_count =
       status.local_count + (remote.page_count * slots_per_page) - status.reserve_count - (log.head_limit / 2);
   status.local_surplus =
@@ -250,6 +252,10 @@ CacheUsage SpaceManager::get_usage(TimePoint now) const {
       .item_count = store_.get_entry_count(),
       .live_bytes = store_.get_live_bytes(),
   };
+  usage.compression_saved_bytes =
+      std::llround(static_cast<double>(usage.live_bytes) * saved_bytes_per_live_byte_);
+  usage.dictionary_bytes = store_.compressor.get_dictionaries().get_memory_bytes();
+  usage.dictionary_count = store_.compressor.get_dictionaries().get_dictionary_count();
   apply_index_limits(usage);
   return usage;
 }

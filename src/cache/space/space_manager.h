@@ -13,6 +13,7 @@
 #include "base/cache_statistics.h"
 #include "base/waiter_list.h"
 #include "cache/remote/remote_tier.h"
+#include "cache/space/dictionary_maintainer.h"
 #include "cache/space/index_maintainer.h"
 #include "cache/space/page_releaser.h"
 #include "cache/space/segment_cleaner.h"
@@ -82,6 +83,7 @@ class SpaceManager {
   PageReleaser releaser_;
   IndexMaintainer index_maintainer_;
   SegmentOrder order_;
+  DictionaryMaintainer dictionary_maintainer_;
   PinnedChains pinned_chains_;
   std::optional<SegmentCleaner> cleaner_;
 
@@ -104,6 +106,9 @@ class SpaceManager {
 
   // Every segment is inspected once a second, and after a flush.
   SegmentId next_inspected_id_ = kFirstSegmentId;
+  double inspected_saved_bytes_ = 0;
+  double inspected_live_bytes_ = 0;
+  std::atomic<double> saved_bytes_per_live_byte_{0};  // By compression, as of the last inspection.
   UnixSeconds inspection_time_ = 0;
   uint64_t first_live_sequence_ = 0;
   uint64_t garbage_search_count_ = 0;

@@ -73,6 +73,7 @@ MaintenanceStatus SpaceManager::run_cleaner(const SpaceStatus& status) {
       .can_demote = cleaner_->is_remote() ? status.remote.usable_slot_count > 0 : status.can_demote,
       .has_local_space = status.local_surplus > int64_t{status.log.head_limit},
       .can_wait = status.log.reclaiming_slot_count > 0 || is_uploading,
+      .is_writer_waiting = status.is_writer_waiting,
   });
   if (progress == SegmentCleaner::Progress::kAdvanced) return MaintenanceStatus::kWorking;
   if (progress == SegmentCleaner::Progress::kWaiting) return wait_for_network(status);
@@ -124,11 +125,21 @@ MaintenanceStatus SpaceManager::inspect_segments(const SpaceStatus& status) {
   if (next_inspected_id_ == kNoInspection) return MaintenanceStatus::kIdle;
   const SegmentId end_id = store_.log.get_end_id();
   for (uint32_t count = 0; count < kInspectionsPerStep && next_inspected_id_ < end_id; ++count) {
-    if (const auto result = inspect_segment(status, store_.log.get_segment(next_inspected_id_)))
-      return *result;
+    Segment& segment = store_.log.get_segment(next_inspected_id_);
+    if (const auto result = inspect_segment(status, segment)) return *result;
+    if (const uint32_t used_bytes = segment.get_used_bytes();
+        segment.maintenance.is_listed && used_bytes > 0) {
+      const double live_bytes = subtract_saturating(used_bytes, segment.dead_bytes.load());
+      inspected_live_bytes_ += live_bytes;
+      inspected_saved_bytes_ += live_bytes * segment.saved_bytes / used_bytes;
+    }
     ++next_inspected_id_;
   }
-  if (next_inspected_id_ == end_id) next_inspected_id_ = kNoInspection;
+  if (next_inspected_id_ == end_id) {
+    next_inspected_id_ = kNoInspection;
+    saved_bytes_per_live_byte_ =
+        std::exchange(inspected_saved_bytes_, 0) / std::max(1.0, std::exchange(inspected_live_bytes_, 0));
+  }
   return MaintenanceStatus::kWorking;
 }
 

@@ -29,6 +29,8 @@ struct CacheOptions {
   uint64_t secret = 0;        // Random. Seeds key hashes and CAS tokens.
   // While a writer waits and no transfer ends for this long, items are evicted instead of demoted.
   Duration max_upload_wait = std::chrono::milliseconds(50);
+  // Dictionaries are then trained within a maintenance step, and compression ignores the machine's load.
+  bool runs_in_virtual_time = false;
   CacheCallbacks callbacks;
 };
 

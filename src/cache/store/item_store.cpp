@@ -38,6 +38,7 @@ ItemStore::ItemStore(CacheOptions cache_options, std::span<const PageIndex> loca
       chains(geometry.get_chain_id_count()),
       estimator(curve_estimator),
       access_times(uint64_t{options.size_pages} * geometry.page_bytes, options.worker_count, options.secret),
+      compressor(options.worker_count + 1, !options.runs_in_virtual_time),
       thread_states_(options.worker_count + 1) {}
 
 uint64_t ItemStore::get_counter(Counter counter) const {
@@ -103,6 +104,31 @@ void ItemStore::discard_chunks(Chain& chain, ThreadState& state) const {
   chain.is_evicted = true;
 }
 
+std::string_view ItemStore::find_local_value(const Chunk& chunk) const {
+  // Read first: the address is the chunk's only if the segment is live afterwards.
+  const char* address = log.get_address(chunk.segment);
+  if (address == nullptr || log.find_live_segment(chunk.get_segment()) == nullptr) return {};
+  return {address + chunk.offset + kChunkHeaderBytes, chunk.value_bytes};
+}
+
+void ItemStore::add_compressed_chunks(const Chain& chain, std::span<const Chunk> chunks) {
+  for (const Chunk& chunk : chunks) {
+    const uint32_t saved_bytes =
+        uint64_t{chain.compression.saved_bytes} * chunk.value_bytes / chain.value_bytes;
+    log.add_compressed_value(log.get_segment(chunk.segment),
+                             {saved_bytes, chain.compression.dictionary_mask});
+  }
+}
+
+bool ItemStore::copy_value(const Chain& chain, char* destination,
+                           absl::FunctionRef<std::string_view(const Chunk&)> find_remote_value) const {
+  return !chain.is_evicted && std::ranges::all_of(chain.chunks, [&](const Chunk& chunk) {
+    std::string_view bytes = find_local_value(chunk);
+    if (bytes.empty()) bytes = find_remote_value(chunk);
+    return bytes.copy(destination + chunk.value_offset, chunk.value_bytes) == chunk.value_bytes;
+  });
+}
+
 void ItemStore::schedule_flush(UnixSeconds time, UnixSeconds now) {
   const std::scoped_lock lock(flush_mutex_);
   flush_time_ = time;
@@ -111,7 +137,11 @@ void ItemStore::schedule_flush(UnixSeconds time, UnixSeconds now) {
 
 void ItemStore::flush_if_due(UnixSeconds now) {
   if (flush_time_ > now) return;
+  // Before, so that no later segment gets a value under an old dictionary. After, so that no training goes on
+  // with samples of flushed values.
+  compressor.get_dictionaries().start_generation();
   log.flush_segments();
+  compressor.get_dictionaries().start_generation();
   flush_time_ = kNoFlush;
   estimator.clear();
   policy.clear();

@@ -11,6 +11,7 @@
 #include <vector>
 
 #include "base/hash.h"
+#include "cache/codec/value_compressor.h"
 #include "cache/command/access_times.h"
 #include "cache/eviction/eviction_policy.h"
 #include "cache/index/index.h"
@@ -61,6 +62,15 @@ class ItemStore {
   // Makes the chunks of `chain` garbage, so that its holders can no longer read it.
   void discard_chunks(Chain& chain, ThreadState& state) const;
 
+  // The chunk's part of the value. Empty unless it is in a live local segment.
+  std::string_view find_local_value(const Chunk& chunk) const;
+  // Calls Log::add_compressed_value for `chunks`, which are live and of the compressed `chain`.
+  void add_compressed_chunks(const Chain& chain, std::span<const Chunk> chunks);
+  // Copies the whole value of `chain`. `find_remote_value` returns at least the bytes of a chunk that is not
+  // local, or none. Returns false if a part is missing.
+  bool copy_value(const Chain& chain, char* destination,
+                  absl::FunctionRef<std::string_view(const Chunk&)> find_remote_value) const;
+
   // Sets the time of the next flush, and carries it out if that time has come.
   void schedule_flush(UnixSeconds time, UnixSeconds now);
   // Every batch calls this first, so none sees an item after the time of its flush.
@@ -81,6 +91,7 @@ class ItemStore {
   CurveEstimator& estimator;
   AccessTimes access_times;
   RecentMisses recent_misses;
+  ValueCompressor compressor;  // Its threads are the workers, and then maintenance.
   std::atomic<uint32_t> max_value_bytes{0};
 
  private:

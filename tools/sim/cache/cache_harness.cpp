@@ -13,8 +13,10 @@ CacheHarness::CacheHarness(const HarnessOptions& options)
       released_local_pages_(options.spare_pages),
       leased_pages_(kLenderCount) {
   std::iota(released_local_pages_.begin(), released_local_pages_.end(), options.local_pages);
-  CacheOptions cache_options{
-      .size_pages = options.local_pages, .worker_count = options.worker_count, .secret = options.seed};
+  CacheOptions cache_options{.size_pages = options.local_pages,
+                             .worker_count = options.worker_count,
+                             .secret = options.seed,
+                             .runs_in_virtual_time = true};
   cache_options.callbacks.request_maintenance = [this] { is_maintenance_requested_ = true; };
   cache_options.callbacks.return_local_pages = [this](const std::vector<PageIndex>& pages) {
     const std::scoped_lock lock(mutex_);
@@ -28,6 +30,7 @@ CacheHarness::CacheHarness(const HarnessOptions& options)
   std::vector<PageIndex> pages(options.local_pages);
   std::iota(pages.begin(), pages.end(), 0);
   cache_ = std::make_unique<Cache>(cache_options, pages, arena_, network_, estimator_);
+  cache_->set_compression_enabled(options.compresses_values);
   cache_->set_max_value_bytes(std::min(64 * kMiB, uint64_t{options.page_bytes} * options.local_pages / 2));
   for (Incarnation lender = 1; lender <= kLenderCount; ++lender) {
     lenders_.push_back(std::make_shared<Lender>(lender, "lender"));

@@ -21,6 +21,7 @@ struct HarnessOptions {
   uint32_t spare_pages = 0;  // Count as released, so that restore_local_pages adds them.
   uint32_t worker_count = 1;
   uint64_t seed = 1;
+  bool compresses_values = false;
 };
 
 // Thread-safe.

@@ -1,0 +1,114 @@
+#include "cache/space/dictionary_maintainer.h"
+
+#include <algorithm>
+#include <mutex>
+#include <utility>
+
+namespace memtide {
+namespace {
+
+constexpr size_t kSampledBytesPerStep = 128 * kKiB;
+// A tenant that has shrunk keeps space for its items.
+constexpr uint32_t kSlotsPerDictionarySlot = 8;
+
+}  // namespace
+
+DictionaryMaintainer::DictionaryMaintainer(ItemStore& store, const SegmentOrder& order)
+    : store_(store),
+      order_(order),
+      manager_(store.compressor,
+               {.client_thread_count = store.options.worker_count,
+                .size_bytes = uint64_t{store.options.size_pages} * store.geometry.page_bytes,
+                .trains_inline = store.options.runs_in_virtual_time,
+                .on_training_finished = store.options.callbacks.request_maintenance}) {}
+
+MaintenanceStatus DictionaryMaintainer::run_step(const SpaceStatus& status) {
+  release_dictionaries();
+  manager_.update_training(uint64_t{status.capacity_count} * store_.geometry.segment_bytes);
+  SampleSet* samples = manager_.get_sample_set();
+  if (samples != nullptr && !collect_samples(*samples)) return MaintenanceStatus::kWorking;
+  cursor_ = {};
+  if (samples == nullptr) return MaintenanceStatus::kIdle;
+  manager_.start_training();
+  return MaintenanceStatus::kWorking;
+}
+
+uint32_t DictionaryMaintainer::get_slot_count(uint32_t local_count) const {
+  const uint32_t segment_bytes = store_.geometry.segment_bytes;
+  return std::min<uint64_t>(
+      (store_.compressor.get_dictionaries().get_memory_bytes() + segment_bytes - 1) / segment_bytes,
+      local_count / kSlotsPerDictionarySlot);
+}
+
+// After the grace period, every worker that used a retired dictionary has marked its segment.
+void DictionaryMaintainer::release_dictionaries() {
+  DictionaryTable& dictionaries = store_.compressor.get_dictionaries();
+  if (const DictionaryMask mask = dictionaries.get_retired_mask();
+      mask != std::exchange(retired_mask_, mask)) {
+    grace_period_ = store_.epochs.start_grace_period();
+  }
+  if (retired_mask_ == 0 || !store_.epochs.has_elapsed(grace_period_)) return;
+  dictionaries.release_dictionaries(retired_mask_, store_.log.get_referenced_dictionaries());
+  retired_mask_ &= dictionaries.get_retired_mask();  // A freed id can be reused before the next step.
+}
+
+bool DictionaryMaintainer::collect_samples(SampleSet& samples) {
+  for (size_t byte_count = 0; byte_count < kSampledBytesPerStep && !samples.is_full();) {
+    const Segment* segment = order_.find_newest(cursor_.end_position);
+    if (segment == nullptr) return true;
+    const uint64_t position = segment->maintenance.queue_position;
+    if (position + 1 != cursor_.end_position) cursor_ = {position + 1, 0};
+    if (store_.log.is_live(*segment) && store_.log.is_complete(*segment) &&
+        cursor_.offset < segment->get_used_bytes()) {
+      byte_count += sample_record(*segment, samples);
+    } else {
+      cursor_ = {position, 0};
+    }
+    byte_count += kCacheLineBytes;
+  }
+  return samples.is_full();
+}
+
+size_t DictionaryMaintainer::sample_record(const Segment& segment, SampleSet& samples) {
+  const Record record(store_.log.get_slot_address(segment.slot) + cursor_.offset);
+  const uint32_t offset =
+      std::exchange(cursor_.offset, cursor_.offset + record.get_size() + segment.get_tag_bytes());
+  if (record.is_chunk()) {
+    return record.get_value_offset() == 0 ? sample_chain(store_.chains.get_chain(record.get_chain()), samples)
+                                          : 0;
+  }
+  const uint64_t hash = store_.hash_key(record.get_key());
+  std::unique_lock lock(store_.index.get_lock(hash));
+  if (store_.index.find_slot(hash, {.tagged_offset = offset, .segment = segment.id}) == nullptr) return 0;
+  lock.unlock();
+  return add_sample(hash, record.get_value(), record.is_compressed(), samples);
+}
+
+// If the chain's id has been reused, its present value serves as well.
+size_t DictionaryMaintainer::sample_chain(Chain& chain, SampleSet& samples) {
+  if (chain.reference_count == 0 || chain.value_bytes > kMaxDictionaryValueBytes) return 0;
+  std::string stored(chain.value_bytes, '\0');
+  std::unique_lock lock(store_.index.get_lock(chain.hash));
+  if (store_.index.find_slot(chain.hash, store_.geometry.make_chain_entry(chain.id)) == nullptr ||
+      stored.size() != chain.value_bytes ||
+      !store_.copy_value(chain, stored.data(), [](const Chunk&) { return std::string_view(); })) {
+    return 0;
+  }
+  lock.unlock();
+  return add_sample(chain.hash, stored, chain.compression.is_compressed(), samples);
+}
+
+size_t DictionaryMaintainer::add_sample(uint64_t hash, std::string_view stored, bool is_compressed,
+                                        SampleSet& samples) const {
+  if (!is_compressed) {
+    if (stored.size() >= kMinCompressibleBytes) samples.add_sample(hash, stored);
+    return stored.size();
+  }
+  const ValueFrame frame = parse_frame(stored).value();
+  if (frame.plain_bytes > kMaxDictionaryValueBytes) return 0;
+  std::string value(frame.plain_bytes, '\0');
+  if (store_.compressor.decompress_value(frame, value.data())) samples.add_sample(hash, value);
+  return value.size();
+}
+
+}  // namespace memtide
