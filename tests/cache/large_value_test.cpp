@@ -125,6 +125,21 @@ TEST(LargeValueTest, AppendAndPrependGrowARecordIntoAChainInEitherTier) {
   EXPECT_TRUE(client.get("key") == expected);
 }
 
+TEST(LargeValueTest, AnAppendThatWaitsForSpaceBuildsOnANewerValueOfTheSameSize) {
+  CacheHarness harness(kOptions);
+  TestClient writer(harness);
+  store_range(writer, 0, 3000, 1000);
+  writer.set("key", make_value(1, kValueBytes));
+  TestClient appender(harness);
+  Operation append{.opcode = Opcode::kAppend, .key = "key", .value = "end"};
+  appender.start_batch({&append, 1});
+  ASSERT_FALSE(appender.resume_batch());
+  writer.set("key", make_value(2, kValueBytes));
+  while (!appender.resume_batch()) {
+  }
+  EXPECT_TRUE(writer.get("key") == make_value(2, kValueBytes) + "end");
+}
+
 TEST(LargeValueTest, ADamagedOrLostChunkMakesTheWholeValueMiss) {
   CacheHarness harness({.page_bytes = 64 * kKiB, .local_pages = 16, .remote_pages = 64});
   TestClient client(harness);

@@ -111,7 +111,7 @@ def test_outage_within_the_term_loses_only_evicted_items(tmp_path, inject, secon
             history.wait_for_count("server_memtide_remote_hits", 1000)
             with inject(fleet, lender):
                 time.sleep(seconds)
-            history.wait_for_count("server_memtide_remote_hits", 5000)
+            history.wait_for_count("server_memtide_remote_hits", 15_000)
         eviction_count = borrower.connect("carts").stats()[b"evictions"]
     counts = history.get_window().counts
     # A write removes each unread remote entry with its key's tag, which is rarely another key's.
