@@ -67,12 +67,14 @@ def run_campaign() -> None:
     parser.add_argument("--page-kib", type=int, default=32, choices=[32, 64, 128, 256, 512, 1024],
                         help="page size; values have up to 10 pages; 1024 needs 3 GiB of memory")
     parser.add_argument("--compressible", action="store_true", help="write text whose vocabulary changes every 10 s")
+    parser.add_argument("--miss-wait", default="0s", help="miss_wait of the first tenant")
     arguments = parser.parse_args()
     generator = random.Random(arguments.seed)
     directory = Path(tempfile.mkdtemp(prefix="memtide-campaign-"))
     print(f"Server logs are in {directory}")
     recovery_seconds: list[float] = []
     with RacingFleet(directory, arguments.lease_term, arguments.page_kib * 1024) as fleet:
+        fleet.borrowers[0].config["tenant"][0]["miss_wait"] = arguments.miss_wait
         fleet.start()
         with fleet.start_clients(seed=arguments.seed, pipeline=48, flush_interval="20s",
                                  report_interval="250ms",

@@ -1,4 +1,4 @@
-"""Races clients on tenants of 8 to 64 pages, while their segment size, index and remote tier keep changing."""
+"""Races clients on tenants of 8 to 64 pages, while their size, index and remote tier keep changing."""
 
 import argparse
 import random
