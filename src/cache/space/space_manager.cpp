@@ -10,12 +10,14 @@
 namespace memtide {
 namespace {
 
-// Each tier keeps this share of its slots free ahead of need, and under write pressure kMaxReserveFactor
-// times it.
-constexpr double kReserveShare = 1.0 / 512;
-constexpr double kMaxReserveFactor = 8;
-// Beyond this many slots, neither the reserve nor the transfers in progress gain throughput.
+// Each tier keeps a share of its slots free ahead of need, which rises with the write pressure. A borrower's
+// local reserve also holds the segments in flight, and only moves items to its leased pages.
+constexpr double kMinReserveShare = 1.0 / 512;
+constexpr double kMaxReserveShare = 1.0 / 64;
+constexpr double kMaxStagedShare = 1.0 / 8;
+// Beyond the larger of these, neither a reserve nor the transfers in progress gain throughput.
 constexpr uint32_t kMaxPipelineSlots = 32;
+constexpr uint32_t kMaxPipelineBytes = 4 * kMiB;
 
 // The write pressure is an average over this many client segments.
 constexpr double kPressureSegmentCount = 32;
@@ -136,11 +138,19 @@ SpaceStatus SpaceManager::get_status(TimePoint now, UnixSeconds unix_now) const 
   const RemoteStatus& remote = status.remote;
   status.release_count = releaser_.get_page_count(log.page_count) * slots_per_page;
   status.local_count = (log.page_count * slots_per_page) - status.release_count;
-  const double reserve_share = kReserveShare * (1 + ((kMaxReserveFactor - 1) * write_pressure_));
+  const auto limit_pipeline = [&](double slot_count) {
+    return std::min(static_cast<uint32_t>(slot_count),
+                    std::max(kMaxPipelineSlots, kMaxPipelineBytes / store_.geometry.segment_bytes));
+  };
+  const auto get_reserve = [&](uint32_t slot_count, double max_share) {
+    return 1 + limit_pipeline(slot_count * std::lerp(kMinReserveShare, max_share, write_pressure_.load()));
+  };
   status.reserve_count =
-      Log::kSpareSlotCount + 1 +
-      std::min(kMaxPipelineSlots, static_cast<uint32_t>(status.local_count * reserve_share)) +
+      Log::kSpareSlotCount +
+      get_reserve(status.local_count, remote.usable_slot_count > 0 ? kMaxStagedShare : kMaxReserveShare) +
       dictionary_maintainer_.get_slot_count(status.local_count);
+  status.remote_reserve_count = get_reserve(remote.usable_slot_count, kMaxReserveShare);
+  status.max_staged_count = std::max(1U, limit_pipeline(log.page_count * slots_per_page * kMaxStagedShare));
   status.capacity_count =
       status.local_count + (remote.page_count * slots_per_page) - status.reserve_count - (log.head_limit / 2);
   status.local_surplus =
@@ -151,16 +161,6 @@ SpaceStatus SpaceManager::get_status(TimePoint now, UnixSeconds unix_now) const 
   status.is_writer_waiting = has_waiting_writer_ && log.client_slot_count == 0;
   status.can_demote = remote.usable_slot_count > 0;
   return status;
-}
-
-uint32_t SpaceManager::get_remote_reserve_count(const SpaceStatus& status) const {
-  const double reserve_share = kReserveShare * (1 + ((kMaxReserveFactor - 1) * write_pressure_));
-  return 1 +
-         std::min(kMaxPipelineSlots, static_cast<uint32_t>(status.remote.usable_slot_count * reserve_share));
-}
-
-uint32_t SpaceManager::get_max_staged_count(const SpaceStatus& status) {
-  return std::clamp((status.local_count + status.release_count) / 16, 1U, kMaxPipelineSlots);
 }
 
 void SpaceManager::update_pressure(const SpaceStatus& status) {
@@ -235,8 +235,7 @@ CacheUsage SpaceManager::get_usage(TimePoint now) const {
   };
   const float head_count = static_cast<float>(status.log.head_limit) / 2;  // Each is half empty.
   const float local_overhead = static_cast<float>(status.reserve_count) + head_count;
-  const float remote_overhead =
-      local_overhead + static_cast<float>(get_remote_reserve_count(status)) + head_count;
+  const float remote_overhead = local_overhead + static_cast<float>(status.remote_reserve_count) + head_count;
   const uint32_t index_block_count = store_.index.get_block_count();
   CacheUsage usage{
       .local_pages = status.log.page_count,

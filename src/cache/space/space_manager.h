@@ -46,8 +46,6 @@ class SpaceManager {
 
   // space_manager.cpp: the state of the space.
   SpaceStatus get_status(TimePoint now, UnixSeconds unix_now) const;
-  uint32_t get_remote_reserve_count(const SpaceStatus& status) const;
-  static uint32_t get_max_staged_count(const SpaceStatus& status);
   bool is_network_lagging(const SpaceStatus& status);
   void apply_changes(TimePoint now);
   bool update_clock(const SpaceStatus& status);

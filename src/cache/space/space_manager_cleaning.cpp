@@ -177,7 +177,7 @@ MaintenanceStatus SpaceManager::free_local_slot(const SpaceStatus& status) {
   }
   if (Segment* segment = find_garbage(status, SegmentState::kLocal)) return start_cleaning(*segment, {});
   if (status.can_demote && status.remote_surplus > 0) {
-    if (status.staged_count >= get_max_staged_count(status)) return wait_for_network(status);
+    if (status.staged_count >= status.max_staged_count) return wait_for_network(status);
     if (Segment* segment = find_demotion_victim()) {
       return start_cleaning(*segment, {local_stall_ < 1 ? CleaningGoal::kDemote : CleaningGoal::kDemoteAll});
     }
@@ -204,14 +204,14 @@ bool SpaceManager::can_read_back(const SpaceStatus& status) {
   const RemoteStatus& remote = status.remote;
   const uint32_t pending_count =
       remote.read_back_count + (remote.free_slot_count > 0 ? status.staged_count : 0);
-  return remote.page_count > 0 && pending_count < get_max_staged_count(status);
+  return remote.page_count > 0 && pending_count < status.max_staged_count;
 }
 
 // Leased slots are freed ahead of need, so that uploads do not wait for read-backs.
 bool SpaceManager::free_remote_slot(const SpaceStatus& status) {
   const RemoteStatus& remote = status.remote;
   if (remote.usable_slot_count == 0 || status.local_surplus > int64_t{status.log.head_limit} ||
-      status.remote_surplus + remote.read_back_count >= get_remote_reserve_count(status)) {
+      status.remote_surplus + remote.read_back_count >= status.remote_reserve_count) {
     return false;
   }
   if (Segment* segment = find_garbage(status, SegmentState::kRemote)) {
