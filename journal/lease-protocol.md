@@ -94,6 +94,13 @@ from 9 s to 13 s, so that they still outlast a session, and the real fault tests
 was no violation, and the longest recovery rose from 6.8 s to 8.9 s. Four real outages of 4.8 s (`test_short_outages.py`) lose
 nothing, and each of them fails on 0.1.0.
 
+**The longer validity reopened an old failure.** With the rebuilt market, seed 1140 (1 of 6,000 runs) exceeded the 10 s. A dead
+server's first request arrived 3.6 s after healing, and was granted for 8 s. The lender refused only the incarnation that the
+present one had replaced, and this server had restarted twice. It now refuses any incarnation but the one in its table, which
+delays a restarted borrower until gossip arrives. That leaves a request that arrives before gossip knows of the death, which 6 s had
+covered and 8 s does not. So a session is valid for only 3 s until the borrower acknowledges a change, and the borrower
+acknowledges its first grant at once. After both changes, 20,000 runs had no violation, with 8.9 s at most.
+
 ## Do the checks fail?
 
 Each safeguard was removed in turn, and the simulator run with both policies.

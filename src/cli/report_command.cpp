@@ -88,14 +88,14 @@ std::string format_report_text(const SizingReport& report, const FleetStatus& fl
                     format_number(tenant.misses), format_count(tenant.misses_avoided),
                     format_count(tenant.avoidable_misses), format_history(tenant)});
   }
-  const double static_misses = std::max(1.0, static_cast<double>(total.misses) + total.misses_avoided);
+  const double static_misses = static_cast<double>(total.misses) + total.misses_avoided;
   return fmt::format(
       "Period:   the last {} on {} servers; the shortest history covers {}\n"
       "Trading:  saved an estimated {} database reads, {:.1f}% of the {} without it\n"
       "Memory:   {} can be removed: the pool is {}, and its busiest hour needed {} ({} without trading)\n"
       "{}\n{}",
       format_duration(since), fleet.servers.size(), format_history(total), format_count(total.misses_avoided),
-      100 * total.misses_avoided / static_misses, format_count(static_misses),
+      100 * total.misses_avoided / std::max(static_misses, 1.0), format_count(static_misses),
       format_size(subtract_saturating(total.size_bytes, report.shared_need_bytes)),
       format_size(total.size_bytes), format_size(report.shared_need_bytes), format_size(total.needed_bytes),
       describe_fleet_faults(fleet), format_text_table(rows, 2));

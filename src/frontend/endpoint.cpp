@@ -41,7 +41,7 @@ std::shared_ptr<const AccessPolicy> make_policy(TenantConfig config, const Endpo
   const uint32_t reachable_count =
       resources.descriptor_budget - resources.descriptor_budget / (kHeldPerFreeDescriptor + 1);
   if (reachable_count < config.max_connections) {
-    log_event(LogLevel::kWarning, "max_connections_lowered", "tenant={:?} max_connections={} action={:?}",
+    log_event(LogLevel::kInfo, "max_connections_lowered", "tenant={:?} max_connections={} action={:?}",
               config.name, reachable_count, "raise ulimit -n");
     config.max_connections = reachable_count;
   }

@@ -27,6 +27,7 @@ class LeaseTest : public ScriptedFleetTest {
 
 TEST_F(LeaseTest, GrantIsRenewedAndCarriesBidsAndQuote) {
   policies[0]->answer.quote = "quote";
+  filter_control = [](const wire::Control& message) { return message.heartbeat().bids().empty(); };
   borrow_pages(1, 0, 12);
   ASSERT_EQ(policies[1]->outcomes.size(), 1);
   EXPECT_EQ(policies[1]->outcomes[0].granted_pages, 12);
@@ -34,6 +35,7 @@ TEST_F(LeaseTest, GrantIsRenewedAndCarriesBidsAndQuote) {
   EXPECT_EQ(policies[0]->get_market().get_lent_leases().at(0).bid, "bid");
   EXPECT_EQ(fleet.get_process(1)->get_tracker().get_recent_trades().back().reason.text, "test");
 
+  filter_control = [](const auto&) { return true; };
   policies[1]->bid = "new bid";
   run_for(60s);
   EXPECT_EQ(get_cache(1).get_remote_page_count(), 12);
@@ -278,11 +280,31 @@ TEST_F(LeaseTest, DelayedRequestOfReplacedIncarnationIsRefused) {
   std::string request;
   filter_control = [&](const wire::Control& message) { return !message.SerializeToString(&request); };
   borrow_pages(1, 0, 20);
-  fleet.start_server(1);
-  run_for(2s);
+  for (int restart = 0; restart < 2; ++restart) {
+    fleet.start_server(1);
+    run_for(2s);
+  }
   run_step(0,
            [&](Tracker& tracker, TimePoint now) { EXPECT_TRUE(tracker.on_control_message(request, now)); });
   EXPECT_EQ(get_status(0).counters.requests_refused, 1);
+}
+
+TEST_F(LeaseTest, GrantThatIsNeverAcknowledgedEndsEarly) {
+  filter_control = [](const wire::Control& message) { return message.heartbeat().applied_sequence() == 0; };
+  borrow_pages(1, 0, 20);
+  fleet.crash_server(1);
+  ASSERT_EQ(get_status(0).lent_pages, 20);
+  run_for(3s);
+  EXPECT_EQ(get_status(0).lent_pages, 0);
+}
+
+TEST_F(LeaseTest, PartitionJustAfterTheFirstGrantLosesNoPage) {
+  borrow_pages(1, 0, 20);
+  isolate_server(1);
+  run_for(6500ms);
+  fleet.get_network().unblock_links();
+  run_for(5s);
+  EXPECT_EQ(get_cache(1).get_remote_page_count(), 20);
 }
 
 TEST_F(LeaseTest, DelayedHeartbeatDoesNotProlongTheLeaseOfDeadBorrower) {

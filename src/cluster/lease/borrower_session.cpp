@@ -56,6 +56,10 @@ void BorrowerSession::apply_renewal(const wire::Renewal& renewal) {
   while (applied_sequence_ < renewal.last_sequence()) {
     apply_change(renewal.changes(static_cast<int>(applied_sequence_++ - preceding_sequence)));
   }
+  if (!is_confirmed_ && !holdings_.empty()) {
+    is_confirmed_ = true;
+    heartbeat_time_ = context_.now;
+  }
   if (renewal.needs_inventory()) {
     heartbeat_.set_has_inventory(true);
     heartbeat_time_ = context_.now;

@@ -115,6 +115,7 @@ class BorrowerSession {
   uint64_t heartbeat_sequence_ = 0;
   TimePoint last_send_time_;
   uint64_t applied_sequence_ = 0;
+  bool is_confirmed_ = false;  // The first grant is acknowledged at once; see get_unconfirmed_validity.
   uint64_t last_request_id_ = 0;
   Supply lender_supply_;
   uint32_t borrower_count_ = 0;  // Of the lender, from the latest renewal.

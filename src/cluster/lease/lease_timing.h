@@ -23,4 +23,8 @@ constexpr Duration get_lease_validity(Duration term) {
   return get_heartbeat_interval(term) * 5 / 4 + term + get_heartbeat_retry_interval(term) + recovery_time;
 }
 
+// The lender waits only this long until the borrower has acknowledged a change. It cannot tell the age of a
+// session's first heartbeat, whose sender may have died long before.
+constexpr Duration get_unconfirmed_validity(Duration term) { return 3 * get_heartbeat_interval(term); }
+
 }  // namespace memtide

@@ -62,7 +62,9 @@ void LenderSession::renew_term(const wire::Heartbeat& heartbeat) {
   const bool is_bounded = heartbeat_sequence_ > 0 && std::cmp_less(interval, validity.count());
   term_start_ =
       is_bounded ? std::min(context_.now, term_start_ + add_clock_margin(Duration(interval))) : context_.now;
-  lease_expiry_ = term_start_ + validity;
+  lease_expiry_ =
+      term_start_ +
+      (heartbeat.applied_sequence() > 0 ? validity : get_unconfirmed_validity(context_.lease_term));
   session_expiry_ = term_start_ + add_clock_margin(validity);
   heartbeat_sequence_ = heartbeat.sequence();
   heartbeat_send_time_ = heartbeat.send_time();

@@ -189,8 +189,6 @@ void MemberTable::store_record(Record& record, Record value) {
       hash_integer(value.node.incarnation, (value.version * wire::Member::State_ARRAYSIZE) + value.state) +
       (value.is_forgotten ? 1 : 0);
   value.change_time = context_.now;
-  value.previous_incarnation = value.node.incarnation == record.node.incarnation ? record.previous_incarnation
-                                                                                 : record.node.incarnation;
   bucket_digests_.at(get_bucket_index(value.node.peer_address)) +=
       (value.is_alive() ? value.hash : 0) - (record.is_alive() ? record.hash : 0);
   former_digest_ += (value.is_alive() ? 0 : value.hash) - (record.is_alive() ? 0 : record.hash);
@@ -238,9 +236,7 @@ const MemberTable::Record* MemberTable::find_record(const std::string& address) 
 
 bool MemberTable::has_departed(const std::string& address, Incarnation incarnation) const {
   const Record* record = find_record(address);
-  return record != nullptr &&
-         (record->node.incarnation == incarnation ? !record->is_alive()
-                                                  : record->previous_incarnation == incarnation);
+  return record != nullptr && (record->node.incarnation != incarnation || !record->is_alive());
 }
 
 const MemberTable::Record* MemberTable::draw_record(

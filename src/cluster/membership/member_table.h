@@ -39,7 +39,6 @@ class MemberTable {
     uint32_t hash = 0;
     bool is_member = false;  // Alive, or down for so short a time that it may still refute that.
     TimePoint change_time;
-    Incarnation previous_incarnation = 0;  // The one that `node` has replaced.
   };
 
   explicit MemberTable(TrackerContext& context);
@@ -61,7 +60,8 @@ class MemberTable {
   const Record* find_member(Incarnation incarnation) const;
   // Null if the address has no record.
   const Record* find_record(const std::string& address) const;
-  // True if `incarnation` is reported down, has left, or has been replaced at `address`.
+  // True if `incarnation` is reported down or has left, or if `address` has the record of another one. That
+  // is also the case for a moment after a restart, until its new record arrives.
   bool has_departed(const std::string& address, Incarnation incarnation) const;
   // A random record other than this server's that satisfies `predicate`, or null.
   const Record* draw_record(const std::function<bool(const Record&)>& predicate) const;
