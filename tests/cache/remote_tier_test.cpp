@@ -187,6 +187,35 @@ TEST(RemoteTierTest, ASaturatingWriterLosesNothingThatFits) {
   }
 }
 
+TEST(RemoteTierTest, AFullTenantReleasesItsOldestPagesWithoutMovingTheirItems) {
+  CacheHarness harness({.page_bytes = 64 * kKiB, .local_pages = 32, .remote_pages = 200});
+  TestClient client(harness);
+  store_range(client, 0, 14'500, 960);
+  const uint64_t demoted_bytes = harness.get_counter(Counter::kDemotedBytes);
+  for (const Incarnation lender : {1, 2}) harness.get_cache().release_remote_pages(lender, 50);
+  harness.finish_maintenance();
+  EXPECT_EQ(harness.get_usage().remote_pages, 100);
+  EXPECT_LT(harness.get_counter(Counter::kDemotedBytes) - demoted_bytes, 10 * 64 * kKiB);
+  EXPECT_EQ(count_hits(client, 7000, 7500, 960), 7500);
+}
+
+// Maintenance runs only while the writer is blocked.
+TEST(RemoteTierTest, AnEvacuationAndASaturatingWriterBothMakeProgress) {
+  CacheHarness harness({.page_bytes = 64 * kKiB, .local_pages = 32});
+  TestClient client(harness);
+  harness.lease_pages(1, 200);
+  store_range(client, 0, 14'000, 960);
+  harness.lease_pages(2, 400);
+  harness.get_cache().release_remote_pages(1, 200);
+  for (uint32_t index = 20'000; index < 20'000 + (50 * 64); ++index) {  // 50 pages.
+    client.execute_operation(
+        {.opcode = Opcode::kSet, .key = make_key(index), .value = make_value(index, 960)});
+  }
+  const uint32_t released_count = 600 - harness.get_usage().remote_pages;
+  EXPECT_GT(released_count, 20);
+  EXPECT_LT(released_count, 120);
+}
+
 TEST(RemoteTierTest, ADamagedReadBackIsRepeated) {
   CacheHarness harness({.local_pages = 32});
   TestClient client(harness);

@@ -191,20 +191,17 @@ void Log::flush_segments() {
 
 LogStatus Log::get_status() const {
   const std::scoped_lock lock(mutex_);
-  LogStatus status{.page_count = allocator_.get_page_count(),
-                   .free_slot_count = allocator_.get_free_count(),
-                   .client_slot_count = get_client_slot_count(),
-                   .reclaiming_slot_count = reclaiming_slot_count_,
-                   .head_limit = head_limit_,
-                   .overflow_head_count = head_sets_[kOverflowHeadSet].head_count,
-                   .client_segment_count = client_segment_count_,
-                   .client_credit = client_credit_,
-                   .has_starved_writer = has_starved_writer_,
-                   .has_deferred_work = !deferred_.empty()};
-  for (const PageIndex page : allocator_.get_draining_pages()) {
-    status.draining_slot_count += allocator_.get_free_count(page);
-  }
-  return status;
+  return {.page_count = allocator_.get_page_count(),
+          .free_slot_count = allocator_.get_free_count(),
+          .client_slot_count = get_client_slot_count(),
+          .draining_slot_count = allocator_.get_draining_count(),
+          .reclaiming_slot_count = reclaiming_slot_count_,
+          .head_limit = head_limit_,
+          .overflow_head_count = head_sets_[kOverflowHeadSet].head_count,
+          .client_segment_count = client_segment_count_,
+          .client_credit = client_credit_,
+          .has_starved_writer = has_starved_writer_,
+          .has_deferred_work = !deferred_.empty()};
 }
 
 }  // namespace memtide

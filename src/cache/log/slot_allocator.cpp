@@ -7,11 +7,13 @@ namespace memtide {
 void SlotAllocator::add_page(PageIndex page) {
   pages_[page] = {.owners = absl::InlinedVector<SlotOwner, 4>(slots_per_page_, kFreeSlot),
                   .free_count = slots_per_page_};
+  all_free_count_ += slots_per_page_;
   set_allocatable(page, true);
 }
 
 void SlotAllocator::remove_page(PageIndex page) {
   set_allocatable(page, false);
+  all_free_count_ -= get_free_count(page);
   draining_pages_.erase(page);
   pages_.erase(page);
 }
@@ -39,7 +41,9 @@ void SlotAllocator::set_owner(SlotIndex slot, SlotOwner owner) {
   Page& page = pages_.at(index);
   set_allocatable(index, false);
   page.owners[slot % slots_per_page_] = owner;
+  all_free_count_ -= page.free_count;
   page.free_count = std::ranges::count(page.owners, kFreeSlot);
+  all_free_count_ += page.free_count;
   set_allocatable(index, !draining_pages_.contains(index));
 }
 

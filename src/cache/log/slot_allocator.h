@@ -37,7 +37,8 @@ class SlotAllocator {
   void set_owner(SlotIndex slot, SlotOwner owner);
 
   uint32_t get_page_count() const { return pages_.size(); }
-  uint32_t get_free_count() const { return free_count_; }  // Without draining pages.
+  uint32_t get_free_count() const { return free_count_; }                        // Without draining pages.
+  uint32_t get_draining_count() const { return all_free_count_ - free_count_; }  // Free, in draining pages.
   const absl::btree_set<PageIndex>& get_draining_pages() const { return draining_pages_; }
   std::span<const SlotOwner> get_owners(PageIndex page) const { return pages_.at(page).owners; }
   uint32_t get_free_count(PageIndex page) const { return pages_.at(page).free_count; }
@@ -56,6 +57,7 @@ class SlotAllocator {
 
   uint32_t slots_per_page_;
   uint32_t free_count_ = 0;
+  uint32_t all_free_count_ = 0;
   absl::flat_hash_map<PageIndex, Page> pages_;
   absl::btree_set<std::pair<uint32_t, PageIndex>> allocatable_pages_;  // By their nonzero free_count.
   absl::btree_set<PageIndex> draining_pages_;

@@ -141,6 +141,8 @@ RemoteStatus RemoteTier::get_status(TimePoint now) const {
     status.upload_count += lender.upload_count;
     if (!lender.lender->is_usable(now)) continue;
     status.usable_slot_count += (lender.epochs.size() - lender.release_count) * geometry_.slots_per_page;
+    status.releasing_slot_count +=
+        (lender.release_count * geometry_.slots_per_page) - lender.slots.get_draining_count();
     status.free_slot_count += lender.slots.get_free_count();
     if (lender.lender->is_backlogged(now)) status.backlogged_slot_count += lender.slots.get_free_count();
   }

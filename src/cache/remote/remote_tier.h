@@ -35,6 +35,7 @@ struct RemoteStatus {
   uint32_t usable_slot_count = 0;
   uint32_t free_slot_count = 0;
   uint32_t backlogged_slot_count = 0;  // Free, at a lender that takes no further upload now.
+  uint32_t releasing_slot_count = 0;   // Occupied, in the pages that are to be released.
   uint32_t upload_count = 0;           // In flight.
   uint32_t read_back_count = 0;        // In flight, waiting for the cleaner, or being cleaned.
   uint64_t lost_segment_count = 0;     // Cumulative.

@@ -53,6 +53,16 @@ Segment* SegmentOrder::find_newest(uint64_t end_position) const {
   return end != by_age_.begin() ? std::prev(end)->second : nullptr;
 }
 
+bool SegmentOrder::is_among_earliest(const Segment& segment, int64_t count) const {
+  for (const auto& segments : by_deadline_) {
+    for (auto entry = segments.begin();
+         count > 0 && entry != segments.end() && entry->first < get_key(segment); ++entry) {
+      --count;
+    }
+  }
+  return count > 0;
+}
+
 Segment* SegmentOrder::choose_earlier(Segment* first, Segment* second) {
   return second == nullptr || (first != nullptr && get_key(*first) < get_key(*second)) ? first : second;
 }

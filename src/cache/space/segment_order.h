@@ -34,6 +34,9 @@ class SegmentOrder {
   // Likewise: the last one whose queue_position is below `end_position`.
   Segment* find_newest(uint64_t end_position) const;
 
+  // True if fewer than `count` segments of both tiers come before `segment` by deadline.
+  bool is_among_earliest(const Segment& segment, int64_t count) const;
+
   // Returns whichever comes first by deadline. Either can be null.
   static Segment* choose_earlier(Segment* first, Segment* second);
 

@@ -46,8 +46,10 @@ MaintenanceStatus SpaceManager::run_cleaning(const SpaceStatus& status) {
   const bool has_started_read =
       can_read_back(status) && (free_remote_slot(status) || start_evacuation(status));
   if (has_started_read) return MaintenanceStatus::kWorking;
-  // The survivors of a remote segment need local slots too.
-  if (!cleaner_ && status.log.free_slot_count >= Log::kSpareSlotCount) {
+  // The survivors of a remote segment need local slots too. A waiting writer goes first, unless it needs the
+  // leased slot.
+  const bool is_writers_turn = status.is_writer_waiting && status.remote_surplus > 0;
+  if (!cleaner_ && status.log.free_slot_count >= Log::kSpareSlotCount && !is_writers_turn) {
     if (std::optional<SegmentImage> image = remote_tier_.take_image()) {
       Segment& segment = store_.log.get_segment(image->handle.id);
       const CleaningPlan plan =
@@ -225,9 +227,12 @@ bool SpaceManager::free_remote_slot(const SpaceStatus& status) {
 bool SpaceManager::start_evacuation(const SpaceStatus& status) {
   Segment* segment = remote_tier_.find_segment_to_release(status.now);
   if (segment == nullptr) return false;
-  // Without space for its items, it is evicted if it would be the next anyway.
-  const bool has_space = status.local_surplus + status.remote_surplus > status.remote.read_back_count;
-  const bool evicts = !has_space && segment->deadline <= status.time.cutoff;
+  const RemoteStatus& remote = status.remote;
+  const int64_t space_count = std::max<int64_t>(status.local_surplus, 0) + status.remote_surplus;
+  // Items that the release will push out in any case are not moved first.
+  const bool evicts = order_.is_among_earliest(*segment, remote.releasing_slot_count - space_count);
+  // Others wait for the space that read-backs in progress are making.
+  if (!evicts && space_count <= remote.read_back_count && remote.read_back_count > 0) return false;
   return remote_tier_.start_read_back(*segment, evicts, status.now);
 }
 
