@@ -50,6 +50,7 @@ RunningTenant::~RunningTenant() {
 }
 
 void RunningTenant::apply_endpoint_config(const TenantConfig& config) {
+  estimator_.set_tenant_bytes(config.size_bytes);
   cache_->set_max_value_bytes(config.max_value_bytes);
   if (!endpoint_) {
     endpoint_ = resources_.frontend.open_endpoint(config, cache_);

@@ -98,6 +98,33 @@ TEST_F(CurveEstimatorTest, ClearMakesEveryKeyCold) {
   EXPECT_GT(get_miss_ratio(16), 0.9);
 }
 
+TEST_F(CurveEstimatorTest, ResizedTenantGetsACurveForItsNewSize) {
+  read_uniformly(0, kTenantItems, kTenantItems);
+  driver_.get_estimator().set_tenant_bytes(10 * kTenantBytes);
+  driver_.set_item_bytes(10 * kItemBytes);
+  read_uniformly(0, 8 * kTenantItems, 64 * kTenantItems);
+  EXPECT_NEAR(get_miss_ratio(40), 0.5, 0.03);
+}
+
+TEST_F(CurveEstimatorTest, MissWithoutAStoreCountsAsAUseOfTheKey) {
+  // Each key is read after as many others have been written and read as half of the tenant holds.
+  for (uint64_t key = 0; key < 8 * kTenantItems; ++key) {
+    driver_.send_event(key + (kTenantItems / 2), KeyEvent::Kind::kStore);
+    driver_.send_event(key, KeyEvent::Kind::kMiss);
+  }
+  EXPECT_GT(get_miss_ratio(0.8), 0.9);
+  EXPECT_LT(get_miss_ratio(1.2), 0.1);
+}
+
+TEST_F(CurveEstimatorTest, ItemsCountAsActiveUntilTheyHaveBeenUnusedForTheIdleAge) {
+  for (uint64_t key = 0; key < kTenantItems; ++key) driver_.request_key(key);
+  driver_.pause_traffic(kDefaultIdleAge - std::chrono::minutes(1));
+  EXPECT_GT(driver_.get_curve().active_bytes, kTenantBytes);
+  read_uniformly(0, kTenantItems / 4, 2 * kTenantItems);
+  driver_.pause_traffic(std::chrono::minutes(2));
+  EXPECT_NEAR(driver_.get_curve().active_bytes / kTenantBytes, 0.26, 0.03);  // With the last generation.
+}
+
 TEST_F(CurveEstimatorTest, SamplingRateRecoversWhenItemsGrow) {
   read_uniformly(0, 16 * kTenantItems, 16 * kTenantItems);
   const uint32_t small_item_threshold = driver_.get_estimator().get_threshold();

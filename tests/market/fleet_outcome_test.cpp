@@ -91,6 +91,18 @@ TEST(FleetOutcomeTest, PeriodicTenantKeepsItsItemsAgainstASmallerGain) {
   }
 }
 
+TEST(FleetOutcomeTest, ItemsThatADonorHasStoppedReadingBecomeIdle) {
+  const FleetComparison result = run_workload(fmt::format(
+      "servers = 2\nidle_age = '2s'\nmeasure_from = 'job'\nphase = [{{ name = 'past', duration = '20s' }},"
+      "{{ name = 'present', duration = '120s' }}, {{ name = 'job', duration = '4s' }}]\n{}{}",
+      format_tenant("donor", 0,
+                    "floor = 0\nrate = 1000\nkeys = 900\nalpha = 0\nphase.past = { key_set = 'past' }"),
+      format_tenant("job", 1,
+                    "rate = 0\nkeys = 2700\npattern = 'loop'\nprefill = 0\nphase.job = { rate = 2700 }")));
+  EXPECT_EQ(result.tenants[0].fleet, 0);
+  EXPECT_LT(result.tenants[1].fleet, 1.05 * 2700);  // The loop's first pass is kept on credit.
+}
+
 TEST(FleetOutcomeTest, TenantsBorrowTheEmptyMemoryThatTheyNeed) {
   for (const std::string_view tenant : {
            // 15 times its size.

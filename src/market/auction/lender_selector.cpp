@@ -6,15 +6,13 @@
 
 #include "market/auction/auction.h"
 #include "market/auction/bid_codec.h"
-#include "market/valuation/fill_rate_estimator.h"
+#include "market/valuation/pacing.h"
 
 namespace memtide {
 namespace {
 
 // A quote lasts for kLeadTime with jitter, doubled for each consecutive refusal up to this many times.
 constexpr uint32_t kMaxBackoffDoublings = 4;
-// Offers are a second old, and so are only good to this factor.
-constexpr float kPriceTolerance = 1.5F;
 
 // Limits what one lender's failure costs: the lease exceeds the tenant's size and half of its remote pages.
 bool is_concentrated(const LenderCandidate& candidate, const TenantState& tenant) {
@@ -127,9 +125,9 @@ void LenderSelector::record_outcome(const RequestOutcome& outcome, TimePoint now
   contact.quote_end_time = now + to_duration(to_seconds(kLeadTime) * jitter * (1U << contact.refusal_count));
 }
 
-Price compute_price_limit(std::span<const LenderCandidate> candidates) {
+Price compute_price_limit(std::span<const LenderCandidate> candidates, double margin) {
   const Price lowest = find_lowest_price(candidates);
-  return {lowest.page_class, lowest.hits_per_second * kPriceTolerance};
+  return {lowest.page_class, static_cast<float>(lowest.hits_per_second * margin)};
 }
 
 Price find_lowest_price(std::span<const LenderCandidate> candidates) {

@@ -57,7 +57,8 @@ class LenderSelector {
 
 // The lowest price among `candidates`, or kUnavailablePrice.
 Price find_lowest_price(std::span<const LenderCandidate> candidates);
-// Prices up to this count as equal to the lowest one, so that locality and current lenders decide.
-Price compute_price_limit(std::span<const LenderCandidate> candidates);
+// Prices up to this count as equal to the lowest one, so that locality and current lenders decide. A borrower
+// that is outbid within the margin would not buy the lowest one instead.
+Price compute_price_limit(std::span<const LenderCandidate> candidates, double margin);
 
 }  // namespace memtide

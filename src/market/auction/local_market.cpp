@@ -9,12 +9,6 @@
 namespace memtide {
 namespace {
 
-// Lets a borrower evict its least valuable items, or move them, instead of losing an arbitrary page. With a
-// report interval it makes kLeadTime.
-constexpr Duration kRecallNotice = std::chrono::milliseconds(400);
-// Offers and quotes state the price of one such share of the pool, about the size of a request.
-constexpr uint32_t kLotsPerPool = 1024;
-
 uint32_t count_lent_pages(const TenantState& state) {
   return subtract_saturating(state.settings.size_pages, state.local_pages + state.incoming_pages);
 }
@@ -22,15 +16,16 @@ uint32_t count_lent_pages(const TenantState& state) {
 // A lease that has earned nothing does not keep a buyer with a measured gain waiting.
 Duration choose_notice(const Seller& lease) {
   return lease.asks->get_price(0) <= kCreditPrice && lease.sold_price == kCreditPrice ? Duration::zero()
-                                                                                      : kRecallNotice;
+                                                                                      : kLeadTime;
 }
 
 Price find_highest_sold_price(std::span<const Seller> sellers) {
   return sellers.empty() ? Price{} : std::ranges::max(sellers, {}, &Seller::sold_price).sold_price;
 }
 
-Price find_price_limit(const TenantAccount& buyer, std::span<const LenderCandidate> alternatives) {
-  return find_lowest_price(alternatives) < buyer.get_remote_bid() ? compute_price_limit(alternatives)
+Price find_price_limit(const TenantAccount& buyer, std::span<const LenderCandidate> alternatives,
+                       double margin) {
+  return find_lowest_price(alternatives) < buyer.get_remote_bid() ? compute_price_limit(alternatives, margin)
                                                                   : kUnavailablePrice;
 }
 
@@ -79,7 +74,7 @@ uint32_t LocalMarket::recall_own_pages(Market& market, const TenantAccount& buye
   }
   const PriceSchedule& bids = buyer.get_valuation().recall_bids;
   const Price bid = bids.get_price(buyer.get_position());
-  const Price price_limit = std::max(kCreditPrice, find_price_limit(buyer, alternatives));
+  const Price price_limit = std::max(kCreditPrice, find_price_limit(buyer, alternatives, options_.margin));
   if (run_auction({&bids, buyer.get_position(), page_count, buyer.get_demand_seconds(), price_limit, true},
                   sellers) == 0)
     return 0;
@@ -94,7 +89,7 @@ uint32_t LocalMarket::buy_pages(Market& market, const TenantAccount& buyer, uint
   const TenantId tenant = buyer.get_state().id;
   std::vector<Seller> sellers = list_sellers(market, tenant);
   const Order order{&buyer.get_valuation().bids, buyer.get_position(), page_count, buyer.get_demand_seconds(),
-                    find_price_limit(buyer, alternatives)};
+                    find_price_limit(buyer, alternatives, options_.margin)};
   if (run_auction(order, sellers) == 0) return 0;
   return settle_sales(market, sellers, tenant, 0,
                       explain_purchase(buyer.get_bid(), find_highest_sold_price(sellers)));
@@ -133,9 +128,7 @@ RequestAnswer LocalMarket::answer_request(const PageRequest& request, const Mark
   std::erase_if(sellers, [&](const Seller& seller) { return seller.lease == request.lease; });
   run_auction({&bid.bids, 0, request.page_count, bid.demand_seconds, bid.price_limit}, sellers);
 
-  if (options_.sheds_requests)
-    load_.record_request(request.page_count, view.get_member_count(), sellers.size() - accounts_.size(),
-                         view.get_time());
+  if (options_.sheds_requests) load_.record_request(request.lease, view.get_time());
   const Supply supply = compute_offer(sellers, bid.demand_seconds, view.get_time());
   RequestAnswer answer{.quote = encode_quote(get_supply_price(supply).amortize_cost(bid.demand_seconds))};
   supply_end_time_ = {};
@@ -165,10 +158,11 @@ Supply LocalMarket::get_supply(const MarketView& view) {
 Supply LocalMarket::compute_offer(std::vector<Seller> sellers, double demand_seconds, TimePoint now) const {
   uint32_t pool_pages = 0;
   for (const auto& [id, account] : accounts_) pool_pages += account.get_state().settings.size_pages;
-  const uint32_t lot_pages = std::max({1U, pool_pages / kLotsPerPool, load_.get_expected_demand_pages(now)});
-  Supply supply = compute_supply(std::move(sellers), lot_pages, demand_seconds);
-  supply.price *= load_.get_price_factor(now);
-  return supply;
+  if (load_.is_overloaded(now) || accounts_.empty()) return {};
+  // The price is that of a batch of a mean tenant, about the size of a request.
+  const auto lot_pages =
+      static_cast<uint32_t>(pool_pages * kBatchSizeShare / static_cast<double>(accounts_.size()));
+  return compute_supply(std::move(sellers), std::max(1U, lot_pages), demand_seconds);
 }
 
 std::vector<Seller> LocalMarket::list_sellers(const MarketView& view, TenantId buyer) {

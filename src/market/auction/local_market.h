@@ -10,7 +10,7 @@
 
 #include "cluster/core/policy.h"
 #include "market/auction/auction.h"
-#include "market/auction/lender_load.h"
+#include "market/auction/herding_limits.h"
 #include "market/auction/lender_selector.h"
 #include "market/valuation/market_options.h"
 #include "market/valuation/tenant_account.h"

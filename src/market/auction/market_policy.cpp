@@ -8,17 +8,13 @@
 #include "base/arithmetic.h"
 #include "base/hash.h"
 #include "market/auction/bid_codec.h"
+#include "market/auction/herding_limits.h"
 #include "market/auction/lender_selector.h"
 #include "market/auction/local_market.h"
-#include "market/auction/offer_thinner.h"
 
 namespace memtide {
 namespace {
 
-// A tenant that found no pages tries again when it has written this share of its size.
-constexpr double kRetryFillShare = 0.002;
-// Even where memory is scarce, an offer may have this many idle pages that were just emptied or recalled.
-constexpr uint32_t kTransientIdlePages = 3;
 // Limits the traffic of returning remote pages and of exchanging them for local ones, in each kLeadTime.
 constexpr uint32_t kMaxReturnPages = 128;
 
@@ -49,7 +45,7 @@ class UtilityMarketPolicy final : public MarketPolicy {
     Buyer& buyer = buyers_[outcome.tenant];
     buyer.selector.record_outcome(outcome, now, random_);
     buyer.has_failed = outcome.granted_pages == 0;
-    if (buyer.has_failed) offer_thinner_.record_refusal(now);
+    buyer.was_refused = buyer.has_failed;
   }
   RequestAnswer answer_request(const PageRequest& request, const MarketView& view) override {
     return local_market_.answer_request(request, view);
@@ -66,6 +62,7 @@ class UtilityMarketPolicy final : public MarketPolicy {
   struct Buyer {
     LenderSelector selector;
     TimePoint next_return_time;
+    bool was_refused = false;  // By its last request.
     // Of the last attempt to acquire pages.
     bool has_failed = false;
     double growth_bytes = 0;
@@ -76,8 +73,7 @@ class UtilityMarketPolicy final : public MarketPolicy {
   void acquire_pages(Market& market, const TenantAccount& account, std::span<const BorrowedLease> leases);
   // The lenders whose price is below the tenant's remote bid.
   std::vector<LenderCandidate> list_lenders(const MarketView& view, const TenantAccount& account,
-                                            std::span<const BorrowedLease> leases, std::vector<Offer> offers,
-                                            uint32_t demand_pages);
+                                            std::span<const BorrowedLease> leases, std::vector<Offer> offers);
   void request_remote_pages(Market& market, const TenantAccount& account, uint32_t page_count,
                             std::span<const LenderCandidate> candidates);
   // Returns idle borrowed pages, remote ones first, and remote pages that idle local ones can replace.
@@ -87,7 +83,6 @@ class UtilityMarketPolicy final : public MarketPolicy {
   std::mt19937_64 random_;
   LocalMarket local_market_;
   std::map<TenantId, Buyer> buyers_;
-  OfferThinner offer_thinner_;
 };
 
 TimePoint UtilityMarketPolicy::plan_trades(Market& market) {
@@ -132,8 +127,9 @@ void UtilityMarketPolicy::acquire_pages(Market& market, const TenantAccount& acc
   const uint32_t noticed_pages = state.noticed_pages - return_noticed_pages(market, account, leases);
   uint32_t demand_pages = account.get_demand_pages(noticed_pages);
   if (demand_pages == 0) return;
+  // A tenant that found no pages tries again when it has written another batch.
   const double growth_bytes = account.get_fill().get_total_growth_bytes();
-  const double retry_bytes = kRetryFillShare * state.settings.size_pages * market.get_node().page_bytes;
+  const double retry_bytes = kBatchSizeShare * state.settings.size_pages * market.get_node().page_bytes;
   const bool is_due =
       growth_bytes >= buyer.growth_bytes + retry_bytes || noticed_pages > 0 ||
       (state.reserved_pages > account.get_position() && now >= buyer.attempt_time + kLeadTime);
@@ -141,11 +137,12 @@ void UtilityMarketPolicy::acquire_pages(Market& market, const TenantAccount& acc
 
   const std::vector<Offer> offers =
       market.get_mode() == TradingMode::kFleet ? market.get_offers() : std::vector<Offer>();
+  // Even where memory is scarce, an offer may have a margin of pages that were just emptied.
   uint32_t fleet_idle_pages = 0;
   for (const Offer& offer : offers)
     fleet_idle_pages +=
-        std::min(kMaxRequestPages, subtract_saturating(offer.supply.idle_pages, kTransientIdlePages));
-  const std::vector<LenderCandidate> candidates = list_lenders(market, account, leases, offers, demand_pages);
+        std::min(kMaxRequestPages, subtract_saturating(offer.supply.idle_pages, kMarginPages));
+  const std::vector<LenderCandidate> candidates = list_lenders(market, account, leases, offers);
   const uint32_t old_position = account.get_position();
   demand_pages -= local_market_.recall_own_pages(market, account, demand_pages, candidates, fleet_idle_pages);
   demand_pages -= local_market_.buy_pages(market, account, demand_pages, candidates);
@@ -159,14 +156,13 @@ void UtilityMarketPolicy::acquire_pages(Market& market, const TenantAccount& acc
 std::vector<LenderCandidate> UtilityMarketPolicy::list_lenders(const MarketView& view,
                                                                const TenantAccount& account,
                                                                std::span<const BorrowedLease> leases,
-                                                               std::vector<Offer> offers,
-                                                               uint32_t demand_pages) {
+                                                               std::vector<Offer> offers) {
   if (view.get_mode() != TradingMode::kFleet || account.get_remote_allowance_pages() == 0) return {};
   const TenantState& state = account.get_state();
   if (options_.thins_offers) {
     const uint64_t seed = hash_integer(state.id, view.get_node().incarnation);
-    offer_thinner_.thin_offers(offers, view.get_member_count(),
-                               {seed, state.settings.size_pages, demand_pages}, view.get_time());
+    thin_offers(offers, view.get_member_count(),
+                {seed, state.settings.size_pages, buyers_[state.id].was_refused}, view.get_time());
   }
   std::vector<LenderCandidate> candidates = buyers_[state.id].selector.list_candidates(
       state.id, leases, offers, account.get_demand_seconds(), view.get_time());
@@ -183,7 +179,7 @@ void UtilityMarketPolicy::request_remote_pages(Market& market, const TenantAccou
                                                std::span<const LenderCandidate> candidates) {
   LenderSelector& selector = buyers_[account.get_state().id].selector;
   const Valuation& valuation = account.get_valuation();
-  const Price price_limit = compute_price_limit(candidates);
+  const Price price_limit = compute_price_limit(candidates, options_.margin);
   while (page_count > 0 && find_lowest_price(candidates) < account.get_remote_bid()) {
     const Price bid = account.get_remote_bid();
     const std::optional<LenderCandidate> candidate =

@@ -66,6 +66,7 @@ struct MissCurve {
   BucketValues reuse_rates{};
 
   // A surge starts when the share of new keys or cold misses rises. The first one starts with the tenant.
+  double surge_seconds = 0;
   double demand_seconds = 0;      // Since the surge started or the request rate changed.
   double surge_stored_bytes = 0;  // Written since it started.
   double frontier_bytes = 0;  // The distinct bytes that it has used. It has no reuses at larger distances.

@@ -2,7 +2,6 @@
 
 #include <algorithm>
 #include <cmath>
-#include <numeric>
 #include <span>
 
 namespace memtide {
@@ -12,9 +11,6 @@ namespace {
 constexpr double kHistoryIdleAges = 32;
 // A merged interval spans at most this share of its age, which leaves about 40 intervals.
 constexpr double kMergedIntervalShare = 0.5;
-// While a surge advances, the window shrinks towards its frontier, but not below the samples that give a
-// price within about 10%.
-constexpr double kMinWindowSamples = 300;
 
 }  // namespace
 
@@ -164,6 +160,7 @@ MissCurve ReuseHistory::build_curve() const {
   MissCurve curve{.tenant_bytes = tenant_bytes_,
                   .interval_seconds = intervals_.back().totals.seconds,
                   .sampling_rate = sampling_rate_,
+                  .surge_seconds = surge_seconds_,
                   .demand_seconds = rate_change_index_ > shape_change_index_
                                         ? std::min(recent.seconds, surge_seconds_)
                                         : surge_seconds_,
@@ -178,10 +175,7 @@ MissCurve ReuseHistory::build_curve() const {
   Totals totals;
   for (size_t index = intervals_.size(); index-- > shape_change_index_;) {
     const Interval& interval = intervals_[index];
-    if (interval.frontier_bytes < frontier_bytes_ * kObservedShare &&
-        std::reduce(totals.series.begin(), totals.series.end()) >= kMinWindowSamples) {
-      break;
-    }
+    if (totals.traffic > 0 && interval.frontier_bytes < frontier_bytes_ * kObservedShare) break;
     counts += interval.counts;
     totals += interval.totals;
     curve.observed_bytes = interval.frontier_bytes;

@@ -2,16 +2,12 @@
 // Not thread-safe.
 #pragma once
 
-#include <chrono>
 #include <cstdint>
 
 #include "market/curve/tenant_report.h"
+#include "market/valuation/pacing.h"
 
 namespace memtide {
-
-// The longest that pages normally take to arrive: a recall's notice and a report interval. It is the market's
-// only unit of time besides idle_age, and belongs to the lease protocol rather than to a workload.
-inline constexpr Duration kLeadTime = std::chrono::milliseconds(500);
 
 // The mean size of a live record. Never 0.
 double compute_item_bytes(const CacheUsage& usage);

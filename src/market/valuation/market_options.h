@@ -17,10 +17,10 @@ struct MarketOptions {
   bool charges_refill = true;
   // Ignore some of the offers that many other servers know too.
   bool thins_offers = true;
-  // Worsen the offer of a lender that gets many requests.
+  // Withdraw the offer of a lender that many tenants are asking.
   bool sheds_requests = true;
   // A page moves only if the gain exceeds the loss by this factor, beyond the error of both estimates.
-  double margin = 1.5;
+  double margin = 1.75;
 };
 
 }  // namespace memtide

@@ -7,10 +7,6 @@
 namespace memtide {
 namespace {
 
-// Within the slack beyond a distance, its price falls in this many steps, each by this factor.
-constexpr int kSlackStepCount = 3;
-constexpr double kSlackPriceShare = 0.25;
-
 // A cliff earns nothing until its last page, so the hull starts beyond this share of what the tenant holds.
 // A tenant that has most of a loop then outbids its mean price by up to a factor of 2, and finishes it.
 constexpr double kSunkShare = 0.5;
@@ -107,19 +103,19 @@ std::vector<Span> compute_hull(const std::vector<Span>& spans, const TenantFacts
 PriceSchedule compute_hull_prices(const std::vector<Span>& spans, const TenantFacts& tenant, Bound bound) {
   const PageCapacity& capacity = tenant.capacity;
   const std::vector<Span> hull = compute_hull(spans, tenant);
-  PriceSchedule prices;
-  for (int step = 0; step <= kSlackStepCount; ++step) {
-    const double distance_factor = std::pow(kDistanceSlack, static_cast<double>(step) / kSlackStepCount);
-    const double price_factor = capacity.bytes_per_page * tenant.weight * std::pow(kSlackPriceShare, step);
-    PriceSchedule step_prices;
+  const auto compute_prices = [&](double distance_factor, double price_factor) {
+    PriceSchedule prices;
     for (const Span& span : hull) {
       const double error_factor = 1 + (1 / std::sqrt(std::max(span.sample_count, 1.0)));
-      step_prices.append_step(capacity.count_pages(span.end_bytes * distance_factor),
-                              make_live_price(span.get_density() * price_factor *
-                                              (bound == Bound::kUpper ? error_factor : 1 / error_factor)));
+      const double gain = span.get_density() * capacity.bytes_per_page * tenant.weight * price_factor;
+      prices.append_step(capacity.count_pages(span.end_bytes * distance_factor),
+                         make_live_price(bound == Bound::kUpper ? gain * error_factor : gain / error_factor));
     }
-    prices.raise_prices(step_prices);
-  }
+    return prices;
+  };
+  PriceSchedule prices = compute_prices(1, 1);
+  // The slack beyond a distance earns about its own share of that distance's hits.
+  prices.raise_prices(compute_prices(kDistanceSlack, kDistanceSlack - 1));
   return prices;
 }
 

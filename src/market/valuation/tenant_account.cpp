@@ -12,14 +12,6 @@ namespace {
 
 // The least share of the used pages that counts as live. The cache compacts further garbage before it evicts.
 constexpr double kMinLiveShare = 0.875;
-// A tenant leads its fill by up to this many lead times, as far as that is a negligible share of its size. So
-// a large tenant sends few requests.
-constexpr double kMaxLeadTimes = 8;
-constexpr double kLeadSizeShare = 0.01;
-// The used pages vary by this many, with the open segments.
-constexpr uint32_t kMarginPages = 2;
-// The share of kLeadTime in which a peer that has idle pages hands over the first ones.
-constexpr double kRoundTripLeadShare = 0.125;
 
 uint32_t round_up_pages(double pages) {
   return static_cast<uint32_t>(std::clamp(std::ceil(pages), 0.0, 1e9));
@@ -129,7 +121,7 @@ uint32_t TenantAccount::get_lead_pages() const {
   const double pages = fill_.get_lead_bytes() / page_bytes_;
   const double item_pages = compute_item_bytes(report_.usage) / page_bytes_;
   return 1 + static_cast<uint32_t>(
-                 std::lround(item_pages + std::clamp(state_.settings.size_pages * kLeadSizeShare, pages,
+                 std::lround(item_pages + std::clamp(state_.settings.size_pages * kBatchSizeShare, pages,
                                                      pages * kMaxLeadTimes)));
 }
 
@@ -188,7 +180,10 @@ void TenantAccount::update_valuation(const MarketOptions& options) {
   for (PriceSchedule* bids : {&valuation_.bids, &valuation_.recall_bids})
     bids->raise_prices(std::max(valued_pages, reserved_pages), kCreditPrice);
   valuation_.asks.truncate_prices(valued_pages);
-  valuation_.asks.raise_prices(valued_pages, kCreditPrice);
+  // A surge would recall the cold pages of its own size as soon as it has sold them.
+  valuation_.asks.raise_prices(
+      std::max(valued_pages, valuation_.is_surging ? std::min(used_pages, state_.settings.size_pages) : 0),
+      kCreditPrice);
   valuation_.asks.raise_prices(used_pages, kColdPrice);
   valuation_.asks.raise_prices(reserved_pages, {PageClass::kReserved});
 }

@@ -5,8 +5,8 @@
 #include <utility>
 #include <vector>
 
-#include "market/valuation/fill_rate_estimator.h"
 #include "market/valuation/measured_prices.h"
+#include "market/valuation/pacing.h"
 
 namespace memtide {
 namespace {
@@ -18,16 +18,21 @@ double find_end_bytes(const MissCurve& curve, const BucketValues& counts) {
   return curve.get_bucket_start(end_bucket);
 }
 
+// Whether a surge that began within the long window reuses all of its keys, and has earlier items behind
+// them.
+bool is_displacing(const MissCurve& curve, const TenantFacts& tenant) {
+  return curve.surge_seconds < curve.history_seconds && curve.frontier_bytes < tenant.live_bytes &&
+         curve.max_reuse_bytes > kObservedShare * curve.observed_bytes;
+}
+
 // The largest distance of any items that have had hits. Those of a surge that has ended do not keep its
-// borrowed pages, but a surge that is still reusing all of its keys has only displaced the earlier items.
+// borrowed pages.
 double find_reused_bytes(const MissCurve& curve, const TenantFacts& tenant) {
   const double own_bytes =
       std::min<double>(tenant.capacity.count_bytes(tenant.size_pages), curve.history.max_reuse_bytes);
-  const bool is_displacing = curve.max_reuse_bytes >= kObservedShare * curve.observed_bytes &&
-                             curve.frontier_bytes < tenant.live_bytes;
   return std::max({curve.get_bucket_start(1), curve.max_reuse_bytes,
                    find_end_bytes(curve, curve.history.returns),
-                   own_bytes + (is_displacing ? curve.frontier_bytes : 0)});
+                   own_bytes + (is_displacing(curve, tenant) ? curve.frontier_bytes : 0)});
 }
 
 // The idle time of the items at `distance_bytes`: now, or when further pages could arrive if that is less.
@@ -42,25 +47,20 @@ double predict_idle_seconds(const MissCurve& curve, const TenantFacts& tenant, d
                            get_idle_seconds(distance_bytes - tenant.lead_bytes) + to_seconds(kLeadTime)));
 }
 
-// What the long window says about the items that reached one bucket.
-struct BucketHistory {
-  size_t bucket = 0;
-  double read_share = 0;       // Those that were read again before the tenant would have evicted them.
-  double hits_per_second = 0;  // Of one page there, at present.
-};
-
 // Items that have been idle for some time are read again within about as long again, if at all. So a page
 // with N such items is worth N / idle time, and a buyer that pays this has gained N hits when they are due.
-Price price_bucket(const MissCurve& curve, const TenantFacts& tenant, const BucketHistory& history,
+// `read_share` of the items that reached `bucket` in the long window were read before the tenant would have
+// evicted them.
+Price price_bucket(const MissCurve& curve, const TenantFacts& tenant, size_t bucket, double read_share,
                    const MarketOptions& options) {
-  const double first_bytes = curve.get_bucket_start(history.bucket);
-  const double end_bytes = curve.get_bucket_start(history.bucket + 1);
+  const double first_bytes = curve.get_bucket_start(bucket);
+  const double end_bytes = curve.get_bucket_start(bucket + 1);
   const double item_count = tenant.weight * tenant.capacity.bytes_per_page / tenant.item_bytes;
   const double idle_seconds = predict_idle_seconds(curve, tenant, std::midpoint(first_bytes, end_bytes));
   // A first return after more than idle_age is not provided for.
   const double aged_share =
       options.values_idle_time ? std::min(1.0, idle_seconds / to_seconds(tenant.idle_age)) : 1;
-  const double measured_misses = item_count * history.read_share * (1 - aged_share);
+  const double measured_misses = item_count * read_share * (1 - aged_share);
   // Traffic that has been steady for longer than the idle time has shown its rate.
   const double measured_rate = measured_misses / std::max(idle_seconds, curve.demand_seconds);
   // The loss of a borrowed page leaves the tenant no worse off than without trading.
@@ -69,20 +69,17 @@ Price price_bucket(const MissCurve& curve, const TenantFacts& tenant, const Buck
   // Without evidence every item is read again. Each turnover in which none was lowers that bound.
   const double turnovers = std::max(1.0, curve.surge_stored_bytes / end_bytes);
   const double unproven_misses = item_count * std::max(0.0, (1 / turnovers) - aged_share);
-  // Older items count as far as they are being read, or have been after a pause.
+  // Older items count as far as such items have been read after a pause.
   const double page_count = (end_bytes - first_bytes) / tenant.capacity.bytes_per_page;
   const double recurring_misses =
-      std::min(item_count * history.read_share,
-               std::max(history.hits_per_second * to_seconds(tenant.idle_age),
-                        tenant.weight * curve.history.returns[history.bucket] / page_count));
+      std::min(item_count * read_share, tenant.weight * curve.history.returns[bucket] / page_count);
   return make_live_price(
       std::max(measured_rate, unproven_misses / idle_seconds),
       options.charges_refill ? std::max({measured_misses, unproven_misses, recurring_misses}) : 0);
 }
 
 // The prices that the items themselves justify, whatever the present rate of hits.
-PriceSchedule price_items(const MissCurve& curve, const TenantFacts& tenant, const PriceSchedule& hit_rates,
-                          const MarketOptions& options) {
+PriceSchedule price_items(const MissCurve& curve, const TenantFacts& tenant, const MarketOptions& options) {
   if (curve.interval_seconds == 0) return {};
   const PageCapacity& capacity = tenant.capacity;
   const double size_bytes = capacity.count_bytes(tenant.size_pages);
@@ -95,9 +92,8 @@ PriceSchedule price_items(const MissCurve& curve, const TenantFacts& tenant, con
     item_count += curve.history.reuses[bucket];
     if (first_bytes >= std::max(size_bytes, tenant.live_bytes)) continue;
     hit_count += curve.history.reuses[bucket];
-    const BucketHistory history{bucket, hit_count / std::max(1.0, item_count),
-                                hit_rates.get_price(capacity.count_pages(first_bytes)).hits_per_second};
-    price = join_prices(price, price_bucket(curve, tenant, history, options));
+    price = join_prices(price,
+                        price_bucket(curve, tenant, bucket, hit_count / std::max(1.0, item_count), options));
     const uint32_t end_page = capacity.count_pages(curve.get_bucket_start(bucket + 1));
     steps.emplace_back(first_bytes < size_bytes ? std::min(end_page, tenant.size_pages) : end_page, price);
   }
@@ -111,7 +107,7 @@ PriceSchedule price_items(const MissCurve& curve, const TenantFacts& tenant, con
 
 Valuation evaluate_pages(const MissCurve& curve, const TenantFacts& tenant, const MarketOptions& options) {
   MeasuredPrices measured = measure_prices(curve, tenant, options);
-  const PriceSchedule item_prices = price_items(curve, tenant, measured.lower_bounds, options);
+  const PriceSchedule item_prices = price_items(curve, tenant, options);
   const PageCapacity& capacity = tenant.capacity;
   const double reused_bytes = find_reused_bytes(curve, tenant);
   // Credit ends once a surge has run through all the memory that it could hold.
@@ -122,7 +118,8 @@ Valuation evaluate_pages(const MissCurve& curve, const TenantFacts& tenant, cons
       .active_pages = capacity.count_pages(kDistanceSlack * std::max(reused_bytes, curve.active_bytes)),
       .credit_pages = has_credit ? capacity.max_pages
                                  : std::max({tenant.size_pages, measured.lower_bounds.get_end_page(),
-                                             capacity.count_pages(kDistanceSlack * reused_bytes)})};
+                                             capacity.count_pages(kDistanceSlack * reused_bytes)}),
+      .is_surging = is_displacing(curve, tenant) && curve.surge_seconds < to_seconds(tenant.idle_age)};
   for (const PriceSchedule::Step& step : item_prices.get_steps())
     valuation.recall_bids.append_step(step.end_page, make_live_price(step.price.hits_per_second));
   valuation.recall_bids.raise_prices(measured.lower_bounds);

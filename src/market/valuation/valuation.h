@@ -17,6 +17,7 @@ struct Valuation {
   PriceSchedule asks;
   uint32_t active_pages = 0;  // The items beyond these positions are cold.
   uint32_t credit_pages = 0;  // Nothing justifies the positions beyond these, whatever they hold.
+  bool is_surging = false;    // For less than idle_age, and with reuses.
 };
 
 // The schedules do not depend on which pages are empty.

@@ -1,0 +1,60 @@
+#include "market/auction/herding_limits.h"
+
+#include <algorithm>
+#include <cmath>
+
+#include "base/hash.h"
+#include "market/valuation/pacing.h"
+
+namespace memtide {
+namespace {
+
+// A request and the renewals that follow it take about this long to show in gossip.
+constexpr Duration kLoadInterval = 2 * kLeadTime;
+// More requesting tenants than this within kLoadInterval are a herd.
+constexpr ptrdiff_t kMaxRequesterCount = 16;
+// In a smaller fleet every server knows most offers, and there are too few buyers for a herd.
+constexpr uint32_t kMinHerdingMemberCount = 64;
+// Idle pages are scarce if a server's offers together have fewer than this multiple of the buyer's size.
+constexpr uint64_t kScarceIdleSizes = 8;
+
+}  // namespace
+
+void LenderLoad::record_request(LeaseId lease, TimePoint now) {
+  std::erase_if(request_times_, [&](const auto& entry) { return now - entry.second > kLoadInterval; });
+  request_times_[lease] = now;
+}
+
+bool LenderLoad::is_overloaded(TimePoint now) const {
+  const auto is_recent = [&](const auto& entry) { return now - entry.second <= kLoadInterval; };
+  return std::ranges::count_if(request_times_, is_recent) > kMaxRequesterCount;
+}
+
+void thin_offers(std::vector<Offer>& offers, uint32_t member_count, const OfferBuyer& buyer, TimePoint now) {
+  if (member_count < kMinHerdingMemberCount) return;
+  uint64_t idle_pages = 0;
+  for (const Offer& offer : offers) idle_pages += offer.supply.idle_pages;
+  // A buyer that can afford no offer is never refused, but would compete for the next idle pages.
+  if (!buyer.was_refused && idle_pages >= kScarceIdleSizes * buyer.size_pages) return;
+
+  // Below 1 for as many servers as the lender can supply with their longest lead.
+  const auto draw_rank = [&, interval_index = now.time_since_epoch() / kLoadInterval](const Offer& offer) {
+    const double buyer_count = offer.supply.idle_pages / (buyer.size_pages * kBatchSizeShare * kMaxLeadTimes);
+    return std::ldexp(hash_integer(offer.lender + interval_index, buyer.seed), -64) * member_count /
+           std::max(1.0, buyer_count);
+  };
+  // While the offers could double the buyer's memory, one stays, so that it takes no live pages instead.
+  double max_rank = 1;
+  if (idle_pages >= buyer.size_pages) {
+    double min_rank = member_count;
+    for (const Offer& offer : offers) {
+      if (offer.supply.idle_pages > 0) min_rank = std::min(min_rank, draw_rank(offer));
+    }
+    max_rank = std::max(max_rank, min_rank);
+  }
+  std::erase_if(offers, [&](const Offer& offer) {
+    return now - offer.time >= kLeadTime && draw_rank(offer) > (offer.supply.idle_pages > 0 ? max_rank : 1);
+  });
+}
+
+}  // namespace memtide

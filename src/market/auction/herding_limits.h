@@ -1,0 +1,34 @@
+// Gossip tells every server about the same last offers. These two rules keep the requests at one lender from
+// growing with the fleet. Not thread-safe.
+#pragma once
+
+#include <cstdint>
+#include <map>
+#include <vector>
+
+#include "cluster/core/policy.h"
+
+namespace memtide {
+
+// A lender that many tenants are asking withdraws its offer, which sends them elsewhere before it has to
+// refuse them.
+class LenderLoad {
+ public:
+  void record_request(LeaseId lease, TimePoint now);
+  bool is_overloaded(TimePoint now) const;
+
+ private:
+  std::map<LeaseId, TimePoint> request_times_;  // The last one of each recent requester.
+};
+
+struct OfferBuyer {
+  uint64_t seed = 0;  // Differs between all tenants of the fleet.
+  uint32_t size_pages = 0;
+  bool was_refused = false;  // By its last request.
+};
+
+// While buyers compete, erases a random part of the offers that have had time to spread, so that each is
+// pursued by as many servers as it can supply. The choice changes once a second.
+void thin_offers(std::vector<Offer>& offers, uint32_t member_count, const OfferBuyer& buyer, TimePoint now);
+
+}  // namespace memtide
