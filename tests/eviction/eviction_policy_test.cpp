@@ -73,24 +73,21 @@ TEST_F(EvictionPolicyTest, FallsBackToLruInTheEpochOfTheFirstMisses) {
 }
 
 TEST_F(EvictionPolicyTest, IsUsableFromManyThreads) {
-  std::atomic<bool> is_done = false;
   std::vector<std::jthread> readers;
   for (int64_t index = 1; index <= 2; ++index) {
     readers.emplace_back([&, index] {
-      for (int64_t step = 0; !is_done; ++step) {
+      for (int64_t step = 0; step < 20'000; ++step) {
         const int64_t key = (index << 40) + (step % 100);
         send_event(key, Kind::kHit, kReadOften);
         const int offset = policy_.get_lifetime_offset(kWritten, kItemBytes, hash_integer(key, 0));
         EXPECT_TRUE(offset >= -EvictionPolicy::kMaxHorizon && offset <= 0) << offset;
         EXPECT_FALSE(policy_.should_renew(kOverwritten, kItemBytes, hash_integer(key, 0)));
-        std::this_thread::yield();
       }
     });
   }
   run_epochs(2 * kLruLifetime);
   policy_.clear();
   run_epochs(2 * kLruLifetime);
-  is_done = true;
 }
 
 }  // namespace

@@ -97,6 +97,10 @@ INSTANTIATE_TEST_SUITE_P(
         TestCase{"WritesThatAreReadOnce",
                  1.05,
                  {"rate = 7000, pattern = 'session', read_delay = '0.9s', on_miss = 'nothing'"}},
+        TestCase{"SessionsOfVariedSizes",
+                 1.05,
+                 {"rate = 2000, pattern = 'session', read_delay = '0.6s', read_share = 0.3, reads = 2, "
+                  "on_miss = 'nothing', value_size = '1500B', value_sigma = 1"}},
         TestCase{"SessionsAmongZipfReads",
                  1.05,
                  {"rate = 2000, pattern = 'session', read_delay = '0.6s', on_miss = 'nothing'", kZipf}},

@@ -44,22 +44,25 @@ double get_mean_item_bytes(const ReuseHistogram& histogram) {
 
 // Too few reads at a great age would end the lifetime of items that cost almost nothing. So a bin beyond
 // `lru_lifetime` that falls short of the trend is pulled towards it, and the trend continues for one doubling
-// of the age beyond the last sample. The trend is a read rate that is inversely proportional to age.
+// of the age beyond the last sample. The trend is a read rate that is inversely proportional to age. It
+// weighs no more than the reads beyond `lru_lifetime` that it continues, so it cannot invent a reason to
+// leave LRU.
 ReuseHistogram extrapolate_reads(ReuseHistogram histogram, int lru_lifetime) {
   double read_rate = 0;
+  double late_read_count = 0;
   int empty_count = 0;
-  for (int age_bin = 0; age_bin < kAgeBinCount; ++age_bin) {
-    AgeBin bin = histogram[age_bin];
-    const int age = get_first_age(age_bin);
-    if (age >= lru_lifetime && bin.exposure_count == 0 && ++empty_count > kAgeBinsPerDoubling) break;
-    if (age > 0 && bin.read_count <= read_rate * bin.exposure_count) {
-      const double trend_rate = std::max(kMinPrice, read_rate * age / get_first_age(age_bin + 1));
-      bin.exposure_count += static_cast<float>(kTrendReadCount / trend_rate);
-      bin.read_count += kTrendReadCount;
-      bin.end_count += kTrendReadCount;
+  for (int age_bin = get_age_bin(lru_lifetime - 1) + 1; age_bin < kAgeBinCount; ++age_bin) {
+    AgeBin& bin = histogram[age_bin];
+    if (bin.exposure_count == 0 && ++empty_count > kAgeBinsPerDoubling) break;
+    const double age_ratio = static_cast<double>(get_first_age(age_bin)) / get_first_age(age_bin + 1);
+    const auto trend_count = static_cast<float>(std::min(kTrendReadCount, late_read_count));
+    late_read_count = (late_read_count * age_ratio) + bin.read_count;
+    if (trend_count > 0 && bin.read_count <= read_rate * bin.exposure_count) {
+      bin.exposure_count += static_cast<float>(trend_count / (read_rate * age_ratio));
+      bin.read_count += trend_count;
+      bin.end_count += trend_count;
     }
     read_rate = bin.read_count / std::max(bin.exposure_count, kMinExposureCount);
-    if (age >= lru_lifetime) histogram[age_bin] = bin;
   }
   return histogram;
 }
