@@ -17,7 +17,14 @@ constexpr uint64_t kMaxFileBytes = 256 * kMiB;
 
 Result<> StateFile::parse_document(std::string_view text, const Reader& read) const {
   try {
-    const json document = json::parse(text);
+    // Converting a large floating-point number to an integer would be undefined.
+    bool has_float = false;
+    const json document =
+        json::parse(text, [&](int /*depth*/, json::parse_event_t /*event*/, const json& value) {
+          has_float |= value.is_number_float();
+          return true;
+        });
+    if (has_float) return make_error("it is malformed: a number is not an integer");
     if (const int file_version = document.at("version"); file_version != version)
       return make_error("it has version {}, and this program reads version {}", file_version, version);
     if (const std::string file_node = document.at("node"); file_node != node)

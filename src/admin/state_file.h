@@ -1,4 +1,5 @@
-// A JSON file that a server keeps across restarts. It names its server and the version of its format.
+// A JSON file that a server keeps across restarts. It names its server and the version of its format. All of
+// its numbers are integers.
 #pragma once
 
 #include <filesystem>

@@ -4,6 +4,7 @@
 // that the tracker has received, which reaches the code behind the checks of identity and sequence.
 #include <fuzzer/FuzzedDataProvider.h>
 
+#include "cluster/lease/lease_timing.h"
 #include "tools/sim/faults/fleet.h"
 #include "tools/sim/faults/random_policy.h"
 #include "tools/sim/faults/violation.h"
@@ -83,7 +84,7 @@ void run_input(FuzzedDataProvider& input) {
   }
   // Whatever the peer has sent, all pages come back once it is silent.
   process.set_paused(true);
-  fleet.get_events().run_for(7s);
+  fleet.get_events().run_for(get_lease_validity(TrackerOptions().lease_term) + 1ms);
   process.set_paused(false);
   require_condition(get_lent_pages() == 0, "{} pages are still lent", get_lent_pages());
 }
