@@ -100,6 +100,11 @@ void add_shard(json& total, const RunningServer& server, const json& shard) {
     total[key] = total.value(key, 0.0) + shard.value(key, 0.0);
   for (const char* key : {"marginal_utility", "reserved_seconds"})
     total[key] = std::max(total.value(key, 0.0), shard.value(key, 0.0));
+  for (const char* key : {"live_bytes", "compression_saved_bytes"})
+    total[key] = total.value(key, uint64_t{0}) + shard.value(key, uint64_t{0});
+  total["compression_ratio"] = CacheUsage{.live_bytes = total["live_bytes"],
+                                          .compression_saved_bytes = total["compression_saved_bytes"]}
+                                   .get_compression_ratio();
   const double gets = total["gets_per_second"];
   total["hit_ratio"] = gets > 0 ? json(1 - total["misses_per_second"].get<double>() / gets) : json();
 }

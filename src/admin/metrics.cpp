@@ -147,6 +147,15 @@ void add_cache_metrics(MetricSet& metrics, const std::string& tenant, const Cach
                     labels);
   metrics.add_gauge("tenant_live_bytes", "Bytes of items in both tiers.",
                     static_cast<double>(cache.usage.live_bytes), labels);
+  metrics.add_gauge("tenant_compression_ratio",
+                    "Size of the items without compression, over their stored size.",
+                    cache.usage.get_compression_ratio(), labels);
+  metrics.add_gauge("tenant_compression_saved_bytes", "Bytes that compression saves in both tiers.",
+                    static_cast<double>(cache.usage.compression_saved_bytes), labels);
+  metrics.add_gauge("tenant_dictionary_bytes", "Memory of the compression dictionaries.",
+                    static_cast<double>(cache.usage.dictionary_bytes), labels);
+  metrics.add_gauge("tenant_dictionaries", "Compression dictionaries in use.", cache.usage.dictionary_count,
+                    labels);
   metrics.add_gauge("tenant_connections", "Open client connections.",
                     static_cast<double>(cache.connection_count), labels);
   for (const auto& counter : kCacheCounters)

@@ -22,7 +22,9 @@ json to_array(const Range& values, Converter convert) {
   return array;
 }
 
-json describe_tenant(const TenantSnapshot& tenant, const History& history) {
+json describe_tenant(const TenantSnapshot& tenant, const ServerSnapshot& snapshot, const History& history) {
+  const auto cache = snapshot.caches.find(tenant.settings.name);
+  const CacheUsage usage = cache != snapshot.caches.end() ? cache->second.usage : CacheUsage{};
   const TenantRates rates = history.get_recent_rates(tenant.settings.name);
   const TenantSample latest = history.get_latest_sample(tenant.settings.name);
   return {{"name", tenant.settings.name},
@@ -36,6 +38,9 @@ json describe_tenant(const TenantSnapshot& tenant, const History& history) {
           {"borrowed_pages", count_borrowed_pages(tenant)},
           {"reserved_pages", tenant.reserved_pages},
           {"reserved_seconds", round_estimate(to_seconds(tenant.reservation_remaining))},
+          {"live_bytes", usage.live_bytes},
+          {"compression_ratio", round_estimate(usage.get_compression_ratio())},
+          {"compression_saved_bytes", usage.compression_saved_bytes},
           {"marginal_utility", tenant.prices.gain},
           {"marginal_loss", tenant.prices.loss},
           {"hit_ratio", rates.gets > 0 ? json(round_estimate(1 - rates.misses / rates.gets)) : json()},
@@ -106,8 +111,8 @@ std::string format_status(const ServerSnapshot& snapshot, const Config& config, 
       {"drain_initial_pages", status.drain_initial_pages},
       {"reloading", status.is_reloading},
       {"last_reload_failed", snapshot.last_reload_failed},
-      {"tenants",
-       to_array(status.tenants, [&](const auto& tenant) { return describe_tenant(tenant, history); })},
+      {"tenants", to_array(status.tenants,
+                           [&](const auto& tenant) { return describe_tenant(tenant, snapshot, history); })},
       {"lent", to_array(status.lent, describe_lease)},
       {"borrowed", to_array(status.borrowed, describe_lease)},
   });

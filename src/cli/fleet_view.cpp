@@ -51,6 +51,7 @@ std::string format_summary(const FleetStatus& fleet) {
     totals["idle"] += get_bytes(server, "idle_pages");
     totals["remote"] += get_bytes(server, "lent_pages");
     totals["borrowed"] += sum_field(server, "tenants", "borrowed_pages") * server.value("page_bytes", 0.0);
+    totals["saved"] += sum_field(server, "tenants", "compression_saved_bytes");
     for (const char* name : {"gets", "misses", "misses_avoided"})
       totals[name] += sum_field(server, "tenants", std::string(name) + "_per_second");
   }
@@ -59,11 +60,12 @@ std::string format_summary(const FleetStatus& fleet) {
   };
   return fmt::format(
       "Fleet:    {} servers, {} unreachable, {}{} tenants\n"
-      "Memory:   {} in all, {} idle, {} borrowed, {} of it between servers\n"
+      "Memory:   {} in all, {} idle, {} borrowed, {} of it between servers{}\n"
       "Traffic:  {} gets/s, hit ratio {}, {} misses/s, an estimated {} misses/s avoided{}\n",
       fleet.servers.size() + fleet.unreachable.size() + fleet.stopped.size(), fleet.unreachable.size(),
       fleet.stopped.empty() ? "" : fmt::format("{} stopped, ", fleet.stopped.size()), tenant_names.size(),
       format_total("pool"), format_total("idle"), format_total("borrowed"), format_total("remote"),
+      totals["saved"] > 0 ? fmt::format(", {} saved by compression", format_total("saved")) : "",
       format_count(totals["gets"]), format_hit_ratio(totals["gets"], totals["misses"]),
       format_count(totals["misses"]), format_count(totals["misses_avoided"]),
       fleet.unreachable.empty() ? "" : ", without the unreachable servers");

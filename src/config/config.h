@@ -80,6 +80,8 @@ struct TenantConfig {
   std::vector<Credential> credentials;  // From password_file. Empty requires no authentication.
   uint64_t max_value_bytes = kMiB;      // At most half of size_bytes.
   Duration miss_wait{};
+  bool compresses_values = true;
+  uint64_t max_training_bytes = 64 * kMiB;  // No key: fit_to_memory lowers it.
   std::optional<Duration> idle_timeout;
   uint32_t max_connections = 16384;
   uint64_t max_buffered_bytes = 64 * kMiB;  // Over all of the tenant's connections.
@@ -124,5 +126,7 @@ std::filesystem::path get_state_path(const Config& config, const std::filesystem
 
 // Accepts "fleet", "local" and "off" in any letter case.
 Result<TradingMode> parse_trading_mode(const std::string& text);
+// True for "auto", false for "off".
+Result<bool> parse_compression(const std::string& text);
 
 }  // namespace memtide

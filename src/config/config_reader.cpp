@@ -142,9 +142,10 @@ class ConfigReader {
   }
 
   void read_tenant(const toml::table& table) {
-    TableReader reader(file_, table, "[[tenant]]",
-                       {"name", "listen", "size", "floor", "weight", "max_remote", "allow", "password_file",
-                        "max_connections", "max_buffered", "max_value_size", "idle_timeout", "miss_wait"});
+    TableReader reader(
+        file_, table, "[[tenant]]",
+        {"name", "listen", "size", "floor", "weight", "max_remote", "allow", "password_file",
+         "max_connections", "max_buffered", "max_value_size", "idle_timeout", "miss_wait", "compression"});
     reader.require_keys({"name", "listen", "size"});
     TenantConfig& tenant = config_.tenants.emplace_back();
     reader.read_value("name", tenant.name, parse_name);
@@ -160,6 +161,7 @@ class ConfigReader {
     reader.read_value("max_buffered", tenant.max_buffered_bytes, restrict_range(parse_size, "4MiB", "1TiB"));
     reader.read_value("miss_wait", tenant.miss_wait, restrict_range(parse_duration, "0", "10s"));
     reader.read_value("idle_timeout", tenant.idle_timeout, restrict_range(parse_duration, "1s", "30d"));
+    reader.read_value("compression", tenant.compresses_values, parse_compression);
     reader.read_list("allow", tenant.allow, parse_network);
     if (reader.has_key("allow") && tenant.allow.empty())
       reader.report_error("allow", "allow is empty: list at least one network");
@@ -252,6 +254,12 @@ Result<TradingMode> parse_trading_mode(const std::string& text) {
     if (absl::AsciiStrToLower(text) == to_string(mode)) return mode;
   }
   return make_error(R"(invalid mode "{}": expected "fleet", "local" or "off")", text);
+}
+
+Result<bool> parse_compression(const std::string& text) {
+  const std::string name = absl::AsciiStrToLower(text);
+  if (name == "auto" || name == "off") return name == "auto";
+  return make_error(R"(invalid compression "{}": expected "auto" or "off")", text);
 }
 
 Result<Config> parse_config(std::string_view text, const std::filesystem::path& path) {

@@ -70,6 +70,7 @@ toml::table to_table(const TenantConfig& tenant) {
                     {"weight", tenant.weight},
                     {"max_value_size", format_exact_size(tenant.max_value_bytes)},
                     {"miss_wait", format_exact_duration(tenant.miss_wait)},
+                    {"compression", tenant.compresses_values ? "auto" : "off"},
                     {"max_connections", tenant.max_connections},
                     {"max_buffered", format_exact_size(tenant.max_buffered_bytes)}};
   if (tenant.max_remote_bytes) table.insert("max_remote", format_exact_size(*tenant.max_remote_bytes));

@@ -114,6 +114,10 @@ Result<Config> fit_to_memory(Config config, const MemoryLimits& limits) {
   }
   const uint64_t spare_bytes = available_bytes - pool_bytes - overhead_bytes;
   const uint64_t optional_bytes = sum_buffer_bytes(config) - min_buffer_bytes;
+  // One tenant at a time trains a dictionary. A tenth of the overhead is for that.
+  const uint64_t training_bytes = subtract_saturating(spare_bytes, optional_bytes) + (overhead_bytes / 10);
+  for (TenantConfig& tenant : config.tenants)
+    tenant.max_training_bytes = std::min(tenant.max_training_bytes, training_bytes);
   if (optional_bytes <= spare_bytes) return config;
   const double share = static_cast<double>(spare_bytes) / static_cast<double>(optional_bytes);
   for (TenantConfig& tenant : config.tenants) {

@@ -35,6 +35,8 @@ class StatisticsCollector {
     add_statistic("memtide_version", MEMTIDE_VERSION);
     add_statistic("memtide_local_bytes", to_bytes(usage_.local_pages));
     add_statistic("memtide_remote_bytes", to_bytes(usage_.remote_pages));
+    add_statistic("memtide_compression_saved_bytes", usage_.compression_saved_bytes);
+    add_statistic("memtide_dictionary_bytes", usage_.dictionary_bytes);
     add_counter("memtide_remote_hits", Counter::kRemoteHits);
     add_counter("memtide_demoted_bytes", Counter::kDemotedBytes);
     add_counter("memtide_remote_read_failures", Counter::kRemoteReadFailures);

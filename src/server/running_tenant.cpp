@@ -52,6 +52,8 @@ RunningTenant::~RunningTenant() {
 void RunningTenant::apply_endpoint_config(const TenantConfig& config) {
   estimator_.set_tenant_bytes(config.size_bytes);
   cache_->set_max_value_bytes(config.max_value_bytes);
+  cache_->set_compression_enabled(config.compresses_values);
+  cache_->set_max_training_bytes(config.max_training_bytes);
   if (!endpoint_) {
     endpoint_ = resources_.frontend.open_endpoint(config, cache_);
   } else if (config != endpoint_config_) {

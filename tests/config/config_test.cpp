@@ -194,6 +194,8 @@ TEST_F(ConfigTest, BuffersShrinkToTheMemoryThatRemains) {
   const Config fitted = fit_to_memory(config, {.cgroup_bytes = (500 + 34 + 48) * kMiB}).value();
   EXPECT_EQ(fitted.tenants[0].max_buffered_bytes, 34 * kMiB);
   EXPECT_EQ(fitted.tenants[1].max_buffered_bytes, 14 * kMiB);
+  EXPECT_LT(fitted.tenants[0].max_training_bytes, 5 * kMiB);
+  EXPECT_EQ(fit_to_memory(config, {.cgroup_bytes = kGiB}).value().tenants[0].max_training_bytes, 64 * kMiB);
 }
 
 TEST_F(ConfigTest, TheLowestCgroupMemoryLimitApplies) {

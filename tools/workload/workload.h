@@ -114,6 +114,7 @@ struct Workload {
   uint32_t server_count = 0;
   uint32_t page_bytes = kMiB;
   uint32_t worker_threads = 1;
+  bool compresses_values = true;
   Duration injected_latency{};
   Duration idle_age = kDefaultIdleAge;
   bool is_concurrent = false;

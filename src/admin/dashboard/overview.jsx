@@ -64,6 +64,7 @@ export function Totals({fleet: {servers, tenants, unreachable, stopped}}) {
     ['Misses/s', formatCount(misses), omission],
     ['Misses avoided/s (est.)', formatCount(sumField(tenants, 'misses_avoided_per_second'))],
     ['Borrowed memory', formatSize(sumField(tenants, 'borrowed_bytes'))],
+    ['Saved by compression', formatSize(sumField(tenants, 'compression_saved_bytes'))],
     ['Idle memory', formatSize(sumField(servers, 'idle_bytes'))],
   ];
   return <dl id="totals">{totals.map(([title, value, note]) => <div><dt>{title}</dt><dd>{value}<small>{note}</small></dd></div>)}</dl>;

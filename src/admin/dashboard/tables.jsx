@@ -39,6 +39,8 @@ export function TenantTable(props) {
     {title: 'Local', key: 'local_bytes', format: formatSize},
     {title: 'Lent', key: 'lent_bytes', format: formatOptionalSize},
     {title: 'Borrowed', key: 'borrowed_bytes', format: formatOptionalSize},
+    {title: 'Compression', key: 'compression_ratio', format: (ratio) => `${ratio.toFixed(1)}×`,
+      help: 'Size of the items without compression, over their stored size'},
     {title: 'Reserved', key: 'reserved_bytes', format: formatSize,
       render: (tenant) => (tenant.reserved_bytes ? `${formatSize(tenant.reserved_bytes)} for ${formatDuration(tenant.reserved_seconds)}` : NO_VALUE)},
     {title: 'Utility', key: 'marginal_utility', format: formatCount, help: 'Weighted hits per second from one more page'},

@@ -20,7 +20,8 @@ class ComparisonRun {
                 .phases = {workload.phases.size(), std::vector<MissCounts>(tenant_.sources.size())}},
         memory_bytes_(result_.local_bytes + result_.remote_bytes),
         format_(0, tenant_.key_bytes, tenant_.seed),
-        cache_(workload.page_bytes, result_.local_bytes, result_.remote_bytes, tenant_.seed),
+        cache_(workload.page_bytes, result_.local_bytes, result_.remote_bytes, tenant_.seed,
+               workload.compresses_values),
         small_lru_(tenant_, static_cast<uint64_t>(kSmallLruShare * memory_bytes_),
                    bench::kMemcachedItemOverheadBytes),
         equal_lru_(tenant_, memory_bytes_, bench::kMemcachedItemOverheadBytes) {}

@@ -21,7 +21,8 @@ struct CacheWork {
 
 class SimulatedCache {
  public:
-  SimulatedCache(uint32_t page_bytes, uint64_t local_bytes, uint64_t remote_bytes, uint64_t seed);
+  SimulatedCache(uint32_t page_bytes, uint64_t local_bytes, uint64_t remote_bytes, uint64_t seed,
+                 bool compresses_values);
 
   // `seconds` counts from construction, and never decreases.
   void advance_time(double seconds);
