@@ -22,6 +22,18 @@ TEST(ValueFrameTest, RestoresValuesAroundEveryBoundaryOfTheFormat) {
   }
 }
 
+TEST(ValueFrameTest, TheWorkspaceSufficesForTheLargestDictionaryAndValue) {
+  const std::string content = make_random_bytes(1, 514 * kKiB);
+  const EncodingDictionary encoder(content, kGiB);
+  const std::string value = content.substr(content.size() - kMaxDictionaryValueBytes);
+  const std::string stored(encode_frame(value, 1, &encoder).value());
+  EXPECT_LT(stored.size(), 1000);
+  const DecodingDictionary decoder(content);
+  std::string decoded(value.size(), '\0');
+  EXPECT_TRUE(decode_frame(parse_frame(stored).value(), &decoder, decoded.data()));
+  EXPECT_EQ(decoded, value);
+}
+
 TEST(ValueFrameTest, LeavesIncompressibleValuesAlone) {
   EXPECT_FALSE(encode_frame(make_random_bytes(1, 100), 0, nullptr));
   EXPECT_FALSE(encode_frame(make_random_bytes(1, kMaxCompressibleBytes), 0, nullptr));

@@ -206,10 +206,14 @@ std::string finalize_dictionary(std::string_view content, std::span<const std::s
     bytes.insert(bytes.end(), samples[index].begin(), samples[index].end());
     sizes.push_back(samples[index].size());
   }
+  // The values' own level gains 1%, but for this size zstd allocates 7 MiB, which malloc keeps. That pays
+  // only for the large tenants, whose samples are large.
+  const bool saves_memory = content.size() > 120 * kKiB && total_bytes < 24 * kMiB;
+  const int level = saves_memory ? kFastCompressionLevel : kDictionaryCompressionLevel;
   std::string dictionary(content.size() + kMaxEntropyTableBytes, '\0');
-  const size_t length = ZDICT_finalizeDictionary(dictionary.data(), dictionary.size(), content.data(),
-                                                 content.size(), bytes.data(), sizes.data(), sizes.size(),
-                                                 {.compressionLevel = kDictionaryCompressionLevel});
+  const size_t length =
+      ZDICT_finalizeDictionary(dictionary.data(), dictionary.size(), content.data(), content.size(),
+                               bytes.data(), sizes.data(), sizes.size(), {.compressionLevel = level});
   dictionary.resize(ZDICT_isError(length) != 0 ? 0 : length);
   return dictionary;
 }

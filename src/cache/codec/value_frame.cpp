@@ -1,4 +1,4 @@
-#define ZSTD_STATIC_LINKING_ONLY  // The stable API cannot size a dictionary's tables.
+#define ZSTD_STATIC_LINKING_ONLY  // The stable API cannot size tables and workspaces.
 #include "cache/codec/value_frame.h"
 
 #include <algorithm>
@@ -9,10 +9,12 @@
 #include <stdexcept>
 #include <string>
 
+#include "base/mapped_region.h"
+
 namespace memtide {
 namespace {
 
-constexpr int kFastCompressionLevel = 3;
+constexpr size_t kWorkspaceBytes = 3 * kMiB;  // Resident as far as it is used.
 constexpr size_t kBytesPerTableEntry = 6;
 constexpr unsigned kMinHashLog = 12;
 constexpr size_t kMaxVarintBytes = 4;
@@ -23,17 +25,20 @@ constexpr size_t kBlockHeaderBytes = 3;
 constexpr int kBlockSizeShift = 3;
 constexpr uint32_t kLastCompressedBlock = 0b101;
 
-// Each thread's contexts serve all tenants.
+// Each thread's contexts serve all tenants. This one has a fixed workspace: zstd would otherwise reallocate
+// it as the values' sizes vary, which fragments the heap by megabytes.
 ZSTD_CCtx* get_compression_context() {
-  static thread_local const std::unique_ptr<ZSTD_CCtx, decltype(&ZSTD_freeCCtx)> context = [] {
-    ZSTD_CCtx* created = ZSTD_createCCtx();
-    if (created == nullptr) throw std::bad_alloc();
+  static thread_local const MappedRegion workspace(kWorkspaceBytes);
+  static thread_local ZSTD_CCtx* const context = [] {
+    ZSTD_CCtx* created = ZSTD_initStaticCCtx(workspace.data(), workspace.size());
     ZSTD_CCtx_setParameter(created, ZSTD_c_compressionLevel, kFastCompressionLevel);
     ZSTD_CCtx_setParameter(created, ZSTD_c_contentSizeFlag, 0);
     ZSTD_CCtx_setParameter(created, ZSTD_c_dictIDFlag, 0);
-    return std::unique_ptr<ZSTD_CCtx, decltype(&ZSTD_freeCCtx)>(created, &ZSTD_freeCCtx);
+    // The default copies the dictionary's tables for each value above 32 KiB.
+    ZSTD_CCtx_setParameter(created, ZSTD_c_forceAttachDict, ZSTD_dictForceAttach);
+    return created;
   }();
-  return context.get();
+  return context;
 }
 
 ZSTD_DCtx* get_decompression_context() {

@@ -31,6 +31,7 @@ inline constexpr uint32_t kMaxCompressibleBytes = 256 * kKiB;
 // Every value that incr accepts is shorter.
 inline constexpr uint32_t kMinCompressibleBytes = 32;
 inline constexpr int kDictionaryCompressionLevel = 6;
+inline constexpr int kFastCompressionLevel = 3;
 
 // A trained zstd dictionary, prepared for one direction. Throws std::runtime_error if zstd rejects it.
 class EncodingDictionary {
