@@ -1,12 +1,123 @@
 # Eviction policy
 
+Problem: the policy of 0.1.0 (at the end of this file) had a rule for each benchmark, and lost badly beside them. It measured
+only resident items, so a class that it evicted early was never seen to be read: values that were written once and read once
+missed 98% for good, where LRU missed none. Of 291 generated workloads, 42 missed more than 1.05 times LRU at 90% of the memory
+plus 0.2 points, and 19 more than 1.15 times plus 1 point.
+
+Conclusion: give each class and size a lifetime, chosen by hits per byte and epoch from a sample that follows evicted keys too.
+Start at LRU's lifetime, leave it only on significant evidence, and return to it when a simulated LRU does better. It has 12
+tuning constants (`parameters.h`), none in seconds.
+
+On 997 fresh seeds (`memtide-sim search --first-seed 1000000 --seeds 1000 --max-size 6GiB`, run once; three larger tenants were skipped), 996 are
+within the first bound and all within the second. The geometric mean is 0.90 of LRU's misses at equal memory (0.1.0: 1.05), and 0.98 in the first turnover
+after a change (1.12), where five of 505 exceed the second bound. In 16 runs of the three traces, the misses range from 5% fewer than under 0.1.0 to
+1.4% more (Twitter with borrowed pages, whose items now have a tag).
+
+## Method
+
+All figures are simulated. *The model* is the policy on an ideal mechanism: exact deadline order, no segments and no overhead.
+*The cache* is the production code on an in-memory network. Both replayed 26 synthetic workloads at 16 MiB and the three traces at
+seven sizes, and the figures are misses divided by those of an exact LRU with the same bytes an item. The model also ran seeds 1 to
+1,000 of `memtide-sim search` with 95% of the memory. Only those seeds were used for tuning. Two runs of one workload with other
+hash seeds differ by about 0.01, and loops and changes by up to 0.1.
+
+| Workload | 0.1.0 | Miniature simulations, model | Lifetimes, model | Lifetimes, cache | Three quarters remote |
+| --- | --- | --- | --- | --- | --- |
+| Zipf 0.7 | 0.89 | 0.88 | 0.86 | 0.87 | 0.88 |
+| Zipf 0.8, 63% fits, from empty (as in the demo) | 0.99 | 0.96 | 0.94 | 0.98 | 1.00 |
+| Uniform | 1.03 | 1.00 | 1.00 | 1.07 | 1.11 |
+| Sizes of 50 B to 1.6 KB | 0.65 | 0.76 | 0.63 | 0.63 | 0.65 |
+| Sizes of 20 B and 7 KB | 0.28 | 0.72 | 0.34 | 0.32 | 0.33 |
+| Log-normal sizes, sigma 2 | 0.36 | 0.67 | 0.37 | 0.35 | 0.35 |
+| Zipf beside a scan | 0.55 | 0.53 | 0.47 | 0.44 | 0.45 |
+| Large items beside a scan of small ones | 1.64 | 0.98 | 0.02 | 0.01 | 0.01 |
+| Loop, 80% fits | 0.25 | 0.24 | 0.21 | 0.26 | 0.31 |
+| Loop, 50% fits | 0.58 | 0.61 | 0.55 | 0.56 | 0.65 |
+| Loop, then Zipf | 1.17 | 1.68 | 1.04 | 1.13 | 1.21 |
+| New hot set | 1.01 | 1.46 | 1.10 | 1.07 | 1.06 |
+| 50% writes | 1.01 | 0.93 | 0.88 | 0.98 | 1.04 |
+| Written once, read once | 7.98 | 1.03 | 1.00 | 1.00 | 1.01 |
+| Sessions among Zipf reads | 0.95 | 1.00 | 0.80 | 0.81 | 0.82 |
+| Unread writes begin to be read | 1.33 | 1.00 | 0.54 | 0.66 | 0.97 |
+| Twitter, 8 MiB | 0.86 | 0.90 | 0.85 | 0.84 | 0.86 |
+| E-commerce, 32 MiB | 0.91 | 0.87 | 0.87 | 0.89 | 0.88 |
+| Geometric mean of all 33 | 0.89 | 0.87 | 0.67 | 0.68 | 0.70 |
+| Seeds over the first and the second bound | | 6, 2 | 1, 0 | | |
+
+**Miniature simulations lost.** Seven sampled caches of 1,000 items ran fixed policies (LRU, probation, by size, two mixtures and two
+shares of a loop), and the one with the fewest recent misses decided. That is as good on Zipf and loops. But a fixed list cannot give
+each class and size its own lifetime, and an average over a turnover keeps a stale winner after a change. It had neither renewal nor a
+regret test, which would narrow the gap, and it needs seven tables. It was a throwaway prototype.
+
+## What each rule gains by itself
+
+In the cache, with two seeds. The last column is from the model, before the trend was added.
+
+| Without | Zipf 0.7 | 20 B and 7 KB | Loop, 50% | New hot set | Loop, then Zipf | Writes begin to be read | Twitter | E-commerce | Seeds over the bounds |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| Nothing | 0.87 | 0.32 | 0.62 | 1.10 | 1.14 | 0.55 | 0.84 | 0.88 | 1, 0 |
+| The policy (LRU in the log) | 1.01 | 1.00 | 1.00 | 1.00 | 1.06 | 1.05 | 1.01 | 1.01 | 0, 0 |
+| The confidence bound | 0.87 | 0.32 | 0.62 | 1.10 | 1.12 | 0.64 | 0.85 | 0.88 | 10, 3 |
+| The regret test | 0.87 | 0.32 | 0.62 | 1.33 | 1.36 | 1.30 | 0.84 | 0.82 | 6, 2 |
+| Discounting evidence after regret | 0.87 | 0.32 | 0.62 | 1.08 | 1.14 | 0.70 | 0.84 | 0.88 | 1, 0 |
+| The trend at great ages | 0.87 | 0.35 | 0.62 | 1.09 | 1.14 | 0.63 | 0.87 | 0.88 | |
+| A price for each lane | 0.87 | 0.32 | 0.71 | 1.09 | 1.17 | 0.53 | 0.84 | 0.88 | |
+| The spread of long lifetimes | 0.87 | 0.32 | 0.66 | 1.08 | 1.10 | 0.55 | 0.84 | 0.87 | |
+| Evidence of four turnovers (one instead) | 0.87 | 0.31 | 0.68 | 1.11 | 1.11 | 0.52 | 0.85 | 0.88 | 1, 0 |
+
+In the model, lifetimes of at most 96 epochs gave 0.67 on the two sizes and 0.65 on log-normal ones, against 0.37 and 0.41 with
+renewal. The spread matters more there: 0.37 without it on the loop that fits to 80%, and 0.21 with it. A table of 30,000 entries instead
+of 3,500 gained 1% to 2% on Zipf and Twitter. A class for reads in the epoch of the write gained 1% on Twitter.
+
+## What was learned
+
+**Offsets are never positive.** An item is only seen when its segment is cleaned, so protection by a later deadline could not be
+withdrawn after a change. With the longest lifetime at offset 0, every stored deadline is at most LRU's, and a fallback is just a table of zeros.
+
+**Failed: offsets straight from the plan.** The horizon grows more slowly than the plan assumes, so short lifetimes fell below the
+cutoff and lasted no time at all: 1.25 on the e-commerce trace, and 1.00 with a limit on the growth. Subtracting the measured horizon instead
+gave 0.90, but never let it grow in a loop (0.83 and 1.00). Scaling all lifetimes with the horizon keeps both.
+
+**Failed: wide price ranges, and one price.** Lane prices of 0.63 to 1.6 times the mean cost Zipf 0.94 instead of 0.88. With one price,
+the classes of a loop are worth the same and took turns, each turn wasting half a lap (0.75 instead of 0.55).
+
+**Failed: credit for earlier gains.** Falling back only once the regret exceeds a quarter of the recent gain is the ski-rental rule. It took
+the bursty e-commerce trace from 0.93 to 0.84, and a new hot set from 1.10 to 1.26. A sale matters more. Erasing all evidence at a fallback cost that trace
+2% to 5% in the model, and under 1% in the cache. Longer fallbacks gained nothing below a whole turnover, which cost it 10%.
+
+**Failed twice: a prior along the ages.** Shrinking every old bin towards the trend erased the peak of a loop (1.00). Raising only the bins below it
+worked, but invented value for small sessions that are never read again, and paid with the lifetime of large ones: four of 982 seeds exceeded the first
+bound, with up to 0.9% misses where LRU had none. The trend now needs real reads beyond LRU's lifetime, and all four are within the bound.
+
+**The shadow LRU must hold what the cache holds.** Sized by pages, it included garbage, open segments and remote tags, and the policy fell
+back for losses that it had not caused. With live bytes, a loop went from 0.51 to 0.28; without tags, a remote one went from 0.50 to 0.31.
+
+**A fine timing wheel costs more than it gains.** Ten open segments of each kind wasted 4% of a 16 MiB tenant: the demo's traffic missed 1.02, and 0.98 with three.
+One gave 1.05 on drift and lost the loops. Choosing open segments by relative instead of absolute deadline gained nothing. Evicting early by an
+eighth of an item's own age, instead of a sixteenth of the horizon, took sessions from 0.84 to 0.81. Renewing only items older than 48 epochs lost
+the small ones whenever the horizon dipped (0.36 instead of 0.32). Solving only every fourth epoch cost a loop 0.1.
+
+## Cost
+
+The policy takes 130 to 150 KB in a 16 MiB tenant (0.9%), 240 KB at 32 MiB, and at most about 480 KB. On a loaded machine an epoch took 50 to 200
+microseconds, and 550 with 16 size bins and every class in use. A sampled event takes about 0.25. Repeated hits within an epoch send none.
+
+## What is left
+
+- Regret is a late signal: it appears only when evicted items are read again, about six epochs after a change. A new hot set therefore misses up to 10%
+  more than LRU while it loads, and 1% under the shift detector of 0.1.0. A test of observed against expected reads would be earlier, but fire on every burst.
+- A miss that no set follows also loses the key's later reads. The solver counts only the first, and only the regret test sees the rest.
+- Where no policy can gain, as on uniform keys, a 16 MiB tenant pays for 3% of free and open segments. Remote items add a 16-byte tag and up to an eighth of garbage.
+
+## The policy of 0.1.0
+
 Problem: the fewest database reads from a given memory, in a log whose only eviction step is "clean the oldest segment",
 with no list update on a hit, and the same quality when four fifths of the pages are remote.
 
 Method: the real cache on an in-memory network, with 64 KiB pages and 16 MiB (8 to 32 MiB for the traces), replaying 0.6
 to 5 million cache-aside requests. Each figure is misses divided by those of an ideal LRU cache with the same bytes an
 item and no page overhead. All memory is local unless stated. The policy was tuned on these workloads.
-`tests/cache/eviction_test.cpp` has smaller versions of six of them.
 
 | Policy | Zipf 0.7 | Zipf 0.99 | Varied sizes | Drift | Loop | Periodic shift | Carts | Twitter 8 MiB | Unread data, then Zipf | New hot set |
 | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
@@ -17,13 +128,13 @@ item and no page overhead. All memory is local unless stated. The policy was tun
 | 5. Sampled hit density, evicting 35% a pass | 0.90 | 0.88 | 0.59 | 1.08 | 0.29 | 1.17 | 1.73 | 0.86 | | |
 | 6. 5, with thresholds from the marginal density | 0.93 | 0.87 | 0.61 | 0.99 | 0.31 | 1.09 | 0.90 | 0.86 | 1.20 | 2.10 |
 | 7. 6, evicting whole classes | 0.92 | 0.90 | 0.61 | 0.99 | 0.31 | 1.01 | 0.83 | 0.87 | 1.00 | 2.20 |
-| 8. 7, with shift detection (chosen) | 0.91 | 0.89 | 0.60 | 0.99 | 0.30 | 1.00 | 0.95 | 0.87 | 1.00 | 1.02 |
+| 8. 7, with shift detection (in 0.1.0) | 0.91 | 0.89 | 0.60 | 0.99 | 0.30 | 1.00 | 0.95 | 0.87 | 1.00 | 1.02 |
 | 8, four fifths remote | 0.93 | 0.86 | 0.59 | 1.00 | 0.35 | 1.00 | 1.12 | 0.88 | 1.00 | 1.04 |
 
 Policy 3 is commit 779ecee; 1 and 2 are that commit with its admission rate fixed at 0 and 1. Bytes copied for each byte
 written fell from 1.9 (policy 3) to 0.8, and from 2.4 to 1.5 with remote pages.
 
-## What was learned
+### What was learned
 
 **S3-FIFO was the plan, and it is the wrong default for a sale.** A counter keeps an item for up to three passes after
 its last read, so wherever popularity moves, dead items hold the memory. Tuning admission did not help, since the loss
@@ -75,14 +186,14 @@ which evicts like LRU, and the sign of a loop vanished once most of it was cache
 | Before | 0.69, 0.37 | 0.76, 0.68 | 1.97, 1.48 | 1.06, 1.08 |
 | In a loop, admit 5% and evict at random | 0.29, 0.33 | 0.59, 0.64 | 1.98, 2.47 | 1.06, 1.77 |
 | In a loop, one hit rate for all classes | 0.35, 0.36 | 0.67, 0.66 | 1.48, 1.23 | 1.06, 1.51 |
-| Hold the loop state for 2 turnovers, ignore shifts, shorten probation (chosen) | 0.33, 0.31 | 0.64, 0.64 | 1.20, 1.07 | 1.04, 1.23 |
+| Hold the loop state for 2 turnovers, ignore shifts, shorten probation (in 0.1.0) | 0.33, 0.31 | 0.64, 0.64 | 1.20, 1.07 | 1.04, 1.23 |
 
 **A new borrower evicted the wrong unread items.** A donor that surged had 40 MiB of old unread items in its overflow
 queue, and rejected new unread ones at the end of probation, since no rate had been measured yet: 1.08 of LRU's misses.
 Evicting a probation surplus directly gave 1.16. Admitting all of it gave 1.00, but turned workloads with a permanent
 surplus into FIFO (a loop with 48% cached went from 0.58 to 0.72), so it lasts one turnover.
 
-## Sizes that differ a thousandfold
+### Sizes that differ a thousandfold
 
 A tenant with values of 100 B to 150 KB read its database 1.13 times as often without trading as memcached did, whose slab
 classes keep every small item. The workloads above vary in size by 30 times at most, so ten more were added: mixtures of
@@ -96,7 +207,7 @@ three quarters remote, as means of one or two seeds. Each row includes the chang
 | Failed: sample large items separately, and let the samples survive | 0.72, 0.75 | 0.65, 0.67 | 0.60, 0.55 | 0.67, 0.70 | 0.93, 0.93 | 1.15, 1.00 |
 | Sample only the large items that survive anyway; a weaker prior for unread items | 0.47, 0.75 | 0.49, 0.67 | 0.63, 0.55 | 0.50, 0.69 | 0.91, 0.91 | 1.00, 1.00 |
 | Judge the marginal item by the byte-weighted size | 0.41, 0.41 | 0.48, 0.50 | 0.50, 0.44 | 0.40, 0.36 | 0.71, 0.54 | 1.00, 1.00 |
-| The usual prior, and none for an unread item that escapes (chosen) | 0.38, 0.38 | 0.48, 0.46 | 0.50, 0.52 | 0.41, 0.35 | 0.73, 0.54 | 1.00, 1.01 |
+| The usual prior, and none for an unread item that escapes (in 0.1.0) | 0.38, 0.38 | 0.48, 0.46 | 0.50, 0.52 | 0.41, 0.35 | 0.73, 0.54 | 1.00, 1.01 |
 
 - Large items churn the log so fast that a small one is seldom read within a pass, and was then evicted as unread.
 - Large items were never sampled, and took the hit rates of small ones. Beside a scan of small items those were all zero.
@@ -110,7 +221,7 @@ three quarters remote, as means of one or two seeds. Each row includes the chang
 The 35 earlier workloads stayed within their noise, except Zipf with varied sizes (0.63 to 0.62). On real processes the
 tenant above went to 0.98 of memcached's reads, in one run.
 
-## Repeated sales
+### Repeated sales
 
 In a 25-minute run with a sale in every phase, resident memory and descriptors stayed flat, but one tenant missed 1.2 times as
 often as the optimum, and 1.47 times in a sale that directly followed another. Two sales in a row did not reproduce it. Each sale spends 0.6
@@ -122,13 +233,13 @@ local and remote, in the last five of ten sales:
 | Before | 1.10, 1.05 | 1.30, 1.53 | 0.99, 1.00 |
 | No budget | 1.05, 1.02 | 1.10, 1.06 | 1.07, 1.05 |
 | Refill 0.5 instead of 0.1 | 1.14, 1.02 | 1.12, 1.07 | 1.01, 1.03 |
-| Without tokens, shift if samples get under 20% of their reads (chosen) | 1.04, 1.03 | 1.09, 1.28 | 0.99, 1.00 |
+| Without tokens, shift if samples get under 20% of their reads (in 0.1.0) | 1.04, 1.03 | 1.09, 1.28 | 0.99, 1.00 |
 
 Loops no longer need the budget, but the real trace's bursts do. On real processes, ten sales of 8 s went from 1.05 to 1.02
 of the optimum's reads, in one run each. In a repeat of the long run, which also had later changes of the market, the
 tenant went from 1.24 to 1.12, and the sale that had 1.47 to 1.05.
 
-## Overwrites
+### Overwrites
 
 A new workload, `write_mostly` (90% sets, Zipf), captured 13% to 18% of the optimum's gain and read as much as pooled
 memcached. I blamed overhead pages and garbage, but pages of 256 KiB gave only 22%. In replays with nearly equal live bytes,
@@ -144,7 +255,7 @@ first and the last row:
 | Only if the item has any bit set | 1.16, 1.20 | 1.23, 1.23 | 1.17, 1.24 | 1.74, 1.63 | 0.90, 0.73 |
 | It sets a fifth bit in the index | 1.13, 1.23 | 1.21, 1.28 | 1.21, 1.26 | 1.71, 1.59 | 0.65, 0.66 |
 | Any overwrite sets a bit in the record, which probation clears | 1.14, 1.16 | 1.23, 1.24 | 1.21, 1.18 | 1.68, 1.60 | 0.65, 0.65 |
-| The bit survives probation, and ranks like a read until measured (chosen) | 1.12, 1.12 | 1.18, 1.20 | 1.13, 1.16 | 1.69, 1.58 | 0.67, 0.66 |
+| The bit survives probation, and ranks like a read until measured (in 0.1.0) | 1.12, 1.12 | 1.18, 1.20 | 1.13, 1.16 | 1.69, 1.58 | 0.67, 0.66 |
 
 - The first four variants missed overwrites of remote items by mistake, which hid their remote gain.
 - A fixed rule loses where values are precomputed for keys that nobody reads. A class of its own lets the sampler decide.
@@ -159,10 +270,10 @@ first and the last row:
 On real processes `write_mostly` went from 0.97-0.98 of static's reads to 0.88-0.92, in three runs each, and from 13-18% of the gain
 to 54-71%. It is now a tuning workload. `carts` did not change.
 
-## What is left
+### What it left
 
 A hot set that almost fits loses part of its memory to a scan, since the last queue must evict 30% of each pass and is fed
-at random: 1.5 of LRU's misses in `eviction_test`, and 2.3 before the changes above. A borrower that is full of small unread
+at random: 1.5 of LRU's misses in a test, and 2.3 before the changes above. A borrower that is full of small unread
 items takes a new set of large ones with 3 to 5 times LRU's misses, and once with over 18.
 
 A working set that is read once in more than about 1.5 turnovers, amid a scan, is mostly lost, as under LRU. Carts with
