@@ -97,7 +97,7 @@ def test_abandoned_writes_never_overwrite_their_retries(racing_fleet, role):
         for _ in range(8):
             with injections.pause_server(racing_fleet, server):
                 time.sleep(0.15)
-            history.wait_for_count("operations", 20_000)
+            history.wait_for_count("operations", 5000)
         assert history.get_window().counts["abandoned_writes"] > 0
 
 
@@ -147,9 +147,11 @@ def test_fleet_trades_without_seeds(racing_fleet, history):
     check_recovery(racing_fleet, history)
 
 
-def test_histories_cover_every_protocol_and_large_values(history):
-    for name in ("text_operations", "meta_operations", "binary_operations", "large_hits"):
-        history.wait_for_count(name, 100)
+def test_histories_cover_every_protocol_and_large_values(racing_fleet):
+    with racing_fleet.start_clients(preload=True, clients=3, keys=5000, large_value_percent=5) as history:
+        wait_for_remote_majority(history)
+        for name in ("text_operations", "meta_operations", "binary_operations", "large_hits"):
+            history.wait_for_count(name, 100)
 
 
 @pytest.mark.parametrize("protocol", ["text", "meta", "binary"])

@@ -42,7 +42,7 @@ void Client::run_until_stopped(const std::stop_token& stop_token) {
     scheduled_at = options_.rate > 0 ? scheduled_at + period : Clock::now();
     std::this_thread::sleep_until(scheduled_at);
     std::vector<Request> batch = workload_.make_batch();
-    if (run_batch(batch, scheduled_at, workload_.draw_abandon_timeout())) {
+    if (run_batch(batch, scheduled_at, workload_.draw_abandon_timeout(usual_latency_))) {
       std::vector<Request> retry = workload_.make_retry(batch);
       if (!retry.empty() && open_connection()) run_batch(retry, scheduled_at, std::nullopt);
     }
@@ -67,6 +67,7 @@ bool Client::run_batch(std::span<Request> batch, TimePoint scheduled_at,
     fill_key_and_value(request);
     record_invocation(request);
   }
+  const TimePoint sent_at = Clock::now();
   stream_->set_timeout(options_.reply_timeout);
   bool is_usable = stream_->send_bytes(protocol_.encode_batch(batch));
   const bool may_abandon = is_usable && abandon_timeout;
@@ -75,7 +76,10 @@ bool Client::run_batch(std::span<Request> batch, TimePoint scheduled_at,
   if (const std::string_view bytes = stream_->get_malformed_bytes(); !bytes.empty())
     reject_reply(batch.back(), bytes);
   const bool is_abandoned = !is_usable && may_abandon && stream_->has_timed_out();
-  if (!is_usable) {
+  if (is_usable) {
+    // Follows the median, which a stall does not move.
+    usual_latency_ += (Clock::now() - sent_at > usual_latency_ ? 1 : -1) * usual_latency_ / 16;
+  } else {
     report_.add_count(is_abandoned ? "abandoned_batches" : "failed_connections", 1);
     if (!is_abandoned && stream_->has_timed_out()) report_.add_count("reply_timeouts", 1);
     const Reply reply = is_abandoned && stream_->deliver_close() ? Reply::kAbandoned : Reply::kLost;

@@ -37,6 +37,7 @@ class Client final : private ReplyRecorder {
   Workload workload_;
   std::optional<ReplyStream> stream_;
   uint32_t connection_id_ = 0;
+  Duration usual_latency_ = std::chrono::milliseconds(1);  // Of a batch.
 };
 
 }  // namespace memtide::history

@@ -74,9 +74,10 @@ void add_options(CLI::App& app, Options& options) {
       ->check(CLI::NonNegativeNumber);
   app.add_flag("!--no-ttls", options.uses_ttls, "Send no positive TTL");
   app.add_flag("--lender-outages", options.allows_outages, "Accept the replies that a suspect lender causes");
-  add_duration_option(app, "--abandon-timeout", options.abandon_timeout,
-                      "Half of the batches time out within this time. Their client then closes the "
-                      "connection and retries on a new one. 0 abandons none");
+  add_duration_option(
+      app, "--abandon-timeout", options.abandon_timeout,
+      "Half of the batches time out within this time, or 6 usual latencies. Their client then closes the "
+      "connection and retries on a new one. 0 abandons none");
   add_duration_option(app, "--drift-interval", options.drift_interval,
                       "Values are compressible text, whose vocabulary changes at this interval. With 0 they "
                       "are incompressible");

@@ -18,6 +18,7 @@ constexpr uint32_t kFillerKeyCount = 256;
 // Of the batches, if any are abandoned.
 constexpr double kShortTimeoutPercent = 50;
 constexpr double kImmediateClosePercent = 0.2;
+constexpr int kLatenciesPerTimeout = 6;
 constexpr uint32_t kMaxDelta = 1'000'000;
 constexpr int kNumberShift = 8;  // Keeps numbers far from overflow.
 
@@ -50,11 +51,12 @@ std::vector<Request> Workload::make_batch() {
   return batch;
 }
 
-std::optional<Duration> Workload::draw_abandon_timeout() {
+std::optional<Duration> Workload::draw_abandon_timeout(Duration usual_latency) {
   if (options_.abandon_timeout == Duration::zero()) return std::nullopt;
   if (draw_percent(kImmediateClosePercent)) return Duration::zero();
   if (!draw_percent(kShortTimeoutPercent)) return std::nullopt;
-  return options_.abandon_timeout * (50 + draw_below(51)) / 100;
+  return std::max(options_.abandon_timeout, kLatenciesPerTimeout * usual_latency) * (50 + draw_below(51)) /
+         100;
 }
 
 std::vector<Request> Workload::make_retry(std::span<const Request> batch) {

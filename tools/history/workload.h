@@ -29,8 +29,9 @@ class Workload {
   Workload(const Options& options, TenantHistory& history, uint32_t client_index);
 
   std::vector<Request> make_batch();
-  // Returns the time after which the client abandons its next batch, if it does.
-  std::optional<Duration> draw_abandon_timeout();
+  // Returns the time after which the client abandons its next batch, if it does. It is well above
+  // `usual_latency`, so that a slow server still gets most of its work done.
+  std::optional<Duration> draw_abandon_timeout(Duration usual_latency);
   // Repeats or supersedes each unanswered write of an abandoned batch. The result can be empty.
   std::vector<Request> make_retry(std::span<const Request> batch);
   // In the cache-aside mix, the next batch sets the key.
