@@ -74,6 +74,27 @@ groups:
         annotations:
           summary: "{{ $labels.tenant }} received corrupt bytes from a lender, and answered with misses."
 
+      - alert: MemtideTenantFlushed
+        expr: increase(memtide_tenant_flushes_total[5m]) > 0
+        labels: {severity: info}
+        annotations:
+          summary: "A client has flushed {{ $labels.tenant }} on {{ $labels.instance }}."
+
+      - alert: MemtideRemoteItemsLost
+        expr: >-
+          sum without (cause) (increase(memtide_tenant_removed_items_total{cause=~"recalled|lender_lost"}[5m]))
+            > 0.1 * max_over_time(memtide_tenant_items[5m])
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.tenant }} has lost over 10% of its items to a recall or with a lender."
+
+      - alert: MemtideAuthenticationsFailing
+        expr: rate(memtide_tenant_authentication_failures_total[5m]) > 0
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "Clients of {{ $labels.tenant }} keep failing to authenticate."
+
       - alert: MemtideServerLeftDrained
         expr: memtide_draining == 1
         for: 6h

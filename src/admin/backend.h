@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "base/cache_statistics.h"
+#include "base/connection_counters.h"
 #include "base/result.h"
 #include "cluster/core/snapshots.h"
 #include "config/config.h"
@@ -17,7 +18,7 @@ namespace memtide {
 struct CacheSnapshot {
   CacheCounters counters;
   CacheUsage usage;
-  uint64_t connection_count = 0;
+  ConnectionCounters connections;
 };
 
 // A counter that /metrics exports as memtide_<name>_total.

@@ -98,6 +98,11 @@ void add_shard(json& total, const RunningServer& server, const json& shard) {
   for (const char* key : {"gets_per_second", "misses_per_second", "evictions_per_second",
                           "misses_avoided_per_second", "capacity_misses_per_second", "misses_avoided"})
     total[key] = total.value(key, 0.0) + shard.value(key, 0.0);
+  for (const char* key : {"misses_per_second_by_cause", "removals_per_second_by_cause"}) {
+    json& rates = *total.emplace(key, json::object()).first;
+    for (const auto& [cause, rate] : shard.value(key, std::map<std::string, double>()))
+      rates[cause] = rates.value(cause, 0.0) + rate;
+  }
   for (const char* key : {"marginal_utility", "reserved_seconds"})
     total[key] = std::max(total.value(key, 0.0), shard.value(key, 0.0));
   for (const char* key : {"live_bytes", "compression_saved_bytes"})

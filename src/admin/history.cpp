@@ -53,8 +53,8 @@ std::vector<TenantInterval> History::record_snapshot(const ServerSnapshot& snaps
     if (cache == snapshot.caches.end()) continue;
     const CacheCounters& counters = cache->second.counters;
     TenantSample sample{.time = now,
-                        .gets = counters[Counter::kGetHits] + counters[Counter::kGetMisses],
-                        .misses = counters[Counter::kGetMisses],
+                        .gets = counters.count_hits() + counters.count_misses(),
+                        .misses = counters.count_misses(),
                         .evictions = counters[Counter::kEvictedItems],
                         .local_pages = tenant.local_pages,
                         .remote_pages = tenant.remote_pages};
@@ -92,7 +92,7 @@ std::vector<TenantInterval> History::record_snapshot(const ServerSnapshot& snaps
       sample.peak_misses = rates.misses;
       sample.peak_misses_without_trading = std::max(0.0, rates.misses + rates.misses_avoided);
     }
-    series_[name].append_sample(sample);
+    series_[name].append_sample(sample, cache->second);
   }
   return intervals;
 }
@@ -109,6 +109,16 @@ TenantRates History::get_recent_rates(const std::string& tenant) const {
   return compute_rates(samples[subtract_saturating(samples.size(), kRateWindowSamples + 1)], samples.back());
 }
 
+RecentActivity History::get_recent_activity(const std::string& tenant) const {
+  const auto entry = series_.find(tenant);
+  if (entry == series_.end()) return {};
+  const auto& [coarse, fine, recent] = entry->second;
+  RecentActivity activity{.seconds = to_seconds(fine.back().time - fine[fine.size() - recent.size()].time)};
+  std::ranges::transform(recent.back().counters.values, recent.front().counters.values,
+                         activity.counters.values.begin(), subtract_saturating<uint64_t>);
+  return activity;
+}
+
 std::vector<TenantSample> History::get_samples(const std::string& tenant) const {
   const auto entry = series_.find(tenant);
   if (entry == series_.end()) return {};
@@ -117,7 +127,9 @@ std::vector<TenantSample> History::get_samples(const std::string& tenant) const 
   return samples;
 }
 
-void History::Series::append_sample(const TenantSample& sample) {
+void History::Series::append_sample(const TenantSample& sample, const CacheSnapshot& cache) {
+  recent.push_back(cache);
+  if (recent.size() > kRateWindowSamples + 1) recent.pop_front();
   fine.push_back(sample);
   if (fine.size() <= kMaxFineSamples) return;
   // The last coarse sample advances, and keeps its peaks, until it is a whole interval after the one before

@@ -52,6 +52,16 @@ struct TenantRates {
   double capacity_misses = 0;
 };
 
+// The increase of a tenant's counters over the window of History::get_recent_rates.
+struct RecentActivity {
+  double get_rate(Counter counter) const {
+    return seconds > 0 ? static_cast<double>(counters[counter]) / seconds : 0;
+  }
+
+  double seconds = 0;
+  CacheCounters counters;
+};
+
 TenantRates compute_rates(const TenantSample& first, const TenantSample& last);
 
 // Linear between the samples of `curve`, and constant beyond its ends. 0 for an empty curve.
@@ -68,14 +78,16 @@ class History {
   // For a tenant without samples, these return zeros or nothing.
   TenantSample get_latest_sample(const std::string& tenant) const;
   TenantRates get_recent_rates(const std::string& tenant) const;
+  RecentActivity get_recent_activity(const std::string& tenant) const;
   std::vector<TenantSample> get_samples(const std::string& tenant) const;
 
  private:
   struct Series {
-    std::deque<TenantSample> coarse;  // Older than `fine`.
-    std::deque<TenantSample> fine;    // Never empty.
+    std::deque<TenantSample> coarse;   // Older than `fine`.
+    std::deque<TenantSample> fine;     // Never empty.
+    std::deque<CacheSnapshot> recent;  // Those of the last samples in `fine`.
 
-    void append_sample(const TenantSample& sample);
+    void append_sample(const TenantSample& sample, const CacheSnapshot& cache);
   };
 
   std::map<std::string, Series> series_;

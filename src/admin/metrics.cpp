@@ -21,14 +21,14 @@ struct CounterDefinition {
 };
 
 constexpr auto kCacheCounters = std::to_array<CounterDefinition<Counter>>({
-    {Counter::kGetHits, "tenant_hits", "Gets that found their key."},
-    {Counter::kGetMisses, "tenant_misses", "Gets that did not find their key."},
     {Counter::kRemoteHits, "tenant_remote_hits", "Hits served from leased pages."},
     {Counter::kRemoteReadFailures, "tenant_remote_read_failures",
      "Remote reads that timed out or were fenced."},
     {Counter::kChecksumFailures, "tenant_checksum_failures", "Remote items rejected by their checksum."},
     {Counter::kSetCommands, "tenant_sets", "Storage commands."},
     {Counter::kStoreFailures, "tenant_store_failures", "Storage commands that failed for size or memory."},
+    {Counter::kFlushCommands, "tenant_flushes", "flush_all commands."},
+    {Counter::kStoredItems, "tenant_stored_items", "Items that clients wrote."},
     {Counter::kStoredBytes, "tenant_stored_bytes", "Bytes that clients wrote."},
     {Counter::kEvictedItems, "tenant_evictions", "Live items evicted."},
     {Counter::kEvictedBytes, "tenant_evicted_bytes", "Bytes of live items evicted."},
@@ -157,7 +157,25 @@ void add_cache_metrics(MetricSet& metrics, const std::string& tenant, const Cach
   metrics.add_gauge("tenant_dictionaries", "Compression dictionaries in use.", cache.usage.dictionary_count,
                     labels);
   metrics.add_gauge("tenant_connections", "Open client connections.",
-                    static_cast<double>(cache.connection_count), labels);
+                    static_cast<double>(cache.connections.open_connections), labels);
+  metrics.add_counter("tenant_authentication_failures",
+                      "Authentications with an unknown user or a wrong password.",
+                      cache.connections.authentication_failures, labels);
+  metrics.add_counter("tenant_hits", "Gets that found their key, gat and mg included.",
+                      cache.counters.count_hits(), labels);
+  metrics.add_counter("tenant_misses", "Gets that did not find their key, gat and mg included.",
+                      cache.counters.count_misses(), labels);
+  const auto make_labels = [&](Cause cause) {
+    return Labels{{"tenant", tenant}, {"cause", std::string(to_string(cause))}};
+  };
+  for (const Cause cause : kMissCauses) {
+    metrics.add_counter("tenant_misses_by_cause", "Misses by cause, partly estimated from a sample of keys.",
+                        cache.counters[get_miss_counter(cause)], make_labels(cause));
+  }
+  for (const Cause cause : kRemovalCauses) {
+    metrics.add_counter("tenant_removed_items", "Items that have left the cache, each counted once.",
+                        cache.counters[get_removal_counter(cause)], make_labels(cause));
+  }
   for (const auto& counter : kCacheCounters)
     metrics.add_counter(counter.name, counter.help, cache.counters[counter.source], labels);
 }

@@ -22,10 +22,22 @@ json to_array(const Range& values, Converter convert) {
   return array;
 }
 
+// Omits the causes whose rate is 0.
+json describe_causes(const RecentActivity& activity, std::span<const Cause> causes,
+                     Counter (*get_counter)(Cause)) {
+  json rates = json::object();
+  for (const Cause cause : causes) {
+    if (const double rate = activity.get_rate(get_counter(cause)); rate > 0)
+      rates[std::string(to_string(cause))] = round_estimate(rate);
+  }
+  return rates;
+}
+
 json describe_tenant(const TenantSnapshot& tenant, const ServerSnapshot& snapshot, const History& history) {
   const auto cache = snapshot.caches.find(tenant.settings.name);
   const CacheUsage usage = cache != snapshot.caches.end() ? cache->second.usage : CacheUsage{};
   const TenantRates rates = history.get_recent_rates(tenant.settings.name);
+  const RecentActivity activity = history.get_recent_activity(tenant.settings.name);
   const TenantSample latest = history.get_latest_sample(tenant.settings.name);
   return {{"name", tenant.settings.name},
           {"weight", tenant.settings.weight},
@@ -46,6 +58,8 @@ json describe_tenant(const TenantSnapshot& tenant, const ServerSnapshot& snapsho
           {"hit_ratio", rates.gets > 0 ? json(round_estimate(1 - rates.misses / rates.gets)) : json()},
           {"gets_per_second", round_estimate(rates.gets)},
           {"misses_per_second", round_estimate(rates.misses)},
+          {"misses_per_second_by_cause", describe_causes(activity, kMissCauses, get_miss_counter)},
+          {"removals_per_second_by_cause", describe_causes(activity, kRemovalCauses, get_removal_counter)},
           {"evictions_per_second", round_estimate(rates.evictions)},
           {"misses_avoided_per_second", round_estimate(rates.misses_avoided)},
           {"capacity_misses_per_second", round_estimate(rates.capacity_misses)},

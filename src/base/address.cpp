@@ -69,6 +69,12 @@ std::optional<IpAddress> parse_ip_address(std::string_view text) {
   return std::nullopt;
 }
 
+std::string format_ip_address(const IpAddress& address) {
+  std::array<char, INET6_ADDRSTRLEN> text{};
+  return is_ipv4(address) ? inet_ntop(AF_INET, &address[kIpv4PrefixBytes], text.data(), text.size())
+                          : inet_ntop(AF_INET6, address.data(), text.data(), text.size());
+}
+
 IpAddress get_ip_address(const sockaddr& address) {
   IpAddress result = kIpv4Prefix;
   if (address.sa_family == AF_INET) {
@@ -119,11 +125,10 @@ Result<Network> parse_network(std::string_view text) {
 }
 
 std::string to_string(const Network& network) {
-  std::array<char, INET6_ADDRSTRLEN> text{};
   if (is_ipv4(network.address) && network.prefix_length >= kIpv4PrefixBits) {
-    inet_ntop(AF_INET, &network.address[kIpv4PrefixBytes], text.data(), text.size());
-    return fmt::format("{}/{}", text.data(), network.prefix_length - kIpv4PrefixBits);
+    return fmt::format("{}/{}", format_ip_address(network.address), network.prefix_length - kIpv4PrefixBits);
   }
+  std::array<char, INET6_ADDRSTRLEN> text{};
   inet_ntop(AF_INET6, network.address.data(), text.data(), text.size());
   return fmt::format("{}/{}", text.data(), network.prefix_length);
 }

@@ -29,6 +29,8 @@ std::string to_string(const HostPort& address);
 using IpAddress = std::array<uint8_t, 16>;
 
 std::optional<IpAddress> parse_ip_address(std::string_view text);
+// An IPv4-mapped address takes its IPv4 form.
+std::string format_ip_address(const IpAddress& address);
 // `address` has the family AF_INET or AF_INET6, as Asio's endpoint.data() has.
 IpAddress get_ip_address(const sockaddr& address);
 

@@ -5,20 +5,24 @@
 #include <cstddef>
 #include <cstdint>
 
+#include "base/cause.h"
+
 namespace memtide {
 
 // Cumulative event counts.
-enum class Counter : uint8_t {
+enum class Counter : uint8_t {  // NOLINT(readability-enum-initial-value)
   kGetHits,
   kGetMisses,
   kGetExpired,
-  kRemoteHits,          // Included in kGetHits.
+  kRemoteHits,          // Included in kGetHits or kTouchHits.
   kRemoteReadFailures,  // Unusable lender, timeout or fence.
   kChecksumFailures,
   kSetCommands,
   kFlushCommands,
   kTouchHits,
   kTouchMisses,
+  kGetAndTouchHits,    // Of `gat` and `mg T`. Included in kTouchHits.
+  kGetAndTouchMisses,  // Included in kTouchMisses.
   kDeleteHits,
   kDeleteMisses,
   kIncrementHits,
@@ -31,21 +35,40 @@ enum class Counter : uint8_t {
   kStoreFailures,
   kStoredItems,
   kStoredBytes,  // Log bytes that clients wrote.
-  kEvictedItems,
   kEvictedBytes,
-  kExpiredItems,
   kRelocatedBytes,  // Rewritten within local memory.
   kDemotedBytes,    // Packed for the remote tier.
   kPromotedItems,
   kLostRemotePages,  // The segments that were dropped with contents, in pages, rounded up.
-  kCount,
+  // One for each of kRemovalCauses. Their sum is kStoredItems less the item count.
+  kExpiredItems,
+  kEvictedItems,
+  // One for each of kMissCauses. Their sum is CacheCounters::count_misses.
+  kUnknownMisses = kExpiredItems + kRemovalCauses.size(),
+  kCount = kUnknownMisses + kMissCauses.size(),
 };
+
+constexpr Counter get_removal_counter(Cause cause) {
+  return static_cast<Counter>(static_cast<int>(Counter::kExpiredItems) + static_cast<int>(cause) -
+                              static_cast<int>(Cause::kExpired));
+}
+static_assert(get_removal_counter(Cause::kEvicted) == Counter::kEvictedItems);
+
+constexpr Counter get_miss_counter(Cause cause) {
+  return static_cast<Counter>(static_cast<int>(Counter::kUnknownMisses) + static_cast<int>(cause));
+}
 
 struct CacheCounters {
   std::array<uint64_t, static_cast<size_t>(Counter::kCount)> values{};
 
   uint64_t operator[](Counter counter) const { return values[static_cast<size_t>(counter)]; }
   uint64_t& operator[](Counter counter) { return values[static_cast<size_t>(counter)]; }
+
+  // Of all commands that retrieve a value.
+  uint64_t count_hits() const { return (*this)[Counter::kGetHits] + (*this)[Counter::kGetAndTouchHits]; }
+  uint64_t count_misses() const {
+    return (*this)[Counter::kGetMisses] + (*this)[Counter::kGetAndTouchMisses];
+  }
 };
 
 struct CacheUsage {

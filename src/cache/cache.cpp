@@ -36,8 +36,8 @@ void Cache::release_remote_pages(Incarnation lender, uint32_t page_count) {
   store_->options.callbacks.request_maintenance();
 }
 
-void Cache::drop_remote_pages(Incarnation lender, std::span<const PageIndex> pages) {
-  space_->get_remote_tier().drop_remote_pages(lender, pages);
+void Cache::drop_remote_pages(Incarnation lender, std::span<const PageIndex> pages, Cause cause) {
+  space_->get_remote_tier().drop_remote_pages(lender, pages, cause);
   store_->options.callbacks.request_maintenance();
 }
 

@@ -44,8 +44,8 @@ class Cache {
   // tenant's other pages, where they compete with the items already there.
   void release_remote_pages(Incarnation lender, uint32_t page_count);
   // Stops using `pages` of `lender` before it returns, without reading them. Ignores unknown pages. Each
-  // dropped page also counts towards a pending release at that lender.
-  void drop_remote_pages(Incarnation lender, std::span<const PageIndex> pages);
+  // dropped page also counts towards a pending release at that lender. Their items are counted under `cause`.
+  void drop_remote_pages(Incarnation lender, std::span<const PageIndex> pages, Cause cause);
 
   // Does one bounded step of eviction, demotion, page release or index maintenance. One thread at a time
   // calls it: after request_maintenance, until it returns kIdle, and at least once a second.

@@ -154,6 +154,7 @@ CacheAccess::Lookup CacheAccess::search_buckets(const Operation& operation, bool
     if (lookup.is_found() && item.is_expired(unix_now_)) lookup.state = Lookup::State::kExpired;
     if (lookup.slot != nullptr) return lookup;
     if (lookup.state > result.state) result = lookup;
+    if (result.state == Lookup::State::kAbsent) result.loss_cause = lookup.loss_cause;
   }
   return result;
 }
@@ -212,6 +213,15 @@ inline void CacheAccess::record_miss(const Operation& operation) {
   record_event(operation, KeyEvent::Kind::kMiss, nullptr, {});
 }
 
+inline void CacheAccess::count_miss_cause(const Operation& operation, Cause known_cause) {
+  const RemovalSample& removals = store_.removals;
+  thread_.add_count(get_miss_counter(
+      known_cause != Cause::kUnknown
+          ? known_cause
+          : thread_.miss_attributor.attribute_miss(
+                removals.find_cause(store_.index.get_key_id(operation.hash)), removals.get_weight())));
+}
+
 // The common cases, without the general path's branches. Returns false to leave the operation to that path.
 [[gnu::always_inline]] inline bool CacheAccess::try_plain_get(const Operation& operation,
                                                               OperationResult& result) {
@@ -223,6 +233,7 @@ inline void CacheAccess::record_miss(const Operation& operation) {
     result.status = Status::kNotFound;
     item.set_value({});
     thread_.add_count(Counter::kGetMisses);
+    count_miss_cause(operation, Cause::kUnknown);
     record_miss(operation);
     return true;
   }
@@ -280,7 +291,7 @@ bool CacheAccess::would_miss(const Operation& operation) {
       admit_mutation(operation);
       // A value that this operation has reported as absent must not return later.
       if (decision.action == Decision::Action::kRemove || (!lookup.is_found() && !is_unavailable)) {
-        remove_entries(operation, lookup);
+        remove_entries(operation, lookup, Cause::kDeleted);
       }
       guard.unlock();
       return finish_command(operation, lookup, decision);
@@ -303,6 +314,14 @@ void CacheAccess::finish_command(const Operation& operation, const Lookup& looku
   const Opcode opcode = operation.opcode;
   const bool is_write = decision.action == Decision::Action::kWrite;
   if (decision.counter) thread_.add_count(*decision.counter);
+  const bool is_get_and_touch =
+      opcode == Opcode::kTouch && (operation.options == nullptr || !operation.options->is_touch_only);
+  if (is_get_and_touch)
+    thread_.add_count(lookup.is_found() ? Counter::kGetAndTouchHits : Counter::kGetAndTouchMisses);
+  if ((opcode == Opcode::kGet || is_get_and_touch) && !lookup.is_found()) {
+    count_miss_cause(operation,
+                     lookup.state == Lookup::State::kUnavailable ? Cause::kUnavailable : lookup.get_cause());
+  }
   if (opcode >= Opcode::kSet && opcode <= Opcode::kPrepend) thread_.add_count(Counter::kSetCommands);
   result.was_accessed = lookup.is_found() && was_read(lookup.entry);
   const OperationOptions* options = operation.options;

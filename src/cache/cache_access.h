@@ -119,7 +119,11 @@ class CacheAccess {
 
     bool is_found() const { return state == State::kFound; }
 
+    // kUnknown if the item is found, or the index has no trace of it.
+    Cause get_cause() const { return state == State::kExpired ? Cause::kExpired : loss_cause; }
+
     State state = State::kAbsent;
+    Cause loss_cause = Cause::kUnknown;  // With kAbsent or kUnreadable.
     bool is_remote = false;
     IndexSlot* slot = nullptr;         // Once the key has been compared.
     IndexEntry entry{};                // Unless kAbsent.
@@ -142,8 +146,9 @@ class CacheAccess {
     const Lookup& lookup;
     Decision& decision;
     bool may_evict_entry = false;
-    bool copies_chain = false;  // Also if the value stays the same.
-    Placement placement;        // With kNeedsSegment.
+    bool is_promotion =
+        false;            // It stores no new item, and copies a chain although its value stays the same.
+    Placement placement;  // With kNeedsSegment.
     uint32_t record_bytes = 0;
   };
 
@@ -164,6 +169,7 @@ class CacheAccess {
   Lookup find_item_unlocked(const Operation& operation, Item& item);
   void record_hit(const Operation& operation, const Lookup& lookup, const Item& item);
   void record_miss(const Operation& operation);
+  void count_miss_cause(const Operation& operation, Cause known_cause);
   void record_event(const Operation& operation, KeyEvent::Kind kind, const Item* item, IndexEntry entry);
   bool try_plain_get(const Operation& operation, OperationResult& result);
   void decide_command(const Operation& operation, const Lookup& lookup, Decision& decision);
@@ -210,7 +216,10 @@ class CacheAccess {
   IndexEntry classify_write(const Operation& operation, IndexEntry replaced_entry) const;
   void assign_cas_token(const Write& write);
   void commit_entry(const Write& write, IndexSlot& slot, IndexEntry entry);
-  void remove_entries(const Operation& operation, const Lookup& lookup);
+  // `cause` applies unless the item has expired or is lost.
+  void remove_entries(const Operation& operation, const Lookup& lookup, Cause cause);
+  // Ends a write whose item counts as stored, and then at once removed for `cause`.
+  void discard_write(const Write& write, Cause cause);
   // Gets what a write lacks. Returns kOk if the operation can be repeated at once.
   Status prepare_retry(Write& write, WriteStatus status);
   bool open_segment(const Placement& placement, uint32_t min_bytes);

@@ -47,6 +47,7 @@ void CacheAccess::examine_chain(const Operation& operation, Lookup& lookup, Item
     if (segment != nullptr && segment->state != SegmentState::kRemote) continue;
     if (segment == nullptr || !segment->remote_page.lender->has_lease(now_)) {
       lookup.state = Lookup::State::kUnreadable;
+      lookup.loss_cause = segment == nullptr ? store_.find_loss_cause(chain) : Cause::kLenderLost;
       return;
     }
     if (!needs_value || !lookup.is_found()) continue;
@@ -165,7 +166,7 @@ CacheAccess::WriteStatus CacheAccess::write_chain(Write& write, IndexSlot& slot,
   CompressionSummary compression;
   if (item.is_compressed)
     compression = source_chain != nullptr ? source_chain->compression : summarize_frame(item.value);
-  if (item.chain == nullptr || write.decision.value_suffix.size() > 0 || write.copies_chain) {
+  if (item.chain == nullptr || write.decision.value_suffix.size() > 0 || write.is_promotion) {
     if (!has_copy_of(write.operation, write.decision) || state_.copy_->upload.get_missing_bytes() > 0) {
       return WriteStatus::kNeedsCopy;
     }
@@ -176,10 +177,12 @@ CacheAccess::WriteStatus CacheAccess::write_chain(Write& write, IndexSlot& slot,
   assign_cas_token(write);
   Chain& chain = *item.chain;
   thread_.chains.emplace_back(&chain);
-  const bool is_lost = store_.is_lost(chain) || has_flushed_dictionary(write.operation);
-  if (is_lost && write.copies_chain) return WriteStatus::kNotAdmitted;
-  if (is_lost) {  // As if it had been stored and then evicted.
-    remove_entries(write.operation, write.lookup);
+  const Cause loss_cause =
+      has_flushed_dictionary(write.operation) ? Cause::kFlushed : store_.find_loss_cause(chain);
+  const bool is_lost = loss_cause != Cause::kUnknown;
+  if (is_lost && write.is_promotion) return WriteStatus::kNotAdmitted;
+  if (is_lost) {
+    discard_write(write, loss_cause);
     return WriteStatus::kDone;
   }
   chain.was_indexed = true;

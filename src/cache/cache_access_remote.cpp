@@ -76,7 +76,10 @@ void CacheAccess::add_chunk_reads(Chain& chain, uint32_t offset, size_t max_byte
 
 void CacheAccess::examine_remote_record(const Operation& operation, Lookup& lookup, Item& item) {
   const Segment& segment = store_.log.get_segment(lookup.entry.segment);
-  if (segment.state != SegmentState::kRemote || !store_.log.is_live(segment)) return;
+  if (segment.state != SegmentState::kRemote || !store_.log.is_live(segment)) {
+    lookup.loss_cause = store_.find_loss_cause(lookup.entry);
+    return;
+  }
   lookup.is_remote = true;
   lookup.state = Lookup::State::kUnreadable;
   if (!needs_current_item(operation)) return;
@@ -95,6 +98,8 @@ void CacheAccess::examine_unread_part(const Segment& segment, Outcome outcome, b
   lookup.lender = segment.remote_page.lender.get();
   if (outcome == Outcome::kDamaged || outcome == Outcome::kFenced || !lookup.lender->has_lease(now_)) {
     lookup.state = Lookup::State::kUnreadable;
+    lookup.loss_cause = outcome == Outcome::kFenced ? Cause::kRecalled : Cause::kLenderLost;
+    if (outcome == Outcome::kDamaged) lookup.loss_cause = Cause::kCorrupted;
   } else if ((outcome == Outcome::kNotRequested || repeats_failed_read) && !lookup.lender->is_suspect() &&
              remote_items_.get_round_count() < kMaxReadRounds) {
     lookup.state = Lookup::State::kNeedsRead;
@@ -122,7 +127,7 @@ void CacheAccess::promote_item(const Operation& operation, const Lookup& lookup,
     if (!locked.is_found() || !locked.entry.has_address_of(lookup.entry) || result.item.chain != item.chain)
       return;
     Decision decision{.result = result, .action = Decision::Action::kWrite};
-    Write write{.operation = operation, .lookup = locked, .decision = decision, .copies_chain = true};
+    Write write{.operation = operation, .lookup = locked, .decision = decision, .is_promotion = true};
     status = write_item(write);
     guard.unlock();
     account_replaced_entries();

@@ -90,7 +90,7 @@ CacheAccess::WriteStatus CacheAccess::write_record(Write& write, IndexSlot& slot
   if (item.is_compressed) {
     if (has_flushed_dictionary(operation)) {
       ItemStore::account_garbage(*space.segment, record_bytes, thread_);
-      remove_entries(operation, write.lookup);
+      discard_write(write, Cause::kFlushed);
       return WriteStatus::kDone;
     }
     store_.log.add_compressed_value(*space.segment, summarize_frame(item.value));
@@ -108,10 +108,14 @@ void CacheAccess::assign_cas_token(const Write& write) {
 }
 
 void CacheAccess::commit_entry(const Write& write, IndexSlot& slot, IndexEntry entry) {
-  if (write.lookup.slot == nullptr) remove_entries(write.operation, write.lookup);
+  if (write.lookup.slot == nullptr) remove_entries(write.operation, write.lookup, Cause::kReplaced);
   if (const IndexEntry replaced = slot.load_entry(); !replaced.is_empty()) {
-    if (&slot != write.lookup.slot && !store_.is_lost(replaced)) {
-      ItemStore::account_eviction(store_.get_record_bytes(replaced), thread_);
+    const uint64_t hash = write.operation.hash;
+    if (&slot != write.lookup.slot) {
+      store_.count_eviction(replaced, store_.index.get_key_id(store_.index.get_shard(hash), slot), thread_);
+    } else if (!write.is_promotion) {
+      const Cause cause = write.lookup.get_cause();
+      thread_.add_count(get_removal_counter(cause == Cause::kUnknown ? Cause::kReplaced : cause));
     }
     replaced_entries_[replaced_count_++] = replaced;
   }
@@ -122,9 +126,13 @@ void CacheAccess::commit_entry(const Write& write, IndexSlot& slot, IndexEntry e
 
 // Removes the key's entry. If that has not been found, it removes every remote record with the key's tag,
 // unread: any of them may be the key's. A key therefore never has two entries.
-void CacheAccess::remove_entries(const Operation& operation, const Lookup& lookup) {
+void CacheAccess::remove_entries(const Operation& operation, const Lookup& lookup, Cause cause) {
+  if (lookup.get_cause() != Cause::kUnknown) cause = lookup.get_cause();
   const auto remove_entry = [&](IndexSlot& slot) {
     const IndexEntry entry = slot.load_entry();
+    const Cause loss_cause = store_.find_loss_cause(entry);
+    store_.count_removal(loss_cause == Cause::kUnknown ? cause : loss_cause,
+                         store_.index.get_key_id(operation.hash), thread_);
     slot.clear();
     store_.account_removal(entry, thread_);
   };
@@ -137,6 +145,12 @@ void CacheAccess::remove_entries(const Operation& operation, const Lookup& looku
         remove_entry(candidates.get_slot());
     }
   }
+}
+
+void CacheAccess::discard_write(const Write& write, Cause cause) {
+  remove_entries(write.operation, write.lookup, write.is_promotion ? cause : Cause::kReplaced);
+  if (!write.is_promotion)
+    store_.count_removal(cause, store_.index.get_key_id(write.operation.hash), thread_);
 }
 
 Status CacheAccess::prepare_retry(Write& write, WriteStatus status) {
@@ -152,12 +166,13 @@ Status CacheAccess::prepare_retry(Write& write, WriteStatus status) {
       break;
     case WriteStatus::kNeedsCopy:
       if (const Status copy_status = copy_value(write.operation, write.decision);
-          copy_status == Status::kWouldBlock || (copy_status != Status::kOk && write.copies_chain)) {
+          copy_status == Status::kWouldBlock || (copy_status != Status::kOk && write.is_promotion)) {
         return copy_status;
       } else if (copy_status == Status::kOutOfMemory) {
         const std::scoped_lock guard(store_.index.get_lock(write.operation.hash));
         Item item;
-        remove_entries(write.operation, search_buckets(write.operation, /*is_locked=*/true, item));
+        remove_entries(write.operation, search_buckets(write.operation, /*is_locked=*/true, item),
+                       Cause::kDeleted);
         thread_.add_count(Counter::kStoreFailures);
         return copy_status;
       }

@@ -86,6 +86,16 @@ TextRow format_server_cells(const json& server) {
           format_count(sum_field(server, "tenants", "misses_avoided_per_second"))};
 }
 
+// The most frequent known cause and its share of the misses.
+std::string format_miss_cause(const json& tenant) {
+  std::map<std::string, double> rates = tenant.at("misses_per_second_by_cause");
+  double total_rate = 0;
+  for (const auto& [cause, rate] : rates) total_rate += rate;
+  rates.erase("unknown");
+  const auto largest = std::ranges::max_element(rates, {}, [](const auto& entry) { return entry.second; });
+  return rates.empty() ? "-" : fmt::format("{} {:.0f}%", largest->first, 100 * largest->second / total_rate);
+}
+
 TextRow format_tenant_cells(const json& tenant) {
   const json& nodes = tenant.at("nodes");
   TextRow cells = {tenant.at("name"),
@@ -93,7 +103,9 @@ TextRow format_tenant_cells(const json& tenant) {
   for (const char* key : {"size_bytes", "floor_bytes", "local_bytes", "lent_bytes", "borrowed_bytes"})
     cells.push_back(format_bytes(tenant.at(key)));
   cells.push_back(format_hit_ratio(tenant.at("gets_per_second"), tenant.at("misses_per_second")));
-  for (const char* key : {"misses_per_second", "marginal_utility", "misses_avoided_per_second"})
+  cells.push_back(format_count(tenant.at("misses_per_second")));
+  cells.push_back(format_miss_cause(tenant));
+  for (const char* key : {"marginal_utility", "misses_avoided_per_second"})
     cells.push_back(format_count(tenant.at(key)));
   const double reserved_bytes = tenant.at("reserved_bytes");
   cells.push_back(reserved_bytes == 0
@@ -153,8 +165,8 @@ std::string format_fleet_view(const FleetStatus& fleet, const ViewOptions& optio
   const size_t server_row_count = std::min(server_rows.size(), line_budget / 3);
   const TextRow server_titles = {"SERVER", "ZONE",     "TRADING", "POOL", "IDLE",
                                  "LENT",   "BORROWED", "GETS/S",  "HIT",  "AVOIDED/S"};
-  const TextRow tenant_titles = {"TENANT",   "SERVER", "SIZE",     "FLOOR",   "LOCAL",     "LENT",
-                                 "BORROWED", "HIT",    "MISSES/S", "UTILITY", "AVOIDED/S", "RESERVED"};
+  const TextRow tenant_titles = {"TENANT", "SERVER",   "SIZE",  "FLOOR",   "LOCAL",     "LENT",    "BORROWED",
+                                 "HIT",    "MISSES/S", "CAUSE", "UTILITY", "AVOIDED/S", "RESERVED"};
   return format_summary(fleet) + faults + format_table(server_titles, 3, server_rows, server_row_count) +
          format_table(tenant_titles, 2, tenant_rows, line_budget - server_row_count);
 }

@@ -95,6 +95,7 @@ class Connection final : private ClientChannel {
   size_t receive_bytes(std::span<char> destination) override;
   void record_arrival(std::optional<Duration> wall_time);
   bool has_peer_closed() override { return socket_->has_peer_closed(); }
+  IpAddress get_peer_address() const override { return socket_->get_address(); }
   size_t send_replies(ReplyBuffer& replies, size_t repeatable_bytes) override;
   void retain_replies(ReplyBuffer& replies, size_t first_offset, size_t end_offset);
   bool reserve_remote_bytes(size_t byte_count, bool repeats_request) override;

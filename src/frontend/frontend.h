@@ -8,10 +8,10 @@
 #include <functional>
 #include <memory>
 
+#include "base/connection_counters.h"
 #include "base/listening_socket.h"
 #include "cache/cache.h"
 #include "config/config.h"
-#include "frontend/connection_counters.h"
 #include "memory/page_io.h"
 
 namespace memtide {

@@ -4,6 +4,7 @@
 #include <utility>
 #include <vector>
 
+#include "base/log.h"
 #include "frontend/statistics.h"
 
 namespace memtide {
@@ -47,6 +48,9 @@ Session::Progress Session::process_requests(ByteBuffer& input, ReplyBuffer& outp
   do {
     process_group(call);
   } while (call.progress.state == State::kYielded && call.has_budget() && !download_);
+  if (call.flush_delay) {  // Here, since a CacheAccess must not wait for the log.
+    log_event(LogLevel::kWarning, "flush_all", "{} delay={}", describe_client(), *call.flush_delay);
+  }
   if (call.progress.state == State::kNeedsInput) {
     access_state_.clear();
     fill_wait_.reset();
@@ -142,6 +146,7 @@ size_t Session::execute_operations(Call& call, std::string_view undecoded_input)
       if (requests[index].type != RequestType::kFlush) break;
       context_.tenant.record_flush_arrival(arrival_.get_arrival_time());
       access.flush_items(operation.expiry);
+      call.flush_delay = operation.expiry;
       call.progress.work_bytes += call.limits.work_bytes;  // Its cost grows with the tenant's pages.
     } else {
       result = execute_operation(access, operation);
@@ -282,8 +287,18 @@ bool Session::authenticate_client(const Operation& credentials) {
     credential_ = digest;
   } else {
     context_.get_counters().authentication_failures.add(1);
+    // An unknown user name may be a mistyped password.
+    const bool is_known_user = std::ranges::count(context_.policy->get_config().credentials, credentials.key,
+                                                  &Credential::username) > 0;
+    log_event(LogLevel::kWarning, "authentication_failed", "{} user={:?}", describe_client(),
+              is_known_user ? credentials.key : "(unknown)");
   }
   return is_accepted;
+}
+
+std::string Session::describe_client() const {
+  return fmt::format("tenant={:?} client={}", context_.policy->get_config().name,
+                     format_ip_address(channel_.get_peer_address()));
 }
 
 }  // namespace memtide

@@ -51,6 +51,7 @@ class ClientChannel {
   virtual bool reserve_remote_bytes(size_t byte_count, bool repeats_request) = 0;
   // Asks the kernel whether the client has closed the connection, or its sending half.
   virtual bool has_peer_closed() = 0;
+  virtual IpAddress get_peer_address() const = 0;
 
  protected:
   ~ClientChannel() = default;
@@ -147,6 +148,7 @@ class Session final : private AccessClient {
     const Limits& limits;
     Progress progress{.state = State::kYielded};
     size_t transferred_bytes = 0;
+    std::optional<ClientExpiry> flush_delay;  // Of the flush that this call has executed.
   };
 
   // session.cpp
@@ -168,6 +170,8 @@ class Session final : private AccessClient {
   bool reserve_remote_round(Call& call, size_t byte_count);
   void execute_control_request(const Request& request, const Operation& operation, ReplyBuffer& output);
   bool authenticate_client(const Operation& credentials);
+  // The fields of a log line that name the tenant and the client.
+  std::string describe_client() const;
 
   // session_values.cpp
   bool wants_upload(const Limits& limits) const;

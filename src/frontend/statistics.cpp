@@ -32,6 +32,10 @@ class StatisticsCollector {
     add_counter("evictions", Counter::kEvictedItems);
     add_counter("reclaimed", Counter::kExpiredItems);
     add_statistic("hash_bytes", usage_.index_bytes);
+    for (const Cause cause : kRemovalCauses)
+      add_counter(fmt::format("memtide_removed_{}", to_string(cause)), get_removal_counter(cause));
+    for (const Cause cause : kMissCauses)
+      add_counter(fmt::format("memtide_misses_{}", to_string(cause)), get_miss_counter(cause));
     add_statistic("memtide_version", MEMTIDE_VERSION);
     add_statistic("memtide_local_bytes", to_bytes(usage_.local_pages));
     add_statistic("memtide_remote_bytes", to_bytes(usage_.remote_pages));
@@ -147,6 +151,7 @@ class StatisticsCollector {
     add_hit_statistics("");
     add_counter("get_misses", Counter::kGetMisses);
     add_counter("get_expired", Counter::kGetExpired);
+    add_counter("get_flushed", get_miss_counter(Cause::kFlushed));
     add_counter("delete_misses", Counter::kDeleteMisses);
     add_counter("incr_misses", Counter::kIncrementMisses);
     add_counter("decr_misses", Counter::kDecrementMisses);

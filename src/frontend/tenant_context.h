@@ -9,9 +9,9 @@
 #include <vector>
 
 #include "base/clock.h"
+#include "base/connection_counters.h"
 #include "base/single_writer_counter.h"
 #include "cache/cache.h"
-#include "frontend/connection_counters.h"
 #include "frontend/pending_fills.h"
 
 namespace memtide {

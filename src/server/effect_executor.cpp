@@ -81,7 +81,7 @@ void EffectExecutor::apply_effect(const effect::ReleaseRemotePages& effect) {
 }
 
 void EffectExecutor::apply_effect(const effect::DropRemotePages& effect) {
-  get_changing_cache(effect.tenant).drop_remote_pages(effect.lender, effect.pages);
+  get_changing_cache(effect.tenant).drop_remote_pages(effect.lender, effect.pages, effect.cause);
 }
 
 void EffectExecutor::apply_effect(const effect::SetLeaseDeadline& effect) {

@@ -66,8 +66,8 @@ void RunningTenant::set_sockets(const ListeningSockets& sockets) {
   if (std::exchange(sockets_, sockets) != sockets) endpoint_->set_sockets(sockets);
 }
 
-uint64_t RunningTenant::get_connection_count() const {
-  return endpoint_ ? endpoint_->get_counters().open_connections : 0;
+ConnectionCounters RunningTenant::get_connection_counters() const {
+  return endpoint_ ? endpoint_->get_counters() : ConnectionCounters();
 }
 
 // A cache polls for a worker's read section, which takes microseconds unless the worker has been descheduled.

@@ -45,7 +45,7 @@ class RunningTenant {
   // No other tenant may have any of `sockets`. Requires an open endpoint, unless they are unchanged.
   void set_sockets(const ListeningSockets& sockets);
   const ListeningSockets& get_sockets() const { return sockets_; }
-  uint64_t get_connection_count() const;
+  ConnectionCounters get_connection_counters() const;
 
   void request_maintenance() { resources_.maintenance.request_run(job_); }
 

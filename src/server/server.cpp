@@ -147,7 +147,7 @@ ServerSnapshot Server::get_snapshot() {
     for (const auto& [id, tenant] : context.tenants.get_tenants()) {
       const Cache& cache = tenant->get_cache();
       snapshot.caches[tenant->get_name()] = {cache.get_counters(), cache.get_usage(context.now),
-                                             tenant->get_connection_count()};
+                                             tenant->get_connection_counters()};
     }
     return snapshot;
   });

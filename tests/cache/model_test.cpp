@@ -216,6 +216,9 @@ void expect_no_leak(CacheHarness& harness, const RandomTrader& trader) {
   harness.finish_maintenance();
   EXPECT_EQ(harness.get_usage().item_count, 0);
   EXPECT_EQ(harness.get_usage().live_bytes, 0);
+  uint64_t removal_count = 0;
+  for (const Cause cause : kRemovalCauses) removal_count += harness.get_counter(get_removal_counter(cause));
+  EXPECT_EQ(removal_count, harness.get_counter(Counter::kStoredItems));
   EXPECT_EQ(harness.get_usage().dictionary_count, 0);
   harness.get_cache().release_local_pages(kLocalPages - kMinTenantPages);
   harness.finish_maintenance();

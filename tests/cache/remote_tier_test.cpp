@@ -88,7 +88,7 @@ TEST(RemoteTierTest, BackloggedLenderGetsNoFurtherTransfer) {
   store_range(client, 0, 14'000, 200);
   EXPECT_GT(harness.get_counter(Counter::kDemotedBytes), 50 * 16 * kKiB);
   EXPECT_GE(harness.get_usage().free_remote_pages, 45);
-  harness.get_cache().drop_remote_pages(1, std::vector<PageIndex>{0, 1, 2, 3});
+  harness.get_cache().drop_remote_pages(1, std::vector<PageIndex>{0, 1, 2, 3}, Cause::kRecalled);
   EXPECT_EQ(harness.get_counter(Counter::kLostRemotePages), 0);
 }
 

@@ -74,6 +74,7 @@ class SessionClient : private PageReader, private ClientChannel {
   size_t receive_bytes(std::span<char> destination) override;
   bool reserve_remote_bytes(size_t /*byte_count*/, bool /*repeats_request*/) override { return true; }
   bool has_peer_closed() override { return has_closed_; }
+  IpAddress get_peer_address() const override { return {}; }
 
   CacheHarness& harness_;
   FakeReader reader_;

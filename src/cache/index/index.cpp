@@ -122,13 +122,12 @@ bool Index::has_ghost(uint64_t hash) const {
   return false;
 }
 
-void Index::sweep_shard(uint32_t shard, absl::FunctionRef<bool(IndexEntry)> should_remove) {
+void Index::sweep_shard(uint32_t shard, absl::FunctionRef<bool(IndexSlot&)> should_remove) {
   const std::scoped_lock lock(get_shard_lock(shard));
   const Table& table = get_table(shard);
   for (uint32_t index = 0; index < table.buckets_per_shard; ++index) {
     for (IndexSlot& slot : get_bucket(table, shard, index).slots) {
-      const IndexEntry entry = slot.load_entry();
-      if (!entry.is_empty() && should_remove(entry)) slot.clear();
+      if (!slot.load_entry().is_empty() && should_remove(slot)) slot.clear();
     }
   }
 }

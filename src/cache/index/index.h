@@ -56,6 +56,12 @@ class Index {
     const Tag tag = ((hash << shard_bits_) >> (64 - 16 - kTaggedOffsetBits)) & ~(Tag{offset_mask_} << 16);
     return tag | static_cast<Tag>(static_cast<uint16_t>(tag) == 0);
   }
+  // All that the index keeps of a key's hash, mixed so that the high bits are uniform.
+  uint64_t get_key_id(uint64_t hash) const { return make_key_id(get_shard(hash), get_tag(hash)); }
+  // Requires the shard's lock.
+  uint64_t get_key_id(uint32_t shard, IndexSlot& slot) const {
+    return make_key_id(shard, slot.get_tag(offset_mask_));
+  }
   ShardLock& get_lock(uint64_t hash) { return get_shard_lock(get_shard(hash)); }
 
   [[gnu::always_inline]] BucketPair get_buckets(uint64_t hash) const {
@@ -95,7 +101,7 @@ class Index {
   // One thread at a time calls the remaining methods. A block that they give up is free after a grace period.
 
   // Removes the entries of one shard for which `should_remove` returns true.
-  void sweep_shard(uint32_t shard, absl::FunctionRef<bool(IndexEntry)> should_remove);
+  void sweep_shard(uint32_t shard, absl::FunctionRef<bool(IndexSlot&)> should_remove);
   // Copies a block of the table to `target`, which takes its place.
   void move_block(uint32_t block, uint32_t target);
 
@@ -121,6 +127,7 @@ class Index {
     size_t released_block_count = 0;
   };
 
+  static uint64_t make_key_id(uint32_t shard, Tag tag) { return ((tag << 20) | shard) * 0x9E3779B97F4A7C15; }
   ShardLock& get_shard_lock(uint32_t shard) { return locks_[shard & (locks_.size() - 1)]; }
 
   const Table& get_table(uint32_t shard) const {

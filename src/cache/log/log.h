@@ -115,8 +115,9 @@ class Log {
   // Makes all items absent at once. No segment opens meanwhile, so a record that is copied to a later segment
   // finds its source flushed. The maintenance thread drops the flushed segments.
   void flush_segments();
-  // Makes a segment's items absent at once. The caller has freed its remote slot.
-  void drop_segment(Segment& segment);
+  // Makes a segment's items absent at once. The caller has freed its remote slot. `cause` applies unless
+  // the segment has been flushed.
+  void drop_segment(Segment& segment, Cause cause);
 
   void add_pages(std::span<const PageIndex> pages);
   LogStatus get_status() const;

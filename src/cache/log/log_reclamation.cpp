@@ -19,11 +19,12 @@ void Log::convert_to_remote(Segment& segment) {
   defer_reclamation(segment.slot, nullptr);
 }
 
-void Log::drop_segment(Segment& segment) {
+void Log::drop_segment(Segment& segment, Cause cause) {
   const std::scoped_lock lock(mutex_);
   close_head(segment);
+  if (segment.state == SegmentState::kDropped) return;
+  segment.drop_cause = is_live(segment) ? cause : Cause::kFlushed;
   const SegmentState state = segment.state.exchange(SegmentState::kDropped);
-  if (state == SegmentState::kDropped) return;
   get_slot_number(segment.id) = 0;
   if (state == SegmentState::kLocal) defer_reclamation(segment.slot, nullptr);
   changes_.dropped.push_back(&segment);

@@ -16,6 +16,7 @@
 #include <cstdint>
 #include <memory>
 
+#include "base/cause.h"
 #include "base/clock.h"
 #include "cache/codec/record_sealer.h"
 #include "cache/codec/value_frame.h"
@@ -47,6 +48,11 @@ struct alignas(kCacheLineBytes) Segment {
   bool is_sealed() const { return (write_offset & kSealedFlag) != 0; }
   uint32_t get_tag_bytes() const { return memtide::get_tag_bytes(kind); }
 
+  // Requires that the segment has been dropped or flushed.
+  Cause get_loss_cause() const {
+    return state == SegmentState::kDropped ? drop_cause.load() : Cause::kFlushed;
+  }
+
   // Makes sure that the segment is scanned for expired items at `time`.
   void schedule_expiry_scan(UnixSeconds time) {
     UnixSeconds current = expiry_scan_time.load(std::memory_order_relaxed);
@@ -61,6 +67,7 @@ struct alignas(kCacheLineBytes) Segment {
   SlotIndex slot = 0;  // While kLocal. Changes only once the segment is complete.
   std::atomic<SegmentState> state{SegmentState::kFree};
   SegmentKind kind = SegmentKind::kClient;
+  std::atomic<Cause> drop_cause{Cause::kUnknown};  // While kDropped.
 
   // Of an overflow segment. Workers read them once it is kRemote.
   RemotePage remote_page;

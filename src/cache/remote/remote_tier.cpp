@@ -27,7 +27,7 @@ void RemoteTier::add_remote_pages(std::span<const RemotePage> pages) {
                                            LenderPages{.slots = SlotAllocator(geometry_.slots_per_page)})
                               .first->second;
     lender.lender = page.lender;
-    drop_page(lender, page.page);  // From an earlier lease.
+    drop_page(lender, page.page, Cause::kRecalled);  // From an earlier lease.
     lender.epochs[page.page] = page.epoch;
     lender.slots.add_page(page.page);
     update_release(lender);
@@ -43,23 +43,23 @@ void RemoteTier::release_remote_pages(Incarnation lender, uint32_t page_count) {
   update_release(pages);
 }
 
-void RemoteTier::drop_remote_pages(Incarnation lender, std::span<const PageIndex> pages) {
+void RemoteTier::drop_remote_pages(Incarnation lender, std::span<const PageIndex> pages, Cause cause) {
   const std::scoped_lock lock(mutex_);
   const auto found = lenders_.find(lender);
   if (found == lenders_.end()) return;
   LenderPages& held = found->second;
   for (const PageIndex page : pages) {
-    if (drop_page(held, page) && held.release_count > 0) --held.release_count;
+    if (drop_page(held, page, cause) && held.release_count > 0) --held.release_count;
   }
   update_release(held);
 }
 
 // A segment that is still being uploaded stays local, and is uploaded again.
-bool RemoteTier::drop_page(LenderPages& lender, PageIndex page) {
+bool RemoteTier::drop_page(LenderPages& lender, PageIndex page, Cause cause) {
   if (lender.epochs.erase(page) == 0) return false;
   for (const SlotOwner owner : lender.slots.get_owners(page)) {
     if (owner < kFirstSegmentId) continue;
-    log_.drop_segment(log_.get_segment(owner));
+    log_.drop_segment(log_.get_segment(owner), cause);
     ++counts_.lost_segment_count;
   }
   lender.slots.remove_page(page);
@@ -74,7 +74,7 @@ void RemoteTier::remove_segment(Segment& segment, bool is_clean) {
     log_.free_segment(segment);
   } else {
     counts_.lost_segment_count += log_.is_live(segment) ? 1 : 0;
-    log_.drop_segment(segment);
+    log_.drop_segment(segment, Cause::kCorrupted);
   }
 }
 

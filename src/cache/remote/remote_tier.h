@@ -54,7 +54,7 @@ class RemoteTier {
   // See the methods of Cache with these names.
   void add_remote_pages(std::span<const RemotePage> pages);
   void release_remote_pages(Incarnation lender, uint32_t page_count);
-  void drop_remote_pages(Incarnation lender, std::span<const PageIndex> pages);
+  void drop_remote_pages(Incarnation lender, std::span<const PageIndex> pages, Cause cause);
 
   RemoteStatus get_status(TimePoint now) const;
 
@@ -125,7 +125,7 @@ class RemoteTier {
   // Returns the segment if it has become remote.
   Segment* finish_upload(const Transfer& upload);
   void set_slot_free(LenderPages& lender, SlotIndex slot);
-  bool drop_page(LenderPages& lender, PageIndex page);
+  bool drop_page(LenderPages& lender, PageIndex page, Cause cause);
   // Returns empty pages, and makes release_count of the others drain.
   void update_release(LenderPages& lender);
   void drain_pages(LenderPages& lender, uint32_t page_count) const;

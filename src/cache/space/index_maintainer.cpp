@@ -97,7 +97,7 @@ MaintenanceStatus IndexMaintainer::run_resize_step() {
       index.add_block(*block);
     }
     for (const SlotIndex block : index.migrate_shard([&](IndexEntry entry) {
-           if (!store_.is_lost(entry)) ItemStore::account_eviction(store_.get_record_bytes(entry), state);
+           store_.count_eviction(entry, /*key_id=*/0, state);
            store_.account_removal(entry, state);
          })) {
       store_.log.free_index_block(block);
@@ -113,8 +113,12 @@ MaintenanceStatus IndexMaintainer::run_resize_step() {
 void IndexMaintainer::run_sweep_step() {
   const uint32_t shard_count = store_.index.get_geometry().shard_count;
   for (uint32_t count = get_shards_per_step(); count > 0 && next_swept_shard_ < shard_count; --count) {
-    store_.index.sweep_shard(next_swept_shard_++, [&](IndexEntry entry) {
-      if (!store_.is_lost(entry)) return false;
+    const uint32_t shard = next_swept_shard_++;
+    store_.index.sweep_shard(shard, [&](IndexSlot& slot) {
+      const IndexEntry entry = slot.load_entry();
+      const Cause cause = store_.find_loss_cause(entry);
+      if (cause == Cause::kUnknown) return false;
+      store_.count_removal(cause, store_.index.get_key_id(shard, slot), store_.get_maintenance_state());
       store_.account_removal(entry, store_.get_maintenance_state());
       return true;
     });

@@ -190,7 +190,7 @@ std::optional<SegmentCleaner::Destination> SegmentCleaner::examine_record(const 
   if (is_expired(expiry, conditions_.now)) {
     slot->clear();
     store_.account_removal(entry, state_);
-    state_.add_count(Counter::kExpiredItems);
+    store_.count_removal(Cause::kExpired, store_.index.get_key_id(pending.hash), state_);
     return std::nullopt;
   }
   const EvictionEpoch deadline = review_entry(*slot, pending.record.get_size(), pending.hash);
@@ -202,7 +202,7 @@ std::optional<SegmentCleaner::Destination> SegmentCleaner::examine_record(const 
 // A record's bytes count as live until its segment is freed, which saves an atomic operation.
 void SegmentCleaner::evict_entry(IndexSlot& slot, uint64_t hash) {
   const IndexEntry entry = slot.load_entry();
-  ItemStore::account_eviction(store_.get_record_bytes(entry), state_);
+  store_.count_eviction(entry, store_.index.get_key_id(hash), state_);
   slot.clear();
   store_.index.add_ghost(hash);
   if (entry.is_chain()) {
@@ -261,7 +261,7 @@ std::optional<SegmentCleaner::Destination> SegmentCleaner::examine_chunk(const P
   IndexSlot* slot = store_.index.find_slot(chain.hash, store_.geometry.make_chain_entry(chain.id));
   if (slot != nullptr && is_expired(chain.expiry, conditions_.now)) {
     store_.account_removal(slot->load_entry(), state_);
-    state_.add_count(Counter::kExpiredItems);
+    store_.count_removal(Cause::kExpired, store_.index.get_key_id(chain.hash), state_);
     std::exchange(slot, nullptr)->clear();
   }
   if (chain.reference_count == 0) return std::nullopt;

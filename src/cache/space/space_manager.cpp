@@ -216,7 +216,7 @@ void SpaceManager::advance_epoch(const SpaceStatus& status) {
 void SpaceManager::drop_segment(Segment& segment) {
   order_.remove_segment(segment);
   if (segment.state == SegmentState::kLocal) {
-    store_.log.drop_segment(segment);
+    store_.log.drop_segment(segment, Cause::kCorrupted);
   } else {
     remote_tier_.remove_segment(segment, /*is_clean=*/false);
   }

@@ -38,6 +38,7 @@ ItemStore::ItemStore(CacheOptions cache_options, std::span<const PageIndex> loca
       chains(geometry.get_chain_id_count()),
       estimator(curve_estimator),
       access_times(uint64_t{options.size_pages} * geometry.page_bytes, options.worker_count, options.secret),
+      removals(uint64_t{options.size_pages} * geometry.page_bytes),
       compressor(options.worker_count + 1, !options.runs_in_virtual_time),
       thread_states_(options.worker_count + 1) {}
 
@@ -66,6 +67,19 @@ bool ItemStore::is_lost(const Chain& chain) const {
          });
 }
 
+Cause ItemStore::find_loss_cause(IndexEntry entry) const {
+  if (entry.is_chain()) return find_loss_cause(get_chain(entry));
+  return is_lost(entry) ? log.get_segment(entry.segment).get_loss_cause() : Cause::kUnknown;
+}
+
+Cause ItemStore::find_loss_cause(const Chain& chain) const {
+  for (const Chunk& chunk : chain.chunks) {
+    if (log.find_live_segment(chunk.get_segment()) == nullptr)
+      return log.get_segment(chunk.segment).get_loss_cause();
+  }
+  return chain.is_evicted ? Cause::kEvicted : Cause::kUnknown;
+}
+
 size_t ItemStore::get_record_bytes(IndexEntry entry) const {
   if (entry.is_chain()) return get_chain(entry).get_record_bytes();
   if (const char* address = log.get_address(entry.segment))
@@ -84,9 +98,11 @@ void ItemStore::account_removal(IndexEntry entry, ThreadState& state) const {
   account_garbage(segment, get_record_bytes(entry) + segment.get_tag_bytes(), state);
 }
 
-void ItemStore::account_eviction(size_t record_bytes, ThreadState& state) {
-  state.add_count(Counter::kEvictedItems);
-  state.add_count(Counter::kEvictedBytes, static_cast<int64_t>(record_bytes));
+void ItemStore::count_eviction(IndexEntry entry, uint64_t key_id, ThreadState& state) {
+  if (const Cause cause = find_loss_cause(entry); cause != Cause::kUnknown)
+    return count_removal(cause, key_id, state);
+  count_removal(Cause::kEvicted, key_id, state);
+  state.add_count(Counter::kEvictedBytes, static_cast<int64_t>(get_record_bytes(entry)));
 }
 
 void ItemStore::account_garbage(Segment& segment, uint32_t byte_count, ThreadState& state) {

@@ -53,11 +53,20 @@ class ItemStore {
   // True if a part of the item is in a segment that has been dropped or flushed.
   bool is_lost(IndexEntry entry) const;
   bool is_lost(const Chain& chain) const;
+  // kUnknown if the item is not lost.
+  Cause find_loss_cause(IndexEntry entry) const;
+  Cause find_loss_cause(const Chain& chain) const;
   // The size of the item's record, as if its value were not chained. An estimate for a remote one.
   size_t get_record_bytes(IndexEntry entry) const;
   // Accounts for an entry that has left the index: its record becomes garbage. Needs no lock.
   void account_removal(IndexEntry entry, ThreadState& state) const;
-  static void account_eviction(size_t record_bytes, ThreadState& state);
+  // Counts an item that leaves the cache. Each stored item is counted here once.
+  void count_removal(Cause cause, uint64_t key_id, ThreadState& state) {
+    state.add_count(get_removal_counter(cause));
+    if (cause != Cause::kReplaced) removals.record_removal(key_id, cause);
+  }
+  // As count_removal, for an entry that is evicted unless it is lost. `key_id` is 0 if it is not known.
+  void count_eviction(IndexEntry entry, uint64_t key_id, ThreadState& state);
   static void account_garbage(Segment& segment, uint32_t byte_count, ThreadState& state);
   // Makes the chunks of `chain` garbage, so that its holders can no longer read it.
   void discard_chunks(Chain& chain, ThreadState& state) const;
@@ -91,6 +100,7 @@ class ItemStore {
   CurveEstimator& estimator;
   AccessTimes access_times;
   RecentMisses recent_misses;
+  RemovalSample removals;
   ValueCompressor compressor;  // Its threads are the workers, and then maintenance.
   std::atomic<uint32_t> max_value_bytes{0};
 

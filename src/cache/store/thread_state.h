@@ -13,6 +13,7 @@
 #include "cache/eviction/access_event.h"
 #include "cache/log/chain.h"
 #include "cache/remote/promotion_filter.h"
+#include "cache/store/removal_sample.h"
 #include "market/curve/key_event.h"
 
 namespace memtide {
@@ -27,6 +28,7 @@ struct alignas(kCacheLineBytes) ThreadState {
 
   RecordSealer sealer;
   PromotionFilter promotion_filter;
+  MissAttributor miss_attributor;
   // Of the current batch.
   std::vector<KeyEvent> key_events;
   std::vector<eviction::AccessEvent> access_events;

@@ -6,6 +6,7 @@
 #include <variant>
 #include <vector>
 
+#include "base/cause.h"
 #include "cluster/core/tracker_types.h"
 
 namespace memtide {
@@ -71,6 +72,7 @@ struct DropRemotePages {
   TenantId tenant = kNoTenant;
   Incarnation lender = 0;
   std::vector<PageIndex> pages;
+  Cause cause = Cause::kLenderLost;
 };
 
 // Lender::set_lease_deadline. Creates the Lender if there is none. Precedes its first AddRemotePages.

@@ -96,7 +96,7 @@ void BorrowerSession::apply_change(const wire::Change& change) {
       apply_grant(change.grant());
       break;
     case wire::Change::kRecall:
-      drop_pages(change.recall().tenant(), decode_extents(change.recall()), "recalled");
+      drop_pages(change.recall().tenant(), decode_extents(change.recall()), Cause::kRecalled, "recalled");
       heartbeat_time_ = context_.now;  // The acknowledgement ends the quarantine.
       break;
     case wire::Change::kNotice:
@@ -228,14 +228,14 @@ std::vector<LeasedPage> BorrowerSession::remove_pages(TenantId tenant, std::span
 }
 
 std::vector<LeasedPage> BorrowerSession::drop_pages(TenantId tenant, std::span<const LeasedPage> pages,
-                                                    const std::string& cause) {
+                                                    Cause cause, const std::string& reason) {
   std::vector<LeasedPage> dropped = remove_pages(tenant, pages);
   if (!dropped.empty()) {
-    effect::DropRemotePages drop{.tenant = tenant, .lender = lender_.incarnation};
+    effect::DropRemotePages drop{.tenant = tenant, .lender = lender_.incarnation, .cause = cause};
     std::ranges::transform(dropped, std::back_inserter(drop.pages), &LeasedPage::page);
     context_.emit_effect(std::move(drop));
     context_.counters.lost_pages += dropped.size();
-    record_trade(TradeKind::kLoss, tenant, dropped.size(), {.text = cause});
+    record_trade(TradeKind::kLoss, tenant, dropped.size(), {.text = reason});
     context_.is_plan_due = true;
   }
   return dropped;
@@ -251,7 +251,7 @@ void BorrowerSession::return_pages(TenantId tenant, std::vector<LeasedPage> page
 
 void BorrowerSession::remove_tenant(TenantId tenant) {
   if (const auto holding = holdings_.find(tenant); holding != holdings_.end()) {
-    return_pages(tenant, drop_pages(tenant, holding->second.list_pages(), "tenant removed"));
+    return_pages(tenant, drop_pages(tenant, holding->second.list_pages(), Cause::kDeleted, "tenant removed"));
   }
   requests_.erase(tenant);
 }
@@ -378,7 +378,7 @@ void BorrowerSession::flush_heartbeat() {
 
 void BorrowerSession::end_session(const std::string& cause) {
   while (!holdings_.empty()) {
-    drop_pages(holdings_.begin()->first, holdings_.begin()->second.list_pages(), cause);
+    drop_pages(holdings_.begin()->first, holdings_.begin()->second.list_pages(), Cause::kLenderLost, cause);
   }
   while (!requests_.empty()) {
     finish_request(requests_.begin()->first, nullptr);

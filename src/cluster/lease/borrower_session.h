@@ -88,8 +88,8 @@ class BorrowerSession {
   void update_holdings();
   // Removes those of `pages` that the tenant holds with the same epoch, and returns them.
   std::vector<LeasedPage> remove_pages(TenantId tenant, std::span<const LeasedPage> pages);
-  std::vector<LeasedPage> drop_pages(TenantId tenant, std::span<const LeasedPage> pages,
-                                     const std::string& cause);
+  std::vector<LeasedPage> drop_pages(TenantId tenant, std::span<const LeasedPage> pages, Cause cause,
+                                     const std::string& reason);
   void return_pages(TenantId tenant, std::vector<LeasedPage> pages);
   void finish_request(TenantId tenant, const wire::Outcome* outcome);
   TimePoint get_request_deadline(const OpenRequest& request) const;

@@ -20,7 +20,7 @@ struct TenantReport {
 inline TenantReport make_tenant_report(CurveEstimator& estimator, const CacheCounters& counters,
                                        const CacheUsage& usage, uint32_t page_limit, Duration idle_age,
                                        TimePoint now) {
-  const uint64_t get_count = counters[Counter::kGetHits] + counters[Counter::kGetMisses];
+  const uint64_t get_count = counters.count_hits() + counters.count_misses();
   return {estimator.estimate_curve(now, get_count, idle_age), counters, usage, page_limit};
 }
 

@@ -52,7 +52,7 @@ void CacheHarness::lease_pages(Incarnation lender, uint32_t page_count) {
   cache_->add_remote_pages(pages);
 }
 
-void CacheHarness::recall_pages(Incarnation lender, uint32_t page_count) {
+void CacheHarness::recall_pages(Incarnation lender, uint32_t page_count, Cause cause) {
   const std::scoped_lock tracker_lock(tracker_mutex_);
   std::vector<PageIndex> pages;
   {
@@ -61,7 +61,7 @@ void CacheHarness::recall_pages(Incarnation lender, uint32_t page_count) {
     while (pages.size() < page_count && !leased.empty())
       pages.push_back(leased.extract(leased.begin()).key());
   }
-  cache_->drop_remote_pages(lender, pages);
+  cache_->drop_remote_pages(lender, pages, cause);
 }
 
 void CacheHarness::restore_local_pages() {
