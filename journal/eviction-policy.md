@@ -107,6 +107,10 @@ microseconds, and 550 with 16 size bins and every class in use. A sampled event 
 
 - Regret is a late signal: it appears only when evicted items are read again, about six epochs after a change. A new hot set therefore misses up to 10%
   more than LRU while it loads, and 1% under the shift detector of 0.1.0. A test of observed against expected reads would be earlier, but fire on every burst.
+- A class cannot be shortened before its first items have reached LRU's lifetime, so the gain over LRU takes one to two turnovers of evictions to appear. The
+  benchmark workloads are about that long. Replaying the first tenant of 26 of them without trading, seven miss 4% to 15% more than under 0.1.0, five 7% to 23% less,
+  and the others are within 3%. `no_idle_memory` is the worst, with 11.6% misses against 10.1%, and LRU's 11.9%; measured from 60 s on, it has 9.5% against 9.4%.
+  Without the confidence bound, unobserved ages count as unread: 10.4%, but three seeds exceed the second bound. Confidences of 0.05 to 0.7 gave 11.4% to 11.8%.
 - A miss that no set follows also loses the key's later reads. The solver counts only the first, and only the regret test sees the rest.
 - Where no policy can gain, as on uniform keys, a 16 MiB tenant pays for 3% of free and open segments. Remote items add a 16-byte tag and up to an eighth of garbage.
 
