@@ -25,7 +25,7 @@ from faults.slow_lender import drop_packets
 from support.fleet import Fleet, Server, is_listening, make_tenant, split_address
 from support.processes import BINARY_DIRECTORY, start_process, wait_until
 
-CLIENT = BINARY_DIRECTORY / "memtide-latency"
+BENCH = BINARY_DIRECTORY / "memtide-bench"
 GETS_PER_SECOND = 12_000
 VALUE_BYTES = 4000
 TENANT_MIB = 64  # The keys in use have 229 MiB.
@@ -62,7 +62,7 @@ class Host:
 
 
 class Client:
-    """Collects the reports of memtide-latency."""
+    """Collects the reports of memtide-bench latency."""
 
     def __init__(self, process: subprocess.Popen) -> None:
         self.process = process
@@ -127,7 +127,8 @@ class Testbed(ExitStack):
 
     def start_client(self, name: str, address: str, *options: object) -> None:
         wait_until(lambda: is_listening(split_address(address)), f"the server of {name}")
-        self.clients[name] = Client(self.start_program(CLIENT, address, *options, stdout=subprocess.PIPE, text=True))
+        process = self.start_program(BENCH, "latency", address, *options, stdout=subprocess.PIPE, text=True)
+        self.clients[name] = Client(process)
 
     def start_sale(self) -> None:
         scenario = self._scenario
@@ -141,7 +142,8 @@ class Testbed(ExitStack):
         self._fleet.start()
 
         bare_address = self.reserve_address(bare_host)
-        self.start_program(*bare_host.command_prefix, CLIENT, bare_address, "--serve", "--value-bytes", VALUE_BYTES)
+        self.start_program(*bare_host.command_prefix, BENCH, "canned-server", "--host", bare_host.address, "--port",
+                           split_address(bare_address)[1], "--threads", 1, "--value-bytes", VALUE_BYTES)
         memcached_host = self.add_host(scenario.borrower_mbit)
         memcached_address = self.reserve_address(memcached_host)
         self.start_program(*memcached_host.command_prefix, "memcached", "-u", "root", "-t", 2, "-m", TENANT_MIB,
@@ -152,7 +154,7 @@ class Testbed(ExitStack):
                               "--keys", 1000, "--value-bytes", 100, "--connections", 4)
         # About half of the gets are remote hits, unless the link cannot carry them.
         link_rate = (scenario.lender_mbit or 10_000) * 125_000 / VALUE_BYTES
-        self.start_client("bare", bare_address, "--bare", "--rate", min(GETS_PER_SECOND / 2, 0.8 * link_rate))
+        self.start_client("bare", bare_address, "--rate", min(GETS_PER_SECOND / 2, 0.8 * link_rate))
         for name, address in {"memcached": memcached_address, "static": static.get_tenant_config("main")["listen"],
                               "trading": self.borrower.get_tenant_config("main")["listen"]}.items():
             self.start_client(name, address, "--rate", GETS_PER_SECOND, "--value-bytes", VALUE_BYTES,

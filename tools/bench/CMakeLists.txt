@@ -1,8 +1,10 @@
+add_subdirectory(latency)
 add_subdirectory(load)
 add_subdirectory(optimum)
 add_subdirectory(report)
 add_subdirectory(systems)
 add_subdirectory(throughput)
 
-add_executable(memtide-bench density_command.cpp main.cpp throughput_commands.cpp workload_commands.cpp)
-target_link_libraries(memtide-bench PRIVATE memtide_bench_throughput CLI11::CLI11)
+add_executable(memtide-bench
+  density_command.cpp latency_command.cpp main.cpp throughput_commands.cpp workload_commands.cpp)
+target_link_libraries(memtide-bench PRIVATE memtide_bench_latency memtide_bench_throughput CLI11::CLI11)

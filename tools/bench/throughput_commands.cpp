@@ -22,7 +22,7 @@ struct Arguments {
   double scale = 1;
   uint64_t max_memory_bytes = 4 * kGiB;
   std::filesystem::path output_directory = kDefaultOutputDirectory;
-  uint16_t port = 0;
+  HostPort canned_address{"127.0.0.1", 0};
   uint32_t value_bytes = 100;
 };
 
@@ -123,7 +123,9 @@ void add_throughput_commands(CLI::App& app, CommandTable& commands) {
   commands[throughput] = [arguments] { return run_throughput(*arguments); };
 
   CLI::App* canned = app.add_subcommand("canned-server", "Serve the roofline that throughput measures");
-  canned->add_option("-p,--port", arguments->port, "On 127.0.0.1")->required();
+  canned->add_option("-p,--port", arguments->canned_address.port, "The port to listen on")->required();
+  canned->add_option("--host", arguments->canned_address.host, "The IPv4 address to listen on")
+      ->capture_default_str();
   canned->add_option("--threads", arguments->server_threads, "Threads that serve connections")
       ->check(CLI::Range(1, 256))
       ->capture_default_str();
@@ -131,9 +133,8 @@ void add_throughput_commands(CLI::App& app, CommandTable& commands) {
       ->check(CLI::Range(kMinValueBytes, kMaxValueBytes))
       ->capture_default_str();
   commands[canned] = [arguments] {
-    return run_canned_server(arguments->port, arguments->server_threads, arguments->value_bytes).map([] {
-      return true;
-    });
+    return run_canned_server(arguments->canned_address, arguments->server_threads, arguments->value_bytes)
+        .map([] { return true; });
   };
 }
 

@@ -1,5 +1,6 @@
 #include "tools/bench/throughput/canned_server.h"
 
+#include <arpa/inet.h>
 #include <fmt/format.h>
 #include <netinet/in.h>
 #include <netinet/tcp.h>
@@ -83,17 +84,19 @@ size_t answer_requests(std::string_view input, uint32_t value_bytes, std::string
   return offset;
 }
 
-Result<> run_canned_server(uint16_t port, unsigned thread_count, uint32_t value_bytes) {
+Result<> run_canned_server(const HostPort& address, unsigned thread_count, uint32_t value_bytes) {
   const int listener = socket(AF_INET, SOCK_STREAM, 0);
   const int enabled = 1;
-  const sockaddr_in address{
-      .sin_family = AF_INET, .sin_port = htons(port), .sin_addr = {htonl(INADDR_LOOPBACK)}};
+  sockaddr_in socket_address{.sin_family = AF_INET, .sin_port = htons(address.port)};
+  if (inet_pton(AF_INET, address.host.c_str(), &socket_address.sin_addr) != 1) {
+    return make_error("the host {} is not an IPv4 address", address.host);
+  }
   // Accepted sockets inherit TCP_NODELAY.
   if (setsockopt(listener, SOL_SOCKET, SO_REUSEADDR, &enabled, sizeof(enabled)) != 0 ||
       setsockopt(listener, IPPROTO_TCP, TCP_NODELAY, &enabled, sizeof(enabled)) != 0 ||
-      bind(listener, reinterpret_cast<const sockaddr*>(&address), sizeof(address)) != 0 ||
+      bind(listener, reinterpret_cast<const sockaddr*>(&socket_address), sizeof(socket_address)) != 0 ||
       listen(listener, SOMAXCONN) != 0) {
-    return make_error("cannot listen on port {}: {}", port, describe_errno());
+    return make_error("cannot listen on {}: {}", to_string(address), describe_errno());
   }
   std::vector<int> epoll_descriptors(thread_count);
   for (int& descriptor : epoll_descriptors) {

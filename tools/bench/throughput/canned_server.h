@@ -7,6 +7,7 @@
 #include <string>
 #include <string_view>
 
+#include "base/address.h"
 #include "base/result.h"
 
 namespace memtide::bench {
@@ -14,7 +15,7 @@ namespace memtide::bench {
 // Appends the replies to the complete requests at the start of `input`, and returns the requests' size.
 size_t answer_requests(std::string_view input, uint32_t value_bytes, std::string& output);
 
-// Serves 127.0.0.1:`port` until the process is killed.
-Result<> run_canned_server(uint16_t port, unsigned thread_count, uint32_t value_bytes);
+// Serves the IPv4 `address` until the process is killed.
+Result<> run_canned_server(const HostPort& address, unsigned thread_count, uint32_t value_bytes);
 
 }  // namespace memtide::bench

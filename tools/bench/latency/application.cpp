@@ -1,14 +1,15 @@
-#include "tools/latency/application.h"
+#include "tools/bench/latency/application.h"
 
 #include <boost/asio/steady_timer.hpp>
 #include <cstdio>
-#include <cstring>
 #include <deque>
 #include <map>
 #include <nlohmann/json.hpp>
 #include <queue>
 
 #include "base/hash.h"
+#include "tools/bench/load/database_model.h"
+#include "tools/bench/throughput/round_session.h"
 #include "tools/client/connection.h"
 #include "tools/client/wire_codec.h"
 #include "tools/workload/random.h"
@@ -20,22 +21,11 @@ constexpr Duration kReportInterval = std::chrono::milliseconds(100);
 
 struct CacheRequest {
   Verb verb = Verb::kGet;
-  uint64_t key = 0;
+  KeyId key = 0;
   TimePoint time;  // When it is due.
 
   bool operator<(const CacheRequest& other) const { return time > other.time; }
 };
-
-// Incompressible, also across values.
-std::string make_value(uint64_t key, uint32_t value_bytes) {
-  std::string value(value_bytes + sizeof(uint64_t), '\0');
-  for (size_t offset = 0; offset < value_bytes; offset += sizeof(uint64_t)) {
-    const uint64_t word = hash_integer(offset, hash_integer(key, 0));
-    std::memcpy(&value[offset], &word, sizeof(word));
-  }
-  value.resize(value_bytes);
-  return value;
-}
 
 class Application {
  public:
@@ -63,10 +53,12 @@ class Application {
     void send_request(const CacheRequest& request) {
       request_ = request;
       is_busy_ = true;
-      const std::string value =
-          request.verb == Verb::kSet ? make_value(request.key, application_.options_.value_bytes) : "";
-      append_request(output_, Protocol::kMeta,
-                     {.verb = request.verb, .key = fmt::format("{:016x}", request.key), .value = value});
+      std::string key;
+      std::string value;
+      get_dataset_format().append_key(key, request.key);
+      if (request.verb == Verb::kSet)
+        get_dataset_format().append_value(value, request.key, 0, application_.options_.value_bytes);
+      append_request(output_, Protocol::kMeta, {.verb = request.verb, .key = key, .value = value});
       flush_output();
     }
 
@@ -100,10 +92,11 @@ class Application {
 
   using Histogram = std::map<int64_t, uint64_t>;  // By microseconds.
 
-  uint64_t draw_key(TimePoint time) {
+  KeyId draw_key(TimePoint time) {
     const uint32_t rank = ranks_.sample_rank(random_);
     const Duration phase(hash_integer(rank, 0) % options_.key_lifetime.count());
-    return (static_cast<uint64_t>((time - start_time_ + phase) / options_.key_lifetime) << 32) | rank;
+    const auto generation = static_cast<KeyId>((time - start_time_ + phase) / options_.key_lifetime);
+    return (generation * options_.key_count) + rank;
   }
 
   void start_due_requests() {
@@ -134,20 +127,14 @@ class Application {
     if (request.verb != Verb::kGet || reply.outcome == Outcome::kFailure)
       return reply.outcome == Outcome::kSuccess;
     const bool is_hit = reply.outcome == Outcome::kSuccess;
-    const TimePoint end_time = is_hit ? now : read_database(now);
+    const TimePoint end_time = is_hit ? now : database_.start_read(now, TimePoint::max()).value_or(now);
     if (!is_hit) schedule_.push({Verb::kSet, request.key, end_time});
     ++counts_[is_hit ? "hits" : "misses"];
     ++get_latencies_[(now - request.time) / std::chrono::microseconds(1)];
     ++application_latencies_[(end_time - request.time) / std::chrono::microseconds(1)];
-    return !is_hit || !options_.verifies_values ||
-           reply.value == make_value(request.key, options_.value_bytes);
-  }
-
-  // Returns when a read that arrives at `now` completes.
-  TimePoint read_database(TimePoint now) {
-    const TimePoint end_time = std::max(now, database_free_times_.front()) + options_.database_latency;
-    database_free_times_.pop_front();
-    return database_free_times_.emplace_back(end_time);
+    return !is_hit ||
+           get_dataset_format().verify_value(reply.value, request.key, options_.value_bytes).status ==
+               ValueStatus::kIntact;
   }
 
   void print_report(TimePoint now) {
@@ -170,7 +157,7 @@ class Application {
   std::deque<CacheRequest> waiting_requests_;
   std::deque<PooledConnection> connections_;
   std::deque<PooledConnection*> idle_connections_;
-  std::deque<TimePoint> database_free_times_ = std::deque<TimePoint>(options_.database_concurrency);
+  DatabaseModel database_{options_.database};
   TimePoint report_time_;
   std::map<std::string, uint64_t> counts_;
   Histogram get_latencies_;

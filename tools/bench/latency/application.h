@@ -7,6 +7,7 @@
 #include "base/address.h"
 #include "base/clock.h"
 #include "base/result.h"
+#include "tools/workload/workload.h"
 
 namespace memtide::bench {
 
@@ -19,9 +20,7 @@ struct ApplicationOptions {
   // Each key is replaced by a new one this often, so the cache's contents turn over.
   Duration key_lifetime = std::chrono::seconds(60);
   uint32_t value_bytes = 4000;
-  Duration database_latency = std::chrono::milliseconds(2);
-  uint32_t database_concurrency = 16;
-  bool verifies_values = true;
+  Database database{std::chrono::milliseconds(2), 16};
 };
 
 // Prints one JSON line of counts and latency histograms every 100 ms. Returns only after a failure.
