@@ -265,3 +265,26 @@ the server's evictions.
 
 A meta error has no opaque token and is sent for quiet requests too, so the client follows each quiet mutation that can fail
 with `mn`. Text `noreply` hides the error, so there the model also allows "no effect", but only with `--lender-outages`.
+
+## The check of the rebuilt cache
+
+The racing values now reach ten pages, with log-uniform sizes. No history had a stale, foreign or corrupt value. The check
+found two defects, neither of which a history can show:
+
+| Defect | How it showed |
+| --- | --- |
+| Demotion stopped for good once a writer had waited for a grace period. The wait counted as one for the network, and only a transfer ended it. | Timeouts while waiting for remote hits. In 4 of 6 runs the tenants held 300 to 570 empty leased pages, with a hit ratio of 0.10. The first guess, that the market bought too little, was wrong; a reservation before the load hid the defect. |
+| `flush_all` closed the connections of prompt readers in the middle of a value | `faults.small_tenants`. With one reader of a 1 MB value, 59 of 182 flushes did; with release 0.1.0 none. |
+
+Four mutations went undetected at first:
+
+| Mutation | Cause | Change |
+| --- | --- | --- |
+| The fence's comparison | A recalled page no longer has a fence entry to compare with | The revocation is a mutation of its own |
+| The source check of a copied value | No test overwrote a value during an append's copy | A unit test |
+| The retention of an unavailable item | Too few mutations followed the outage to reveal the losses | Three times as many: 1,774 lost items for 1,469 evictions, against 800 for 1,382 |
+| The source check of an update, against a flush | The window is a few instructions and has no hook | None. `NoAppendCarriesAValueAcrossAFlush` does not reliably cover it. |
+
+Two tests were wrong. A surge required 8,300 hits a second while another fault delayed its lender by 15 ms, which allowed
+3,000 to 8,000; it is now checked after that fault has healed. A fixed abandon timeout of 20 ms made nearly every batch time
+out under ThreadSanitizer (86 s for one test, 35 s once the timeout followed the median latency).
