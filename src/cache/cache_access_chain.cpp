@@ -133,6 +133,7 @@ std::optional<size_t> CacheAccess::append_value(ValueUpload& upload, const Opera
     const Chunk chunk{space.segment->sequence, space.segment->id, space.offset, chain.value_bytes,
                       space.byte_count - kChunkHeaderBytes};
     thread_.live_bytes.add(space.byte_count);
+    space.segment->has_chunk = true;
     if (expiry != 0) space.segment->schedule_expiry_scan(expiry);
     const bool is_filled =
         fill({Record::encode_chunk(space.address, chain.id, chunk.value_offset, chunk.value_bytes),

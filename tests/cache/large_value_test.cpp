@@ -211,6 +211,26 @@ TEST(LargeValueTest, ASlowReaderFinishesAValueThatHasBeenReplacedOrDemoted) {
   }
 }
 
+TEST(LargeValueTest, AReplyThatHasBegunOutlastsAFlush) {
+  CacheHarness harness(kOptions);
+  TestClient client(harness);
+  store_range(client, 0, 8, kValueBytes);
+  {
+    SlowClient reader(harness, 3);
+    reader.start_get();
+    client.flush_items();
+    for (uint32_t round = 0; round < 3; ++round) {
+      ASSERT_EQ(count_hits(client, 0, 8, kValueBytes), 0);
+      store_range(client, 100 + (round * 5000), 5000, 500);
+      harness.advance_time(std::chrono::seconds(1));
+    }
+    EXPECT_TRUE(reader.finish_get() == make_value(3, kValueBytes));
+  }
+  client.flush_items();
+  harness.finish_maintenance();
+  EXPECT_EQ(harness.get_usage().live_bytes, 0);
+}
+
 TEST(LargeValueTest, StalledReadersKeepAtMostAQuarterOfTheTenant) {
   CacheHarness harness(kOptions);
   TestClient client(harness);

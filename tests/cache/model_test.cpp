@@ -278,6 +278,7 @@ TEST_P(ModelTest, InterleavedConnectionsSeeOnlyTheLatestValue) {
   }
   EXPECT_GT(model.get_hit_count(), 5000);
   EXPECT_GT(harness.get_counter(Counter::kRemoteHits), seed % 2 == 0 ? 25 : 500);
+  clients.clear();  // An unfinished batch can refer to a chain.
   expect_no_leak(harness, trader);
 }
 

@@ -132,6 +132,7 @@ bool Log::open_segment(const Placement& placement, uint32_t min_bytes) {
   segment->write_offset = 0;
   segment->expiry_scan_time = kNeverExpires;
   segment->seal_grace_period = 0;
+  segment->has_chunk = false;
   segment->dead_bytes = 0;
   segment->expiry_samples = {};
   get_slot_number(segment->id) = segment->slot + 1;

@@ -16,7 +16,7 @@ void Log::convert_to_remote(Segment& segment) {
   const std::scoped_lock lock(mutex_);
   segment.state = SegmentState::kRemote;
   get_slot_number(segment.id) = 0;
-  defer_reclamation(segment.slot, nullptr);
+  defer_reclamation(segment.slot.load(), nullptr);
 }
 
 void Log::drop_segment(Segment& segment, Cause cause) {
@@ -26,14 +26,14 @@ void Log::drop_segment(Segment& segment, Cause cause) {
   segment.drop_cause = is_live(segment) ? cause : Cause::kFlushed;
   const SegmentState state = segment.state.exchange(SegmentState::kDropped);
   get_slot_number(segment.id) = 0;
-  if (state == SegmentState::kLocal) defer_reclamation(segment.slot, nullptr);
+  if (state == SegmentState::kLocal) defer_reclamation(segment.slot.load(), nullptr);
   changes_.dropped.push_back(&segment);
 }
 
 // A reader that has found an entry before its removal can still use the segment, so its state stays.
 void Log::free_segment(Segment& segment) {
   const std::scoped_lock lock(mutex_);
-  defer_reclamation(segment.state == SegmentState::kLocal ? std::optional(segment.slot) : std::nullopt,
+  defer_reclamation(segment.state == SegmentState::kLocal ? std::optional(segment.slot.load()) : std::nullopt,
                     &segment);
 }
 
@@ -147,7 +147,7 @@ bool Log::move_segment(Segment& segment, uint32_t retained_slot_count) {
   std::memcpy(get_slot_address(target), get_slot_address(segment.slot), segment.get_used_bytes());
   lock.lock();
   if (is_live(segment)) get_slot_number(segment.id) = target + 1;
-  defer_reclamation(std::exchange(segment.slot, target), nullptr);
+  defer_reclamation(segment.slot.exchange(target), nullptr);
   return true;
 }
 

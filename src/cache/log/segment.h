@@ -64,7 +64,7 @@ struct alignas(kCacheLineBytes) Segment {
   std::atomic<uint64_t> sequence{0};  // Never repeats, unlike the id.
   EvictionEpoch deadline = 0;         // About that of its items when they were written.
   SegmentId id = 0;
-  SlotIndex slot = 0;  // While kLocal. Changes only once the segment is complete.
+  std::atomic<SlotIndex> slot{0};  // While kLocal. Changes only once the segment is complete.
   std::atomic<SegmentState> state{SegmentState::kFree};
   SegmentKind kind = SegmentKind::kClient;
   std::atomic<Cause> drop_cause{Cause::kUnknown};  // While kDropped.
@@ -82,6 +82,7 @@ struct alignas(kCacheLineBytes) Segment {
   std::atomic<uint32_t> saved_bytes{0};                            // By compression, garbage included.
   std::atomic<DictionaryMask> dictionary_mask{0};  // Of the values that have been stored in it.
   std::atomic<UnixSeconds> expiry_scan_time{kNeverExpires};
+  std::atomic<bool> has_chunk{false};
   std::atomic<uint64_t> seal_grace_period{0};  // 0 while the segment is open.
 
   // Apart from write_offset: any worker adds to it, also while another appends.

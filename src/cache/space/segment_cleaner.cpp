@@ -228,6 +228,7 @@ bool SegmentCleaner::clean_chunk(const PendingRecord& pending) {
     if (!space) break;
     const uint32_t byte_count = space.byte_count - kChunkHeaderBytes;
     value.copy(Record::encode_chunk(space.address, chain.id, value_offset, byte_count), byte_count);
+    space.segment->has_chunk = true;
     spaces.push_back(space);
     copies.push_back({space.segment->sequence, space.segment->id, space.offset, value_offset, byte_count});
     value.remove_prefix(byte_count);

@@ -41,6 +41,8 @@ struct CleaningConditions {
 
 // The chains that are kept beyond their deadline because a client is still reading or writing them.
 struct PinnedChains {
+  static constexpr double kMaxShare = 0.25;  // Of the capacity.
+
   void unpin_chain(Chain& chain) { byte_count -= std::exchange(chain.pinned_bytes, 0); }
 
   uint64_t byte_count = 0;

@@ -28,9 +28,6 @@ constexpr uint32_t kPressureFreePages = 8;
 // A longer gap between steps means that this process was not running, which is no fault of the network.
 constexpr Duration kMaxCountedStepGap = std::chrono::milliseconds(1);
 
-// Slow clients can keep this share of the capacity from being evicted.
-constexpr double kMaxPinnedShare = 0.25;
-
 // The index is local and covers both tiers. That sets `min_local_pages`, and can lower `max_remote_pages`.
 void apply_index_limits(CacheUsage& usage) {
   if (usage.item_count == 0 || usage.live_bytes == 0) return;
@@ -182,10 +179,11 @@ void SpaceManager::update_pressure(const SpaceStatus& status) {
 bool SpaceManager::update_clock(const SpaceStatus& status) {
   const uint64_t capacity_bytes = uint64_t{status.capacity_count} * store_.geometry.segment_bytes;
   pinned_chains_.max_byte_count =
-      static_cast<uint64_t>(static_cast<double>(capacity_bytes) * kMaxPinnedShare);
+      static_cast<uint64_t>(static_cast<double>(capacity_bytes) * PinnedChains::kMaxShare);
   EvictionEpoch cutoff = status.time.epoch;
   for (const Group group : {Group::kClient, Group::kSurvivor, Group::kOverflow, Group::kRemote}) {
-    const Segment* segment = order_.find_earliest(group, [](const Segment&) { return true; });
+    const Segment* segment =
+        order_.find_earliest(group, [&](const Segment& other) { return store_.log.is_live(other); });
     if (segment != nullptr) cutoff = std::min(cutoff, segment->deadline);
   }
   store_.clock.set_cutoff(cutoff);

@@ -60,6 +60,7 @@ class SpaceManager {
   MaintenanceStatus inspect_segments(const SpaceStatus& status);
   // Returns nothing if the segment needs no further work.
   std::optional<MaintenanceStatus> inspect_segment(const SpaceStatus& status, Segment& segment);
+  bool has_reader(const Segment& segment);
   MaintenanceStatus free_local_slot(const SpaceStatus& status);
   MaintenanceStatus start_cleaning(Segment& segment, CleaningPlan plan);
   static bool can_read_back(const SpaceStatus& status);
@@ -109,6 +110,7 @@ class SpaceManager {
   std::atomic<double> saved_bytes_per_live_byte_{0};  // By compression, as of the last inspection.
   UnixSeconds inspection_time_ = 0;
   uint64_t first_live_sequence_ = 0;
+  uint32_t retained_flushed_count_ = 0;  // The flushed segments that this inspection has kept for readers.
   uint64_t garbage_search_count_ = 0;
 };
 

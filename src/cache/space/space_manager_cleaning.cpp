@@ -1,5 +1,6 @@
 // The part of SpaceManager that decides which segment is cleaned next, and how.
 #include <algorithm>
+#include <mutex>
 #include <utility>
 
 #include "base/arithmetic.h"
@@ -125,6 +126,7 @@ MaintenanceStatus SpaceManager::inspect_segments(const SpaceStatus& status) {
     next_inspected_id_ = kFirstSegmentId;
   }
   if (next_inspected_id_ == kNoInspection) return MaintenanceStatus::kIdle;
+  if (next_inspected_id_ == kFirstSegmentId) retained_flushed_count_ = 0;
   const SegmentId end_id = store_.log.get_end_id();
   for (uint32_t count = 0; count < kInspectionsPerStep && next_inspected_id_ < end_id; ++count) {
     Segment& segment = store_.log.get_segment(next_inspected_id_);
@@ -148,6 +150,15 @@ MaintenanceStatus SpaceManager::inspect_segments(const SpaceStatus& status) {
 std::optional<MaintenanceStatus> SpaceManager::inspect_segment(const SpaceStatus& status, Segment& segment) {
   if (!segment.maintenance.is_listed) return std::nullopt;
   if (!store_.log.is_live(segment)) {
+    // A reply that began before the flush can finish.
+    if (segment.state == SegmentState::kLocal && segment.has_chunk &&
+        retained_flushed_count_ < status.local_count * PinnedChains::kMaxShare) {
+      if (!store_.log.is_complete(segment)) return MaintenanceStatus::kPolling;
+      if (has_reader(segment)) {
+        ++retained_flushed_count_;
+        return std::nullopt;
+      }
+    }
     drop_segment(segment);
     return std::nullopt;
   }
@@ -165,6 +176,27 @@ std::optional<MaintenanceStatus> SpaceManager::inspect_segment(const SpaceStatus
     if (status.remote.read_back_count + status.remote.upload_count > 0) return MaintenanceStatus::kIdle;
   }
   return std::nullopt;
+}
+
+// True if a client may still be reading a chunk of the complete local `segment`.
+bool SpaceManager::has_reader(const Segment& segment) {
+  const char* bytes = store_.log.get_slot_address(segment.slot);
+  for (uint32_t offset = 0; offset < segment.get_used_bytes();) {
+    const Record record(bytes + offset);
+    offset += record.get_size() + segment.get_tag_bytes();
+    if (!record.is_chunk()) continue;
+    Chain& chain = store_.chains.get_chain(record.get_chain());
+    if (chain.reference_count == 0) continue;
+    const std::scoped_lock lock(store_.index.get_lock(chain.hash));
+    const auto* chunk = chain.find_chunk(record.get_value_offset());
+    const bool is_indexed =
+        store_.index.find_slot(chain.hash, store_.geometry.make_chain_entry(chain.id)) != nullptr;
+    if (chunk != chain.chunks.end() && chunk->sequence == segment.sequence &&
+        chain.reference_count > (is_indexed ? 1 : 0)) {
+      return true;
+    }
+  }
+  return false;
 }
 
 MaintenanceStatus SpaceManager::free_local_slot(const SpaceStatus& status) {

@@ -121,9 +121,11 @@ void ItemStore::discard_chunks(Chain& chain, ThreadState& state) const {
 }
 
 std::string_view ItemStore::find_local_value(const Chunk& chunk) const {
-  // Read first: the address is the chunk's only if the segment is live afterwards.
-  const char* address = log.get_address(chunk.segment);
-  if (address == nullptr || log.find_live_segment(chunk.get_segment()) == nullptr) return {};
+  const Segment& segment = log.get_segment(chunk.segment);
+  if (segment.state != SegmentState::kLocal) return {};
+  const char* address = log.get_slot_address(segment.slot);
+  // Read last: a reused id gets its sequence first.
+  if (segment.sequence != chunk.sequence) return {};
   return {address + chunk.offset + kChunkHeaderBytes, chunk.value_bytes};
 }
 
