@@ -68,6 +68,14 @@ groups:
         annotations:
           summary: "Over 1% of the remote reads of {{ $labels.tenant }} fail."
 
+      - alert: MemtideLenderSlow
+        expr: >-
+          histogram_quantile(0.99, sum by (lender, le) (rate(memtide_lender_read_duration_seconds_bucket[2m]))) > 0.005
+        for: 3m
+        labels: {severity: warning}
+        annotations:
+          summary: "Reads from the lender {{ $labels.lender }} have a p99 of {{ $value | humanizeDuration }}."
+
       - alert: MemtideChecksumFailures
         expr: increase(memtide_tenant_checksum_failures_total[15m]) > 0
         labels: {severity: warning}

@@ -9,6 +9,7 @@
 
 #include "base/cache_statistics.h"
 #include "base/connection_counters.h"
+#include "base/latency_histogram.h"
 #include "base/result.h"
 #include "cluster/core/snapshots.h"
 #include "config/config.h"
@@ -19,6 +20,7 @@ struct CacheSnapshot {
   CacheCounters counters;
   CacheUsage usage;
   ConnectionCounters connections;
+  LatencyByTier latency;
 };
 
 // A counter that /metrics exports as memtide_<name>_total.
@@ -33,6 +35,7 @@ struct ServerSnapshot {
   std::map<std::string, CacheSnapshot> caches;  // By tenant name.
   std::vector<NamedCounter> counters;           // Of the transport and the server.
   bool last_reload_failed = false;
+  std::map<std::string, LatencyCounts> lender_latencies;  // Of item reads, by the name of a present lender.
 };
 
 struct CurveSample {

@@ -110,6 +110,8 @@ void add_shard(json& total, const RunningServer& server, const json& shard) {
   total["compression_ratio"] = CacheUsage{.live_bytes = total["live_bytes"],
                                           .compression_saved_bytes = total["compression_saved_bytes"]}
                                    .get_compression_ratio();
+  total["p99_seconds"] =
+      std::max(total["p99_seconds"], shard.value("p99_seconds", json()));  // Null is least.
   const double gets = total["gets_per_second"];
   total["hit_ratio"] = gets > 0 ? json(1 - total["misses_per_second"].get<double>() / gets) : json();
 }

@@ -20,6 +20,12 @@ uint32_t count_effective_pages(const TenantSnapshot& tenant, const CacheUsage& u
          std::min(held_pages - tenant.settings.size_pages, usage.free_local_pages + usage.free_remote_pages);
 }
 
+template <typename Snapshot>
+void append_to_window(std::deque<Snapshot>& window, const Snapshot& snapshot) {
+  window.push_back(snapshot);
+  if (window.size() > kRateWindowSamples + 1) window.pop_front();
+}
+
 }  // namespace
 
 TenantRates compute_rates(const TenantSample& first, const TenantSample& last) {
@@ -45,6 +51,10 @@ double interpolate_miss_ratio(std::span<const CurveSample> curve, double pages) 
 
 std::vector<TenantInterval> History::record_snapshot(const ServerSnapshot& snapshot,
                                                      const CurveSource& get_curve, TimePoint now) {
+  std::erase_if(lender_latencies_,
+                [&](const auto& entry) { return !snapshot.lender_latencies.contains(entry.first); });
+  for (const auto& [lender, latency] : snapshot.lender_latencies)
+    append_to_window(lender_latencies_[lender], latency);
   std::vector<TenantInterval> intervals;
   std::erase_if(series_, [&](const auto& entry) { return !snapshot.caches.contains(entry.first); });
   for (const TenantSnapshot& tenant : snapshot.tracker.tenants) {
@@ -116,7 +126,15 @@ RecentActivity History::get_recent_activity(const std::string& tenant) const {
   RecentActivity activity{.seconds = to_seconds(fine.back().time - fine[fine.size() - recent.size()].time)};
   std::ranges::transform(recent.back().counters.values, recent.front().counters.values,
                          activity.counters.values.begin(), subtract_saturating<uint64_t>);
+  for (const auto tier : {&LatencyByTier::local, &LatencyByTier::remote})
+    activity.latency += (recent.back().latency.*tier).get_increase(recent.front().latency.*tier);
   return activity;
+}
+
+LatencyCounts History::get_recent_read_latency(const std::string& lender) const {
+  const auto entry = lender_latencies_.find(lender);
+  return entry == lender_latencies_.end() ? LatencyCounts()
+                                          : entry->second.back().get_increase(entry->second.front());
 }
 
 std::vector<TenantSample> History::get_samples(const std::string& tenant) const {
@@ -128,8 +146,7 @@ std::vector<TenantSample> History::get_samples(const std::string& tenant) const 
 }
 
 void History::Series::append_sample(const TenantSample& sample, const CacheSnapshot& cache) {
-  recent.push_back(cache);
-  if (recent.size() > kRateWindowSamples + 1) recent.pop_front();
+  append_to_window(recent, cache);
   fine.push_back(sample);
   if (fine.size() <= kMaxFineSamples) return;
   // The last coarse sample advances, and keeps its peaks, until it is a whole interval after the one before

@@ -60,6 +60,7 @@ struct RecentActivity {
 
   double seconds = 0;
   CacheCounters counters;
+  LatencyCounts latency;  // Of both tiers.
 };
 
 TenantRates compute_rates(const TenantSample& first, const TenantSample& last);
@@ -80,6 +81,7 @@ class History {
   TenantRates get_recent_rates(const std::string& tenant) const;
   RecentActivity get_recent_activity(const std::string& tenant) const;
   std::vector<TenantSample> get_samples(const std::string& tenant) const;
+  LatencyCounts get_recent_read_latency(const std::string& lender) const;
 
  private:
   struct Series {
@@ -91,6 +93,7 @@ class History {
   };
 
   std::map<std::string, Series> series_;
+  std::map<std::string, std::deque<LatencyCounts>> lender_latencies_;  // Over the same window as `recent`.
 };
 
 }  // namespace memtide

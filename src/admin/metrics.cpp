@@ -4,6 +4,7 @@
 #include <prometheus/text_serializer.h>
 
 #include <array>
+#include <limits>
 #include <map>
 
 #include "admin/reports.h"
@@ -71,6 +72,19 @@ class MetricSet {
         static_cast<double>(value);
   }
 
+  void add_histogram(const std::string& name, const std::string& help, const LatencyCounts& latency,
+                     const Labels& labels) {
+    auto& histogram =
+        add_metric(name + "_seconds", help, prometheus::MetricType::Histogram, labels).histogram;
+    histogram.sample_sum = static_cast<double>(latency.sum_microseconds) / 1e6;
+    for (size_t bucket = 0; bucket < latency.buckets.size(); ++bucket) {
+      histogram.sample_count += latency.buckets[bucket];
+      histogram.bucket.push_back(
+          {histogram.sample_count, to_seconds(LatencyCounts::get_upper_bound(bucket))});
+    }
+    histogram.bucket.back().upper_bound = std::numeric_limits<double>::infinity();
+  }
+
   std::string serialize_families() const { return prometheus::TextSerializer().Serialize(families_); }
 
  private:
@@ -112,6 +126,10 @@ void add_server_metrics(MetricSet& metrics, const ServerSnapshot& snapshot) {
   metrics.add_gauge("draining", "1 while the server is drained.", status.is_draining ? 1 : 0);
   metrics.add_gauge("last_reload_failed", "1 if the latest reload was rejected.",
                     snapshot.last_reload_failed ? 1 : 0);
+  for (const auto& [lender, latency] : snapshot.lender_latencies) {
+    metrics.add_histogram("lender_read_duration", "Round trips of item reads, estimated from a sample.",
+                          latency, {{"lender", lender}});
+  }
   for (const auto& counter : kTrackerCounters)
     metrics.add_counter(counter.name, counter.help, status.counters.*counter.source);
   for (const NamedCounter& counter : snapshot.counters)
@@ -165,6 +183,12 @@ void add_cache_metrics(MetricSet& metrics, const std::string& tenant, const Cach
                       cache.counters.count_hits(), labels);
   metrics.add_counter("tenant_misses", "Gets that did not find their key, gat and mg included.",
                       cache.counters.count_misses(), labels);
+  for (const auto& [tier, latency] :
+       {std::pair("local", cache.latency.local), {"remote", cache.latency.remote}}) {
+    metrics.add_histogram("tenant_request_duration",
+                          "From a request's arrival until its reply is ready to be sent.", latency,
+                          {{"tenant", tenant}, {"tier", tier}});
+  }
   const auto make_labels = [&](Cause cause) {
     return Labels{{"tenant", tenant}, {"cause", std::string(to_string(cause))}};
   };

@@ -22,6 +22,12 @@ json to_array(const Range& values, Converter convert) {
   return array;
 }
 
+// In whole microseconds. Null without counts.
+json describe_p99(const LatencyCounts& latency) {
+  const std::optional<double> seconds = latency.estimate_quantile_seconds(0.99);
+  return seconds ? json(std::ceil(*seconds * 1e6) / 1e6) : json();
+}
+
 // Omits the causes whose rate is 0.
 json describe_causes(const RecentActivity& activity, std::span<const Cause> causes,
                      Counter (*get_counter)(Cause)) {
@@ -60,6 +66,7 @@ json describe_tenant(const TenantSnapshot& tenant, const ServerSnapshot& snapsho
           {"misses_per_second", round_estimate(rates.misses)},
           {"misses_per_second_by_cause", describe_causes(activity, kMissCauses, get_miss_counter)},
           {"removals_per_second_by_cause", describe_causes(activity, kRemovalCauses, get_removal_counter)},
+          {"p99_seconds", describe_p99(activity.latency)},
           {"evictions_per_second", round_estimate(rates.evictions)},
           {"misses_avoided_per_second", round_estimate(rates.misses_avoided)},
           {"capacity_misses_per_second", round_estimate(rates.capacity_misses)},
@@ -106,6 +113,11 @@ uint32_t count_borrowed_pages(const TenantSnapshot& tenant) {
 
 std::string format_status(const ServerSnapshot& snapshot, const Config& config, const History& history) {
   const StatusSnapshot& status = snapshot.tracker;
+  const auto describe_borrowed = [&](const LeaseSnapshot& lease) {
+    json description = describe_lease(lease);
+    description["read_p99_seconds"] = describe_p99(history.get_recent_read_latency(lease.peer_node));
+    return description;
+  };
   return serialize_json({
       {"node", status.node.name},
       {"incarnation", format_incarnation(status.node.incarnation)},
@@ -128,7 +140,7 @@ std::string format_status(const ServerSnapshot& snapshot, const Config& config, 
       {"tenants", to_array(status.tenants,
                            [&](const auto& tenant) { return describe_tenant(tenant, snapshot, history); })},
       {"lent", to_array(status.lent, describe_lease)},
-      {"borrowed", to_array(status.borrowed, describe_lease)},
+      {"borrowed", to_array(status.borrowed, describe_borrowed)},
   });
 }
 

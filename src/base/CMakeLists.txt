@@ -5,6 +5,7 @@ memtide_add_library(base
     address.cpp
     clock.cpp
     file.cpp
+    latency_histogram.cpp
     listening_socket.cpp
     log.cpp
     mapped_region.cpp

@@ -15,7 +15,7 @@ namespace {
 using nlohmann::json;
 
 // The summary, the table titles and the empty lines between them.
-constexpr size_t kFixedLineCount = 10;
+constexpr size_t kFixedLineCount = 11;
 
 struct Row {
   TextRow cells;
@@ -40,6 +40,24 @@ double sum_field(const json& server, const char* array_name, const std::string& 
   if (!server.contains(array_name)) return sum;
   for (const json& element : server[array_name]) sum += element.value(key, 0.0);
   return sum;
+}
+
+std::string format_latency(const json& seconds) {
+  return seconds.is_number() ? format_duration(to_duration(seconds)) : "-";
+}
+
+std::string describe_slowest_lender(const FleetStatus& fleet) {
+  json max_seconds;  // Null is less than any number.
+  std::string description = "no recent reads";
+  for (const auto& [node, server] : fleet.servers) {
+    for (const json& lease : server.value("borrowed", json::array())) {
+      if (lease.value("read_p99_seconds", json()) <= max_seconds) continue;
+      max_seconds = lease.at("read_p99_seconds");
+      description = fmt::format("the slowest is {}, with a p99 of {} for reads from {}",
+                                lease.value("node", ""), format_latency(max_seconds), node.name);
+    }
+  }
+  return fmt::format("Lenders:  {}\n", escape_control_characters(description));
 }
 
 std::string format_summary(const FleetStatus& fleet) {
@@ -105,6 +123,7 @@ TextRow format_tenant_cells(const json& tenant) {
   cells.push_back(format_hit_ratio(tenant.at("gets_per_second"), tenant.at("misses_per_second")));
   cells.push_back(format_count(tenant.at("misses_per_second")));
   cells.push_back(format_miss_cause(tenant));
+  cells.push_back(format_latency(tenant.at("p99_seconds")));
   for (const char* key : {"marginal_utility", "misses_avoided_per_second"})
     cells.push_back(format_count(tenant.at(key)));
   const double reserved_bytes = tenant.at("reserved_bytes");
@@ -165,9 +184,10 @@ std::string format_fleet_view(const FleetStatus& fleet, const ViewOptions& optio
   const size_t server_row_count = std::min(server_rows.size(), line_budget / 3);
   const TextRow server_titles = {"SERVER", "ZONE",     "TRADING", "POOL", "IDLE",
                                  "LENT",   "BORROWED", "GETS/S",  "HIT",  "AVOIDED/S"};
-  const TextRow tenant_titles = {"TENANT", "SERVER",   "SIZE",  "FLOOR",   "LOCAL",     "LENT",    "BORROWED",
-                                 "HIT",    "MISSES/S", "CAUSE", "UTILITY", "AVOIDED/S", "RESERVED"};
-  return format_summary(fleet) + faults + format_table(server_titles, 3, server_rows, server_row_count) +
+  const TextRow tenant_titles = {"TENANT", "SERVER",   "SIZE",  "FLOOR", "LOCAL",   "LENT",      "BORROWED",
+                                 "HIT",    "MISSES/S", "CAUSE", "P99",   "UTILITY", "AVOIDED/S", "RESERVED"};
+  return format_summary(fleet) + describe_slowest_lender(fleet) + faults +
+         format_table(server_titles, 3, server_rows, server_row_count) +
          format_table(tenant_titles, 2, tenant_rows, line_budget - server_row_count);
 }
 

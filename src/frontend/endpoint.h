@@ -35,6 +35,7 @@ class Endpoint final : public TenantEndpoint {
   void update_config(const TenantConfig& config) override;
   void set_sockets(const ListeningSockets& sockets) override;
   ConnectionCounters get_counters() const override { return tenant_.get_connection_counters(); }
+  LatencyByTier get_latency() const override { return tenant_.get_latency(); }
 
  private:
   using Tcp = boost::asio::ip::tcp;

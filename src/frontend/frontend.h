@@ -9,6 +9,7 @@
 #include <memory>
 
 #include "base/connection_counters.h"
+#include "base/latency_histogram.h"
 #include "base/listening_socket.h"
 #include "cache/cache.h"
 #include "config/config.h"
@@ -33,6 +34,7 @@ class TenantEndpoint {
   virtual void set_sockets(const ListeningSockets& sockets) = 0;
 
   virtual ConnectionCounters get_counters() const = 0;
+  virtual LatencyByTier get_latency() const = 0;
 };
 
 class Frontend {

@@ -48,6 +48,7 @@ Session::Progress Session::process_requests(ByteBuffer& input, ReplyBuffer& outp
   do {
     process_group(call);
   } while (call.progress.state == State::kYielded && call.has_budget() && !download_);
+  record_latency(call.progress);
   if (call.flush_delay) {  // Here, since a CacheAccess must not wait for the log.
     log_event(LogLevel::kWarning, "flush_all", "{} delay={}", describe_client(), *call.flush_delay);
   }
@@ -56,6 +57,17 @@ Session::Progress Session::process_requests(ByteBuffer& input, ReplyBuffer& outp
     fill_wait_.reset();
   }
   return call.progress;
+}
+
+// The requests of one call share a clock reading.
+void Session::record_latency(const Progress& progress) {
+  if (progress.request_count > 0) {
+    WorkerCounters& counters = context_.get_counters();
+    (has_awaited_remote_ ? counters.remote_latency : counters.local_latency)
+        .record_latency(Clock::now() - arrival_.get_arrival_time(), progress.request_count);
+  }
+  has_awaited_remote_ =
+      progress.state == State::kAwaitsRemote || (has_awaited_remote_ && progress.state != State::kNeedsInput);
 }
 
 bool Session::has_revoked_credential() const {

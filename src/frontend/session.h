@@ -154,6 +154,7 @@ class Session final : private AccessClient {
   // session.cpp
   CacheAccess access_cache(const Call& call);
   void process_group(Call& call);
+  void record_latency(const Progress& progress);
   // Executes the batch up to a request that has to wait, or that needs execute_control_request. Returns the
   // number of executed requests.
   size_t execute_operations(Call& call, std::string_view undecoded_input);
@@ -189,7 +190,8 @@ class Session final : private AccessClient {
   std::function<void()> on_remote_complete_;
   DecoderState decoder_;
   AccessState access_state_;
-  size_t awaited_item_bytes_ = 0;  // Of the next request, once its remote reads have started.
+  size_t awaited_item_bytes_ = 0;    // Of the next request, once its remote reads have started.
+  bool has_awaited_remote_ = false;  // For the current input.
   InputArrival arrival_;
   ValueUpload upload_;  // While has_upload().
   std::optional<Download> download_;

@@ -35,6 +35,15 @@ ConnectionCounters TenantContext::get_connection_counters() const {
   return total;
 }
 
+LatencyByTier TenantContext::get_latency() const {
+  LatencyByTier total;
+  for (const WorkerCounters& counters : worker_counters) {
+    total.local += counters.local_latency.get_counts();
+    total.remote += counters.remote_latency.get_counts();
+  }
+  return total;
+}
+
 void TenantContext::record_flush_arrival(TimePoint arrival_time) {
   TimePoint latest_time = flush_arrival_time_;
   while (latest_time < arrival_time &&

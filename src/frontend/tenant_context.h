@@ -10,6 +10,7 @@
 
 #include "base/clock.h"
 #include "base/connection_counters.h"
+#include "base/latency_histogram.h"
 #include "base/single_writer_counter.h"
 #include "cache/cache.h"
 #include "frontend/pending_fills.h"
@@ -28,6 +29,8 @@ struct alignas(kCacheLineBytes) WorkerCounters {
   SingleWriterCounter<uint64_t> authentication_failures;
   SingleWriterCounter<uint64_t> bytes_read;
   SingleWriterCounter<uint64_t> bytes_written;
+  LatencyHistogram local_latency;
+  LatencyHistogram remote_latency;
 };
 
 struct TenantCounters {
@@ -41,6 +44,7 @@ class TenantContext {
 
   uint64_t get_buffered_bytes() const;
   ConnectionCounters get_connection_counters() const;
+  LatencyByTier get_latency() const;
 
   // `stats reset` changes what `stats` shows. The admin interface's counters keep increasing.
   void reset_client_counters();

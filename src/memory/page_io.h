@@ -10,6 +10,7 @@
 #include <utility>
 
 #include "base/clock.h"
+#include "base/latency_histogram.h"
 #include "base/types.h"
 #include "memory/outage_wait.h"
 
@@ -48,6 +49,8 @@ class Lender : public std::enable_shared_from_this<Lender> {
     is_suspect_.store(is_suspect, std::memory_order_relaxed);
     if (!is_suspect) outage_wait_.end_period();
   }
+  // Of item reads, from their send to their reply or failure.
+  LatencyHistogram& get_read_latency() { return read_latency_; }
   OutageWait& get_outage_wait() { return outage_wait_; }
   void set_congested_until(TimePoint time) { congestion_end_time_.store(time, std::memory_order_relaxed); }
   void set_full_until(TimePoint time) { full_end_time_.store(time, std::memory_order_relaxed); }
@@ -62,6 +65,7 @@ class Lender : public std::enable_shared_from_this<Lender> {
   std::atomic<int> transfer_count_{0};  // Submitted and not finished.
   std::atomic<bool> is_suspect_{false};
   OutageWait outage_wait_;
+  LatencyHistogram read_latency_;
 };
 
 struct RemotePage {

@@ -25,6 +25,7 @@ class ControlLoop final : private TenantObserver {
     Tracker& tracker;
     const TenantSet& tenants;
     const PeerTransport& transport;
+    const EffectExecutor& executor;
     TimePoint now;
   };
 
@@ -43,7 +44,7 @@ class ControlLoop final : private TenantObserver {
   template <typename Task>
   auto run_task(Task task) {
     std::packaged_task<std::invoke_result_t<Task, const Context&>()> packaged(
-        [&] { return task(Context{tracker_, *tenants_, *transport_, Clock::now()}); });
+        [&] { return task(Context{tracker_, *tenants_, *transport_, *executor_, Clock::now()}); });
     run_and_wait([&] {
       packaged();
       finish_step();

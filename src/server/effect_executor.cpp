@@ -10,6 +10,11 @@ void EffectExecutor::execute_effect(Effect& effect) {
   std::visit([this](auto& alternative) { this->apply_effect(alternative); }, effect);
 }
 
+Lender* EffectExecutor::find_lender(Incarnation lender) const {
+  const auto found = lenders_.find(lender);
+  return found == lenders_.end() ? nullptr : found->second.get();
+}
+
 Cache& EffectExecutor::get_changing_cache(TenantId tenant) {
   RunningTenant& running = *tenants_.get_tenants().at(tenant);
   running.expedite_report();

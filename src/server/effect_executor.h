@@ -31,6 +31,8 @@ class EffectExecutor {
       : transport_(transport), tenants_(tenants), observer_(observer), populator_(arena) {}
 
   void execute_effect(Effect& effect);
+  // Null if this server has no session with `lender`.
+  Lender* find_lender(Incarnation lender) const;
 
  private:
   void apply_effect(effect::SendControl& effect);

@@ -46,6 +46,7 @@ class RunningTenant {
   void set_sockets(const ListeningSockets& sockets);
   const ListeningSockets& get_sockets() const { return sockets_; }
   ConnectionCounters get_connection_counters() const;
+  LatencyByTier get_latency() const { return endpoint_ ? endpoint_->get_latency() : LatencyByTier(); }
 
   void request_maintenance() { resources_.maintenance.request_run(job_); }
 

@@ -147,7 +147,11 @@ ServerSnapshot Server::get_snapshot() {
     for (const auto& [id, tenant] : context.tenants.get_tenants()) {
       const Cache& cache = tenant->get_cache();
       snapshot.caches[tenant->get_name()] = {cache.get_counters(), cache.get_usage(context.now),
-                                             tenant->get_connection_counters()};
+                                             tenant->get_connection_counters(), tenant->get_latency()};
+    }
+    for (const LeaseSnapshot& lease : snapshot.tracker.borrowed) {
+      if (Lender* lender = context.executor.find_lender(lease.peer_incarnation))
+        snapshot.lender_latencies[lease.peer_node] = lender->get_read_latency().get_counts();
     }
     return snapshot;
   });

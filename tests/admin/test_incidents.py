@@ -4,6 +4,7 @@ import re
 
 import pytest
 
+from faults.slow_lender import pause_repeatedly
 from support.fleet import make_tenant
 from support.processes import wait_until
 from support.text_connection import TextConnection, format_store
@@ -80,3 +81,26 @@ def test_status_names_the_cause_of_lost_items(remote_tenant, cause):
     misses = get_counts_by_cause(server, "tenant_misses_by_cause", "shop")
     assert sum(misses.values()) == server.get_metric("tenant_misses_total", "shop")
     assert TextConnection(remote_tenant.endpoint).get_statistic(f"memtide_misses_{cause}") == misses[cause]
+
+
+def test_status_names_a_slow_lender(remote_tenant):
+    server = remote_tenant.server
+    keys = list(remote_tenant.store_remote_items())
+    client = server.connect("shop")
+
+    def is_slow():
+        for _ in range(10):
+            client.get_many(keys[::5])
+        status = server.get_status()
+        return min(status["tenants"][0]["p99_seconds"] or 0, status["borrowed"][0]["read_p99_seconds"] or 0) > 0.03
+
+    with pause_repeatedly(remote_tenant.lender, pause_seconds=0.1, run_seconds=0.01):
+        wait_until(is_slow, "a high p99 of the tenant and of the lender")
+        output = server.run_command("top", "-n", 1).stdout
+    assert re.search(r"Lenders:  the slowest is shop-lender, with a p99 of [\d.]+ m?s for reads from shop-home", output)
+    assert server.get_metric('lender_read_duration_seconds_count{lender="shop-lender"}') > 0
+    local_count, remote_count = (
+        server.get_metric(f'tenant_request_duration_seconds_count{{tenant="shop",tier="{tier}"}}')
+        for tier in ("local", "remote"))
+    assert local_count >= server.get_metric("tenant_sets_total", "shop")
+    assert remote_count >= remote_tenant.get_remote_hit_count() > 0

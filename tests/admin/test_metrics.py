@@ -39,10 +39,14 @@ def test_promtool_accepts_the_metrics(server):
     subprocess.run(["promtool", "check", "metrics"], input=server.send_request("/metrics")[1], text=True, check=True)
 
 
-def test_the_alert_rules_are_valid_and_documented(server):
+def test_the_alert_rules_fire_for_their_incidents():
+    subprocess.run(["promtool", "test", "rules", SOURCE_DIRECTORY / "tests/admin/alerts_test.yml"], check=True)
+
+
+def test_the_alert_rules_are_valid_and_documented(remote_tenant):
     subprocess.run(["promtool", "check", "rules", ALERT_RULES], check=True)
     rules = ALERT_RULES.read_text()
-    exported_names = set(re.findall(r"# TYPE (\w+)", server.send_request("/metrics")[1]))
+    exported_names = set(re.findall(r"(?m)^\w+", remote_tenant.server.send_request("/metrics")[1]))
     assert set(re.findall(r"memtide_\w+", rules)) <= exported_names
     manual = (SOURCE_DIRECTORY / "docs/operations.md").read_text()
     assert [name for name in re.findall(r"alert: (\w+)", rules) if name not in manual] == []

@@ -16,6 +16,8 @@ constexpr int kMaxTimeoutsPerRead = 20;
 constexpr uint32_t kFlushesPerProbe = 8;
 constexpr uint32_t kMaxProbeBurst = 4;
 constexpr uint32_t kMaxProbesPerSilence = 2;
+// All workers share a lender's histogram, so one in this many reads is timed.
+constexpr uint32_t kReadsPerLatencySample = 31;
 // The tag of a request that nobody waits for. Any other holds the indexes of a batch and of its read.
 constexpr uint64_t kNoRead = UINT64_MAX;
 
@@ -125,6 +127,11 @@ class TcpPageReader::Link final : public PageConnection {
 
   void finish_request(const Request& request, bool has_succeeded) override {
     age_ = {};
+    if (finished_count_++ % kReadsPerLatencySample == 0) {
+      // A request that was never sent has no send time.
+      if (const TimePoint now = Clock::now(); request.send_time <= now)
+        get_lender().get_read_latency().record_latency(now - request.send_time, kReadsPerLatencySample);
+    }
     if (request.tag == kNoRead) return;
     get_read(request.tag).has_succeeded = has_succeeded;
     reader_.finish_read(get_batch_index(request.tag));
@@ -147,6 +154,7 @@ class TcpPageReader::Link final : public PageConnection {
   Duration silence_{};  // Since progress_time_, as far as checks have observed it.
   Duration age_{};      // Likewise, since the latest complete reply.
   bool is_overdue_ = false;
+  uint32_t finished_count_ = 0;
   uint32_t probe_count_ = 0;
   uint32_t probe_credit_ = kMaxProbeBurst * kFlushesPerProbe;  // In flushes.
 };

@@ -1,0 +1,30 @@
+# For `promtool test rules`. In each pair of series, only the first warrants an alert.
+rule_files: [../../packaging/alerts.yml]
+tests:
+  - interval: 30s
+    input_series:
+      - {series: 'up{job="memtide",instance="dead"}', values: 0+0x30}
+      - {series: 'up{job="memtide",instance="live"}', values: 1+0x30}
+      - {series: 'memtide_lender_read_duration_seconds_bucket{lender="slow",le="0.001024"}', values: 0+900x30}
+      - {series: 'memtide_lender_read_duration_seconds_bucket{lender="fast",le="0.001024"}', values: 0+999x30}
+      - {series: 'memtide_lender_read_duration_seconds_bucket{lender="slow",le="0.032768"}', values: 0+1000x30}
+      - {series: 'memtide_lender_read_duration_seconds_bucket{lender="fast",le="0.032768"}', values: 0+1000x30}
+      - {series: 'memtide_lender_read_duration_seconds_bucket{lender="slow",le="+Inf"}', values: 0+1000x30}
+      - {series: 'memtide_lender_read_duration_seconds_bucket{lender="fast",le="+Inf"}', values: 0+1000x30}
+      - {series: 'memtide_tenant_flushes_total{tenant="a"}', values: 0+0x25 1+0x4}
+      - {series: 'memtide_tenant_flushes_total{tenant="b"}', values: 1+0x30}
+      - {series: 'memtide_tenant_removed_items_total{tenant="a",cause="recalled"}', values: 0+0x25 500+0x4}
+      - {series: 'memtide_tenant_removed_items_total{tenant="b",cause="evicted"}', values: 0+0x25 500+0x4}
+      - {series: 'memtide_tenant_items{tenant="a"}', values: 1000+0x25 500+0x4}
+      - {series: 'memtide_tenant_items{tenant="b"}', values: 1000+0x25 500+0x4}
+      - {series: 'memtide_tenant_authentication_failures_total{tenant="a"}', values: 0+1x30}
+      - {series: 'memtide_tenant_authentication_failures_total{tenant="b"}', values: 0+0x25 1+0x4}
+    promql_expr_test:
+      - expr: count by (alertname, instance, lender, tenant) (ALERTS{alertstate="firing"})
+        eval_time: 15m
+        exp_samples:
+          - {labels: '{alertname="MemtideServerDown",instance="dead"}', value: 1}
+          - {labels: '{alertname="MemtideLenderSlow",lender="slow"}', value: 1}
+          - {labels: '{alertname="MemtideTenantFlushed",tenant="a"}', value: 1}
+          - {labels: '{alertname="MemtideRemoteItemsLost",tenant="a"}', value: 1}
+          - {labels: '{alertname="MemtideAuthenticationsFailing",tenant="a"}', value: 1}
