@@ -33,6 +33,11 @@ class Lender : public std::enable_shared_from_this<Lender> {
   bool is_congested(TimePoint now) const {
     return now < congestion_end_time_.load(std::memory_order_relaxed);
   }
+  // Transfers wait for the link or for a silent lender, and not for a CPU. A writer that waited for them
+  // would be held to the link's pace.
+  bool is_lagging(TimePoint now) const {
+    return is_suspect() || now < lag_end_time_.load(std::memory_order_relaxed);
+  }
   // Start no transfer that can wait: item reads fill the link, or it is congested and has a transfer already.
   bool is_backlogged(TimePoint now) const {
     return now < full_end_time_.load(std::memory_order_relaxed) ||
@@ -53,6 +58,7 @@ class Lender : public std::enable_shared_from_this<Lender> {
   LatencyHistogram& get_read_latency() { return read_latency_; }
   OutageWait& get_outage_wait() { return outage_wait_; }
   void set_congested_until(TimePoint time) { congestion_end_time_.store(time, std::memory_order_relaxed); }
+  void set_lagging_until(TimePoint time) { lag_end_time_.store(time, std::memory_order_relaxed); }
   void set_full_until(TimePoint time) { full_end_time_.store(time, std::memory_order_relaxed); }
   void add_transfers(int count) { transfer_count_.fetch_add(count, std::memory_order_relaxed); }
 
@@ -61,6 +67,7 @@ class Lender : public std::enable_shared_from_this<Lender> {
   const std::string address_;
   std::atomic<TimePoint> lease_deadline_{TimePoint::min()};
   std::atomic<TimePoint> congestion_end_time_{TimePoint::min()};
+  std::atomic<TimePoint> lag_end_time_{TimePoint::min()};
   std::atomic<TimePoint> full_end_time_{TimePoint::min()};
   std::atomic<int> transfer_count_{0};  // Submitted and not finished.
   std::atomic<bool> is_suspect_{false};

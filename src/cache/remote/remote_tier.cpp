@@ -139,6 +139,7 @@ RemoteStatus RemoteTier::get_status(TimePoint now) const {
   for (const auto& [incarnation, lender] : lenders_) {
     status.page_count += lender.epochs.size();
     status.upload_count += lender.upload_count;
+    status.has_lagging_lender |= lender.lender->is_lagging(now);
     if (!lender.lender->is_usable(now)) continue;
     status.usable_slot_count += (lender.epochs.size() - lender.release_count) * geometry_.slots_per_page;
     status.releasing_slot_count +=

@@ -40,6 +40,7 @@ struct RemoteStatus {
   uint32_t read_back_count = 0;        // In flight, waiting for the cleaner, or being cleaned.
   uint64_t lost_segment_count = 0;     // Cumulative.
   uint64_t transfer_count = 0;         // Cumulative, of those that have succeeded.
+  bool has_lagging_lender = false;
 };
 
 class RemoteTier {

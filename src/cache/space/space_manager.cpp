@@ -87,7 +87,8 @@ MaintenanceStatus SpaceManager::run_step(TimePoint now, UnixSeconds unix_now) {
   return has_deferred_work ? MaintenanceStatus::kPolling : result;
 }
 
-// True once a writer has waited for max_upload_wait without a transfer ending, until one does.
+// True once a writer has waited for max_upload_wait without a transfer ending, until one does. For a lender
+// that is known to lag, no writer waits at all.
 bool SpaceManager::is_network_lagging(const SpaceStatus& status) {
   const RemoteStatus& remote = status.remote;
   const Duration elapsed = status.now - std::exchange(step_time_, status.now);
@@ -97,7 +98,8 @@ bool SpaceManager::is_network_lagging(const SpaceStatus& status) {
   } else if (status.is_writer_waiting) {
     network_wait_ += std::min(elapsed, kMaxCountedStepGap);
   }
-  return network_wait_ > store_.options.max_upload_wait;
+  return network_wait_ > store_.options.max_upload_wait ||
+         (status.is_writer_waiting && remote.has_lagging_lender);
 }
 
 void SpaceManager::apply_changes(TimePoint now) {

@@ -18,6 +18,8 @@ constexpr uint64_t kMinProgressCount = 1000;
 constexpr int kCongestedGap = 2;
 // How long a lender counts as congested after the latest sign of it.
 constexpr Duration kCongestionDuration = std::chrono::milliseconds(500);
+// Spans the longest gap between chunks.
+constexpr Duration kLagDuration = std::chrono::milliseconds(250);
 // A lender is slow if its outages, which decay over 200 read timeouts, add up to 10: 5% of the time.
 constexpr int kOutageDecayTimeouts = 200;
 constexpr int kSlowOutageTimeouts = 10;
@@ -36,6 +38,7 @@ void LinkController::record_chunk(const RoundTrip& round_trip, size_t chunk_byte
   const DelaySample sample = measure_delay(round_trip);
   last_chunk_time_ = sample.send_time;
   pacer_.record_chunk(sample, chunk_bytes, unanswered_bytes);
+  if (sample.queueing_delay > sample.delay_target && pacer_.has_min_window()) record_lag(sample.arrival_time);
   apply_sample(sample);
 }
 
@@ -63,6 +66,7 @@ void LinkController::apply_sample(const DelaySample& sample) {
     opening_time_ = opening_time;
     add_outage(opening_time - now, opening_time);
   }
+  if (pacer_.get_gap() > Duration::zero()) record_lag(now);
   if (pacer_.get_gap() < kCongestedGap * sample.delay_target) return;
   lender_.set_congested_until(now + kCongestionDuration);
   if (now >= next_congestion_event_time_) {
@@ -78,6 +82,8 @@ void LinkController::record_progress(Duration silence, TimePoint now) {
   longest_silence_.record_value(silence, now);
   ++progress_count_;
 }
+
+void LinkController::record_lag(TimePoint now) { lender_.set_lagging_until(now + kLagDuration); }
 
 void LinkController::record_outage(Duration duration, TimePoint now) {
   const std::scoped_lock lock(mutex_);

@@ -49,6 +49,8 @@ class LinkController {
   void record_chunk(const RoundTrip& round_trip, size_t chunk_bytes, size_t unanswered_bytes);
   // The lender has served no reads during the last `duration`, while this server was running.
   void record_outage(Duration duration, TimePoint now);
+  // Transfers are waiting for the link, or the lender has missed the read deadline.
+  void record_lag(TimePoint now);
 
   bool admits_reads(TimePoint now) const { return now >= opening_time_.load(std::memory_order_relaxed); }
   // How long a get may wait without progress: twice the longest recent silence, at least a sixth of

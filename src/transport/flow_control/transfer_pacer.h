@@ -23,6 +23,7 @@ class TransferPacer {
 
   // The size of the next chunk, or 0 if the window is full.
   size_t get_chunk_bytes(size_t unanswered_bytes) const;
+  bool has_min_window() const { return window_bytes_ == kMinWindowBytes; }
   // The least time between two chunks.
   Duration get_gap() const { return gap_; }
 

@@ -112,6 +112,7 @@ class TcpPageReader::Link final : public PageConnection {
     }
     const Duration remaining = controller.get_read_deadline() - silence_;
     if (remaining > Duration::zero()) return remaining;
+    controller.record_lag(now);
     if (!std::exchange(is_overdue_, true)) abandon_reads();
     return Duration::max();
   }
