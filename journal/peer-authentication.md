@@ -46,3 +46,16 @@ threads, and are cached by host. The waiting side polls, so no lookup thread ref
 
 Ten minutes each under ASan and UBSan found nothing: 14.1 million runs of the handshake target, 4.1 million of
 the datagram target and 18.8 million of the page request target.
+
+## TLS with a pre-shared key
+
+Version 3 replaces the proofs and the MACs of control frames with TLS 1.3. Gossip keeps its MACs, since DTLS would need a session
+with each of 1,000 servers.
+
+- Page frames are inside TLS too, although their records are sealed already. Leaving TLS after the handshake would have kept requests
+  forgeable. In `page_io_benchmark`, one run each on a loaded machine, a single read went from 31 to 32 us of CPU, a batched one from
+  1.1 to 1.4 us, and bulk writes from 1.4 to 1.7 GiB/s down to 0.65 to 0.85 GiB/s.
+- OpenSSL runs on memory and not on the socket, because flow control needs the kernel's arrival times.
+- An OpenSSL client offers one external key, so during a rotation it reconnects with the second. Its identity marks the first attempt,
+  which the server then does not log as a refusal.
+- `SSL_VERIFY_PEER` on the shared context failed every handshake with "session id context uninitialized". Only the client sets it.
