@@ -159,8 +159,8 @@ TEST(CpuBudgetTest, LimitsCompressionOnlyWhileTheThreadWaitsForACore) {
     for (int index = 0; index < 100; ++index) spent_bytes += budget.try_spend(kMiB / 4, now) ? kMiB / 4 : 0;
     return spent_bytes;
   };
-  EXPECT_EQ(spend_window(CpuBudget::kWindow / 10), 25 * kMiB);
-  EXPECT_EQ(spend_window(CpuBudget::kWindow / 2), CpuBudget::kGuaranteedBytesPerWindow);
+  EXPECT_EQ(spend_window(CpuBudget::kWindow / 3), 25 * kMiB);
+  EXPECT_EQ(spend_window(CpuBudget::kWindow * 3 / 4), CpuBudget::kGuaranteedBytesPerWindow);
   EXPECT_EQ(spend_window(Duration::zero()), 25 * kMiB);
 }
 

@@ -14,7 +14,7 @@ Duration read_run_queue_delay() {
 bool CpuBudget::try_spend(uint64_t byte_count, TimePoint now) {
   if (now - window_start_ >= kWindow) {
     const Duration delay = read_delay_();
-    is_cpu_short_ = 3 * (delay - delay_at_window_start_) > now - window_start_;
+    is_cpu_short_ = 2 * (delay - delay_at_window_start_) > now - window_start_;
     window_start_ = now;
     delay_at_window_start_ = delay;
     spent_bytes_ = 0;

@@ -1,5 +1,5 @@
 // Limits what one thread compresses while the machine is short of CPU: while the thread waits for a core
-// during more than a third of the time. Otherwise there is no limit. Not thread-safe.
+// during more than half of the time. Otherwise there is no limit. Not thread-safe.
 #pragma once
 
 #include <cstdint>
@@ -17,7 +17,7 @@ Duration read_run_queue_delay();
 class CpuBudget {
  public:
   static constexpr Duration kWindow = std::chrono::milliseconds(100);
-  static constexpr uint64_t kGuaranteedBytesPerWindow = kMiB;  // About a tenth of a core.
+  static constexpr uint64_t kGuaranteedBytesPerWindow = 2 * kMiB;  // About a quarter of a core.
 
   explicit CpuBudget(std::function<Duration()> read_delay = read_run_queue_delay)
       : read_delay_(std::move(read_delay)) {}
