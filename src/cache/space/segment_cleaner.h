@@ -85,6 +85,7 @@ class SegmentCleaner {
   struct Destination {
     Placement placement;
     UnixSeconds expiry = 0;
+    bool is_hot = false;
   };
 
   bool needs_lookup(const Record& record) const;
