@@ -18,7 +18,7 @@ void CacheAccess::execute_store(const Operation& operation, OperationResult& res
   const ValueView value = operation.get_value();
   ValueCompressor& compressor = store_.compressor;
   first_live_sequence_ = store_.log.get_first_live_sequence();
-  if (get_plain_share() > 0 || value.size() > store_.max_value_bytes.load(std::memory_order_relaxed) ||
+  if (value.size() > store_.max_value_bytes.load(std::memory_order_relaxed) ||
       !compressor.start_attempt(worker_index_, value.size())) {
     return execute_command(operation, result);
   }

@@ -17,7 +17,7 @@ DictionaryMaintainer::DictionaryMaintainer(ItemStore& store, const SegmentOrder&
     : store_(store),
       order_(order),
       manager_(store.compressor,
-               {.client_thread_count = store.options.worker_count + (get_plain_share() > 0 ? 1 : 0),
+               {.client_thread_count = store.options.worker_count,
                 .size_bytes = uint64_t{store.options.size_pages} * store.geometry.page_bytes,
                 .trains_inline = store.options.runs_in_virtual_time,
                 .on_training_finished = store.options.callbacks.request_maintenance}) {}

@@ -114,7 +114,7 @@ void SegmentCleaner::schedule_next_scan() {
 bool SegmentCleaner::clean_record(const PendingRecord& pending) {
   const std::optional<Destination> destination = examine_record(pending);
   if (!destination) return true;
-  const Record record = destination->is_hot ? pending.record : recompress_record(pending.record);
+  const Record record = recompress_record(pending.record);
   const uint32_t record_bytes = record.get_size();
   const Reservation space = reserve_space(*destination, record_bytes, record_bytes);
   if (!space && should_wait()) return false;
@@ -151,7 +151,7 @@ bool SegmentCleaner::clean_record(const PendingRecord& pending) {
 // This frees old dictionaries, and reaches values that were appended to, or stored while CPU was short.
 Record SegmentCleaner::recompress_record(Record record) {
   ValueCompressor& compressor = store_.compressor;
-  if ((conditions_.is_writer_waiting && get_plain_share() == 0) || !compressor.is_enabled()) return record;
+  if (conditions_.is_writer_waiting || !compressor.is_enabled()) return record;
   std::string_view value = record.get_value();
   if (record.is_compressed()) {
     const ValueFrame frame = parse_frame(value).value();
@@ -194,10 +194,7 @@ std::optional<SegmentCleaner::Destination> SegmentCleaner::examine_record(const 
     return std::nullopt;
   }
   const EvictionEpoch deadline = review_entry(*slot, pending.record.get_size(), pending.hash);
-  if (!is_due(deadline))
-    return Destination{choose_placement(deadline, entry.is_referenced != 0), expiry,
-                       get_plain_share() > 0 && entry.item_class >= eviction::kReadAtOnce &&
-                           time_.epoch - time_.get_last_access(entry) < 2};
+  if (!is_due(deadline)) return Destination{choose_placement(deadline, entry.is_referenced != 0), expiry};
   evict_entry(*slot, pending.hash);
   return std::nullopt;
 }

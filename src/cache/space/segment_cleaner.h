@@ -85,7 +85,6 @@ class SegmentCleaner {
   struct Destination {
     Placement placement;
     UnixSeconds expiry = 0;
-    bool is_hot = false;
   };
 
   bool needs_lookup(const Record& record) const;

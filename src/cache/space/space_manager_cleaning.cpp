@@ -210,13 +210,6 @@ MaintenanceStatus SpaceManager::free_local_slot(const SpaceStatus& status) {
     return wait_for_network(status);
   }
   if (Segment* segment = find_garbage(status, SegmentState::kLocal)) return start_cleaning(*segment, {});
-  if (get_plain_share() > 0 && order_.get_count(Group::kClient) > get_plain_share() * status.capacity_count) {
-    if (Segment* segment = order_.find_oldest([&](const Segment& other) {
-          return other.kind == SegmentKind::kClient && other.is_sealed() && frees_slot(other);
-        })) {
-      return start_cleaning(*segment, {});
-    }
-  }
   if (status.can_demote && status.remote_surplus > 0) {
     if (status.staged_count >= status.max_staged_count) return wait_for_network(status);
     if (Segment* segment = find_demotion_victim()) {

@@ -2,7 +2,6 @@
 #pragma once
 
 #include <cstdint>
-#include <cstdlib>
 #include <functional>
 #include <vector>
 
@@ -23,14 +22,6 @@ struct CacheCallbacks {
   // Pages given up after release_remote_pages.
   std::function<void(std::vector<RemotePage>)> return_remote_pages = [](const auto&) {};
 };
-
-// Experiment: if not 0, values are stored plain, and the cleaner compresses the client segments beyond this
-// share of the capacity. Items that have been read in the last two epochs stay plain.
-inline double get_plain_share() {
-  static const char* const text = std::getenv("MEMTIDE_PLAIN_SHARE");  // NOLINT(concurrency-mt-unsafe)
-  static const double share = text != nullptr ? std::strtod(text, nullptr) : 0;
-  return share;
-}
 
 struct CacheOptions {
   uint32_t size_pages = 0;    // The tenant's configured size. It fixes the Geometry.
