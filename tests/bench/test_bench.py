@@ -205,10 +205,13 @@ def test_configure_writes_valid_server_configurations(bench):
 
 def test_bundled_workloads_are_valid(bench):
     (bench.directory / "trace.csv").write_text("key\na\n")
+    records = b"".join(b"\x08\0\0\0%08d" % index for index in range(25_000))
+    for name in ("carts", "catalog", "fragments", "manual"):
+        (bench.directory / f"{name}.rec").write_bytes(records)
     paths = list((SOURCE_DIRECTORY / "bench/workloads").rglob("*.toml"))
     assert paths
     for path in paths:
-        assert "Fingerprint" in bench.run_command("check", path, "--trace", "trace.csv")
+        assert "Fingerprint" in bench.run_command("check", path, "--trace", "trace.csv", "--corpus-directory", ".")
 
 
 @pytest.mark.parametrize("suite, case_filter, systems", [

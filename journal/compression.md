@@ -1,0 +1,101 @@
+# Compression
+
+## Problem
+
+Trading had reached the optimum on the benchmarks, so further reads could only be saved by storing fewer bytes. The
+constraint that shaped everything: a dictionary may hold no 16-byte string that fewer than 32 keys have.
+
+Ten corpora were fixed before any tuning (docs/compression.md). Every choice below used the first five only. Ratios are of
+value bytes, on the last quarter of each corpus, with 2 or 3 bytes of header. Times are thread CPU on a busy machine, and
+vary by a factor of two.
+
+## The trainer
+
+zstd's trainer copies pieces of single samples, so it cannot be used. Ours counts, for each 16-byte and 8-byte string, the
+samples that have it, takes the maximal runs of frequent strings as pieces, and picks pieces by greedy set cover. Sample of
+8 MiB, content of 128 KiB, level 3:
+
+| Trainer | carts | requests | packages | manual | catalog | Geometric mean |
+| --- | --- | --- | --- | --- | --- | --- |
+| No dictionary | 3.36 | 1.29 | 1.64 | 3.59 | 11.59 | 3.12 |
+| zstd's, which leaks | 7.56 | 8.68 | 3.37 | 5.21 | 14.70 | 7.01 |
+| Runs of 16-byte strings, trimmed to what is new | 6.45 | 6.19 | 2.99 | 4.65 | 13.44 | 5.95 |
+| The same, and pieces of 8 to 15 bytes | 6.41 | 6.18 | 3.13 | 4.90 | 13.48 | 6.06 |
+| Not trimmed | 7.16 | 8.39 | 3.27 | 5.00 | 13.85 | 6.71 |
+| Not trimmed, and 64 bytes added to each piece's cost (chosen) | 7.29 | 8.55 | 3.30 | 4.97 | 13.93 | 6.77 |
+
+So privacy costs 3% at level 3, and 5% at level 6 (7.56 against 7.98).
+
+Wrong guesses:
+
+- Trimming a piece to the bytes that it adds looked like an obvious saving of space. It lost 10%, since one long match is
+  cheaper than three short ones, and the rule leaves the dictionary short of content anyway.
+- One selection over long and short pieces together lost 12% on `requests` for the same reason. Long pieces now go first.
+- Pieces that are each frequent are not enough: two of them side by side can spell a string that only a few keys have. A last
+  pass finds those and overwrites a byte. Without it, `HoldsNoRareStringThatCommonOnesSpellTogether` fails.
+
+## Levels, samples and sizes
+
+| Level | 1 | 3 | 6 | 9 | 15 |
+| --- | --- | --- | --- | --- | --- |
+| Ratio, with the second of our trainers above | 5.72 | 6.06 | 6.99 | 7.32 | 7.68 |
+| Compression, us/KB | 5 | 6 | 15 | 23 | 138 |
+
+Decompression takes 1.3 to 2 us/KB at any level. Level 6 was chosen. Values above 64 KiB use level 3 without a dictionary, which
+bounds a worker's pause, and costs `catalog` 14% (14.2 against 16.4).
+
+| At level 6 | Ratio |
+| --- | --- |
+| Sample of 1.6, 8 and 32 MiB | 6.48, 7.56, 8.15 |
+| Content of 32 and 128 KiB | 7.16, 7.56 |
+| Encoder of 189, 285 and 861 KiB | 7.28, 7.46, 7.56 |
+
+The sample's size matters most, because a string needs 32 keys in it. A standing sample of that size would have to be charged to
+the tenant. So samples are copied out of the log when a training is due, and freed after it. That also gives one sample for
+each key, and leaves `flush_all` little to discard. In the simulator, a sample of a quarter, a half, one and two times a 4 MiB
+tenant gave miss ratios of 13.9%, 13.0%, 11.9% and 11.9% on `carts`, and no trend on `packages` and `requests`. It is now a half.
+The price is peak memory: the sale's fleet of 64 MiB peaks at 97 MiB with compression and at 78 MiB without.
+
+## One dictionary or several
+
+The five corpora as one tenant, against a dictionary for each, which is what perfect clustering would give:
+
+| Total sample | One dictionary | Five |
+| --- | --- | --- |
+| 8 MiB | 6.21 | 6.48 |
+| 40 MiB | 7.23 (394 KiB) | 7.56 |
+
+Perfect clustering gains 4.5% on five unrelated kinds of values. It would need a classifier, and five times the ids and encoders,
+so it was not built. The expected gap was far larger, from dictionaries of a fixed size: at 128 KiB the single one gets 6.89.
+
+## On the set, or in the cleaner
+
+The commit "Try compressing in the cleaner, so that hot items stay plain" stores values plain, compresses the client segments
+beyond a share of the capacity, and leaves items plain that were read in the last two epochs. Simulated, Zipf 0.9, 1.2 million gets:
+
+| Corpus, tenant | On the set: miss ratio, decompressions | In the cleaner, 3% plain | In the cleaner, 10% plain |
+| --- | --- | --- | --- |
+| `packages`, 8 MiB | 15.4%, 991,000 | 16.1%, 562,000 | 16.7%, 543,000 |
+| `requests`, 2 MiB | 14.0% to 16.1%, 990,000 | 14.4%, 572,000 | 15.2%, 575,000 |
+| `carts`, 4 MiB | 11.9%, 1,032,000 | 31.5%, 335,000 | 31.7%, 334,000 |
+
+It saves 43% of the decompressions, about 1 us for each KB of a hit, and costs `packages` 4% to 9% more misses. `carts` shows a
+limit of the cleaner rather than of the idea: it moves chains chunk by chunk, and cannot compress them. All compression would
+also run on the maintenance thread, for which writers wait. Compressing on the set won.
+
+## Smaller findings
+
+- The stored form drops zstd's frame and block headers: 2 or 3 bytes remain of 11 or more.
+- A tenant of 24 MiB kept 9 MiB more resident than without compression. `malloc_trim` changed nothing. The causes were the
+  7 MiB that zstd allocates to compute entropy tables for more than 128 KiB of content, and a compression context that it
+  reallocates as sizes vary. With level 3 for those tables in small tenants (1% of the ratio) and a fixed workspace, 4 MiB remain.
+- Adding the training's memory to the required overhead refused configurations that had fitted. The sample shrinks instead.
+- The CPU budget first began at a third of the time in the run queue, and allowed 10 MB/s. With a load average of 100 on 32
+  cores, that cut the density of `carts` from 6.0 to 1.9 times memcached's. With a half and 20 MB/s it was 6.0 at the same load.
+- `faults.campaign --compressible --minutes 3 --lease-term 2` had no violation in 17.4 million operations and 46 rounds of faults.
+  55% of the hits were remote, the ratio was about 2, and the tenant that was polled had between one and four dictionaries.
+
+## Not done
+
+Chains are never compressed again, so a chain that is read for ever keeps its dictionary's id. Values above 256 KiB would need a
+frame for each chunk. Dictionaries are on the heap: the tenant leaves as many bytes unused, but those stay resident.
