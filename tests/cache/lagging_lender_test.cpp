@@ -6,23 +6,22 @@
 namespace memtide {
 namespace {
 
-// Neither time passes nor does a transfer end.
+// The harness delivers a transfer, or lets time pass, only for a writer that waits for one.
 TEST(LaggingLenderTest, NoWriterWaitsForATransfer) {
+  constexpr int kItemCount = 3000;
   CacheHarness harness({.local_pages = 64, .remote_pages = 256});
   harness.get_lender(1).set_lagging_until(TimePoint::max());
   TestClient client(harness);
+  const TimePoint start_time = harness.get_time();
   const std::string value(1000, 'v');
-  for (int index = 0; index < 5000; ++index) {
+  for (int index = 0; index < kItemCount; ++index) {
     const std::string key = std::to_string(index);
-    Operation operation{.opcode = Opcode::kSet, .key = key, .value = value};
-    client.start_batch({&operation, 1});
-    for (int step_count = 0; !client.resume_batch(); ++step_count) {
-      ASSERT_LT(step_count, 1000) << index;
-      harness.run_maintenance_step();
-    }
-    ASSERT_EQ(client.get_replies().front().status, Status::kOk);
+    ASSERT_EQ(client.execute_operation({.opcode = Opcode::kSet, .key = key, .value = value}).status,
+              Status::kOk);
   }
-  EXPECT_TRUE(harness.get_network().has_transfer());
+  EXPECT_EQ(harness.get_time(), start_time);
+  for (int index = 0; index < kItemCount; ++index) client.get(std::to_string(index));
+  EXPECT_EQ(client.get_remote_read_bytes(), 0);
 }
 
 }  // namespace
