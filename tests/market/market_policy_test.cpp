@@ -192,7 +192,9 @@ TEST(MarketModeTest, IdleLocalPagesComeFirstAndReplaceRemoteOnes) {
   fleet.run_for(10s);
   ASSERT_GT(shop.get_remote_pages(), 15);
   neighbor.set_traffic(kSaleGetsPerSecond, make_uniform_keys(8));
+  shop.reset_statistics();
   fleet.run_for(200s);  // Its former hits have left the long window.
+  EXPECT_LT(shop.get_miss_ratio(), 1e-4);
   EXPECT_EQ(shop.get_remote_pages(), 0);
   EXPECT_GT(shop.get_local_pages(), 80);
 }

@@ -95,17 +95,16 @@ uint32_t LocalMarket::buy_pages(Market& market, const TenantAccount& buyer, uint
                       explain_purchase(buyer.get_bid(), find_highest_sold_price(sellers)));
 }
 
-uint32_t LocalMarket::buy_replacement_pages(Market& market, const TenantAccount& buyer, uint32_t page_count) {
+void LocalMarket::buy_replacement_pages(Market& market, const TenantAccount& buyer, uint32_t page_count) {
   const TenantState& state = buyer.get_state();
   const uint32_t position = state.local_pages + state.incoming_pages;
   page_count = std::min(page_count, subtract_saturating(buyer.get_valued_pages(), position));
-  if (page_count == 0) return 0;
+  if (page_count == 0) return;
   std::vector<Seller> sellers = list_sellers(market, state.id);
   std::erase_if(sellers, [](const Seller& seller) { return seller.lease.has_value(); });
   const Order order{&buyer.get_valuation().bids, position, page_count, buyer.get_demand_seconds(),
                     kColdPrice};
-  if (run_auction(order, sellers) == 0) return 0;
-  return settle_sales(market, sellers, state.id, 0, {"replaces remote pages"});
+  if (run_auction(order, sellers) > 0) settle_sales(market, sellers, state.id, 0, {"replaces remote pages"});
 }
 
 void LocalMarket::return_local_pages(Market& market, const TenantAccount& holder, uint32_t page_count,

@@ -35,8 +35,8 @@ class LocalMarket {
   // Buys up to `page_count` pages that cost about as much as at `alternatives` or less. Returns the count.
   uint32_t buy_pages(Market& market, const TenantAccount& buyer, uint32_t page_count,
                      std::span<const LenderCandidate> alternatives);
-  // Buys up to `page_count` idle pages to replace remote pages that hold valued items. Returns the count.
-  uint32_t buy_replacement_pages(Market& market, const TenantAccount& buyer, uint32_t page_count);
+  // Buys up to `page_count` idle pages to replace remote pages that hold valued items.
+  void buy_replacement_pages(Market& market, const TenantAccount& buyer, uint32_t page_count);
   // Gives up to `page_count` of the pages that `holder` has beyond its size to tenants below theirs.
   void return_local_pages(Market& market, const TenantAccount& holder, uint32_t page_count,
                           const TradeReason& reason);

@@ -76,7 +76,7 @@ class UtilityMarketPolicy final : public MarketPolicy {
                                             std::span<const BorrowedLease> leases, std::vector<Offer> offers);
   void request_remote_pages(Market& market, const TenantAccount& account, uint32_t page_count,
                             std::span<const LenderCandidate> candidates);
-  // Returns idle borrowed pages, remote ones first, and remote pages that idle local ones can replace.
+  // Replaces remote pages by idle local ones, and returns idle borrowed pages, remote ones first.
   void return_borrowed_pages(Market& market, const TenantAccount& account, std::vector<BorrowedLease> leases);
 
   const MarketOptions options_;
@@ -214,12 +214,12 @@ void UtilityMarketPolicy::request_remote_pages(Market& market, const TenantAccou
 void UtilityMarketPolicy::return_borrowed_pages(Market& market, const TenantAccount& account,
                                                 std::vector<BorrowedLease> leases) {
   const TenantId tenant = account.get_state().id;
+  // The replaced pages become a surplus only once the local ones have arrived, so no item is evicted for
+  // them.
+  local_market_.buy_replacement_pages(market, account,
+                                      std::min(account.get_state().remote_pages, kMaxReturnPages));
   uint32_t page_count = std::min(account.get_surplus_pages(market.get_time()), kMaxReturnPages);
-  const TradeReason reason{page_count > 0 ? "pages are idle" : "replaced by local pages"};
-  if (page_count == 0) {
-    page_count = local_market_.buy_replacement_pages(
-        market, account, std::min(account.get_state().remote_pages, kMaxReturnPages));
-  }
+  const TradeReason reason{"pages are idle"};
   if (page_count == 0) return;
 
   std::erase_if(leases, [&](const BorrowedLease& lease) { return lease.tenant != tenant; });
