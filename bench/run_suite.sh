@@ -9,9 +9,9 @@ suite=${1:-}
 [ $# -eq 0 ] || shift
 
 case $suite in
-  tuning | held-out | traces | cache) exec "$program" run "$workloads/$suite"/*.toml "$@" ;;
+  tuning | held-out | traces | cache | market) exec "$program" run "$workloads/$suite"/*.toml "$@" ;;
   all) exec "$program" run "$workloads"/tuning/*.toml "$workloads"/held-out/*.toml "$@" ;;
 esac
-echo "usage: $0 tuning|held-out|all|traces|cache [options of memtide-bench run]" >&2
+echo "usage: $0 tuning|held-out|all|traces|cache|market [options of memtide-bench run]" >&2
 echo "traces needs --trace-directory DIRECTORY" >&2
 exit 2

@@ -10,9 +10,10 @@
 namespace memtide::sim {
 namespace {
 
-FleetComparison run_workload(const std::string& text, double slowdown = 1) {
-  const Result<bench::Workload> workload = bench::parse_workload(text, "inline.toml", {.slowdown = slowdown});
+FleetComparison run_workload(const std::string& text, double slowdown = 1, uint32_t size_factor = 1) {
+  Result<bench::Workload> workload = bench::parse_workload(text, "inline.toml", {.slowdown = slowdown});
   if (!workload) throw std::invalid_argument(workload.error());
+  EXPECT_TRUE(scale_sizes(size_factor, *workload));
   return compare_fleet(*workload, {});
 }
 
@@ -111,8 +112,7 @@ TEST(FleetOutcomeTest, TenantsBorrowTheEmptyMemoryThatTheyNeed) {
            "size = '64MiB'\nvalue_size = '270KB'\nrate = 100\nworking_set = '100MiB'\nalpha = 0",
            "size = '256MiB'\nvalue_size = '48MiB'\nrate = 2\nkeys = 10\nalpha = 0",
            // Each value is written once and read once, and no set follows a miss.
-           "size = '16MiB'\nvalue_size = '32KiB'\nrate = 100\npattern = 'session'\nread_delay = "
-           "'10s'\non_miss = 'nothing'",
+           "size = '16MiB'\nrate = 3000\npattern = 'session'\nread_delay = '10s'\non_miss = 'nothing'",
        }) {
     const FleetComparison result = run_workload(
         fmt::format("servers = 2\nphase = [{{ name = 'first', duration = '30s' }}, {{ name = 'later', "
@@ -130,7 +130,7 @@ TEST(FleetOutcomeTest, GainDoesNotDependOnTheScaleOfTimeOrMemory) {
   EXPECT_GT(share, 0.9);
   EXPECT_NEAR(run_workload(generate_fleet_file(kSeed), 10).total.get_captured_share().value_or(0), share,
               0.03);
-  EXPECT_NEAR(run_workload(generate_fleet_file(kSeed, 100)).total.get_captured_share().value_or(0), share,
+  EXPECT_NEAR(run_workload(generate_fleet_file(kSeed), 1, 100).total.get_captured_share().value_or(0), share,
               0.03);
 }
 
@@ -142,8 +142,8 @@ TEST_P(FleetSearchTest, ReadsNoMoreThanWithTradingOffAndTakesIdleMemoryFirst) {
   EXPECT_EQ(counts.misordered_items, 0);
 }
 
-// Short workloads, among them those in which trading can gain least.
-INSTANTIATE_TEST_SUITE_P(Seeds, FleetSearchTest, testing::Values(9, 12, 15, 29, 44, 45));
+// Short workloads, among them those in which trading can gain least, and one that exchanges remote pages.
+INSTANTIATE_TEST_SUITE_P(Seeds, FleetSearchTest, testing::Values(9, 12, 15, 29, 44, 45, 1000145));
 
 }  // namespace
 }  // namespace memtide::sim

@@ -18,7 +18,7 @@ struct CommandOptions {
   uint64_t seed_count = 100;
   std::vector<std::string> workload_paths;
   bench::WorkloadOptions workload;
-  double size_factor = 1;
+  uint32_t size_factor = 1;
   MarketOptions market;
   unsigned job_count = std::max(1U, std::thread::hardware_concurrency());
   size_t worst_count = 10;
@@ -33,15 +33,17 @@ struct SearchCase {
 
 std::vector<SearchCase> list_cases(const CommandOptions& options) {
   std::vector<SearchCase> cases;
+  cases.reserve(options.workload_paths.size());
   for (const std::string& path : options.workload_paths)
     cases.push_back({unwrap_result(bench::load_workload(path, options.workload))});
   for (uint64_t index = 0; options.workload_paths.empty() && index < options.seed_count; ++index) {
     const uint64_t seed = options.first_seed + index;
-    const std::string text = generate_fleet_file(seed, options.size_factor);
+    const std::string text = generate_fleet_file(seed);
     cases.push_back(
         {unwrap_result(bench::parse_workload(text, fmt::format("fleet-{}.toml", seed), options.workload)),
          text});
   }
+  for (SearchCase& search_case : cases) unwrap_result(scale_sizes(options.size_factor, search_case.workload));
   return cases;
 }
 
@@ -139,7 +141,7 @@ void add_fleet_search_command(CLI::App& search_command) {
       ->check(CLI::Range(1, 100'000))
       ->excludes(workloads);
   command.add_option("--size-factor", options->size_factor, "Multiplies the memory and the value sizes")
-      ->check(CLI::Range(1.0, 4000.0))
+      ->check(CLI::Range(1, 1000))
       ->excludes(workloads);
   command.add_option("--slowdown", options->workload.slowdown, "Multiplies all times and divides all rates")
       ->check(CLI::Range(0.1, 1000.0));

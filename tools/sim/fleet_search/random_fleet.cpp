@@ -57,8 +57,7 @@ constexpr auto kKindShares = std::to_array<KindShare>({{TenantKind::kSteady, "st
 // Rates are drawn in requests for each item of the tenant's size and hour. The retailer's mean is 2.4.
 class FleetGenerator {
  public:
-  FleetGenerator(uint64_t seed, double size_factor)
-      : seed_(seed), size_factor_(size_factor), engine_(hash_integer(seed, 1)) {}
+  explicit FleetGenerator(uint64_t seed) : seed_(seed), engine_(hash_integer(seed, 1)) {}
 
   std::string generate_file() {
     const int server_count = draw_integer(3, 6);
@@ -93,7 +92,8 @@ class FleetGenerator {
   const KindShare& draw_kind() {
     double draw = sample_uniform(engine_);
     for (const KindShare& kind : kKindShares) {
-      if ((draw -= kind.share) < 0) return kind;
+      if (draw < kind.share) return kind;
+      draw -= kind.share;
     }
     return kKindShares.back();
   }
@@ -125,14 +125,13 @@ class FleetGenerator {
   void write_tenant(const KindShare& kind, int server) {
     const double size_mib = std::round(draw_log_uniform(32, 128));
     const bool has_large_values = draw_chance(0.1);
-    const double item_count = has_large_values ? draw_log_uniform(100, 500) : draw_log_uniform(1000, 8000);
-    const double value_bytes = std::min<double>(size_factor_ * size_mib * kMiB / item_count, 32 * kMiB);
-    item_count_ = size_factor_ * size_mib * kMiB / value_bytes;
+    item_count_ = has_large_values ? draw_log_uniform(100, 500) : draw_log_uniform(1000, 8000);
+    const double value_bytes = size_mib * kMiB / item_count_;
     const bool starts_empty = kind.kind == TenantKind::kEmpty || kind.kind == TenantKind::kSessions;
     write_text(
         "\n[[tenant]]\nname = '{}{}'\nservers = {}\nsize = '{:.0f}MiB'\nvalue_size = '{:.0f}B'\nprefill = "
         "{}\nbatch_size = 4\n",
-        kind.name, tenant_count_++, server, size_factor_ * size_mib, value_bytes, starts_empty ? 0 : 0.9);
+        kind.name, tenant_count_++, server, size_mib, value_bytes, starts_empty ? 0 : 0.9);
     write_traffic(kind.kind);
   }
 
@@ -246,7 +245,6 @@ class FleetGenerator {
   }
 
   uint64_t seed_;
-  double size_factor_;
   RandomEngine engine_;
   std::string text_;
   double phase_seconds_ = 0;
@@ -256,8 +254,21 @@ class FleetGenerator {
 
 }  // namespace
 
-std::string generate_fleet_file(uint64_t seed, double size_factor) {
-  return FleetGenerator(seed, size_factor).generate_file();
+std::string generate_fleet_file(uint64_t seed) { return FleetGenerator(seed).generate_file(); }
+
+Result<> scale_sizes(uint32_t factor, bench::Workload& workload) {
+  for (bench::Tenant& tenant : workload.tenants) {
+    tenant.size_bytes *= factor;
+    tenant.floor_bytes *= factor;
+    for (bench::Source& source : tenant.sources) {
+      std::vector<uint32_t> sizes = *source.value_sizes;
+      if (uint64_t{std::ranges::max(sizes)} * factor >= 2 * kGiB)
+        return make_error("the values of tenant '{}' times {} exceed 2 GiB", tenant.name, factor);
+      for (uint32_t& size : sizes) size *= factor;
+      source.value_sizes = std::make_shared<const std::vector<uint32_t>>(std::move(sizes));
+    }
+  }
+  return {};
 }
 
 }  // namespace memtide::sim

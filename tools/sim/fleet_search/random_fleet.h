@@ -8,9 +8,14 @@
 #include <cstdint>
 #include <string>
 
+#include "tools/workload/workload.h"
+
 namespace memtide::sim {
 
-// Returns a workload file. `size_factor` multiplies the memory and, up to 32 MiB, the values.
-std::string generate_fleet_file(uint64_t seed, double size_factor = 1);
+// Returns a workload file.
+std::string generate_fleet_file(uint64_t seed);
+
+// Multiplies all memory and all values by `factor`, and keeps the requests. Values stay below 2 GiB.
+Result<> scale_sizes(uint32_t factor, bench::Workload& workload);
 
 }  // namespace memtide::sim
