@@ -113,6 +113,13 @@ uint32_t count_borrowed_pages(const TenantSnapshot& tenant) {
 
 std::string format_status(const ServerSnapshot& snapshot, const Config& config, const History& history) {
   const StatusSnapshot& status = snapshot.tracker;
+  const auto describe_shard = [&](const TenantSnapshot& tenant) {
+    json description = describe_tenant(tenant, snapshot, history);
+    if (const auto found = std::ranges::find(config.tenants, tenant.settings.name, &TenantConfig::name);
+        found != config.tenants.end())
+      description["listen"] = to_string(found->listen);
+    return description;
+  };
   const auto describe_borrowed = [&](const LeaseSnapshot& lease) {
     json description = describe_lease(lease);
     description["read_p99_seconds"] = describe_p99(history.get_recent_read_latency(lease.peer_node));
@@ -137,8 +144,7 @@ std::string format_status(const ServerSnapshot& snapshot, const Config& config, 
       {"drain_initial_pages", status.drain_initial_pages},
       {"reloading", status.is_reloading},
       {"last_reload_failed", snapshot.last_reload_failed},
-      {"tenants", to_array(status.tenants,
-                           [&](const auto& tenant) { return describe_tenant(tenant, snapshot, history); })},
+      {"tenants", to_array(status.tenants, describe_shard)},
       {"lent", to_array(status.lent, describe_lease)},
       {"borrowed", to_array(status.borrowed, describe_borrowed)},
   });

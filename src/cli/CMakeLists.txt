@@ -5,6 +5,7 @@ memtide_add_library(cli
     cluster_command.cpp
     control_commands.cpp
     fleet_view.cpp
+    hotkeys_command.cpp
     ledger_audit.cpp
     output.cpp
     report_command.cpp

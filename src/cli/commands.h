@@ -5,6 +5,7 @@
 #include <filesystem>
 #include <optional>
 #include <string>
+#include <vector>
 
 #include "base/address.h"
 #include "base/clock.h"
@@ -66,6 +67,11 @@ struct ReportOptions {
   bool prints_csv = false;
 };
 
+struct HotKeysOptions {
+  std::string tenant;
+  std::vector<Credential> credentials;  // The first one is used.
+};
+
 int run_check_config(const std::filesystem::path& path, bool prints_json);
 int run_cluster(const ClusterOptions& options);
 int run_status(const ClientOptions& client, const ViewOptions& view);
@@ -73,6 +79,7 @@ int run_top(const ClientOptions& client, const ViewOptions& view, const TopOptio
 // Reads mismatches again until they disappear or `settle_timeout` has passed.
 int run_audit(const ClientOptions& client, Duration settle_timeout);
 int run_report(const ClientOptions& client, const ReportOptions& options);
+int run_hotkeys(const ClientOptions& client, const HotKeysOptions& options);
 int run_recall(const ClientOptions& client);
 int run_drain(const ClientOptions& client, const DrainOptions& options);
 int run_reserve(const ClientOptions& client, const ReserveOptions& options);

@@ -165,6 +165,11 @@ class CommandLine {
     add_parsed_option(report, "--since", "DURATION", report_.since,
                       restrict_range(parse_duration, "1s", "35d"), "How far to look back (default: 7d)");
     report.add_flag("--csv", report_.prints_csv, "Print a CSV row for each tenant")->excludes("--json");
+    CLI::App& hotkeys = add_client_command("hotkeys", "Show a tenant's most requested keys", seconds(5),
+                                           [this] { return run_hotkeys(client_, hotkeys_); });
+    hotkeys.add_option("TENANT", hotkeys_.tenant, "The tenant's name")->required();
+    add_parsed_option(hotkeys, "--password-file", "FILE", hotkeys_.credentials, load_credentials,
+                      "A line USER:PASSWORD, if the tenant requires one");
   }
 
   void add_control_commands() {
@@ -207,6 +212,7 @@ class CommandLine {
   ViewOptions view_;
   TopOptions top_;
   ReportOptions report_;
+  HotKeysOptions hotkeys_;
   DrainOptions drain_;
   ReserveOptions reserve_;
   bool is_dry_run_ = false;

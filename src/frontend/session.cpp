@@ -70,6 +70,12 @@ void Session::record_latency(const Progress& progress) {
       progress.state == State::kAwaitsRemote || (has_awaited_remote_ && progress.state != State::kNeedsInput);
 }
 
+void Session::sample_keys(size_t request_count, TimePoint now) {
+  for (const Operation& operation : context_.batch.get_operations().first(request_count)) {
+    if (operation.opcode != Opcode::kNone) context_.tenant.hot_keys.record_request(operation.key, now);
+  }
+}
+
 bool Session::has_revoked_credential() const {
   const AccessPolicy& policy = *context_.policy;
   return credential_ && policy.requires_authentication() && !policy.accepts_credential(*credential_);
@@ -101,6 +107,8 @@ void Session::process_group(Call& call) {
 
   State& state = call.progress.state;
   size_t index = execute_operations(call, input.get_bytes().substr(decoded_bytes));
+  if (context_.tenant.hot_keys.is_active()) [[unlikely]]
+    sample_keys(index, call.now);
   // These take locks and can block, which is not allowed during a CacheAccess.
   if (state == State::kYielded && !download_ && index < operations.size() && requests[index].is_control() &&
       requests[index].type != RequestType::kFlush) {

@@ -154,6 +154,8 @@ class Session final : private AccessClient {
   // session.cpp
   CacheAccess access_cache(const Call& call);
   void process_group(Call& call);
+  // Of the batch's first `request_count` requests.
+  void sample_keys(size_t request_count, TimePoint now);
   void record_latency(const Progress& progress);
   // Executes the batch up to a request that has to wait, or that needs execute_control_request. Returns the
   // number of executed requests.

@@ -1,5 +1,6 @@
 #include "frontend/statistics.h"
 
+#include <absl/strings/ascii.h>
 #include <fmt/format.h>
 #include <sys/resource.h>
 #include <unistd.h>
@@ -178,6 +179,25 @@ class StatisticsCollector {
   std::vector<Statistic>& statistics_;
 };
 
+// A key of the meta or the binary protocol can have any bytes.
+std::string percent_encode_key(std::string_view key) {
+  std::string text;
+  for (const unsigned char byte : key) {
+    text += absl::ascii_isgraph(byte) && byte != '%' ? std::string(1, static_cast<char>(byte))
+                                                     : fmt::format("%{:02X}", byte);
+  }
+  return text;
+}
+
+void add_hot_keys(const HotKeyReport& report, std::vector<Statistic>& statistics) {
+  statistics.push_back({"seconds", fmt::format("{:.3f}", to_seconds(report.duration))});
+  statistics.push_back({"requests", fmt::to_string(report.request_count)});
+  for (size_t rank = 1; const auto& [key, request_count] : report.entries) {
+    statistics.push_back({fmt::format("{}:key", rank), percent_encode_key(key)});
+    statistics.push_back({fmt::format("{}:requests", rank++), fmt::to_string(request_count)});
+  }
+}
+
 }  // namespace
 
 StatisticsOutcome collect_statistics(std::string_view group, TenantContext& tenant,
@@ -195,6 +215,8 @@ StatisticsOutcome collect_statistics(std::string_view group, TenantContext& tena
     collector.add_items_group();
   } else if (group == "slabs") {
     collector.add_slabs_group();
+  } else if (group == "hotkeys") {
+    add_hot_keys(tenant.hot_keys.make_report(Clock::now()), statistics);
   } else if (group == "sizes") {
     statistics.push_back({"sizes_status", "disabled"});
   } else {

@@ -13,6 +13,7 @@
 #include "base/latency_histogram.h"
 #include "base/single_writer_counter.h"
 #include "cache/cache.h"
+#include "frontend/hot_key_sampler.h"
 #include "frontend/pending_fills.h"
 
 namespace memtide {
@@ -59,6 +60,7 @@ class TenantContext {
   const TimePoint start_time = Clock::now();
   std::vector<WorkerCounters> worker_counters;
   PendingFills pending_fills;
+  HotKeySampler hot_keys;
   // Written by the acceptor.
   SingleWriterCounter<uint64_t> accepted_connections;
   SingleWriterCounter<uint64_t> rejected_connections;
