@@ -33,9 +33,12 @@ enum class Counter : uint8_t {  // NOLINT(readability-enum-initial-value)
   kCasMisses,
   kCasMismatches,
   kStoreFailures,
+  kOutOfMemoryStores,
   kStoredItems,
   kStoredBytes,  // Log bytes that clients wrote.
   kEvictedBytes,
+  kEvictedUnreadItems,
+  kExpiredUnreadItems,
   kRelocatedBytes,  // Rewritten within local memory.
   kDemotedBytes,    // Packed for the remote tier.
   kPromotedItems,

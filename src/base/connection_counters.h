@@ -16,6 +16,8 @@ struct ConnectionCounters {
   uint64_t idle_connections = 0;      // Closed because of idle_timeout.
   uint64_t miss_waits = 0;            // Gets that waited for another client to store their key.
   uint64_t abandoned_writes = 0;      // Writes of closed connections that invalidated their key.
+  uint64_t yields = 0;                // Turns that ended at their work limit.
+  uint64_t oversized_stores = 0;      // Refused for max_value_size.
   uint64_t authentication_commands = 0;
   uint64_t authentication_failures = 0;
   uint64_t bytes_read = 0;

@@ -115,7 +115,8 @@ void CacheAccess::commit_entry(const Write& write, IndexSlot& slot, IndexEntry e
       store_.count_eviction(replaced, store_.index.get_key_id(store_.index.get_shard(hash), slot), thread_);
     } else if (!write.is_promotion) {
       const Cause cause = write.lookup.get_cause();
-      thread_.add_count(get_removal_counter(cause == Cause::kUnknown ? Cause::kReplaced : cause));
+      store_.count_removal(replaced, cause == Cause::kUnknown ? Cause::kReplaced : cause,
+                           store_.index.get_key_id(hash), thread_);
     }
     replaced_entries_[replaced_count_++] = replaced;
   }
@@ -131,7 +132,7 @@ void CacheAccess::remove_entries(const Operation& operation, const Lookup& looku
   const auto remove_entry = [&](IndexSlot& slot) {
     const IndexEntry entry = slot.load_entry();
     const Cause loss_cause = store_.find_loss_cause(entry);
-    store_.count_removal(loss_cause == Cause::kUnknown ? cause : loss_cause,
+    store_.count_removal(entry, loss_cause == Cause::kUnknown ? cause : loss_cause,
                          store_.index.get_key_id(operation.hash), thread_);
     slot.clear();
     store_.account_removal(entry, thread_);
@@ -150,7 +151,7 @@ void CacheAccess::remove_entries(const Operation& operation, const Lookup& looku
 void CacheAccess::discard_write(const Write& write, Cause cause) {
   remove_entries(write.operation, write.lookup, write.is_promotion ? cause : Cause::kReplaced);
   if (!write.is_promotion)
-    store_.count_removal(cause, store_.index.get_key_id(write.operation.hash), thread_);
+    store_.count_removal({}, cause, store_.index.get_key_id(write.operation.hash), thread_);
 }
 
 Status CacheAccess::prepare_retry(Write& write, WriteStatus status) {
@@ -174,6 +175,7 @@ Status CacheAccess::prepare_retry(Write& write, WriteStatus status) {
         remove_entries(write.operation, search_buckets(write.operation, /*is_locked=*/true, item),
                        Cause::kDeleted);
         thread_.add_count(Counter::kStoreFailures);
+        thread_.add_count(Counter::kOutOfMemoryStores);
         return copy_status;
       }
       return Status::kOk;

@@ -1,5 +1,6 @@
 memtide_add_library(frontend
-  SOURCES access_policy.cpp client_socket.cpp connection.cpp connection_group.cpp endpoint.cpp
+  SOURCES access_policy.cpp client_socket.cpp connection.cpp connection_group.cpp
+          connection_list.cpp endpoint.cpp
           frontend.cpp hot_key_sampler.cpp pending_fills.cpp recent_writes.cpp remote_window.cpp session.cpp
           session_values.cpp statistics.cpp tenant_context.cpp worker.cpp
   DEPENDS absl::node_hash_map memtide_cache memtide_config memtide_protocol Boost::headers OpenSSL::Crypto)

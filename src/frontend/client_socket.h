@@ -13,6 +13,7 @@
 
 #include "base/address.h"
 #include "base/clock.h"
+#include "frontend/connection_list.h"
 
 namespace memtide {
 
@@ -22,16 +23,19 @@ Duration measure_wall_clock_offset();
 // Owns the descriptor, and counts itself in the tenant's and the process's open connections.
 class ClientSocket {
  public:
-  ClientSocket(int descriptor, const IpAddress& address, std::atomic<uint32_t>& tenant_count,
-               std::atomic<uint32_t>& process_count)
+  ClientSocket(int descriptor, const IpAddress& address, ConnectionList& list,
+               std::atomic<uint32_t>& tenant_count, std::atomic<uint32_t>& process_count)
       : descriptor_(descriptor),
         address_(address),
+        list_(list),
         tenant_count_(tenant_count),
         process_count_(process_count) {
+    list_.add_socket(descriptor_);
     ++tenant_count_;
     ++process_count_;
   }
   ~ClientSocket() {
+    list_.remove_socket(descriptor_);
     --tenant_count_;
     --process_count_;
     close(descriptor_);
@@ -67,6 +71,7 @@ class ClientSocket {
  private:
   const int descriptor_;
   const IpAddress address_;
+  ConnectionList& list_;
   std::atomic<uint32_t>& tenant_count_;
   std::atomic<uint32_t>& process_count_;
 };

@@ -110,7 +110,7 @@ void Endpoint::admit_connection(Tcp::socket socket, const IpAddress& address) {
   std::ignore = socket.set_option(Tcp::socket::keep_alive(true), error);
   tenant_.accepted_connections.add(1);
   const size_t index = select_worker();
-  auto client = std::make_unique<ClientSocket>(socket.release(), address,
+  auto client = std::make_unique<ClientSocket>(socket.release(), address, tenant_.connections,
                                                tenant_.worker_counters[index].open_connections,
                                                resources_.open_connections);
   resources_.workers[index]->post_task([group = groups_[index].get(), client = std::move(client)]() mutable {

@@ -49,6 +49,9 @@ Session::Progress Session::process_requests(ByteBuffer& input, ReplyBuffer& outp
     process_group(call);
   } while (call.progress.state == State::kYielded && call.has_budget() && !download_);
   record_latency(call.progress);
+  if (call.progress.state == State::kYielded) context_.get_counters().yields.add(1);
+  if (decoder_.oversized_store_count > 0)
+    context_.get_counters().oversized_stores.add(std::exchange(decoder_.oversized_store_count, 0));
   if (call.flush_delay) {  // Here, since a CacheAccess must not wait for the log.
     log_event(LogLevel::kWarning, "flush_all", "{} delay={}", describe_client(), *call.flush_delay);
   }

@@ -11,6 +11,9 @@
 namespace memtide {
 namespace {
 
+// Each takes four system calls on a worker.
+constexpr size_t kMaxListedConnections = 1000;
+
 // The cache has no slab classes. The per-class groups describe it as the single class 1.
 class StatisticsCollector {
  public:
@@ -32,6 +35,7 @@ class StatisticsCollector {
     add_counter("total_items", Counter::kStoredItems);
     add_counter("evictions", Counter::kEvictedItems);
     add_counter("reclaimed", Counter::kExpiredItems);
+    add_unread_statistics("");
     add_statistic("hash_bytes", usage_.index_bytes);
     for (const Cause cause : kRemovalCauses)
       add_counter(fmt::format("memtide_removed_{}", to_string(cause)), get_removal_counter(cause));
@@ -86,7 +90,8 @@ class StatisticsCollector {
     add_statistic("items:1:age", 0);  // Not tracked. Monitoring tools expect the name.
     add_statistic("items:1:mem_requested", usage_.live_bytes);
     add_counter("items:1:evicted", Counter::kEvictedItems);
-    add_counter("items:1:outofmemory", Counter::kStoreFailures);
+    add_counter("items:1:outofmemory", Counter::kOutOfMemoryStores);
+    add_unread_statistics("items:1:");
     add_counter("items:1:reclaimed", Counter::kExpiredItems);
   }
 
@@ -104,6 +109,18 @@ class StatisticsCollector {
     add_hit_statistics("1:");
     add_statistic("active_slabs", 1);
     add_statistic("total_malloced", to_bytes(page_count));
+  }
+
+  void add_connections_group() {
+    for (const ConnectionDetails& connection :
+         tenant_.connections.describe_connections(kMaxListedConnections)) {
+      const std::string prefix = fmt::format("{}:", connection.descriptor);
+      const bool is_ipv6 = connection.peer_address.host.find(':') != std::string::npos;
+      const char* input_state = connection.unread_bytes > 0 ? "conn_read" : "conn_waiting";
+      add_statistic(prefix + "addr", (is_ipv6 ? "tcp6:" : "tcp:") + to_string(connection.peer_address));
+      add_statistic(prefix + "state", connection.unsent_bytes > 0 ? "conn_mwrite" : input_state);
+      add_statistic(prefix + "secs_since_last_cmd", connection.idle_time / std::chrono::seconds(1));
+    }
   }
 
  private:
@@ -138,6 +155,7 @@ class StatisticsCollector {
     add_statistic("connection_structures", connections.open_connections);
     add_statistic("accepting_conns", connections.open_connections < config_.max_connections ? 1 : 0);
     add_statistic("listen_disabled_num", 0);
+    add_statistic("conn_yields", connections.yields);
     add_statistic("auth_cmds", connections.authentication_commands);
     add_statistic("auth_errors", connections.authentication_failures);
     add_statistic("bytes_read", connections.bytes_read);
@@ -158,6 +176,13 @@ class StatisticsCollector {
     add_counter("decr_misses", Counter::kDecrementMisses);
     add_counter("cas_misses", Counter::kCasMisses);
     add_counter("touch_misses", Counter::kTouchMisses);
+    add_statistic("store_too_large", counters_.connections.oversized_stores);
+    add_counter("store_no_memory", Counter::kOutOfMemoryStores);
+  }
+
+  void add_unread_statistics(const std::string& prefix) {
+    add_counter(prefix + "evicted_unfetched", Counter::kEvictedUnreadItems);
+    add_counter(prefix + "expired_unfetched", Counter::kExpiredUnreadItems);
   }
 
   // The counters that memcached reports both in total and per slab class.
@@ -215,6 +240,8 @@ StatisticsOutcome collect_statistics(std::string_view group, TenantContext& tena
     collector.add_items_group();
   } else if (group == "slabs") {
     collector.add_slabs_group();
+  } else if (group == "conns") {
+    collector.add_connections_group();
   } else if (group == "hotkeys") {
     add_hot_keys(tenant.hot_keys.make_report(Clock::now()), statistics);
   } else if (group == "sizes") {

@@ -27,6 +27,8 @@ ConnectionCounters TenantContext::get_connection_counters() const {
     total.idle_connections += counters.idle_connections.get_value();
     total.miss_waits += counters.miss_waits.get_value();
     total.abandoned_writes += counters.abandoned_writes.get_value();
+    total.yields += counters.yields.get_value();
+    total.oversized_stores += counters.oversized_stores.get_value();
     total.authentication_commands += counters.authentication_commands.get_value();
     total.authentication_failures += counters.authentication_failures.get_value();
     total.bytes_read += counters.bytes_read.get_value();
@@ -68,7 +70,8 @@ TenantCounters TenantContext::get_client_counters() const {
         &ConnectionCounters::idle_connections, &ConnectionCounters::miss_waits,
         &ConnectionCounters::abandoned_writes, &ConnectionCounters::authentication_commands,
         &ConnectionCounters::authentication_failures, &ConnectionCounters::bytes_read,
-        &ConnectionCounters::bytes_written}) {
+        &ConnectionCounters::bytes_written, &ConnectionCounters::yields,
+        &ConnectionCounters::oversized_stores}) {
     counters.connections.*member -= baseline_.connections.*member;
   }
   return counters;

@@ -13,6 +13,7 @@
 #include "base/latency_histogram.h"
 #include "base/single_writer_counter.h"
 #include "cache/cache.h"
+#include "frontend/connection_list.h"
 #include "frontend/hot_key_sampler.h"
 #include "frontend/pending_fills.h"
 
@@ -26,6 +27,8 @@ struct alignas(kCacheLineBytes) WorkerCounters {
   SingleWriterCounter<uint64_t> idle_connections;
   SingleWriterCounter<uint64_t> miss_waits;
   SingleWriterCounter<uint64_t> abandoned_writes;
+  SingleWriterCounter<uint64_t> yields;
+  SingleWriterCounter<uint64_t> oversized_stores;
   SingleWriterCounter<uint64_t> authentication_commands;
   SingleWriterCounter<uint64_t> authentication_failures;
   SingleWriterCounter<uint64_t> bytes_read;
@@ -61,6 +64,7 @@ class TenantContext {
   std::vector<WorkerCounters> worker_counters;
   PendingFills pending_fills;
   HotKeySampler hot_keys;
+  ConnectionList connections;
   // Written by the acceptor.
   SingleWriterCounter<uint64_t> accepted_connections;
   SingleWriterCounter<uint64_t> rejected_connections;

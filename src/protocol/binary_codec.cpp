@@ -287,6 +287,7 @@ bool decode_binary_request(DecodeContext& context) {
   }
   context.input.remove_prefix(sizeof(header) + value_offset + body.value.size());
   if (is_oversized) {
+    ++state.oversized_store_count;
     state.discard_bytes = value_bytes;
     add_fixed_reply(context.batch, request, kBinaryTooLarge,
                     make_oversized_store_operation({.opcode = traits.opcode, .key = body.key}));

@@ -38,6 +38,8 @@ struct DecoderState {
     RequestType type = RequestType::kTextGet;
     std::optional<ClientExpiry> new_expiry;
   } key_list;
+
+  uint32_t oversized_store_count = 0;  // For statistics. The caller resets it.
 };
 
 // The arguments of one decoding step. A step removes what it has decoded from `input`.

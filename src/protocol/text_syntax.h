@@ -146,6 +146,7 @@ inline bool has_numeric_token(std::string_view text) {
   const auto [request, operation] = slot;
   if (value_bytes > context.state.max_value_bytes) {
     const bool hides_errors = request.is_quiet && request.type == RequestType::kTextStore;
+    ++context.state.oversized_store_count;
     return skip_data_block(context, line, value_bytes, kValueTooLarge, hides_errors,
                            make_oversized_store_operation(operation));
   }

@@ -62,6 +62,17 @@ TEST_P(CauseTest, CountsExpirations) {
   expect_cause(Cause::kExpired, [&] { harness_.advance_time(std::chrono::seconds(11)); });
 }
 
+TEST_P(CauseTest, CountsTheItemsThatLeaveUnread) {
+  store_items(/*expiry=*/10);
+  ASSERT_EQ(count_hits(client_, 0, 100, GetParam()), 100);
+  harness_.advance_time(std::chrono::seconds(11));
+  harness_.finish_maintenance();
+  EXPECT_EQ(harness_.get_counter(Counter::kExpiredUnreadItems), item_count_ - 100);
+  store_range(client_, 0, 5 * item_count_, GetParam());
+  EXPECT_GT(count_removals(Cause::kEvicted), 0);
+  EXPECT_EQ(harness_.get_counter(Counter::kEvictedUnreadItems), count_removals(Cause::kEvicted));
+}
+
 TEST_P(CauseTest, CountsEvictions) {
   store_items();
   expect_cause(Cause::kEvicted, [&] {

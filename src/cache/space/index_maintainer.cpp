@@ -118,7 +118,8 @@ void IndexMaintainer::run_sweep_step() {
       const IndexEntry entry = slot.load_entry();
       const Cause cause = store_.find_loss_cause(entry);
       if (cause == Cause::kUnknown) return false;
-      store_.count_removal(cause, store_.index.get_key_id(shard, slot), store_.get_maintenance_state());
+      store_.count_removal(entry, cause, store_.index.get_key_id(shard, slot),
+                           store_.get_maintenance_state());
       store_.account_removal(entry, store_.get_maintenance_state());
       return true;
     });

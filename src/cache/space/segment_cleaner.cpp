@@ -190,7 +190,7 @@ std::optional<SegmentCleaner::Destination> SegmentCleaner::examine_record(const 
   if (is_expired(expiry, conditions_.now)) {
     slot->clear();
     store_.account_removal(entry, state_);
-    store_.count_removal(Cause::kExpired, store_.index.get_key_id(pending.hash), state_);
+    store_.count_removal(entry, Cause::kExpired, store_.index.get_key_id(pending.hash), state_);
     return std::nullopt;
   }
   const EvictionEpoch deadline = review_entry(*slot, pending.record.get_size(), pending.hash);
@@ -262,7 +262,7 @@ std::optional<SegmentCleaner::Destination> SegmentCleaner::examine_chunk(const P
   IndexSlot* slot = store_.index.find_slot(chain.hash, store_.geometry.make_chain_entry(chain.id));
   if (slot != nullptr && is_expired(chain.expiry, conditions_.now)) {
     store_.account_removal(slot->load_entry(), state_);
-    store_.count_removal(Cause::kExpired, store_.index.get_key_id(chain.hash), state_);
+    store_.count_removal(slot->load_entry(), Cause::kExpired, store_.index.get_key_id(chain.hash), state_);
     std::exchange(slot, nullptr)->clear();
   }
   if (chain.reference_count == 0) return std::nullopt;

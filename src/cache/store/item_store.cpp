@@ -100,8 +100,8 @@ void ItemStore::account_removal(IndexEntry entry, ThreadState& state) const {
 
 void ItemStore::count_eviction(IndexEntry entry, uint64_t key_id, ThreadState& state) {
   if (const Cause cause = find_loss_cause(entry); cause != Cause::kUnknown)
-    return count_removal(cause, key_id, state);
-  count_removal(Cause::kEvicted, key_id, state);
+    return count_removal(entry, cause, key_id, state);
+  count_removal(entry, Cause::kEvicted, key_id, state);
   state.add_count(Counter::kEvictedBytes, static_cast<int64_t>(get_record_bytes(entry)));
 }
 

@@ -61,9 +61,13 @@ class ItemStore {
   // Accounts for an entry that has left the index: its record becomes garbage. Needs no lock.
   void account_removal(IndexEntry entry, ThreadState& state) const;
   // Counts an item that leaves the cache. Each stored item is counted here once.
-  void count_removal(Cause cause, uint64_t key_id, ThreadState& state) {
+  void count_removal(IndexEntry entry, Cause cause, uint64_t key_id, ThreadState& state) {
     state.add_count(get_removal_counter(cause));
-    if (cause != Cause::kReplaced) removals.record_removal(key_id, cause);
+    if (cause == Cause::kReplaced) return;
+    removals.record_removal(key_id, cause);
+    if (entry.item_class >= eviction::kReadAtOnce) return;
+    if (cause == Cause::kEvicted) state.add_count(Counter::kEvictedUnreadItems);
+    if (cause == Cause::kExpired) state.add_count(Counter::kExpiredUnreadItems);
   }
   // As count_removal, for an entry that is evicted unless it is lost. `key_id` is 0 if it is not known.
   void count_eviction(IndexEntry entry, uint64_t key_id, ThreadState& state);
