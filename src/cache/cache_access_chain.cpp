@@ -163,10 +163,10 @@ std::optional<size_t> CacheAccess::append_value(ValueUpload& upload, const Opera
 // The value is the item's own chain, the client's upload, or a copy that copy_value has completed.
 CacheAccess::WriteStatus CacheAccess::write_chain(Write& write, IndexSlot& slot, IndexEntry entry) {
   Item& item = write.decision.result.item;
-  const Chain* const source_chain = item.chain;
+  const ValueView source = item.get_value();
   CompressionSummary compression;
   if (item.is_compressed)
-    compression = source_chain != nullptr ? source_chain->compression : summarize_frame(item.value);
+    compression = source.chain != nullptr ? source.chain->compression : summarize_frame(item.value);
   if (item.chain == nullptr || write.decision.value_suffix.size() > 0 || write.is_promotion) {
     if (!has_copy_of(write.operation, write.decision) || state_.copy_->upload.get_missing_bytes() > 0) {
       return WriteStatus::kNeedsCopy;
@@ -177,6 +177,8 @@ CacheAccess::WriteStatus CacheAccess::write_chain(Write& write, IndexSlot& slot,
   if (!admit_mutation(write.operation)) return WriteStatus::kNotAdmitted;
   assign_cas_token(write);
   Chain& chain = *item.chain;
+  // The reply is decompressed from the lookup's bytes, which for a record are not a copy of a chain.
+  if (source.is_compressed && source.chain == nullptr) item.set_value(source);
   thread_.chains.emplace_back(&chain);
   const Cause loss_cause =
       has_flushed_dictionary(write.operation) ? Cause::kFlushed : store_.find_loss_cause(chain);
@@ -187,7 +189,7 @@ CacheAccess::WriteStatus CacheAccess::write_chain(Write& write, IndexSlot& slot,
     return WriteStatus::kDone;
   }
   chain.was_indexed = true;
-  if (item.is_compressed && &chain != source_chain) {
+  if (item.is_compressed && &chain != source.chain) {
     chain.compression = compression;
     store_.add_compressed_chunks(chain, chain.chunks);
   }

@@ -146,6 +146,20 @@ TEST_P(CompressedValueTest, EveryCommandSeesThePlainValueInBothTiers) {
 
 INSTANTIATE_TEST_SUITE_P(Sizes, CompressedValueTest, testing::Values(200, 5000, 100'000));
 
+// The new expiry takes 4 bytes, which turns the largest records into chains.
+TEST(CompressionTest, GetAndTouchReturnsThePlainValueWhenItsRecordBecomesAChain) {
+  CacheHarness harness(kOptions);
+  TestClient client(harness);
+  const OperationOptions touch{.new_expiry = 1000};
+  const uint32_t max_record_bytes = harness.get_cache().get_max_record_bytes();
+  for (uint32_t random_bytes = max_record_bytes - 100; random_bytes < max_record_bytes; ++random_bytes) {
+    const std::string value = make_random_bytes(1, random_bytes) + std::string(1000, 'x');
+    client.set("key", value);
+    const Reply reply = client.execute_operation({.opcode = Opcode::kTouch, .key = "key", .options = &touch});
+    ASSERT_TRUE(reply.value == value && client.get("key") == value) << random_bytes;
+  }
+}
+
 TEST(CompressionTest, TheValueLimitAppliesToThePlainSize) {
   CacheHarness harness(kOptions);
   harness.get_cache().set_max_value_bytes(10'000);
