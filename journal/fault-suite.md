@@ -276,6 +276,9 @@ found two defects, neither of which a history can show:
 | Demotion stopped for good once a writer had waited for a grace period. The wait counted as one for the network, and only a transfer ended it. | Timeouts while waiting for remote hits. In 4 of 6 runs the tenants held 300 to 570 empty leased pages, with a hit ratio of 0.10. The first guess, that the market bought too little, was wrong; a reservation before the load hid the defect. |
 | `flush_all` closed the connections of prompt readers in the middle of a value | `faults.small_tenants`. With one reader of a 1 MB value, 59 of 182 flushes did; with release 0.1.0 none. |
 
+The second is fixed for local chunks. With values of up to 5 MiB on tenants of 20 MiB that borrow, 2 of 37 flushes and 1 of 21
+orderly exits of a lender still closed a connection, and one campaign failed on it. The cause has not been isolated.
+
 Four mutations went undetected at first:
 
 | Mutation | Cause | Change |
