@@ -111,7 +111,8 @@ def run_tests(tree: Path, tests: list[str], job_count: int) -> dict[str, int]:
     subprocess.run(["cmake", "--build", "build", "--parallel", str(job_count), "--target", "memtide",
                     "memtide-history", "memtide-fault-proxy", *unit_tests], cwd=tree, stdout=sys.stderr, check=True)
     environment = os.environ | {"MEMTIDE_BINARY_DIRECTORY": str(tree / "build/bin")}
-    commands = {test: [f"build/tests/{test}", "--gtest_brief=1"] if test in unit_tests
+    # With a check removed, a later test can loop and allocate without end.
+    commands = {test: [f"build/tests/{test}", "--gtest_brief=1", "--gtest_fail_fast"] if test in unit_tests
                 else [sys.executable, "-m", "pytest", "-q", f"tests/faults/{test}"] for test in tests}
     return {test: subprocess.run(command, cwd=tree, env=environment, stdout=sys.stderr).returncode
             for test, command in commands.items()}
