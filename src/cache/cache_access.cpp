@@ -213,13 +213,15 @@ inline void CacheAccess::record_miss(const Operation& operation) {
   record_event(operation, KeyEvent::Kind::kMiss, nullptr, {});
 }
 
-inline void CacheAccess::count_miss_cause(const Operation& operation, Cause known_cause) {
+[[gnu::always_inline]] inline void CacheAccess::count_miss_cause(const Operation& operation,
+                                                                 Cause known_cause) {
+  if (known_cause != Cause::kUnknown) return thread_.add_count(get_miss_counter(known_cause));
   const RemovalSample& removals = store_.removals;
-  thread_.add_count(get_miss_counter(
-      known_cause != Cause::kUnknown
-          ? known_cause
-          : thread_.miss_attributor.attribute_miss(
-                removals.find_cause(store_.index.get_key_id(operation.hash)), removals.get_weight())));
+  if (removals.is_sampled(operation.hash)) [[unlikely]] {
+    thread_.miss_attributor.add_sample(removals.find_cause(store_.index.get_key_id(operation.hash)),
+                                       removals.get_weight());
+  }
+  thread_.add_count(get_miss_counter(thread_.miss_attributor.attribute_miss()));
 }
 
 // The common cases, without the general path's branches. Returns false to leave the operation to that path.

@@ -65,6 +65,7 @@ def test_status_names_the_cause_of_lost_items(remote_tenant, cause):
         remote_tenant.lender.run_command("recall")
     elif cause == "lender_lost":
         remote_tenant.lender.kill()
+        assert "unreachable: shop-lender" in server.run_command("status").stdout
     else:
         client.flush_all()
         assert server.get_metric("tenant_flushes_total", "shop") == 1

@@ -56,7 +56,7 @@ class Index {
     const Tag tag = ((hash << shard_bits_) >> (64 - 16 - kTaggedOffsetBits)) & ~(Tag{offset_mask_} << 16);
     return tag | static_cast<Tag>(static_cast<uint16_t>(tag) == 0);
   }
-  // All that the index keeps of a key's hash, mixed so that the high bits are uniform.
+  // All that the index keeps of a key's hash, mixed. Its highest bits are the shard, as in the hash.
   uint64_t get_key_id(uint64_t hash) const { return make_key_id(get_shard(hash), get_tag(hash)); }
   // Requires the shard's lock.
   uint64_t get_key_id(uint32_t shard, IndexSlot& slot) const {
@@ -127,7 +127,9 @@ class Index {
     size_t released_block_count = 0;
   };
 
-  static uint64_t make_key_id(uint32_t shard, Tag tag) { return ((tag << 20) | shard) * 0x9E3779B97F4A7C15; }
+  uint64_t make_key_id(uint32_t shard, Tag tag) const {
+    return (uint64_t{shard} << (64 - shard_bits_)) | ((tag * 0x9E3779B97F4A7C15) >> shard_bits_);
+  }
   ShardLock& get_shard_lock(uint32_t shard) { return locks_[shard & (locks_.size() - 1)]; }
 
   const Table& get_table(uint32_t shard) const {

@@ -21,15 +21,17 @@ class RemovalSample {
   // The number of keys that one sampled key stands for.
   uint32_t get_weight() const { return 1U << sample_bits_; }
 
+  // Whole index shards are sampled, so this also takes a key's hash, which is cheaper to get.
+  bool is_sampled(uint64_t key_id) const { return key_id <= UINT64_MAX >> sample_bits_; }
+
   void record_removal(uint64_t key_id, Cause cause) {
     if (!is_sampled(key_id)) return;
     entries_[get_index(key_id)].store((get_fingerprint(key_id) << kCauseBits) | static_cast<uint16_t>(cause),
                                       std::memory_order_relaxed);
   }
 
-  // Returns kUnknown for a key that is not sampled.
+  // Requires a sampled key.
   Cause find_cause(uint64_t key_id) const {
-    if (!is_sampled(key_id)) return Cause::kUnknown;
     const uint16_t entry = entries_[get_index(key_id)].load(std::memory_order_relaxed);
     return entry >> kCauseBits == get_fingerprint(key_id) ? static_cast<Cause>(entry % (1U << kCauseBits))
                                                           : Cause::kUnknown;
@@ -43,7 +45,6 @@ class RemovalSample {
   // The table spans at least one removal for this many bytes of the tenant.
   static constexpr uint64_t kBytesPerKey = 128;
 
-  bool is_sampled(uint64_t key_id) const { return std::countl_zero(key_id) >= sample_bits_; }
   size_t get_index(uint64_t key_id) const { return (key_id << sample_bits_) >> (64 - kIndexBits); }
   uint16_t get_fingerprint(uint64_t key_id) const {
     return (key_id << (sample_bits_ + kIndexBits)) >> (64 - kFingerprintBits);
@@ -57,12 +58,14 @@ class RemovalSample {
 // cause assigns that cause to the next `weight` misses. Not thread-safe.
 class MissAttributor {
  public:
-  Cause attribute_miss(Cause sampled_cause, uint32_t weight) {
-    if (sampled_cause != Cause::kUnknown) {
-      uint32_t& count = pending_counts_[static_cast<size_t>(sampled_cause)];
-      count = std::min(count + weight, kMaxPendingSamples * weight);
-      has_pending_count_ = true;
-    }
+  void add_sample(Cause cause, uint32_t weight) {
+    if (cause == Cause::kUnknown) return;
+    uint32_t& count = pending_counts_[static_cast<size_t>(cause)];
+    count = std::min(count + weight, kMaxPendingSamples * weight);
+    has_pending_count_ = true;
+  }
+
+  Cause attribute_miss() {
     if (!has_pending_count_) return Cause::kUnknown;
     auto* const largest = std::ranges::max_element(pending_counts_);
     has_pending_count_ = *largest > 0;
