@@ -92,6 +92,8 @@ also run on the maintenance thread, for which writers wait. Compressing on the s
 - Adding the training's memory to the required overhead refused configurations that had fitted. The sample shrinks instead.
 - The CPU budget first began at a third of the time in the run queue, and allowed 10 MB/s. With a load average of 100 on 32
   cores, that cut the density of `carts` from 6.0 to 1.9 times memcached's. With a half and 20 MB/s it was 6.0 at the same load.
+- The model test returned stored bytes once, under a sanitizer: `gat` added an expiry to a record of the largest size, which made
+  it a chain that the lookup had not copied. It now has a test of its own.
 - `faults.campaign --compressible --minutes 3 --lease-term 2` had no violation in 17.4 million operations and 46 rounds of faults.
   55% of the hits were remote, the ratio was about 2, and the tenant that was polled had between one and four dictionaries.
 

@@ -230,7 +230,8 @@ void expect_no_leak(CacheHarness& harness, const RandomTrader& trader) {
 
 // Runs a maintenance thread and a client on each worker. Returns their hits.
 uint64_t run_workers(CacheHarness& harness, uint32_t worker_count, uint64_t seed,
-                     absl::FunctionRef<void(uint32_t worker, RandomClient& client, int step)> finish_step) {
+                     absl::FunctionRef<void(uint32_t worker, RandomClient& client, int step)> finish_step,
+                     int step_count = 8000) {
   std::atomic<uint64_t> hit_count = 0;
   const std::jthread maintenance([&](const std::stop_token& stop) {
     while (!stop.stop_requested()) {
@@ -241,7 +242,7 @@ uint64_t run_workers(CacheHarness& harness, uint32_t worker_count, uint64_t seed
   run_in_parallel(worker_count, worker_count, [&](uint32_t worker) {
     Model model;
     RandomClient client(harness, model, worker, (seed * worker_count) + worker);
-    for (int step = 0; step < 8000 && !testing::Test::HasFailure(); ++step) {
+    for (int step = 0; step < step_count && !testing::Test::HasFailure(); ++step) {
       // A wait for space lasts as long as another thread is descheduled, so it does not use up steps.
       do {
         client.run_step(fmt::format("worker{}:", worker), 1300);
@@ -309,8 +310,9 @@ TEST_P(ModelTest, ConcurrentWorkersSeeOnlyTheLatestValueWhileDictionariesRotate)
   harness.get_network().set_faults(kFaults);
   RandomTrader trader(harness, seed);
   std::atomic<uint32_t> max_dictionary_count = 0;
-  const uint64_t hit_count =
-      run_workers(harness, kWorkerCount, seed, [&](uint32_t worker, RandomClient& client, int step) {
+  const uint64_t hit_count = run_workers(
+      harness, kWorkerCount, seed,
+      [&](uint32_t worker, RandomClient& client, int step) {
         client.set_schema(step / 1000);
         client.set_max_padding(seed % 2 == 0 ? 30'000 : 8000);
         if (worker != 0) return;
@@ -320,7 +322,8 @@ TEST_P(ModelTest, ConcurrentWorkersSeeOnlyTheLatestValueWhileDictionariesRotate)
           harness.get_cache().set_compression_enabled(true);
         }
         max_dictionary_count = std::max(max_dictionary_count.load(), harness.get_usage().dictionary_count);
-      });
+      },
+      /*step_count=*/12'000);
   EXPECT_GT(hit_count, 3000);
   EXPECT_GE(max_dictionary_count, 2);
   expect_no_leak(harness, trader);
