@@ -1,5 +1,7 @@
 # Herding in large fleets
 
+These are the rules of release 0.1.0. [scale-free-market.md](scale-free-market.md#herding) has the present ones.
+
 The target is that the most requests at one lender in one second grow by at most 1.5 times from 100 to 1,000 servers. They
 grew from 91 to 156. [market.md](market.md#herding) has the earlier attempts. All figures are simulated.
 

@@ -1,5 +1,7 @@
 # The market policy
 
+This is the market of release 0.1.0. [scale-free-market.md](scale-free-market.md) has the present one.
+
 Real-process figures are single runs of `memtide-bench` on a busy machine, often at a load above its core count.
 Differences of 1 to 3 points of gain captured are noise in the scarce workloads. Simulated figures are from
 `memtide-sim market`, seed 1. The cache's eviction changed during this work, so compare only figures within a table or a
