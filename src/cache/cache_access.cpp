@@ -181,7 +181,7 @@ inline CacheAccess::Lookup CacheAccess::find_item_unlocked(const Operation& oper
 [[gnu::always_inline]] inline void CacheAccess::record_event(const Operation& operation, KeyEvent::Kind kind,
                                                              const Item* item, IndexEntry entry) {
   const bool is_curve_sample = store_.estimator.is_sampled(operation.hash);
-  const bool concerns_policy = kind != KeyEvent::Kind::kHit || !entry.is_empty();
+  const bool concerns_policy = item == nullptr || !entry.is_empty();
   if (!is_curve_sample && !concerns_policy) return;
   const uint32_t item_bytes =
       item != nullptr ? Record::get_encoded_size(*item, item->get_value_bytes()) + kIndexBytesPerEntry : 0;
@@ -348,7 +348,13 @@ void CacheAccess::finish_command(const Operation& operation, const Lookup& looku
     thread_.add_count(Counter::kStoredItems);
     thread_.add_count(Counter::kStoredBytes,
                       Record::get_encoded_size(result.item, result.item.get_value_bytes()));
-    record_event(operation, KeyEvent::Kind::kStore, &result.item, written_entry_);
+    // As with hits, the policy needs one of a hot key's equal writes in an epoch.
+    const bool is_repeated = lookup.is_found() && result.item.expiry == 0 && !lookup.entry.is_chain() &&
+                             written_entry_.size_class == lookup.entry.size_class &&
+                             written_entry_.item_class == lookup.entry.item_class &&
+                             written_entry_.access_epoch == lookup.entry.access_epoch;
+    record_event(operation, KeyEvent::Kind::kStore, &result.item,
+                 is_repeated ? IndexEntry{} : written_entry_);
   } else if (decision.action == Decision::Action::kRemove ||
              (opcode == Opcode::kDelete && !lookup.is_found())) {
     record_event(operation, KeyEvent::Kind::kDelete, nullptr, {});

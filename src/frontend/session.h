@@ -71,7 +71,9 @@ class Session final : private AccessClient {
 
   // One call ends at these. One request may exceed them.
   struct Limits {
-    size_t work_bytes = 256 * kKiB;    // Bytes received and sent, plus Progress::work_bytes.
+    // Bytes received and sent, plus Progress::work_bytes. A value of 1 MiB takes one turn: several cost a
+    // quarter more CPU.
+    size_t work_bytes = 1280 * kKiB;
     size_t output_bytes = 256 * kKiB;  // Replies that the channel may have to copy.
     size_t input_bytes = 128 * kKiB;   // A longer incomplete value moves to the log, as a chained one does.
   };

@@ -10,7 +10,7 @@ namespace {
 TEST(LaggingLenderTest, NoWriterWaitsForATransfer) {
   constexpr int kItemCount = 3000;
   CacheHarness harness({.local_pages = 64, .remote_pages = 256});
-  harness.get_lender(1).set_lagging_until(TimePoint::max());
+  for (const Incarnation lender : {1, 2}) harness.get_lender(lender).set_lagging_until(TimePoint::max());
   TestClient client(harness);
   const TimePoint start_time = harness.get_time();
   const std::string value(1000, 'v');
@@ -22,6 +22,20 @@ TEST(LaggingLenderTest, NoWriterWaitsForATransfer) {
   EXPECT_EQ(harness.get_time(), start_time);
   for (int index = 0; index < kItemCount; ++index) client.get(std::to_string(index));
   EXPECT_EQ(client.get_remote_read_bytes(), 0);
+}
+
+TEST(LaggingLenderTest, AnotherLenderStillTakesEveryItem) {
+  for (const bool is_suspect : {false, true}) {
+    CacheHarness harness({.local_pages = 64, .remote_pages = 512});
+    harness.get_lender(1).set_lagging_until(TimePoint::max());
+    harness.get_lender(1).set_suspect(is_suspect);
+    TestClient client(harness);
+    const std::string value(1000, 'v');
+    for (int index = 0; index < 3000; ++index) {
+      client.execute_operation({.opcode = Opcode::kSet, .key = std::to_string(index), .value = value});
+    }
+    EXPECT_EQ(harness.get_counter(Counter::kEvictedItems), 0) << is_suspect;
+  }
 }
 
 }  // namespace

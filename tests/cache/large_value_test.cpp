@@ -198,6 +198,18 @@ TEST(LargeValueTest, AnUploadThatAFlushInterruptsLeavesNoValue) {
   EXPECT_EQ(client.get(make_key(0)), std::nullopt);
 }
 
+TEST(LargeValueTest, AnAppendWhoseUploadIsLostFailsAndRemovesTheOldValue) {
+  CacheHarness harness(kOptions);
+  TestClient client(harness);
+  constexpr uint32_t kUploadBytes = 900'000;  // More than stalled clients may keep.
+  SlowClient writer(harness, 0);
+  writer.upload_bytes(make_value(0, kUploadBytes), kUploadBytes);
+  store_range(client, 1, 20'000, 500);
+  client.set(make_key(0), "old");
+  EXPECT_EQ(writer.finish_upload(Opcode::kAppend), Status::kOutOfMemory);
+  EXPECT_EQ(client.get(make_key(0)), std::nullopt);
+}
+
 TEST(LargeValueTest, ASlowReaderFinishesAValueThatHasBeenReplacedOrDemoted) {
   for (const uint32_t remote_pages : {0, 128}) {
     CacheHarness harness({.page_bytes = 64 * kKiB, .local_pages = 32, .remote_pages = remote_pages});

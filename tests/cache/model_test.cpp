@@ -256,19 +256,18 @@ uint64_t run_workers(CacheHarness& harness, uint32_t worker_count, uint64_t seed
 
 class ModelTest : public testing::TestWithParam<uint64_t> {};
 
-TEST_P(ModelTest, InterleavedConnectionsSeeOnlyTheLatestValue) {
-  const uint64_t seed = GetParam();
+void run_interleaved_connections(uint64_t seed, size_t max_padding_bytes, uint32_t key_count,
+                                 uint64_t min_remote_hits) {
   CacheHarness harness({.local_pages = kLocalPages, .remote_pages = 48, .seed = seed});
   harness.get_network().set_faults(kFaults);
   Model model;
   std::deque<RandomClient> clients;
   for (uint64_t index = 0; index < 4; ++index) clients.emplace_back(harness, model, 0, (seed * 4) + index);
-  // With even seeds, a third of the values are chains.
-  for (RandomClient& client : clients) client.set_max_padding(seed % 2 == 0 ? 15'000 : 6000);
+  for (RandomClient& client : clients) client.set_max_padding(max_padding_bytes);
   RandomTrader trader(harness, seed);
   std::mt19937_64 random(seed);
-  for (int step = 0; step < 30'000 && !HasFailure(); ++step) {
-    clients[random() % clients.size()].run_step("key", seed % 2 == 0 ? 2000 : 4000);
+  for (int step = 0; step < 30'000 && !testing::Test::HasFailure(); ++step) {
+    clients[random() % clients.size()].run_step("key", key_count);
     for (uint64_t count = random() % 4; count > 0; --count) harness.run_maintenance_step();
     if (random() % 2 == 0) harness.get_network().deliver_transfer();
     if (random() % 50 == 0) trader.trade_once();
@@ -278,9 +277,18 @@ TEST_P(ModelTest, InterleavedConnectionsSeeOnlyTheLatestValue) {
     }
   }
   EXPECT_GT(model.get_hit_count(), 5000);
-  EXPECT_GT(harness.get_counter(Counter::kRemoteHits), seed % 2 == 0 ? 25 : 500);
+  EXPECT_GT(harness.get_counter(Counter::kRemoteHits), min_remote_hits);
   clients.clear();  // An unfinished batch can refer to a chain.
   expect_no_leak(harness, trader);
+}
+
+TEST_P(ModelTest, InterleavedConnectionsSeeOnlyTheLatestValue) {
+  run_interleaved_connections(GetParam(), 6000, 4000, 500);
+}
+
+// A third of the values are chains, whose reads rarely get past the faults of all their chunks.
+TEST_P(ModelTest, InterleavedConnectionsSeeOnlyTheLatestChain) {
+  run_interleaved_connections(GetParam(), 15'000, 2000, 25);
 }
 
 TEST_P(ModelTest, ConcurrentWorkersSeeOnlyTheLatestValue) {

@@ -136,17 +136,22 @@ Segment* RemoteTier::find_segment_to_release(TimePoint now) const {
 RemoteStatus RemoteTier::get_status(TimePoint now) const {
   const std::scoped_lock lock(mutex_);
   RemoteStatus status = counts_;
+  bool has_prompt_slot = false;
   for (const auto& [incarnation, lender] : lenders_) {
     status.page_count += lender.epochs.size();
     status.upload_count += lender.upload_count;
-    status.has_lagging_lender |= lender.lender->is_lagging(now);
+    const bool is_lagging = lender.lender->is_lagging(now);
+    if (is_lagging) status.lagging_upload_count += lender.upload_count;
     if (!lender.lender->is_usable(now)) continue;
+    status.is_lagging |= is_lagging;
+    has_prompt_slot |= !is_lagging && lender.slots.get_free_count() > 0;
     status.usable_slot_count += (lender.epochs.size() - lender.release_count) * geometry_.slots_per_page;
     status.releasing_slot_count +=
         (lender.release_count * geometry_.slots_per_page) - lender.slots.get_draining_count();
     status.free_slot_count += lender.slots.get_free_count();
     if (lender.lender->is_backlogged(now)) status.backlogged_slot_count += lender.slots.get_free_count();
   }
+  status.is_lagging &= !has_prompt_slot;
   return status;
 }
 

@@ -40,7 +40,9 @@ struct RemoteStatus {
   uint32_t read_back_count = 0;        // In flight, waiting for the cleaner, or being cleaned.
   uint64_t lost_segment_count = 0;     // Cumulative.
   uint64_t transfer_count = 0;         // Cumulative, of those that have succeeded.
-  bool has_lagging_lender = false;
+  uint32_t lagging_upload_count = 0;   // Of upload_count, those at a lagging lender.
+  // A lender lags, and no other has a free slot.
+  bool is_lagging = false;
 };
 
 class RemoteTier {

@@ -49,7 +49,8 @@ RemoteTier::LenderPages* RemoteTier::find_upload_target(TimePoint now) {
   const auto get_rank = [&](const LenderPages& lender) {
     const uint32_t used_count =
         (lender.epochs.size() * geometry_.slots_per_page) - lender.slots.get_free_count();
-    return std::tuple(lender.lender->is_congested(now), lender.upload_count, used_count);
+    return std::tuple(lender.lender->is_lagging(now), lender.lender->is_congested(now), lender.upload_count,
+                      used_count);
   };
   for (auto& [incarnation, lender] : lenders_) {
     if (lender.slots.get_free_count() == 0 || !lender.is_usable(now) || lender.lender->is_backlogged(now))

@@ -98,8 +98,7 @@ bool SpaceManager::is_network_lagging(const SpaceStatus& status) {
   } else if (status.is_writer_waiting) {
     network_wait_ += std::min(elapsed, kMaxCountedStepGap);
   }
-  return network_wait_ > store_.options.max_upload_wait ||
-         (status.is_writer_waiting && remote.has_lagging_lender);
+  return network_wait_ > store_.options.max_upload_wait || (status.is_writer_waiting && remote.is_lagging);
 }
 
 void SpaceManager::apply_changes(TimePoint now) {

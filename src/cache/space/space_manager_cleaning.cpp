@@ -23,10 +23,11 @@ constexpr uint32_t kInspectionsPerStep = 1024;
 // While a writer waits, this many cleanings in a row that free almost nothing count as one stall.
 constexpr double kCleaningsPerStall = 4;
 
-// The staged segments that have a leased slot, and so will free their local one.
+// The staged segments that have a leased slot, and so will free their local one soon.
 int64_t count_uploads(const SpaceStatus& status) {
-  return std::max<int64_t>(status.remote.upload_count,
-                           status.staged_count + std::min<int64_t>(status.remote_surplus, 0));
+  const int64_t upload_count = std::max<int64_t>(
+      status.remote.upload_count, status.staged_count + std::min<int64_t>(status.remote_surplus, 0));
+  return upload_count - (status.is_writer_waiting ? status.remote.lagging_upload_count : 0);
 }
 
 // The end of a transfer requests maintenance. Only a waiting writer needs the timeout too.
