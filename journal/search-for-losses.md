@@ -63,3 +63,20 @@ Both systems were first overfilled with the corpus at one size, and their hits c
 
 In 8 MiB memcached loses much of its memory to partly filled slab pages, which a production cache does not. And memtide's
 eviction prefers small items, so it held 93% of the carts in memory for 75% of their bytes.
+
+## The new cache (simulated)
+
+docs/benchmarks.md has the run on seeds 1,000,000 to 1,000,999, which are therefore used: take the next report from other
+seeds. An earlier build on seeds 500,001 to 500,800 had 99.2% within the first bound, and one seed over the second: 500727,
+with 263 gets, of which it missed 20 and LRU none.
+
+Miss ratios on the real traces, in one pass from an empty cache:
+
+| Trace | Tenant | 0.1.0 | `4601156` |
+| --- | --- | --- | --- |
+| Twitter 52 | 8, 16, 32, 64 MiB | 14.94, 13.18, 11.84, 10.70% | 14.57, 12.94, 11.68, 10.81% |
+| Twitter 52 | 16 MiB and 32 MiB borrowed | 10.98% | 11.13% |
+| `orm-busy`, 2 KiB values | 8, 16, 32, 64 MiB | 15.82, 11.70, 7.66, 4.07% | 15.00, 11.21, 7.45, 3.94% |
+| `orm-busy`, 2 KiB values | 16 MiB and 32 MiB borrowed | 5.48% | 5.31% |
+| `web07`, 2 KiB values | 8, 16, 32 MiB | 38.32, 32.56, 27.71% | 38.01, 32.65, 27.81% |
+| `web07`, 16 KiB values | 16, 32, 64 MiB | 48.18, 43.20, 38.31% | 46.07, 41.96, 37.72% |
