@@ -75,3 +75,33 @@ CPU second relative to 0.1.0. The frontend was rewritten in the same step, so th
 
 Under Zipf writes the cleaner is 26% of the CPU: it keeps garbage near 3% of the memory, which the bound against LRU needs. With
 `incr`, 13% was the shadow table.
+
+## Later findings
+
+**A flush closed prompt readers.** A large value is sent from the log in pieces, and `flush_all` dropped its segments between two of
+them: 59 closed connections in 182 flushes with 1 MB values. Flushed local segments now stay while a reply refers to them: none in
+176. A reply whose remote chunks are not in the connection's buffer can still be cut off.
+
+**A recall starved the borrower's writers.** Read-backs had priority, and took each local slot as it became free. A 6 MiB tenant that
+wrote 40 MB/s opened 66 segments in a second instead of 2,400, and 44,000 gets failed behind its sets. Writers and evacuations now take
+turns, items that the release will push out are not moved first, and the reserve grows with the write pressure. On a machine at load 40
+the p99 of that tenant was still 0.7 to 1.6 s, with its maintenance thread at half a core: a scan that is never read gives the policy no
+price, so every byte is uploaded and read back.
+
+**Turn size.** With turns of 256 KiB, gets of 1 MB ran at 0.75 of memcached's keys per CPU second; with 1,100 or 2,048 KiB at 1.01 to
+1.06. Raising `TCP_NOTSENT_LOWAT` alone gave 0.87, and turning off receive timestamps changed nothing beyond the noise.
+
+**Page transfers under a stable working set are not solved.** With 32 MiB local, 128 MiB borrowed and 64,000 values of 4 KB
+(`memtide-sim search FILE`, simulated), the page bytes transferred for each byte written are:
+
+| Zipf exponent | 0 | 0.7 | 1.0 |
+| --- | --- | --- | --- |
+| 0.1.0 | 0.52 | 1.49 | 1.00 |
+| Now | 3.64 | 3.02 | 2.56 |
+| With the remote hits of unread items discounted by 10%, 25% or 50% in the solver | 3.77-3.86 | 3.15-3.30 | 2.56-2.57 |
+
+The misses are equal within 2%. 0.1.0 refused to admit new items, which is also how it lost read-once values. LRU turns the whole tier
+over: each evicted byte is uploaded and read back, and so is every survivor of its segment. The discount was meant to break the tie in
+favour of the resident items, and did not; the cause was not isolated, and it was not kept. Not tried: reviewing remote segments by a
+sweep of the index, so that survivors stay in place and dead bytes are never read. By arithmetic that alone gives about 2.9 for the
+first column, so admission has to change too.
