@@ -123,9 +123,14 @@ Two stateful rules with 15 constants became two stateless ones with 3. Scale, 20
 | A lender never withdraws its offer | 59 | 3.1% |
 | It withdraws at 10 tenants instead of 16 | 39 | 3.8% |
 | One pursuer for a small offer instead of 4 (adopted) | 40 | 2.1% |
-| One idle offer always stays while the offers could double the buyer (adopted) | 46 | 2.5% |
+| One idle offer always stays while the offers could double the buyer | 46 | 2.5% |
 
-The last row keeps the order of supply in a large fleet. Treating prices under 2% or 10% of the bid as equal gained nothing, and is gone.
+The last row keeps the order of supply in a large fleet, and looked free. At 1,000 servers the peak was then 175, against 44 for 0.1.0. On 600
+servers, with 380 s and 8,192 shadow keys, it gave 66 and 3.8% refused; keeping an offer only while idle pages are not scarce gave 47 and 0.8%,
+and never keeping one 51. The second is adopted, and has not been run at 1,000 servers. So while idle pages are scarce in a large fleet, a buyer
+may take live pages although a few idle ones are on offer.
+
+Treating prices under 2% or 10% of the bid as equal gained nothing, and is gone.
 
 ## What honesty costs
 

@@ -35,7 +35,8 @@ void thin_offers(std::vector<Offer>& offers, uint32_t member_count, const OfferB
   uint64_t idle_pages = 0;
   for (const Offer& offer : offers) idle_pages += offer.supply.idle_pages;
   // A buyer that can afford no offer is never refused, but would compete for the next idle pages.
-  if (!buyer.was_refused && idle_pages >= kScarceIdleSizes * buyer.size_pages) return;
+  const bool is_scarce = idle_pages < kScarceIdleSizes * buyer.size_pages;
+  if (!buyer.was_refused && !is_scarce) return;
 
   // Below 1 for as many servers as the lender can supply with their longest lead.
   const auto draw_rank = [&, interval_index = now.time_since_epoch() / kLoadInterval](const Offer& offer) {
@@ -43,9 +44,9 @@ void thin_offers(std::vector<Offer>& offers, uint32_t member_count, const OfferB
     return std::ldexp(hash_integer(offer.lender + interval_index, buyer.seed), -64) * member_count /
            std::max(1.0, buyer_count);
   };
-  // While the offers could double the buyer's memory, one stays, so that it takes no live pages instead.
+  // While idle pages are plentiful, one offer stays, so that the buyer takes no live pages instead.
   double max_rank = 1;
-  if (idle_pages >= buyer.size_pages) {
+  if (!is_scarce) {
     double min_rank = member_count;
     for (const Offer& offer : offers) {
       if (offer.supply.idle_pages > 0) min_rank = std::min(min_rank, draw_rank(offer));
