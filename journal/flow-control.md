@@ -61,7 +61,11 @@ returned page. Since its borrowers share its link, the timeout is multiplied by 
 ## Open
 
 - The target of halving transfer bytes is not met. With free leased pages, uploads alone are 0.21 bytes for each byte of remote hits,
-  as in 0.1.0, and only uploading fewer items can lower that.
+  as in 0.1.0, and only uploading fewer items can lower that. With full lenders the rewritten cache moves 2 bytes, against 0.2, and
+  has 36% fewer misses. I infer that it reads segments back to keep their survivors.
+- The slowest get at a silent lender takes 18 to 29 ms and not 10. Even a quiet machine has gets of about 10 ms in a sale's first
+  seconds, which probably double into the deadline. I did not trace them.
+- On the borrower's own full link, one phase had a p99 of 299 ms. I did not find out why.
 - Requests that reach a connection while it awaits a remote read start their own reads only afterwards.
 - The stopped transfers of 400 borrowers still take 13% of 1 Gbit/s.
 - The controller has not run on many machines, where jitter is correlated.
