@@ -357,7 +357,12 @@ TEST_F(EndpointTest, ConnectionsAboveTheLimitAreRefused) {
 }
 
 TEST_F(EndpointTest, AcceptsAgainAfterDescriptorsRanOut) {
+  // UBSan opens a pipe for its first check of each dynamic type, so use a connection and a timer first.
   EXPECT_EQ(TcpClient(port_).send_request("quit\r\n"), "");
+  boost::asio::io_context context;
+  boost::asio::steady_timer timer(context, milliseconds(1));
+  timer.async_wait([](const boost::system::error_code&) {});
+  context.run();
   const TcpClient client;
   rlimit limit{};
   getrlimit(RLIMIT_NOFILE, &limit);
