@@ -8,7 +8,7 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 
 from support.fleet import make_tenant
-from support.processes import wait_until
+from support.processes import is_sanitizer_build, wait_until
 from support.text_connection import TextConnection, format_store
 
 TRIAL_COUNT = 60
@@ -119,4 +119,7 @@ def test_parallel_bulk_loads_with_a_half_close_store_everything(server):
     with ThreadPoolExecutor(loader_count) as executor:
         assert list(executor.map(load_items, requests)) == [b""] * loader_count
     reader = TextConnection(endpoint)
-    assert reader.get_statistic("total_items") == loader_count * key_count
+    # Writes are remembered for 2 s. A sanitizer build can lag by more, and then invalidates a few keys in doubt.
+    invalidated_count = reader.get_statistic("memtide_abandoned_writes")
+    assert invalidated_count <= (loader_count * key_count // 1000 if is_sanitizer_build() else 0)
+    assert reader.get_statistic("total_items") == loader_count * key_count - invalidated_count
