@@ -198,6 +198,23 @@ TEST(LargeValueTest, AnUploadThatAFlushInterruptsLeavesNoValue) {
   EXPECT_EQ(client.get(make_key(0)), std::nullopt);
 }
 
+TEST(LargeValueTest, AnUploadThatWaitsAfterAFlushGetsTheFlushedSegments) {
+  for (const uint32_t prefix_bytes : {1000, 40'000, 90'000}) {
+    CacheHarness harness(kOptions);
+    TestClient client(harness);
+    store_range(client, 1, 20'000, 500);
+    client.flush_items();
+    const std::string value = make_value(0, kValueBytes);
+    SlowClient writer(harness, 0);
+    writer.upload_bytes(value.substr(0, prefix_bytes), kValueBytes);
+    store_range(client, 1, 1000, 500);
+    writer.upload_bytes(value.substr(prefix_bytes), kValueBytes);
+    EXPECT_EQ(writer.finish_upload(Opcode::kSet), Status::kOk);
+    EXPECT_EQ(count_hits(client, 0, 1, kValueBytes), 1);
+    EXPECT_EQ(count_hits(client, 1, 1000, 500), 1000);
+  }
+}
+
 TEST(LargeValueTest, AnAppendWhoseUploadIsLostFailsAndRemovesTheOldValue) {
   CacheHarness harness(kOptions);
   TestClient client(harness);

@@ -178,7 +178,8 @@ def test_flush_removes_remote_items(racing_fleet):
     """A slow build does not fill a tenant's local pages in 1 s, so each flush also waits for enough requests."""
     with racing_fleet.start_clients(flush_interval="1s", min_requests_per_flush=15_000) as history:
         history.wait_for_count("flushes", 6)
-        history.wait_for_count("server_memtide_remote_hits", 10_000)
+        for _ in range(4):  # Each part has its own timeout.
+            history.wait_for_count("server_memtide_remote_hits", 2500)
 
 
 def test_delayed_writes_miss_recalled_pages(tmp_path):

@@ -107,6 +107,7 @@ void SpaceManager::apply_changes(TimePoint now) {
   if (const uint64_t sequence = store_.log.get_first_live_sequence();
       sequence != std::exchange(first_live_sequence_, sequence)) {
     remote_tier_.rotate_key();
+    has_flushed_segments_ = true;
     next_inspected_id_ = kFirstSegmentId;
   }
   const Log::Changes changes = store_.log.take_changes();

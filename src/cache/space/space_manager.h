@@ -110,6 +110,7 @@ class SpaceManager {
   std::atomic<double> saved_bytes_per_live_byte_{0};  // By compression, as of the last inspection.
   UnixSeconds inspection_time_ = 0;
   uint64_t first_live_sequence_ = 0;
+  bool has_flushed_segments_ = false;    // From a flush until an inspection has retained none.
   uint32_t retained_flushed_count_ = 0;  // The flushed segments that this inspection has kept for readers.
   uint64_t garbage_search_count_ = 0;
 };

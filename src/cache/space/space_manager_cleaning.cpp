@@ -62,11 +62,12 @@ MaintenanceStatus SpaceManager::run_cleaning(const SpaceStatus& status) {
     }
   }
   if (cleaner_) return run_cleaner(status);
-  // Inspection finds expired items, which go before live ones, but it frees no slot at once.
-  const MaintenanceStatus result =
-      status.is_writer_waiting ? free_local_slot(status) : inspect_segments(status);
+  // Inspection finds expired items, which go before live ones, but it frees no slot at once. Only it
+  // frees flushed segments, and the live ones may have no slot to give.
+  const bool frees_first = status.is_writer_waiting && !has_flushed_segments_;
+  const MaintenanceStatus result = frees_first ? free_local_slot(status) : inspect_segments(status);
   if (result == MaintenanceStatus::kWorking) return result;
-  return std::max(result, status.is_writer_waiting ? inspect_segments(status) : free_local_slot(status));
+  return std::max(result, frees_first ? inspect_segments(status) : free_local_slot(status));
 }
 
 MaintenanceStatus SpaceManager::run_cleaner(const SpaceStatus& status) {
@@ -142,6 +143,7 @@ MaintenanceStatus SpaceManager::inspect_segments(const SpaceStatus& status) {
   }
   if (next_inspected_id_ == end_id) {
     next_inspected_id_ = kNoInspection;
+    has_flushed_segments_ = retained_flushed_count_ > 0;
     saved_bytes_per_live_byte_ =
         std::exchange(inspected_saved_bytes_, 0) / std::max(1.0, std::exchange(inspected_live_bytes_, 0));
   }
