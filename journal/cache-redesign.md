@@ -88,6 +88,12 @@ turns, items that the release will push out are not moved first, and the reserve
 the p99 of that tenant was still 0.7 to 1.6 s, with its maintenance thread at half a core: a scan that is never read gives the policy no
 price, so every byte is uploaded and read back.
 
+**A flush could stop a tenant for good.** A waiting writer postponed the inspection of segments, on the assumption that an eviction
+always frees a slot sooner. After a flush only the inspection frees anything. If the one live segment held the writer's own pinned upload,
+the cleaner copied it forever, and counted each copy as a yield because the segment was mostly empty. The flush fault test failed so in
+about one of ten runs under TSan, and the server did not exit on SIGTERM. The first guesses, a retry loop in a worker and a lost remote read,
+were wrong; a backtrace showed idle workers. Inspection now goes first while flushed segments remain.
+
 **Turn size.** With turns of 256 KiB, gets of 1 MB ran at 0.75 of memcached's keys per CPU second; with 1,100 or 2,048 KiB at 1.01 to
 1.06. Raising `TCP_NOTSENT_LOWAT` alone gave 0.87, and turning off receive timestamps changed nothing beyond the noise.
 
