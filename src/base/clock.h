@@ -13,6 +13,9 @@ using Duration = Clock::duration;
 // Seconds since 1970. Unsigned, so it lasts until 2106.
 using UnixSeconds = uint32_t;
 
+// An `expiry` of 0 is never.
+constexpr bool has_expired(UnixSeconds expiry, UnixSeconds now) { return expiry != 0 && expiry <= now; }
+
 // The wall clock at the start of the process, plus the time since, which includes any suspension of the
 // machine. Later steps of the wall clock do not affect it. Thread-safe.
 UnixSeconds get_unix_time();

@@ -101,7 +101,7 @@ struct Item {
         std::tie(view.bytes, view.chain, view.chain_bytes, view.is_compressed);
   }
   size_t get_value_bytes() const { return get_value().size(); }
-  bool is_expired(UnixSeconds now) const { return expiry != 0 && expiry <= now; }
+  bool is_expired(UnixSeconds now) const { return has_expired(expiry, now); }
 };
 
 enum class Status : uint8_t {

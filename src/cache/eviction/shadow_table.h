@@ -55,7 +55,7 @@ class ShadowTable {
 
   int get_age(const Entry& entry) const { return static_cast<uint16_t>(epoch_ - entry.epoch); }
   AgeBin& get_bin(const Entry& entry);
-  bool is_expired(const Entry& entry) const { return entry.expiry != 0 && entry.expiry <= now_; }
+  bool is_expired(const Entry& entry) const { return has_expired(entry.expiry, now_); }
   // The index is full at 7/8 of its slots, and keeps the keys of removed entries until a compaction.
   size_t get_log_capacity() const { return slot_count_ / 8 * 7; }
   // Leaves enough room that a compaction is rare.

@@ -17,7 +17,7 @@ using SlotIndex = uint32_t;
 struct Geometry {
   static constexpr uint32_t kMaxSlotsPerPage = 64;
 
-  // About ten slots are open or free at any time, so a tenant has 256 to 1,024 of them or more. Small
+  // Several slots are open or free at any time, so a tenant has 256 to 1,024 of them or more. Small
   // segments cost more metadata, and chain smaller values.
   Geometry(uint32_t page_size, uint32_t size_pages) : page_bytes(page_size) {
     const uint64_t size_bytes = std::bit_floor(uint64_t{page_bytes} * size_pages);

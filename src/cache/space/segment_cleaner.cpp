@@ -19,7 +19,6 @@ constexpr size_t kMaxRecompressedBytesPerStep = 32 * kKiB;
 // A segment is scanned again once this share of it has expired, which bounds the scans in its life.
 constexpr double kExpiredSharePerScan = 1.0 / 64;
 
-bool is_expired(UnixSeconds expiry, UnixSeconds now) { return expiry != 0 && expiry <= now; }
 
 // Lets the SpaceManager estimate how much of a remote segment has expired.
 void sample_expiry(const Reservation& space, uint32_t segment_bytes, UnixSeconds expiry) {
@@ -187,7 +186,7 @@ std::optional<SegmentCleaner::Destination> SegmentCleaner::examine_record(const 
   if (slot == nullptr) return std::nullopt;  // Overwritten or deleted.
   const IndexEntry entry = slot->load_entry();
   const UnixSeconds expiry = pending.record.get_expiry();
-  if (is_expired(expiry, conditions_.now)) {
+  if (has_expired(expiry, conditions_.now)) {
     slot->clear();
     store_.account_removal(entry, state_);
     store_.count_removal(entry, Cause::kExpired, store_.index.get_key_id(pending.hash), state_);
@@ -259,8 +258,8 @@ std::optional<SegmentCleaner::Destination> SegmentCleaner::examine_chunk(const P
                                                                          Chain& chain) {
   const std::scoped_lock lock(store_.index.get_lock(chain.hash));
   if (!holds_chunk(chain, pending)) return std::nullopt;
-  IndexSlot* slot = store_.index.find_slot(chain.hash, store_.geometry.make_chain_entry(chain.id));
-  if (slot != nullptr && is_expired(chain.expiry, conditions_.now)) {
+  IndexSlot* slot = store_.find_chain_slot(chain);
+  if (slot != nullptr && has_expired(chain.expiry, conditions_.now)) {
     store_.account_removal(slot->load_entry(), state_);
     store_.count_removal(slot->load_entry(), Cause::kExpired, store_.index.get_key_id(chain.hash), state_);
     std::exchange(slot, nullptr)->clear();
@@ -293,7 +292,7 @@ std::optional<SegmentCleaner::Destination> SegmentCleaner::examine_chunk(const P
 }
 
 void SegmentCleaner::evict_chain(Chain& chain) {
-  if (IndexSlot* slot = store_.index.find_slot(chain.hash, store_.geometry.make_chain_entry(chain.id))) {
+  if (IndexSlot* slot = store_.find_chain_slot(chain)) {
     evict_entry(*slot, chain.hash);
   } else {  // The eviction clock must advance also while uploads fill the cache.
     state_.add_count(Counter::kEvictedBytes, chain.value_bytes);

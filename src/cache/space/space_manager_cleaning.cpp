@@ -193,7 +193,7 @@ bool SpaceManager::has_reader(const Segment& segment) {
     const std::scoped_lock lock(store_.index.get_lock(chain.hash));
     const auto* chunk = chain.find_chunk(record.get_value_offset());
     const bool is_indexed =
-        store_.index.find_slot(chain.hash, store_.geometry.make_chain_entry(chain.id)) != nullptr;
+        store_.find_chain_slot(chain) != nullptr;
     if (chunk != chain.chunks.end() && chunk->sequence == segment.sequence &&
         chain.reference_count > (is_indexed ? 1 : 0)) {
       return true;
@@ -278,7 +278,7 @@ double SpaceManager::get_garbage_share(const Segment& segment, UnixSeconds now) 
   double live_bytes = subtract_saturating(used_bytes, segment.dead_bytes.load(std::memory_order_relaxed));
   if (segment.state == SegmentState::kRemote) {
     const auto expired_count = std::ranges::count_if(
-        segment.expiry_samples, [now](UnixSeconds expiry) { return expiry != 0 && expiry <= now; });
+        segment.expiry_samples, [now](UnixSeconds expiry) { return has_expired(expiry, now); });
     live_bytes *= 1 - (static_cast<double>(expired_count) / Segment::kExpirySampleCount);
   }
   const uint32_t tail_bytes = segment_bytes - used_bytes;

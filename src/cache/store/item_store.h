@@ -50,6 +50,10 @@ class ItemStore {
 
   // These require a read section or the maintenance thread, and for a chain its key's lock.
 
+  // Null unless `chain` is in the index.
+  IndexSlot* find_chain_slot(const Chain& chain) const {
+    return index.find_slot(chain.hash, geometry.make_chain_entry(chain.id));
+  }
   // True if a part of the item is in a segment that has been dropped or flushed.
   bool is_lost(IndexEntry entry) const;
   bool is_lost(const Chain& chain) const;
