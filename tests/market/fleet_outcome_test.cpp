@@ -137,7 +137,7 @@ TEST(FleetOutcomeTest, GainDoesNotDependOnTheScaleOfTimeOrMemory) {
 class FleetSearchTest : public testing::TestWithParam<uint64_t> {};
 
 TEST_P(FleetSearchTest, ReadsNoMoreThanWithTradingOffAndTakesIdleMemoryFirst) {
-  const MissCounts counts = run_workload(generate_fleet_file(GetParam())).total;
+  const FleetMissCounts counts = run_workload(generate_fleet_file(GetParam())).total;
   EXPECT_LE(counts.get_bound_ratio(), 1);
   EXPECT_EQ(counts.misordered_items, 0);
 }

@@ -89,8 +89,7 @@ size_t DictionaryMaintainer::sample_chain(Chain& chain, SampleSet& samples) {
   if (chain.reference_count == 0 || chain.value_bytes > kMaxDictionaryValueBytes) return 0;
   std::string stored(chain.value_bytes, '\0');
   std::unique_lock lock(store_.index.get_lock(chain.hash));
-  if (store_.find_chain_slot(chain) == nullptr ||
-      stored.size() != chain.value_bytes ||
+  if (store_.find_chain_slot(chain) == nullptr || stored.size() != chain.value_bytes ||
       !store_.copy_value(chain, stored.data(), [](const Chunk&) { return std::string_view(); })) {
     return 0;
   }

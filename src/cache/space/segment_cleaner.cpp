@@ -19,7 +19,6 @@ constexpr size_t kMaxRecompressedBytesPerStep = 32 * kKiB;
 // A segment is scanned again once this share of it has expired, which bounds the scans in its life.
 constexpr double kExpiredSharePerScan = 1.0 / 64;
 
-
 // Lets the SpaceManager estimate how much of a remote segment has expired.
 void sample_expiry(const Reservation& space, uint32_t segment_bytes, UnixSeconds expiry) {
   const uint32_t stride = segment_bytes / Segment::kExpirySampleCount;

@@ -192,8 +192,7 @@ bool SpaceManager::has_reader(const Segment& segment) {
     if (chain.reference_count == 0) continue;
     const std::scoped_lock lock(store_.index.get_lock(chain.hash));
     const auto* chunk = chain.find_chunk(record.get_value_offset());
-    const bool is_indexed =
-        store_.find_chain_slot(chain) != nullptr;
+    const bool is_indexed = store_.find_chain_slot(chain) != nullptr;
     if (chunk != chain.chunks.end() && chunk->sequence == segment.sequence &&
         chain.reference_count > (is_indexed ? 1 : 0)) {
       return true;

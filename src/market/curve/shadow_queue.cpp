@@ -22,7 +22,6 @@ constexpr size_t kMinKeysForMeanSize = 32;
 
 double get_reach_factor() { return get_bucket_limit(kBucketCount - 1); }
 
-
 // Compares generation numbers across wraparound.
 bool is_older(uint32_t number, uint32_t other) { return static_cast<int32_t>(number - other) < 0; }
 

@@ -16,11 +16,11 @@ bench::Counters sum_measured_phases(const bench::Workload& workload, const bench
 
 }  // namespace
 
-double MissCounts::get_bound_ratio() const {
+double FleetMissCounts::get_bound_ratio() const {
   return (fleet - unforeseen) / std::max(1.0, (1.01 * off) + (0.001 * gets));
 }
 
-std::optional<double> MissCounts::get_captured_share() const {
+std::optional<double> FleetMissCounts::get_captured_share() const {
   return off - optimum > 0.05 * off ? std::optional((off - fleet) / (off - optimum)) : std::nullopt;
 }
 
@@ -33,12 +33,12 @@ FleetComparison compare_fleet(const bench::Workload& workload, const MarketOptio
     const bench::Tenant& tenant = workload.tenants[index];
     const bench::Counters off = sum_measured_phases(workload, bench::replay_static_tenant(workload, tenant));
     const scale::TenantOutcome& outcome = fleet.tenants[index];
-    const MissCounts& counts = comparison.tenants.emplace_back(
-        MissCounts{tenant.name, static_cast<double>(off.gets), static_cast<double>(off.misses),
+    const FleetMissCounts& counts = comparison.tenants.emplace_back(
+        FleetMissCounts{tenant.name, static_cast<double>(off.gets), static_cast<double>(off.misses),
                    static_cast<double>(sum_measured_phases(workload, optimum.tenants[index]).misses),
                    outcome.misses, outcome.unforeseen_misses, outcome.misordered_items});
-    for (const auto member : {&MissCounts::gets, &MissCounts::off, &MissCounts::optimum, &MissCounts::fleet,
-                              &MissCounts::unforeseen, &MissCounts::misordered_items}) {
+    for (const auto member : {&FleetMissCounts::gets, &FleetMissCounts::off, &FleetMissCounts::optimum, &FleetMissCounts::fleet,
+                              &FleetMissCounts::unforeseen, &FleetMissCounts::misordered_items}) {
       comparison.total.*member += counts.*member;
     }
   }

@@ -12,7 +12,7 @@
 namespace memtide::sim {
 
 // Over the measured phases.
-struct MissCounts {
+struct FleetMissCounts {
   std::string name;
   double gets = 0;
   double off = 0;
@@ -28,8 +28,8 @@ struct MissCounts {
 };
 
 struct FleetComparison {
-  MissCounts total;
-  std::vector<MissCounts> tenants;
+  FleetMissCounts total;
+  std::vector<FleetMissCounts> tenants;
   double moved_pages = 0;
 };
 

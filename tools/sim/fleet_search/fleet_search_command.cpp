@@ -47,10 +47,10 @@ std::vector<SearchCase> list_cases(const CommandOptions& options) {
   return cases;
 }
 
-std::vector<TextRow> make_rows(const std::vector<MissCounts>& all_counts) {
+std::vector<TextRow> make_rows(const std::vector<FleetMissCounts>& all_counts) {
   std::vector<TextRow> rows{
       {"name", "gets", "off", "optimum", "fleet", "unforeseen", "vs bound", "captured", "misordered"}};
-  for (const MissCounts& counts : all_counts) {
+  for (const FleetMissCounts& counts : all_counts) {
     TextRow& row = rows.emplace_back(TextRow{counts.name});
     for (const double count : {counts.gets, counts.off, counts.optimum, counts.fleet, counts.unforeseen})
       row.push_back(fmt::format("{:.0f}", count));
@@ -72,14 +72,14 @@ void print_summary(const std::vector<SearchCase>& cases) {
   double lost_hits = 0;
   double log_ratio_sum = 0;
   for (const SearchCase& search_case : cases) {
-    MissCounts counts = search_case.comparison.total;
+    FleetMissCounts counts = search_case.comparison.total;
     if (const std::optional<double> share = counts.get_captured_share()) shares.push_back(100 * *share);
     within_count += counts.get_bound_ratio() <= 1 ? 1 : 0;
     counts.unforeseen = 0;
     strictly_within_count += counts.get_bound_ratio() <= 1 ? 1 : 0;
     misordered_count += counts.misordered_items > 0 ? 1 : 0;
     moved_pages += search_case.comparison.moved_pages;
-    for (const MissCounts& tenant : search_case.comparison.tenants)
+    for (const FleetMissCounts& tenant : search_case.comparison.tenants)
       (tenant.fleet < tenant.off ? gained_hits : lost_hits) +=
           std::abs(tenant.fleet - tenant.off) / (counts.off + 1);
     log_ratio_sum += std::log((counts.fleet + 1) / (counts.off + 1));
@@ -103,18 +103,18 @@ void run_search(const CommandOptions& options) {
   run_in_parallel(cases.size(), options.job_count, [&](size_t index) {
     cases[index].comparison = compare_fleet(cases[index].workload, options.market);
   });
-  std::vector<MissCounts> totals;
+  std::vector<FleetMissCounts> totals;
   totals.reserve(cases.size());
   for (const SearchCase& search_case : cases) totals.push_back(search_case.comparison.total);
   unwrap_result(
       write_file(options.output_directory / "fleet-results.txt", format_text_table(make_rows(totals))));
   if (options.workload_paths.empty()) {
-    std::ranges::stable_sort(totals, std::greater(), &MissCounts::get_bound_ratio);
+    std::ranges::stable_sort(totals, std::greater(), &FleetMissCounts::get_bound_ratio);
     totals.resize(std::min(totals.size(), options.worst_count));
   }
   for (const SearchCase& search_case : cases) {
     const std::string& name = search_case.workload.name;
-    if (search_case.file_text.empty() || std::ranges::count(totals, name, &MissCounts::name) == 0) continue;
+    if (search_case.file_text.empty() || std::ranges::count(totals, name, &FleetMissCounts::name) == 0) continue;
     unwrap_result(write_file(options.output_directory / (name + ".toml"), search_case.file_text));
   }
   if (cases.size() == 1) fmt::print("{}\n", format_text_table(make_rows(cases.front().comparison.tenants)));
