@@ -8,7 +8,7 @@ namespace {
 Duration get_time_since_boot() noexcept {
   timespec time{};
   clock_gettime(CLOCK_BOOTTIME, &time);
-  return std::chrono::seconds(time.tv_sec) + std::chrono::nanoseconds(time.tv_nsec);
+  return to_duration(time);
 }
 
 const Duration kBootUnixTime = std::chrono::system_clock::now().time_since_epoch() - get_time_since_boot();

@@ -3,6 +3,7 @@
 
 #include <chrono>
 #include <cstdint>
+#include <ctime>
 
 namespace memtide {
 
@@ -21,6 +22,9 @@ constexpr bool has_expired(UnixSeconds expiry, UnixSeconds now) { return expiry 
 UnixSeconds get_unix_time();
 
 inline double to_seconds(Duration duration) { return std::chrono::duration<double>(duration).count(); }
+inline Duration to_duration(const timespec& time) {
+  return std::chrono::seconds(time.tv_sec) + std::chrono::nanoseconds(time.tv_nsec);
+}
 inline Duration to_duration(double seconds) {
   return std::chrono::duration_cast<Duration>(std::chrono::duration<double>(seconds));
 }

@@ -14,10 +14,6 @@ namespace {
 // The kernel would otherwise take megabytes for each client that does not read.
 constexpr int kMaxUnsentBytes = 256 * 1024;
 
-Duration to_duration(const timespec& time) {
-  return std::chrono::seconds(time.tv_sec) + std::chrono::nanoseconds(time.tv_nsec);
-}
-
 }  // namespace
 
 void ClientSocket::configure_listener(int listening_descriptor) {

@@ -8,6 +8,7 @@ import pytest
 
 from support.fleet import is_listening, make_tenant, split_address
 from support.processes import wait_until
+from support.text_connection import TextConnection, format_store
 from support.values import make_incompressible_value
 from support.verified_load import VerifiedLoad
 
@@ -112,12 +113,6 @@ def test_unusable_port_rejects_the_whole_file(fleet, server):
     assert get_sizes(server) == {"carts": 16, "search": 32}
 
 
-def send_line(endpoint, line):
-    with socket.create_connection(endpoint, timeout=60) as connection:
-        connection.sendall(line + b"\r\n")
-        return connection.makefile("rb").readline().strip()
-
-
 @pytest.mark.parametrize("moved_count", [1, 2])
 @pytest.mark.parametrize("new_host", ["127.0.0.2", "0.0.0.0"])
 def test_busy_address_with_the_same_port_rejects_the_whole_file(fleet, moved_count, new_host):
@@ -136,7 +131,7 @@ def test_busy_address_with_the_same_port_rejects_the_whole_file(fleet, moved_cou
         assert "Address already in use" in wait_for_rejection(server)
     assert get_sizes(server) == {"x": 8, "y": 8}
     for endpoint in endpoints:
-        assert send_line(endpoint, b"set auth 0 0 11\r\nuser secret") == b"STORED"
+        assert TextConnection(endpoint).send_request(format_store(b"auth", b"user secret")) == b"STORED"
 
 
 def test_tenant_moves_between_a_wildcard_and_a_specific_address(server):

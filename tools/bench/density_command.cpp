@@ -2,7 +2,6 @@
 #include <algorithm>
 #include <bit>
 #include <memory>
-#include <numeric>
 
 #include "base/text_table.h"
 #include "base/units.h"
@@ -85,11 +84,6 @@ Result<Density> measure_density(const Workload& workload, const ServerGroup& ser
                  .private_bytes = measure_processes(servers.list_pids()).private_bytes,
                  .pool_bytes = workload.tenants[0].size_bytes,
                  .wrong_values = reads.get_wrong_values()};
-}
-
-double get_mean_value_bytes(const Source& source) {
-  return std::reduce(source.value_sizes->begin(), source.value_sizes->end(), 0.0) /
-         source.value_sizes->size();
 }
 
 Result<Density> measure_memtide(Workload workload, const Arguments& arguments) {

@@ -3,7 +3,6 @@
 #include <algorithm>
 #include <boost/math/special_functions/erf.hpp>
 #include <numbers>
-#include <numeric>
 
 #include "tools/workload/request_stream.h"
 #include "tools/workload/workload_parsers.h"
@@ -53,9 +52,8 @@ Traffic read_traffic(TableReader& reader, Traffic traffic, const Source& source,
   reader.read_value("key_set", traffic.key_set, parse_identifier);
   reader.read_value("keys", traffic.key_count, make_count_parser("1", "1000000000"));
   reader.read_value("working_set", traffic.key_count, [&](const std::string& text) {
-    const std::vector<uint32_t>& sizes = *source.value_sizes;
     const double mean_item_bytes =
-        std::reduce(sizes.begin(), sizes.end(), 0.0) / sizes.size() + key_bytes + kItemOverheadBytes;
+        get_mean_value_bytes(source) + key_bytes + kItemOverheadBytes;
     return parse_size(text).map([&](uint64_t bytes) {
       return static_cast<uint32_t>(std::clamp(bytes / mean_item_bytes, 1.0, kMaxKeysPerTenant));
     });

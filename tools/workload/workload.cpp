@@ -41,6 +41,11 @@ uint32_t get_max_value_bytes(const Tenant& tenant) {
   return max_bytes;
 }
 
+double get_mean_value_bytes(const Source& source) {
+  return std::reduce(source.value_sizes->begin(), source.value_sizes->end(), 0.0) /
+         source.value_sizes->size();
+}
+
 double count_requests(const std::vector<Phase>& phases, const Tenant& tenant) {
   double count = 0;
   for (const Source& source : tenant.sources) {

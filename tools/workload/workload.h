@@ -97,6 +97,7 @@ uint32_t get_value_bytes(const Tenant& tenant, KeyId key);
 uint32_t get_item_bytes(const Tenant& tenant, KeyId key);
 // An upper bound of get_value_bytes, and at least kDefaultMaxValueBytes.
 uint32_t get_max_value_bytes(const Tenant& tenant);
+double get_mean_value_bytes(const Source& source);
 // The requests of all phases, without fills and without the later requests of sessions.
 double count_requests(const std::vector<Phase>& phases, const Tenant& tenant);
 

@@ -43,7 +43,7 @@ std::shared_ptr<LinkController> LenderMonitor::get_controller(const std::shared_
 
 asio::awaitable<void> LenderMonitor::probe_until_reachable(std::shared_ptr<Lender> lender) {
   const TimePoint start_time = Clock::now();
-  const Duration read_timeout = settings_.read_timeout;
+  const Duration read_timeout = settings_.get_read_timeout();
   // A timer of its own, because a probe of a silent lender lasts until the connection timeout.
   asio::steady_timer report_timer(context_, kUnreachableTimeouts * read_timeout);
   report_timer.async_wait([this, lender](const ErrorCode& error) {
@@ -89,7 +89,7 @@ asio::awaitable<bool> LenderMonitor::probe_lender(std::shared_ptr<Lender> lender
   if (send_available(*socket, record) != record.size()) co_return false;
   const auto timer = std::make_shared<asio::steady_timer>(context_);
   socket->async_wait(TcpSocket::wait_read, [timer](const ErrorCode&) { timer->cancel(); });
-  co_await wait_for_timer(*timer, settings_.read_timeout);
+  co_await wait_for_timer(*timer, settings_.get_read_timeout());
   // Also after the timeout, since the reply may have arrived while this thread was not running.
   char byte = 0;
   if (receive_available(*socket, {&byte, 1}) == 1) co_return true;

@@ -33,7 +33,7 @@ TimePoint get_arrival_time(const msghdr& message) {
   std::memcpy(&timestamp, CMSG_DATA(header), sizeof(timestamp));
   // The timestamp is of the wall clock, so a step of that clock falsifies one result.
   const Duration age = std::chrono::system_clock::now().time_since_epoch() -
-                       std::chrono::seconds(timestamp.tv_sec) - std::chrono::nanoseconds(timestamp.tv_nsec);
+                       to_duration(timestamp);
   return Clock::now() - std::max(age, Duration::zero());
 }
 

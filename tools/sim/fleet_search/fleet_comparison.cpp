@@ -35,10 +35,11 @@ FleetComparison compare_fleet(const bench::Workload& workload, const MarketOptio
     const scale::TenantOutcome& outcome = fleet.tenants[index];
     const FleetMissCounts& counts = comparison.tenants.emplace_back(
         FleetMissCounts{tenant.name, static_cast<double>(off.gets), static_cast<double>(off.misses),
-                   static_cast<double>(sum_measured_phases(workload, optimum.tenants[index]).misses),
-                   outcome.misses, outcome.unforeseen_misses, outcome.misordered_items});
-    for (const auto member : {&FleetMissCounts::gets, &FleetMissCounts::off, &FleetMissCounts::optimum, &FleetMissCounts::fleet,
-                              &FleetMissCounts::unforeseen, &FleetMissCounts::misordered_items}) {
+                        static_cast<double>(sum_measured_phases(workload, optimum.tenants[index]).misses),
+                        outcome.misses, outcome.unforeseen_misses, outcome.misordered_items});
+    for (const auto member :
+         {&FleetMissCounts::gets, &FleetMissCounts::off, &FleetMissCounts::optimum, &FleetMissCounts::fleet,
+          &FleetMissCounts::unforeseen, &FleetMissCounts::misordered_items}) {
       comparison.total.*member += counts.*member;
     }
   }

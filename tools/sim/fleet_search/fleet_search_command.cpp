@@ -114,7 +114,8 @@ void run_search(const CommandOptions& options) {
   }
   for (const SearchCase& search_case : cases) {
     const std::string& name = search_case.workload.name;
-    if (search_case.file_text.empty() || std::ranges::count(totals, name, &FleetMissCounts::name) == 0) continue;
+    if (search_case.file_text.empty() || std::ranges::count(totals, name, &FleetMissCounts::name) == 0)
+      continue;
     unwrap_result(write_file(options.output_directory / (name + ".toml"), search_case.file_text));
   }
   if (cases.size() == 1) fmt::print("{}\n", format_text_table(make_rows(cases.front().comparison.tenants)));
