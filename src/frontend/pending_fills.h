@@ -4,8 +4,7 @@
 // - No client waits for itself, or for one that waits for it, directly or through others.
 // - A key whose waiters have timed out causes no more waits until it has been stored.
 // - If the filler's connection closes, one other client takes over. Only one, since some clients open a
-// connection
-//   for each command, and their filler is still at work.
+//   connection for each command, and their filler is still at work.
 //
 // Thread-safe.
 #pragma once

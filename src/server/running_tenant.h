@@ -58,9 +58,9 @@ class RunningTenant {
   const MissCurve* get_curve() const { return curve_.get(); }
 
  private:
-  // Thread-safe.
   // Returns true if more work is ready.
   bool run_maintenance_step();
+  // Thread-safe.
   void report_pressure();
 
   const TenantResources resources_;

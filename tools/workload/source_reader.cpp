@@ -52,8 +52,7 @@ Traffic read_traffic(TableReader& reader, Traffic traffic, const Source& source,
   reader.read_value("key_set", traffic.key_set, parse_identifier);
   reader.read_value("keys", traffic.key_count, make_count_parser("1", "1000000000"));
   reader.read_value("working_set", traffic.key_count, [&](const std::string& text) {
-    const double mean_item_bytes =
-        get_mean_value_bytes(source) + key_bytes + kItemOverheadBytes;
+    const double mean_item_bytes = get_mean_value_bytes(source) + key_bytes + kItemOverheadBytes;
     return parse_size(text).map([&](uint64_t bytes) {
       return static_cast<uint32_t>(std::clamp(bytes / mean_item_bytes, 1.0, kMaxKeysPerTenant));
     });

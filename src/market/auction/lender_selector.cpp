@@ -73,7 +73,6 @@ void LenderSelector::end_timeout_backoffs(std::span<const Offer> offers) {
 std::optional<LenderCandidate> LenderSelector::choose_lender(std::span<const LenderCandidate> candidates,
                                                              const Price& price_limit,
                                                              const TenantState& tenant,
-
                                                              std::mt19937_64& random) const {
   std::vector<LenderCandidate> eligible;
   bool is_waiting_for_preferred = false;

@@ -32,8 +32,7 @@ TimePoint get_arrival_time(const msghdr& message) {
   timespec timestamp{};
   std::memcpy(&timestamp, CMSG_DATA(header), sizeof(timestamp));
   // The timestamp is of the wall clock, so a step of that clock falsifies one result.
-  const Duration age = std::chrono::system_clock::now().time_since_epoch() -
-                       to_duration(timestamp);
+  const Duration age = std::chrono::system_clock::now().time_since_epoch() - to_duration(timestamp);
   return Clock::now() - std::max(age, Duration::zero());
 }
 
