@@ -288,6 +288,8 @@ Four mutations went undetected at first:
 | The retention of an unavailable item | Too few mutations followed the outage to reveal the losses | Three times as many: 1,774 lost items for 1,469 evictions, against 800 for 1,382 |
 | The source check of an update, against a flush | The window is a few instructions and has no hook | None. `NoAppendCarriesAValueAcrossAFlush` does not reliably cover it. |
 
+With these changes, and without the last mutation, all 22 are detected by all of their tests at commit 68fa863.
+
 Two tests were wrong. A surge required 8,300 hits a second while another fault delayed its lender by 15 ms, which allowed
 3,000 to 8,000; it is now checked after that fault has healed. A fixed abandon timeout of 20 ms made nearly every batch time
 out under ThreadSanitizer (86 s for one test, 35 s once the timeout followed the median latency).

@@ -127,7 +127,7 @@ Two stateful rules with 15 constants became two stateless ones with 3. Scale, 20
 
 The last row keeps the order of supply in a large fleet, and looked free. At 1,000 servers the peak was then 175, against 44 for 0.1.0. On 600
 servers, with 380 s and 8,192 shadow keys, it gave 66 and 3.8% refused; keeping an offer only while idle pages are not scarce gave 47 and 0.8%,
-and never keeping one 51. The second is adopted, and has not been run at 1,000 servers. So while idle pages are scarce in a large fleet, a buyer
+and never keeping one 51. The second is adopted. At 1,000 servers it gives 58 and 0.6% refused. So while idle pages are scarce in a large fleet, a buyer
 may take live pages although a few idle ones are on offer.
 
 Treating prices under 2% or 10% of the bid as equal gained nothing, and is gone.
@@ -139,6 +139,24 @@ Treating prices under 2% or 10% of the bid as equal gained nothing, and is gone.
   captures 80%, and seven other workloads 42 to 74%. The same holds in production in the first hour after a bulk load.
 - A loop bids the mean gain of its cliff even if the fleet cannot supply all of it, or the job ends first. On exact LRU caches it then gains
   nothing, which made seed 1,000,486 read 1.6% more than with trading off. Limiting the hull to the pages on offer was not tried.
+
+## On real processes
+
+The ten worst seeds of the final search were within the bound, five of them only on a repeat: the first runs had failed gets on an overloaded
+machine. Of the 26 suite workloads, 22 keep 95% of the gain of 0.1.0. `three_loops` keeps 85%, `no_idle_memory` 74%, `uneven_shortage` 84%
+and `write_mostly` 88%.
+
+**An owner does not get its pages back ahead of a fast fill.** A 256 MiB tenant with a floor of 16 MiB lends its empty pages for 15 s to a
+32 MiB tenant on another server, which reads a 400 MiB set at 8,000 gets/s with Zipf 0.3. The owner then reads 150 MiB of 4 KiB values
+uniformly, at 30,000 gets/s for 20 s. Three runs each:
+
+| | The owner's database reads | Its new items that it evicted | First page |
+| --- | --- | --- | --- |
+| Trading off | 36,890 | 0 | |
+| 0.1.0 | 40,190 to 41,108 | 8.2 to 10.3% | 108 to 163 ms |
+| Now | 41,292 to 41,828 | 10.7 to 11.8% | 294 to 306 ms |
+
+The fill starts at about 100 MB/s. Why the first page takes longer than in 0.1.0 has not been isolated, and no remedy has been tried.
 
 ## Constants
 
