@@ -84,8 +84,9 @@ class AdminBackend {
   virtual Result<> forget_server(const std::string& name) = 0;
   // Makes the drain, the reservations and the known servers survive a restart.
   virtual Result<> save_state() = 0;
-  // Applies the configuration file, or returns why the present configuration stays in force.
-  virtual Result<ReloadReport> reload_config(ReloadMode mode) = 0;
+  // Applies the configuration file, or returns why the present configuration stays in force. Renaming a
+  // tenant that has items requires `is_forced`.
+  virtual Result<ReloadReport> reload_config(ReloadMode mode, bool is_forced) = 0;
 };
 
 }  // namespace memtide

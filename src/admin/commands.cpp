@@ -67,16 +67,18 @@ Result<json> forget_server(AdminBackend& backend, const json& arguments) {
 }
 
 template <ReloadMode Mode>
-Result<json> reload_config(AdminBackend& backend, const json& /*arguments*/) {
-  return backend.reload_config(Mode).map([](const ReloadReport& report) {
-    json removed = json::array();
-    for (const auto& [name, item_count] : report.removed_tenants)
-      removed.push_back({{"name", name}, {"item_count", item_count}});
-    return json{{"path", report.path},
-                {"applied", Mode == ReloadMode::kApply},
-                {"changes", report.changes},
-                {"removed_tenants", removed}};
-  });
+Result<json> reload_config(AdminBackend& backend, const json& arguments) {
+  const auto force = arguments.find("force");
+  return backend.reload_config(Mode, force != arguments.end() && *force == true)
+      .map([](const ReloadReport& report) {
+        json removed = json::array();
+        for (const auto& [name, item_count] : report.removed_tenants)
+          removed.push_back({{"name", name}, {"item_count", item_count}});
+        return json{{"path", report.path},
+                    {"applied", Mode == ReloadMode::kApply},
+                    {"changes", report.changes},
+                    {"removed_tenants", removed}};
+      });
 }
 
 struct Command {

@@ -4,9 +4,11 @@
 #include <unistd.h>
 
 #include <algorithm>
+#include <climits>
 #include <set>
 
 #include "base/clock.h"
+#include "base/log.h"
 
 namespace memtide {
 namespace {
@@ -17,6 +19,19 @@ using Tcp = asio::ip::tcp;
 
 // After a failed accept, such as with EMFILE. The connection stays in the kernel's backlog meanwhile.
 constexpr Duration kAcceptBackoff = std::chrono::milliseconds(20);
+
+// Binds a socket without SO_REUSEPORT, and closes it. Returns false if the kernel refuses.
+bool try_bind(const Tcp::endpoint& address) {
+  const int descriptor = socket(address.protocol().family(), SOCK_STREAM | SOCK_CLOEXEC, 0);
+  if (descriptor < 0) return false;
+  const int is_enabled = 1;
+  setsockopt(descriptor, SOL_SOCKET, SO_REUSEADDR, &is_enabled, sizeof(is_enabled));
+  if (address.address().is_v6())
+    setsockopt(descriptor, IPPROTO_IPV6, IPV6_V6ONLY, &is_enabled, sizeof(is_enabled));
+  const bool is_bound = bind(descriptor, address.data(), address.size()) == 0;
+  close(descriptor);
+  return is_bound;
+}
 
 // Throws boost::system::system_error.
 std::shared_ptr<const ListeningSocket> bind_socket(asio::io_context& context, const Tcp::endpoint& address,
@@ -49,6 +64,32 @@ void ListeningSocket::set_port_shared(bool is_shared) const {
   setsockopt(descriptor_, SOL_SOCKET, SO_REUSEPORT, &value, sizeof(value));
 }
 
+bool ListeningSocket::is_port_shared() const {
+  int value = 0;
+  socklen_t value_bytes = sizeof(value);
+  getsockopt(descriptor_, SOL_SOCKET, SO_REUSEPORT, &value, &value_bytes);
+  return value != 0;
+}
+
+// Linux caches SO_REUSEPORT for the port, until a socket without the option binds or listens on it. The two
+// addresses cover both families. If neither is free, as beside the IPv6 wildcard, this socket listens anew,
+// which fails the connections that arrive at that instant.
+void ListeningSocket::make_port_exclusive() const {
+  set_port_shared(false);
+  if (try_bind({asio::ip::make_address_v4("127.255.255.254"), address_.port()}) ||
+      try_bind({asio::ip::address_v6::any(), address_.port()}))
+    return;
+  shutdown(descriptor_, SHUT_RD);
+  if (const Result<> listening = start_listening(); !listening)
+    log_event(LogLevel::kError, "listen_failed", "port={} error={:?}", address_.port(), listening.error());
+}
+
+// A socket that is bound to an interface matches no SYN from another, and no interface has this index.
+void ListeningSocket::divert_connections() const {
+  const int interface_index = INT_MAX;
+  setsockopt(descriptor_, SOL_SOCKET, SO_BINDTOIFINDEX, &interface_index, sizeof(interface_index));
+}
+
 bool ListeningSocket::overlaps(const Address& other) const {
   // The IPv6 wildcard also accepts IPv4 connections.
   const auto covers = [](const Address& left, const Address& right) {
@@ -57,6 +98,20 @@ bool ListeningSocket::overlaps(const Address& other) const {
   return address_.port() == other.port() &&
          (get_ip_address(*address_.data()) == get_ip_address(*other.data()) || covers(address_, other) ||
           covers(other, address_));
+}
+
+bool overlaps_any(const ListeningSockets& sockets, const ListeningSocket::Address& address) {
+  return std::ranges::any_of(sockets, [&](const auto& socket) { return socket->overlaps(address); });
+}
+
+bool serves_local_address(const ListeningSockets& sockets, int descriptor) {
+  Tcp::endpoint address;
+  socklen_t address_bytes = address.capacity();
+  if (getsockname(descriptor, address.data(), &address_bytes) != 0) return false;
+  // A socket of the IPv6 wildcard reports an IPv4 connection in the mapped form.
+  if (const asio::ip::address_v6 ip(get_ip_address(*address.data())); ip.is_v4_mapped())
+    address.address(asio::ip::make_address_v4(asio::ip::v4_mapped, ip));
+  return overlaps_any(sockets, address);
 }
 
 Result<ListeningSockets> bind_sockets(const HostPort& listen, const ListeningSockets& open_sockets) {
@@ -94,7 +149,8 @@ Acceptor::Acceptor(asio::io_context& context, std::shared_ptr<const ListeningSoc
       handler_(std::make_shared<Handler>(std::move(handler))),
       acceptor_(context, socket_->get_address().protocol(), socket_->get_descriptor()),
       backoff_timer_(context) {
-  accept_next_connection();
+  acceptor_.non_blocking(true);
+  wait_for_connection();
 }
 
 Acceptor::~Acceptor() {
@@ -102,20 +158,31 @@ Acceptor::~Acceptor() {
   acceptor_.release(ignored);
 }
 
-void Acceptor::accept_next_connection() {
-  acceptor_.async_accept([this, lifetime = std::weak_ptr(handler_)](ErrorCode error, Tcp::socket socket) {
-    if (lifetime.expired()) return;
-    if (error) {
-      backoff_timer_.expires_after(kAcceptBackoff);
-      backoff_timer_.async_wait([this, lifetime](const ErrorCode&) {
-        if (!lifetime.expired()) accept_next_connection();
+void Acceptor::accept_queued_connections() {
+  for (int count = 0; count <= SOMAXCONN && !accept_connection(); ++count) {
+  }
+}
+
+ErrorCode Acceptor::accept_connection() {
+  ErrorCode error;
+  Tcp::endpoint peer;
+  Tcp::socket socket = acceptor_.accept(peer, error);
+  if (!error) (*handler_)(std::move(socket), get_ip_address(*peer.data()));
+  return error;
+}
+
+// Unlike async_accept, this holds no accepted connection that destroying the acceptor would drop.
+void Acceptor::wait_for_connection() {
+  acceptor_.async_wait(
+      Tcp::acceptor::wait_read, [this, lifetime = std::weak_ptr(handler_)](const ErrorCode&) {
+        if (lifetime.expired()) return;
+        if (const ErrorCode error = accept_connection(); !error || error == asio::error::would_block)
+          return wait_for_connection();
+        backoff_timer_.expires_after(kAcceptBackoff);
+        backoff_timer_.async_wait([this, lifetime](const ErrorCode&) {
+          if (!lifetime.expired()) wait_for_connection();
+        });
       });
-      return;
-    }
-    const Tcp::endpoint peer = socket.remote_endpoint(error);  // Fails if the peer has reset the connection.
-    if (!error) (*handler_)(std::move(socket), get_ip_address(*peer.data()));
-    accept_next_connection();
-  });
 }
 
 }  // namespace memtide

@@ -28,6 +28,12 @@ class ListeningSocket {
   Result<> start_listening() const;
   // SO_REUSEPORT. A wildcard and a specific address can listen on one port only while both sockets have it.
   void set_port_shared(bool is_shared) const;
+  bool is_port_shared() const;
+  // Makes the kernel refuse overlapping sockets again, which set_port_shared(false) alone does not. Requires
+  // that this socket listens, and that the sockets that overlap it are closed.
+  void make_port_exclusive() const;
+  // Sends new connections to an overlapping socket. Handshakes that have begun still complete on this one.
+  void divert_connections() const;
   // True if one connection could reach either socket.
   bool overlaps(const Address& other) const;
 
@@ -40,6 +46,10 @@ class ListeningSocket {
 };
 
 using ListeningSockets = std::vector<std::shared_ptr<const ListeningSocket>>;
+
+bool overlaps_any(const ListeningSockets& sockets, const ListeningSocket::Address& address);
+// True if a new connection to the local address of the connected socket `descriptor` would reach `sockets`.
+bool serves_local_address(const ListeningSockets& sockets, int descriptor);
 
 // Returns a bound socket for each address of `listen.host` that this machine has, and at least one. Blocks
 // while it resolves the name. A socket of `open_sockets` with the same address is reused. A new socket that
@@ -60,8 +70,15 @@ class Acceptor {
   Acceptor(const Acceptor&) = delete;
   Acceptor& operator=(const Acceptor&) = delete;
 
+  // Passes the connections in the socket's queue to the handler, which closing the socket would reset.
+  void accept_queued_connections();
+
+  const std::shared_ptr<const ListeningSocket>& get_socket() const { return socket_; }
+
  private:
-  void accept_next_connection();
+  // Returns would_block if the queue is empty.
+  boost::system::error_code accept_connection();
+  void wait_for_connection();
 
   const std::shared_ptr<const ListeningSocket> socket_;
   const std::shared_ptr<const Handler> handler_;  // Pending operations hold a weak_ptr to it.

@@ -86,10 +86,11 @@ int run_forget(const ClientOptions& client, const std::string& node) {
                       [&](const json&) { return fmt::format(R"(the fleet forgets server "{}")", node); });
 }
 
-int run_reload(const ClientOptions& client, bool is_dry_run) {
+int run_reload(const ClientOptions& client, bool is_dry_run, bool is_forced) {
   const Result<NodeIdentity> server = find_selected_server(client);
   if (!server) return report_error(kExitNoResult, server.error());
-  const Result<json> result = send_command(client, *server, is_dry_run ? "/v1/check-reload" : "/v1/reload");
+  const Result<json> result =
+      send_command(client, *server, is_dry_run ? "/v1/check-reload" : "/v1/reload", {{"force", is_forced}});
   return print_result(client, *server, result, [&](const json& report) {
     for (const std::string change : report.at("changes")) print_progress(*server, change);
     for (const json& tenant : report.at("removed_tenants")) {

@@ -190,9 +190,11 @@ class CommandLine {
         ->required();
     add_parsed_option(reserve, "--for", "DURATION", reserve_.duration, parse_duration, "How long to hold it");
     reserve.add_flag("--wait", reserve_.waits, "Return once the tenant holds the memory");
-    add_control_command("reload", "Apply a server's configuration file, whole or not at all", [this] {
-      return run_reload(client_, is_dry_run_);
-    }).add_flag("--dry-run", is_dry_run_, "Only say what the reload would change and empty");
+    CLI::App& reload =
+        add_control_command("reload", "Apply a server's configuration file, whole or not at all",
+                            [this] { return run_reload(client_, is_dry_run_, is_reload_forced_); });
+    reload.add_flag("--dry-run", is_dry_run_, "Only say what the reload would change and empty");
+    reload.add_flag("--force", is_reload_forced_, "Also rename a tenant that has items, which empties it");
     CLI::App& forget =
         add_signed_command("forget", "Remove a dead or stopped server from the fleet's records",
                            [this] { return run_forget(client_, forgotten_node_); });
@@ -216,6 +218,7 @@ class CommandLine {
   DrainOptions drain_;
   ReserveOptions reserve_;
   bool is_dry_run_ = false;
+  bool is_reload_forced_ = false;
   std::string forgotten_node_;
 };
 

@@ -64,6 +64,8 @@ class Connection final : private ClientChannel {
   // Closes the socket. The object must live on while is_suspended().
   void close();
   bool is_closed() const { return socket_ == nullptr; }
+  // Requires an open connection.
+  int get_descriptor() const { return socket_->get_descriptor(); }
   // True if the context's policy no longer admits this client.
   bool is_excluded() const;
 

@@ -72,6 +72,11 @@ void ConnectionGroup::update_policy(std::shared_ptr<const AccessPolicy> policy) 
   arm_timer();
 }
 
+void ConnectionGroup::close_unserved_connections(const ListeningSockets& sockets) {
+  close_connections_if(
+      [&](const Entry& entry) { return !serves_local_address(sockets, entry.connection.get_descriptor()); });
+}
+
 void ConnectionGroup::close_connections(std::function<void()> on_closed) {
   close_connections_if([](const Entry&) { return true; });
   if (entries_.empty()) {

@@ -14,6 +14,7 @@
 #include <memory>
 #include <vector>
 
+#include "base/listening_socket.h"
 #include "frontend/connection.h"
 #include "frontend/turn_queue.h"
 
@@ -46,6 +47,8 @@ class ConnectionGroup : public QueueHook, public std::enable_shared_from_this<Co
 
   // Closes the connections that `policy` excludes.
   void update_policy(std::shared_ptr<const AccessPolicy> policy);
+  // Closes the connections to addresses that `sockets` do not serve.
+  void close_unserved_connections(const ListeningSockets& sockets);
   // Closes all connections. `on_closed` is called once none is suspended.
   void close_connections(std::function<void()> on_closed);
 

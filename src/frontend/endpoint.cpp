@@ -2,6 +2,7 @@
 
 #include <sys/socket.h>
 
+#include <algorithm>
 #include <boost/asio/post.hpp>
 #include <boost/asio/use_future.hpp>
 #include <future>
@@ -77,6 +78,18 @@ void Endpoint::update_config(const TenantConfig& config) {
       run_and_wait(*resources_.workers[index], [&] { groups_[index]->update_policy(policy_); });
     }
   });
+}
+
+void Endpoint::release_addresses(const ListeningSockets& next) {
+  run_and_wait(resources_.acceptor_context, [&] {
+    acceptors_.remove_if([&](Acceptor& acceptor) {
+      if (std::ranges::count(next, acceptor.get_socket()) > 0) return false;
+      if (overlaps_any(next, acceptor.get_socket()->get_address())) acceptor.accept_queued_connections();
+      return true;
+    });
+  });
+  for (size_t index = 0; index < groups_.size(); ++index)
+    run_and_wait(*resources_.workers[index], [&] { groups_[index]->close_unserved_connections(next); });
 }
 
 void Endpoint::set_sockets(const ListeningSockets& sockets) {

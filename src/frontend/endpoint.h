@@ -33,6 +33,7 @@ class Endpoint final : public TenantEndpoint {
   Endpoint& operator=(const Endpoint&) = delete;
 
   void update_config(const TenantConfig& config) override;
+  void release_addresses(const ListeningSockets& next) override;
   void set_sockets(const ListeningSockets& sockets) override;
   ConnectionCounters get_counters() const override { return tenant_.get_connection_counters(); }
   LatencyByTier get_latency() const override { return tenant_.get_latency(); }

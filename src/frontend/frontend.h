@@ -30,6 +30,9 @@ class TenantEndpoint {
 
   // Open connections stay, unless the new allow list or the new credentials exclude them.
   virtual void update_config(const TenantConfig& config) = 0;
+  // Prepares set_sockets(next): stops accepting from other sockets, and closes the connections to addresses
+  // that `next` does not serve. Another endpoint may then take those addresses.
+  virtual void release_addresses(const ListeningSockets& next) = 0;
   // Accepts connections from these sockets only. No other endpoint may have any of them.
   virtual void set_sockets(const ListeningSockets& sockets) = 0;
 

@@ -95,13 +95,18 @@ ControlLoop::~ControlLoop() {
 
 Result<> ControlLoop::reload_config(const std::shared_ptr<const Config>& next, ReloadMode mode) {
   // Everything that can fail comes before the first change.
-  return run_task([&](const Context&) { return check_config(*next); })
-      .and_then([&] { return open_tenant_sockets(*next, sockets_, mode); })
-      .map([&](TenantSockets sockets) {
-        if (mode == ReloadMode::kDryRun) return;
-        run_and_wait([&] { apply_config(next, sockets); });
-        sockets_ = std::move(sockets);
-      });
+  Result<> result = run_task([&](const Context&) {
+                      return check_config(*next);
+                    }).and_then([&] {
+                        return open_tenant_sockets(*next, sockets_, mode);
+                      }).map([&](TenantSockets sockets) {
+    if (mode == ReloadMode::kDryRun) return;
+    divert_replaced_sockets(sockets_, sockets);
+    run_and_wait([&] { apply_config(next, sockets); });
+    sockets_ = std::move(sockets);
+  });
+  make_ports_exclusive(sockets_);
+  return result;
 }
 
 void ControlLoop::run_and_wait(const std::function<void()>& step) {

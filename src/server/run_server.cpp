@@ -54,7 +54,8 @@ int run_server(const std::filesystem::path& config_path) {
   int signal_number = 0;
   while (signal_number != SIGINT && signal_number != SIGTERM) {
     signal_number = sigtimedwait(&signals, nullptr, &kSaveInterval);
-    if (signal_number == SIGHUP) std::ignore = (*server)->reload_config(ReloadMode::kApply);
+    if (signal_number == SIGHUP)
+      std::ignore = (*server)->reload_config(ReloadMode::kApply, /*is_forced=*/false);
     if (signal_number < 0) (*server)->save_files(/*is_stopping=*/false);
   }
   (*server)->save_files(/*is_stopping=*/true);

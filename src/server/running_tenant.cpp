@@ -1,5 +1,6 @@
 #include "server/running_tenant.h"
 
+#include <algorithm>
 #include <thread>
 
 #include "base/random.h"
@@ -60,6 +61,12 @@ void RunningTenant::apply_endpoint_config(const TenantConfig& config) {
     endpoint_->update_config(config);
   }
   endpoint_config_ = config;
+}
+
+void RunningTenant::release_addresses(const ListeningSockets& next) {
+  if (sockets_ == next) return;
+  endpoint_->release_addresses(next);
+  std::erase_if(sockets_, [&](const auto& socket) { return std::ranges::count(next, socket) == 0; });
 }
 
 void RunningTenant::set_sockets(const ListeningSockets& sockets) {

@@ -42,9 +42,10 @@ class RunningTenant {
 
   // Opens or updates the endpoint, unless it already has `config`.
   void apply_endpoint_config(const TenantConfig& config);
+  // See TenantEndpoint::release_addresses.
+  void release_addresses(const ListeningSockets& next);
   // No other tenant may have any of `sockets`. Requires an open endpoint, unless they are unchanged.
   void set_sockets(const ListeningSockets& sockets);
-  const ListeningSockets& get_sockets() const { return sockets_; }
   ConnectionCounters get_connection_counters() const;
   LatencyByTier get_latency() const { return endpoint_ ? endpoint_->get_latency() : LatencyByTier(); }
 

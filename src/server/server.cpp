@@ -34,6 +34,24 @@ void log_lowered_buffers(const Config& configured, const Config& fitted) {
             fmt::format("{}", fmt::join(describe_changes(configured, fitted), "; ")));
 }
 
+// A new name on a removed tenant's port is a rename, and more often a misspelling than a wish to empty it.
+Result<> check_renames(const Config& current, const Config& next, const ReloadReport& report) {
+  for (const auto& [name, item_count] : report.removed_tenants) {
+    if (item_count == 0) continue;
+    const uint16_t port = std::ranges::find(current.tenants, name, &TenantConfig::name)->listen.port;
+    for (const TenantConfig& added : next.tenants) {
+      if (added.listen.port != port ||
+          std::ranges::count(current.tenants, added.name, &TenantConfig::name) > 0)
+        continue;
+      return make_error(
+          "the new name {:?} would empty tenant {:?}, which has {} items; correct the name, or run "
+          "`memtide reload --force`",
+          added.name, name, item_count);
+    }
+  }
+  return {};
+}
+
 }  // namespace
 
 Server::Server(std::shared_ptr<const Config> config, std::filesystem::path config_path, StateFile state_file,
@@ -66,13 +84,13 @@ Result<std::unique_ptr<Server>> Server::start(const Config& config,
   return server;
 }
 
-Result<ReloadReport> Server::reload_config(ReloadMode mode) {
+Result<ReloadReport> Server::reload_config(ReloadMode mode, bool is_forced) {
   const std::scoped_lock lock(reload_mutex_);
   Result<ReloadReport> report =
       load_config(config_path_)
           .and_then([](Config config) { return fit_to_memory(std::move(config), read_memory_limits()); })
           .and_then([&](Config config) {
-            return apply_config(std::make_shared<const Config>(std::move(config)), mode);
+            return apply_config(std::make_shared<const Config>(std::move(config)), mode, is_forced);
           });
   if (mode == ReloadMode::kDryRun) return report;
   last_reload_failed_ = !report;
@@ -89,7 +107,8 @@ Result<ReloadReport> Server::reload_config(ReloadMode mode) {
   return report;
 }
 
-Result<ReloadReport> Server::apply_config(const std::shared_ptr<const Config>& next, ReloadMode mode) {
+Result<ReloadReport> Server::apply_config(const std::shared_ptr<const Config>& next, ReloadMode mode,
+                                          bool is_forced) {
   const std::shared_ptr<const Config> current = get_config();
   ReloadReport report{.path = config_path_.string(), .changes = describe_changes(*current, *next)};
   for (const auto& [name, cache] : get_snapshot().caches) {
@@ -97,6 +116,7 @@ Result<ReloadReport> Server::apply_config(const std::shared_ptr<const Config>& n
       report.removed_tenants.push_back({name, cache.usage.item_count});
   }
   return check_reloadable(*current, *next)
+      .and_then([&] { return is_forced ? Result<>() : check_renames(*current, *next, report); })
       .and_then([&] { return control_->reload_config(next, mode); })
       .map([&] {
         if (mode == ReloadMode::kApply) {

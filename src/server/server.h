@@ -42,12 +42,13 @@ class Server final : public AdminBackend {
   Result<> reserve_pages(const std::string& tenant, uint32_t page_count, Duration duration) override;
   Result<> forget_server(const std::string& name) override;
   Result<> save_state() override;
-  Result<ReloadReport> reload_config(ReloadMode mode) override;
+  Result<ReloadReport> reload_config(ReloadMode mode, bool is_forced) override;
 
  private:
   Server(std::shared_ptr<const Config> config, std::filesystem::path config_path, StateFile state_file,
          std::unique_ptr<ControlLoop> control);
-  Result<ReloadReport> apply_config(const std::shared_ptr<const Config>& next, ReloadMode mode);
+  Result<ReloadReport> apply_config(const std::shared_ptr<const Config>& next, ReloadMode mode,
+                                    bool is_forced);
   // With `must_be_settled`, only if they are the same as in the previous call.
   void save_changed_members(bool must_be_settled);
 

@@ -13,7 +13,8 @@ Result<> check_resizable(const Cache& cache, const TenantConfig& tenant, uint64_
                                             cache.get_page_limit() * page_bytes);
   if (allowed_bytes == tenant.size_bytes) return {};
   return make_error(
-      "tenant {:?} can {} {} while it runs, not to {}: rename it, which empties it, or restart the server",
+      "tenant {:?} can {} {} while it runs, not to {}: rename it with --force, which empties it, or restart "
+      "the server",
       tenant.name, tenant.size_bytes > allowed_bytes ? "grow to at most" : "shrink to no less than",
       format_size(allowed_bytes), format_size(tenant.size_bytes));
 }
@@ -60,7 +61,7 @@ Result<> TenantSet::check_sizes(const Config& next) const {
 void TenantSet::release_sockets(const TenantSockets& next) const {
   for (const auto& [id, tenant] : tenants_) {
     const auto entry = next.find(tenant->get_name());
-    if (entry == next.end() || entry->second != tenant->get_sockets()) tenant->set_sockets({});
+    tenant->release_addresses(entry == next.end() ? ListeningSockets() : entry->second);
   }
 }
 

@@ -29,7 +29,8 @@ class TenantSet {
 
   // Fails if `next` has a size that a running tenant's index cannot work with.
   Result<> check_sizes(const Config& next) const;
-  // Takes their sockets from the tenants that have other ones in `next`, or none.
+  // Takes from each tenant the sockets that it does not have in `next`, and closes its connections to the
+  // addresses that it loses.
   void release_sockets(const TenantSockets& next) const;
   // Requires that the running tenants are those of `config`, and that release_sockets has been called.
   void configure_endpoints(const Config& config, const TenantSockets& sockets) const;

@@ -2,8 +2,14 @@
 
 #include <fmt/format.h>
 
+#include <algorithm>
+#include <thread>
+
 namespace memtide {
 namespace {
+
+// Above the round trip between a cache and its clients.
+constexpr Duration kHandshakeTimeout = std::chrono::milliseconds(20);
 
 ListeningSockets list_sockets(const TenantSockets& sockets_by_tenant) {
   ListeningSockets sockets;
@@ -47,13 +53,28 @@ Result<> add_tenant_sockets(const Config& config, const ListeningSockets& open_s
 
 Result<TenantSockets> open_tenant_sockets(const Config& config, const TenantSockets& open_sockets,
                                           ReloadMode mode) {
-  const ListeningSockets previous_sockets = list_sockets(open_sockets);
   TenantSockets sockets;
-  const Result<> added = add_tenant_sockets(config, previous_sockets, mode, sockets);
-  for (const ListeningSockets& group : {previous_sockets, list_sockets(sockets)}) {
-    for (const auto& socket : group) socket->set_port_shared(false);
+  return add_tenant_sockets(config, list_sockets(open_sockets), mode, sockets).map([&] {
+    return std::move(sockets);
+  });
+}
+
+void divert_replaced_sockets(const TenantSockets& current, const TenantSockets& next) {
+  const ListeningSockets next_sockets = list_sockets(next);
+  bool has_diverted = false;
+  for (const auto& socket : list_sockets(current)) {
+    if (std::ranges::count(next_sockets, socket) > 0 || !overlaps_any(next_sockets, socket->get_address()))
+      continue;
+    socket->divert_connections();
+    has_diverted = true;
   }
-  return added.map([&] { return std::move(sockets); });
+  if (has_diverted) std::this_thread::sleep_for(kHandshakeTimeout);
+}
+
+void make_ports_exclusive(const TenantSockets& sockets) {
+  for (const auto& socket : list_sockets(sockets)) {
+    if (socket->is_port_shared()) socket->make_port_exclusive();
+  }
 }
 
 }  // namespace memtide

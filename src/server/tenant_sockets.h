@@ -20,4 +20,11 @@ using TenantSockets = std::map<std::string, ListeningSockets>;
 Result<TenantSockets> open_tenant_sockets(const Config& config, const TenantSockets& open_sockets,
                                           ReloadMode mode);
 
+// Diverts new connections from each socket of `current` that an overlapping one of `next` replaces, and waits
+// for the handshakes in progress.
+void divert_replaced_sockets(const TenantSockets& current, const TenantSockets& next);
+
+// Lets no other socket bind the ports that open_tenant_sockets has shared with a socket that is closed now.
+void make_ports_exclusive(const TenantSockets& sockets);
+
 }  // namespace memtide

@@ -21,7 +21,7 @@ class CheckingBackend final : public AdminBackend {
   void stop_drain() override {}
   Result<> forget_server(const std::string& /*name*/) override { return {}; }
   Result<> save_state() override { return {}; }
-  Result<ReloadReport> reload_config(ReloadMode /*mode*/) override { return {}; }
+  Result<ReloadReport> reload_config(ReloadMode /*mode*/, bool /*is_forced*/) override { return {}; }
   void start_drain(Duration notice) override { check_duration(notice); }
   Result<> reserve_pages(const std::string& /*tenant*/, uint32_t /*page_count*/, Duration duration) override {
     check_duration(duration);

@@ -120,12 +120,12 @@ def test_reload_says_what_it_changes_and_a_dry_run_changes_nothing(fleet):
     server.config["tenant"][0]["name"] = "crats"
     server.config["tenant"][1].update(size="16MiB", listen=new_address)
     server.write_config()
-    output = server.run_command("reload", "--dry-run").stdout
+    output = server.run_command("reload", "--dry-run", "--force").stdout
     assert 'would empty tenant "carts", which has 1 items' in output and 'tenant "crats": added' in output
     assert 'tenant "search": size changes from "8MiB" to "16MiB"' in output
     assert server.connect("crats").get("key") == b"value" and not is_listening(split_address(new_address))
 
-    result = json.loads(server.run_command("reload", "--json").stdout)
+    result = json.loads(server.run_command("reload", "--force", "--json").stdout)
     assert result["applied"] and result["removed_tenants"] == [{"name": "carts", "item_count": 1}]
     assert server.connect("crats").get("key") is None and server.connect("search").set("key", b"value")
 

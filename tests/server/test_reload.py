@@ -50,7 +50,8 @@ def test_adds_and_removes_a_tenant(server):
 def test_new_tenant_on_a_removed_tenants_port_starts_empty(server):
     assert server.connect("search").set("key", b"value")
     server.get_tenant_config("search")["name"] = "pricing"
-    server.reload()
+    server.write_config()
+    server.run_command("reload", "--force")
     wait_until(lambda: get_sizes(server) == {"carts": 16, "pricing": 32} and not server.get_status()["reloading"])
     wait_until(lambda: is_listening(server.get_endpoint("pricing")))
     assert server.connect("pricing").get("key") is None
