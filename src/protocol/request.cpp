@@ -3,17 +3,22 @@
 namespace memtide {
 
 RequestBatch::RequestBatch() {
-  // Operations point into options_ and keys_, which therefore must never reallocate.
+  // Spans of these stay in use while further requests are decoded.
   requests_.reserve(kCapacity);
   operations_.reserve(kCapacity);
-  options_.reserve(kCapacity);
-  keys_.reserve(kCapacity);
 }
 
 void RequestBatch::add_slot() {
   requests_.emplace_back();
   operations_.emplace_back();
   ++slot_count_;
+}
+
+OperationOptions& RequestBatch::add_options() {
+  if (option_count_ == options_.size()) {
+    options_.emplace_back();
+  }
+  return *std::construct_at(&options_[option_count_++]);
 }
 
 std::string& RequestBatch::add_key_storage() {

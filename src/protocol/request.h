@@ -4,6 +4,7 @@
 
 #include <array>
 #include <cstdint>
+#include <deque>
 #include <memory>
 #include <span>
 #include <string>
@@ -54,7 +55,7 @@ struct Request {
   bool is_control() const { return type >= RequestType::kFlush; }
 };
 
-// Reusable storage for up to kCapacity requests. Adding a request does not allocate. Not thread-safe.
+// Reusable storage for up to kCapacity requests. Not thread-safe.
 class RequestBatch {
  public:
   static constexpr size_t kCapacity = 4096;
@@ -90,13 +91,13 @@ class RequestBatch {
     slot.operation = operation;
     commit_request();
   }
-  // Each may be called once per request. The result is valid until clear().
-  OperationOptions& add_options() { return options_.emplace_back(); }
+  // The results are valid until clear(). An incomplete request calls these each time that it is decoded.
+  OperationOptions& add_options();
   std::string& add_key_storage();
 
   void clear() {
     size_ = 0;
-    options_.clear();
+    option_count_ = 0;
     key_count_ = 0;
   }
 
@@ -107,8 +108,10 @@ class RequestBatch {
   size_t slot_count_ = 0;  // The size of the next two vectors.
   std::vector<Request> requests_;
   std::vector<Operation> operations_;
-  std::vector<OperationOptions> options_;
-  std::vector<std::string> keys_;  // Outlive clear(), so that their capacity is reused.
+  // Operations point to these elements, which a deque never moves. They outlive clear(), to be reused.
+  std::deque<OperationOptions> options_;
+  std::deque<std::string> keys_;
+  size_t option_count_ = 0;
   size_t key_count_ = 0;
   std::array<OperationResult, 16> results_;
 };
