@@ -63,12 +63,15 @@ bool is_sasl_command(BinaryCommand command) {
   return command == BinaryCommand::kSaslListMechanisms || command == BinaryCommand::kSaslAuthenticate;
 }
 
-void add_fixed_reply(RequestBatch& batch, Request request, const BinaryStatus& status,
-                     const Operation& operation = {}) {
+Request make_fixed_reply(Request request, const BinaryStatus& status) {
   request.type = RequestType::kBinaryFixedReply;
   request.binary_status = status.code;
   request.text = status.message;
-  batch.add_request(request, operation);
+  return request;
+}
+
+void add_fixed_reply(RequestBatch& batch, const Request& request, const BinaryStatus& status) {
+  batch.add_request(make_fixed_reply(request, status));
 }
 
 bool close_with_error(DecodeContext& context, const Request& request, const BinaryStatus& status) {
@@ -287,10 +290,8 @@ bool decode_binary_request(DecodeContext& context) {
   }
   context.input.remove_prefix(sizeof(header) + value_offset + body.value.size());
   if (is_oversized) {
-    ++state.oversized_store_count;
-    state.discard_bytes = value_bytes;
-    add_fixed_reply(context.batch, request, kBinaryTooLarge,
-                    make_oversized_store_operation({.opcode = traits.opcode, .key = body.key}));
+    context.refuse_oversized_store({.opcode = traits.opcode, .key = body.key}, value_bytes,
+                                   make_fixed_reply(request, kBinaryTooLarge));
   } else {
     add_command(context, request, header.cas, body);
   }

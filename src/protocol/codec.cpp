@@ -22,6 +22,10 @@ void discard_body(DecodeContext& context) {
   }
   context.input.remove_prefix(byte_count);
   state.discard_bytes -= byte_count;
+  if (state.deferred_reply && (state.discard_bytes == 0 || state.is_closed)) {
+    context.batch.add_request(*state.deferred_reply);
+    state.deferred_reply.reset();
+  }
 }
 
 }  // namespace

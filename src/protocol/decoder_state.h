@@ -30,6 +30,7 @@ struct DecoderState {
   uint32_t missing_bytes = 0;  // Of the incomplete request, if its length is known.
   uint32_t scanned_bytes = 0;  // Prefix of the incomplete line that has no line feed.
   uint64_t discard_bytes = 0;  // Rest of the body of a refused request, with a data block's line end.
+  std::optional<Request> deferred_reply;  // Follows the discarded body. Its `text` is static.
 
   // The undecoded part of a text retrieval line, which may have more keys than a batch holds.
   struct KeyList {
@@ -55,6 +56,15 @@ struct DecodeContext {
       return false;
     }
     return true;
+  }
+
+  // Refuses the storage command `store`, whose `body_bytes` come next. Clients take a reply to a request that
+  // they are still sending for a protocol error, so `reply` waits for the end of the body.
+  void refuse_oversized_store(const Operation& store, uint64_t body_bytes, const Request& reply) {
+    ++state.oversized_store_count;
+    state.discard_bytes = body_bytes;
+    state.deferred_reply = reply;
+    batch.add_request({.is_quiet = true}, make_oversized_store_operation(store));
   }
 
   // Call for a staged storage command whose value starts at `value_offset` in `input`. Returns the part of

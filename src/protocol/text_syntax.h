@@ -121,10 +121,10 @@ inline bool close_with_error(DecodeContext& context, std::string_view error) {
 
 // Consumes `line` and, unbuffered, its data block of `value_bytes`. Adds a request that replies with `error`.
 inline bool skip_data_block(DecodeContext& context, const CommandLine& line, uint32_t value_bytes,
-                            std::string_view error, bool is_quiet = false, const Operation& operation = {}) {
+                            std::string_view error, bool is_quiet = false) {
   context.input.remove_prefix(line.total_bytes);
   context.state.discard_bytes = value_bytes + kLineEnd.size();
-  context.batch.add_request({.is_quiet = is_quiet, .text = error}, operation);
+  context.batch.add_request({.is_quiet = is_quiet, .text = error});
   return true;
 }
 
@@ -146,9 +146,10 @@ inline bool has_numeric_token(std::string_view text) {
   const auto [request, operation] = slot;
   if (value_bytes > context.state.max_value_bytes) {
     const bool hides_errors = request.is_quiet && request.type == RequestType::kTextStore;
-    ++context.state.oversized_store_count;
-    return skip_data_block(context, line, value_bytes, kValueTooLarge, hides_errors,
-                           make_oversized_store_operation(operation));
+    context.input.remove_prefix(line.total_bytes);
+    context.refuse_oversized_store(operation, value_bytes + kLineEnd.size(),
+                                   {.is_quiet = hides_errors, .text = kValueTooLarge});
+    return true;
   }
   const auto value = context.require_value(line.total_bytes, value_bytes, kLineEnd.size());
   if (!value) {

@@ -64,6 +64,16 @@ TEST_P(BinaryProtocolTest, OversizedValueRemovesTheOldOne) {
   EXPECT_EQ(fetch_status(), 1);
 }
 
+TEST_P(BinaryProtocolTest, OversizedValueIsRefusedAfterItsLastByte) {
+  const std::string request =
+      Packet{
+          .opcode = 0x01, .extras = make_store_extras(0, 0), .key = "k", .value = std::string(300'000, 'v')}
+          .encode_request();
+  EXPECT_EQ(client_.send_request(request.substr(0, request.size() - 1), 1000), "");
+  EXPECT_THAT(split_responses(client_.send_request("v")),
+              ElementsAre(Packet{.opcode = 0x01, .status = 3, .value = "Too large."}));
+}
+
 TEST_P(BinaryProtocolTest, IncrementWraps) {
   store_value("18446744073709551615");
   EXPECT_THAT(exchange_packets({{.opcode = 0x05, .extras = make_arithmetic_extras(2, 0, 0), .key = "k"},

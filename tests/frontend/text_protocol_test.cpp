@@ -90,6 +90,13 @@ TEST_P(TextProtocolTest, OversizedValueIsDiscardedUnbuffered) {
   EXPECT_LT(client_.get_peak_input_bytes(), 100);
 }
 
+TEST_P(TextProtocolTest, OversizedValueIsRefusedAfterItsLastByte) {
+  for (const std::string line : {"set k 0 0 2000000\r\n", "ms k 2000000\r\n"}) {
+    EXPECT_EQ(client_.send_request(line + std::string(2'000'000, 'v') + "\r", 1000), "");
+    EXPECT_EQ(client_.send_request("\nmn\r\n"), "SERVER_ERROR object too large for cache\r\nMN\r\n");
+  }
+}
+
 TEST_P(TextProtocolTest, LargestValueFitsUnderTheLongestKey) {
   const std::string key(kMaxKeyBytes, 'k');
   const std::string value(harness_.get_cache().get_max_value_bytes(), 'v');
