@@ -6,6 +6,7 @@
 #include <sys/ioctl.h>
 
 #include <array>
+#include <climits>
 #include <cstring>
 
 namespace memtide {
@@ -74,6 +75,11 @@ ssize_t ClientSocket::send_parts(std::span<iovec> parts) const {
 bool ClientSocket::is_writable() const {
   pollfd request{.fd = descriptor_, .events = POLLOUT};
   return poll(&request, 1, 0) != 0;
+}
+
+void ClientSocket::set_unsent_limit(bool is_limited) const {
+  const int byte_count = is_limited ? kMaxUnsentBytes : INT_MAX;
+  setsockopt(descriptor_, IPPROTO_TCP, TCP_NOTSENT_LOWAT, &byte_count, sizeof(byte_count));
 }
 
 std::pair<TimePoint, TimePoint> ClientSocket::get_last_data_interval() const {

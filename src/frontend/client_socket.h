@@ -67,6 +67,8 @@ class ClientSocket {
   ssize_t send_parts(std::span<iovec> parts) const;
   // If this is false, an epoll event follows.
   bool is_writable() const;
+  // Without the limit, the kernel takes as many replies as its send buffer holds.
+  void set_unsent_limit(bool is_limited) const;
 
  private:
   const int descriptor_;

@@ -16,6 +16,8 @@ constexpr size_t kMaxReadBytes = 128 * kKiB;
 constexpr size_t kMinReadBytes = 4 * kKiB;
 // The system calls of a turn, in copied bytes.
 constexpr size_t kTurnWorkBytes = 16 * kKiB;
+// A socket with fewer unread bytes has an open receive window, so its client is not held back.
+constexpr size_t kMinBacklogBytes = 16 * kKiB;
 
 }  // namespace
 
@@ -38,6 +40,15 @@ void Connection::record_events(uint32_t events) {
   }
   is_readable_ |= (events & EPOLLIN) != 0 || retention_;
   is_writable_ |= (events & (EPOLLOUT | EPOLLHUP | EPOLLERR)) != 0;
+  lift_unsent_limit();
+}
+
+// A client that sends a whole pipeline before it reads would otherwise wait for the server, and the server
+// for it.
+void Connection::lift_unsent_limit() {
+  if (is_writable_ || !has_unsent_limit_ || count_readable_bytes(kMinBacklogBytes) < kMinBacklogBytes) return;
+  has_unsent_limit_ = false;
+  socket_->set_unsent_limit(false);
 }
 
 bool Connection::is_runnable() const {
@@ -70,6 +81,8 @@ void Connection::run_turn(TimePoint now, size_t work_bytes, size_t free_bytes) {
                        !session_.has_upload() && !has_long_line();
   jobs_.add_work(done_bytes);
   if (is_idle) jobs_.finish_job();
+  if (is_idle && !std::exchange(has_unsent_limit_, true)) socket_->set_unsent_limit(true);
+  lift_unsent_limit();
   update_remote_share(free_bytes);
   if (has_failed_ || (state_ == Session::State::kClosed && !has_short_write_)) close();
 }

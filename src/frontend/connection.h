@@ -93,6 +93,7 @@ class Connection final : private ClientChannel {
   // Returns the buffer that has the input, or null if nothing has arrived.
   ByteBuffer* receive_input(size_t max_bytes);
   void retain_input(ByteBuffer& input);
+  void lift_unsent_limit();
   size_t count_readable_bytes(size_t max_bytes) override;
   size_t receive_bytes(std::span<char> destination) override;
   void record_arrival(std::optional<Duration> wall_time);
@@ -112,6 +113,7 @@ class Connection final : private ClientChannel {
   bool is_readable_ = false;
   bool is_writable_ = true;
   bool has_short_write_ = false;      // output_ is the rest of one, and not replies held for a remote read.
+  bool has_unsent_limit_ = true;      // See ClientSocket::set_unsent_limit.
   bool has_ended_ = false;            // The end of the stream has been read.
   bool has_failed_ = false;           // The turn ends by closing the socket.
   bool expects_large_value_ = false;  // The previous one was large, so the next read is short.

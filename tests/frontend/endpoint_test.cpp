@@ -137,6 +137,23 @@ TEST_F(EndpointTest, LongPipelineOfMixedSizesKeepsItsOrder) {
   EXPECT_TRUE(wait_until([&] { return large_endpoint_->get_counters().buffered_bytes == 0; }));
 }
 
+// The replies exceed the usual limit of unsent bytes. The last requests exceed both sockets' buffers.
+TEST_F(EndpointTest, ClientMaySendItsWholePipelineBeforeItReads) {
+  const std::string value(1000, 'v');
+  TestClient(large_harness_).set("k", value);
+  std::string requests;
+  std::string expected;
+  for (int index = 0; index < 1200; ++index) {
+    requests += "mg k v\r\n";
+    expected += "VA 1000\r\n" + value + "\r\n";
+  }
+  for (int index = 0; index < 48; ++index)
+    requests += "set large 0 0 1200000 noreply\r\n" + std::string(1'200'000, 'v') + "\r\n";
+  const TcpClient client(large_port_);
+  ASSERT_TRUE(client.send_bytes(requests + "mn\r\n"));
+  EXPECT_TRUE(client.receive_until("MN\r\n") == expected + "MN\r\n");
+}
+
 TEST_F(EndpointTest, RemoteReadDelaysNoOtherConnection) {
   store_remote_item();
   gate_.is_open = false;
