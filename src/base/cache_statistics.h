@@ -32,6 +32,7 @@ enum class Counter : uint8_t {  // NOLINT(readability-enum-initial-value)
   kCasHits,
   kCasMisses,
   kCasMismatches,
+  kUpdateLookups,  // Of the commands other than retrievals whose result depends on the item.
   kStoreFailures,
   kOutOfMemoryStores,
   kStoredItems,

@@ -13,7 +13,7 @@
 namespace memtide {
 
 // A value that is written to the log piece by piece, before its operation: see CacheAccess::append_value. If
-// it stalls until its chunks are evicted, the operation acts as if the item had been stored and then evicted.
+// it stalls until its chunks are evicted, the operation fails with Status::kOutOfMemory.
 class ValueUpload {
  public:
   // A shorter value must be passed as Operation::value, since arithmetic reads no chain.
@@ -61,11 +61,13 @@ class AccessState {
   void finish_operation() {
     remote_items_.reset_round_count();
     copy_.reset();
+    evicted_copy_count_ = 0;
     index_wait_start_.reset();
   }
 
   RemoteItems remote_items_;
   std::optional<ValueCopy> copy_;
+  uint32_t evicted_copy_count_ = 0;
   std::optional<TimePoint> index_wait_start_;
 };
 

@@ -187,8 +187,11 @@ inline CacheAccess::Lookup CacheAccess::find_item_unlocked(const Operation& oper
       item != nullptr ? Record::get_encoded_size(*item, item->get_value_bytes()) + kIndexBytesPerEntry : 0;
   const UnixSeconds expiry = item != nullptr ? item->expiry : 0;
   if (is_curve_sample) {
-    thread_.key_events.push_back(
-        {.hash = operation.hash, .item_bytes = item_bytes, .expiry = expiry, .kind = kind});
+    thread_.key_events.push_back({.hash = operation.hash,
+                                  .item_bytes = item_bytes,
+                                  .expiry = expiry,
+                                  .kind = kind,
+                                  .is_update = operation.opcode > Opcode::kTouch});
   }
   const eviction::AccessEvent event{.hash = operation.hash,
                                     .item_bytes = item_bytes,
@@ -211,6 +214,38 @@ inline CacheAccess::Lookup CacheAccess::find_item_unlocked(const Operation& oper
 inline void CacheAccess::record_miss(const Operation& operation) {
   store_.recent_misses.add_key(operation.hash);
   record_event(operation, KeyEvent::Kind::kMiss, nullptr, {});
+}
+
+// The miss of an update is not among the recent ones, since no database refills its item.
+void CacheAccess::record_update(const Operation& operation, const Lookup& lookup, const Decision& decision) {
+  if (!lookup.is_found()) {
+    const bool repeats_miss =
+        operation.opcode == Opcode::kAdd && store_.recent_misses.has_key(operation.hash);
+    if (!repeats_miss) record_event(operation, KeyEvent::Kind::kMiss, nullptr, {});
+  } else if (decision.action != Decision::Action::kWrite) {
+    const IndexEntry entry = apply_update(lookup.entry);
+    const bool has_changed = entry != lookup.entry;
+    if (has_changed && decision.action == Decision::Action::kKeep)
+      lookup.slot->try_update_entry(lookup.entry, entry);
+    Item item = decision.result.item;
+    item.set_value(decision.found_value);
+    record_event(operation, KeyEvent::Kind::kHit, &item, has_changed ? entry : IndexEntry{});
+  }
+}
+
+void CacheAccess::record_write(const Operation& operation, const Lookup& lookup, const Decision& decision) {
+  const Item& item = decision.result.item;
+  if (!decision.is_in_place) thread_.add_count(Counter::kStoredItems);
+  thread_.add_count(Counter::kStoredBytes, Record::get_encoded_size(item, item.get_value_bytes()));
+  // As with hits, the policy needs one of a hot key's equal writes in an epoch.
+  const bool is_repeated = lookup.is_found() && item.expiry == 0 && !lookup.entry.is_chain() &&
+                           written_entry_.size_class == lookup.entry.size_class &&
+                           written_entry_.item_class == lookup.entry.item_class &&
+                           written_entry_.access_epoch == lookup.entry.access_epoch;
+  const IndexEntry entry = is_repeated ? IndexEntry{} : written_entry_;
+  if (lookup.is_found() && is_conditional_update(operation))
+    record_event(operation, KeyEvent::Kind::kHit, &item, entry);
+  record_event(operation, KeyEvent::Kind::kStore, &item, entry);
 }
 
 [[gnu::always_inline]] inline void CacheAccess::count_miss_cause(const Operation& operation,
@@ -315,7 +350,7 @@ void CacheAccess::finish_command(const Operation& operation, const Lookup& looku
   OperationResult& result = decision.result;
   const Opcode opcode = operation.opcode;
   const bool is_write = decision.action == Decision::Action::kWrite;
-  if (decision.counter) thread_.add_count(*decision.counter);
+  if (decision.counter && !operation.is_invalidation) thread_.add_count(*decision.counter);
   const bool is_get_and_touch =
       opcode == Opcode::kTouch && (operation.options == nullptr || !operation.options->is_touch_only);
   if (is_get_and_touch)
@@ -344,17 +379,12 @@ void CacheAccess::finish_command(const Operation& operation, const Lookup& looku
       if (lookup.is_remote && !is_write) promote_item(operation, lookup, result.item);
     }
   }
+  if (is_conditional_update(operation)) record_update(operation, lookup, decision);
+  if (is_conditional_update(operation) || (opcode == Opcode::kTouch && !is_get_and_touch)) {
+    thread_.add_count(Counter::kUpdateLookups);
+  }
   if (is_write) {
-    thread_.add_count(Counter::kStoredItems);
-    thread_.add_count(Counter::kStoredBytes,
-                      Record::get_encoded_size(result.item, result.item.get_value_bytes()));
-    // As with hits, the policy needs one of a hot key's equal writes in an epoch.
-    const bool is_repeated = lookup.is_found() && result.item.expiry == 0 && !lookup.entry.is_chain() &&
-                             written_entry_.size_class == lookup.entry.size_class &&
-                             written_entry_.item_class == lookup.entry.item_class &&
-                             written_entry_.access_epoch == lookup.entry.access_epoch;
-    record_event(operation, KeyEvent::Kind::kStore, &result.item,
-                 is_repeated ? IndexEntry{} : written_entry_);
+    record_write(operation, lookup, decision);
   } else if (decision.action == Decision::Action::kRemove ||
              (opcode == Opcode::kDelete && !lookup.is_found())) {
     record_event(operation, KeyEvent::Kind::kDelete, nullptr, {});

@@ -137,6 +137,8 @@ class CacheAccess {
     kNeedsSegment,
     kNeedsIndexSlot,
     kNeedsCopy,  // See copy_value.
+    kNeedsWait,  // The operation starts again after the next step of maintenance.
+    kOutOfMemory,
     kNotAdmitted,
   };
 
@@ -169,6 +171,9 @@ class CacheAccess {
   Lookup find_item_unlocked(const Operation& operation, Item& item);
   void record_hit(const Operation& operation, const Lookup& lookup, const Item& item);
   void record_miss(const Operation& operation);
+  // The miss of a conditional update, or its hit if it has written nothing.
+  void record_update(const Operation& operation, const Lookup& lookup, const Decision& decision);
+  void record_write(const Operation& operation, const Lookup& lookup, const Decision& decision);
   void count_miss_cause(const Operation& operation, Cause known_cause);
   void record_event(const Operation& operation, KeyEvent::Kind kind, const Item* item, IndexEntry entry);
   bool try_plain_get(const Operation& operation, OperationResult& result);
@@ -180,8 +185,8 @@ class CacheAccess {
   char* allocate_buffer(size_t byte_count);
   // Executes a storage command whose value may be worth compressing.
   void execute_store(const Operation& operation, OperationResult& result);
-  // True if a flush has come since the operation's value was compressed. The item then counts as stored
-  // before it, so that the flush leaves no old dictionary in use.
+  // True if a flush has come since the operation's value was compressed. It is then compressed again, so
+  // that the flush leaves no old dictionary in use.
   bool has_flushed_dictionary(const Operation& operation) const;
   // Requires the shard's lock. Returns null if a part of the chain is neither local nor verified.
   const char* copy_chain(const Chain& chain);
@@ -199,9 +204,12 @@ class CacheAccess {
   Status wait_for_lender(Lender& lender);
   void promote_item(const Operation& operation, const Lookup& lookup, const Item& item);
 
-  // cache_access_chain.cpp. The first two require the shard's lock.
+  // cache_access_chain.cpp. The first four require the shard's lock.
   void examine_chain(const Operation& operation, Lookup& lookup, Item& item);
   WriteStatus write_chain(Write& write, IndexSlot& slot, IndexEntry entry);
+  bool is_readable(const Chain& chain) const;
+  // Ends a write whose uploaded value is no longer readable, and changes its decision.
+  WriteStatus finish_lost_upload(Write& write);
   bool has_copy_of(const Operation& operation, const Decision& decision) const;
   // Continues the state's ValueCopy of the decision's value. Returns kOk, kWouldBlock, kOutOfMemory, or
   // kNotFound if the item has become unreadable.
@@ -209,19 +217,21 @@ class CacheAccess {
   Status copy_part(const Operation& operation, const ValueView& part, uint32_t part_offset);
   bool start_upload(ValueUpload& upload, const Operation& operation);
 
-  // cache_access_write.cpp. All but the last four require the shard's lock.
+  // cache_access_write.cpp. All but the last five require the shard's lock.
   WriteStatus write_item(Write& write);
   WriteStatus write_record(Write& write, IndexSlot& slot, IndexEntry entry);
   IndexSlot* find_slot(const Write& write);
   IndexEntry classify_write(const Operation& operation, IndexEntry replaced_entry) const;
+  // Returns `entry` after a conditional update has used its item. Unlike a hit, that is no read.
+  IndexEntry apply_update(IndexEntry entry) const;
   void assign_cas_token(const Write& write);
   void commit_entry(const Write& write, IndexSlot& slot, IndexEntry entry);
   // `cause` applies unless the item has expired or is lost.
   void remove_entries(const Operation& operation, const Lookup& lookup, Cause cause);
-  // Ends a write whose item counts as stored, and then at once removed for `cause`.
-  void discard_write(const Write& write, Cause cause);
   // Gets what a write lacks. Returns kOk if the operation can be repeated at once.
   Status prepare_retry(Write& write, WriteStatus status);
+  // Removes the key, and returns kOutOfMemory.
+  Status fail_write(const Operation& operation);
   bool open_segment(const Placement& placement, uint32_t min_bytes);
   bool admit_mutation(const Operation& operation) {
     return client_ == nullptr || !is_mutation(operation) || client_->admit_mutation(operation.hash);

@@ -10,6 +10,9 @@
 namespace memtide {
 namespace {
 
+// A value whose copies keep being evicted before they are complete does not fit.
+constexpr uint32_t kMaxEvictedCopyCount = 3;
+
 void decode_chain(Chain& chain, Item& item) {
   item = {.key = chain.key,
           .chain = &chain,
@@ -167,9 +170,13 @@ CacheAccess::WriteStatus CacheAccess::write_chain(Write& write, IndexSlot& slot,
   CompressionSummary compression;
   if (item.is_compressed)
     compression = source.chain != nullptr ? source.chain->compression : summarize_frame(item.value);
-  if (item.chain == nullptr || write.decision.value_suffix.size() > 0 || write.is_promotion) {
+  const Chain* upload = write.operation.get_value().chain;
+  // The chunks of an upload stay readable after a flush, so that a copy can store it.
+  const bool is_copy = item.chain == nullptr || write.decision.value_suffix.size() > 0 ||
+                       write.is_promotion || (item.chain == upload && store_.is_lost(*upload));
+  if (is_copy) {
     if (!has_copy_of(write.operation, write.decision) || state_.copy_->upload.get_missing_bytes() > 0) {
-      return WriteStatus::kNeedsCopy;
+      return upload == nullptr || is_readable(*upload) ? WriteStatus::kNeedsCopy : finish_lost_upload(write);
     }
     item.set_value(state_.copy_->upload.get_value());
     item.is_compressed = compression.is_compressed();
@@ -180,13 +187,13 @@ CacheAccess::WriteStatus CacheAccess::write_chain(Write& write, IndexSlot& slot,
   // The reply is decompressed from the lookup's bytes, which for a record are not a copy of a chain.
   if (source.is_compressed && source.chain == nullptr) item.set_value(source);
   thread_.chains.emplace_back(&chain);
-  const Cause loss_cause =
-      has_flushed_dictionary(write.operation) ? Cause::kFlushed : store_.find_loss_cause(chain);
-  const bool is_lost = loss_cause != Cause::kUnknown;
-  if (is_lost && write.is_promotion) return WriteStatus::kNotAdmitted;
-  if (is_lost) {
-    discard_write(write, loss_cause);
-    return WriteStatus::kDone;
+  if (has_flushed_dictionary(write.operation)) return WriteStatus::kNeedsWait;
+  if (store_.is_lost(chain)) {
+    if (write.is_promotion) return WriteStatus::kNotAdmitted;
+    state_.copy_.reset();
+    return is_copy && chain.is_evicted && ++state_.evicted_copy_count_ == kMaxEvictedCopyCount
+               ? WriteStatus::kOutOfMemory
+               : WriteStatus::kRepeat;
   }
   chain.was_indexed = true;
   if (item.is_compressed && &chain != source.chain) {
@@ -204,6 +211,35 @@ CacheAccess::WriteStatus CacheAccess::write_chain(Write& write, IndexSlot& slot,
   }
   intrusive_ptr_add_ref(&chain);  // The entry's.
   commit_entry(write, slot, entry.move_to(store_.geometry.make_chain_entry(chain.id)));
+  return WriteStatus::kDone;
+}
+
+bool CacheAccess::is_readable(const Chain& chain) const {
+  return !chain.is_evicted && std::ranges::all_of(chain.chunks, [&](const Chunk& chunk) {
+    return store_.log.find_live_segment(chunk.get_segment()) != nullptr ||
+           !store_.find_local_value(chunk).empty();
+  });
+}
+
+CacheAccess::WriteStatus CacheAccess::finish_lost_upload(Write& write) {
+  const Operation& operation = write.operation;
+  const Chain& upload = *operation.get_value().chain;
+  const bool is_flushed = std::ranges::any_of(upload.chunks, [&](const Chunk& chunk) {
+    return chunk.sequence < store_.log.get_first_live_sequence();
+  });
+  const bool is_plain_set = !needs_current_item(operation);
+  if (upload.is_evicted || (is_flushed && !is_plain_set)) return WriteStatus::kOutOfMemory;
+  assign_cas_token(write);
+  write.decision.action = Decision::Action::kKeep;
+  // The set began before the flush, so it takes effect before it, and leaves a later value in place.
+  if (is_flushed) return WriteStatus::kDone;
+  // A lender has lost a part. The reply is the same as if it had lost the whole item.
+  if (!admit_mutation(operation)) return WriteStatus::kNotAdmitted;
+  remove_entries(operation, write.lookup, Cause::kLenderLost);
+  if (!is_plain_set && write.lookup.is_found()) {
+    write.decision.result = {.status =
+                                 operation.opcode == Opcode::kSet ? Status::kNotFound : Status::kNotStored};
+  }
   return WriteStatus::kDone;
 }
 

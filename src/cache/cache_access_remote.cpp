@@ -17,7 +17,7 @@ constexpr uint32_t kMaxReadRounds = 3;
 // A longer value takes several round trips. One would outlast the read timeout, and delay all other reads.
 constexpr size_t kMaxChainRoundBytes = kMiB;
 
-bool is_readable(const Segment* segment, TimePoint now) {
+bool is_at_usable_lender(const Segment* segment, TimePoint now) {
   return segment != nullptr && segment->state == SegmentState::kRemote &&
          segment->remote_page.lender->is_usable(now);
 }
@@ -38,7 +38,8 @@ void CacheAccess::start_remote_reads(std::span<const Operation> operations, size
       if (!entry.is_chain()) {
         if (store_.log.get_address(entry.segment) != nullptr) continue;
         const Segment& segment = store_.log.get_segment(entry.segment);
-        if (is_readable(&segment, now_)) remote_items_.add_record_read(store_.geometry, segment, entry);
+        if (is_at_usable_lender(&segment, now_))
+          remote_items_.add_record_read(store_.geometry, segment, entry);
       } else if (needs_current_value(operation)) {
         const std::scoped_lock guard(store_.index.get_lock(operation.hash));
         Chain& chain = store_.get_chain(entry);
@@ -67,7 +68,7 @@ void CacheAccess::add_chunk_reads(Chain& chain, uint32_t offset, size_t max_byte
   const bool has_kept_chunks = remote_items_.has_kept_chunks();
   for (const Chunk& chunk : std::span(chain.find_chunk(offset), chain.chunks.end())) {
     const Segment* segment = store_.log.find_live_segment(chunk.get_segment());
-    if (!is_readable(segment, now_)) continue;
+    if (!is_at_usable_lender(segment, now_)) continue;
     if (has_kept_chunks && !remote_items_.find_value(chain, chunk.value_offset).empty()) continue;
     remote_items_.add_chunk_read(store_.geometry, *segment, chain, chunk);
     if (remote_items_.get_round_bytes() >= max_bytes) break;

@@ -20,12 +20,15 @@ CacheAccess::WriteStatus CacheAccess::write_item(Write& write) {
   const Lookup& lookup = write.lookup;
   IndexSlot* slot = lookup.slot != nullptr ? lookup.slot : find_slot(write);
   if (slot == nullptr) return WriteStatus::kNeedsIndexSlot;
-  // A get that rewrites its item keeps the value, and with it the item's history.
-  const bool is_retrieval =
-      lookup.is_found() && (operation.opcode == Opcode::kGet || operation.opcode == Opcode::kTouch);
-  IndexEntry entry = is_retrieval ? lookup.entry : classify_write(operation, lookup.entry);
-  if (is_retrieval && (operation.options == nullptr || !operation.options->skips_access_update)) {
-    entry = time_.apply_hit(entry);
+  // A write in place keeps the item's history.
+  IndexEntry entry = write.decision.is_in_place || write.is_promotion
+                         ? lookup.entry
+                         : classify_write(operation, lookup.entry);
+  if (operation.opcode <= Opcode::kTouch) {
+    if (operation.options == nullptr || !operation.options->skips_access_update)
+      entry = time_.apply_hit(entry);
+  } else if (lookup.is_found() && is_conditional_update(operation)) {
+    entry = apply_update(entry);
   }
   const Item& item = write.decision.result.item;
   const ValueView& suffix = write.decision.value_suffix;
@@ -62,6 +65,12 @@ IndexEntry CacheAccess::classify_write(const Operation& operation, IndexEntry re
   return {.item_class = eviction::classify_write(history), .access_epoch = time_.get_access_epoch()};
 }
 
+IndexEntry CacheAccess::apply_update(IndexEntry entry) const {
+  IndexEntry updated = time_.apply_hit(entry);
+  if (entry.item_class < eviction::kReadAtOnce) updated.item_class = eviction::kUpdated;
+  return updated;
+}
+
 CacheAccess::WriteStatus CacheAccess::write_record(Write& write, IndexSlot& slot, IndexEntry entry) {
   const Operation& operation = write.operation;
   const uint32_t record_bytes = write.record_bytes;
@@ -90,8 +99,7 @@ CacheAccess::WriteStatus CacheAccess::write_record(Write& write, IndexSlot& slot
   if (item.is_compressed) {
     if (has_flushed_dictionary(operation)) {
       ItemStore::account_garbage(*space.segment, record_bytes, thread_);
-      discard_write(write, Cause::kFlushed);
-      return WriteStatus::kDone;
+      return WriteStatus::kNeedsWait;
     }
     store_.log.add_compressed_value(*space.segment, summarize_frame(item.value));
   }
@@ -113,7 +121,7 @@ void CacheAccess::commit_entry(const Write& write, IndexSlot& slot, IndexEntry e
     const uint64_t hash = write.operation.hash;
     if (&slot != write.lookup.slot) {
       store_.count_eviction(replaced, store_.index.get_key_id(store_.index.get_shard(hash), slot), thread_);
-    } else if (!write.is_promotion) {
+    } else if (!write.is_promotion && !write.decision.is_in_place) {
       const Cause cause = write.lookup.get_cause();
       store_.count_removal(replaced, cause == Cause::kUnknown ? Cause::kReplaced : cause,
                            store_.index.get_key_id(hash), thread_);
@@ -139,19 +147,13 @@ void CacheAccess::remove_entries(const Operation& operation, const Lookup& looku
   };
   if (lookup.slot != nullptr) {
     remove_entry(*lookup.slot);
-  } else if (lookup.state == Lookup::State::kUnreadable || lookup.state == Lookup::State::kUnavailable) {
+  } else if (lookup.state != Lookup::State::kAbsent) {
     for (Candidates candidates = store_.index.find(operation.hash); candidates.find_next();) {
       const IndexEntry entry = candidates.get_entry();
       if (!entry.is_chain() && store_.log.get_address(entry.segment) == nullptr)
         remove_entry(candidates.get_slot());
     }
   }
-}
-
-void CacheAccess::discard_write(const Write& write, Cause cause) {
-  remove_entries(write.operation, write.lookup, write.is_promotion ? cause : Cause::kReplaced);
-  if (!write.is_promotion)
-    store_.count_removal({}, cause, store_.index.get_key_id(write.operation.hash), thread_);
 }
 
 Status CacheAccess::prepare_retry(Write& write, WriteStatus status) {
@@ -170,15 +172,13 @@ Status CacheAccess::prepare_retry(Write& write, WriteStatus status) {
           copy_status == Status::kWouldBlock || (copy_status != Status::kOk && write.is_promotion)) {
         return copy_status;
       } else if (copy_status == Status::kOutOfMemory) {
-        const std::scoped_lock guard(store_.index.get_lock(write.operation.hash));
-        Item item;
-        remove_entries(write.operation, search_buckets(write.operation, /*is_locked=*/true, item),
-                       Cause::kDeleted);
-        thread_.add_count(Counter::kStoreFailures);
-        thread_.add_count(Counter::kOutOfMemoryStores);
-        return copy_status;
+        return fail_write(write.operation);
       }
       return Status::kOk;
+    case WriteStatus::kOutOfMemory:
+      return fail_write(write.operation);
+    case WriteStatus::kNeedsWait:
+      break;
     case WriteStatus::kNotAdmitted:
       return Status::kNotAdmitted;
     default:
@@ -186,6 +186,15 @@ Status CacheAccess::prepare_retry(Write& write, WriteStatus status) {
   }
   cache_.space_->request_wakeup();
   return Status::kWouldBlock;
+}
+
+Status CacheAccess::fail_write(const Operation& operation) {
+  const std::scoped_lock guard(store_.index.get_lock(operation.hash));
+  Item item;
+  remove_entries(operation, search_buckets(operation, /*is_locked=*/true, item), Cause::kDeleted);
+  thread_.add_count(Counter::kStoreFailures);
+  thread_.add_count(Counter::kOutOfMemoryStores);
+  return Status::kOutOfMemory;
 }
 
 bool CacheAccess::open_segment(const Placement& placement, uint32_t min_bytes) {

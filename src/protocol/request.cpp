@@ -32,7 +32,7 @@ Operation make_oversized_store_operation(const Operation& store) {
   if (store.opcode != Opcode::kSet && store.opcode != Opcode::kReplace) {
     return {};
   }
-  return {.opcode = Opcode::kDelete, .is_result_ignored = true, .key = store.key};
+  return {.opcode = Opcode::kDelete, .is_result_ignored = true, .is_invalidation = true, .key = store.key};
 }
 
 }  // namespace memtide

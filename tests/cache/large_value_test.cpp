@@ -184,18 +184,33 @@ TEST(LargeValueTest, AnUploadIsInvisibleUntilItsOperation) {
   EXPECT_TRUE(client.get(make_key(0)) == value);
 }
 
-TEST(LargeValueTest, AnUploadThatAFlushInterruptsLeavesNoValue) {
+TEST(LargeValueTest, AnUploadThatAFlushInterruptsIsStored) {
+  for (const Opcode opcode : {Opcode::kSet, Opcode::kAdd, Opcode::kReplace}) {
+    CacheHarness harness(kOptions);
+    TestClient client(harness);
+    const std::string value = make_value(0, kValueBytes);
+    SlowClient writer(harness, 0);
+    writer.upload_bytes(value.substr(0, 70'000), kValueBytes);
+    client.flush_items();
+    store_range(client, 1, 2000, 500);
+    if (opcode != Opcode::kAdd) client.set(make_key(0), "old");
+    writer.upload_bytes(value.substr(70'000), kValueBytes);
+    EXPECT_EQ(writer.finish_upload(opcode), Status::kOk);
+    EXPECT_TRUE(client.get(make_key(0)) == value);
+  }
+}
+
+TEST(LargeValueTest, ASetWhoseUploadAFlushDestroysKeepsALaterValue) {
   CacheHarness harness(kOptions);
   TestClient client(harness);
-  const std::string value = make_value(0, kValueBytes);
+  constexpr uint32_t kUploadBytes = 900'000;  // More than a flush retains.
   SlowClient writer(harness, 0);
-  writer.upload_bytes(value.substr(0, 70'000), kValueBytes);
+  writer.upload_bytes(make_value(0, kUploadBytes), kUploadBytes);
   client.flush_items();
-  store_range(client, 1, 3000, 500);
-  client.set(make_key(0), "old");
-  writer.upload_bytes(value.substr(70'000), kValueBytes);
+  client.set(make_key(0), "later");
+  harness.finish_maintenance();
   EXPECT_EQ(writer.finish_upload(Opcode::kSet), Status::kOk);
-  EXPECT_EQ(client.get(make_key(0)), std::nullopt);
+  EXPECT_EQ(client.get(make_key(0)), "later");
 }
 
 TEST(LargeValueTest, AnUploadThatWaitsAfterAFlushGetsTheFlushedSegments) {
@@ -215,16 +230,18 @@ TEST(LargeValueTest, AnUploadThatWaitsAfterAFlushGetsTheFlushedSegments) {
   }
 }
 
-TEST(LargeValueTest, AnAppendWhoseUploadIsLostFailsAndRemovesTheOldValue) {
-  CacheHarness harness(kOptions);
-  TestClient client(harness);
-  constexpr uint32_t kUploadBytes = 900'000;  // More than stalled clients may keep.
-  SlowClient writer(harness, 0);
-  writer.upload_bytes(make_value(0, kUploadBytes), kUploadBytes);
-  store_range(client, 1, 20'000, 500);
-  client.set(make_key(0), "old");
-  EXPECT_EQ(writer.finish_upload(Opcode::kAppend), Status::kOutOfMemory);
-  EXPECT_EQ(client.get(make_key(0)), std::nullopt);
+TEST(LargeValueTest, AWriteWhoseUploadIsEvictedFailsAndRemovesTheOldValue) {
+  for (const Opcode opcode : {Opcode::kSet, Opcode::kAdd, Opcode::kReplace, Opcode::kAppend}) {
+    CacheHarness harness(kOptions);
+    TestClient client(harness);
+    constexpr uint32_t kUploadBytes = 900'000;  // More than stalled clients may keep.
+    SlowClient writer(harness, 0);
+    writer.upload_bytes(make_value(0, kUploadBytes), kUploadBytes);
+    store_range(client, 1, 20'000, 500);
+    if (opcode != Opcode::kAdd) client.set(make_key(0), "old");
+    EXPECT_EQ(writer.finish_upload(opcode), Status::kOutOfMemory);
+    EXPECT_EQ(client.get(make_key(0)), std::nullopt);
+  }
 }
 
 TEST(LargeValueTest, ASlowReaderFinishesAValueThatHasBeenReplacedOrDemoted) {

@@ -120,14 +120,14 @@ TEST_F(LargeValueTest, UploadThatStallsUntilItIsEvictedInvalidatesItsKey) {
   evict_all_items();
   other_.send_request("ms k0 3\r\nold\r\n");
   const std::string reply = client_.send_request(request.substr(50'000) + "mg k0 v\r\n");
-  EXPECT_TRUE(reply == "EN\r\n" || reply == make_hit(0));
+  EXPECT_TRUE(reply == "SERVER_ERROR out of memory storing object\r\nEN\r\n" || reply == make_hit(0));
 }
 
-TEST_F(LargeValueTest, FlushDropsAnUploadInProgress) {
+TEST_F(LargeValueTest, UploadInProgressOutlastsAFlush) {
   const std::string request = make_set(0);
   client_.send_request(request.substr(0, 50'000));
   other_.send_request("flush_all\r\n");
-  EXPECT_EQ(client_.send_request(request.substr(50'000) + "mg k0 v\r\n"), "EN\r\n");
+  EXPECT_TRUE(client_.send_request(request.substr(50'000) + "mg k0 v\r\n") == make_hit(0));
 }
 
 TEST_F(LargeValueTest, UploadOutlastsAReloadOfTheValueLimit) {
@@ -136,6 +136,13 @@ TEST_F(LargeValueTest, UploadOutlastsAReloadOfTheValueLimit) {
   harness_.get_cache().set_max_value_bytes(1000);
   EXPECT_EQ(client_.send_request(request.substr(50'000) + "mn\r\n"),
             "SERVER_ERROR object too large for cache\r\nMN\r\n");
+}
+
+TEST_F(LargeValueTest, OversizedSetCountsAsNoDelete) {
+  harness_.get_cache().set_max_value_bytes(1000);
+  client_.send_request(make_set(0) + "ms k0 1\r\n1\r\n" + make_set(0));
+  EXPECT_EQ(client_.send_request("mg k0\r\n"), "EN\r\n");
+  EXPECT_EQ(harness_.get_counter(Counter::kDeleteMisses) + harness_.get_counter(Counter::kDeleteHits), 0);
 }
 
 TEST_F(LargeValueTest, SlowReaderGetsTheValueThatItFound) {

@@ -35,7 +35,12 @@ TEST_P(MetaProtocolTest, ReturnsFlagsInRequestOrder) {
 TEST_P(MetaProtocolTest, ReportsWhetherAnItemHasBeenRead) {
   send_request("ms k 1\r\nx\r\n");
   EXPECT_EQ(send_request("mg k h u\r\nmg k h\r\nmg k h\r\n"), "HD h0\r\nHD h0\r\nHD h1\r\n");
-  for (const char* write : {"ms k 1\r\n1\r\n", "incr k 1\r\n", "append k 0 0 1\r\n1\r\n"}) {
+  EXPECT_EQ(
+      send_request("ms n 1\r\n1\r\nadd n 0 0 1\r\n1\r\nmg n h\r\nma n\r\nmg n h\r\nmd n I\r\nmg n h\r\n"),
+      "HD\r\nNOT_STORED\r\nHD h0\r\nHD\r\nHD h1\r\nHD\r\nHD h1 X W\r\n");
+  EXPECT_EQ(send_request("mg v N9 h\r\nmg v h\r\n"), "HD h0 W\r\nHD h1 Z\r\n");
+  for (const char* write :
+       {"ms k 1\r\n1\r\n", "ms k 1\r\n1\r\nmg k\r\nincr k 9\r\n", "append k 0 0 1\r\n1\r\n"}) {
     for (const char* read : {"get k\r\n", "touch k 100\r\n", "mg k T200\r\n"}) {
       send_request(write);
       EXPECT_EQ(send_request("mg k h u\r\n"), "HD h0\r\n") << write;

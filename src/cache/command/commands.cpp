@@ -1,5 +1,6 @@
 #include "cache/command/commands.h"
 
+#include <absl/strings/ascii.h>
 #include <absl/strings/numbers.h>
 
 #include <algorithm>
@@ -91,6 +92,7 @@ void decide_get(const Context& context) {
     item.has_recache_winner = decision.result.has_won_recache = true;
   }
   if (decision.result.has_won_recache || item.expiry != old_expiry) decision.action = Action::kWrite;
+  decision.is_in_place = true;
 }
 
 // Replaces the item with the operation's.
@@ -145,6 +147,14 @@ void decide_store(const Context& context) {
   decide_store({operation, kDefaultOptions, false, now, decision});
 }
 
+// As in memcached, white space may precede the number, and white space or a NUL byte ends it.
+bool parse_number(std::string_view value, uint64_t& number) {
+  const auto* first = std::ranges::find_if_not(value, absl::ascii_isspace);
+  const auto* last =
+      std::find_if(first, value.end(), [](char byte) { return byte == 0 || absl::ascii_isspace(byte); });
+  return absl::SimpleAtoi({first, static_cast<size_t>(last - first)}, &number);
+}
+
 void decide_arithmetic(const Context& context, NumberBuffer& buffer) {
   const auto& [operation, options, is_found, now, decision, item] = context;
   const bool is_increment = operation.opcode == Opcode::kIncrement;
@@ -156,14 +166,14 @@ void decide_arithmetic(const Context& context, NumberBuffer& buffer) {
   } else {  // A stale number stays stale.
     if (item.get_value_bytes() > 0 && has_cas_mismatch(context))
       return report_status(context, Status::kCasMismatch);
-    if (!absl::SimpleAtoi({item.value.data(), item.value.size()}, &number)) {
-      return report_status(context, Status::kNotANumber);
-    }
+    if (!parse_number(item.value, number)) return report_status(context, Status::kNotANumber);
     number = is_increment ? number + options.delta : subtract_saturating(number, options.delta);
     counter = is_increment ? Counter::kIncrementHits : Counter::kDecrementHits;
     apply_new_expiry(context);
   }
-  item.value = {buffer.data(), std::to_chars(buffer.begin(), buffer.end(), number).ptr};
+  const std::string_view digits(buffer.data(), std::to_chars(buffer.begin(), buffer.end(), number).ptr);
+  decision.is_in_place = is_found && digits.size() <= item.value.size();
+  item.value = digits;
   request_write(context, counter);
 }
 
@@ -182,6 +192,7 @@ void decide_delete(const Context& context) {
   }
   item.has_recache_winner = false;
   item.is_stale = options.invalidates;
+  decision.is_in_place = !options.removes_value_only;
   apply_new_expiry(context);
   request_write(context, Counter::kDeleteHits);
 }
@@ -190,6 +201,7 @@ void decide_delete(const Context& context) {
                                       uint32_t max_value_bytes, NumberBuffer& number_buffer,
                                       Decision& decision) {
   const Context context{operation, get_options(operation), is_found, now, decision};
+  if (is_found) decision.found_value = context.item.get_value();
   switch (operation.opcode) {
     case Opcode::kNone:
       return report_status(context, Status::kNotFound);

@@ -21,7 +21,9 @@ struct Decision {
   OperationResult& result;
   Action action = Action::kKeep;
   ValueView value_suffix;  // Follows the value of `result.item`.
+  ValueView found_value;   // Of the current item, since a result without an item has none.
   bool needs_new_cas = false;
+  bool is_in_place = false;  // To clients and in `stats`, the write changes the item and stores no new one.
   std::optional<Counter> counter;
 };
 
@@ -40,6 +42,11 @@ inline bool needs_current_value(const Operation& operation) {
   if (operation.opcode == Opcode::kAppend || operation.opcode == Opcode::kPrepend) return true;
   return (operation.opcode == Opcode::kGet || operation.opcode == Opcode::kTouch) &&
          (operation.options == nullptr || !operation.options->is_touch_only);
+}
+
+// True if the operation is no get or touch, and still uses its item: a miss would change its result.
+inline bool is_conditional_update(const Operation& operation) {
+  return operation.opcode > Opcode::kTouch && needs_current_item(operation);
 }
 
 // True if the operation can change an existing item.

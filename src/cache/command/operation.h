@@ -66,6 +66,7 @@ struct OperationOptions {
 struct Operation {
   Opcode opcode = Opcode::kNone;
   bool is_result_ignored = false;  // noreply: a delete then needs no remote read.
+  bool is_invalidation = false;    // A delete that no client sent, which `stats` does not count as one.
   uint32_t client_flags = 0;
   std::string_view key;  // 1 to kMaxKeyBytes bytes.
   std::string_view value;

@@ -14,6 +14,9 @@ struct KeyEvent {
   uint32_t item_bytes;  // With header and index overhead. 0 for kMiss and kDelete.
   UnixSeconds expiry;   // 0 if the item never expires.
   Kind kind;
+  // With kMiss: the command was no get, such as the add of a new key. It counts only if a larger cache would
+  // have had the item.
+  bool is_update = false;
 };
 
 // Keys are sampled by the low 24 bits of their hash, which the cache's index does not use.

@@ -47,7 +47,7 @@ void ShadowQueue::apply_event(const KeyEvent& event, UnixSeconds now, ReuseCount
     Generation& generation = generations_[position.generation_index];
     const bool is_valid = entry.item_bytes > 0 && !has_expired(entry.expiry, now);
     if (event.kind == kMiss && !is_valid) {
-      counts.invalidated_misses += sample_weight_;
+      if (!event.is_update) counts.invalidated_misses += sample_weight_;
     } else if (event.kind == kHit || event.kind == kMiss) {
       count_reuse(estimate_distance(event, entry, generation, position.newer_bytes),
                   is_older(entry.generation, pause_generation_), counts);
@@ -58,7 +58,7 @@ void ShadowQueue::apply_event(const KeyEvent& event, UnixSeconds now, ReuseCount
     // A larger cache would have hit, whether or not a store follows.
     if (event.kind == kMiss && is_valid) move_to_head(old_bytes, entry.expiry, entry);
   } else {
-    if (event.kind == kMiss) counts.cold_misses += sample_weight_;
+    if (event.kind == kMiss && !event.is_update) counts.cold_misses += sample_weight_;
     if (event.kind == kStore) {
       counts.new_keys += sample_weight_;
       counts.new_key_bytes += sample_weight_ * static_cast<float>(event.item_bytes);

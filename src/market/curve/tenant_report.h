@@ -20,7 +20,8 @@ struct TenantReport {
 inline TenantReport make_tenant_report(CurveEstimator& estimator, const CacheCounters& counters,
                                        const CacheUsage& usage, uint32_t page_limit, Duration idle_age,
                                        TimePoint now) {
-  const uint64_t get_count = counters.count_hits() + counters.count_misses();
+  const uint64_t get_count =
+      counters.count_hits() + counters.count_misses() + counters[Counter::kUpdateLookups];
   return {estimator.estimate_curve(now, get_count, idle_age), counters, usage, page_limit};
 }
 

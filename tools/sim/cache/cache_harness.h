@@ -32,6 +32,7 @@ class CacheHarness {
   explicit CacheHarness(const HarnessOptions& options);
 
   Cache& get_cache() { return *cache_; }
+  CurveEstimator& get_estimator() { return estimator_; }
   FakeNetwork& get_network() { return network_; }
   Lender& get_lender(Incarnation lender) { return *lenders_[lender - 1]; }
   uint64_t get_counter(Counter counter) const { return cache_->get_counters()[counter]; }
