@@ -21,7 +21,7 @@ using std::filesystem::path;
 constexpr uint64_t kMaxKernelFileBytes = 64 * kKiB;
 constexpr uint64_t kFixedOverheadBytes = 24 * kMiB;
 constexpr uint64_t kPoolBytesPerOverheadByte = 50;
-// Address space that is mostly not resident: libraries, and the threads that every server has.
+// Address space that is mostly not resident: libraries, the threads that every server has, and one tenant.
 constexpr uint64_t kFixedAddressSpaceBytes = 192 * kMiB;
 // The stacks of a worker and of its share of the background threads.
 constexpr uint64_t kAddressSpaceBytesPerWorker = 16 * kMiB;
@@ -53,7 +53,8 @@ uint64_t read_limit(const path& file, size_t index = 0) {
 }
 
 uint64_t get_unused_address_space_bytes(const Config& config) {
-  return kFixedAddressSpaceBytes + config.node.worker_threads * kAddressSpaceBytesPerWorker;
+  return kFixedAddressSpaceBytes + config.node.worker_threads * kAddressSpaceBytesPerWorker +
+         subtract_saturating<size_t>(config.tenants.size(), 1) * kAddressSpaceBytesPerTenant;
 }
 
 uint64_t get_overhead_bytes(const Config& config) {
@@ -95,8 +96,9 @@ uint32_t count_available_cpus(const path& root) {
   return std::max<uint64_t>(cpu_count, 1);
 }
 
-Result<Config> fit_to_memory(Config config, const MemoryLimits& limits) {
-  const uint64_t unused_bytes = get_unused_address_space_bytes(config);
+Result<Config> fit_to_memory(Config config, const MemoryLimits& limits, uint64_t reserved_pool_bytes) {
+  const uint64_t unused_bytes = get_unused_address_space_bytes(config) +
+                                subtract_saturating(reserved_pool_bytes, config.get_pool_bytes());
   const uint64_t available_bytes = std::min({limits.machine_bytes, limits.cgroup_bytes,
                                              subtract_saturating(limits.address_space_bytes, unused_bytes)});
   const uint64_t min_buffer_bytes = config.tenants.size() * kMinBufferedBytes;
@@ -107,8 +109,9 @@ Result<Config> fit_to_memory(Config config, const MemoryLimits& limits) {
         available_bytes == limits.machine_bytes ? "the machine's memory of " + format_size(available_bytes)
         : available_bytes == limits.cgroup_bytes
             ? "the cgroup's memory of " + format_size(available_bytes)
-            : fmt::format("the address space limit (ulimit -v) of {}, less {} for libraries and stacks",
-                          format_size(limits.address_space_bytes), format_size(unused_bytes));
+            : fmt::format(
+                  "the address space limit (ulimit -v) of {}, less {} for libraries, stacks and tables",
+                  format_size(limits.address_space_bytes), format_size(unused_bytes));
     return make_error("the pool of {} (the sum of the tenants' sizes) and {} of overhead exceed {}",
                       format_size(pool_bytes), format_size(overhead_bytes), limit);
   }
@@ -130,8 +133,11 @@ Result<Config> fit_to_memory(Config config, const MemoryLimits& limits) {
 
 uint64_t get_max_pool_bytes(const Config& config, const MemoryLimits& limits) {
   const uint64_t pool_bytes = config.get_pool_bytes();
+  uint64_t training_bytes = 0;
+  for (const TenantConfig& tenant : config.tenants)
+    training_bytes = std::max(training_bytes, tenant.max_training_bytes);
   const uint64_t needed_bytes = pool_bytes + get_overhead_bytes(config) + sum_buffer_bytes(config) +
-                                get_unused_address_space_bytes(config);
+                                training_bytes + get_unused_address_space_bytes(config);
   // The other half of the spare address space is for what a larger pool needs besides its pages.
   const uint64_t growth_bytes = subtract_saturating(limits.address_space_bytes, needed_bytes) / 2;
   return pool_bytes + std::min(growth_bytes, subtract_saturating(limits.machine_bytes, pool_bytes));

@@ -9,6 +9,9 @@
 
 namespace memtide {
 
+// Mostly the table of segment ids, which is mapped for its limit and resident only where it is used.
+inline constexpr uint64_t kAddressSpaceBytesPerTenant = 18 * kMiB;
+
 // UINT64_MAX means no limit.
 struct MemoryLimits {
   uint64_t machine_bytes = UINT64_MAX;
@@ -23,8 +26,9 @@ MemoryLimits read_memory_limits(const std::filesystem::path& root = "/");
 uint32_t count_available_cpus(const std::filesystem::path& root = "/");
 
 // Lowers the tenants' max_buffered in proportion until the whole server fits `limits`. Fails if it does not
-// fit with the smallest buffers.
-Result<Config> fit_to_memory(Config config, const MemoryLimits& limits);
+// fit with the smallest buffers. `reserved_pool_bytes` is the address space that a running server holds for
+// its pool.
+Result<Config> fit_to_memory(Config config, const MemoryLimits& limits, uint64_t reserved_pool_bytes = 0);
 
 // The size up to which a reload can grow the pool, for which the server reserves address space. At least the
 // pool.

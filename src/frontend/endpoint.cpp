@@ -9,6 +9,7 @@
 #include <string_view>
 #include <utility>
 
+#include "base/arithmetic.h"
 #include "base/log.h"
 
 namespace memtide {
@@ -110,7 +111,8 @@ void Endpoint::admit_connection(Tcp::socket socket, const IpAddress& address) {
     return;
   }
   const uint64_t tenant_count = tenant_.get_connection_counters().open_connections;
-  const uint64_t free_count = resources_.descriptor_budget - resources_.open_connections;
+  const uint64_t free_count =
+      subtract_saturating<uint32_t>(resources_.descriptor_budget, resources_.open_connections);
   if (tenant_count >= policy_->get_config().max_connections ||
       tenant_count >= kHeldPerFreeDescriptor * free_count) {
     tenant_.rejected_connections.add(1);

@@ -20,7 +20,7 @@ struct EndpointResources {
   RecentWrites recent_writes;
   std::vector<std::unique_ptr<Worker>> workers;
   uint32_t page_bytes = 0;
-  uint32_t descriptor_budget = 0;  // For the client connections of all tenants.
+  std::atomic<uint32_t> descriptor_budget{0};  // For the client connections of all tenants.
   std::atomic<uint32_t> open_connections{0};
   size_t next_worker_index = 0;  // Breaks ties between workers. Used on the acceptor thread.
 };

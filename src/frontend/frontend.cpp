@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <boost/asio/executor_work_guard.hpp>
+#include <stdexcept>
 #include <thread>
 #include <utility>
 
@@ -16,10 +17,19 @@ namespace {
 // Clients never get the last quarter of the descriptors, up to this many. Peers and the admin interface do.
 constexpr rlim_t kMaxReservedDescriptors = 4096;
 
+// The event loops of the acceptor and the admin interface, and the latter's listening sockets.
+constexpr rlim_t kLaterDescriptors = 8;
+
 // Returns the number of descriptors for client connections.
-uint32_t compute_descriptor_budget() {
-  const rlim_t descriptor_count = std::min<rlim_t>(raise_descriptor_limit(), INT32_MAX);
-  return static_cast<uint32_t>(descriptor_count - std::min(descriptor_count / 4, kMaxReservedDescriptors));
+uint32_t compute_descriptor_budget(rlim_t limit) {
+  const rlim_t reserved_count = std::min(limit / 4, kMaxReservedDescriptors);
+  const rlim_t own_count = count_open_descriptors() + kLaterDescriptors;
+  if (own_count + reserved_count >= limit) {
+    throw std::runtime_error(fmt::format(
+        "ulimit -n is {}, which leaves clients no descriptor: the server uses {}, and reserves {} for peers",
+        limit, own_count, reserved_count));
+  }
+  return static_cast<uint32_t>(limit - reserved_count - own_count);
 }
 
 }  // namespace
@@ -33,10 +43,11 @@ Frontend::Frontend(const NodeConfig& node, const PageReaderFactory& make_page_re
     : parts_(std::make_unique<Parts>()) {
   EndpointResources& resources = parts_->resources;
   resources.page_bytes = node.page_bytes;
-  resources.descriptor_budget = compute_descriptor_budget();
+  const rlim_t descriptor_limit = std::min<rlim_t>(raise_descriptor_limit(), INT32_MAX);
   for (uint32_t index = 0; index < node.worker_threads; ++index) {
     resources.workers.push_back(std::make_unique<Worker>(index, make_page_reader, resources.recent_writes));
   }
+  resources.descriptor_budget = compute_descriptor_budget(descriptor_limit);
   parts_->acceptor_thread = std::thread([&context = resources.acceptor_context] {
     pthread_setname_np(pthread_self(), "acceptor");
     const auto work_guard = boost::asio::make_work_guard(context);
@@ -53,5 +64,15 @@ std::unique_ptr<TenantEndpoint> Frontend::open_endpoint(const TenantConfig& conf
                                                         std::shared_ptr<Cache> cache) {
   return std::make_unique<Endpoint>(parts_->resources, config, std::move(cache));
 }
+
+Result<> Frontend::check_free_descriptors(int count) const {
+  const EndpointResources& resources = parts_->resources;
+  const int64_t free_count = int64_t{resources.descriptor_budget} - resources.open_connections;
+  if (count <= 0 || count < free_count) return {};
+  return make_error("the tenants need {} more descriptors, which would leave clients none; raise ulimit -n",
+                    count);
+}
+
+void Frontend::take_descriptors(int count) { parts_->resources.descriptor_budget -= count; }
 
 }  // namespace memtide

@@ -43,7 +43,8 @@ class TenantEndpoint {
 class Frontend {
  public:
   // Starts `node.worker_threads` workers. Each cache's CacheOptions::worker_count must be at least that.
-  // Raises the process's limit on file descriptors as far as it may.
+  // Raises the process's limit on file descriptors as far as it may. Clients get the descriptors that are
+  // still free, less a reserve. Throws if that leaves none, or if the system refuses a thread.
   Frontend(const NodeConfig& node, const PageReaderFactory& make_page_reader);
   // Requires that all endpoints have been destroyed.
   ~Frontend();
@@ -52,6 +53,11 @@ class Frontend {
 
   // The endpoint serves `cache` once it has sockets.
   std::unique_ptr<TenantEndpoint> open_endpoint(const TenantConfig& config, std::shared_ptr<Cache> cache);
+
+  // The descriptors of tenants and their listening sockets come out of the clients' descriptors. `count` may
+  // be negative.
+  Result<> check_free_descriptors(int count) const;
+  void take_descriptors(int count);
 
  private:
   struct Parts;

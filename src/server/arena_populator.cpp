@@ -1,7 +1,9 @@
 #include "server/arena_populator.h"
 
 #include <algorithm>
-#include <utility>
+#include <system_error>
+
+#include "base/log.h"
 
 namespace memtide {
 namespace {
@@ -15,8 +17,14 @@ void ArenaPopulator::populate_pages(PageIndex first_page, uint32_t page_count) {
   const std::scoped_lock lock(mutex_);
   mark_pages(first_page, page_count, /*is_pending=*/true);
   next_page_ = std::min(next_page_, first_page);
-  if (std::exchange(is_running_, true)) return;
-  thread_ = std::jthread([this](const std::stop_token& stop) { populate_pending_pages(stop); });
+  if (is_running_) return;
+  try {
+    thread_ = std::jthread([this](const std::stop_token& stop) { populate_pending_pages(stop); });
+    is_running_ = true;
+  } catch (const std::system_error& error) {  // The pages become resident when they are first written.
+    log_event(LogLevel::kWarning, "thread_not_started", "purpose={:?} error={:?}", "populating pages",
+              error.what());
+  }
 }
 
 void ArenaPopulator::discard_pages(PageIndex first_page, uint32_t page_count) {

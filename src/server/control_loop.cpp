@@ -73,7 +73,11 @@ Result<std::unique_ptr<ControlLoop>> ControlLoop::start(const std::shared_ptr<co
   control->sockets_ = std::move(*sockets);
   Result<> opened;
   control->run_and_wait([&] {
-    opened = control->open_components(state);
+    try {
+      opened = control->open_components(state);
+    } catch (const std::exception& error) {  // The system refused address space, a thread or a descriptor.
+      opened = make_error("cannot start the server: {}", error.what());
+    }
     // No handler may run on components that are only partly open.
     if (!opened) control->loop_.get_context().stop();
   });
@@ -99,11 +103,15 @@ Result<> ControlLoop::reload_config(const std::shared_ptr<const Config>& next, R
                       return check_config(*next);
                     }).and_then([&] {
                         return open_tenant_sockets(*next, sockets_, mode);
-                      }).map([&](TenantSockets sockets) {
-    if (mode == ReloadMode::kDryRun) return;
-    divert_replaced_sockets(sockets_, sockets);
-    run_and_wait([&] { apply_config(next, sockets); });
-    sockets_ = std::move(sockets);
+                      }).and_then([&](TenantSockets sockets) {
+    const int added_count = count_descriptors(sockets) - count_descriptors(sockets_);
+    return frontend_->check_free_descriptors(added_count).map([&] {
+      if (mode == ReloadMode::kDryRun) return;
+      frontend_->take_descriptors(added_count);
+      divert_replaced_sockets(sockets_, sockets);
+      run_and_wait([&] { apply_config(next, sockets); });
+      sockets_ = std::move(sockets);
+    });
   });
   make_ports_exclusive(sockets_);
   return result;
@@ -147,6 +155,10 @@ Result<> ControlLoop::open_components(const SavedState& state) {
   frontend_ = std::make_unique<Frontend>(node, [this](boost::asio::io_context& worker_loop) {
     return transport_->create_page_reader(worker_loop);
   });
+  const int endpoint_count = static_cast<int>(sockets_.size());  // The listening sockets are open already.
+  if (Result<> has_descriptors = frontend_->check_free_descriptors(endpoint_count); !has_descriptors)
+    return has_descriptors;
+  frontend_->take_descriptors(endpoint_count);
   tenants_ = std::make_unique<TenantSet>(TenantResources{arena_, transport_->get_page_transfer(), *frontend_,
                                                          maintenance_, node.worker_threads, start_time_});
   executor_ =
@@ -159,9 +171,10 @@ Result<> ControlLoop::open_components(const SavedState& state) {
   });
 }
 
-Result<> ControlLoop::check_config(const Config& config) const {
-  return tenants_->check_sizes(config).and_then(
-      [&] { return tracker_.check_settings(make_tracker_settings(config)); });
+Result<> ControlLoop::check_config(const Config& config) {
+  return tenants_->check_sizes(config)
+      .and_then([&] { return tracker_.check_settings(make_tracker_settings(config)); })
+      .and_then([&] { return tenants_->prepare_change(config); });
 }
 
 void ControlLoop::apply_config(std::shared_ptr<const Config> config, const TenantSockets& sockets) {

@@ -40,6 +40,11 @@ class ControlLoop final : private TenantObserver {
   // Applies all of `next`, which has passed check_reloadable, or changes nothing. Calls must not overlap.
   Result<> reload_config(const std::shared_ptr<const Config>& next, ReloadMode mode);
 
+  // The size up to which the pool can grow.
+  uint64_t get_reserved_pool_bytes() const {
+    return uint64_t{arena_.get_max_page_count()} * arena_.get_page_bytes();
+  }
+
   // Returns task(context). The effects that it causes have been carried out by then.
   template <typename Task>
   auto run_task(Task task) {
@@ -60,7 +65,7 @@ class ControlLoop final : private TenantObserver {
 
   // These run on the control thread.
   Result<> open_components(const SavedState& state);
-  Result<> check_config(const Config& config) const;
+  Result<> check_config(const Config& config);
   // Requires that `config` has passed check_config.
   void apply_config(std::shared_ptr<const Config> config, const TenantSockets& sockets);
   void finish_peer_message(const Result<>& outcome);

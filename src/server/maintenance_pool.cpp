@@ -4,6 +4,7 @@
 
 #include "base/clock.h"
 #include "base/cpu_yielder.h"
+#include "base/log.h"
 
 namespace memtide {
 namespace {
@@ -28,7 +29,6 @@ void MaintenancePool::request_run(const std::shared_ptr<Job>& job) {
     // A running job is queued again by its thread, which may have done so already.
     if (job->is_running_ || job->is_canceled_ || std::ranges::find(queue_, job) != queue_.end()) return;
     queue_.push_back(job);
-    if (threads_.empty()) start_thread();
   }
   job_queued_.notify_one();
 }
@@ -40,9 +40,19 @@ void MaintenancePool::cancel_job(Job& job) {
   slice_finished_.wait(lock, [&] { return !job.is_running_; });
 }
 
-// Requires the mutex.
-void MaintenancePool::start_thread() {
+// Requires the mutex. After a refusal the present threads do all the work.
+void MaintenancePool::try_add_thread() {
   if (is_stopping_ || threads_.size() == max_thread_count_) return;
+  try {
+    start_thread();
+  } catch (const std::system_error& error) {
+    max_thread_count_ = threads_.size();
+    log_event(LogLevel::kWarning, "thread_not_started", "purpose={:?} error={:?}", "maintenance",
+              error.what());
+  }
+}
+
+void MaintenancePool::start_thread() {
   threads_.emplace_back([this] {
     pthread_setname_np(pthread_self(), "maintenance");
     run_jobs();
@@ -73,7 +83,7 @@ void MaintenancePool::run_jobs() {
     }
 
     lock.lock();
-    if (has_more_work && !queue_.empty() && running_count_ == threads_.size()) start_thread();
+    if (has_more_work && !queue_.empty() && running_count_ == threads_.size()) try_add_thread();
     --running_count_;
     job->is_running_ = false;
     if (job->is_canceled_) {

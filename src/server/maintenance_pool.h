@@ -36,7 +36,8 @@ class MaintenancePool {
     bool is_canceled_ = false;
   };
 
-  explicit MaintenancePool(size_t max_thread_count) : max_thread_count_(max_thread_count) {}
+  // Throws std::system_error if the system refuses the first thread.
+  explicit MaintenancePool(size_t max_thread_count) : max_thread_count_(max_thread_count) { start_thread(); }
   ~MaintenancePool();
   MaintenancePool(const MaintenancePool&) = delete;
   MaintenancePool& operator=(const MaintenancePool&) = delete;
@@ -48,9 +49,10 @@ class MaintenancePool {
 
  private:
   void start_thread();
+  void try_add_thread();
   void run_jobs();
 
-  const size_t max_thread_count_;
+  size_t max_thread_count_;
   std::mutex mutex_;
   std::condition_variable job_queued_;
   std::condition_variable slice_finished_;

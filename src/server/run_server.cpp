@@ -1,10 +1,12 @@
 #include "server/run_server.h"
 
 #include <malloc.h>
+#include <pthread.h>
 
 #include <csignal>
 #include <cstring>
 
+#include "base/descriptor_limit.h"
 #include "base/log.h"
 #include "base/signals.h"
 #include "base/units.h"
@@ -16,7 +18,18 @@ namespace {
 
 constexpr int kExitFailure = 1;
 constexpr int kExitInvalidConfig = 2;
+constexpr size_t kLimitedStackBytes = 2 * kMiB;
 constexpr timespec kSaveInterval{.tv_sec = 1};
+
+// Each further arena of malloc reserves 64 MiB, and by default each thread's stack takes `ulimit -s`.
+void conserve_address_space() {
+  mallopt(M_ARENA_MAX, 1);  // NOLINT(concurrency-mt-unsafe)
+  pthread_attr_t attributes;
+  pthread_attr_init(&attributes);
+  pthread_attr_setstacksize(&attributes, kLimitedStackBytes);
+  pthread_setattr_default_np(&attributes);
+  pthread_attr_destroy(&attributes);
+}
 
 // A startup error is for a terminal, so it is plain text instead of a log line.
 int report_failure(const std::string& error, int exit_code) {
@@ -27,7 +40,7 @@ int report_failure(const std::string& error, int exit_code) {
 Result<std::unique_ptr<Server>> start_server(const Config& config, const std::filesystem::path& config_path) {
   try {
     return Server::start(config, config_path);
-  } catch (const std::runtime_error& error) {
+  } catch (const std::exception& error) {
     // The system refused address space, a thread or a file descriptor.
     return make_error("cannot start the server: {}", error.what());
   }
@@ -38,9 +51,8 @@ Result<std::unique_ptr<Server>> start_server(const Config& config, const std::fi
 int run_server(const std::filesystem::path& config_path) {
   const sigset_t signals = block_signals({SIGHUP, SIGINT, SIGTERM});
   static_cast<void>(std::signal(SIGPIPE, SIG_IGN));
-  // Each further arena of malloc reserves 64 MiB of address space.
-  if (read_memory_limits().address_space_bytes != UINT64_MAX)
-    mallopt(M_ARENA_MAX, 1);  // NOLINT(concurrency-mt-unsafe)
+  raise_descriptor_limit();
+  if (read_memory_limits().address_space_bytes != UINT64_MAX) conserve_address_space();
 
   const Result<Config> config = load_config(config_path);
   if (!config) return report_failure(config.error(), kExitInvalidConfig);

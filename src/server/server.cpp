@@ -86,12 +86,9 @@ Result<std::unique_ptr<Server>> Server::start(const Config& config,
 
 Result<ReloadReport> Server::reload_config(ReloadMode mode, bool is_forced) {
   const std::scoped_lock lock(reload_mutex_);
-  Result<ReloadReport> report =
-      load_config(config_path_)
-          .and_then([](Config config) { return fit_to_memory(std::move(config), read_memory_limits()); })
-          .and_then([&](Config config) {
-            return apply_config(std::make_shared<const Config>(std::move(config)), mode, is_forced);
-          });
+  Result<ReloadReport> report = load_fitted_config().and_then([&](Config config) {
+    return apply_config(std::make_shared<const Config>(std::move(config)), mode, is_forced);
+  });
   if (mode == ReloadMode::kDryRun) return report;
   last_reload_failed_ = !report;
   if (!report) {
@@ -105,6 +102,16 @@ Result<ReloadReport> Server::reload_config(ReloadMode mode, bool is_forced) {
   log_event(LogLevel::kInfo, "config_reloaded", "path={:?} changes={:?}", report->path,
             fmt::format("{}", fmt::join(report->changes, "; ")));
   return report;
+}
+
+Result<Config> Server::load_fitted_config() const {
+  try {
+    return load_config(config_path_).and_then([&](Config config) {
+      return fit_to_memory(std::move(config), read_memory_limits(), control_->get_reserved_pool_bytes());
+    });
+  } catch (const std::bad_alloc&) {
+    return make_error("out of memory while reading {}", config_path_.string());
+  }
 }
 
 Result<ReloadReport> Server::apply_config(const std::shared_ptr<const Config>& next, ReloadMode mode,

@@ -47,6 +47,7 @@ class Server final : public AdminBackend {
  private:
   Server(std::shared_ptr<const Config> config, std::filesystem::path config_path, StateFile state_file,
          std::unique_ptr<ControlLoop> control);
+  Result<Config> load_fitted_config() const;
   Result<ReloadReport> apply_config(const std::shared_ptr<const Config>& next, ReloadMode mode,
                                     bool is_forced);
   // With `must_be_settled`, only if they are the same as in the previous call.

@@ -1,8 +1,11 @@
 #include "server/tenant_set.h"
 
 #include <algorithm>
+#include <boost/asio/post.hpp>
 
+#include "base/mapped_region.h"
 #include "base/units.h"
+#include "config/resource_limits.h"
 
 namespace memtide {
 namespace {
@@ -21,20 +24,21 @@ Result<> check_resizable(const Cache& cache, const TenantConfig& tenant, uint64_
 
 }  // namespace
 
+TenantSet::~TenantSet() {
+  if (stop_thread_) stop_thread_->join();
+}
+
 void TenantSet::start_tenant(const effect::StartTenant& start, CacheCallbacks callbacks) {
   tenants_.emplace(start.tenant, std::make_unique<RunningTenant>(resources_, start, std::move(callbacks)));
 }
 
 void TenantSet::stop_tenant(TenantId tenant, std::function<void()> on_stopped) {
-  pending_stops_.remove_if([](const std::future<void>& stop) {
-    return stop.wait_for(Duration::zero()) == std::future_status::ready;
-  });
   auto stop = [stopping = std::move(tenants_.at(tenant)), on_stopped = std::move(on_stopped)]() mutable {
     stopping.reset();
     on_stopped();
   };
   tenants_.erase(tenant);
-  pending_stops_.push_back(std::async(std::launch::async, std::move(stop)));
+  boost::asio::post(stop_thread_.value(), std::move(stop));
 }
 
 RunningTenant* TenantSet::find_tenant(TenantId tenant) const {
@@ -54,6 +58,24 @@ Result<> TenantSet::check_sizes(const Config& next) const {
     if (running == nullptr) continue;
     if (Result<> resizable = check_resizable(running->get_cache(), tenant, next.node.page_bytes); !resizable)
       return resizable;
+  }
+  return {};
+}
+
+Result<> TenantSet::prepare_change(const Config& next) {
+  const size_t added_count = std::ranges::count_if(
+      next.tenants, [&](const TenantConfig& tenant) { return find_tenant(tenant.name) == nullptr; });
+  try {
+    if (!stop_thread_ && next.tenants.size() - added_count < tenants_.size()) stop_thread_.emplace(1);
+  } catch (const boost::system::system_error& error) {
+    return make_error("cannot start the thread that stops removed tenants (see ulimit -u): {}",
+                      error.code().message());
+  }
+  try {
+    // Removed tenants still hold their address space while the added ones start.
+    if (added_count > 0) const MappedRegion trial((added_count + 1) * kAddressSpaceBytesPerTenant);
+  } catch (const std::system_error& error) {
+    return make_error("no address space to start {} tenants (see ulimit -v): {}", added_count, error.what());
   }
   return {};
 }

@@ -2,11 +2,11 @@
 // tenant in the background, since that may wait for a silent lender. Used on the control thread.
 #pragma once
 
+#include <boost/asio/thread_pool.hpp>
 #include <functional>
-#include <future>
-#include <list>
 #include <map>
 #include <memory>
+#include <optional>
 
 #include "config/config.h"
 #include "server/running_tenant.h"
@@ -17,9 +17,14 @@ namespace memtide {
 class TenantSet {
  public:
   explicit TenantSet(const TenantResources& resources) : resources_(resources) {}
+  // Waits for the tenants that are stopping.
+  ~TenantSet();
+  TenantSet(const TenantSet&) = delete;
+  TenantSet& operator=(const TenantSet&) = delete;
 
   void start_tenant(const effect::StartTenant& start, CacheCallbacks callbacks);
-  // Calls `on_stopped`, on another thread, when nothing uses the tenant's pages any more.
+  // Calls `on_stopped`, on another thread, when nothing uses the tenant's pages any more. Requires
+  // that prepare_change has accepted a configuration without it.
   void stop_tenant(TenantId tenant, std::function<void()> on_stopped);
 
   // Null if the tenant is not running.
@@ -29,6 +34,8 @@ class TenantSet {
 
   // Fails if `next` has a size that a running tenant's index cannot work with.
   Result<> check_sizes(const Config& next) const;
+  // Fails unless the system grants what starting and stopping the tenants of `next` needs.
+  Result<> prepare_change(const Config& next);
   // Takes from each tenant the sockets that it does not have in `next`, and closes its connections to the
   // addresses that it loses.
   void release_sockets(const TenantSockets& next) const;
@@ -38,7 +45,7 @@ class TenantSet {
  private:
   const TenantResources resources_;
   std::map<TenantId, std::unique_ptr<RunningTenant>> tenants_;
-  std::list<std::future<void>> pending_stops_;
+  std::optional<boost::asio::thread_pool> stop_thread_;  // From the first removal on.
 };
 
 }  // namespace memtide

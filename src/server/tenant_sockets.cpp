@@ -59,6 +59,10 @@ Result<TenantSockets> open_tenant_sockets(const Config& config, const TenantSock
   });
 }
 
+int count_descriptors(const TenantSockets& sockets) {
+  return static_cast<int>(list_sockets(sockets).size() + sockets.size());
+}
+
 void divert_replaced_sockets(const TenantSockets& current, const TenantSockets& next) {
   const ListeningSockets next_sockets = list_sockets(next);
   bool has_diverted = false;

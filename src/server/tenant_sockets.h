@@ -20,6 +20,9 @@ using TenantSockets = std::map<std::string, ListeningSockets>;
 Result<TenantSockets> open_tenant_sockets(const Config& config, const TenantSockets& open_sockets,
                                           ReloadMode mode);
 
+// Those of the sockets, and one for each tenant's endpoint.
+int count_descriptors(const TenantSockets& sockets);
+
 // Diverts new connections from each socket of `current` that an overlapping one of `next` replaces, and waits
 // for the handshakes in progress.
 void divert_replaced_sockets(const TenantSockets& current, const TenantSockets& next);

@@ -1,11 +1,10 @@
 #include "cache/codec/dictionary_trainer.h"
 
-#include <absl/container/flat_hash_map.h>
-#include <absl/container/flat_hash_set.h>
 #include <zdict.h>
 
 #include <algorithm>
 #include <bit>
+#include <boost/unordered/unordered_flat_map.hpp>
 #include <queue>
 #include <utility>
 
@@ -40,8 +39,8 @@ struct GramCount {
 };
 
 // By the gram's hash under a random seed, so that no client can make a rare gram collide with a frequent one.
-using GramTable = absl::flat_hash_map<uint64_t, GramCount, absl::Hash<uint64_t>, std::equal_to<>,
-                                      MappedAllocator<std::pair<const uint64_t, GramCount>>>;
+using GramTable = boost::unordered_flat_map<uint64_t, GramCount, boost::hash<uint64_t>, std::equal_to<>,
+                                            MappedAllocator<std::pair<const uint64_t, GramCount>>>;
 
 using Pieces = MappedVector<std::string_view>;
 using ScoredPiece = std::pair<float, std::string_view>;
@@ -136,8 +135,7 @@ class Trainer {
   template <size_t GramBytes>
   Pieces collect_pieces(const GramTable& frequent, size_t max_bytes) const {
     Pieces pieces;
-    absl::flat_hash_set<uint64_t, absl::Hash<uint64_t>, std::equal_to<>, MappedAllocator<uint64_t>>
-        piece_hashes;
+    MappedHashSet piece_hashes;
     for (const std::string_view sample : samples_) {
       if (stop_token_.stop_requested() || piece_hashes.size() >= get_max_entry_count()) break;
       std::string_view run;

@@ -1,9 +1,14 @@
 // An allocator for the large, short-lived tables of a training. malloc would keep their memory resident.
+//
+// A training survives std::bad_alloc, so its containers must be exception-safe. Abseil's hash tables are not:
+// after a failed growth they free their old array with the new size.
 #pragma once
 
 #include <sys/mman.h>
 
+#include <boost/unordered/unordered_flat_set.hpp>
 #include <cstddef>
+#include <cstdint>
 #include <new>
 #include <vector>
 
@@ -28,5 +33,8 @@ struct MappedAllocator {
 
 template <typename T>
 using MappedVector = std::vector<T, MappedAllocator<T>>;
+
+using MappedHashSet =
+    boost::unordered_flat_set<uint64_t, boost::hash<uint64_t>, std::equal_to<>, MappedAllocator<uint64_t>>;
 
 }  // namespace memtide

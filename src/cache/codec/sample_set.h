@@ -1,8 +1,6 @@
 // Copies of values for one training, at most one for each key. Not thread-safe.
 #pragma once
 
-#include <absl/container/flat_hash_set.h>
-
 #include <cstdint>
 #include <span>
 #include <string_view>
@@ -23,11 +21,16 @@ class SampleSet {
   SampleSet(const SampleSet&) = delete;
   SampleSet& operator=(const SampleSet&) = delete;
 
-  // Ignored if the set is full or has a value of this key.
+  // Ignored if the set is full or has a value of this key. The set is also full once it is out of memory.
   void add_sample(uint64_t key_hash, std::string_view value) {
-    if (is_full() || !key_hashes_.insert(key_hash).second) return;
     value = value.substr(0, kMaxSampleBytes);
-    samples_.emplace_back(bytes_.data() + bytes_.size(), value.size());
+    try {
+      if (is_full() || !key_hashes_.insert(key_hash).second) return;
+      samples_.emplace_back(bytes_.data() + bytes_.size(), value.size());
+    } catch (const std::bad_alloc&) {
+      max_bytes_ = 0;
+      return;
+    }
     bytes_.insert(bytes_.end(), value.begin(), value.end());
   }
 
@@ -35,10 +38,10 @@ class SampleSet {
   std::span<const std::string_view> get_samples() const { return samples_; }
 
  private:
-  const size_t max_bytes_;
+  size_t max_bytes_;
   MappedVector<char> bytes_;  // Never reallocated.
   MappedVector<std::string_view> samples_;
-  absl::flat_hash_set<uint64_t, absl::Hash<uint64_t>, std::equal_to<>, MappedAllocator<uint64_t>> key_hashes_;
+  MappedHashSet key_hashes_;
 };
 
 }  // namespace memtide

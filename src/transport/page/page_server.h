@@ -14,7 +14,6 @@ namespace memtide {
 
 class PageServer {
  public:
-  // Up to `read_thread_count` threads are started as connections arrive.
   PageServer(PageFence& fence, uint32_t read_thread_count, EventLoop& transfer_loop);
   ~PageServer();
   PageServer(const PageServer&) = delete;

@@ -8,6 +8,7 @@
 #include <unordered_map>
 
 #include "base/address.h"
+#include "base/log.h"
 #include "base/random.h"
 
 namespace memtide {
@@ -36,11 +37,9 @@ class AddressResolver::HostCache : public std::enable_shared_from_this<HostCache
     if (Clock::now() >= entry.refresh_time) {
       entry.refresh_time = TimePoint::max();
       queue_.push_back(host);
-      if (thread_count_ < kMaxLookupThreads) {
-        std::thread([cache = shared_from_this()] { cache->look_up_queued_hosts(); }).detach();
-        ++thread_count_;
-      }
     }
+    if (thread_count_ < std::min(queue_.size() + busy_thread_count_, kMaxLookupThreads))
+      start_lookup_thread();
     return entry.answer;
   }
 
@@ -58,14 +57,27 @@ class AddressResolver::HostCache : public std::enable_shared_from_this<HostCache
     TimePoint refresh_time;  // The maximum during a lookup.
   };
 
+  // Requires the mutex. If the system refuses a thread, the next use of any name tries again.
+  void start_lookup_thread() {
+    try {
+      std::thread([cache = shared_from_this()] { cache->look_up_queued_hosts(); }).detach();
+      ++thread_count_;
+    } catch (const std::system_error& error) {
+      log_event(LogLevel::kWarning, "thread_not_started", "purpose={:?} error={:?}", "name lookup",
+                error.what());
+    }
+  }
+
   void look_up_queued_hosts() {
     std::unique_lock lock(mutex_);
     while (!queue_.empty()) {
       const std::string host = std::move(queue_.front());
       queue_.pop_front();
+      ++busy_thread_count_;
       lock.unlock();
       Result<Addresses> answer = look_up_host_(host, protocol_);
       lock.lock();
+      --busy_thread_count_;
       Entry& entry = entries_[host];
       entry.refresh_time = Clock::now() + (answer ? kRefreshInterval : kRetryInterval);
       const bool has_addresses = entry.answer && *entry.answer;
@@ -82,6 +94,7 @@ class AddressResolver::HostCache : public std::enable_shared_from_this<HostCache
   std::unordered_map<std::string, Entry> entries_;
   std::deque<std::string> queue_;
   size_t thread_count_ = 0;
+  size_t busy_thread_count_ = 0;  // Those that have taken a host from queue_.
 };
 
 AddressResolver::AddressResolver(const asio::ip::udp& protocol, HostLookup look_up_host)

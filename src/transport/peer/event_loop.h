@@ -1,10 +1,10 @@
-// An io_context with a thread of its own, both created on first use: a server that neither lends nor
-// borrows pays for neither. Thread-safe.
+// An io_context with a thread of its own. The constructor acquires the thread and the descriptors, so a limit
+// on either cannot fail a later use. Thread-safe.
 #pragma once
 
 #include <boost/asio/executor_work_guard.hpp>
 #include <boost/asio/io_context.hpp>
-#include <mutex>
+#include <boost/asio/steady_timer.hpp>
 #include <string>
 #include <thread>
 
@@ -17,31 +17,27 @@ class EventLoop {
   // A background loop yields its CPU between handlers: see CpuYielder.
   enum class Priority : uint8_t { kNormal, kBackground };
 
-  // `thread_name` has at most 15 characters.
-  explicit EventLoop(std::string thread_name, Priority priority = Priority::kNormal)
-      : thread_name_(std::move(thread_name)), priority_(priority) {}
+  // `thread_name` has at most 15 characters. Throws if the system refuses a thread or a descriptor.
+  explicit EventLoop(const std::string& thread_name, Priority priority = Priority::kNormal) {
+    const boost::asio::steady_timer timer(context_);  // The first timer or socket opens the descriptors.
+    thread_ = std::thread([this, thread_name, priority] {
+      pthread_setname_np(pthread_self(), thread_name.c_str());
+      const auto work_guard = boost::asio::make_work_guard(context_);
+      if (priority == Priority::kBackground) {
+        run_with_yields();
+      } else {
+        context_.run();
+      }
+    });
+  }
   ~EventLoop() { stop(); }
   EventLoop(const EventLoop&) = delete;
   EventLoop& operator=(const EventLoop&) = delete;
 
-  boost::asio::io_context& get_context() {
-    std::call_once(start_flag_, [this] {
-      thread_ = std::thread([this] {
-        pthread_setname_np(pthread_self(), thread_name_.c_str());
-        const auto work_guard = boost::asio::make_work_guard(context_);
-        if (priority_ == Priority::kBackground) {
-          run_with_yields();
-        } else {
-          context_.run();
-        }
-      });
-    });
-    return context_;
-  }
+  boost::asio::io_context& get_context() { return context_; }
 
   // Joins the thread. Pending and later handlers never run.
   void stop() {
-    std::call_once(start_flag_, [] {});
     context_.stop();
     if (thread_.joinable()) thread_.join();
   }
@@ -54,10 +50,7 @@ class EventLoop {
     }
   }
 
-  const std::string thread_name_;
-  const Priority priority_;
-  boost::asio::io_context context_{1};  // Opens its descriptors with the first socket or timer.
-  std::once_flag start_flag_;
+  boost::asio::io_context context_{1};
   std::thread thread_;
 };
 
