@@ -215,7 +215,9 @@ TEST_F(LeaseTest, NoticeLetsTheBorrowerReplaceItsPagesFirst) {
   EXPECT_EQ(policies[0]->get_market().get_tenants().at(0).incoming_pages, 12);
   borrow_pages(1, 2, 5);
   EXPECT_EQ(get_status(0).lent_pages, 15);
-  run_for(1100ms);
+  run_for(1700ms);
+  EXPECT_EQ(get_status(0).lent_pages, 15);
+  run_for(300ms);
   EXPECT_EQ(get_status(0).lent_pages, 8);
   EXPECT_EQ(get_cache(1).get_dropped_page_count(), 0);
 }
@@ -234,10 +236,34 @@ TEST_F(LeaseTest, DrainRefusesRequestsAndReportsProgress) {
   borrow_pages(2, 0, 5);
   EXPECT_EQ(policies[2]->outcomes.at(0).granted_pages, 0);
   EXPECT_EQ(get_status(0).supply.lendable_pages, 0);
-  run_for(6s);
+  run_for(58s);
+  EXPECT_EQ(get_status(0).lent_pages, 20);
+  run_for(1s);
   EXPECT_EQ(get_status(0).drain_initial_pages, 20);
+  EXPECT_EQ(get_status(1).counters.unreplaced_pages, 20);
   EXPECT_EQ(get_status(0).lent_pages, 0);
   EXPECT_EQ(get_cache(1).get_dropped_page_count(), 0);
+}
+
+TEST_F(LeaseTest, DrainWaitsForAReplacementThatComesLateInItsNotice) {
+  borrow_pages(1, 0, 20);
+  run_step(0, [](Tracker& tracker, TimePoint now) { tracker.start_drain(60s, now); });
+  run_for(55s);
+  ASSERT_EQ(get_cache(1).get_remote_page_count(), 20);
+  borrow_pages(1, 2, 20);
+  EXPECT_EQ(get_status(0).lent_pages, 0);
+  EXPECT_EQ(get_status(1).counters.unreplaced_pages, 0);
+}
+
+TEST_F(LeaseTest, TenantAtMaxRemoteReplacesPagesUnderNoticeAndNoMore) {
+  reload_server(1, [](auto& settings) { settings.tenants[0].max_remote_pages = 20; });
+  borrow_pages(1, 0, 20);
+  recall_pages(1, 15, 60s);
+  run_for(10ms);
+  EXPECT_EQ(borrow_pages(1, 2, 30), 15);
+  EXPECT_EQ(get_status(0).lent_pages, 5);
+  EXPECT_EQ(get_cache(1).get_remote_page_count(), 20);
+  EXPECT_EQ(borrow_pages(1, 2, 1), 0);
 }
 
 TEST_F(LeaseTest, OperatorRecallTakesBackAllPages) {

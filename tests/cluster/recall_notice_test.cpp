@@ -54,5 +54,13 @@ TEST_F(RecallNoticeTest, DrainEndsOnTimeDespiteProgress) {
   EXPECT_EQ(get_status(0).lent_pages, 0);
 }
 
+TEST_F(RecallNoticeTest, DrainEndsOnTimeIfThePagesAreAlreadyUnderNotice) {
+  recall_pages(1, 20, 400ms);
+  run_for(300ms);
+  run_step(0, [](Tracker& tracker, TimePoint now) { tracker.start_drain(500ms, now); });
+  run_for(501ms);
+  EXPECT_EQ(get_status(0).lent_pages, 0);
+}
+
 }  // namespace
 }  // namespace memtide

@@ -34,11 +34,13 @@ TEST_F(ReloadTest, RaisedFloorRecallsBeforeItIsPublished) {
   transfer_pages(20);
   run_for(10ms);
   reload_server(0, [](auto& settings) { settings.tenants[0].floor_pages = 35; });
-  EXPECT_EQ(get_cache(0).get_local_page_count(), 20);
+  run_for(3s);
+  EXPECT_EQ(get_cache(0).get_local_page_count(), 10);
   EXPECT_EQ(get_status(0).tenants[0].settings.floor_pages, kFloorPages);
   EXPECT_TRUE(get_status(0).is_reloading);
-  run_for(10ms);
+  run_for(2010ms);
   EXPECT_EQ(get_cache(0).get_local_page_count(), 35);
+  EXPECT_EQ(get_cache(1).get_dropped_page_count(), 0);
   expect_exact_ownership();
 }
 
@@ -53,7 +55,7 @@ TEST_F(ReloadTest, FloorRaisedDuringATransferKeepsItsPages) {
 TEST_F(ReloadTest, ShrunkPoolRecallsLentPagesAndRegrows) {
   borrow_pages(1, 0, 30);
   reload_server(0, [](auto& settings) { settings.tenants[0].size_pages = 15; });
-  run_for(10ms);
+  run_for(5s);
   EXPECT_EQ(get_status(0).total_pages, 55);
   EXPECT_EQ(get_cache(1).get_remote_page_count(), 5);
   reload_server(0, [](auto& settings) { settings.tenants[0].size_pages = 100; });
@@ -77,6 +79,8 @@ TEST_F(ReloadTest, LocalModeEndsLeasesAndOffRestoresSizes) {
   borrow_pages(0, 1, 10);
   reload_server(0, [](auto& settings) { settings.mode = TradingMode::kLocal; });
   EXPECT_EQ(borrow_pages(0, 1, 5), 0);
+  run_for(5010ms);
+  EXPECT_EQ(get_cache(1).get_dropped_page_count(), 0);
   EXPECT_EQ(get_status(0).lent_pages + get_status(1).lent_pages, 0);
   EXPECT_EQ(transfer_pages(5), 5);
   run_for(10ms);
@@ -90,8 +94,28 @@ TEST_F(ReloadTest, MaxRemoteLimitsRequestsAndHeldPages) {
   reload_server(1, [](auto& settings) { settings.tenants[0].max_remote_pages = 12; });
   EXPECT_EQ(borrow_pages(1, 0, 20), 12);
   reload_server(1, [](auto& settings) { settings.tenants[0].max_remote_pages = 3; });
-  run_for(10ms);
+  run_for(4900ms);
+  EXPECT_EQ(policies[1]->get_market().get_tenants().at(0).noticed_pages, 9);
+  run_for(110ms);
   EXPECT_EQ(get_status(0).lent_pages, 3);
+}
+
+TEST_F(ReloadTest, RevertedReloadCancelsItsNotices) {
+  borrow_pages(1, 0, 10);
+  borrow_pages(0, 1, 10);
+  transfer_pages(20);
+  run_for(10ms);
+  reload_server(0, [](auto& settings) {
+    settings.tenants[0].floor_pages = kSizePages;
+    settings.tenants[0].max_remote_pages = 0;
+  });
+  run_for(1s);
+  reload_server(0, [](auto& settings) { settings = make_server_options().settings; });
+  run_for(10s);
+  EXPECT_EQ(get_cache(0).get_remote_page_count(), 10);
+  EXPECT_EQ(get_cache(1).get_remote_page_count(), 10);
+  EXPECT_EQ(get_cache(0, kSecond).get_local_page_count(), kSizePages + 20);
+  expect_exact_ownership();
 }
 
 TEST_F(ReloadTest, InvalidSettingsAreRejectedWithoutEffect) {

@@ -32,13 +32,15 @@ class SlowLenderTest : public ScriptedFleetTest {
   }
 };
 
-TEST_F(SlowLenderTest, SmallLeaseIsVacatedWithoutAReplacementAndTheLenderIsAvoidedForAWhile) {
+TEST_F(SlowLenderTest, SmallLeaseStaysUntilItIsReplacedAndTheLenderIsAvoidedForAWhile) {
   borrow_pages(1, 0, 5);
   ASSERT_TRUE(has_offer(1, 0));
   report_event(1, 0, LenderEvent::kSlow);
   EXPECT_EQ(count_noticed_pages(1), 5);
   run_for(6s);
-  EXPECT_EQ(get_cache(1).get_remote_page_count(), 0);
+  EXPECT_EQ(get_status(0).lent_pages, 5);
+  borrow_pages(1, 3, 5);
+  EXPECT_EQ(get_status(0).lent_pages, 0);
   EXPECT_EQ(get_status(1).counters.lost_pages, 0);
   EXPECT_FALSE(has_offer(1, 0));
   EXPECT_EQ(borrow_pages(1, 0, 8), 0);
@@ -72,8 +74,7 @@ TEST_F(SlowLenderTest, LargeLeaseStaysIfNoOtherServerHasIdlePages) {
 TEST_F(SlowLenderTest, BorrowerDoesNotAvoidAllOfItsLenders) {
   for (const size_t lender : {0, 2, 3}) borrow_pages(1, lender, 8);
   for (const size_t lender : {0, 2, 3}) report_event(1, lender, LenderEvent::kSlow);
-  run_for(10s);
-  EXPECT_EQ(get_cache(1).get_remote_page_count(), 16);
+  EXPECT_EQ(count_noticed_pages(1), 8);
 }
 
 TEST_F(SlowLenderTest, LenderSuspendsLendingAfterReportsFromTwoBorrowers) {

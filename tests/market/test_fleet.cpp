@@ -37,15 +37,22 @@ KeySource make_scan_keys() {
   return [key = get_first_key(3, 0)]() mutable { return key++; };
 }
 
-TestTenant::TestTenant(size_t server_index, Duration idle_age)
+TestTenant::TestTenant(size_t server_index, Duration idle_age, bool is_full)
     : server_index_(server_index), idle_age_(idle_age) {
-  for (uint64_t key = 0; key < (kTestTenantPages - kOverheadPages) * kItemsPerPage; ++key) request_key(key);
+  for (uint64_t key = 0; is_full && key < (kTestTenantPages - kOverheadPages) * kItemsPerPage; ++key)
+    request_key(key);
   reset_statistics();
 }
 
 void TestTenant::set_traffic(uint32_t gets_per_second, KeySource keys) {
   gets_per_second_ = gets_per_second;
   keys_ = std::move(keys);
+}
+
+void TestTenant::start_writes(uint32_t page_count, Duration duration) {
+  max_write_count_ = write_count_ + (page_count * kItemsPerPage);
+  due_write_count_ = static_cast<double>(write_count_);
+  writes_per_second_ = static_cast<double>(page_count * kItemsPerPage) / to_seconds(duration);
 }
 
 TenantReport TestTenant::serve_requests(const sim::ModelCache& pages, Duration duration, TimePoint now) {
@@ -57,6 +64,12 @@ TenantReport TestTenant::serve_requests(const sim::ModelCache& pages, Duration d
     request_key(keys_());
     evict_items(max_item_count);
   }
+  due_write_count_ += writes_per_second_ * to_seconds(duration);
+  while (write_count_ < std::min(max_write_count_, static_cast<uint64_t>(due_write_count_))) {
+    store_key(get_first_key(4, 0) + write_count_++);
+    evict_items(max_item_count);
+  }
+  dropped_page_count_ = pages.get_dropped_page_count();
   const auto free_pages = static_cast<uint32_t>((max_item_count - items_.size()) / kItemsPerPage);
   usage_.free_remote_pages = std::min(free_pages, usage_.remote_pages);
   usage_.free_local_pages = free_pages - usage_.free_remote_pages;
@@ -76,22 +89,28 @@ double TestTenant::get_evicted_share() const {
   return get_increase(Counter::kEvictedBytes) / get_increase(Counter::kStoredBytes);
 }
 
+void TestTenant::record_event(uint64_t key, KeyEvent::Kind kind) {
+  const KeyEvent event{hash_integer(key, server_index_), kind == KeyEvent::Kind::kMiss ? 0 : kItemBytes, 0,
+                       kind};
+  if (estimator_.is_sampled(event.hash)) estimator_.record_events({&event, 1}, 1);
+}
+
+void TestTenant::store_key(uint64_t key) {
+  positions_[key] = items_.insert(items_.begin(), key);
+  add_count(Counter::kStoredBytes, kItemBytes);
+  record_event(key, KeyEvent::Kind::kStore);
+}
+
 void TestTenant::request_key(uint64_t key) {
-  const auto record_event = [&](KeyEvent::Kind kind, uint32_t item_bytes) {
-    const KeyEvent event{hash_integer(key, server_index_), item_bytes, 0, kind};
-    if (estimator_.is_sampled(event.hash)) estimator_.record_events({&event, 1}, 1);
-  };
   if (const auto found = positions_.find(key); found != positions_.end()) {
     items_.splice(items_.begin(), items_, found->second);
     add_count(Counter::kGetHits, 1);
-    record_event(KeyEvent::Kind::kHit, kItemBytes);
+    record_event(key, KeyEvent::Kind::kHit);
     return;
   }
-  positions_[key] = items_.insert(items_.begin(), key);
   add_count(Counter::kGetMisses, 1);
-  add_count(Counter::kStoredBytes, kItemBytes);
-  record_event(KeyEvent::Kind::kMiss, 0);
-  record_event(KeyEvent::Kind::kStore, kItemBytes);
+  record_event(key, KeyEvent::Kind::kMiss);
+  store_key(key);
 }
 
 void TestTenant::evict_items(size_t max_item_count) {
@@ -110,7 +129,13 @@ TestTenant& TestFleet::add_tenant(size_t server_index, double weight, uint32_t m
   servers_.resize(server_index + 1, {mode_, {sim::get_server_address(0)}});
   servers_[server_index].tenants.push_back({std::to_string(tenants_.size()), kTestTenantPages,
                                             kTestFloorPages, max_remote_pages, weight, idle_age_});
-  return *tenants_.emplace_back(std::make_unique<TestTenant>(server_index, idle_age_));
+  return *tenants_.emplace_back(std::make_unique<TestTenant>(server_index, idle_age_, true));
+}
+
+TestTenant& TestFleet::add_empty_tenant(size_t server_index) {
+  add_tenant(server_index);
+  tenants_.back() = std::make_unique<TestTenant>(server_index, idle_age_, false);
+  return *tenants_.back();
 }
 
 TestTenant& TestFleet::add_donor(size_t server_index) {
@@ -139,18 +164,32 @@ void TestFleet::run_for(Duration duration) {
 }
 
 void TestFleet::reserve_pages(const TestTenant& tenant, uint32_t page_count) {
-  const auto index =
-      std::ranges::find(tenants_, &tenant, &std::unique_ptr<TestTenant>::get) - tenants_.begin();
   fleet_.get_process(tenant.get_server_index())->run_step([&](Tracker& tracker, TimePoint now) {
-    EXPECT_TRUE(tracker.reserve_pages(std::to_string(index), page_count, std::chrono::hours(1), now));
+    EXPECT_TRUE(tracker.reserve_pages(get_name(tenant), page_count, std::chrono::hours(1), now));
   });
+}
+
+void TestFleet::reload_tenant(const TestTenant& tenant, const std::function<void(TenantSettings&)>& change) {
+  TrackerSettings& settings = servers_[tenant.get_server_index()];
+  change(*std::ranges::find(settings.tenants, get_name(tenant), &TenantSettings::name));
+  if (tenant.get_server_index() < fleet_.get_server_count())
+    fleet_.reload_server(tenant.get_server_index(), settings);
+}
+
+StatusSnapshot TestFleet::get_status(size_t server_index) const {
+  const sim::ServerProcess& process = *fleet_.get_process(server_index);
+  return process.get_tracker().get_status(process.get_local_time());
+}
+
+std::string TestFleet::get_name(const TestTenant& tenant) const {
+  return std::to_string(std::ranges::find(tenants_, &tenant, &std::unique_ptr<TestTenant>::get) -
+                        tenants_.begin());
 }
 
 uint64_t TestFleet::count_moved_pages() {
   uint64_t page_count = 0;
   for (size_t server = 0; server < servers_.size(); ++server) {
-    const sim::ServerProcess& process = *fleet_.get_process(server);
-    const TrackerCounters counters = process.get_tracker().get_status(process.get_local_time()).counters;
+    const TrackerCounters counters = get_status(server).counters;
     page_count += counters.transferred_pages + counters.granted_pages;
   }
   return page_count;

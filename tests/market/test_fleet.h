@@ -1,5 +1,5 @@
 // A small simulated fleet of the production tracker, policy and estimator, whose tenants are LRU caches that
-// serve real key sequences. Each tenant starts full of items that are never read.
+// serve real key sequences. By default a tenant starts full of items that are never read.
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
@@ -28,9 +28,11 @@ KeySource make_scan_keys();
 
 class TestTenant {
  public:
-  TestTenant(size_t server_index, Duration idle_age);
+  TestTenant(size_t server_index, Duration idle_age, bool is_full);
 
   void set_traffic(uint32_t gets_per_second, KeySource keys);
+  // Stores `page_count` pages of new keys, which no miss precedes, within `duration`.
+  void start_writes(uint32_t page_count, Duration duration);
   // Serves the gets of `duration` with the pages of `pages`, and reports.
   TenantReport serve_requests(const sim::ModelCache& pages, Duration duration, TimePoint now);
   // Starts a new period for get_miss_ratio and get_evicted_share.
@@ -40,6 +42,10 @@ class TestTenant {
   uint32_t get_local_pages() const { return usage_.local_pages; }
   uint32_t get_remote_pages() const { return usage_.remote_pages; }
   uint32_t get_pages() const { return usage_.local_pages + usage_.remote_pages; }
+  // In pages, since reset_statistics.
+  double get_evicted_pages() const { return get_increase(Counter::kEvictedBytes) / kMiB; }
+  // Fenced by a lender, or lost with it.
+  uint64_t get_dropped_page_count() const { return dropped_page_count_; }
   double get_miss_ratio() const;
   double get_evicted_share() const;
 
@@ -50,6 +56,8 @@ class TestTenant {
   double get_increase(Counter counter) const {
     return static_cast<double>(counters_[counter] - baseline_[counter]);
   }
+  void record_event(uint64_t key, KeyEvent::Kind kind);
+  void store_key(uint64_t key);
   void request_key(uint64_t key);
   void evict_items(size_t max_item_count);
 
@@ -60,6 +68,11 @@ class TestTenant {
   absl::flat_hash_map<uint64_t, std::list<uint64_t>::iterator> positions_;
   uint32_t gets_per_second_ = 0;
   KeySource keys_;
+  double writes_per_second_ = 0;
+  double due_write_count_ = 0;
+  uint64_t write_count_ = 0;
+  uint64_t max_write_count_ = 0;
+  uint64_t dropped_page_count_ = 0;
   CacheCounters counters_;
   CacheCounters baseline_;
   CacheUsage usage_;
@@ -71,15 +84,23 @@ class TestFleet {
 
   // Tenants are added in the order of their servers, and before the first run_for.
   TestTenant& add_tenant(size_t server_index, double weight = 1, uint32_t max_remote_pages = kUnlimitedPages);
+  TestTenant& add_empty_tenant(size_t server_index);
   // Adds a tenant that reads a quarter of its size.
   TestTenant& add_donor(size_t server_index);
   void run_for(Duration duration);
   void reserve_pages(const TestTenant& tenant, uint32_t page_count);
+  void reload_tenant(const TestTenant& tenant, const std::function<void(TenantSettings&)>& change);
+  void run_step(size_t server_index, sim::ServerProcess::Step step) {
+    fleet_.get_process(server_index)->run_step(std::move(step));
+  }
+  StatusSnapshot get_status(size_t server_index) const;
   void crash_server(size_t server_index) { fleet_.crash_server(server_index); }
   // Local transfers and grants in the whole fleet.
   uint64_t count_moved_pages();
 
  private:
+  std::string get_name(const TestTenant& tenant) const;
+
   TradingMode mode_;
   Duration idle_age_;
   sim::Fleet fleet_;

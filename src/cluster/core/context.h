@@ -40,6 +40,8 @@ struct TrackerContext {
   size_t draw_index(size_t bound) { return random() % bound; }
   // Uniform within a tenth of `interval`.
   Duration add_jitter(Duration interval);
+  // How long the holder of a page that a reload needs has to find another. It outlasts a tolerated outage.
+  Duration get_reload_notice() const { return lease_term; }
 
   NodeIdentity node;
   Duration lease_term;

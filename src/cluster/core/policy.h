@@ -25,13 +25,15 @@ inline constexpr Duration kMaxPreemptionNotice = std::chrono::seconds(1);
 // A local tenant.
 struct TenantState {
   TenantId id = kNoTenant;
-  TenantSettings settings;       // `floor_pages` is at least kMinTenantPages.
-  uint32_t local_pages = 0;      // Without those that it is vacating.
-  uint32_t incoming_pages = 0;   // Local pages on their way from a transfer or a recall with notice.
-  uint32_t remote_pages = 0;     // Without those that it is vacating or that are under notice.
-  uint32_t noticed_pages = 0;    // Remote pages under notice.
-  uint32_t requested_pages = 0;  // In requests that have no outcome yet.
-  uint32_t reserved_pages = 0;   // The operator's reservation, local and remote together; 0 if none.
+  TenantSettings settings;           // `floor_pages` is at least kMinTenantPages.
+  uint32_t local_pages = 0;          // Without those that it is vacating or that are under notice.
+  uint32_t incoming_pages = 0;       // Local pages on their way from a transfer or a recall with notice.
+  uint32_t remote_pages = 0;         // Without those that it is vacating or that are under notice.
+  uint32_t noticed_pages = 0;        // Remote and local pages under notice.
+  uint32_t noticed_local_pages = 0;  // Included in `noticed_pages`.
+  uint32_t leaving_pages = 0;        // Those of `noticed_pages` whose lender is only slow or unreachable.
+  uint32_t requested_pages = 0;      // In requests that have no outcome yet.
+  uint32_t reserved_pages = 0;       // The operator's reservation, local and remote together; 0 if none.
 };
 
 // Identifies the pages that one remote tenant leases at this server.
@@ -55,9 +57,9 @@ struct BorrowedLease {
   TenantId tenant = kNoTenant;
   Incarnation lender = 0;
   uint32_t page_count = 0;  // Without those that it is vacating or that are under notice.
-  // The lender recalls these. The mechanism vacates one for each page that the tenant gains elsewhere, and
-  // the rest when half of the notice has passed, or gradually after 2 s with no gain. The pages at a slow or
-  // unreachable lender count as noticed too.
+  // The lender recalls these. The mechanism vacates one for each page that another lender grants, and the
+  // rest just in time for the end of the notice. The pages at a slow or unreachable lender count as noticed
+  // too, and have no deadline.
   uint32_t noticed_pages = 0;
   TimePoint last_grant_time;
   Supply lender_supply;  // From the latest renewal.
@@ -130,6 +132,11 @@ class Market : public MarketView {
  public:
   virtual uint32_t transfer_pages(TenantId donor, TenantId receiver, uint32_t page_count,
                                   const TradeReason& reason) = 0;
+  // Like transfer_pages, but `donor` has `notice` to find other pages before it vacates these.
+  virtual uint32_t transfer_pages_with_notice(TenantId donor, TenantId receiver, uint32_t page_count,
+                                              Duration notice, const TradeReason& reason) = 0;
+  // Vacates local pages of `donor` that are under notice now.
+  virtual uint32_t release_noticed_pages(TenantId donor, uint32_t page_count) = 0;
   // `lender` is any live member. A tenant has at most one open request at each lender.
   virtual uint32_t request_pages(TenantId tenant, Incarnation lender, uint32_t page_count, std::string bid,
                                  const TradeReason& reason) = 0;
@@ -154,6 +161,8 @@ class MarketPolicy {
   virtual TimePoint plan_trades(Market& market) = 0;
   // Called only while can_lend() is true.
   virtual RequestAnswer answer_request(const PageRequest& request, const MarketView& view) = 0;
+  // The holders of up to `page_count` idle pages of this server, which a reload takes before any others.
+  virtual RequestAnswer find_idle_pages(uint32_t page_count, const MarketView& view) = 0;
 
   // The bid for the tenant's pages at `lender`. Called for each heartbeat.
   virtual std::string get_bid(TenantId tenant, Incarnation lender, const MarketView& view) = 0;

@@ -35,7 +35,8 @@ struct TrackerCounters {
   uint64_t expired_pages = 0;   // Reclaimed by this lender after a lease term.
   uint64_t borrowed_pages = 0;
   uint64_t returned_pages = 0;
-  uint64_t lost_pages = 0;  // Dropped by this borrower after a recall or a lease term.
+  uint64_t lost_pages = 0;        // Dropped by this borrower after a recall or a lease term.
+  uint64_t unreplaced_pages = 0;  // Vacated by this borrower without a replacement, as a notice ended.
   uint64_t requests_sent = 0;
   uint64_t requests_received = 0;
   uint64_t requests_refused = 0;  // Received, and answered with no page.

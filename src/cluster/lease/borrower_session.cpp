@@ -151,7 +151,7 @@ void BorrowerSession::apply_notice(const wire::Notice& notice) {
   if (holding == holdings_.end()) {
     return;
   }
-  holding->second.apply_notice(notice, context_.now);
+  holding->second.apply_notice(notice, context_.node.page_bytes, context_.now);
   context_.is_plan_due = true;
 }
 
@@ -271,14 +271,8 @@ void BorrowerSession::set_reachable(bool is_reachable) {
   update_holdings();
 }
 
-void BorrowerSession::leave_slow_lender(bool is_all_due) {
+void BorrowerSession::leave_slow_lender() {
   penalty_end_time_ = context_.now + kSlowLenderPenalty;
-  for (auto& [tenant, holding] : holdings_) {
-    if (holding.get_due_page_count() == 0) {
-      holding.restart_replacement_timeout(context_.now);
-    }
-    holding.is_all_due |= is_all_due;
-  }
   update_holdings();
 }
 
@@ -290,7 +284,6 @@ void BorrowerSession::report_slow_lender() {
 void BorrowerSession::update_holdings() {
   for (auto& [tenant, holding] : holdings_) {
     holding.is_leaving = is_leaving();
-    holding.is_all_due &= is_leaving();
     holding.replaced_pages = is_reachable() ? 0 : holding.replaced_pages;
   }
   context_.is_plan_due = true;
@@ -308,13 +301,24 @@ void BorrowerSession::enforce_deadlines() {
     }
   }
   for (auto& [tenant, holding] : holdings_) {
-    release_pages(tenant, holding.expire_notice_steps(context_.now), {.text = "recalled with notice"});
-    if (const uint32_t page_count = holding.expire_replacement_timeout(context_.now); page_count > 0) {
-      release_optional_pages(
-          tenant, page_count,
-          {.text = holding.is_all_due ? "slow lender" : "recalled with notice, and no replacement found"});
-    }
+    context_.counters.unreplaced_pages += release_pages(tenant, holding.expire_notice_steps(context_.now),
+                                                        {.text = "notice ended, and no replacement found"});
   }
+}
+
+uint32_t BorrowerSession::limit_pages(TenantId tenant, uint32_t excess_pages, TimePoint release_time) {
+  const auto entry = holdings_.find(tenant);
+  if (entry == holdings_.end()) {
+    return 0;
+  }
+  Holding& holding = entry->second;
+  const uint32_t retained_pages = holding.get_retained_page_count();
+  excess_pages = std::min(excess_pages, retained_pages);
+  holding.limit_step = excess_pages == 0
+                           ? Holding::NoticeStep{}
+                           : Holding::NoticeStep{retained_pages - excess_pages,
+                                                 std::min(release_time, holding.limit_step.release_time)};
+  return excess_pages;
 }
 
 uint32_t BorrowerSession::replace_noticed_pages(TenantId tenant, uint32_t page_count) {
@@ -323,7 +327,6 @@ uint32_t BorrowerSession::replace_noticed_pages(TenantId tenant, uint32_t page_c
     return 0;
   }
   Holding& holding = entry->second;
-  holding.restart_replacement_timeout(context_.now);
   return release_optional_pages(
       tenant, std::min(page_count, holding.get_noticed_page_count()),
       {.text = is_leaving() ? "slow lender, and replaced" : "recalled with notice, and replaced"});

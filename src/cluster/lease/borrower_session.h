@@ -46,14 +46,17 @@ class BorrowerSession {
   uint32_t release_optional_pages(TenantId tenant, uint32_t page_count, const TradeReason& reason);
   // Vacates up to `page_count` of the pages under notice, since the tenant has gained others.
   uint32_t replace_noticed_pages(TenantId tenant, uint32_t page_count);
+  // Puts up to `excess_pages` under notice until `release_time`, in place of the previous call's. Returns the
+  // count.
+  uint32_t limit_pages(TenantId tenant, uint32_t excess_pages, TimePoint release_time);
   void on_pages_released(TenantId tenant, std::span<const LeasedPage> pages);
   // Drops and returns all pages of `tenant`, and discards its request.
   void remove_tenant(TenantId tenant);
   // While the lender is unreachable, all pages count as noticed, and the session expires if that outlasts a
   // lease.
   void set_reachable(bool is_reachable);
-  // All pages count as noticed for kSlowLenderPenalty. With `is_all_due`, they need no replacement.
-  void leave_slow_lender(bool is_all_due);
+  // All pages count as noticed for kSlowLenderPenalty. They are vacated only as they are replaced.
+  void leave_slow_lender();
   // Tells the lender that it is slow.
   void report_slow_lender();
   // Enforces request timeouts and notices.

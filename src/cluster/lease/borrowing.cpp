@@ -5,8 +5,6 @@ namespace {
 
 // If more than one lender in this many is slow, this server or the network is the likelier cause.
 constexpr size_t kLendersPerSlowLender = 4;
-// A tenant gives up at most one page in this many, without a replacement, to leave a slow lender.
-constexpr uint32_t kPagesPerDispensablePage = 8;
 // Spans a few of the transport's reports.
 constexpr Duration kCongestionPenalty = std::chrono::seconds(2);
 
@@ -20,7 +18,7 @@ bool has_other_idle_pages(Incarnation lender, std::span<const Offer> offers) {
 Borrowing::Borrowing(TrackerContext& context, const LocalPool& pool, BorrowerCallbacks callbacks)
     : context_(context), pool_(pool), callbacks_(std::move(callbacks)) {
   callbacks_.get_page_allowance = [this](TenantId tenant) {
-    return subtract_saturating(get_page_limit(tenant), count_pages(tenant).held);
+    return subtract_saturating(get_page_limit(tenant), count_pages(tenant).limited);
   };
   callbacks_.report_gain = [this](TenantId tenant, uint32_t page_count) {
     replace_noticed_pages(tenant, page_count);
@@ -58,7 +56,7 @@ void Borrowing::on_pages_released(TenantId tenant, Incarnation lender, std::span
 void Borrowing::set_lender_reachable(Incarnation lender, bool is_reachable) {
   if (const auto entry = sessions_.find(lender); entry != sessions_.end()) {
     entry->second.set_reachable(is_reachable);
-    release_excess_pages();  // Replaced pages count again, and a reload may have lowered the limit meanwhile.
+    notice_excess_pages();  // Replaced pages count again, and a reload may have lowered the limit meanwhile.
   }
 }
 
@@ -72,8 +70,7 @@ void Borrowing::on_lender_slow(Incarnation lender, std::span<const Offer> offers
   if (is_new && penalty_end_times_.size() > (sessions_.size() - 1) / kLendersPerSlowLender) {
     return;
   }
-  const bool can_do_without = is_dispensable(entry->second);
-  if (!can_do_without && !has_other_idle_pages(lender, offers)) {
+  if (!has_other_idle_pages(lender, offers)) {
     return;
   }
   entry->second.report_slow_lender();
@@ -84,7 +81,7 @@ void Borrowing::on_lender_slow(Incarnation lender, std::span<const Offer> offers
     context_.log_warning(fmt::format("avoiding the slow lender '{}'", entry->second.get_lender().name));
   }
   penalty_end_times_[lender] = context_.now + kSlowLenderPenalty;
-  entry->second.leave_slow_lender(can_do_without);
+  entry->second.leave_slow_lender();
 }
 
 void Borrowing::on_lender_congested(Incarnation lender, std::span<const Offer> offers) {
@@ -92,15 +89,6 @@ void Borrowing::on_lender_congested(Incarnation lender, std::span<const Offer> o
   if (sessions_.contains(lender) && has_other_idle_pages(lender, offers)) {
     congestion_end_times_[lender] = context_.now + kCongestionPenalty;
   }
-}
-
-bool Borrowing::is_dispensable(const BorrowerSession& session) const {
-  return std::ranges::all_of(session.get_holdings(), [&](const auto& entry) {
-    const auto& [tenant, holding] = entry;
-    const LocalTenant* record = pool_.find_tenant(tenant);
-    return record == nullptr || holding.get_retained_page_count() * kPagesPerDispensablePage <=
-                                    count_pages(tenant).retained + pool_.get_retained_page_count(*record);
-  });
 }
 
 bool Borrowing::is_avoided(Incarnation lender) const {
@@ -154,7 +142,7 @@ uint32_t Borrowing::request_pages(TenantId tenant, const NodeIdentity& lender, u
                                   std::string bid, const TradeReason& reason) {
   const PageCounts counts = count_pages(tenant);
   page_count = std::min({page_count, kMaxRequestPages,
-                         subtract_saturating(get_page_limit(tenant), counts.held + counts.requested)});
+                         subtract_saturating(get_page_limit(tenant), counts.limited + counts.requested)});
   if (page_count == 0 || bid.size() > kMaxBidBytes || is_avoided(lender.incarnation)) {
     return 0;
   }
@@ -191,11 +179,11 @@ void Borrowing::remove_tenant(TenantId tenant) {
   }
 }
 
-void Borrowing::release_excess_pages() {
+void Borrowing::notice_excess_pages() {
   for (const auto& [tenant, record] : pool_.get_tenants()) {
     uint32_t excess_pages = subtract_saturating(count_pages(tenant).retained, get_page_limit(tenant));
     for (auto& [lender, session] : sessions_) {
-      excess_pages -= session.release_pages(tenant, excess_pages, {.text = "reload"});
+      excess_pages -= session.limit_pages(tenant, excess_pages, context_.now + context_.get_reload_notice());
     }
   }
 }
@@ -215,7 +203,7 @@ Borrowing::PageCounts Borrowing::count_pages(TenantId tenant) const {
   PageCounts counts;
   for (const auto& [lender, session] : sessions_) {
     if (const auto holding = session.get_holdings().find(tenant); holding != session.get_holdings().end()) {
-      counts.held += holding->second.pages.size();
+      counts.limited += holding->second.get_limited_page_count();
       counts.retained += holding->second.get_retained_page_count();
     }
     if (const auto request = session.get_requests().find(tenant); request != session.get_requests().end()) {

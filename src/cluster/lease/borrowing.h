@@ -20,7 +20,7 @@ class Borrowing {
   // An unreachable lender's pages are replaced as other pages are found, and keep their items for as long as
   // a lease.
   void set_lender_reachable(Incarnation lender, bool is_reachable);
-  // Avoids the lender for kSlowLenderPenalty and moves off it, unless the tenants depend on its memory.
+  // Avoids the lender for kSlowLenderPenalty and moves off it, if another server has idle pages.
   void on_lender_slow(Incarnation lender, std::span<const Offer> offers);
   // Requests no pages from the lender for a moment, unless no other has idle ones.
   void on_lender_congested(Incarnation lender, std::span<const Offer> offers);
@@ -38,23 +38,21 @@ class Borrowing {
   // The tenant gains `page_count` pages, so it vacates as many of those that are under notice.
   void replace_noticed_pages(TenantId tenant, uint32_t page_count);
   void remove_tenant(TenantId tenant);
-  // Vacates the pages that the current settings no longer allow.
-  void release_excess_pages();
+  // Puts the pages that the current settings no longer allow under notice.
+  void notice_excess_pages();
   void shut_down();
 
   const std::map<Incarnation, BorrowerSession>& get_sessions() const { return sessions_; }
 
  private:
   struct PageCounts {
-    uint32_t held = 0;
+    uint32_t limited = 0;  // Count against max_remote.
     uint32_t retained = 0;
     uint32_t requested = 0;
   };
 
   BorrowerSession* find_session(const wire::Control& message);
   void end_session(Incarnation lender, const std::string& cause);
-  // Whether the session has only a small share of each tenant's pages.
-  bool is_dispensable(const BorrowerSession& session) const;
   uint32_t get_page_limit(TenantId tenant) const;
   PageCounts count_pages(TenantId tenant) const;
 

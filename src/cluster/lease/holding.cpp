@@ -1,6 +1,7 @@
 #include "cluster/lease/holding.h"
 
 #include <algorithm>
+#include <utility>
 
 #include "base/arithmetic.h"
 
@@ -9,11 +10,9 @@ namespace {
 
 using namespace std::chrono_literals;
 
-// If no replacement comes, 1/16 of the noticed pages is vacated, then 1/8 of the rest, and so on. A small
-// share suffices for a tenant at its page limit to borrow again, and a drain need not wait for the notice.
-constexpr Duration kReplacementTimeout = 2s;
-constexpr Duration kReplacementRetryInterval = 500ms;
-constexpr uint32_t kInitialReleaseShift = 4;
+// Pages without a replacement are vacated this long before a notice ends, plus the time of their transfer.
+constexpr Duration kMinEvacuationTime = 1s;
+constexpr double kEvacuationBytesPerSecond = 64.0 * kMiB;
 
 }  // namespace
 
@@ -41,28 +40,24 @@ std::vector<LeasedPage> Holding::remove_pages(std::span<const LeasedPage> candid
 }
 
 uint32_t Holding::get_due_page_count() const {
-  if (is_all_due) {
-    return get_retained_page_count();
-  }
-  return notice_steps.empty()
-             ? 0
-             : subtract_saturating(get_retained_page_count(), notice_steps.back().keep_pages);
+  const uint32_t keep_pages = notice_steps.empty() ? kUnlimitedPages : notice_steps.back().keep_pages;
+  return subtract_saturating(get_retained_page_count(), std::min(keep_pages, limit_step.keep_pages));
 }
 
-void Holding::restart_replacement_timeout(TimePoint now) {
-  replacement_deadline = now + kReplacementTimeout;
-  replacement_timeout_count = 0;
+uint32_t Holding::get_limited_page_count() const {
+  return notice_steps.empty() ? pages.size()
+                              : std::min(get_retained_page_count(), notice_steps.back().keep_pages);
 }
 
-void Holding::apply_notice(const wire::Notice& notice, TimePoint now) {
-  if (get_due_page_count() == 0) {
-    restart_replacement_timeout(now);
-  }
+void Holding::apply_notice(const wire::Notice& notice, uint32_t page_bytes, TimePoint now) {
   notice_steps.clear();
   for (const wire::Notice::Step& step : notice.steps()) {
-    // The first half of the notice is for finding other pages, and the second for moving the items.
     const Duration remaining = std::chrono::milliseconds(step.remaining_ms());
-    notice_steps.push_back({.keep_pages = step.keep_pages(), .release_time = now + (remaining / 2)});
+    const double page_count = subtract_saturating<uint32_t>(pages.size(), step.keep_pages());
+    const Duration evacuation_time =
+        kMinEvacuationTime + to_duration(page_count * page_bytes / kEvacuationBytesPerSecond);
+    notice_steps.push_back({.keep_pages = step.keep_pages(),
+                            .release_time = now + remaining - std::min(remaining / 2, evacuation_time)});
   }
 }
 
@@ -72,21 +67,15 @@ uint32_t Holding::expire_notice_steps(TimePoint now) {
     keep_pages = std::min(keep_pages, notice_steps.front().keep_pages);
     notice_steps.erase(notice_steps.begin());
   }
-  return get_retained_page_count() - keep_pages;
-}
-
-uint32_t Holding::expire_replacement_timeout(TimePoint now) {
-  if (get_due_page_count() == 0 || now < replacement_deadline) {
-    return 0;
+  if (now >= limit_step.release_time) {
+    keep_pages = std::min(keep_pages, std::exchange(limit_step, {}).keep_pages);
   }
-  replacement_deadline = now + kReplacementRetryInterval;
-  const uint32_t shift = subtract_saturating(kInitialReleaseShift, replacement_timeout_count++);
-  return std::max(get_due_page_count() >> shift, 1U);
+  return get_retained_page_count() - keep_pages;
 }
 
 TimePoint Holding::get_next_deadline() const {
   return std::min(notice_steps.empty() ? TimePoint::max() : notice_steps.front().release_time,
-                  get_due_page_count() > 0 ? replacement_deadline : TimePoint::max());
+                  limit_step.release_time);
 }
 
 }  // namespace memtide

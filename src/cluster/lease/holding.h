@@ -12,8 +12,8 @@ namespace memtide {
 
 struct Holding {
   struct NoticeStep {
-    uint32_t keep_pages = 0;
-    TimePoint release_time;
+    uint32_t keep_pages = kUnlimitedPages;
+    TimePoint release_time = TimePoint::max();
   };
 
   std::vector<LeasedPage> list_pages() const;
@@ -28,23 +28,20 @@ struct Holding {
   uint32_t get_noticed_page_count() const {
     return is_leaving ? get_retained_page_count() : get_due_page_count();
   }
+  // The pages that count against max_remote. Those that the lender recalls do not, so they can be replaced.
+  uint32_t get_limited_page_count() const;
 
-  void apply_notice(const wire::Notice& notice, TimePoint now);
-  void restart_replacement_timeout(TimePoint now);
-  // Each advances past the deadlines up to `now`, and returns how many pages the caller must vacate.
+  void apply_notice(const wire::Notice& notice, uint32_t page_bytes, TimePoint now);
+  // Advances past the deadlines up to `now`, and returns how many pages the caller must vacate.
   uint32_t expire_notice_steps(TimePoint now);
-  uint32_t expire_replacement_timeout(TimePoint now);
   TimePoint get_next_deadline() const;
 
   absl::btree_map<PageIndex, Epoch> pages;
   uint32_t releasing_pages = 0;
   uint32_t replaced_pages = 0;  // While the lender is unreachable. They keep their items.
   std::vector<NoticeStep> notice_steps;
+  NoticeStep limit_step;    // For the pages beyond a max_remote that a reload has lowered.
   bool is_leaving = false;  // The lender is slow or unreachable.
-  bool is_all_due = false;
-  // Without a replacement by this time, a share of the due pages is vacated anyway.
-  TimePoint replacement_deadline;
-  uint32_t replacement_timeout_count = 0;  // Since the latest replacement.
   TimePoint last_grant_time;
 };
 

@@ -234,8 +234,9 @@ uint32_t Lending::recall_any_pages(uint32_t page_count, Duration notice, const T
 }
 
 void Lending::enforce_deadlines() {
-  if (is_drain_immediate_) {
-    is_drain_immediate_ = recall_any_pages(kDrainStepPages, Duration::zero(), {.text = "drain"}) > 0;
+  if (context_.now >= drain_deadline_ &&
+      recall_any_pages(kDrainStepPages, Duration::zero(), {.text = "drain"}) == 0) {
+    drain_deadline_ = TimePoint::max();
   }
   if (context_.now < session_deadline_) {
     return;
@@ -266,7 +267,7 @@ void Lending::enforce_deadlines() {
 }
 
 TimePoint Lending::get_next_deadline() const {
-  TimePoint deadline = is_drain_immediate_ ? context_.now : session_deadline_;
+  TimePoint deadline = std::min(drain_deadline_, session_deadline_);
   for (const auto& [id, order] : orders_) {
     deadline = std::min(deadline, order.deadline);
   }
@@ -290,13 +291,20 @@ void Lending::start_drain(Duration notice) {
     drain_initial_page_count_ = get_lent_page_count();
   }
   is_draining_ = true;
-  is_drain_immediate_ = notice <= Duration::zero();
-  recall_any_pages(is_drain_immediate_ ? kDrainStepPages : kUnlimitedPages, notice, {.text = "drain"});
+  drain_deadline_ = context_.now + notice;
+  recall_any_pages(notice > Duration::zero() ? kUnlimitedPages : kDrainStepPages, notice, {.text = "drain"});
 }
 
 void Lending::stop_drain() {
   is_draining_ = false;
-  is_drain_immediate_ = false;
+  drain_deadline_ = TimePoint::max();
+  cancel_reload_notices();
+}
+
+void Lending::cancel_reload_notices() {
+  if (is_draining_) {
+    return;
+  }
   for (auto& [borrower, session] : sessions_) {
     session.cancel_notices({});
   }
@@ -313,6 +321,16 @@ void Lending::shut_down() {
 bool Lending::can_lend() const {
   return context_.now >= suspension_end_time_ && pool_.get_mode() == TradingMode::kFleet && !is_draining_ &&
          !is_shut_down_ && pool_.get_required_page_count() == 0;
+}
+
+uint32_t Lending::get_noticed_page_count() const {
+  uint32_t page_count = 0;
+  for (const auto& [borrower, session] : sessions_) {
+    for (const auto& [tenant, lease] : session.get_leases()) {
+      page_count += lease.get_noticed_page_count();
+    }
+  }
+  return page_count;
 }
 
 uint32_t Lending::get_lent_page_count() const {

@@ -34,12 +34,15 @@ class Lending {
   uint32_t recall_any_pages(uint32_t page_count, Duration notice, const TradeReason& reason);
   void start_drain(Duration notice);
   void stop_drain();
+  // Cancels the notices that have no destination, unless a drain needs them.
+  void cancel_reload_notices();
   void shut_down();
 
   bool can_lend() const;
   bool is_draining() const { return is_draining_; }
   uint32_t get_drain_initial_page_count() const { return drain_initial_page_count_; }
   uint32_t get_lent_page_count() const;
+  uint32_t get_noticed_page_count() const;
   const std::map<Incarnation, LenderSession>& get_sessions() const { return sessions_; }
 
  private:
@@ -80,7 +83,7 @@ class Lending {
   std::map<Incarnation, TimePoint> slow_report_times_;  // By borrower.
   TimePoint suspension_end_time_;  // Until then this server counts as slow, and grants nothing.
   bool is_draining_ = false;
-  bool is_drain_immediate_ = false;  // A drain without notice may have pages left to recall.
+  TimePoint drain_deadline_ = TimePoint::max();  // All pages that are still lent then are recalled.
   bool is_shut_down_ = false;
   uint32_t drain_initial_page_count_ = 0;
 };

@@ -91,8 +91,7 @@ void LocalPool::apply_settings(const TrackerSettings& settings) {
       growth -= page_count;
       context_.emit_effect(effect::AddLocalPages{.tenant = id, .pages = grow_pool(page_count, tenant.owner)});
     }
-    const uint32_t excess_pages = subtract_saturating(get_retained_page_count(tenant), size);
-    release_pages(id, std::min(subtract_saturating(old_size, size), excess_pages), {});
+    tenant.shrunk_pages = subtract_saturating(old_size, size);
   }
   distribute_pages(grow_pool(growth, escrow_));
 }
@@ -135,14 +134,79 @@ uint32_t LocalPool::release_pages(TenantId donor, uint32_t page_count, PageDesti
     return 0;
   }
   LocalTenant& tenant = entry->second;
-  const uint32_t spare_pages = ledger_.get_spare_page_count(tenant.owner);
-  page_count = std::min(page_count, subtract_saturating(spare_pages, tenant.releasing_pages));
+  page_count = std::min(page_count, get_spare_page_count(tenant));
   if (page_count > 0) {
     tenant.releases.push_back({.page_count = page_count, .destination = destination});
     tenant.releasing_pages += page_count;
     context_.emit_effect(effect::ReleaseLocalPages{.tenant = donor, .page_count = page_count});
   }
   return page_count;
+}
+
+uint32_t LocalPool::add_notice(TenantId donor, uint32_t page_count, PageDestination destination,
+                               Duration notice) {
+  const auto entry = tenants_.find(donor);
+  if (entry == tenants_.end() || notice <= Duration::zero()) {
+    return release_pages(donor, page_count, destination);
+  }
+  LocalTenant& tenant = entry->second;
+  page_count = std::min(page_count, get_spare_page_count(tenant));
+  if (page_count > 0) {
+    const TimePoint release_time = context_.now + notice;
+    tenant.notices.insert(
+        std::ranges::upper_bound(tenant.notices, release_time, {}, &LocalTenant::Notice::release_time),
+        {.page_count = page_count, .destination = destination, .release_time = release_time});
+    tenant.noticed_pages += page_count;
+    context_.is_plan_due = true;
+  }
+  return page_count;
+}
+
+uint32_t LocalPool::release_noticed_pages(TenantId donor, uint32_t page_count) {
+  const auto entry = tenants_.find(donor);
+  if (entry == tenants_.end()) {
+    return 0;
+  }
+  LocalTenant& tenant = entry->second;
+  page_count = std::min(page_count, tenant.noticed_pages);
+  for (uint32_t remaining_pages = page_count; remaining_pages > 0;) {
+    LocalTenant::Notice& notice = tenant.notices.front();
+    const uint32_t count = std::min(remaining_pages, notice.page_count);
+    remaining_pages -= count;
+    notice.page_count -= count;
+    tenant.noticed_pages -= count;
+    release_pages(donor, count, notice.destination);
+    if (notice.page_count == 0) {
+      tenant.notices.pop_front();
+    }
+  }
+  return page_count;
+}
+
+void LocalPool::cancel_reload_notices() {
+  for (auto& [id, tenant] : tenants_) {
+    std::erase_if(tenant.notices, [&](const LocalTenant::Notice& notice) {
+      const bool is_canceled = notice.destination == PageDestination{};
+      tenant.noticed_pages -= is_canceled ? notice.page_count : 0;
+      return is_canceled;
+    });
+  }
+}
+
+void LocalPool::enforce_notices() {
+  for (const auto& [id, tenant] : tenants_) {
+    while (!tenant.notices.empty() && context_.now >= tenant.notices.front().release_time) {
+      release_noticed_pages(id, tenant.notices.front().page_count);
+    }
+  }
+}
+
+TimePoint LocalPool::get_next_deadline() const {
+  TimePoint deadline = TimePoint::max();
+  for (const auto& [id, tenant] : tenants_) {
+    deadline = tenant.notices.empty() ? deadline : std::min(deadline, tenant.notices.front().release_time);
+  }
+  return deadline;
 }
 
 std::vector<PageBatch> LocalPool::accept_released_pages(TenantId donor, std::span<const PageIndex> pages) {
@@ -241,19 +305,12 @@ uint32_t LocalPool::get_required_page_count() const {
 uint32_t LocalPool::get_shortfall() const {
   uint32_t expected_pages = ledger_.get_page_count(escrow_);
   for (const auto& [id, tenant] : tenants_) {
-    expected_pages += tenant.releasing_pages;
+    expected_pages += tenant.releasing_pages + tenant.noticed_pages;
   }
   for (const auto& [id, tenant] : stopping_tenants_) {
     expected_pages += ledger_.get_page_count(tenant.owner);
   }
   return subtract_saturating(get_required_page_count(), expected_pages);
-}
-
-void LocalPool::release_excess_pages(uint32_t page_count) {
-  for (const auto& [id, tenant] : tenants_) {
-    const uint32_t excess = subtract_saturating(get_retained_page_count(tenant), tenant.settings.size_pages);
-    page_count -= release_pages(id, std::min(page_count, excess), {});
-  }
 }
 
 void LocalPool::publish_settings() {
@@ -287,7 +344,13 @@ std::string LocalPool::get_tenant_name(TenantId tenant) const {
 }
 
 uint32_t LocalPool::get_retained_page_count(const LocalTenant& tenant) const {
-  return subtract_saturating(ledger_.get_page_count(tenant.owner), tenant.releasing_pages);
+  return subtract_saturating(ledger_.get_page_count(tenant.owner),
+                             tenant.releasing_pages + tenant.noticed_pages);
+}
+
+uint32_t LocalPool::get_spare_page_count(const LocalTenant& tenant) const {
+  return subtract_saturating(ledger_.get_spare_page_count(tenant.owner),
+                             tenant.releasing_pages + tenant.noticed_pages);
 }
 
 }  // namespace memtide

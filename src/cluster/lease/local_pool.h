@@ -35,12 +35,20 @@ struct LocalTenant {
     uint32_t page_count = 0;
     PageDestination destination;
   };
+  struct Notice {
+    uint32_t page_count = 0;
+    PageDestination destination;
+    TimePoint release_time;
+  };
 
   TenantSettings settings;            // Enforced.
   TenantSettings published_settings;  // Follows `settings` once the pages have moved.
   OwnerId owner = kNoOwner;
   std::deque<Release> releases;  // What the cache has been told to vacate, in order.
   uint32_t releasing_pages = 0;  // Their sum.
+  std::deque<Notice> notices;    // Pages that it may replace before it vacates them. By release_time.
+  uint32_t noticed_pages = 0;    // Their sum.
+  uint32_t shrunk_pages = 0;     // By how much the latest reload has lowered its size.
   uint32_t reserved_pages = 0;
   TimePoint reservation_end;
 };
@@ -57,6 +65,14 @@ class LocalPool {
 
   // Tells the cache of `donor` to vacate up to `page_count` pages above its floor. Returns the count.
   uint32_t release_pages(TenantId donor, uint32_t page_count, PageDestination destination);
+  // Like release_pages, but the cache is told only after `notice`, or by release_noticed_pages.
+  uint32_t add_notice(TenantId donor, uint32_t page_count, PageDestination destination, Duration notice);
+  // Ends the notice of up to `page_count` pages of `donor`, earliest first. Returns the count.
+  uint32_t release_noticed_pages(TenantId donor, uint32_t page_count);
+  // Cancels the notices that have no destination.
+  void cancel_reload_notices();
+  void enforce_notices();
+  TimePoint get_next_deadline() const;
   // Moves vacated pages to escrow, except those that the tenant's floor now needs.
   std::vector<PageBatch> accept_released_pages(TenantId donor, std::span<const PageIndex> pages);
   void on_tenant_stopped(TenantId tenant);
@@ -65,10 +81,8 @@ class LocalPool {
 
   // The pages that floors and a shrinking pool need.
   uint32_t get_required_page_count() const;
-  // Those of them that are not being vacated yet.
+  // Those of them that are neither being vacated nor under notice at a local tenant.
   uint32_t get_shortfall() const;
-  // Takes up to `page_count` pages from tenants that are above their size.
-  void release_excess_pages(uint32_t page_count);
   // Publishes each size and floor that the ledger now satisfies.
   void publish_settings();
 
@@ -83,11 +97,12 @@ class LocalPool {
   const LocalTenant* find_tenant(TenantId tenant) const;
   LocalTenant* find_tenant(std::string_view name);
   std::string get_tenant_name(TenantId tenant) const;
-  // Without the pages that it is vacating.
+  // Without the pages that it is vacating or that are under notice.
   uint32_t get_retained_page_count(const LocalTenant& tenant) const;
 
  private:
   void start_tenant(const TenantSettings& settings, uint32_t page_count);
+  uint32_t get_spare_page_count(const LocalTenant& tenant) const;
   void apply_floor(const LocalTenant& tenant);
   std::vector<PageIndex> grow_pool(uint32_t page_count, OwnerId owner);
   // These two consume the first `page_count` of `pages`, or all of them if there are fewer.

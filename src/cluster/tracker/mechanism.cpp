@@ -33,12 +33,49 @@ RequestAnswer Mechanism::answer_request(const PageRequest& request) {
   return policy->answer_request(request, *this);
 }
 
+void Mechanism::reclaim_required_pages() {
+  const Duration notice = context.get_reload_notice();
+  if (pool.get_mode() != TradingMode::kFleet) {
+    lending.recall_any_pages(kUnlimitedPages, notice, {.text = "reload"});
+  }
+  uint32_t shortfall = pool.get_shortfall();
+  shortfall = shortfall > 0 ? subtract_saturating(shortfall, lending.get_noticed_page_count()) : 0;
+  if (shortfall == 0) {
+    return;
+  }
+  const RequestAnswer idle = policy->find_idle_pages(shortfall, *this);
+  for (const auto& [donor, page_count] : idle.donations) {
+    shortfall -= pool.release_pages(donor, std::min(shortfall, page_count), {});
+  }
+  for (const RequestAnswer::Preemption& preemption : idle.preemptions) {
+    shortfall -= lending.recall_pages(preemption.lease, std::min(shortfall, preemption.page_count), {},
+                                      notice, {.text = "reload"});
+  }
+  const auto take_excess_pages = [&](TenantId id, const LocalTenant& tenant, uint32_t max_page_count) {
+    const bool can_borrow = pool.get_mode() == TradingMode::kFleet && tenant.settings.max_remote_pages > 0 &&
+                            get_member_count() > 1;
+    const uint32_t excess_pages =
+        subtract_saturating(pool.get_retained_page_count(tenant), tenant.settings.size_pages);
+    shortfall -= pool.add_notice(id, std::min({shortfall, excess_pages, max_page_count}), {},
+                                 can_borrow ? notice : Duration::zero());
+  };
+  for (const auto& [id, tenant] : pool.get_tenants()) {
+    take_excess_pages(id, tenant, tenant.shrunk_pages);
+  }
+  shortfall -= lending.recall_any_pages(shortfall, notice, {.text = "reload"});
+  for (const auto& [id, tenant] : pool.get_tenants()) {
+    take_excess_pages(id, tenant, kUnlimitedPages);
+  }
+}
+
 std::vector<TenantState> Mechanism::get_tenants() const {
   std::vector<TenantState> states;
   for (const auto& [id, tenant] : pool.get_tenants()) {
     states.push_back({.id = id,
                       .settings = tenant.settings,
                       .local_pages = pool.get_retained_page_count(tenant),
+                      .noticed_pages = tenant.noticed_pages,
+                      .noticed_local_pages = tenant.noticed_pages,
                       .reserved_pages = context.now < tenant.reservation_end ? tenant.reserved_pages : 0});
     states.back().settings.floor_pages = std::max(tenant.settings.floor_pages, kMinTenantPages);
   }
@@ -51,6 +88,9 @@ std::vector<TenantState> Mechanism::get_tenants() const {
   for (const auto& [id, tenant] : pool.get_tenants()) {
     for (const LocalTenant::Release& release : tenant.releases) {
       add_pages(release.destination.tenant, &TenantState::incoming_pages, release.page_count);
+    }
+    for (const LocalTenant::Notice& notice : tenant.notices) {
+      add_pages(notice.destination.tenant, &TenantState::incoming_pages, notice.page_count);
     }
   }
   for (const auto& [borrower, session] : lending.get_sessions()) {
@@ -65,6 +105,8 @@ std::vector<TenantState> Mechanism::get_tenants() const {
       add_pages(tenant, &TenantState::remote_pages,
                 holding.get_retained_page_count() - holding.get_noticed_page_count());
       add_pages(tenant, &TenantState::noticed_pages, holding.get_noticed_page_count());
+      add_pages(tenant, &TenantState::leaving_pages,
+                holding.get_noticed_page_count() - holding.get_due_page_count());
     }
     for (const auto& [tenant, request] : session.get_requests()) {
       add_pages(tenant, &TenantState::requested_pages,
@@ -114,11 +156,19 @@ std::vector<Offer> Mechanism::get_offers() const {
 
 uint32_t Mechanism::transfer_pages(TenantId donor, TenantId receiver, uint32_t page_count,
                                    const TradeReason& reason) {
+  return transfer_pages_with_notice(donor, receiver, page_count, Duration::zero(), reason);
+}
+
+uint32_t Mechanism::release_noticed_pages(TenantId donor, uint32_t page_count) {
+  return pool.release_noticed_pages(donor, page_count);
+}
+
+uint32_t Mechanism::transfer_pages_with_notice(TenantId donor, TenantId receiver, uint32_t page_count,
+                                               Duration notice, const TradeReason& reason) {
   if (pool.get_mode() == TradingMode::kOff || donor == receiver || pool.find_tenant(receiver) == nullptr) {
     return 0;
   }
-  page_count = pool.release_pages(donor, page_count, {.tenant = receiver});
-  borrowing.replace_noticed_pages(receiver, page_count);
+  page_count = pool.add_notice(donor, page_count, {.tenant = receiver}, notice);
   context.counters.transferred_pages += page_count;
   context.record_trade({.kind = TradeKind::kTransfer,
                         .page_count = page_count,

@@ -26,6 +26,9 @@ struct Mechanism : Market {
 
   uint32_t transfer_pages(TenantId donor, TenantId receiver, uint32_t page_count,
                           const TradeReason& reason) override;
+  uint32_t transfer_pages_with_notice(TenantId donor, TenantId receiver, uint32_t page_count, Duration notice,
+                                      const TradeReason& reason) override;
+  uint32_t release_noticed_pages(TenantId donor, uint32_t page_count) override;
   uint32_t request_pages(TenantId tenant, Incarnation lender, uint32_t page_count, std::string bid,
                          const TradeReason& reason) override;
   uint32_t recall_pages(LeaseId lease, uint32_t page_count, TenantId receiver, Duration notice,
@@ -34,6 +37,8 @@ struct Mechanism : Market {
                         const TradeReason& reason) override;
 
   RequestAnswer answer_request(const PageRequest& request);
+  // Takes the pages that floors, a shrinking pool and the mode need: idle ones first, and others with notice.
+  void reclaim_required_pages();
   // The scans behind Tracker::get_status and Tracker::get_ledger.
   StatusSnapshot make_status_snapshot(TimePoint now) const;
   LedgerSnapshot make_ledger_snapshot(TimePoint now) const;

@@ -15,15 +15,13 @@ struct Tracker::Parts : Mechanism {
     if (context.now >= next_deadline) {
       borrowing.enforce_deadlines();
       lending.enforce_deadlines();
+      pool.enforce_notices();
     }
   }
 
   void end_step() {
     lending.advance_orders();
-    if (uint32_t shortfall = pool.get_shortfall(); shortfall > 0) {
-      shortfall -= lending.recall_any_pages(shortfall, Duration::zero(), {.text = "reload"});
-      pool.release_excess_pages(shortfall);
-    }
+    reclaim_required_pages();
     if (!can_lend()) {
       context.supply = {};
     } else if (std::exchange(is_supply_stale, false)) {
@@ -32,7 +30,8 @@ struct Tracker::Parts : Mechanism {
     lending.flush_renewals();
     borrowing.flush_heartbeats();
     pool.publish_settings();
-    next_deadline = std::min(lending.get_next_deadline(), borrowing.get_next_deadline());
+    next_deadline =
+        std::min({lending.get_next_deadline(), borrowing.get_next_deadline(), pool.get_next_deadline()});
   }
 
   // For a change that the policy should act on.
@@ -66,11 +65,15 @@ Result<> Tracker::apply_settings(const TrackerSettings& settings, TimePoint now)
   for (const TenantId tenant : parts.pool.find_removed_tenants(settings)) {
     parts.borrowing.remove_tenant(tenant);
   }
+  const uint32_t old_required_pages = parts.pool.get_required_page_count();
+  const TradingMode old_mode = parts.pool.get_mode();
   parts.pool.apply_settings(settings);
   parts.gossip.apply_settings(settings);
-  parts.borrowing.release_excess_pages();
-  if (settings.mode != TradingMode::kFleet) {
-    parts.lending.recall_any_pages(kUnlimitedPages, Duration::zero(), {.text = "reload"});
+  parts.borrowing.notice_excess_pages();
+  // The step gives new notices for what an earlier reload still needs.
+  if (parts.pool.get_required_page_count() < old_required_pages || settings.mode != old_mode) {
+    parts.pool.cancel_reload_notices();
+    parts.lending.cancel_reload_notices();
   }
   parts.end_step_and_plan();
   return {};

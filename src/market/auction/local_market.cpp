@@ -19,6 +19,19 @@ Duration choose_notice(const Seller& lease) {
                                                                                       : kLeadTime;
 }
 
+RequestAnswer list_sales(std::span<const Seller> sellers) {
+  RequestAnswer answer;
+  for (const Seller& seller : sellers) {
+    if (seller.sold_pages == 0) continue;
+    if (seller.lease) {
+      answer.preemptions.push_back({*seller.lease, seller.sold_pages, choose_notice(seller)});
+    } else {
+      answer.donations.push_back({seller.tenant, seller.sold_pages});
+    }
+  }
+  return answer;
+}
+
 Price find_highest_sold_price(std::span<const Seller> sellers) {
   return sellers.empty() ? Price{} : std::ranges::max(sellers, {}, &Seller::sold_price).sold_price;
 }
@@ -129,18 +142,21 @@ RequestAnswer LocalMarket::answer_request(const PageRequest& request, const Mark
 
   if (options_.sheds_requests) load_.record_request(request.lease, view.get_time());
   const Supply supply = compute_offer(sellers, bid.demand_seconds, view.get_time());
-  RequestAnswer answer{.quote = encode_quote(get_supply_price(supply).amortize_cost(bid.demand_seconds))};
+  RequestAnswer answer = list_sales(sellers);
+  answer.quote = encode_quote(get_supply_price(supply).amortize_cost(bid.demand_seconds));
   supply_end_time_ = {};
-  for (const Seller& seller : sellers) {
-    if (seller.sold_pages == 0) continue;
-    if (seller.lease) {
-      answer.preemptions.push_back({*seller.lease, seller.sold_pages, choose_notice(seller)});
-    } else {
-      answer.donations.push_back({seller.tenant, seller.sold_pages});
-    }
-  }
   answer.reason = explain_purchase(bid.bids.get_price(0), find_highest_sold_price(sellers));
   return answer;
+}
+
+RequestAnswer LocalMarket::find_idle_pages(uint32_t page_count, const MarketView& view) {
+  update_accounts(view);
+  std::vector<Seller> sellers = list_sellers(view, kNoTenant);
+  PriceSchedule bids;
+  bids.append_step(page_count, kCreditPrice);
+  run_auction({&bids, 0, page_count, to_seconds(kLeadTime)}, sellers);
+  supply_end_time_ = {};
+  return list_sales(sellers);
 }
 
 Supply LocalMarket::get_supply(const MarketView& view) {

@@ -41,6 +41,7 @@ class LocalMarket {
   void return_local_pages(Market& market, const TenantAccount& holder, uint32_t page_count,
                           const TradeReason& reason);
   RequestAnswer answer_request(const PageRequest& request, const MarketView& view);
+  RequestAnswer find_idle_pages(uint32_t page_count, const MarketView& view);
   Supply get_supply(const MarketView& view);
 
  private:

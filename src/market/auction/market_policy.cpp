@@ -23,7 +23,7 @@ uint32_t return_noticed_pages(Market& market, const TenantAccount& account,
                               std::span<const BorrowedLease> leases) {
   const TenantId tenant = account.get_state().id;
   const uint32_t page_count = account.get_returnable_pages();
-  uint32_t returned_pages = 0;
+  uint32_t returned_pages = market.release_noticed_pages(tenant, page_count);
   for (const BorrowedLease& lease : leases) {
     const uint32_t count =
         lease.tenant == tenant ? std::min(page_count - returned_pages, lease.noticed_pages) : 0;
@@ -49,6 +49,9 @@ class UtilityMarketPolicy final : public MarketPolicy {
   }
   RequestAnswer answer_request(const PageRequest& request, const MarketView& view) override {
     return local_market_.answer_request(request, view);
+  }
+  RequestAnswer find_idle_pages(uint32_t page_count, const MarketView& view) override {
+    return local_market_.find_idle_pages(page_count, view);
   }
   Supply get_supply(const MarketView& view) override { return local_market_.get_supply(view); }
   TenantPrices get_prices(TenantId tenant) const override {
@@ -90,12 +93,16 @@ TimePoint UtilityMarketPolicy::plan_trades(Market& market) {
   local_market_.update_accounts(market);
   std::erase_if(buyers_,
                 [&](const auto& entry) { return !local_market_.get_accounts().contains(entry.first); });
-  if (market.get_mode() == TradingMode::kOff) return now + kLeadTime;
+  const std::vector<BorrowedLease> leases = market.get_borrowed_leases();
+  if (market.get_mode() == TradingMode::kOff) {
+    for (const auto& [id, account] : local_market_.get_accounts())
+      return_noticed_pages(market, account, leases);
+    return now + kLeadTime;
+  }
 
   std::vector<const TenantAccount*> accounts;
   for (const auto& [id, account] : local_market_.get_accounts()) accounts.push_back(&account);
   std::ranges::stable_sort(accounts, std::greater(), &TenantAccount::get_bid);
-  const std::vector<BorrowedLease> leases = market.get_borrowed_leases();
   for (const TenantAccount* account : accounts) {
     acquire_pages(market, *account, leases);
     Buyer& buyer = buyers_[account->get_state().id];

@@ -71,9 +71,9 @@ uint32_t TenantAccount::get_urgent_pages() const {
 }
 
 uint32_t TenantAccount::get_returnable_pages() const {
+  if (!report_.curve) return 0;
   const uint32_t retained_pages =
-      std::max(state_.reserved_pages,
-               std::min(get_valued_pages(), needed_pages_ + kMarginPages + 1 + (2 * get_round_trip_pages())));
+      std::min(get_valued_pages(), needed_pages_ + kMarginPages + 1 + (2 * get_round_trip_pages()));
   return subtract_saturating(state_.noticed_pages, subtract_saturating(retained_pages, get_held_pages()));
 }
 
@@ -82,7 +82,8 @@ Price TenantAccount::get_remote_bid() const {
 }
 
 uint32_t TenantAccount::get_opening_pages() const {
-  const bool opens_tier = state_.remote_pages + state_.noticed_pages + state_.requested_pages == 0 &&
+  const uint32_t noticed_remote_pages = state_.noticed_pages - state_.noticed_local_pages;
+  const bool opens_tier = state_.remote_pages + noticed_remote_pages + state_.requested_pages == 0 &&
                           get_position() >= state_.reserved_pages;
   return opens_tier ? get_tier_overhead_pages() : 0;
 }

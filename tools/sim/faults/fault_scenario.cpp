@@ -39,6 +39,9 @@ class SwitchedPolicy : public MarketPolicy {
   RequestAnswer answer_request(const PageRequest& request, const MarketView& view) override {
     return is_trading_ ? policy_->answer_request(request, view) : RequestAnswer{};
   }
+  RequestAnswer find_idle_pages(uint32_t page_count, const MarketView& view) override {
+    return policy_->find_idle_pages(page_count, view);
+  }
   std::string get_bid(TenantId tenant, Incarnation lender, const MarketView& view) override {
     return policy_->get_bid(tenant, lender, view);
   }

@@ -17,6 +17,7 @@ class InactivePolicy : public MarketPolicy {
   void on_request_outcome(const RequestOutcome&, TimePoint) override {}
   TimePoint plan_trades(Market&) override { return TimePoint::max(); }
   RequestAnswer answer_request(const PageRequest&, const MarketView&) override { return {}; }
+  RequestAnswer find_idle_pages(uint32_t, const MarketView&) override { return {}; }
   std::string get_bid(TenantId, Incarnation, const MarketView&) override { return {}; }
   Supply get_supply(const MarketView&) override { return {.idle_pages = 1, .lendable_pages = 1}; }
   TenantPrices get_prices(TenantId) const override { return {}; }
