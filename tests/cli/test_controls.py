@@ -20,12 +20,13 @@ def test_drain_moves_the_borrower_to_another_lender(fleet, remote_tenant):
     fleet.start()
     result = json.loads(remote_tenant.lender.run_command("drain", "--notice", "1h", "--json").stdout)
     assert result == {"node": "shop-lender", "draining": True, "lent_pages": 0}
-    assert spare.get_status()["lent_pages"] >= 24
+    wait_until(lambda: spare.get_status()["lent_pages"] >= 24, "the reservation to move")
     assert remote_tenant.lender.get_metric("recalled_pages_total") == 0
 
 
 def test_drain_shows_progress_and_can_be_undone(fleet, remote_tenant):
     lender = remote_tenant.lender
+    remote_tenant.store_remote_items()
     lines = lender.run_command("drain", "--notice", "5s").stdout.splitlines()
     assert "MiB still lent" in lines[0] and "shop-lender: drained" in lines[-1]
     assert (lender.get_status()["draining"], lender.get_status()["lent_pages"]) == (True, 0)
