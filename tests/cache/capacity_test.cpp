@@ -147,6 +147,62 @@ TEST(CapacityTest, ReclaimsDeletedRemoteBytesBeforeLiveOnes) {
   EXPECT_EQ(count_hits(client, 0, 1, 200), 1);
 }
 
+void delete_item(TestClient& client, uint32_t index) {
+  client.execute_operation({.opcode = Opcode::kDelete, .key = make_key(index)});
+}
+
+TEST(CapacityTest, AnEvacuationCompactsGarbageBeforeItEvicts) {
+  CacheHarness harness({.page_bytes = 64 * kKiB, .local_pages = 128, .remote_pages = 40});
+  TestClient client(harness);
+  store_range(client, 0, 10'000, 900);
+  for (uint32_t index = 0; index < 10'000; index += 3) delete_item(client, index);
+  for (const Incarnation lender : {1, 2}) harness.get_cache().release_remote_pages(lender, 20);
+  harness.finish_maintenance();
+  EXPECT_EQ(harness.get_usage().remote_pages, 0);
+  EXPECT_EQ(count_hits(client, 0, 10'000, 900), 6666);
+}
+
+TEST(CapacityTest, CompactsLocalGarbageBeforeItEvictsRemoteItems) {
+  CacheHarness harness({.page_bytes = 64 * kKiB, .local_pages = 128, .remote_pages = 40});
+  TestClient client(harness);
+  uint32_t item_count = 0;
+  while (harness.get_counter(Counter::kEvictedItems) == 0) store_range(client, item_count++, 1, 900);
+  for (uint32_t index = item_count - 3000; index < item_count; index += 3) delete_item(client, index);
+  const uint64_t evicted_count = harness.get_counter(Counter::kEvictedItems);
+  harness.get_cache().release_remote_pages(1, 5);
+  harness.finish_maintenance();
+  store_range(client, item_count, 200, 900);
+  EXPECT_EQ(harness.get_counter(Counter::kEvictedItems), evicted_count);
+}
+
+TEST(CapacityTest, FindsGarbageAfterManySegmentIdsHaveBeenUsed) {
+  CacheHarness harness({.local_pages = 128, .spare_pages = 2000});
+  TestClient client(harness);
+  harness.restore_local_pages();
+  store_range(client, 0, 30'000, 900);
+  client.flush_items();
+  harness.get_cache().release_local_pages(2000);
+  harness.finish_maintenance();
+  store_range(client, 0, 1900, 900);
+  for (int round = 0; round < 500; ++round) store_range(client, 1900, 20, 900);
+  EXPECT_EQ(count_hits(client, 0, 1920, 900), 1920);
+}
+
+// Maintenance runs only while the writer is blocked.
+TEST(CapacityTest, SaturatingOverwritesLoseNothingThatFits) {
+  CacheHarness harness({.page_bytes = 64 * kKiB, .local_pages = 128});
+  TestClient client(harness);
+  constexpr uint32_t kItemCount = 128 * 64 * kKiB / 452 * 92 / 100;
+  store_range(client, 0, kItemCount, 400);
+  std::mt19937 random(1);
+  for (uint32_t step = 0; step < kItemCount; ++step) {
+    const uint32_t index = random() % kItemCount;
+    client.execute_operation(
+        {.opcode = Opcode::kSet, .key = make_key(index), .value = make_value(index, 400)});
+  }
+  EXPECT_EQ(count_hits(client, 0, kItemCount, 400), kItemCount);
+}
+
 TEST(CapacityTest, KeepsItemsThatAScanWouldEvictUnderLru) {
   CacheHarness harness({.local_pages = 128});
   TestClient client(harness);

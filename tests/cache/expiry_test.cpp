@@ -24,6 +24,19 @@ TEST(ExpiryTest, ReclaimsExpiredBytesBeforeLiveOnes) {
   EXPECT_EQ(count_hits(client, 0, 4000, 200), 4000);
 }
 
+// Maintenance runs only while the writer is blocked.
+TEST(ExpiryTest, AWaitingWriterGetsExpiredBytesBeforeLiveOnes) {
+  CacheHarness harness({.local_pages = 128});
+  TestClient client(harness);
+  store_range(client, 0, 3500, 200);
+  store_range(client, 10'000, 3500, 200, 1);
+  harness.advance_time(std::chrono::seconds(1));
+  for (uint32_t index = 3500; index < 7000; ++index)
+    client.execute_operation(
+        {.opcode = Opcode::kSet, .key = make_key(index), .value = make_value(index, 200)});
+  EXPECT_EQ(count_hits(client, 0, 7000, 200), 7000);
+}
+
 TEST(ExpiryTest, UnreadItemsAreGoneWithinASecond) {
   for (const uint32_t remote_pages : {0, 200}) {
     for (const uint32_t value_bytes : {200, 30'000}) {

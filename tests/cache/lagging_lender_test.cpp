@@ -1,27 +1,115 @@
 // Writers of a tenant whose transfers wait for the network.
 #include <gtest/gtest.h>
 
-#include "tools/sim/cache/cache_harness.h"
+#include <deque>
+
+#include "tests/cache/numbered_items.h"
 
 namespace memtide {
 namespace {
 
-// The harness delivers a transfer, or lets time pass, only for a writer that waits for one.
-TEST(LaggingLenderTest, NoWriterWaitsForATransfer) {
-  constexpr int kItemCount = 3000;
-  CacheHarness harness({.local_pages = 64, .remote_pages = 256});
-  for (const Incarnation lender : {1, 2}) harness.get_lender(lender).set_lagging_until(TimePoint::max());
-  TestClient client(harness);
+using std::chrono::milliseconds;
+
+// Runs maintenance only while the set is blocked. The network then ends one transfer in each `interval`.
+// Returns the set's duration.
+Duration store_over_slow_link(CacheHarness& harness, uint32_t index, size_t value_bytes,
+                              milliseconds interval) {
+  constexpr int kMaxStepCount = 100'000;
+  const std::string key = make_key(index);
+  const std::string value = make_value(index, value_bytes);
+  Operation operation{.opcode = Opcode::kSet, .key = key, .value = value};
   const TimePoint start_time = harness.get_time();
-  const std::string value(1000, 'v');
-  for (int index = 0; index < kItemCount; ++index) {
-    const std::string key = std::to_string(index);
-    ASSERT_EQ(client.execute_operation({.opcode = Opcode::kSet, .key = key, .value = value}).status,
-              Status::kOk);
+  AccessState state;
+  for (int step = 0; step < kMaxStepCount; ++step) {
+    {
+      CacheAccess access(harness.get_cache(), 0, state, harness.get_time(), harness.get_unix_time());
+      access.prepare_operations({&operation, 1});
+      if (access.execute_operation(operation).status == Status::kOk) return harness.get_time() - start_time;
+    }
+    if (harness.run_maintenance_step() || !harness.get_cache().has_stalled_writer()) continue;
+    harness.advance_time(milliseconds(1));
+    if (harness.get_time().time_since_epoch() % interval == Duration())
+      harness.get_network().deliver_transfer();
   }
-  EXPECT_EQ(harness.get_time(), start_time);
-  for (int index = 0; index < kItemCount; ++index) client.get(std::to_string(index));
-  EXPECT_EQ(client.get_remote_read_bytes(), 0);
+  ADD_FAILURE() << "set " << index << " is still blocked after " << kMaxStepCount << " steps";
+  return Duration::max();
+}
+
+void set_lagging(CacheHarness& harness) {
+  for (const Incarnation lender : {1, 2}) harness.get_lender(lender).set_lagging_until(TimePoint::max());
+}
+
+TEST(LaggingLenderTest, AWriterWaitsForASlowLinkAndLosesNothingThatFits) {
+  CacheHarness harness({.local_pages = 64, .remote_pages = 256});
+  set_lagging(harness);
+  for (uint32_t index = 0; index < 3000; ++index)
+    ASSERT_LE(store_over_slow_link(harness, index, 900, milliseconds(25)), milliseconds(200));
+  TestClient client(harness);
+  EXPECT_EQ(count_hits(client, 0, 3000, 900), 3000);
+}
+
+TEST(LaggingLenderTest, NoWriterOfAFullTenantWaitsForATransfer) {
+  CacheHarness harness({.local_pages = 64, .remote_pages = 64});
+  TestClient client(harness);
+  store_range(client, 0, 3000, 900);
+  set_lagging(harness);
+  for (uint32_t index = 3000; index < 6000; ++index)
+    ASSERT_EQ(store_over_slow_link(harness, index, 900, milliseconds(60)), Duration());
+}
+
+TEST(LaggingLenderTest, TransfersThatFreeNoLocalSlotDoNotExtendAWait) {
+  CacheHarness harness({.page_bytes = 64 * kKiB, .local_pages = 32});
+  TestClient client(harness);
+  harness.lease_pages(1, 100);
+  store_range(client, 0, 7000, 900);
+  harness.lease_pages(2, 200);
+  harness.get_cache().release_remote_pages(1, 100);
+  for (uint32_t index = 7000; index < 9000; ++index)
+    ASSERT_LE(store_over_slow_link(harness, index, 900, milliseconds(40)), milliseconds(200));
+}
+
+TEST(LaggingLenderTest, StalledReadersBlockNoWriterWhenLeasedPagesCannotBeUsed) {
+  for (const bool is_suspect : {false, true}) {
+    CacheHarness harness({.page_bytes = 64 * kKiB, .local_pages = 32, .remote_pages = 512});
+    TestClient client(harness);
+    store_range(client, 0, 500, 50'000);
+    for (const Incarnation lender : {1, 2}) harness.get_lender(lender).set_suspect(is_suspect);
+    std::deque<ChainReference> replies;
+    for (uint32_t index = 1000; index < 1060; ++index) {
+      ASSERT_LE(store_over_slow_link(harness, index, 50'000, milliseconds(1)), milliseconds(200));
+      const std::string key = make_key(index);
+      Operation operation{.opcode = Opcode::kTouch, .key = key};
+      const OperationOptions options{.new_expiry = 0, .is_touch_only = true};
+      operation.options = &options;
+      AccessState state;
+      CacheAccess access(harness.get_cache(), 0, state, harness.get_time(), harness.get_unix_time());
+      access.prepare_operations({&operation, 1});
+      replies.emplace_back(access.execute_operation(operation).item.chain);
+    }
+    for (const Incarnation lender : {1, 2})
+      harness.get_cache().release_remote_pages(lender, is_suspect ? 0 : 256);
+    for (uint32_t index = 2000; index < 12'000; ++index)
+      ASSERT_LE(store_over_slow_link(harness, index, 900, milliseconds(1)), milliseconds(200)) << is_suspect;
+  }
+}
+
+TEST(LaggingLenderTest, AnEvacuationWaitsForASilentOrBusyTarget) {
+  for (const bool is_suspect : {false, true}) {
+    CacheHarness harness({.page_bytes = 64 * kKiB, .local_pages = 32});
+    TestClient client(harness);
+    harness.lease_pages(1, 100);
+    store_range(client, 0, 8000, 900);
+    harness.lease_pages(2, 100);
+    harness.get_cache().release_remote_pages(1, 100);
+    while (harness.get_usage().remote_pages > 180) harness.serve_blocked_client();
+    for (const bool is_delayed : {true, false}) {
+      harness.get_lender(2).set_suspect(is_delayed && is_suspect);
+      harness.get_lender(2).set_full_until(is_delayed && !is_suspect ? TimePoint::max() : TimePoint::min());
+      harness.finish_maintenance();
+    }
+    EXPECT_EQ(harness.get_usage().remote_pages, 100);
+    EXPECT_EQ(count_hits(client, 0, 8000, 900), 8000) << is_suspect;
+  }
 }
 
 TEST(LaggingLenderTest, AnotherLenderStillTakesEveryItem) {

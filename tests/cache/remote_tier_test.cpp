@@ -116,7 +116,7 @@ TEST(RemoteTierTest, EvictsInsteadOfBlockingWhenTheNetworkIsSilent) {
         Status::kOk);
   }
   EXPECT_EQ(count_hits(client, 4900, 100, 200), 100);
-  EXPECT_LT(harness.get_time(), TimePoint(std::chrono::milliseconds(100)));
+  EXPECT_LE(harness.get_time(), TimePoint(std::chrono::milliseconds(200)));  // Only one write waits.
 }
 
 TEST(RemoteTierTest, DemotesAfterAWriterHasWaitedForAReadSection) {

@@ -140,9 +140,12 @@ RemoteStatus RemoteTier::get_status(TimePoint now) const {
   for (const auto& [incarnation, lender] : lenders_) {
     status.page_count += lender.epochs.size();
     status.upload_count += lender.upload_count;
+    if (!lender.lender->is_usable(now)) {
+      status.suspect_upload_count += lender.upload_count;
+      status.suspect_slot_count += lender.slots.get_free_count();
+      continue;
+    }
     const bool is_lagging = lender.lender->is_lagging(now);
-    if (is_lagging) status.lagging_upload_count += lender.upload_count;
-    if (!lender.lender->is_usable(now)) continue;
     status.is_lagging |= is_lagging;
     has_prompt_slot |= !is_lagging && lender.slots.get_free_count() > 0;
     status.usable_slot_count += (lender.epochs.size() - lender.release_count) * geometry_.slots_per_page;

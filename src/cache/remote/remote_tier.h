@@ -40,7 +40,8 @@ struct RemoteStatus {
   uint32_t read_back_count = 0;        // In flight, waiting for the cleaner, or being cleaned.
   uint64_t lost_segment_count = 0;     // Cumulative.
   uint64_t transfer_count = 0;         // Cumulative, of those that have succeeded.
-  uint32_t lagging_upload_count = 0;   // Of upload_count, those at a lagging lender.
+  uint32_t suspect_upload_count = 0;   // Of upload_count, those at a lender that is not usable.
+  uint32_t suspect_slot_count = 0;     // Free, at such a lender.
   // A lender lags, and no other has a free slot.
   bool is_lagging = false;
 };

@@ -1,4 +1,4 @@
 memtide_add_library(cache_space
   SOURCES dictionary_maintainer.cpp index_maintainer.cpp page_releaser.cpp segment_cleaner.cpp segment_order.cpp
-          space_manager.cpp space_manager_cleaning.cpp
+          segment_search.cpp space_manager.cpp space_manager_cleaning.cpp
   DEPENDS memtide_cache_store)

@@ -41,7 +41,7 @@ struct CleaningConditions {
 
 // The chains that are kept beyond their deadline because a client is still reading or writing them.
 struct PinnedChains {
-  static constexpr double kMaxShare = 0.25;  // Of the capacity.
+  static constexpr double kMaxShare = 0.25;  // Of the slots that can hold them.
 
   void unpin_chain(Chain& chain) { byte_count -= std::exchange(chain.pinned_bytes, 0); }
 

@@ -7,6 +7,7 @@
 
 #include <array>
 #include <cstdint>
+#include <ranges>
 #include <utility>
 
 #include "cache/log/segment.h"
@@ -27,6 +28,9 @@ class SegmentOrder {
   void remove_segment(Segment& segment);
 
   size_t get_count(Group group) const { return by_deadline_[static_cast<size_t>(group)].size(); }
+  auto get_segments(Group group) const {
+    return std::views::values(by_deadline_[static_cast<size_t>(group)]);
+  }
   // Each returns the first segment that `is_eligible` accepts, or null.
   Segment* find_earliest(Group group, Predicate is_eligible) const;
   // Of the local segments.

@@ -28,6 +28,9 @@ constexpr uint32_t kPressureFreePages = 8;
 // A longer gap between steps means that this process was not running, which is no fault of the network.
 constexpr Duration kMaxCountedStepGap = std::chrono::milliseconds(1);
 
+// A tenant counts as full for this long after it has started to evict a remote segment.
+constexpr Duration kTurnoverDuration = std::chrono::seconds(1);
+
 // The index is local and covers both tiers. That sets `min_local_pages`, and can lower `max_remote_pages`.
 void apply_index_limits(CacheUsage& usage) {
   if (usage.item_count == 0 || usage.live_bytes == 0) return;
@@ -63,6 +66,10 @@ void SpaceManager::request_wakeup() {
 MaintenanceStatus SpaceManager::run_step(TimePoint now, UnixSeconds unix_now) {
   store_.apply_due_flush(unix_now);
   apply_changes(now);
+  if (unix_now != std::exchange(search_time_, unix_now)) {  // Items have expired.
+    local_search_.discard_result();
+    remote_search_.discard_result();
+  }
   SpaceStatus status = get_status(now, unix_now);
   update_pressure(status);
   MaintenanceStatus result = index_maintainer_.run_step(status);
@@ -77,7 +84,7 @@ MaintenanceStatus SpaceManager::run_step(TimePoint now, UnixSeconds unix_now) {
   Segment* staged = order_.find_earliest(Group::kOverflow, is_uploadable);
   const bool has_started_upload = staged != nullptr && remote_tier_.start_upload(*staged, now);
   if (has_started_upload) status = get_status(now, unix_now);
-  status.can_demote &= !is_network_lagging(status);
+  update_writer_wait(status);
 
   if (update_clock(status) || has_started_upload) result = MaintenanceStatus::kWorking;
   status.time = store_.clock.get_time();
@@ -87,18 +94,23 @@ MaintenanceStatus SpaceManager::run_step(TimePoint now, UnixSeconds unix_now) {
   return has_deferred_work ? MaintenanceStatus::kPolling : result;
 }
 
-// True once a writer has waited for max_upload_wait without a transfer ending, until one does. For a lender
-// that is known to lag, no writer waits at all.
-bool SpaceManager::is_network_lagging(const SpaceStatus& status) {
+// A writer waits for the network for at most kMaxWriterWait. After such a timeout, none waits until a
+// transfer has succeeded. A full tenant evicts in any case, so its writers do not wait for a lender that
+// lags.
+void SpaceManager::update_writer_wait(SpaceStatus& status) {
   const RemoteStatus& remote = status.remote;
   const Duration elapsed = status.now - std::exchange(step_time_, status.now);
-  if (remote.transfer_count != std::exchange(transfer_count_, remote.transfer_count) ||
-      remote.upload_count + remote.read_back_count + status.staged_count == 0) {
-    network_wait_ = {};
-  } else if (status.is_writer_waiting) {
-    network_wait_ += std::min(elapsed, kMaxCountedStepGap);
+  const bool uses_network =
+      remote.upload_count + remote.read_back_count + remote.backlogged_slot_count + status.staged_count > 0;
+  if (remote.transfer_count != std::exchange(transfer_count_, remote.transfer_count) || !uses_network) {
+    has_wait_timed_out_ = false;
   }
-  return network_wait_ > store_.options.max_upload_wait || (status.is_writer_waiting && remote.is_lagging);
+  if (!status.is_writer_waiting) return;
+  writer_wait_ += std::min(elapsed, kMaxCountedStepGap);
+  status.writer_wait = writer_wait_;
+  has_wait_timed_out_ |= writer_wait_ >= kMaxWriterWait;
+  const bool is_full = status.now < remote_eviction_time_ + kTurnoverDuration;
+  if (has_wait_timed_out_ || (is_full && remote.is_lagging)) status.can_demote = false;
 }
 
 void SpaceManager::apply_changes(TimePoint now) {
@@ -167,6 +179,7 @@ void SpaceManager::update_pressure(const SpaceStatus& status) {
   has_writer_waited_ |= status.is_writer_waiting;
   const uint64_t count = status.log.client_segment_count;
   if (count == client_segment_count_) return;
+  writer_wait_ = {};
   const double decay = std::exp(-static_cast<double>(count - std::exchange(client_segment_count_, count)) /
                                 kPressureSegmentCount);
   write_pressure_ = (write_pressure_ * decay) + (std::exchange(has_writer_waited_, false) ? 1 - decay : 0);
@@ -180,8 +193,6 @@ void SpaceManager::update_pressure(const SpaceStatus& status) {
 // Returns true if an epoch has passed.
 bool SpaceManager::update_clock(const SpaceStatus& status) {
   const uint64_t capacity_bytes = uint64_t{status.capacity_count} * store_.geometry.segment_bytes;
-  pinned_chains_.max_byte_count =
-      static_cast<uint64_t>(static_cast<double>(capacity_bytes) * PinnedChains::kMaxShare);
   EvictionEpoch cutoff = status.time.epoch;
   for (const Group group : {Group::kClient, Group::kSurvivor, Group::kOverflow, Group::kRemote}) {
     const Segment* segment =

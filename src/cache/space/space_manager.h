@@ -18,6 +18,7 @@
 #include "cache/space/page_releaser.h"
 #include "cache/space/segment_cleaner.h"
 #include "cache/space/segment_order.h"
+#include "cache/space/segment_search.h"
 #include "cache/store/item_store.h"
 
 namespace memtide {
@@ -46,7 +47,7 @@ class SpaceManager {
 
   // space_manager.cpp: the state of the space.
   SpaceStatus get_status(TimePoint now, UnixSeconds unix_now) const;
-  bool is_network_lagging(const SpaceStatus& status);
+  void update_writer_wait(SpaceStatus& status);
   void apply_changes(TimePoint now);
   bool update_clock(const SpaceStatus& status);
   void advance_epoch(const SpaceStatus& status);
@@ -65,10 +66,12 @@ class SpaceManager {
   MaintenanceStatus start_cleaning(Segment& segment, CleaningPlan plan);
   static bool can_read_back(const SpaceStatus& status);
   bool free_remote_slot(const SpaceStatus& status);
+  static bool defers_eviction(const SpaceStatus& status);
   bool start_evacuation(const SpaceStatus& status);
   static CleaningPlan plan_eviction(const SpaceStatus& status, const Segment& segment, double stall);
   double get_garbage_share(const Segment& segment, UnixSeconds now) const;
-  Segment* find_garbage(const SpaceStatus& status, SegmentState tier);
+  Segment* find_local_garbage(const SpaceStatus& status);
+  Segment* find_remote_garbage(const SpaceStatus& status);
   Segment* find_local_victim(double stall) const;
   Segment* find_demotion_victim();
   Segment* find_remote_victim(const SpaceStatus& status) const;
@@ -82,6 +85,8 @@ class SpaceManager {
   PageReleaser releaser_;
   IndexMaintainer index_maintainer_;
   SegmentOrder order_;
+  SegmentSearch local_search_{order_, {Group::kClient, Group::kSurvivor, Group::kOverflow}};
+  SegmentSearch remote_search_{order_, {Group::kRemote}};
   DictionaryMaintainer dictionary_maintainer_;
   PinnedChains pinned_chains_;
   std::optional<SegmentCleaner> cleaner_;
@@ -99,8 +104,11 @@ class SpaceManager {
   double local_stall_ = 0;
   double remote_stall_ = 0;
 
-  Duration network_wait_{};  // See is_network_lagging.
+  // See update_writer_wait.
+  Duration writer_wait_{};  // Since the last client segment.
+  bool has_wait_timed_out_ = false;
   TimePoint step_time_;
+  TimePoint remote_eviction_time_ = TimePoint::min();
   uint64_t transfer_count_ = 0;
 
   // Every segment is inspected once a second, and after a flush.
@@ -109,10 +117,10 @@ class SpaceManager {
   double inspected_live_bytes_ = 0;
   std::atomic<double> saved_bytes_per_live_byte_{0};  // By compression, as of the last inspection.
   UnixSeconds inspection_time_ = 0;
+  UnixSeconds search_time_ = 0;
   uint64_t first_live_sequence_ = 0;
   bool has_flushed_segments_ = false;    // From a flush until an inspection has retained none.
   uint32_t retained_flushed_count_ = 0;  // The flushed segments that this inspection has kept for readers.
-  uint64_t garbage_search_count_ = 0;
 };
 
 }  // namespace memtide

@@ -9,15 +9,15 @@
 namespace memtide {
 namespace {
 
-// A segment with this share of garbage is compacted before any live item is evicted. Under write pressure,
-// and in leased pages, copying costs more than the memory that it saves.
-constexpr double kMinGarbageShare = 1.0 / 16;
-constexpr double kMinRemoteGarbageShare = 1.0 / 8;
-constexpr double kMinPressedGarbageShare = 1.0 / 4;
+// A segment with a share of garbage is compacted before any live item is evicted. The share rises to twice
+// its minimum with the write pressure, and bounds the bytes that are copied for each one that is freed.
+constexpr double kMinLocalGarbageShare = kMaxGarbageShare / 4;
+constexpr double kMinRemoteGarbageShare = kMaxGarbageShare / 2;
+// A cleaning that frees less of its segment has freed almost nothing.
+constexpr double kMinYieldShare = 1.0 / 16;
 // With this share it is compacted even if no space is needed, so that the memory shows as free.
 constexpr double kIdleGarbageShare = 1.0 / 2;
 
-constexpr uint32_t kGarbageSampleCount = 128;
 constexpr uint32_t kInspectionsPerStep = 1024;
 
 // While a writer waits, this many cleanings in a row that free almost nothing count as one stall.
@@ -27,7 +27,7 @@ constexpr double kCleaningsPerStall = 4;
 int64_t count_uploads(const SpaceStatus& status) {
   const int64_t upload_count = std::max<int64_t>(
       status.remote.upload_count, status.staged_count + std::min<int64_t>(status.remote_surplus, 0));
-  return upload_count - (status.is_writer_waiting ? status.remote.lagging_upload_count : 0);
+  return upload_count - (status.is_writer_waiting ? status.remote.suspect_upload_count : 0);
 }
 
 // The end of a transfer requests maintenance. Only a waiting writer needs the timeout too.
@@ -50,8 +50,10 @@ MaintenanceStatus SpaceManager::run_cleaning(const SpaceStatus& status) {
   if (has_started_read) return MaintenanceStatus::kWorking;
   // The survivors of a remote segment need local slots too. A waiting writer goes first, unless it needs the
   // leased slot.
-  const bool is_writers_turn = status.is_writer_waiting && status.remote_surplus > 0;
-  if (!cleaner_ && status.log.free_slot_count >= Log::kSpareSlotCount && !is_writers_turn) {
+  const bool is_writers_turn = status.is_writer_waiting && (status.remote_surplus > 0 || !status.can_demote);
+  // No eviction restores the spare slots while it is deferred.
+  const uint32_t required_count = Log::kSpareSlotCount * (defers_eviction(status) ? 2 : 1);
+  if (!cleaner_ && status.log.free_slot_count >= required_count && !is_writers_turn) {
     if (std::optional<SegmentImage> image = remote_tier_.take_image()) {
       Segment& segment = store_.log.get_segment(image->handle.id);
       const CleaningPlan plan =
@@ -71,6 +73,12 @@ MaintenanceStatus SpaceManager::run_cleaning(const SpaceStatus& status) {
 }
 
 MaintenanceStatus SpaceManager::run_cleaner(const SpaceStatus& status) {
+  // Pinned chains stay in the tier that is being cleaned, which has to free slots all the same.
+  const uint32_t pinnable_count =
+      subtract_saturating(status.local_count, status.reserve_count + store_.index.get_block_count()) +
+      (cleaner_->is_remote() ? status.remote.usable_slot_count : 0);
+  pinned_chains_.max_byte_count =
+      static_cast<uint64_t>(PinnedChains::kMaxShare * pinnable_count) * store_.geometry.segment_bytes;
   const bool is_uploading = status.can_demote && count_uploads(status) > 0;
   const SegmentCleaner::Progress progress = cleaner_->run_step({
       .now = status.unix_now,
@@ -107,7 +115,7 @@ MaintenanceStatus SpaceManager::run_cleaner(const SpaceStatus& status) {
 void SpaceManager::record_yield(const SpaceStatus& status, const Segment& segment) {
   if (cleaner_->get_goal() == CleaningGoal::kCompact) return;
   double& stall = cleaner_->is_remote() ? remote_stall_ : local_stall_;
-  if (cleaner_->get_retained_bytes() < (1 - kMinGarbageShare) * store_.geometry.segment_bytes) {
+  if (cleaner_->get_retained_bytes() < (1 - kMinYieldShare) * store_.geometry.segment_bytes) {
     stall = 0;
     return;
   }
@@ -211,17 +219,21 @@ MaintenanceStatus SpaceManager::free_local_slot(const SpaceStatus& status) {
       status.log.reclaiming_slot_count + uploading_count > 0) {
     return wait_for_network(status);
   }
-  if (Segment* segment = find_garbage(status, SegmentState::kLocal)) return start_cleaning(*segment, {});
+  if (Segment* segment = find_local_garbage(status)) {
+    const bool needs_scan = segment->expiry_scan_time <= status.unix_now;
+    return start_cleaning(*segment, {needs_scan ? CleaningGoal::kExpire : CleaningGoal::kCompact});
+  }
   if (status.can_demote && status.remote_surplus > 0) {
     if (status.staged_count >= status.max_staged_count) return wait_for_network(status);
     if (Segment* segment = find_demotion_victim()) {
       return start_cleaning(*segment, {local_stall_ < 1 ? CleaningGoal::kDemote : CleaningGoal::kDemoteAll});
     }
   } else if (status.can_demote &&
-             (remote.upload_count > 0 ||
+             (remote.upload_count > 0 || (remote.backlogged_slot_count > 0 && status.release_count == 0) ||
               (remote.read_back_count > 0 && status.log.free_slot_count >= Log::kSpareSlotCount))) {
-    return wait_for_network(status);  // Older items or garbage in leased pages go first.
+    return wait_for_network(status);  // Free slots, garbage and older items in leased pages go first.
   }
+  if (defers_eviction(status)) return MaintenanceStatus::kIdle;
   Segment* segment = find_local_victim(local_stall_);
   return segment != nullptr ? start_cleaning(*segment, plan_eviction(status, *segment, local_stall_))
                             : MaintenanceStatus::kIdle;
@@ -250,12 +262,21 @@ bool SpaceManager::free_remote_slot(const SpaceStatus& status) {
       status.remote_surplus + remote.read_back_count >= status.remote_reserve_count) {
     return false;
   }
-  if (Segment* segment = find_garbage(status, SegmentState::kRemote)) {
+  if (Segment* segment = find_remote_garbage(status)) {
     return remote_tier_.start_read_back(*segment, /*evicts=*/false, status.now);
   }
   Segment* segment = find_remote_victim(status);
-  return segment != nullptr && SegmentOrder::choose_earlier(segment, find_local_victim(0)) == segment &&
-         remote_tier_.start_read_back(*segment, /*evicts=*/true, status.now);
+  if (segment == nullptr || SegmentOrder::choose_earlier(segment, find_local_victim(0)) != segment ||
+      defers_eviction(status) || find_local_garbage(status) != nullptr) {
+    return false;
+  }
+  remote_eviction_time_ = status.now;
+  return remote_tier_.start_read_back(*segment, /*evicts=*/true, status.now);
+}
+
+// While free slots are delayed, items are evicted for a writer or a page's owner, but not for a reserve.
+bool SpaceManager::defers_eviction(const SpaceStatus& status) {
+  return status.get_delayed_slot_count() > 0 && !status.is_writer_waiting && status.release_count == 0;
 }
 
 bool SpaceManager::start_evacuation(const SpaceStatus& status) {
@@ -264,9 +285,12 @@ bool SpaceManager::start_evacuation(const SpaceStatus& status) {
   const RemoteStatus& remote = status.remote;
   const int64_t space_count = std::max<int64_t>(status.local_surplus, 0) + status.remote_surplus;
   // Items that the release will push out in any case are not moved first.
-  const bool evicts = order_.is_among_earliest(*segment, remote.releasing_slot_count - space_count);
-  // Others wait for the space that read-backs in progress are making.
-  if (!evicts && space_count <= remote.read_back_count && remote.read_back_count > 0) return false;
+  const uint32_t pending_count = remote.read_back_count + status.get_delayed_slot_count();
+  const bool evicts =
+      order_.is_among_earliest(*segment, remote.releasing_slot_count - space_count - pending_count) &&
+      find_remote_garbage(status) == nullptr && find_local_garbage(status) == nullptr;
+  // Others wait for delayed slots, and for the space that read-backs in progress are making.
+  if (!evicts && space_count <= remote.read_back_count && pending_count > 0) return false;
   return remote_tier_.start_read_back(*segment, evicts, status.now);
 }
 
@@ -285,28 +309,29 @@ double SpaceManager::get_garbage_share(const Segment& segment, UnixSeconds now) 
   return 1 - (live_bytes / (is_full ? used_bytes : segment_bytes));
 }
 
-// Samples evenly spaced ids, so that the cost does not grow with the tenant.
-Segment* SpaceManager::find_garbage(const SpaceStatus& status, SegmentState tier) {
-  const bool is_local = tier == SegmentState::kLocal;
-  double best_share = std::lerp(is_local ? kMinGarbageShare : kMinRemoteGarbageShare, kMinPressedGarbageShare,
-                                write_pressure_.load());
-  Segment* best = nullptr;
-  const SegmentId end_id = store_.log.get_end_id();
-  const uint32_t stride = ((end_id - kFirstSegmentId) / kGarbageSampleCount) + 1;
-  for (SegmentId id = kFirstSegmentId + (++garbage_search_count_ % stride); id < end_id && best_share < 1;
-       id += stride) {
-    Segment& segment = store_.log.get_segment(id);
-    if (!segment.maintenance.is_listed || segment.state != tier || !segment.is_sealed()) continue;
+// Also returns a segment that is due for its expiry scan, unless a writer has waited long for such scans.
+Segment* SpaceManager::find_local_garbage(const SpaceStatus& status) {
+  const double min_share = kMinLocalGarbageShare * (1 + write_pressure_);
+  return local_search_.find_segment([&](const Segment& segment) {
+    if (!segment.maintenance.is_listed || segment.state != SegmentState::kLocal || !segment.is_sealed())
+      return 0.0;
     const double share = get_garbage_share(segment, status.unix_now);
-    if (share < best_share) continue;
-    if (is_local
-            ? frees_slot(segment) && store_.log.is_complete(segment)
-            : is_readable(segment, status.now) && !segment.remote_page.lender->is_congested(status.now)) {
-      best = &segment;
-      best_share = share;
-    }
-  }
-  return best;
+    const bool needs_scan =
+        segment.expiry_scan_time <= status.unix_now && status.writer_wait < kMaxWriterWait;
+    return (share >= min_share || needs_scan) && frees_slot(segment) ? std::max(share, min_share) : 0;
+  });
+}
+
+Segment* SpaceManager::find_remote_garbage(const SpaceStatus& status) {
+  const double min_share = kMinRemoteGarbageShare * (1 + write_pressure_);
+  return remote_search_.find_segment([&](const Segment& segment) {
+    if (!segment.maintenance.is_listed || segment.state != SegmentState::kRemote) return 0.0;
+    const double share = get_garbage_share(segment, status.unix_now);
+    return share >= min_share && is_readable(segment, status.now) &&
+                   !segment.remote_page.lender->is_congested(status.now)
+               ? share
+               : 0;
+  });
 }
 
 // The cleaner packs items that are being read together. A writer does not wait for a long run of such

@@ -10,7 +10,16 @@
 
 namespace memtide {
 
+// A write waits this long for space that needs no eviction. Clients would take a longer wait for a failure.
+inline constexpr Duration kMaxWriterWait = std::chrono::milliseconds(200);
+
+// The most garbage that a segment keeps while live items are evicted.
+inline constexpr double kMaxGarbageShare = 1.0 / 8;
+
 struct SpaceStatus {
+  // Free leased slots that cannot be written now, because their lender is silent or its link is busy.
+  uint32_t get_delayed_slot_count() const { return remote.suspect_slot_count + remote.backlogged_slot_count; }
+
   TimePoint now;
   UnixSeconds unix_now = 0;
   EvictionTime time;
@@ -28,6 +37,7 @@ struct SpaceStatus {
   uint32_t max_staged_count = 0;
   bool is_writer_waiting = false;
   bool can_demote = false;
+  Duration writer_wait{};  // How long the waiting writer has waited.
 };
 
 }  // namespace memtide

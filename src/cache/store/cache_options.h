@@ -27,8 +27,6 @@ struct CacheOptions {
   uint32_t size_pages = 0;    // The tenant's configured size. It fixes the Geometry.
   uint32_t worker_count = 1;  // Upper bound of CacheAccess's worker_index.
   uint64_t secret = 0;        // Random. Seeds key hashes and CAS tokens.
-  // While a writer waits and no transfer ends for this long, items are evicted instead of demoted.
-  Duration max_upload_wait = std::chrono::milliseconds(50);
   // Dictionaries are then trained within a maintenance step, and compression ignores the machine's load.
   bool runs_in_virtual_time = false;
   CacheCallbacks callbacks;
