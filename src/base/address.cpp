@@ -16,7 +16,9 @@ constexpr uint8_t kIpv4PrefixBytes = 12;
 constexpr uint8_t kIpv4PrefixBits = kIpv4PrefixBytes * 8;
 constexpr size_t kMaxHostNameBytes = 253;
 
-bool is_ipv4(const IpAddress& address) { return Network{kIpv4Prefix, kIpv4PrefixBits}.contains(address); }
+bool is_ipv4(const IpAddress& address) {
+  return std::equal(address.begin(), address.begin() + kIpv4PrefixBytes, kIpv4Prefix.begin());
+}
 
 bool is_host_name(std::string_view host) {
   // Digits and dots alone are a malformed IPv4 address.
@@ -102,6 +104,7 @@ bool is_wildcard(std::string_view host) {
 }
 
 bool Network::contains(const IpAddress& candidate) const {
+  if (is_ipv4(candidate) && prefix_length < kIpv4PrefixBits) return false;
   const size_t byte_count = prefix_length / 8;
   const int bit_count = prefix_length % 8;
   return std::equal(address.begin(), address.begin() + byte_count, candidate.begin()) &&

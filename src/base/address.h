@@ -45,6 +45,7 @@ struct Network {
   IpAddress address{};
   uint8_t prefix_length = 128;  // Counted in the IPv6 form.
 
+  // An IPv6 block, such as ::/0, contains no IPv4 address.
   bool contains(const IpAddress& candidate) const;
   bool operator==(const Network&) const = default;
 };

@@ -38,5 +38,13 @@ TEST(AddressTest, NetworksMatchByPrefix) {
     EXPECT_FALSE(parse_network(text)) << text;
 }
 
+TEST(AddressTest, Ipv6NetworksContainNoIpv4Address) {
+  for (const char* network : {"::/0", "::1/64", "::ffff:0:0/95"}) {
+    EXPECT_FALSE(network_contains(network, "192.0.2.7")) << network;
+  }
+  EXPECT_TRUE(network_contains("::/0", "fd00::1"));
+  EXPECT_TRUE(network_contains("::ffff:0:0/96", "192.0.2.7"));
+}
+
 }  // namespace
 }  // namespace memtide
