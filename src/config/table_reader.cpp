@@ -12,8 +12,9 @@ namespace memtide {
 namespace {
 
 constexpr size_t kMaxQuotedLineBytes = 200;
-// toml++ recurses once for each part of a dotted key, without a limit of its own.
-constexpr ptrdiff_t kMaxDotsInKey = 256;
+// toml++ recurses once for each part of a dotted key, without a limit of its own. Each of the 256 nested
+// values that it allows can have such a key.
+constexpr int kMaxDotsInKey = 16;
 
 std::string normalize_key(std::string_view key) {
   std::string result = absl::AsciiStrToLower(std::string(key));
@@ -21,12 +22,33 @@ std::string normalize_key(std::string_view key) {
   return result;
 }
 
-// The most dots in a run of characters that could be one dotted key, with quoted parts of any contents.
-ptrdiff_t count_key_dots(std::string_view line) {
-  const size_t start = line.find_first_not_of(" \t");
-  if (start == std::string_view::npos || line[start] == '#') return 0;
-  const size_t end = line[start] == '[' ? line.size() : line.rfind('=');
-  return end == std::string_view::npos ? 0 : std::count(line.begin(), line.begin() + end, '.');
+// Returns the index after the string that starts at `start`.
+size_t skip_string(std::string_view text, size_t start) {
+  const char quote = text[start];
+  const std::string delimiter(text.substr(start).starts_with(std::string(3, quote)) ? 3 : 1, quote);
+  size_t index = start + delimiter.size();
+  while (index < text.size() && !text.substr(index).starts_with(delimiter)) {
+    index += quote == '"' && text[index] == '\\' ? 2 : 1;
+  }
+  // The contents of a multi-line string may end with quotes.
+  return delimiter.size() == 1 ? index + 1 : text.find_first_not_of(quote, index);
+}
+
+// Returns the line of the first key with more than kMaxDotsInKey dots.
+std::optional<uint32_t> find_deep_key(std::string_view text) {
+  int dot_count = 0;
+  for (size_t index = 0; index < text.size();) {
+    const char character = text[index];
+    if (character == '=' || character == ',' || character == '\n') dot_count = 0;
+    if (character == '.' && ++dot_count > kMaxDotsInKey)
+      return 1 + std::ranges::count(text.substr(0, index), '\n');
+    if (character == '"' || character == '\'') {
+      index = skip_string(text, index);
+    } else {
+      index = character == '#' ? text.find('\n', index) : index + 1;
+    }
+  }
+  return std::nullopt;
 }
 
 // Explains a syntax error, with a hint for the common ones.
@@ -56,16 +78,14 @@ TomlFile::TomlFile(std::string_view text, std::string file_name) : file_name_(st
     report_error(1, "the file is UTF-16; save it as UTF-8");
     return;
   }
-  const std::vector<std::string> lines = absl::StrSplit(std::string(text), '\n');
-  for (uint32_t i = 0; i < lines.size(); ++i) {
-    if (count_key_dots(lines[i]) > kMaxDotsInKey) {
-      report_error(i + 1, fmt::format("a key is nested more than {} levels deep", kMaxDotsInKey));
-      return;
-    }
+  if (const std::optional<uint32_t> line = find_deep_key(text)) {
+    report_error(*line, fmt::format("invalid TOML: a key is nested more than {} levels deep", kMaxDotsInKey));
+    return;
   }
   try {
     root_ = toml::parse(text);
   } catch (const toml::parse_error& error) {
+    const std::vector<std::string> lines = absl::StrSplit(std::string(text), '\n');
     report_error(error.source().begin.line, "invalid TOML: " + describe_syntax_error(error, lines));
   }
 }

@@ -123,6 +123,7 @@ TEST_F(ConfigTest, ErrorsNameTheFileTheLineAndTheCause) {
            {"local", "global", 7, R"(invalid mode "global")"},
            {"seeds", "page_size = '3MiB'\nseeds", 5, "not a power of two"},
            {"seeds", "worker_threads = 0\nseeds", 5, "out of range"},
+           {"carts", "a\\u009b2J", 9, "control character"},
            {"carts", "a\\nb", 9, "control character"}}) {
     EXPECT_THAT(get_error(replace_text(error.original, error.replacement)),
                 AllOf(HasSubstr(fmt::format("server.toml:{}: ", error.line)), HasSubstr(error.cause)));
@@ -139,6 +140,17 @@ TEST_F(ConfigTest, RefusesInputBeyondTheLimits) {
   create_file("large.toml", std::string(17 * kMiB, '#'));
   EXPECT_THAT(load_config(directory_ / "large.toml").error(), HasSubstr("size limit"));
   EXPECT_THAT(load_config(directory_).error(), HasSubstr("Is a directory"));
+}
+
+TEST_F(ConfigTest, CountsTheDotsOfKeysOnly) {
+  std::string deep_table = "{a";
+  for (int i = 0; i < 200'000; ++i) deep_table += ".a";
+  deep_table += " = 1}";
+  for (const char* element : {"\"\"\"\n#\"\"\"", "'''\n#''''", R"("\"#")", R"('\')"}) {
+    EXPECT_THAT(get_error(fmt::format("a = [{}, {}]", element, deep_table)), HasSubstr("nested")) << element;
+  }
+  const std::string dots(300, '.');
+  EXPECT_THAT(get_error(fmt::format("a = ['{0}', \"{0}\"] # {0} b = 1", dots)), HasSubstr("unknown key"));
 }
 
 TEST_F(ConfigTest, ReadsSecretsRelativeToTheFile) {
