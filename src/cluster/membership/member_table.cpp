@@ -86,7 +86,7 @@ const MemberTable::Record* MemberTable::merge_record(const wire::Member& member)
                             .tenant_names = {member.tenant_names().begin(), member.tenant_names().end()}}});
   if (is_new_incarnation && record->is_alive() && member.page_bytes() != context_.node.page_bytes) {
     context_.log_warning(
-        fmt::format("'{}' has a page size of {} bytes and this server {}, so they cannot trade",
+        fmt::format("page_size differs: {1} bytes at '{0}' and {2} at this server, so they cannot trade",
                     member.name(), member.page_bytes(), context_.node.page_bytes));
   }
   return nullptr;
