@@ -8,6 +8,7 @@ memtide_add_library(admin
     fleet_proxy.cpp
     fleet_summary.cpp
     history.cpp
+    json_parser.cpp
     member_json.cpp
     metrics.cpp
     reports.cpp

@@ -66,7 +66,7 @@ class AdminRouter final : public AdminServer {
     Result<HttpTarget> target = parse_target(request.target);
     if (!target) {
       respond(make_text_response(kHttpBadRequest, target.error()));
-    } else if (const Result<> addressed = check_addressee(request); !addressed) {
+    } else if (const Result<> addressed = check_addressee(request, caller); !addressed) {
       respond(make_text_response(kHttpMisdirectedRequest, addressed.error()));
     } else if (const char* method = is_command_path(target->path) ? "POST" : "GET";
                request.method != method) {
@@ -88,14 +88,18 @@ class AdminRouter final : public AdminServer {
     }
   }
 
-  Result<> check_addressee(const HttpRequest& request) const {
+  Result<> check_addressee(const HttpRequest& request, const IpAddress& caller) const {
     if (request.headers.contains(kNodeHeader) && request.get_header(kNodeHeader) != get_node().name) {
       return make_error("this address belongs to server {}; check admin_listen and admin_advertise",
                         get_node().name);
     }
-    // A web page can reach a loopback listener by rebinding its own DNS name.
-    if (is_loopback(get_node().admin_listen.host) && !has_loopback_host(request) &&
-        request.get_header("host") != to_string(get_node().admin_advertise)) {
+    // A web page can reach a loopback listener by rebinding its own DNS name. Any host name may be
+    // that of a loopback address, which the caller's address then shows.
+    const HostPort& listen = get_node().admin_listen;
+    const std::string_view host = request.get_header("host");
+    if ((parse_ip_address(listen.host) ? is_loopback(listen.host) : is_loopback(caller)) &&
+        !has_loopback_host(request) && host != to_string(listen) &&
+        host != to_string(get_node().admin_advertise)) {
       return make_error("admin_listen is a loopback address, so the Host header must be one too");
     }
     return {};

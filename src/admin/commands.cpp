@@ -4,6 +4,7 @@
 #include <array>
 #include <nlohmann/json.hpp>
 
+#include "admin/json_parser.h"
 #include "admin/reports.h"
 #include "base/units.h"
 
@@ -105,16 +106,15 @@ bool is_command_path(std::string_view path) {
 
 Result<std::string> execute_command(AdminBackend& backend, std::string_view path, std::string_view body) {
   const Command& command = *std::ranges::find(kCommands, path, &Command::path);
-  return command.execute(backend, json::parse(body, nullptr, /*allow_exceptions=*/false))
-      .map([&](json result) {
-        if (const Result<> saved = command.changes_saved_state ? backend.save_state() : Result<>(); !saved)
-          result["warning"] =
-              fmt::format("this lasts only until a restart: {}; set state_directory", saved.error());
-        const std::shared_ptr<const Config> config = backend.get_config();
-        result["node"] = config->node.name;
-        result["page_bytes"] = config->node.page_bytes;
-        return serialize_json(result);
-      });
+  return command.execute(backend, parse_json(body).value_or(json())).map([&](json result) {
+    if (const Result<> saved = command.changes_saved_state ? backend.save_state() : Result<>(); !saved)
+      result["warning"] =
+          fmt::format("this lasts only until a restart: {}; set state_directory", saved.error());
+    const std::shared_ptr<const Config> config = backend.get_config();
+    result["node"] = config->node.name;
+    result["page_bytes"] = config->node.page_bytes;
+    return serialize_json(result);
+  });
 }
 
 }  // namespace memtide

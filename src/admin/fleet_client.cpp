@@ -3,9 +3,11 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <functional>
 #include <set>
 
 #include "admin/authorization.h"
+#include "admin/json_parser.h"
 #include "admin/member_json.h"
 #include "base/text.h"
 
@@ -16,7 +18,7 @@ using nlohmann::json;
 
 Result<std::vector<MemberSnapshot>> parse_members(const HostPort& entry_address, const std::string& body) {
   try {
-    const json document = json::parse(body);
+    const json document = parse_json(body).value_or(json());
     std::vector<MemberSnapshot> members = {{.node = {.name = document.at("node")}}};
     for (const json& records : {document.at("members"), document.value("former_members", json::array())}) {
       for (const json& record : records) {
@@ -29,6 +31,16 @@ Result<std::vector<MemberSnapshot>> parse_members(const HostPort& entry_address,
   } catch (const json::exception&) {
     return make_error("the response is not a memtide member list");
   }
+}
+
+// Another program may listen at the address of a stopped or dead member.
+Result<json> parse_status(const NodeIdentity& node, const std::string& body) {
+  json status = parse_json(body).value_or(json());
+  if (!status.is_object() || status["node"] != node.name || !status["incarnation"].is_string() ||
+      !status["page_bytes"].is_number_unsigned() || !status["tenants"].is_array()) {
+    return make_error("the response is not the status of this memtide server");
+  }
+  return status;
 }
 
 }  // namespace
@@ -59,12 +71,12 @@ Result<FleetStatus> fetch_fleet_status(const HostPort& entry_address, const Http
   std::set<json> incarnations;  // A server that has changed its peer address has two records for a moment.
   for (size_t i = 0; i < responses.size(); ++i) {
     const MemberSnapshot& member = (*members)[i];
-    json status = json::parse(responses[i].value_or(""), nullptr, /*allow_exceptions=*/false);
-    if (!status.is_object()) {
+    Result<json> status = responses[i].and_then(std::bind_front(parse_status, member.node));
+    if (!status) {
       (member.state == MemberState::kStopped ? fleet.stopped : fleet.unreachable)
-          .push_back({member, responses[i] ? "the response is not a JSON object" : responses[i].error()});
-    } else if (incarnations.insert(status["incarnation"]).second) {
-      fleet.servers.push_back({member.node, std::move(status)});
+          .push_back({member, status.error()});
+    } else if (incarnations.insert(status->at("incarnation")).second) {
+      fleet.servers.push_back({member.node, std::move(*status)});
     }
   }
   return fleet;

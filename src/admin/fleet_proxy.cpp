@@ -10,18 +10,25 @@ namespace {
 
 constexpr int kMaxPendingRequests = 32;
 constexpr auto kCacheLifetime = std::chrono::seconds(1);
-// The concurrency is low because the server's file descriptors belong to its tenants first.
-constexpr HttpClientOptions kClientOptions{.max_concurrency = 32, .timeout = std::chrono::milliseconds(1500)};
+
+// The limits are low because the server's file descriptors and memory belong to its tenants first.
+HttpClientOptions make_client_options(const std::stop_source& stop_source) {
+  return {.max_concurrency = 32,
+          .timeout = std::chrono::milliseconds(1500),
+          .max_response_bytes = 8 * kMiB,
+          .stop_token = stop_source.get_token()};
+}
 
 }  // namespace
 
 FleetProxy::FleetProxy() = default;
-FleetProxy::~FleetProxy() = default;
+FleetProxy::~FleetProxy() { stop_source_.request_stop(); }
 
 void FleetProxy::fetch_fleet_status(const HostPort& own_address, Callback callback) {
   const auto task = [this, own_address] {
     if (Clock::now() >= cache_expiry_) {
-      cached_status_ = memtide::fetch_fleet_status(own_address, kClientOptions).map(format_fleet_status);
+      cached_status_ = memtide::fetch_fleet_status(own_address, make_client_options(stop_source_))
+                           .map(format_fleet_status);
       cache_expiry_ = Clock::now() + kCacheLifetime;
     }
     return cached_status_;
@@ -30,7 +37,8 @@ void FleetProxy::fetch_fleet_status(const HostPort& own_address, Callback callba
 }
 
 void FleetProxy::forward_call(HttpCall call, Callback callback) {
-  enqueue_task([call = std::move(call)] { return fetch_one(call, kClientOptions); }, std::move(callback));
+  enqueue_task([this, call = std::move(call)] { return fetch_one(call, make_client_options(stop_source_)); },
+               std::move(callback));
 }
 
 void FleetProxy::enqueue_task(std::function<Result<std::string>()> task, Callback callback) {

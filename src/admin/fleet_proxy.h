@@ -5,6 +5,7 @@
 #include <atomic>
 #include <functional>
 #include <memory>
+#include <stop_token>
 #include <string>
 
 #include "admin/fleet_client.h"
@@ -22,7 +23,7 @@ class FleetProxy {
   using Callback = std::function<void(const Result<std::string>&)>;
 
   FleetProxy();
-  // Waits for the current request, and drops the queued ones.
+  // Waits for the calls in progress, and drops the queued ones.
   ~FleetProxy();
 
   // Every server's status. Requests within one second share a result.
@@ -36,6 +37,7 @@ class FleetProxy {
   Result<std::string> cached_status_;
   TimePoint cache_expiry_;
   std::atomic<int> pending_count_ = 0;
+  std::stop_source stop_source_;
   std::unique_ptr<boost::asio::thread_pool> thread_;
 };
 

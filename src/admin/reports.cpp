@@ -12,6 +12,8 @@ namespace {
 
 using nlohmann::json;
 
+constexpr size_t kTypicalExtentBytes = 192;  // In the ledger's text.
+
 // Shortens documents, whose estimates have no more precision than this.
 double round_estimate(double value) { return std::round(value * 1e4) / 1e4; }
 
@@ -20,6 +22,19 @@ json to_array(const Range& values, Converter convert) {
   json array = json::array();
   for (const auto& value : values) array.push_back(convert(value));
   return array;
+}
+
+// Adds a member to the serialized, non-empty `object`. A json value of the whole array would take several
+// times the memory of its text.
+template <typename Range, typename Formatter>
+void append_array(std::string& object, std::string_view name, const Range& values, Formatter format_value) {
+  object.pop_back();
+  object += fmt::format(R"(,"{}":[)", name);
+  for (const auto& value : values) {
+    if (&value != values.data()) object += ',';
+    object += format_value(value);
+  }
+  object += "]}";
 }
 
 // In whole microseconds. Null without counts.
@@ -151,36 +166,36 @@ std::string format_status(const ServerSnapshot& snapshot, const Config& config, 
 }
 
 Result<std::string> format_ledger(const LedgerSnapshot& ledger) {
-  if (const size_t count = ledger.extents.size() + ledger.borrowed.size(); count > kMaxLedgerExtents) {
+  const size_t count = ledger.extents.size() + ledger.borrowed.size();
+  if (count > kMaxLedgerExtents) {
     return make_error("the ledger has {} extents, above the limit of {}; raise page_size", count,
                       kMaxLedgerExtents);
   }
   const auto describe_floor = [](const TenantSettings& tenant) -> json {
     return {{"name", tenant.name}, {"floor_pages", tenant.floor_pages}};
   };
-  const auto describe_owned = [](const OwnedExtent& extent) -> json {
-    return {{"first_page", extent.first_page},
-            {"page_count", extent.page_count},
-            {"epoch", extent.epoch},
-            {"owner_node", extent.owner_node},
-            {"owner_incarnation", format_incarnation(extent.owner_incarnation)},
-            {"owner_tenant", extent.owner_tenant}};
+  const auto format_owned = [](const OwnedExtent& extent) {
+    return fmt::format(
+        R"({{"first_page":{},"page_count":{},"epoch":{},"owner_node":{},"owner_incarnation":"{}","owner_tenant":{}}})",
+        extent.first_page, extent.page_count, extent.epoch, serialize_json(extent.owner_node),
+        format_incarnation(extent.owner_incarnation), serialize_json(extent.owner_tenant));
   };
-  const auto describe_borrowed = [&](const BorrowedExtent& extent) -> json {
-    return {{"first_page", extent.first_page},
-            {"page_count", extent.page_count},
-            {"epoch", extent.epoch},
-            {"lender_node", extent.lender_node},
-            {"lender_incarnation", format_incarnation(extent.lender_incarnation)},
-            {"owner_incarnation", format_incarnation(ledger.incarnation)},
-            {"tenant", extent.tenant}};
+  const auto format_borrowed = [&](const BorrowedExtent& extent) {
+    return fmt::format(
+        R"({{"first_page":{},"page_count":{},"epoch":{},"lender_node":{},"lender_incarnation":"{}",)"
+        R"("owner_incarnation":"{}","tenant":{}}})",
+        extent.first_page, extent.page_count, extent.epoch, serialize_json(extent.lender_node),
+        format_incarnation(extent.lender_incarnation), format_incarnation(ledger.incarnation),
+        serialize_json(extent.tenant));
   };
-  return serialize_json({{"node", ledger.node},
-                         {"incarnation", format_incarnation(ledger.incarnation)},
-                         {"total_pages", ledger.total_pages},
-                         {"tenants", to_array(ledger.tenants, describe_floor)},
-                         {"extents", to_array(ledger.extents, describe_owned)},
-                         {"borrowed", to_array(ledger.borrowed, describe_borrowed)}});
+  std::string text = serialize_json({{"node", ledger.node},
+                                     {"incarnation", format_incarnation(ledger.incarnation)},
+                                     {"total_pages", ledger.total_pages},
+                                     {"tenants", to_array(ledger.tenants, describe_floor)}});
+  text.reserve(text.size() + (count * kTypicalExtentBytes));
+  append_array(text, "extents", ledger.extents, format_owned);
+  append_array(text, "borrowed", ledger.borrowed, format_borrowed);
+  return text;
 }
 
 std::string format_members(std::span<const MemberSnapshot> members, TimePoint now) {

@@ -11,7 +11,7 @@
 
 namespace memtide {
 
-// Formatting takes about 1 KB of memory and 3 us for each extent.
+// Formatting takes about 200 B of memory for each extent.
 inline constexpr size_t kMaxLedgerExtents = size_t{1} << 20;
 
 std::string format_incarnation(Incarnation incarnation);

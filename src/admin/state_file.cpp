@@ -1,7 +1,9 @@
 #include "admin/state_file.h"
 
+#include <algorithm>
 #include <nlohmann/json.hpp>
 
+#include "admin/json_parser.h"
 #include "admin/reports.h"
 #include "base/file.h"
 #include "base/log.h"
@@ -13,18 +15,19 @@ using nlohmann::json;
 
 constexpr uint64_t kMaxFileBytes = 256 * kMiB;
 
+// Converting a large floating-point number to an integer would be undefined.
+bool has_float(const json& value) {
+  return value.is_structured() ? std::ranges::any_of(value, has_float) : value.is_number_float();
+}
+
 }  // namespace
 
 Result<> StateFile::parse_document(std::string_view text, const Reader& read) const {
+  const Result<json> parsed = parse_json(text);
+  if (!parsed) return make_error("it is malformed: {}", parsed.error());
+  const json& document = *parsed;
+  if (has_float(document)) return make_error("it is malformed: a number is not an integer");
   try {
-    // Converting a large floating-point number to an integer would be undefined.
-    bool has_float = false;
-    const json document =
-        json::parse(text, [&](int /*depth*/, json::parse_event_t /*event*/, const json& value) {
-          has_float |= value.is_number_float();
-          return true;
-        });
-    if (has_float) return make_error("it is malformed: a number is not an integer");
     if (const int file_version = document.at("version"); file_version != version)
       return make_error("it has version {}, and this program reads version {}", file_version, version);
     if (const std::string file_node = document.at("node"); file_node != node)
@@ -43,7 +46,10 @@ void StateFile::load_document(const Reader& read) const {
     return parse_document(text, read);
   });
   if (loaded) return;
-  const std::string kept_path = path.string() + ".rejected";
+  std::string kept_path = path.string() + ".rejected";
+  for (int number = 2; std::filesystem::exists(kept_path, ignored); ++number) {
+    kept_path = fmt::format("{}.rejected.{}", path.string(), number);
+  }
   std::filesystem::rename(path, kept_path, ignored);
   log_event(LogLevel::kError, "state_file_rejected", "path={:?} error={:?} kept_as={:?}", path.string(),
             loaded.error(), kept_path);

@@ -19,7 +19,7 @@ struct StateFile {
   // Passes the document in `text` to `read`. Fails if it is malformed, or of another version or server.
   Result<> parse_document(std::string_view text, const Reader& read) const;
   // Does nothing if the file is missing. A file that parse_document rejects is logged and renamed, so that
-  // the server starts and save_document does not overwrite it.
+  // the server starts and save_document does not overwrite it. No earlier rejected file is replaced.
   void load_document(const Reader& read) const;
   Result<> save_document(nlohmann::json document) const;
 

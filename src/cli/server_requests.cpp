@@ -1,6 +1,7 @@
 #include "cli/server_requests.h"
 
 #include "admin/authorization.h"
+#include "admin/json_parser.h"
 #include "admin/reports.h"
 #include "base/text.h"
 #include "cli/output.h"
@@ -11,11 +12,9 @@ namespace {
 using nlohmann::json;
 
 Result<json> fetch_json(const ClientOptions& client, const NodeIdentity& server, const HttpCall& call) {
-  const Result<std::string> body = fetch_one(call, client.http);
-  if (!body)
-    return tl::unexpected(escape_control_characters(
-        fmt::format("{} at {}: {}", server.name, server.admin_address, body.error())));
-  return json::parse(*body);
+  return fetch_one(call, client.http).and_then(parse_json).map_error([&](const std::string& error) {
+    return escape_control_characters(fmt::format("{} at {}: {}", server.name, server.admin_address, error));
+  });
 }
 
 }  // namespace

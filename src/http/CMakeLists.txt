@@ -1,3 +1,3 @@
 memtide_add_library(http
   SOURCES client.cpp server.cpp target.cpp
-  DEPENDS memtide_base Boost::headers)
+  DEPENDS memtide_base memtide_peer Boost::headers)

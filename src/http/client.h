@@ -3,6 +3,7 @@
 
 #include <chrono>
 #include <span>
+#include <stop_token>
 #include <vector>
 
 #include "base/address.h"
@@ -23,6 +24,8 @@ struct HttpCall {
 struct HttpClientOptions {
   size_t max_concurrency = 256;
   Duration timeout = std::chrono::seconds(5);  // For each call, from its start to the end of the response.
+  uint64_t max_response_bytes = kMaxResponseBytes;
+  std::stop_token stop_token;  // After a stop request, the calls that have not started fail.
 };
 
 // Returns the response bodies in the order of `calls`. A status other than 200 is an error that quotes the

@@ -3,6 +3,7 @@
 #include <absl/strings/ascii.h>
 #include <pthread.h>
 
+#include <algorithm>
 #include <boost/asio/io_context.hpp>
 #include <boost/asio/ip/tcp.hpp>
 #include <boost/asio/post.hpp>
@@ -28,6 +29,8 @@ using asio::ip::tcp;
 constexpr size_t kMaxConnections = 64;
 constexpr uint32_t kMaxHeaderBytes = 16 * kKiB;
 constexpr uint64_t kMaxBodyBytes = 16 * kKiB;
+// The parser limits neither a chunk's header nor the trailers.
+constexpr size_t kMaxBufferBytes = kMaxHeaderBytes + kMaxBodyBytes;
 constexpr auto kIdleTimeout = std::chrono::seconds(30);
 
 class Connection : public std::enable_shared_from_this<Connection> {
@@ -36,6 +39,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
       : stream_(std::move(socket)), caller_(caller), options_(options) {}
 
   void read_request() {
+    is_responding_ = false;
     auto& parser = parser_.emplace();
     parser.header_limit(kMaxHeaderBytes);
     parser.body_limit(kMaxBodyBytes);
@@ -47,6 +51,8 @@ class Connection : public std::enable_shared_from_this<Connection> {
   }
 
   void close() { stream_.close(); }
+  // True from the end of a request until its response has been sent.
+  bool is_responding() const { return is_responding_; }
 
  private:
   void reject_request(beast::error_code error) {
@@ -56,7 +62,8 @@ class Connection : public std::enable_shared_from_this<Connection> {
       return;
     keep_alive_ = false;
     is_head_request_ = false;
-    if (error == HttpError::body_limit || error == HttpError::header_limit) {
+    if (error == HttpError::body_limit || error == HttpError::header_limit ||
+        error == HttpError::buffer_overflow) {
       write_response(make_text_response(
           kHttpPayloadTooLarge, fmt::format("the header or the body exceeds {} bytes", kMaxBodyBytes)));
     } else {
@@ -65,6 +72,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
   }
 
   void dispatch_request(beast::http::request<beast::http::string_body> message) {
+    is_responding_ = true;
     keep_alive_ = message.keep_alive();
     is_head_request_ = message.method() == beast::http::verb::head;
     HttpRequest request{.method = is_head_request_ ? "GET" : std::string(message.method_string()),
@@ -102,9 +110,10 @@ class Connection : public std::enable_shared_from_this<Connection> {
   beast::tcp_stream stream_;
   IpAddress caller_;
   const HttpServerOptions& options_;
-  beast::flat_buffer buffer_;
+  beast::flat_buffer buffer_{kMaxBufferBytes};
   std::optional<beast::http::request_parser<beast::http::string_body>> parser_;
   beast::http::response<beast::http::string_body> response_;
+  bool is_responding_ = false;
   bool keep_alive_ = false;
   bool is_head_request_ = false;
 };
@@ -134,12 +143,17 @@ class BeastServer final : public HttpServer {
     tick_timer_.async_wait([this](beast::error_code) { run_tick(); });
   }
 
-  // At the limit, the oldest connection is closed, so that idle callers cannot block health checks.
+  // At the limit, the oldest connection without a pending response is closed, so that idle callers cannot
+  // block health checks. If all have one, the oldest is closed.
   void add_connection(tcp::socket socket, const IpAddress& caller) {
     std::erase_if(connections_, [](const auto& connection) { return connection.expired(); });
     if (connections_.size() == kMaxConnections) {
-      if (const auto oldest = connections_.front().lock()) oldest->close();
-      connections_.pop_front();
+      const auto closed = std::ranges::min_element(connections_, {}, [](const auto& other) {
+        const auto connection = other.lock();
+        return connection && connection->is_responding();
+      });
+      if (const auto connection = closed->lock()) connection->close();
+      connections_.erase(closed);
     }
     const auto connection = std::make_shared<Connection>(std::move(socket), caller, options_);
     connections_.push_back(connection);

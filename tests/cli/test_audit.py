@@ -9,7 +9,7 @@ import pytest
 
 from support.processes import run_memtide
 
-MEMBERS = {"node": "a", "incarnation": "1", "members": []}
+MEMBERS = {"node": "a", "incarnation": "1", "members": [], "page_bytes": 1 << 20, "tenants": []}  # Also a status.
 
 
 def make_ledger(leaked_page_count):

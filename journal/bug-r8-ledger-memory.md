@@ -1,0 +1,17 @@
+# R8: `GET /v1/ledger` exceeded the memory budget
+
+Found by an independent tester (a model).
+
+**Symptom.** On a fragmented pool of 16 KiB pages, one request without a key raised the resident memory above the budget, and
+delayed `/healthz` by more than a second.
+
+**Cause.** The whole document was first built as a json value, at about 1 KB for each extent.
+
+**Fix.** Each extent is formatted straight into the text, whose capacity is reserved.
+
+A first attempt built a json value for one extent at a time, and let the text grow. It still exceeded the budget by 14 MiB, since
+the text was copied as it doubled, and it took 1.3 s on a busy machine.
+
+Each of the 64 connections can still hold one unsent response for 30 s. The README lists that.
+
+**Test.** `LedgerDocumentTest.NeedsLittleMoreMemoryThanItsText`
