@@ -2,6 +2,8 @@
 
 ## Ordering a write whose client has left
 
+This mechanism has been replaced: see bug-w2-abandoned-write-order.md.
+
 Problem: a client times out, closes its connection and writes again on another one. The first write was still waiting
 behind a remote read, or in the socket of a paused server, and then overwrote the second. `noreply` followed by a close,
 and a bulk load with a half-close, look the same to the server, and must still store.

@@ -145,8 +145,13 @@ Result<ListeningSockets> open_listening_sockets(const HostPort& listen) {
 }
 
 Acceptor::Acceptor(asio::io_context& context, std::shared_ptr<const ListeningSocket> socket, Handler handler)
+    : Acceptor(context, std::move(socket),
+               [this, handler = std::move(handler)] { return accept_connection(handler); }) {}
+
+Acceptor::Acceptor(asio::io_context& context, std::shared_ptr<const ListeningSocket> socket,
+                   AcceptFunction accept)
     : socket_(std::move(socket)),
-      handler_(std::make_shared<Handler>(std::move(handler))),
+      accept_(std::make_shared<AcceptFunction>(std::move(accept))),
       acceptor_(context, socket_->get_address().protocol(), socket_->get_descriptor()),
       backoff_timer_(context) {
   acceptor_.non_blocking(true);
@@ -159,30 +164,29 @@ Acceptor::~Acceptor() {
 }
 
 void Acceptor::accept_queued_connections() {
-  for (int count = 0; count <= SOMAXCONN && !accept_connection(); ++count) {
+  for (int count = 0; count <= SOMAXCONN && !(*accept_)(); ++count) {
   }
 }
 
-ErrorCode Acceptor::accept_connection() {
+ErrorCode Acceptor::accept_connection(const Handler& handler) {
   ErrorCode error;
   Tcp::endpoint peer;
   Tcp::socket socket = acceptor_.accept(peer, error);
-  if (!error) (*handler_)(std::move(socket), get_ip_address(*peer.data()));
+  if (!error) handler(std::move(socket), get_ip_address(*peer.data()));
   return error;
 }
 
 // Unlike async_accept, this holds no accepted connection that destroying the acceptor would drop.
 void Acceptor::wait_for_connection() {
-  acceptor_.async_wait(
-      Tcp::acceptor::wait_read, [this, lifetime = std::weak_ptr(handler_)](const ErrorCode&) {
-        if (lifetime.expired()) return;
-        if (const ErrorCode error = accept_connection(); !error || error == asio::error::would_block)
-          return wait_for_connection();
-        backoff_timer_.expires_after(kAcceptBackoff);
-        backoff_timer_.async_wait([this, lifetime](const ErrorCode&) {
-          if (!lifetime.expired()) wait_for_connection();
-        });
-      });
+  acceptor_.async_wait(Tcp::acceptor::wait_read, [this, lifetime = std::weak_ptr(accept_)](const ErrorCode&) {
+    if (lifetime.expired()) return;
+    if (const ErrorCode error = (*accept_)(); !error || error == asio::error::would_block)
+      return wait_for_connection();
+    backoff_timer_.expires_after(kAcceptBackoff);
+    backoff_timer_.async_wait([this, lifetime](const ErrorCode&) {
+      if (!lifetime.expired()) wait_for_connection();
+    });
+  });
 }
 
 }  // namespace memtide

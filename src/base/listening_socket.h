@@ -65,7 +65,13 @@ class Acceptor {
  public:
   using Handler = std::function<void(boost::asio::ip::tcp::socket, const IpAddress& peer)>;
 
+  // Takes connections from the socket's queue. Returns would_block if that is empty.
+  using AcceptFunction = std::function<boost::system::error_code()>;
+
   Acceptor(boost::asio::io_context& context, std::shared_ptr<const ListeningSocket> socket, Handler handler);
+  // For an owner that accepts the connections itself.
+  Acceptor(boost::asio::io_context& context, std::shared_ptr<const ListeningSocket> socket,
+           AcceptFunction accept);
   ~Acceptor();
   Acceptor(const Acceptor&) = delete;
   Acceptor& operator=(const Acceptor&) = delete;
@@ -76,12 +82,11 @@ class Acceptor {
   const std::shared_ptr<const ListeningSocket>& get_socket() const { return socket_; }
 
  private:
-  // Returns would_block if the queue is empty.
-  boost::system::error_code accept_connection();
+  boost::system::error_code accept_connection(const Handler& handler);
   void wait_for_connection();
 
   const std::shared_ptr<const ListeningSocket> socket_;
-  const std::shared_ptr<const Handler> handler_;  // Pending operations hold a weak_ptr to it.
+  const std::shared_ptr<const AcceptFunction> accept_;  // Pending operations hold a weak_ptr to it.
   boost::asio::ip::tcp::acceptor acceptor_;
   boost::asio::steady_timer backoff_timer_;
 };

@@ -41,6 +41,13 @@ Duration measure_wall_clock_offset() {
   return offset;
 }
 
+bool ClientSocket::join_monitor(ArrivalMonitor& monitor) {
+  if (!monitor.add_socket(descriptor_, monitored_state_)) return false;
+  monitor_ = &monitor;
+  first_poll_ = monitor.get_next_poll();
+  return true;
+}
+
 ClientSocket::Receipt ClientSocket::receive_bytes(std::span<char> destination) const {
   iovec part{destination.data(), destination.size()};
   alignas(cmsghdr) std::array<char, CMSG_SPACE(sizeof(timespec))> control{};
@@ -60,11 +67,6 @@ size_t ClientSocket::count_readable_bytes() const {
   return ioctl(descriptor_, FIONREAD, &byte_count) == 0 ? byte_count : 0;
 }
 
-bool ClientSocket::has_peer_closed() const {
-  pollfd request{.fd = descriptor_, .events = POLLRDHUP};
-  return poll(&request, 1, 0) != 0;
-}
-
 ssize_t ClientSocket::send_parts(std::span<iovec> parts) const {
   constexpr int kFlags = MSG_DONTWAIT | MSG_NOSIGNAL;
   if (parts.size() == 1) return send(descriptor_, parts[0].iov_base, parts[0].iov_len, kFlags);
@@ -80,17 +82,6 @@ bool ClientSocket::is_writable() const {
 void ClientSocket::set_unsent_limit(bool is_limited) const {
   const int byte_count = is_limited ? kMaxUnsentBytes : INT_MAX;
   setsockopt(descriptor_, IPPROTO_TCP, TCP_NOTSENT_LOWAT, &byte_count, sizeof(byte_count));
-}
-
-std::pair<TimePoint, TimePoint> ClientSocket::get_last_data_interval() const {
-  tcp_info info{};
-  socklen_t info_bytes = sizeof(info);
-  timespec tick{};
-  clock_getres(CLOCK_MONOTONIC_COARSE, &tick);
-  const TimePoint start = Clock::now();
-  getsockopt(descriptor_, IPPROTO_TCP, TCP_INFO, &info, &info_bytes);
-  const std::chrono::milliseconds age(info.tcpi_last_data_recv);
-  return {start - age - to_duration(tick), Clock::now() - age + to_duration(tick)};
 }
 
 }  // namespace memtide

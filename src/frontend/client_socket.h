@@ -9,11 +9,11 @@
 #include <cstdint>
 #include <optional>
 #include <span>
-#include <utility>
 
 #include "base/address.h"
 #include "base/clock.h"
 #include "frontend/connection_list.h"
+#include "frontend/write_history.h"
 
 namespace memtide {
 
@@ -35,6 +35,7 @@ class ClientSocket {
     ++process_count_;
   }
   ~ClientSocket() {
+    if (monitor_ != nullptr) monitor_->remove_socket(descriptor_, monitored_state_);
     list_.remove_socket(descriptor_);
     --tenant_count_;
     --process_count_;
@@ -46,22 +47,24 @@ class ClientSocket {
   // Sets the options that accepted sockets inherit, and that must hold before the accept.
   static void configure_listener(int listening_descriptor);
 
+  // Only an AcceptHandler of `monitor` may call this. The next three require that it has returned true.
+  bool join_monitor(ArrivalMonitor& monitor);
+  const ArrivalMonitor& get_monitor() const { return *monitor_; }
+  MonitoredSocket& get_monitored_state() { return monitored_state_; }
+  WriterId get_writer_id() const { return {static_cast<uint32_t>(descriptor_), first_poll_}; }
+
   int get_descriptor() const { return descriptor_; }
   const IpAddress& get_address() const { return address_; }
 
   struct Receipt {
     ssize_t byte_count = 0;  // As recv returns it.
-    // When the last of the bytes arrived. The kernel merges packets that wait in the socket, so this can be
-    // the time of a later one, or of the end of the stream. It is missing under kernel memory pressure.
+    // When the last of the bytes arrived, for statistics only. The kernel merges packets that wait in the
+    // socket, so this can be the time of a later one. It is missing under kernel memory pressure.
     std::optional<Duration> wall_time;
   };
 
   Receipt receive_bytes(std::span<char> destination) const;
   size_t count_readable_bytes() const;
-  // True if the end of the stream or a reset has arrived, even behind unread bytes.
-  bool has_peer_closed() const;
-  // Bounds when the latest packet with data arrived, to within two scheduler ticks.
-  std::pair<TimePoint, TimePoint> get_last_data_interval() const;
 
   // Returns what sendmsg does.
   ssize_t send_parts(std::span<iovec> parts) const;
@@ -76,6 +79,9 @@ class ClientSocket {
   ConnectionList& list_;
   std::atomic<uint32_t>& tenant_count_;
   std::atomic<uint32_t>& process_count_;
+  ArrivalMonitor* monitor_ = nullptr;
+  MonitoredSocket monitored_state_;
+  PollNumber first_poll_ = kNoPoll;
 };
 
 }  // namespace memtide

@@ -17,7 +17,12 @@ constexpr size_t kMinReadBytes = 4 * kKiB;
 // The system calls of a turn, in copied bytes.
 constexpr size_t kTurnWorkBytes = 16 * kKiB;
 // A socket with fewer unread bytes has an open receive window, so its client is not held back.
-constexpr size_t kMinBacklogBytes = 16 * kKiB;
+constexpr size_t kMinBlockingBytes = 16 * kKiB;
+// A sender that a window has held back delivers kMinLookaheadBytes in each interval, which covers a round
+// trip within a data centre. It doubles its rate with each round trip, so it needs few intervals.
+constexpr Duration kLookaheadInterval = std::chrono::milliseconds(1);
+constexpr size_t kMinLookaheadBytes = 8 * kKiB;
+constexpr uint8_t kMaxLookaheadWaits = 32;
 
 }  // namespace
 
@@ -31,14 +36,8 @@ Connection::Connection(std::unique_ptr<ClientSocket> socket, const SessionContex
       remote_share_(remote_window, std::move(on_runnable)) {}
 
 void Connection::record_events(uint32_t events) {
-  if ((events & (EPOLLRDHUP | EPOLLHUP | EPOLLERR)) != 0 && !retention_) {
-    session_.get_arrival().record_close();
-    retention_.emplace(context_.recent_writes);
-  }
-  if ((events & EPOLLIN) != 0 && (state_ != Session::State::kNeedsInput || !is_writable_)) {
-    input_event_time_ = std::min(input_event_time_, Clock::now());
-  }
-  is_readable_ |= (events & EPOLLIN) != 0 || retention_;
+  has_close_event_ |= (events & (EPOLLRDHUP | EPOLLHUP | EPOLLERR)) != 0;
+  is_readable_ |= (events & EPOLLIN) != 0 || has_close_event_;
   is_writable_ |= (events & (EPOLLOUT | EPOLLHUP | EPOLLERR)) != 0;
   lift_unsent_limit();
 }
@@ -46,7 +45,8 @@ void Connection::record_events(uint32_t events) {
 // A client that sends a whole pipeline before it reads would otherwise wait for the server, and the server
 // for it.
 void Connection::lift_unsent_limit() {
-  if (is_writable_ || !has_unsent_limit_ || count_readable_bytes(kMinBacklogBytes) < kMinBacklogBytes) return;
+  if (is_writable_ || !has_unsent_limit_ || count_readable_bytes(kMinBlockingBytes) < kMinBlockingBytes)
+    return;
   has_unsent_limit_ = false;
   socket_->set_unsent_limit(false);
 }
@@ -58,9 +58,7 @@ bool Connection::is_runnable() const {
 
 void Connection::run_turn(TimePoint now, size_t work_bytes, size_t free_bytes) {
   last_turn_time_ = now;
-  if (InputArrival& arrival = session_.get_arrival(); !arrival.has_closed()) {
-    arrival.record_open_time(worker_.poll_time);
-  }
+  has_replied_ = is_confirmed_open_ = false;
   const uint64_t initial_bytes = count_transferred_bytes();
   size_t done_bytes = kTurnWorkBytes;
   if (has_short_write_) send_replies(worker_.output, 0);
@@ -75,7 +73,9 @@ void Connection::run_turn(TimePoint now, size_t work_bytes, size_t free_bytes) {
     } else {
       send_replies(worker_.output, 0);
     }
+    if (state_ == Session::State::kNeedsPeerState) read_ahead(work_bytes);
   }
+  arrival_.end_turn(*socket_, session_.get_pending_poll(), has_replied_);
   done_bytes += count_transferred_bytes() - initial_bytes;
   const bool is_idle = state_ == Session::State::kNeedsInput && is_writable_ && !is_readable_ &&
                        !session_.has_upload() && !has_long_line();
@@ -173,34 +173,80 @@ size_t Connection::count_readable_bytes(size_t max_bytes) {
 }
 
 size_t Connection::receive_bytes(std::span<char> destination) {
-  if (!is_readable_) return 0;
-  const auto [received_bytes, wall_time] = socket_->receive_bytes(destination);
-  if (received_bytes <= 0) {
-    is_readable_ = false;
-    has_ended_ = received_bytes == 0 || errno != EAGAIN;
-    return 0;
-  }
-  readable_bytes_ = subtract_saturating<size_t>(readable_bytes_, received_bytes);
-  record_arrival(wall_time);
-  context_.get_counters().bytes_read.add(received_bytes);
-  // The end of the stream follows the readable bytes without another event.
-  is_readable_ = std::cmp_equal(received_bytes, destination.size()) || retention_;
+  Arrival arrival;
+  TimePoint arrival_time;
+  const size_t received_bytes = read_socket(destination, arrival, arrival_time);
+  if (received_bytes == 0) return 0;
+  session_.record_input(arrival, arrival_time);
+  lookahead_ = {};
+  is_confirmed_open_ = false;
   return received_bytes;
 }
 
-void Connection::record_arrival(std::optional<Duration> wall_time) {
-  InputArrival& arrival = session_.get_arrival();
-  const TimePoint event_time = std::exchange(input_event_time_, TimePoint::max());
-  const TimePoint now = Clock::now();
-  if (!wall_time) return arrival.record_input(TimePoint(), now);
-  const TimePoint time = std::min(TimePoint(*wall_time - worker_.wall_clock_offset), now);
-  TimePoint earliest_time = std::min(time, event_time);
-  if (arrival.has_closed()) {  // `time` may be that of the close.
-    const auto [first_time, last_time] = socket_->get_last_data_interval();
-    if (last_time < time) earliest_time = std::min(earliest_time, first_time);
+size_t Connection::read_socket(std::span<char> destination, Arrival& arrival, TimePoint& arrival_time) {
+  if (!is_readable_) return 0;
+  arrival = arrival_.begin_read(*socket_);
+  const auto [result, wall_time] = socket_->receive_bytes(destination);
+  has_ended_ |= result == 0 || (result < 0 && errno != EAGAIN);
+  const size_t received_bytes = std::max<ssize_t>(result, 0);
+  arrival_.end_read(received_bytes, received_bytes < destination.size());
+  // The end of the stream follows the readable bytes without another event.
+  is_readable_ = received_bytes == destination.size() || (has_close_event_ && received_bytes > 0);
+  readable_bytes_ = subtract_saturating(readable_bytes_, received_bytes);
+  context_.get_counters().bytes_read.add(received_bytes);
+  arrival_time = Clock::now();
+  if (wall_time) arrival_time = std::min(TimePoint(*wall_time - worker_.wall_clock_offset), arrival_time);
+  return received_bytes;
+}
+
+Connection::PeerState Connection::get_peer_state() const {
+  if (has_ended_ || has_failed_ || socket_->get_monitored_state().has_closed) return PeerState::kClosed;
+  const bool has_unread_bytes = is_readable_ || socket_->get_monitored_state().unread_poll != kNoPoll;
+  return (has_unread_bytes || arrival_.has_backlog()) && !lookahead_.is_finished && !is_confirmed_open_
+             ? PeerState::kUnknown
+             : PeerState::kOpen;
+}
+
+bool Connection::confirm_open() {
+  is_confirmed_open_ = !arrival_.has_backlog(socket_->count_readable_bytes());
+  return is_confirmed_open_;
+}
+
+// Reads the rest of a backlog into input_, since the client's close can arrive only after it. The client
+// counts as open once its bytes slow down, or exceed what its kernel can have held back.
+void Connection::read_ahead(size_t max_bytes) {
+  const auto has_space = [&] {
+    return input_.size() < lookahead_.max_input_bytes &&
+           context_.tenant.get_buffered_bytes() < context_.policy->get_config().max_buffered_bytes / 2;
+  };
+  if (lookahead_.max_input_bytes == 0)
+    lookahead_.max_input_bytes =
+        input_.size() + socket_->count_readable_bytes() + InputArrival::kMaxHeldBytes;
+  is_readable_ = true;
+  for (size_t turn_bytes = 0; is_readable_ && has_space() && turn_bytes < max_bytes;) {
+    Arrival arrival;
+    TimePoint arrival_time;
+    char* tail = worker_.input.reserve_tail(kMaxReadBytes);
+    const size_t received_bytes = read_socket({tail, kMaxReadBytes}, arrival, arrival_time);
+    input_.append({tail, received_bytes});
+    turn_bytes += received_bytes;
+    lookahead_.received_bytes += received_bytes;
   }
-  arrival.record_input(earliest_time, time);
-  arrival.record_open_time(arrival.get_arrival_time());
+  const bool has_slowed =
+      !is_readable_ && lookahead_.wait_count > 0 && lookahead_.received_bytes < kMinLookaheadBytes;
+  lookahead_.is_finished =
+      has_ended_ || has_slowed || !has_space() || lookahead_.wait_count == kMaxLookaheadWaits;
+  if (lookahead_.is_finished || is_readable_) {
+    state_ = Session::State::kYielded;
+  } else {
+    ++lookahead_.wait_count;
+    lookahead_.received_bytes = 0;
+  }
+}
+
+TimePoint Connection::get_deadline() const {
+  return state_ == Session::State::kAwaitsFill ? session_.get_fill_deadline()
+                                               : Clock::now() + kLookaheadInterval;
 }
 
 // Sends output_ and then `replies`, as far as the socket takes them.
@@ -218,6 +264,7 @@ size_t Connection::send_replies(ReplyBuffer& replies, size_t repeatable_bytes) {
     const ssize_t result = socket_->send_parts(parts);
     has_failed_ |= result < 0 && errno != EAGAIN;
     sent_bytes = std::max<ssize_t>(result, 0);
+    has_replied_ |= sent_bytes > 0;
     context_.get_counters().bytes_written.add(sent_bytes);
   }
   is_writable_ = sent_bytes == output_.size() + replies.size();

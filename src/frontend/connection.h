@@ -17,6 +17,7 @@
 #include <vector>
 
 #include "frontend/client_socket.h"
+#include "frontend/input_arrival.h"
 #include "frontend/remote_window.h"
 #include "frontend/session.h"
 
@@ -27,7 +28,6 @@ struct WorkerState {
   ByteBuffer input;  // Both are empty between turns.
   ReplyBuffer output;
   std::vector<iovec> parts;  // Of one sendmsg.
-  TimePoint poll_time;       // Every socket event before it has been recorded.
   Duration wall_clock_offset{};
 };
 
@@ -56,9 +56,11 @@ class Connection final : private ClientChannel {
   // After a turn that ends so, the caller obtains a callback from Cache::add_waiter, which leads to resume.
   bool is_blocked() const { return state_ == Session::State::kBlocked; }
   // After a turn that ends so, the caller calls resume after `on_fill`, or at the deadline.
-  bool is_awaiting_fill() const { return state_ == Session::State::kAwaitsFill; }
-  TimePoint get_fill_deadline() const { return session_.get_fill_deadline(); }
-  bool is_suspended() const { return is_awaiting_remote() || is_blocked() || is_awaiting_fill(); }
+  bool is_awaiting_deadline() const {
+    return state_ == Session::State::kAwaitsFill || state_ == Session::State::kNeedsPeerState;
+  }
+  TimePoint get_deadline() const;
+  bool is_suspended() const { return is_awaiting_remote() || is_blocked() || is_awaiting_deadline(); }
   void resume() { state_ = Session::State::kYielded; }
 
   // Closes the socket. The object must live on while is_suspended().
@@ -88,6 +90,14 @@ class Connection final : private ClientChannel {
   TimePoint get_last_turn_time() const { return last_turn_time_; }
 
  private:
+  // The search for a close behind the current input.
+  struct Lookahead {
+    bool is_finished = false;
+    uint8_t wait_count = 0;
+    size_t received_bytes = 0;  // Since the last wait.
+    size_t max_input_bytes = 0;
+  };
+
   size_t process_input(TimePoint now, const Session::Limits& limits);
   uint64_t count_transferred_bytes() const;
   // Returns the buffer that has the input, or null if nothing has arrived.
@@ -96,8 +106,12 @@ class Connection final : private ClientChannel {
   void lift_unsent_limit();
   size_t count_readable_bytes(size_t max_bytes) override;
   size_t receive_bytes(std::span<char> destination) override;
-  void record_arrival(std::optional<Duration> wall_time);
-  bool has_peer_closed() override { return socket_->has_peer_closed(); }
+  // Does not date the bytes for the session.
+  size_t read_socket(std::span<char> destination, Arrival& arrival, TimePoint& arrival_time);
+  PeerState get_peer_state() const override;
+  bool confirm_open() override;
+  void read_ahead(size_t max_bytes);
+  WriterId get_writer_id() const override { return socket_->get_writer_id(); }
   IpAddress get_peer_address() const override { return socket_->get_address(); }
   size_t send_replies(ReplyBuffer& replies, size_t repeatable_bytes) override;
   void retain_replies(ReplyBuffer& replies, size_t first_offset, size_t end_offset);
@@ -112,17 +126,19 @@ class Connection final : private ClientChannel {
   Session::State state_ = Session::State::kNeedsInput;
   bool is_readable_ = false;
   bool is_writable_ = true;
-  bool has_short_write_ = false;      // output_ is the rest of one, and not replies held for a remote read.
-  bool has_unsent_limit_ = true;      // See ClientSocket::set_unsent_limit.
+  bool has_short_write_ = false;  // output_ is the rest of one, and not replies held for a remote read.
+  bool has_unsent_limit_ = true;  // See ClientSocket::set_unsent_limit.
+  bool has_close_event_ = false;
+  bool has_replied_ = false;          // In this turn.
+  bool is_confirmed_open_ = false;    // Likewise.
   bool has_ended_ = false;            // The end of the stream has been read.
   bool has_failed_ = false;           // The turn ends by closing the socket.
   bool expects_large_value_ = false;  // The previous one was large, so the next read is short.
   size_t readable_bytes_ = 0;         // The socket has at least this many.
   JobTracker jobs_;
   TimePoint last_turn_time_ = Clock::now();
-  TimePoint input_event_time_ =
-      TimePoint::max();  // Of the first event since the last read, if it had to wait.
-  std::optional<RecentWrites::Retention> retention_;  // From the peer's close on.
+  InputArrival arrival_;
+  Lookahead lookahead_;
   ByteBuffer input_;
   ByteBuffer output_;
 };

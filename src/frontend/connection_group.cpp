@@ -12,6 +12,7 @@ namespace {
 
 constexpr Duration kStallTimeout = std::chrono::seconds(1);
 constexpr Duration kCheckInterval = std::chrono::milliseconds(250);
+constexpr Duration kFlushCheckInterval = std::chrono::milliseconds(2);
 
 // The time of each level after which the worker polls its sockets and turns to other tenants.
 constexpr Duration kLevelTimeSlice = std::chrono::microseconds(250);
@@ -32,13 +33,9 @@ ConnectionGroup::Entry::Entry(ConnectionGroup& owner, std::unique_ptr<ClientSock
 ConnectionGroup::ConnectionGroup(Worker& worker, TenantContext& tenant,
                                  std::shared_ptr<const AccessPolicy> policy)
     : worker_(worker),
-      context_{tenant,
-               std::move(policy),
-               worker.get_index(),
-               worker.get_page_reader(),
-               worker.get_batch(),
-               worker.get_recent_writes()},
-      timer_(worker.get_io_context()) {}
+      context_{tenant, std::move(policy), worker.get_index(), worker.get_page_reader(), worker.get_batch()},
+      timer_(worker.get_io_context()),
+      flush_timer_(worker.get_io_context()) {}
 
 void ConnectionGroup::add_connection(std::unique_ptr<ClientSocket> socket) {
   const int descriptor = socket->get_descriptor();
@@ -94,7 +91,7 @@ void ConnectionGroup::schedule_connection(Entry& entry) {
 }
 
 void ConnectionGroup::resume_connection(Entry& entry) {
-  if (entry.connection.is_awaiting_remote() || entry.connection.is_awaiting_fill())
+  if (entry.connection.is_awaiting_remote() || entry.connection.is_awaiting_deadline())
     worker_.record_resumption();
   entry.connection.resume();
   if (!entry.connection.is_closed()) {
@@ -128,14 +125,15 @@ void ConnectionGroup::run_connection(Entry& entry, TimePoint now, size_t work_by
   connection.run_turn(now, work_bytes, subtract_saturating(get_share_bytes() / 4, budgeted_bytes_));
   if (connection.is_awaiting_remote()) {
     worker_.record_suspension();
-  } else if (connection.is_awaiting_fill()) {
+  } else if (connection.is_awaiting_deadline()) {
     worker_.record_suspension();
-    entry.fill_timer->expires_at(connection.get_fill_deadline());
+    entry.fill_timer->expires_at(connection.get_deadline());
     entry.fill_timer->async_wait(
         [this, &entry](const boost::system::error_code&) { resume_connection(entry); });
   } else if (connection.is_blocked()) {
     park_connection(entry);
   }
+  if (context_.tenant.writes.get_flush_due_time() != awaited_flush_time_) await_flush();
   if (connection.is_closed()) return close_connection(entry);
   account_buffers(entry);
   if (entry.budgeted_bytes <= Connection::kSmallBufferBytes) release_line_turn(entry);
@@ -208,6 +206,20 @@ void ConnectionGroup::close_inactive_connections() {
                             ((&entry == line_owner_ && !line_waiters_.empty()) || is_full());
     if (is_evicted) context_.get_counters().evicted_connections.add(1);
     return is_evicted;
+  });
+}
+
+// Without this, a delayed flush would overtake whichever request came first after it, however much later.
+void ConnectionGroup::await_flush() {
+  const UnixSeconds now = get_unix_time();
+  context_.tenant.writes.record_due_flush(now);
+  awaited_flush_time_ = context_.tenant.writes.get_flush_due_time();
+  if (awaited_flush_time_ == WriteHistory::kNoFlush) return;
+  // `now` is rounded down, so the last second passes in steps.
+  flush_timer_.expires_after(std::chrono::seconds(subtract_saturating(awaited_flush_time_, now + 1)) +
+                             kFlushCheckInterval);
+  flush_timer_.async_wait([this, lifetime = weak_from_this()](const boost::system::error_code& error) {
+    if (!error && !lifetime.expired()) await_flush();
   });
 }
 

@@ -70,6 +70,7 @@ class ConnectionGroup : public QueueHook, public std::enable_shared_from_this<Co
   void close_connection(Entry& entry);
   void close_connections_if(const std::function<bool(const Entry&)>& predicate);
   void close_inactive_connections();
+  void await_flush();
   void arm_timer();
 
   Worker& worker_;
@@ -83,6 +84,8 @@ class ConnectionGroup : public QueueHook, public std::enable_shared_from_this<Co
   size_t budgeted_bytes_ = 0;
   boost::asio::steady_timer timer_;
   bool is_timer_armed_ = false;
+  boost::asio::steady_timer flush_timer_;
+  UnixSeconds awaited_flush_time_ = WriteHistory::kNoFlush;
   std::function<void()> on_closed_;
 };
 

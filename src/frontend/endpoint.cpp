@@ -1,6 +1,8 @@
 #include "frontend/endpoint.h"
 
+#include <netinet/tcp.h>
 #include <sys/socket.h>
+#include <unistd.h>
 
 #include <algorithm>
 #include <boost/asio/post.hpp>
@@ -34,8 +36,9 @@ void run_and_wait(Worker& worker, std::function<void()> function) {
 }
 
 // The line is informative only, so a failure to send it is ignored.
-void refuse_connection(asio::ip::tcp::socket& socket, std::string_view line) {
-  send(socket.native_handle(), line.data(), line.size(), MSG_DONTWAIT | MSG_NOSIGNAL);
+void refuse_connection(int descriptor, std::string_view line) {
+  send(descriptor, line.data(), line.size(), MSG_DONTWAIT | MSG_NOSIGNAL);
+  close(descriptor);
 }
 
 // Lowers max_connections to what the descriptors allow one tenant, so that `stats` reports the real limit.
@@ -56,13 +59,17 @@ Endpoint::Endpoint(EndpointResources& resources, const TenantConfig& config, std
     : resources_(resources),
       tenant_(std::move(cache), static_cast<uint32_t>(resources.workers.size()), resources.page_bytes),
       policy_(make_policy(config, resources)) {
+  tenant_.writes.set_max_bytes(config.max_buffered_bytes);
   for (const auto& worker : resources.workers) {
     groups_.push_back(std::make_shared<ConnectionGroup>(*worker, tenant_, policy_));
   }
 }
 
 Endpoint::~Endpoint() {
-  run_and_wait(resources_.acceptor_context, [this] { acceptors_.clear(); });
+  run_and_wait(resources_.acceptor_context, [this] {
+    acceptors_.clear();
+    update_listeners();
+  });
   for (size_t index = 0; index < groups_.size(); ++index) {
     Worker& worker = *resources_.workers[index];
     std::promise<void> closed;
@@ -74,7 +81,12 @@ Endpoint::~Endpoint() {
 
 void Endpoint::update_config(const TenantConfig& config) {
   run_and_wait(resources_.acceptor_context, [&] {
-    policy_ = make_policy(config, resources_);
+    tenant_.writes.set_max_bytes(config.max_buffered_bytes);
+    {  // The connections that the previous policy has admitted are then queued for their workers.
+      auto policy = make_policy(config, resources_);
+      const std::scoped_lock lock(policy_mutex_);
+      policy_ = std::move(policy);
+    }
     for (size_t index = 0; index < groups_.size(); ++index) {
       run_and_wait(*resources_.workers[index], [&] { groups_[index]->update_policy(policy_); });
     }
@@ -88,6 +100,7 @@ void Endpoint::release_addresses(const ListeningSockets& next) {
       if (overlaps_any(next, acceptor.get_socket()->get_address())) acceptor.accept_queued_connections();
       return true;
     });
+    update_listeners();
   });
   for (size_t index = 0; index < groups_.size(); ++index)
     run_and_wait(*resources_.workers[index], [&] { groups_[index]->close_unserved_connections(next); });
@@ -98,16 +111,27 @@ void Endpoint::set_sockets(const ListeningSockets& sockets) {
     acceptors_.clear();
     for (const auto& socket : sockets) {
       ClientSocket::configure_listener(socket->get_descriptor());
-      acceptors_.emplace_back(resources_.acceptor_context, socket,
-                              std::bind_front(&Endpoint::admit_connection, this));
+      acceptors_.emplace_back(resources_.acceptor_context, socket, [this] {
+        tenant_.arrivals.poll_sockets();
+        return boost::system::error_code(tenant_.arrivals.get_accept_error(),
+                                         boost::system::system_category());
+      });
     }
+    update_listeners();
   });
 }
 
-void Endpoint::admit_connection(Tcp::socket socket, const IpAddress& address) {
+void Endpoint::update_listeners() {
+  ListeningSockets listeners;
+  for (const Acceptor& acceptor : acceptors_) listeners.push_back(acceptor.get_socket());
+  tenant_.arrivals.set_listeners(std::move(listeners), std::bind_front(&Endpoint::admit_connection, this));
+}
+
+void Endpoint::admit_connection(int descriptor, const IpAddress& address) {
+  const std::scoped_lock lock(policy_mutex_);
   if (!policy_->allows_address(address)) {
     tenant_.denied_connections.add(1);
-    refuse_connection(socket, "CLIENT_ERROR address is not in the allow list\r\n");
+    refuse_connection(descriptor, "CLIENT_ERROR address is not in the allow list\r\n");
     return;
   }
   const uint64_t tenant_count = tenant_.get_connection_counters().open_connections;
@@ -116,18 +140,19 @@ void Endpoint::admit_connection(Tcp::socket socket, const IpAddress& address) {
   if (tenant_count >= policy_->get_config().max_connections ||
       tenant_count >= kHeldPerFreeDescriptor * free_count) {
     tenant_.rejected_connections.add(1);
-    refuse_connection(socket, "ERROR Too many open connections\r\n");
+    refuse_connection(descriptor, "ERROR Too many open connections\r\n");
     return;
   }
   // These fail only if the peer has reset the connection, which the worker then finds.
-  boost::system::error_code error;
-  std::ignore = socket.set_option(Tcp::no_delay(true), error);
-  std::ignore = socket.set_option(Tcp::socket::keep_alive(true), error);
+  const int is_enabled = 1;
+  setsockopt(descriptor, IPPROTO_TCP, TCP_NODELAY, &is_enabled, sizeof(is_enabled));
+  setsockopt(descriptor, SOL_SOCKET, SO_KEEPALIVE, &is_enabled, sizeof(is_enabled));
   tenant_.accepted_connections.add(1);
   const size_t index = select_worker();
-  auto client = std::make_unique<ClientSocket>(socket.release(), address, tenant_.connections,
+  auto client = std::make_unique<ClientSocket>(descriptor, address, tenant_.connections,
                                                tenant_.worker_counters[index].open_connections,
                                                resources_.open_connections);
+  if (!client->join_monitor(tenant_.arrivals)) return;
   resources_.workers[index]->post_task([group = groups_[index].get(), client = std::move(client)]() mutable {
     group->add_connection(std::move(client));
   });

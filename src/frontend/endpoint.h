@@ -1,12 +1,12 @@
-// The implementation of TenantEndpoint. It accepts connections on the acceptor thread, admits or refuses
-// them, and gives each to the worker that has the fewest of this tenant's.
+// The implementation of TenantEndpoint. It admits or refuses the connections that the tenant's ArrivalMonitor
+// accepts, and gives each to the worker that has the fewest of this tenant's.
 #pragma once
 
 #include <atomic>
 #include <boost/asio/io_context.hpp>
-#include <boost/asio/ip/tcp.hpp>
 #include <list>
 #include <memory>
+#include <mutex>
 #include <vector>
 
 #include "frontend/frontend.h"
@@ -17,12 +17,11 @@ namespace memtide {
 // What the endpoints of a Frontend share.
 struct EndpointResources {
   boost::asio::io_context acceptor_context{1};
-  RecentWrites recent_writes;
   std::vector<std::unique_ptr<Worker>> workers;
   uint32_t page_bytes = 0;
   std::atomic<uint32_t> descriptor_budget{0};  // For the client connections of all tenants.
   std::atomic<uint32_t> open_connections{0};
-  size_t next_worker_index = 0;  // Breaks ties between workers. Used on the acceptor thread.
+  std::atomic<size_t> next_worker_index{0};  // Breaks ties between workers.
 };
 
 class Endpoint final : public TenantEndpoint {
@@ -39,15 +38,16 @@ class Endpoint final : public TenantEndpoint {
   LatencyByTier get_latency() const override { return tenant_.get_latency(); }
 
  private:
-  using Tcp = boost::asio::ip::tcp;
-
-  // These run on the acceptor thread.
-  void admit_connection(Tcp::socket socket, const IpAddress& address);
+  // Passes the acceptors' sockets to the tenant's ArrivalMonitor. Runs on the acceptor thread.
+  void update_listeners();
+  // These run within a poll of the monitor.
+  void admit_connection(int descriptor, const IpAddress& address);
   size_t select_worker();
 
   EndpointResources& resources_;
   TenantContext tenant_;
   std::vector<std::shared_ptr<ConnectionGroup>> groups_;  // One per worker, and used on its thread.
+  std::mutex policy_mutex_;
   std::shared_ptr<const AccessPolicy> policy_;
   std::list<Acceptor> acceptors_;
 };

@@ -45,7 +45,7 @@ Frontend::Frontend(const NodeConfig& node, const PageReaderFactory& make_page_re
   resources.page_bytes = node.page_bytes;
   const rlim_t descriptor_limit = std::min<rlim_t>(raise_descriptor_limit(), INT32_MAX);
   for (uint32_t index = 0; index < node.worker_threads; ++index) {
-    resources.workers.push_back(std::make_unique<Worker>(index, make_page_reader, resources.recent_writes));
+    resources.workers.push_back(std::make_unique<Worker>(index, make_page_reader));
   }
   resources.descriptor_budget = compute_descriptor_budget(descriptor_limit);
   parts_->acceptor_thread = std::thread([&context = resources.acceptor_context] {

@@ -1,44 +1,49 @@
-// When a connection's current input arrived, and how long its client is known to have kept the connection
-// open. A client that closes its connection abandons its pending writes, and may retry them or write newer
-// values on another one. An abandoned write must not overwrite those. Not thread-safe.
+// Dates the bytes of one connection by the polls of its ArrivalMonitor. A date is never too late.
+//
+// A full receive window holds bytes back in the client's kernel, which still sends them after the client has
+// closed. So the bytes that follow a backlog inherit its date.
+//
+// Used only by the thread that reads the socket.
 #pragma once
 
-#include <algorithm>
+#include <cstdint>
 
-#include "base/clock.h"
-#include "frontend/recent_writes.h"
+#include "base/types.h"
+#include "frontend/client_socket.h"
+#include "frontend/write_history.h"
 
 namespace memtide {
 
 class InputArrival {
  public:
-  // The input's last byte arrived at about `latest_time`, and not after it. The connection's own earlier
-  // writes are recognized by their times, so these increase strictly.
-  void record_input(TimePoint earliest_time, TimePoint latest_time) {
-    earliest_time_ = std::max(earliest_time, latest_time_);
-    latest_time_ = std::max(latest_time, latest_time_ + Duration(1));
-  }
-  // The end of the stream had not arrived before `time`.
-  void record_open_time(TimePoint time) { open_time_ = std::max(open_time_, time); }
-  void record_close() { has_closed_ = true; }
+  // Fewer bytes cannot have filled a receive window.
+  static constexpr size_t kMinBacklogBytes = 32 * kKiB;
+  // The most that a client's kernel is taken to hold back: twice the default limit of Linux.
+  static constexpr size_t kMaxHeldBytes = 8 * kMiB;
 
-  bool has_closed() const { return has_closed_; }
-  // The time under which the input's mutations are recorded.
-  TimePoint get_arrival_time() const { return latest_time_; }
+  // Call before each read of `socket`. Returns the date of the bytes that it will return.
+  Arrival begin_read(ClientSocket& socket);
+  // With `is_drained`, the read has left the socket empty.
+  void end_read(size_t byte_count, bool is_drained);
+  // `pending_poll` dates the oldest request that has been read, at least in part, and not executed. It is
+  // kNoPoll if there is none.
+  void end_turn(ClientSocket& socket, PollNumber pending_poll, bool has_replied);
 
-  // True if a write of the current input to a key with `history` is safe only if the connection is still
-  // open. That is so if another mutation may have arrived after the close, or, once the connection has
-  // closed, if one has arrived after the input.
-  bool is_overtaken(const RecentWrites::History& history) const {
-    return (history.arrival_bound > open_time_ && history.arrival_bound != latest_time_) ||
-           (has_closed_ && history.arrival_time > earliest_time_ && history.arrival_time != latest_time_);
+  // True if the client's kernel may be holding back bytes, and its close behind them.
+  bool has_backlog(size_t unread_bytes = 0) const {
+    return is_following_backlog_ || burst_bytes_ + unread_bytes >= kMinBacklogBytes;
   }
 
  private:
-  TimePoint earliest_time_;
-  TimePoint latest_time_;
-  TimePoint open_time_;
-  bool has_closed_ = false;
+  Arrival arrival_;
+  PollNumber idle_poll_ = kNoPoll;  // The first after the connection last ran out of input.
+  bool is_drained_ = true;
+  bool is_following_backlog_ = false;
+  uint64_t burst_bytes_ = 0;  // Read since the socket was last empty before a read.
+  TimePoint backlog_end_;     // Bytes that may have arrived before this time follow a backlog.
+  // A stream that never pauses advances to `checkpoint_poll_` after another `checkpoint_bytes_`.
+  PollNumber checkpoint_poll_ = 0;
+  uint64_t checkpoint_bytes_ = 0;
 };
 
 }  // namespace memtide

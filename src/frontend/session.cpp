@@ -16,23 +16,6 @@ constexpr size_t kGroupSize = 64;
 constexpr size_t kRequestWorkBytes = 128;
 constexpr size_t kControlRequestWorkBytes = 16 * kKiB;
 
-// The reply to an abandoned write that has invalidated its key, which a client can read after a half-close.
-// It is that of a store that was evicted at once, or of an update of an evicted item.
-Status get_invalidation_status(const Operation& operation) {
-  switch (operation.opcode) {
-    case Opcode::kSet:
-      return needs_current_item(operation) ? Status::kNotFound : Status::kOk;
-    case Opcode::kAdd:
-      return Status::kOk;
-    case Opcode::kReplace:
-    case Opcode::kAppend:
-    case Opcode::kPrepend:
-      return Status::kNotStored;
-    default:
-      return Status::kNotFound;
-  }
-}
-
 }  // namespace
 
 Session::Session(const SessionContext& context, ClientChannel& channel, Callbacks callbacks)
@@ -45,6 +28,7 @@ Session::Progress Session::process_requests(ByteBuffer& input, ReplyBuffer& outp
                                             UnixSeconds unix_now, const Limits& limits) {
   Call call{input, output, now, unix_now, limits};
   if (fill_wait_) fill_client_.end_wait();
+  context_.tenant.writes.record_due_flush(unix_now);
   do {
     process_group(call);
   } while (call.progress.state == State::kYielded && call.has_budget() && !download_);
@@ -58,6 +42,7 @@ Session::Progress Session::process_requests(ByteBuffer& input, ReplyBuffer& outp
   if (call.progress.state == State::kNeedsInput) {
     access_state_.clear();
     fill_wait_.reset();
+    has_pending_request_ = !input.empty();
   }
   return call.progress;
 }
@@ -67,7 +52,7 @@ void Session::record_latency(const Progress& progress) {
   if (progress.request_count > 0) {
     WorkerCounters& counters = context_.get_counters();
     (has_awaited_remote_ ? counters.remote_latency : counters.local_latency)
-        .record_latency(Clock::now() - arrival_.get_arrival_time(), progress.request_count);
+        .record_latency(Clock::now() - arrival_time_, progress.request_count);
   }
   has_awaited_remote_ =
       progress.state == State::kAwaitsRemote || (has_awaited_remote_ && progress.state != State::kNeedsInput);
@@ -109,6 +94,7 @@ void Session::process_group(Call& call) {
   }
 
   State& state = call.progress.state;
+  poll_before_writes(call);
   size_t index = execute_operations(call, input.get_bytes().substr(decoded_bytes));
   if (context_.tenant.hot_keys.is_active()) [[unlikely]]
     sample_keys(index, call.now);
@@ -119,6 +105,7 @@ void Session::process_group(Call& call) {
     call.progress.work_bytes += kControlRequestWorkBytes;
     ++index;
   }
+  if (index > 0) first_arrival_ = later_arrival_;
   call.progress.request_count += index;
   call.progress.work_bytes += index * kRequestWorkBytes;
   if (initial_decoder.uploaded_bytes > 0 && index > 0) upload_ = {};
@@ -146,9 +133,6 @@ size_t Session::execute_operations(Call& call, std::string_view undecoded_input)
   if (operations.empty() && !download_) return 0;
   CacheAccess access = access_cache(call);
   access.prepare_operations(operations);
-  for (const Operation& operation : operations) {
-    if (operation.opcode > Opcode::kGet) context_.recent_writes.prefetch_key(operation.hash);
-  }
   State& state = call.progress.state;
   const bool has_miss_wait = context_.policy->get_config().miss_wait > Duration::zero();
   size_t index = 0;
@@ -167,12 +151,13 @@ size_t Session::execute_operations(Call& call, std::string_view undecoded_input)
     OperationResult result{.status = Status::kOk};
     if (requests[index].is_control()) [[unlikely]] {
       if (requests[index].type != RequestType::kFlush) break;
-      context_.tenant.record_flush_arrival(arrival_.get_arrival_time());
-      access.flush_items(operation.expiry);
-      call.flush_delay = operation.expiry;
-      call.progress.work_bytes += call.limits.work_bytes;  // Its cost grows with the tenant's pages.
+      execute_flush(call, access, index);
     } else {
-      result = execute_operation(access, operation);
+      result = execute_operation(call, access, index);
+    }
+    if (result.status == Status::kNotAdmitted) [[unlikely]] {
+      state = State::kNeedsPeerState;
+      break;
     }
     if (result.status == Status::kNeedsRemoteRead || result.status == Status::kWouldBlock) {
       state = result.status == Status::kWouldBlock ? State::kBlocked : State::kAwaitsRemote;
@@ -201,24 +186,6 @@ size_t Session::execute_operations(Call& call, std::string_view undecoded_input)
   return index;
 }
 
-OperationResult Session::execute_operation(CacheAccess& access, const Operation& operation) {
-  OperationResult result = access.execute_operation(operation);
-  while (result.status == Status::kNotAdmitted) [[unlikely]] {
-    const TimePoint check_time = Clock::now();
-    if (arrival_.has_closed() || channel_.has_peer_closed()) {
-      arrival_.record_close();
-      Operation removal{.opcode = Opcode::kDelete, .is_result_ignored = true, .key = operation.key};
-      access.prepare_operations({&removal, 1});
-      access.execute_operation(removal);
-      context_.get_counters().abandoned_writes.add(1);
-      return {.status = get_invalidation_status(operation)};
-    }
-    arrival_.record_open_time(check_time);
-    result = access.execute_operation(operation);
-  }
-  return result;
-}
-
 bool Session::waits_for_fill(const Call& call, CacheAccess& access, const Request& request,
                              const Operation& operation) {
   const bool creates_item = operation.options != nullptr && operation.options->autovivify_expiry;
@@ -232,12 +199,6 @@ bool Session::waits_for_fill(const Call& call, CacheAccess& access, const Reques
   fill_wait_ = {operation.hash, std::min(*deadline, last_deadline), last_deadline};
   context_.get_counters().miss_waits.add(1);
   return true;
-}
-
-bool Session::admit_mutation(uint64_t hash) {
-  const TimePoint flush_time = context_.tenant.get_flush_arrival_time();
-  return !arrival_.is_overtaken(context_.recent_writes.record_mutation(hash, arrival_.get_arrival_time())) &&
-         !arrival_.is_overtaken({flush_time, flush_time});
 }
 
 size_t Session::execute_plain_gets(Call& call, CacheAccess& access, size_t index) {

@@ -19,7 +19,6 @@
 #include "base/arithmetic.h"
 #include "cache/cache_access.h"
 #include "frontend/access_policy.h"
-#include "frontend/input_arrival.h"
 #include "frontend/tenant_context.h"
 #include "protocol/codec.h"
 
@@ -34,12 +33,14 @@ struct SessionContext {
   uint32_t worker_index;
   PageReader& page_reader;
   RequestBatch& batch;
-  RecentWrites& recent_writes;
 };
 
 // The session's access to its connection's socket. No method blocks.
 class ClientChannel {
  public:
+  // With kUnknown, a close may be waiting behind further bytes in the client's kernel.
+  enum class PeerState : uint8_t { kOpen, kUnknown, kClosed };
+
   // Sends or copies `replies`, and clears them. Of their last `repeatable_bytes`, it drops instead of copying
   // those that the socket does not take, and returns their number.
   virtual size_t send_replies(ReplyBuffer& replies, size_t repeatable_bytes) = 0;
@@ -49,8 +50,12 @@ class ClientChannel {
   // Asks for the memory of a round of remote reads. After false, the session is called again later. With
   // `repeats_request`, the previous round was for the same request, and its memory is still needed.
   virtual bool reserve_remote_bytes(size_t byte_count, bool repeats_request) = 0;
-  // Asks the kernel whether the client has closed the connection, or its sending half.
-  virtual bool has_peer_closed() = 0;
+  // Whether the client had closed the connection, or its sending half, at the latest poll of the tenant's
+  // ArrivalMonitor. Makes no system call.
+  virtual PeerState get_peer_state() const = 0;
+  // After kUnknown: true if too few bytes have come to fill the receive window, which makes it kOpen.
+  virtual bool confirm_open() = 0;
+  virtual WriterId get_writer_id() const = 0;
   virtual IpAddress get_peer_address() const = 0;
 
  protected:
@@ -60,13 +65,15 @@ class ClientChannel {
 class Session final : private AccessClient {
  public:
   enum class State : uint8_t {
-    kNeedsInput,    // The input has no complete request.
-    kYielded,       // It has done the most that one call may, and requests may remain.
-    kDeferred,      // The same, because the channel has refused remote reads.
-    kAwaitsRemote,  // Call nothing but the const methods until `on_remote_complete` has been called.
-    kBlocked,       // The cache cannot execute the next request yet. See Cache::add_waiter.
-    kAwaitsFill,    // Call again after `on_fill`, or at get_fill_deadline(). See PendingFills.
-    kClosed,        // The output is the last.
+    kNeedsInput,      // The input has no complete request.
+    kYielded,         // It has done the most that one call may, and requests may remain.
+    kDeferred,        // The same, because the channel has refused remote reads.
+    kAwaitsRemote,    // Call nothing but the const methods until `on_remote_complete` has been called.
+    kBlocked,         // The cache cannot execute the next request yet. See Cache::add_waiter.
+    kAwaitsFill,      // Call again after `on_fill`, or at get_fill_deadline(). See PendingFills.
+    kNeedsPeerState,  // The next write has to know whether the client has closed. See
+                      // ClientChannel::PeerState.
+    kClosed,          // The output is the last.
   };
 
   // One call ends at these. One request may exceed them.
@@ -98,8 +105,11 @@ class Session final : private AccessClient {
   Progress process_requests(ByteBuffer& input, ReplyBuffer& output, TimePoint now, UnixSeconds unix_now,
                             const Limits& limits);
 
-  // The caller keeps this up to date.
-  InputArrival& get_arrival() { return arrival_; }
+  // Dates the requests that start in the bytes that have just been received. Requires that the input had no
+  // complete request before. `time` is for latency statistics.
+  void record_input(const Arrival& arrival, TimePoint time);
+  // Dates the first request that has been received, at least in part, and not executed. Otherwise kNoPoll.
+  PollNumber get_pending_poll() const { return has_pending_request_ ? first_arrival_.poll : kNoPoll; }
   TimePoint get_fill_deadline() const { return fill_wait_->deadline; }
   bool has_upload() const { return decoder_.uploaded_bytes > 0; }
   // The bytes that the incomplete request lacks, or 0 if that is not known.
@@ -134,6 +144,15 @@ class Session final : private AccessClient {
     TimePoint last_deadline;  // Of all: that of the first.
   };
 
+  struct Write {
+    WriteOrigin origin;
+    WriteKind kind = WriteKind::kReplacement;           // Decides what overtakes it.
+    WriteKind recorded_kind = WriteKind::kReplacement;  // Decides what it overtakes.
+    // The overlap from which a client that has closed may not write. kNone if it always may.
+    WriteHistory::Overlap refused_overlap = WriteHistory::Overlap::kNone;
+    bool invalidates_if_refused = true;
+  };
+
   // The arguments and the progress of one process_requests.
   struct Call {
     size_t get_remaining_bytes() const {
@@ -150,6 +169,7 @@ class Session final : private AccessClient {
     const Limits& limits;
     Progress progress{.state = State::kYielded};
     size_t transferred_bytes = 0;
+    std::optional<PollNumber> poll;           // Precedes the call's first write.
     std::optional<ClientExpiry> flush_delay;  // Of the flush that this call has executed.
   };
 
@@ -162,11 +182,9 @@ class Session final : private AccessClient {
   // Executes the batch up to a request that has to wait, or that needs execute_control_request. Returns the
   // number of executed requests.
   size_t execute_operations(Call& call, std::string_view undecoded_input);
-  OperationResult execute_operation(CacheAccess& access, const Operation& operation);
   // Returns true if the get has to wait for another client's fill.
   bool waits_for_fill(const Call& call, CacheAccess& access, const Request& request,
                       const Operation& operation);
-  bool admit_mutation(uint64_t hash) override;
   // Executes the run of gets at `index` that CacheAccess::execute_plain_gets accepts, and returns its end.
   size_t execute_plain_gets(Call& call, CacheAccess& access, size_t index);
   void start_remote_reads(Call& call, CacheAccess& access, std::string_view undecoded_input,
@@ -177,6 +195,16 @@ class Session final : private AccessClient {
   bool authenticate_client(const Operation& credentials);
   // The fields of a log line that name the tenant and the client.
   std::string describe_client() const;
+
+  // session_writes.cpp
+  void poll_before_writes(Call& call);
+  // Of the batch's request at `index`.
+  WriteOrigin get_write_origin(const Call& call, size_t index) const;
+  // Returns kNotAdmitted if the operation has to wait in kNeedsPeerState.
+  OperationResult execute_operation(const Call& call, CacheAccess& access, size_t index);
+  OperationResult refuse_write(CacheAccess& access, const Operation& operation);
+  bool admit_mutation(uint64_t hash) override;
+  void execute_flush(Call& call, CacheAccess& access, size_t index);
 
   // session_values.cpp
   bool wants_upload(const Limits& limits) const;
@@ -196,8 +224,12 @@ class Session final : private AccessClient {
   AccessState access_state_;
   size_t awaited_item_bytes_ = 0;    // Of the next request, once its remote reads have started.
   bool has_awaited_remote_ = false;  // For the current input.
-  InputArrival arrival_;
-  ValueUpload upload_;  // While has_upload().
+  bool has_pending_request_ = false;
+  Arrival first_arrival_;  // Of the input's first request.
+  Arrival later_arrival_;  // Of the others.
+  TimePoint arrival_time_;
+  std::optional<Write> write_;  // That the cache is executing.
+  ValueUpload upload_;          // While has_upload().
   std::optional<Download> download_;
   PendingFills::Client fill_client_;
   std::optional<FillWait> fill_wait_;

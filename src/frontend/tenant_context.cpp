@@ -46,13 +46,6 @@ LatencyByTier TenantContext::get_latency() const {
   return total;
 }
 
-void TenantContext::record_flush_arrival(TimePoint arrival_time) {
-  TimePoint latest_time = flush_arrival_time_;
-  while (latest_time < arrival_time &&
-         !flush_arrival_time_.compare_exchange_weak(latest_time, arrival_time)) {
-  }
-}
-
 void TenantContext::reset_client_counters() {
   const std::scoped_lock lock(baseline_mutex_);
   baseline_ = {cache->get_counters(), get_connection_counters()};

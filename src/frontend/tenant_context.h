@@ -1,5 +1,5 @@
-// What all workers share about one tenant: its cache, its pending fills and its connection counters.
-// Thread-safe.
+// What all workers share about one tenant: its cache, its pending fills, its recent writes and its connection
+// counters. Thread-safe.
 #pragma once
 
 #include <atomic>
@@ -16,12 +16,13 @@
 #include "frontend/connection_list.h"
 #include "frontend/hot_key_sampler.h"
 #include "frontend/pending_fills.h"
+#include "frontend/write_history.h"
 
 namespace memtide {
 
 // One worker's share of a tenant's counters.
 struct alignas(kCacheLineBytes) WorkerCounters {
-  std::atomic<uint32_t> open_connections{0};     // The acceptor increments it and the worker decrements it.
+  std::atomic<uint32_t> open_connections{0};     // An accept increments it and the worker decrements it.
   SingleWriterCounter<uint64_t> buffered_bytes;  // Decreases by unsigned wraparound.
   SingleWriterCounter<uint64_t> evicted_connections;
   SingleWriterCounter<uint64_t> idle_connections;
@@ -54,10 +55,6 @@ class TenantContext {
   void reset_client_counters();
   TenantCounters get_client_counters() const;
 
-  // A flush counts as a mutation of every key. It is recorded before it is executed.
-  void record_flush_arrival(TimePoint arrival_time);
-  TimePoint get_flush_arrival_time() const { return flush_arrival_time_; }
-
   const std::shared_ptr<Cache> cache;
   const uint32_t page_bytes;
   const TimePoint start_time = Clock::now();
@@ -65,13 +62,14 @@ class TenantContext {
   PendingFills pending_fills;
   HotKeySampler hot_keys;
   ConnectionList connections;
-  // Written by the acceptor.
+  ArrivalMonitor arrivals;
+  WriteHistory writes{arrivals};
+  // Written within the polls of `arrivals`.
   SingleWriterCounter<uint64_t> accepted_connections;
   SingleWriterCounter<uint64_t> rejected_connections;
   SingleWriterCounter<uint64_t> denied_connections;
 
  private:
-  std::atomic<TimePoint> flush_arrival_time_;
   mutable std::mutex baseline_mutex_;
   TenantCounters baseline_;
 };

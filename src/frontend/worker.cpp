@@ -20,9 +20,8 @@ constexpr std::chrono::milliseconds kServiceInterval{5};
 
 }  // namespace
 
-Worker::Worker(uint32_t index, const PageReaderFactory& make_page_reader, RecentWrites& recent_writes)
+Worker::Worker(uint32_t index, const PageReaderFactory& make_page_reader)
     : index_(index),
-      recent_writes_(recent_writes),
       epoll_set_(io_context_, epoll_create1(EPOLL_CLOEXEC)),
       interrupt_descriptor_(eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK)),
       page_reader_(make_page_reader(io_context_)) {
@@ -80,7 +79,6 @@ bool Worker::poll_sockets(int timeout_milliseconds) {
   std::array<epoll_event, kMaxEventsPerPoll> events;
   bool is_interrupted = false;
   for (int event_count = kMaxEventsPerPoll; event_count == kMaxEventsPerPoll;) {
-    const TimePoint start_time = Clock::now();
     event_count = epoll_wait(epoll_set_.native_handle(), events.data(), kMaxEventsPerPoll,
                              std::exchange(timeout_milliseconds, 0));
     for (int index = 0; index < event_count; ++index) {
@@ -92,7 +90,6 @@ bool Worker::poll_sockets(int timeout_milliseconds) {
         is_interrupted = true;
       }
     }
-    if (event_count >= 0 && event_count < kMaxEventsPerPoll) state_.poll_time = start_time;
   }
   return !is_interrupted;
 }

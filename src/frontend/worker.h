@@ -24,7 +24,7 @@ namespace memtide {
 
 class Worker {
  public:
-  Worker(uint32_t index, const PageReaderFactory& make_page_reader, RecentWrites& recent_writes);
+  Worker(uint32_t index, const PageReaderFactory& make_page_reader);
   // Stops the thread. Requires that the worker has no ConnectionGroup.
   ~Worker();
   Worker(const Worker&) = delete;
@@ -34,7 +34,6 @@ class Worker {
   boost::asio::io_context& get_io_context() { return io_context_; }
   PageReader& get_page_reader() { return *page_reader_; }
   RequestBatch& get_batch() { return batch_; }
-  RecentWrites& get_recent_writes() { return recent_writes_; }
   WorkerState& get_state() { return state_; }
 
   // Runs `task` on the worker's thread without delay. Tasks run in order.
@@ -62,7 +61,6 @@ class Worker {
   void wait_for_sockets();
 
   const uint32_t index_;
-  RecentWrites& recent_writes_;
   boost::asio::io_context io_context_{1};
   boost::asio::posix::stream_descriptor epoll_set_;
   const int interrupt_descriptor_;  // An eventfd in epoll_set_.

@@ -8,7 +8,7 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 
 from support.fleet import make_tenant
-from support.processes import is_sanitizer_build, wait_until
+from support.processes import wait_until
 from support.text_connection import TextConnection, format_store
 
 TRIAL_COUNT = 60
@@ -119,7 +119,71 @@ def test_parallel_bulk_loads_with_a_half_close_store_everything(server):
     with ThreadPoolExecutor(loader_count) as executor:
         assert list(executor.map(load_items, requests)) == [b""] * loader_count
     reader = TextConnection(endpoint)
-    # Writes are remembered for 2 s. A sanitizer build can lag by more, and then invalidates a few keys in doubt.
-    invalidated_count = reader.get_statistic("memtide_abandoned_writes")
-    assert invalidated_count <= (loader_count * key_count // 1000 if is_sanitizer_build() else 0)
-    assert reader.get_statistic("total_items") == loader_count * key_count - invalidated_count
+    assert reader.get_statistic("memtide_abandoned_writes") == 0
+    assert reader.get_statistic("total_items") == loader_count * key_count
+
+
+def send_and_half_close(endpoint: tuple[str, int], request: bytes) -> bytes:
+    """Returns the first line of the reply, once the server has closed the connection."""
+    client = TextConnection(endpoint)
+    client.send_bytes(request)
+    client.socket.shutdown(socket.SHUT_WR)
+    line = client.read_line()
+    while client.read_line():
+        pass
+    client.close()
+    return line
+
+
+@pytest.mark.parametrize("request_bytes, final_value", [
+    (b"incr key 1 noreply\r\n", b"400"), (b"append key 0 0 1\r\n0\r\n", b"0" * 401), (b"gat 3600 key\r\n", b"0")],
+    ids=["incr", "append", "gat"])
+def test_racing_updates_of_closing_clients_all_apply(server, request_bytes, final_value):
+    endpoint = server.get_endpoint("shop")
+    reader = TextConnection(endpoint)
+    assert reader.send_request(format_store(b"key", b"0")) == b"STORED"
+    with ThreadPoolExecutor(4) as executor:
+        list(executor.map(send_and_half_close, [endpoint] * 400, [request_bytes] * 400))
+    assert reader.get_value(b"key") == final_value
+
+
+def test_one_of_racing_half_closed_adds_is_stored(server):
+    endpoint = server.get_endpoint("shop")
+    owner = TextConnection(endpoint)
+    with ThreadPoolExecutor(4) as executor:
+        for _ in range(TRIAL_COUNT):
+            owner.send_request(b"delete lock\r\n")
+            replies = executor.map(send_and_half_close, [endpoint] * 4, [b"add lock 0 0 1\r\n1\r\n"] * 4)
+            assert sorted(replies) == [b"NOT_STORED"] * 3 + [b"STORED"]
+
+
+@pytest.mark.parametrize("old_value, tail", [
+    (b"old", b"quit\r\n"), (b"old" * 100_000, b""), (b"old", format_store(b"other", b"v" * 300_000, b" noreply"))],
+    ids=["quit", "large", "close_behind_the_window"])
+def test_later_bytes_do_not_date_an_abandoned_write(server, old_value, tail):
+    endpoint = server.get_endpoint("shop")
+    retry = TextConnection(endpoint)
+    for _ in range(10):
+        client = TextConnection(endpoint)
+        assert client.send_request(b"mn\r\n") == b"MN"
+        server.pause()
+        retry.send_bytes(b"mn\r\n")  # The server then finds this connection first.
+        client.send_bytes(format_store(b"key", old_value, b" noreply"))
+        retry.send_bytes(format_store(b"key", b"new"))
+        client.send_bytes(tail)
+        client.close()
+        server.send_signal(signal.SIGCONT)
+        assert (retry.read_line(), retry.read_line()) == (b"MN", b"STORED")
+        wait_for_closes(retry)
+        assert retry.get_value(b"key") in (None, b"new")
+
+
+def test_write_after_a_delayed_flush_is_stored(server):
+    endpoint = server.get_endpoint("shop")
+    reader = TextConnection(endpoint)
+    assert reader.send_request(format_store(b"key", b"old")) == b"STORED"
+    assert reader.send_request(b"flush_all 1\r\n") == b"OK"
+    wait_until(lambda: reader.get_value(b"key") is None, "the flush")
+    assert reader.send_request(b"mn\r\n") == b"MN"  # This request starts after the due time.
+    assert send_and_half_close(endpoint, format_store(b"key", b"new")) == b"STORED"
+    assert reader.get_value(b"key") == b"new"

@@ -1,4 +1,4 @@
-// Writes that are executed after a mutation of their key that arrived later.
+// Writes that are executed after a write of their key that may have been sent later.
 #include <map>
 #include <random>
 
@@ -7,30 +7,27 @@
 namespace memtide {
 namespace {
 
-TimePoint get_time(int64_t seconds) { return TimePoint(std::chrono::seconds(seconds)); }
+using Overlap = WriteHistory::Overlap;
 
+// The first requests of `late_` have arrived before any of `current_`.
 class AbandonedWriteTest : public testing::Test {
  protected:
-  AbandonedWriteTest() {
-    late_.set_arrival_time(get_time(1));
-    current_.set_arrival_time(get_time(2));
-  }
+  AbandonedWriteTest() { late_.record_arrival(); }
 
   CacheHarness harness_{{}};
   SessionClient current_{harness_};
   SessionClient late_{&current_};
 };
 
-TEST_F(AbandonedWriteTest, EveryWriteInvalidatesAnOvertakenKey) {
+TEST_F(AbandonedWriteTest, EveryWriteOfAValueInvalidatesAnOvertakenKey) {
   late_.close_connection();
   for (const auto& [request, reply] :
-       std::map<std::string, std::string>{{"set k 0 0 1\r\n1\r\n", "STORED\r\n"},
+       std::map<std::string, std::string>{{"set k 0 0 1\r\n1\r\n", "NOT_STORED\r\n"},
                                           {"replace k 0 0 1\r\n1\r\n", "NOT_STORED\r\n"},
                                           {"append k 0 0 1\r\n1\r\n", "NOT_STORED\r\n"},
                                           {"incr k 1\r\n", "NOT_FOUND\r\n"},
-                                          {"touch k 100\r\n", "NOT_FOUND\r\n"},
-                                          {"gat 100 k\r\n", "END\r\n"},
                                           {"md k x\r\n", "NF\r\n"}}) {
+    late_.record_arrival();
     current_.send_request("set k 0 0 1\r\n2\r\n");
     EXPECT_EQ(late_.send_request(request + "mg k\r\n"), reply + "EN\r\n");
   }
@@ -40,9 +37,10 @@ TEST_F(AbandonedWriteTest, MutationsThatStoreNothingOvertakeToo) {
   late_.close_connection();
   current_.send_request("delete a\r\nreplace b 0 0 1\r\n2\r\n");
   EXPECT_EQ(late_.send_request("ms a 1 q\r\n1\r\nms b 1 q\r\n1\r\nms c 1 q\r\n1\r\nmg a\r\nmg b\r\nmg c\r\n"),
-            "EN\r\nEN\r\nHD\r\n");
+            "NS\r\nNS\r\nEN\r\nEN\r\nHD\r\n");
+  late_.record_arrival();
   current_.send_request("flush_all\r\n");
-  EXPECT_EQ(late_.send_request("ms d 1 q\r\n1\r\nmg d\r\n"), "EN\r\n");
+  EXPECT_EQ(late_.send_request("ms d 1\r\n1\r\nmg d\r\n"), "NS\r\nEN\r\n");
 }
 
 TEST_F(AbandonedWriteTest, FailedPreconditionKeepsTheNewerValue) {
@@ -60,47 +58,129 @@ TEST_F(AbandonedWriteTest, RefusedSetSkipsItsUnreadValue) {
   late_.close_connection();
   current_.send_request("set k 0 0 1\r\n2\r\n");
   EXPECT_EQ(late_.send_request("ms k 12000\r\n" + std::string(12'000, 'v') + "\r\nmg k\r\n", 100, true),
-            "HD\r\nEN\r\n");
+            "NS\r\nEN\r\n");
 }
 
-TEST(RecentWritesTest, BoundIsNeverBelowTheLatestArrival) {
-  RecentWrites writes(8);
+TEST_F(AbandonedWriteTest, OwnEarlierWriteOfTheKeyHidesNoNewerOne) {
+  late_.close_connection();
+  current_.send_request("ms k 1\r\n2\r\n");
+  EXPECT_EQ(late_.send_request("md k\r\nms k 1\r\n1\r\nms k 1\r\n1\r\nmg k\r\n"), "HD\r\nNS\r\nNS\r\nEN\r\n");
+}
+
+TEST_F(AbandonedWriteTest, OwnAndEarlierWritesOvertakeNothing) {
+  SessionClient closed(&current_);
+  closed.close_connection();
+  current_.send_request("ms k 1\r\n0\r\n");
+  closed.record_arrival();
+  EXPECT_EQ(closed.send_request("flush_all\r\nms k 1\r\n1\r\nmd k\r\nms k 1\r\n2\r\nma k\r\nmg k v\r\n"),
+            "OK\r\nHD\r\nHD\r\nHD\r\nHD\r\nVA 1\r\n3\r\n");
+}
+
+TEST_F(AbandonedWriteTest, RequestIsDatedByItsFirstByte) {
+  late_.send_request("ms a 2\r\n1");
+  current_.send_request("ms a 1\r\n2\r\nms b 1\r\n2\r\n");
+  late_.record_arrival();
+  late_.close_connection();
+  EXPECT_EQ(late_.send_request("1\r\nms b 1\r\n3\r\nmg a\r\nmg b v\r\n"), "NS\r\nHD\r\nEN\r\nVA 1\r\n3\r\n");
+}
+
+TEST_F(AbandonedWriteTest, StoreThatAsksForAReplyIsDatedByThePreviousRequest) {
+  SessionClient closed(&current_);
+  closed.close_connection();
+  const PollNumber previous_poll = closed.get_next_poll();
+  current_.send_request("ms a 1\r\n2\r\nms b 1\r\n2\r\n");
+  closed.record_arrival({.poll = closed.get_next_poll(), .previous_request_poll = previous_poll});
+  EXPECT_EQ(closed.send_request(
+                "md a\r\nms a 1\r\n1\r\nms b 1 q\r\n3\r\nms b 1 q\r\n4\r\nms c 1\r\n1\r\nmg a\r\nmg b v\r\n"),
+            "HD\r\nNS\r\nHD\r\nEN\r\nVA 1\r\n4\r\n");
+}
+
+TEST_F(AbandonedWriteTest, RacingUpdatesAndTouchesAllApply) {
+  late_.close_connection();
+  current_.send_request("add k 0 0 1\r\n1\r\nincr k 1\r\nappend k 0 0 1\r\n0\r\ngat 100 k\r\n");
+  EXPECT_EQ(late_.send_request("incr k 1\r\nappend k 0 0 1\r\n5\r\ntouch k 200\r\ngat 300 k\r\n"),
+            "21\r\nSTORED\r\nTOUCHED\r\nVALUE k 0 3\r\n215\r\nEND\r\n");
+}
+
+TEST_F(AbandonedWriteTest, UpdateOvertakesASetAndTouchDoesNot) {
+  SessionClient closed(&current_);
+  closed.close_connection();
+  current_.send_request("ms a 1\r\n1\r\nms b 1\r\n1\r\n");
+  closed.record_arrival();
+  current_.send_request("incr a 1\r\ntouch b 100\r\ngat 100 b\r\n");
+  EXPECT_EQ(closed.send_request("ms a 1\r\n7\r\nms b 1\r\n7\r\nmg a\r\nmg b v\r\n"),
+            "NS\r\nHD\r\nEN\r\nVA 1\r\n7\r\n");
+}
+
+TEST_F(AbandonedWriteTest, OvertakenAddIsNotStoredAndBlocksNoOtherAdd) {
+  late_.close_connection();
+  current_.send_request("delete lock\r\n");
+  SessionClient second(&current_);
+  second.record_arrival();
+  second.close_connection();
+  EXPECT_EQ(late_.send_request("add lock 0 0 1\r\n1\r\n"), "NOT_STORED\r\n");
+  EXPECT_EQ(second.send_request("add lock 0 0 1\r\n2\r\nmg lock v\r\n"), "STORED\r\nVA 1\r\n2\r\n");
+}
+
+TEST_F(AbandonedWriteTest, CasWithTheCurrentTokenIsStored) {
+  late_.close_connection();
+  current_.send_request("ms k 1 E7\r\n2\r\n");
+  EXPECT_EQ(late_.send_request("cas k 0 0 1 7\r\n3\r\n"), "STORED\r\n");
+}
+
+TEST_F(AbandonedWriteTest, DelayedFlushOvertakesOnlyOnceItIsDue) {
+  late_.close_connection();
+  current_.send_request("flush_all 10\r\n");
+  EXPECT_EQ(late_.send_request("ms a 1\r\n1\r\nmg a\r\n"), "HD\r\nHD\r\n");
+  late_.record_arrival();
+  harness_.advance_time(std::chrono::seconds(11));
+  EXPECT_EQ(late_.send_request("ms b 1\r\n1\r\nmg b\r\n"), "NS\r\nEN\r\n");
+  late_.record_arrival();
+  EXPECT_EQ(late_.send_request("ms b 1\r\n1\r\nmg b\r\n"), "HD\r\nHD\r\n");
+}
+
+// A monitor without sockets reports no pending request.
+TEST(WriteHistoryTest, DroppedKeyStillOvertakes) {
+  ArrivalMonitor monitor;
+  WriteHistory history(monitor);
+  history.set_max_bytes(0);
   std::mt19937_64 random(1);
-  std::vector<std::pair<uint64_t, TimePoint>> keys(100);
-  for (auto& [hash, time] : keys) hash = random();
-  std::optional<RecentWrites::Retention> retention;
-  for (int index = 0; index < 100'000; ++index) {
-    if (index % 5000 == 0) retention.emplace(writes);
-    if (index % 5000 == 3000) retention.reset();
-    auto& [hash, latest_time] = keys[random() % keys.size()];
-    const TimePoint time(std::chrono::milliseconds(index + (random() % 200)));
-    const RecentWrites::History history = writes.record_mutation(hash, time);
-    ASSERT_GE(history.arrival_bound, latest_time);
-    ASSERT_LE(history.arrival_time, latest_time);
-    latest_time = std::max(latest_time, time);
+  std::vector<std::pair<uint64_t, PollNumber>> writes(200'000);
+  for (auto& [hash, poll] : writes) {
+    hash = random();
+    poll = hash % 100 == 0 ? monitor.poll_sockets() : monitor.get_next_poll() - 1;
+    history.record_write(hash, WriteKind::kReplacement, {.writer = {1, 0}, .poll = poll});
+  }
+  for (const auto& [hash, poll] : writes) {
+    ASSERT_EQ(history.find_overlap(hash, WriteKind::kUpdate, {.writer = {2, 0}, .arrival = {poll}}),
+              Overlap::kSinceArrival);
+  }
+  const WriteOrigin later{.writer = {2, 0}, .arrival = {monitor.get_next_poll(), 1}};
+  EXPECT_EQ(history.find_overlap(random(), WriteKind::kReplacement, later), Overlap::kNone);
+}
+
+TEST(WriteHistoryTest, KeepsEveryKeyForAPendingRequest) {
+  ArrivalMonitor monitor;
+  WriteHistory history(monitor);
+  const PollNumber poll = monitor.poll_sockets();
+  std::mt19937_64 random(1);
+  for (int index = 0; index < 300'000; ++index)
+    history.record_write(random(), WriteKind::kReplacement, {.writer = {1, 0}, .poll = poll});
+  for (int index = 0; index < 10'000; ++index) {
+    ASSERT_EQ(history.find_overlap(random(), WriteKind::kReplacement, {.writer = {2, 0}, .arrival = {poll}}),
+              Overlap::kNone);
   }
 }
 
-// Two seconds of a server that takes 2,000 writes a second.
-TEST(RecentWritesTest, FalsePositivesAreRareAfter4000Writes) {
-  RecentWrites writes;
-  std::mt19937_64 random(1);
-  for (int index = 0; index < 4000; ++index) writes.record_mutation(random(), get_time(2));
-  int false_count = 0;
-  for (int index = 0; index < 100'000; ++index) {
-    false_count += writes.record_mutation(random(), get_time(1)).arrival_bound > get_time(1) ? 1 : 0;
-  }
-  EXPECT_LT(false_count, 20);
-}
-
-TEST(RecentWritesTest, RetentionAvoidsFalsePositivesInAFullTable) {
-  RecentWrites writes(64);
-  const RecentWrites::Retention retention(writes);
-  std::mt19937_64 random(1);
-  for (int index = 0; index < 2000; ++index) writes.record_mutation(random(), get_time(2));
-  for (int index = 0; index < 2000; ++index) {
-    ASSERT_EQ(writes.record_mutation(random(), get_time(1)).arrival_bound, TimePoint());
-  }
+TEST(WriteHistoryTest, ReusedDescriptorIsAnotherWriter) {
+  ArrivalMonitor monitor;
+  WriteHistory history(monitor);
+  const PollNumber poll = monitor.poll_sockets();
+  history.record_write(7, WriteKind::kReplacement, {.writer = {5, poll}, .poll = poll});
+  EXPECT_EQ(history.find_overlap(7, WriteKind::kReplacement, {.writer = {5, poll}, .arrival = {poll}}),
+            Overlap::kNone);
+  EXPECT_EQ(history.find_overlap(7, WriteKind::kReplacement, {.writer = {5, poll + 1}, .arrival = {poll}}),
+            Overlap::kSinceArrival);
 }
 
 }  // namespace

@@ -166,6 +166,44 @@ TEST_F(EndpointTest, RemoteReadDelaysNoOtherConnection) {
   EXPECT_EQ(suspended.receive_until("l\r\n"), "MN\r\nVA 1\r\nr\r\nVA 1\r\nl\r\n");
 }
 
+// The abandoned requests wait behind a remote read. The longer tails hold the close back in the client's
+// kernel.
+TEST_F(EndpointTest, AbandonedWriteNeverOverwritesANewerOne) {
+  store_remote_item();
+  const TcpClient current(port_);
+  for (const int tail_count : {0, 1, 3000, 20'000}) {
+    std::string requests = "delete k noreply\r\nset k 0 0 3 noreply\r\nold\r\n";
+    for (int index = 0; index < tail_count; ++index) requests += "mg absent q Oopaque\r\n";
+    requests += "set last 0 0 3 noreply\r\nold\r\n";
+    gate_.is_open = false;
+    const int started_count = gate_.started_count;
+    const TcpClient late(port_);
+    late.send_bytes("mg remote u\r\n");
+    ASSERT_TRUE(wait_until([&] { return gate_.started_count > started_count; }));
+    ASSERT_TRUE(late.send_bytes(requests));
+    EXPECT_EQ(current.send_request("ms k 3 q\r\nnew\r\nms last 3\r\nnew\r\n"), "HD\r\n");
+    late.shut_down_sending();
+    gate_.is_open = true;
+    late.receive_until_closed();
+    EXPECT_EQ(current.send_request("mg k v\r\nmg last v\r\nmn\r\n", "MN\r\n"), "EN\r\nEN\r\nMN\r\n")
+        << tail_count;
+  }
+}
+
+TEST_F(EndpointTest, OpenConnectionStoresItsBacklogOverNewerWrites) {
+  store_remote_item();
+  std::string requests = "ms k 3 q\r\nown\r\n";
+  for (int index = 0; index < 20'000; ++index) requests += "mg absent q Oopaque\r\n";
+  gate_.is_open = false;
+  const TcpClient late(port_);
+  late.send_bytes("mg remote\r\n");
+  ASSERT_TRUE(wait_until([&] { return gate_.started_count == 1; }));
+  ASSERT_TRUE(late.send_bytes(requests + "mg k v\r\nmn\r\n"));
+  EXPECT_EQ(TcpClient(port_).send_request("ms k 5\r\nother\r\n"), "HD\r\n");
+  gate_.is_open = true;
+  EXPECT_EQ(late.receive_until("MN\r\n"), "HD\r\nVA 3\r\nown\r\nMN\r\n");
+}
+
 TEST_F(EndpointTest, RepliesWaitForAtMostOneRemoteRead) {
   store_remote_item();
   gate_.is_open = false;

@@ -29,15 +29,14 @@ SessionClient::SessionClient(CacheHarness& harness, const TenantConfig& config)
     : harness_(harness),
       reader_(harness.get_network()),
       tenant_(share_cache(harness), 1, kTieredCache.page_bytes),
-      context_{tenant_, std::make_shared<AccessPolicy>(config), 0, *this, batch_, recent_writes_},
+      context_{tenant_, std::make_shared<AccessPolicy>(config), 0, *this, batch_},
       session_(context_, *this, {[] {}, [this] { is_woken_ = true; }}) {}
 
 SessionClient::SessionClient(const SessionClient* other)
     : harness_(other->harness_),
       reader_(harness_.get_network()),
       tenant_(nullptr, 0, 0),
-      context_{other->context_.tenant,       other->context_.policy, 0, *this, batch_,
-               other->context_.recent_writes},
+      context_{other->context_.tenant, other->context_.policy, 0, *this, batch_},
       session_(context_, *this, {[] {}, [this] { is_woken_ = true; }}) {}
 
 std::string SessionClient::send_request(std::string_view request, size_t chunk_bytes, bool receives_values) {

@@ -46,13 +46,11 @@ class SessionClient : private PageReader, private ClientChannel {
   // Of each send of repeatable bytes.
   void set_max_sent_bytes(size_t byte_count) { max_sent_bytes_ = byte_count; }
   void drop_remote_items() { session_.drop_remote_items(); }
-  // The following requests arrived at `time`, when the connection was open.
-  void set_arrival_time(TimePoint time) {
-    session_.get_arrival().record_input(time, time);
-    session_.get_arrival().record_open_time(time);
-  }
-  // The close has reached the kernel, and the worker has not polled since.
-  void close_connection() { has_closed_ = true; }
+  // The following requests have arrived now, and wait in the socket.
+  void record_arrival() { session_.record_input({.poll = context_.tenant.arrivals.get_next_poll()}, {}); }
+  void record_arrival(const Arrival& arrival) { session_.record_input(arrival, {}); }
+  PollNumber get_next_poll() const { return context_.tenant.arrivals.get_next_poll(); }
+  void close_connection() { peer_state_ = PeerState::kClosed; }
   bool is_awaiting_fill() const { return state_ == Session::State::kAwaitsFill; }
   TimePoint get_fill_deadline() const { return session_.get_fill_deadline(); }
   bool is_woken() const { return is_woken_; }
@@ -73,21 +71,24 @@ class SessionClient : private PageReader, private ClientChannel {
   }
   size_t receive_bytes(std::span<char> destination) override;
   bool reserve_remote_bytes(size_t /*byte_count*/, bool /*repeats_request*/) override { return true; }
-  bool has_peer_closed() override { return has_closed_; }
+  PeerState get_peer_state() const override { return peer_state_; }
+  bool confirm_open() override { return true; }
+  WriterId get_writer_id() const override { return writer_id_; }
   IpAddress get_peer_address() const override { return {}; }
 
   CacheHarness& harness_;
   FakeReader reader_;
   TenantContext tenant_;
   RequestBatch batch_;
-  RecentWrites recent_writes_{64};
   SessionContext context_;
   Session session_;
   Session::State state_ = Session::State::kNeedsInput;
   Session::Limits limits_;
   size_t max_sent_bytes_ = SIZE_MAX;
   bool receives_values_ = false;
-  bool has_closed_ = false;
+  static inline std::atomic<uint32_t> next_descriptor{0};
+  const WriterId writer_id_{next_descriptor++, 0};
+  PeerState peer_state_ = PeerState::kOpen;
   bool is_woken_ = false;
   ByteBuffer input_;
   std::string_view unread_request_;

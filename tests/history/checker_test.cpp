@@ -200,11 +200,13 @@ TEST(KeyChecker, AbandonedWriteCanFollowAWriteThatPrecededTheClose) {
   EXPECT_TRUE(History(history).add_next(make_hit(kFirst)).is_linearizable());
 }
 
-TEST(KeyChecker, RetriedIncrementCountsOnceOrTwiceButNotAfterTheRetry) {
+TEST(KeyChecker, RetriedIncrementCountsOnceOrTwiceButNotAfterASet) {
   const History history = start_with({100}).add_next(make_write(kIncrement, {1}, kAbandoned));
   EXPECT_TRUE(History(history).add_next(make_increment(1, 101)).is_linearizable());
   EXPECT_TRUE(History(history).add_next(make_increment(1, 102)).is_linearizable());
-  EXPECT_FALSE(History(history).add_next(make_increment(1, 101)).add_next(make_hit({102})).is_linearizable());
+  EXPECT_TRUE(History(history).add_next(make_increment(1, 101)).add_next(make_hit({102})).is_linearizable());
+  EXPECT_FALSE(History(history).add_next(make_increment(1, 102)).add_next(make_hit({103})).is_linearizable());
+  EXPECT_FALSE(History(history).add_next(make_write(kSet, {7})).add_next(make_hit({8})).is_linearizable());
 }
 
 TEST(KeyChecker, AcceptsExactlyTheErrorsOfASuspectLender) {
@@ -263,7 +265,8 @@ bool is_linearizable_by_brute_force(std::vector<Operation> operations, const Ite
     for (const Transition& next : apply_operation(state, operations[i])) {
       std::vector<Operation> remaining = others;
       std::erase_if(remaining, [&](const Operation& other) {
-        return next.is_write && other.reply == kAbandoned && other.completed_at < operations[i].invoked_at;
+        return next.is_write && other.reply == kAbandoned && other.completed_at < operations[i].invoked_at &&
+               supersedes(operations[i], other);
       });
       if (is_minimal && is_linearizable_by_brute_force(remaining, next.state)) return true;
     }

@@ -57,7 +57,8 @@ Result<> KeyChecker::open_operation(uint64_t id, const Operation& operation) {
     if (earlier.connection_id == operation.connection_id) {
       opened.predecessors |= get_bit(i) & open_mask_ & ~lost_mask_;
     }
-    if (earlier.reply == Reply::kAbandoned && earlier.completed_at < operation.invoked_at) {
+    if (earlier.reply == Reply::kAbandoned && earlier.completed_at < operation.invoked_at &&
+        supersedes(operation, earlier)) {
       opened.superseded |= get_bit(i) & open_mask_;
     }
   }

@@ -6,8 +6,8 @@
 // only when a completion requires it. Not thread-safe.
 //
 // An unanswered operation takes effect once or not at all. An abandoned one moreover cannot follow a write
-// that was invoked after its connection had closed: the server must invalidate the key instead, which is an
-// eviction.
+// that was invoked after its connection had closed and that supersedes it: the server must invalidate the key
+// instead, which is an eviction.
 #pragma once
 
 #include <cstdint>

@@ -39,6 +39,14 @@ using Transitions = absl::InlinedVector<Transition, 3>;
 // Empty if the operation's reply is illegal in `state`.
 Transitions apply_operation(const ItemState& state, const Operation& operation);
 
+// True if `abandoned` may not take effect after `write`, which was invoked after its connection had closed.
+// A touch changes no value, and updates of a value commute with one another and with its creation.
+inline bool supersedes(const Operation& write, const Operation& abandoned) {
+  const auto is_update = [](Command command) { return is_arithmetic(command) || is_concatenation(command); };
+  if (is_retrieval(abandoned.command) || abandoned.command == Command::kTouch) return false;
+  return !is_update(abandoned.command) || !(is_update(write.command) || write.command == Command::kAdd);
+}
+
 // False if the operation is legal in every state and leaves the set of legal replies unchanged.
 bool constrains_history(const Operation& operation);
 

@@ -1,0 +1,109 @@
+// The part of Session that keeps an abandoned write from overwriting a newer one.
+//
+// A client that closes its connection abandons its pending writes, and may retry them or write newer values
+// on another one. So a closed connection's write is refused if the WriteHistory says that it may have been
+// overtaken. It may also be the newest write, so it then invalidates its key.
+#include <algorithm>
+
+#include "frontend/session.h"
+
+namespace memtide {
+namespace {
+
+using Overlap = WriteHistory::Overlap;
+using PeerState = ClientChannel::PeerState;
+
+bool is_update(Opcode opcode) { return opcode >= Opcode::kAppend && opcode <= Opcode::kDecrement; }
+
+Overlap get_refused_overlap(const Request& request, const Operation& operation) {
+  const OperationOptions* options = operation.options;
+  // A token that matches proves that nothing has overtaken the write.
+  if (options != nullptr && options->expected_cas && !options->invalidates) return Overlap::kNone;
+  // A client that closes without a reply that it has asked for has probably timed out, and the network may
+  // have delayed its request.
+  const bool stores_value = operation.opcode >= Opcode::kSet && operation.opcode <= Opcode::kReplace;
+  return stores_value && !request.is_quiet ? Overlap::kSincePreviousRequest : Overlap::kSinceArrival;
+}
+
+}  // namespace
+
+void Session::record_input(const Arrival& arrival, TimePoint time) {
+  if (!std::exchange(has_pending_request_, true)) first_arrival_ = arrival;
+  later_arrival_ = arrival;
+  arrival_time_ = time;
+}
+
+// An upload's value can arrive after the call's poll.
+void Session::poll_before_writes(Call& call) {
+  if (call.poll && call.progress.upload_bytes == 0) return;
+  const auto is_write = [](const Operation& operation) { return operation.opcode >= Opcode::kSet; };
+  if (std::ranges::any_of(context_.batch.get_operations(), is_write) ||
+      std::ranges::count(context_.batch.get_requests(), RequestType::kFlush, &Request::type) > 0) {
+    call.poll = context_.tenant.arrivals.poll_sockets();
+  }
+}
+
+WriteOrigin Session::get_write_origin(const Call& call, size_t index) const {
+  return {channel_.get_writer_id(), index == 0 ? first_arrival_ : later_arrival_, *call.poll};
+}
+
+OperationResult Session::execute_operation(const Call& call, CacheAccess& access, size_t index) {
+  const Operation& operation = context_.batch.get_operations()[index];
+  const Opcode opcode = operation.opcode;
+  if (opcode < Opcode::kSet) return access.execute_operation(operation);
+  // An add replaces no value, so an update that it has overtaken applies to nothing newer than it meant to.
+  write_ = {.origin = get_write_origin(call, index),
+            .kind = is_update(opcode) ? WriteKind::kUpdate : WriteKind::kReplacement,
+            .recorded_kind =
+                is_update(opcode) || opcode == Opcode::kAdd ? WriteKind::kUpdate : WriteKind::kReplacement,
+            .refused_overlap = get_refused_overlap(context_.batch.get_requests()[index], operation),
+            .invalidates_if_refused = opcode != Opcode::kAdd};
+  OperationResult result = access.execute_operation(operation);
+  while (result.status == Status::kNotAdmitted && channel_.get_peer_state() != PeerState::kClosed) {
+    if (!channel_.confirm_open()) break;
+    result = access.execute_operation(operation);
+  }
+  if (result.status == Status::kNotAdmitted && channel_.get_peer_state() == PeerState::kClosed) {
+    result = refuse_write(access, operation);
+  }
+  write_.reset();
+  return result;
+}
+
+OperationResult Session::refuse_write(CacheAccess& access, const Operation& operation) {
+  context_.get_counters().abandoned_writes.add(1);
+  Operation removal{.is_result_ignored = true,
+                    .key = operation.key};  // kNone only ends the refused operation.
+  if (write_->invalidates_if_refused) {
+    removal.opcode = Opcode::kDelete;
+    write_->recorded_kind = WriteKind::kReplacement;
+  } else {
+    write_.reset();
+  }
+  access.prepare_operations({&removal, 1});
+  access.execute_operation(removal);
+  const bool is_storage = operation.opcode <= Opcode::kPrepend;
+  return {.status = is_storage ? Status::kNotStored : Status::kNotFound};
+}
+
+bool Session::admit_mutation(uint64_t hash) {
+  if (!write_) return true;  // A touch changes no value.
+  WriteHistory& history = context_.tenant.writes;
+  const bool is_refused = write_->refused_overlap != Overlap::kNone &&
+                          channel_.get_peer_state() != PeerState::kOpen &&
+                          history.find_overlap(hash, write_->kind, write_->origin) >= write_->refused_overlap;
+  if (!is_refused || write_->invalidates_if_refused)
+    history.record_write(hash, write_->recorded_kind, write_->origin);
+  return !is_refused;
+}
+
+void Session::execute_flush(Call& call, CacheAccess& access, size_t index) {
+  const ClientExpiry delay = context_.batch.get_operations()[index].expiry;
+  context_.tenant.writes.record_flush(get_write_origin(call, index), resolve_expiry(delay, call.unix_now),
+                                      call.unix_now);
+  access.flush_items(delay);
+  call.flush_delay = delay;
+  call.progress.work_bytes += call.limits.work_bytes;  // Its cost grows with the tenant's pages.
+}
+
+}  // namespace memtide
