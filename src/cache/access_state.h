@@ -46,6 +46,9 @@ class AccessState {
   }
   // Frees the buffers of remote reads, which are then repeated if needed.
   void discard_remote_reads() { remote_items_.clear(); }
+  // See RemoteItems::renew_wait.
+  bool has_waited_for_lender() const { return remote_items_.has_waited(); }
+  void renew_lender_wait() { remote_items_.renew_wait(); }
   size_t get_byte_count() const { return remote_items_.get_byte_count(); }
 
  private:

@@ -42,6 +42,9 @@ void Cache::drop_remote_pages(Incarnation lender, std::span<const PageIndex> pag
 }
 
 MaintenanceStatus Cache::run_maintenance(TimePoint now, UnixSeconds unix_now) {
+  if (std::exchange(lender_check_time_, unix_now) != unix_now && has_lender_waiter_.exchange(false)) {
+    waiters_->notify_waiters();
+  }
   return space_->run_step(now, unix_now);
 }
 

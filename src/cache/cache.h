@@ -4,6 +4,7 @@
 // Thread-safe. No method waits for eviction or for the network.
 #pragma once
 
+#include <atomic>
 #include <cstdint>
 #include <functional>
 #include <memory>
@@ -76,6 +77,9 @@ class Cache {
   friend class CacheAccess;
 
   const std::shared_ptr<WaiterList> waiters_ = std::make_shared<WaiterList>();
+  // A reply waits for a lender. It looks again each second, since its lease or its connection may have ended.
+  std::atomic<bool> has_lender_waiter_{false};
+  UnixSeconds lender_check_time_ = 0;
   const std::unique_ptr<ItemStore> store_;
   const std::unique_ptr<SpaceManager> space_;
 };

@@ -63,7 +63,7 @@ CacheAccess::CacheAccess(Cache& cache, uint32_t worker_index, AccessState& state
       unix_now_(unix_now),
       time_(store_.clock.get_time()) {
   store_.apply_due_flush(unix_now);
-  remote_items_.open_chunks(thread_.sealer);
+  remote_items_.finish_round(thread_.sealer, now);
   store_.epochs.enter_section(worker_index);
   layout_version_ = store_.index.get_layout_version();
 }
@@ -300,13 +300,16 @@ bool CacheAccess::would_miss(const Operation& operation) {
 [[gnu::noinline]] void CacheAccess::execute_command(const Operation& operation, OperationResult& result) {
   result.status = Status::kNeedsRemoteRead;
   if (!is_mutation(operation)) {  // Most gets with options change nothing, and so need no lock.
-    const Lookup lookup = find_item_unlocked(operation, result.item);
+    Lookup lookup = find_item_unlocked(operation, result.item);
     if (lookup.state == Lookup::State::kNeedsRead) return;
+    if (lookup.state == Lookup::State::kUnavailable && invalidates_unavailable_item(operation)) {
+      lookup.state = Lookup::State::kUnreadable;
+    }
     Decision decision{result};
     decide_command(operation, lookup, decision);
     if (decision.action == Decision::Action::kKeep) return finish_command(operation, lookup, decision);
   }
-  for (bool may_evict_entry = false, has_waited = false;;) {
+  for (bool may_evict_entry = false;;) {
     result.status = Status::kNeedsRemoteRead;
     std::unique_lock guard(store_.index.get_lock(operation.hash));
     Lookup lookup = find_item(operation, /*is_locked=*/true, result.item);
@@ -315,13 +318,12 @@ bool CacheAccess::would_miss(const Operation& operation) {
         !decompress_item(lookup.chain_copy, result.item)) {
       lookup.state = Lookup::State::kUnreadable;
     }
-    const bool is_unavailable = lookup.state == Lookup::State::kUnavailable;
-    if (is_unavailable && waits_for_unavailable_item(operation) && !std::exchange(has_waited, true)) {
-      guard.unlock();
-      result.status = wait_for_lender(*lookup.lender);
-      if (result.status != Status::kUnavailable) return;
-      continue;
+    if (lookup.state == Lookup::State::kUnavailable &&
+        (invalidates_unavailable_item(operation) || !try_defer_update(operation, lookup))) {
+      lookup.state = Lookup::State::kUnreadable;
+      lookup.loss_cause = Cause::kLenderLost;
     }
+    const bool is_unavailable = lookup.state == Lookup::State::kUnavailable;
     Decision decision{result};
     decide_command(operation, lookup, decision);
     if (decision.action != Decision::Action::kWrite) {
@@ -386,7 +388,8 @@ void CacheAccess::finish_command(const Operation& operation, const Lookup& looku
   if (is_write) {
     record_write(operation, lookup, decision);
   } else if (decision.action == Decision::Action::kRemove ||
-             (opcode == Opcode::kDelete && !lookup.is_found())) {
+             (opcode == Opcode::kDelete && !lookup.is_found() &&
+              lookup.state != Lookup::State::kUnavailable)) {
     record_event(operation, KeyEvent::Kind::kDelete, nullptr, {});
   }
   if (result.has_won_recache) result.item.has_recache_winner = false;

@@ -197,17 +197,23 @@ class CacheAccess {
   // cache_access_remote.cpp
   void examine_remote_record(const Operation& operation, Lookup& lookup, Item& item);
   // The state of an item that has a remote part which the last round has not verified.
-  void examine_unread_part(const Segment& segment, RemoteItems::Outcome outcome, bool repeats_failed_read,
+  void examine_unread_part(const Segment& segment, RemoteItems::Outcome outcome, bool is_required,
                            Lookup& lookup);
-  void add_chunk_reads(Chain& chain, uint32_t offset, size_t max_bytes);
-  // Returns kWouldBlock, kNeedsRemoteRead if the lender has just recovered, or kUnavailable.
+  // True if `segment` is remote, and its lender can be asked for a read.
+  bool can_read(const Segment* segment, bool is_required) const;
+  void add_chunk_reads(Chain& chain, uint32_t offset, size_t max_bytes, bool is_required);
+  // For a reply that has begun. Returns kWouldBlock, or kNeedsRemoteRead if the lender has just recovered.
   Status wait_for_lender(Lender& lender);
+  // Keeps the effect of an operation whose item is unavailable, and which stores nothing. Requires the
+  // shard's lock. Returns false if the key must be invalidated instead.
+  bool try_defer_update(const Operation& operation, const Lookup& lookup);
   void promote_item(const Operation& operation, const Lookup& lookup, const Item& item);
 
-  // cache_access_chain.cpp. The first four require the shard's lock.
+  // cache_access_chain.cpp. The first five require the shard's lock.
   void examine_chain(const Operation& operation, Lookup& lookup, Item& item);
   WriteStatus write_chain(Write& write, IndexSlot& slot, IndexEntry entry);
   bool is_readable(const Chain& chain) const;
+  void set_expiry(Chain& chain, UnixSeconds expiry) const;
   // Ends a write whose uploaded value is no longer readable, and changes its decision.
   WriteStatus finish_lost_upload(Write& write);
   bool has_copy_of(const Operation& operation, const Decision& decision) const;
@@ -224,6 +230,7 @@ class CacheAccess {
   IndexEntry classify_write(const Operation& operation, IndexEntry replaced_entry) const;
   // Returns `entry` after a conditional update has used its item. Unlike a hit, that is no read.
   IndexEntry apply_update(IndexEntry entry) const;
+  uint64_t take_cas_token(uint64_t hash);
   void assign_cas_token(const Write& write);
   void commit_entry(const Write& write, IndexSlot& slot, IndexEntry entry);
   // `cause` applies unless the item has expired or is lost.

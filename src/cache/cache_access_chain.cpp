@@ -48,7 +48,7 @@ void CacheAccess::examine_chain(const Operation& operation, Lookup& lookup, Item
   for (const Chunk& chunk : chain.chunks) {
     const Segment* segment = store_.log.find_live_segment(chunk.get_segment());
     if (segment != nullptr && segment->state != SegmentState::kRemote) continue;
-    if (segment == nullptr || !segment->remote_page.lender->has_lease(now_)) {
+    if (segment == nullptr || !segment->remote_page.lender->holds_pages(now_)) {
       lookup.state = Lookup::State::kUnreadable;
       lookup.loss_cause = segment == nullptr ? store_.find_loss_cause(chain) : Cause::kLenderLost;
       return;
@@ -82,8 +82,7 @@ CacheAccess::ValuePieces CacheAccess::read_value(Chain& chain, uint32_t offset,
     if (piece.empty()) {
       const Segment* segment = store_.log.find_live_segment(chunk.get_segment());
       if (count == 0 && segment != nullptr && segment->state == SegmentState::kRemote) {
-        examine_unread_part(*segment, remote_items_.find_chunk(chain, chunk), /*repeats_failed_read=*/true,
-                            lookup);
+        examine_unread_part(*segment, remote_items_.find_chunk(chain, chunk), /*is_required=*/true, lookup);
       }
       break;
     }
@@ -96,9 +95,7 @@ CacheAccess::ValuePieces CacheAccess::read_value(Chain& chain, uint32_t offset,
     return {Status::kOk, count};
   }
   if (lookup.state == Lookup::State::kNeedsRead) return {Status::kNeedsRemoteRead};
-  const Status status =
-      lookup.state == Lookup::State::kUnavailable ? wait_for_lender(*lookup.lender) : Status::kNotFound;
-  return {status == Status::kUnavailable ? Status::kNotFound : status};
+  return {lookup.state == Lookup::State::kUnavailable ? wait_for_lender(*lookup.lender) : Status::kNotFound};
 }
 
 bool CacheAccess::start_upload(ValueUpload& upload, const Operation& operation) {
@@ -202,16 +199,18 @@ CacheAccess::WriteStatus CacheAccess::write_chain(Write& write, IndexSlot& slot,
   }
   chain.cas = item.cas;
   chain.client_flags = item.client_flags;
-  chain.expiry = item.expiry;
+  set_expiry(chain, item.expiry);
   chain.is_stale = item.is_stale;
   chain.has_recache_winner = item.has_recache_winner;
-  if (item.expiry != 0) {
-    for (const Chunk& chunk : chain.chunks)
-      store_.log.get_segment(chunk.segment).schedule_expiry_scan(item.expiry);
-  }
   intrusive_ptr_add_ref(&chain);  // The entry's.
   commit_entry(write, slot, entry.move_to(store_.geometry.make_chain_entry(chain.id)));
   return WriteStatus::kDone;
+}
+
+void CacheAccess::set_expiry(Chain& chain, UnixSeconds expiry) const {
+  chain.expiry = expiry;
+  if (expiry == 0) return;
+  for (const Chunk& chunk : chain.chunks) store_.log.get_segment(chunk.segment).schedule_expiry_scan(expiry);
 }
 
 bool CacheAccess::is_readable(const Chain& chain) const {

@@ -12,39 +12,35 @@ namespace {
 using Outcome = RemoteItems::Outcome;
 
 // An item that keeps moving between remote pages, or whose reads keep failing, is unavailable after this many
-// round trips.
+// round trips. Required reads are normally limited by their wait instead.
 constexpr uint32_t kMaxReadRounds = 3;
+constexpr uint32_t kMaxRequiredReadRounds = 32;
 // A longer value takes several round trips. One would outlast the read timeout, and delay all other reads.
 constexpr size_t kMaxChainRoundBytes = kMiB;
-
-bool is_at_usable_lender(const Segment* segment, TimePoint now) {
-  return segment != nullptr && segment->state == SegmentState::kRemote &&
-         segment->remote_page.lender->is_usable(now);
-}
 
 }  // namespace
 
 void CacheAccess::start_remote_reads(std::span<const Operation> operations, size_t max_bytes,
                                      PageReader& reader, std::function<void()> on_complete) {
   // The first operation has just examined its chain, if it has one.
-  remote_items_.start_round(thread_.chains.empty() ? nullptr : thread_.chains.back().get());
+  remote_items_.start_round(thread_.chains.empty() ? nullptr : thread_.chains.back().get(), now_);
   for (const Operation& operation : operations) {
     const bool is_first = &operation == operations.data();
     if (!is_first && remote_items_.get_round_bytes() + operation.read_size_bound > max_bytes) break;
     if (!needs_current_item(operation)) continue;
-    remote_items_.set_required(waits_for_unavailable_item(operation));
+    const bool is_required = waits_for_unavailable_item(operation);
+    remote_items_.set_required(is_required);
     for (Candidates candidates = store_.index.find(operation.hash); candidates.find_next();) {
       const IndexEntry entry = candidates.get_entry();
       if (!entry.is_chain()) {
         if (store_.log.get_address(entry.segment) != nullptr) continue;
         const Segment& segment = store_.log.get_segment(entry.segment);
-        if (is_at_usable_lender(&segment, now_))
-          remote_items_.add_record_read(store_.geometry, segment, entry);
+        if (can_read(&segment, is_required)) remote_items_.add_record_read(store_.geometry, segment, entry);
       } else if (needs_current_value(operation)) {
         const std::scoped_lock guard(store_.index.get_lock(operation.hash));
         Chain& chain = store_.get_chain(entry);
         if (store_.index.find_slot(operation.hash, entry) != nullptr && chain.key == operation.key) {
-          add_chunk_reads(chain, 0, remote_items_.get_round_bytes() + kMaxChainRoundBytes);
+          add_chunk_reads(chain, 0, remote_items_.get_round_bytes() + kMaxChainRoundBytes, is_required);
         }
       }
     }
@@ -54,21 +50,28 @@ void CacheAccess::start_remote_reads(std::span<const Operation> operations, size
 
 void CacheAccess::start_value_read(Chain& chain, uint32_t offset, size_t max_bytes, PageReader& reader,
                                    std::function<void()> on_complete) {
-  remote_items_.start_round(nullptr);
+  remote_items_.start_round(nullptr, now_);
   remote_items_.set_required(true);  // The reply has begun.
   {
     const std::scoped_lock guard(store_.index.get_lock(chain.hash));
-    add_chunk_reads(chain, offset, max_bytes);
+    add_chunk_reads(chain, offset, max_bytes, /*is_required=*/true);
   }
   reader.read(remote_items_.allocate_destinations(), std::move(on_complete));
 }
 
+bool CacheAccess::can_read(const Segment* segment, bool is_required) const {
+  if (segment == nullptr || segment->state != SegmentState::kRemote) return false;
+  const Lender& lender = *segment->remote_page.lender;
+  return lender.holds_pages(now_) &&
+         (!lender.is_suspect() || (is_required && !lender.is_silent() && remote_items_.can_wait()));
+}
+
 // Requires the shard's lock.
-void CacheAccess::add_chunk_reads(Chain& chain, uint32_t offset, size_t max_bytes) {
+void CacheAccess::add_chunk_reads(Chain& chain, uint32_t offset, size_t max_bytes, bool is_required) {
   const bool has_kept_chunks = remote_items_.has_kept_chunks();
   for (const Chunk& chunk : std::span(chain.find_chunk(offset), chain.chunks.end())) {
     const Segment* segment = store_.log.find_live_segment(chunk.get_segment());
-    if (!is_at_usable_lender(segment, now_)) continue;
+    if (!can_read(segment, is_required)) continue;
     if (has_kept_chunks && !remote_items_.find_value(chain, chunk.value_offset).empty()) continue;
     remote_items_.add_chunk_read(store_.geometry, *segment, chain, chunk);
     if (remote_items_.get_round_bytes() >= max_bytes) break;
@@ -83,26 +86,37 @@ void CacheAccess::examine_remote_record(const Operation& operation, Lookup& look
   }
   lookup.is_remote = true;
   lookup.state = Lookup::State::kUnreadable;
-  if (!needs_current_item(operation)) return;
-  Record record;
-  const Outcome outcome =
-      remote_items_.find_record(thread_.sealer, segment, store_.geometry.get_offset(lookup.entry), record);
-  if (outcome != Outcome::kVerified) {
-    return examine_unread_part(segment, outcome, waits_for_unavailable_item(operation), lookup);
+  if (!needs_current_item(operation)) {
+    if (!segment.remote_page.lender->holds_pages(now_)) lookup.loss_cause = Cause::kLenderLost;
+    return;
   }
-  lookup.state = record.get_key() == operation.key ? Lookup::State::kFound : Lookup::State::kAbsent;
-  record.decode_item(item);
+  Record record;
+  const uint32_t offset = store_.geometry.get_offset(lookup.entry);
+  const Outcome outcome = remote_items_.find_record(thread_.sealer, segment, offset, record);
+  const std::optional<DeferredUpdate> update =
+      store_.deferred_updates.find_update(segment, offset, operation.key);
+  if (!store_.log.is_live(segment)) {  // The record has just moved, and its update may have been discarded.
+    lookup.state = Lookup::State::kNeedsRead;
+  } else if (outcome == Outcome::kVerified) {
+    lookup.state = record.get_key() == operation.key ? Lookup::State::kFound : Lookup::State::kAbsent;
+    record.decode_item(item);
+    if (update) update->apply_to_item(item);
+  } else if (update && has_expired(update->expiry.value_or(0), unix_now_)) {
+    lookup.loss_cause = Cause::kExpired;
+  } else {
+    examine_unread_part(segment, outcome, waits_for_unavailable_item(operation), lookup);
+  }
 }
 
-void CacheAccess::examine_unread_part(const Segment& segment, Outcome outcome, bool repeats_failed_read,
+void CacheAccess::examine_unread_part(const Segment& segment, Outcome outcome, bool is_required,
                                       Lookup& lookup) {
   lookup.lender = segment.remote_page.lender.get();
-  if (outcome == Outcome::kDamaged || outcome == Outcome::kFenced || !lookup.lender->has_lease(now_)) {
+  if (outcome == Outcome::kDamaged || outcome == Outcome::kFenced || !lookup.lender->holds_pages(now_)) {
     lookup.state = Lookup::State::kUnreadable;
     lookup.loss_cause = outcome == Outcome::kFenced ? Cause::kRecalled : Cause::kLenderLost;
     if (outcome == Outcome::kDamaged) lookup.loss_cause = Cause::kCorrupted;
-  } else if ((outcome == Outcome::kNotRequested || repeats_failed_read) && !lookup.lender->is_suspect() &&
-             remote_items_.get_round_count() < kMaxReadRounds) {
+  } else if ((outcome == Outcome::kNotRequested || is_required) && can_read(&segment, is_required) &&
+             remote_items_.get_round_count() < (is_required ? kMaxRequiredReadRounds : kMaxReadRounds)) {
     lookup.state = Lookup::State::kNeedsRead;
     return;
   } else {
@@ -112,9 +126,32 @@ void CacheAccess::examine_unread_part(const Segment& segment, Outcome outcome, b
 }
 
 Status CacheAccess::wait_for_lender(Lender& lender) {
-  if (remote_items_.get_round_count() >= kMaxReadRounds) return Status::kUnavailable;
-  if (lender.get_outage_wait().try_subscribe(cache_.waiters_)) return Status::kWouldBlock;
-  return lender.is_suspect() ? Status::kUnavailable : Status::kNeedsRemoteRead;
+  if (!lender.get_outage_wait().try_subscribe(cache_.waiters_)) {
+    return remote_items_.get_round_count() < kMaxRequiredReadRounds ? Status::kNeedsRemoteRead
+                                                                    : Status::kNotFound;
+  }
+  remote_items_.reset_round_count();
+  cache_.has_lender_waiter_ = true;
+  return Status::kWouldBlock;
+}
+
+bool CacheAccess::try_defer_update(const Operation& operation, const Lookup& lookup) {
+  std::optional<DeferredUpdate> update = make_deferred_update(operation, unix_now_);
+  if (!update) return true;
+  if (lookup.slot != nullptr) {  // Only a retrieval needs more of a chain than its fields.
+    set_expiry(store_.get_chain(lookup.entry), update->expiry.value());
+    return true;
+  }
+  if (update->cas == 0) update->cas = take_cas_token(operation.hash);
+  // Any of the unread records may be the key's.
+  for (Candidates candidates = store_.index.find(operation.hash); candidates.find_next();) {
+    const IndexEntry entry = candidates.get_entry();
+    if (entry.is_chain() || store_.log.get_address(entry.segment) != nullptr) continue;
+    if (!store_.deferred_updates.try_add_update(store_.log.get_segment(entry.segment),
+                                                store_.geometry.get_offset(entry), operation.key, *update))
+      return false;
+  }
+  return true;
 }
 
 // The get has its result, so the promotion gives up wherever a write would wait.

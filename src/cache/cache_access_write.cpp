@@ -108,11 +108,13 @@ CacheAccess::WriteStatus CacheAccess::write_record(Write& write, IndexSlot& slot
   return WriteStatus::kDone;
 }
 
+uint64_t CacheAccess::take_cas_token(uint64_t hash) {
+  return store_.index.get_lock(hash).take_cas_token(
+      store_.access_times.make_cas_token(worker_index_, unix_now_));
+}
+
 void CacheAccess::assign_cas_token(const Write& write) {
-  if (!write.decision.needs_new_cas) return;
-  write.decision.result.item.cas =
-      store_.index.get_lock(write.operation.hash)
-          .take_cas_token(store_.access_times.make_cas_token(worker_index_, unix_now_));
+  if (write.decision.needs_new_cas) write.decision.result.item.cas = take_cas_token(write.operation.hash);
 }
 
 void CacheAccess::commit_entry(const Write& write, IndexSlot& slot, IndexEntry entry) {

@@ -1,24 +1,19 @@
-// The period at the start of a lender's outage in which mutations wait for the lender, instead of failing.
-// All tenants share it, so an outage delays a connection once and not once per request. Thread-safe.
+// A lender's outage, for the replies that have begun and so wait for its end. All tenants share it.
+// Thread-safe.
 #pragma once
 
 #include <algorithm>
-#include <chrono>
 #include <memory>
 #include <mutex>
 #include <utility>
 #include <vector>
 
-#include "base/clock.h"
 #include "base/waiter_list.h"
 
 namespace memtide {
 
 class OutageWait {
  public:
-  // The transport ends the period after this time at the latest.
-  static constexpr Duration kMaxDuration = std::chrono::seconds(1);
-
   void start_period() {
     const std::scoped_lock lock(mutex_);
     is_active_ = true;

@@ -16,6 +16,10 @@
 
 namespace memtide {
 
+// How long required reads wait for a lender that answers nothing, unless `read_timeout` is longer. Default
+// clients fail over after little more, and then read old values.
+inline constexpr Duration kMaxOutageWait = std::chrono::milliseconds(200);
+
 // One incarnation of a lending server. Owned by shared_ptr. Thread-safe.
 class Lender : public std::enable_shared_from_this<Lender> {
  public:
@@ -29,6 +33,12 @@ class Lender : public std::enable_shared_from_this<Lender> {
   bool is_usable(TimePoint now) const { return !is_suspect() && has_lease(now); }
   bool has_lease(TimePoint now) const { return now < lease_deadline_.load(std::memory_order_relaxed); }
   bool is_suspect() const { return is_suspect_.load(std::memory_order_relaxed); }
+  // Each implies suspicion. A silent lender has answered nothing for kMaxOutageWait, so no read waits for it
+  // any more. A crashed one has no process at its address, or a new one.
+  bool is_silent() const { return is_silent_.load(std::memory_order_relaxed); }
+  bool has_crashed() const { return has_crashed_.load(std::memory_order_relaxed); }
+  // False if its items are lost.
+  bool holds_pages(TimePoint now) const { return has_lease(now) && !has_crashed(); }
   // The link to this lender has no spare bandwidth, so page transfers are slowed.
   bool is_congested(TimePoint now) const {
     return now < congestion_end_time_.load(std::memory_order_relaxed);
@@ -51,8 +61,14 @@ class Lender : public std::enable_shared_from_this<Lender> {
   void set_lease_deadline(TimePoint deadline) { lease_deadline_.store(deadline, std::memory_order_relaxed); }
   void set_suspect(bool is_suspect) {
     if (is_suspect) outage_wait_.start_period();
+    if (!is_suspect) is_silent_ = has_crashed_ = false;
     is_suspect_.store(is_suspect, std::memory_order_relaxed);
     if (!is_suspect) outage_wait_.end_period();
+  }
+  void set_silent(bool is_silent) { is_silent_.store(is_silent, std::memory_order_relaxed); }
+  void set_crashed() {
+    has_crashed_ = true;
+    outage_wait_.end_period();
   }
   // Of item reads, from their send to their reply or failure.
   LatencyHistogram& get_read_latency() { return read_latency_; }
@@ -71,6 +87,8 @@ class Lender : public std::enable_shared_from_this<Lender> {
   std::atomic<TimePoint> full_end_time_{TimePoint::min()};
   std::atomic<int> transfer_count_{0};  // Submitted and not finished.
   std::atomic<bool> is_suspect_{false};
+  std::atomic<bool> is_silent_{false};
+  std::atomic<bool> has_crashed_{false};
   OutageWait outage_wait_;
   LatencyHistogram read_latency_;
 };
@@ -90,9 +108,12 @@ struct PageRead {
   uint32_t length = 0;
   char* destination = nullptr;
   bool has_succeeded = false;
-  // A failure would lose the item, as for a mutation. The read is never shed, and waits for `read_timeout`.
+  // A failure would lose the item, as for a mutation. The read is never shed. Beyond `read_timeout` it waits
+  // for `max_wait` in all, and fails early if it should be repeated on a new connection.
   bool is_required = false;
-  bool was_fenced = false;  // The lender answered that the page is no longer leased.
+  Duration max_wait = kMaxOutageWait;
+  bool was_fenced = false;   // The lender answered that the page is no longer leased.
+  bool was_delayed = false;  // By an outage of the lender.
 };
 
 // Reads items for one worker thread. Not thread-safe.

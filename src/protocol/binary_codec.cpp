@@ -203,8 +203,6 @@ const BinaryStatus& get_failure_status(Opcode opcode, Status status) {
       return kBinaryNotANumber;
     case Status::kTooLarge:
       return kBinaryTooLarge;
-    case Status::kUnavailable:
-      return kBinaryTemporaryFailure;
     case Status::kOutOfMemory:
       return kBinaryOutOfMemory;
     default:
@@ -301,8 +299,7 @@ bool decode_binary_request(DecodeContext& context) {
 void encode_binary_reply(const Request& request, const Operation& operation, const OperationResult& result,
                          ReplyBuffer& output) {
   const bool is_ok = result.status == Status::kOk;
-  if ((operation.opcode == Opcode::kGet || operation.opcode == Opcode::kTouch) &&
-      result.status != Status::kUnavailable) {
+  if (operation.opcode == Opcode::kGet || operation.opcode == Opcode::kTouch) {
     encode_retrieval_reply(request, operation.key, result, output);
   } else if (request.type == RequestType::kBinaryFixedReply) {
     encode_status(request, {request.binary_status, request.text}, output);

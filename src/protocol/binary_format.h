@@ -41,7 +41,6 @@ inline constexpr BinaryStatus kBinaryNotANumber{0x06, "Non-numeric server-side v
 inline constexpr BinaryStatus kBinaryAuthenticationFailure{0x20, "Auth failure."};
 inline constexpr BinaryStatus kBinaryUnknownCommand{0x81, "Unknown command"};
 inline constexpr BinaryStatus kBinaryOutOfMemory{0x82, "Out of memory"};
-inline constexpr BinaryStatus kBinaryTemporaryFailure{0x86, "Temporary failure"};
 
 enum class BinaryCommand : uint8_t {
   kUnknown,

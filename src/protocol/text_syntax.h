@@ -172,8 +172,6 @@ inline std::string_view get_error_line(Status status) {
       return "CLIENT_ERROR cannot increment or decrement non-numeric value";
     case Status::kTooLarge:
       return kValueTooLarge;
-    case Status::kUnavailable:
-      return "SERVER_ERROR item is temporarily unavailable";
     case Status::kOutOfMemory:
       return "SERVER_ERROR out of memory storing object";
     default:

@@ -29,6 +29,11 @@ class Model {
     const auto found = items_.find(key);
     const bool is_present =
         found != items_.end() && (found->second.expiry == 0 || found->second.expiry > now);
+    if (reply.was_unavailable && operation.opcode != Opcode::kDelete) {
+      if (is_present && operation.opcode == Opcode::kTouch)
+        found->second.expiry = resolve_expiry(*operation.options->new_expiry, now);
+      return;
+    }
     const bool was_seen =
         reply.status == Status::kCasMismatch || reply.status == Status::kNotANumber ||
         (operation.opcode == Opcode::kAdd ? reply.status == Status::kNotStored
@@ -38,8 +43,6 @@ class Model {
       ASSERT_TRUE(is_present);
     }
     const bool is_retrieval = operation.opcode == Opcode::kTouch && !operation.options->is_touch_only;
-    const bool invalidates = operation.opcode >= Opcode::kReplace && operation.opcode <= Opcode::kPrepend;
-    if (reply.status == Status::kUnavailable && !invalidates) return;
     if (reply.status == Status::kOk && operation.opcode != Opcode::kDelete) {
       check_success(operation, reply, items_[key]);
     } else if (operation.opcode == Opcode::kDelete || (!was_seen && operation.opcode != Opcode::kGet &&
@@ -169,7 +172,8 @@ class RandomTrader {
         break;
       case 2:
         harness_.get_lender(lender).set_suspect(random_() % 4 == 0);
-        if (random_() % 2 == 0) harness_.get_lender(lender).get_outage_wait().end_period();
+        if (random_() % 2 == 0)
+          harness_.get_lender(lender).set_silent(harness_.get_lender(lender).is_suspect());
         break;
       case 3:
         trade_local_pages();

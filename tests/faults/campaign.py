@@ -52,8 +52,7 @@ def print_summary(fleet: RacingFleet, history: HistoryRun, recovery_seconds: lis
     print(f"No violation in {window.counts['operations']:,} operations, {len(recovery_seconds)} rounds of faults "
           f"and {fleet.ledger_checker.snapshot_count:,} ledger snapshots")
     print(f"Hit ratio {window.get_hit_ratio():.1%}; remote share of hits {window.get_remote_share():.1%}")
-    print(f"{window.counts['abandoned_writes']:,} abandoned writes; "
-          f"{window.counts['unavailable_items']:,} errors for an unavailable item")
+    print(f"{window.counts['abandoned_writes']:,} abandoned writes")
     print(f"Ownership exact after healing: median {statistics.median(recovery_seconds):.2f} s, "
           f"maximum {max(recovery_seconds):.2f} s")
     print(dict(window.counts))

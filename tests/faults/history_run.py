@@ -42,9 +42,7 @@ def get_percentile(histogram: Counter[int], percentile: float) -> int:
 
 
 class HistoryRun:
-    """A context manager. On exit it raises AssertionError after an illegal history, a timeout, or a server error
-    that `lender_outages` does not permit.
-    """
+    """A context manager. On exit it raises AssertionError after an illegal history, a timeout, or a server error."""
 
     def __init__(self, *endpoints: str, **options: object) -> None:
         """`options` are those of memtide-history, with underscores. True stands for a flag."""

@@ -1,7 +1,7 @@
-"""Only a lost lease makes an item absent: a lender that is silent for a while destroys nothing."""
+"""A lender that is silent causes no error, and destroys only the items whose update cannot wait."""
 
 import signal
-import threading
+import socket
 import time
 
 import pytest
@@ -12,7 +12,6 @@ from support.text_connection import TextConnection, format_store
 
 KEYS = [b"session%d" % index for index in range(500)]
 VALUE = b"1".ljust(2000)
-UNAVAILABLE = b"SERVER_ERROR item is temporarily unavailable"
 
 
 @pytest.fixture
@@ -33,48 +32,42 @@ def wait_for_items(client: TextConnection, keys: list[bytes]) -> None:
     wait_until(lambda: all(client.get_value(key) == VALUE for key in keys), "all items", timeout=15)
 
 
-@pytest.mark.parametrize("request_format, reply", [
-    (b"touch %s 1000\r\n", b"TOUCHED"), (b"add %s 0 0 1\r\nx\r\n", b"NOT_STORED")])
-def test_mutations_wait_for_a_briefly_paused_lender(tenant, request_format, reply):
-    client = TextConnection(tenant.endpoint)
-    tenant.lender.pause()
-    resumption = threading.Timer(0.4, tenant.lender.send_signal, [signal.SIGCONT])
-    resumption.start()
-    replies = send_requests(client, request_format, KEYS)
-    resumption.join()
-    # A busy machine can prolong the pause beyond the wait.
-    assert replies - {UNAVAILABLE} == {reply} or replies == {UNAVAILABLE}
-    wait_for_items(client, KEYS)
-
-
 def test_commands_during_a_long_pause(tenant):
     client = TextConnection(tenant.endpoint)
     tenant.lender.pause()
-    kept, replaced, deleted, stored = KEYS[:-30], KEYS[-30:-20], KEYS[-20:-10], KEYS[-10:]
+    kept, invalidated, stored = KEYS[:-60], KEYS[-60:-10], KEYS[-10:]
     start = time.monotonic()
-    for request in (b"touch %s 1000\r\n", b"add %s 0 0 1\r\nx\r\n", b"incr %s 1\r\n", b"cas %s 0 0 1 1\r\nx\r\n",
-                    b"md %s C1\r\n"):
-        assert send_requests(client, request, kept) == {UNAVAILABLE}
-    assert time.monotonic() - start >= 1
-    for request in (b"mg %s T1000\r\n", b"mg %s N1000\r\n"):
-        assert send_requests(client, request, kept) == {b"EN"}
-    assert send_requests(client, b"gat 1000 %s\r\n", kept) == {b"END"}
-    for index, command in enumerate((b"replace", b"append", b"prepend")):
-        assert send_requests(client, format_store(b"%s", b"x", command=command), replaced[index::3]) == {UNAVAILABLE}
-    assert send_requests(client, b"delete %s\r\n", deleted) == {b"DELETED"}
+    for request, reply in [(b"add %s 0 0 1\r\nx\r\n", b"NOT_STORED"), (b"cas %s 0 0 1 1\r\nx\r\n", b"EXISTS"),
+                           (b"md %s C1\r\n", b"EX"), (b"gat 1000 %s\r\n", b"END"), (b"mg %s T2000\r\n", b"EN"),
+                           (b"touch %s 100000\r\n", b"TOUCHED")]:
+        assert send_requests(client, request, kept) == {reply}
+    assert time.monotonic() - start >= 0.2
+    requests = [(format_store(b"%s", b"x", command=command), b"NOT_STORED")
+                for command in (b"replace", b"append", b"prepend")]
+    for index, (request, reply) in enumerate([*requests, (b"incr %s 1\r\n", b"NOT_FOUND"),
+                                              (b"delete %s\r\n", b"DELETED")]):
+        assert send_requests(client, request, invalidated[index::5]) == {reply}
     assert send_requests(client, format_store(b"%s", b"new"), stored) == {b"STORED"}
     tenant.lender.send_signal(signal.SIGCONT)
 
     wait_for_items(client, kept)
-    assert {client.get_value(key) for key in replaced + deleted} == {None}
+    assert all(int(reply.removeprefix(b"HD t")) > 99_000 for reply in send_requests(client, b"mg %s t\r\n", kept))
+    assert {client.get_value(key) for key in invalidated} == {None}
     assert {client.get_value(key) for key in stored} == {b"new"}
 
 
-def test_keys_of_a_crashed_lender_are_free_once_the_lease_is_lost(tenant):
+def test_keys_of_a_crashed_lender_are_free_before_its_lease_ends(tenant):
     client = TextConnection(tenant.endpoint)
     tenant.lender.kill()
-    request = format_store(KEYS[0], b"x", command=b"add")
-    assert client.send_request(request) in (UNAVAILABLE, b"STORED")
-    tenant.lender.start()
-    wait_until(lambda: client.send_request(request) == b"NOT_STORED", "a stored add")
-    assert client.get_value(KEYS[0]) == b"x"
+    wait_until(lambda: client.send_request(format_store(KEYS[0], b"x", command=b"add")) == b"STORED", "a stored add")
+    assert tenant.server.get_metric("lost_pages_total") == 0
+    assert send_requests(client, b"touch %s 1000\r\n", KEYS[1:]) == {b"NOT_FOUND"}
+
+
+def test_server_stops_while_a_mutation_waits(tenant):
+    tenant.lender.pause()
+    with socket.create_connection(tenant.endpoint) as connection:
+        connection.sendall(b"".join(format_store(key, b"x", command=b"add") for key in KEYS))
+        wait_until(lambda: "lender_suspect" in tenant.server.read_log(), "the suspicion")
+        tenant.server.send_signal(signal.SIGTERM)
+        wait_until(lambda: not tenant.server.is_running(), "the server's exit")

@@ -1,6 +1,7 @@
 """An outage just short of the default lease term loses no page and no item, also while TCP backs off."""
 
 import signal
+import subprocess
 import time
 from contextlib import contextmanager
 
@@ -60,3 +61,20 @@ def test_outage_shorter_than_the_term_loses_nothing(fleet, outage):
     wait_until(lambda: client.get_many(items) == items, "all items", timeout=15)
     assert tenant.server.get_metric("lost_pages_total") == tenant.lender.get_metric("expired_pages_total") == 0
     fleet.wait_until_exact()
+
+
+@pytest.mark.own_network
+def test_lost_syn_does_not_lengthen_an_outage(fleet):
+    """A single probe would wait for TCP to repeat its SYN, which takes a second."""
+    tenant = RemoteTenant(fleet, trading={"lease_term": "20s"})
+    client = tenant.server.connect(tenant.name)
+    items = tenant.store_remote_items()
+    tenant.server.config["trading"]["read_timeout"] = "250ms"
+    tenant.server.reload()
+    wait_until(lambda: "config_reloaded" in tenant.server.read_log())
+    port = split_address(tenant.lender.peer_address)[1]
+    with drop_packets(f"tcp dport {port}"):
+        assert client.get_many(items) != items
+        wait_until(lambda: len(subprocess.check_output(["ss", "-Htn", "state", "syn-sent", f"dport = {port}"])
+                               .splitlines()) >= 8, "overlapping probes")
+    wait_until(lambda: "lender_recovered" in tenant.server.read_log(), "the recovery")

@@ -1,69 +1,200 @@
-// Requests for an item whose lender is suspect.
+// Requests for an item whose lender does not answer.
+#include <fmt/core.h>
+#include <gmock/gmock.h>
+
 #include "tests/frontend/session_client.h"
 #include "tools/history/binary_packet.h"
 
 namespace memtide {
 namespace {
 
+using std::chrono::seconds;
+
 class LenderOutageTest : public testing::Test {
  protected:
   LenderOutageTest() {
-    client_.send_request("set k 0 0 1\r\n1\r\n");
+    client_.send_request("ms k 1 F7 E5\r\n1\r\nms short 1 T10\r\n1\r\n");
+    client_.send_request(fmt::format("ms large {} T10\r\n{}\r\n", large_value_.size(), large_value_));
     demote_all_items(harness_);
-    set_suspect(true);
+    start_outage();
   }
 
-  void set_suspect(bool is_suspect) {
-    for (const Incarnation lender : {1, 2}) harness_.get_lender(lender).set_suspect(is_suspect);
+  void start_outage() {
+    lender_.set_suspect(true);
+    lender_.set_silent(true);
   }
-  void end_wait() {
-    for (const Incarnation lender : {1, 2}) harness_.get_lender(lender).get_outage_wait().end_period();
+  void end_outage() { lender_.set_suspect(false); }
+  // Moves all items to another lender.
+  void evacuate_lender() {
+    harness_.lease_pages(2, harness_.get_usage().remote_pages);
+    harness_.get_cache().release_remote_pages(1, UINT32_MAX);
+    harness_.finish_maintenance();
+    start_outage();
   }
 
+  const std::string large_value_ = std::string(30'000, 'v');
   CacheHarness harness_{kTieredCache};
+  Lender& lender_ = harness_.get_lender(1);
   SessionClient client_{harness_};
 };
 
-TEST_F(LenderOutageTest, MutationResumesWhenTheLenderAnswers) {
-  EXPECT_EQ(client_.send_request("mn\r\nincr k 1\r\n"), "MN\r\n");
-  ASSERT_TRUE(client_.is_blocked());
-  int callback_count = 0;
-  harness_.get_cache().add_waiter([&] { ++callback_count; });
-  EXPECT_EQ(callback_count, 0);
-  set_suspect(false);
-  EXPECT_EQ(callback_count, 1);
+TEST_F(LenderOutageTest, MutationsAskASuspectLenderUntilItIsSilent) {
+  lender_.set_silent(false);
+  EXPECT_EQ(client_.send_request("get k\r\nincr k 1\r\n"), "END\r\n2\r\n");
+}
+
+TEST_F(LenderOutageTest, MutationRepeatsFailedReads) {
+  end_outage();
+  harness_.get_network().set_faults({.failure_rate = 1});
+  client_.append_input("incr k 1\r\n");
+  for (int round = 0; round < 10; ++round) ASSERT_EQ(client_.run_turn(), "");
+  harness_.get_network().set_faults({});
   EXPECT_EQ(client_.send_request("mn\r\n"), "2\r\nMN\r\n");
 }
 
-TEST_F(LenderOutageTest, WaiterThatRegistersAfterTheRecoveryIsCalled) {
+TEST_F(LenderOutageTest, RefusedCommandsKeepTheItem) {
+  EXPECT_EQ(client_.send_request("get k\r\nadd k 0 0 1\r\nx\r\ncas k 0 0 1 5\r\nx\r\nmd k C5\r\nma k C5\r\n"),
+            "END\r\nNOT_STORED\r\nEXISTS\r\nEX\r\nEX\r\n");
+  EXPECT_EQ(client_.get_round_trip_count(), 0);
+  end_outage();
+  EXPECT_EQ(client_.send_request("mg k v t c\r\n"), "VA 1 t-1 c5\r\n1\r\n");
+}
+
+class InvalidationTest : public LenderOutageTest,
+                         public testing::WithParamInterface<std::pair<std::string, std::string>> {};
+
+INSTANTIATE_TEST_SUITE_P(, InvalidationTest,
+                         testing::Values(std::pair("replace k 0 0 1\r\nx\r\n", "NOT_STORED\r\n"),
+                                         std::pair("append k 0 0 1\r\nx\r\n", "NOT_STORED\r\n"),
+                                         std::pair("prepend k 0 0 1\r\nx\r\n", "NOT_STORED\r\n"),
+                                         std::pair("incr k 1\r\n", "NOT_FOUND\r\n"),
+                                         std::pair("decr k 1\r\n", "NOT_FOUND\r\n"),
+                                         std::pair("delete k\r\n", "DELETED\r\n")));
+
+TEST_P(InvalidationTest, OldValueDoesNotReturn) {
+  EXPECT_EQ(client_.send_request(GetParam().first), GetParam().second);
+  end_outage();
+  EXPECT_EQ(client_.send_request("mg k v\r\n"), "EN\r\n");
+}
+
+TEST_F(LenderOutageTest, VivifyingGetElectsOneClient) {
+  EXPECT_EQ(client_.send_request("mg k v N30\r\nmg k v N30\r\n"), "VA 0 W\r\n\r\nVA 0 Z\r\n\r\n");
+  end_outage();
+  EXPECT_EQ(client_.send_request("mg k v\r\n"), "VA 0 Z\r\n\r\n");
+}
+
+TEST_F(LenderOutageTest, NewExpiriesApplyAfterTheOutage) {
+  EXPECT_EQ(client_.send_request("touch short 100\r\ngat 9 k\r\nmg large v T50\r\n"),
+            "TOUCHED\r\nEND\r\nEN\r\n");
+  harness_.advance_time(seconds(5));
+  end_outage();
+  EXPECT_EQ(client_.send_request("mg k t\r\n"), "HD t4\r\n");
+  harness_.advance_time(seconds(15));
+  evacuate_lender();
+  EXPECT_EQ(client_.send_request("mg k t\r\nmg short t\r\nmg large t\r\n"), "EN\r\nHD t80\r\nHD t30\r\n");
+}
+
+TEST_F(LenderOutageTest, TouchDoesNotReviveAnExpiredItem) {
+  EXPECT_EQ(client_.send_request("touch k 5\r\n"), "TOUCHED\r\n");
+  harness_.advance_time(seconds(11));
+  EXPECT_EQ(client_.send_request("touch short 100\r\ntouch k 100\r\nadd k 0 0 1\r\nx\r\n"),
+            "TOUCHED\r\nNOT_FOUND\r\nSTORED\r\n");
+  end_outage();
+  EXPECT_EQ(client_.send_request("mg short\r\n"), "EN\r\n");
+}
+
+TEST_F(LenderOutageTest, UpdatesCarryANewExpiryOverAndSetsClearIt) {
+  client_.send_request("touch k 100\r\ntouch short 100\r\nset short 0 0 1\r\nx\r\n");
+  end_outage();
   client_.send_request("incr k 1\r\n");
-  set_suspect(false);
-  bool was_called = false;
-  harness_.get_cache().add_waiter([&] { was_called = true; });
-  EXPECT_TRUE(was_called);
+  demote_all_items(harness_);
+  EXPECT_EQ(client_.send_request("mg k v t\r\nmg short t\r\n"), "VA 1 t100\r\n2\r\nHD t-1\r\n");
 }
 
-TEST_F(LenderOutageTest, RetrievalsMissWithoutWaitingAndKeepTheItem) {
-  EXPECT_EQ(client_.send_request("get k\r\ngat 9 k\r\nmg k T9\r\nmg k N9\r\n"), "END\r\nEND\r\nEN\r\nEN\r\n");
-  set_suspect(false);
-  EXPECT_EQ(client_.send_request("mg k v t\r\n"), "VA 1 t-1\r\n1\r\n");
+TEST_F(LenderOutageTest, MetaInvalidationsApplyAfterTheOutage) {
+  EXPECT_EQ(client_.send_request("md k I T30\r\nmd short x\r\n"), "HD\r\nHD\r\n");
+  end_outage();
+  EXPECT_EQ(client_.send_request("ms k 1 C5\r\nx\r\n"), "EX\r\n");
+  evacuate_lender();
+  EXPECT_EQ(client_.send_request("mg k v f t\r\nmg short s t\r\n"), "VA 1 f7 t30 X W\r\n1\r\nHD s0 t-1\r\n");
 }
 
-TEST_F(LenderOutageTest, InvalidationDeletesWithoutWaiting) {
-  EXPECT_EQ(client_.send_request("md k I\r\n"), "HD\r\n");
-  set_suspect(false);
-  EXPECT_EQ(client_.send_request("mg k\r\n"), "EN\r\n");
+TEST_F(LenderOutageTest, DeleteOfAnExpiredItemAsksASuspectLender) {
+  harness_.advance_time(seconds(11));
+  lender_.set_silent(false);
+  EXPECT_EQ(client_.send_request("delete short\r\n"), "NOT_FOUND\r\n");
 }
 
-TEST_F(LenderOutageTest, BinaryTouchFailsAfterTheWaitAndGatMisses) {
-  end_wait();
+TEST_F(LenderOutageTest, ItemsOfACrashedLenderAreAbsent) {
+  lender_.set_crashed();
+  EXPECT_EQ(client_.send_request("add k 0 0 1\r\nx\r\ntouch short 9\r\ndelete large\r\n"),
+            "STORED\r\nNOT_FOUND\r\nNOT_FOUND\r\n");
+  EXPECT_EQ(harness_.get_counter(get_removal_counter(Cause::kLenderLost)), 3);
+}
+
+TEST_F(LenderOutageTest, BinaryCommandsGetOrdinaryStatuses) {
   SessionClient client(harness_);
-  const auto get_status = [&](uint8_t opcode) {
-    const Packet request{.opcode = opcode, .extras = encode_big_endian(9, 4), .key = "k"};
+  const auto get_status = [&](uint8_t opcode, const std::string& extras) {
+    const Packet request{.opcode = opcode, .extras = extras, .key = "k"};
     return split_responses(client.send_request(request.encode_request())).at(0).status;
   };
-  EXPECT_EQ(get_status(0x1c), 0x86);
-  EXPECT_EQ(get_status(0x1d), 0x01);
+  EXPECT_EQ(get_status(0x1c, encode_big_endian(9, 4)), 0x00);
+  EXPECT_EQ(get_status(0x1d, encode_big_endian(9, 4)), 0x01);
+  EXPECT_EQ(get_status(0x02, make_store_extras(0, 0)), 0x02);
+}
+
+TEST_F(LenderOutageTest, ReplyThatHasBegunWaitsForTheLender) {
+  end_outage();
+  client_.set_limits({.work_bytes = 5000, .output_bytes = 5000});
+  client_.append_input("mg large v\r\n");
+  std::string reply;
+  while (reply.empty()) reply = client_.run_turn();
+  client_.drop_remote_items();
+  start_outage();
+  reply += client_.run_turn();
+  ASSERT_TRUE(client_.is_blocked());
+  int callback_count = 0;
+  harness_.get_cache().add_waiter([&] { ++callback_count; });
+  harness_.advance_time(seconds(1));
+  harness_.finish_maintenance();
+  EXPECT_EQ(callback_count, 1) << "a connection that the server has closed would wait forever";
+
+  reply += client_.run_turn();
+  harness_.get_cache().add_waiter([&] { ++callback_count; });
+  EXPECT_EQ(callback_count, 1);
+  end_outage();
+  EXPECT_EQ(callback_count, 2);
+  reply += client_.send_request("mn\r\n");
+  EXPECT_TRUE(reply == fmt::format("VA {}\r\n{}\r\nMN\r\n", large_value_.size(), large_value_));
+}
+
+TEST(DeferredUpdateTest, KeysAreInvalidatedBeyondTheMemoryBound) {
+  constexpr int kKeyCount = 15'000;  // The bound has space for 10,230 of these.
+  CacheHarness harness({.page_bytes = 64 * kKiB, .local_pages = 16, .remote_pages = 160});
+  TestClient client(harness);
+  const auto make_key = [](int index) { return fmt::format("{:0250}", index); };
+  for (int index = 0; index < kKeyCount; ++index) client.set(make_key(index), "1");
+  for (const Incarnation lender : {1, 2}) {
+    harness.get_lender(lender).set_suspect(true);
+    harness.get_lender(lender).set_silent(true);
+  }
+  const OperationOptions touch{.new_expiry = 100, .is_touch_only = true};
+  std::vector<bool> is_touched;
+  for (int index = 0; index < kKeyCount; ++index) {
+    const std::string key = make_key(index);
+    is_touched.push_back(
+        client.execute_operation({.opcode = Opcode::kTouch, .key = key, .options = &touch}).status ==
+        Status::kOk);
+  }
+  EXPECT_THAT(std::ranges::count(is_touched, true),
+              testing::AllOf(testing::Gt(10'000), testing::Lt(kKeyCount)));
+  for (const Incarnation lender : {1, 2}) harness.get_lender(lender).set_suspect(false);
+  for (int index = 0; index < kKeyCount; ++index) {
+    const std::string key = make_key(index);
+    const Reply reply = client.execute_operation({.opcode = Opcode::kGet, .key = key});
+    ASSERT_EQ(reply.status == Status::kOk, is_touched[index]) << index;
+    ASSERT_EQ(reply.expiry, is_touched[index] ? harness.get_unix_time() + 100 : 0) << index;
+  }
 }
 
 }  // namespace

@@ -209,32 +209,29 @@ TEST(KeyChecker, RetriedIncrementCountsOnceOrTwiceButNotAfterASet) {
   EXPECT_FALSE(History(history).add_next(make_write(kSet, {7})).add_next(make_hit({8})).is_linearizable());
 }
 
-TEST(KeyChecker, AcceptsExactlyTheErrorsOfASuspectLender) {
-  for (const Command command : {kGat, kSet, kAdd, kReplace, kAppend, kPrepend, kCas, kIncrement, kDecrement,
-                                kTouch, kDelete, kFlushAll}) {
-    const bool invalidates = command == kReplace || command == kAppend || command == kPrepend;
-    const bool can_fail = command != kGat && command != kSet && command != kDelete && command != kFlushAll;
-    const History history = start_with(kFirst).add_next(
-        {.command = command, .reply = kUnavailable, .allows_outage = true, .argument = kSecond});
-    EXPECT_EQ(history.is_linearizable(), can_fail) << to_string(command);
-    EXPECT_EQ(History(history).add_next(make_hit(kFirst)).is_linearizable(), can_fail && !invalidates)
-        << to_string(command);
-    EXPECT_FALSE(History(history).add_next(make_hit(kSecond)).is_linearizable()) << to_string(command);
-    EXPECT_FALSE(start_with(kFirst).add_next({command, kUnavailable}).is_linearizable())
-        << to_string(command);
+TEST(KeyChecker, OnlyAnOutageExplainsARefusalOrATouchWithoutAnItem) {
+  for (const bool allows_outage : {false, true}) {
+    for (const auto& [command, reply] :
+         {std::pair(kAdd, kExists), std::pair(kCas, kExists), std::pair(kTouch, kOk)}) {
+      const History history =
+          start_with(kFirst)
+              .add_next({kDelete, kOk})
+              .add_next(
+                  {.command = command, .reply = reply, .allows_outage = allows_outage, .argument = kSecond});
+      EXPECT_EQ(history.is_linearizable(), allows_outage) << to_string(command);
+      EXPECT_FALSE(History(history).add_next(make_hit(kFirst)).is_linearizable()) << to_string(command);
+      EXPECT_FALSE(History(history).add_next(make_hit(kSecond)).is_linearizable()) << to_string(command);
+    }
   }
 }
 
-TEST(KeyChecker, OnlyAnOutageExplainsASuppressedIncrementWithoutEffect) {
-  for (const bool allows_outage : {false, true}) {
-    const Operation increment{.command = kIncrement,
-                              .reply = kSuppressed,
-                              .allows_outage = allows_outage,
-                              .hides_errors = true,
-                              .argument = {1}};
-    EXPECT_EQ(start_with({100}).add_next(increment).add_next(make_hit({100})).is_linearizable(),
-              allows_outage);
-  }
+TEST(KeyChecker, AnOutageExplainsNoSuppressedIncrementWithoutEffect) {
+  const Operation increment{.command = kIncrement,
+                            .reply = kSuppressed,
+                            .allows_outage = true,
+                            .hides_errors = true,
+                            .argument = {1}};
+  EXPECT_FALSE(start_with({100}).add_next(increment).add_next(make_hit({100})).is_linearizable());
 }
 
 TEST(KeyChecker, CountsTheItemsThatMustHaveBeenLost) {

@@ -62,6 +62,12 @@ class PageIoTest : public testing::Test {
  protected:
   PageIoSettings& get_settings() { return borrower_.get_transport().get_page_io_settings(); }
 
+  // Of the 5 bytes that a test has written to `page_`.
+  PageRead make_required_read() {
+    return {lender_.handle.get(), page_.page, page_.epoch, 0, 5, bytes_.data(), false, /*is_required=*/true};
+  }
+
+  std::string bytes_ = "?????";
   TestPeer borrower_{{.incarnation = kBorrower, .page_bytes = kPageBytes}};
   TestLender lender_{2};
   TestLender other_lender_{3};
@@ -120,7 +126,9 @@ TEST_F(PageIoTest, OneBatchSpansLendersAndExceedsTheSocketBuffers) {
 TEST_F(PageIoTest, RevokedPageFailsWithoutSuspicion) {
   ASSERT_TRUE(borrower_.write_page(page_, "bytes"));
   lender_.peer->get_transport().get_fence().revoke_page(page_.page);
-  EXPECT_EQ(borrower_.read_item(page_, 0, 5), std::nullopt);
+  PageRead read = make_required_read();
+  borrower_.read_items({&read, 1});
+  EXPECT_TRUE(!read.has_succeeded && read.was_fenced);
   EXPECT_EQ(borrower_.read_page(page_, 5), std::nullopt);
   EXPECT_FALSE(borrower_.write_page(page_, "bytes"));
   EXPECT_FALSE(lender_.handle->is_suspect());
@@ -136,6 +144,7 @@ TEST_F(PageIoTest, ResetMakesOnlyThatLenderSuspectAndARestartDoesNotClearIt) {
   lender_.peer.reset();
   ASSERT_TRUE(wait_until([&] { return lender_.handle->is_suspect(); }));
   EXPECT_EQ(borrower_.read_item(other_page, 0, 5), "bytes");
+  EXPECT_TRUE(wait_until([&] { return lender_.handle->has_crashed(); }));
 
   TestPeer restarted({.incarnation = 4, .page_bytes = kPageBytes, .port = port});
   restarted.get_transport().get_fence().grant_page({kBorrower, page_.page, page_.epoch});
@@ -157,6 +166,31 @@ TEST_F(PageIoTest, SilentLenderTimesOutAndRecovers) {
   EXPECT_EQ(borrower_.get_lender_events(), (std::vector{LenderEvent::kUnreachable, LenderEvent::kReachable}));
   EXPECT_FALSE(lender_.handle->is_suspect());
   EXPECT_EQ(borrower_.read_item(page_, 0, 5), "bytes");
+}
+
+TEST_F(PageIoTest, RequiredReadWaitsUntilTheLenderHasBeenSilentForTheWholeWait) {
+  ASSERT_TRUE(borrower_.write_page(page_, "bytes"));
+  get_settings().read_timeout = milliseconds(20);
+  PageRead read = make_required_read();
+  {
+    const LoopPause pause(lender_.peer->get_control_loop());
+    const TimePoint start = Clock::now();
+    borrower_.read_items({&read, 1});
+    EXPECT_GE(Clock::now() - start, kMaxOutageWait);
+    EXPECT_TRUE(!read.has_succeeded && !read.was_fenced && read.was_delayed);
+    EXPECT_TRUE(lender_.handle->is_silent() && !lender_.handle->has_crashed());
+    get_settings().read_timeout = std::chrono::seconds(20);
+  }
+  ASSERT_TRUE(wait_until([&] { return !lender_.handle->is_suspect(); }));
+  EXPECT_FALSE(lender_.handle->is_silent());
+}
+
+TEST_F(PageIoTest, SuspectLenderThatAnswersServesRequiredReads) {
+  ASSERT_TRUE(borrower_.write_page(page_, "bytes"));
+  lender_.handle->set_suspect(true);
+  PageRead read = make_required_read();
+  borrower_.read_items({&read, 1});
+  EXPECT_EQ(bytes_, "bytes");
 }
 
 TEST_F(PageIoTest, PausedBorrowerDoesNotBlameTheLender) {

@@ -34,7 +34,6 @@ constexpr uint16_t kStatusExists = 0x02;
 constexpr uint16_t kStatusTooLarge = 0x03;
 constexpr uint16_t kStatusNotStored = 0x05;
 constexpr uint16_t kStatusOutOfMemory = 0x82;
-constexpr uint16_t kStatusTemporaryFailure = 0x86;
 
 constexpr uint32_t kPastUnixTime = 30 * 24 * 3600 + 1;  // The protocol has no negative expiry.
 constexpr uint32_t kNoCreationExpiry = 0xffffffff;
@@ -77,7 +76,6 @@ std::string encode_batch(std::span<const Request> batch) {
 
 std::optional<Reply> parse_status(Command command, uint16_t status) {
   if (status == 0) return Reply::kOk;
-  if (status == kStatusTemporaryFailure) return Reply::kUnavailable;
   if (status == kStatusTooLarge || status == kStatusOutOfMemory) return Reply::kServerError;
   if (status == kStatusExists && (command == Command::kAdd || command == Command::kCas))
     return Reply::kExists;

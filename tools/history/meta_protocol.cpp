@@ -14,12 +14,6 @@ using Tokens = std::vector<absl::string_view>;
 
 bool is_quiet(const Request& request) { return request.is_noreply || request.extends_previous; }
 
-// An error has no opaque token and is sent for a quiet request too, so `mn` follows each that can have one.
-bool has_marker(const Request& request) {
-  const Command command = request.operation.command;
-  return is_quiet(request) && can_be_unavailable(command) && command != Command::kTouch;
-}
-
 char get_storage_mode(Command command) {
   if (command == Command::kAdd) return 'E';
   if (command == Command::kReplace) return 'R';
@@ -56,7 +50,6 @@ std::string encode_batch(std::span<const Request> batch) {
     }
     output += fmt::format("{} O{}{}\r\n", format_command(request), index, is_quiet(request) ? " q" : "");
     if (is_storage(request.operation.command)) output.append(request.value).append("\r\n");
-    if (has_marker(request)) output += "mn\r\n";
   }
   return output + "mn\r\n";
 }
@@ -71,7 +64,6 @@ bool parse_flag(const Tokens& tokens, char flag, Number& number) {
 std::optional<Reply> parse_status(const Request& request, std::string_view line) {
   const Command command = request.operation.command;
   const std::string_view status = line.substr(0, line.find(' '));
-  if (line == kUnavailableLine && command != Command::kTouch) return Reply::kUnavailable;
   if (status == "SERVER_ERROR") return Reply::kServerError;
   if (command == Command::kFlushAll) return status == "OK" ? std::optional(Reply::kOk) : std::nullopt;
   if (status == "HD" && !is_retrieval(command) && !is_arithmetic(command)) return Reply::kOk;
@@ -98,20 +90,14 @@ bool record_value(Request& request, const bench::TextReply& text, const Tokens& 
   return true;
 }
 
-// `text` is the first reply that belongs to `request`. Also consumes the reply to its marker.
-bool read_reply(ReplyStream& stream, Request& request, const bench::TextReply& text, const Tokens& tokens,
-                ReplyRecorder& recorder) {
-  if (has_marker(request) && text.line == "MN") {
-    recorder.record_completion(request, get_quiet_reply(request.operation.command));
-    return true;
-  }
+// `text` is the first reply that belongs to `request`.
+bool record_reply(Request& request, const bench::TextReply& text, const Tokens& tokens,
+                  ReplyRecorder& recorder) {
   if (tokens[0] == "VA") return record_value(request, text, tokens, recorder);
   const std::optional<Reply> reply = parse_status(request, text.line);
   if (!reply) return recorder.reject_reply(request, text.line);
   recorder.record_completion(request, *reply);
-  if (!has_marker(request)) return true;
-  const std::optional<bench::TextReply> marker = stream.read_text_reply();
-  return marker && (marker->line == "MN" || recorder.reject_reply(request, marker->line));
+  return true;
 }
 
 bool read_replies(ReplyStream& stream, std::span<Request> batch, ReplyRecorder& recorder) {
@@ -120,22 +106,20 @@ bool read_replies(ReplyStream& stream, std::span<Request> batch, ReplyRecorder& 
     if (!text) return false;
     const std::string_view line = text->line;
     const Tokens tokens = absl::StrSplit(absl::string_view(line.data(), line.size()), ' ');
-    // A reply without an opaque token belongs to the next request that is not quiet or has a marker.
+    // A reply without an opaque token belongs to the next request that is not quiet.
     size_t index = batch.size();
     const bool has_opaque = parse_flag(tokens, 'O', index);
     // It has no token and is sent for quiet requests too, so the failed request is unknown.
     if (line.starts_with("SERVER_ERROR out of memory") && next_index < batch.size()) {
       return recorder.reject_reply(batch[next_index], line);
     }
-    for (; next_index < std::min(index, batch.size()) && is_quiet(batch[next_index]) &&
-           !has_marker(batch[next_index]);
-         ++next_index) {
+    for (; next_index < std::min(index, batch.size()) && is_quiet(batch[next_index]); ++next_index) {
       recorder.record_completion(batch[next_index], get_quiet_reply(batch[next_index].operation.command));
     }
     if (next_index == batch.size()) return line == "MN" || recorder.reject_reply(batch.back(), line);
     Request& request = batch[next_index];
     if (has_opaque && index != next_index) return recorder.reject_reply(request, line);
-    if (!read_reply(stream, request, *text, tokens, recorder)) return false;
+    if (!record_reply(request, *text, tokens, recorder)) return false;
   }
 }
 

@@ -98,11 +98,23 @@ Transition apply_absence(const ItemState& state, const Operation& operation, con
           operation.completed_at < state.unexpired_until};
 }
 
-// A failed replace, append or prepend invalidates the key, and the other commands have no effect.
-Transitions apply_outage(const ItemState& state, const Operation& operation) {
-  if (!operation.allows_outage || !can_be_unavailable(operation.command)) return {};
-  return {
-      {operation.command == Command::kReplace || is_concatenation(operation.command) ? ItemState{} : state}};
+// The miss of a `gat` or `mg T` whose item could not be read applies the TTL all the same.
+ItemState apply_miss(ItemState state, const Operation& operation) {
+  if (is_plain_read(operation.command) || !is_visible(state, operation)) return state;
+  const ItemState touched = apply_ttl(state, operation);
+  state.visible_until = std::max(state.visible_until, touched.visible_until);
+  state.unexpired_until = std::min(state.unexpired_until, touched.unexpired_until);
+  return state;
+}
+
+// Without the record of a suspect lender, add and cas are refused, and touch succeeds even if it has expired.
+bool can_have_no_effect(const ItemState& state, const Operation& operation) {
+  if (!operation.allows_outage) return false;
+  if (operation.command == Command::kTouch)
+    return operation.reply == Reply::kOk && !is_visible(state, operation);
+  return (operation.command == Command::kAdd || operation.command == Command::kCas) &&
+         (operation.reply == Reply::kExists ||
+          (operation.reply == Reply::kSuppressed && operation.hides_errors));
 }
 
 }  // namespace
@@ -110,12 +122,11 @@ Transitions apply_outage(const ItemState& state, const Operation& operation) {
 Transitions apply_operation(const ItemState& state, const Operation& operation) {
   const Command command = operation.command;
   const Reply reply = operation.reply;
-  if (reply == Reply::kMiss) return {{state}};
+  if (reply == Reply::kMiss) return {{apply_miss(state, operation)}};
   if (reply == Reply::kAbsent) return {apply_absence(state, operation)};
-  if (reply == Reply::kUnavailable) return apply_outage(state, operation);
   if (reply == Reply::kServerError) return {{command == Command::kSet ? ItemState{} : state}};
-  Transitions transitions =
-      reply == Reply::kSuppressed && operation.hides_errors ? apply_outage(state, operation) : Transitions();
+  Transitions transitions;
+  if (can_have_no_effect(state, operation)) transitions.push_back({state});
   const size_t outage_count = transitions.size();
   if (const std::optional<ItemState> next =
           reply != Reply::kExists ? apply_success(state, operation) : std::nullopt) {
@@ -130,7 +141,6 @@ Transitions apply_operation(const ItemState& state, const Operation& operation) 
 }
 
 bool constrains_history(const Operation& operation) {
-  if (operation.reply == Reply::kMiss) return false;
   if (is_plain_read(operation.command)) return operation.reply == Reply::kOk;
   return !is_unanswered(operation.reply) ||
          (operation.command != Command::kDelete && operation.command != Command::kFlushAll);

@@ -12,9 +12,8 @@ constexpr uint64_t kDigestBase = 0x9e3779b97f4a7c15;
 constexpr auto kCommandNames =
     std::to_array<std::string_view>({"get", "gets", "gat", "gats", "set", "add", "replace", "append",
                                      "prepend", "cas", "incr", "decr", "touch", "delete", "flush_all"});
-constexpr auto kReplyNames =
-    std::to_array<std::string_view>({"pending", "ok", "miss", "absent", "exists", "unavailable",
-                                     "server error", "noreply", "lost", "abandoned"});
+constexpr auto kReplyNames = std::to_array<std::string_view>(
+    {"pending", "ok", "miss", "absent", "exists", "server error", "noreply", "lost", "abandoned"});
 
 std::string format_value(const Value& value) {
   return fmt::format("{:x}/{}/{:x}", value.digest, value.chunk_count, value.flags);

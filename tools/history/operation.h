@@ -29,16 +29,15 @@ enum class Command : uint8_t {
 
 enum class Reply : uint8_t {
   kPending,
-  kOk,           // A value, a number, STORED, TOUCHED, DELETED or OK.
-  kMiss,         // Of a retrieval, `mg T` included.
-  kAbsent,       // NOT_FOUND, or NOT_STORED for any command but add.
-  kExists,       // EXISTS, or NOT_STORED for add.
-  kUnavailable,  // The SERVER_ERROR for an item at a suspect lender.
-  kServerError,  // Any other SERVER_ERROR.
-  kSuppressed,   // Sent with noreply, and a later request on the connection was answered.
-  kLost,         // The connection failed. The operation may take effect at any later time, or never.
-  kAbandoned,    // The client closed the connection. The request and the close have reached the server's
-                 // kernel.
+  kOk,      // A value, a number, STORED, TOUCHED, DELETED or OK.
+  kMiss,    // Of a retrieval, `mg T` included.
+  kAbsent,  // NOT_FOUND, or NOT_STORED for any command but add.
+  kExists,  // EXISTS, or NOT_STORED for add.
+  kServerError,
+  kSuppressed,  // Sent with noreply, and a later request on the connection was answered.
+  kLost,        // The connection failed. The operation may take effect at any later time, or never.
+  kAbandoned,   // The client closed the connection. The request and the close have reached the server's
+                // kernel.
 };
 
 // The identity of an item's bytes and flags. It is a number, or a sequence of chunks with unique ids.
@@ -86,10 +85,6 @@ inline bool is_concatenation(Command command) {
 // True if the command takes effect whatever the key's item is.
 inline bool is_unconditional_write(Command command) {
   return command == Command::kSet || command == Command::kDelete || command == Command::kFlushAll;
-}
-// True if the command may fail because the item's lender is suspect.
-inline bool can_be_unavailable(Command command) {
-  return !is_retrieval(command) && !is_unconditional_write(command);
 }
 inline bool returns_cas_token(Command command) {
   return command == Command::kGets || command == Command::kGats;

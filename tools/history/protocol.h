@@ -29,8 +29,6 @@ struct Protocol {
   bool (*read_replies)(ReplyStream& stream, std::span<Request> batch, ReplyRecorder& recorder);
 };
 
-inline constexpr std::string_view kUnavailableLine = "SERVER_ERROR item is temporarily unavailable";
-
 extern const Protocol kTextProtocol;
 extern const Protocol kMetaProtocol;
 extern const Protocol kBinaryProtocol;

@@ -34,7 +34,6 @@ void Report::add_batch(std::span<const Request> requests, std::string_view proto
     if (operation.reply == Reply::kAbandoned && !is_plain_read(operation.command))
       ++interval_counts_["abandoned_writes"];
     if (is_unanswered(operation.reply)) continue;
-    if (operation.reply == Reply::kUnavailable) ++interval_counts_["unavailable_items"];
     if (operation.reply == Reply::kServerError && !request.is_oversized) ++interval_counts_["server_errors"];
     if (operation.command == Command::kFlushAll) ++interval_counts_["flushes"];
     if (is_retrieval(operation.command)) ++(operation.reply == Reply::kOk ? hit_count : miss_count);

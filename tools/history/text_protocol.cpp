@@ -37,7 +37,6 @@ std::string encode_batch(std::span<const Request> batch) {
 }
 
 std::optional<Reply> parse_status_word(Command command, std::string_view line) {
-  if (line == kUnavailableLine) return Reply::kUnavailable;
   if (line.starts_with("SERVER_ERROR")) return Reply::kServerError;
   if (command == Command::kFlushAll) return line == "OK" ? std::optional(Reply::kOk) : std::nullopt;
   if (is_storage(command) && line == "STORED") return Reply::kOk;

@@ -236,7 +236,8 @@ UnixSeconds resolve_expiry(ClientExpiry expiry, UnixSeconds now) {
 
 void decide_action(const Operation& operation, bool is_found, UnixSeconds now, uint32_t max_value_bytes,
                    NumberBuffer& number_buffer, Decision& decision) {
-  decision.result.has_won_recache = decision.result.was_autovivified = false;
+  decision.result.has_won_recache = decision.result.was_autovivified = decision.result.was_unavailable =
+      false;
   if (operation.opcode == Opcode::kSet && operation.options == nullptr &&
       operation.value.size() <= max_value_bytes) {
     return decide_plain_set(operation, now, decision);

@@ -113,7 +113,6 @@ enum class Status : uint8_t {
   kNotANumber,
   kTooLarge,         // The key's previous value has been removed, except for add, append and prepend.
   kOutOfMemory,      // The key's previous value has been removed.
-  kUnavailable,      // The item's lender does not answer. See decide_without_item.
   kNotAdmitted,      // AccessClient::admit_mutation refused, and nothing was stored.
   kWouldBlock,       // Nothing has changed. Execute the operation again after Cache::add_waiter's callback.
   kNeedsRemoteRead,  // Nothing has changed. See CacheAccess::start_remote_reads.
@@ -124,6 +123,7 @@ struct OperationResult {
   bool has_won_recache = false;     // W. `item.has_recache_winner` (Z) is then false.
   bool was_accessed = false;        // h: the item had been read since it was stored.
   bool was_autovivified = false;    // A get or arithmetic created the item.
+  bool was_unavailable = false;     // The status does not rest on the item. See decide_without_item.
   UnixSeconds previous_expiry = 0;  // With `new_expiry`, of an item that existed.
   uint32_t idle_seconds = 0;        // With `reports_idle_time`.
   // With kOk, except after a delete: the item as it now is. Arithmetic leaves the number in `value`.

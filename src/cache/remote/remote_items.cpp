@@ -4,6 +4,12 @@
 #include <utility>
 
 namespace memtide {
+namespace {
+
+// The requests behind a wait have been answered after this time, also on a connection that is never idle.
+constexpr Duration kMaxBacklogTime = std::chrono::seconds(1);
+
+}  // namespace
 
 void RemoteItems::discard_reads() {
   // Frees the storage too, since an idle connection keeps its RemoteItems.
@@ -14,7 +20,7 @@ void RemoteItems::discard_reads() {
   search_start_ = 0;
 }
 
-void RemoteItems::start_round(const Chain* kept_chain) {
+void RemoteItems::start_round(const Chain* kept_chain, TimePoint now) {
   const size_t kept_count = reads_.size() - page_reads_.size();
   std::vector<Read> reads = std::move(reads_);
   discard_reads();
@@ -26,6 +32,7 @@ void RemoteItems::start_round(const Chain* kept_chain) {
     reads_.push_back(std::move(read));
   }
   ++round_count_;
+  round_start_time_ = now;
 }
 
 void RemoteItems::add_read(const Geometry& geometry, const Segment& segment, uint32_t offset,
@@ -36,7 +43,8 @@ void RemoteItems::add_read(const Geometry& geometry, const Segment& segment, uin
                          .epoch = segment.remote_page.epoch,
                          .offset = geometry.get_page_offset(segment.remote_slot) + offset,
                          .length = byte_count,
-                         .is_required = is_required_});
+                         .is_required = is_required_,
+                         .max_wait = kMaxOutageWait - wait_time_});
   total_bytes_ += byte_count;
 }
 
@@ -51,7 +59,6 @@ void RemoteItems::add_chunk_read(const Geometry& geometry, const Segment& segmen
   add_read(geometry, segment, chunk.offset, kChunkHeaderBytes + chunk.value_bytes + kSealTagBytes);
   reads_.back().chain = &chain;
   reads_.back().key = segment.sealing_key;
-  has_unopened_chunk_ = true;
 }
 
 std::span<PageRead> RemoteItems::allocate_destinations() {
@@ -101,8 +108,14 @@ RemoteItems::Outcome RemoteItems::find_record(const RecordSealer& sealer, const 
   return outcome;
 }
 
-void RemoteItems::open_chunks(const RecordSealer& sealer) {
-  if (!std::exchange(has_unopened_chunk_, false)) return;
+void RemoteItems::process_round(const RecordSealer& sealer, TimePoint now) {
+  const std::optional<TimePoint> start_time = std::exchange(round_start_time_, std::nullopt);
+  if (start_time && std::ranges::any_of(page_reads_, &PageRead::was_delayed)) {
+    wait_time_ += now - *start_time;
+    wait_end_time_ = now;
+  }
+  if (now - wait_end_time_ > kMaxBacklogTime) renew_wait();
+  if (!start_time) return;
   for (size_t index = 0; index < reads_.size(); ++index) {
     if (reads_[index].chain) open_read(sealer, *reads_[index].key, index);
   }

@@ -31,10 +31,17 @@ class RemoteItems {
     return total_bytes_ + (reads_.capacity() * (sizeof(Read) + sizeof(PageRead)));
   }
 
+  // The requests that a client has sent share kMaxOutageWait, so that none waits longer behind the others.
+  // Call renew_wait when all of them have been answered.
+  bool has_waited() const { return wait_time_ > Duration::zero(); }
+  void renew_wait() { wait_time_ = {}; }
+
   // The remaining methods are for the cache.
 
+  bool can_wait() const { return wait_time_ < kMaxOutageWait; }
+
   // Starts the next round trip. It discards the earlier results, except the verified chunks of `kept_chain`.
-  void start_round(const Chain* kept_chain);
+  void start_round(const Chain* kept_chain, TimePoint now);
   // The round trips since an operation last completed, or gained a chunk.
   uint32_t get_round_count() const { return round_count_; }
   void reset_round_count() { round_count_ = 0; }
@@ -51,8 +58,10 @@ class RemoteItems {
 
   // Sets `record` with kVerified.
   Outcome find_record(const RecordSealer& sealer, const Segment& segment, uint32_t offset, Record& record);
-  // Verifies the chunks that the last round has read. The next two methods require it.
-  void open_chunks(const RecordSealer& sealer);
+  // Accounts for the last round's wait, and verifies its chunks. The next two methods require it.
+  void finish_round(const RecordSealer& sealer, TimePoint now) {
+    if (round_start_time_ || has_waited()) process_round(sealer, now);
+  }
   Outcome find_chunk(const Chain& chain, const Chunk& chunk);
   // The verified bytes of `chain` from `value_offset` to the end of a chunk. Empty if there are none.
   std::string_view find_value(const Chain& chain, uint32_t value_offset);
@@ -74,6 +83,7 @@ class RemoteItems {
   // Returns the index of the first read that `predicate` accepts, searching from the previous result.
   std::optional<size_t> find_read(absl::FunctionRef<bool(const Read&)> predicate);
   Outcome open_read(const RecordSealer& sealer, const SealingKey& key, size_t index);
+  void process_round(const RecordSealer& sealer, TimePoint now);
   void discard_reads();
 
   std::vector<Read> reads_;  // The kept ones, and then those of page_reads_.
@@ -83,7 +93,9 @@ class RemoteItems {
   size_t search_start_ = 0;  // Operations look up their records in the order of the reads.
   uint32_t round_count_ = 0;
   bool is_required_ = false;
-  bool has_unopened_chunk_ = false;
+  std::optional<TimePoint> round_start_time_;  // Until finish_round.
+  Duration wait_time_{};
+  TimePoint wait_end_time_;
 };
 
 }  // namespace memtide

@@ -110,9 +110,13 @@ void SegmentCleaner::schedule_next_scan() {
 }
 
 bool SegmentCleaner::clean_record(const PendingRecord& pending) {
-  const std::optional<Destination> destination = examine_record(pending);
+  const uint32_t update_version = store_.deferred_updates.get_version(segment_);
+  std::string updated_bytes;
+  const Record updated =
+      store_.deferred_updates.apply_update(segment_, pending.offset, pending.record, updated_bytes);
+  const std::optional<Destination> destination = examine_record({updated, pending.offset, pending.hash});
   if (!destination) return true;
-  const Record record = recompress_record(pending.record);
+  const Record record = recompress_record(updated);
   const uint32_t record_bytes = record.get_size();
   const Reservation space = reserve_space(*destination, record_bytes, record_bytes);
   if (!space && should_wait()) return false;
@@ -128,12 +132,16 @@ bool SegmentCleaner::clean_record(const PendingRecord& pending) {
       segment.size_bound_sum += target.get_size_bound();
     }
   }
-  const std::scoped_lock lock(store_.index.get_lock(pending.hash));
+  std::unique_lock lock(store_.index.get_lock(pending.hash));
   IndexSlot* slot =
       store_.index.find_slot(pending.hash, {.tagged_offset = pending.offset, .segment = segment_.id});
   // The source is checked after the copy has its space: see Log::flush_segments.
   if (slot == nullptr || !store_.log.is_live(segment_)) {
     if (space) discard_space(space);
+  } else if (is_remote() && store_.deferred_updates.get_version(segment_) != update_version) {
+    if (space) discard_space(space);
+    lock.unlock();
+    return clean_record(pending);  // The copy may lack an update.
   } else if (space) {
     if (record.is_compressed())
       store_.log.add_compressed_value(*space.segment, summarize_frame(record.get_value()));

@@ -36,6 +36,7 @@ ItemStore::ItemStore(CacheOptions cache_options, std::span<const PageIndex> loca
                      options.worker_count)),
       index(geometry.index, log.get_slot_address(0), allocate_empty_index(geometry, log)),
       chains(geometry.get_chain_id_count()),
+      deferred_updates(log, uint64_t{options.size_pages} * geometry.page_bytes),
       estimator(curve_estimator),
       access_times(uint64_t{options.size_pages} * geometry.page_bytes, options.worker_count, options.secret),
       removals(uint64_t{options.size_pages} * geometry.page_bytes),

@@ -18,6 +18,7 @@
 #include "cache/log/chain.h"
 #include "cache/log/log.h"
 #include "cache/log/record.h"
+#include "cache/remote/deferred_updates.h"
 #include "cache/store/cache_options.h"
 #include "cache/store/eviction_clock.h"
 #include "cache/store/recent_misses.h"
@@ -103,6 +104,7 @@ class ItemStore {
   Log log;
   Index index;
   ChainTable chains;
+  DeferredUpdates deferred_updates;
   eviction::EvictionPolicy policy;
   EvictionClock clock;
   CurveEstimator& estimator;

@@ -1,6 +1,8 @@
 #include "transport/page/lender_monitor.h"
 
+#include <algorithm>
 #include <boost/asio/post.hpp>
+#include <vector>
 
 #include "base/log.h"
 #include "transport/page/page_frames.h"
@@ -10,12 +12,39 @@ namespace {
 
 constexpr Duration kMinProbeInterval = std::chrono::milliseconds(5);
 constexpr Duration kMaxProbeInterval = std::chrono::milliseconds(500);
+// TCP repeats a lost SYN after a second. So while none is answered, new probes start at these intervals: the
+// first while mutations wait, and then the second.
+constexpr Duration kEarlySynInterval = std::chrono::milliseconds(10);
+constexpr Duration kLateSynInterval = std::chrono::milliseconds(40);
+// The probes that may wait for an answer to their SYN. The oldest stays, for a network with long round trips.
+constexpr size_t kMaxProbeCount = 8;
 
 // In multiples of the read timeout.
 constexpr int kUnreachableTimeouts = 10;  // How long a lender is suspect before it is unreachable.
 constexpr int kMaxOutageTimeouts = 4;     // The most that a suspicion or a late probe counts as an outage.
 
+bool is_connected(const std::shared_ptr<TcpSocket>& socket) {
+  ErrorCode error;
+  socket->remote_endpoint(error);
+  return !error;
+}
+
 }  // namespace
+
+// Those of one suspicion.
+struct LenderMonitor::Probes {
+  explicit Probes(asio::io_context& context) : timer(context) {}
+
+  const TimePoint start_time = Clock::now();
+  asio::steady_timer timer;                         // Canceled by a success.
+  std::vector<std::shared_ptr<TcpSocket>> sockets;  // Of the unfinished ones, oldest first.
+  bool has_succeeded = false;
+};
+
+void LenderMonitor::report_silence(Lender& lender) {
+  const std::scoped_lock lock(mutex_);
+  if (lender.is_suspect()) lender.set_silent(true);
+}
 
 void LenderMonitor::report_failure(const std::shared_ptr<Lender>& lender, std::string_view cause) {
   {
@@ -42,7 +71,7 @@ std::shared_ptr<LinkController> LenderMonitor::get_controller(const std::shared_
 }
 
 asio::awaitable<void> LenderMonitor::probe_until_reachable(std::shared_ptr<Lender> lender) {
-  const TimePoint start_time = Clock::now();
+  const auto probes = std::make_shared<Probes>(context_);
   const Duration read_timeout = settings_.get_read_timeout();
   // A timer of its own, because a probe of a silent lender lasts until the connection timeout.
   asio::steady_timer report_timer(context_, kUnreachableTimeouts * read_timeout);
@@ -51,19 +80,13 @@ asio::awaitable<void> LenderMonitor::probe_until_reachable(std::shared_ptr<Lende
       on_event_(lender->get_incarnation(), LenderEvent::kUnreachable);
   });
 
-  asio::steady_timer outage_timer(context_, OutageWait::kMaxDuration);
-  outage_timer.async_wait([lender](const ErrorCode& error) {
-    if (!error || lender->is_removed()) lender->get_outage_wait().end_period();
-  });
-
-  asio::steady_timer timer(context_);
-  for (Duration interval = kMinProbeInterval;; interval = std::min(2 * interval, kMaxProbeInterval)) {
-    co_await wait_for_timer(timer, interval);
-    if (lender->is_removed()) co_return;
-    const bool is_reachable = co_await probe_lender(lender);
-    if (is_reachable) break;
+  for (Duration interval = kMinProbeInterval;;) {
+    co_await wait_for_timer(probes->timer, interval);
+    if (probes->has_succeeded || lender->is_removed()) break;
+    interval = std::min(2 * interval, start_probe(lender, probes));
   }
-  if (lender->is_removed()) co_return;
+  for (const std::shared_ptr<TcpSocket>& socket : probes->sockets) abort_socket(*socket);
+  if (lender->is_removed()) co_return lender->get_outage_wait().end_period();
   {
     const std::scoped_lock lock(mutex_);
     lender->set_suspect(false);
@@ -71,17 +94,43 @@ asio::awaitable<void> LenderMonitor::probe_until_reachable(std::shared_ptr<Lende
   log_event(LogLevel::kInfo, "lender_recovered", "lender={:?}", lender->get_address());
   on_event_(lender->get_incarnation(), LenderEvent::kReachable);
   const TimePoint now = Clock::now();
-  get_controller(lender)->record_outage(std::min(now - start_time, kMaxOutageTimeouts * read_timeout), now);
+  get_controller(lender)->record_outage(std::min(now - probes->start_time, kMaxOutageTimeouts * read_timeout),
+                                        now);
 }
 
-asio::awaitable<bool> LenderMonitor::probe_lender(std::shared_ptr<Lender> lender) {
-  const auto socket = std::make_shared<TcpSocket>(context_);
-  const std::optional<PeerSession> session = co_await connector_.connect_peer(
-      socket, lender->get_address(), Channel::kItemReads, lender->get_incarnation());
-  if (!session) {  // It has crashed, or has been silent for longer than the wait lasts.
-    lender->get_outage_wait().end_period();
-    co_return false;
+Duration LenderMonitor::start_probe(const std::shared_ptr<Lender>& lender,
+                                    const std::shared_ptr<Probes>& probes) {
+  std::vector<std::shared_ptr<TcpSocket>>& sockets = probes->sockets;
+  if (std::ranges::any_of(sockets, is_connected)) return kLateSynInterval;
+  // A lender that refuses or resets connections is probed less and less often.
+  const bool has_unanswered_syn = !sockets.empty();
+  if (sockets.size() == kMaxProbeCount) {
+    abort_socket(*sockets[1]);
+    sockets.erase(sockets.begin() + 1);
   }
+  sockets.push_back(std::make_shared<TcpSocket>(context_));
+  spawn_task(context_.get_executor(), run_probe(lender, probes, sockets.back()));
+  if (Clock::now() - probes->start_time < kMaxOutageWait) return kEarlySynInterval;
+  return has_unanswered_syn ? kLateSynInterval : kMaxProbeInterval;
+}
+
+asio::awaitable<void> LenderMonitor::run_probe(std::shared_ptr<Lender> lender, std::shared_ptr<Probes> probes,
+                                               std::shared_ptr<TcpSocket> socket) {
+  const bool is_reachable = co_await probe_lender(lender, socket);
+  std::erase(probes->sockets, socket);
+  if (!is_reachable) co_return;
+  probes->has_succeeded = true;
+  probes->timer.cancel();
+}
+
+asio::awaitable<bool> LenderMonitor::probe_lender(std::shared_ptr<Lender> lender,
+                                                  std::shared_ptr<TcpSocket> socket) {
+  bool has_exited = false;
+  const std::optional<PeerSession> session = co_await connector_.connect_peer(
+      socket, lender->get_address(), Channel::kItemReads, lender->get_incarnation(), &has_exited);
+  // Only this thread ends a suspicion.
+  if (has_exited && lender->is_suspect()) lender->set_crashed();
+  if (!session) co_return false;
 
   // An empty read, which needs no lease. A lender that is slower than the read timeout stays suspect.
   const PageOperation request{};
@@ -93,7 +142,9 @@ asio::awaitable<bool> LenderMonitor::probe_lender(std::shared_ptr<Lender> lender
   // Also after the timeout, since the reply may have arrived while this thread was not running.
   char byte = 0;
   if (receive_available(*socket, {&byte, 1}) == 1) co_return true;
+  if (!socket->is_open()) co_return false;  // Another probe has succeeded.
   // It accepts connections, so it is slow rather than down.
+  lender->set_silent(false);
   get_controller(lender)->record_outage(kMaxOutageTimeouts * settings_.get_read_timeout(), Clock::now());
   co_return false;
 }

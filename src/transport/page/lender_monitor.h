@@ -30,6 +30,8 @@ class LenderMonitor {
 
   // Ignores a lender without a valid lease, whose idle connections may end for any reason.
   void report_failure(const std::shared_ptr<Lender>& lender, std::string_view cause);
+  // A suspect lender has answered nothing for kMaxOutageWait.
+  void report_silence(Lender& lender);
   // The same one for as long as `lender` exists.
   std::shared_ptr<LinkController> get_controller(const std::shared_ptr<Lender>& lender);
   const PeerConnector& get_connector() const { return connector_; }
@@ -37,9 +39,15 @@ class LenderMonitor {
   BorrowerCounters& get_counters() { return counters_; }
 
  private:
+  struct Probes;
+
   // Ends early if the lender is removed.
   asio::awaitable<void> probe_until_reachable(std::shared_ptr<Lender> lender);
-  asio::awaitable<bool> probe_lender(std::shared_ptr<Lender> lender);
+  // Starts a probe unless one has connected. Returns the longest time until the next call.
+  Duration start_probe(const std::shared_ptr<Lender>& lender, const std::shared_ptr<Probes>& probes);
+  asio::awaitable<void> run_probe(std::shared_ptr<Lender> lender, std::shared_ptr<Probes> probes,
+                                  std::shared_ptr<TcpSocket> socket);
+  asio::awaitable<bool> probe_lender(std::shared_ptr<Lender> lender, std::shared_ptr<TcpSocket> socket);
 
   asio::io_context& context_;
   const PeerConnector& connector_;

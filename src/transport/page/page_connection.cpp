@@ -136,15 +136,6 @@ bool PageConnection::parse_replies(std::span<const char> bytes, TimePoint arriva
   return true;
 }
 
-void PageConnection::fail_requests(std::string_view cause) {
-  if (is_open()) {
-    close(cause);
-    return;
-  }
-  monitor_.report_failure(lender_, cause);
-  discard_requests();
-}
-
 void PageConnection::close(std::string_view cause) {
   if (std::exchange(state_, State::kClosed) == State::kClosed) return;
   if (!cause.empty()) monitor_.report_failure(lender_, cause);

@@ -37,9 +37,6 @@ class PageConnection : public std::enable_shared_from_this<PageConnection> {
   void add_request(const PageOperation& operation, char* destination, uint64_t tag);
   // Receives without waiting. Returns true if more may have arrived.
   bool receive_replies();
-  // Fails all requests, and makes the lender suspect. A handshake continues, since on a slow network it can
-  // take longer than a request may wait. An open connection is closed.
-  void fail_requests(std::string_view cause);
   // Fails all requests. An empty `cause` means that the lender is not at fault.
   void close(std::string_view cause);
 

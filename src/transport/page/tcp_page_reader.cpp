@@ -11,6 +11,9 @@ constexpr Duration kIdleTimeout = std::chrono::seconds(30);
 constexpr int kChecksPerTimeout = 25;
 // Bounds a read whose bytes trickle in.
 constexpr int kMaxTimeoutsPerRead = 20;
+// The most that one check adds to an outage, since a longer gap means that this thread was not running.
+constexpr Duration kMaxOutageStep = std::chrono::milliseconds(25);
+constexpr Duration kHeldReadInterval = std::chrono::milliseconds(2);
 // Silence may also be congestion, which probes would worsen. So a link sends one for this many flushes, and
 // saves up to kMaxProbeBurst.
 constexpr uint32_t kFlushesPerProbe = 8;
@@ -67,7 +70,9 @@ class TcpPageReader::Link final : public PageConnection {
     const Duration interval = reader_.get_check_interval();
     if (!get_unanswered_requests().empty()) {
       // A late check means that this thread, or the whole machine, was not running.
-      const Duration elapsed = std::min(now - std::exchange(check_time_, now), interval + (interval / 4));
+      const Duration gap = now - std::exchange(check_time_, now);
+      const Duration elapsed = std::min(gap, interval + (interval / 4));
+      outage_ += std::min({gap, std::max(elapsed, kMaxOutageStep), now - progress_time_});
       silence_ += std::min(elapsed, now - progress_time_);
       age_ += elapsed;
       if (silence_ >= interval) receive_replies();
@@ -77,24 +82,51 @@ class TcpPageReader::Link final : public PageConnection {
       return is_closed() ? TimePoint::max() : progress_time_ + kIdleTimeout;
     }
     const Duration timeout = reader_.settings_.get_read_timeout();
-    if (silence_ >= timeout || age_ >= kMaxTimeoutsPerRead * timeout) {
-      fail_requests("read timeout");
-    } else if (is_open() && silence_ >= interval) {
-      return now + std::min(interval, handle_silence(now));
+    if (age_ >= kMaxTimeoutsPerRead * timeout) {
+      close("read timeout");
+    } else if (has_seen_suspicion_ && !get_lender().is_suspect()) {
+      close({});
+    } else if (silence_ >= interval) {
+      if (silence_ >= timeout && !has_timed_out_) handle_timeout(now);
+      has_seen_suspicion_ = has_timed_out_ || get_lender().is_suspect();
+      if (has_seen_suspicion_) limit_required_reads();
+      if (is_open() && !has_timed_out_) return now + std::min(interval, handle_silence(now));
     }
     return now + interval;
   }
 
  private:
-  PageRead& get_read(uint64_t tag) const {
-    return reader_.batches_[get_batch_index(tag)].reads[tag & UINT32_MAX];
+  PageRead& get_read(uint64_t tag) const { return reader_.get_read(tag); }
+
+  // The connection stays, since it is the only one on which a slow lender can answer in time.
+  void handle_timeout(TimePoint now) {
+    has_timed_out_ = is_overdue_ = true;
+    timeout_time_ = now;
+    reader_.monitor_.report_failure(get_lender().shared_from_this(), "read timeout");
+    for (const Request& request : get_unanswered_requests()) {
+      if (request.tag != kNoRead && !is_slow_) get_read(request.tag).was_delayed = true;
+    }
+    abandon_reads();
+  }
+
+  void limit_required_reads() {
+    Lender& lender = get_lender();
+    if (has_timed_out_ && outage_ >= kMaxOutageWait && !lender.is_silent())
+      reader_.monitor_.report_silence(lender);
+    const bool is_over = lender.is_silent() || lender.has_crashed();
+    if (!is_over && !has_timed_out_) return;
+    for (Request& request : get_unanswered_requests()) {
+      if (request.tag == kNoRead || (!is_over && outage_ < get_read(request.tag).max_wait)) continue;
+      request.destination = nullptr;
+      reader_.fail_delayed_read(std::exchange(request.tag, kNoRead));
+    }
   }
 
   void restart_silence(TimePoint now) {
     progress_time_ = now;
-    silence_ = {};
+    silence_ = outage_ = {};
     probe_count_ = 0;
-    is_overdue_ = false;
+    is_overdue_ = has_timed_out_ = has_seen_suspicion_ = false;
   }
 
   // Returns the time until the next step.
@@ -122,7 +154,7 @@ class TcpPageReader::Link final : public PageConnection {
       if (request.tag == kNoRead || get_read(request.tag).is_required) continue;
       ++reader_.monitor_.get_counters().overdue_read_count;
       request.destination = nullptr;
-      reader_.finish_read(get_batch_index(std::exchange(request.tag, kNoRead)));
+      reader_.fail_delayed_read(std::exchange(request.tag, kNoRead));
     }
   }
 
@@ -134,18 +166,32 @@ class TcpPageReader::Link final : public PageConnection {
         get_lender().get_read_latency().record_latency(now - request.send_time, kReadsPerLatencySample);
     }
     if (request.tag == kNoRead) return;
-    get_read(request.tag).has_succeeded = has_succeeded;
+    PageRead& read = get_read(request.tag);
+    if (is_closed() && read.is_required) return held_tags_.push_back(request.tag);
+    read.has_succeeded = has_succeeded;
+    read.was_fenced = !has_succeeded && !is_closed();
     reader_.finish_read(get_batch_index(request.tag));
   }
 
   void record_arrival(TimePoint time, const std::optional<RoundTrip>& round_trip) override {
-    if (round_trip) get_controller().record_read(*round_trip);
+    // A round trip across an outage says nothing about the link's queue.
+    if (round_trip && round_trip->send_time > timeout_time_ && !has_timed_out_)
+      get_controller().record_read(*round_trip);
+    is_slow_ = has_timed_out_ && get_lender().is_suspect();
+    if (get_lender().is_silent()) get_lender().set_silent(false);
     get_controller().record_progress(time - progress_time_, time);
     // What remains may be waiting for this thread to reopen the receive window.
     restart_silence(Clock::now());
   }
 
-  void handle_close() override { reader_.links_.erase(&get_lender()); }
+  void handle_close() override {
+    if (!held_tags_.empty()) {
+      const TimePoint now = Clock::now();
+      reader_.held_reads_.push_back({get_lender().shared_from_this(), std::move(held_tags_), outage_, now});
+      reader_.schedule_check(now);
+    }
+    reader_.links_.erase(&get_lender());
+  }
   void finish_event() override { reader_.complete_batches(); }
 
   TcpPageReader& reader_;
@@ -154,7 +200,13 @@ class TcpPageReader::Link final : public PageConnection {
   TimePoint check_time_;
   Duration silence_{};  // Since progress_time_, as far as checks have observed it.
   Duration age_{};      // Likewise, since the latest complete reply.
+  Duration outage_{};   // As silence_, but also on a busy thread.
+  TimePoint timeout_time_;
   bool is_overdue_ = false;
+  bool has_timed_out_ = false;       // In this silence.
+  bool has_seen_suspicion_ = false;  // Likewise.
+  bool is_slow_ = false;             // The previous silence ended with a late reply.
+  std::vector<uint64_t> held_tags_;  // While the connection closes.
   uint32_t finished_count_ = 0;
   uint32_t probe_count_ = 0;
   uint32_t probe_credit_ = kMaxProbeBurst * kFlushesPerProbe;  // In flushes.
@@ -176,7 +228,7 @@ void TcpPageReader::read(std::span<PageRead> reads, std::function<void()> on_com
   const uint32_t batch_index = allocate_batch(reads, std::move(on_complete));
   const TimePoint now = Clock::now();
   for (size_t index = 0; index < reads.size(); ++index) {
-    reads[index].has_succeeded = false;
+    reads[index].has_succeeded = reads[index].was_fenced = reads[index].was_delayed = false;
     const LinkPointer& link = get_link(*reads[index].lender);
     if (!link->try_add_read(reads[index], make_tag(batch_index, index), now)) {
       finish_read(batch_index);
@@ -185,6 +237,28 @@ void TcpPageReader::read(std::span<PageRead> reads, std::function<void()> on_com
     }
   }
   if (!std::exchange(is_flush_scheduled_, true)) asio::post(context_, [this] { flush_links(); });
+}
+
+PageRead& TcpPageReader::get_read(uint64_t tag) const {
+  return batches_[get_batch_index(tag)].reads[tag & UINT32_MAX];
+}
+
+void TcpPageReader::fail_delayed_read(uint64_t tag) {
+  get_read(tag).was_delayed = true;
+  finish_read(get_batch_index(tag));
+}
+
+bool TcpPageReader::check_held_reads(HeldReads& held, TimePoint now) {
+  Lender& lender = *held.lender;
+  held.outage += std::clamp(now - std::exchange(held.check_time, now), Duration::zero(), kMaxOutageStep);
+  if (held.outage >= kMaxOutageWait) monitor_.report_silence(lender);
+  const bool is_over = !lender.is_suspect() || lender.is_silent() || !lender.holds_pages(now);
+  std::erase_if(held.tags, [&](uint64_t tag) {
+    if (!is_over && held.outage < get_read(tag).max_wait) return false;
+    fail_delayed_read(tag);
+    return true;
+  });
+  return held.tags.empty();
 }
 
 uint32_t TcpPageReader::allocate_batch(std::span<PageRead> reads, std::function<void()> on_complete) {
@@ -254,7 +328,10 @@ void TcpPageReader::check_links() {
     const LinkPointer link = (next++)->second;  // It may erase itself.
     next_check_time = std::min(next_check_time, link->check_progress(now));
   }
-  schedule_check(next_check_time);
+  for (auto held = held_reads_.begin(); held != held_reads_.end();) {
+    held = check_held_reads(*held, now) ? held_reads_.erase(held) : held + 1;
+  }
+  schedule_check(held_reads_.empty() ? next_check_time : std::min(next_check_time, now + kHeldReadInterval));
   complete_batches();
 }
 

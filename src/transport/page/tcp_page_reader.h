@@ -6,6 +6,9 @@
 // required, and further ones until bytes arrive. At `read_timeout` the lender becomes suspect. Silence counts
 // only while this thread runs, so a pause of the borrower fails nothing.
 //
+// Required reads wait on, since the lender may be slow or paused. They fail when their wait is over, and when
+// a probe finds the lender healthy: their caller then repeats them on a connection without TCP's backoff.
+//
 // Not thread-safe. Destroy it only after its loop has stopped permanently.
 #pragma once
 
@@ -37,6 +40,19 @@ class TcpPageReader final : public PageReader {
     std::function<void()> on_complete;
   };
 
+  // The required reads of a closed connection. They fail only once a repetition can succeed, or cannot wait.
+  struct HeldReads {
+    std::shared_ptr<Lender> lender;
+    std::vector<uint64_t> tags;
+    Duration
+        outage{};  // The time for which the lender has answered nothing, as far as checks have observed it.
+    TimePoint check_time;
+  };
+
+  PageRead& get_read(uint64_t tag) const;
+  void fail_delayed_read(uint64_t tag);
+  // Returns true if no read is left.
+  bool check_held_reads(HeldReads& held, TimePoint now);
   uint32_t allocate_batch(std::span<PageRead> reads, std::function<void()> on_complete);
   void finish_read(uint32_t batch_index);
   void complete_batches();
@@ -53,6 +69,7 @@ class TcpPageReader final : public PageReader {
   LatencyInjector latency_injector_;
 
   absl::flat_hash_map<const Lender*, LinkPointer> links_;  // A link keeps its lender alive.
+  std::vector<HeldReads> held_reads_;
   std::vector<LinkPointer> unflushed_links_;
   bool is_flush_scheduled_ = false;
   std::vector<Batch> batches_;

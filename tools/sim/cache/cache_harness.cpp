@@ -128,6 +128,7 @@ Status TestClient::execute_batch() {
       }
     }
     reply.is_truncated = reply.value.size() < item.get_value_bytes();
+    reply.was_unavailable = result.was_unavailable;
     replies_.push_back(std::move(reply));
   }
   state_.clear();

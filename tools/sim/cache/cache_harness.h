@@ -85,6 +85,7 @@ struct Reply {
   UnixSeconds expiry = 0;
   // The value is a chain that the operation did not need, or that moved or was evicted as it was being read.
   bool is_truncated = false;
+  bool was_unavailable = false;
 };
 
 // One connection. Not thread-safe.
