@@ -1,5 +1,7 @@
 #include "cache/codec/dictionary_trainer.h"
 
+#include <absl/strings/str_split.h>
+#include <fmt/format.h>
 #include <gtest/gtest.h>
 
 #include <algorithm>
@@ -53,6 +55,28 @@ TEST(DictionaryTrainerTest, HoldsNoRareStringThatCommonOnesSpellTogether) {
     common_count += key_count > 0 ? 1 : 0;
   }
   EXPECT_GT(common_count, 32);
+}
+
+// Each field's value is common, and so is each 16-byte window, but a whole record is not.
+TEST(DictionaryTrainerTest, HoldsOnlyPiecesThatEnoughKeysHaveAsAWhole) {
+  std::vector<std::string> values(3000);
+  for (size_t index = 0; index < values.size(); ++index) {
+    for (int field = 0; field < 5; ++field)
+      values[index] += fmt::format(R"(", "long_field_{}": "{:08x})", field,
+                                   hash_integer(hash_integer(index, field) % 40, field) >> 32);
+  }
+  const std::string dictionary = train_on_values(values);
+  const std::vector<std::string> pieces =
+      absl::StrSplit(dictionary, absl::ByAnyChar(std::string("\0\xF5\xF6\xF7", 4)));
+  size_t checked_count = 0;
+  for (const std::string& piece : pieces) {
+    if (piece.find("long_field_") == std::string::npos) continue;
+    ++checked_count;
+    const auto key_count = std::ranges::count_if(
+        values, [&](const std::string& value) { return value.find(piece) != std::string::npos; });
+    EXPECT_GE(key_count, kMinKeyCount) << piece;
+  }
+  EXPECT_GT(checked_count, 100);
 }
 
 TEST(DictionaryTrainerTest, OverwritesOfOneKeyAreOneSample) {

@@ -23,6 +23,10 @@ constexpr size_t kMaxPieceBytes = 1024;
 constexpr double kPieceCostBytes = 64;
 // Bounds the tables for any input. Real values need a fraction of this.
 constexpr size_t kSampleBytesPerTableEntry = 32;
+// One gram in this many is an anchor, by its content, so that equal strings have their anchors in common.
+constexpr size_t kMinAnchorStride = 4;
+constexpr size_t kMaxAnchorStride = 8;
+constexpr int kSampleIndexBits = 21;
 constexpr size_t kMinContentBytes = 16;
 constexpr size_t kEntropySampleBytes = 256 * kKiB;
 constexpr size_t kMaxEntropyTableBytes = 2 * kKiB;
@@ -42,32 +46,43 @@ struct GramCount {
 using GramTable = boost::unordered_flat_map<uint64_t, GramCount, boost::hash<uint64_t>, std::equal_to<>,
                                             MappedAllocator<std::pair<const uint64_t, GramCount>>>;
 
+// The rest of a run of frequent grams in one sample.
+struct Suffix {
+  uint64_t sample_index : kSampleIndexBits;
+  uint64_t offset : 16;
+  uint64_t byte_count : std::bit_width(kMaxPieceBytes);
+  uint64_t gram_hash : 16;  // Of its first gram. Most comparisons then need no sample's bytes.
+};
+
 using Pieces = MappedVector<std::string_view>;
 using ScoredPiece = std::pair<float, std::string_view>;
 
 class Trainer {
  public:
   Trainer(std::span<const std::string_view> samples, const std::stop_token& stop_token)
-      : samples_(samples), stop_token_(stop_token) {
-    for (const std::string_view sample : samples) sample_bytes_ += sample.size();
+      : samples_(samples.first(std::min<size_t>(samples.size(), 1U << kSampleIndexBits))),
+        stop_token_(stop_token) {
+    for (const std::string_view sample : samples_) sample_bytes_ += sample.size();
   }
 
   // Short pieces cover only what long ones have left. Otherwise they would displace longer matches.
   std::string build_content(size_t max_bytes) const {
-    const Pieces long_pieces =
-        collect_pieces<kPrivateStringBytes>(count_frequent_grams<kPrivateStringBytes>(), kMaxPieceBytes);
+    const Pieces long_pieces = [&] {
+      GramTable long_grams = count_frequent_grams<kPrivateStringBytes>();
+      return collect_pieces<kPrivateStringBytes>(long_grams, kMaxPieceBytes);
+    }();
     GramTable short_grams = count_frequent_grams<kShortGramBytes>();
     const Pieces short_pieces = collect_pieces<kShortGramBytes>(short_grams, kPrivateStringBytes - 1);
     MappedVector<ScoredPiece> selected;
     select_pieces(long_pieces, short_grams, max_bytes, selected);
     select_pieces(short_pieces, short_grams, max_bytes, selected);
     std::ranges::sort(selected, std::greater());
-    // The best pieces come last, where offsets are shortest.
+    // The best pieces come last, where offsets are shortest. A null byte separates the pieces.
     std::string content(max_bytes, '\0');
     size_t start = max_bytes;
     for (const auto& [score, piece] : selected) {
-      if (piece.size() > start) continue;
-      start -= piece.size();
+      if (piece.size() >= start) continue;
+      start -= piece.size() + 1;
       piece.copy(content.data() + start, piece.size());
     }
     return content.substr(start);
@@ -131,27 +146,90 @@ class Trainer {
     return frequent;
   }
 
-  // Returns the distinct maximal runs of `frequent` grams, cut to `max_bytes`.
+  std::string_view get_text(Suffix suffix) const {
+    return {samples_[suffix.sample_index].data() + suffix.offset, static_cast<size_t>(suffix.byte_count)};
+  }
+
+  // Returns the suffixes of the runs of `frequent` grams that start with a run or at an anchor, sorted and
+  // cut to `max_bytes`. A gram starts at most one suffix of each sample.
   template <size_t GramBytes>
-  Pieces collect_pieces(const GramTable& frequent, size_t max_bytes) const {
-    Pieces pieces;
-    MappedHashSet piece_hashes;
-    for (const std::string_view sample : samples_) {
-      if (stop_token_.stop_requested() || piece_hashes.size() >= get_max_entry_count()) break;
-      std::string_view run;
+  MappedVector<Suffix> collect_suffixes(GramTable& frequent, size_t max_bytes) const {
+    const uint64_t anchor_mask =
+        std::clamp<size_t>(std::bit_floor(sample_bytes_ / (512 * kKiB)), kMinAnchorStride, kMaxAnchorStride) -
+        1;
+    const size_t max_count = (sample_bytes_ / sizeof(Suffix)) + (32 * kKiB);
+    MappedVector<Suffix> suffixes;
+    suffixes.reserve(max_count);
+    for (uint32_t index = 0; index < samples_.size() && !stop_token_.stop_requested(); ++index) {
+      const std::string_view sample = samples_[index].substr(0, UINT16_MAX);
+      size_t first_of_run = suffixes.size();
+      size_t run_end = 0;  // 0 outside a run.
       const auto finish_run = [&] {
-        if (!run.empty() && piece_hashes.insert(hash_bytes(run, seed_)).second) pieces.push_back(run);
-        run = {};
+        for (; first_of_run < suffixes.size(); ++first_of_run)
+          suffixes[first_of_run].byte_count = std::min(run_end - suffixes[first_of_run].offset, max_bytes);
+        run_end = 0;
       };
       for_each_gram<GramBytes>(sample, [&](uint64_t hash, size_t offset) {
-        const bool is_frequent = frequent.contains(hash);
-        if (!is_frequent || run.size() == max_bytes) finish_run();
-        if (!is_frequent) return;
-        run = run.empty() ? sample.substr(offset, GramBytes) : std::string_view(run.data(), run.size() + 1);
+        const auto found = frequent.find(hash);
+        if (found == frequent.end()) return finish_run();
+        // Without the random seed, so that the anchors of a sample are reproducible.
+        const uint64_t gram_hash = hash_bytes({sample.data() + offset, GramBytes}, 0);
+        const bool is_start =
+            std::exchange(run_end, offset + GramBytes) == 0 || (gram_hash & anchor_mask) == 0;
+        if (is_start && suffixes.size() < max_count && std::exchange(found->second.last_text, index) != index)
+          suffixes.push_back({.sample_index = index, .offset = offset, .gram_hash = gram_hash >> 48});
       });
       finish_run();
     }
+    if (stop_token_.stop_requested()) return {};
+    std::ranges::sort(suffixes, [&](Suffix first, Suffix second) {
+      return first.gram_hash != second.gram_hash ? first.gram_hash < second.gram_hash
+                                                 : get_text(first) < get_text(second);
+    });
+    return suffixes;
+  }
+
+  // Returns distinct strings of GramBytes to `max_bytes` that kMinKeyCount samples contain as a whole: the
+  // common prefix of that many adjacent suffixes. These start with the same gram, so each is from another
+  // sample.
+  template <size_t GramBytes>
+  Pieces collect_pieces(GramTable& frequent, size_t max_bytes) const {
+    const MappedVector<Suffix> suffixes = collect_suffixes<GramBytes>(frequent, max_bytes);
+    const auto count_shared_bytes = [&](size_t index) -> size_t {
+      if (index + kMinKeyCount > suffixes.size() ||
+          suffixes[index].gram_hash != suffixes[index + kMinKeyCount - 1].gram_hash)
+        return 0;
+      const std::string_view first = get_text(suffixes[index]);
+      return std::ranges::mismatch(first, get_text(suffixes[index + kMinKeyCount - 1])).in1 - first.begin();
+    };
+    Pieces pieces;
+    size_t previous_bytes = 0;
+    size_t shared_bytes = count_shared_bytes(0);
+    for (size_t index = 0; index < suffixes.size(); ++index) {
+      const size_t next_bytes = count_shared_bytes(index + 1);
+      // Any but a local maximum is a prefix of an adjacent piece.
+      if (shared_bytes >= GramBytes && shared_bytes > previous_bytes && shared_bytes >= next_bytes)
+        pieces.push_back(
+            extend_piece(std::span(suffixes).subspan(index, kMinKeyCount), shared_bytes, max_bytes));
+      previous_bytes = std::exchange(shared_bytes, next_bytes);
+    }
+    std::ranges::sort(pieces);
+    pieces.erase(std::ranges::unique(pieces).begin(), pieces.end());
     return pieces;
+  }
+
+  // Returns the first `shared_bytes` of `suffixes`, with the preceding bytes that all their samples share.
+  std::string_view extend_piece(std::span<const Suffix> suffixes, size_t shared_bytes,
+                                size_t max_bytes) const {
+    const char* start = get_text(suffixes.front()).data();
+    size_t added_bytes = 0;
+    const auto shares_previous_byte = [&](Suffix suffix) {
+      return suffix.offset > added_bytes &&
+             *(get_text(suffix).data() - added_bytes - 1) == *(start - added_bytes - 1);
+    };
+    while (shared_bytes + added_bytes < max_bytes && std::ranges::all_of(suffixes, shares_previous_byte))
+      ++added_bytes;
+    return {start - added_bytes, shared_bytes + added_bytes};
   }
 
   // Greedy set cover with lazy updates. Removes the grams of each selected piece from `grams`.

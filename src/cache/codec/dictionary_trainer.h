@@ -1,8 +1,9 @@
 // Builds a zstd dictionary from strings that many keys have in common. zstd's own trainer copies whole pieces
 // of single values, personal data included.
 //
-// The guarantee: no string of kPrivateStringBytes in the dictionary occurs in between 1 and kMinKeyCount - 1
-// samples. The content is also made only of runs whose every 8 bytes occur in kMinKeyCount samples or more.
+// The guarantee: the content consists of pieces that kMinKeyCount samples or more contain as a whole, ordered
+// by their gain over all samples. No string of kPrivateStringBytes in it occurs in between 1 and kMinKeyCount
+// - 1 samples.
 #pragma once
 
 #include <cstdint>
