@@ -59,6 +59,21 @@ TEST_F(TlsStreamTest, RecordedHandshakeFails) {
   EXPECT_FALSE(other_server.decrypt(client_flights_));
 }
 
+TEST_F(TlsStreamTest, LongOrFragmentedClientHelloIsRefusedFromItsHeader) {
+  using namespace std::string_view_literals;
+  for (const std::string_view header :
+       {"\x16\x03\x01\x00\x04\x01\x02\x00\x00"sv, "\x16\x03\x01\x00\x04\x01\x00\x01\x00"sv,
+        "\x16\x03\x01\x20\x04\x01\x00\x20\x00"sv})
+    EXPECT_FALSE(TlsStream(keys_).decrypt(header));
+}
+
+TEST_F(TlsStreamTest, ClientHelloMayArriveByteByByte) {
+  ASSERT_TRUE(client_.decrypt({}));
+  for (const char byte : client_.take_handshake_output()) ASSERT_TRUE(server_.decrypt({&byte, 1}));
+  ASSERT_TRUE(client_.decrypt(server_.take_handshake_output()));
+  EXPECT_TRUE(client_.is_established());
+}
+
 TEST_F(TlsStreamTest, RepeatedRecordFails) {
   ASSERT_THAT(run_handshake(client_), testing::IsEmpty());
   const std::string record(client_.encrypt("message"));

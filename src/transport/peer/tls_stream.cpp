@@ -6,6 +6,7 @@
 
 #include <algorithm>
 #include <bit>
+#include <boost/endian/conversion.hpp>
 #include <stdexcept>
 #include <vector>
 
@@ -15,6 +16,8 @@ namespace {
 constexpr size_t kMaxRecordBytes = SSL3_RT_MAX_PLAIN_LENGTH;
 // RFC 8446 allows AES-GCM about 2^24.5 records under one key.
 constexpr uint64_t kMaxRecordsPerKey = uint64_t{1} << 23;
+// A ClientHello has about 300 bytes, or 1,500 with a post-quantum key share.
+constexpr size_t kMaxClientHelloBytes = 4096;
 constexpr std::string_view kNextKeySuffix = "+";
 
 void require_success(bool has_succeeded, std::string_view action) {
@@ -101,11 +104,6 @@ struct TlsStream::Callbacks {
   }
 };
 
-TlsStream::TlsStream(const ClusterKeys& keys) : accepted_keys_(&keys) {
-  create_connection();
-  SSL_set_accept_state(connection_);
-}
-
 TlsStream::TlsStream(std::string key, bool has_next_key) : key_(std::move(key)), has_next_key_(has_next_key) {
   create_connection();
   // No certificate is trusted, so a server that ignores the key and presents one fails.
@@ -125,9 +123,30 @@ void TlsStream::create_connection() {
   SSL_set_bio(connection_, bio, bio);
 }
 
-bool TlsStream::is_established() const { return SSL_is_init_finished(connection_) == 1; }
+bool TlsStream::is_established() const {
+  return connection_ != nullptr && SSL_is_init_finished(connection_) == 1;
+}
+
+// OpenSSL allocates up to 200 KiB for a ClientHello that is only announced. So it gets a whole one, which it
+// refuses at once unless its sender has a key.
+Result<std::string_view> TlsStream::receive_client_hello(std::string_view ciphertext) {
+  first_record_ += ciphertext;
+  if (first_record_.size() < SSL3_RT_HEADER_LENGTH + SSL3_HM_HEADER_LENGTH) return std::string_view();
+  const auto* header = reinterpret_cast<const unsigned char*>(first_record_.data());
+  const size_t record_bytes = boost::endian::load_big_u16(header + SSL3_RT_HEADER_LENGTH - 2);
+  const size_t message_bytes = boost::endian::load_big_u24(header + SSL3_RT_HEADER_LENGTH + 1);
+  if (header[0] != SSL3_RT_HANDSHAKE || record_bytes > kMaxClientHelloBytes ||
+      record_bytes != SSL3_HM_HEADER_LENGTH + message_bytes)
+    return make_error("TLS: the first record is not one ClientHello of at most {} bytes",
+                      kMaxClientHelloBytes);
+  if (first_record_.size() < SSL3_RT_HEADER_LENGTH + record_bytes) return std::string_view();
+  create_connection();
+  SSL_set_accept_state(connection_);
+  return decrypt(std::exchange(first_record_, {}));
+}
 
 Result<std::string_view> TlsStream::decrypt(std::string_view ciphertext) {
+  if (connection_ == nullptr) return receive_client_hello(ciphertext);
   static thread_local std::vector<char> plaintext;
   // The first record may have begun in an earlier call.
   plaintext.resize(std::max(plaintext.size(), ciphertext.size() + kMaxRecordBytes));

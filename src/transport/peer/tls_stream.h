@@ -19,7 +19,7 @@ namespace memtide {
 class TlsStream {
  public:
   // The accepting side, which takes any of `keys`. They outlive the handshake.
-  explicit TlsStream(const ClusterKeys& keys);
+  explicit TlsStream(const ClusterKeys& keys) : accepted_keys_(&keys) {}
   // The connecting side. A handshake offers one key, so `has_next_key` tells the server of another attempt.
   TlsStream(std::string key, bool has_next_key);
   ~TlsStream();
@@ -45,8 +45,10 @@ class TlsStream {
   struct Callbacks;
 
   void create_connection();
+  Result<std::string_view> receive_client_hello(std::string_view ciphertext);
 
-  SSL* connection_ = nullptr;
+  SSL* connection_ = nullptr;  // On the accepting side, null until the first record is complete.
+  std::string first_record_;
   const ClusterKeys* accepted_keys_ = nullptr;
   std::string key_;
   bool has_next_key_ = false;
