@@ -78,7 +78,9 @@ class CommandLine {
     });
     add_parsed_option(command, "--admin", "HOST:PORT", admin_address_, parse_admin_address,
                       "The admin address of any server (default: 127.0.0.1:7401)");
-    add_parsed_option(command, "-c,--config", "FILE", config_, load_config,
+    // The server judges the rest of a file to reload, so that it records a rejection.
+    add_parsed_option(command, "-c,--config", "FILE", config_,
+                      name == "reload" ? load_node_config : load_config,
                       "Take the admin address and the cluster key from a server's configuration");
     add_parsed_option(command, "--timeout", "DURATION", timeout_, parse_interval,
                       fmt::format("For each request (default: {})", format_duration(default_timeout)));

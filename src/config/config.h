@@ -105,6 +105,9 @@ struct Config {
 // Reads and validates a TOML file. An error has the form "FILE:LINE: cause".
 Result<Config> load_config(const std::filesystem::path& path);
 
+// Like load_config, but reads and validates only [node]. The result has no tenants.
+Result<Config> load_node_config(const std::filesystem::path& path);
+
 // Like load_config, on `text`. `path` appears in errors, and relative paths start from its directory.
 Result<Config> parse_config(std::string_view text, const std::filesystem::path& path);
 

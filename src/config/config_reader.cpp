@@ -62,9 +62,10 @@ class ConfigReader {
   ConfigReader(std::string_view text, const std::filesystem::path& path)
       : file_(text, path.string()), directory_(path.parent_path()) {}
 
-  Result<Config> read_config() {
+  Result<Config> read_config(bool is_node_only = false) {
     TableReader root(file_, file_.get_root(), "the top level", {"node", "trading", "tenant"});
     read_node(root.get_table("node"));
+    if (is_node_only && !file_.get_error()) return std::move(config_);
     read_trading(root.get_table("trading"));
     for (const toml::table* table : root.get_tables("tenant")) read_tenant(*table);
     if (config_.tenants.empty()) root.report_error("tenant", "at least one [[tenant]] table is required");
@@ -264,6 +265,12 @@ Result<bool> parse_compression(const std::string& text) {
 
 Result<Config> parse_config(std::string_view text, const std::filesystem::path& path) {
   return ConfigReader(text, path).read_config();
+}
+
+Result<Config> load_node_config(const std::filesystem::path& path) {
+  return read_file(path, kMaxConfigBytes).and_then([&](const std::string& text) {
+    return ConfigReader(text, path).read_config(/*is_node_only=*/true);
+  });
 }
 
 Result<Config> load_config(const std::filesystem::path& path) {
