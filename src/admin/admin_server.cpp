@@ -1,6 +1,8 @@
 #include "admin/admin_server.h"
 
 #include <algorithm>
+#include <boost/asio/post.hpp>
+#include <boost/asio/thread_pool.hpp>
 
 #include "admin/authorization.h"
 #include "admin/commands.h"
@@ -36,7 +38,8 @@ FleetProxy::Callback make_proxy_callback(HttpResponder respond) {
   };
 }
 
-// Routes requests. Apart from start and the destructor, everything runs on the HTTP server's thread.
+// Routes requests. Apart from start, the destructor and the commands, everything runs on the HTTP server's
+// thread.
 class AdminRouter final : public AdminServer {
  public:
   AdminRouter(AdminBackend& backend, UsageRecorder& usage)
@@ -75,7 +78,7 @@ class AdminRouter final : public AdminServer {
       response.headers["allow"] = method;
       respond(std::move(response));
     } else if (request.method == "POST") {
-      respond(handle_command(request, caller, target->path));
+      handle_command(request, caller, target->path, respond);
     } else if (target->path == "/v1/fleet") {
       const HostPort& listen = get_node().admin_listen;
       proxy_.fetch_fleet_status({is_wildcard(listen.host) ? "localhost" : listen.host, listen.port},
@@ -105,15 +108,22 @@ class AdminRouter final : public AdminServer {
     return {};
   }
 
-  HttpResponse handle_command(const HttpRequest& request, const IpAddress& caller, const std::string& path) {
+  void handle_command(const HttpRequest& request, const IpAddress& caller, const std::string& path,
+                      const HttpResponder& respond) {
     const Result<> authorized = authorizer_.authorize_command(
         request, caller, backend_.get_config()->node.cluster_keys, Clock::now());
     if (!authorized) {
       log_event(LogLevel::kWarning, "operator_command_refused", "path={} error={:?}", path,
                 authorized.error());
-      return make_text_response(kHttpForbidden, authorized.error());
+      return respond(make_text_response(kHttpForbidden, authorized.error()));
     }
-    return make_json_response(execute_command(backend_, path, request.body), kHttpBadRequest);
+    boost::asio::post(command_thread_, [this, path, body = request.body, respond] {
+      try {
+        respond(make_json_response(execute_command(backend_, path, body), kHttpBadRequest));
+      } catch (const std::exception& exception) {
+        respond(make_text_response(kHttpInternalError, exception.what()));
+      }
+    });
   }
 
   // Contacts only addresses from the member list, and only for the dashboard's two documents.
@@ -181,7 +191,9 @@ class AdminRouter final : public AdminServer {
   History history_;
   CommandAuthorizer authorizer_;
   std::unique_ptr<HttpServer> server_;
-  FleetProxy proxy_;  // Holds responders, so it is destroyed before server_.
+  // These hold responders, so they are destroyed before server_.
+  FleetProxy proxy_;
+  boost::asio::thread_pool command_thread_{1};  // A command may wait for a disk or for DNS.
 };
 
 }  // namespace

@@ -1,5 +1,6 @@
 // What the admin interface needs from the server: snapshots, which hold no cache keys or values, and operator
-// commands. The admin thread makes every call, and a call may block while the control thread answers.
+// commands. One thread makes the commands and another the other calls. A call may block while the control
+// thread answers.
 #pragma once
 
 #include <map>

@@ -3,6 +3,7 @@
 memtide_add_library(base
   SOURCES
     address.cpp
+    background_writer.cpp
     clock.cpp
     file.cpp
     latency_histogram.cpp

@@ -1,20 +1,30 @@
 #include "base/log.h"
 
+#include <poll.h>
 #include <spdlog/logger.h>
-#include <spdlog/sinks/stdout_sinks.h>
+#include <spdlog/sinks/base_sink.h>
+#include <unistd.h>
 
 #include <algorithm>
+#include <atomic>
+#include <cerrno>
 #include <map>
 #include <mutex>
 #include <optional>
 
+#include "base/background_writer.h"
 #include "base/clock.h"
+#include "base/types.h"
 
 namespace memtide {
 namespace {
 
 constexpr int kBurstLineCount = 20;
 constexpr Duration kLineInterval = std::chrono::seconds(1);
+constexpr size_t kMaxUnwrittenBytes = kMiB;
+// A caller waits for its line, so that a crash loses none while the log works.
+constexpr Duration kWriteTimeout = std::chrono::milliseconds(100);
+constexpr Duration kFlushTimeout = std::chrono::seconds(1);
 
 class RateLimiter {
  public:
@@ -41,13 +51,64 @@ class RateLimiter {
   std::map<std::string, Bucket> buckets_;
 };
 
-spdlog::logger& get_logger() {
-  static spdlog::logger logger = [] {
-    spdlog::logger result("memtide", std::make_shared<spdlog::sinks::stderr_sink_mt>());
-    result.set_pattern("time=%Y-%m-%dT%H:%M:%S.%eZ level=%l %v", spdlog::pattern_time_type::utc);
-    return result;
-  }();
-  return logger;
+// An error drops the rest of `line`.
+void write_to_standard_error(std::string_view line) {
+  while (!line.empty()) {
+    if (const ssize_t written_bytes = write(STDERR_FILENO, line.data(), line.size()); written_bytes > 0) {
+      line.remove_prefix(written_bytes);
+    } else if (written_bytes < 0 && (errno == EAGAIN || errno == EINTR)) {
+      pollfd request{.fd = STDERR_FILENO, .events = POLLOUT};
+      poll(&request, 1, -1);
+    } else {
+      return;
+    }
+  }
+}
+
+class StandardErrorSink final : public spdlog::sinks::base_sink<std::mutex> {
+ public:
+  void start_writer() { writer_.emplace("log"); }
+  void wait_for_lines(Duration timeout) {
+    if (writer_) writer_->wait_for_writes(timeout);
+  }
+
+ private:
+  void sink_it_(const spdlog::details::log_msg& message) override {
+    spdlog::memory_buf_t buffer;
+    formatter_->format(message, buffer);
+    std::string line(buffer.data(), buffer.size());
+    if (!writer_) return write_to_standard_error(line);
+    if (unwritten_bytes_ > kMaxUnwrittenBytes) {
+      ++dropped_count_;
+      return;
+    }
+    if (dropped_count_ > 0)
+      line.insert(line.size() - 1, fmt::format(" dropped_lines={}", std::exchange(dropped_count_, 0)));
+    unwritten_bytes_ += line.size();
+    writer_->submit_write([this, line = std::move(line)] {
+      write_to_standard_error(line);
+      unwritten_bytes_ -= line.size();
+    });
+  }
+  void flush_() override {}
+
+  std::optional<BackgroundWriter> writer_;
+  std::atomic<size_t> unwritten_bytes_{0};
+  uint64_t dropped_count_ = 0;
+};
+
+struct Log {
+  Log() { logger.set_pattern("time=%Y-%m-%dT%H:%M:%S.%eZ level=%l %v", spdlog::pattern_time_type::utc); }
+
+  const std::shared_ptr<StandardErrorSink> sink = std::make_shared<StandardErrorSink>();
+  spdlog::logger logger{"memtide", sink};
+  RateLimiter rate_limiter;
+};
+
+// Never destroyed, since a stalled write can outlast main.
+Log& get_log() {
+  static Log& log = *new Log;
+  return log;
 }
 
 spdlog::level::level_enum to_spdlog_level(LogLevel level) {
@@ -56,16 +117,20 @@ spdlog::level::level_enum to_spdlog_level(LogLevel level) {
 
 }  // namespace
 
-void set_log_level(const std::string& name) { get_logger().set_level(spdlog::level::from_str(name)); }
+void set_log_level(const std::string& name) { get_log().logger.set_level(spdlog::level::from_str(name)); }
 
-bool is_log_level_enabled(LogLevel level) { return get_logger().should_log(to_spdlog_level(level)); }
+bool is_log_level_enabled(LogLevel level) { return get_log().logger.should_log(to_spdlog_level(level)); }
+
+void start_background_logging() { get_log().sink->start_writer(); }
+
+void flush_log() { get_log().sink->wait_for_lines(kFlushTimeout); }
 
 void write_log_line(LogLevel level, std::string_view event, std::string_view fields) {
-  static RateLimiter rate_limiter;
-  const std::optional<uint64_t> suppressed_count = rate_limiter.admit_line(event);
+  const std::optional<uint64_t> suppressed_count = get_log().rate_limiter.admit_line(event);
   if (!suppressed_count) return;
   const std::string suffix = *suppressed_count == 0 ? "" : fmt::format(" suppressed={}", *suppressed_count);
-  get_logger().log(to_spdlog_level(level), "event={} {}{}", event, fields, suffix);
+  get_log().logger.log(to_spdlog_level(level), "event={} {}{}", event, fields, suffix);
+  get_log().sink->wait_for_lines(kWriteTimeout);
 }
 
 }  // namespace memtide

@@ -20,6 +20,13 @@ enum class LogLevel : uint8_t { kDebug, kInfo, kWarning, kError };
 void set_log_level(const std::string& name);
 bool is_log_level_enabled(LogLevel level);
 
+// From now on a thread writes the lines, so that a full pipe or a stalled disk delays callers for at most 100
+// ms. Lines beyond 1 MiB of unwritten ones are dropped, and the next line reports their number. Call it once,
+// before other threads log. Throws std::system_error if the system refuses a thread.
+void start_background_logging();
+// Waits up to 1 s for the lines that are not written yet.
+void flush_log();
+
 // Each `event` name has its own rate limit: a burst of 20 lines, then one line per second. The next line
 // that is written reports the number of suppressed ones.
 void write_log_line(LogLevel level, std::string_view event, std::string_view fields);

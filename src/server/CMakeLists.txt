@@ -8,6 +8,7 @@ memtide_add_library(server
     running_tenant.cpp
     saved_state.cpp
     server.cpp
+    state_store.cpp
     tenant_set.cpp
     tenant_sockets.cpp
   DEPENDS memtide_admin memtide_frontend memtide_market_auction memtide_cluster_tracker memtide_transport)

@@ -33,12 +33,14 @@ void conserve_address_space() {
 
 // A startup error is for a terminal, so it is plain text instead of a log line.
 int report_failure(const std::string& error, int exit_code) {
+  flush_log();
   fmt::print(stderr, "memtide: {}\n", error);
   return exit_code;
 }
 
 Result<std::unique_ptr<Server>> start_server(const Config& config, const std::filesystem::path& config_path) {
   try {
+    start_background_logging();
     return Server::start(config, config_path);
   } catch (const std::exception& error) {
     // The system refused address space, a thread or a file descriptor.
@@ -57,7 +59,7 @@ int run_server(const std::filesystem::path& config_path) {
   const Result<Config> config = load_config(config_path);
   if (!config) return report_failure(config.error(), kExitInvalidConfig);
   set_log_level(config->node.log_level);
-  const Result<std::unique_ptr<Server>> server = start_server(*config, config_path);
+  Result<std::unique_ptr<Server>> server = start_server(*config, config_path);
   if (!server) return report_failure(server.error(), kExitFailure);
   log_event(LogLevel::kInfo, "server_started", "node={:?} peer={} admin={} tenants={} pool={:?}",
             config->node.name, to_string(config->node.peer_listen), to_string(config->node.admin_listen),
@@ -72,6 +74,8 @@ int run_server(const std::filesystem::path& config_path) {
   }
   (*server)->save_files(/*is_stopping=*/true);
   log_event(LogLevel::kInfo, "server_stopping", "signal=SIG{}", sigabbrev_np(signal_number));
+  server->reset();
+  flush_log();
   return 0;
 }
 

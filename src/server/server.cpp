@@ -1,10 +1,9 @@
 #include "server/server.h"
 
-#include <nlohmann/json.hpp>
-
 #include "base/log.h"
 #include "config/resource_limits.h"
 #include "server/control_loop.h"
+#include "server/state_store.h"
 
 namespace memtide {
 namespace {
@@ -54,11 +53,10 @@ Result<> check_renames(const Config& current, const Config& next, const ReloadRe
 
 }  // namespace
 
-Server::Server(std::shared_ptr<const Config> config, std::filesystem::path config_path, StateFile state_file,
-               std::unique_ptr<ControlLoop> control)
+Server::Server(std::shared_ptr<const Config> config, std::filesystem::path config_path,
+               std::unique_ptr<StateStore> store, std::unique_ptr<ControlLoop> control)
     : config_path_(std::move(config_path)),
-      state_file_(std::move(state_file)),
-      usage_(get_state_path(*config, config_path_, "usage"), config->node.name),
+      store_(std::move(store)),
       config_(std::move(config)),
       control_(std::move(control)) {}
 
@@ -70,15 +68,12 @@ Result<std::unique_ptr<Server>> Server::start(const Config& config,
   if (!fitted) return tl::unexpected(fitted.error());
   log_lowered_buffers(config, *fitted);
   const auto shared_config = std::make_shared<const Config>(*fitted);
-  const StateFile state_file{get_state_path(*shared_config, config_path, "state"), shared_config->node.name,
-                             SavedState::kVersion};
-  SavedState state;
-  state_file.load_document(
-      [&](const nlohmann::json& document) { state = decode_state(document, Clock::now(), get_unix_time()); });
-  Result<std::unique_ptr<ControlLoop>> control = ControlLoop::start(shared_config, state);
+  auto store = std::make_unique<StateStore>(*shared_config, config_path);
+  Result<std::unique_ptr<ControlLoop>> control = ControlLoop::start(shared_config, store->load_state());
   if (!control) return tl::unexpected(control.error());
-  std::unique_ptr<Server> server(new Server(shared_config, config_path, state_file, std::move(*control)));
-  Result<std::unique_ptr<AdminServer>> admin = AdminServer::start(*server, server->usage_);
+  std::unique_ptr<Server> server(
+      new Server(shared_config, config_path, std::move(store), std::move(*control)));
+  Result<std::unique_ptr<AdminServer>> admin = AdminServer::start(*server, server->store_->get_usage());
   if (!admin) return tl::unexpected(admin.error());
   server->admin_ = std::move(*admin);
   return server;
@@ -98,7 +93,7 @@ Result<ReloadReport> Server::reload_config(ReloadMode mode, bool is_forced) {
   }
   for (const auto& [name, item_count] : report->removed_tenants)
     log_event(LogLevel::kWarning, "tenant_removed", "tenant={:?} discarded_items={}", name, item_count);
-  if (!report->removed_tenants.empty()) std::ignore = save_state();  // Their reservations have ended.
+  if (!report->removed_tenants.empty()) start_state_save();  // Their reservations have ended.
   log_event(LogLevel::kInfo, "config_reloaded", "path={:?} changes={:?}", report->path,
             fmt::format("{}", fmt::join(report->changes, "; ")));
   return report;
@@ -135,20 +130,21 @@ Result<ReloadReport> Server::apply_config(const std::shared_ptr<const Config>& n
       });
 }
 
-Result<> Server::save_state() {
+void Server::start_state_save() {
   const std::scoped_lock lock(state_mutex_);
-  const SavedState state =
-      control_->run_task([](const Context& context) { return capture_state(context.tracker, context.now); });
-  Result<> saved = state_file_.save_document(encode_state(state, Clock::now(), get_unix_time()));
-  if (!saved)
-    log_event(LogLevel::kWarning, "state_not_saved", "error={:?} action={:?}", saved.error(),
-              "set state_directory");
-  return saved;
+  store_->start_state_save(
+      control_->run_task([](const Context& context) { return capture_state(context.tracker, context.now); }));
+}
+
+Result<> Server::save_state() {
+  start_state_save();
+  return store_->wait_for_state_save();
 }
 
 void Server::save_files(bool is_stopping) {
+  if (!is_stopping && store_->is_writing()) return;
   save_changed_members(/*must_be_settled=*/!is_stopping);
-  is_stopping ? usage_.save_history() : usage_.save_if_due(Clock::now());
+  store_->start_due_saves(is_stopping);
 }
 
 void Server::save_changed_members(bool must_be_settled) {
@@ -158,7 +154,7 @@ void Server::save_changed_members(bool must_be_settled) {
   const bool is_settled = std::exchange(previous_digest_, membership.digest) == membership.digest;
   const bool is_alone = status.member_count + membership.dead_count + membership.stopped_count == 1;
   if ((is_alone && saved_digest_ == 0) || (must_be_settled && !is_settled)) return;
-  if (std::exchange(saved_digest_, membership.digest) != membership.digest) std::ignore = save_state();
+  if (std::exchange(saved_digest_, membership.digest) != membership.digest) start_state_save();
 }
 
 std::shared_ptr<const Config> Server::get_config() {

@@ -10,12 +10,12 @@
 
 #include "admin/admin_server.h"
 #include "admin/backend.h"
-#include "admin/state_file.h"
 #include "config/config.h"
 
 namespace memtide {
 
 class ControlLoop;
+class StateStore;
 
 class Server final : public AdminBackend {
  public:
@@ -26,8 +26,8 @@ class Server final : public AdminBackend {
   Server(const Server&) = delete;
   Server& operator=(const Server&) = delete;
 
-  // Saves the known servers and the usage history if that is due. Call it about once a second, and last with
-  // `is_stopping`.
+  // Starts to save the known servers and the usage history if that is due. Call it about once a second, and
+  // last with `is_stopping`.
   void save_files(bool is_stopping);
 
   std::shared_ptr<const Config> get_config() override;
@@ -45,19 +45,19 @@ class Server final : public AdminBackend {
   Result<ReloadReport> reload_config(ReloadMode mode, bool is_forced) override;
 
  private:
-  Server(std::shared_ptr<const Config> config, std::filesystem::path config_path, StateFile state_file,
-         std::unique_ptr<ControlLoop> control);
+  Server(std::shared_ptr<const Config> config, std::filesystem::path config_path,
+         std::unique_ptr<StateStore> store, std::unique_ptr<ControlLoop> control);
   Result<Config> load_fitted_config() const;
   Result<ReloadReport> apply_config(const std::shared_ptr<const Config>& next, ReloadMode mode,
                                     bool is_forced);
+  void start_state_save();
   // With `must_be_settled`, only if they are the same as in the previous call.
   void save_changed_members(bool must_be_settled);
 
   const std::filesystem::path config_path_;
-  const StateFile state_file_;
-  UsageRecorder usage_;
+  const std::unique_ptr<StateStore> store_;
   std::mutex reload_mutex_;
-  std::mutex state_mutex_;  // Orders the writes of state_file_.
+  std::mutex state_mutex_;  // Orders the writes of the state file.
   // Of MembershipStatus::digest. Used by save_changed_members.
   uint32_t previous_digest_ = 0;
   uint32_t saved_digest_ = 0;

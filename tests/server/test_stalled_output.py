@@ -1,0 +1,62 @@
+"""A log that nobody reads, and a state directory that stalls or fails."""
+
+import fcntl
+import os
+from concurrent.futures import ThreadPoolExecutor
+
+from support.fleet import make_tenant
+from support.processes import MEMTIDE, start_process, wait_until
+
+
+def start_with_full_log_pipe(server):
+    """Returns the pipe's reading end."""
+    reader, writer = os.pipe()
+    os.write(writer, b"\n" * fcntl.fcntl(writer, fcntl.F_GETPIPE_SZ))
+    server.write_config()
+    server.log_path.touch()
+    server.process = start_process(MEMTIDE, "serve", "--config", server.config_path, stderr=writer)
+    os.close(writer)
+    return os.fdopen(reader)
+
+
+def test_full_log_pipe_blocks_neither_clients_nor_the_shutdown(fleet):
+    server = fleet.add_server("a", make_tenant("shop", "8MiB"))
+    with start_with_full_log_pipe(server):
+        server.wait_until_healthy()
+        client = server.connect("shop")
+        assert client.flush_all() and client.set("key", b"value")
+        server.run_command("reload")
+        server.stop()
+
+
+def test_queued_log_lines_arrive_once_the_pipe_is_read(fleet):
+    server = fleet.add_server("a", make_tenant("shop", "8MiB"))
+    with start_with_full_log_pipe(server) as log:
+        server.wait_until_healthy()
+        assert server.connect("shop").flush_all()
+        assert any("event=flush_all" in line for line in log)
+        server.stop()
+
+
+def test_stalled_state_write_blocks_neither_health_checks_nor_the_shutdown(fleet):
+    server = fleet.add_server("a", make_tenant("shop", "8MiB"))
+    fleet.start()
+    os.mkfifo(server.config_path.with_suffix(".state.json.new"))  # Opening it waits for a reader.
+    with ThreadPoolExecutor() as executor:
+        command = executor.submit(server.run_command, "drain")
+        wait_until(lambda: server.get_status()["draining"])
+        assert server.is_healthy()
+        assert "has not finished" in command.result().stderr
+    server.stop()
+
+
+def test_failed_state_write_is_repeated_at_the_shutdown(fleet):
+    server = fleet.add_server("a", make_tenant("shop", "8MiB"))
+    fleet.start()
+    obstacle = server.config_path.with_suffix(".state.json.new")
+    obstacle.mkdir()
+    assert "only until a restart" in server.run_command("drain").stderr
+    obstacle.rmdir()
+    server.stop()
+    server.start()
+    assert server.get_status()["draining"]
