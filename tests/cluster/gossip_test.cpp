@@ -169,6 +169,28 @@ TEST_F(GossipTest, LargePartitionMerges) {
   EXPECT_TRUE(wait_for_member_count(200, 10s));
 }
 
+TEST_F(GossipTest, HealedServerDoesNotMakeTheOthersSuspectEachOther) {
+  start_servers(64);
+  ASSERT_TRUE(wait_for_member_count(64, 10s));
+  partition_fleet(63);
+  run_for(10min);
+  fleet.get_network().unblock_links();
+  for (int step = 0; step < 200; ++step) {
+    run_for(50ms);
+    const auto members = fleet.get_process(step % 63)->get_tracker().get_members();
+    ASSERT_EQ(std::ranges::count(members, MemberState::kSuspect, &MemberSnapshot::state), 0) << step;
+  }
+  EXPECT_TRUE(wait_for_member_count(64, 0s));
+}
+
+TEST_F(GossipTest, ServersThatStopTogetherAreNotDead) {
+  start_servers(40);
+  ASSERT_TRUE(wait_for_member_count(40, 10s));
+  for (size_t server = 4; server < 40; ++server) fleet.shut_down_server(server);
+  run_for(60s);
+  EXPECT_EQ(get_status(0).membership.stopped_count, 36);
+}
+
 TEST_F(GossipTest, LossAndShortPausesRemoveNoMember) {
   start_servers(50);
   ASSERT_TRUE(wait_for_member_count(50, 10s));

@@ -18,7 +18,8 @@ constexpr int kProbeAttempts = 5;
 // In each such interval, the whole fleet sends about this many probes to the seeds and to each former member.
 constexpr Duration kOutsideProbeInterval = 1s;
 constexpr size_t kOutsideProbeCount = 8;
-constexpr size_t kLeaveFanout = 8;
+// A report that a member is down reaches the whole fleet in about this time, unless its author was cut off.
+constexpr uint32_t kMaxReportAgeSeconds = 3;
 // Summaries and records are limited to 400 datagrams a second, and to a burst that a socket buffer holds.
 constexpr Duration kBudgetInterval = 2500us;
 constexpr int kBudgetBurst = 128;
@@ -118,14 +119,15 @@ void Gossip::probe_random_member() {
   if (target == nullptr) {
     target = members_.draw_record([](const auto& record) { return record.is_member; });
   }
-  if (target == nullptr) {
-    return;
-  }
-  if (std::ranges::count(pending_probes_, target->node.incarnation, &PendingProbe::target) == 0) {
+  if (target != nullptr) probe_member(*target);
+}
+
+void Gossip::probe_member(const MemberTable::Record& member) {
+  if (std::ranges::count(pending_probes_, member.node.incarnation, &PendingProbe::target) == 0) {
     pending_probes_.push_back(
-        {.target = target->node.incarnation, .attempt_count = 1, .send_time = context_.now});
+        {.target = member.node.incarnation, .attempt_count = 1, .send_time = context_.now});
   }
-  send_probe(target->node.peer_address, false);
+  send_probe(member.node.peer_address, false);
 }
 
 void Gossip::probe_outside_fleet() {
@@ -163,8 +165,23 @@ void Gossip::on_message(const wire::Gossip& message) {
     on_summary(message.summary());
   }
   for (const wire::Member& member : message.records().members()) {
-    members_.merge_record(member);
+    if (!verify_old_report(member)) members_.merge_record(member);
   }
+}
+
+bool Gossip::verify_old_report(const wire::Member& report) {
+  const MemberTable::Record* member = members_.find_member(report.incarnation());
+  if (report.state() != wire::Member::STATE_DOWN || report.departure_age_s() < kMaxReportAgeSeconds ||
+      member == nullptr || !member->is_alive() || member->version > report.version()) {
+    return false;
+  }
+  if (std::ranges::count(pending_probes_, report.incarnation(), &PendingProbe::target) == 0) {
+    wire::Gossip message;
+    *message.mutable_records()->add_members() = report;
+    context_.send_gossip(member->node.peer_address, message);
+    probe_member(*member);
+  }
+  return true;
 }
 
 void Gossip::on_probe(const wire::Probe& probe) {
@@ -278,15 +295,8 @@ bool Gossip::consume_budget() {
 
 void Gossip::leave_fleet() {
   members_.set_state(members_.get_self(), wire::Member::STATE_LEFT);
-  std::vector<const MemberTable::Record*> informed;
-  while (informed.size() < kLeaveFanout) {
-    const MemberTable::Record* member = members_.draw_record(
-        [&](const auto& record) { return record.is_member && std::ranges::count(informed, &record) == 0; });
-    if (member == nullptr) {
-      break;
-    }
-    informed.push_back(member);
-    send_record(member->node.peer_address, members_.get_self());
+  for (const MemberTable::Record& record : members_.get_records()) {
+    if (record.is_member) send_record(record.node.peer_address, members_.get_self());
   }
 }
 

@@ -24,7 +24,7 @@ class Gossip {
   // Does nothing before get_next_round().
   void run_round();
   TimePoint get_next_round() const { return next_round_; }
-  // Notifies a few members that this server has left. Gossip spreads it to the others.
+  // Notifies every member that this server has left, since any few of them may be stopping too.
   void leave_fleet();
 
   MembershipStatus get_status() const;
@@ -42,6 +42,10 @@ class Gossip {
 
   void retry_probes();
   void probe_random_member();
+  void probe_member(const MemberTable::Record& member);
+  // Returns true if `report` is an old one that a live member is down. It is then not believed: the member
+  // gets it to refute, and is probed.
+  bool verify_old_report(const wire::Member& report);
   void probe_outside_fleet();
   void send_probe(const std::string& address, bool is_reply, uint32_t seed_hash = 0);
   void on_probe(const wire::Probe& probe);
