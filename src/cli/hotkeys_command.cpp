@@ -12,6 +12,7 @@
 
 #include "admin/fleet_client.h"
 #include "admin/reports.h"
+#include "base/listening_socket.h"
 #include "base/parallel.h"
 #include "base/text_table.h"
 #include "base/units.h"
@@ -42,9 +43,12 @@ std::vector<Shard> find_shards(const FleetStatus& fleet, const std::string& tena
     for (const json& shard : status.at("tenants")) {
       if (shard.at("name") != tenant) continue;
       HostPort address = parse_host_port(shard.value("listen", "")).value_or(HostPort());
-      if (is_wildcard(address.host))
-        address.host = parse_host_port(node.admin_address).value_or(address).host;
+      const std::string server_host = parse_host_port(node.admin_address).value_or(address).host;
+      if (is_wildcard(address.host)) address.host = server_host;
       shards.push_back({.node = node.name, .address = address});
+      // Only an address of this machine can be bound. Here, another tenant may have that loopback port.
+      if (is_loopback(address.host) && !bind_sockets({server_host, 0}))
+        shards.back().statistics = make_error("it listens on loopback; run this command on that server");
     }
   }
   return shards;
@@ -122,6 +126,7 @@ int run_hotkeys(const ClientOptions& client, const HotKeysOptions& options) {
   if (shards.empty())
     return report_error(kExitNoResult, fmt::format("no running server has the tenant {:?}", options.tenant));
   run_in_parallel(shards.size(), std::min(shards.size(), kMaxThreadCount), [&](size_t index) {
+    if (!shards[index].statistics) return;
     const HostPort& address = shards[index].address;
     shards[index].statistics =
         fetch_statistics(address, options, client.http.timeout).and_then([&](const Statistics&) {

@@ -3,7 +3,10 @@
 import base64
 import itertools
 import json
+import subprocess
 from concurrent.futures import ThreadPoolExecutor
+
+import pytest
 
 from support.fleet import make_tenant
 from support.text_connection import TextConnection, format_store
@@ -33,6 +36,19 @@ def test_names_the_hot_key_and_its_shard(fleet):
     assert 0.15 < hottest["share_of_shard"] < 0.35
     assert all(entry["key"].startswith("cold:") for entry in others)
     assert 'no running server has the tenant "shpo"' in first.run_command("hotkeys", "shpo", expected_code=2).stderr
+
+
+@pytest.mark.own_network
+def test_does_not_ask_this_machine_for_a_loopback_shard_of_another(fleet):
+    """Address translation gives the server an admin address that is not local."""
+    server = fleet.add_server("a", make_tenant("shop", "8MiB"), node={"admin_advertise": "192.0.2.7:7401"})
+    entry = fleet.add_server("b", make_tenant("other", "8MiB"))
+    fleet.start()
+    subprocess.run(["ip", "route", "add", "192.0.2.7", "dev", "lo", "src", "127.0.0.1"], check=True)
+    subprocess.run(["nft", "-f", "-"], check=True, text=True, input=(
+        "table ip translation {\nchain output {\ntype nat hook output priority -100\n"
+        f"ip daddr 192.0.2.7 tcp dport 7401 dnat to {server.admin_address}\n}}\n}}\n"))
+    assert "run this command on that server" in entry.run_command("hotkeys", "shop", expected_code=2).stderr
 
 
 def test_shows_keys_only_to_those_who_may_read_the_tenant(fleet):
