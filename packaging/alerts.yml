@@ -55,11 +55,11 @@ groups:
           summary: "{{ $labels.tenant }} misses over 20% of its gets and would gain from more memory."
 
       - alert: MemtideIdleMemoryLow
-        expr: sum(memtide_idle_bytes) / sum(memtide_pool_bytes) < 0.05
+        expr: sum(memtide_idle_bytes) / sum(memtide_pool_bytes * memtide_may_lend) < 0.05
         for: 30m
         labels: {severity: warning}
         annotations:
-          summary: "Under 5% of the fleet's memory is idle."
+          summary: "Under 5% of the memory of the servers that may lend is idle."
 
       - alert: MemtideRemoteReadsFailing
         expr: rate(memtide_tenant_remote_read_failures_total[5m]) > 0.01 * rate(memtide_tenant_remote_hits_total[5m])

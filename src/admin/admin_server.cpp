@@ -146,7 +146,7 @@ class AdminRouter final : public AdminServer {
     if (path == "/healthz") return make_text_response(kHttpOk, "ok");
     if (path == "/metrics") {
       return {.headers = {{"content-type", "text/plain; version=0.0.4; charset=utf-8"}},
-              .body = format_metrics(backend_.get_snapshot(), history_)};
+              .body = format_metrics(backend_.get_snapshot(), *backend_.get_config(), history_)};
     }
     if (path == "/v1/status")
       return make_json_response(format_status(backend_.get_snapshot(), *backend_.get_config(), history_));

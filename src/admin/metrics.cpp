@@ -206,9 +206,11 @@ void add_cache_metrics(MetricSet& metrics, const std::string& tenant, const Cach
 
 }  // namespace
 
-std::string format_metrics(const ServerSnapshot& snapshot, const History& history) {
+std::string format_metrics(const ServerSnapshot& snapshot, const Config& config, const History& history) {
   MetricSet metrics;
   add_server_metrics(metrics, snapshot);
+  metrics.add_gauge("may_lend", "1 if the server's mode is fleet, and it is not drained.",
+                    config.trading.mode == TradingMode::kFleet && !snapshot.tracker.is_draining ? 1 : 0);
   for (const TenantSnapshot& tenant : snapshot.tracker.tenants) {
     add_tenant_metrics(metrics, tenant, snapshot.tracker.node.page_bytes,
                        history.get_latest_sample(tenant.settings.name));

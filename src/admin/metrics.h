@@ -8,6 +8,6 @@
 
 namespace memtide {
 
-std::string format_metrics(const ServerSnapshot& snapshot, const History& history);
+std::string format_metrics(const ServerSnapshot& snapshot, const Config& config, const History& history);
 
 }  // namespace memtide

@@ -28,3 +28,21 @@ tests:
           - {labels: '{alertname="MemtideTenantFlushed",tenant="a"}', value: 1}
           - {labels: '{alertname="MemtideRemoteItemsLost",tenant="a"}', value: 1}
           - {labels: '{alertname="MemtideAuthenticationsFailing",tenant="a"}', value: 1}
+  - interval: 1m
+    input_series:
+      - {series: 'memtide_idle_bytes{instance="a"}', values: 0+0x40}
+      - {series: 'memtide_pool_bytes{instance="a"}', values: 1000+0x40}
+      - {series: 'memtide_may_lend{instance="a"}', values: 1+0x40}
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 40m
+        exp_samples: [{labels: '{alertname="MemtideIdleMemoryLow"}', value: 1}]
+  - interval: 1m
+    input_series:
+      - {series: 'memtide_idle_bytes{instance="a"}', values: 0+0x40}
+      - {series: 'memtide_pool_bytes{instance="a"}', values: 1000+0x40}
+      - {series: 'memtide_may_lend{instance="a"}', values: 0+0x40}
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 40m
+        exp_samples: []
