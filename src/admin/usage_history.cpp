@@ -26,6 +26,15 @@ constexpr double kUsefulGetShare = 0.01;
 
 UnixSeconds get_hour(UnixSeconds time) { return time - time % kHourSeconds; }
 
+// The least size that the tenant's other settings allow.
+uint64_t get_min_size_bytes(const Config& config, const TenantConfig& tenant) {
+  const uint32_t size_pages = config.to_pages(tenant.size_bytes);
+  const uint32_t floor_pages = config.to_pages(tenant.floor_bytes);
+  const uint32_t value_pages = config.to_pages((2 * tenant.max_value_bytes) + config.node.page_bytes - 1);
+  const uint32_t min_pages = std::max({floor_pages, value_pages, get_min_tenant_pages(size_pages)});
+  return uint64_t{std::min(min_pages, size_pages)} * config.node.page_bytes;
+}
+
 }  // namespace
 
 double UsageHistory::OpenPeriod::get_pages(int size_index) const {
@@ -37,6 +46,7 @@ void UsageHistory::OpenPeriod::add_interval(const TenantInterval& interval) {
   totals.gets += interval.gets;
   totals.misses += interval.misses;
   totals.misses_avoided += interval.misses_avoided;
+  max_active_pages = std::max(max_active_pages, interval.active_pages);
   if (interval.gets == 0) return;
   const uint32_t held_pages = std::max(size_pages, interval.held_pages);
   max_held_pages = std::max(max_held_pages, held_pages);
@@ -56,19 +66,26 @@ uint64_t UsageHistory::OpenPeriod::find_sufficient_bytes(double misses) const {
       misses + std::max(kMissTolerance * misses, kGetTolerance * static_cast<double>(totals.gets));
   int index = 0;
   while (index + 1 < kSizeCount && misses_by_size.at(index) > max_misses) ++index;
-  return (std::llround(std::ceil(get_pages(index) * kHeadroom)) + kMinTenantPages) * page_bytes;
+  return add_headroom(get_pages(index));
+}
+
+uint64_t UsageHistory::OpenPeriod::add_headroom(double pages) const {
+  return (std::llround(std::ceil(pages * kHeadroom)) + kMinTenantPages) * page_bytes;
 }
 
 UsagePeriod UsageHistory::OpenPeriod::close_period() const {
   UsagePeriod period = totals;
   period.needed_bytes = std::min(find_sufficient_bytes(held_misses),
                                  uint64_t{std::max(size_pages, max_held_pages)} * page_bytes);
+  // The curve shows neither the reads that are still to come, nor the hits of a loop that does not fit LRU.
+  period.needed_bytes = std::max(period.needed_bytes,
+                                 std::min(add_headroom(max_active_pages), uint64_t{size_pages} * page_bytes));
   period.useful_bytes = period.needed_bytes;
   const double saved_misses = held_misses - doubled_misses;
   if (saved_misses >
       std::max(kUsefulMissShare * held_misses, kUsefulGetShare * static_cast<double>(totals.gets))) {
     period.useful_bytes = std::max(period.needed_bytes, find_sufficient_bytes(doubled_misses));
-    period.avoidable_misses = saved_misses;
+    period.avoidable_misses = std::min(saved_misses, static_cast<double>(totals.misses));
   }
   return period;
 }
@@ -139,24 +156,28 @@ std::string format_usage(const UsageHistory& history, const Config& config, Unix
   std::map<UnixSeconds, std::map<std::string, uint64_t>> needs_by_hour;
   std::map<std::string, uint64_t> peak_needs;
   for (const TenantConfig& tenant : config.tenants) {
+    const std::vector<UsagePeriod> periods = history.get_periods(tenant.name, since);
     UsagePeriod total;
-    for (const UsagePeriod& period : history.get_periods(tenant.name, since)) {
-      total.seconds += period.seconds;
+    for (const UsagePeriod& period : periods) total.seconds += period.seconds;
+    const bool has_enough_history = !periods.empty() && total.seconds >= to_seconds(config.trading.idle_age);
+    const uint64_t min_bytes = has_enough_history ? get_min_size_bytes(config, tenant) : tenant.size_bytes;
+    total.needed_bytes = total.useful_bytes = min_bytes;
+    for (const UsagePeriod& period : periods) {
       total.gets += period.gets;
       total.misses += period.misses;
       total.misses_avoided += period.misses_avoided;
       total.avoidable_misses += period.avoidable_misses;
+      if (!has_enough_history) continue;
       total.needed_bytes = std::max(total.needed_bytes, period.needed_bytes);
       total.useful_bytes = std::max(total.useful_bytes, period.useful_bytes);
       uint64_t& needed_bytes = needs_by_hour[period.hour][tenant.name];
-      needed_bytes = std::max(needed_bytes, period.needed_bytes);
+      needed_bytes = std::max({needed_bytes, period.needed_bytes, min_bytes});
     }
-    if (total.needed_bytes == 0)
-      total.needed_bytes = total.useful_bytes = tenant.size_bytes;  // It has no history yet.
     peak_needs[tenant.name] = total.needed_bytes;
     tenants.push_back({{"name", tenant.name},
                        {"size_bytes", tenant.size_bytes},
                        {"seconds", total.seconds},
+                       {"has_enough_history", has_enough_history},
                        {"gets", total.gets},
                        {"misses", total.misses},
                        {"misses_avoided", total.misses_avoided},

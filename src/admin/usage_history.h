@@ -55,12 +55,14 @@ class UsageHistory {
     double get_pages(int size_index) const;
     // The least memory with at most `misses` and a tolerance, with headroom.
     uint64_t find_sufficient_bytes(double misses) const;
+    uint64_t add_headroom(double pages) const;
     UsagePeriod close_period() const;
 
     UsagePeriod totals;
     uint32_t page_bytes = 0;
     uint32_t size_pages = 0;
     uint32_t max_held_pages = 0;
+    uint32_t max_active_pages = 0;
     double held_misses = 0;     // At the larger of the size and the memory held.
     double doubled_misses = 0;  // At twice that.
     std::array<double, kSizeCount> misses_by_size{};

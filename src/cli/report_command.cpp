@@ -93,11 +93,14 @@ std::string format_report_text(const SizingReport& report, const FleetStatus& fl
       "Period:   the last {} on {} servers; the shortest history covers {}\n"
       "Trading:  saved an estimated {} database reads, {:.1f}% of the {} without it\n"
       "Memory:   {} can be removed: the pool is {}, and its busiest hour needed {} ({} without trading)\n"
-      "{}\n{}",
+      "{}{}\n{}",
       format_duration(since), fleet.servers.size(), format_history(total), format_count(total.misses_avoided),
       100 * total.misses_avoided / std::max(static_misses, 1.0), format_count(static_misses),
       format_size(subtract_saturating(total.size_bytes, report.shared_need_bytes)),
       format_size(total.size_bytes), format_size(report.shared_need_bytes), format_size(total.needed_bytes),
+      total.has_enough_history
+          ? ""
+          : "Advice:   unknown for the tenants with too little history, less than idle_age\n",
       describe_fleet_faults(fleet), format_text_table(rows, 2));
 }
 

@@ -23,6 +23,7 @@ struct TradingGroup {
 void add_shard(TenantSizing& sizing, const json& shard) {
   const double seconds = shard.at("seconds");
   sizing.seconds = sizing.shard_count++ == 0 ? seconds : std::min(sizing.seconds, seconds);
+  sizing.has_enough_history &= shard.value("has_enough_history", false);
   sizing.size_bytes += shard.at("size_bytes").get<uint64_t>();
   sizing.needed_bytes += shard.at("needed_bytes").get<uint64_t>();
   sizing.suggested_bytes += shard.at("suggested_bytes").get<uint64_t>();
@@ -35,6 +36,7 @@ void add_shard(TenantSizing& sizing, const json& shard) {
 }  // namespace
 
 std::string_view TenantSizing::get_advice() const {
+  if (!has_enough_history) return "unknown";
   const double ratio = static_cast<double>(suggested_bytes) / static_cast<double>(size_bytes);
   return ratio >= kAdviceFactor ? "grow" : ratio <= 1 / kAdviceFactor ? "shrink" : "keep";
 }

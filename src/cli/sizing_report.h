@@ -10,12 +10,13 @@ namespace memtide {
 
 // Sums over the tenant's shards, except for `seconds`.
 struct TenantSizing {
-  // "shrink", "grow" or "keep".
+  // "shrink", "grow", "keep", or "unknown" without enough history.
   std::string_view get_advice() const;
 
   std::string name;
   uint32_t shard_count = 0;
-  double seconds = 0;  // Of the shortest history.
+  double seconds = 0;              // Of the shortest history.
+  bool has_enough_history = true;  // On every shard.
   uint64_t size_bytes = 0;
   uint64_t needed_bytes = 0;  // In each shard's most demanding hour.
   uint64_t suggested_bytes = 0;

@@ -29,8 +29,10 @@ struct ServerHistory {
             .page_bytes = kMiB,
             .size_pages = kSizePages,
             .held_pages = held_pages,
+            .active_pages = active_pages,
             .seconds = 60,
             .gets = gets_per_minute,
+            .misses = working_set_pages > held_pages ? gets_per_minute : 0,
             .misses_avoided = held_pages > kSizePages ? static_cast<double>(gets_per_minute) : 0,
             .curve = {{edge_pages - 1, 1}, {edge_pages, 0.01}}}},
           now);
@@ -40,6 +42,7 @@ struct ServerHistory {
 
   Config config{.tenants = {{.name = "shop", .size_bytes = kSizePages * kMiB}}};
   bool can_borrow = true;
+  uint32_t active_pages = 0;
   UsageHistory history;
   UnixSeconds now = kStartTime;
 };
@@ -55,6 +58,31 @@ TEST(SizingReportTest, TenantShrinksToItsWorkingSet) {
   EXPECT_THAT(report.tenants.at(0).suggested_bytes, is_headroom_above(200));
   EXPECT_EQ(report.tenants.at(0).get_advice(), "shrink");
   EXPECT_EQ(report.total.seconds, 36'000);
+}
+
+TEST(SizingReportTest, RecentItemsAreNeededAlsoWithoutHits) {
+  ServerHistory carts{.active_pages = 500};
+  carts.record_minutes(120, 1, /*gets_per_minute=*/0);
+  EXPECT_THAT(make_sizing_report({carts.format_document()}).tenants.at(0).suggested_bytes,
+              is_headroom_above(500));
+  ServerHistory loop{.can_borrow = false, .active_pages = kSizePages};
+  loop.record_minutes(120, 3 * kSizePages);
+  EXPECT_EQ(make_sizing_report({loop.format_document()}).tenants.at(0).get_advice(), "keep");
+}
+
+TEST(SizingReportTest, LessHistoryThanIdleAgeGivesNoAdvice) {
+  ServerHistory server;
+  server.record_minutes(59, 200);
+  const SizingReport report = make_sizing_report({server.format_document()});
+  EXPECT_EQ(report.tenants.at(0).get_advice(), "unknown");
+  EXPECT_EQ(report.shared_need_bytes, kSizePages * kMiB);
+}
+
+TEST(SizingReportTest, SuggestedSizeIsNotBelowTheFloor) {
+  ServerHistory server;
+  server.config.tenants[0].floor_bytes = 500 * kMiB;
+  server.record_minutes(600, 200);
+  EXPECT_EQ(make_sizing_report({server.format_document()}).tenants.at(0).suggested_bytes, 500 * kMiB);
 }
 
 TEST(SizingReportTest, ShortSaleSetsTheNeedUntilItLeavesThePeriod) {

@@ -36,8 +36,8 @@ def get_report(server):
 
 def test_the_advice_saves_memory_and_misses_and_survives_a_restart(fleet):
     roomy, cramped = WORKING_SET_MIB
-    server = fleet.add_server("a", make_tenant(roomy, "128MiB"), make_tenant(cramped, "18MiB"),
-                              node={"page_size": "64KiB"}, trading={"mode": "off"})
+    server = fleet.add_server("a", make_tenant(roomy, "128MiB", floor="8MiB"), make_tenant(cramped, "18MiB"),
+                              node={"page_size": "64KiB"}, trading={"mode": "off", "idle_age": "4s"})
     fleet.start()
     read_working_sets(server, 5)
     assert read_working_sets(server, 2)[cramped] > 0.2
