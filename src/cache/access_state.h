@@ -44,6 +44,12 @@ class AccessState {
     remote_items_.clear();
     finish_operation();
   }
+  // Forgets the attempts of the current operation.
+  void finish_operation() {
+    remote_items_.reset_round_count();
+    copy_.reset();
+    evicted_copy_count_ = 0;
+  }
   // Frees the buffers of remote reads, which are then repeated if needed.
   void discard_remote_reads() { remote_items_.clear(); }
   // See RemoteItems::renew_wait.
@@ -61,17 +67,9 @@ class AccessState {
     std::string source_bytes;
   };
 
-  void finish_operation() {
-    remote_items_.reset_round_count();
-    copy_.reset();
-    evicted_copy_count_ = 0;
-    index_wait_start_.reset();
-  }
-
   RemoteItems remote_items_;
   std::optional<ValueCopy> copy_;
   uint32_t evicted_copy_count_ = 0;
-  std::optional<TimePoint> index_wait_start_;
 };
 
 }  // namespace memtide

@@ -327,9 +327,9 @@ bool CacheAccess::would_miss(const Operation& operation) {
     Decision decision{result};
     decide_command(operation, lookup, decision);
     if (decision.action != Decision::Action::kWrite) {
-      admit_mutation(operation);
       // A value that this operation has reported as absent must not return later.
       if (decision.action == Decision::Action::kRemove || (!lookup.is_found() && !is_unavailable)) {
+        admit_mutation(operation);
         remove_entries(operation, lookup, Cause::kDeleted);
       }
       guard.unlock();

@@ -36,9 +36,9 @@ struct ThreadState;
 
 class AccessClient {
  public:
-  // Called under the key's spin lock for every mutation, whatever its outcome, and possibly more than once.
-  // If it returns false, the operation writes no item. A write asks after it has reserved its space, so that
-  // a flush either precedes the call or drops the item.
+  // Called under the key's spin lock for every mutation that changes the item or reports its absence, and
+  // possibly more than once. If it returns false, the operation writes no item. A write asks after it has
+  // reserved its space, so that a flush either precedes the call or drops the item.
   virtual bool admit_mutation(uint64_t hash) = 0;
 
  protected:

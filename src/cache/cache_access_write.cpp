@@ -7,13 +7,6 @@
 #include "cache/space/space_manager.h"
 
 namespace memtide {
-namespace {
-
-// After this a writer whose shard is full evicts an entry, so it must outlast a descheduled maintenance
-// thread.
-constexpr Duration kMaxIndexWait = std::chrono::milliseconds(200);
-
-}  // namespace
 
 CacheAccess::WriteStatus CacheAccess::write_item(Write& write) {
   const Operation& operation = write.operation;
@@ -164,9 +157,7 @@ Status CacheAccess::prepare_retry(Write& write, WriteStatus status) {
       if (open_segment(write.placement, write.record_bytes)) return Status::kOk;
       break;
     case WriteStatus::kNeedsIndexSlot:
-      if (!state_.index_wait_start_) state_.index_wait_start_ = now_;
-      write.may_evict_entry =
-          !cache_.space_->request_index_growth() || now_ - *state_.index_wait_start_ > kMaxIndexWait;
+      write.may_evict_entry = !cache_.space_->request_index_growth();
       if (write.may_evict_entry) return Status::kOk;
       break;
     case WriteStatus::kNeedsCopy:
@@ -186,7 +177,7 @@ Status CacheAccess::prepare_retry(Write& write, WriteStatus status) {
     default:
       return Status::kOk;
   }
-  cache_.space_->request_wakeup();
+  if (!write.is_promotion) cache_.space_->request_wakeup();  // A promotion gives up instead of waiting.
   return Status::kWouldBlock;
 }
 

@@ -41,6 +41,8 @@ Session::Progress Session::process_requests(ByteBuffer& input, ReplyBuffer& outp
   }
   if (call.progress.state == State::kNeedsInput) {
     access_state_.clear();
+    if (access_state_.has_waited_for_lender() && channel_.count_readable_bytes(1) == 0)
+      access_state_.renew_lender_wait();
     fill_wait_.reset();
     has_pending_request_ = !input.empty();
   }

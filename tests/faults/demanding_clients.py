@@ -29,8 +29,8 @@ ETHERNET_SEGMENT_BYTES = 1448
 
 @dataclass
 class Outcome:
-    failure_count: int = 0  # Clients that were closed, or got an error.
-    miss_count: int = 0
+    failure_count: int = 0  # Clients that were closed, or got an unexpected error.
+    miss_count: int = 0  # Of gets, and the stalled sets that were refused for lack of memory.
     probe_seconds: list[float] = field(default_factory=list)  # Sorted.
     added_bytes: int = 0  # The growth of the server's peak resident memory.
     seconds: float = 0
@@ -114,9 +114,11 @@ def read_values(client: TextConnection, items: dict[bytes, bytes], key_count: in
 
 
 def finish_store(client: TextConnection, rest: bytes | memoryview) -> int:
-    if client.send_request(rest) != b"STORED":
+    """Returns 1 if the value's first part has been evicted."""
+    reply = client.send_request(rest)
+    if reply not in (b"STORED", b"SERVER_ERROR out of memory storing object"):
         raise ConnectionError
-    return 0
+    return int(reply != b"STORED")
 
 
 def run_stalled_writers(target: Target, client_count: int = 300, seconds: float = 3) -> None:

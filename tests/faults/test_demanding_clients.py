@@ -22,6 +22,16 @@ def test_stalled_writers(fleet):
     target = start_memtide(fleet, total_mib=64, max_buffered="4MiB")
     demanding_clients.run_stalled_writers(target, client_count=100, seconds=1.5)
     assert_no_failure(target, 16)
+    # The 90 MB do not fit. Each set is either stored or refused, and the server counts the same.
+    client = TextConnection(target.endpoint)
+    assert client.get_statistic("store_no_memory") == target.outcome.miss_count < 100
+
+
+def test_stalled_writers_whose_values_fit_are_all_stored(fleet):
+    target = start_memtide(fleet, total_mib=64, max_buffered="4MiB")
+    demanding_clients.run_stalled_writers(target, client_count=7, seconds=0.5)
+    assert_no_failure(target, 16)
+    assert target.outcome.miss_count == 0
 
 
 def test_pausing_readers(fleet):

@@ -17,7 +17,7 @@ VALUE = b"1".ljust(2000)
 @pytest.fixture
 def tenant(fleet):
     """Has KEYS at its lender."""
-    remote_tenant = RemoteTenant(fleet, trading={"read_timeout": "250ms", "lease_term": "20s"})
+    remote_tenant = RemoteTenant(fleet, trading={"read_timeout": "250ms", "lease_term": "20s"}, compression="off")
     assert remote_tenant.server.connect("shop").set_many(dict.fromkeys(KEYS, VALUE)) == []
     remote_tenant.demote_items()
     return remote_tenant
