@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <utility>
 
 namespace memtide::eviction {
 
@@ -35,9 +36,16 @@ void EvictionPolicy::advance_epoch(const EpochSummary& summary) {
                        has_regret ? kFallbackEvidenceShare : 1 - (1 / kEvidenceEpochs));
 
   const int lru_lifetime = std::min(table_.get_lru_lifetime(), kMaxHorizon);
-  const bool uses_lru = summary.epoch < fallback_end_epoch_ || lru_lifetime == kMaxHorizon;
+  const bool is_fallback = summary.epoch < fallback_end_epoch_;
+  const bool has_single_reads = table_.get_single_read_detector().finish_epoch() && !is_fallback;
+  const bool uses_lru = is_fallback || has_single_reads || lru_lifetime == kMaxHorizon;
   publish_rules(uses_lru ? LifetimePlan{} : plan_lifetimes(table_.get_histograms(), lru_lifetime),
                 lru_lifetime, summary.horizon);
+  if (!has_single_reads) return;
+  // Such an item is then due when its segment is, which has the deadline of its write.
+  for (GroupIndex group = kReadLater; group < kGroupCount; group += kItemClassCount) {
+    for (std::atomic<Rule>& rule : rules_[group]) rule.store(-kMaxHorizon, std::memory_order_relaxed);
+  }
 }
 
 void EvictionPolicy::clear() {
@@ -68,7 +76,10 @@ void EvictionPolicy::publish_rules(const LifetimePlan& plan, int lru_lifetime, i
   for (const GroupLifetimes& group : plan)
     longest_lifetime = std::max(longest_lifetime, get_lifetime(group, 0));
   // Items get older by one epoch in each, so the horizon can grow no faster.
-  reference_lifetime_ = std::clamp<double>(reference_lifetime_ + 1, lru_lifetime,
+  // A read of most items makes them all young, which shortens the horizon as it does LRU's lifetime.
+  const int lru_change = lru_lifetime - std::exchange(lru_lifetime_, lru_lifetime);
+  const int horizon_change = -lru_change > lru_lifetime / 2 ? lru_change : 1;
+  reference_lifetime_ = std::clamp<double>(reference_lifetime_ + horizon_change, lru_lifetime,
                                            std::min<double>(longest_lifetime, kMaxHorizon));
   const double scale =
       static_cast<double>(std::clamp<int64_t>(horizon, 0, kMaxHorizon)) / reference_lifetime_;

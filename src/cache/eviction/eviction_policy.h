@@ -63,6 +63,7 @@ class EvictionPolicy {
   std::atomic<EvictionEpoch> epoch_{0};
   EvictionEpoch fallback_end_epoch_ = 0;
   double reference_lifetime_ = 0;  // The lifetime that has offset 0.
+  int lru_lifetime_ = 0;           // In the previous epoch.
 
   std::mutex pending_mutex_;  // Is taken after table_mutex_.
   std::vector<AccessEvent> pending_events_;

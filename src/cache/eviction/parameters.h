@@ -44,4 +44,11 @@ inline constexpr double kRegretConfidence = 3;
 inline constexpr int kFallbackEpochs = kEpochsPerTurnover / 8;
 inline constexpr double kFallbackEvidenceShare = 0.7;
 
+// Items that have been read once go in the order of their writes if their reads come at least this late, for
+// which LRU has almost no space, and if fewer than this share of them is read again. The samples make that
+// share significant.
+inline constexpr int kMinSingleReadAge = kEpochsPerTurnover / 3;
+inline constexpr double kMaxSecondReadShare = 1.0 / 8;
+inline constexpr double kMinSingleReadSampleCount = 32;
+
 }  // namespace memtide::eviction

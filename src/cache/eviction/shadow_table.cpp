@@ -31,6 +31,7 @@ void ShadowTable::record_event(const AccessEvent& event) {
     const bool is_read = event.kind == Kind::kHit || (event.kind == Kind::kMiss && !is_expired(entry));
     if (is_read) {
       regret_detector_.record_get(event.kind == Kind::kHit, entry.is_in_lru, get_level_weight(entry.level));
+      single_read_detector_.record_read(entry.item_class, get_age(entry), get_level_weight(entry.level));
     }
     if (is_read && event.kind == Kind::kMiss) {
       // No set may follow, so continue as if a longer lifetime had made this a hit.
@@ -93,6 +94,7 @@ void ShadowTable::start_interval(Entry entry) {
   entry.level = sampler_.get_level(size_bin);
   if (entry.key_level < entry.level) return;
 
+  single_read_detector_.record_write(entry.item_class, get_level_weight(entry.level));
   log_indexes_[entry.key] = log_.size();
   log_.push_back(entry);
   ++entry_counts_[size_bin];

@@ -19,6 +19,7 @@
 #include "cache/eviction/key_sampler.h"
 #include "cache/eviction/regret_detector.h"
 #include "cache/eviction/reuse_histogram.h"
+#include "cache/eviction/single_read_detector.h"
 
 namespace memtide::eviction {
 
@@ -27,6 +28,7 @@ class ShadowTable {
   const KeySampler& get_sampler() const { return sampler_; }
   const ReuseHistograms& get_histograms() const { return histograms_; }
   RegretDetector& get_regret_detector() { return regret_detector_; }
+  SingleReadDetector& get_single_read_detector() { return single_read_detector_; }
   // The number of epochs, the current one included, from which the LRU holds items.
   int get_lru_lifetime() const;
 
@@ -85,6 +87,7 @@ class ShadowTable {
   KeySampler sampler_;
   ReuseHistograms histograms_;
   RegretDetector regret_detector_;
+  SingleReadDetector single_read_detector_;
 };
 
 }  // namespace memtide::eviction

@@ -1,0 +1,47 @@
+// Detects items that wait long for their only read, such as carts, tokens and jobs. LRU would renew those
+// that have been read, at the cost of the unread ones, and the solver would need a turnover of misses to
+// learn that. Not thread-safe.
+#pragma once
+
+#include "cache/eviction/item_class.h"
+#include "cache/eviction/parameters.h"
+
+namespace memtide::eviction {
+
+class SingleReadDetector {
+ public:
+  // `weight` is the number of items that the sample stands for.
+  void record_write(ItemClass item_class, double weight) {
+    if (item_class == kWritten) write_weight_ += weight;
+  }
+  // The class and the age are those before the read, which may have missed.
+  void record_read(ItemClass item_class, int age, double weight) {
+    if (item_class == kReadLater) second_read_weight_ += weight;
+    if (item_class != kWritten || age < kMinSingleReadAge || age >= kEpochsPerTurnover) return;
+    recent_read_weight_ += weight;
+    first_read_weight_ += weight;
+    sample_count_ += 1;
+  }
+
+  // Returns true if most new items get a late first read, and few a second.
+  bool finish_epoch() {
+    const bool is_detected = sample_count_ >= kMinSingleReadSampleCount &&
+                             2 * recent_read_weight_ > write_weight_ &&
+                             second_read_weight_ < kMaxSecondReadShare * first_read_weight_;
+    for (double* value : {&write_weight_, &recent_read_weight_}) *value /= 2;
+    for (double* value : {&first_read_weight_, &second_read_weight_, &sample_count_})
+      *value *= 1 - (1.0 / kMinSingleReadAge);
+    return is_detected;
+  }
+
+ private:
+  // Of about two epochs, since the first reads begin shortly before the first eviction.
+  double write_weight_ = 0;
+  double recent_read_weight_ = 0;
+  // Of about kMinSingleReadAge epochs.
+  double first_read_weight_ = 0;
+  double second_read_weight_ = 0;
+  double sample_count_ = 0;
+};
+
+}  // namespace memtide::eviction
