@@ -124,6 +124,96 @@ TEST(CapacityTest, ASetAfterFlushingAFullIndexDoesNotWaitForTheSweep) {
   EXPECT_EQ(count_hits(client, 0, 100, 2), 100);
 }
 
+// Maintenance runs only while the writer is blocked.
+void store_unpaced(TestClient& client, uint32_t first, uint32_t count, size_t value_bytes) {
+  for (uint32_t index = first; index < first + count; ++index) {
+    client.execute_operation(
+        {.opcode = Opcode::kSet, .key = make_key(index), .value = make_value(index, value_bytes)});
+  }
+}
+
+TEST(CapacityTest, ARefillDuringAShrinkOfTheIndexLosesNothing) {
+  CacheHarness harness({.local_pages = 512});
+  TestClient client(harness);
+  store_range(client, 0, 100'000, 10);
+  const uint64_t index_bytes = harness.get_usage().index_bytes;
+  client.flush_items();
+  while (harness.get_usage().index_bytes == index_bytes) harness.run_maintenance_step();
+  store_unpaced(client, 0, 20'000, 10);
+  harness.finish_maintenance();
+  EXPECT_EQ(count_hits(client, 0, 20'000, 10), 20'000);
+}
+
+TEST(CapacityTest, AFastRefillAfterAFlushGetsTheSlotsOfTheIndex) {
+  CacheHarness harness({.page_bytes = 64 * kKiB, .local_pages = 128});
+  TestClient client(harness);
+  for (uint32_t index = 0; index < 250'000; ++index) client.set(std::to_string(index), "");
+  client.flush_items();
+  store_unpaced(client, 0, 150, 50'000);
+  EXPECT_EQ(count_hits(client, 0, 150, 50'000), 150);
+}
+
+TEST(CapacityTest, AnIndexThatGrewForFreePagesShrinksWhenTheyLeave) {
+  for (const uint32_t added_count : {0, 2000}) {
+    CacheHarness harness({.local_pages = 256, .spare_pages = 512});
+    TestClient client(harness);
+    store_range(client, 0, 60'000, 10);
+    const uint64_t index_bytes = harness.get_usage().index_bytes;
+    harness.restore_local_pages();
+    harness.finish_maintenance();
+    EXPECT_EQ(harness.get_usage().index_bytes, index_bytes);
+    store_range(client, 60'000, added_count, 10);
+    harness.get_cache().release_local_pages(512);
+    harness.finish_maintenance();
+    EXPECT_EQ(harness.get_usage().local_pages, 256);
+    EXPECT_EQ(count_hits(client, 0, 60'000 + added_count, 10), 60'000 + added_count);
+  }
+}
+
+TEST(CapacityTest, AShrinkingTenantOfSmallItemsKeepsItsNewestOnes) {
+  CacheHarness harness({.local_pages = 512});
+  TestClient client(harness);
+  store_range(client, 0, 120'000, 10);
+  harness.get_cache().release_local_pages(512 - 64);
+  harness.finish_maintenance();
+  EXPECT_EQ(count_hits(client, 118'000, 2000, 10), 2000);
+}
+
+TEST(CapacityTest, ATenantThatHasShrunkKeepsNoOpenSegmentForEachWorker) {
+  constexpr uint32_t kWorkerCount = 8;
+  CacheHarness harness({.local_pages = 2048, .worker_count = kWorkerCount});
+  harness.get_cache().release_local_pages(2048 - 24);
+  harness.finish_maintenance();
+  TestClient reader(harness);
+  for (uint32_t index = 0; index < 250; ++index) {
+    TestClient writer(harness, index % kWorkerCount);
+    store_range(writer, index, 1, 900);
+  }
+  EXPECT_EQ(count_hits(reader, 0, 250, 900), 250);
+}
+
+// The first read of all items would otherwise be as recent as every later one.
+TEST(CapacityTest, KeepsTheOrderOfReadsWhileNothingIsEvicted) {
+  for (const int second_count : {3, 300}) {
+    CacheHarness harness({.page_bytes = 64 * kKiB, .local_pages = 64});
+    TestClient client(harness);
+    constexpr uint32_t kItemCount = 4000;
+    const auto read_items = [&](uint32_t stride) {
+      uint32_t miss_count = 0;
+      for (uint32_t index = 0; index < kItemCount; index += stride)
+        miss_count += 1 - count_hits(client, index, 1, 900);
+      harness.advance_time(std::chrono::seconds(1));
+      harness.finish_maintenance();
+      return miss_count;
+    };
+    store_range(client, 0, kItemCount, 900);
+    for (const uint32_t stride : {1, 1, 4, 4, 4, 4, 4}) read_items(stride);
+    for (int second = 0; second < second_count; ++second) read_items(20);
+    store_unpaced(client, kItemCount, kItemCount / 2, 900);
+    EXPECT_LT(read_items(4), kItemCount / 4 / 20) << second_count;
+  }
+}
+
 TEST(CapacityTest, ReclaimsOverwrittenBytesBeforeLiveOnes) {
   for (const uint32_t remote_pages : {0, 96}) {
     CacheHarness harness({.local_pages = 128 - remote_pages, .remote_pages = remote_pages});
@@ -323,6 +413,20 @@ TEST(CapacityTest, KeepsValuesUntilTheirOnlyRead) {
     hit_count += count_hits(client, index, 1, 2000);
   }
   EXPECT_EQ(hit_count, 250'000);
+}
+
+// LRU would keep the values that have been read instead, and miss 60%.
+TEST(CapacityTest, KeepsValuesWhoseOnlyReadFollowsMostOfATurnover) {
+  CacheHarness harness({.page_bytes = 64 * kKiB, .local_pages = 128});
+  TestClient client(harness);
+  constexpr uint32_t kDelayCount = 8 * kMiB * 80 / 100 / 452;
+  store_range(client, 0, kDelayCount, 400);
+  uint32_t hit_count = 0;
+  for (uint32_t index = 0; index < 60'000; ++index) {
+    store_range(client, index + kDelayCount, 1, 400);
+    hit_count += count_hits(client, index, 1, 400);
+  }
+  EXPECT_EQ(hit_count, 60'000);
 }
 
 }  // namespace

@@ -70,6 +70,42 @@ TEST(ExpiryTest, ItemsExpireAmongOthersThatStay) {
   EXPECT_EQ(count_hits(client, 0, 30'000, 200), 10'000);
 }
 
+TEST(ExpiryTest, RareItemsExpireOnTimeAmongLongLivedOnes) {
+  CacheHarness harness({.page_bytes = 64 * kKiB, .local_pages = 256});
+  TestClient client(harness);
+  for (uint32_t index = 0; index < 30'000; ++index)
+    store_range(client, index, 1, 200, index % 100 == 0 ? 1 + (index / 100 % 5) : 3600);
+  for (uint32_t second = 1; second <= 5; ++second) {
+    pass_seconds(harness, 1);
+    EXPECT_EQ(harness.get_usage().item_count, 30'000 - (60 * second));
+  }
+}
+
+TEST(ExpiryTest, LocalItemsExpireWhileRemoteGarbageWaitsForTheNetwork) {
+  CacheHarness harness({.page_bytes = 64 * kKiB, .local_pages = 32, .remote_pages = 128});
+  TestClient client(harness);
+  store_range(client, 0, 8000, 900);
+  store_range(client, 8000, 1000, 900, 2);
+  harness.get_network().set_faults({.is_silent = true});
+  for (uint32_t index = 0; index < 6000; ++index)
+    client.execute_operation({.opcode = Opcode::kDelete, .key = make_key(index)});
+  pass_seconds(harness, 2);
+  EXPECT_EQ(harness.get_usage().item_count, 2000);
+}
+
+TEST(ExpiryTest, ARemoteLargeValueExpiresAtTheTimeOfItsTouch) {
+  CacheHarness harness({.page_bytes = 64 * kKiB, .local_pages = 32, .remote_pages = 128});
+  TestClient client(harness);
+  store_range(client, 0, 200, 30'000);
+  const OperationOptions options{.new_expiry = 2, .is_touch_only = true};
+  for (uint32_t index = 0; index < 100; ++index)
+    client.execute_operation({.opcode = Opcode::kTouch, .key = make_key(index), .options = &options});
+  pass_seconds(harness, 2);
+  EXPECT_EQ(harness.get_usage().item_count, 100);
+  store_range(client, 200, 200, 30'000);
+  EXPECT_EQ(count_hits(client, 100, 300, 30'000), 300);
+}
+
 TEST(ExpiryTest, ATouchMovesTheExpiryOfALargeValue) {
   CacheHarness harness({.local_pages = 64});
   TestClient client(harness);

@@ -44,6 +44,14 @@ TEST(GeometryTest, TheInitialPagesOfEveryTenantHoldItsIndexAndSixteenSlots) {
   }
 }
 
+TEST(GeometryTest, ATenantThatHasGrownToItsLimitHasAnIdForEachChain) {
+  for (uint32_t size_pages = kMinTenantPages; size_pages <= 1U << 24; size_pages *= 2) {
+    const Geometry geometry(kMinPageBytes * (size_pages > 4096 ? 64 : 1), size_pages);
+    const uint64_t max_bytes = uint64_t{geometry.segment_bytes} << (kSegmentIdBits - 1);
+    EXPECT_GE(geometry.get_chain_id_count(), max_bytes / (geometry.max_record_bytes - 300)) << size_pages;
+  }
+}
+
 TEST(RecordTest, HoldsAnItemWithEveryOptionalField) {
   const std::string key(kMaxKeyBytes, 'k');
   const std::string value(64 * kKiB, 'v');

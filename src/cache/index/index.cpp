@@ -5,15 +5,21 @@
 #include <bit>
 #include <cmath>
 #include <cstring>
+#include <functional>
 #include <mutex>
+#include <ranges>
 #include <utility>
 
 namespace memtide {
 namespace {
 
 constexpr uint32_t kMaxLockCount = 4096;
+constexpr uint32_t kBucketsPerStep = 1024;
 constexpr int kMaxMovesPerInsertion = 3;
 constexpr double kMaxLoadFactor = 0.97;
+constexpr double kEnlargedLoadFactor = 0.85;
+// An enlarged shard has at most this many times its previous buckets.
+constexpr uint32_t kMaxEnlargement = 2;
 constexpr double kShardImbalanceSigmas = 4;
 
 // A bucket's ghosts form a FIFO queue of nonzero fingerprints.
@@ -40,7 +46,7 @@ Index::Index(IndexGeometry geometry, char* base, std::span<const uint32_t> block
       offset_mask_(geometry.block_bytes - 1),
       locks_(std::min(geometry.shard_count, kMaxLockCount)),
       block_count_(blocks.size()),
-      table_(make_table(block_count_)) {
+      table_(make_table(block_count_, block_count_)) {
   for (const uint32_t block : blocks) append_block(*table_, block);
   published_table_ = table_.get();
 }
@@ -122,12 +128,24 @@ bool Index::has_ghost(uint64_t hash) const {
   return false;
 }
 
+uint32_t Index::get_shards_per_step() const {
+  return 1 + (kBucketsPerStep /
+              geometry_.count_buckets_per_shard(std::max(get_held_block_count(), get_block_count())));
+}
+
 void Index::sweep_shard(uint32_t shard, absl::FunctionRef<bool(IndexSlot&)> should_remove) {
   const std::scoped_lock lock(get_shard_lock(shard));
-  const Table& table = get_table(shard);
-  for (uint32_t index = 0; index < table.buckets_per_shard; ++index) {
-    for (IndexSlot& slot : get_bucket(table, shard, index).slots) {
-      if (!slot.load_entry().is_empty() && should_remove(slot)) slot.clear();
+  visit_slots(get_table(shard), shard, [&](IndexSlot& slot) {
+    if (should_remove(slot)) slot.clear();
+  });
+}
+
+// Skips the empty slots.
+void Index::visit_slots(const Table& table, uint32_t shard, absl::FunctionRef<void(IndexSlot&)> visit) const {
+  const BucketRange range = table.get_range(shard);
+  for (uint64_t position = range.first; position < range.get_end(); ++position) {
+    for (IndexSlot& slot : get_bucket(table, position).slots) {
+      if (!slot.load_entry().is_empty()) visit(slot);
     }
   }
 }
@@ -140,7 +158,13 @@ void Index::move_block(uint32_t block, uint32_t target) {
                                  table->blocks.end(), block);
     if (found == table->blocks.end()) continue;
     const size_t position = found - table->blocks.begin();
-    const uint32_t first_shard = (position << block_shift_) / table->buckets_per_shard;
+    const auto shards = std::views::iota(
+        0U, table == table_.get() ? geometry_.shard_count : table_->migrated_shard_count + 1);
+    const uint32_t first_shard =
+        std::ranges::partition_point(
+            shards,
+            [&](uint32_t shard) { return table->get_range(shard).get_end() <= position << block_shift_; }) -
+        shards.begin();
     const uint32_t lock_count = std::min<size_t>(locks_.size(), (block_mask_ / table->buckets_per_shard) + 2);
     for (uint32_t index = 0; index < lock_count; ++index) get_shard_lock(first_shard + index).lock();
     // Hits update entries without a lock, so the copy reads them atomically.
@@ -160,10 +184,13 @@ void Index::move_block(uint32_t block, uint32_t target) {
   }
 }
 
-std::unique_ptr<Index::Table> Index::make_table(uint32_t block_count) const {
+std::unique_ptr<Index::Table> Index::make_table(uint32_t block_count, uint32_t max_block_count) const {
   auto table = std::make_unique<Table>();
   table->buckets_per_shard = geometry_.count_buckets_per_shard(block_count);
-  table->block_addresses = std::vector<std::atomic<Bucket*>>(block_count);
+  table->regular_shard_count = geometry_.shard_count;
+  table->first_buckets.resize(geometry_.shard_count + 1);
+  table->first_buckets[1] = table->buckets_per_shard;
+  table->block_addresses = std::vector<std::atomic<Bucket*>>(max_block_count);
   return table;
 }
 
@@ -175,47 +202,83 @@ void Index::append_block(Table& table, uint32_t block) const {
 }
 
 void Index::start_resize(uint32_t block_count) {
-  next_table_ = make_table(block_count);
+  next_table_ = make_table(block_count, block_count + (kMaxEnlargement * block_count_));
   table_->successor = next_table_.get();
   block_count_ = block_count;
 }
 
+uint32_t Index::get_held_block_count() const {
+  return table_->blocks.size() - table_->released_block_count +
+         (is_resizing() ? next_table_->blocks.size() : 0);
+}
+
 uint32_t Index::get_peak_block_count() const {
-  const size_t held_count =
-      table_->blocks.size() - table_->released_block_count + (is_resizing() ? next_table_->blocks.size() : 0);
-  const uint32_t block_count = std::max<uint32_t>(held_count, block_count_);
+  const uint32_t block_count = std::max<uint32_t>(get_held_block_count(), block_count_);
   // One shard is in both tables at once, and each table has a partly used block.
   return block_count + (block_count / geometry_.shard_count) + 2;
 }
 
 bool Index::needs_block() const {
   if (!is_resizing()) return false;
-  const uint64_t end = uint64_t{table_->migrated_shard_count + 1} * next_table_->buckets_per_shard;
-  return end > next_table_->blocks.size() << block_shift_;
+  return next_table_->get_range(table_->migrated_shard_count).get_end() > next_table_->blocks.size()
+                                                                              << block_shift_;
 }
 
-std::vector<uint32_t> Index::migrate_shard(absl::FunctionRef<void(IndexEntry)> on_drop) {
+size_t Index::copy_entries(std::span<IndexSlot* const> slots) {
+  const auto first_failure = std::ranges::find_if(slots, [&](IndexSlot* source) {
+    const Tag tag = source->get_tag(offset_mask_);
+    IndexSlot* target = find_empty_slot(*next_table_, table_->migrated_shard_count, tag);
+    if (target != nullptr) target->store_entry(tag, source->load_entry());
+    return target == nullptr;
+  });
+  return first_failure - slots.begin();
+}
+
+bool Index::enlarge_shard(size_t entry_count) {
+  Table& table = *next_table_;
   const uint32_t shard = table_->migrated_shard_count;
+  const BucketRange range = table.get_range(shard);
+  const auto required_count =
+      static_cast<uint64_t>(static_cast<double>(entry_count) / kEnlargedLoadFactor / Bucket::kSlotCount);
+  const uint64_t count =
+      std::min(std::max(range.count, required_count) + 1, kMaxEnlargement * table_->get_range(shard).count);
+  if (count <= range.count) return false;
+  table.first_buckets[shard + 1] = range.first + count;
+  table.regular_shard_count = std::min<uint32_t>(table.regular_shard_count, shard);
+  const uint64_t end =
+      range.first + count + (uint64_t{geometry_.shard_count - shard - 1} * table.buckets_per_shard);
+  block_count_ = std::max<uint32_t>(block_count_, (end + block_mask_) >> block_shift_);
+  return true;
+}
+
+std::vector<uint32_t> Index::migrate_shard(uint32_t max_block_count,
+                                           absl::FunctionRef<int64_t(IndexEntry)> get_rank,
+                                           absl::FunctionRef<void(IndexEntry)> on_drop) {
+  const uint32_t shard = table_->migrated_shard_count;
+  const bool is_last = shard + 1 == geometry_.shard_count;
   {
     const std::scoped_lock lock(get_shard_lock(shard));
-    for (uint32_t index = 0; index < table_->buckets_per_shard; ++index) {
-      for (IndexSlot& source : get_bucket(*table_, shard, index).slots) {
-        const IndexEntry entry = source.load_entry();
-        if (entry.is_empty()) continue;
-        const Tag tag = source.get_tag(offset_mask_);
-        if (IndexSlot* target = find_empty_slot(*next_table_, shard, tag)) {
-          target->store_entry(tag, entry);
-        } else {
-          on_drop(entry);
-        }
-      }
+    std::vector<IndexSlot*> slots;
+    visit_slots(*table_, shard, [&](IndexSlot& slot) { slots.push_back(&slot); });
+    if (copy_entries(slots) < slots.size()) {
+      visit_slots(*next_table_, shard, [](IndexSlot& slot) { slot.clear(); });
+      if (block_count_ < max_block_count && enlarge_shard(slots.size())) return {};
+      // Hits change ranks without the lock, so each is read once.
+      std::vector<std::pair<int64_t, IndexSlot*>> ranks;
+      ranks.reserve(slots.size());
+      for (IndexSlot* slot : slots) ranks.emplace_back(get_rank(slot->load_entry()), slot);
+      std::ranges::stable_sort(ranks, std::greater(), &std::pair<int64_t, IndexSlot*>::first);
+      std::ranges::copy(std::views::values(ranks), slots.begin());
+      for (const IndexSlot* slot : std::span(slots).subspan(copy_entries(slots))) on_drop(slot->load_entry());
+    }
+    if (!is_last) {
+      next_table_->first_buckets[shard + 2] =
+          next_table_->first_buckets[shard + 1] + next_table_->buckets_per_shard;
     }
     table_->migrated_shard_count = shard + 1;
     ++layout_version_;
   }
-  const bool is_last = shard + 1 == geometry_.shard_count;
-  const size_t end =
-      is_last ? table_->blocks.size() : (uint64_t{shard + 1} * table_->buckets_per_shard) >> block_shift_;
+  const size_t end = is_last ? table_->blocks.size() : table_->get_range(shard).get_end() >> block_shift_;
   const std::span blocks = std::span(table_->blocks).first(end).subspan(table_->released_block_count);
   table_->released_block_count = end;
   if (is_last) {

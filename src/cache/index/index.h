@@ -4,6 +4,7 @@
 // is in one of two cache-line buckets of its shard, chosen from its tag alone, so a resize needs no key. Each
 // bucket also remembers fingerprints of its latest evicted keys (ghosts), which so cost no further cache
 // miss. A resize migrates one shard at a time and needs about two spare blocks, whatever the table's size.
+// A shard whose entries do not fit the new table gets more buckets than the others.
 //
 // Readers take no lock, and run in a read section (see ReadEpochs). Writers hold the shard's lock. A writer
 // can move an entry past a reader, so a reader confirms a miss with the shard's version.
@@ -48,7 +49,7 @@ class Index {
   Index(IndexGeometry geometry, char* base, std::span<const uint32_t> blocks);
 
   const IndexGeometry& get_geometry() const { return geometry_; }
-  // The size of the table, or during a resize that of the new one.
+  // The size of the table, or during a resize that of the new one. It includes the enlarged shards.
   uint32_t get_block_count() const { return block_count_; }
 
   uint32_t get_shard(uint64_t hash) const { return static_cast<uint32_t>(hash >> (64 - shard_bits_)); }
@@ -100,6 +101,8 @@ class Index {
 
   // One thread at a time calls the remaining methods. A block that they give up is free after a grace period.
 
+  // How many shards make a short step of a sweep or a resize.
+  uint32_t get_shards_per_step() const;
   // Removes the entries of one shard for which `should_remove` returns true.
   void sweep_shard(uint32_t shard, absl::FunctionRef<bool(IndexSlot&)> should_remove);
   // Copies a block of the table to `target`, which takes its place.
@@ -108,18 +111,40 @@ class Index {
   // Requires that a grace period has elapsed since the previous resize ended.
   void start_resize(uint32_t block_count);
   bool is_resizing() const { return next_table_ != nullptr; }
+  // Of both tables.
+  uint32_t get_held_block_count() const;
   // An upper bound of the blocks held at once by the rest of this resize, or by one that shrinks the table.
   uint32_t get_peak_block_count() const;
   // True if migrate_shard needs add_block first.
   bool needs_block() const;
   void add_block(uint32_t block) { append_block(*next_table_, block); }
-  // Moves the next shard to the new table, and calls `on_drop` for entries that do not fit. Returns the
-  // blocks that it gives up.
-  std::vector<uint32_t> migrate_shard(absl::FunctionRef<void(IndexEntry)> on_drop);
+  // Moves the next shard to the new table, and returns the blocks that it gives up. If the entries do not
+  // fit, it only enlarges the shard for the next call. Once the table has `max_block_count` blocks, it calls
+  // `on_drop` for the entries with the lowest rank instead.
+  std::vector<uint32_t> migrate_shard(uint32_t max_block_count,
+                                      absl::FunctionRef<int64_t(IndexEntry)> get_rank,
+                                      absl::FunctionRef<void(IndexEntry)> on_drop);
 
  private:
+  // The buckets of one shard.
+  struct BucketRange {
+    uint64_t get_end() const { return first + count; }
+
+    uint64_t first = 0;
+    uint64_t count = 0;
+  };
+
   struct Table {
+    [[gnu::always_inline]] BucketRange get_range(uint32_t shard) const {
+      if (shard < regular_shard_count.load(std::memory_order_relaxed)) [[likely]] {
+        return {uint64_t{shard} * buckets_per_shard, buckets_per_shard};
+      }
+      return {first_buckets[shard], first_buckets[shard + 1] - first_buckets[shard]};
+    }
+
     uint32_t buckets_per_shard = 0;
+    std::atomic<uint32_t> regular_shard_count{0};  // These precede the first enlarged shard.
+    std::vector<uint64_t> first_buckets;  // By shard. Set up to the end of the one that migrates next.
     std::atomic<uint32_t> migrated_shard_count{0};  // These shards are in `successor`.
     const Table* successor = nullptr;
     std::vector<std::atomic<Bucket*>> block_addresses;  // Sized once; filled as blocks are added.
@@ -137,23 +162,27 @@ class Index {
     return shard < table->migrated_shard_count ? *table->successor : *table;
   }
 
-  Bucket& get_bucket(const Table& table, uint32_t shard, uint32_t index) const {
-    const uint64_t position = (uint64_t{shard} * table.buckets_per_shard) + index;
+  Bucket& get_bucket(const Table& table, uint64_t position) const {
     return table.block_addresses[position >> block_shift_].load()[position & block_mask_];
   }
 
   // Returns two different buckets.
   [[gnu::always_inline]] BucketPair get_buckets(const Table& table, uint32_t shard, Tag tag) const {
-    const uint64_t count = table.buckets_per_shard;
+    const auto [start, count] = table.get_range(shard);
     const uint64_t first = (((tag * 0xD6E8FEB86659FD93) >> 32) * count) >> 32;
     const uint64_t mixed_tag = (tag * 0x9E3779B97F4A7C15) >> 32;
     uint64_t second = first + 1 + ((mixed_tag * (count - 1)) >> 32);
     second -= second >= count ? count : 0;
-    return {&get_bucket(table, shard, first), &get_bucket(table, shard, second)};
+    return {&get_bucket(table, start + first), &get_bucket(table, start + second)};
   }
 
   char* get_block_address(uint32_t block) const { return base_ + (uint64_t{block} * geometry_.block_bytes); }
-  std::unique_ptr<Table> make_table(uint32_t block_count) const;
+  std::unique_ptr<Table> make_table(uint32_t block_count, uint32_t max_block_count) const;
+  void visit_slots(const Table& table, uint32_t shard, absl::FunctionRef<void(IndexSlot&)> visit) const;
+  // Inserts `slots` in the next shard of the new table until one does not fit. Returns how many did.
+  size_t copy_entries(std::span<IndexSlot* const> slots);
+  // Returns false if that shard is large enough for any likely set of tags.
+  bool enlarge_shard(size_t entry_count);
   void append_block(Table& table, uint32_t block) const;
   IndexSlot* find_empty_slot(const Table& table, uint32_t shard, Tag tag);
   IndexSlot* vacate_slot(const Table& table, uint32_t shard, Bucket& bucket, int move_count);

@@ -18,8 +18,9 @@ inline constexpr int kMaxOffsetBits = 20;
 inline constexpr int kTaggedOffsetBits = 25;
 inline constexpr int kAccessEpochBits = 7;
 
-// The addresses in the lower segment ids are chain ids.
-inline constexpr SegmentId kFirstSegmentId = 256;
+// The addresses in the lower segment ids are chain ids. With the smallest segments, there are enough for a
+// tenant that has grown to its page limit and holds only the shortest chains.
+inline constexpr SegmentId kFirstSegmentId = 4096;
 
 // What an entry costs at the usual load factor, with its share of the ghosts.
 inline constexpr uint32_t kIndexBytesPerEntry = 12;

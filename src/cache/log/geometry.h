@@ -39,7 +39,9 @@ struct Geometry {
   uint32_t get_page_offset(SlotIndex slot) const { return slot % slots_per_page * segment_bytes; }
 
   uint32_t get_offset(IndexEntry entry) const { return entry.tagged_offset & (segment_bytes - 1); }
-  uint32_t get_chain_id_count() const { return kFirstSegmentId * segment_bytes; }
+  uint32_t get_chain_id_count() const {
+    return kFirstSegmentId * std::min<uint32_t>(segment_bytes, 16 * kKiB);
+  }
   ChainId get_chain(IndexEntry entry) const { return (entry.segment * segment_bytes) + get_offset(entry); }
   IndexEntry make_chain_entry(ChainId chain) const {
     return {.tagged_offset = chain % segment_bytes, .segment = chain / segment_bytes, .size_class = 1};

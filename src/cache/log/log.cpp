@@ -13,6 +13,8 @@ namespace {
 
 // An open segment is half empty on average, so a small tenant has fewer of them.
 constexpr uint32_t kSlotsPerHead = 128;
+// Likewise, only large tenants get heads for each worker.
+constexpr uint32_t kSlotsPerClientHeadSet = 256;
 
 constexpr uint32_t kSurvivorHeadSet = 0;
 constexpr uint32_t kOverflowHeadSet = 1;
@@ -24,12 +26,12 @@ constexpr uint32_t kAppendPrefetchDistance = 2 * kKiB;
 }  // namespace
 
 Log::Log(const Geometry& geometry, const PageArena& arena, ReadEpochs& epochs,
-         std::span<const PageIndex> pages, uint32_t client_head_set_count)
+         std::span<const PageIndex> pages, uint32_t worker_count)
     : geometry_(geometry),
       base_(arena.get_page(0)),
       segment_shift_(std::countr_zero(geometry.segment_bytes)),
       epochs_(epochs),
-      head_sets_(kCleanerHeadSetCount + client_head_set_count),
+      head_sets_(kCleanerHeadSetCount + worker_count),
       allocator_(geometry.slots_per_page) {
   add_pages(pages);
 }
@@ -43,6 +45,12 @@ void Log::add_pages(std::span<const PageIndex> pages) {
 void Log::update_head_limit() {
   const uint32_t slot_count = allocator_.get_page_count() * geometry_.slots_per_page;
   head_limit_ = std::min(1 + ((slot_count + (kSlotsPerHead / 2)) / kSlotsPerHead), kMaxHeadCount);
+  client_set_count_ =
+      std::clamp<uint32_t>(slot_count / kSlotsPerClientHeadSet, 1, head_sets_.size() - kCleanerHeadSetCount);
+  for (uint32_t index = 0; HeadSet & set : head_sets_) {
+    const uint32_t limit = index++ < kCleanerHeadSetCount + client_set_count_ ? head_limit_.load() : 0;
+    while (set.head_count > limit) close_head(set, *set.heads[0]);
+  }
 }
 
 uint32_t Log::get_client_slot_count() const {
@@ -58,8 +66,7 @@ bool Log::is_complete(const Segment& segment) const {
 Log::HeadSet& Log::get_head_set(const Placement& placement) {
   if (placement.kind == SegmentKind::kSurvivor) return head_sets_[kSurvivorHeadSet];
   if (placement.kind == SegmentKind::kOverflow) return head_sets_[kOverflowHeadSet];
-  const uint32_t client_set_count = head_sets_.size() - kCleanerHeadSetCount;
-  return head_sets_[kCleanerHeadSetCount + (placement.worker_index % client_set_count)];
+  return head_sets_[kCleanerHeadSetCount + (placement.worker_index % client_set_count_)];
 }
 
 // Returns the head with the closest deadline, or null if another one should be opened.
@@ -135,6 +142,7 @@ bool Log::open_segment(const Placement& placement, uint32_t min_bytes) {
   segment->has_chunk = false;
   segment->dead_bytes = 0;
   segment->expiry_samples = {};
+  segment->chain_ids.clear();
   get_slot_number(segment->id) = segment->slot + 1;
   segment->state = SegmentState::kLocal;
   set.heads[set.head_count] = segment;

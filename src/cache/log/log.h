@@ -72,7 +72,7 @@ class Log {
   };
 
   Log(const Geometry& geometry, const PageArena& arena, ReadEpochs& epochs, std::span<const PageIndex> pages,
-      uint32_t client_head_set_count);
+      uint32_t worker_count);
 
   // Ids from kFirstSegmentId up to this one have been used.
   SegmentId get_end_id() const { return kFirstSegmentId + segments_.size(); }
@@ -182,6 +182,7 @@ class Log {
   MappedRegion slot_numbers_{sizeof(uint32_t) << kSegmentIdBits};
   std::vector<HeadSet> head_sets_;  // For survivors, for overflow, and then the clients'.
   std::atomic<uint32_t> head_limit_{1};
+  std::atomic<uint32_t> client_set_count_{1};  // Those in use.
   std::atomic<uint64_t> first_live_sequence_{0};
   std::array<std::atomic<uint32_t>, kDictionaryIdCount> segment_counts_by_dictionary_{};
 

@@ -15,6 +15,7 @@
 #include <atomic>
 #include <cstdint>
 #include <memory>
+#include <vector>
 
 #include "base/cause.h"
 #include "base/clock.h"
@@ -40,6 +41,11 @@ inline uint32_t get_tag_bytes(SegmentKind kind) { return kind == SegmentKind::kO
 
 inline constexpr UnixSeconds kNeverExpires = UINT32_MAX;
 
+struct ExpiringRecord {
+  UnixSeconds expiry = 0;
+  uint32_t offset = 0;
+};
+
 struct alignas(kCacheLineBytes) Segment {
   static constexpr uint32_t kSealedFlag = 1U << 31;
   static constexpr uint32_t kExpirySampleCount = 8;
@@ -62,7 +68,8 @@ struct alignas(kCacheLineBytes) Segment {
 
   // Read by workers. Constant while the segment is kLocal or kRemote, or as noted.
   std::atomic<uint64_t> sequence{0};  // Never repeats, unlike the id.
-  EvictionEpoch deadline = 0;         // About that of its items when they were written.
+  // About that of its items when they were written. It rises when ages are renumbered.
+  std::atomic<EvictionEpoch> deadline{0};
   SegmentId id = 0;
   std::atomic<SlotIndex> slot{0};  // While kLocal. Changes only once the segment is complete.
   std::atomic<SegmentState> state{SegmentState::kFree};
@@ -93,11 +100,13 @@ struct alignas(kCacheLineBytes) Segment {
     bool is_listed = false;   // In the SegmentOrder.
     bool is_claimed = false;  // Being transferred or cleaned.
     uint8_t damaged_read_count = 0;
-    UnixSeconds scanned_time = 0;  // Items that had expired by then have been removed.
-    uint32_t requeued_bytes = 0;   // Its size when it was last passed over for demotion.
-    uint64_t queue_position = 0;   // In the order of demotion.
+    UnixSeconds scanned_time = 0;                  // Items that had expired by then have been removed.
+    uint32_t requeued_bytes = 0;                   // Its size when it was last passed over for demotion.
+    uint64_t queue_position = 0;                   // In the order of demotion.
+    std::vector<ExpiringRecord> expiring_records;  // Before the next scan. The earliest is last.
   } maintenance;
   std::array<UnixSeconds, kExpirySampleCount> expiry_samples{};  // Overflow only: at evenly spaced offsets.
+  std::vector<ChainId> chain_ids;                                // Overflow only: of its chunks.
 };
 
 // Identifies one use of a segment id, for work that can outlast it.

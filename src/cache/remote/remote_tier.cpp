@@ -109,7 +109,7 @@ void RemoteTier::drain_pages(LenderPages& lender, uint32_t page_count) const {
     if (lender.slots.get_draining_pages().contains(page)) continue;
     EvictionEpoch deadline_sum = 0;
     for (const SlotOwner owner : lender.slots.get_owners(page)) {
-      deadline_sum += owner >= kFirstSegmentId ? log_.get_segment(owner).deadline : 0;
+      deadline_sum += owner >= kFirstSegmentId ? log_.get_segment(owner).deadline.load() : 0;
     }
     ranks.emplace_back(-int64_t{lender.slots.get_free_count(page)}, deadline_sum, page);
   }

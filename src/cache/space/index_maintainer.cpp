@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <utility>
 
+#include "base/arithmetic.h"
+
 namespace memtide {
 namespace {
 
@@ -14,8 +16,9 @@ constexpr double kMinHeadroom = 0.03;
 constexpr double kMaxLookahead = 1.25;
 // An index with this much to spare shrinks.
 constexpr double kShrinkFactor = 1.15;
-
-constexpr uint32_t kBucketsPerStep = 1024;
+constexpr double kReleaseShrinkFactor = 1.06;  // While pages are being given up.
+// Free pages alone do not make it grow: the entries must have grown by this factor too.
+constexpr double kMinEntryGrowth = 1.01;
 
 }  // namespace
 
@@ -25,9 +28,23 @@ bool IndexMaintainer::request_growth() {
   return true;
 }
 
-MaintenanceStatus IndexMaintainer::run_step(const SpaceStatus& status) {
+void IndexMaintainer::add_dropped_segment(Segment& segment) {
+  dropped_segments_.push_back(&segment);
+  has_flushed_entries_ |= segment.drop_cause == Cause::kFlushed;
+}
+
+MaintenanceStatus IndexMaintainer::run_step(const SpaceStatus& status, bool is_evicting) {
   Index& index = store_.index;
-  if (index.is_resizing()) return run_resize_step();
+  const IndexGeometry& geometry = index.get_geometry();
+  max_block_count_ = std::max(
+      geometry.get_min_block_count(),
+      geometry.count_blocks(geometry.count_buckets_per_shard(status.local_count / kSlotsPerIndexBlock)));
+  if (!is_growth_requested_ || !is_evicting) request_time_ = status.now;
+  // Only a tenant that evicts in any case gives up an entry to shorten a writer's wait.
+  can_grow_ = (index.is_resizing() || block_count_ < max_block_count_) &&
+              !(is_evicting && status.now - request_time_ > kMaxWriterWait);
+  is_idle_ = false;
+  if (index.is_resizing()) return run_resize_step(status);
   if (!store_.epochs.has_elapsed(grace_period_)) return MaintenanceStatus::kPolling;
   if (!swept_segments_.empty()) {
     run_sweep_step();
@@ -35,71 +52,92 @@ MaintenanceStatus IndexMaintainer::run_step(const SpaceStatus& status) {
     // A worker may still be publishing an entry for one of them.
     swept_segments_.swap(dropped_segments_);
     grace_period_ = store_.epochs.start_grace_period();
-  } else if (const uint32_t block_count = choose_block_count(status);
-             block_count != index.get_block_count()) {
-    index.start_resize(block_count);
   } else {
-    return MaintenanceStatus::kIdle;
+    has_flushed_entries_ = false;
+    const uint32_t block_count = choose_block_count(status);
+    is_idle_ = block_count == std::exchange(block_count_, block_count);
+    if (is_idle_) return MaintenanceStatus::kIdle;
+    index.start_resize(block_count);
   }
   return MaintenanceStatus::kWorking;
 }
 
+uint32_t IndexMaintainer::count_pending_blocks() const {
+  const Index& index = store_.index;
+  if (is_idle_) return 0;
+  if (index.is_resizing()) return subtract_saturating(index.get_held_block_count(), index.get_block_count());
+  const double entry_count = has_flushed_entries_ ? 0 : static_cast<double>(store_.get_entry_count());
+  return subtract_saturating(block_count_,
+                             index.get_geometry().get_required_block_count(entry_count * kShrinkFactor));
+}
+
 uint32_t IndexMaintainer::choose_block_count(const SpaceStatus& status) {
-  const IndexGeometry& geometry = store_.index.get_geometry();
-  const uint32_t current = store_.index.get_block_count();
-  const uint32_t limit = std::max(
-      geometry.get_min_block_count(),
-      geometry.count_blocks(geometry.count_buckets_per_shard(status.local_count / kSlotsPerIndexBlock)));
   const auto entry_count = static_cast<double>(store_.get_entry_count());
   const auto get_required_count = [&](double factor) {
-    return geometry.get_required_block_count(entry_count * factor);
+    return store_.index.get_geometry().get_required_block_count(entry_count * factor);
   };
   // How many times the present items the tenant's pages hold once its free ones have filled.
-  const auto free_count =
-      static_cast<double>(std::max<int64_t>(0, status.local_surplus + status.remote_surplus));
+  const auto free_count = static_cast<double>(std::max<int64_t>(
+      0, status.local_surplus + status.remote_surplus - status.remote.releasing_slot_count));
   const double growth = status.capacity_count / std::max(1.0, status.capacity_count - free_count);
-  const int64_t epochs_since_growth = status.time.epoch - growth_epoch_;
 
-  uint32_t target = current;
   const bool has_failed_insertion = is_growth_requested_.exchange(false);
-  if (has_failed_insertion) failed_insertion_ = {current, entry_count};
-  if (has_failed_insertion || get_required_count(std::min(growth, kMaxLookahead)) > current) {
-    headroom_ =
-        epochs_since_growth <= 1 && growth < kMaxLookahead ? std::min(1.0, 2 * headroom_) : kMinHeadroom;
-    growth_epoch_ = status.time.epoch;
-    target = std::max(geometry.count_blocks(geometry.count_buckets_per_shard(current) + 1),
-                      get_required_count(std::min(2.0, growth * (1 + headroom_))));
-  } else if (const double factor = std::min(growth, 4.0);
-             get_required_count(factor * (epochs_since_growth > 2 ? kShrinkFactor : 4)) < current) {
-    target = get_required_count(factor * (1 + kMinHeadroom));
-    // A size that has overflowed with about these entries would overflow again.
-    if (entry_count * kShrinkFactor > failed_insertion_.entry_count &&
-        target <= failed_insertion_.block_count) {
-      target = current;
-    }
+  if (has_failed_insertion) failed_insertion_ = {block_count_, entry_count};
+  const bool lacks_lookahead = get_required_count(std::min(growth, kMaxLookahead)) > block_count_;
+  base_entry_count_ = lacks_lookahead ? std::min(base_entry_count_, entry_count) : entry_count;
+  if (!has_failed_insertion && get_required_count(1) <= block_count_ &&
+      !(lacks_lookahead && entry_count > base_entry_count_ * kMinEntryGrowth)) {
+    return std::min(choose_smaller_count(status, entry_count, growth), max_block_count_);
   }
-  can_grow_ = current < limit;
-  return std::min(target, limit);
+  const bool follows_growth = status.time.epoch - std::exchange(growth_epoch_, status.time.epoch) <= 1;
+  headroom_ = follows_growth && growth < kMaxLookahead ? std::min(1.0, 2 * headroom_) : kMinHeadroom;
+  return std::min(std::max(increment_block_count(block_count_),
+                           get_required_count(std::min(2.0, growth * (1 + headroom_)))),
+                  max_block_count_);
 }
 
-uint32_t IndexMaintainer::get_shards_per_step() const {
-  const Index& index = store_.index;
-  return 1 + (kBucketsPerStep / index.get_geometry().count_buckets_per_shard(index.get_block_count()));
+uint32_t IndexMaintainer::choose_smaller_count(const SpaceStatus& status, double entry_count,
+                                               double growth) const {
+  const IndexGeometry& geometry = store_.index.get_geometry();
+  const double expected_count = entry_count * std::min(growth, 4.0);
+  double shrink_factor = kShrinkFactor * (status.time.epoch - growth_epoch_ > 2 ? 1 : 1 + headroom_);
+  if (status.release_count + status.remote.releasing_slot_count > 0) shrink_factor = kReleaseShrinkFactor;
+  if (geometry.get_required_block_count(expected_count * shrink_factor) >= block_count_) return block_count_;
+  const uint32_t target = geometry.get_required_block_count(expected_count * (1 + kMinHeadroom));
+  // A size that has overflowed with about these entries would overflow again.
+  if (entry_count * kShrinkFactor <= failed_insertion_.entry_count) return target;
+  return std::min(std::max(target, increment_block_count(failed_insertion_.block_count)), block_count_);
 }
 
-MaintenanceStatus IndexMaintainer::run_resize_step() {
+uint32_t IndexMaintainer::increment_block_count(uint32_t block_count) const {
+  const IndexGeometry& geometry = store_.index.get_geometry();
+  return geometry.count_blocks(geometry.count_buckets_per_shard(block_count) + 1);
+}
+
+MaintenanceStatus IndexMaintainer::run_resize_step(const SpaceStatus& status) {
   Index& index = store_.index;
   ThreadState& state = store_.get_maintenance_state();
-  for (uint32_t count = get_shards_per_step(); count > 0 && index.is_resizing(); --count) {
+  const auto get_rank = [&](IndexEntry entry) {
+    return store_.is_lost(entry) ? INT64_MIN : (2 * status.time.get_last_access(entry)) + entry.is_referenced;
+  };
+  const auto drop_entry = [&](IndexEntry entry) {
+    store_.count_eviction(entry, /*key_id=*/0, state);
+    store_.account_removal(entry, state);
+  };
+  // A shrinking table returns the spare slot that it takes.
+  const uint32_t retained_count = Log::kSpareSlotCount - (count_pending_blocks() > 0 ? 1 : 0);
+  MaintenanceStatus result = MaintenanceStatus::kIdle;
+  for (uint32_t count = index.get_shards_per_step(); count > 0 && index.is_resizing(); --count) {
     while (index.needs_block()) {
-      const std::optional<SlotIndex> block = store_.log.allocate_index_block(Log::kSpareSlotCount);
-      if (!block) return MaintenanceStatus::kIdle;  // The cleaner restores the reserve.
+      const std::optional<SlotIndex> block = store_.log.allocate_index_block(retained_count);
+      if (!block) {
+        is_idle_ = store_.log.get_status().reclaiming_slot_count == 0;
+        return result;  // The cleaner restores the reserve.
+      }
       index.add_block(*block);
+      result = MaintenanceStatus::kWorking;
     }
-    for (const SlotIndex block : index.migrate_shard([&](IndexEntry entry) {
-           store_.count_eviction(entry, /*key_id=*/0, state);
-           store_.account_removal(entry, state);
-         })) {
+    for (const SlotIndex block : index.migrate_shard(max_block_count_, get_rank, drop_entry)) {
       store_.log.free_index_block(block);
     }
   }
@@ -112,7 +150,8 @@ MaintenanceStatus IndexMaintainer::run_resize_step() {
 
 void IndexMaintainer::run_sweep_step() {
   const uint32_t shard_count = store_.index.get_geometry().shard_count;
-  for (uint32_t count = get_shards_per_step(); count > 0 && next_swept_shard_ < shard_count; --count) {
+  for (uint32_t count = store_.index.get_shards_per_step(); count > 0 && next_swept_shard_ < shard_count;
+       --count) {
     const uint32_t shard = next_swept_shard_++;
     store_.index.sweep_shard(shard, [&](IndexSlot& slot) {
       const IndexEntry entry = slot.load_entry();

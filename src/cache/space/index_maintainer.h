@@ -15,13 +15,15 @@ class IndexMaintainer {
   // The index gets at most this share of the local slots.
   static constexpr uint32_t kSlotsPerIndexBlock = 2;
 
-  explicit IndexMaintainer(ItemStore& store) : store_(store) {}
+  explicit IndexMaintainer(ItemStore& store) : store_(store), block_count_(store.index.get_block_count()) {}
 
   // The segment's id is freed after the next sweep.
-  void add_dropped_segment(Segment& segment) { dropped_segments_.push_back(&segment); }
-  MaintenanceStatus run_step(const SpaceStatus& status);
+  void add_dropped_segment(Segment& segment);
+  MaintenanceStatus run_step(const SpaceStatus& status, bool is_evicting);
+  // The most slots that its work in progress will free.
+  uint32_t count_pending_blocks() const;
 
-  // Thread-safe. Reports a failed insertion. Returns false if the index cannot grow.
+  // Thread-safe. Reports a failed insertion. Returns false if the writer should evict an entry.
   bool request_growth();
 
  private:
@@ -32,13 +34,21 @@ class IndexMaintainer {
   };
 
   uint32_t choose_block_count(const SpaceStatus& status);
-  MaintenanceStatus run_resize_step();
+  uint32_t choose_smaller_count(const SpaceStatus& status, double entry_count, double growth) const;
+  // The next larger size.
+  uint32_t increment_block_count(uint32_t block_count) const;
+  MaintenanceStatus run_resize_step(const SpaceStatus& status);
   void run_sweep_step();
-  uint32_t get_shards_per_step() const;
 
   ItemStore& store_;
+  uint32_t block_count_;  // As chosen, so without the enlarged shards.
+  uint32_t max_block_count_ = 0;
+  double base_entry_count_ = 0;       // The fewest entries since the index last had enough space ahead.
+  bool is_idle_ = true;               // It has nothing to do, or waits for a slot.
+  bool has_flushed_entries_ = false;  // From a flush until the next choice of a size.
   std::atomic<bool> is_growth_requested_{false};
   std::atomic<bool> can_grow_{true};
+  TimePoint request_time_;  // Of the last step without a request or without evictions.
   FailedInsertion failed_insertion_;
   EvictionEpoch growth_epoch_ = 0;  // Of the latest resize that made it larger.
   double headroom_ = 0;             // Of that resize.

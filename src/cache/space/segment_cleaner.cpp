@@ -6,6 +6,7 @@
 #include <mutex>
 
 #include "base/prefetch.h"
+#include "cache/space/expired_items.h"
 
 namespace memtide {
 namespace {
@@ -16,8 +17,10 @@ constexpr uint32_t kScanPrefetchDistance = 4 * kKiB;
 constexpr size_t kBatchesPerStep = 16;
 constexpr size_t kMaxRecompressedBytesPerStep = 32 * kKiB;
 
-// A segment is scanned again once this share of it has expired, which bounds the scans in its life.
+// A segment is scanned again once this share of it has expired, which bounds the scans in its life. The
+// records that expire sooner are listed, in at most a thousandth of its size.
 constexpr double kExpiredSharePerScan = 1.0 / 64;
+constexpr uint32_t kBytesPerListedRecord = 8 * kKiB;
 
 // Lets the SpaceManager estimate how much of a remote segment has expired.
 void sample_expiry(const Reservation& space, uint32_t segment_bytes, UnixSeconds expiry) {
@@ -67,7 +70,7 @@ SegmentCleaner::Progress SegmentCleaner::run_step(const CleaningConditions& cond
         records[count] = {record, offset, store_.hash_key(record.get_key())};
         store_.index.prefetch_for_update(records[count++].hash);
       } else if (record.get_expiry() > conditions.now) {
-        expiry_sizes_.emplace_back(record.get_expiry(), record.get_size());
+        expiring_records_.push_back({record.get_expiry(), offset});
       }
     }
     for (const PendingRecord& pending : std::span(records).first(count)) {
@@ -98,15 +101,19 @@ bool SegmentCleaner::needs_lookup(const Record& record) const {
 
 void SegmentCleaner::schedule_next_scan() {
   segment_.maintenance.scanned_time = start_time_;
-  std::ranges::sort(expiry_sizes_);
-  UnixSeconds scan_time = kNeverExpires;
-  double expired_bytes = 0;
-  for (const auto& [expiry, byte_count] : expiry_sizes_) {
-    if (expired_bytes >= kExpiredSharePerScan * store_.geometry.segment_bytes) break;
-    scan_time = expiry;
-    expired_bytes += byte_count;
+  std::ranges::sort(expiring_records_, {}, &ExpiringRecord::expiry);
+  const uint32_t segment_bytes = store_.geometry.segment_bytes;
+  auto end = expiring_records_.begin();
+  for (double expired_bytes = 0; end != expiring_records_.end(); ++end) {
+    const Record record(bytes_.data() + end->offset);
+    expired_bytes += record.get_size();
+    if (record.is_chunk() || expired_bytes >= kExpiredSharePerScan * segment_bytes ||
+        end - expiring_records_.begin() > segment_bytes / kBytesPerListedRecord) {
+      segment_.schedule_expiry_scan(end->expiry);
+      break;
+    }
   }
-  segment_.schedule_expiry_scan(scan_time);
+  segment_.maintenance.expiring_records = {std::make_reverse_iterator(end), expiring_records_.rend()};
 }
 
 bool SegmentCleaner::clean_record(const PendingRecord& pending) {
@@ -194,9 +201,7 @@ std::optional<SegmentCleaner::Destination> SegmentCleaner::examine_record(const 
   const IndexEntry entry = slot->load_entry();
   const UnixSeconds expiry = pending.record.get_expiry();
   if (has_expired(expiry, conditions_.now)) {
-    slot->clear();
-    store_.account_removal(entry, state_);
-    store_.count_removal(entry, Cause::kExpired, store_.index.get_key_id(pending.hash), state_);
+    remove_expired_entry(store_, *slot, pending.hash);
     return std::nullopt;
   }
   const EvictionEpoch deadline = review_entry(*slot, pending.record.get_size(), pending.hash);
@@ -235,6 +240,7 @@ bool SegmentCleaner::clean_chunk(const PendingRecord& pending) {
     const uint32_t byte_count = space.byte_count - kChunkHeaderBytes;
     value.copy(Record::encode_chunk(space.address, chain.id, value_offset, byte_count), byte_count);
     space.segment->has_chunk = true;
+    if (space.segment->kind == SegmentKind::kOverflow) space.segment->chain_ids.push_back(chain.id);
     spaces.push_back(space);
     copies.push_back({space.segment->sequence, space.segment->id, space.offset, value_offset, byte_count});
     value.remove_prefix(byte_count);
@@ -267,13 +273,11 @@ std::optional<SegmentCleaner::Destination> SegmentCleaner::examine_chunk(const P
   if (!holds_chunk(chain, pending)) return std::nullopt;
   IndexSlot* slot = store_.find_chain_slot(chain);
   if (slot != nullptr && has_expired(chain.expiry, conditions_.now)) {
-    store_.account_removal(slot->load_entry(), state_);
-    store_.count_removal(slot->load_entry(), Cause::kExpired, store_.index.get_key_id(chain.hash), state_);
-    std::exchange(slot, nullptr)->clear();
+    remove_expired_entry(store_, *std::exchange(slot, nullptr), chain.hash);
   }
   if (chain.reference_count == 0) return std::nullopt;
   if (plan_.goal == CleaningGoal::kExpire) {
-    if (chain.expiry > conditions_.now) expiry_sizes_.emplace_back(chain.expiry, pending.record.get_size());
+    if (chain.expiry > conditions_.now) expiring_records_.push_back({chain.expiry, pending.offset});
     return std::nullopt;
   }
   EvictionEpoch deadline =
@@ -341,7 +345,8 @@ bool SegmentCleaner::is_due(EvictionEpoch deadline) const {
   return plan_.goal == CleaningGoal::kEvict && deadline <= plan_.max_evicted_deadline;
 }
 
-Placement SegmentCleaner::choose_placement(EvictionEpoch deadline, bool is_referenced) const {
+Placement SegmentCleaner::choose_placement(EvictionEpoch deadline, bool is_referenced) {
+  earliest_deadline_ = std::min(earliest_deadline_, deadline);
   const bool is_overflow = segment_.kind == SegmentKind::kOverflow;
   const bool prefers_overflow = is_overflow ? !conditions_.has_local_space
                                             : plan_.goal == CleaningGoal::kDemoteAll ||

@@ -73,6 +73,8 @@ class SegmentCleaner {
   CleaningGoal get_goal() const { return plan_.goal; }
   // The bytes that stayed in the segment's tier.
   uint32_t get_retained_bytes() const { return retained_bytes_; }
+  // Of the items that it has kept.
+  EvictionEpoch get_earliest_deadline() const { return earliest_deadline_; }
 
  private:
   struct PendingRecord {
@@ -107,7 +109,7 @@ class SegmentCleaner {
 
   bool is_due(EvictionEpoch deadline) const;
   bool try_pin_chain(Chain& chain);
-  Placement choose_placement(EvictionEpoch deadline, bool is_referenced) const;
+  Placement choose_placement(EvictionEpoch deadline, bool is_referenced);
   // The sizes are without the tag, as is the result's byte_count. Counts the bytes as live.
   Reservation reserve_space(const Destination& destination, uint32_t min_bytes, uint32_t max_bytes);
   void discard_space(const Reservation& space);
@@ -127,11 +129,11 @@ class SegmentCleaner {
   UnixSeconds start_time_ = 0;
   uint32_t offset_ = 0;
   uint32_t retained_bytes_ = 0;
-  size_t recompressed_bytes_ = 0;  // In the current step.
-  std::string buffer_;             // For recompress_record.
-  bool is_out_of_space_ = false;   // The record at `offset_` has found no space once.
-  std::vector<std::pair<UnixSeconds, uint32_t>>
-      expiry_sizes_;  // With kExpire: of the items that expire later.
+  EvictionEpoch earliest_deadline_ = INT64_MAX;
+  size_t recompressed_bytes_ = 0;                 // In the current step.
+  std::string buffer_;                            // For recompress_record.
+  bool is_out_of_space_ = false;                  // The record at `offset_` has found no space once.
+  std::vector<ExpiringRecord> expiring_records_;  // With kExpire: those that expire later.
 };
 
 }  // namespace memtide

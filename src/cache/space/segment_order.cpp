@@ -34,6 +34,15 @@ void SegmentOrder::move_to_remote(Segment& segment) {
       by_deadline_[static_cast<size_t>(Group::kOverflow)].extract(get_key(segment)));
 }
 
+void SegmentOrder::change_deadlines(absl::FunctionRef<EvictionEpoch(EvictionEpoch)> get_new_deadline) {
+  for (auto& segments : by_deadline_) {
+    for (const auto& [key, segment] : std::exchange(segments, {})) {
+      segment->deadline = get_new_deadline(key.first);
+      segments.emplace(get_key(*segment), segment);
+    }
+  }
+}
+
 void SegmentOrder::remove_segment(Segment& segment) {
   if (!std::exchange(segment.maintenance.is_listed, false)) return;
   if (by_deadline_[static_cast<size_t>(segment.kind)].erase(get_key(segment)) == 0) {

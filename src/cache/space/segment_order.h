@@ -24,6 +24,8 @@ class SegmentOrder {
   void move_to_remote(Segment& segment);
   // Makes a segment the newest for demotion.
   void requeue_segment(Segment& segment);
+  // Replaces the deadline of every segment.
+  void change_deadlines(absl::FunctionRef<EvictionEpoch(EvictionEpoch)> get_new_deadline);
   // Does nothing if the segment is not listed.
   void remove_segment(Segment& segment);
 
@@ -46,7 +48,7 @@ class SegmentOrder {
 
  private:
   using Key = std::pair<EvictionEpoch, uint64_t>;
-  static Key get_key(const Segment& segment) { return {segment.deadline, segment.sequence}; }
+  static Key get_key(const Segment& segment) { return {segment.deadline.load(), segment.sequence.load()}; }
 
   std::array<absl::btree_map<Key, Segment*>, 4> by_deadline_;
   absl::btree_map<uint64_t, Segment*> by_age_;

@@ -28,7 +28,7 @@ constexpr uint32_t kPressureFreePages = 8;
 // A longer gap between steps means that this process was not running, which is no fault of the network.
 constexpr Duration kMaxCountedStepGap = std::chrono::milliseconds(1);
 
-// A tenant counts as full for this long after it has started to evict a remote segment.
+// A tenant counts as full for this long after it has started to evict a segment.
 constexpr Duration kTurnoverDuration = std::chrono::seconds(1);
 
 // The index is local and covers both tiers. That sets `min_local_pages`, and can lower `max_remote_pages`.
@@ -72,7 +72,8 @@ MaintenanceStatus SpaceManager::run_step(TimePoint now, UnixSeconds unix_now) {
   }
   SpaceStatus status = get_status(now, unix_now);
   update_pressure(status);
-  MaintenanceStatus result = index_maintainer_.run_step(status);
+  MaintenanceStatus result =
+      index_maintainer_.run_step(status, /*is_evicting=*/now < eviction_time_ + kTurnoverDuration);
   result = std::max(result, releaser_.run_step(status));
   if (result == MaintenanceStatus::kWorking) status = get_status(now, unix_now);
   // A writer that finds no space after all waits again.
@@ -85,10 +86,12 @@ MaintenanceStatus SpaceManager::run_step(TimePoint now, UnixSeconds unix_now) {
   const bool has_started_upload = staged != nullptr && remote_tier_.start_upload(*staged, now);
   if (has_started_upload) status = get_status(now, unix_now);
   update_writer_wait(status);
+  status.pending_block_count = index_maintainer_.count_pending_blocks();
 
   if (update_clock(status) || has_started_upload) result = MaintenanceStatus::kWorking;
   status.time = store_.clock.get_time();
-  result = std::max({result, run_cleaning(status), dictionary_maintainer_.run_step(status)});
+  result = std::max({result, run_cleaning(status), dictionary_maintainer_.run_step(status),
+                     recency_maintainer_.run_step(status, eviction_time_)});
   const bool has_deferred_work =
       result == MaintenanceStatus::kIdle && store_.log.get_status().has_deferred_work;
   return has_deferred_work ? MaintenanceStatus::kPolling : result;
@@ -197,7 +200,7 @@ bool SpaceManager::update_clock(const SpaceStatus& status) {
   for (const Group group : {Group::kClient, Group::kSurvivor, Group::kOverflow, Group::kRemote}) {
     const Segment* segment =
         order_.find_earliest(group, [&](const Segment& other) { return store_.log.is_live(other); });
-    if (segment != nullptr) cutoff = std::min(cutoff, segment->deadline);
+    if (segment != nullptr) cutoff = std::min(cutoff, segment->deadline.load());
   }
   store_.clock.set_cutoff(cutoff);
   const uint64_t index_bytes = uint64_t{store_.index.get_block_count()} * store_.geometry.segment_bytes;

@@ -16,6 +16,7 @@
 #include "cache/space/dictionary_maintainer.h"
 #include "cache/space/index_maintainer.h"
 #include "cache/space/page_releaser.h"
+#include "cache/space/recency_maintainer.h"
 #include "cache/space/segment_cleaner.h"
 #include "cache/space/segment_order.h"
 #include "cache/space/segment_search.h"
@@ -34,7 +35,7 @@ class SpaceManager {
   // For a writer that is about to wait for a slot or for the index.
   void request_wakeup();
   bool has_waiting_writer() const { return has_waiting_writer_; }
-  // For a writer whose shard is full. Returns false if the index cannot grow.
+  // For a writer whose shard is full. Returns false if it should evict an entry.
   bool request_index_growth() { return index_maintainer_.request_growth(); }
 
   CacheUsage get_usage(TimePoint now) const;
@@ -42,6 +43,12 @@ class SpaceManager {
 
  private:
   using Group = SegmentOrder::Group;
+
+  // How long cleaning has freed almost nothing. See record_yield.
+  struct Stall {
+    double count = 0;
+    EvictionEpoch earliest_deadline = INT64_MAX;  // Of the items that were kept meanwhile.
+  };
 
   static constexpr SegmentId kNoInspection = 0;
 
@@ -61,6 +68,7 @@ class SpaceManager {
   MaintenanceStatus inspect_segments(const SpaceStatus& status);
   // Returns nothing if the segment needs no further work.
   std::optional<MaintenanceStatus> inspect_segment(const SpaceStatus& status, Segment& segment);
+  bool start_idle_read_back(const SpaceStatus& status);
   bool has_reader(const Segment& segment);
   MaintenanceStatus free_local_slot(const SpaceStatus& status);
   MaintenanceStatus start_cleaning(Segment& segment, CleaningPlan plan);
@@ -68,7 +76,7 @@ class SpaceManager {
   bool free_remote_slot(const SpaceStatus& status);
   static bool defers_eviction(const SpaceStatus& status);
   bool start_evacuation(const SpaceStatus& status);
-  static CleaningPlan plan_eviction(const SpaceStatus& status, const Segment& segment, double stall);
+  static CleaningPlan plan_eviction(const SpaceStatus& status, const Segment& segment, const Stall& stall);
   double get_garbage_share(const Segment& segment, UnixSeconds now) const;
   Segment* find_local_garbage(const SpaceStatus& status);
   Segment* find_remote_garbage(const SpaceStatus& status);
@@ -87,6 +95,7 @@ class SpaceManager {
   SegmentOrder order_;
   SegmentSearch local_search_{order_, {Group::kClient, Group::kSurvivor, Group::kOverflow}};
   SegmentSearch remote_search_{order_, {Group::kRemote}};
+  RecencyMaintainer recency_maintainer_{store_, order_};
   DictionaryMaintainer dictionary_maintainer_;
   PinnedChains pinned_chains_;
   std::optional<SegmentCleaner> cleaner_;
@@ -100,14 +109,16 @@ class SpaceManager {
   uint64_t client_segment_count_ = 0;  // At the last update of write_pressure_.
   uint64_t reported_segment_count_ = 0;
 
-  // How long cleaning has freed almost nothing. See record_yield.
-  double local_stall_ = 0;
-  double remote_stall_ = 0;
+  Stall local_stall_;
+  Stall remote_stall_;
 
   // See update_writer_wait.
   Duration writer_wait_{};  // Since the last client segment.
   bool has_wait_timed_out_ = false;
   TimePoint step_time_;
+
+  // When the cleaner last started to evict.
+  TimePoint eviction_time_ = TimePoint::min();
   TimePoint remote_eviction_time_ = TimePoint::min();
   uint64_t transfer_count_ = 0;
 
@@ -118,6 +129,7 @@ class SpaceManager {
   std::atomic<double> saved_bytes_per_live_byte_{0};  // By compression, as of the last inspection.
   UnixSeconds inspection_time_ = 0;
   UnixSeconds search_time_ = 0;
+  bool has_idle_garbage_ = false;  // The inspection has found a remote segment that is half garbage.
   uint64_t first_live_sequence_ = 0;
   bool has_flushed_segments_ = false;    // From a flush until an inspection has retained none.
   uint32_t retained_flushed_count_ = 0;  // The flushed segments that this inspection has kept for readers.

@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "base/arithmetic.h"
+#include "cache/space/expired_items.h"
 #include "cache/space/space_manager.h"
 
 namespace memtide {
@@ -19,6 +20,10 @@ constexpr double kMinYieldShare = 1.0 / 16;
 constexpr double kIdleGarbageShare = 1.0 / 2;
 
 constexpr uint32_t kInspectionsPerStep = 1024;
+
+// A writer waits this long for the slots of an oversized index. The sweep after a flush frees none until it
+// ends.
+constexpr Duration kMaxIndexShrinkWait = std::chrono::seconds(1);
 
 // While a writer waits, this many cleanings in a row that free almost nothing count as one stall.
 constexpr double kCleaningsPerStall = 4;
@@ -46,7 +51,8 @@ int64_t get_stall_margin(EvictionTime time, double stall) {
 
 MaintenanceStatus SpaceManager::run_cleaning(const SpaceStatus& status) {
   const bool has_started_read =
-      can_read_back(status) && (free_remote_slot(status) || start_evacuation(status));
+      can_read_back(status) && (free_remote_slot(status) || start_evacuation(status) ||
+                                (!status.is_writer_waiting && start_idle_read_back(status)));
   if (has_started_read) return MaintenanceStatus::kWorking;
   // The survivors of a remote segment need local slots too. A waiting writer goes first, unless it needs the
   // leased slot.
@@ -85,7 +91,7 @@ MaintenanceStatus SpaceManager::run_cleaner(const SpaceStatus& status) {
       // A remote item that survives has nowhere else to go, even while the network lags.
       .can_demote = cleaner_->is_remote() ? status.remote.usable_slot_count > 0 : status.can_demote,
       .has_local_space = status.local_surplus > int64_t{status.log.head_limit},
-      .can_wait = status.log.reclaiming_slot_count > 0 || is_uploading,
+      .can_wait = status.log.reclaiming_slot_count + status.pending_block_count > 0 || is_uploading,
       .is_writer_waiting = status.is_writer_waiting,
   });
   if (progress == SegmentCleaner::Progress::kAdvanced) return MaintenanceStatus::kWorking;
@@ -114,20 +120,28 @@ MaintenanceStatus SpaceManager::run_cleaner(const SpaceStatus& status) {
 // counts as one stall, unless a writer is waiting for it.
 void SpaceManager::record_yield(const SpaceStatus& status, const Segment& segment) {
   if (cleaner_->get_goal() == CleaningGoal::kCompact) return;
-  double& stall = cleaner_->is_remote() ? remote_stall_ : local_stall_;
+  Stall& stall = cleaner_->is_remote() ? remote_stall_ : local_stall_;
   if (cleaner_->get_retained_bytes() < (1 - kMinYieldShare) * store_.geometry.segment_bytes) {
-    stall = 0;
+    stall = {};
     return;
   }
-  stall += 1 / (status.is_writer_waiting ? kCleaningsPerStall : std::max<double>(status.capacity_count, 1));
+  stall.earliest_deadline = std::min(stall.earliest_deadline, cleaner_->get_earliest_deadline());
+  stall.count +=
+      1 / (status.is_writer_waiting ? kCleaningsPerStall : std::max<double>(status.capacity_count, 1));
   // Nothing is older, so only time can make an item due.
   if (cleaner_->get_goal() == CleaningGoal::kEvict && segment.deadline >= status.time.epoch)
     advance_epoch(status);
 }
 
-// From the second stall on, each doubles how early an item can be evicted.
-CleaningPlan SpaceManager::plan_eviction(const SpaceStatus& status, const Segment& segment, double stall) {
-  return {CleaningGoal::kEvict, segment.deadline + get_stall_margin(status.time, stall - 1)};
+// From the second stall on, each doubles how early an item can be evicted. After a read of all items, their
+// deadlines are far from those of their segments, and the margin must not jump past the earliest ones.
+CleaningPlan SpaceManager::plan_eviction(const SpaceStatus& status, const Segment& segment,
+                                         const Stall& stall) {
+  const EvictionEpoch deadline = segment.deadline;
+  const EvictionEpoch max_deadline = deadline + get_stall_margin(status.time, stall.count - 1);
+  const EvictionEpoch earliest_deadline = std::clamp(stall.earliest_deadline, deadline, max_deadline);
+  const int64_t excess = std::max<int64_t>(get_stall_margin({}, stall.count - 1) - 1, 0);
+  return {CleaningGoal::kEvict, std::min(max_deadline, earliest_deadline + excess)};
 }
 
 MaintenanceStatus SpaceManager::inspect_segments(const SpaceStatus& status) {
@@ -174,19 +188,27 @@ std::optional<MaintenanceStatus> SpaceManager::inspect_segment(const SpaceStatus
     return std::nullopt;
   }
   if (segment.maintenance.is_claimed) return std::nullopt;
+  if (segment.state == SegmentState::kLocal ? remove_expired_records(store_, segment, status.unix_now)
+                                            : remove_expired_chains(store_, segment, status.unix_now)) {
+    return MaintenanceStatus::kWorking;
+  }
   const bool is_garbage =
       segment.is_sealed() && get_garbage_share(segment, status.unix_now) >= kIdleGarbageShare;
   if (segment.state == SegmentState::kLocal) {
     if (segment.expiry_scan_time <= status.unix_now) return start_cleaning(segment, {CleaningGoal::kExpire});
     if (is_garbage && status.log.free_slot_count >= Log::kSpareSlotCount) return start_cleaning(segment, {});
-  } else if (is_garbage && is_readable(segment, status.now) &&
-             !segment.remote_page.lender->is_congested(status.now)) {
-    if (can_read_back(status) && remote_tier_.start_read_back(segment, /*evicts=*/false, status.now)) {
-      return MaintenanceStatus::kWorking;
-    }
-    if (status.remote.read_back_count + status.remote.upload_count > 0) return MaintenanceStatus::kIdle;
+  } else if (is_garbage && !std::exchange(has_idle_garbage_, true)) {
+    remote_search_.discard_result();
   }
   return std::nullopt;
+}
+
+// The inspection leaves these reads to later steps, so that it never waits for the network.
+bool SpaceManager::start_idle_read_back(const SpaceStatus& status) {
+  if (!has_idle_garbage_) return false;
+  Segment* segment = find_remote_garbage(status);
+  has_idle_garbage_ = segment != nullptr && get_garbage_share(*segment, status.unix_now) >= kIdleGarbageShare;
+  return has_idle_garbage_ && remote_tier_.start_read_back(*segment, /*evicts=*/false, status.now);
 }
 
 // True if a client may still be reading a chunk of the complete local `segment`.
@@ -226,7 +248,8 @@ MaintenanceStatus SpaceManager::free_local_slot(const SpaceStatus& status) {
   if (status.can_demote && status.remote_surplus > 0) {
     if (status.staged_count >= status.max_staged_count) return wait_for_network(status);
     if (Segment* segment = find_demotion_victim()) {
-      return start_cleaning(*segment, {local_stall_ < 1 ? CleaningGoal::kDemote : CleaningGoal::kDemoteAll});
+      return start_cleaning(*segment,
+                            {local_stall_.count < 1 ? CleaningGoal::kDemote : CleaningGoal::kDemoteAll});
     }
   } else if (status.can_demote &&
              (remote.upload_count > 0 || (remote.backlogged_slot_count > 0 && status.release_count == 0) ||
@@ -234,9 +257,10 @@ MaintenanceStatus SpaceManager::free_local_slot(const SpaceStatus& status) {
     return wait_for_network(status);  // Free slots, garbage and older items in leased pages go first.
   }
   if (defers_eviction(status)) return MaintenanceStatus::kIdle;
-  Segment* segment = find_local_victim(local_stall_);
-  return segment != nullptr ? start_cleaning(*segment, plan_eviction(status, *segment, local_stall_))
-                            : MaintenanceStatus::kIdle;
+  Segment* segment = find_local_victim(local_stall_.count);
+  if (segment == nullptr) return MaintenanceStatus::kIdle;
+  eviction_time_ = status.now;
+  return start_cleaning(*segment, plan_eviction(status, *segment, local_stall_));
 }
 
 MaintenanceStatus SpaceManager::start_cleaning(Segment& segment, CleaningPlan plan) {
@@ -270,12 +294,18 @@ bool SpaceManager::free_remote_slot(const SpaceStatus& status) {
       defers_eviction(status) || find_local_garbage(status) != nullptr) {
     return false;
   }
-  remote_eviction_time_ = status.now;
+  eviction_time_ = remote_eviction_time_ = status.now;
   return remote_tier_.start_read_back(*segment, /*evicts=*/true, status.now);
 }
 
-// While free slots are delayed, items are evicted for a writer or a page's owner, but not for a reserve.
 bool SpaceManager::defers_eviction(const SpaceStatus& status) {
+  const int64_t missing_count =
+      status.remote.releasing_slot_count - status.local_surplus - std::max<int64_t>(status.remote_surplus, 0);
+  if (status.pending_block_count > 0 && status.pending_block_count >= missing_count &&
+      status.writer_wait < kMaxIndexShrinkWait) {
+    return true;
+  }
+  // While free slots are delayed, items are evicted for a writer or a page's owner, but not for a reserve.
   return status.get_delayed_slot_count() > 0 && !status.is_writer_waiting && status.release_count == 0;
 }
 
@@ -285,7 +315,8 @@ bool SpaceManager::start_evacuation(const SpaceStatus& status) {
   const RemoteStatus& remote = status.remote;
   const int64_t space_count = std::max<int64_t>(status.local_surplus, 0) + status.remote_surplus;
   // Items that the release will push out in any case are not moved first.
-  const uint32_t pending_count = remote.read_back_count + status.get_delayed_slot_count();
+  const uint32_t pending_count =
+      remote.read_back_count + status.get_delayed_slot_count() + status.pending_block_count;
   const bool evicts =
       order_.is_among_earliest(*segment, remote.releasing_slot_count - space_count - pending_count) &&
       find_remote_garbage(status) == nullptr && find_local_garbage(status) == nullptr;

@@ -37,7 +37,8 @@ struct SpaceStatus {
   uint32_t max_staged_count = 0;
   bool is_writer_waiting = false;
   bool can_demote = false;
-  Duration writer_wait{};  // How long the waiting writer has waited.
+  uint32_t pending_block_count = 0;  // See IndexMaintainer::count_pending_blocks.
+  Duration writer_wait{};            // How long the waiting writer has waited.
 };
 
 }  // namespace memtide

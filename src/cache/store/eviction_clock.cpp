@@ -12,7 +12,8 @@ bool EvictionClock::record_progress(uint64_t evicted_byte_count, uint64_t live_b
   const auto live = static_cast<double>(live_bytes);
   const auto horizon = static_cast<double>(get_time().get_horizon());
   // A tenant can grow without bound and evict nothing. Its clock then slows, so that ages stay below kMaxAge.
-  const double slowdown = std::pow(std::max(1.0, horizon / eviction::kEpochsPerTurnover), 2);
+  const double slowdown =
+      std::pow(std::max(1.0, std::min(horizon, total_progress_) / eviction::kEpochsPerTurnover), 2);
   if (horizon < 0.75 * EvictionTime::kMaxAge) {
     progress_ += std::max(0.0, live - peak_live_bytes_) / epoch_bytes / slowdown;
   }
@@ -22,6 +23,7 @@ bool EvictionClock::record_progress(uint64_t evicted_byte_count, uint64_t live_b
       epoch_bytes;
   if (progress_ < 1) return false;
   progress_ -= 1;
+  total_progress_ += 1;
   return true;
 }
 

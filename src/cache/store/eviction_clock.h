@@ -1,7 +1,8 @@
 // The time in which items age, and how it maps deadlines to open segments.
 //
-// An epoch passes whenever a fixed share of the tenant's capacity has been evicted or newly filled. The
-// cutoff is the earliest deadline of any segment, and the horizon is the age at which an item is evicted now.
+// An epoch passes whenever a fixed share of the tenant's capacity has been evicted or newly filled, and
+// otherwise as the RecencyMaintainer decides. The cutoff is the earliest deadline of any segment, and the
+// horizon is the age at which an item is evicted now.
 //
 // Thread-safe. Only the maintenance thread advances it.
 #pragma once
@@ -74,7 +75,8 @@ class EvictionClock {
 
   alignas(kCacheLineBytes) uint64_t evicted_byte_count_ = 0;  // Cumulative.
   double peak_live_bytes_ = 0;
-  double progress_ = 0;  // In epochs.
+  double progress_ = 0;        // In epochs.
+  double total_progress_ = 0;  // The epochs that have not passed with time.
 };
 
 }  // namespace memtide

@@ -9,9 +9,6 @@
 namespace memtide {
 namespace {
 
-// An open segment is half empty on average, so only large tenants get heads for each worker.
-constexpr uint32_t kSlotsPerClientHeadSet = 256;
-
 uint64_t sum_over_threads(const std::vector<ThreadState>& states, auto get_thread_counter) {
   int64_t sum = 0;
   for (const ThreadState& state : states) sum += std::invoke(get_thread_counter, state).get_value();
@@ -31,9 +28,7 @@ ItemStore::ItemStore(CacheOptions cache_options, std::span<const PageIndex> loca
     : options(std::move(cache_options)),
       geometry(arena.get_page_bytes(), options.size_pages),
       epochs(options.worker_count),
-      log(geometry, arena, epochs, local_pages,
-          std::clamp(options.size_pages * geometry.slots_per_page / kSlotsPerClientHeadSet, 1U,
-                     options.worker_count)),
+      log(geometry, arena, epochs, local_pages, options.worker_count),
       index(geometry.index, log.get_slot_address(0), allocate_empty_index(geometry, log)),
       chains(geometry.get_chain_id_count()),
       deferred_updates(log, uint64_t{options.size_pages} * geometry.page_bytes),

@@ -1,0 +1,15 @@
+# L22: an oversized index displaced items that fitted the floor
+
+Found by an independent tester (a model). After a scan, a cancelled reservation, two reloads or a drain, 3 to 8% of small items were evicted.
+
+**Cause.** The index grew as soon as pages were free, with no new item, and counted a drain's replacement pages as free. For two epochs it then shrank
+only from four times its need, and a quiet tenant has no epochs. The cleaner evicted meanwhile.
+
+**Fix.** Free pages make it grow only while entries are added, and pages that replace others do not count. It shrinks from 1.15 times its need, or 1.06
+during a release. `SpaceManager::defers_eviction` counts the blocks that a shrink will free as space, if they cover what is missing.
+
+**Rejected.** Deferring every eviction during a shrink: a large release shrinks the index some twenty times, and would pause for each.
+
+**Found on the way.** A resize step that took the last free slot reported that it was idle, so the cleaner did not see the shortage until a writer did.
+
+**Test.** `CapacityTest.AnIndexThatGrewForFreePagesShrinksWhenTheyLeave`.

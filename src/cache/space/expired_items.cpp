@@ -1,0 +1,47 @@
+#include "cache/space/expired_items.h"
+
+#include <mutex>
+
+namespace memtide {
+
+void remove_expired_entry(ItemStore& store, IndexSlot& slot, uint64_t hash) {
+  const IndexEntry entry = slot.load_entry();
+  slot.clear();
+  store.count_removal(entry, Cause::kExpired, store.index.get_key_id(hash), store.get_maintenance_state());
+  store.account_removal(entry, store.get_maintenance_state());
+}
+
+bool remove_expired_records(ItemStore& store, Segment& segment, UnixSeconds now) {
+  std::vector<ExpiringRecord>& records = segment.maintenance.expiring_records;
+  const size_t initial_count = records.size();
+  for (; !records.empty() && has_expired(records.back().expiry, now); records.pop_back()) {
+    const uint32_t offset = records.back().offset;
+    const uint64_t hash = store.hash_key(Record(store.log.get_slot_address(segment.slot) + offset).get_key());
+    const std::scoped_lock lock(store.index.get_lock(hash));
+    if (IndexSlot* slot = store.index.find_slot(hash, {.tagged_offset = offset, .segment = segment.id})) {
+      remove_expired_entry(store, *slot, hash);
+    }
+  }
+  return records.size() < initial_count;
+}
+
+// If a chain's id has been reused, its present item is examined without harm.
+bool remove_expired_chains(ItemStore& store, Segment& segment, UnixSeconds now) {
+  if (segment.expiry_scan_time > now) return false;
+  segment.expiry_scan_time = kNeverExpires;
+  for (const ChainId id : segment.chain_ids) {
+    Chain& chain = store.chains.get_chain(id);
+    if (chain.reference_count == 0) continue;
+    const std::scoped_lock lock(store.index.get_lock(chain.hash));
+    IndexSlot* slot = store.find_chain_slot(chain);
+    if (slot == nullptr || chain.expiry == 0) continue;
+    if (has_expired(chain.expiry, now)) {
+      remove_expired_entry(store, *slot, chain.hash);
+    } else {
+      segment.schedule_expiry_scan(chain.expiry);
+    }
+  }
+  return true;
+}
+
+}  // namespace memtide

@@ -1,0 +1,18 @@
+// Removes expired items without a scan of their segment. Only the maintenance thread calls these.
+#pragma once
+
+#include "cache/store/item_store.h"
+
+namespace memtide {
+
+// Requires the key's lock.
+void remove_expired_entry(ItemStore& store, IndexSlot& slot, uint64_t hash);
+
+// Of a local segment: the records that expire before its next scan. Returns true if any was due.
+bool remove_expired_records(ItemStore& store, Segment& segment, UnixSeconds now);
+
+// Of a remote segment. A chain's expiry is at home, and can have changed since the upload. Returns true if
+// the segment was due.
+bool remove_expired_chains(ItemStore& store, Segment& segment, UnixSeconds now);
+
+}  // namespace memtide
