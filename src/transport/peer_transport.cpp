@@ -46,7 +46,7 @@ struct PeerTransport::Parts {
         resolver(sockets.datagram.local_endpoint().protocol()),
         connector({.incarnation = options.incarnation, .page_bytes = arena.get_page_bytes()}, keys, resolver),
         monitor(context, connector, settings, options.on_lender_event),
-        page_server(fence, options.page_server_threads, transfer_loop),
+        page_server(fence, keys, options.page_server_threads, transfer_loop),
         page_transfer(transfer_loop, monitor, settings, arena.get_page_bytes()),
         control(context, connector, keys, options.on_message),
         datagrams(std::move(sockets.datagram), resolver, keys, options.on_datagram),

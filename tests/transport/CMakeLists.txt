@@ -2,6 +2,7 @@ memtide_add_test(transport
   SOURCES
     address_resolver_test.cpp
     authentication_test.cpp
+    key_rotation_test.cpp
     link_controller_test.cpp
     messaging_test.cpp
     page_io_test.cpp

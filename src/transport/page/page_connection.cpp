@@ -23,16 +23,48 @@ PageConnection::PageConnection(asio::io_context& context, LenderMonitor& monitor
       socket_(std::make_shared<TcpSocket>(context)) {}
 
 void PageConnection::open(Channel channel) {
+  channel_ = channel;
+  key_observer_ = std::make_shared<const ClusterKeys::Observer>(
+      [executor = socket_->get_executor(), weak_self = weak_from_this()] {
+        asio::post(executor, [weak_self] {
+          const auto self = weak_self.lock();
+          if (!self || self->is_closed()) return;
+          self->has_key_change_ = true;
+          self->check_keys();
+          self->finish_event();
+        });
+      });
+  monitor_.get_connector().get_keys().add_observer(key_observer_);
+  start_connect();
+}
+
+void PageConnection::start_connect() {
   // Posted, since a connection that fails at once calls back.
-  asio::post(socket_->get_executor(), [self = shared_from_this(), channel] {
-    spawn_task(self->socket_->get_executor(), self->connect_socket(self, channel));
+  asio::post(socket_->get_executor(), [self = shared_from_this()] {
+    spawn_task(self->socket_->get_executor(), self->connect_socket(self));
   });
 }
 
-asio::awaitable<void> PageConnection::connect_socket(std::shared_ptr<PageConnection> /*self*/,
-                                                     Channel channel) {
+void PageConnection::check_keys() {
+  if (!has_key_change_ || !is_open()) return;
+  const ClusterKeys& keys = monitor_.get_connector().get_keys();
+  const bool is_key_valid = keys.contains_key(tls_->get_cluster_key());
+  if (is_key_valid && keys.get_primary_key() == primary_key_) {
+    has_key_change_ = false;
+  } else if (requests_.empty()) {
+    has_key_change_ = false;
+    state_ = State::kConnecting;
+    abort_socket(*socket_);
+    start_connect();
+  } else if (!is_key_valid) {
+    close({});
+  }
+}
+
+asio::awaitable<void> PageConnection::connect_socket(std::shared_ptr<PageConnection> /*self*/) {
+  primary_key_ = monitor_.get_connector().get_keys().get_primary_key();
   const std::optional<PeerSession> session = co_await monitor_.get_connector().connect_peer(
-      socket_, lender_->get_address(), channel, lender_->get_incarnation());
+      socket_, lender_->get_address(), channel_, lender_->get_incarnation());
   if (is_closed()) co_return;
   if (session) {
     state_ = State::kOpen;
@@ -41,6 +73,7 @@ asio::awaitable<void> PageConnection::connect_socket(std::shared_ptr<PageConnect
     wait_for_replies();
     unflushed_count_ = requests_.size();
     flush_requests();
+    check_keys();
   } else {
     close("cannot connect");
   }
@@ -87,6 +120,7 @@ void PageConnection::send_records(std::string_view records) {
 void PageConnection::wait_for_replies() {
   socket_->async_wait(TcpSocket::wait_read, [self = shared_from_this()](const ErrorCode&) {
     self->receive_replies();
+    self->check_keys();
     if (self->is_open()) self->wait_for_replies();
     self->finish_event();
   });

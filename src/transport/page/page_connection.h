@@ -58,7 +58,11 @@ class PageConnection : public std::enable_shared_from_this<PageConnection> {
  private:
   enum class State : uint8_t { kConnecting, kOpen, kClosed };
 
-  asio::awaitable<void> connect_socket(std::shared_ptr<PageConnection> self, Channel channel);
+  asio::awaitable<void> connect_socket(std::shared_ptr<PageConnection> self);
+  void start_connect();
+  // Reconnects under a new primary key once no request is unanswered, so that the lender can remove the old
+  // one.
+  void check_keys();
   void send_records(std::string_view records);
   void wait_for_replies();
   bool parse_replies(std::span<const char> bytes, TimePoint arrival_time, std::optional<RoundTrip>& shortest);
@@ -68,7 +72,11 @@ class PageConnection : public std::enable_shared_from_this<PageConnection> {
   const std::shared_ptr<Lender> lender_;
   const std::shared_ptr<LinkController> controller_;
   const std::shared_ptr<TcpSocket> socket_;
+  Channel channel_ = Channel::kItemReads;
   State state_ = State::kConnecting;
+  std::shared_ptr<const ClusterKeys::Observer> key_observer_;
+  std::string primary_key_;  // When the connection was started.
+  bool has_key_change_ = false;
   std::shared_ptr<TlsStream> tls_;  // Once open.
   std::string unsent_frames_;
   std::string unsent_records_;  // Not empty while the socket is full.

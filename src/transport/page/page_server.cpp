@@ -9,8 +9,9 @@ constexpr size_t kReplyBufferBytes = 128 * kKiB;
 
 }  // namespace
 
-PageServer::PageServer(PageFence& fence, uint32_t read_thread_count, EventLoop& transfer_loop)
-    : fence_(fence), transfer_loop_(transfer_loop) {
+PageServer::PageServer(PageFence& fence, const ClusterKeys& keys, uint32_t read_thread_count,
+                       EventLoop& transfer_loop)
+    : fence_(fence), keys_(keys), transfer_loop_(transfer_loop) {
   for (uint32_t index = 0; index < read_thread_count; ++index) {
     read_loops_.push_back(std::make_unique<EventLoop>("page-reads"));
   }
@@ -27,11 +28,28 @@ void PageServer::add_connection(TcpSocket socket, const PeerSession& session) {
   const asio::ip::tcp protocol = socket.local_endpoint(error).protocol();
   if (error) return;
   asio::io_context& context = loop.get_context();
-  spawn_task(context.get_executor(),
-             serve_connection(TcpSocket(context, protocol, socket.release()), session));
+  spawn_task(
+      context.get_executor(),
+      serve_until_key_removal(std::make_shared<TcpSocket>(context, protocol, socket.release()), session));
 }
 
-asio::awaitable<void> PageServer::serve_connection(TcpSocket socket, PeerSession session) {
+asio::awaitable<void> PageServer::serve_until_key_removal(std::shared_ptr<TcpSocket> socket,
+                                                          PeerSession session) {
+  const auto observer = std::make_shared<const ClusterKeys::Observer>(
+      [this, key = session.tls->get_cluster_key(), executor = socket->get_executor(),
+       weak_socket = std::weak_ptr(socket)] {
+        if (keys_.contains_key(key)) return;
+        asio::post(executor, [weak_socket] {
+          if (const auto revoked = weak_socket.lock()) abort_socket(*revoked);
+        });
+      });
+  keys_.add_observer(observer);
+  if (keys_.contains_key(session.tls->get_cluster_key())) co_await serve_connection(socket, session);
+}
+
+asio::awaitable<void> PageServer::serve_connection(std::shared_ptr<TcpSocket> shared_socket,
+                                                   PeerSession session) {
+  TcpSocket& socket = *shared_socket;
   enable_arrival_times(socket);
   // Shared by the thread's connections, so an idle one holds no buffer. Not valid across a suspension.
   static thread_local std::vector<char> replies(kReplyBufferBytes);

@@ -14,7 +14,8 @@ namespace memtide {
 
 class PageServer {
  public:
-  PageServer(PageFence& fence, uint32_t read_thread_count, EventLoop& transfer_loop);
+  // A connection is closed as soon as its key is removed from `keys`.
+  PageServer(PageFence& fence, const ClusterKeys& keys, uint32_t read_thread_count, EventLoop& transfer_loop);
   ~PageServer();
   PageServer(const PageServer&) = delete;
   PageServer& operator=(const PageServer&) = delete;
@@ -26,10 +27,12 @@ class PageServer {
   PageServerCounters get_counters() const;
 
  private:
-  asio::awaitable<void> serve_connection(TcpSocket socket, PeerSession session);
+  asio::awaitable<void> serve_until_key_removal(std::shared_ptr<TcpSocket> socket, PeerSession session);
+  asio::awaitable<void> serve_connection(std::shared_ptr<TcpSocket> shared_socket, PeerSession session);
   void add_counters(const PageServerCounters& counters);
 
   PageFence& fence_;
+  const ClusterKeys& keys_;
   EventLoop& transfer_loop_;
   std::vector<std::unique_ptr<EventLoop>> read_loops_;
   size_t read_connection_count_ = 0;

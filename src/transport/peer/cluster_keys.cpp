@@ -24,8 +24,20 @@ Mac compute_mac(std::string_view key, MacInput input) {
 
 void ClusterKeys::replace_keys(std::vector<std::string> keys) {
   if (keys.empty()) keys.emplace_back();
-  const std::scoped_lock lock(mutex_);
+  std::unique_lock lock(mutex_);
+  if (keys_ == keys) return;
   keys_ = std::move(keys);
+  const std::vector<std::weak_ptr<const Observer>> observers = observers_;
+  lock.unlock();
+  for (const auto& weak_observer : observers) {
+    if (const auto observer = weak_observer.lock()) (*observer)();
+  }
+}
+
+void ClusterKeys::add_observer(const std::shared_ptr<const Observer>& observer) const {
+  const std::scoped_lock lock(mutex_);
+  std::erase_if(observers_, [](const auto& other) { return other.expired(); });
+  observers_.push_back(observer);
 }
 
 bool ClusterKeys::contains_key(const std::string& key) const {

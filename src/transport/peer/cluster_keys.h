@@ -2,7 +2,9 @@
 #pragma once
 
 #include <array>
+#include <functional>
 #include <initializer_list>
+#include <memory>
 #include <mutex>
 #include <string>
 #include <string_view>
@@ -26,6 +28,8 @@ Mac compute_mac(std::string_view key, MacInput input);
 // Thread-safe. A server without a key uses the empty key, which only other keyless servers accept.
 class ClusterKeys {
  public:
+  using Observer = std::function<void()>;
+
   explicit ClusterKeys(std::vector<std::string> keys) { replace_keys(std::move(keys)); }
 
   // `keys` has at most kMaxClusterKeys elements.
@@ -33,6 +37,10 @@ class ClusterKeys {
   bool contains_key(const std::string& key) const;
   // At least one.
   std::vector<std::string> get_keys() const;
+  // The key that new connections offer first.
+  std::string get_primary_key() const { return get_keys().front(); }
+  // While `observer` exists, replace_keys calls it after each change.
+  void add_observer(const std::shared_ptr<const Observer>& observer) const;
 
   MacSet compute_macs(MacInput input) const;
   // Whether one of the keys has produced one of `macs`.
@@ -41,6 +49,7 @@ class ClusterKeys {
  private:
   mutable std::mutex mutex_;
   std::vector<std::string> keys_;
+  mutable std::vector<std::weak_ptr<const Observer>> observers_;
 };
 
 }  // namespace memtide

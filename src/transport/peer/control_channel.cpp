@@ -23,6 +23,7 @@ struct ControlChannel::Link {
   asio::steady_timer wake_timer;  // Expires when the link is idle; canceled when there is something to do.
   std::vector<std::string> queue;
   size_t unsent_bytes = 0;
+  std::string primary_key;  // When `socket` was connected.
 };
 
 void ControlChannel::send_message(const std::string& address, std::string message) {
@@ -50,6 +51,7 @@ bool ControlChannel::has_unsent_messages() const {
 asio::awaitable<void> ControlChannel::run_link(std::string address, std::shared_ptr<Link> link) {
   do {
     link->socket = std::make_shared<TcpSocket>(context_);
+    link->primary_key = keys_.get_primary_key();
     const std::optional<PeerSession> session =
         co_await connector_.connect_peer(link->socket, address, Channel::kControl, 0);
     if (!session) break;
@@ -66,8 +68,10 @@ asio::awaitable<void> ControlChannel::run_link(std::string address, std::shared_
 }
 
 // Returns when the connection has ended, is idle, or was authenticated with a key that has been removed.
+// Also after a change of the primary key, so that no message is under the old one when the peer removes it.
 asio::awaitable<void> ControlChannel::send_queued_messages(std::shared_ptr<Link> link, PeerSession session) {
-  while (link->socket->is_open() && keys_.contains_key(session.tls->get_cluster_key())) {
+  while (link->socket->is_open() && link->primary_key == keys_.get_primary_key() &&
+         keys_.contains_key(session.tls->get_cluster_key())) {
     if (link->queue.empty()) {
       const bool is_idle = co_await wait_for_timer(link->wake_timer, kIdleTimeout);
       if (is_idle) co_return;

@@ -38,6 +38,8 @@ class PeerConnector {
   // Performs the server's half of the handshake. Logs a refusal.
   asio::awaitable<std::optional<PeerSession>> accept_peer(std::shared_ptr<TcpSocket> socket) const;
 
+  const ClusterKeys& get_keys() const { return keys_; }
+
  private:
   const PeerIdentity identity_;
   const ClusterKeys& keys_;
