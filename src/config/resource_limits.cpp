@@ -77,6 +77,11 @@ MemoryLimits read_memory_limits(const path& root) {
       limits.cgroup_bytes = std::min(limits.cgroup_bytes, read_limit(directory / name));
   }
   if (rlimit limit{}; getrlimit(RLIMIT_AS, &limit) == 0) limits.address_space_bytes = limit.rlim_cur;
+  // It counts every private, writable mapping.
+  if (rlimit limit{}; getrlimit(RLIMIT_DATA, &limit) == 0 && limit.rlim_cur < limits.address_space_bytes) {
+    limits.address_space_bytes = limit.rlim_cur;
+    limits.address_space_option = 'd';
+  }
   return limits;
 }
 
@@ -110,8 +115,9 @@ Result<Config> fit_to_memory(Config config, const MemoryLimits& limits, uint64_t
         : available_bytes == limits.cgroup_bytes
             ? "the cgroup's memory of " + format_size(available_bytes)
             : fmt::format(
-                  "the address space limit (ulimit -v) of {}, less {} for libraries, stacks and tables",
-                  format_size(limits.address_space_bytes), format_size(unused_bytes));
+                  "the address space limit (ulimit -{}) of {}, less {} for libraries, stacks and tables",
+                  limits.address_space_option, format_size(limits.address_space_bytes),
+                  format_size(unused_bytes));
     return make_error("the pool of {} (the sum of the tenants' sizes) and {} of overhead exceed {}",
                       format_size(pool_bytes), format_size(overhead_bytes), limit);
   }

@@ -15,8 +15,9 @@ inline constexpr uint64_t kAddressSpaceBytesPerTenant = 18 * kMiB;
 // UINT64_MAX means no limit.
 struct MemoryLimits {
   uint64_t machine_bytes = UINT64_MAX;
-  uint64_t cgroup_bytes = UINT64_MAX;  // The lower of memory.max and memory.high.
-  uint64_t address_space_bytes = UINT64_MAX;
+  uint64_t cgroup_bytes = UINT64_MAX;         // The lower of memory.max and memory.high.
+  uint64_t address_space_bytes = UINT64_MAX;  // The lower of `ulimit -v` and `ulimit -d`.
+  char address_space_option = 'v';
 };
 
 // `root` is the directory that holds proc/ and sys/.

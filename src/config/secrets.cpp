@@ -1,6 +1,7 @@
 #include "config/secrets.h"
 
 #include <absl/strings/ascii.h>
+#include <absl/strings/str_replace.h>
 #include <absl/strings/str_split.h>
 #include <absl/strings/strip.h>
 
@@ -39,9 +40,12 @@ Result<std::vector<Credential>> load_credentials(const std::filesystem::path& pa
 
 Result<std::vector<Credential>> parse_credentials(const std::string& text,
                                                   const std::filesystem::path& path) {
+  if (text.find('\0') != std::string::npos)
+    return make_error("{} has a null byte; save it as UTF-8, not UTF-16", path.string());
+  const std::string normalized_text = absl::StrReplaceAll(text, {{"\r\n", "\n"}, {"\r", "\n"}});
   std::vector<Credential> credentials;
   size_t line_number = 0;
-  for (const auto raw_line : absl::StrSplit(text, '\n')) {
+  for (const auto raw_line : absl::StrSplit(normalized_text, '\n')) {
     ++line_number;
     const std::string line(absl::StripAsciiWhitespace(raw_line));
     if (line.empty() || line.starts_with('#')) continue;

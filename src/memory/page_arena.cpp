@@ -27,7 +27,10 @@ void PageArena::populate_pages(PageIndex first_page, uint32_t page_count) const 
   madvise(get_page(first_page), uint64_t{page_count} * page_bytes_, MADV_POPULATE_WRITE);
 }
 
+// khugepaged would refill a discarded page that shares a huge page with a used one. Marking all pages below
+// it too keeps the arena in few mappings, of which a process has a limited number.
 void PageArena::discard_pages(PageIndex first_page, uint32_t page_count) const {
+  madvise(base_, get_page(first_page + page_count) - base_, MADV_NOHUGEPAGE);
   madvise(get_page(first_page), uint64_t{page_count} * page_bytes_, MADV_DONTNEED);
 }
 

@@ -52,7 +52,8 @@ Result<std::unique_ptr<Server>> start_server(const Config& config, const std::fi
 
 int run_server(const std::filesystem::path& config_path) {
   const sigset_t signals = block_signals({SIGHUP, SIGINT, SIGTERM});
-  static_cast<void>(std::signal(SIGPIPE, SIG_IGN));
+  // The write fails instead.
+  for (const int signal_number : {SIGPIPE, SIGXFSZ}) static_cast<void>(std::signal(signal_number, SIG_IGN));
   raise_descriptor_limit();
   if (read_memory_limits().address_space_bytes != UINT64_MAX) conserve_address_space();
 

@@ -54,7 +54,8 @@ void RunningTenant::apply_endpoint_config(const TenantConfig& config) {
   estimator_.set_tenant_bytes(config.size_bytes);
   cache_->set_max_value_bytes(config.max_value_bytes);
   cache_->set_compression_enabled(config.compresses_values);
-  cache_->set_max_training_bytes(config.max_training_bytes);
+  // Connections normally leave three quarters of max_buffered unused.
+  cache_->set_max_training_bytes(std::min(config.max_training_bytes, config.max_buffered_bytes / 4 * 3));
   if (!endpoint_) {
     endpoint_ = resources_.frontend.open_endpoint(config, cache_);
   } else if (config != endpoint_config_) {

@@ -6,6 +6,7 @@
 #include <fstream>
 
 #include "config/resource_limits.h"
+#include "config/secrets.h"
 
 namespace memtide {
 namespace {
@@ -198,6 +199,13 @@ TEST_F(ConfigTest, ThePoolMustFitEachMemoryLimit) {
               HasSubstr("cgroup's memory of 280 MiB"));
   EXPECT_THAT(fit_to_memory(config, {.address_space_bytes = 400 * kMiB}).error(),
               HasSubstr("(ulimit -v) of 400 MiB"));
+}
+
+TEST(CredentialsTest, AnyLineEndSeparatesUsersAndUtf16IsRejected) {
+  EXPECT_THAT(parse_credentials("a:1\rb:2\r\nc:3\n", "passwords").value(),
+              testing::ElementsAre(Credential{"a", "1"}, Credential{"b", "2"}, Credential{"c", "3"}));
+  EXPECT_THAT(parse_credentials("a:1\r\nb\r\n", "passwords").error(), HasSubstr("passwords:2:"));
+  EXPECT_THAT(parse_credentials(std::string("a\0:\0p\0", 6), "passwords").error(), HasSubstr("UTF-16"));
 }
 
 TEST_F(ConfigTest, BuffersShrinkToTheMemoryThatRemains) {
