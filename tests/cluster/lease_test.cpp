@@ -266,6 +266,20 @@ TEST_F(LeaseTest, TenantAtMaxRemoteReplacesPagesUnderNoticeAndNoMore) {
   EXPECT_EQ(borrow_pages(1, 2, 1), 0);
 }
 
+TEST_F(LeaseTest, LenderUsesTheShorterTermOfItsBorrower) {
+  sim::ServerOptions options = make_server_options();
+  options.lease_term = 1s;
+  const size_t borrower = fleet.get_server_count();
+  start_servers(1, options);
+  run_for(2s);
+  ASSERT_EQ(borrow_pages(borrower, 0, 20), 20);
+  run_for(5s);
+  ASSERT_EQ(get_status(0).lent_pages, 20);
+  fleet.crash_server(borrower);
+  run_for(2400ms);
+  EXPECT_EQ(get_status(0).lent_pages, 0);
+}
+
 TEST_F(LeaseTest, OperatorRecallTakesBackAllPages) {
   borrow_pages(1, 0, 20);
   borrow_pages(2, 0, 5);

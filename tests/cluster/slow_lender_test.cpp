@@ -136,17 +136,22 @@ TEST_F(SlowLenderTest, PagesOfAnUnreachableLenderAreReplacedAndNotVacated) {
   EXPECT_EQ(get_status(0).lent_pages, 8);
 }
 
-TEST_F(SlowLenderTest, UnreachableLenderLosesItsSessionAlthoughHeartbeatsAreAnswered) {
+TEST_F(SlowLenderTest, UnreachableLenderKeepsItsPagesAndTheirBidWhileHeartbeatsAreAnswered) {
   borrow_pages(1, 0, 8);
+  policies[1]->bid = "reachable";
+  run_for(2s);
   report_event(1, 0, LenderEvent::kUnreachable);
-  run_for(8100ms);
-  EXPECT_EQ(get_cache(1).get_remote_page_count(), 0);
+  policies[1]->bid = "unreachable";
+  run_for(60s);
+  EXPECT_EQ(get_cache(1).get_remote_page_count(), 8);
+  EXPECT_EQ(policies[0]->get_market().get_lent_leases().at(0).bid, "reachable");
   expect_exact_ownership();
 }
 
 TEST_F(SlowLenderTest, CachesStopUsingAnUnreachableLenderAtTheExpiryWithoutATick) {
   borrow_pages(1, 0, 8);
   report_event(1, 0, LenderEvent::kUnreachable);
+  isolate_server(0);
   run_for(7900ms);
   fleet.get_process(1)->set_paused(true);
   ASSERT_TRUE(fleet.get_process(1)->can_use_lender(get_incarnation(0)));

@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "base/types.h"
+#include "market/curve/shadow_queue.h"
 #include "tests/market/estimator_driver.h"
 
 namespace memtide {
@@ -179,6 +180,32 @@ TEST(CurveEstimatorThreadTest, ConcurrentWorkersAllContribute) {
   }
   const auto curve = estimator.estimate_curve(now + std::chrono::seconds(1), kWorkerCount * kKeysPerWorker);
   EXPECT_DOUBLE_EQ(curve->cold_miss_rate, kWorkerCount * kKeysPerWorker);
+}
+
+TEST(MixedSizesTest, LargeItemsInUseAreActiveAmongManyColdTinyOnes) {
+  constexpr uint32_t kLargeItemBytes = 900'000;
+  constexpr uint64_t kLargeItemCount = 200;
+  constexpr Duration kIdleAge = std::chrono::seconds(10);
+  for (uint64_t seed = 0; seed < 8; ++seed) {
+    CurveEstimator estimator(256 * kMiB, 2048, ShadowQueue::kEventsPerSecondBudget);
+    const auto record_event = [&](uint64_t key, uint32_t item_bytes, KeyEvent::Kind kind) {
+      const KeyEvent event{hash_integer(key, seed), item_bytes, 0, kind};
+      if (estimator.is_sampled(event.hash) || estimator.is_sampled_by_size(event.hash, item_bytes))
+        estimator.record_events({&event, 1}, 1);
+    };
+    TimePoint now;
+    std::shared_ptr<const MissCurve> curve = estimator.estimate_curve(now, 0, kIdleAge);
+    for (uint64_t key = kLargeItemCount; key < 1'200'000; ++key)
+      record_event(key, 40, KeyEvent::Kind::kStore);
+    for (uint64_t round = 0; round < 12; ++round) {
+      now += std::chrono::seconds(2);
+      curve = estimator.estimate_curve(now, round * kLargeItemCount, kIdleAge);
+      for (uint64_t key = 0; key < kLargeItemCount; ++key)
+        record_event(key, kLargeItemBytes, round == 0 ? KeyEvent::Kind::kStore : KeyEvent::Kind::kHit);
+    }
+    EXPECT_GT(curve->active_bytes, 0.99 * kLargeItemCount * kLargeItemBytes) << seed;
+    EXPECT_LT(curve->idle_seconds[find_bucket(0.6)], 3) << seed;
+  }
 }
 
 }  // namespace

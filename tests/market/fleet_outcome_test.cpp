@@ -64,10 +64,19 @@ TEST(FleetOutcomeTest, QuietTenantLosesNothingToASaleWhileOtherServersHaveEmptyM
   EXPECT_GT(result.total.get_captured_share(), 0.97);
 }
 
-TEST(FleetOutcomeTest, QuietTenantYieldsOnceASaleHasPaidForItsItems) {
+TEST(FleetOutcomeTest, QuietTenantKeepsItsUnreadItemsAgainstASale) {
   const FleetComparison result = run_workload(
       fmt::format("servers = 1\n{}{}{}", kSilenceThenReads, format_tenant("quiet", 0, kQuietTenant),
                   format_tenant("sale", 0, "rate = 3000\nkeys = 4000\nalpha = 0")));
+  EXPECT_EQ(result.tenants[0].fleet, 0);
+}
+
+TEST(FleetOutcomeTest, TenantOfFillsYieldsOnceASaleHasPaidForItsItems) {
+  const FleetComparison result = run_workload(fmt::format(
+      "servers = 1\nmeasure_from = 'sale'\n"
+      "phase = [{{ name = 'fill', duration = '20s' }}, {{ name = 'sale', duration = '60s' }}]\n{}{}",
+      format_tenant("cache", 0, "prefill = 0\nrate = 0\nkeys = 1800\nalpha = 0\nphase.fill = { rate = 360 }"),
+      format_tenant("sale", 0, "rate = 0\nkeys = 4000\nalpha = 0\nphase.sale = { rate = 3000 }")));
   EXPECT_GT(result.total.get_captured_share(), 0.9);
 }
 

@@ -61,7 +61,78 @@ TEST_P(LentPagesTest, ShrinkingTheHolderMovesItsItemsToIdlePages) {
   expect_all_carts();
 }
 
+TEST_P(LentPagesTest, FillingOwnerLetsTheHolderMoveToIdlePages) {
+  fill_carts(30);
+  add_idle_server();
+  owner_.start_writes(kTestTenantPages - 4, 6s);
+  fleet_.run_for(8s);
+  EXPECT_EQ(owner_.get_evicted_pages(), 0);
+  expect_all_carts();
+}
+
+TEST_P(LentPagesTest, OwnerKeepsWritesThatFitItsSizeAgainstASale) {
+  carts_.set_traffic(5000, make_uniform_keys(200));
+  fleet_.run_for(10s);
+  ASSERT_EQ(owner_.get_local_pages(), kTestFloorPages);
+  owner_.start_writes(kTestTenantPages - 4, 3s);
+  fleet_.run_for(20s);
+  EXPECT_EQ(owner_.get_evicted_pages(), 0);
+}
+
+TEST_P(LentPagesTest, UnreadWritesAreNotSoldToASale) {
+  owner_.start_writes(kTestTenantPages - 4, 1s);
+  fleet_.run_for(5s);
+  carts_.set_traffic(10'000, make_uniform_keys(200));
+  fleet_.run_for(30s);
+  EXPECT_EQ(owner_.get_evicted_pages(), 0);
+}
+
+TEST_P(LentPagesTest, PinnedTenantHoldsNoPageBeyondItsSize) {
+  fleet_.reload_tenant(carts_, [](TenantSettings& settings) {
+    settings.floor_pages = settings.size_pages;
+    settings.max_remote_pages = 0;
+  });
+  carts_.start_writes(kTestTenantPages + 20, 4s);
+  fleet_.run_for(6s);
+  EXPECT_EQ(carts_.get_pages(), kTestTenantPages);
+}
+
 INSTANTIATE_TEST_SUITE_P(OwnerServers, LentPagesTest, testing::Values(0, 1));
+
+TEST(ItemRetentionTest, LaterTenantGetsItsShareOfCreditAndNoPageMovesBack) {
+  TestFleet fleet(TradingMode::kFleet, 1h);
+  TestTenant& writer = fleet.add_empty_tenant(0);
+  TestTenant& carts = fleet.add_empty_tenant(1);
+  for (const size_t server : {2, 3}) fleet.add_empty_tenant(server);
+  fleet.run_for(2s);
+  writer.start_writes(900, 45s);
+  fleet.run_for(15s);
+  ASSERT_EQ(carts.get_pages(), kTestFloorPages);
+  carts.start_writes(kTestTenantPages + 25, 10s);
+  fleet.run_for(15s);
+  EXPECT_EQ(carts.get_evicted_pages(), 0);
+  const uint64_t earlier_moves = fleet.count_moved_pages();
+  fleet.run_for(10s);
+  EXPECT_EQ(fleet.count_moved_pages(), earlier_moves);
+}
+
+TEST(ItemRetentionTest, OutageOfALenderTakesNoItemsOfAThirdTenant) {
+  TestFleet fleet(TradingMode::kFleet, 1h);
+  TestTenant& shop = fleet.add_empty_tenant(0);
+  fleet.add_empty_tenant(1);
+  TestTenant& third = fleet.add_tenant(2);
+  third.set_traffic(500, make_uniform_keys(60));
+  shop.set_traffic(10'000, make_uniform_keys(95));
+  fleet.run_for(40s);
+  ASSERT_GE(fleet.get_status(1).lent_pages, 30);
+  const uint32_t third_pages = third.get_pages();
+  ASSERT_GE(third_pages, 60);
+  fleet.run_step(0, [&](Tracker& tracker, TimePoint now) {
+    tracker.on_lender_event(fleet.get_status(1).node.incarnation, LenderEvent::kUnreachable, now);
+  });
+  fleet.run_for(2s);
+  EXPECT_EQ(third.get_pages(), third_pages);
+}
 
 }  // namespace
 }  // namespace memtide

@@ -42,6 +42,7 @@ bench::Workload make_sale_workload() {
   return bench::parse_workload(R"(
     servers = 2
     page_size = "128KiB"
+    idle_age = "2s"
     phase = [{ name = "warmup", duration = "10s" }, { name = "steady", duration = "10s" }]
     measure_from = "steady"
     tenant = [{ name = "sale", size = "4MiB", rate = 10_000, working_set = "8MiB", alpha = 0 },

@@ -1,5 +1,5 @@
 // The boundary between the tracker's mechanism and its market policy. The policy decides which pages
-// should move. The mechanism moves them and enforces floors, max_remote, the trading mode, zones and
+// should move. The mechanism moves them and enforces floors, max_remote, pinning, the trading mode, zones and
 // drains, by reducing or refusing an action. No policy can break a promise.
 //
 // Bids and quotes are serialized Protobuf messages of the policy, opaque to the mechanism.
@@ -28,6 +28,7 @@ struct TenantState {
   TenantSettings settings;           // `floor_pages` is at least kMinTenantPages.
   uint32_t local_pages = 0;          // Without those that it is vacating or that are under notice.
   uint32_t incoming_pages = 0;       // Local pages on their way from a transfer or a recall with notice.
+  uint32_t arriving_pages = 0;       // Those of `incoming_pages` that their donor is vacating already.
   uint32_t remote_pages = 0;         // Without those that it is vacating or that are under notice.
   uint32_t noticed_pages = 0;        // Remote and local pages under notice.
   uint32_t noticed_local_pages = 0;  // Included in `noticed_pages`.

@@ -41,6 +41,10 @@ struct ServerSummary {
 };
 
 struct TenantSettings {
+  // A pinned tenant gets no pages beyond its size in mode kFleet, since their owner would take them back
+  // after the crash of a lender.
+  bool is_pinned() const { return floor_pages >= size_pages && max_remote_pages == 0; }
+
   std::string name;  // Identifies the tenant across reloads.
   uint32_t size_pages = 0;
   uint32_t floor_pages = 0;  // kMinTenantPages is enforced if this is lower.
@@ -73,8 +77,9 @@ struct TradeReason {
 
 // A tenant's utility as the policy sees it, in weighted hits per second per page.
 struct TenantPrices {
-  double gain = 0;  // From one more page.
-  double loss = 0;  // From one fewer.
+  double gain = 0;                     // From one more page.
+  double loss = 0;                     // From one fewer.
+  uint32_t active_pages = UINT32_MAX;  // The pages of the items that were used within idle_age.
 };
 
 }  // namespace memtide

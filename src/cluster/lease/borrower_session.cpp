@@ -87,7 +87,7 @@ void BorrowerSession::extend_deadline(const wire::Renewal& renewal) {
 
 void BorrowerSession::publish_deadline() {
   context_.emit_effect(effect::SetLeaseDeadline{
-      .lender = lender_.incarnation, .address = lender_.peer_address, .deadline = get_expiry()});
+      .lender = lender_.incarnation, .address = lender_.peer_address, .deadline = deadline_});
 }
 
 void BorrowerSession::apply_change(const wire::Change& change) {
@@ -262,12 +262,7 @@ TimePoint BorrowerSession::get_request_deadline(const OpenRequest& request) cons
 }
 
 void BorrowerSession::set_reachable(bool is_reachable) {
-  unreachable_deadline_ =
-      is_reachable ? TimePoint::max()
-                   : std::min(unreachable_deadline_, context_.now + get_lease_validity(context_.lease_term));
-  if (renewed_send_time_ != TimePoint::min()) {
-    publish_deadline();
-  }
+  is_reachable_ = is_reachable;
   update_holdings();
 }
 
@@ -333,7 +328,7 @@ uint32_t BorrowerSession::replace_noticed_pages(TenantId tenant, uint32_t page_c
 }
 
 TimePoint BorrowerSession::get_next_deadline() const {
-  TimePoint deadline = std::min({get_expiry(), penalty_end_time_, heartbeat_time_});
+  TimePoint deadline = std::min({deadline_, penalty_end_time_, heartbeat_time_});
   for (const auto& [tenant, request] : requests_) {
     deadline = std::min(deadline, get_request_deadline(request));
   }
@@ -366,10 +361,14 @@ void BorrowerSession::flush_heartbeat() {
   heartbeat.set_send_time(context_.now.time_since_epoch().count());
   heartbeat.set_applied_sequence(applied_sequence_);
   heartbeat.set_digest(digest_);
+  heartbeat.set_term_ms(to_wire_milliseconds(context_.lease_term));
   for (const auto& [tenant, holding] : holdings_) {
-    wire::Bid& bid = *heartbeat.add_bids();
-    bid.set_tenant(tenant);
-    bid.set_bid(callbacks_.get_bid(tenant, lender_.incarnation));
+    // The policy does not count these pages as the tenant's, so its bid would offer them as empty.
+    if (!is_leaving()) {
+      wire::Bid& bid = *heartbeat.add_bids();
+      bid.set_tenant(tenant);
+      bid.set_bid(callbacks_.get_bid(tenant, lender_.incarnation));
+    }
     if (heartbeat.has_inventory()) {
       *heartbeat.add_inventory() = encode_extents(tenant, holding.list_pages());
     }

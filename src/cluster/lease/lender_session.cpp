@@ -58,13 +58,18 @@ void LenderSession::renew_term(const wire::Heartbeat& heartbeat) {
   // The borrower's term starts when it sends. The interval on its clock since its previous heartbeat bounds
   // that time, so a heartbeat that was delayed in the network does not prolong a dead borrower's lease.
   const uint64_t interval = static_cast<uint64_t>(heartbeat.send_time()) - heartbeat_send_time_;
-  const Duration validity = get_lease_validity(context_.lease_term);
+  Duration term = context_.lease_term;
+  Duration validity = get_lease_validity(context_.lease_term);
+  if (const std::chrono::milliseconds borrower_term(heartbeat.term_ms());
+      heartbeat.term_ms() > 0 && borrower_term < term) {
+    term = borrower_term;
+    validity = get_lease_validity(term);
+  }
   const bool is_bounded = heartbeat_sequence_ > 0 && std::cmp_less(interval, validity.count());
   term_start_ =
       is_bounded ? std::min(context_.now, term_start_ + add_clock_margin(Duration(interval))) : context_.now;
   lease_expiry_ =
-      term_start_ +
-      (heartbeat.applied_sequence() > 0 ? validity : get_unconfirmed_validity(context_.lease_term));
+      term_start_ + (heartbeat.applied_sequence() > 0 ? validity : get_unconfirmed_validity(term));
   session_expiry_ = term_start_ + add_clock_margin(validity);
   heartbeat_sequence_ = heartbeat.sequence();
   heartbeat_send_time_ = heartbeat.send_time();

@@ -88,6 +88,7 @@ std::vector<TenantState> Mechanism::get_tenants() const {
   for (const auto& [id, tenant] : pool.get_tenants()) {
     for (const LocalTenant::Release& release : tenant.releases) {
       add_pages(release.destination.tenant, &TenantState::incoming_pages, release.page_count);
+      add_pages(release.destination.tenant, &TenantState::arriving_pages, release.page_count);
     }
     for (const LocalTenant::Notice& notice : tenant.notices) {
       add_pages(notice.destination.tenant, &TenantState::incoming_pages, notice.page_count);
@@ -154,6 +155,17 @@ std::vector<Offer> Mechanism::get_offers() const {
   return offers;
 }
 
+uint32_t Mechanism::limit_local_gain(TenantId receiver, uint32_t page_count) const {
+  const LocalTenant* tenant = pool.find_tenant(receiver);
+  if (tenant == nullptr || pool.get_mode() != TradingMode::kFleet || !tenant->settings.is_pinned()) {
+    return page_count;
+  }
+  const std::vector<TenantState> states = get_tenants();
+  const TenantState& state = *std::ranges::find(states, receiver, &TenantState::id);
+  return std::min(page_count,
+                  subtract_saturating(state.settings.size_pages, state.local_pages + state.incoming_pages));
+}
+
 uint32_t Mechanism::transfer_pages(TenantId donor, TenantId receiver, uint32_t page_count,
                                    const TradeReason& reason) {
   return transfer_pages_with_notice(donor, receiver, page_count, Duration::zero(), reason);
@@ -168,7 +180,7 @@ uint32_t Mechanism::transfer_pages_with_notice(TenantId donor, TenantId receiver
   if (pool.get_mode() == TradingMode::kOff || donor == receiver || pool.find_tenant(receiver) == nullptr) {
     return 0;
   }
-  page_count = pool.add_notice(donor, page_count, {.tenant = receiver}, notice);
+  page_count = pool.add_notice(donor, limit_local_gain(receiver, page_count), {.tenant = receiver}, notice);
   context.counters.transferred_pages += page_count;
   context.record_trade({.kind = TradeKind::kTransfer,
                         .page_count = page_count,
@@ -197,6 +209,10 @@ uint32_t Mechanism::request_pages(TenantId tenant, Incarnation lender, uint32_t 
 
 uint32_t Mechanism::recall_pages(LeaseId lease, uint32_t page_count, TenantId receiver, Duration notice,
                                  const TradeReason& reason) {
+  // Without a notice the pages count towards earlier notices, and so may be incoming already.
+  if (notice > Duration::zero()) {
+    page_count = limit_local_gain(receiver, page_count);
+  }
   return lending.recall_pages(lease, page_count, {.tenant = receiver}, notice, reason);
 }
 

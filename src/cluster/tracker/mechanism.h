@@ -39,6 +39,8 @@ struct Mechanism : Market {
   RequestAnswer answer_request(const PageRequest& request);
   // Takes the pages that floors, a shrinking pool and the mode need: idle ones first, and others with notice.
   void reclaim_required_pages();
+  // Reduces `page_count` to the local pages that `receiver` may gain.
+  uint32_t limit_local_gain(TenantId receiver, uint32_t page_count) const;
   // The scans behind Tracker::get_status and Tracker::get_ledger.
   StatusSnapshot make_status_snapshot(TimePoint now) const;
   LedgerSnapshot make_ledger_snapshot(TimePoint now) const;

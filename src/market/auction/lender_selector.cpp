@@ -126,6 +126,7 @@ void LenderSelector::record_outcome(const RequestOutcome& outcome, TimePoint now
 
 Price compute_price_limit(std::span<const LenderCandidate> candidates, double margin) {
   const Price lowest = find_lowest_price(candidates);
+  if (!lowest.is_idle() && lowest <= kMaxCreditPrice) return kMaxCreditPrice;
   return {lowest.page_class, static_cast<float>(lowest.hits_per_second * margin)};
 }
 

@@ -13,11 +13,13 @@ uint32_t count_lent_pages(const TenantState& state) {
   return subtract_saturating(state.settings.size_pages, state.local_pages + state.incoming_pages);
 }
 
-// A lease that has earned nothing does not keep a buyer with a measured gain waiting.
+// The holder of a page on credit has no hits to save, and the buyer has found no idle pages for it to move
+// to.
 Duration choose_notice(const Seller& lease) {
-  return lease.asks->get_price(0) <= kCreditPrice && lease.sold_price == kCreditPrice ? Duration::zero()
-                                                                                      : kLeadTime;
+  return lease.sold_price <= kMaxCreditPrice ? kLeadTime / 2 : kLeadTime;
 }
+
+float get_measured_rate(const Price& price) { return price > kMaxCreditPrice ? price.hits_per_second : 0; }
 
 RequestAnswer list_sales(std::span<const Seller> sellers) {
   RequestAnswer answer;
@@ -36,17 +38,19 @@ Price find_highest_sold_price(std::span<const Seller> sellers) {
   return sellers.empty() ? Price{} : std::ranges::max(sellers, {}, &Seller::sold_price).sold_price;
 }
 
-Price find_price_limit(const TenantAccount& buyer, std::span<const LenderCandidate> alternatives,
-                       double margin) {
-  return find_lowest_price(alternatives) < buyer.get_remote_bid() ? compute_price_limit(alternatives, margin)
-                                                                  : kUnavailablePrice;
+Price find_price_limit(const TenantAccount& buyer, const Alternatives& alternatives, double margin) {
+  if (alternatives.allows_only_idle_pages) return kColdPrice;
+  return find_lowest_price(alternatives.lenders) < buyer.get_remote_bid()
+             ? compute_price_limit(alternatives.lenders, margin)
+             : kUnavailablePrice;
 }
 
 }  // namespace
 
 TradeReason explain_purchase(const Price& bid, const Price& ask) {
-  if (!ask.is_idle()) return {"higher gain per page", bid.hits_per_second, ask.hits_per_second};
-  return {bid == kCreditPrice ? "idle memory, on credit" : "idle memory", bid.hits_per_second};
+  if (bid <= kMaxCreditPrice) return {ask.is_idle() ? "idle memory, on credit" : "fair share of credit"};
+  return {ask.is_idle() ? "idle memory" : "higher gain per page", bid.hits_per_second,
+          get_measured_rate(ask)};
 }
 
 void LocalMarket::update_accounts(const MarketView& view) {
@@ -61,8 +65,7 @@ void LocalMarket::update_accounts(const MarketView& view) {
 }
 
 uint32_t LocalMarket::recall_own_pages(Market& market, const TenantAccount& buyer, uint32_t page_count,
-                                       std::span<const LenderCandidate> alternatives,
-                                       uint32_t fleet_idle_pages) {
+                                       const Alternatives& alternatives) {
   const TenantState& state = buyer.get_state();
   page_count = std::min(page_count, count_lent_pages(state));
   if (page_count == 0) return 0;
@@ -76,35 +79,59 @@ uint32_t LocalMarket::recall_own_pages(Market& market, const TenantAccount& buye
       seller.sellable_pages = std::min(
           seller.sellable_pages, std::max(subtract_saturating(held.local_pages, held.settings.size_pages),
                                           subtract_saturating(seller.held_pages, holder.get_valued_pages())));
-      can_move = holder.get_fill().is_growing() && holder.get_remote_allowance_pages() > 0;
+      can_move = holder.get_remote_allowance_pages() > 0;
     }
     // The borrower rather than the owner goes elsewhere, if it will find idle pages. Others compete for
     // those. A reservation holds idle memory only, and so none of the owner's share.
     const bool is_reserved = seller.sellable_pages > 0 &&
                              seller.asks->get_price(seller.held_pages - 1).page_class == PageClass::kReserved;
-    seller.capped_pages = is_reserved ? seller.sellable_pages : (can_move ? fleet_idle_pages / 2 : 0);
+    seller.capped_pages = is_reserved ? seller.sellable_pages : (can_move ? alternatives.idle_pages / 2 : 0);
     seller.price_cap = kCreditPrice;
   }
   const PriceSchedule& bids = buyer.get_valuation().recall_bids;
-  const Price bid = bids.get_price(buyer.get_position());
-  const Price price_limit = std::max(kCreditPrice, find_price_limit(buyer, alternatives, options_.margin));
-  if (run_auction({&bids, buyer.get_position(), page_count, buyer.get_demand_seconds(), price_limit, true},
-                  sellers) == 0)
-    return 0;
-  return settle_sales(
-      market, sellers, state.id, buyer.get_urgent_pages(),
-      {"owner needs its share", bid.hits_per_second, find_highest_sold_price(sellers).hits_per_second});
+  const uint32_t position = buyer.get_position();
+  PriceSchedule unlimited_bids;
+  unlimited_bids.append_step(page_count, {PageClass::kReserved});
+  uint32_t bought_pages =
+      run_auction({&unlimited_bids, 0, std::min(page_count, buyer.get_protected_demand_pages()),
+                   buyer.get_demand_seconds(), kUnavailablePrice, true},
+                  sellers);
+  const Price price_limit = std::max(alternatives.allows_only_idle_pages ? kCreditPrice : kMaxCreditPrice,
+                                     find_price_limit(buyer, alternatives, options_.margin));
+  bought_pages += run_auction({&bids, position + bought_pages, page_count - bought_pages,
+                               buyer.get_demand_seconds(), price_limit, true},
+                              sellers);
+  if (bought_pages == 0) return 0;
+  return settle_sales(market, sellers, state.id, buyer.get_affordable_notice(), alternatives.idle_pages > 0,
+                      {"owner needs its share", get_measured_rate(bids.get_price(position)),
+                       get_measured_rate(find_highest_sold_price(sellers))});
+}
+
+void LocalMarket::expedite_recalls(Market& market, const TenantAccount& owner) {
+  const TenantId tenant = owner.get_state().id;
+  uint32_t page_count = owner.get_urgent_pages();
+  if (page_count == 0) return;
+  for (const auto& [id, holder] : accounts_) {
+    if (id != tenant) page_count -= market.release_noticed_pages(id, page_count);
+  }
+  for (const LentLease& lease : market.get_lent_leases()) {
+    if (const uint32_t count = std::min(page_count, lease.noticed_pages); count > 0) {
+      page_count -= market.recall_pages(lease.id, count, tenant, Duration::zero(),
+                                        {"owner cannot wait for the notice"});
+    }
+  }
+  update_accounts(market);
 }
 
 uint32_t LocalMarket::buy_pages(Market& market, const TenantAccount& buyer, uint32_t page_count,
-                                std::span<const LenderCandidate> alternatives) {
+                                const Alternatives& alternatives) {
   if (page_count == 0) return 0;
   const TenantId tenant = buyer.get_state().id;
   std::vector<Seller> sellers = list_sellers(market, tenant);
   const Order order{&buyer.get_valuation().bids, buyer.get_position(), page_count, buyer.get_demand_seconds(),
                     find_price_limit(buyer, alternatives, options_.margin)};
   if (run_auction(order, sellers) == 0) return 0;
-  return settle_sales(market, sellers, tenant, 0,
+  return settle_sales(market, sellers, tenant, kLeadTime, alternatives.idle_pages > 0,
                       explain_purchase(buyer.get_bid(), find_highest_sold_price(sellers)));
 }
 
@@ -117,7 +144,8 @@ void LocalMarket::buy_replacement_pages(Market& market, const TenantAccount& buy
   std::erase_if(sellers, [](const Seller& seller) { return seller.lease.has_value(); });
   const Order order{&buyer.get_valuation().bids, position, page_count, buyer.get_demand_seconds(),
                     kColdPrice};
-  if (run_auction(order, sellers) > 0) settle_sales(market, sellers, state.id, 0, {"replaces remote pages"});
+  if (run_auction(order, sellers) > 0)
+    settle_sales(market, sellers, state.id, kLeadTime, false, {"replaces remote pages"});
 }
 
 void LocalMarket::return_local_pages(Market& market, const TenantAccount& holder, uint32_t page_count,
@@ -211,21 +239,21 @@ std::vector<Seller> LocalMarket::list_sellers(const MarketView& view, TenantId b
 }
 
 uint32_t LocalMarket::settle_sales(Market& market, std::span<const Seller> sellers, TenantId buyer,
-                                   uint32_t urgent_pages, const TradeReason& reason) {
+                                   Duration notice, bool can_move, const TradeReason& reason) {
   uint32_t moved_pages = 0;
   for (const Seller& seller : sellers) {
     if (seller.sold_pages == 0) continue;
-    if (!seller.lease) {
-      moved_pages += market.transfer_pages(seller.tenant, buyer, seller.sold_pages, reason);
+    if (seller.lease) {
+      moved_pages += market.recall_pages(*seller.lease, seller.sold_pages, buyer, notice, reason);
       continue;
     }
-    const uint32_t immediate_pages = std::min(urgent_pages, seller.sold_pages);
-    urgent_pages -= immediate_pages;
-    for (const auto& [count, notice] :
-         {std::pair(immediate_pages, Duration::zero()),
-          std::pair(seller.sold_pages - immediate_pages, choose_notice(seller))}) {
-      if (count > 0) moved_pages += market.recall_pages(*seller.lease, count, buyer, notice, reason);
-    }
+    const TenantAccount& holder = accounts_.at(seller.tenant);
+    const uint32_t idle_pages = subtract_saturating(seller.held_pages, holder.get_valued_pages());
+    const uint32_t noticed_pages = can_move && holder.get_remote_allowance_pages() > 0
+                                       ? subtract_saturating(seller.sold_pages, idle_pages)
+                                       : 0;
+    moved_pages += market.transfer_pages(seller.tenant, buyer, seller.sold_pages - noticed_pages, reason);
+    moved_pages += market.transfer_pages_with_notice(seller.tenant, buyer, noticed_pages, notice, reason);
   }
   supply_end_time_ = {};
   update_accounts(market);

@@ -17,6 +17,13 @@
 
 namespace memtide {
 
+// What other servers offer a buyer.
+struct Alternatives {
+  std::span<const LenderCandidate> lenders;
+  uint32_t idle_pages = 0;  // In all offers, to which the holder of a local page could move.
+  bool allows_only_idle_pages = false;
+};
+
 class LocalMarket {
  public:
   explicit LocalMarket(const MarketOptions& options) : options_(options) {}
@@ -28,13 +35,14 @@ class LocalMarket {
   void update_accounts(const MarketView& view);
   const std::map<TenantId, TenantAccount>& get_accounts() const { return accounts_; }
 
-  // Takes back up to `page_count` pages of the buyer's size. `fleet_idle_pages` are on offer at other
-  // servers. Returns the count.
+  // Takes back up to `page_count` pages of the buyer's size. Returns the count.
   uint32_t recall_own_pages(Market& market, const TenantAccount& buyer, uint32_t page_count,
-                            std::span<const LenderCandidate> alternatives, uint32_t fleet_idle_pages);
+                            const Alternatives& alternatives);
+  // Ends the notice of the pages that `owner` cannot wait for.
+  void expedite_recalls(Market& market, const TenantAccount& owner);
   // Buys up to `page_count` pages that cost about as much as at `alternatives` or less. Returns the count.
   uint32_t buy_pages(Market& market, const TenantAccount& buyer, uint32_t page_count,
-                     std::span<const LenderCandidate> alternatives);
+                     const Alternatives& alternatives);
   // Buys up to `page_count` idle pages to replace remote pages that hold valued items.
   void buy_replacement_pages(Market& market, const TenantAccount& buyer, uint32_t page_count);
   // Gives up to `page_count` of the pages that `holder` has beyond its size to tenants below theirs.
@@ -54,9 +62,10 @@ class LocalMarket {
   Supply compute_offer(std::vector<Seller> sellers, double demand_seconds, TimePoint now) const;
   // The holders of this server's pages other than `buyer`. The result points into this object.
   std::vector<Seller> list_sellers(const MarketView& view, TenantId buyer);
-  // Moves the pages that `sellers` sold, up to `urgent_pages` of them without notice. Returns the count.
-  uint32_t settle_sales(Market& market, std::span<const Seller> sellers, TenantId buyer,
-                        uint32_t urgent_pages, const TradeReason& reason);
+  // Moves the pages that `sellers` sold. A lease has `notice`, and so has a local tenant's live data if it
+  // `can_move` to another server. Returns the count.
+  uint32_t settle_sales(Market& market, std::span<const Seller> sellers, TenantId buyer, Duration notice,
+                        bool can_move, const TradeReason& reason);
 
   const MarketOptions options_;
   std::map<TenantId, TenantAccount> accounts_;

@@ -105,6 +105,7 @@ TimePoint UtilityMarketPolicy::plan_trades(Market& market) {
   std::ranges::stable_sort(accounts, std::greater(), &TenantAccount::get_bid);
   for (const TenantAccount* account : accounts) {
     acquire_pages(market, *account, leases);
+    local_market_.expedite_recalls(market, *account);
     Buyer& buyer = buyers_[account->get_state().id];
     if (account->get_borrowed_pages() > 0 && now >= buyer.next_return_time) {
       buyer.next_return_time = now + kLeadTime;
@@ -139,6 +140,7 @@ void UtilityMarketPolicy::acquire_pages(Market& market, const TenantAccount& acc
   const double retry_bytes = kBatchSizeShare * state.settings.size_pages * market.get_node().page_bytes;
   const bool is_due =
       growth_bytes >= buyer.growth_bytes + retry_bytes || noticed_pages > 0 ||
+      account.get_protected_demand_pages() > 0 ||
       (state.reserved_pages > account.get_position() && now >= buyer.attempt_time + kLeadTime);
   if (buyer.has_failed && !is_due) return;
 
@@ -149,10 +151,15 @@ void UtilityMarketPolicy::acquire_pages(Market& market, const TenantAccount& acc
   for (const Offer& offer : offers)
     fleet_idle_pages +=
         std::min(kMaxRequestPages, subtract_saturating(offer.supply.idle_pages, kMarginPages));
-  const std::vector<LenderCandidate> candidates = list_lenders(market, account, leases, offers);
+  std::vector<LenderCandidate> candidates = list_lenders(market, account, leases, offers);
+  // The pages at a slow or unreachable lender keep their items, so no other tenant's items replace them.
+  const bool allows_only_idle_pages = state.leaving_pages > 0;
+  if (allows_only_idle_pages)
+    std::erase_if(candidates, [](const LenderCandidate& candidate) { return !candidate.price.is_idle(); });
+  const Alternatives alternatives{candidates, fleet_idle_pages, allows_only_idle_pages};
   const uint32_t old_position = account.get_position();
-  demand_pages -= local_market_.recall_own_pages(market, account, demand_pages, candidates, fleet_idle_pages);
-  demand_pages -= local_market_.buy_pages(market, account, demand_pages, candidates);
+  demand_pages -= local_market_.recall_own_pages(market, account, demand_pages, alternatives);
+  demand_pages -= local_market_.buy_pages(market, account, demand_pages, alternatives);
   request_remote_pages(market, account, std::min(demand_pages, account.get_remote_allowance_pages()),
                        candidates);
   buyer.has_failed = account.get_position() == old_position;

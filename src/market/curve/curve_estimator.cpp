@@ -10,6 +10,7 @@
 #include <vector>
 
 #include "base/hash.h"
+#include "market/curve/large_item_sample.h"
 #include "market/curve/reuse_history.h"
 #include "market/curve/shadow_queue.h"
 
@@ -20,8 +21,9 @@ constexpr size_t kEventsPerApplication = 128;
 // Reached only if the thread that holds the queue is descheduled. Further events are dropped.
 constexpr size_t kMaxBufferedEvents = 16'384;
 
-// These limit the time spent on curves. A new one needs this many events, this share of the last one's
-// window, or the maximum interval, which bounds how far before its start a surge can be dated.
+// These limit the time spent on curves. A new one needs this many events, stores of the first bucket's bytes,
+// this share of the last one's window, or the maximum interval, which bounds how far before its start a surge
+// can be dated.
 constexpr size_t kEventsPerCurve = 64;
 constexpr double kWindowSharePerCurve = 1.0 / 16;
 constexpr Duration kMaxCurveInterval = std::chrono::seconds(2);
@@ -47,6 +49,7 @@ bool is_repeated_hit(const KeyEvent& event, uint64_t generation_salt) {
 struct CurveEstimator::State {
   State(uint64_t tenant_bytes, size_t key_limit, size_t events_per_second_budget)
       : queue(tenant_bytes, key_limit, events_per_second_budget),
+        large_items(tenant_bytes),
         history(tenant_bytes),
         curve(std::make_shared<MissCurve>(MissCurve{.tenant_bytes = tenant_bytes})) {}
 
@@ -57,6 +60,7 @@ struct CurveEstimator::State {
   std::mutex queue_mutex;  // Guards the remaining members. Locked before buffer_mutex.
   std::vector<KeyEvent> applied_events;
   ShadowQueue queue;
+  LargeItemSample large_items;
   ReuseHistory history;
   std::shared_ptr<const MissCurve> curve;
   ReuseCounts interval_counts;
@@ -77,10 +81,14 @@ CurveEstimator::~CurveEstimator() = default;
 
 void CurveEstimator::record_events(std::span<const KeyEvent> events, UnixSeconds now) {
   const uint64_t salt = generation_salt_.load(std::memory_order_relaxed);
+  const auto threshold = static_cast<float>(get_threshold());
+  const float threshold_per_byte = threshold_per_byte_.load(std::memory_order_relaxed);
   std::unique_lock buffer_lock(state_->buffer_mutex, std::defer_lock);
   std::vector<KeyEvent>& buffer = state_->buffered_events;
   for (const KeyEvent& event : events) {
-    if (is_repeated_hit(event, salt)) continue;
+    // The use of a large item does not advance the head generation unless the uniform sample has it.
+    const bool is_large = static_cast<float>(event.item_bytes) * threshold_per_byte > threshold;
+    if (!is_large && (!is_sampled(event.hash) || is_repeated_hit(event, salt))) continue;
     if (!buffer_lock) buffer_lock.lock();
     if (buffer.size() < kMaxBufferedEvents) buffer.push_back(event);
   }
@@ -97,6 +105,7 @@ void CurveEstimator::clear() {
   const std::scoped_lock lock(state_->queue_mutex);
   apply_buffered_events();
   state_->queue.clear();
+  state_->large_items.clear();
   publish_queue_state();
 }
 
@@ -105,6 +114,7 @@ void CurveEstimator::set_tenant_bytes(uint64_t tenant_bytes) {
   const uint64_t old_bytes = state_->curve->tenant_bytes;
   if (tenant_bytes <= 2 * old_bytes && old_bytes <= 2 * tenant_bytes) return;
   state_->queue = {tenant_bytes, choose_key_limit(tenant_bytes), ShadowQueue::kEventsPerSecondBudget};
+  state_->large_items = LargeItemSample(tenant_bytes);
   state_->history = ReuseHistory(tenant_bytes);
   state_->curve = std::make_shared<MissCurve>(MissCurve{.tenant_bytes = tenant_bytes});
   state_->interval_counts = {};
@@ -121,14 +131,16 @@ std::shared_ptr<const MissCurve> CurveEstimator::estimate_curve(TimePoint now, u
     const Duration elapsed = now - *state.interval_start;
     const double window_seconds = std::min(state.curve->window_seconds, to_seconds(idle_age));
     const bool is_outdated = state.interval_event_count >= kEventsPerCurve || elapsed >= kMaxCurveInterval ||
+                             state.interval_counts.stored_bytes >= state.curve->get_bucket_start(1) ||
                              to_seconds(elapsed) >= window_seconds * kWindowSharePerCurve;
     if (elapsed <= Duration::zero() || !is_outdated) return state.curve;
     state.history.add_interval(std::exchange(state.interval_counts, {}),
                                static_cast<double>(get_count - state.interval_start_get_count),
                                to_seconds(elapsed), idle_age, state.queue);
     state.queue.set_pause_generation(state.history.get_pause_generation());
-    auto curve = std::make_shared<MissCurve>(state.history.build_curve());
+    auto curve = std::make_shared<MissCurve>(state.history.build_curve(idle_age));
     state.queue.measure_idle_times(now, idle_age, *curve);
+    state.large_items.correct_curve(now, idle_age, state.queue.get_threshold(), *curve);
     state.curve = std::move(curve);
     state.interval_event_count = 0;
   }
@@ -139,7 +151,7 @@ std::shared_ptr<const MissCurve> CurveEstimator::estimate_curve(TimePoint now, u
 
 size_t CurveEstimator::get_memory_bytes() const {
   const std::scoped_lock lock(state_->queue_mutex);
-  return sizeof(State) + state_->queue.get_memory_bytes();
+  return sizeof(State) + state_->queue.get_memory_bytes() + state_->large_items.get_memory_bytes();
 }
 
 void CurveEstimator::apply_buffered_events() {
@@ -153,6 +165,7 @@ void CurveEstimator::apply_buffered_events() {
   if (state.applied_events.empty()) return;
   for (const KeyEvent& event : state.applied_events) {
     state.queue.apply_event(event, unix_now, state.interval_counts);
+    state.large_items.apply_event(event, state.queue.get_threshold());
   }
   state.interval_event_count += state.applied_events.size();
   state.applied_events.clear();
@@ -164,6 +177,7 @@ void CurveEstimator::publish_queue_state() {
     if (target.load(std::memory_order_relaxed) != value) target.store(value, std::memory_order_relaxed);
   };
   store_if_changed(threshold_, state_->queue.get_threshold());
+  store_if_changed(threshold_per_byte_, state_->large_items.get_threshold_per_byte());
   store_if_changed(generation_salt_,
                    hash_integer(state_->queue.get_head_generation(), std::bit_cast<uintptr_t>(this)));
 }

@@ -28,10 +28,15 @@ class CurveEstimator {
   CurveEstimator& operator=(const CurveEstimator&) = delete;
 
   bool is_sampled(uint64_t hash) const { return get_sample_bits(hash) < get_threshold(); }
+  // A hit or a store is also recorded if this is true.
+  bool is_sampled_by_size(uint64_t hash, uint32_t item_bytes) const {
+    return static_cast<float>(get_sample_bits(hash)) <
+           static_cast<float>(item_bytes) * threshold_per_byte_.load(std::memory_order_relaxed);
+  }
   // A key is sampled if get_sample_bits(hash) is below this.
   uint32_t get_threshold() const { return threshold_.load(std::memory_order_relaxed); }
 
-  // `events` are those for which is_sampled was true, in the order of their execution.
+  // `events` are those for which is_sampled or is_sampled_by_size was true, in the order of their execution.
   void record_events(std::span<const KeyEvent> events, UnixSeconds now);
   // Removes all keys, as flush_all does.
   void clear();
@@ -54,6 +59,7 @@ class CurveEstimator {
 
   // Read on every request and rarely written, so the rest of the state is in another allocation.
   std::atomic<uint32_t> threshold_{kSampleSpace};
+  std::atomic<float> threshold_per_byte_{0};
   std::atomic<uint64_t> generation_salt_{0};  // Identifies this estimator's head generation.
   std::unique_ptr<State> state_;
 };

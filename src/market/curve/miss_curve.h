@@ -36,6 +36,9 @@ struct ReuseCounts {
   float new_keys = 0;            // Stores of keys that the shadow queue did not hold.
   float new_key_bytes = 0;
   float stored_bytes = 0;
+  // A fill is a store that follows a get's miss of its key, and a write is any other store.
+  float writes = 0;
+  float read_writes = 0;      // The first reads of writes, at any distance.
   float max_reuse_bytes = 0;  // Locates the end of a working set within its bucket.
   BucketValues reuses{};
   // Those of `reuses` that end a pause: the key was last used before the request rate fell, and the rate has
@@ -43,6 +46,13 @@ struct ReuseCounts {
   BucketValues returns{};
 
   ReuseCounts& operator+=(const ReuseCounts& other);
+};
+
+// Events by their age, in multiples of idle_age.
+struct AgeCounts {
+  double young = 0;          // Below 1.
+  double recently_aged = 0;  // From 1 to 2.
+  double aged = 0;           // From 1 on.
 };
 
 // All rates are per second: a sampled share of the last window_seconds' traffic, times the present traffic.
@@ -77,11 +87,15 @@ struct MissCurve {
   // The long window, which no change of the traffic shortens.
   ReuseCounts history;
   double history_seconds = 0;
+  AgeCounts write_ages;    // Of history.writes.
+  AgeCounts new_key_ages;  // Of history.new_keys.
 
   // For each bucket, the time since the last use of any item in it or beyond it.
   BucketValues idle_seconds{};
   // All items beyond this distance have been unused for idle_age.
   double active_bytes = std::numeric_limits<double>::infinity();
+  // All unread writes that are younger than idle_age lie within this distance.
+  double unread_write_bytes = 0;
 
   // The distance at which `bucket` starts. get_bucket_start(kBucketCount) is the curve's reach.
   double get_bucket_start(size_t bucket) const;

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <ranges>
 #include <span>
 
 namespace memtide {
@@ -11,6 +12,16 @@ namespace {
 constexpr double kHistoryIdleAges = 32;
 // A merged interval spans at most this share of its age, which leaves about 40 intervals.
 constexpr double kMergedIntervalShare = 0.5;
+
+// Spreads `count` evenly over the ages from `first_age` to `end_age`.
+void add_by_age(double count, double first_age, double end_age, AgeCounts& ages) {
+  const auto count_below = [&](double age) {
+    return age >= end_age ? count : count * std::max(0.0, (age - first_age) / (end_age - first_age));
+  };
+  ages.young += count_below(1);
+  ages.recently_aged += count_below(2) - count_below(1);
+  ages.aged += count - count_below(1);
+}
 
 }  // namespace
 
@@ -155,7 +166,7 @@ void ReuseHistory::compact_intervals(double max_seconds) {
   }
 }
 
-MissCurve ReuseHistory::build_curve() const {
+MissCurve ReuseHistory::build_curve(Duration idle_age) const {
   const Totals recent = sum_totals(rate_change_index_);
   MissCurve curve{.tenant_bytes = tenant_bytes_,
                   .interval_seconds = intervals_.back().totals.seconds,
@@ -166,9 +177,13 @@ MissCurve ReuseHistory::build_curve() const {
                                         : surge_seconds_,
                   .surge_stored_bytes = surge_stored_bytes_,
                   .frontier_bytes = frontier_bytes_};
-  for (const Interval& interval : intervals_) {
+  for (const Interval& interval : std::views::reverse(intervals_)) {
+    const double first_age = curve.history_seconds / to_seconds(idle_age);
     curve.history += interval.counts;
     curve.history_seconds += interval.totals.seconds;
+    const double end_age = curve.history_seconds / to_seconds(idle_age);
+    add_by_age(interval.counts.writes, first_age, end_age, curve.write_ages);
+    add_by_age(interval.counts.new_keys, first_age, end_age, curve.new_key_ages);
   }
 
   ReuseCounts counts;

@@ -25,7 +25,7 @@ class ReuseHistory {
   void add_interval(const ReuseCounts& counts, double get_count, double seconds, Duration idle_age,
                     const ShadowQueue& queue);
   // Requires an interval. The curve lacks the idle times of the items.
-  MissCurve build_curve() const;
+  MissCurve build_curve(Duration idle_age) const;
   // The queue's head generation when the request rate last fell.
   uint32_t get_pause_generation() const { return pause_generation_; }
 

@@ -19,6 +19,9 @@ constexpr double kKeyShareOfTenantSize = 0.25;
 constexpr double kKeyShareAfterSweep = 0.875;
 constexpr size_t kMinEventsPerSweep = 256;
 constexpr size_t kMinKeysForMeanSize = 32;
+// A store counts as a write once this share of the key limit in unfilled misses has followed its key's miss.
+constexpr double kOpenMissKeyShare = 1.0 / 32;
+constexpr uint32_t kMaxItemBytes = INT32_MAX;
 
 double get_reach_factor() { return get_bucket_limit(kBucketCount - 1); }
 
@@ -40,6 +43,8 @@ void ShadowQueue::apply_event(const KeyEvent& event, UnixSeconds now, ReuseCount
   count_event(now);
   const Key key{static_cast<uint32_t>(event.hash), static_cast<uint32_t>(event.hash >> 32)};
   const bool is_resident = event.kind == kHit || event.kind == kStore;
+  const bool is_write = event.kind == kStore && count_store(key, event.item_bytes, counts);
+  if (event.kind == kMiss && !event.is_update) record_miss(key);
 
   if (const auto found = entries_.find(key); found != entries_.end()) {
     Entry& entry = found->second;
@@ -51,12 +56,13 @@ void ShadowQueue::apply_event(const KeyEvent& event, UnixSeconds now, ReuseCount
     } else if (event.kind == kHit || event.kind == kMiss) {
       count_reuse(estimate_distance(event, entry, generation, position.newer_bytes),
                   is_older(entry.generation, pause_generation_), counts);
+      if (entry.is_unread_write) counts.read_writes += sample_weight_;
     }
-    const uint32_t old_bytes = std::exchange(entry.item_bytes, 0);
-    generation.sampled_bytes -= old_bytes;
-    if (is_resident) move_to_head(event.item_bytes, event.expiry, entry);
+    const uint32_t old_bytes = entry.item_bytes;
+    remove_from_generation(entry, generation);
+    if (is_resident) move_to_head(event.item_bytes, event.expiry, is_write, entry);
     // A larger cache would have hit, whether or not a store follows.
-    if (event.kind == kMiss && is_valid) move_to_head(old_bytes, entry.expiry, entry);
+    if (event.kind == kMiss && is_valid) move_to_head(old_bytes, entry.expiry, false, entry);
   } else {
     if (event.kind == kMiss && !event.is_update) counts.cold_misses += sample_weight_;
     if (event.kind == kStore) {
@@ -69,9 +75,8 @@ void ShadowQueue::apply_event(const KeyEvent& event, UnixSeconds now, ReuseCount
       count_reuse(static_cast<double>(oldest.newer_bytes + generations_.front().sampled_bytes), false,
                   counts);
     }
-    if (is_resident) move_to_head(event.item_bytes, event.expiry, entries_[key]);
+    if (is_resident) move_to_head(event.item_bytes, event.expiry, is_write, entries_[key]);
   }
-  if (event.kind == kStore) counts.stored_bytes += sample_weight_ * static_cast<float>(event.item_bytes);
   if (--events_until_sweep_ == 0 || entries_.size() >= key_limit_) sweep_entries(now);
 }
 
@@ -96,6 +101,8 @@ void ShadowQueue::measure_idle_times(TimePoint now, Duration idle_age, MissCurve
     const Duration idle_time = now - generations_[index].last_use_time;
     if (idle_time >= idle_age) curve.active_bytes = std::min(curve.active_bytes, newer_bytes);
     newer_bytes += static_cast<double>(generations_[index].sampled_bytes) * sample_weight_;
+    if (idle_time < idle_age && generations_[index].unread_write_count > 0)
+      curve.unread_write_bytes = newer_bytes;
     // Items that the sample's error puts beyond the queue count as its oldest ones.
     for (; bucket < kBucketCount && (index == 0 || curve.get_bucket_start(bucket) < newer_bytes); ++bucket)
       curve.idle_seconds[bucket] = static_cast<float>(to_seconds(idle_time));
@@ -116,7 +123,8 @@ double ShadowQueue::get_bytes_since(uint32_t number) const {
 
 size_t ShadowQueue::get_memory_bytes() const {
   const size_t slot_bytes = sizeof(decltype(entries_)::value_type) + 1;  // With its control byte.
-  return entries_.capacity() * slot_bytes + generations_.capacity() * sizeof(Generation);
+  return (entries_.capacity() * slot_bytes) + (generations_.capacity() * sizeof(Generation)) +
+         ((open_misses_[0].capacity() + open_misses_[1].capacity()) * (sizeof(Key) + 1));
 }
 
 ShadowQueue::Position ShadowQueue::find_position(uint32_t number) const {
@@ -133,6 +141,20 @@ void ShadowQueue::count_event(UnixSeconds now) {
   if (current_second_event_count_++ != events_per_second_budget_ || is_over_budget_) return;
   is_over_budget_ = true;
   events_until_sweep_ = std::min(events_until_sweep_, kMinEventsPerSweep);
+}
+
+void ShadowQueue::record_miss(const Key& key) {
+  auto& [newer_misses, older_misses] = open_misses_;
+  if (static_cast<double>(newer_misses.size()) >= static_cast<double>(key_limit_) * kOpenMissKeyShare)
+    older_misses = std::exchange(newer_misses, {});
+  newer_misses.insert(key);
+}
+
+bool ShadowQueue::count_store(const Key& key, uint32_t item_bytes, ReuseCounts& counts) {
+  counts.stored_bytes += sample_weight_ * static_cast<float>(item_bytes);
+  const bool is_write = open_misses_[0].erase(key) + open_misses_[1].erase(key) == 0;
+  if (is_write) counts.writes += sample_weight_;
+  return is_write;
 }
 
 void ShadowQueue::count_reuse(double sampled_distance, bool is_return, ReuseCounts& counts) const {
@@ -155,19 +177,26 @@ double ShadowQueue::estimate_distance(const KeyEvent& event, const Entry& entry,
                                                       static_cast<double>(generation.sampled_bytes), share);
 }
 
-void ShadowQueue::move_to_head(uint32_t item_bytes, UnixSeconds expiry, Entry& entry) {
+void ShadowQueue::move_to_head(uint32_t item_bytes, UnixSeconds expiry, bool is_write, Entry& entry) {
   Generation& head = generations_.back();
-  entry = {head.first_number, item_bytes, expiry};
-  head.sampled_bytes += item_bytes;
+  entry = Entry{head.first_number, item_bytes & kMaxItemBytes, is_write, expiry};
+  head.sampled_bytes += entry.item_bytes;
+  head.unread_write_count += is_write ? 1 : 0;
   head.last_use_time = TimePoint::max();
   if (static_cast<double>(head.sampled_bytes) * sample_weight_ >= tenant_bytes_ * kHeadGenerationShare) {
     start_generation();
   }
 }
 
+void ShadowQueue::remove_from_generation(Entry& entry, Generation& generation) {
+  generation.sampled_bytes -= entry.item_bytes;
+  generation.unread_write_count -= entry.is_unread_write ? 1 : 0;
+  entry.item_bytes = 0;
+  entry.is_unread_write = false;
+}
+
 void ShadowQueue::invalidate_entry(Entry& entry) {
-  generations_[find_position(entry.generation).generation_index].sampled_bytes -=
-      std::exchange(entry.item_bytes, 0);
+  remove_from_generation(entry, generations_[find_position(entry.generation).generation_index]);
 }
 
 void ShadowQueue::start_generation() {
@@ -181,7 +210,8 @@ void ShadowQueue::start_generation() {
     Generation& newer = generations_[target];
     const uint64_t merged_bytes = older.sampled_bytes + newer.sampled_bytes;
     if (static_cast<double>(merged_bytes) <= std::max(min_span, newer_bytes * kMergedGenerationShare)) {
-      newer = {older.first_number, merged_bytes, newer.last_use_time};
+      newer = {older.first_number, merged_bytes, newer.last_use_time,
+               older.unread_write_count + newer.unread_write_count};
     } else {
       newer_bytes += static_cast<double>(newer.sampled_bytes);
       generations_[--target] = older;

@@ -8,7 +8,9 @@
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
+#include <absl/container/flat_hash_set.h>
 
+#include <array>
 #include <cstddef>
 #include <cstdint>
 #include <utility>
@@ -41,7 +43,7 @@ class ShadowQueue {
   uint32_t get_head_generation() const { return generations_.back().first_number; }
   // The estimated bytes of all keys, sampled or not, accessed in generation `number` or later.
   double get_bytes_since(uint32_t number) const;
-  // Sets the curve's idle_seconds and active_bytes. Requires record_time(now).
+  // Sets the curve's idle_seconds, active_bytes and unread_write_bytes. Requires record_time(now).
   void measure_idle_times(TimePoint now, Duration idle_age, MissCurve& curve) const;
   // At the mean item size of the last sweep, or 0 before there was one.
   double get_items_per_tenant_size() const { return items_per_tenant_size_; }
@@ -52,7 +54,8 @@ class ShadowQueue {
   using Key = std::pair<uint32_t, uint32_t>;
   struct Entry {
     uint32_t generation;
-    uint32_t item_bytes;  // 0 for a deleted or expired key.
+    uint32_t item_bytes : 31;  // 0 for a deleted or expired key.
+    bool is_unread_write : 1;
     UnixSeconds expiry;
   };
   // Covers the numbers from first_number up to the next generation's.
@@ -60,6 +63,7 @@ class ShadowQueue {
     uint32_t first_number;
     uint64_t sampled_bytes;
     TimePoint last_use_time = TimePoint::max();  // The default stands for the next record_time.
+    uint32_t unread_write_count = 0;
   };
   struct Position {
     size_t generation_index;
@@ -68,10 +72,14 @@ class ShadowQueue {
 
   Position find_position(uint32_t number) const;
   void count_event(UnixSeconds now);
+  void record_miss(const Key& key);
+  // Returns whether the store is a write, and not the fill of a miss.
+  bool count_store(const Key& key, uint32_t item_bytes, ReuseCounts& counts);
   void count_reuse(double sampled_distance, bool is_return, ReuseCounts& counts) const;
   static double estimate_distance(const KeyEvent& event, const Entry& entry, const Generation& generation,
                                   uint64_t newer_bytes);
-  void move_to_head(uint32_t item_bytes, UnixSeconds expiry, Entry& entry);
+  void move_to_head(uint32_t item_bytes, UnixSeconds expiry, bool is_write, Entry& entry);
+  static void remove_from_generation(Entry& entry, Generation& generation);
   void invalidate_entry(Entry& entry);
   void start_generation();
   // Invalidates expired keys, adapts the sampling rate and erases the keys that no longer belong.
@@ -88,6 +96,8 @@ class ShadowQueue {
   uint32_t threshold_ = kSampleSpace;
   float sample_weight_ = 1;  // The inverse of the sampling rate.
   absl::flat_hash_map<Key, Entry> entries_;
+  // The latest misses that no store has followed, newer half first.
+  std::array<absl::flat_hash_set<Key>, 2> open_misses_;
   std::vector<Generation> generations_;  // Oldest first. Never empty.
   uint32_t pause_generation_ = 0;
   double items_per_tenant_size_ = 0;

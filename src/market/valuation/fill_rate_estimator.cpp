@@ -25,13 +25,15 @@ void FillRateEstimator::record_interval(const TenantReport& previous, const Tena
   total_growth_bytes_ += growth_bytes;
   is_growing_ = growth_bytes > 0;
 
-  // The mean is over half of the lead time. A significant rise by at least a page replaces it at once.
+  // The mean is over half of the lead time, or over enough items that a gap between them is significant. A
+  // significant rise by at least a page replaces it at once.
   const double item_bytes = compute_item_bytes(report.usage);
   const double lead_seconds = to_seconds(kLeadTime);
   const bool has_risen = score_change({get_lead_bytes() / item_bytes, lead_seconds},
                                       {growth_bytes / item_bytes, seconds}) > kChangeLogLikelihood;
-  const double old_share =
-      has_risen && growth_bytes >= page_bytes ? 0 : std::exp(-2 * seconds / lead_seconds);
+  const double item_count = std::max(bytes_per_second_ * seconds, growth_bytes) / item_bytes;
+  const double decay = std::min(2 * seconds / lead_seconds, item_count / kChangeLogLikelihood);
+  const double old_share = has_risen && growth_bytes >= page_bytes ? 0 : std::exp(-decay);
   bytes_per_second_ = std::lerp(growth_bytes / seconds, bytes_per_second_, old_share);
 }
 

@@ -36,6 +36,9 @@ struct Price {
 
 // A page sells to a bid above its price. So this bid buys empty and cold pages, and no others.
 inline constexpr Price kCreditPrice{PageClass::kLive};
+// The rates up to this one are far below any that can be measured. They only order the pages on credit, by
+// their holders' claims; see compute_credit_prices.
+inline constexpr Price kMaxCreditPrice{PageClass::kLive, 0x1p-80F};
 inline constexpr Price kColdPrice{PageClass::kCold};
 inline constexpr Price kUnavailablePrice{PageClass::kUnavailable};
 

@@ -5,6 +5,7 @@
 #include <utility>
 
 #include "base/arithmetic.h"
+#include "market/curve/change_test.h"
 #include "market/valuation/measured_prices.h"
 
 namespace memtide {
@@ -12,6 +13,8 @@ namespace {
 
 // The least share of the used pages that counts as live. The cache compacts further garbage before it evicts.
 constexpr double kMinLiveShare = 0.875;
+// Expiry and cleaning empty pages in bursts, which the fill takes again within this time.
+constexpr Duration kSurplusTime = 2 * kLeadTime;
 
 uint32_t round_up_pages(double pages) {
   return static_cast<uint32_t>(std::clamp(std::ceil(pages), 0.0, 1e9));
@@ -38,7 +41,7 @@ void TenantAccount::apply_state(const TenantState& state, uint32_t page_bytes, c
   state_ = state;
   page_bytes_ = page_bytes;
   if (!report_.curve || !std::exchange(is_valuation_outdated_, false)) return;
-  update_valuation(options);
+  update_valuation(options, now);
   surplus_start_time_ =
       count_idle_borrowed_pages() > 0 ? std::optional(surplus_start_time_.value_or(now)) : std::nullopt;
 }
@@ -53,7 +56,8 @@ uint32_t TenantAccount::get_borrowed_pages() const {
 
 TenantPrices TenantAccount::get_prices() const {
   return {curve_valuation_.bids.get_price(get_held_pages()).hits_per_second,
-          curve_valuation_.bids.get_price(subtract_saturating(get_held_pages(), 1U)).hits_per_second};
+          curve_valuation_.bids.get_price(subtract_saturating(get_held_pages(), 1U)).hits_per_second,
+          report_.curve ? valuation_.active_pages : UINT32_MAX};
 }
 
 uint32_t TenantAccount::get_demand_pages(uint32_t noticed_pages) const {
@@ -66,8 +70,29 @@ uint32_t TenantAccount::get_demand_pages(uint32_t noticed_pages) const {
   return subtract_saturating(std::min(target_pages, valuation_.bids.get_end_page()), get_position());
 }
 
+uint32_t TenantAccount::get_protected_demand_pages() const {
+  return subtract_saturating(valuation_.protected_pages, state_.local_pages + state_.incoming_pages);
+}
+
 uint32_t TenantAccount::get_urgent_pages() const {
-  return subtract_saturating(get_round_trip_pages(), subtract_saturating(get_held_pages(), needed_pages_));
+  if (!fill_.is_growing()) return 0;
+  const bool is_protected = valuation_.protected_pages > state_.local_pages;
+  const uint32_t write_pages = round_up_pages(compute_item_bytes(report_.usage) / page_bytes_);
+  const uint32_t required_pages = needed_pages_ + get_round_trip_pages() + (is_protected ? write_pages : 0);
+  // Protected items also take the pages whose notice is a drain's or a reload's.
+  const uint32_t entitled_pages =
+      std::min(std::max(state_.local_pages + state_.incoming_pages, valuation_.protected_pages),
+               state_.settings.size_pages);
+  const uint32_t other_pages = state_.remote_pages + state_.noticed_pages + state_.requested_pages;
+  return subtract_saturating(std::min(subtract_saturating(required_pages, other_pages), entitled_pages),
+                             state_.local_pages + state_.arriving_pages);
+}
+
+Duration TenantAccount::get_affordable_notice() const {
+  const double free_bytes =
+      static_cast<double>(subtract_saturating(get_held_pages(), needed_pages_)) * page_bytes_;
+  const double lead_times = free_bytes / std::max(1.0, fill_.get_lead_bytes());
+  return to_duration(to_seconds(kLeadTime) * std::clamp(lead_times, 1.0, kMaxLeadTimes));
 }
 
 uint32_t TenantAccount::get_returnable_pages() const {
@@ -90,8 +115,9 @@ uint32_t TenantAccount::get_opening_pages() const {
 
 uint32_t TenantAccount::get_sellable_local_pages() const {
   if (!report_.curve) return 0;
-  return subtract_saturating(state_.local_pages,
-                             std::max(state_.settings.floor_pages, report_.usage.min_local_pages));
+  return subtract_saturating(
+      state_.local_pages,
+      std::max({state_.settings.floor_pages, report_.usage.min_local_pages, unsellable_pages_}));
 }
 
 uint32_t TenantAccount::get_remote_allowance_pages() const {
@@ -100,8 +126,7 @@ uint32_t TenantAccount::get_remote_allowance_pages() const {
 }
 
 uint32_t TenantAccount::get_surplus_pages(TimePoint now) const {
-  // Expiry and cleaning empty pages in bursts, which the fill takes again.
-  return surplus_start_time_ && now - *surplus_start_time_ >= 2 * kLeadTime ? count_idle_borrowed_pages() : 0;
+  return surplus_start_time_ && now - *surplus_start_time_ >= kSurplusTime ? count_idle_borrowed_pages() : 0;
 }
 
 // Pages that are not empty, less the garbage that the cache would compact before evicting.
@@ -120,7 +145,12 @@ uint32_t TenantAccount::get_tier_overhead_pages() const {
 
 uint32_t TenantAccount::get_lead_pages() const {
   const double pages = fill_.get_lead_bytes() / page_bytes_;
-  const double item_pages = compute_item_bytes(report_.usage) / page_bytes_;
+  double item_pages = compute_item_bytes(report_.usage) / page_bytes_;
+  // Protected items have room for a notice at any fill rate, and for a burst too small to raise that rate.
+  if (curve_valuation_.protected_pages > 0) {
+    item_pages = std::max(item_pages, std::min(kMarginPages + (kChangeLogLikelihood * item_pages),
+                                               state_.settings.size_pages / 4.0));
+  }
   return 1 + static_cast<uint32_t>(
                  std::lround(item_pages + std::clamp(state_.settings.size_pages * kBatchSizeShare, pages,
                                                      pages * kMaxLeadTimes)));
@@ -154,7 +184,21 @@ PageCapacity TenantAccount::compute_capacity() const {
   return {live_share * page_bytes_, overhead_pages, report_.page_limit};
 }
 
-void TenantAccount::update_valuation(const MarketOptions& options) {
+void TenantAccount::update_protection(uint32_t spare_pages, TimePoint now) {
+  const auto add_spare_pages = [&](uint32_t page_count) {
+    return page_count > 0 ? std::min(page_count + spare_pages, state_.settings.size_pages) : 0;
+  };
+  const uint32_t item_pages = std::min(valuation_.protected_pages, std::max(1U, needed_pages_));
+  if (now >= peak_end_time_) {
+    peak_protected_pages_ = {0, peak_protected_pages_[0]};
+    peak_end_time_ = now + kSurplusTime;
+  }
+  peak_protected_pages_[0] = std::max(peak_protected_pages_[0], item_pages);
+  valuation_.protected_pages = add_spare_pages(item_pages);
+  unsellable_pages_ = add_spare_pages(std::ranges::max(peak_protected_pages_));
+}
+
+void TenantAccount::update_valuation(const MarketOptions& options, TimePoint now) {
   const CacheUsage& usage = report_.usage;
   const PageCapacity capacity = compute_capacity();
   if (evaluated_curve_ != report_.curve) {
@@ -175,16 +219,21 @@ void TenantAccount::update_valuation(const MarketOptions& options) {
   needed_pages_ = std::min({used_pages, valuation_.active_pages, valuation_.credit_pages});
   // It buys one lead ahead and sells only beyond a further margin, so that no page moves back and forth.
   const uint32_t lead_pages = get_lead_pages();
-  const uint32_t valued_pages =
-      std::min(needed_pages_ + lead_pages + std::max(kMarginPages, lead_pages / 2), valuation_.credit_pages);
+  const uint32_t spare_pages = lead_pages + std::max(kMarginPages, lead_pages / 2);
+  const uint32_t valued_pages = std::min(needed_pages_ + spare_pages, valuation_.credit_pages);
+  update_protection(spare_pages, now);
   const uint32_t reserved_pages = std::min(state_.reserved_pages, report_.page_limit);
-  for (PriceSchedule* bids : {&valuation_.bids, &valuation_.recall_bids})
-    bids->raise_prices(std::max(valued_pages, reserved_pages), kCreditPrice);
+  const PriceSchedule claims =
+      compute_credit_prices(valued_pages, state_.settings.size_pages, state_.settings.weight);
+  for (PriceSchedule* bids : {&valuation_.bids, &valuation_.recall_bids}) {
+    bids->raise_prices(claims);
+    bids->raise_prices(reserved_pages, kCreditPrice);
+  }
   valuation_.asks.truncate_prices(valued_pages);
+  valuation_.asks.raise_prices(claims);
   // A surge would recall the cold pages of its own size as soon as it has sold them.
-  valuation_.asks.raise_prices(
-      std::max(valued_pages, valuation_.is_surging ? std::min(used_pages, state_.settings.size_pages) : 0),
-      kCreditPrice);
+  if (valuation_.is_surging)
+    valuation_.asks.raise_prices(std::min(used_pages, state_.settings.size_pages), kMaxCreditPrice);
   valuation_.asks.raise_prices(used_pages, kColdPrice);
   valuation_.asks.raise_prices(reserved_pages, {PageClass::kReserved});
 }

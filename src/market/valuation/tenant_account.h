@@ -4,6 +4,7 @@
 // pages. A reservation covers the first positions. Not thread-safe.
 #pragma once
 
+#include <array>
 #include <cstdint>
 #include <memory>
 #include <optional>
@@ -35,8 +36,12 @@ class TenantAccount {
 
   // Pages to acquire now to stay ahead of the fill, replace `noticed_pages` and meet a reservation.
   uint32_t get_demand_pages(uint32_t noticed_pages) const;
-  // Pages that it lacks before a recall with notice would bring the first ones.
+  // The pages of its size that its protected items and their growth need, and that are not on their way.
+  uint32_t get_protected_demand_pages() const;
+  // The pages of its size that it needs now, so that their notice must end.
   uint32_t get_urgent_pages() const;
+  // How long it can wait for more pages.
+  Duration get_affordable_notice() const;
   // Those of the pages under notice that hold no valued items.
   uint32_t get_returnable_pages() const;
   Price get_bid() const { return valuation_.bids.get_price(get_position()); }
@@ -60,7 +65,8 @@ class TenantAccount {
   uint32_t get_round_trip_pages() const;
   uint32_t count_idle_borrowed_pages() const;
   PageCapacity compute_capacity() const;
-  void update_valuation(const MarketOptions& options);
+  void update_protection(uint32_t spare_pages, TimePoint now);
+  void update_valuation(const MarketOptions& options, TimePoint now);
 
   TenantState state_;
   uint32_t page_bytes_ = 1;
@@ -73,6 +79,10 @@ class TenantAccount {
   Valuation curve_valuation_;  // Of evaluated_curve_.
   Valuation valuation_;
   uint32_t needed_pages_ = 0;  // Hold the valued items.
+  // The most pages that protected items have had in the present and in the previous period.
+  std::array<uint32_t, 2> peak_protected_pages_{};
+  TimePoint peak_end_time_;
+  uint32_t unsellable_pages_ = 0;
   std::optional<TimePoint> surplus_start_time_;
 };
 

@@ -1,15 +1,21 @@
 #include "market/valuation/valuation.h"
 
 #include <algorithm>
+#include <cmath>
 #include <numeric>
 #include <utility>
 #include <vector>
 
 #include "market/valuation/measured_prices.h"
 #include "market/valuation/pacing.h"
+#include "market/valuation/protected_items.h"
 
 namespace memtide {
 namespace {
+
+// Claims are the same steps for all tenants, so that those within one step do not trade.
+constexpr double kClaimStepsPerOctave = 4;
+constexpr double kMaxClaim = 0x1p20;  // Has kMaxCreditPrice.
 
 // The end of the last bucket that has a count.
 double find_end_bytes(const MissCurve& curve, const BucketValues& counts) {
@@ -105,11 +111,26 @@ PriceSchedule price_items(const MissCurve& curve, const TenantFacts& tenant, con
 
 }  // namespace
 
+PriceSchedule compute_credit_prices(uint32_t page_count, uint32_t size_pages, double weight) {
+  PriceSchedule schedule;
+  schedule.append_step(std::min(page_count, size_pages), kMaxCreditPrice);
+  const double weighted_pages = std::max(1U, size_pages) * weight;
+  for (auto step = std::lround(kClaimStepsPerOctave * std::log2(weight / kFirstBucketLimit));
+       schedule.get_end_page() < page_count; --step) {
+    const double claim = std::exp2(static_cast<double>(step) / kClaimStepsPerOctave);
+    const double end_page = std::min<double>(page_count, size_pages + (weighted_pages / claim));
+    schedule.append_step(static_cast<uint32_t>(end_page),
+                         make_live_price(kMaxCreditPrice.hits_per_second * std::min(1.0, claim / kMaxClaim)));
+  }
+  return schedule;
+}
+
 Valuation evaluate_pages(const MissCurve& curve, const TenantFacts& tenant, const MarketOptions& options) {
   MeasuredPrices measured = measure_prices(curve, tenant, options);
   const PriceSchedule item_prices = price_items(curve, tenant, options);
   const PageCapacity& capacity = tenant.capacity;
   const double reused_bytes = find_reused_bytes(curve, tenant);
+  const double protected_bytes = find_protected_bytes(curve, tenant.idle_age);
   // Credit ends once a surge has run through all the memory that it could hold.
   const bool has_credit =
       options.uses_credit && curve.frontier_bytes < std::min(capacity.count_bytes(capacity.max_pages),
@@ -119,6 +140,7 @@ Valuation evaluate_pages(const MissCurve& curve, const TenantFacts& tenant, cons
       .credit_pages = has_credit ? capacity.max_pages
                                  : std::max({tenant.size_pages, measured.lower_bounds.get_end_page(),
                                              capacity.count_pages(kDistanceSlack * reused_bytes)}),
+      .protected_pages = protected_bytes > 0 ? capacity.count_pages(kDistanceSlack * protected_bytes) : 0,
       .is_surging = is_displacing(curve, tenant) && curve.surge_seconds < to_seconds(tenant.idle_age)};
   for (const PriceSchedule::Step& step : item_prices.get_steps())
     valuation.recall_bids.append_step(step.end_page, make_live_price(step.price.hits_per_second));

@@ -17,8 +17,14 @@ struct Valuation {
   PriceSchedule asks;
   uint32_t active_pages = 0;  // The items beyond these positions are cold.
   uint32_t credit_pages = 0;  // Nothing justifies the positions beyond these, whatever they hold.
-  bool is_surging = false;    // For less than idle_age, and with reuses.
+  // The positions with protected items. Within its size they are not sold, and are recalled at any price.
+  uint32_t protected_pages = 0;
+  bool is_surging = false;  // For less than idle_age, and with reuses.
 };
+
+// The claims to the first `page_count` positions without any evidence. A claim falls with the pages that the
+// tenant borrows for each page of its weighted size, so the ordinary auction divides credit fairly.
+PriceSchedule compute_credit_prices(uint32_t page_count, uint32_t size_pages, double weight);
 
 // The schedules do not depend on which pages are empty.
 Valuation evaluate_pages(const MissCurve& curve, const TenantFacts& tenant, const MarketOptions& options);

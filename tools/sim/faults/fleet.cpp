@@ -33,7 +33,8 @@ void Fleet::start_server(size_t server) {
                                                 .zone = host.options.zone,
                                                 .page_bytes = host.options.page_bytes},
                                        .max_page_count = host.options.max_page_count,
-                                       .random_seed = random_.draw_bits()};
+                                       .random_seed = random_.draw_bits(),
+                                       .lease_term = host.options.lease_term};
   std::unique_ptr<MarketPolicy> policy = options_.make_policy(server, random_.draw_bits());
   host.process = std::make_shared<ServerProcess>(
       ServerProcess::Environment{

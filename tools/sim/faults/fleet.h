@@ -25,6 +25,7 @@ struct ServerOptions {
   std::string zone;
   uint32_t page_bytes = kMiB;
   uint32_t max_page_count = 1U << 24;
+  Duration lease_term = TrackerOptions().lease_term;
 };
 
 struct FleetOptions {

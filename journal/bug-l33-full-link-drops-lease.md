@@ -1,0 +1,13 @@
+# L33: a full link cost a lease
+
+Found by an independent tester (a model). A link that the server's own clients filled for 14 s dropped all remote items, or a small lease without a replacement.
+
+**Cause.** Behind a full link no probe returns within `read_timeout`, so the lender counted as unreachable, and the tracker ended such a lease after
+8 s although its heartbeats were answered. A slow lender's lease was vacated without a replacement if it was under an eighth of the tenant.
+
+**Fix.** Only unanswered heartbeats end a lease, and a slow lender's pages are vacated only as they are replaced. A sibling: heartbeats to a
+slow or unreachable lender priced all of the lease as empty, so the lender could sell it as idle. They now leave the last bid in force.
+
+**Cost.** If only the page connections to a lender fail, its pages stay leased until they recover or the lender recalls them.
+
+**Tests.** `SlowLenderTest.UnreachableLenderKeepsItsPagesAndTheirBidWhileHeartbeatsAreAnswered` and `SmallLeaseStaysUntilItIsReplaced*`.

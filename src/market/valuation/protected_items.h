@@ -1,0 +1,13 @@
+// Finds the items that are not for sale within a tenant's size: unread ones younger than idle_age, whose loss
+// has not been measured. Carts and sessions are such items, and no database refills them.
+#pragma once
+
+#include "base/clock.h"
+#include "market/curve/miss_curve.h"
+
+namespace memtide {
+
+// The distance within which all protected items lie, or 0 if there are none. It may be infinite.
+double find_protected_bytes(const MissCurve& curve, Duration idle_age);
+
+}  // namespace memtide
