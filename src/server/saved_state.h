@@ -3,6 +3,7 @@
 #pragma once
 
 #include <nlohmann/json_fwd.hpp>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -23,11 +24,13 @@ struct SavedState {
   std::vector<Reservation> reservations;
   std::string peer_address;
   std::vector<MemberSnapshot> members;  // Without this server.
+  std::vector<MemberSnapshot> forgotten_members;
+  std::optional<Tracker::SeedMembers> seeds;  // Files of release 0.2.0 have none.
 };
 
 SavedState capture_state(const Tracker& tracker, TimePoint now);
 // Omits the reservations that have ended or whose tenant is gone. Omits the members if the peer address has
-// changed, since the server may then belong to another fleet.
+// changed or no seed is known, since the server may then belong to another fleet.
 void restore_state(const SavedState& state, Tracker& tracker, TimePoint now);
 
 // `now` and `unix_time` are the same moment.

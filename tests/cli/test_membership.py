@@ -58,6 +58,71 @@ def test_a_dead_server_is_remembered_after_all_others_have_restarted(fleet):
     run_audit(survivor, expected_code=0)
 
 
+def list_known_names(server):
+    document = server.get_json("/v1/members")
+    return sorted(member["node"] for member in document["members"] + document["former_members"])
+
+
+def test_an_old_state_file_does_not_bring_back_a_forgotten_server(fleet):
+    first, second, forgotten = start_servers(fleet, "abc")
+    second.stop()
+    forgotten.kill()
+    first.run_command("forget", "c")
+    first.stop()
+    first.start()
+    second.start()
+    wait_until(lambda: list_known_names(first) == list_known_names(second) == ["a", "b"], timeout=30)
+    forgotten.start()
+    fleet.wait_until_joined()
+
+
+def move_server(fleet, keeps_saved_seeds):
+    """Moves server b from a's fleet to c's, which has another key. Returns the three servers."""
+    for name in ("old", "new"):
+        (fleet.directory / name).write_text(name * 16)
+    old_seed = fleet.add_server("a", make_tenant("shop", "8MiB"), node={"cluster_key_file": "old", "seeds": []})
+    moved = fleet.add_server("b", make_tenant("shop", "8MiB"), node={"cluster_key_file": "old"})
+    fleet.start()
+    moved.stop()
+    old_seed.run_command("forget", "b")
+    if not keeps_saved_seeds:
+        state_path = moved.config_path.with_suffix(".state.json")
+        state = json.loads(state_path.read_text())
+        new_keys = ("seeds", "forgotten_members")
+        state_path.write_text(json.dumps({key: value for key, value in state.items() if key not in new_keys}))
+    new_seed = fleet.add_server("c", make_tenant("shop", "8MiB"), node={"cluster_key_file": "new", "seeds": []})
+    new_seed.start()
+    moved.config["node"].update(cluster_key_file="new", seeds=[new_seed.peer_address, moved.peer_address])
+    moved.start()
+    wait_for_member_count([moved, new_seed], 2)
+    return old_seed, moved, new_seed
+
+
+def test_a_server_that_moves_to_another_fleet_drops_its_saved_members(fleet):
+    _, moved, new_seed = move_server(fleet, keeps_saved_seeds=True)
+    assert list_known_names(moved) == list_known_names(new_seed) == ["b", "c"]
+
+
+def test_a_running_server_of_another_fleet_can_be_forgotten(fleet):
+    _, moved, new_seed = move_server(fleet, keeps_saved_seeds=False)
+    wait_until(lambda: list_known_names(new_seed) == ["a", "b", "c"], "the members of a file of release 0.2.0")
+    new_seed.run_command("forget", "a")
+    wait_until(lambda: list_known_names(moved) == ["b", "c"])
+
+
+def test_a_stopped_seed_with_an_alias_is_not_unreachable_after_a_restart(fleet):
+    seed = fleet.add_server("seed", make_tenant("shop", "8MiB"), node={"seeds": []})
+    seed_name = f"localhost:{split_address(seed.peer_address)[1]}"
+    server = fleet.add_server("a", make_tenant("shop", "8MiB"), node={"seeds": [seed_name]})
+    fleet.start()
+    wait_until(lambda: server.get_status()["unreachable_seeds"] == [])
+    seed.stop()
+    wait_until(lambda: server.get_status()["stopped_count"] == 1)
+    server.stop()
+    server.start()
+    assert "stopped: seed" in run_audit(server, expected_code=0)
+
+
 def test_a_server_that_shuts_down_in_order_is_listed_as_stopped(fleet):
     running, stopped = start_servers(fleet, "ab")
     stopped.stop()

@@ -56,11 +56,12 @@ void Gossip::apply_settings(const TrackerSettings& settings) {
   members_.set_own_summary(summarize_tenants(settings.tenants));
 }
 
-void Gossip::restore_member(const MemberSnapshot& member) {
+void Gossip::restore_member(const MemberSnapshot& member, bool is_forgotten) {
   const MemberTable::Record record{
       .node = member.node,
       .version = 0,
       .state = member.state == MemberState::kStopped ? wire::Member::STATE_LEFT : wire::Member::STATE_DOWN,
+      .is_forgotten = is_forgotten,
       .departure_time = member.is_member() ? context_.now : std::min(member.departure_time, context_.now),
       .summary = member.summary};
   if (const wire::Member encoded = record.encode_member(context_.now); is_member_valid(encoded))
@@ -70,6 +71,7 @@ void Gossip::restore_member(const MemberSnapshot& member) {
 MembershipStatus Gossip::get_status() const {
   MembershipStatus status = members_.get_status();
   status.unreachable_seeds = seeds_.list_unreachable();
+  status.digest += seeds_.get_digest();
   return status;
 }
 

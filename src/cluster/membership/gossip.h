@@ -19,7 +19,7 @@ class Gossip {
 
   void apply_settings(const TrackerSettings& settings);
   // Adds a server that an earlier incarnation knew. Any other record of its address supersedes this one.
-  void restore_member(const MemberSnapshot& member);
+  void restore_member(const MemberSnapshot& member, bool is_forgotten);
   void on_message(const wire::Gossip& message);
   // Does nothing before get_next_round().
   void run_round();
@@ -30,6 +30,7 @@ class Gossip {
   MembershipStatus get_status() const;
   MemberTable& get_members() { return members_; }
   const MemberTable& get_members() const { return members_; }
+  SeedList& get_seeds() { return seeds_; }
   OfferCache& get_offer_cache() { return offers_; }
   const OfferCache& get_offer_cache() const { return offers_; }
 

@@ -28,6 +28,27 @@ void SeedList::record_answer(uint32_t seed_hash, const std::string& member_addre
     seed->member_addresses.insert(member_address);
 }
 
+void SeedList::restore_member_addresses(
+    const std::map<std::string, std::set<std::string>>& addresses_by_seed) {
+  for (const Seed& seed : seeds_) {
+    const auto saved = addresses_by_seed.find(seed.address);
+    if (saved == addresses_by_seed.end()) continue;
+    for (const std::string& address : saved->second) record_answer(seed.hash, address);
+  }
+}
+
+std::map<std::string, std::set<std::string>> SeedList::get_member_addresses() const {
+  std::map<std::string, std::set<std::string>> addresses_by_seed;
+  for (const Seed& seed : seeds_) addresses_by_seed.emplace(seed.address, seed.member_addresses);
+  return addresses_by_seed;
+}
+
+uint32_t SeedList::get_digest() const {
+  uint32_t digest = 0;
+  for (const Seed& seed : seeds_) digest += seed.hash * static_cast<uint32_t>(seed.member_addresses.size());
+  return digest;
+}
+
 void SeedList::log_reachability() {
   const std::vector<std::string> unreachable = list_unreachable();
   if (unreachable.empty()) {

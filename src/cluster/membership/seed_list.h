@@ -2,6 +2,7 @@
 // a probe of it carries its hash, and the reply tells which member that is. Not thread-safe.
 #pragma once
 
+#include <map>
 #include <optional>
 #include <set>
 #include <string>
@@ -23,6 +24,8 @@ class SeedList {
 
   void set_addresses(const std::vector<std::string>& addresses);
   void record_answer(uint32_t seed_hash, const std::string& member_address);
+  // Takes the result of an earlier incarnation's get_member_addresses. Ignores seeds that are not configured.
+  void restore_member_addresses(const std::map<std::string, std::set<std::string>>& addresses_by_seed);
   // Logs a lasting failure to reach the seeds, and its end.
   void log_reachability();
 
@@ -31,6 +34,10 @@ class SeedList {
   // Empty if a seed is a member. This server counts as one once another has joined it. Omits the seeds that
   // have stopped in order or were forgotten.
   std::vector<std::string> list_unreachable() const;
+  // By the address of each seed.
+  std::map<std::string, std::set<std::string>> get_member_addresses() const;
+  // Changes with get_member_addresses.
+  uint32_t get_digest() const;
 
  private:
   TrackerContext& context_;

@@ -234,7 +234,15 @@ Result<> Tracker::forget_server(std::string_view name, TimePoint now) {
 }
 
 void Tracker::restore_members(std::span<const MemberSnapshot> members) {
-  for (const MemberSnapshot& member : members) parts_->gossip.restore_member(member);
+  for (const MemberSnapshot& member : members) parts_->gossip.restore_member(member, /*is_forgotten=*/false);
+}
+
+void Tracker::restore_forgotten_members(std::span<const MemberSnapshot> members) {
+  for (const MemberSnapshot& member : members) parts_->gossip.restore_member(member, /*is_forgotten=*/true);
+}
+
+void Tracker::restore_seeds(const SeedMembers& seeds) {
+  parts_->gossip.get_seeds().restore_member_addresses(seeds);
 }
 
 void Tracker::shut_down(TimePoint now) {
@@ -259,6 +267,16 @@ std::vector<MemberSnapshot> Tracker::get_members() const {
   }
   return members;
 }
+
+std::vector<MemberSnapshot> Tracker::get_forgotten_members() const {
+  std::vector<MemberSnapshot> members;
+  for (const MemberTable::Record& record : parts_->gossip.get_members().get_records()) {
+    if (record.is_forgotten) members.push_back(record.make_snapshot());
+  }
+  return members;
+}
+
+Tracker::SeedMembers Tracker::get_seeds() const { return parts_->gossip.get_seeds().get_member_addresses(); }
 
 std::vector<Trade> Tracker::get_recent_trades() const {
   return {parts_->context.trades.begin(), parts_->context.trades.end()};

@@ -6,7 +6,9 @@
 #pragma once
 
 #include <chrono>
+#include <map>
 #include <memory>
+#include <set>
 #include <span>
 #include <string_view>
 #include <vector>
@@ -31,6 +33,9 @@ struct TrackerOptions {
 
 class Tracker {
  public:
+  // For each configured seed, its own address and the peer addresses of the members that have answered at it.
+  using SeedMembers = std::map<std::string, std::set<std::string>>;
+
   // Starts with no tenants and no pages. Call apply_settings next.
   Tracker(const TrackerOptions& options, std::unique_ptr<MarketPolicy> policy, TimePoint now);
   ~Tracker();
@@ -73,6 +78,10 @@ class Tracker {
   // Takes the result of an earlier incarnation's get_members. They are dead or stopped until gossip says
   // otherwise.
   void restore_members(std::span<const MemberSnapshot> members);
+  // Takes the result of an earlier incarnation's get_forgotten_members.
+  void restore_forgotten_members(std::span<const MemberSnapshot> members);
+  // Takes the result of an earlier incarnation's get_seeds, after its members have been restored.
+  void restore_seeds(const SeedMembers& seeds);
   // Ends all leases in both directions and leaves the fleet. The caller sends the resulting messages and
   // exits; it need not wait for replies.
   void shut_down(TimePoint now);
@@ -81,6 +90,8 @@ class Tracker {
   LedgerSnapshot get_ledger(TimePoint now) const;
   // This server first, and then all others that have not been forgotten, in any state.
   std::vector<MemberSnapshot> get_members() const;
+  std::vector<MemberSnapshot> get_forgotten_members() const;
+  SeedMembers get_seeds() const;
   // The latest trades, a few hundred at most, oldest first.
   std::vector<Trade> get_recent_trades() const;
 
