@@ -26,6 +26,13 @@ void append_to_window(std::deque<Snapshot>& window, const Snapshot& snapshot) {
   if (window.size() > kRateWindowSamples + 1) window.pop_front();
 }
 
+uint64_t count_lender_misses(const CacheCounters& counters) {
+  uint64_t miss_count = 0;
+  for (const Cause cause : {Cause::kUnavailable, Cause::kRecalled, Cause::kLenderLost, Cause::kCorrupted})
+    miss_count += counters[get_miss_counter(cause)];
+  return miss_count;
+}
+
 }  // namespace
 
 TenantRates compute_rates(const TenantSample& first, const TenantSample& last) {
@@ -66,6 +73,7 @@ std::vector<TenantInterval> History::record_snapshot(const ServerSnapshot& snaps
                         .gets = counters.count_hits() + counters.count_misses(),
                         .misses = counters.count_misses(),
                         .evictions = counters[Counter::kEvictedItems],
+                        .lender_misses = count_lender_misses(counters),
                         .local_pages = tenant.local_pages,
                         .remote_pages = tenant.remote_pages};
     TenantSample previous = get_latest_sample(name);
@@ -94,6 +102,9 @@ std::vector<TenantInterval> History::record_snapshot(const ServerSnapshot& snaps
               interpolate_miss_ratio(interval.curve, pages));
     };
     interval.misses_avoided = count_saved_misses(interval.held_pages);
+    // The curve counts every get of a remote item as a hit.
+    const uint64_t lender_misses = subtract_saturating(sample.lender_misses, previous.lender_misses);
+    interval.misses_avoided -= std::clamp(interval.misses_avoided, 0.0, static_cast<double>(lender_misses));
     sample.misses_avoided = previous.misses_avoided + std::max(interval.misses_avoided, 0.0);
     sample.misses_added = previous.misses_added + std::max(-interval.misses_avoided, 0.0);
     sample.capacity_misses = previous.capacity_misses +

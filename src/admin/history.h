@@ -19,6 +19,7 @@ struct TenantSample {
   uint64_t gets = 0;
   uint64_t misses = 0;
   uint64_t evictions = 0;
+  uint64_t lender_misses = 0;  // Of items that a lender has lost, or has not delivered in time.
   double misses_avoided = 0;   // While the tenant held more than its size.
   double misses_added = 0;     // While it held less.
   double capacity_misses = 0;  // At its size, less those at twice the memory that it held.

@@ -41,6 +41,18 @@ TEST_F(HistoryTest, BorrowingAvoidsMissesAndLendingAddsThem) {
   EXPECT_NEAR(history_.get_latest_sample("shop").misses_added, 1000, 1e-6);
 }
 
+TEST_F(HistoryTest, GetsThatALenderFailsAreNotAvoidedMisses) {
+  record_seconds(1, 200);
+  for (const auto& [failed_count, expected_count] :
+       {std::pair(150, 50), std::pair(300, 0), std::pair(0, 200)}) {
+    const double previous_count = history_.get_latest_sample("shop").misses_avoided;
+    cache_.counters[get_miss_counter(Cause::kUnavailable)] += failed_count;
+    record_seconds(1, 200);
+    EXPECT_NEAR(history_.get_latest_sample("shop").misses_avoided - previous_count, expected_count, 1e-6);
+  }
+  EXPECT_EQ(history_.get_latest_sample("shop").misses_added, 0);
+}
+
 TEST_F(HistoryTest, EmptyBorrowedPagesAvoidNothing) {
   record_seconds(10, 200, 150);
   EXPECT_EQ(history_.get_latest_sample("shop").misses_avoided, 0);

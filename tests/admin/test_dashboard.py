@@ -286,6 +286,37 @@ def test_a_phone_in_dark_mode_shows_a_name_beside_its_figures(mock_fleet, browse
     assert browser.execute_script("return getComputedStyle(document.body).backgroundColor") == "rgb(17, 22, 28)"
 
 
+def list_cut_numbers(browser):
+    """Returns the text of each painted number of which only a part is the topmost content, after the next frame."""
+    return browser.execute_script("""
+        await new Promise((resolve) => requestAnimationFrame(() => requestAnimationFrame(resolve)));
+        return [...document.querySelectorAll('#tenants td.number')].filter((cell) => {
+          const range = document.createRange();
+          range.selectNodeContents(cell);
+          const {left, right, top, bottom} = range.getBoundingClientRect();
+          const isShown = (x) => document.elementFromPoint(x, (top + bottom) / 2) === cell;
+          return getComputedStyle(cell).color !== 'rgba(0, 0, 0, 0)' && isShown(left + 1) !== isShown(right - 1);
+        }).map((cell) => cell.textContent);""")
+
+
+def test_a_phone_shows_no_part_of_a_number(mock_fleet, browser):
+    browser.execute_cdp_cmd("Emulation.setDeviceMetricsOverride",
+                            {"width": 390, "height": 844, "deviceScaleFactor": 1, "mobile": True})
+    for tenant in mock_fleet.fleet["tenants"]:
+        tenant.update(hit_ratio=0.733, misses_per_second=3590, misses_avoided_per_second=3590, gets_per_second=13_400)
+    wait_until(lambda: "73.3%" in get_rows(browser, "tenants")[0])
+    browser.execute_script("document.getElementById('tenants').scrollIntoView()")
+    hit_ratio = browser.find_element(By.XPATH, "//td[.='73.3%']")
+    assert hit_ratio.value_of_css_property("color") != "rgba(0, 0, 0, 0)"
+    for offset in range(0, 100, 10):
+        browser.execute_script("document.querySelector('#tenants .scroller').scrollLeft = arguments[0]", offset)
+        assert list_cut_numbers(browser) == [], f"scrollLeft is {offset}"
+    browser.execute_script("document.querySelector('#tenants th button').focus()")
+    for _ in range(8):
+        browser.switch_to.active_element.send_keys(Keys.TAB)
+        assert list_cut_numbers(browser) == []
+
+
 def test_a_page_cannot_send_commands(fleet, browser):
     server = fleet.add_server("a", make_tenant("shop", "8MiB"))
     fleet.start()

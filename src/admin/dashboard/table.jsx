@@ -37,11 +37,36 @@ function renderCell(row, column, link) {
   );
 }
 
+// Marks each number that the edge of `scroller` or the sticky first column cuts, since its rest would read as another number.
+function markClippedNumbers(scroller) {
+  const nameBounds = scroller.querySelector('th').getBoundingClientRect();
+  const rightEdge = scroller.getBoundingClientRect().right;
+  const range = document.createRange();
+  const cells = [...scroller.querySelectorAll('td.number:not(:first-child)')];
+  const areClipped = cells.map((cell) => {
+    range.selectNodeContents(cell);
+    const {left, right} = range.getBoundingClientRect();
+    return left < nameBounds.right || right > rightEdge;
+  });
+  cells.forEach((cell, index) => cell.toggleAttribute('data-clipped', areClipped[index]));
+  scroller.style.scrollPaddingLeft = `${nameBounds.width}px`;
+}
+
 // `getRouteChanges` makes the rows links. The order and the page are the route's parameters ID.order and ID.page.
 export class Table extends Component {
   #shown = {view: null, keys: []};
   #body = null;
   #focusedElement = null;
+  #scroller = null;
+  #resizeObserver = new ResizeObserver(() => markClippedNumbers(this.#scroller));
+
+  componentDidMount() {
+    for (const element of [this.#scroller, this.#body]) this.#resizeObserver.observe(element);
+  }
+
+  componentWillUnmount() {
+    this.#resizeObserver.disconnect();
+  }
 
   componentWillUpdate() {
     this.#focusedElement = this.#body.contains(document.activeElement) ? document.activeElement : null;
@@ -50,6 +75,7 @@ export class Table extends Component {
   // An element loses the focus when its row moves.
   componentDidUpdate() {
     if (this.#focusedElement?.isConnected && document.activeElement === document.body) this.#focusedElement.focus({preventScroll: true});
+    markClippedNumbers(this.#scroller);
   }
 
   #isInUse() {
@@ -90,7 +116,7 @@ export class Table extends Component {
     return (
       <section id={id}>
         <h2>{title}</h2>
-        <div class="scroller">
+        <div class="scroller" ref={(scroller) => this.#scroller = scroller ?? this.#scroller} onScroll={(event) => markClippedNumbers(event.currentTarget)}>
           <table>
             <thead><tr>{columns.map((column) => <HeaderCell column={column} order={order} onSort={sortBy} />)}</tr></thead>
             <tbody ref={(body) => this.#body = body ?? this.#body}>{shownRows.map((row) => this.#renderRow(row))}</tbody>
