@@ -15,6 +15,7 @@ def assert_installed(prefix, program_path):
     assert "is valid" in run_program(prefix / "bin/memtide", "check-config", prefix / "share/memtide/memtide.toml")
     unit = (prefix / "lib/systemd/system/memtide.service").read_text()
     assert f"ExecStart={program_path} serve" in unit and "User=memtide" in unit
+    assert "\nStartLimitIntervalSec=0\n" in unit.split("[Service]")[0]
     for path in ["bin/memtide-bench", "bin/memtide-sim", "share/man/man1/memtide.1.gz", "share/memtide/alerts.yml",
                  "share/memtide/workloads/demo.toml", "share/doc/memtide/operations.md"]:
         assert (prefix / path).is_file(), path
