@@ -22,6 +22,9 @@ struct ClientOptions {
   HttpClientOptions http;
   std::string cluster_key;
   std::string node;  // The server to act on. Empty for the one at admin_address.
+  // The file of --config and its server's name, if that file alone selects the server. Otherwise empty.
+  std::filesystem::path config_path;
+  std::string config_node;
   bool prints_json = false;
 };
 

@@ -6,6 +6,8 @@
 #include <thread>
 
 #include "admin/reports.h"
+#include "base/file.h"
+#include "base/text.h"
 #include "base/units.h"
 #include "cli/commands.h"
 #include "cli/output.h"
@@ -17,6 +19,36 @@ namespace {
 using nlohmann::json;
 
 constexpr auto kDrainPollInterval = std::chrono::milliseconds(250);
+constexpr uint64_t kMaxComparedBytes = 16 * kMiB;
+
+// A running server that neither gossips with `entry` nor knows it belongs to another fleet.
+bool is_running_in_fleet(const ClientOptions& client, const MemberSnapshot& member,
+                         const NodeIdentity& entry) {
+  if (!fetch_status(client, member.node)) return false;
+  if (member.is_member()) return true;
+  const auto its_members = parse_host_port(member.node.admin_address).and_then([&](const HostPort& address) {
+    return fetch_members(address, client.http);
+  });
+  return !its_members || std::ranges::any_of(*its_members, [&](const MemberSnapshot& known) {
+    return known.node.peer_address == entry.peer_address;
+  });
+}
+
+// Fails if `server` would reload another configuration than the one at `client.config_path`.
+Result<> check_reloaded_file(const ClientOptions& client, const NodeIdentity& server) {
+  if (client.config_path.empty()) return {};
+  const Result<json> report = send_command(client, server, "/v1/check-reload", {{"force", true}});
+  if (!report) return {};  // The reload will fail too, and the server must record that.
+  return check_config_node(client, server).and_then([&]() -> Result<> {
+    const std::filesystem::path path = report->at("path").get<std::string>();
+    const Result<std::string> own_text = read_file(path, kMaxComparedBytes);
+    const Result<std::string> given_text = read_file(client.config_path, kMaxComparedBytes);
+    if (path.is_relative() || !own_text || !given_text || *own_text == *given_text) return {};
+    return make_error(R"(server "{}" reloads {}, which differs from {}; pass --node to reload it regardless)",
+                      client.config_node, escape_control_characters(path.string()),
+                      client.config_path.string());
+  });
+}
 
 std::string format_page_field(const json& document, const char* key) {
   return format_size(document.at(key).get<uint64_t>() * document.at("page_bytes").get<uint64_t>());
@@ -78,7 +110,7 @@ int run_forget(const ClientOptions& client, const std::string& node) {
   const Result<std::vector<MemberSnapshot>> members = fetch_members(client.admin_address, client.http);
   if (!members) return report_error(kExitNoResult, members.error());
   for (const MemberSnapshot& member : *members) {
-    if (member.node.name == node && fetch_status(client, member.node))
+    if (member.node.name == node && is_running_in_fleet(client, member, members->front().node))
       return report_error(kExitFailure, fmt::format(R"(server "{}" is running; stop it first)", node));
   }
   const NodeIdentity& entry = members->front().node;
@@ -87,8 +119,12 @@ int run_forget(const ClientOptions& client, const std::string& node) {
 }
 
 int run_reload(const ClientOptions& client, bool is_dry_run, bool is_forced) {
-  const Result<NodeIdentity> server = find_selected_server(client);
+  ClientOptions selection = client;
+  selection.config_node.clear();  // A new name in the server's own file is for the server to reject.
+  const Result<NodeIdentity> server = find_selected_server(selection);
   if (!server) return report_error(kExitNoResult, server.error());
+  if (const Result<> checked = check_reloaded_file(client, *server); !checked)
+    return report_error(kExitNoResult, checked.error());
   const Result<json> result =
       send_command(client, *server, is_dry_run ? "/v1/check-reload" : "/v1/reload", {{"force", is_forced}});
   return print_result(client, *server, result, [&](const json& report) {

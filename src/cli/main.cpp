@@ -72,6 +72,10 @@ class CommandLine {
         if (client_.cluster_key.empty() && !config_->node.cluster_keys.empty())
           client_.cluster_key = config_->node.cluster_keys.front();
       }
+      if (config_ && !admin_address_ && client_.node.empty()) {
+        client_.config_path = config_path_;
+        client_.config_node = config_->node.name;
+      }
       client_.admin_address = admin_address_.value_or(client_.admin_address);
       client_.http.timeout = timeout_.value_or(default_timeout);
       return action();
@@ -81,7 +85,8 @@ class CommandLine {
     // The server judges the rest of a file to reload, so that it records a rejection.
     add_parsed_option(command, "-c,--config", "FILE", config_,
                       name == "reload" ? load_node_config : load_config,
-                      "Take the admin address and the cluster key from a server's configuration");
+                      "Take the admin address and the cluster key from a server's configuration")
+        ->each([this](const std::string& path) { config_path_ = path; });
     add_parsed_option(command, "--timeout", "DURATION", timeout_, parse_interval,
                       fmt::format("For each request (default: {})", format_duration(default_timeout)));
     command.add_flag("--json", client_.prints_json, "Print JSON");
@@ -229,7 +234,9 @@ class CommandLine {
 
 int main(int argc, char** argv) {
   try {
-    return memtide::CommandLine().run_command(argc, argv);
+    const int exit_code = memtide::CommandLine().run_command(argc, argv);
+    return exit_code == memtide::kExitSuccess && memtide::has_output_failed() ? memtide::kExitNoResult
+                                                                              : exit_code;
   } catch (const std::exception& error) {
     return memtide::report_error(memtide::kExitNoResult, error.what());
   }

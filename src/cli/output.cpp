@@ -2,7 +2,9 @@
 
 #include <fmt/format.h>
 
+#include <cerrno>
 #include <iostream>
+#include <system_error>
 
 #include "admin/fleet_summary.h"
 #include "admin/member_json.h"
@@ -26,7 +28,14 @@ std::string describe_departure(const MemberSnapshot& member) {
 
 }  // namespace
 
-void print_text(std::string_view text) { std::cout << text << std::flush; }
+void print_text(std::string_view text) {
+  if (has_output_failed()) return;
+  std::cout << text << std::flush;
+  if (has_output_failed())
+    report_error(kExitNoResult, "cannot write to standard output: " + std::generic_category().message(errno));
+}
+
+bool has_output_failed() { return std::cout.fail(); }
 
 int report_error(int exit_code, std::string_view message) {
   std::cerr << "memtide: " << message << '\n';

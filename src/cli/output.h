@@ -10,10 +10,11 @@ namespace memtide {
 
 inline constexpr int kExitSuccess = 0;
 inline constexpr int kExitFailure = 1;   // A violation, or a refused command.
-inline constexpr int kExitNoResult = 2;  // Invalid input, or an unreachable server.
+inline constexpr int kExitNoResult = 2;  // Invalid input, an unreachable server, or unwritable output.
 
-// Writes to standard output and flushes it.
+// Writes to standard output and flushes it. Reports the first failure, and writes nothing after it.
 void print_text(std::string_view text);
+bool has_output_failed();
 // Writes to standard error, and returns `exit_code`.
 int report_error(int exit_code, std::string_view message);
 

@@ -19,10 +19,19 @@ Result<json> fetch_json(const ClientOptions& client, const NodeIdentity& server,
 
 }  // namespace
 
+Result<> check_config_node(const ClientOptions& client, const NodeIdentity& server) {
+  if (client.config_node.empty() || client.config_node == server.name) return {};
+  return make_error(
+      R"({} configures server "{}", but the server at {} is "{}"; select one with --node or --admin)",
+      client.config_path.string(), client.config_node, server.admin_address,
+      escape_control_characters(server.name));
+}
+
 Result<NodeIdentity> find_selected_server(const ClientOptions& client) {
   Result<std::vector<MemberSnapshot>> members = fetch_members(client.admin_address, client.http);
   if (!members) return tl::unexpected(members.error());
-  if (client.node.empty()) return members->front().node;
+  if (client.node.empty())
+    return check_config_node(client, members->front().node).map([&] { return members->front().node; });
   std::erase_if(*members, [&](const MemberSnapshot& member) { return member.node.name != client.node; });
   if (members->empty()) return make_error(R"(the fleet has no server "{}")", client.node);
   if (members->size() > 1)
@@ -46,6 +55,10 @@ Result<json> send_command(const ClientOptions& client, const NodeIdentity& serve
         sign_command(call.request, challenge.at("nonce"), client.cluster_key);
         return fetch_json(client, server, call);
       });
+  if (!result && result.error().ends_with("(HTTP 405)")) {
+    return make_error("{}; the running release lacks this command, so restart the server with this one{}",
+                      result.error(), path == "/v1/reload" ? ", or reload it with SIGHUP" : "");
+  }
   if (result && result->contains("warning")) {
     report_error(kExitSuccess,
                  escape_control_characters(

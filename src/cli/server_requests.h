@@ -9,8 +9,11 @@
 
 namespace memtide {
 
+// Fails if `client.config_node` names another server.
+Result<> check_config_node(const ClientOptions& client, const NodeIdentity& server);
+
 // The server that `client.node` names, or else the one at `client.admin_address`. Fails if several have that
-// name.
+// name, or as check_config_node does.
 Result<NodeIdentity> find_selected_server(const ClientOptions& client);
 
 Result<nlohmann::json> fetch_status(const ClientOptions& client, const NodeIdentity& server);

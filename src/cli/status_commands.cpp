@@ -52,6 +52,7 @@ int run_top(const ClientOptions& client, const ViewOptions& view, const TopOptio
     if (iteration > 0) std::this_thread::sleep_for(options.interval);
     if (iteration > 0 && !client.prints_json) print_text("\n");
     if (const int exit_code = run_status(client, view); exit_code != kExitSuccess) return exit_code;
+    if (has_output_failed()) return kExitNoResult;
   }
   return kExitSuccess;
 }

@@ -112,7 +112,8 @@ Result<Config> Server::load_fitted_config() const {
 Result<ReloadReport> Server::apply_config(const std::shared_ptr<const Config>& next, ReloadMode mode,
                                           bool is_forced) {
   const std::shared_ptr<const Config> current = get_config();
-  ReloadReport report{.path = config_path_.string(), .changes = describe_changes(*current, *next)};
+  ReloadReport report{.path = std::filesystem::absolute(config_path_).string(),
+                      .changes = describe_changes(*current, *next)};
   for (const auto& [name, cache] : get_snapshot().caches) {
     if (std::ranges::count(next->tenants, name, &TenantConfig::name) == 0)
       report.removed_tenants.push_back({name, cache.usage.item_count});
