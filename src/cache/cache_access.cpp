@@ -329,7 +329,10 @@ bool CacheAccess::would_miss(const Operation& operation) {
     if (decision.action != Decision::Action::kWrite) {
       // A value that this operation has reported as absent must not return later.
       if (decision.action == Decision::Action::kRemove || (!lookup.is_found() && !is_unavailable)) {
-        admit_mutation(operation);
+        // Only these two are meant to leave no older value also where they find none.
+        if (decision.action == Decision::Action::kRemove || operation.opcode == Opcode::kDelete ||
+            operation.opcode == Opcode::kReplace)
+          admit_mutation(operation);
         remove_entries(operation, lookup, Cause::kDeleted);
       }
       guard.unlock();

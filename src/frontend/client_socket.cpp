@@ -5,6 +5,7 @@
 #include <poll.h>
 #include <sys/ioctl.h>
 
+#include <algorithm>
 #include <array>
 #include <climits>
 #include <cstring>
@@ -65,6 +66,13 @@ ClientSocket::Receipt ClientSocket::receive_bytes(std::span<char> destination) c
 size_t ClientSocket::count_readable_bytes() const {
   int byte_count = 0;
   return ioctl(descriptor_, FIONREAD, &byte_count) == 0 ? byte_count : 0;
+}
+
+Duration ClientSocket::get_idle_time() const {
+  tcp_info info{};
+  socklen_t info_bytes = sizeof(info);
+  getsockopt(descriptor_, IPPROTO_TCP, TCP_INFO, &info, &info_bytes);
+  return std::chrono::milliseconds(std::min(info.tcpi_last_data_recv, info.tcpi_last_data_sent));
 }
 
 ssize_t ClientSocket::send_parts(std::span<iovec> parts) const {

@@ -65,6 +65,8 @@ class ClientSocket {
 
   Receipt receive_bytes(std::span<char> destination) const;
   size_t count_readable_bytes() const;
+  // Since the kernel last received or transmitted data. A client that reads lets it transmit more.
+  Duration get_idle_time() const;
 
   // Returns what sendmsg does.
   ssize_t send_parts(std::span<iovec> parts) const;

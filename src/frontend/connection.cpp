@@ -16,6 +16,8 @@ constexpr size_t kMaxReadBytes = 128 * kKiB;
 constexpr size_t kMinReadBytes = 4 * kKiB;
 // The system calls of a turn, in copied bytes.
 constexpr size_t kTurnWorkBytes = 16 * kKiB;
+// A turn ends with the first request that finishes after this time.
+constexpr Duration kMaxTurnTime = std::chrono::milliseconds(1);
 // A socket with fewer unread bytes has an open receive window, so its client is not held back.
 constexpr size_t kMinBlockingBytes = 16 * kKiB;
 // A sender that a window has held back delivers kMinLookaheadBytes in each interval, which covers a round
@@ -57,7 +59,7 @@ bool Connection::is_runnable() const {
 }
 
 void Connection::run_turn(TimePoint now, size_t work_bytes, size_t free_bytes) {
-  last_turn_time_ = now;
+  last_activity_time_ = now;
   has_replied_ = is_confirmed_open_ = false;
   const uint64_t initial_bytes = count_transferred_bytes();
   size_t done_bytes = kTurnWorkBytes;
@@ -67,7 +69,8 @@ void Connection::run_turn(TimePoint now, size_t work_bytes, size_t free_bytes) {
     const bool is_scarce = free_bytes == 0;
     done_bytes += process_input(now, {.work_bytes = work_bytes,
                                       .output_bytes = is_scarce ? kSmallBufferBytes : work_bytes,
-                                      .input_bytes = is_scarce ? kMinReadBytes : kMaxReadBytes});
+                                      .input_bytes = is_scarce ? kMinReadBytes : kMaxReadBytes,
+                                      .deadline = now + kMaxTurnTime});
     if (is_awaiting_remote()) {  // One send then takes the replies before and after the remote read.
       retain_replies(worker_.output, 0, worker_.output.size());
     } else {
@@ -130,6 +133,15 @@ void Connection::close() {
   input_.release();
   output_.release();
   if (!is_awaiting_remote()) remote_share_.release_bytes();
+}
+
+// Turns do not show all activity: the kernel sends replies by itself, and after a pause of the server it has
+// events that the worker has not seen yet.
+bool Connection::is_inactive_for(Duration duration, TimePoint now) {
+  if (now - last_activity_time_ < duration) return false;
+  const bool is_ready = is_writable_ ? socket_->count_readable_bytes() > 0 : socket_->is_writable();
+  last_activity_time_ = is_ready ? now : std::max(last_activity_time_, now - socket_->get_idle_time());
+  return now - last_activity_time_ >= duration;
 }
 
 bool Connection::is_excluded() const {

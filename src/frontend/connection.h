@@ -87,7 +87,13 @@ class Connection final : private ClientChannel {
   bool is_waiting_for_client() const {
     return !is_runnable() && !is_suspended() && !remote_share_.is_waiting();
   }
-  TimePoint get_last_turn_time() const { return last_turn_time_; }
+  bool is_replying() const { return !is_writable_; }
+  // Requires is_waiting_for_client(). True if the client has neither sent nor read for `duration`.
+  bool is_inactive_for(Duration duration, TimePoint now);
+  // 0 unless the connection waits for the rest of a request.
+  size_t get_incomplete_request_bytes() const {
+    return state_ == Session::State::kNeedsInput && is_writable_ ? input_.size() : 0;
+  }
 
  private:
   // The search for a close behind the current input.
@@ -136,7 +142,7 @@ class Connection final : private ClientChannel {
   bool expects_large_value_ = false;  // The previous one was large, so the next read is short.
   size_t readable_bytes_ = 0;         // The socket has at least this many.
   JobTracker jobs_;
-  TimePoint last_turn_time_ = Clock::now();
+  TimePoint last_activity_time_ = Clock::now();
   InputArrival arrival_;
   Lookahead lookahead_;
   ByteBuffer input_;

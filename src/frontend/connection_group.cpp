@@ -11,7 +11,16 @@ namespace memtide {
 namespace {
 
 constexpr Duration kStallTimeout = std::chrono::seconds(1);
+// A client's reads show only when its kernel reopens the window, which can take 256 KiB of them. This allows
+// for 50 KB/s.
+constexpr Duration kWindowReadTime = std::chrono::seconds(5);
 constexpr Duration kCheckInterval = std::chrono::milliseconds(250);
+constexpr Duration kFullCheckInterval =
+    std::chrono::milliseconds(10);  // From three quarters of `max_buffered`.
+// While the tenant exceeds `max_buffered`, this stall within a longer request can close a connection. Long
+// lines are bounded by their turns.
+constexpr Duration kIncompleteRequestTimeout = std::chrono::milliseconds(250);
+constexpr size_t kMaxKeptRequestBytes = kKiB;
 constexpr Duration kFlushCheckInterval = std::chrono::milliseconds(2);
 
 // The time of each level after which the worker polls its sockets and turns to other tenants.
@@ -39,8 +48,8 @@ ConnectionGroup::ConnectionGroup(Worker& worker, TenantContext& tenant,
 
 void ConnectionGroup::add_connection(std::unique_ptr<ClientSocket> socket) {
   const int descriptor = socket->get_descriptor();
-  Entry& entry = entries_.emplace_front(*this, std::move(socket));
-  entry.position = entries_.begin();
+  Entry& entry = entries_.emplace_back(*this, std::move(socket));
+  entry.position = std::prev(entries_.end());
   if (!worker_.watch_socket(descriptor, entry)) close_connection(entry);
   arm_timer();
 }
@@ -122,6 +131,7 @@ void ConnectionGroup::end_fill_wait(const Entry& entry) {
 void ConnectionGroup::run_connection(Entry& entry, TimePoint now, size_t work_bytes) {
   Connection& connection = entry.connection;
   if (connection.has_long_line() && !may_extend_line(entry)) return;
+  entries_.splice(entries_.end(), entries_, entry.position);
   connection.run_turn(now, work_bytes, subtract_saturating(get_share_bytes() / 4, budgeted_bytes_));
   if (connection.is_awaiting_remote()) {
     worker_.record_suspension();
@@ -140,8 +150,16 @@ void ConnectionGroup::run_connection(Entry& entry, TimePoint now, size_t work_by
   schedule_connection(entry);
 }
 
+bool ConnectionGroup::has_space_for_lines() const {
+  return context_.tenant.get_buffered_bytes() < context_.policy->get_config().max_buffered_bytes / 4 * 3;
+}
+
+bool ConnectionGroup::is_tenant_full() const {
+  return context_.tenant.get_buffered_bytes() > context_.policy->get_config().max_buffered_bytes;
+}
+
 bool ConnectionGroup::may_extend_line(Entry& entry) {
-  if (line_owner_ == &entry || budgeted_bytes_ < get_share_bytes() / 4 * 3) return true;
+  if (line_owner_ == &entry || has_space_for_lines()) return true;
   if (line_owner_ != nullptr) {
     line_waiters_.push_back(entry);
     return false;
@@ -183,27 +201,42 @@ void ConnectionGroup::close_connection(Entry& entry) {
   if (is_destroyed) entries_.erase(entry.position);
 }
 
-void ConnectionGroup::close_connections_if(const std::function<bool(const Entry&)>& predicate) {
+void ConnectionGroup::close_connections_if(const std::function<bool(Entry&)>& predicate) {
   for (auto position = entries_.begin(); position != entries_.end();) {
     Entry& entry = *position++;
     if (!entry.connection.is_closed() && predicate(entry)) close_connection(entry);
   }
 }
 
+bool ConnectionGroup::should_evict(Entry& entry, TimePoint now) const {
+  Connection& connection = entry.connection;
+  if (entry.budgeted_bytes <= Connection::kSmallBufferBytes) {
+    return connection.get_incomplete_request_bytes() > kMaxKeptRequestBytes && is_tenant_full() &&
+           connection.is_inactive_for(kIncompleteRequestTimeout, now);
+  }
+  return ((&entry == line_owner_ && !line_waiters_.empty()) || is_tenant_full()) &&
+         connection.is_inactive_for(kStallTimeout, now);
+}
+
 void ConnectionGroup::close_inactive_connections() {
+  // Other workers may have freed memory.
+  while (!line_waiters_.empty() && has_space_for_lines()) {
+    Entry& waiter = line_waiters_.front();
+    line_waiters_.pop_front();
+    schedule_connection(waiter);
+  }
   const TenantConfig& config = context_.policy->get_config();
-  const auto is_full = [&] { return context_.tenant.get_buffered_bytes() > config.max_buffered_bytes; };
-  if (!config.idle_timeout && line_waiters_.empty() && !is_full()) return;
-  close_connections_if([&, now = Clock::now()](const Entry& entry) {
+  if (!config.idle_timeout && line_waiters_.empty() && !is_tenant_full()) return;
+  close_connections_if([&, now = Clock::now()](Entry& entry) {
     if (!entry.connection.is_waiting_for_client()) return false;
-    const Duration inactive_time = now - entry.connection.get_last_turn_time();
-    if (config.idle_timeout && inactive_time >= *config.idle_timeout) {
+    if (config.idle_timeout &&
+        entry.connection.is_inactive_for(
+            *config.idle_timeout + (entry.connection.is_replying() ? kWindowReadTime : Duration::zero()),
+            now)) {
       context_.get_counters().idle_connections.add(1);
       return true;
     }
-    const bool is_evicted = inactive_time >= kStallTimeout &&
-                            entry.budgeted_bytes > Connection::kSmallBufferBytes &&
-                            ((&entry == line_owner_ && !line_waiters_.empty()) || is_full());
+    const bool is_evicted = should_evict(entry, now);
     if (is_evicted) context_.get_counters().evicted_connections.add(1);
     return is_evicted;
   });
@@ -224,15 +257,16 @@ void ConnectionGroup::await_flush() {
 }
 
 void ConnectionGroup::arm_timer() {
-  if (is_timer_armed_ || entries_.empty() ||
-      (budgeted_bytes_ == 0 && !context_.policy->get_config().idle_timeout)) {
-    return;
-  }
-  is_timer_armed_ = true;
-  timer_.expires_after(kCheckInterval);
-  timer_.async_wait([this, lifetime = weak_from_this()](const boost::system::error_code&) {
-    if (lifetime.expired()) return;
-    is_timer_armed_ = false;
+  if (entries_.empty() || (budgeted_bytes_ == 0 && !context_.policy->get_config().idle_timeout)) return;
+  // The first test saves reading the other workers' counters.
+  const bool is_urgent = budgeted_bytes_ > get_share_bytes() / 4 && !has_space_for_lines();
+  const Duration interval = is_urgent ? kFullCheckInterval : kCheckInterval;
+  if (timer_interval_ && *timer_interval_ <= interval) return;
+  timer_interval_ = interval;
+  timer_.expires_after(interval);
+  timer_.async_wait([this, lifetime = weak_from_this()](const boost::system::error_code& error) {
+    if (error || lifetime.expired()) return;
+    timer_interval_.reset();
     close_inactive_connections();
     arm_timer();
   });

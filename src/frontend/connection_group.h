@@ -2,8 +2,9 @@
 //
 // No connection waits for another's memory, since a stalled client would then stall healthy ones. Once the
 // group's buffers take a quarter of its share of `max_buffered`, turns leave next to nothing in them instead.
-// Only a long retrieval line cannot be handled so: above three quarters, one connection at a time extends
-// one. While the tenant exceeds `max_buffered`, a client that has stalled with a large buffer is closed.
+// Only a long retrieval line cannot be handled so: once the tenant has three quarters of `max_buffered`,
+// one connection at a time extends one. While the tenant exceeds `max_buffered`, clients that have stalled
+// with a large buffer or within a request are closed, the longest stall first.
 //
 // Used only on the worker's thread.
 #pragma once
@@ -59,6 +60,8 @@ class ConnectionGroup : public QueueHook, public std::enable_shared_from_this<Co
   // Any thread may call this.
   void end_fill_wait(const Entry& entry);
   void run_connection(Entry& entry, TimePoint now, size_t work_bytes);
+  bool has_space_for_lines() const;
+  bool is_tenant_full() const;
   // Returns false if `entry` has to wait for that.
   bool may_extend_line(Entry& entry);
   void release_line_turn(Entry& entry);
@@ -68,7 +71,8 @@ class ConnectionGroup : public QueueHook, public std::enable_shared_from_this<Co
   size_t get_share_bytes() const;
   // Destroys `entry` unless it is suspended.
   void close_connection(Entry& entry);
-  void close_connections_if(const std::function<bool(const Entry&)>& predicate);
+  void close_connections_if(const std::function<bool(Entry&)>& predicate);
+  bool should_evict(Entry& entry, TimePoint now) const;
   void close_inactive_connections();
   void await_flush();
   void arm_timer();
@@ -76,14 +80,14 @@ class ConnectionGroup : public QueueHook, public std::enable_shared_from_this<Co
   Worker& worker_;
   SessionContext context_;
   RemoteWindow remote_window_;
-  std::list<Entry> entries_;
+  std::list<Entry> entries_;  // In the order of their last turns.
   TurnQueue<Entry> runnable_entries_;
   std::vector<Entry*> parked_entries_;  // Blocked by the cache.
   IntrusiveQueue<Entry> line_waiters_;
   Entry* line_owner_ = nullptr;  // May extend its long line although memory is scarce.
   size_t budgeted_bytes_ = 0;
   boost::asio::steady_timer timer_;
-  bool is_timer_armed_ = false;
+  std::optional<Duration> timer_interval_;  // While the timer is armed.
   boost::asio::steady_timer flush_timer_;
   UnixSeconds awaited_flush_time_ = WriteHistory::kNoFlush;
   std::function<void()> on_closed_;

@@ -28,13 +28,14 @@ std::optional<TimePoint> PendingFills::Client::record_miss(uint64_t hash, TimePo
   if (now >= fill.deadline) {
     if (!fill.has_caused_wait) {
       fill.deadline = now + miss_wait;
-      fill.has_changed_filler = false;
+      fill.has_changed_filler = fill.expects_second_miss = fill.has_allowed_second_miss = false;
       assign_filler(fill, this);
     }
     return std::nullopt;
   }
   if (fill.filler == nullptr && !std::exchange(fill.has_changed_filler, true)) assign_filler(fill, this);
   if (!may_wait || depends_on(fill, *this)) return std::nullopt;
+  if (fill.expects_second_miss && !std::exchange(fill.has_allowed_second_miss, true)) return std::nullopt;
   fill.has_caused_wait = true;
   fill.waiters.push_back(this);
   awaited_fill_ = &fill;
@@ -44,6 +45,12 @@ std::optional<TimePoint> PendingFills::Client::record_miss(uint64_t hash, TimePo
 void PendingFills::Client::end_wait() {
   const std::scoped_lock lock(fills_.mutex_);
   remove_waiter(*this);
+}
+
+void PendingFills::Client::record_add(uint64_t hash) {
+  if (!has_missed_) return;
+  const std::scoped_lock lock(fills_.mutex_);
+  if (!claims_.empty() && !fills_.fills_.contains(hash)) claims_.back().expects_second_miss = true;
 }
 
 void PendingFills::finish_fill(uint64_t hash) {
@@ -56,7 +63,15 @@ PendingFills::Fill& PendingFills::find_or_add_fill(uint64_t hash) {
   fill.hash = hash;
   fill.recency_hook.unlink();
   fills_by_recency_.push_back(fill);
-  if (fills_.size() > kMaxKeyCount) erase_fill(fills_by_recency_.front());
+  while (fills_.size() > kMaxKeyCount && &fills_by_recency_.front() != &fill) {
+    Fill& oldest = fills_by_recency_.front();
+    oldest.recency_hook.unlink();
+    if (oldest.waiters.empty()) {
+      erase_fill(oldest);
+    } else {
+      fills_by_recency_.push_back(oldest);
+    }
+  }
   has_keys_.store(true, std::memory_order_relaxed);
   return fill;
 }

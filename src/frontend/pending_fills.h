@@ -5,6 +5,8 @@
 // - A key whose waiters have timed out causes no more waits until it has been stored.
 // - If the filler's connection closes, one other client takes over. Only one, since some clients open a
 //   connection for each command, and their filler is still at work.
+// - A filler that adds a key that it has not missed may be taking a lock, after which it reads the missed key
+//   again, through any connection of its pool. So one more get of that key misses without a wait.
 //
 // Thread-safe.
 #pragma once
@@ -41,11 +43,13 @@ class PendingFills {
     std::vector<Client*> waiters;
     bool has_caused_wait = false;
     bool has_changed_filler = false;
+    bool expects_second_miss = false;  // Of the filler's application, on another connection.
+    bool has_allowed_second_miss = false;
     RecencyHook recency_hook;
   };
 
  public:
-  // The least recently missed key is forgotten first.
+  // The least recently missed key without waiters is forgotten first.
   static constexpr size_t kMaxKeyCount = 32768;
 
   // One connection. One thread uses it at a time.
@@ -61,6 +65,8 @@ class PendingFills {
     // Returns the deadline if the client is to wait, which it may only with `may_wait`. Ends an earlier wait.
     std::optional<TimePoint> record_miss(uint64_t hash, TimePoint now, Duration miss_wait, bool may_wait);
     void end_wait();
+    // Call for a stored `add`, before finish_fill.
+    void record_add(uint64_t hash);
 
    private:
     friend class PendingFills;
@@ -73,14 +79,12 @@ class PendingFills {
     Fill* awaited_fill_ = nullptr;
   };
 
-  // Wakes the key's waiters. Cheap while no key is pending.
-  void record_store(uint64_t hash) {
-    if (has_keys_.load(std::memory_order_relaxed)) [[unlikely]]
-      finish_fill(hash);
-  }
+  // Call after the key has been stored. Wakes its waiters.
+  void finish_fill(uint64_t hash);
+  // Takes no lock, and so can overlook a concurrent miss.
+  bool may_have_keys() const { return has_keys_.load(std::memory_order_relaxed); }
 
  private:
-  void finish_fill(uint64_t hash);
   // These require the mutex.
   Fill& find_or_add_fill(uint64_t hash);
   void erase_fill(Fill& fill);

@@ -15,6 +15,7 @@ constexpr size_t kGroupSize = 64;
 // Each takes about as long as copying this much.
 constexpr size_t kRequestWorkBytes = 128;
 constexpr size_t kControlRequestWorkBytes = 16 * kKiB;
+constexpr uint8_t kMaxFailedAuthentications = 8;  // Of one connection.
 
 }  // namespace
 
@@ -31,6 +32,7 @@ Session::Progress Session::process_requests(ByteBuffer& input, ReplyBuffer& outp
   context_.tenant.writes.record_due_flush(unix_now);
   do {
     process_group(call);
+    call.check_deadline();
   } while (call.progress.state == State::kYielded && call.has_budget() && !download_);
   record_latency(call.progress);
   if (call.progress.state == State::kYielded) context_.get_counters().yields.add(1);
@@ -43,8 +45,9 @@ Session::Progress Session::process_requests(ByteBuffer& input, ReplyBuffer& outp
     access_state_.clear();
     if (access_state_.has_waited_for_lender() && channel_.count_readable_bytes(1) == 0)
       access_state_.renew_lender_wait();
-    fill_wait_.reset();
     has_pending_request_ = !input.empty();
+    // A long pipeline takes several reads.
+    if (fill_wait_ && input.empty() && channel_.count_readable_bytes(1) == 0) fill_wait_.reset();
   }
   return call.progress;
 }
@@ -112,6 +115,10 @@ void Session::process_group(Call& call) {
   call.progress.work_bytes += index * kRequestWorkBytes;
   if (initial_decoder.uploaded_bytes > 0 && index > 0) upload_ = {};
 
+  if (failed_authentication_count_ >= kMaxFailedAuthentications) [[unlikely]] {
+    state = State::kClosed;
+    return;
+  }
   if (index < operations.size()) {  // Rewinds to the first unexecuted request.
     decoder_ = initial_decoder;
     batch.clear();
@@ -167,13 +174,14 @@ size_t Session::execute_operations(Call& call, std::string_view undecoded_input)
     }
     if (result.status == Status::kOk && operation.opcode >= Opcode::kSet &&
         operation.opcode != Opcode::kDelete) {
-      context_.tenant.pending_fills.record_store(operation.hash);
+      record_store(operation, has_miss_wait);
     }
     // A short request, such as touch or append, can copy a whole item.
     if (operation.opcode != Opcode::kGet && operation.opcode != Opcode::kSet) {
       call.progress.work_bytes += result.item.get_value_bytes();
     }
     encode_reply(requests[index++], operation, result, call.unix_now, call.output);
+    call.check_deadline();
     if (std::optional<std::string> suffix = call.output.take_suffix()) {
       download_ = {result.item.chain, result.item.chain_bytes, std::move(*suffix)};
     }
@@ -188,6 +196,13 @@ size_t Session::execute_operations(Call& call, std::string_view undecoded_input)
   return index;
 }
 
+// A reload that turns `miss_wait` off leaves waiters, for which the cheaper check suffices.
+void Session::record_store(const Operation& operation, bool has_miss_wait) {
+  if (has_miss_wait && operation.opcode == Opcode::kAdd) fill_client_.record_add(operation.hash);
+  PendingFills& fills = context_.tenant.pending_fills;
+  if (has_miss_wait || fills.may_have_keys()) fills.finish_fill(operation.hash);
+}
+
 bool Session::waits_for_fill(const Call& call, CacheAccess& access, const Request& request,
                              const Operation& operation) {
   const bool creates_item = operation.options != nullptr && operation.options->autovivify_expiry;
@@ -196,6 +211,10 @@ bool Session::waits_for_fill(const Call& call, CacheAccess& access, const Reques
       !fill_wait_ || (fill_wait_->hash != operation.hash && call.now < fill_wait_->last_deadline);
   const std::optional<TimePoint> deadline =
       fill_client_.record_miss(operation.hash, call.now, context_.policy->get_config().miss_wait, may_wait);
+  if (!access.would_miss(operation)) {  // The store has not seen this miss.
+    context_.tenant.pending_fills.finish_fill(operation.hash);
+    return false;
+  }
   if (!deadline) return false;
   const TimePoint last_deadline = fill_wait_ ? fill_wait_->last_deadline : *deadline;
   fill_wait_ = {operation.hash, std::min(*deadline, last_deadline), last_deadline};
@@ -216,6 +235,7 @@ size_t Session::execute_plain_gets(Call& call, CacheAccess& access, size_t index
         {batch.get_requests().subspan(index, count), operations.first(count), results.first(count)},
         call.unix_now, call.output);
     index += count;
+    if (count > 0) call.check_deadline();
   } while (count == results.size() && index < batch.size() && call.has_budget());
   return index;
 }
@@ -273,6 +293,7 @@ bool Session::authenticate_client(const Operation& credentials) {
     credential_ = digest;
   } else {
     context_.get_counters().authentication_failures.add(1);
+    ++failed_authentication_count_;
     // An unknown user name may be a mistyped password.
     const bool is_known_user = std::ranges::count(context_.policy->get_config().credentials, credentials.key,
                                                   &Credential::username) > 0;

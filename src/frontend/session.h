@@ -83,6 +83,7 @@ class Session final : private AccessClient {
     size_t work_bytes = 1280 * kKiB;
     size_t output_bytes = 256 * kKiB;  // Replies that the channel may have to copy.
     size_t input_bytes = 128 * kKiB;   // A longer incomplete value moves to the log, as a chained one does.
+    TimePoint deadline = TimePoint::max();  // On Clock. Bounds the work that bytes do not measure.
   };
 
   struct Progress {
@@ -161,6 +162,11 @@ class Session final : private AccessClient {
     // Several turns' worth, so that a long reply needs few round trips.
     size_t get_round_bytes() const { return 2 * limits.output_bytes; }
     bool has_budget() const { return get_remaining_bytes() > 0 && output.size() < limits.output_bytes; }
+    // Uses up the budget at the deadline.
+    void check_deadline() {
+      if (get_remaining_bytes() > 0 && Clock::now() >= limits.deadline)
+        progress.work_bytes += get_remaining_bytes();
+    }
 
     ByteBuffer& input;
     ReplyBuffer& output;
@@ -182,6 +188,7 @@ class Session final : private AccessClient {
   // Executes the batch up to a request that has to wait, or that needs execute_control_request. Returns the
   // number of executed requests.
   size_t execute_operations(Call& call, std::string_view undecoded_input);
+  void record_store(const Operation& operation, bool has_miss_wait);
   // Returns true if the get has to wait for another client's fill.
   bool waits_for_fill(const Call& call, CacheAccess& access, const Request& request,
                       const Operation& operation);
@@ -234,6 +241,7 @@ class Session final : private AccessClient {
   PendingFills::Client fill_client_;
   std::optional<FillWait> fill_wait_;
   std::optional<CredentialDigest> credential_;
+  uint8_t failed_authentication_count_ = 0;
 };
 
 }  // namespace memtide

@@ -72,16 +72,14 @@ OperationResult Session::execute_operation(const Call& call, CacheAccess& access
 
 OperationResult Session::refuse_write(CacheAccess& access, const Operation& operation) {
   context_.get_counters().abandoned_writes.add(1);
-  Operation removal{.is_result_ignored = true,
-                    .key = operation.key};  // kNone only ends the refused operation.
+  access_state_.finish_operation();
   if (write_->invalidates_if_refused) {
-    removal.opcode = Opcode::kDelete;
     write_->recorded_kind = WriteKind::kReplacement;
-  } else {
-    write_.reset();
+    Operation removal{
+        .opcode = Opcode::kDelete, .is_result_ignored = true, .is_invalidation = true, .key = operation.key};
+    access.prepare_operations({&removal, 1});
+    access.execute_operation(removal);
   }
-  access.prepare_operations({&removal, 1});
-  access.execute_operation(removal);
   const bool is_storage = operation.opcode <= Opcode::kPrepend;
   return {.status = is_storage ? Status::kNotStored : Status::kNotFound};
 }

@@ -3,6 +3,7 @@
 
 #include <algorithm>
 
+#include "cache/command/commands.h"
 #include "protocol/meta_codec.h"
 
 namespace memtide {
@@ -78,6 +79,10 @@ char* write_item_flag(char* cursor, char flag, const OperationResult& result, in
       cursor = write_bytes(write_bytes(cursor, " k"), encoded_key);
       const bool is_base64 = operation.key.data() != encoded_key.data();
       cursor = is_base64 ? write_bytes(cursor, " b") : cursor;
+    } else if (ClientExpiry own_expiry = 0; (flag == 'T' || flag == 'N') && result.was_autovivified &&
+                                            request.type != RequestType::kMetaSet &&
+                                            parse_number(token.substr(1), own_expiry)) {
+      expiry = resolve_expiry(own_expiry, now);  // The item has that of the later flag.
     } else if (flag == 'T' || (flag == 'N' && result.was_autovivified)) {
       expiry = result.item.expiry;
     } else if (std::ranges::find(item_flags, flag) != item_flags.end()) {

@@ -49,6 +49,18 @@ TEST_F(AbandonedWriteTest, FailedPreconditionKeepsTheNewerValue) {
   EXPECT_EQ(late_.send_request("add lock 0 0 1\r\n1\r\nmg lock v\r\n"), "NOT_STORED\r\nVA 1\r\n2\r\n");
 }
 
+TEST_F(AbandonedWriteTest, FailedCommandsOvertakeNothing) {
+  current_.send_request("ms a 1\r\nx\r\n");
+  SessionClient closed(&current_);
+  closed.record_arrival();
+  closed.close_connection();
+  current_.send_request(
+      "add a 0 0 1\r\n1\r\ncas a 0 0 1 1\r\n1\r\nincr a 1\r\ncas b 0 0 1 1\r\n1\r\nincr b 1\r\nappend b 0 0 "
+      "1\r\n1\r\n");
+  EXPECT_EQ(closed.send_request("ms a 1\r\ny\r\nms b 1\r\nz\r\nmg a v\r\nmg b v\r\n"),
+            "HD\r\nHD\r\nVA 1\r\ny\r\nVA 1\r\nz\r\n");
+}
+
 TEST_F(AbandonedWriteTest, OpenConnectionStoresAnOvertakenWrite) {
   current_.send_request("set k 0 0 1\r\n2\r\n");
   EXPECT_EQ(late_.send_request("set k 0 0 1\r\n1\r\nmg k v\r\n"), "STORED\r\nVA 1\r\n1\r\n");

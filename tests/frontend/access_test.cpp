@@ -34,6 +34,17 @@ TEST_F(AuthenticationTest, TextCommandsAreRefusedUntilThePasswordIsRight) {
             "STORED\r\nEND\r\nSTORED\r\nVALUE k 0 1\r\nx\r\nEND\r\n");
 }
 
+TEST_F(AuthenticationTest, EighthWrongPasswordEndsTheSession) {
+  std::string requests;
+  std::string expected;
+  for (int index = 0; index < 8; ++index) {
+    requests += "set k 0 0 9\r\nbob wrong\r\n";
+    expected += "CLIENT_ERROR authentication failure\r\n";
+  }
+  EXPECT_EQ(client_.send_request(requests + "set k 0 0 10\r\nbob secret\r\n"), expected);
+  EXPECT_TRUE(client_.is_closed());
+}
+
 TEST_F(AuthenticationTest, UnauthenticatedClientCannotSendLongLines) {
   EXPECT_EQ(client_.send_request("get " + std::string(9000, ' ')), "CLIENT_ERROR line too long\r\n");
 }

@@ -276,6 +276,44 @@ TEST_F(EndpointTest, LongLinesTakeTurnsAndOnlyAStalledOneIsClosed) {
   for (auto& reply : replies) EXPECT_EQ(reply.get(), "END\r\n");
 }
 
+TEST_F(EndpointTest, SlowReaderOfALongLineBlocksNoOtherLine) {
+  Frontend frontend(NodeConfig{.worker_threads = 8}, [this](boost::asio::io_context& context) {
+    return std::make_unique<GatedReader>(context, harness_.get_network(), gate_);
+  });
+  CacheHarness harness({.page_bytes = kMiB, .local_pages = 32, .worker_count = 8});
+  const auto endpoint = frontend.open_endpoint(config_, share_cache(harness));
+  const uint16_t port = listen_on_free_port(*endpoint);
+  const std::string key(200, 'k');
+  TestClient(harness).set(key, std::string(1000, 'v'));
+  std::string line = "get";
+  for (int index = 0; index < 36'000; ++index) line += " " + key;
+  const TcpClient reader(port);
+  reader.send_bytes(line + "\r\n");
+  ASSERT_TRUE(reader.wait_until_readable());
+  std::deque<TcpClient> clients;  // One shares the reader's worker.
+  for (int index = 0; index < 8; ++index) {
+    EXPECT_EQ(
+        clients.emplace_back(port).send_request(line.substr(0, 3 + (201 * 1000)) + "\r\n", "END\r\n").size(),
+        (1000 * 1217) + 5);
+  }
+  EXPECT_EQ(endpoint->get_counters().evicted_connections, 0);
+}
+
+TEST_F(EndpointTest, StalledShortLinesStayWithinTheBound) {
+  config_.max_buffered_bytes = 4 * kMiB;
+  endpoint_->update_config(config_);
+  std::string line = "get";
+  for (int index = 0; index < 750; ++index) line += " product:12345678901";
+  const TcpClient idle(port_);
+  std::deque<TcpClient> stalled;
+  for (int index = 0; index < 400; ++index) stalled.emplace_back(port_).send_bytes(line);
+  EXPECT_TRUE(wait_until([&] {
+    const ConnectionCounters counters = endpoint_->get_counters();
+    return counters.evicted_connections > 0 && counters.buffered_bytes <= config_.max_buffered_bytes;
+  }));
+  EXPECT_EQ(idle.send_request("mn\r\n"), "MN\r\n");
+}
+
 TEST_F(EndpointTest, IdleTimeoutSparesActiveAndSuspendedConnections) {
   store_remote_item();
   gate_.is_open = false;

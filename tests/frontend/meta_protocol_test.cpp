@@ -116,6 +116,8 @@ TEST_P(MetaProtocolTest, TtlFlagsTakeEffectInRequestOrder) {
   EXPECT_EQ(send_request("mg k T900 R100\r\nmg k R1000 T2000\r\n"), "HD\r\nHD W\r\n");
   EXPECT_EQ(send_request("mg a t N30\r\nmg b T99 N30 t\r\nmg c N30 T99 t\r\nma d T99 N30 t\r\n"),
             "HD t-1 W\r\nHD t30 W\r\nHD t99 W\r\nHD t30\r\n");
+  EXPECT_EQ(send_request("mg e N30 t T99\r\nmg f T99 t N30\r\nmg e t\r\n"),
+            "HD t30 W\r\nHD t99 W\r\nHD t99 Z\r\n");
 }
 
 TEST_P(MetaProtocolTest, ReportsTheTimeSinceTheLastAccess) {

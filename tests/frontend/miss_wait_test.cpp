@@ -107,14 +107,37 @@ TEST_F(MissWaitTest, OneWaiterReplacesAFillerThatDisconnects) {
   EXPECT_TRUE(first_.is_woken() && second_.is_woken());
 }
 
-TEST_F(MissWaitTest, FullTableWakesTheWaitersOfAForgottenKey) {
-  filler_.send_request("get k\r\n");
+TEST_F(MissWaitTest, FullTableForgetsOnlyKeysWithoutWaiters) {
+  filler_.send_request("get k lone\r\n");
   first_.send_request("get k\r\n");
   std::string request = "get";
   for (size_t index = 0; index < PendingFills::kMaxKeyCount; ++index) request += fmt::format(" {}", index);
   filler_.send_request(request + "\r\n");
+  EXPECT_FALSE(first_.is_woken());
+  EXPECT_EQ(second_.send_request("get lone\r\n"), "END\r\n");
+  filler_.send_request("set k 0 0 1\r\nv\r\n");
   EXPECT_TRUE(first_.is_woken());
+}
+
+TEST_F(MissWaitTest, PipelineKeepsItsDeadlineAcrossReads) {
+  filler_.send_request("get a\r\n");
+  first_.send_request("get a\r\nge");
+  harness_.advance_time(kMissWait);
   EXPECT_EQ(first_.run_turn(), "END\r\n");
+  filler_.send_request("get b\r\n");
+  EXPECT_EQ(first_.send_request("t b\r\n"), "END\r\n");
+  EXPECT_EQ(first_.send_request("get b\r\n"), "");
+}
+
+TEST_F(MissWaitTest, FillerThatTakesALockMayMissOnceMoreOnAnotherConnection) {
+  filler_.send_request("get k\r\nadd k:lock 0 0 1\r\n1\r\n");
+  EXPECT_EQ(first_.send_request("get k\r\n"), "END\r\n");
+  EXPECT_EQ(second_.send_request("get k\r\n"), "");
+}
+
+TEST_F(MissWaitTest, FillByAddKeepsTheWaitsForOtherKeys) {
+  filler_.send_request("get a b\r\nadd a 0 0 1\r\n1\r\n");
+  EXPECT_EQ(first_.send_request("get b\r\n"), "");
 }
 
 }  // namespace

@@ -4,6 +4,7 @@
 #include <deque>
 
 #include "frontend/remote_window.h"
+#include "tests/frontend/session_client.h"
 
 namespace memtide {
 namespace {
@@ -69,6 +70,18 @@ TEST_F(RemoteWindowTest, WaiterThatLeavesUnblocksTheNext) {
   EXPECT_FALSE(shares_[1].try_acquire_bytes(0, kHalf));
   shares_.pop_back();
   EXPECT_EQ(grants_, std::vector{1});
+}
+
+TEST(TurnTest, EndsWithTheFirstRequestAfterItsDeadline) {
+  for (const auto& [request, reply] : {std::pair{"ms k 1\r\nv\r\n", "HD\r\n"},
+                                       {"touch k 0\r\n", "NOT_FOUND\r\n"},
+                                       {"stats reset\r\n", "RESET\r\n"}}) {
+    CacheHarness harness({});
+    SessionClient client(harness);
+    client.set_limits({.deadline = Clock::now()});
+    for (int index = 0; index < 3; ++index) client.append_input(request);
+    for (int index = 0; index < 3; ++index) EXPECT_EQ(client.run_turn(), reply);
+  }
 }
 
 }  // namespace
