@@ -1,4 +1,4 @@
-"""Runs the `read_through` function of docs/guarantees.md against a writer."""
+"""Runs the manual's code that fills the cache from a database against a writer."""
 
 import re
 
@@ -7,9 +7,11 @@ from support.processes import SOURCE_DIRECTORY
 
 
 def load_read_through():
-    source = re.search(r"```python\n(.*?)```", (SOURCE_DIRECTORY / "docs/guarantees.md").read_text(), re.DOTALL)
+    """Fails if the manual has another fill, which would be untested."""
+    manual = "".join(path.read_text() for path in SOURCE_DIRECTORY.glob("docs/*.md"))
+    [source] = [code for code in re.findall(r"```python\n(.*?)```", manual, re.DOTALL) if "read_database" in code]
     namespace = {}
-    exec(source[1], namespace)
+    exec(source, namespace)
     return namespace["read_through"]
 
 
