@@ -8,7 +8,7 @@ Fix, on top of bug-w2-abandoned-write-order.md:
 
 - A request is dated by its first byte. Bytes that follow a backlog of 32 KiB keep its date, since the window may have held them back.
 - The close can be held back too, behind later requests. Before a write that may be overtaken, a connection with a backlog reads ahead until
-  the stream ends, slows down for 1 ms, or exceeds what a client's kernel holds. That costs such a write 1 to 32 ms, and buffer memory.
+  the stream ends, slows down for 8 round trips, or exceeds what a client's kernel holds. That costs such a write 1 to 32 ms on a fast network, and buffer memory.
 - A store that asks for a reply, on a closed connection, is dated by the connection's previous request. That is sound, since the request was
   sent after it. It costs the write of a client that half-closes a used connection, if another client has written the key since. The reply says so.
 

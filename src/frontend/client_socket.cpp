@@ -68,6 +68,16 @@ size_t ClientSocket::count_readable_bytes() const {
   return ioctl(descriptor_, FIONREAD, &byte_count) == 0 ? byte_count : 0;
 }
 
+bool ClientSocket::has_peer_closed() const {
+  pollfd request{.fd = descriptor_, .events = POLLRDHUP};
+  return poll(&request, 1, 0) > 0;
+}
+
+void ClientSocket::acknowledge_input() const {
+  const int is_enabled = 1;
+  setsockopt(descriptor_, IPPROTO_TCP, TCP_QUICKACK, &is_enabled, sizeof(is_enabled));
+}
+
 Duration ClientSocket::get_idle_time() const {
   tcp_info info{};
   socklen_t info_bytes = sizeof(info);

@@ -65,6 +65,10 @@ class ClientSocket {
 
   Receipt receive_bytes(std::span<char> destination) const;
   size_t count_readable_bytes() const;
+  // True if the end of the stream or a reset has arrived, even behind unread bytes.
+  bool has_peer_closed() const;
+  // Sends a delayed acknowledgment now, which the client's kernel may be waiting for.
+  void acknowledge_input() const;
   // Since the kernel last received or transmitted data. A client that reads lets it transmit more.
   Duration get_idle_time() const;
 

@@ -20,9 +20,8 @@ constexpr size_t kTurnWorkBytes = 16 * kKiB;
 constexpr Duration kMaxTurnTime = std::chrono::milliseconds(1);
 // A socket with fewer unread bytes has an open receive window, so its client is not held back.
 constexpr size_t kMinBlockingBytes = 16 * kKiB;
-// A sender that a window has held back delivers kMinLookaheadBytes in each interval, which covers a round
-// trip within a data centre. It doubles its rate with each round trip, so it needs few intervals.
-constexpr Duration kLookaheadInterval = std::chrono::milliseconds(1);
+// A sender that a window has held back delivers kMinLookaheadBytes in each InputArrival::get_backlog_delay.
+// It doubles its rate with each round trip, so it needs few of them.
 constexpr size_t kMinLookaheadBytes = 8 * kKiB;
 constexpr uint8_t kMaxLookaheadWaits = 32;
 
@@ -109,6 +108,7 @@ size_t Connection::process_input(TimePoint now, const Session::Limits& limits) {
         session_.process_requests(*input, worker_.output, now, get_unix_time(), limits);
     state_ = progress.state;
     hidden_bytes += progress.work_bytes;
+    arrival_.add_requests(progress.request_count);
     if (progress.upload_bytes > 0 || progress.request_count > 0) {
       expects_large_value_ = progress.upload_bytes > kMaxReadBytes / 2;
     }
@@ -201,7 +201,7 @@ size_t Connection::read_socket(std::span<char> destination, Arrival& arrival, Ti
   const auto [result, wall_time] = socket_->receive_bytes(destination);
   has_ended_ |= result == 0 || (result < 0 && errno != EAGAIN);
   const size_t received_bytes = std::max<ssize_t>(result, 0);
-  arrival_.end_read(received_bytes, received_bytes < destination.size());
+  arrival_.end_read(*socket_, received_bytes, received_bytes < destination.size());
   // The end of the stream follows the readable bytes without another event.
   is_readable_ = received_bytes == destination.size() || (has_close_event_ && received_bytes > 0);
   readable_bytes_ = subtract_saturating(readable_bytes_, received_bytes);
@@ -213,13 +213,19 @@ size_t Connection::read_socket(std::span<char> destination, Arrival& arrival, Ti
 
 Connection::PeerState Connection::get_peer_state() const {
   if (has_ended_ || has_failed_ || socket_->get_monitored_state().has_closed) return PeerState::kClosed;
+  if (lookahead_.is_finished || is_confirmed_open_) return PeerState::kOpen;
   const bool has_unread_bytes = is_readable_ || socket_->get_monitored_state().unread_poll != kNoPoll;
-  return (has_unread_bytes || arrival_.has_backlog()) && !lookahead_.is_finished && !is_confirmed_open_
+  return has_unread_bytes || arrival_.has_backlog() || arrival_.has_pipeline(context_.batch.size())
              ? PeerState::kUnknown
              : PeerState::kOpen;
 }
 
 bool Connection::confirm_open() {
+  socket_->acknowledge_input();
+  if (socket_->has_peer_closed()) {
+    socket_->get_monitored_state().has_closed = true;
+    return false;
+  }
   is_confirmed_open_ = !arrival_.has_backlog(socket_->count_readable_bytes());
   return is_confirmed_open_;
 }
@@ -256,9 +262,10 @@ void Connection::read_ahead(size_t max_bytes) {
   }
 }
 
-TimePoint Connection::get_deadline() const {
+TimePoint Connection::get_deadline() {
+  if (is_closed()) return {};
   return state_ == Session::State::kAwaitsFill ? session_.get_fill_deadline()
-                                               : Clock::now() + kLookaheadInterval;
+                                               : Clock::now() + arrival_.get_backlog_delay(*socket_);
 }
 
 // Sends output_ and then `replies`, as far as the socket takes them.

@@ -59,7 +59,7 @@ class Connection final : private ClientChannel {
   bool is_awaiting_deadline() const {
     return state_ == Session::State::kAwaitsFill || state_ == Session::State::kNeedsPeerState;
   }
-  TimePoint get_deadline() const;
+  TimePoint get_deadline();
   bool is_suspended() const { return is_awaiting_remote() || is_blocked() || is_awaiting_deadline(); }
   void resume() { state_ = Session::State::kYielded; }
 

@@ -1,14 +1,18 @@
 #include "frontend/input_arrival.h"
 
 #include <algorithm>
+#include <utility>
 
 #include "base/arithmetic.h"
+#include "frontend/round_trip_time.h"
 
 namespace memtide {
 namespace {
 
-// Bytes that were held back arrive within this time of the read that opens the window.
-constexpr Duration kBacklogDelay = std::chrono::milliseconds(20);
+// The shortest round trip lacks the queues that a backlog causes.
+constexpr int kRoundTripsPerBacklogDelay = 8;
+constexpr Duration kMinBacklogDelay = std::chrono::milliseconds(1);  // For a sender that paces its segments.
+constexpr Duration kMaxBacklogDelay = std::chrono::milliseconds(20);
 
 }  // namespace
 
@@ -23,10 +27,10 @@ Arrival InputArrival::begin_read(ClientSocket& socket) {
   if (state.unread_poll != kNoPoll) empty_time = state.empty_time;
   const PollNumber unread_poll = state.unread_poll.exchange(kNoPoll);
   if (is_drained_) {
-    burst_bytes_ = 0;
+    burst_bytes_ = burst_request_count_ = 0;
     is_following_backlog_ = empty_time < backlog_end_;
   }
-  if (is_drained_ && !is_following_backlog_) {
+  if (!std::exchange(is_following_pipeline_, false) && is_drained_ && !is_following_backlog_) {
     arrival_ = {.poll = std::min(unread_poll, next_poll), .previous_request_poll = idle_poll_};
     checkpoint_poll_ = arrival_.poll;
     checkpoint_bytes_ = kMaxHeldBytes;
@@ -38,21 +42,34 @@ Arrival InputArrival::begin_read(ClientSocket& socket) {
   return arrival_;
 }
 
-void InputArrival::end_read(size_t byte_count, bool is_drained) {
+void InputArrival::end_read(const ClientSocket& socket, size_t byte_count, bool is_drained) {
+  has_turn_read_ |= byte_count > 0;
   burst_bytes_ += byte_count;
   checkpoint_bytes_ = subtract_saturating<uint64_t>(checkpoint_bytes_, byte_count);
   is_drained_ = is_drained;
-  if (is_drained && burst_bytes_ >= kMinBacklogBytes) backlog_end_ = Clock::now() + kBacklogDelay;
+  if (is_drained && burst_bytes_ >= kMinBacklogBytes) backlog_end_ = Clock::now() + get_backlog_delay(socket);
+}
+
+Duration InputArrival::get_backlog_delay(const ClientSocket& socket) {
+  if (backlog_delay_ == Duration::zero()) {
+    backlog_delay_ = std::clamp(kRoundTripsPerBacklogDelay * get_min_round_trip_time(socket.get_descriptor()),
+                                kMinBacklogDelay, kMaxBacklogDelay);
+  }
+  return backlog_delay_;
 }
 
 void InputArrival::end_turn(ClientSocket& socket, PollNumber pending_poll, bool has_replied) {
   MonitoredSocket& state = socket.get_monitored_state();
-  if (!is_drained_ || pending_poll != kNoPoll) {
+  if (std::exchange(has_turn_read_, false) && is_drained_) {
+    // Nagle's algorithm holds even the second of two requests back, so one without a reply is acknowledged
+    // too.
+    if (!has_replied && (has_pipeline() || pending_poll == kNoPoll)) socket.acknowledge_input();
+    is_following_pipeline_ = has_pipeline() && socket.count_readable_bytes() > 0;
+  }
+  if (!is_drained_ || is_following_pipeline_ || pending_poll != kNoPoll) {
     state.pending_poll = std::min(pending_poll, arrival_.poll);
     return;
   }
-  // The kernel of a client that has closed answers a reply with a reset, and drops what it has held back.
-  if (has_replied) backlog_end_ = TimePoint();
   idle_poll_ = socket.get_monitor().get_next_poll();
   state.pending_poll = backlog_end_ > socket.get_monitor().get_poll_time() ? arrival_.poll : kNoPoll;
   state.pending_end = backlog_end_;

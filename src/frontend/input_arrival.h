@@ -1,7 +1,10 @@
 // Dates the bytes of one connection by the polls of its ArrivalMonitor. A date is never too late.
 //
 // A full receive window holds bytes back in the client's kernel, which still sends them after the client has
-// closed. So the bytes that follow a backlog inherit its date.
+// closed. So the bytes that follow a backlog within a few round trips inherit its date. A full congestion
+// window does the same to a pipeline of small requests, until the server acknowledges it. Waiting for round
+// trips would slow every pipeline, so only the bytes that are there right after that acknowledgment inherit
+// its date.
 //
 // Used only by the thread that reads the socket.
 #pragma once
@@ -24,7 +27,8 @@ class InputArrival {
   // Call before each read of `socket`. Returns the date of the bytes that it will return.
   Arrival begin_read(ClientSocket& socket);
   // With `is_drained`, the read has left the socket empty.
-  void end_read(size_t byte_count, bool is_drained);
+  void end_read(const ClientSocket& socket, size_t byte_count, bool is_drained);
+  void add_requests(size_t request_count) { burst_request_count_ += request_count; }
   // `pending_poll` dates the oldest request that has been read, at least in part, and not executed. It is
   // kNoPoll if there is none.
   void end_turn(ClientSocket& socket, PollNumber pending_poll, bool has_replied);
@@ -33,12 +37,26 @@ class InputArrival {
   bool has_backlog(size_t unread_bytes = 0) const {
     return is_following_backlog_ || burst_bytes_ + unread_bytes >= kMinBacklogBytes;
   }
+  // True if the latest bytes, with `request_count` further requests, may have filled a congestion window.
+  bool has_pipeline(size_t request_count = 0) const {
+    return burst_request_count_ + request_count >= kMinPipelineRequests || burst_bytes_ >= kMinPipelineBytes;
+  }
+  // Bytes that were held back arrive within this time of the read that opens the window.
+  Duration get_backlog_delay(const ClientSocket& socket);
 
  private:
+  // A congestion window starts at 10 segments.
+  static constexpr size_t kMinPipelineRequests = 8;
+  static constexpr size_t kMinPipelineBytes = 8 * kKiB;
+
   Arrival arrival_;
   PollNumber idle_poll_ = kNoPoll;  // The first after the connection last ran out of input.
   bool is_drained_ = true;
   bool is_following_backlog_ = false;
+  bool is_following_pipeline_ = false;
+  bool has_turn_read_ = false;
+  uint64_t burst_request_count_ = 0;
+  Duration backlog_delay_{};  // 0 until it is needed.
   uint64_t burst_bytes_ = 0;  // Read since the socket was last empty before a read.
   TimePoint backlog_end_;     // Bytes that may have arrived before this time follow a backlog.
   // A stream that never pauses advances to `checkpoint_poll_` after another `checkpoint_bytes_`.

@@ -53,7 +53,7 @@ class ClientChannel {
   // Whether the client had closed the connection, or its sending half, at the latest poll of the tenant's
   // ArrivalMonitor. Makes no system call.
   virtual PeerState get_peer_state() const = 0;
-  // After kUnknown: true if too few bytes have come to fill the receive window, which makes it kOpen.
+  // After kUnknown: asks the kernel, and returns true if the state is now kOpen.
   virtual bool confirm_open() = 0;
   virtual WriterId get_writer_id() const = 0;
   virtual IpAddress get_peer_address() const = 0;

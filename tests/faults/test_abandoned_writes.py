@@ -178,6 +178,28 @@ def test_later_bytes_do_not_date_an_abandoned_write(server, old_value, tail):
         assert retry.get_value(b"key") in (None, b"new")
 
 
+@pytest.mark.parametrize("key_count, value_bytes, suffix", [(10, 30_000, b""), (30, 100, b" noreply")],
+                         ids=["receive_window", "congestion_window"])
+def test_pipeline_that_a_window_holds_back_keeps_its_date(server, key_count, value_bytes, suffix):
+    endpoint = server.get_endpoint("shop")
+    retry = TextConnection(endpoint)
+    keys = [b"key%d" % index for index in range(key_count)]
+    for _ in range(10):
+        client = TextConnection(endpoint)
+        client.socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_CONGESTION, b"reno")  # It does not pace.
+        assert client.send_request(b"mn\r\n") == b"MN"
+        server.pause()
+        retry.send_bytes(b"mn\r\n")
+        for key in keys:
+            client.send_bytes(format_store(key, b"o" * value_bytes, suffix))
+        client.close()
+        retry.send_bytes(b"".join(format_store(key, b"new") for key in keys))
+        server.send_signal(signal.SIGCONT)
+        assert [retry.read_line() for _ in range(key_count + 1)] == [b"MN"] + [b"STORED"] * key_count
+        wait_for_closes(retry)
+        assert [key for key in keys if retry.get_value(key) not in (None, b"new")] == []
+
+
 def test_write_after_a_delayed_flush_is_stored(server):
     endpoint = server.get_endpoint("shop")
     reader = TextConnection(endpoint)

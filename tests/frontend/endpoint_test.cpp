@@ -190,6 +190,20 @@ TEST_F(EndpointTest, AbandonedWriteNeverOverwritesANewerOne) {
   }
 }
 
+// The last write is not in doubt once the socket has stayed empty for the longest backlog delay, 20 ms.
+TEST_F(EndpointTest, BacklogDatesNoWriteThatFollowsItLater) {
+  const TcpClient closing(large_port_);
+  const TcpClient other(large_port_);
+  closing.send_bytes("ms page 40000 q\r\n" + std::string(40'000, 'v') + "\r\n");
+  ASSERT_TRUE(wait_until([&] { return other.send_request("mg page\r\n") == "HD\r\n"; }));
+  std::this_thread::sleep_for(milliseconds(25));
+  EXPECT_EQ(other.send_request("ms k 3\r\nold\r\n"), "HD\r\n");
+  closing.send_bytes("ms k 3 q\r\nnew\r\n");
+  closing.shut_down_sending();
+  EXPECT_EQ(closing.receive_until_closed(), "");
+  EXPECT_EQ(other.send_request("mg k v\r\nmn\r\n", "MN\r\n"), "VA 3\r\nnew\r\nMN\r\n");
+}
+
 TEST_F(EndpointTest, OpenConnectionStoresItsBacklogOverNewerWrites) {
   store_remote_item();
   std::string requests = "ms k 3 q\r\nown\r\n";

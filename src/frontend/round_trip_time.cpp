@@ -1,0 +1,17 @@
+// The C library's tcp_info lacks tcpi_min_rtt, and its header conflicts with the kernel's.
+#include "frontend/round_trip_time.h"
+
+#include <linux/tcp.h>
+#include <netinet/in.h>
+#include <sys/socket.h>
+
+namespace memtide {
+
+Duration get_min_round_trip_time(int descriptor) {
+  tcp_info info{.tcpi_min_rtt = UINT32_MAX};
+  socklen_t info_bytes = sizeof(info);
+  getsockopt(descriptor, IPPROTO_TCP, TCP_INFO, &info, &info_bytes);
+  return std::chrono::microseconds(info.tcpi_min_rtt);
+}
+
+}  // namespace memtide

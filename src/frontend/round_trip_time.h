@@ -1,0 +1,11 @@
+#pragma once
+
+#include "base/clock.h"
+
+namespace memtide {
+
+// The shortest round trip that the kernel has recently measured on the TCP socket `descriptor`. It is over an
+// hour if there is no measurement.
+Duration get_min_round_trip_time(int descriptor);
+
+}  // namespace memtide
