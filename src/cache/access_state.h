@@ -6,7 +6,9 @@
 #include <optional>
 #include <string>
 
+#include "base/arithmetic.h"
 #include "cache/command/operation.h"
+#include "cache/copy_lease.h"
 #include "cache/log/chain.h"
 #include "cache/remote/remote_items.h"
 
@@ -28,6 +30,7 @@ class ValueUpload {
   ValueView get_value() const { return {.chain = chain_.get(), .chain_bytes = total_bytes_}; }
 
  private:
+  friend class AccessState;
   friend class CacheAccess;
 
   uint32_t get_written_bytes() const { return chain_ ? chain_->value_bytes.load() : 0; }
@@ -65,7 +68,19 @@ class AccessState {
     ValueUpload upload;
     ChainReference source_chain;  // The item's value that it was started from.
     std::string source_bytes;
+    uint32_t source_offset = 0;   // In the copy, of the item's value.
+    uint32_t operand_offset = 0;  // Likewise, of the operation's.
+    std::shared_ptr<CopyLeases::Lease> lease = std::make_shared<CopyLeases::Lease>();
   };
+
+  // How much of the item's `chain` the copy has.
+  uint32_t count_copied_source_bytes(const Chain& chain) const {
+    if (!copy_ || copy_->source_chain != &chain) return 0;
+    return subtract_saturating(copy_->upload.get_written_bytes(), copy_->source_offset);
+  }
+  uint32_t count_copied_operand_bytes() const {
+    return copy_ ? subtract_saturating(copy_->upload.get_written_bytes(), copy_->operand_offset) : 0;
+  }
 
   RemoteItems remote_items_;
   std::optional<ValueCopy> copy_;

@@ -36,9 +36,9 @@ struct ThreadState;
 
 class AccessClient {
  public:
-  // Called under the key's spin lock for every mutation that changes the item or reports its absence, and
-  // possibly more than once. If it returns false, the operation writes no item. A write asks after it has
-  // reserved its space, so that a flush either precedes the call or drops the item.
+  // Called under the key's spin lock, possibly more than once, for a mutation that changes or removes the
+  // item, and for a delete or a replace that finds none. If it returns false, the operation writes no item. A
+  // write asks after it has reserved its space, so that a flush either precedes the call or drops the item.
   virtual bool admit_mutation(uint64_t hash) = 0;
 
  protected:
@@ -138,6 +138,7 @@ class CacheAccess {
     kNeedsIndexSlot,
     kNeedsCopy,  // See copy_value.
     kNeedsWait,  // The operation starts again after the next step of maintenance.
+    kNeedsRead,  // Of a part of the upload.
     kOutOfMemory,
     kNotAdmitted,
   };
@@ -202,6 +203,7 @@ class CacheAccess {
   // True if `segment` is remote, and its lender can be asked for a read.
   bool can_read(const Segment* segment, bool is_required) const;
   void add_chunk_reads(Chain& chain, uint32_t offset, size_t max_bytes, bool is_required);
+  void add_upload_reads(const Operation& operation);
   // For a reply that has begun. Returns kWouldBlock, or kNeedsRemoteRead if the lender has just recovered.
   Status wait_for_lender(Lender& lender);
   // Keeps the effect of an operation whose item is unavailable, and which stores nothing. Requires the
@@ -209,16 +211,23 @@ class CacheAccess {
   bool try_defer_update(const Operation& operation, const Lookup& lookup);
   void promote_item(const Operation& operation, const Lookup& lookup, const Item& item);
 
-  // cache_access_chain.cpp. The first five require the shard's lock.
+  // cache_access_chain.cpp. Those up to has_copy_of require the shard's lock.
   void examine_chain(const Operation& operation, Lookup& lookup, Item& item);
   WriteStatus write_chain(Write& write, IndexSlot& slot, IndexEntry entry);
-  bool is_readable(const Chain& chain) const;
+  // True if the operation copies the chain piece by piece, and so needs only its next part.
+  static bool streams_chain(const Operation& operation, const Chain& chain) {
+    return is_concatenation(operation) && !chain.compression.is_compressed();
+  }
+  // The bytes from `offset` to the end of `chunk`. Empty unless they are local or verified.
+  std::string_view find_piece(const Chain& chain, const Chunk& chunk, uint32_t offset);
+  // What the write's copy needs next, if it is incomplete.
+  WriteStatus examine_copy(Write& write);
   void set_expiry(Chain& chain, UnixSeconds expiry) const;
   // Ends a write whose uploaded value is no longer readable, and changes its decision.
   WriteStatus finish_lost_upload(Write& write);
   bool has_copy_of(const Operation& operation, const Decision& decision) const;
   // Continues the state's ValueCopy of the decision's value. Returns kOk, kWouldBlock, kOutOfMemory, or
-  // kNotFound if the item has become unreadable.
+  // kNotFound if the next part is not at hand.
   Status copy_value(const Operation& operation, const Decision& decision);
   Status copy_part(const Operation& operation, const ValueView& part, uint32_t part_offset);
   bool start_upload(ValueUpload& upload, const Operation& operation);

@@ -45,6 +45,8 @@ void CacheAccess::examine_chain(const Operation& operation, Lookup& lookup, Item
   lookup.state = Lookup::State::kFound;
   if (item.is_expired(unix_now_)) return;
   const bool needs_value = needs_current_value(operation);
+  const bool is_streamed = streams_chain(operation, chain);
+  const Chunk* next_chunk = is_streamed ? chain.find_chunk(state_.count_copied_source_bytes(chain)) : nullptr;
   for (const Chunk& chunk : chain.chunks) {
     const Segment* segment = store_.log.find_live_segment(chunk.get_segment());
     if (segment != nullptr && segment->state != SegmentState::kRemote) continue;
@@ -53,7 +55,7 @@ void CacheAccess::examine_chain(const Operation& operation, Lookup& lookup, Item
       lookup.loss_cause = segment == nullptr ? store_.find_loss_cause(chain) : Cause::kLenderLost;
       return;
     }
-    if (!needs_value || !lookup.is_found()) continue;
+    if (!needs_value || !lookup.is_found() || (is_streamed && &chunk != next_chunk)) continue;
     lookup.is_remote = true;
     if (const RemoteItems::Outcome outcome = remote_items_.find_chunk(chain, chunk);
         outcome != RemoteItems::Outcome::kVerified) {
@@ -66,6 +68,14 @@ void CacheAccess::examine_chain(const Operation& operation, Lookup& lookup, Item
   if (lookup.chain_copy == nullptr) lookup.state = Lookup::State::kNeedsRead;
 }
 
+std::string_view CacheAccess::find_piece(const Chain& chain, const Chunk& chunk, uint32_t offset) {
+  const uint32_t skipped_bytes = offset - chunk.value_offset;
+  const std::string_view local_value = store_.find_local_value(chunk);
+  return !local_value.empty()
+             ? local_value.substr(skipped_bytes)
+             : remote_items_.find_value(chain, offset).substr(0, chunk.value_bytes - skipped_bytes);
+}
+
 CacheAccess::ValuePieces CacheAccess::read_value(Chain& chain, uint32_t offset,
                                                  std::span<std::string_view> pieces) {
   std::unique_lock guard(store_.index.get_lock(chain.hash));
@@ -73,12 +83,7 @@ CacheAccess::ValuePieces CacheAccess::read_value(Chain& chain, uint32_t offset,
   Lookup lookup{.state = Lookup::State::kUnreadable};
   for (const Chunk& chunk : std::span(chain.find_chunk(offset), chain.chunks.end())) {
     if (count == pieces.size()) break;
-    const uint32_t skipped_bytes = offset - chunk.value_offset;
-    const uint32_t byte_count = chunk.value_bytes - skipped_bytes;
-    const std::string_view local_value = store_.find_local_value(chunk);
-    const std::string_view piece = !local_value.empty()
-                                       ? local_value.substr(skipped_bytes)
-                                       : remote_items_.find_value(chain, offset).substr(0, byte_count);
+    const std::string_view piece = find_piece(chain, chunk, offset);
     if (piece.empty()) {
       const Segment* segment = store_.log.find_live_segment(chunk.get_segment());
       if (count == 0 && segment != nullptr && segment->state == SegmentState::kRemote) {
@@ -87,7 +92,7 @@ CacheAccess::ValuePieces CacheAccess::read_value(Chain& chain, uint32_t offset,
       break;
     }
     pieces[count++] = piece;
-    offset += byte_count;
+    offset += piece.size();
   }
   guard.unlock();
   if (count > 0) {
@@ -105,6 +110,10 @@ bool CacheAccess::start_upload(ValueUpload& upload, const Operation& operation) 
   Candidates candidates = store_.index.find(operation.hash);
   const IndexEntry entry =
       classify_write(operation, candidates.find_next() ? candidates.get_entry() : IndexEntry{});
+  // With an early deadline, the cleaner would meet the first chunks of such a value before its last is
+  // written.
+  const uint64_t tenant_bytes = uint64_t{store_.options.size_pages} * store_.geometry.page_bytes;
+  if (upload.total_bytes_ > tenant_bytes / eviction::kEpochsPerTurnover) return true;
   upload.lifetime_offset_ = static_cast<int>(
       store_.get_deadline(time_, entry, kRecordKeyOffset + operation.key.size() + upload.total_bytes_,
                           operation.hash) -
@@ -172,9 +181,8 @@ CacheAccess::WriteStatus CacheAccess::write_chain(Write& write, IndexSlot& slot,
   const bool is_copy = item.chain == nullptr || write.decision.value_suffix.size() > 0 ||
                        write.is_promotion || (item.chain == upload && store_.is_lost(*upload));
   if (is_copy) {
-    if (!has_copy_of(write.operation, write.decision) || state_.copy_->upload.get_missing_bytes() > 0) {
-      return upload == nullptr || is_readable(*upload) ? WriteStatus::kNeedsCopy : finish_lost_upload(write);
-    }
+    if (!has_copy_of(write.operation, write.decision)) state_.copy_.reset();
+    if (!state_.copy_ || state_.copy_->upload.get_missing_bytes() > 0) return examine_copy(write);
     item.set_value(state_.copy_->upload.get_value());
     item.is_compressed = compression.is_compressed();
   }
@@ -213,11 +221,23 @@ void CacheAccess::set_expiry(Chain& chain, UnixSeconds expiry) const {
   for (const Chunk& chunk : chain.chunks) store_.log.get_segment(chunk.segment).schedule_expiry_scan(expiry);
 }
 
-bool CacheAccess::is_readable(const Chain& chain) const {
-  return !chain.is_evicted && std::ranges::all_of(chain.chunks, [&](const Chunk& chunk) {
-    return store_.log.find_live_segment(chunk.get_segment()) != nullptr ||
-           !store_.find_local_value(chunk).empty();
-  });
+// The lookup has examined the item's part.
+CacheAccess::WriteStatus CacheAccess::examine_copy(Write& write) {
+  // The item is in use from now on, or the space for its copy could be taken from itself.
+  if (const Lookup& lookup = write.lookup; lookup.is_found() && is_concatenation(write.operation)) {
+    lookup.slot->try_update_entry(lookup.entry, apply_update(lookup.entry));
+  }
+  Chain* upload = write.operation.get_value().chain;
+  const uint32_t offset = state_.count_copied_operand_bytes();
+  if (upload == nullptr || offset >= upload->value_bytes) return WriteStatus::kNeedsCopy;
+  if (upload->is_evicted) return finish_lost_upload(write);
+  const Chunk& chunk = *upload->find_chunk(offset);
+  if (!find_piece(*upload, chunk, offset).empty()) return WriteStatus::kNeedsCopy;
+  Lookup lookup;
+  const Segment* segment = store_.log.find_live_segment(chunk.get_segment());
+  if (segment != nullptr)
+    examine_unread_part(*segment, remote_items_.find_chunk(*upload, chunk), /*is_required=*/true, lookup);
+  return lookup.state == Lookup::State::kNeedsRead ? WriteStatus::kNeedsRead : finish_lost_upload(write);
 }
 
 CacheAccess::WriteStatus CacheAccess::finish_lost_upload(Write& write) {
@@ -255,8 +275,19 @@ Status CacheAccess::copy_value(const Operation& operation, const Decision& decis
   const ValueView first = decision.result.item.get_value();
   if (!has_copy_of(operation, decision)) {
     const ValueView source = get_source(operation, decision);
-    state_.copy_ = {ValueUpload(first.size() + decision.value_suffix.size()), source.chain,
-                    std::string(source.bytes)};
+    const auto total_bytes = static_cast<uint32_t>(first.size() + decision.value_suffix.size());
+    const auto first_bytes = static_cast<uint32_t>(first.size());
+    state_.copy_ = {
+        ValueUpload(total_bytes), source.chain, std::string(source.bytes),
+        operation.opcode == Opcode::kPrepend ? first_bytes : 0,
+        operation.opcode == Opcode::kAppend && decision.value_suffix.size() > 0 ? first_bytes : 0};
+  }
+  if (const ChainReference& source = state_.copy_->source_chain;
+      source && is_concatenation(operation) &&
+      !cache_.copy_leases_.try_extend_lease(*source, state_.copy_->lease, now_)) {
+    state_.copy_.reset();
+    cache_.space_->request_wakeup();
+    return Status::kWouldBlock;
   }
   const Status status = copy_part(operation, first, 0);
   return status == Status::kOk ? copy_part(operation, decision.value_suffix, first.size()) : status;
@@ -268,11 +299,12 @@ Status CacheAccess::copy_part(const Operation& operation, const ValueView& part,
   while (upload.get_written_bytes() < part_offset + part.size()) {
     const uint32_t offset = upload.get_written_bytes() - part_offset;
     std::string_view piece = part.chain == nullptr ? part.bytes.substr(offset) : std::string_view();
-    if (part.chain != nullptr && read_value(*part.chain, offset, {&piece, 1}).status != Status::kOk) {
-      // The lookup finds out what has become of the item. A stalled upload that has left local memory is
-      // lost.
-      return part.chain == state_.copy_->source_chain ? Status::kNotFound : Status::kOutOfMemory;
+    if (part.chain != nullptr) {
+      const std::scoped_lock guard(store_.index.get_lock(operation.hash));
+      if (!part.chain->is_evicted) piece = find_piece(*part.chain, *part.chain->find_chunk(offset), offset);
+      if (piece.empty()) return Status::kNotFound;
     }
+    remote_items_.reset_round_count();
     const std::optional<size_t> byte_count = append_value(upload, operation, piece);
     if (!byte_count) return Status::kOutOfMemory;
     if (*byte_count < piece.size()) return Status::kWouldBlock;

@@ -76,9 +76,10 @@ void CacheAccess::prepare_operations(std::span<Operation> operations) {
     return {};
   }
   const bool is_get = operation.opcode == Opcode::kGet;
-  const uint32_t size_bound = is_get || needs_current_item(operation) ? entry.get_size_bound() : 0;
-  operation.read_size_bound = size_bound;
   const char* segment = store_.log.get_address(entry.segment);
+  const uint32_t size_bound =
+      is_get || segment == nullptr || needs_current_item(operation) ? entry.get_size_bound() : 0;
+  operation.read_size_bound = size_bound;
   if (segment == nullptr || !is_get) __builtin_prefetch(&store_.log.get_segment(entry.segment));
   if (segment == nullptr) return {};
   operation.likely_slot = &candidates.get_slot();

@@ -17,17 +17,22 @@ constexpr uint32_t kMaxReadRounds = 3;
 constexpr uint32_t kMaxRequiredReadRounds = 32;
 // A longer value takes several round trips. One would outlast the read timeout, and delay all other reads.
 constexpr size_t kMaxChainRoundBytes = kMiB;
+// A copy that waits for space can lose what it has read ahead.
+constexpr size_t kMaxCopyRoundBytes = 512 * kKiB;
 
 }  // namespace
 
 void CacheAccess::start_remote_reads(std::span<const Operation> operations, size_t max_bytes,
                                      PageReader& reader, std::function<void()> on_complete) {
   // The first operation has just examined its chain, if it has one.
-  remote_items_.start_round(thread_.chains.empty() ? nullptr : thread_.chains.back().get(), now_);
+  const Chain* kept_chain = thread_.chains.empty() ? nullptr : thread_.chains.back().get();
+  if (kept_chain != nullptr && streams_chain(operations.front(), *kept_chain)) kept_chain = nullptr;
+  remote_items_.start_round(kept_chain, now_);
+  add_upload_reads(operations.front());
   for (const Operation& operation : operations) {
     const bool is_first = &operation == operations.data();
     if (!is_first && remote_items_.get_round_bytes() + operation.read_size_bound > max_bytes) break;
-    if (!needs_current_item(operation)) continue;
+    if (!reads_remote_record(operation)) continue;
     const bool is_required = waits_for_unavailable_item(operation);
     remote_items_.set_required(is_required);
     for (Candidates candidates = store_.index.find(operation.hash); candidates.find_next();) {
@@ -39,13 +44,27 @@ void CacheAccess::start_remote_reads(std::span<const Operation> operations, size
       } else if (needs_current_value(operation)) {
         const std::scoped_lock guard(store_.index.get_lock(operation.hash));
         Chain& chain = store_.get_chain(entry);
-        if (store_.index.find_slot(operation.hash, entry) != nullptr && chain.key == operation.key) {
-          add_chunk_reads(chain, 0, remote_items_.get_round_bytes() + kMaxChainRoundBytes, is_required);
-        }
+        if (store_.index.find_slot(operation.hash, entry) == nullptr || chain.key != operation.key) continue;
+        const bool is_streamed = streams_chain(operation, chain);
+        add_chunk_reads(
+            chain, is_streamed && is_first ? state_.count_copied_source_bytes(chain) : 0,
+            remote_items_.get_round_bytes() + (is_streamed ? kMaxCopyRoundBytes : kMaxChainRoundBytes),
+            is_required);
       }
     }
   }
   reader.read(remote_items_.allocate_destinations(), std::move(on_complete));
+}
+
+// Only an upload that is copied is read.
+void CacheAccess::add_upload_reads(const Operation& operation) {
+  Chain* upload = operation.get_value().chain;
+  if (upload == nullptr) return;
+  const std::scoped_lock guard(store_.index.get_lock(operation.hash));
+  if (!is_concatenation(operation) && !store_.is_lost(*upload)) return;
+  remote_items_.set_required(true);
+  add_chunk_reads(*upload, state_.count_copied_operand_bytes(),
+                  remote_items_.get_round_bytes() + kMaxCopyRoundBytes, /*is_required=*/true);
 }
 
 void CacheAccess::start_value_read(Chain& chain, uint32_t offset, size_t max_bytes, PageReader& reader,
@@ -86,10 +105,7 @@ void CacheAccess::examine_remote_record(const Operation& operation, Lookup& look
   }
   lookup.is_remote = true;
   lookup.state = Lookup::State::kUnreadable;
-  if (!needs_current_item(operation)) {
-    if (!segment.remote_page.lender->holds_pages(now_)) lookup.loss_cause = Cause::kLenderLost;
-    return;
-  }
+  if (!reads_remote_record(operation)) return;
   Record record;
   const uint32_t offset = store_.geometry.get_offset(lookup.entry);
   const Outcome outcome = remote_items_.find_record(thread_.sealer, segment, offset, record);
@@ -105,6 +121,8 @@ void CacheAccess::examine_remote_record(const Operation& operation, Lookup& look
     lookup.loss_cause = Cause::kExpired;
   } else {
     examine_unread_part(segment, outcome, waits_for_unavailable_item(operation), lookup);
+    if (lookup.state == Lookup::State::kUnavailable && !needs_current_item(operation))
+      lookup.state = Lookup::State::kUnreadable;
   }
 }
 

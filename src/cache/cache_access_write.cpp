@@ -168,6 +168,8 @@ Status CacheAccess::prepare_retry(Write& write, WriteStatus status) {
         return fail_write(write.operation);
       }
       return Status::kOk;
+    case WriteStatus::kNeedsRead:
+      return Status::kNeedsRemoteRead;
     case WriteStatus::kOutOfMemory:
       return fail_write(write.operation);
     case WriteStatus::kNeedsWait:

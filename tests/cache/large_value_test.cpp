@@ -1,7 +1,10 @@
 // Values that are chains of chunks.
 #include <gtest/gtest.h>
 
+#include <cmath>
+#include <list>
 #include <optional>
+#include <random>
 
 #include "tests/cache/numbered_items.h"
 
@@ -97,6 +100,23 @@ TEST(LargeValueTest, TheSmallestTenantStoresItsLargestValues) {
   }
 }
 
+TEST(LargeValueTest, AValueOfHalfTheTenantIsReadAfterItsSet) {
+  CacheHarness harness({.page_bytes = 64 * kKiB, .local_pages = 64});
+  TestClient client(harness);
+  const std::string value = make_value(0, harness.get_cache().get_max_value_bytes());
+  std::mt19937 random(1);
+  for (uint32_t round = 0; round < 20; ++round) {
+    for (uint32_t count = round == 0 ? 30'000 : random() % 6000; count > 0; --count) {
+      const auto index =
+          static_cast<uint32_t>(12'000 * std::pow(std::generate_canonical<double, 32>(random), 3));
+      if (!client.get(make_key(index))) store_range(client, index, 1, 1000);
+    }
+    const std::string key = round % 2 == 0 ? "even" : "odd";
+    ASSERT_EQ(client.set(key, value), Status::kOk) << round;
+    ASSERT_TRUE(client.get(key) == value) << round;
+  }
+}
+
 TEST(LargeValueTest, AValueCanBeLargerThanTheLocalPages) {
   CacheHarness harness({.page_bytes = 64 * kKiB, .local_pages = 32, .remote_pages = 400});
   harness.get_cache().set_max_value_bytes(5 * kMiB);
@@ -138,6 +158,68 @@ TEST(LargeValueTest, AnAppendThatWaitsForSpaceBuildsOnANewerValueOfTheSameSize) 
   while (!appender.resume_batch()) {
   }
   EXPECT_TRUE(writer.get("key") == make_value(2, kValueBytes) + "end");
+}
+
+TEST(LargeValueTest, AnUploadThatHasBeenDemotedIsAppendedOrPrepended) {
+  for (const Opcode opcode : {Opcode::kAppend, Opcode::kPrepend}) {
+    for (const size_t old_bytes : {100, 700'000}) {
+      CacheHarness harness({.page_bytes = 64 * kKiB, .local_pages = 64, .remote_pages = 400});
+      TestClient client(harness);
+      const std::string old_value = make_value(1, old_bytes);
+      const std::string operand = make_value(2, 600'000);
+      client.set(make_key(0), old_value);
+      SlowClient writer(harness, 0);
+      writer.upload_bytes(operand.substr(0, 590'000), operand.size());
+      store_range(client, 1, 3000, 3000);
+      writer.upload_bytes(operand.substr(590'000), operand.size());
+      ASSERT_EQ(writer.finish_upload(opcode), Status::kOk);
+      EXPECT_TRUE(client.get(make_key(0)) ==
+                  (opcode == Opcode::kAppend ? old_value + operand : operand + old_value));
+    }
+  }
+}
+
+TEST(LargeValueTest, AnAppendThatLosesItsReadsAtEachWaitKeepsItsProgress) {
+  constexpr size_t kBytes = 6 * kMiB;
+  CacheHarness harness({.page_bytes = kMiB, .local_pages = 16, .remote_pages = 64});
+  TestClient client(harness);
+  const std::string value = make_value(0, kBytes);
+  client.set("key", value);
+  store_range(client, 1, 10'000, 3000);
+  FakeReader reader(harness.get_network());
+  AccessState state;
+  Operation append{.opcode = Opcode::kAppend, .key = "key", .value = "end"};
+  Status status = Status::kNeedsRemoteRead;
+  while (status == Status::kNeedsRemoteRead || status == Status::kWouldBlock) {
+    if (status == Status::kWouldBlock) {
+      state.discard_remote_reads();
+      harness.finish_maintenance();
+    }
+    reader.deliver_reads();
+    CacheAccess access(harness.get_cache(), 0, state, harness.get_time(), harness.get_unix_time());
+    access.prepare_operations({&append, 1});
+    status = access.execute_operation(append).status;
+    if (status == Status::kNeedsRemoteRead) access.start_remote_reads({&append, 1}, kMiB, reader, [] {});
+  }
+  EXPECT_GT(reader.get_read_bytes(), kBytes);
+  EXPECT_LT(reader.get_read_bytes(), 4 * kBytes);
+  EXPECT_TRUE(client.get("key") == value + "end");
+}
+
+TEST(LargeValueTest, ConcurrentAppendsToOneValueEvictNothing) {
+  constexpr size_t kClientCount = 100;
+  CacheHarness harness({.page_bytes = 64 * kKiB, .local_pages = 64});
+  TestClient client(harness);
+  store_range(client, 1, 2500, 1000);
+  client.set("key", make_value(0, kValueBytes));
+  std::vector<Operation> appends(kClientCount, {.opcode = Opcode::kAppend, .key = "key", .value = "x"});
+  std::list<TestClient> appenders;
+  for (Operation& append : appends) appenders.emplace_back(harness).start_batch({&append, 1});
+  while (!appenders.empty())
+    std::erase_if(appenders, [](TestClient& appender) { return appender.resume_batch(); });
+  EXPECT_TRUE(client.get("key") == make_value(0, kValueBytes) + std::string(kClientCount, 'x'));
+  EXPECT_EQ(count_hits(client, 1, 2500, 1000), 2500);
+  EXPECT_LT(harness.get_counter(Counter::kRelocatedBytes), kClientCount * kValueBytes / 4);
 }
 
 TEST(LargeValueTest, ADamagedOrLostChunkMakesTheWholeValueMiss) {

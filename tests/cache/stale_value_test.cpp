@@ -149,9 +149,27 @@ TEST_F(StaleValueTest, KeysThatShareATagKeepTheirOwnValues) {
   EXPECT_EQ(client_.get(second), "second");
   client_.set(second, "new");
   EXPECT_EQ(client_.get(second), "new");
-  EXPECT_EQ(client_.get(first), std::nullopt);
+  EXPECT_EQ(client_.get(first), "first");
   client_.execute_operation({.opcode = Opcode::kDelete, .key = second});
   EXPECT_EQ(client_.get(second), std::nullopt);
+}
+
+TEST_F(StaleValueTest, AWriteOfAnAbsentKeyKeepsARemoteItemWithItsTag) {
+  const auto [first, second] = find_colliding_keys();
+  store_remote(first, "first");
+  client_.execute_operation({.opcode = Opcode::kDelete, .is_result_ignored = true, .key = second});
+  client_.set(second, "second");
+  EXPECT_EQ(client_.get(first), "first");
+  EXPECT_EQ(client_.get(second), "second");
+}
+
+TEST_F(StaleValueTest, ASetRemovesARemoteEntryThatItCannotRead) {
+  store_remote(kKey, "old");
+  set_suspect(true);
+  client_.set(kKey, "new");
+  set_suspect(false);
+  client_.execute_operation({.opcode = Opcode::kDelete, .key = kKey});
+  EXPECT_EQ(client_.get(kKey), std::nullopt);
 }
 
 TEST_F(StaleValueTest, AMutationThatFindsTheLeaseLostRemovesTheItem) {

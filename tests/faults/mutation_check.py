@@ -47,7 +47,7 @@ MUTATIONS = [
              ["cache_test"]),
     Mutation("removal of unread entries", "src/cache/cache_access_write.cpp",
              "if (write.lookup.slot == nullptr) remove_entries(write.operation, write.lookup, Cause::kReplaced);", "",
-             ["cache_test", "test_faults.py::test_flush_removes_remote_items"]),
+             ["cache_test"]),
     Mutation("retention of an unavailable item", "src/cache/cache_access.cpp",
              "(!lookup.is_found() && !is_unavailable)", "!lookup.is_found()",
              ["frontend_test",

@@ -117,7 +117,7 @@ def test_outage_within_the_term_loses_only_evicted_items(tmp_path, inject, secon
     # The second are the keys that a replace, append, prepend, incr or decr has invalidated after its wait.
     eviction_count = statistics[b"evictions"] + statistics[b"memtide_removed_lender_lost"]
     counts = history.get_window().counts
-    # A write removes each unread remote entry with its key's tag, which is rarely another key's.
+    # During the outage a write removes each remote entry with its key's tag, which is rarely another key's.
     assert counts["lost_items"] <= eviction_count + counts["operations"] // 1000
 
 

@@ -119,6 +119,14 @@ TEST_F(LenderOutageTest, MetaInvalidationsApplyAfterTheOutage) {
   EXPECT_EQ(client_.send_request("mg k v f t\r\nmg short s t\r\n"), "VA 1 f7 t30 X W\r\n1\r\nHD s0 t-1\r\n");
 }
 
+TEST_F(LenderOutageTest, UpdatesApplyAlsoIfALenderThatIsNotSuspectMissesARead) {
+  end_outage();
+  harness_.get_network().set_faults({.failure_rate = 1});
+  EXPECT_EQ(client_.send_request("gat 0 short\r\nmd k I\r\n"), "END\r\nHD\r\n");
+  harness_.get_network().set_faults({});
+  EXPECT_EQ(client_.send_request("mg short t\r\nmg k\r\n"), "HD t-1\r\nHD X W\r\n");
+}
+
 TEST_F(LenderOutageTest, DeleteOfAnExpiredItemAsksASuspectLender) {
   harness_.advance_time(seconds(11));
   lender_.set_silent(false);

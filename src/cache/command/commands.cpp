@@ -116,7 +116,7 @@ void request_concatenation(const Context& context, std::optional<Counter> counte
 void decide_store(const Context& context) {
   const auto& [operation, options, is_found, now, decision, item] = context;
   const Opcode opcode = operation.opcode;
-  const bool is_concatenation = opcode == Opcode::kAppend || opcode == Opcode::kPrepend;
+  const bool is_concatenation = memtide::is_concatenation(operation);
   const bool compares_cas = options.expected_cas && opcode != Opcode::kAdd;
   const std::optional<Counter> counter = compares_cas ? std::optional(Counter::kCasHits) : std::nullopt;
   if (!is_found) {

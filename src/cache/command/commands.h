@@ -29,7 +29,7 @@ struct Decision {
 
 UnixSeconds resolve_expiry(ClientExpiry expiry, UnixSeconds now);
 
-// False if the outcome is the same whatever the current item is, so that a remote item need not be read.
+// False if the outcome is the same whatever the current item is.
 inline bool needs_current_item(const Operation& operation) {
   const OperationOptions* options = operation.options;
   if (operation.opcode == Opcode::kSet) return options != nullptr && options->expected_cas;
@@ -37,9 +37,18 @@ inline bool needs_current_item(const Operation& operation) {
   return operation.opcode != Opcode::kNone;
 }
 
+// Even a set reads a remote record that has its key's tag, since it may be another key's and must then stay.
+inline bool reads_remote_record(const Operation& operation) {
+  return operation.opcode != Opcode::kNone && !operation.is_invalidation;
+}
+
+inline bool is_concatenation(const Operation& operation) {
+  return operation.opcode == Opcode::kAppend || operation.opcode == Opcode::kPrepend;
+}
+
 // True if the operation reads the bytes of a large value, and not just the item's other fields.
 inline bool needs_current_value(const Operation& operation) {
-  if (operation.opcode == Opcode::kAppend || operation.opcode == Opcode::kPrepend) return true;
+  if (is_concatenation(operation)) return true;
   return (operation.opcode == Opcode::kGet || operation.opcode == Opcode::kTouch) &&
          (operation.options == nullptr || !operation.options->is_touch_only);
 }

@@ -65,8 +65,9 @@ struct OperationOptions {
 
 struct Operation {
   Opcode opcode = Opcode::kNone;
-  bool is_result_ignored = false;  // noreply: a delete then needs no remote read.
-  bool is_invalidation = false;    // A delete that no client sent, which `stats` does not count as one.
+  bool is_result_ignored = false;  // noreply: a delete then does not wait for a silent lender.
+  bool is_invalidation =
+      false;  // A delete that no client sent, which never waits and `stats` does not count.
   uint32_t client_flags = 0;
   std::string_view key;  // 1 to kMaxKeyBytes bytes.
   std::string_view value;
