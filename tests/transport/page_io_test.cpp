@@ -246,5 +246,22 @@ TEST_F(PageIoTest, MaxBandwidthPacesTransfers) {
   EXPECT_GE(Clock::now() - start, milliseconds(290));
 }
 
+TEST_F(PageIoTest, HigherMaxBandwidthEndsTheWaitUnderALowOne) {
+  const std::string image = make_image(4);
+  const auto get_written_bytes = [&] {
+    return lender_.peer->get_transport().get_page_server_counters().written_bytes;
+  };
+  for (const uint64_t max_bandwidth : {uint64_t{0}, uint64_t{1024} * kMiB}) {
+    get_settings().max_bandwidth = 1;
+    const uint64_t old_bytes = get_written_bytes();
+    const auto has_finished = std::make_shared<std::atomic<bool>>();
+    ASSERT_TRUE(borrower_.get_transport().get_page_transfer().try_write(
+        page_, 0, image, [has_finished](bool has_succeeded) { *has_finished = has_succeeded; }));
+    ASSERT_TRUE(wait_until([&] { return get_written_bytes() > old_bytes; }));
+    get_settings().max_bandwidth = max_bandwidth;
+    ASSERT_TRUE(wait_until([&] { return has_finished->load(); }));
+  }
+}
+
 }  // namespace
 }  // namespace memtide

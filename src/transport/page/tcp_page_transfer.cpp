@@ -10,7 +10,8 @@ namespace {
 constexpr Duration kTickInterval = std::chrono::milliseconds(250);
 constexpr int kSilentTickLimit = 8;
 constexpr int kIdleTickLimit = 40;
-// Item reads may shorten a gap meanwhile, so a long one is measured again this often.
+// Item reads may shorten a gap meanwhile, and a reload may raise max_bandwidth, so a long wait is computed
+// again this often.
 constexpr Duration kMaxGapWait = std::chrono::milliseconds(5);
 // Lets transfers make up for a late timer under max_bandwidth.
 constexpr Duration kBandwidthBurst = std::chrono::milliseconds(10);
@@ -87,8 +88,10 @@ class TcpPageTransfer::Link final : public PageConnection {
           get_controller().get_transfer_allowance(unanswered_bytes_);
       if (allowance.chunk_bytes == 0) return;
       const TimePoint now = Clock::now();
-      if (const TimePoint time = std::max(chunk_time_ + allowance.gap, bandwidth_free_time_); time > now) {
-        resume_sending(std::max(std::min(time, now + kMaxGapWait), bandwidth_free_time_));
+      if (bandwidth_charge_.bytes_per_second != owner_.settings_.max_bandwidth) bandwidth_charge_ = {};
+      if (const TimePoint time = std::max(chunk_time_ + allowance.gap, bandwidth_charge_.end_time);
+          time > now) {
+        resume_sending(std::min(time, now + kMaxGapWait));
         return;
       }
       send_chunk(*transfer,
@@ -112,7 +115,7 @@ class TcpPageTransfer::Link final : public PageConnection {
     ++transfer.unanswered_chunk_count;
     unanswered_bytes_ += length;
     chunk_time_ = now;
-    bandwidth_free_time_ = owner_.charge_bandwidth(length, now);
+    bandwidth_charge_ = owner_.charge_bandwidth(length, now);
     flush_requests({bytes, transfer.is_write ? length : 0});
   }
 
@@ -150,7 +153,7 @@ class TcpPageTransfer::Link final : public PageConnection {
   size_t unanswered_bytes_ = 0;
   size_t answered_bytes_ = 0;  // Since the latest sample.
   TimePoint chunk_time_;       // Of the latest send.
-  TimePoint bandwidth_free_time_;
+  BandwidthCharge bandwidth_charge_;
   int tick_count_ = 0;  // Since the latest progress.
 };
 
@@ -199,12 +202,13 @@ void TcpPageTransfer::submit_transfer(Transfer transfer) {
   });
 }
 
-TimePoint TcpPageTransfer::charge_bandwidth(size_t byte_count, TimePoint now) {
+TcpPageTransfer::BandwidthCharge TcpPageTransfer::charge_bandwidth(size_t byte_count, TimePoint now) {
   const uint64_t bytes_per_second = settings_.max_bandwidth.load(std::memory_order_relaxed);
-  if (bytes_per_second == 0) return now;
-  bandwidth_free_time_ = std::max(bandwidth_free_time_, now - kBandwidthBurst) +
-                         (Duration(std::chrono::seconds(byte_count)) / bytes_per_second);
-  return bandwidth_free_time_;
+  if (bytes_per_second != bandwidth_charge_.bytes_per_second) bandwidth_charge_ = {bytes_per_second};
+  if (bytes_per_second == 0) return bandwidth_charge_;
+  bandwidth_charge_.end_time = std::max(bandwidth_charge_.end_time, now - kBandwidthBurst) +
+                               (Duration(std::chrono::seconds(byte_count)) / bytes_per_second);
+  return bandwidth_charge_;
 }
 
 }  // namespace memtide

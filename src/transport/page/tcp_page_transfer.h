@@ -27,9 +27,15 @@ class TcpPageTransfer final : public PageTransfer {
   struct Transfer;
   class Link;
 
+  // When the bytes sent so far have been paid for. It is void once max_bandwidth has changed.
+  struct BandwidthCharge {
+    uint64_t bytes_per_second = 0;
+    TimePoint end_time;
+  };
+
   void submit_transfer(Transfer transfer);
   // Charges `byte_count` to max_bandwidth, and returns when the link that sends them may send again.
-  TimePoint charge_bandwidth(size_t byte_count, TimePoint now);
+  BandwidthCharge charge_bandwidth(size_t byte_count, TimePoint now);
 
   EventLoop& loop_;
   LenderMonitor& monitor_;
@@ -39,7 +45,7 @@ class TcpPageTransfer final : public PageTransfer {
   // Only the loop's thread uses these.
   absl::flat_hash_map<const Lender*, std::shared_ptr<Link>> links_;  // A link keeps its lender alive.
   uint64_t last_write_sequence_ = 0;
-  TimePoint bandwidth_free_time_;
+  BandwidthCharge bandwidth_charge_;
 };
 
 }  // namespace memtide
