@@ -27,6 +27,7 @@ struct Traffic {
   bool has_transfers = false;
   Duration mean_jitter{};     // In the network.
   Duration mean_hold_time{};  // At the lender.
+  Duration added_delay{};     // Of the path.
 };
 
 struct Outcome {
@@ -96,7 +97,9 @@ class SharedLink {
     free_time_ =
         std::max(free_time_, now_) + to_duration(static_cast<double>(byte_count) / kLinkBytesPerSecond);
     const Duration hold_time = draw_delay(traffic_.mean_hold_time);
-    return {now_, free_time_ + kBaseRoundTrip + draw_delay(traffic_.mean_jitter) + hold_time, hold_time};
+    return {now_,
+            free_time_ + kBaseRoundTrip + traffic_.added_delay + draw_delay(traffic_.mean_jitter) + hold_time,
+            hold_time};
   }
 
   void send_read(Borrower& borrower) {
@@ -185,6 +188,40 @@ TEST_P(SharedLinkTest, JitterIsNoFullLink) {
   const Outcome outcome = measure_steady_state({.read_load = 0.3, .has_transfers = true, .mean_jitter = 2ms});
   EXPECT_LT(outcome.shed_share, 0.005);
   EXPECT_GT(outcome.transfer_load, 0.1);
+}
+
+TEST_P(SharedLinkTest, SlightOverloadIsNoLongerPath) {
+  link_.run_traffic({.read_load = 1.03}, 20s);
+  Outcome outcome = link_.run_traffic({.read_load = 1.03}, 5s);
+  EXPECT_LT(outcome.get_p99(), 10ms);
+  EXPECT_GT(outcome.read_load, 0.8);
+}
+
+TEST_P(SharedLinkTest, LongerPathShedsFewReadsAndIsStillPaced) {
+  for (const Duration delay : {2ms, 5ms}) {
+    SCOPED_TRACE(delay.count());
+    SharedLink link(GetParam());
+    Traffic traffic{.read_load = 0.2, .mean_jitter = 50us, .added_delay = delay};
+    EXPECT_LT(link.run_traffic(traffic, 10s).shed_share, 0.001);
+    traffic.has_transfers = true;
+    EXPECT_GT(link.run_traffic(traffic, 3s).transfer_load, 0.4);
+    traffic.read_load = 1.5;
+    link.run_traffic(traffic, 5s);
+    EXPECT_LT(link.run_traffic(traffic, 2s).get_p99(), 5ms + (3 * delay));
+  }
+}
+
+TEST_P(SharedLinkTest, PathThatGetsLongerDuringTransfersShedsFewReads) {
+  link_.run_traffic({.read_load = 0.3, .has_transfers = true}, 5s);
+  const Outcome outcome =
+      link_.run_traffic({.read_load = 0.3, .has_transfers = true, .added_delay = 5ms}, 20s);
+  EXPECT_LT(outcome.shed_share, 0.005);
+  EXPECT_GT(outcome.transfer_load, 0.4);
+}
+
+TEST_P(SharedLinkTest, PathThatGetsLongerAfterAnOverloadEndsTheShedding) {
+  link_.run_traffic({.read_load = 1.5}, 3s);
+  EXPECT_LT(measure_steady_state({.read_load = 0.3, .added_delay = 5ms}).shed_share, 0.001);
 }
 
 INSTANTIATE_TEST_SUITE_P(BorrowerCounts, SharedLinkTest, testing::Values(1, 8, 64, 400));

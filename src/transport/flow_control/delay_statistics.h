@@ -11,15 +11,15 @@
 
 namespace memtide {
 
-// The first value in the order of `Compare`, among those of the current and the previous 30 s period. Only
+// The first value in the order of `Compare`, among those of the current and the previous period. Only
 // samples end a period, so an idle link keeps what it has learned.
 template <typename Compare>
 class RecentExtremum {
  public:
-  void record_value(Duration value, TimePoint now) {
+  void record_value(Duration value, TimePoint now, Duration period = std::chrono::seconds(30)) {
     if (now >= period_end_time_) {
       previous_ = std::exchange(current_, value).value_or(value);
-      period_end_time_ = now + kPeriod;
+      period_end_time_ = now + period;
     }
     current_ = std::min(current_.value_or(value), value, Compare{});
   }
@@ -29,8 +29,6 @@ class RecentExtremum {
   }
 
  private:
-  static constexpr Duration kPeriod = std::chrono::seconds(30);
-
   std::optional<Duration> current_;
   Duration previous_{};
   TimePoint period_end_time_ = TimePoint::min();
@@ -47,6 +45,12 @@ class BaseRoundTrip {
     sample_count_ = 0;
     std::ranges::nth_element(block_, block_.begin() + (kBlockSize / 4));
     quartiles_.record_value(block_[kBlockSize / 4], now);
+  }
+
+  // Discards all samples.
+  void set_value(Duration round_trip, TimePoint now) {
+    *this = {};
+    quartiles_.record_value(round_trip, now);
   }
 
   Duration get_value() const { return quartiles_.get_value().value_or(min_round_trip_); }
@@ -85,11 +89,14 @@ class StandingQueueDetector {
                interval * sample.delay_target;
   }
 
+  // Of the late ones.
+  const DelaySample& get_first_sample() const { return first_; }
+
  private:
   static constexpr size_t kMinSampleCount = 8;
 
   size_t late_count_ = 0;
-  DelaySample first_;  // Of the late ones.
+  DelaySample first_;
 };
 
 }  // namespace memtide

@@ -47,7 +47,9 @@ Duration LinkController::get_time_scale() const {
 }
 
 DelaySample LinkController::measure_delay(const RoundTrip& round_trip) {
-  base_round_trip_.record_sample(round_trip.get_network_time(), round_trip.arrival_time);
+  // A round trip of zero says only that one of the hosts, and not the network, has caused the delay.
+  if (round_trip.get_network_time() > Duration::zero())
+    base_round_trip_.record_sample(round_trip.get_network_time(), round_trip.arrival_time);
   const Duration base = base_round_trip_.get_value();
   return {.send_time = round_trip.send_time,
           .arrival_time = round_trip.arrival_time,
@@ -58,9 +60,14 @@ DelaySample LinkController::measure_delay(const RoundTrip& round_trip) {
 void LinkController::apply_sample(const DelaySample& sample) {
   const TimePoint now = sample.arrival_time;
   const bool has_transfers = now - last_chunk_time_ < kCongestionDuration && now >= pacer_.get_resume_time();
-  if (gate_.record_sample(sample, has_transfers)) {
+  const ReadGate::Verdict verdict = gate_.record_sample(sample, has_transfers);
+  if (verdict.stops_transfers) {
     pacer_.stop_transfers(now);
     lender_.set_full_until(pacer_.get_resume_time());
+  } else if (const auto& change = verdict.path_change) {
+    base_round_trip_.set_value(base_round_trip_.get_value() + change->added_delay, now);
+    // Other borrowers on this path may need longer to find the change, and transfers would hide it from them.
+    pacer_.stop_transfers(now + change->detection_time);
   }
   if (const TimePoint opening_time = gate_.get_opening_time(); opening_time > opening_time_.load()) {
     opening_time_ = opening_time;

@@ -14,8 +14,12 @@ constexpr int kStartInterval = 200;
 constexpr int kIncreaseInterval = 20;
 constexpr int kUselessDelay = 40;  // Beyond it, reads do not wait to see whether stopping transfers suffices.
 constexpr int kMaxClosedDuration = 400;
+constexpr int kReturnInterval = 400;
+// One borrower's shedding can seem ineffective for a moment while that of many regulates the queue.
+constexpr int kSuccessInterval = 4000;
 
 constexpr double kMinGain = 1.0 / 64;
+constexpr double kHeavyGain = 16;
 constexpr double kMaxGain = 64;
 constexpr double kGainHalfLifeSeconds = 1;
 // At kMinGain the gate sheds next to nothing, unless replies are back to back. That is how one borrower holds
@@ -24,29 +28,67 @@ constexpr Duration kGateLifetime = std::chrono::seconds(60);
 
 }  // namespace
 
-bool ReadGate::record_sample(const DelaySample& sample, bool has_transfers) {
-  const TimePoint now = sample.arrival_time;
-  double gain = get_gain(now);
+ReadGate::Verdict ReadGate::record_sample(const DelaySample& sample, bool has_transfers) {
   const bool is_late = sample.queueing_delay > kLateDelay * sample.delay_target;
-  // Only requests that left after the latest change show its effect.
-  if (sample.send_time >= gain_time_ &&
-      (late_queue_.record_sample(sample, kLateDelay, gain > 0 ? kIncreaseInterval : kStartInterval) ||
-       deep_queue_.record_sample(sample, kDeepDelay, kDeepInterval))) {
-    late_queue_ = deep_queue_ = {};
-    if (gain > 0) {
-      gain = std::min(2 * gain, kMaxGain);
-    } else if (!has_transfers || sample.queueing_delay > kUselessDelay * sample.delay_target) {
-      gain = 1;
-    }
-    gain_ = gain;
-    gain_time_ = now;
-    if (gain == 0) return true;
+  if (!is_late) {
+    longer_path_ = {};
+    if (get_gain(sample.arrival_time) > 0) success_time_ = sample.arrival_time;
+  } else if (const auto change =
+                 longer_path_.record_sample(sample, get_gain(sample.arrival_time) > kHeavyGain)) {
+    *this = {};
+    return {.path_change = change};
   }
-  if (!is_late || gain == 0) return false;
-  const auto duration =
-      std::chrono::duration_cast<Duration>(gain * (sample.queueing_delay - sample.delay_target));
-  opening_time_ = std::max(opening_time_, now + std::min(duration, kMaxClosedDuration * sample.delay_target));
-  return gain > kMinGain;
+
+  // The queue had grown further when the drain began.
+  if (sample.send_time < drain_start_time_ && sample.queueing_delay > drain_delay_ + sample.delay_target &&
+      get_gain(sample.arrival_time) == 0) {
+    close_gate(sample, sample.queueing_delay - drain_delay_);
+    drain_end_time_ = opening_time_;
+  }
+
+  const bool expects_queue = get_gain(sample.arrival_time) > 0 || follows_drain(sample);
+  const bool has_standing_queue =
+      sample.send_time >= change_time_ &&
+      (late_queue_.record_sample(sample, kLateDelay, expects_queue ? kIncreaseInterval : kStartInterval) ||
+       deep_queue_.record_sample(sample, kDeepDelay, kDeepInterval));
+  if (has_standing_queue) handle_standing_queue(sample, has_transfers);
+
+  const double gain = is_late ? get_gain(sample.arrival_time) : 0;
+  if (gain > 0)
+    close_gate(sample,
+               std::chrono::duration_cast<Duration>(gain * (sample.queueing_delay - sample.delay_target)));
+  return {.stops_transfers = has_standing_queue || gain > kMinGain};
+}
+
+void ReadGate::handle_standing_queue(const DelaySample& sample, bool has_transfers) {
+  const TimePoint now = sample.arrival_time;
+  const double gain = get_gain(now);
+  if (longer_path_.check_shedding_ineffective(sample) &&
+      now > success_time_ + (kSuccessInterval * sample.delay_target)) {
+    gain_ = 0;
+    drain_end_time_ = TimePoint::min();
+  } else if (gain > 0 || follows_drain(sample)) {
+    gain_ = gain > 0 ? std::min(2 * gain, kMaxGain) : 1;
+    gain_time_ = now;
+    if (gain_ >= 1) longer_path_.record_drain();
+  } else if (!has_transfers || sample.queueing_delay > kUselessDelay * sample.delay_target) {
+    close_gate(sample, sample.queueing_delay);
+    drain_start_time_ = now;
+    drain_end_time_ = opening_time_;
+    drain_delay_ = sample.queueing_delay;
+    longer_path_.record_drain();
+  }
+  late_queue_ = deep_queue_ = {};
+  change_time_ = now;
+}
+
+bool ReadGate::follows_drain(const DelaySample& sample) const {
+  return late_queue_.get_first_sample().send_time < drain_end_time_ + (kReturnInterval * sample.delay_target);
+}
+
+void ReadGate::close_gate(const DelaySample& sample, Duration duration) {
+  opening_time_ = std::max(
+      opening_time_, sample.arrival_time + std::min(duration, kMaxClosedDuration * sample.delay_target));
 }
 
 double ReadGate::get_gain(TimePoint now) const {
