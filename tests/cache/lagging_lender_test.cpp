@@ -1,4 +1,5 @@
 // Writers of a tenant whose transfers wait for the network.
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include <deque>
@@ -110,6 +111,66 @@ TEST(LaggingLenderTest, AnEvacuationWaitsForASilentOrBusyTarget) {
     EXPECT_EQ(harness.get_usage().remote_pages, 100);
     EXPECT_EQ(count_hits(client, 0, 8000, 900), 8000) << is_suspect;
   }
+}
+
+TEST(LaggingLenderTest, UploadsToASilentLenderAreRepeatedAtAnother) {
+  CacheHarness harness({.page_bytes = 64 * kKiB, .local_pages = 32});
+  TestClient client(harness);
+  harness.lease_pages(1, 100);
+  harness.get_network().set_faults({.silent_lender = 1});
+  uint32_t item_count = 0;
+  while (harness.get_time() == TimePoint()) store_range(client, item_count++, 1, 900);
+  const uint64_t evicted_count = harness.get_counter(Counter::kEvictedItems);
+  harness.lease_pages(2, 100);
+  store_range(client, item_count, 4000, 900);
+  EXPECT_EQ(harness.get_counter(Counter::kEvictedItems), evicted_count);
+
+  // The late copies free their slots, and replace nothing.
+  harness.get_network().set_faults({});
+  harness.finish_maintenance();
+  harness.get_cache().release_remote_pages(1, 100);
+  EXPECT_EQ(harness.get_usage().remote_pages, 100);
+  EXPECT_EQ(count_hits(client, 0, item_count + 4000, 900), item_count + 4000 - evicted_count);
+}
+
+TEST(LaggingLenderTest, EitherCopyOfARepeatedUploadCanFinishOrFail) {
+  for (const Incarnation lost_lender : {0, 1, 2}) {
+    CacheHarness harness({.page_bytes = 64 * kKiB, .local_pages = 32});
+    TestClient client(harness);
+    harness.lease_pages(1, 100);
+    harness.get_network().set_faults({.is_silent = true});
+    uint32_t item_count = 0;
+    while (!harness.get_network().has_transfer()) store_range(client, item_count++, 1, 900);
+    const uint64_t uploaded_bytes = harness.get_network().get_transferred_bytes();
+    harness.advance_time(milliseconds(60));
+    EXPECT_EQ(harness.get_usage().free_remote_pages, 0);  // So the market buys others.
+    harness.lease_pages(2, 100);
+    harness.finish_maintenance();
+    EXPECT_EQ(harness.get_network().get_transferred_bytes(), 2 * uploaded_bytes);
+    if (lost_lender != 0) harness.recall_pages(lost_lender, 100);
+    harness.get_network().set_faults({});
+    store_range(client, item_count, 4000, 900);
+    EXPECT_EQ(count_hits(client, 0, item_count + 4000, 900), item_count + 4000) << lost_lender;
+  }
+}
+
+// Expected to fail (n30): a write waits for at most 200 ms, and then evicts.
+TEST(LaggingLenderTest, ALongSilenceOfTheOnlyLenderEvictsNothing) {
+  CacheHarness harness({.page_bytes = 64 * kKiB, .local_pages = 32});
+  TestClient client(harness);
+  harness.lease_pages(1, 100);
+  harness.get_network().set_faults({.is_silent = true});
+  store_range(client, 0, 4000, 900);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(harness.get_counter(Counter::kEvictedItems), 0), "kEvictedItems");
+}
+
+TEST(LaggingLenderTest, TheLossOfOneLenderSparesTheLargeValuesAtAnother) {
+  CacheHarness harness({.page_bytes = 64 * kKiB, .local_pages = 32, .remote_pages = 400});
+  TestClient client(harness);
+  store_range(client, 0, 200, 100'000);
+  ASSERT_EQ(harness.get_counter(Counter::kEvictedItems), 0);
+  harness.recall_pages(2, 200, Cause::kLenderLost);
+  EXPECT_GT(count_hits(client, 0, 200, 100'000), 70);
 }
 
 TEST(LaggingLenderTest, AnotherLenderStillTakesEveryItem) {

@@ -61,13 +61,16 @@ class RemoteTier {
   void drop_remote_pages(Incarnation lender, std::span<const PageIndex> pages, Cause cause);
 
   RemoteStatus get_status(TimePoint now) const;
+  // Of free_slot_count, those at a lender whose uploads make no progress.
+  uint32_t count_stalled_slots(TimePoint now) const;
 
   // Maintenance, as are all further methods. Later uploads use a new key.
   void rotate_key();
 
   // Claims and uploads a sealed overflow segment. Returns false if no lender can take it now.
   bool start_upload(Segment& segment, TimePoint now);
-  // Applies the transfers that have ended. Returns the segments that have become remote.
+  // Applies the transfers that have ended, and repeats stalled uploads at another lender. Returns the
+  // segments that have become remote.
   std::vector<Segment*> finish_transfers(TimePoint now);
 
   // Returns an unclaimed segment in a page that is to be released, at a lender that can be read.
@@ -86,13 +89,18 @@ class RemoteTier {
  private:
   struct LenderPages {
     bool is_usable(TimePoint now) const { return now >= retry_time && lender->is_usable(now); }
+    uint32_t get_pending_count() const { return upload_count + superseded_count; }
+    bool is_stalled(TimePoint now) const;
 
     std::shared_ptr<Lender> lender;
     SlotAllocator slots;
     absl::flat_hash_map<PageIndex, Epoch> epochs;
     uint32_t release_count = 0;  // This many pages are draining.
     uint32_t upload_count = 0;
-    uint32_t failure_count = 0;  // Of consecutive transfers.
+    uint32_t superseded_count = 0;  // Further uploads in flight; see PendingUpload.
+    TimePoint progress_time;       // Since then, pending uploads have waited without the end of any transfer.
+    Duration transfer_duration{};  // The latest such wait that has ended.
+    uint32_t failure_count = 0;    // Of consecutive transfers.
     TimePoint retry_time;
   };
 
@@ -100,10 +108,19 @@ class RemoteTier {
     SegmentHandle handle;
     RemotePage page;
     SlotIndex slot = 0;
+    uint64_t upload_id = 0;
     bool is_upload = false;
     bool evicts = false;
     bool has_succeeded = false;
     PageImage image;
+  };
+
+  // A segment can have several. The first that succeeds makes it remote, and it is claimed until then, or
+  // until all have failed.
+  struct PendingUpload {
+    SegmentHandle handle;
+    Incarnation lender = 0;
+    bool is_superseded = false;  // Another upload of the segment is expected to succeed, or has.
   };
 
   // Shared with transfer callbacks, which can outlive this object.
@@ -122,9 +139,11 @@ class RemoteTier {
   };
 
   std::span<const char> seal_segment(Segment& segment);
+  void repeat_stalled_uploads(TimePoint now);
 
   // These require the mutex.
-  LenderPages* find_upload_target(TimePoint now);
+  LenderPages* find_upload_target(const Segment& segment, TimePoint now);
+  void set_superseded(PendingUpload& upload, bool is_superseded);
   void record_outcome(const Transfer& transfer, TimePoint now);
   // Returns the segment if it has become remote.
   Segment* finish_upload(const Transfer& upload);
@@ -145,6 +164,10 @@ class RemoteTier {
   std::shared_ptr<const SealingKey> key_;  // Created by the first upload that needs it.
   SealedImage sealed_image_;
   std::deque<Transfer> read_backs_;
+  std::map<uint64_t, PendingUpload> uploads_;  // By id.
+  uint64_t last_upload_id_ = 0;
+  Incarnation chunk_lender_ = 0;  // Of the latest segment with chunks.
+  uint32_t chunk_run_count_ = 0;  // Such segments in a row that went there.
 
   mutable std::mutex mutex_;
   std::map<Incarnation, LenderPages> lenders_;

@@ -1,4 +1,6 @@
 // The part of RemoteTier that uploads segments and reads them back.
+#include <algorithm>
+#include <ranges>
 #include <tuple>
 #include <utility>
 
@@ -15,7 +17,31 @@ constexpr uint32_t kImmediateRetryCount = 2;
 // The damage of a segment that fails verification this often is at the lender, and not on the way.
 constexpr uint8_t kMaxDamagedReadCount = 3;
 
+// A lender is stalled once its uploads have waited this long, and this multiple of its latest transfer's
+// time.
+constexpr Duration kMinStallDuration = std::chrono::milliseconds(50);
+constexpr int kStallTransferCount = 4;
+
+// A chain is lost with any of its chunks, so segments with chunks go to one lender in runs. A run has this
+// many segments, or this share of the lender's.
+constexpr uint32_t kMinChunkRunCount = 64;
+constexpr uint32_t kChunkRunDivisor = 4;
+
 }  // namespace
+
+bool RemoteTier::LenderPages::is_stalled(TimePoint now) const {
+  return get_pending_count() > 0 &&
+         now - progress_time >= std::max(kMinStallDuration, kStallTransferCount * transfer_duration);
+}
+
+uint32_t RemoteTier::count_stalled_slots(TimePoint now) const {
+  const std::scoped_lock lock(mutex_);
+  uint32_t slot_count = 0;
+  for (const auto& [incarnation, lender] : lenders_) {
+    if (lender.lender->is_usable(now) && lender.is_stalled(now)) slot_count += lender.slots.get_free_count();
+  }
+  return slot_count;
+}
 
 void RemoteTier::CompletionQueue::add_transfer(Transfer transfer) {
   const std::scoped_lock lock(mutex);
@@ -41,19 +67,22 @@ std::span<const char> RemoteTier::seal_segment(Segment& segment) {
   return {sealed_image_.bytes.get(), byte_count};
 }
 
-RemoteTier::LenderPages* RemoteTier::find_upload_target(TimePoint now) {
+RemoteTier::LenderPages* RemoteTier::find_upload_target(const Segment& segment, TimePoint now) {
   std::erase_if(lenders_, [](const auto& entry) {
-    return entry.second.epochs.empty() && entry.second.upload_count == 0;
+    return entry.second.epochs.empty() && entry.second.get_pending_count() == 0;
   });
   LenderPages* target = nullptr;
   const auto get_rank = [&](const LenderPages& lender) {
     const uint32_t used_count =
         (lender.epochs.size() * geometry_.slots_per_page) - lender.slots.get_free_count();
-    return std::tuple(lender.lender->is_lagging(now), lender.lender->is_congested(now), lender.upload_count,
-                      used_count);
+    const bool continues_run = segment.has_chunk && lender.lender->get_incarnation() == chunk_lender_ &&
+                               chunk_run_count_ < std::max(kMinChunkRunCount, used_count / kChunkRunDivisor);
+    return std::tuple(lender.lender->is_lagging(now), lender.lender->is_congested(now), !continues_run,
+                      lender.get_pending_count(), used_count);
   };
   for (auto& [incarnation, lender] : lenders_) {
-    if (lender.slots.get_free_count() == 0 || !lender.is_usable(now) || lender.lender->is_backlogged(now))
+    if (lender.slots.get_free_count() == 0 || !lender.is_usable(now) || lender.lender->is_backlogged(now) ||
+        lender.is_stalled(now))
       continue;
     if (target == nullptr || get_rank(lender) < get_rank(*target)) target = &lender;
   }
@@ -62,14 +91,21 @@ RemoteTier::LenderPages* RemoteTier::find_upload_target(TimePoint now) {
 
 bool RemoteTier::start_upload(Segment& segment, TimePoint now) {
   std::unique_lock lock(mutex_);
-  LenderPages* lender = find_upload_target(now);
+  LenderPages* lender = find_upload_target(segment, now);
   if (lender == nullptr) return false;
   const SlotIndex slot = lender->slots.allocate_slot(kPendingSlot).value();
   const PageIndex page = geometry_.get_page(slot);
   const Transfer upload{.handle = make_handle(segment),
                         .page = {lender->lender, page, lender->epochs.at(page)},
                         .slot = slot,
+                        .upload_id = ++last_upload_id_,
                         .is_upload = true};
+  uploads_[upload.upload_id] = {upload.handle, lender->lender->get_incarnation()};
+  if (segment.has_chunk) {
+    const Incarnation incarnation = lender->lender->get_incarnation();
+    chunk_run_count_ = std::exchange(chunk_lender_, incarnation) == incarnation ? chunk_run_count_ + 1 : 1;
+  }
+  if (lender->get_pending_count() == 0) lender->progress_time = now;
   ++lender->upload_count;
   lock.unlock();
 
@@ -89,15 +125,47 @@ bool RemoteTier::start_upload(Segment& segment, TimePoint now) {
   return has_started;
 }
 
+// Otherwise one silent lender would hold the local slots that demotion needs, until its transfers time out.
+void RemoteTier::repeat_stalled_uploads(TimePoint now) {
+  std::unique_lock lock(mutex_);
+  if (std::ranges::none_of(lenders_, [&](const auto& entry) { return entry.second.is_stalled(now); })) return;
+  for (auto& [id, upload] : uploads_) {
+    if (upload.is_superseded || !lenders_.at(upload.lender).is_stalled(now)) continue;
+    Segment* segment = log_.find_live_segment(upload.handle);
+    // Either copy may become the segment, so both need the same key.
+    if (segment == nullptr || segment->sealing_key != key_) continue;
+    lock.unlock();
+    if (!start_upload(*segment, now)) return;
+    lock.lock();
+    set_superseded(upload, true);
+  }
+}
+
+void RemoteTier::set_superseded(PendingUpload& upload, bool is_superseded) {
+  if (std::exchange(upload.is_superseded, is_superseded) == is_superseded) return;
+  LenderPages& lender = lenders_.at(upload.lender);
+  --(is_superseded ? lender.upload_count : lender.superseded_count);
+  ++(is_superseded ? lender.superseded_count : lender.upload_count);
+}
+
 Segment* RemoteTier::finish_upload(const Transfer& upload) {
   LenderPages& lender = lenders_.at(upload.page.lender->get_incarnation());
-  --lender.upload_count;
+  --(uploads_.extract(upload.upload_id).mapped().is_superseded ? lender.superseded_count
+                                                               : lender.upload_count);
   Segment* segment = log_.find_live_segment(upload.handle);
-  if (segment != nullptr) segment->maintenance.is_claimed = false;
+  if (segment != nullptr && segment->state != SegmentState::kLocal) segment = nullptr;
   const auto epoch = lender.epochs.find(upload.page.page);
-  if (epoch == lender.epochs.end() || epoch->second != upload.page.epoch) return nullptr;
-  if (segment == nullptr || !upload.has_succeeded) {
-    set_slot_free(lender, upload.slot);
+  const bool has_slot = epoch != lender.epochs.end() && epoch->second == upload.page.epoch;
+  const bool has_succeeded = has_slot && segment != nullptr && upload.has_succeeded;
+  // After a failure, the segment's newest other upload takes over.
+  bool has_successor = false;
+  for (auto& [id, other] : std::views::reverse(uploads_)) {
+    if (segment == nullptr || other.handle.sequence != upload.handle.sequence) continue;
+    set_superseded(other, has_succeeded || std::exchange(has_successor, true));
+  }
+  if (segment != nullptr) segment->maintenance.is_claimed = has_successor;
+  if (!has_succeeded) {
+    if (has_slot) set_slot_free(lender, upload.slot);
     return nullptr;
   }
   lender.slots.set_owner(upload.slot, segment->id);
@@ -112,6 +180,11 @@ void RemoteTier::record_outcome(const Transfer& transfer, TimePoint now) {
   const auto found = lenders_.find(transfer.page.lender->get_incarnation());
   if (found == lenders_.end()) return;
   LenderPages& lender = found->second;
+  // The time of a stall says nothing about the next transfer, unless the link has become that slow.
+  if (lender.get_pending_count() > 0) {
+    lender.transfer_duration = std::min(now - std::exchange(lender.progress_time, now),
+                                        std::max(kMinStallDuration, 2 * lender.transfer_duration));
+  }
   lender.failure_count = transfer.has_succeeded ? 0 : lender.failure_count + 1;
   if (lender.failure_count > kImmediateRetryCount) lender.retry_time = now + kRetryDelay;
 }
@@ -132,6 +205,7 @@ std::vector<Segment*> RemoteTier::finish_transfers(TimePoint now) {
       uploaded_segments.push_back(segment);
     }
   }
+  repeat_stalled_uploads(now);
   return uploaded_segments;
 }
 

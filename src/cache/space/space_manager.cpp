@@ -256,7 +256,8 @@ CacheUsage SpaceManager::get_usage(TimePoint now) const {
       .remote_pages = status.remote.page_count,
       .index_pages = count_pages(index_block_count + geometry.slots_per_page - 1),
       .free_local_pages = count_pages(status.local_surplus + status.release_count),
-      .free_remote_pages = count_pages(status.remote_surplus + status.remote.backlogged_slot_count),
+      .free_remote_pages = count_pages(status.remote_surplus + status.remote.backlogged_slot_count -
+                                       remote_tier_.count_stalled_slots(now)),
       .min_local_pages = get_min_tenant_pages(store_.options.size_pages),
       .max_remote_pages = subtract_saturating(get_page_limit(), status.log.page_count),
       .local_overhead_pages = local_overhead / static_cast<float>(geometry.slots_per_page),

@@ -11,32 +11,34 @@ void FakeNetwork::set_faults(const Faults& faults) {
 
 bool FakeNetwork::draw_boolean(double rate) { return rate > 0 && std::bernoulli_distribution(rate)(random_); }
 
-bool FakeNetwork::enqueue_operation(size_t byte_count, std::function<void()> transfer) {
+bool FakeNetwork::enqueue_operation(const RemotePage& page, size_t byte_count,
+                                    std::function<void()> transfer) {
   const std::scoped_lock lock(mutex_);
   if (draw_boolean(faults_.refusal_rate)) return false;
   transferred_bytes_ += byte_count;
-  transfers_.push_back(std::move(transfer));
+  transfers_.emplace_back(page.lender->get_incarnation(), std::move(transfer));
   return true;
 }
 
 bool FakeNetwork::try_write(const RemotePage& page, uint32_t offset, std::span<const char> image,
                             std::function<void(bool)> on_complete) {
-  return enqueue_operation(image.size(), [this, page, offset, bytes = std::string(image.data(), image.size()),
-                                          on_complete = std::move(on_complete)]() mutable {
-    std::unique_lock lock(mutex_);
-    const bool has_failed = draw_boolean(faults_.failure_rate);
-    if (has_failed) bytes.resize(bytes.size() / 2);
-    std::string& contents = pages_[{page.lender->get_incarnation(), page.page}];
-    contents.resize(std::max(contents.size(), offset + bytes.size()));
-    contents.replace(offset, bytes.size(), bytes);
-    lock.unlock();
-    on_complete(!has_failed);
-  });
+  return enqueue_operation(page, image.size(),
+                           [this, page, offset, bytes = std::string(image.data(), image.size()),
+                            on_complete = std::move(on_complete)]() mutable {
+                             std::unique_lock lock(mutex_);
+                             const bool has_failed = draw_boolean(faults_.failure_rate);
+                             if (has_failed) bytes.resize(bytes.size() / 2);
+                             std::string& contents = pages_[{page.lender->get_incarnation(), page.page}];
+                             contents.resize(std::max(contents.size(), offset + bytes.size()));
+                             contents.replace(offset, bytes.size(), bytes);
+                             lock.unlock();
+                             on_complete(!has_failed);
+                           });
 }
 
 bool FakeNetwork::try_read(const RemotePage& page, uint32_t offset, uint32_t length,
                            std::function<void(std::shared_ptr<const char[]>)> on_complete) {
-  return enqueue_operation(length, [this, page, offset, length, on_complete = std::move(on_complete)] {
+  return enqueue_operation(page, length, [this, page, offset, length, on_complete = std::move(on_complete)] {
     auto image = std::make_shared_for_overwrite<char[]>(length);
     if (!read(page.lender->get_incarnation(), page.page, offset, {image.get(), length})) image.reset();
     on_complete(std::move(image));
@@ -45,9 +47,11 @@ bool FakeNetwork::try_read(const RemotePage& page, uint32_t offset, uint32_t len
 
 bool FakeNetwork::deliver_transfer() {
   std::unique_lock lock(mutex_);
-  if (transfers_.empty() || faults_.is_silent) return false;
-  const std::function<void()> transfer = std::move(transfers_.front());
-  transfers_.pop_front();
+  const auto next = std::ranges::find_if(
+      transfers_, [&](const auto& entry) { return entry.first != faults_.silent_lender; });
+  if (next == transfers_.end() || faults_.is_silent) return false;
+  const std::function<void()> transfer = std::move(next->second);
+  transfers_.erase(next);
   lock.unlock();
   transfer();
   return true;

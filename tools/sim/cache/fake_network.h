@@ -20,10 +20,11 @@ class FakeNetwork final : public PageTransfer {
  public:
   struct Faults {
     double failure_rate = 0;
-    double corruption_rate = 0;  // A read returns a flipped bit.
-    double wrong_page_rate = 0;  // A read returns the same range of another page.
-    double refusal_rate = 0;     // The transfer buffers are full.
-    bool is_silent = false;      // No transfer is delivered.
+    double corruption_rate = 0;     // A read returns a flipped bit.
+    double wrong_page_rate = 0;     // A read returns the same range of another page.
+    double refusal_rate = 0;        // The transfer buffers are full.
+    bool is_silent = false;         // No transfer is delivered.
+    Incarnation silent_lender = 0;  // Likewise, for one lender.
   };
 
   explicit FakeNetwork(uint64_t seed) : random_(seed) {}
@@ -45,13 +46,13 @@ class FakeNetwork final : public PageTransfer {
 
  private:
   bool draw_boolean(double rate);
-  bool enqueue_operation(size_t byte_count, std::function<void()> transfer);
+  bool enqueue_operation(const RemotePage& page, size_t byte_count, std::function<void()> transfer);
 
   mutable std::recursive_mutex mutex_;
   std::mt19937_64 random_;
   Faults faults_;
   std::map<std::pair<Incarnation, PageIndex>, std::string> pages_;
-  std::deque<std::function<void()>> transfers_;
+  std::deque<std::pair<Incarnation, std::function<void()>>> transfers_;
   std::atomic<uint64_t> transferred_bytes_ = 0;
 };
 
