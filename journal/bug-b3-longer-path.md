@@ -15,3 +15,4 @@ borrowers' gates hold.
 **Cost.** A constant queue of other traffic counts as a longer path, so gets are slow instead of shed. Transfers stop for about 2 s after a step.
 
 **Tests.** `SharedLinkTest.LongerPath*` and `PathThatGetsLonger*`; `SlightOverloadIsNoLongerPath` guards the converse.
+`test_full_link_sheds_reads_and_loses_no_page` expected shedding under a constant delay, which is this bug. Its delay now grows.

@@ -1,4 +1,8 @@
-"""A lender whose borrowers wait in a queue. The proxy's delay is such a queue, since TCP ends at the proxy."""
+"""A lender whose borrowers wait in a queue. A growing delay in the proxy is such a queue, since TCP ends there."""
+
+import itertools
+import time
+from contextlib import ExitStack
 
 import pytest
 
@@ -18,9 +22,16 @@ def test_full_link_sheds_reads_and_loses_no_page(tmp_path, borrower_count):
                         write_percent=5, clients=1, rate=400) as history:
             wait_until(lambda: all(borrower.get_metric("tenant_remote_hits_total", "carts") > 200
                                    for borrower in borrowers), "remote hits of each borrower")
-            with fleet.proxy.inject_fault(fleet.get_links_to(donor), delay_ms=60):
-                wait_until(lambda: all(borrower.get_metric("shed_reads_total") > 0 for borrower in borrowers),
-                           "shed reads at each borrower")
+            with ExitStack() as faults:
+                delays_ms = itertools.cycle([*range(30, 150, 10), 0, 0])
+
+                def advance_queue() -> bool:
+                    """Takes the next delay. Returns whether each borrower has shed reads."""
+                    faults.enter_context(fleet.proxy.inject_fault(fleet.get_links_to(donor), delay_ms=next(delays_ms)))
+                    time.sleep(0.4)
+                    return all(borrower.get_metric("shed_reads_total") > 0 for borrower in borrowers)
+
+                wait_until(advance_queue, "shed reads at each borrower")
                 history.wait_for_count("server_memtide_remote_hits", 20)
             history.wait_for_count("server_memtide_remote_hits", 1000)
         fleet.measure_recovery()
