@@ -102,5 +102,12 @@ TEST_F(LenderSelectorTest, AddsNoLenderBeyondTheLimit) {
   EXPECT_EQ(choose_lender(), 0);
 }
 
+TEST_F(LenderSelectorTest, ReplacesADrainingLenderAtTheLimit) {
+  leases_ = {{.tenant = kTenant, .lender = 1, .noticed_pages = 10}};
+  for (Incarnation lender = 2; lender <= kMaxLendersPerTenant; ++lender)
+    leases_.push_back({kTenant, lender, 10});
+  EXPECT_EQ(choose_lender(), 1000);
+}
+
 }  // namespace
 }  // namespace memtide

@@ -41,9 +41,11 @@ std::vector<LenderCandidate> LenderSelector::list_candidates(TenantId tenant,
   };
 
   std::vector<Incarnation> current_lenders;
+  size_t lender_count = 0;  // Without those whose pages are all to be replaced.
   for (const BorrowedLease& lease : leases) {
     if (lease.tenant != tenant) continue;
     current_lenders.push_back(lease.lender);
+    lender_count += lease.page_count > 0 ? 1 : 0;
     if (lease.noticed_pages == 0) add_candidate(lease.lender, lease.lender_supply, lease.page_count);
   }
   const auto is_new = [&](Incarnation lender) {
@@ -51,7 +53,7 @@ std::vector<LenderCandidate> LenderSelector::list_candidates(TenantId tenant,
   };
   const auto pending_count = static_cast<size_t>(std::ranges::count_if(
       contacts_, [&](const auto& entry) { return entry.second.has_open_request && is_new(entry.first); }));
-  if (current_lenders.size() + pending_count >= kMaxLendersPerTenant) return candidates;
+  if (lender_count + pending_count >= kMaxLendersPerTenant) return candidates;
   for (const Offer& offer : offers) {
     if (is_new(offer.lender)) add_candidate(offer.lender, offer.supply, 0);
   }
