@@ -49,6 +49,28 @@ TEST_F(SlowLenderTest, SmallLeaseStaysUntilItIsReplacedAndTheLenderIsAvoidedForA
   expect_exact_ownership();
 }
 
+TEST_F(SlowLenderTest, LostRequestIsRetransmittedAtOnce) {
+  borrow_pages(1, 0, 5);
+  filter_control = [](const wire::Control& message) { return message.heartbeat().requests().empty(); };
+  borrow_pages(1, 0, 7);
+  filter_control = [](const auto&) { return true; };
+  run_for(60ms);
+  EXPECT_EQ(get_cache(1).get_remote_page_count(), 12);
+  run_for(4s);
+  EXPECT_EQ(get_status(0).counters.requests_received, 2);
+  expect_exact_ownership();
+}
+
+TEST_F(SlowLenderTest, RequestWhoseAnswerIsLostIsGrantedOnce) {
+  filter_control = [](const wire::Control& message) { return !message.has_renewal(); };
+  borrow_pages(1, 0, 7);
+  filter_control = [](const auto&) { return true; };
+  run_for(60ms);
+  EXPECT_EQ(get_cache(1).get_remote_page_count(), 7);
+  run_for(4s);
+  EXPECT_EQ(get_status(0).counters.requests_received, 1);
+}
+
 TEST_F(SlowLenderTest, LargeLeaseIsVacatedOnlyAsItIsReplaced) {
   borrow_pages(1, 0, 30);
   report_event(1, 0, LenderEvent::kSlow);

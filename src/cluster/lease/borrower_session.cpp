@@ -10,6 +10,8 @@ using namespace std::chrono_literals;
 
 constexpr Duration kRequestTimeout = 3s;
 constexpr Duration kUnansweredRequestTimeout = 1s;  // While the lender has not answered at all.
+// A request without an answer is overdue after this long. Heartbeats then follow at doubling intervals.
+constexpr Duration kOverdueDelay = 50ms;
 constexpr Duration kMinSlottedInterval = 5 * kHeartbeatSlot;
 
 // Returns the start of the lender's slot that is nearest to `time`. `renewal` has arrived at `now`.
@@ -37,6 +39,11 @@ void BorrowerSession::apply_renewal(const wire::Renewal& renewal) {
   if (send_time < start_time_ || send_time > context_.now) {
     return;
   }
+  for (auto& [tenant, request] : requests_) {
+    if (send_time == request.transmission_time) {
+      request.unconfirmed.reset();
+    }
+  }
   const uint64_t preceding_sequence = renewal.last_sequence() - renewal.changes_size();
   if (preceding_sequence > applied_sequence_) {
     // An earlier change is missing, so this renewal does not count.
@@ -56,6 +63,7 @@ void BorrowerSession::apply_renewal(const wire::Renewal& renewal) {
   while (applied_sequence_ < renewal.last_sequence()) {
     apply_change(renewal.changes(static_cast<int>(applied_sequence_++ - preceding_sequence)));
   }
+  retransmit_requests(send_time);
   if (!is_confirmed_ && !holdings_.empty()) {
     is_confirmed_ = true;
     heartbeat_time_ = context_.now;
@@ -63,6 +71,19 @@ void BorrowerSession::apply_renewal(const wire::Renewal& renewal) {
   if (renewal.needs_inventory()) {
     heartbeat_.set_has_inventory(true);
     heartbeat_time_ = context_.now;
+  }
+}
+
+// The lender answers every heartbeat, so an answer to a later one means that the request was lost.
+void BorrowerSession::retransmit_requests(TimePoint answered_send_time) {
+  for (auto& [tenant, request] : requests_) {
+    if (answered_send_time >= request.send_time && std::exchange(request.is_overdue, false)) {
+      context_.is_plan_due = true;
+    }
+    if (request.unconfirmed && request.granted_pages == 0 && answered_send_time > request.transmission_time) {
+      *heartbeat_.add_requests() = *request.unconfirmed;
+      request.transmission_time = heartbeat_time_ = context_.now;
+    }
   }
 }
 
@@ -157,16 +178,20 @@ void BorrowerSession::apply_notice(const wire::Notice& notice) {
 
 void BorrowerSession::request_pages(TenantId tenant, uint32_t page_count, std::string bid,
                                     const TradeReason& reason) {
-  requests_[tenant] = {
-      .id = ++last_request_id_, .page_count = page_count, .send_time = context_.now, .reason = reason};
   wire::Request& request = *heartbeat_.add_requests();
-  request.set_id(last_request_id_);
+  request.set_id(++last_request_id_);
   request.set_tenant(tenant);
   request.set_tenant_name(pool_.get_tenant_name(tenant));
   request.set_page_count(page_count);
   request.set_bid(std::move(bid));
   request.set_zone(context_.node.zone);
   request.set_page_bytes(context_.node.page_bytes);
+  requests_[tenant] = {.id = last_request_id_,
+                       .page_count = page_count,
+                       .send_time = context_.now,
+                       .reason = reason,
+                       .unconfirmed = request,
+                       .transmission_time = context_.now};
   heartbeat_time_ = context_.now;
   ++context_.counters.requests_sent;
 }
@@ -261,6 +286,15 @@ TimePoint BorrowerSession::get_request_deadline(const OpenRequest& request) cons
   return request.send_time + (is_answered ? kRequestTimeout : kUnansweredRequestTimeout);
 }
 
+TimePoint BorrowerSession::get_overdue_time(const OpenRequest& request) const {
+  const bool is_answered = renewed_send_time_ >= request.send_time;
+  return is_answered || request.is_overdue ? TimePoint::max() : request.send_time + kOverdueDelay;
+}
+
+bool BorrowerSession::has_overdue_request() const {
+  return std::ranges::any_of(requests_, [](const auto& entry) { return entry.second.is_overdue; });
+}
+
 void BorrowerSession::set_reachable(bool is_reachable) {
   is_reachable_ = is_reachable;
   update_holdings();
@@ -290,7 +324,11 @@ void BorrowerSession::enforce_deadlines() {
     update_holdings();
   }
   for (auto next = requests_.begin(); next != requests_.end();) {
-    const auto& [tenant, request] = *next++;
+    auto& [tenant, request] = *next++;
+    if (context_.now >= get_overdue_time(request)) {
+      request.is_overdue = true;
+      context_.is_plan_due = true;
+    }
     if (context_.now >= get_request_deadline(request)) {
       finish_request(tenant, nullptr);
     }
@@ -330,7 +368,7 @@ uint32_t BorrowerSession::replace_noticed_pages(TenantId tenant, uint32_t page_c
 TimePoint BorrowerSession::get_next_deadline() const {
   TimePoint deadline = std::min({deadline_, penalty_end_time_, heartbeat_time_});
   for (const auto& [tenant, request] : requests_) {
-    deadline = std::min(deadline, get_request_deadline(request));
+    deadline = std::min({deadline, get_request_deadline(request), get_overdue_time(request)});
   }
   for (const auto& [tenant, holding] : holdings_) {
     deadline = std::min(deadline, holding.get_next_deadline());
@@ -376,6 +414,12 @@ void BorrowerSession::flush_heartbeat() {
   context_.send_control(lender_.peer_address, message);
   last_send_time_ = context_.now;
   heartbeat_time_ = context_.now + get_heartbeat_retry_interval(term_);
+  for (const auto& [tenant, request] : requests_) {
+    if (request.unconfirmed && request.granted_pages == 0) {
+      heartbeat_time_ = std::min(
+          heartbeat_time_, context_.now + std::max(kOverdueDelay, context_.now - request.transmission_time));
+    }
+  }
 }
 
 void BorrowerSession::end_session(const std::string& cause) {

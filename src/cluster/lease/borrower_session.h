@@ -4,6 +4,7 @@
 
 #include <functional>
 #include <map>
+#include <optional>
 #include <span>
 #include <string>
 #include <vector>
@@ -31,6 +32,10 @@ class BorrowerSession {
     uint32_t granted_pages = 0;
     TimePoint send_time;
     TradeReason reason;
+    std::optional<wire::Request> unconfirmed;  // Until the lender has answered the heartbeat that carried it.
+    TimePoint transmission_time;               // Of that heartbeat.
+    bool is_overdue =
+        false;  // The lender has answered nothing since `send_time`, for longer than a round trip.
   };
 
   BorrowerSession(TrackerContext& context, const LocalPool& pool, const BorrowerCallbacks& callbacks,
@@ -74,6 +79,7 @@ class BorrowerSession {
   const std::map<TenantId, OpenRequest>& get_requests() const { return requests_; }
   bool is_reachable() const { return is_reachable_; }
   bool is_leaving() const { return !is_reachable() || penalty_end_time_ != TimePoint::max(); }
+  bool has_overdue_request() const;
   bool is_expired(TimePoint now) const { return now >= deadline_; }
   // True if a periodic heartbeat is due and there is nothing to renew.
   bool is_unused() const;
@@ -87,6 +93,7 @@ class BorrowerSession {
   void apply_change(const wire::Change& change);
   void apply_grant(const wire::Grant& grant);
   void apply_notice(const wire::Notice& notice);
+  void retransmit_requests(TimePoint answered_send_time);
   void update_holdings();
   // Removes those of `pages` that the tenant holds with the same epoch, and returns them.
   std::vector<LeasedPage> remove_pages(TenantId tenant, std::span<const LeasedPage> pages);
@@ -95,6 +102,8 @@ class BorrowerSession {
   void return_pages(TenantId tenant, std::vector<LeasedPage> pages);
   void finish_request(TenantId tenant, const wire::Outcome* outcome);
   TimePoint get_request_deadline(const OpenRequest& request) const;
+  // TimePoint::max() if the request is overdue already, or cannot become so.
+  TimePoint get_overdue_time(const OpenRequest& request) const;
   void record_trade(TradeKind kind, TenantId tenant, uint32_t page_count, const TradeReason& reason);
 
   TrackerContext& context_;
