@@ -54,6 +54,12 @@ class CacheAccess {
     size_t count = 0;
   };
 
+  // A compressed value that is too long for a dictionary, and so can be decompressed at any time.
+  struct LargeFrame {
+    ValueView stored;
+    std::string_view plain;
+  };
+
   // `state` belongs to the connection.
   CacheAccess(Cache& cache, uint32_t worker_index, AccessState& state, TimePoint now, UnixSeconds unix_now,
               AccessClient* client = nullptr);
@@ -88,6 +94,10 @@ class CacheAccess {
   // They are valid as long as a large value is. Works also after the item has been replaced, until it is
   // evicted.
   ValuePieces read_value(Chain& chain, uint32_t offset, std::span<std::string_view> pieces);
+  // The one that this object has decompressed last, if any. It is valid as long as a large value is.
+  const LargeFrame& get_large_frame() const { return large_frame_; }
+  // As read_value, for all of LargeFrame::stored or a copy of it. Sets `plain` with kOk.
+  ValuePieces read_large_frame(const ValueView& stored, std::string_view& plain);
   // As start_remote_reads, for the chunks of `chain` from `offset` on.
   void start_value_read(Chain& chain, uint32_t offset, size_t max_bytes, PageReader& reader,
                         std::function<void()> on_complete);
@@ -269,6 +279,7 @@ class CacheAccess {
   uint64_t item_count_ = 0;  // Read when it is first needed.
   NumberBuffer number_buffer_{};
   std::optional<std::pmr::monotonic_buffer_resource> buffers_;  // For decompressed values.
+  LargeFrame large_frame_;
   uint64_t first_live_sequence_ = 0;  // Of the log, before the current operation's value was compressed.
   IndexEntry written_entry_{};        // By the current operation.
   // Overwritten entries whose records are not yet counted as garbage. That takes a cache line from the worker

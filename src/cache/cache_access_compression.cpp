@@ -60,6 +60,7 @@ bool CacheAccess::decompress_item(const char* chain_copy, Item& item) {
   }
   const std::optional<ValueFrame> frame =
       parse_frame(item.chain != nullptr ? std::string_view(chain_copy, item.chain_bytes) : item.value);
+  const ValueView stored = item.get_value();
   item.set_value({});
   char* value = frame ? allocate_buffer(frame->plain_bytes) : nullptr;
   if (value == nullptr || !store_.compressor.decompress_value(*frame, value)) {
@@ -67,7 +68,24 @@ bool CacheAccess::decompress_item(const char* chain_copy, Item& item) {
     return false;
   }
   item.value = {value, frame->plain_bytes};
+  if (frame->plain_bytes > kMaxDictionaryValueBytes) large_frame_ = {stored, item.value};
   return true;
+}
+
+CacheAccess::ValuePieces CacheAccess::read_large_frame(const ValueView& stored, std::string_view& plain) {
+  char* copy = stored.chain != nullptr ? allocate_buffer(stored.chain_bytes) : nullptr;
+  for (uint32_t offset = 0; copy != nullptr && offset < stored.chain_bytes;) {
+    std::string_view piece;
+    if (const ValuePieces pieces = read_value(*stored.chain, offset, {&piece, 1});
+        pieces.status != Status::kOk)
+      return pieces;
+    offset += piece.copy(copy + offset, stored.chain_bytes - offset);
+  }
+  Item item;
+  item.set_value(stored);
+  if (!decompress_item(copy, item)) return {Status::kNotFound};
+  plain = item.value;
+  return {Status::kOk, 1};
 }
 
 }  // namespace memtide

@@ -61,9 +61,16 @@ uint64_t get_overhead_bytes(const Config& config) {
   return config.get_pool_bytes() / kPoolBytesPerOverheadByte + kFixedOverheadBytes;
 }
 
+// A get holds a whole borrowed value.
+uint64_t get_min_buffer_bytes(const TenantConfig& tenant) {
+  return tenant.max_remote_bytes == 0 ? kMinBufferedBytes
+                                      : std::max(kMinBufferedBytes, tenant.max_value_bytes);
+}
+
 uint64_t sum_buffer_bytes(const Config& config) {
   uint64_t buffer_bytes = 0;
-  for (const TenantConfig& tenant : config.tenants) buffer_bytes += tenant.max_buffered_bytes;
+  for (const TenantConfig& tenant : config.tenants)
+    buffer_bytes += std::max(tenant.max_buffered_bytes, get_min_buffer_bytes(tenant));
   return buffer_bytes;
 }
 
@@ -106,7 +113,8 @@ Result<Config> fit_to_memory(Config config, const MemoryLimits& limits, uint64_t
                                 subtract_saturating(reserved_pool_bytes, config.get_pool_bytes());
   const uint64_t available_bytes = std::min({limits.machine_bytes, limits.cgroup_bytes,
                                              subtract_saturating(limits.address_space_bytes, unused_bytes)});
-  const uint64_t min_buffer_bytes = config.tenants.size() * kMinBufferedBytes;
+  uint64_t min_buffer_bytes = 0;
+  for (const TenantConfig& tenant : config.tenants) min_buffer_bytes += get_min_buffer_bytes(tenant);
   const uint64_t pool_bytes = config.get_pool_bytes();
   const uint64_t overhead_bytes = get_overhead_bytes(config) + min_buffer_bytes;
   if (pool_bytes + overhead_bytes > available_bytes) {
@@ -130,9 +138,10 @@ Result<Config> fit_to_memory(Config config, const MemoryLimits& limits, uint64_t
   if (optional_bytes <= spare_bytes) return config;
   const double share = static_cast<double>(spare_bytes) / static_cast<double>(optional_bytes);
   for (TenantConfig& tenant : config.tenants) {
+    const uint64_t min_bytes = std::min(tenant.max_buffered_bytes, get_min_buffer_bytes(tenant));
     const auto kept_bytes =
-        static_cast<uint64_t>(share * static_cast<double>(tenant.max_buffered_bytes - kMinBufferedBytes));
-    tenant.max_buffered_bytes = kMinBufferedBytes + kept_bytes / kKiB * kKiB;
+        static_cast<uint64_t>(share * static_cast<double>(tenant.max_buffered_bytes - min_bytes));
+    tenant.max_buffered_bytes = min_bytes + kept_bytes / kKiB * kKiB;
   }
   return config;
 }

@@ -72,7 +72,7 @@ class Connection final : private ClientChannel {
   bool is_excluded() const;
 
   size_t get_buffered_bytes() const {
-    return input_.capacity() + output_.capacity() + session_.get_remote_bytes();
+    return input_.capacity() + output_.capacity() + session_.get_frame_bytes() + session_.get_remote_bytes();
   }
   // Those that the RemoteWindow does not bound.
   size_t get_budgeted_bytes() const {

@@ -43,6 +43,12 @@ ConnectionGroup::ConnectionGroup(Worker& worker, TenantContext& tenant,
                                  std::shared_ptr<const AccessPolicy> policy)
     : worker_(worker),
       context_{tenant, std::move(policy), worker.get_index(), worker.get_page_reader(), worker.get_batch()},
+      remote_window_(tenant.large_reads,
+                     [this] {
+                       worker_.post_task([lifetime = weak_from_this()] {
+                         if (const auto group = lifetime.lock()) group->remote_window_.grant_waiting_shares();
+                       });
+                     }),
       timer_(worker.get_io_context()),
       flush_timer_(worker.get_io_context()) {}
 

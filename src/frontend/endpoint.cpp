@@ -59,7 +59,7 @@ Endpoint::Endpoint(EndpointResources& resources, const TenantConfig& config, std
     : resources_(resources),
       tenant_(std::move(cache), static_cast<uint32_t>(resources.workers.size()), resources.page_bytes),
       policy_(make_policy(config, resources)) {
-  tenant_.writes.set_max_bytes(config.max_buffered_bytes);
+  set_memory_limits(config);
   for (const auto& worker : resources.workers) {
     groups_.push_back(std::make_shared<ConnectionGroup>(*worker, tenant_, policy_));
   }
@@ -79,9 +79,14 @@ Endpoint::~Endpoint() {
   }
 }
 
+void Endpoint::set_memory_limits(const TenantConfig& config) {
+  tenant_.writes.set_max_bytes(config.max_buffered_bytes);
+  tenant_.large_reads.set_max_bytes(config.max_buffered_bytes / 2);
+}
+
 void Endpoint::update_config(const TenantConfig& config) {
   run_and_wait(resources_.acceptor_context, [&] {
-    tenant_.writes.set_max_bytes(config.max_buffered_bytes);
+    set_memory_limits(config);
     {  // The connections that the previous policy has admitted are then queued for their workers.
       auto policy = make_policy(config, resources_);
       const std::scoped_lock lock(policy_mutex_);

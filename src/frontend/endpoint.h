@@ -38,6 +38,7 @@ class Endpoint final : public TenantEndpoint {
   LatencyByTier get_latency() const override { return tenant_.get_latency(); }
 
  private:
+  void set_memory_limits(const TenantConfig& config);
   // Passes the acceptors' sockets to the tenant's ArrivalMonitor. Runs on the acceptor thread.
   void update_listeners();
   // These run within a poll of the monitor.

@@ -10,14 +10,24 @@
 #include <functional>
 #include <utility>
 
+#include "frontend/large_read_budget.h"
 #include "frontend/turn_queue.h"
 
 namespace memtide {
 
 class RemoteWindow {
  public:
-  // Of each level. A larger share is granted when it is the only one.
+  // Of each level. A larger share is granted when it is the only one, and the tenant's budget allows it.
   static constexpr size_t kWindowBytes = kMiB;
+
+  // `on_budget_free` is called on any thread, and must lead to a call of grant_waiting_shares.
+  RemoteWindow(LargeReadBudget& budget, const LargeReadBudget::Waiter& on_budget_free) : budget_(budget) {
+    for (Level& level : levels_) level.budget_waiter = on_budget_free;
+  }
+
+  void grant_waiting_shares() {
+    for (Level& level : levels_) grant_shares(level);
+  }
 
   // One connection's part of the window.
   class Share : public QueueHook {
@@ -47,6 +57,7 @@ class RemoteWindow {
     size_t byte_count_ = 0;
     uint8_t level_ = 0;
     bool has_unused_grant_ = false;
+    bool uses_budget_ = false;
   };
 
  private:
@@ -57,10 +68,13 @@ class RemoteWindow {
 
     size_t held_bytes = 0;
     IntrusiveQueue<Share> waiters;
+    LargeReadBudget::Waiter budget_waiter;  // Queued only for the first of `waiters`.
   };
 
-  static void grant_shares(Level& level);
+  bool try_hold_bytes(Level& level, const Share& share);
+  void grant_shares(Level& level);
 
+  LargeReadBudget& budget_;
   std::array<Level, kLevelCount> levels_;
 };
 

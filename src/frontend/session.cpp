@@ -186,6 +186,7 @@ size_t Session::execute_operations(Call& call, std::string_view undecoded_input)
       download_ = {result.item.chain, result.item.chain_bytes, std::move(*suffix)};
     }
   }
+  if (!download_) start_compressed_download(call, access);
   send_referenced_values(call);
   if (index > 0) awaited_item_bytes_ = 0;
   if (state == State::kAwaitsRemote && download_) {

@@ -115,6 +115,7 @@ class Session final : private AccessClient {
   bool has_upload() const { return decoder_.uploaded_bytes > 0; }
   // The bytes that the incomplete request lacks, or 0 if that is not known.
   size_t get_missing_bytes() const { return decoder_.missing_bytes; }
+  size_t get_frame_bytes() const { return download_ ? download_->frame.size() : 0; }
   size_t get_remote_bytes() const { return access_state_.get_byte_count(); }
   // Also counts the rest of a value that takes several round trips.
   size_t get_needed_remote_bytes() const { return std::max(get_remote_bytes(), awaited_item_bytes_); }
@@ -127,7 +128,7 @@ class Session final : private AccessClient {
   bool has_revoked_credential() const;
 
  private:
-  // The rest of a reply whose value is a chain.
+  // The rest of a reply whose value is a chain, or is decompressed again for each part.
   struct Download {
     size_t get_total_bytes() const { return value_bytes + suffix.size(); }
 
@@ -136,6 +137,8 @@ class Session final : private AccessClient {
     std::string suffix;       // Follows the value.
     size_t offset = 0;        // In the value and the suffix, of the first byte that the output lacks.
     size_t queued_bytes = 0;  // At the end of the output.
+    std::string frame;        // The stored bytes of a compressed value that has no chain.
+    bool is_compressed = false;
   };
 
   // The requests of one input share their waits for fills.
@@ -218,6 +221,10 @@ class Session final : private AccessClient {
   // Moves what has arrived of the incomplete request's value to the log.
   void continue_upload(Call& call);
   void attach_upload(Operation& operation);
+  // Makes a download of the output's last reply, if that has a CacheAccess::LargeFrame that may not be
+  // copied.
+  void start_compressed_download(Call& call, const CacheAccess& access);
+  CacheAccess::ValuePieces read_download(Call& call, CacheAccess& access, std::span<std::string_view> pieces);
   // Adds as much of the download to the output as the call may. Returns true if that is the rest of it.
   bool queue_download(Call& call, CacheAccess& access);
   // Must precede the end of a CacheAccess, and its remote reads.

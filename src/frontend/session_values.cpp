@@ -67,6 +67,32 @@ void Session::attach_upload(Operation& operation) {
   operation.options = &options;
 }
 
+// The channel would otherwise copy the unsent part, and so keep up to 256 KiB for each slow reader.
+void Session::start_compressed_download(Call& call, const CacheAccess& access) {
+  const auto& [stored, plain] = access.get_large_frame();
+  if (plain.size() <= call.limits.output_bytes) return;
+  const std::optional<std::string_view> suffix = call.output.find_suffix(plain);
+  if (!suffix) return;
+  download_ = {.chain = stored.chain,
+               .value_bytes = static_cast<uint32_t>(plain.size()),
+               .suffix = std::string(*suffix),
+               .frame = std::string(stored.bytes),
+               .is_compressed = true};
+  download_->offset = download_->queued_bytes = download_->get_total_bytes();
+}
+
+CacheAccess::ValuePieces Session::read_download(Call& call, CacheAccess& access,
+                                                std::span<std::string_view> pieces) {
+  const Download& download = *download_;
+  if (!download.is_compressed) return access.read_value(*download.chain, download.offset, pieces);
+  call.progress.work_bytes += download.value_bytes;
+  const CacheAccess::ValuePieces result = access.read_large_frame(
+      {download.frame, download.chain.get(), download.chain ? download.chain->value_bytes.load() : 0},
+      pieces.front());
+  if (result.status == Status::kOk) pieces.front().remove_prefix(download.offset);
+  return result;
+}
+
 bool Session::queue_download(Call& call, CacheAccess& access) {
   Download& download = *download_;
   const auto queue_bytes = [&](std::string_view bytes) {
@@ -74,11 +100,14 @@ bool Session::queue_download(Call& call, CacheAccess& access) {
     download.offset += bytes.size();
     download.queued_bytes += bytes.size();
   };
-  const size_t end_offset = std::min<size_t>(
-      download.value_bytes, download.offset + std::max(call.get_remaining_bytes(), kMinDownloadPieceBytes));
+  // Each turn decompresses the whole value, so it sends as much as the socket takes.
+  const size_t max_bytes = download.is_compressed
+                               ? download.value_bytes
+                               : std::max(call.get_remaining_bytes(), kMinDownloadPieceBytes);
+  const size_t end_offset = std::min<size_t>(download.value_bytes, download.offset + max_bytes);
   while (download.offset < end_offset) {
     std::array<std::string_view, 16> pieces;
-    const auto [status, count] = access.read_value(*download.chain, download.offset, pieces);
+    const auto [status, count] = read_download(call, access, pieces);
     if (status != Status::kOk) {
       // A reply that has begun cannot become a miss.
       const State state = status == Status::kNotFound ? State::kClosed : State::kBlocked;
@@ -92,7 +121,8 @@ bool Session::queue_download(Call& call, CacheAccess& access) {
   }
   if (download.offset < download.value_bytes) return false;
   queue_bytes(std::string_view(download.suffix).substr(download.offset - download.value_bytes));
-  if (download.queued_bytes < kMaxBatchedValueBytes) return true;
+  if (download.queued_bytes < (download.is_compressed ? kMinDownloadPieceBytes : kMaxBatchedValueBytes))
+    return true;
   send_referenced_values(call);
   return !download_;
 }
@@ -112,9 +142,14 @@ void Session::send_referenced_values(Call& call) {
 }
 
 void Session::start_value_read(Call& call, CacheAccess& access) {
-  const size_t byte_count = std::min(download_->value_bytes - download_->offset, call.get_round_bytes());
+  const Download& download = *download_;
+  const size_t byte_count = download.is_compressed
+                                ? download.chain->value_bytes.load()
+                                : std::min(download.value_bytes - download.offset, call.get_round_bytes());
   if (!reserve_remote_round(call, byte_count)) return;
-  access.start_value_read(*download_->chain, download_->offset, byte_count, context_.page_reader,
+  // The limit counts the chunks' headers too, and a frame needs all its chunks in one round.
+  access.start_value_read(*download.chain, download.is_compressed ? 0 : download.offset,
+                          download.is_compressed ? SIZE_MAX : byte_count, context_.page_reader,
                           on_remote_complete_);
   call.progress.work_bytes += get_remote_bytes();
 }

@@ -15,6 +15,7 @@
 #include "cache/cache.h"
 #include "frontend/connection_list.h"
 #include "frontend/hot_key_sampler.h"
+#include "frontend/large_read_budget.h"
 #include "frontend/pending_fills.h"
 #include "frontend/write_history.h"
 
@@ -60,6 +61,7 @@ class TenantContext {
   const TimePoint start_time = Clock::now();
   std::vector<WorkerCounters> worker_counters;
   PendingFills pending_fills;
+  LargeReadBudget large_reads;
   HotKeySampler hot_keys;
   ConnectionList connections;
   ArrivalMonitor arrivals;

@@ -53,6 +53,11 @@ class ReplyBuffer {
     bytes_.erase(*std::exchange(gap_offset_, std::nullopt), suffix.size());
     return suffix;
   }
+  // What follows `value`, if that is the last referenced one.
+  std::optional<std::string_view> find_suffix(std::string_view value) const {
+    if (references_.empty() || references_.back().value.data() != value.data()) return std::nullopt;
+    return bytes_.get_bytes().substr(references_.back().offset);
+  }
   void append_value(std::string_view value) { commit_reply(write_value(reserve_reply(0, value), value)); }
 
   // Calls `visit` with each contiguous part of the contents, in order. A part can be empty.

@@ -218,6 +218,16 @@ TEST_F(ConfigTest, BuffersShrinkToTheMemoryThatRemains) {
   EXPECT_EQ(fit_to_memory(config, {.cgroup_bytes = kGiB}).value().tenants[0].max_training_bytes, 64 * kMiB);
 }
 
+TEST_F(ConfigTest, BuffersKeepTheSizeOfOneBorrowedValue) {
+  Config config{.tenants = {{.size_bytes = 250 * kMiB, .max_value_bytes = 48 * kMiB}}};
+  EXPECT_EQ(
+      fit_to_memory(config, {.cgroup_bytes = (250 + 29 + 48) * kMiB}).value().tenants[0].max_buffered_bytes,
+      48 * kMiB);
+  EXPECT_FALSE(fit_to_memory(config, {.cgroup_bytes = (250 + 29 + 47) * kMiB}));
+  config.tenants[0].max_remote_bytes = 0;
+  EXPECT_TRUE(fit_to_memory(config, {.cgroup_bytes = (250 + 29 + 4) * kMiB}));
+}
+
 TEST_F(ConfigTest, TheLowestCgroupMemoryLimitApplies) {
   EXPECT_EQ(read_memory_limits(directory_).cgroup_bytes, UINT64_MAX);
   create_file("proc/self/cgroup", "4:memory:/legacy\n0::/system.slice/memtide.service\n");

@@ -40,7 +40,8 @@ class RemoteWindowTest : public testing::Test {
       shares_.emplace_back(window_, [this, index] { grants_.push_back(index); });
   }
 
-  RemoteWindow window_;
+  LargeReadBudget budget_;
+  RemoteWindow window_{budget_, [] {}};
   std::vector<int> grants_;
   std::deque<RemoteWindow::Share> shares_;
 };
