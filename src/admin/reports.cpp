@@ -57,6 +57,7 @@ json describe_causes(const RecentActivity& activity, std::span<const Cause> caus
 json describe_tenant(const TenantSnapshot& tenant, const ServerSnapshot& snapshot, const History& history) {
   const auto cache = snapshot.caches.find(tenant.settings.name);
   const CacheUsage usage = cache != snapshot.caches.end() ? cache->second.usage : CacheUsage{};
+  const CacheCounters counters = cache != snapshot.caches.end() ? cache->second.counters : CacheCounters{};
   const TenantRates rates = history.get_recent_rates(tenant.settings.name);
   const RecentActivity activity = history.get_recent_activity(tenant.settings.name);
   const TenantSample latest = history.get_latest_sample(tenant.settings.name);
@@ -71,6 +72,9 @@ json describe_tenant(const TenantSnapshot& tenant, const ServerSnapshot& snapsho
           {"borrowed_pages", count_borrowed_pages(tenant)},
           {"reserved_pages", tenant.reserved_pages},
           {"reserved_seconds", round_estimate(to_seconds(tenant.reservation_remaining))},
+          {"free_pages", usage.free_local_pages + usage.free_remote_pages},
+          {"evicted_items", counters[get_removal_counter(Cause::kEvicted)]},
+          {"recalled_items", counters[get_removal_counter(Cause::kRecalled)]},
           {"live_bytes", usage.live_bytes},
           {"compression_ratio", round_estimate(usage.get_compression_ratio())},
           {"compression_saved_bytes", usage.compression_saved_bytes},
@@ -157,6 +161,7 @@ std::string format_status(const ServerSnapshot& snapshot, const Config& config, 
       {"idle_pages", status.supply.idle_pages},
       {"draining", status.is_draining},
       {"drain_initial_pages", status.drain_initial_pages},
+      {"unreplaced_pages", status.counters.unreplaced_pages},
       {"reloading", status.is_reloading},
       {"last_reload_failed", snapshot.last_reload_failed},
       {"tenants", to_array(status.tenants, describe_shard)},

@@ -1,6 +1,7 @@
 memtide_add_library(cli
   SOURCES
     audit_command.cpp
+    borrower_losses.cpp
     check_config_command.cpp
     cluster_command.cpp
     control_commands.cpp

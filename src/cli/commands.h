@@ -56,6 +56,7 @@ struct DrainOptions {
   Duration notice = std::chrono::minutes(1);
   bool is_undo = false;
   bool skips_wait = false;
+  bool is_forced = false;
 };
 
 struct ReserveOptions {

@@ -9,6 +9,7 @@
 #include "base/file.h"
 #include "base/text.h"
 #include "base/units.h"
+#include "cli/borrower_losses.h"
 #include "cli/commands.h"
 #include "cli/output.h"
 #include "cli/server_requests.h"
@@ -19,6 +20,8 @@ namespace {
 using nlohmann::json;
 
 constexpr auto kDrainPollInterval = std::chrono::milliseconds(250);
+// A recall does not wait longer for the counters of a borrower that is paused.
+constexpr Duration kImmediateStatusTimeout = std::chrono::seconds(1);
 constexpr uint64_t kMaxComparedBytes = 16 * kMiB;
 
 // A running server that neither gossips with `entry` nor knows it belongs to another fleet.
@@ -63,13 +66,55 @@ int print_result(const ClientOptions& client, const NodeIdentity& server, const 
   return kExitSuccess;
 }
 
-Result<json> wait_until_drained(const ClientOptions& client, const NodeIdentity& server) {
+// The server that a command acts on, which has just answered.
+struct Target {
+  NodeIdentity server;
+  json status;
+};
+
+Result<Target> reach_selected_server(const ClientOptions& client) {
+  return find_selected_server(client).and_then([&](const NodeIdentity& server) {
+    return fetch_status(client, server).map([&](json status) { return Target{server, std::move(status)}; });
+  });
+}
+
+BorrowerLosses watch_borrowers(const ClientOptions& client, const Target& target, bool is_immediate) {
+  return {fetch_members(client.admin_address, client.http).value_or(std::vector<MemberSnapshot>()),
+          target.status,
+          is_immediate ? std::min(client.http.timeout, kImmediateStatusTimeout) : client.http.timeout};
+}
+
+// Adds the count of lost items to `result`. Returns a clause about them, which is empty if none was lost.
+std::string record_losses(BorrowerLosses& losses, json& result) {
+  const uint64_t item_count = losses.count_lost_items();
+  result["lost_items"] = item_count;
+  if (losses.is_complete())
+    return item_count == 0 ? "" : fmt::format(", and its borrowers lost {} items", item_count);
+  return fmt::format(", and the borrowers that report their losses lost {} items", item_count);
+}
+
+// Returns the exit code of a drain that must not start, or kExitSuccess.
+int check_drain(const ClientOptions& client, const Target& target) {
+  if (target.status.at("lent").empty()) return kExitSuccess;
+  const Result<FleetStatus> fleet = fetch_fleet_status(client.admin_address, client.http);
+  if (!fleet) return report_error(kExitNoResult, fleet.error());
+  const DrainForecast forecast = forecast_drain(*fleet, target.status);
+  if (forecast.needed_bytes <= forecast.idle_bytes) return kExitSuccess;
+  return report_error(
+      kExitFailure,
+      fmt::format("the drain would lose items: the borrowers need {} elsewhere, and {} is idle. "
+                  "Nothing has changed; add memory, or pass --force",
+                  format_size(forecast.needed_bytes), format_size(forecast.idle_bytes)));
+}
+
+// Returns the exit code.
+int wait_until_drained(const ClientOptions& client, const NodeIdentity& server) {
   for (uint64_t previous_percent = UINT64_MAX;; std::this_thread::sleep_for(kDrainPollInterval)) {
     const Result<json> status = fetch_status(client, server);
-    if (!status) return make_error("cannot follow the drain: {}", status.error());
-    if (status->at("draining") != true) return make_error("the drain was undone");
+    if (!status) return report_error(kExitNoResult, "cannot follow the drain: " + status.error());
+    if (status->at("draining") != true) return report_error(kExitFailure, "the drain was undone");
     const uint64_t lent_pages = status->at("lent_pages");
-    if (lent_pages == 0) return json{{"node", server.name}, {"draining", true}, {"lent_pages", 0}};
+    if (lent_pages == 0) return kExitSuccess;
     const uint64_t percent =
         100 - 100 * lent_pages / std::max(lent_pages, status->at("drain_initial_pages").get<uint64_t>());
     if (std::exchange(previous_percent, percent) == percent || client.prints_json) continue;
@@ -81,29 +126,46 @@ Result<json> wait_until_drained(const ClientOptions& client, const NodeIdentity&
 }  // namespace
 
 int run_recall(const ClientOptions& client) {
-  const Result<NodeIdentity> server = find_selected_server(client);
-  if (!server) return report_error(kExitNoResult, server.error());
-  return print_result(client, *server, send_command(client, *server, "/v1/recall"), [](const json& result) {
-    return fmt::format("recalled {}; it may lend again unless it is drained",
-                       format_page_field(result, "recalled_pages"));
+  const Result<Target> target = reach_selected_server(client);
+  if (!target) return report_error(kExitNoResult, target.error());
+  BorrowerLosses losses = watch_borrowers(client, *target, /*is_immediate=*/true);
+  Result<json> result = send_command(client, target->server, "/v1/recall");
+  const std::string loss_clause = result ? record_losses(losses, *result) : "";
+  return print_result(client, target->server, result, [&](const json& report) {
+    return fmt::format("recalled {}{}; it may lend again unless it is drained",
+                       format_page_field(report, "recalled_pages"), loss_clause);
   });
 }
 
 int run_drain(const ClientOptions& client, const DrainOptions& options) {
-  const Result<NodeIdentity> server = find_selected_server(client);
-  if (!server) return report_error(kExitNoResult, server.error());
+  const Result<Target> target = reach_selected_server(client);
+  if (!target) return report_error(kExitNoResult, target.error());
+  const NodeIdentity& server = target->server;
   if (options.is_undo) {
-    return print_result(client, *server, send_command(client, *server, "/v1/undrain"),
+    return print_result(client, server, send_command(client, server, "/v1/undrain"),
                         [](const json&) { return "may lend again"; });
   }
-  Result<json> result = send_command(client, *server, "/v1/drain",
-                                     {{"notice", fmt::format("{:f}s", to_seconds(options.notice))}});
-  if (result && !options.skips_wait) result = wait_until_drained(client, *server);
-  return print_result(client, *server, result, [&](const json&) {
-    return options.skips_wait
-               ? "draining"
-               : "drained; it lends nothing until `memtide drain --undo`, also after a restart";
+  const bool accepts_losses = options.is_forced || options.notice == Duration::zero();
+  if (const int exit_code = accepts_losses ? kExitSuccess : check_drain(client, *target);
+      exit_code != kExitSuccess)
+    return exit_code;
+  BorrowerLosses losses =
+      watch_borrowers(client, *target, options.skips_wait || options.notice == Duration::zero());
+  const Result<json> response = send_command(client, server, "/v1/drain",
+                                             {{"notice", fmt::format("{:f}s", to_seconds(options.notice))}});
+  if (!response || options.skips_wait)
+    return print_result(client, server, response, [](const json&) { return "draining"; });
+  if (const int exit_code = wait_until_drained(client, server); exit_code != kExitSuccess) return exit_code;
+  json result{{"node", server.name}, {"draining", true}, {"lent_pages", 0}};
+  const std::string loss_clause = record_losses(losses, result);
+  print_result(client, server, result, [&](const json&) {
+    return fmt::format("drained{}; it lends nothing until `memtide drain --undo`, also after a restart",
+                       loss_clause);
   });
+  if (accepts_losses || result.at("lost_items") == 0) return kExitSuccess;
+  return report_error(kExitFailure,
+                      fmt::format("the drain lost {} items, which found no other memory within --notice",
+                                  result.at("lost_items").get<uint64_t>()));
 }
 
 int run_forget(const ClientOptions& client, const std::string& node) {
@@ -121,7 +183,8 @@ int run_forget(const ClientOptions& client, const std::string& node) {
 int run_reload(const ClientOptions& client, bool is_dry_run, bool is_forced) {
   ClientOptions selection = client;
   selection.config_node.clear();  // A new name in the server's own file is for the server to reject.
-  const Result<NodeIdentity> server = find_selected_server(selection);
+  const Result<NodeIdentity> server =
+      reach_selected_server(selection).map([](const Target& target) { return target.server; });
   if (!server) return report_error(kExitNoResult, server.error());
   if (const Result<> checked = check_reloaded_file(client, *server); !checked)
     return report_error(kExitNoResult, checked.error());

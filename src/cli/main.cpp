@@ -188,6 +188,7 @@ class CommandLine {
     add_parsed_option(drain, "--notice", "DURATION", drain_.notice, parse_duration,
                       "Recall what is still lent after this (default: 1m)");
     drain.add_flag("--no-wait", drain_.skips_wait, "Return without following the progress");
+    drain.add_flag("--force", drain_.is_forced, "Drain even if the borrowers would lose items");
     drain.add_flag("--undo", drain_.is_undo, "Let the server lend again")->excludes("--notice");
     CLI::App& reserve = add_control_command("reserve", "Let a tenant hold idle memory ahead of a surge",
                                             [this] { return run_reserve(client_, reserve_); });

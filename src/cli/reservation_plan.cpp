@@ -43,27 +43,55 @@ uint64_t count_capacity_pages(const json& server, const json* shard) {
   return page_count;
 }
 
+// Without the pages at lenders that do not answer, or that are being drained.
+uint64_t count_lasting_remote_pages(const FleetStatus& fleet, const json& server, const std::string& tenant) {
+  uint64_t page_count = 0;
+  for (const json& lease : server.at("borrowed")) {
+    const bool is_lasting = std::ranges::any_of(fleet.servers, [&](const RunningServer& lender) {
+      const auto is_this_lease = [&](const json& lent) {
+        return lent.at("node") == server.at("node") && lent.at("tenant") == tenant;
+      };
+      return lease.at("node") == lender.node.name && lender.status.at("draining") != true &&
+             std::ranges::any_of(lender.status.at("lent"), is_this_lease);
+    });
+    if (lease.at("tenant") == tenant && is_lasting) page_count += lease.at("page_count").get<uint64_t>();
+  }
+  return page_count;
+}
+
 }  // namespace
 
 std::vector<ShardReservation> split_reservation(const FleetStatus& fleet, const std::string& tenant,
-                                                uint64_t total_bytes) {
+                                                uint64_t total_bytes, Duration duration) {
   std::vector<ShardReservation> shards;
   double size_sum = 0;
   for (const RunningServer& server : fleet.servers) {
     const json* shard = find_shard(server, tenant);
     if (shard == nullptr) continue;
-    shards.push_back({server.node, shard->at("size_pages").get<uint64_t>()});
+    shards.push_back({server.node, shard->at("size_pages").get<uint64_t>(), duration});
     shards.back().server.page_bytes = server.status.at("page_bytes");
     shards.back().size_bytes *= shards.back().server.page_bytes;
     size_sum += static_cast<double>(shards.back().size_bytes);
   }
   // Each shard takes its share of what remains, so that rounding does not add up.
-  for (auto& [server, size_bytes] : shards) {
+  for (auto& [server, size_bytes, shard_duration] : shards) {
     const double share = static_cast<double>(size_bytes) / size_sum;
     size_sum -= static_cast<double>(size_bytes);
     size_bytes = std::llround(std::ceil(share * static_cast<double>(total_bytes) / server.page_bytes)) *
                  server.page_bytes;
     total_bytes = subtract_saturating(total_bytes, size_bytes);
+  }
+  return shards;
+}
+
+std::vector<ShardReservation> list_reservations(const FleetStatus& fleet, const std::string& tenant) {
+  std::vector<ShardReservation> shards;
+  for (const RunningServer& server : fleet.servers) {
+    const json* shard = find_shard(server, tenant);
+    if (shard == nullptr) continue;
+    const uint64_t page_bytes = server.status.at("page_bytes");
+    shards.push_back({server.node, shard->at("reserved_pages").get<uint64_t>() * page_bytes,
+                      to_duration(shard->at("reserved_seconds").get<double>())});
   }
   return shards;
 }
@@ -86,9 +114,14 @@ ReservationProgress measure_progress(const FleetStatus& fleet, const std::string
     const auto limit_pages = [&](uint64_t page_count) {
       return std::min(reservation->size_bytes, page_count * page_bytes);
     };
-    group.held_bytes +=
-        limit_pages(shard->at("local_pages").get<uint64_t>() + shard->at("remote_pages").get<uint64_t>());
-    group.limit_bytes += limit_pages(capacity_pages + shard->value("max_remote_pages", kUnlimitedPages));
+    group.held_bytes += limit_pages(shard->at("local_pages").get<uint64_t>() +
+                                    count_lasting_remote_pages(fleet, status, tenant));
+    const TenantSettings settings{.size_pages = shard->at("size_pages"),
+                                  .floor_pages = shard->at("floor_pages"),
+                                  .max_remote_pages = shard->value("max_remote_pages", kUnlimitedPages)};
+    group.limit_bytes += limit_pages(settings.is_pinned() && status.at("mode") == "fleet"
+                                         ? settings.size_pages
+                                         : capacity_pages + settings.max_remote_pages);
   }
   // A server that is only slow to answer may still lend.
   for (const auto& [member, error] : fleet.unreachable) {

@@ -11,6 +11,7 @@ namespace memtide {
 struct ShardReservation {
   NodeIdentity server;
   uint64_t size_bytes = 0;  // Whole pages.
+  Duration duration{};
 };
 
 // Each is a sum over the shards, and at most the sum of their reservations.
@@ -22,7 +23,10 @@ struct ReservationProgress {
 
 // In proportion to the sizes of the shards on `fleet.servers`, and rounded up.
 std::vector<ShardReservation> split_reservation(const FleetStatus& fleet, const std::string& tenant,
-                                                uint64_t total_bytes);
+                                                uint64_t total_bytes, Duration duration);
+
+// The reservations that the shards on `fleet.servers` have now, in the order of split_reservation.
+std::vector<ShardReservation> list_reservations(const FleetStatus& fleet, const std::string& tenant);
 
 ReservationProgress measure_progress(const FleetStatus& fleet, const std::string& tenant,
                                      const std::vector<ShardReservation>& shards);

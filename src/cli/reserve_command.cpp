@@ -21,6 +21,8 @@ constexpr auto kPollInterval = std::chrono::milliseconds(250);
 constexpr Duration kPollTimeout = std::chrono::seconds(2);
 // A reservation that makes no progress for this long has a shortfall.
 constexpr auto kStallTimeout = std::chrono::seconds(10);
+// Until then the servers' offers may still have the pages that the tenant holds.
+constexpr auto kOfferRefreshTime = std::chrono::milliseconds(1500);
 
 // With --node, a fleet of that server alone.
 Result<FleetStatus> fetch_candidate_servers(const ClientOptions& client) {
@@ -42,9 +44,7 @@ Result<> check_all_shards_answer(const FleetStatus& fleet, const std::string& te
       const std::string message = escape_control_characters(
           fmt::format(R"(server "{}" {} a shard of tenant "{}" and does not answer)", member.node.name,
                       is_listed ? "has" : "may have", tenant));
-      if (is_listed)
-        return make_error("{}; start it, `memtide forget` it, or select each shard with --node", message);
-      report_error(kExitSuccess, "warning: " + message);
+      return make_error("{}; start it, `memtide forget` it, or select each shard with --node", message);
     }
   }
   return {};
@@ -56,9 +56,11 @@ Result<ReservationProgress> follow_progress(const ClientOptions& client, const R
                                             const std::vector<ShardReservation>& shards,
                                             uint64_t total_bytes) {
   const HttpClientOptions http{.timeout = std::min(client.http.timeout, kPollTimeout)};
+  const TimePoint refresh_time = Clock::now() + kOfferRefreshTime;
   uint64_t most_held_bytes = 0;
   for (TimePoint deadline = Clock::now() + kStallTimeout;;) {
     std::this_thread::sleep_for(kPollInterval);
+    const bool counts_offers = !options.waits && Clock::now() >= refresh_time;
     const Result<FleetStatus> fleet = fetch_fleet_status(client.admin_address, http);
     if (!fleet && Clock::now() < deadline) continue;
     if (!fleet) return make_error("cannot follow the reservation: {}", fleet.error());
@@ -70,7 +72,7 @@ Result<ReservationProgress> follow_progress(const ClientOptions& client, const R
         print_text(
             fmt::format("{} of {} held\n", format_size(progress.held_bytes), format_size(total_bytes)));
     }
-    const bool is_met = (options.waits ? progress.held_bytes : progress.available_bytes) >= total_bytes;
+    const bool is_met = (counts_offers ? progress.available_bytes : progress.held_bytes) >= total_bytes;
     const bool has_all_shards = std::ranges::none_of(fleet->unreachable, [&](const AbsentServer& server) {
       return std::ranges::count(shards, server.member.node.name,
                                 [](const auto& shard) { return shard.server.name; }) > 0;
@@ -87,24 +89,24 @@ std::string describe_shortfall(const ReserveOptions& options, const ReservationP
           ? fmt::format("floors, drains, zones, trading modes and max_remote allow at most {}",
                         format_size(progress.attainable_bytes))
           : fmt::format("it has gained no idle memory for {}", format_duration(kStallTimeout));
-  return fmt::format(
-      R"(shortfall: tenant "{}" holds {} of {}, and {}. The reservation stays in force until a size of 0 cancels it.)",
-      options.tenant, format_size(progress.held_bytes), format_size(total_bytes), cause);
+  return fmt::format(R"(shortfall: tenant "{}" holds {} of {}, and {})", options.tenant,
+                     format_size(progress.held_bytes), format_size(total_bytes), cause);
 }
 
-// Returns the servers' responses.
+// Returns the servers' responses. A failure does not keep the other shards from changing.
 Result<json> send_reservations(const ClientOptions& client, const ReserveOptions& options,
                                const std::vector<ShardReservation>& shards) {
-  const Duration duration = options.duration.value_or(Duration());
   json responses = json::array();
-  for (const auto& [server, size_bytes] : shards) {
+  std::string error;
+  for (const auto& [server, size_bytes, duration] : shards) {
     const Result<json> response = send_command(client, server, "/v1/reserve",
                                                {{"tenant", options.tenant},
                                                 {"size", fmt::format("{}B", size_bytes)},
                                                 {"duration", fmt::format("{:f}s", to_seconds(duration))}});
-    if (!response)
-      return make_error("{}; {} of {} shards were changed", response.error(), responses.size(),
-                        shards.size());
+    if (!response) {
+      error = response.error();
+      continue;
+    }
     responses.push_back(*response);
     if (client.prints_json) continue;
     print_progress(server, size_bytes == 0
@@ -112,6 +114,8 @@ Result<json> send_reservations(const ClientOptions& client, const ReserveOptions
                                : fmt::format(R"(tenant "{}" reserves {} in all for {})", options.tenant,
                                              format_size(size_bytes), format_duration(duration)));
   }
+  if (!error.empty())
+    return make_error("{}; {} of {} shards were changed", error, responses.size(), shards.size());
   return responses;
 }
 
@@ -124,37 +128,61 @@ int run_reserve(const ClientOptions& client, const ReserveOptions& options) {
   if (!fleet) return report_error(kExitNoResult, fleet.error());
   const Result<> complete = check_all_shards_answer(*fleet, options.tenant);
   if (!complete && options.size_bytes > 0) return report_error(kExitNoResult, complete.error());
-  const std::vector<ShardReservation> shards = split_reservation(*fleet, options.tenant, options.size_bytes);
+  const std::vector<ShardReservation> shards =
+      split_reservation(*fleet, options.tenant, options.size_bytes, options.duration.value_or(Duration()));
   if (shards.empty() && complete) {
     return report_error(kExitNoResult,
                         client.node.empty()
                             ? fmt::format(R"(no server has a tenant "{}")", options.tenant)
                             : fmt::format(R"(server "{}" has no tenant "{}")", client.node, options.tenant));
   }
-  const Result<json> responses = send_reservations(client, options, shards);
-  if (!responses) return report_error(kExitFailure, responses.error());
-  if (!complete) return report_error(kExitNoResult, complete.error());
-
   uint64_t total_bytes = 0;
   for (const ShardReservation& shard : shards) total_bytes += shard.size_bytes;
-  const Result<ReservationProgress> progress =
-      total_bytes == 0 ? ReservationProgress() : follow_progress(client, options, shards, total_bytes);
-  if (!progress) return report_error(kExitNoResult, progress.error());
-  const uint64_t shortfall_bytes =
-      total_bytes - (options.waits ? progress->held_bytes : progress->available_bytes);
-  if (client.prints_json) {
+  const auto print_outcome = [&](const json& responses, const ReservationProgress& progress,
+                                 uint64_t shortfall_bytes) {
+    if (!client.prints_json) return;
     // A tenant with one shard also has the fields of its server's response.
-    json document = responses->size() == 1 ? responses->front() : json::object();
+    json document = responses.size() == 1 ? responses.front() : json::object();
     document.update({{"tenant", options.tenant},
                      {"reserved_bytes", total_bytes},
-                     {"held_bytes", progress->held_bytes},
+                     {"held_bytes", progress.held_bytes},
                      {"shortfall_bytes", shortfall_bytes},
-                     {"shards", *responses}});
+                     {"shards", responses}});
     print_text(serialize_json(document) + '\n');
+  };
+  // Even a brief reservation would evict cold items everywhere.
+  const Result<FleetStatus> whole_fleet =
+      client.node.empty() ? fleet : fetch_fleet_status(client.admin_address, client.http);
+  if (!whole_fleet) return report_error(kExitNoResult, whole_fleet.error());
+  if (const ReservationProgress initial = measure_progress(*whole_fleet, options.tenant, shards);
+      initial.attainable_bytes < total_bytes) {
+    print_outcome(json::array(), initial, total_bytes - initial.attainable_bytes);
+    return report_error(kExitFailure,
+                        describe_shortfall(options, initial, total_bytes) + "; nothing has changed");
   }
+  const auto withdraw_reservation = [&](int exit_code, const std::string& cause) {
+    report_error(exit_code, cause);
+    if (options.size_bytes == 0) return exit_code;
+    const Result<json> restored =
+        send_reservations(client, options, list_reservations(*fleet, options.tenant));
+    return report_error(exit_code, restored
+                                       ? "the reservation is withdrawn, and any earlier one is in force again"
+                                       : "cannot withdraw the reservation: " + restored.error());
+  };
+  const Result<json> responses = send_reservations(client, options, shards);
+  if (!responses) return withdraw_reservation(kExitFailure, responses.error());
+  if (!complete) return report_error(kExitNoResult, complete.error());
+
+  const Result<ReservationProgress> progress =
+      total_bytes == 0 ? ReservationProgress() : follow_progress(client, options, shards, total_bytes);
+  if (!progress) return withdraw_reservation(kExitNoResult, progress.error());
+  const uint64_t shortfall_bytes =
+      total_bytes -
+      (options.waits ? progress->held_bytes : std::max(progress->held_bytes, progress->available_bytes));
+  print_outcome(*responses, *progress, shortfall_bytes);
   return shortfall_bytes == 0
              ? kExitSuccess
-             : report_error(kExitFailure, describe_shortfall(options, *progress, total_bytes));
+             : withdraw_reservation(kExitFailure, describe_shortfall(options, *progress, total_bytes));
 }
 
 }  // namespace memtide

@@ -44,6 +44,7 @@ struct NodeConfig {
   std::filesystem::path state_directory;  // Empty selects the default of get_state_path.
   uint32_t worker_threads = 1;            // load_config's default depends on the available CPUs.
   uint32_t page_bytes = kMiB;
+  Duration shutdown_timeout = std::chrono::seconds(8);  // The longest drain after SIGTERM.
   std::string log_level = "info";  // "debug", "info", "warning" or "error", as spdlog names them.
 
   bool operator==(const NodeConfig&) const = default;

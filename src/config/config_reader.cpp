@@ -84,7 +84,7 @@ class ConfigReader {
     TableReader reader(file_, table, "[node]",
                        {"name", "peer_listen", "admin_listen", "seeds", "peer_advertise", "admin_advertise",
                         "cluster_key_file", "secondary_cluster_key_file", "worker_threads", "page_size",
-                        "zone", "log_level", "state_directory"});
+                        "zone", "log_level", "state_directory", "shutdown_timeout"});
     NodeConfig& node = config_.node;
     node.name = get_host_name();
     node.peer_listen = {"127.0.0.1", kDefaultPeerPort};
@@ -97,6 +97,7 @@ class ConfigReader {
     reader.read_value("worker_threads", node.worker_threads,
                       restrict_range(parse_number<uint32_t>, "1", "256"));
     reader.read_value("page_size", node.page_bytes, parse_page_size);
+    reader.read_value("shutdown_timeout", node.shutdown_timeout, restrict_range(parse_duration, "0s", "1h"));
     reader.read_value("log_level", node.log_level, parse_log_level);
     reader.read_value("state_directory", node.state_directory,
                       [&](const std::string& text) -> Result<std::filesystem::path> {

@@ -41,6 +41,7 @@ toml::table to_table(const NodeConfig& node) {
                     {"seeds", to_string_array(node.seeds)},
                     {"worker_threads", node.worker_threads},
                     {"page_size", format_exact_size(node.page_bytes)},
+                    {"shutdown_timeout", format_exact_duration(node.shutdown_timeout)},
                     {"log_level", node.log_level}};
   if (!node.zone.empty()) table.insert("zone", node.zone);
   if (node.peer_advertise.port != 0) table.insert("peer_advertise", to_string(node.peer_advertise));

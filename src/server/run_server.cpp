@@ -20,6 +20,7 @@ constexpr int kExitFailure = 1;
 constexpr int kExitInvalidConfig = 2;
 constexpr size_t kLimitedStackBytes = 2 * kMiB;
 constexpr timespec kSaveInterval{.tv_sec = 1};
+constexpr timespec kDrainPollInterval{.tv_nsec = 20'000'000};
 
 // Each further arena of malloc reserves 64 MiB, and by default each thread's stack takes `ulimit -s`.
 void conserve_address_space() {
@@ -48,6 +49,18 @@ Result<std::unique_ptr<Server>> start_server(const Config& config, const std::fi
   }
 }
 
+// Serves clients while the borrowers move their items. A further SIGTERM or SIGINT ends that.
+void drain_before_exit(Server& server, const sigset_t& signals) {
+  const Duration timeout = server.get_config()->node.shutdown_timeout;
+  if (timeout == Duration::zero()) return;
+  const TimePoint deadline = Clock::now() + timeout;
+  server.prepare_shutdown(timeout);
+  while (!server.poll_shutdown() && Clock::now() < deadline) {
+    const int signal_number = sigtimedwait(&signals, nullptr, &kDrainPollInterval);
+    if (signal_number == SIGINT || signal_number == SIGTERM) return;
+  }
+}
+
 }  // namespace
 
 int run_server(const std::filesystem::path& config_path) {
@@ -73,8 +86,9 @@ int run_server(const std::filesystem::path& config_path) {
       std::ignore = (*server)->reload_config(ReloadMode::kApply, /*is_forced=*/false);
     if (signal_number < 0) (*server)->save_files(/*is_stopping=*/false);
   }
-  (*server)->save_files(/*is_stopping=*/true);
   log_event(LogLevel::kInfo, "server_stopping", "signal=SIG{}", sigabbrev_np(signal_number));
+  drain_before_exit(**server, signals);
+  (*server)->save_files(/*is_stopping=*/true);
   server->reset();
   flush_log();
   return 0;

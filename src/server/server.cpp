@@ -225,6 +225,15 @@ void Server::start_drain(Duration notice) {
   log_event(LogLevel::kInfo, "drain_started", "notice_seconds={}", to_seconds(notice));
 }
 
+void Server::prepare_shutdown(Duration timeout) {
+  control_->run_task([&](const Context& context) { context.tracker.prepare_shutdown(timeout, context.now); });
+}
+
+bool Server::poll_shutdown() {
+  return control_->run_task(
+      [](const Context& context) { return context.tracker.poll_shutdown(context.now); });
+}
+
 void Server::stop_drain() {
   control_->run_task([](const Context& context) { context.tracker.stop_drain(context.now); });
   log_event(LogLevel::kInfo, "drain_stopped", "node={:?}", get_config()->node.name);

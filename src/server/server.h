@@ -29,6 +29,10 @@ class Server final : public AdminBackend {
   // Starts to save the known servers and the usage history if that is due. Call it about once a second, and
   // last with `is_stopping`.
   void save_files(bool is_stopping);
+  // Gives the borrowers `timeout` to move their items. Unlike start_drain, this is not saved.
+  void prepare_shutdown(Duration timeout);
+  // Whether there is no reason to wait for the borrowers any longer.
+  bool poll_shutdown();
 
   std::shared_ptr<const Config> get_config() override;
   ServerSnapshot get_snapshot() override;

@@ -1,6 +1,7 @@
 """`memtide recall`, `drain`, `reserve` and `reload`."""
 
 import json
+import re
 
 import pytest
 
@@ -19,7 +20,7 @@ def test_drain_moves_the_borrower_to_another_lender(fleet, remote_tenant):
     spare = fleet.add_server("spare", make_tenant("archive", "256MiB"))
     fleet.start()
     result = json.loads(remote_tenant.lender.run_command("drain", "--notice", "1h", "--json").stdout)
-    assert result == {"node": "shop-lender", "draining": True, "lent_pages": 0}
+    assert result == {"node": "shop-lender", "draining": True, "lent_pages": 0, "lost_items": 0}
     wait_until(lambda: spare.get_status()["lent_pages"] >= 24, "the reservation to move")
     assert remote_tenant.lender.get_metric("recalled_pages_total") == 0
 
@@ -27,8 +28,11 @@ def test_drain_moves_the_borrower_to_another_lender(fleet, remote_tenant):
 def test_drain_shows_progress_and_can_be_undone(fleet, remote_tenant):
     lender = remote_tenant.lender
     remote_tenant.store_remote_items()
-    lines = lender.run_command("drain", "--notice", "5s").stdout.splitlines()
-    assert "MiB still lent" in lines[0] and "shop-lender: drained" in lines[-1]
+    assert "pass --force" in lender.run_command("drain", expected_code=1).stderr
+    assert not lender.get_status()["draining"]
+    lines = lender.run_command("drain", "--notice", "5s", "--force").stdout.splitlines()
+    assert "MiB still lent" in lines[0]
+    assert re.match(r"shop-lender: drained, and its borrowers lost [1-9]\d* items", lines[-1])
     assert (lender.get_status()["draining"], lender.get_status()["lent_pages"]) == (True, 0)
     assert "draining" in remote_tenant.server.run_command("status").stdout
     lender.run_command("drain", "--undo")
@@ -41,7 +45,10 @@ def test_reserve_finds_the_tenant_and_respects_floors(fleet):
     donor = fleet.add_server("donor", make_tenant("archive", "32MiB", floor="24MiB"))
     fleet.start()
     result = donor.run_command("reserve", "sale", "30 mb", "--for", "1h 30m", expected_code=1)
-    assert "home: " in result.stdout and "allow at most 16 MiB" in result.stderr
+    assert "allow at most 16 MiB" in result.stderr
+    assert home.get_tenant_status("sale")["reserved_pages"] == 0
+    assert "home: " in donor.run_command("reserve", "sale", "16 mb", "--for", "1h 30m").stdout
+    home.post_reservation("sale", "30MiB", "90m")
     wait_until(lambda: home.get_tenant_status("sale")["remote_pages"] == 8, "the donor's idle pages")
     assert donor.get_tenant_status("archive")["local_pages"] == 24
     assert 5000 < home.get_tenant_status("sale")["reserved_seconds"] <= 5400
@@ -74,10 +81,60 @@ def test_reserve_splits_the_total_among_shards_and_waits(fleet):
     assert [shard.get_tenant_status("sale")["reserved_pages"] for shard in shards[1:]] == [0, 0]
 
 
-def test_reserve_fails_on_a_shortfall(fleet):
-    _, donor = start_shards(fleet)
+def test_reserve_fails_on_a_shortfall_and_keeps_the_earlier_reservation(fleet):
+    shards, donor = start_shards(fleet)
+    donor.run_command("reserve", "sale", "96MiB", "--for", "1h 30m")
     result = donor.run_command("reserve", "sale", "1TiB", "--for", "1h", expected_code=1)
     assert "shortfall" in result.stderr and "allow at most 168 MiB" in result.stderr
+    assert [shard.get_tenant_status("sale")["reserved_pages"] for shard in shards] == [16, 32, 48]
+    assert 5000 < shards[0].get_tenant_status("sale")["reserved_seconds"] <= 5400
+
+
+def test_reserve_without_idle_memory_fails_and_is_withdrawn(fleet):
+    """The tenant's own empty pages would cover the difference if they also counted as idle."""
+    home = fleet.add_server("home", make_tenant("sale", "32MiB"))
+    other = fleet.add_server("other", make_tenant("carts", "32MiB"))
+    fleet.start()
+    other.run_command("reserve", "carts", "32MiB", "--for", "1h", "--wait")
+    home.run_command("reserve", "sale", "8MiB", "--for", "1h")
+    assert "withdrawn" in home.run_command("reserve", "sale", "40MiB", "--for", "1h", expected_code=1).stderr
+    assert home.get_tenant_status("sale")["reserved_pages"] == 8
+
+
+def test_reserve_needs_a_stopped_server_whose_summary_may_omit_a_shard(fleet):
+    running = fleet.add_server("running", make_tenant("sale", "8MiB"))
+    others = [make_tenant(f"a-tenant-with-a-long-name-{index}", "8MiB") for index in range(7)]
+    stopped = fleet.add_server("stopped", *others, make_tenant("sale", "4MiB"))
+    fleet.start()
+    stopped.stop()
+    assert "may have a shard" in running.run_command("reserve", "sale", "8MiB", "--for", "1h", expected_code=2).stderr
+    running.run_command("reserve", "sale", "0", expected_code=2)
+
+
+def test_commands_exit_with_2_if_the_selected_server_is_unreachable(fleet):
+    entry, dead = (fleet.add_server(name, make_tenant(name, "8MiB")) for name in ("entry", "dead"))
+    fleet.start()
+    dead.kill()
+    for command in ("drain", "recall", "reload"):
+        run_memtide(command, "--admin", entry.admin_address, "--node", "dead", expected_code=2)
+
+
+def test_sigterm_moves_the_borrowers_items_and_leaves_no_drain_behind(fleet, remote_tenant):
+    borrower, lender = remote_tenant.server, remote_tenant.lender
+    remote_tenant.store_remote_items()
+    lender.config["node"]["shutdown_timeout"] = "10m"
+    lender.write_config()
+    lender.run_command("reload")
+    spare = fleet.add_server("spare", make_tenant("archive", "256MiB"))
+    fleet.start()
+    # The lender waits only while it knows of idle pages.
+    message_count = spare.get_metric("gossip_messages_sent_total")
+    wait_until(lambda: spare.get_metric("gossip_messages_sent_total") >= message_count + 12, "the spare's offer")
+    lender.stop()
+    wait_until(lambda: {lease["node"] for lease in borrower.get_status()["borrowed"]} == {"spare"})
+    assert borrower.get_metric("lost_pages_total") == 0
+    lender.start()
+    assert not lender.get_status()["draining"]
 
 
 def test_reservations_and_drains_survive_a_restart(fleet):

@@ -280,6 +280,15 @@ TEST_F(LeaseTest, LenderUsesTheShorterTermOfItsBorrower) {
   EXPECT_EQ(get_status(0).lent_pages, 0);
 }
 
+TEST_F(LeaseTest, BorrowerWithALeaseGrowsWhileGossipIsLost) {
+  borrow_pages(1, 0, 5);
+  delivers_gossip = false;
+  run_for(30s);
+  ASSERT_EQ(get_status(0).member_count, 1);
+  borrow_pages(1, 0, 5);
+  EXPECT_EQ(get_status(0).lent_pages, 10);
+}
+
 TEST_F(LeaseTest, OperatorRecallTakesBackAllPages) {
   borrow_pages(1, 0, 20);
   borrow_pages(2, 0, 5);

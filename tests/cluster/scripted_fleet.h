@@ -118,6 +118,7 @@ class ScriptedFleetTest : public testing::Test {
 
   std::map<size_t, ScriptedPolicy*> policies;
   bool checks_steps = true;
+  bool delivers_gossip = true;
   // A control message is lost if this returns false.
   std::function<bool(const wire::Control&)> filter_control = [](const auto&) { return true; };
   sim::PromiseChecker checker;
@@ -139,7 +140,8 @@ class ScriptedFleetTest : public testing::Test {
                     .filter_message =
                         [this](size_t, size_t, const std::string& bytes, bool is_gossip) {
                           wire::Control message;
-                          return is_gossip || (message.ParseFromString(bytes) && filter_control(message));
+                          return is_gossip ? delivers_gossip
+                                           : message.ParseFromString(bytes) && filter_control(message);
                         }}};
 };
 

@@ -95,7 +95,7 @@ def measure_scenario(fleet: Fleet, name: str) -> None:
             write_percent=1, clients=1, pipeline=16, rate=REQUESTS_PER_SECOND, report_interval="500ms") as history:
         for index in range(4):
             if scenario.is_drained and index == 3:
-                donor.run_command("drain", "--no-wait")
+                donor.run_command("drain", "--no-wait", "--force")
             measure_window(f"{name} | {index * WINDOW_SECONDS} to {(index + 1) * WINDOW_SECONDS} s", history, donor)
     fleet.wait_until_exact()
 

@@ -89,7 +89,7 @@ def recall_pages(_fleet: FaultFleet, server: Server) -> Iterator[None]:
 
 @contextmanager
 def drain_server(_fleet: FaultFleet, server: Server) -> Iterator[None]:
-    server.run_command("drain", "--notice", "2s")
+    server.run_command("drain", "--notice", "2s", "--force")
     yield
     server.run_command("drain", "--undo")
 
@@ -97,10 +97,10 @@ def drain_server(_fleet: FaultFleet, server: Server) -> Iterator[None]:
 @contextmanager
 def reserve_memory(fleet: FaultFleet, server: Server) -> Iterator[None]:
     """Requests more than the fleet has, so that donors reach their floors."""
-    command = ["reserve", "--node", server.name, server.config["tenant"][0]["name"]]
-    server.run_command(*command, fleet.format_pages(32_768), "--for", "1m", expected_code=1)
+    tenant = server.config["tenant"][0]["name"]
+    server.post_reservation(tenant, fleet.format_pages(32_768), "1m")
     yield
-    server.run_command(*command, "0")
+    server.run_command("reserve", "--node", server.name, tenant, "0")
 
 
 def apply_reload(server: Server, expected_pages: dict[str, tuple[int, int]]) -> None:

@@ -178,7 +178,7 @@ def apply_change(begin: Callable[[], object], end: Callable[[], object] = lambda
 
 
 def enter_phase(phase: str, lender: Server) -> AbstractContextManager[None]:
-    return {"drain": apply_change(lambda: lender.run_command("drain", "--no-wait"),
+    return {"drain": apply_change(lambda: lender.run_command("drain", "--no-wait", "--force"),
                                   lambda: lender.run_command("drain", "--undo")),
             "recall": apply_change(lambda: lender.run_command("recall")),
             "pause": apply_change(lambda: lender.send_signal(signal.SIGSTOP),

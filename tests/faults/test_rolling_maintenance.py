@@ -31,7 +31,7 @@ def rotate_key(fleet, old_path, new_path):
 
 
 def drain_and_restart(fleet, server):
-    server.run_command("drain")
+    server.run_command("drain", "--force")
     server.stop()
     fleet.start_server(server)
     server.run_command("drain", "--undo")

@@ -61,6 +61,20 @@ TEST_P(LentPagesTest, ShrinkingTheHolderMovesItsItemsToIdlePages) {
   expect_all_carts();
 }
 
+TEST_P(LentPagesTest, ForbiddingRemotePagesMovesTheItemsToIdleLocalOnes) {
+  TestTenant& neighbor = GetParam() == 0 ? owner_ : fleet_.add_empty_tenant(0);
+  fleet_.reload_tenant(neighbor, [](TenantSettings& settings) { settings.floor_pages = kTestTenantPages; });
+  add_idle_server();
+  carts_.start_writes(kTestTenantPages + 20, 4s);
+  fleet_.run_for(6s);
+  ASSERT_GT(carts_.get_remote_pages(), 20);
+  fleet_.reload_tenant(neighbor, [](TenantSettings& settings) { settings.floor_pages = kTestFloorPages; });
+  fleet_.reload_tenant(carts_, [](TenantSettings& settings) { settings.max_remote_pages = 0; });
+  fleet_.run_for(1s);
+  EXPECT_EQ(carts_.get_remote_pages(), 0);
+  expect_all_carts();
+}
+
 TEST_P(LentPagesTest, FillingOwnerLetsTheHolderMoveToIdlePages) {
   fill_carts(30);
   add_idle_server();
@@ -114,6 +128,22 @@ TEST(ItemRetentionTest, LaterTenantGetsItsShareOfCreditAndNoPageMovesBack) {
   const uint64_t earlier_moves = fleet.count_moved_pages();
   fleet.run_for(10s);
   EXPECT_EQ(fleet.count_moved_pages(), earlier_moves);
+}
+
+TEST(ItemRetentionTest, SlowWriterTriesAgainSoonAfterAFailedPurchase) {
+  TestFleet fleet(TradingMode::kFleet, 1h);
+  TestTenant& carts = fleet.add_empty_tenant(0);
+  fleet.add_empty_tenant(1);
+  fleet.run_for(1s);
+  fleet.run_step(1, [](Tracker& tracker, TimePoint now) { tracker.start_drain(0s, now); });
+  fleet.run_for(3s);
+  carts.start_writes(kTestTenantPages - 4, 2s);
+  fleet.run_for(3s);
+  carts.start_writes(1, 40s);
+  fleet.run_for(2s);
+  fleet.run_step(1, [](Tracker& tracker, TimePoint now) { tracker.stop_drain(now); });
+  fleet.run_for(3s);
+  EXPECT_GT(carts.get_remote_pages(), 0);
 }
 
 TEST(ItemRetentionTest, OutageOfALenderTakesNoItemsOfAThirdTenant) {

@@ -126,7 +126,7 @@ TestFleet::TestFleet(TradingMode mode, Duration idle_age)
       fleet_({.seed = 1, .make_policy = [](size_t, uint64_t seed) { return make_market_policy(seed); }}) {}
 
 TestTenant& TestFleet::add_tenant(size_t server_index, double weight, uint32_t max_remote_pages) {
-  servers_.resize(server_index + 1, {mode_, {sim::get_server_address(0)}});
+  servers_.resize(std::max(servers_.size(), server_index + 1), {mode_, {sim::get_server_address(0)}});
   servers_[server_index].tenants.push_back({std::to_string(tenants_.size()), kTestTenantPages,
                                             kTestFloorPages, max_remote_pages, weight, idle_age_});
   return *tenants_.emplace_back(std::make_unique<TestTenant>(server_index, idle_age_, true));

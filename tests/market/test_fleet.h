@@ -82,7 +82,7 @@ class TestFleet {
  public:
   explicit TestFleet(TradingMode mode = TradingMode::kFleet, Duration idle_age = std::chrono::seconds(4));
 
-  // Tenants are added in the order of their servers, and before the first run_for.
+  // A server's tenants are added before the run_for that starts it.
   TestTenant& add_tenant(size_t server_index, double weight = 1, uint32_t max_remote_pages = kUnlimitedPages);
   TestTenant& add_empty_tenant(size_t server_index);
   // Adds a tenant that reads a quarter of its size.

@@ -33,7 +33,7 @@ def test_neighbor_takes_empty_pages_and_no_items(fleet, neighbor):
     export = server.connect("export")
     scanned_batches = (make_batch("row", index) for index in range(1 << 30))
     if neighbor == "reservation":
-        server.run_command("reserve", "export", "128MiB", "--for", "1h", expected_code=None)  # It falls short.
+        server.post_reservation("export", "128MiB", "1h")  # It falls short.
 
     def has_exhausted_the_lender():
         if neighbor == "scan":

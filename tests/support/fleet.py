@@ -109,8 +109,14 @@ class Server:
 
     def stop(self) -> None:
         """Sends SIGTERM, and asserts that the server exits with 0."""
+        self.request_stop()
+        self.assert_clean_exit()
+
+    def request_stop(self) -> None:
         self.send_signal(signal.SIGCONT)
         self.send_signal(signal.SIGTERM)
+
+    def assert_clean_exit(self) -> None:
         exit_code = self.wait_for_exit()
         assert exit_code == 0, f"{self.name} exited with {exit_code}:\n{self.read_log()[-12000:]}"
 
@@ -182,6 +188,13 @@ class Server:
     def connect(self, tenant: str) -> Client:
         return Client(self.get_endpoint(tenant), default_noreply=False, no_delay=True, timeout=TIMEOUT_SECONDS)
 
+    def post_reservation(self, tenant: str, size: str, duration: str) -> None:
+        """Unlike `memtide reserve`, leaves the reservation in force if it falls short. Requires no cluster key."""
+        headers = {"Memtide-Nonce": self.get_json("/v1/nonce")["nonce"], "Content-Type": "application/json"}
+        body = json.dumps({"tenant": tenant, "size": size, "duration": duration})
+        status, response = self.send_request("/v1/reserve", "POST", body, headers)
+        assert status == 200, f"/v1/reserve: {status} {response}"
+
     def run_command(self, *arguments: object, expected_code: int | None = 0) -> subprocess.CompletedProcess[str]:
         """Runs a `memtide` subcommand with this server's admin address and cluster key."""
         return run_memtide(*arguments, "--config", self.config_path, "--timeout", f"{TIMEOUT_SECONDS}s",
@@ -203,9 +216,13 @@ class Fleet:
 
     def __exit__(self, *exception: object) -> None:
         try:
+            running_servers = [server for server in self.servers if server.is_running()]
+            # A lender that stops alone waits for its borrowers.
+            for server in running_servers:
+                server.request_stop()
             for server in self.servers:
-                if server.is_running():
-                    server.stop()
+                if server in running_servers:
+                    server.assert_clean_exit()
                 server.assert_no_crash()
         finally:
             for server in self.servers:

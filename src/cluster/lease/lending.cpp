@@ -216,7 +216,8 @@ uint32_t Lending::recall_pages(LeaseId lease, uint32_t page_count, PageDestinati
 // The borrowers share this server's link, so each may need that many times longer for one page. A drain ends
 // when the operator said.
 Duration Lending::get_progress_timeout(Duration notice) const {
-  return is_draining_ ? Duration::zero() : std::min<Duration>(notice * sessions_.size(), context_.lease_term);
+  return is_draining_ || is_stopping_ ? Duration::zero()
+                                      : std::min<Duration>(notice * sessions_.size(), context_.lease_term);
 }
 
 uint32_t Lending::recall_any_pages(uint32_t page_count, Duration notice, const TradeReason& reason) {
@@ -295,6 +296,14 @@ void Lending::start_drain(Duration notice) {
   recall_any_pages(notice > Duration::zero() ? kUnlimitedPages : kDrainStepPages, notice, {.text = "drain"});
 }
 
+void Lending::start_final_drain(Duration notice) {
+  for (auto& [borrower, session] : sessions_) {
+    session.cancel_notices({});
+  }
+  is_stopping_ = true;
+  recall_any_pages(kUnlimitedPages, notice, {.text = "shutdown"});
+}
+
 void Lending::stop_drain() {
   is_draining_ = false;
   drain_deadline_ = TimePoint::max();
@@ -302,7 +311,7 @@ void Lending::stop_drain() {
 }
 
 void Lending::cancel_reload_notices() {
-  if (is_draining_) {
+  if (is_draining_ || is_stopping_) {
     return;
   }
   for (auto& [borrower, session] : sessions_) {
@@ -320,7 +329,7 @@ void Lending::shut_down() {
 
 bool Lending::can_lend() const {
   return context_.now >= suspension_end_time_ && pool_.get_mode() == TradingMode::kFleet && !is_draining_ &&
-         !is_shut_down_ && pool_.get_required_page_count() == 0;
+         !is_stopping_ && !is_shut_down_ && pool_.get_required_page_count() == 0;
 }
 
 uint32_t Lending::get_noticed_page_count() const {

@@ -34,6 +34,8 @@ class Lending {
   uint32_t recall_any_pages(uint32_t page_count, Duration notice, const TradeReason& reason);
   void start_drain(Duration notice);
   void stop_drain();
+  // A drain that cannot be undone, and that does not count as the operator's.
+  void start_final_drain(Duration notice);
   // Cancels the notices that have no destination, unless a drain needs them.
   void cancel_reload_notices();
   void shut_down();
@@ -84,6 +86,7 @@ class Lending {
   TimePoint suspension_end_time_;  // Until then this server counts as slow, and grants nothing.
   bool is_draining_ = false;
   TimePoint drain_deadline_ = TimePoint::max();  // All pages that are still lent then are recalled.
+  bool is_stopping_ = false;                     // The final drain has started.
   bool is_shut_down_ = false;
   uint32_t drain_initial_page_count_ = 0;
 };

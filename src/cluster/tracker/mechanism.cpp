@@ -23,10 +23,12 @@ Mechanism::Mechanism(const TrackerOptions& options, std::unique_ptr<MarketPolicy
       gossip(context) {}
 
 RequestAnswer Mechanism::answer_request(const PageRequest& request) {
-  // A delayed request of a dead server would leave its pages unused for a whole term.
+  // A delayed request of a dead server would leave its pages unused for a whole term. A borrower that
+  // renews a lease is alive, whatever gossip says.
   const Incarnation borrower = request.lease.borrower;
-  if (gossip.get_members().has_departed(lending.get_sessions().at(borrower).get_borrower_address(),
-                                        borrower)) {
+  const LenderSession& session = lending.get_sessions().at(borrower);
+  if (session.get_page_count() == 0 &&
+      gossip.get_members().has_departed(session.get_borrower_address(), borrower)) {
     return {};
   }
   is_supply_stale = true;

@@ -4,6 +4,12 @@
 #include "cluster/tracker/mechanism.h"
 
 namespace memtide {
+namespace {
+
+// Long enough for a new offer to arrive by gossip.
+constexpr Duration kShutdownStallTimeout = std::chrono::seconds(2);
+
+}  // namespace
 
 // Every input runs between begin_step and end_step.
 struct Tracker::Parts : Mechanism {
@@ -20,6 +26,9 @@ struct Tracker::Parts : Mechanism {
   }
 
   void end_step() {
+    if (is_stopping && has_recalled_pages()) {
+      borrowing.shut_down();
+    }
     lending.advance_orders();
     reclaim_required_pages();
     if (!can_lend()) {
@@ -34,6 +43,12 @@ struct Tracker::Parts : Mechanism {
         std::min({lending.get_next_deadline(), borrowing.get_next_deadline(), pool.get_next_deadline()});
   }
 
+  bool has_recalled_pages() const {
+    return std::ranges::any_of(get_tenants(), [](const TenantState& tenant) {
+      return tenant.noticed_pages > tenant.noticed_local_pages + tenant.leaving_pages;
+    });
+  }
+
   // For a change that the policy should act on.
   void end_step_and_plan() {
     context.is_plan_due = true;
@@ -42,7 +57,11 @@ struct Tracker::Parts : Mechanism {
 
   TimePoint next_deadline = TimePoint::max();
   TimePoint next_plan = TimePoint::max();
+  bool is_stopping = false;
   bool is_shut_down = false;
+  // While it is stopping: the lent pages at the latest poll, and when a poll last had reason to wait.
+  uint32_t polled_lent_pages = 0;
+  TimePoint progress_time;
 };
 
 Tracker::Tracker(const TrackerOptions& options, std::unique_ptr<MarketPolicy> policy, TimePoint now)
@@ -243,6 +262,25 @@ void Tracker::restore_forgotten_members(std::span<const MemberSnapshot> members)
 
 void Tracker::restore_seeds(const SeedMembers& seeds) {
   parts_->gossip.get_seeds().restore_member_addresses(seeds);
+}
+
+void Tracker::prepare_shutdown(Duration timeout, TimePoint now) {
+  parts_->begin_step(now);
+  parts_->is_stopping = true;
+  parts_->progress_time = now;
+  parts_->lending.start_final_drain(timeout);
+  parts_->end_step_and_plan();
+}
+
+bool Tracker::poll_shutdown(TimePoint now) {
+  Parts& parts = *parts_;
+  const uint32_t lent_pages = parts.lending.get_lent_page_count();
+  if (std::exchange(parts.polled_lent_pages, lent_pages) > lent_pages ||
+      std::ranges::any_of(parts.get_offers(),
+                          [](const Offer& offer) { return offer.supply.idle_pages > 0; })) {
+    parts.progress_time = now;
+  }
+  return lent_pages == 0 || now - parts.progress_time >= kShutdownStallTimeout;
 }
 
 void Tracker::shut_down(TimePoint now) {

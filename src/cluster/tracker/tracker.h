@@ -82,6 +82,13 @@ class Tracker {
   void restore_forgotten_members(std::span<const MemberSnapshot> members);
   // Takes the result of an earlier incarnation's get_seeds, after its members have been restored.
   void restore_seeds(const SeedMembers& seeds);
+  // Stops lending for good, and gives the borrowers `timeout` to move their items. From now on this server
+  // ends its own leases as soon as a lender recalls pages, so servers that stop together do not wait for each
+  // other.
+  void prepare_shutdown(Duration timeout, TimePoint now);
+  // True once nothing is lent, or the borrowers have stalled and no server offers idle pages. Requires
+  // prepare_shutdown. Call it repeatedly.
+  bool poll_shutdown(TimePoint now);
   // Ends all leases in both directions and leaves the fleet. The caller sends the resulting messages and
   // exits; it need not wait for replies.
   void shut_down(TimePoint now);

@@ -142,7 +142,9 @@ void UtilityMarketPolicy::acquire_pages(Market& market, const TenantAccount& acc
       growth_bytes >= buyer.growth_bytes + retry_bytes || noticed_pages > 0 ||
       account.get_protected_demand_pages() > 0 ||
       (state.reserved_pages > account.get_position() && now >= buyer.attempt_time + kLeadTime);
-  if (buyer.has_failed && !is_due) return;
+  // Meanwhile it keeps looking for idle pages, since a batch may be much more than its lead.
+  const bool is_early = buyer.has_failed && !is_due;
+  if (is_early && now < buyer.attempt_time + kLeadTime) return;
 
   const std::vector<Offer> offers =
       market.get_mode() == TradingMode::kFleet ? market.get_offers() : std::vector<Offer>();
@@ -153,7 +155,7 @@ void UtilityMarketPolicy::acquire_pages(Market& market, const TenantAccount& acc
         std::min(kMaxRequestPages, subtract_saturating(offer.supply.idle_pages, kMarginPages));
   std::vector<LenderCandidate> candidates = list_lenders(market, account, leases, offers);
   // The pages at a slow or unreachable lender keep their items, so no other tenant's items replace them.
-  const bool allows_only_idle_pages = state.leaving_pages > 0;
+  const bool allows_only_idle_pages = state.leaving_pages > 0 || is_early;
   if (allows_only_idle_pages)
     std::erase_if(candidates, [](const LenderCandidate& candidate) { return !candidate.price.is_idle(); });
   const Alternatives alternatives{candidates, fleet_idle_pages, allows_only_idle_pages};
@@ -163,7 +165,7 @@ void UtilityMarketPolicy::acquire_pages(Market& market, const TenantAccount& acc
   request_remote_pages(market, account, std::min(demand_pages, account.get_remote_allowance_pages()),
                        candidates);
   buyer.has_failed = account.get_position() == old_position;
-  buyer.growth_bytes = growth_bytes;
+  if (!is_early) buyer.growth_bytes = growth_bytes;
   buyer.attempt_time = now;
 }
 

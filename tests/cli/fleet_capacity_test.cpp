@@ -1,0 +1,69 @@
+// What `drain` and `reserve` conclude from the servers' statuses.
+#include <gtest/gtest.h>
+
+#include "cli/borrower_losses.h"
+#include "cli/reservation_plan.h"
+
+namespace memtide {
+namespace {
+
+using nlohmann::json;
+
+// Its one tenant has the server's name and 100 pages, of which `free_pages` are empty.
+RunningServer make_server(const std::string& name, uint32_t free_pages) {
+  const json tenant{{"name", name},
+                    {"size_pages", 100},
+                    {"floor_pages", 10},
+                    {"local_pages", 100},
+                    {"free_pages", free_pages}};
+  return {{.name = name, .peer_address = name},
+          {{"node", name},
+           {"incarnation", name},
+           {"zone", ""},
+           {"mode", "fleet"},
+           {"draining", false},
+           {"page_bytes", kMiB},
+           {"total_pages", 100},
+           {"idle_pages", 0},
+           {"tenants", json::array({tenant})},
+           {"lent", json::array()},
+           {"borrowed", json::array()}}};
+}
+
+// "shop" has 5 empty pages, and leases 50 at "lender". "spare" has 30 empty ones.
+class FleetCapacityTest : public testing::Test {
+ protected:
+  FleetCapacityTest() {
+    get_status(0)["borrowed"].push_back({{"node", "lender"}, {"tenant", "shop"}, {"page_count", 50}});
+    get_status(1)["lent"].push_back({{"node", "shop"}, {"tenant", "shop"}, {"page_count", 50}});
+  }
+  json& get_status(size_t server) { return fleet_.servers[server].status; }
+  uint64_t count_held_pages() const {
+    return measure_progress(fleet_, "shop", split_reservation(fleet_, "shop", 150 * kMiB, {})).held_bytes /
+           kMiB;
+  }
+
+  FleetStatus fleet_{
+      .servers = {make_server("shop", 5), make_server("lender", 40), make_server("spare", 30)}};
+};
+
+TEST_F(FleetCapacityTest, DrainCountsOnlyTheIdlePagesWithinTheBorrowersReach) {
+  EXPECT_EQ(forecast_drain(fleet_, get_status(1)).needed_bytes, 45 * kMiB);
+  EXPECT_EQ(forecast_drain(fleet_, get_status(1)).idle_bytes, 30 * kMiB);
+  for (const json& change : {json{{"zone", "west"}}, json{{"draining", true}}, json{{"mode", "local"}}}) {
+    FleetStatus fleet = fleet_;
+    fleet.servers[2].status.update(change);
+    EXPECT_EQ(forecast_drain(fleet, get_status(1)).idle_bytes, 0) << change;
+  }
+}
+
+TEST_F(FleetCapacityTest, ReservationDoesNotHoldThePagesOfACrashedOrDrainedLender) {
+  EXPECT_EQ(count_held_pages(), 150);
+  get_status(1)["draining"] = true;
+  EXPECT_EQ(count_held_pages(), 100);
+  fleet_.servers.erase(fleet_.servers.begin() + 1);
+  EXPECT_EQ(count_held_pages(), 100);
+}
+
+}  // namespace
+}  // namespace memtide
