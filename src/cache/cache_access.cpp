@@ -180,7 +180,9 @@ inline CacheAccess::Lookup CacheAccess::find_item_unlocked(const Operation& oper
 // epoch.
 [[gnu::always_inline]] inline void CacheAccess::record_event(const Operation& operation, KeyEvent::Kind kind,
                                                              const Item* item, IndexEntry entry) {
-  const bool is_curve_sample = store_.estimator.is_sampled(operation.hash);
+  const bool is_curve_sample =
+      store_.estimator.is_sampled(operation.hash) ||
+      (item != nullptr && store_.estimator.is_sampled_by_size(operation.hash, item->get_value_bytes()));
   const bool concerns_policy = item == nullptr || !entry.is_empty();
   if (!is_curve_sample && !concerns_policy) return;
   const uint32_t item_bytes =
