@@ -94,7 +94,7 @@ std::vector<TenantInterval> History::record_snapshot(const ServerSnapshot& snaps
                        .seconds = series_.contains(name) ? to_seconds(now - previous.time) : 0,
                        .gets = sample.gets - previous.gets,
                        .misses = sample.misses - previous.misses});
-    interval.active_pages = interval.used_pages;
+    interval.active_pages = std::min(interval.used_pages, tenant.prices.active_pages);
     if (interval.gets > 0) interval.curve = get_curve(name);
     const auto count_saved_misses = [&](double pages) {
       return static_cast<double>(interval.gets) *
