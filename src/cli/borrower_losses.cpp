@@ -73,7 +73,7 @@ DrainForecast forecast_drain(const FleetStatus& fleet, const json& lender) {
     }
   }
   for (const auto& [member, error] : fleet.unreachable) {
-    if (member.is_member() && member.node.zone == lender.at("zone") && member.node.page_bytes == page_bytes)
+    if (member.is_member() && lender.at("zone") == member.node.zone && member.node.page_bytes == page_bytes)
       forecast.idle_bytes += member.summary.pool_pages * page_bytes;
   }
   return forecast;
