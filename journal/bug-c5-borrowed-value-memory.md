@@ -9,6 +9,10 @@ value of any size for each queue.
 The memory check counts at least one `max_value_size` for a tenant that may borrow. Replying before the value is complete would need less
 memory, but would turn a lender's failure into a closed connection. The same gets now peak at 208 MiB.
 
+Without `ulimit -v` they still peaked at 449 MiB, since each worker then has an arena of malloc, which kept the freed chunks. A
+connection that gives up 4 MiB or more now calls `malloc_trim`, before the next worker may read.
+
 **Cost.** Gets of very large borrowed values wait for one another, unless `max_buffered` is raised.
 
-**Tests.** `LargeReadBudgetTest.*`, `ConfigTest.BuffersKeepTheSizeOfOneBorrowedValue`.
+**Tests.** `LargeReadBudgetTest.*`, `test_gets_of_large_borrowed_values_stay_within_the_budget`,
+ `ConfigTest.BuffersKeepTheSizeOfOneBorrowedValue`.

@@ -326,8 +326,8 @@ void Connection::update_remote_share(size_t free_bytes) {
     remote_share_.shrink_to(session_.get_needed_remote_bytes());
     return;
   }
-  remote_share_.release_bytes();
   if (session_.get_remote_bytes() > free_bytes) session_.drop_remote_items();
+  remote_share_.release_bytes();
 }
 
 }  // namespace memtide

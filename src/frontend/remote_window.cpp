@@ -1,6 +1,15 @@
 #include "frontend/remote_window.h"
 
+#include <malloc.h>
+
 namespace memtide {
+namespace {
+
+// malloc keeps freed memory for the same thread, so each worker would keep the largest value that it has
+// read.
+constexpr size_t kMinTrimmedBytes = 4 * kMiB;
+
+}  // namespace
 
 bool RemoteWindow::Share::try_acquire_bytes(size_t level, size_t byte_count) {
   if (std::exchange(has_unused_grant_, false)) return true;
@@ -20,6 +29,7 @@ void RemoteWindow::Share::shrink_to(size_t byte_count) {
   Level& level = window_.levels_[level_];
   const size_t released_bytes = std::exchange(byte_count_, byte_count) - byte_count;
   level.held_bytes -= released_bytes;
+  if (released_bytes >= kMinTrimmedBytes) malloc_trim(0);
   if (uses_budget_) window_.budget_.release_bytes(released_bytes);
   window_.grant_shares(level);
 }

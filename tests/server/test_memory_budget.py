@@ -1,0 +1,48 @@
+"""Peak resident memory against the budget of docs/configuration.md."""
+
+import random
+from concurrent.futures import ThreadPoolExecutor
+
+import pytest
+
+from support.fleet import make_tenant
+from support.processes import is_sanitizer_build, wait_until
+
+MIB = 1 << 20
+
+pytestmark = pytest.mark.skipif(is_sanitizer_build(), reason="a sanitizer needs memory of its own")
+
+
+def get_budget_bytes(size_mib, buffered_mib):
+    return (size_mib * 1.02 + 24 + buffered_mib) * MIB
+
+
+def test_gets_of_large_borrowed_values_stay_within_the_budget(fleet):
+    server = fleet.add_server("a", make_tenant("shop", "64MiB", max_value_size="24MiB", compression="off"),
+                              node={"worker_threads": 8}, trading={"read_timeout": "10s"})
+    fleet.add_server("lender", make_tenant("archive", "400MiB", floor="16MiB"))
+    fleet.start()
+    server.run_command("reserve", "shop", "384MiB", "--for", "1h", expected_code=None)
+    wait_until(lambda: server.get_tenant_status("shop")["remote_pages"] >= 280)
+    value = random.Random(1).randbytes(24 * MIB)
+    clients = [server.connect("shop") for _ in range(8)]
+    for index in range(10):
+        clients[0].set(f"key{index}", value)
+    with ThreadPoolExecutor(len(clients)) as executor:
+        assert all(executor.map(lambda index: clients[index].get(f"key{index}") in (value, None), range(len(clients))))
+    print("remote hits:", server.get_metric("tenant_remote_hits_total", "shop"))
+    assert server.get_resident_bytes("VmHWM") <= get_budget_bytes(64, 64)
+
+
+@pytest.mark.xfail(reason="N25: the workers' zstd workspaces are outside the budget", raises=AssertionError,
+                   strict=False)
+def test_compression_stays_within_a_small_budget(fleet):
+    server = fleet.add_server("a", make_tenant("shop", "16MiB", max_buffered="4MiB"), node={"worker_threads": 16})
+    fleet.start()
+    generator = random.Random(1)
+    text = b" ".join(generator.choices([generator.randbytes(5).hex().encode() for _ in range(5000)], k=23_000))
+    for client in [server.connect("shop") for _ in range(16)]:
+        for index in range(4):
+            client.set(f"page{index}", text)
+            client.get(f"page{index}")
+    assert server.get_resident_bytes("VmHWM") <= get_budget_bytes(16, 4)
