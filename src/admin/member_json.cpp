@@ -31,6 +31,8 @@ json encode_member(const MemberSnapshot& member, TimePoint now) {
                  {"total_pages", member.summary.pool_pages},
                  {"tenant_count", member.summary.tenant_count},
                  {"tenants", member.summary.tenant_names}};
+  if (!member.summary.omitted_name_hashes.empty())
+    record["omitted_name_hashes"] = member.summary.omitted_name_hashes;
   if (member.state != MemberState::kAlive)
     record["age_seconds"] = (now - member.departure_time) / std::chrono::seconds(1);
   return record;
@@ -46,6 +48,7 @@ MemberSnapshot decode_member(const json& record, TimePoint now) {
                         .summary = {.pool_pages = record.value("total_pages", 0U),
                                     .tenant_count = record.value("tenant_count", 0U),
                                     .tenant_names = record.value("tenants", std::vector<std::string>())}};
+  member.summary.omitted_name_hashes = record.value("omitted_name_hashes", std::vector<uint32_t>());
   const std::string incarnation = record.at("incarnation");
   std::from_chars(incarnation.data(), incarnation.data() + incarnation.size(), member.node.incarnation, 16);
   const auto* const state = std::ranges::find(kStateNames, record.value("state", ""));

@@ -10,6 +10,7 @@
 #include "cli/output.h"
 #include "cli/reservation_plan.h"
 #include "cli/server_requests.h"
+#include "cluster/core/wire.h"
 
 namespace memtide {
 namespace {
@@ -34,17 +35,21 @@ Result<FleetStatus> fetch_candidate_servers(const ClientOptions& client) {
   });
 }
 
-// A member's summary may omit its smaller tenants.
+// A member's summary may omit its smallest tenants, and the server then counts as having a shard.
 Result<> check_all_shards_answer(const FleetStatus& fleet, const std::string& tenant) {
   for (const auto* servers : {&fleet.unreachable, &fleet.stopped}) {
     for (const auto& [member, error] : *servers) {
       const ServerSummary& summary = member.summary;
-      const bool is_listed = std::ranges::count(summary.tenant_names, tenant) > 0;
-      if (!is_listed && summary.tenant_names.size() == summary.tenant_count) continue;
-      const std::string message = escape_control_characters(
-          fmt::format(R"(server "{}" {} a shard of tenant "{}" and does not answer)", member.node.name,
-                      is_listed ? "has" : "may have", tenant));
-      return make_error("{}; start it, `memtide forget` it, or select each shard with --node", message);
+      const bool is_listed = std::ranges::count(summary.tenant_names, tenant) > 0 ||
+                             std::ranges::count(summary.omitted_name_hashes, hash_tenant_name(tenant)) > 0;
+      if (!is_listed &&
+          summary.tenant_names.size() + summary.omitted_name_hashes.size() == summary.tenant_count)
+        continue;
+      return make_error(
+          R"(server "{}" {} a shard of tenant "{}" and does not answer; start it, `memtide forget` it, )"
+          "or select each shard with --node",
+          escape_control_characters(member.node.name), is_listed ? "has" : "may have",
+          escape_control_characters(tenant));
     }
   }
   return {};

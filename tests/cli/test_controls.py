@@ -101,16 +101,6 @@ def test_reserve_without_idle_memory_fails_and_is_withdrawn(fleet):
     assert home.get_tenant_status("sale")["reserved_pages"] == 8
 
 
-def test_reserve_needs_a_stopped_server_whose_summary_may_omit_a_shard(fleet):
-    running = fleet.add_server("running", make_tenant("sale", "8MiB"))
-    others = [make_tenant(f"a-tenant-with-a-long-name-{index}", "8MiB") for index in range(7)]
-    stopped = fleet.add_server("stopped", *others, make_tenant("sale", "4MiB"))
-    fleet.start()
-    stopped.stop()
-    assert "may have a shard" in running.run_command("reserve", "sale", "8MiB", "--for", "1h", expected_code=2).stderr
-    running.run_command("reserve", "sale", "0", expected_code=2)
-
-
 def test_commands_exit_with_2_if_the_selected_server_is_unreachable(fleet):
     entry, dead = (fleet.add_server(name, make_tenant(name, "8MiB")) for name in ("entry", "dead"))
     fleet.start()

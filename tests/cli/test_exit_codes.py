@@ -8,7 +8,7 @@ import threading
 import pytest
 
 from support.fleet import make_tenant
-from support.processes import MEMTIDE, run_memtide
+from support.processes import MEMTIDE, run_memtide, wait_until
 
 
 @pytest.fixture
@@ -75,3 +75,18 @@ def test_reload_names_the_remedy_for_a_release_without_that_command(server):
 
 def test_the_program_has_the_version_of_its_release(server):
     assert run_memtide("--version").stdout == "memtide 0.3.0\n" and server.get_status()["version"] == "0.3.0"
+
+
+@pytest.mark.parametrize("larger_count, verb, unrelated_code", [(8, "has", 0), (48, "may have", 2)])
+def test_reserve_notices_a_stopped_shard_beside_many_larger_tenants(fleet, larger_count, verb, unrelated_code):
+    node = {"page_size": "64KiB"}
+    running = fleet.add_server("a", make_tenant("sale", "1MiB"), make_tenant("unrelated", "1MiB"), node=node)
+    larger_tenants = [make_tenant(f"search-suggestions-{index}", "2MiB") for index in range(larger_count)]
+    stopped = fleet.add_server("b", *larger_tenants, make_tenant("sale", "1MiB"), node=node)
+    fleet.start()
+    wait_until(lambda: {member["tenant_count"] for member in running.get_json("/v1/members")["members"]}
+               == {2, larger_count + 1})
+    stopped.stop()
+    for arguments in (["2MiB", "--for", "1h"], ["0"]):
+        assert f'"b" {verb} a shard' in running.run_command("reserve", "sale", *arguments, expected_code=2).stderr
+    running.run_command("reserve", "unrelated", "0", expected_code=unrelated_code)

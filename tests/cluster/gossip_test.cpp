@@ -232,6 +232,8 @@ TEST_F(GossipTest, LongestIdentityFitsADatagram) {
   sim::ServerOptions options = make_server_options();
   options.zone = std::string(kMaxIdentityBytes - 37, 'z');
   options.settings.tenants[0].name = std::string(kMaxSummaryBytes - 3, 't');
+  for (size_t index = 0; index <= kMaxSummaryHashes; ++index)
+    options.settings.tenants.push_back({.name = std::to_string(index), .size_pages = kMinTenantPages});
   start_servers(40, options);
   // A datagram above kMaxGossipBytes fails to parse, which the fleet reports as a violation.
   EXPECT_TRUE(wait_for_member_count(40, 10s));

@@ -20,6 +20,7 @@ inline constexpr size_t kMaxControlMessageBytes = 8 * kMiB;
 inline constexpr size_t kMaxGossipBytes = 1350;   // 1,500 less IPv6, UDP and 100 bytes of authentication.
 inline constexpr size_t kMaxIdentityBytes = 560;  // Name, zone and both addresses of a server together.
 inline constexpr size_t kMaxSummaryBytes = 160;   // Of the encoded tenant names in a ServerSummary.
+inline constexpr size_t kMaxSummaryHashes = 32;
 
 // One incarnation of a server. Addresses are "host:port".
 struct NodeIdentity {
@@ -36,6 +37,8 @@ struct ServerSummary {
   uint32_t pool_pages = 0;
   uint32_t tenant_count = 0;
   std::vector<std::string> tenant_names;  // The largest tenants, as far as kMaxSummaryBytes allows.
+  // The hash_tenant_name of up to kMaxSummaryHashes more. Release 0.2.0 neither sends nor relays them.
+  std::vector<uint32_t> omitted_name_hashes;
 
   bool operator==(const ServerSummary&) const = default;
 };

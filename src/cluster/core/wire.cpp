@@ -62,12 +62,15 @@ bool is_renewal_valid(const wire::Renewal& renewal) {
 
 }  // namespace
 
+uint32_t hash_tenant_name(std::string_view name) { return static_cast<uint32_t>(hash_bytes(name, 0)); }
+
 bool is_member_valid(const wire::Member& member) {
   const size_t identity_bytes = member.peer_address().size() + member.admin_address().size() +
                                 member.name().size() + member.zone().size();
   size_t summary_bytes = 0;
   for (const std::string& name : member.tenant_names()) summary_bytes += get_encoded_name_bytes(name);
   return member.incarnation() != 0 && summary_bytes <= kMaxSummaryBytes &&
+         static_cast<size_t>(member.omitted_name_hashes_size()) <= kMaxSummaryHashes &&
          (!member.is_forgotten() || member.state() == wire::Member::STATE_LEFT) &&
          !member.peer_address().empty() && identity_bytes <= kMaxIdentityBytes &&
          wire::Member::State_IsValid(member.state());

@@ -29,6 +29,8 @@ Result<> validate_identity(const NodeIdentity& node);
 // What `name` counts towards kMaxSummaryBytes.
 inline size_t get_encoded_name_bytes(std::string_view name) { return name.size() + 3; }
 
+uint32_t hash_tenant_name(std::string_view name);
+
 void set_version(wire::Version& version);
 
 wire::Extents encode_extents(TenantId tenant, std::vector<LeasedPage> pages);

@@ -35,7 +35,11 @@ ServerSummary summarize_tenants(std::vector<TenantSettings> tenants) {
   for (const TenantSettings& tenant : tenants) {
     summary.pool_pages += tenant.size_pages;
     name_bytes += get_encoded_name_bytes(tenant.name);
-    if (name_bytes <= kMaxSummaryBytes) summary.tenant_names.push_back(tenant.name);
+    if (name_bytes <= kMaxSummaryBytes) {
+      summary.tenant_names.push_back(tenant.name);
+    } else if (summary.omitted_name_hashes.size() < kMaxSummaryHashes) {
+      summary.omitted_name_hashes.push_back(hash_tenant_name(tenant.name));
+    }
   }
   return summary;
 }

@@ -37,6 +37,7 @@ wire::Member MemberTable::Record::encode_member(TimePoint now) const {
   member.set_pool_pages(summary.pool_pages);
   member.set_tenant_count(summary.tenant_count);
   for (const std::string& name : summary.tenant_names) member.add_tenant_names(name);
+  for (const uint32_t name_hash : summary.omitted_name_hashes) member.add_omitted_name_hashes(name_hash);
   return member;
 }
 
@@ -83,7 +84,9 @@ const MemberTable::Record* MemberTable::merge_record(const wire::Member& member)
                 .departure_time = context_.now - std::chrono::seconds(member.departure_age_s()),
                 .summary = {.pool_pages = member.pool_pages(),
                             .tenant_count = member.tenant_count(),
-                            .tenant_names = {member.tenant_names().begin(), member.tenant_names().end()}}});
+                            .tenant_names = {member.tenant_names().begin(), member.tenant_names().end()},
+                            .omitted_name_hashes = {member.omitted_name_hashes().begin(),
+                                                    member.omitted_name_hashes().end()}}});
   if (is_new_incarnation && record->is_alive() && member.page_bytes() != context_.node.page_bytes) {
     context_.log_warning(
         fmt::format("page_size differs: {1} bytes at '{0}' and {2} at this server, so they cannot trade",
