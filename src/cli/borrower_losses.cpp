@@ -30,7 +30,7 @@ uint64_t count_idle_pages(const json& status, const json& lender) {
       return lease.at("node") == status.at("node") && lease.at("tenant") == tenant.at("name");
     });
     has_borrower |= is_borrower;
-    const uint64_t spare_pages =
+    const auto spare_pages =
         subtract_saturating<uint64_t>(tenant.at("local_pages"), tenant.at("floor_pages"));
     empty_pages += is_borrower ? 0 : std::min(spare_pages, tenant.value("free_pages", uint64_t{0}));
   }
