@@ -15,7 +15,7 @@
 namespace memtide {
 
 // A value that is written to the log piece by piece, before its operation: see CacheAccess::append_value. If
-// it stalls until its chunks are evicted, the operation fails with Status::kOutOfMemory.
+// it stalls until its chunks are evicted, the operation is refused.
 class ValueUpload {
  public:
   // A shorter value must be passed as Operation::value, since arithmetic reads no chain.

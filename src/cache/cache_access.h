@@ -149,7 +149,6 @@ class CacheAccess {
     kNeedsCopy,  // See copy_value.
     kNeedsWait,  // The operation starts again after the next step of maintenance.
     kNeedsRead,  // Of a part of the upload.
-    kOutOfMemory,
     kNotAdmitted,
   };
 

@@ -197,7 +197,7 @@ CacheAccess::WriteStatus CacheAccess::write_chain(Write& write, IndexSlot& slot,
     if (write.is_promotion) return WriteStatus::kNotAdmitted;
     state_.copy_.reset();
     return is_copy && chain.is_evicted && ++state_.evicted_copy_count_ == kMaxEvictedCopyCount
-               ? WriteStatus::kOutOfMemory
+               ? finish_lost_upload(write)
                : WriteStatus::kRepeat;
   }
   chain.was_indexed = true;
@@ -240,25 +240,30 @@ CacheAccess::WriteStatus CacheAccess::examine_copy(Write& write) {
   return lookup.state == Lookup::State::kNeedsRead ? WriteStatus::kNeedsRead : finish_lost_upload(write);
 }
 
+// The reply is an ordinary refusal, since an error would make clients fail over.
 CacheAccess::WriteStatus CacheAccess::finish_lost_upload(Write& write) {
   const Operation& operation = write.operation;
-  const Chain& upload = *operation.get_value().chain;
-  const bool is_flushed = std::ranges::any_of(upload.chunks, [&](const Chunk& chunk) {
+  Decision& decision = write.decision;
+  const Chain* upload = operation.get_value().chain;
+  const auto is_flushed = [&](const Chunk& chunk) {
     return chunk.sequence < store_.log.get_first_live_sequence();
-  });
-  const bool is_plain_set = !needs_current_item(operation);
-  if (upload.is_evicted || (is_flushed && !is_plain_set)) return WriteStatus::kOutOfMemory;
-  assign_cas_token(write);
-  write.decision.action = Decision::Action::kKeep;
-  // The set began before the flush, so it takes effect before it, and leaves a later value in place.
-  if (is_flushed) return WriteStatus::kDone;
-  // A lender has lost a part. The reply is the same as if it had lost the whole item.
-  if (!admit_mutation(operation)) return WriteStatus::kNotAdmitted;
-  remove_entries(operation, write.lookup, Cause::kLenderLost);
-  if (!is_plain_set && write.lookup.is_found()) {
-    write.decision.result = {.status =
-                                 operation.opcode == Opcode::kSet ? Status::kNotFound : Status::kNotStored};
+  };
+  if (!needs_current_item(operation) && upload != nullptr &&
+      std::ranges::any_of(upload->chunks, is_flushed)) {
+    // The set began before the flush, so it takes effect before it, and leaves a later value in place.
+    assign_cas_token(write);
+    decision.action = Decision::Action::kKeep;
+    return WriteStatus::kDone;
   }
+  const bool keeps_item = operation.opcode == Opcode::kAdd || compares_cas_token(operation);
+  if (!keeps_item) {  // The outdated value must not survive.
+    if (!admit_mutation(operation)) return WriteStatus::kNotAdmitted;
+    remove_entries(operation, write.lookup, Cause::kEvicted);
+  }
+  thread_.add_count(Counter::kOutOfMemoryStores);
+  decision.action = Decision::Action::kKeep;
+  decision.counter = Counter::kStoreFailures;
+  decision.result = {.status = compares_cas_token(operation) ? Status::kCasMismatch : Status::kNotStored};
   return WriteStatus::kDone;
 }
 

@@ -170,8 +170,6 @@ Status CacheAccess::prepare_retry(Write& write, WriteStatus status) {
       return Status::kOk;
     case WriteStatus::kNeedsRead:
       return Status::kNeedsRemoteRead;
-    case WriteStatus::kOutOfMemory:
-      return fail_write(write.operation);
     case WriteStatus::kNeedsWait:
       break;
     case WriteStatus::kNotAdmitted:

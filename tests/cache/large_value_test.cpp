@@ -1,4 +1,5 @@
 // Values that are chains of chunks.
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include <cmath>
@@ -312,7 +313,7 @@ TEST(LargeValueTest, AnUploadThatWaitsAfterAFlushGetsTheFlushedSegments) {
   }
 }
 
-TEST(LargeValueTest, AWriteWhoseUploadIsEvictedFailsAndRemovesTheOldValue) {
+TEST(LargeValueTest, AWriteWhoseUploadIsEvictedIsRefusedAndRemovesTheOldValue) {
   for (const Opcode opcode : {Opcode::kSet, Opcode::kAdd, Opcode::kReplace, Opcode::kAppend}) {
     CacheHarness harness(kOptions);
     TestClient client(harness);
@@ -321,9 +322,23 @@ TEST(LargeValueTest, AWriteWhoseUploadIsEvictedFailsAndRemovesTheOldValue) {
     writer.upload_bytes(make_value(0, kUploadBytes), kUploadBytes);
     store_range(client, 1, 20'000, 500);
     if (opcode != Opcode::kAdd) client.set(make_key(0), "old");
-    EXPECT_EQ(writer.finish_upload(opcode), Status::kOutOfMemory);
+    EXPECT_EQ(writer.finish_upload(opcode), Status::kNotStored);
     EXPECT_EQ(client.get(make_key(0)), std::nullopt);
+    EXPECT_EQ(harness.get_counter(Counter::kOutOfMemoryStores), 1);
   }
+}
+
+TEST(LargeValueTest, AnUploadThatMakesProgressOutlastsSeveralTurnovers) {
+  CacheHarness harness(kOptions);
+  TestClient client(harness);
+  const std::string value = make_value(0, 900'000);
+  SlowClient writer(harness, 0);
+  for (uint32_t offset = 0; offset < value.size(); offset += 5000) {
+    writer.upload_bytes(std::string_view(value).substr(offset, 5000), value.size());
+    store_range(client, 1 + offset, 80, 500);
+  }
+  EXPECT_EQ(writer.finish_upload(Opcode::kSet), Status::kOk);
+  EXPECT_TRUE(client.get(make_key(0)) == value);
 }
 
 TEST(LargeValueTest, ASlowReaderFinishesAValueThatHasBeenReplacedOrDemoted) {
@@ -357,6 +372,20 @@ TEST(LargeValueTest, AReplyThatHasBegunOutlastsAFlush) {
   client.flush_items();
   harness.finish_maintenance();
   EXPECT_EQ(harness.get_usage().live_bytes, 0);
+}
+
+// Expected to fail: L12. A flush drops remote segments at once.
+TEST(LargeValueTest, AReplyOfABorrowedValueOutlastsAFlush) {
+  CacheHarness harness({.page_bytes = 64 * kKiB, .local_pages = 32, .remote_pages = 128});
+  TestClient client(harness);
+  store_range(client, 0, 1, kValueBytes);
+  SlowClient reader(harness, 0);
+  reader.start_get();
+  store_range(client, 1, 12'000, 500);
+  client.flush_items();
+  harness.finish_maintenance();
+  const bool is_complete = reader.finish_get() == make_value(0, kValueBytes);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_complete), "is_complete");
 }
 
 TEST(LargeValueTest, StalledReadersKeepAtMostAQuarterOfTheTenant) {

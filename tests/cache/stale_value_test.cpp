@@ -202,6 +202,31 @@ TEST_F(StaleValueTest, ItemsMissWithoutWaitingWhileTheirLenderIsUnusable) {
   EXPECT_EQ(client_.get(kKey), std::nullopt);
 }
 
+TEST_F(StaleValueTest, PendingRequestsShareOneWaitAndLaterOnesGetTheirOwn) {
+  // Fails each read as after an outage.
+  struct DelayedReader final : PageReader {
+    void read(std::span<PageRead> reads, std::function<void()> /*on_complete*/) override {
+      max_wait = reads.front().max_wait;
+      reads.front().was_delayed = true;
+    }
+    Duration max_wait{};
+  } reader;
+  store_remote(kKey, "1");
+  AccessState state;
+  Operation increment{.opcode = Opcode::kIncrement, .key = kKey};
+  const auto run_after = [&](int milliseconds, bool starts_read) {
+    harness_.advance_time(std::chrono::milliseconds(milliseconds));
+    CacheAccess access(harness_.get_cache(), 0, state, harness_.get_time(), harness_.get_unix_time());
+    access.prepare_operations({&increment, 1});
+    if (starts_read) access.start_remote_reads({&increment, 1}, kMiB, reader, [] {});
+    return reader.max_wait;
+  };
+  EXPECT_EQ(run_after(0, true), kMaxOutageWait);
+  EXPECT_EQ(run_after(70, true), kMaxOutageWait - std::chrono::milliseconds(70));
+  run_after(70, false);
+  EXPECT_EQ(run_after(100, true), kMaxOutageWait);
+}
+
 TEST_F(StaleValueTest, AFailedReadBackIsRetried) {
   store_remote(kKey, "value");
   harness_.get_network().set_faults({.failure_rate = 1});

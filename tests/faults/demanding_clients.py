@@ -116,7 +116,7 @@ def read_values(client: TextConnection, items: dict[bytes, bytes], key_count: in
 def finish_store(client: TextConnection, rest: bytes | memoryview) -> int:
     """Returns 1 if the value's first part has been evicted."""
     reply = client.send_request(rest)
-    if reply not in (b"STORED", b"SERVER_ERROR out of memory storing object"):
+    if reply not in (b"STORED", b"NOT_STORED"):
         raise ConnectionError
     return int(reply != b"STORED")
 

@@ -51,15 +51,16 @@ class UnsteadyClient:
             time.sleep(self._generator.uniform(0, MAX_PIECE_DELAY_SECONDS))
             connection.sendall(data[start:end])
 
-    def _expect_reply(self, connection: socket.socket, request: bytes, expected_reply: bytes) -> None:
+    def _expect_reply(self, connection: socket.socket, request: bytes, *expected_replies: bytes) -> None:
         self._send_in_pieces(connection, request)
         with connection.makefile("rb") as replies:
             reply = replies.readline()
-        assert reply == expected_reply, f"a set of {len(request)} bytes was answered with {reply!r}"
+        assert reply in expected_replies, f"a set of {len(request)} bytes was answered with {reply!r}"
 
     def _complete_set(self, connection: socket.socket) -> None:
         request, self._value = self._make_set()
-        self._expect_reply(connection, request + b"\r\n", b"STORED\r\n")
+        # It is refused, and removes the old value, if its first pieces have been evicted.
+        self._expect_reply(connection, request + b"\r\n", b"STORED\r\n", b"NOT_STORED\r\n")
 
     def _send_bad_terminator(self, connection: socket.socket) -> None:
         self._expect_reply(connection, self._make_set()[0] + b"xx", b"CLIENT_ERROR bad data chunk\r\n")

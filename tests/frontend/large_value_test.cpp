@@ -120,7 +120,7 @@ TEST_F(LargeValueTest, UploadThatStallsUntilItIsEvictedInvalidatesItsKey) {
   evict_all_items();
   other_.send_request("ms k0 3\r\nold\r\n");
   const std::string reply = client_.send_request(request.substr(50'000) + "mg k0 v\r\n");
-  EXPECT_TRUE(reply == "SERVER_ERROR out of memory storing object\r\nEN\r\n" || reply == make_hit(0));
+  EXPECT_TRUE(reply == "NS\r\nEN\r\n" || reply == make_hit(0));
 }
 
 TEST_F(LargeValueTest, UploadInProgressOutlastsAFlush) {

@@ -266,6 +266,13 @@ TEST_F(LinkControllerTest, OneLargeBatchIsNoFullLink) {
   }
 }
 
+TEST_F(LinkControllerTest, LenderIsSlowIfLongSuspicionsRepeat) {
+  for (int count = 0; count < 10; ++count) controller_.record_suspicion(3s, now_ += 100s);
+  EXPECT_TRUE(events_.empty());
+  controller_.record_suspicion(3s, now_ += 10s);
+  EXPECT_EQ(events_, std::vector{LenderEvent::kSlow});
+}
+
 TEST_F(LinkControllerTest, LenderIsSlowIfOutagesTakeMuchOfTheTime) {
   for (int count = 0; count < 1000; ++count) {
     now_ += 1s;

@@ -6,8 +6,9 @@
 namespace memtide {
 namespace {
 
-// The requests behind a wait have been answered after this time, also on a connection that is never idle.
-constexpr Duration kMaxBacklogTime = std::chrono::seconds(1);
+// The requests behind a wait count as answered after this time, also on a connection that is never idle. With
+// a longer one, separate short outages would add up until a mutation invalidated its key.
+constexpr Duration kMaxBacklogTime = std::chrono::milliseconds(50);
 
 }  // namespace
 

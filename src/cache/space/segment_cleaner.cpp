@@ -22,6 +22,10 @@ constexpr size_t kMaxRecompressedBytesPerStep = 32 * kKiB;
 constexpr double kExpiredSharePerScan = 1.0 / 64;
 constexpr uint32_t kBytesPerListedRecord = 8 * kKiB;
 
+// An upload that has grown within this many epochs may take this many times the share of other pinned chains.
+constexpr int64_t kMaxActiveUploadAge = 2;
+constexpr uint64_t kActiveUploadFactor = 3;
+
 // Lets the SpaceManager estimate how much of a remote segment has expired.
 void sample_expiry(const Reservation& space, uint32_t segment_bytes, UnixSeconds expiry) {
   const uint32_t stride = segment_bytes / Segment::kExpirySampleCount;
@@ -315,7 +319,10 @@ void SegmentCleaner::evict_chain(Chain& chain) {
 bool SegmentCleaner::try_pin_chain(Chain& chain) {
   pinned_chains_.unpin_chain(chain);
   // Uploads leave half to readers, whose connections the loss of a chain would close.
-  const uint64_t max_byte_count = pinned_chains_.max_byte_count / (chain.was_indexed ? 1 : 2);
+  uint64_t max_byte_count = pinned_chains_.max_byte_count / (chain.was_indexed ? 1 : 2);
+  // One that is making progress is the tenant's newest item, and goes last.
+  if (!chain.was_indexed && time_.epoch - chain.write_epoch <= kMaxActiveUploadAge)
+    max_byte_count = kActiveUploadFactor * pinned_chains_.max_byte_count;
   if (pinned_chains_.byte_count + chain.value_bytes > max_byte_count) return false;
   chain.pinned_bytes = chain.value_bytes;
   pinned_chains_.byte_count += chain.pinned_bytes;

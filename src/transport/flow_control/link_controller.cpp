@@ -97,6 +97,20 @@ void LinkController::record_outage(Duration duration, TimePoint now) {
   add_outage(duration, now);
 }
 
+void LinkController::record_suspicion(Duration duration, TimePoint now) {
+  const Duration timeout = settings_.get_read_timeout();
+  const Duration excess = duration - (kSlowOutageTimeouts * timeout);
+  const std::scoped_lock lock(mutex_);
+  if (excess > Duration::zero()) {
+    const std::optional<TimePoint> previous_time = std::exchange(long_suspicion_end_time_, now);
+    if (previous_time && excess * kOutageDecayTimeouts > (now - *previous_time) * kSlowOutageTimeouts) {
+      recent_outage_ = {};
+      return on_event_(LenderEvent::kSlow);
+    }
+  }
+  add_outage(std::min(duration, kMaxOutageTimeouts * timeout), now);
+}
+
 // Outages that several workers report at once count once.
 void LinkController::add_outage(Duration duration, TimePoint end_time) {
   if (end_time <= outage_end_time_) return;

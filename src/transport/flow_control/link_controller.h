@@ -12,6 +12,7 @@
 #include <atomic>
 #include <functional>
 #include <mutex>
+#include <optional>
 
 #include "base/lender_event.h"
 #include "memory/page_io.h"
@@ -33,6 +34,9 @@ struct RoundTrip {
 
 class LinkController {
  public:
+  // In read timeouts, the most that one suspicion or one late probe adds to the lender's recent outages.
+  static constexpr int kMaxOutageTimeouts = 4;
+
   struct TransferAllowance {
     size_t chunk_bytes = 0;  // 0 while the window is full.
     Duration gap{};          // After the previous chunk.
@@ -49,6 +53,8 @@ class LinkController {
   void record_chunk(const RoundTrip& round_trip, size_t chunk_bytes, size_t unanswered_bytes);
   // The lender has served no reads during the last `duration`, while this server was running.
   void record_outage(Duration duration, TimePoint now);
+  // A suspicion has ended after `duration` of this server's running time. One alone makes no lender slow.
+  void record_suspicion(Duration duration, TimePoint now);
   // Transfers are waiting for the link, or the lender has missed the read deadline.
   void record_lag(TimePoint now);
 
@@ -81,6 +87,7 @@ class LinkController {
   uint64_t progress_count_ = 0;
   Duration recent_outage_{};  // Decayed to outage_end_time_.
   TimePoint outage_end_time_;
+  std::optional<TimePoint> long_suspicion_end_time_;
 };
 
 }  // namespace memtide

@@ -21,7 +21,6 @@ constexpr size_t kMaxProbeCount = 8;
 
 // In multiples of the read timeout.
 constexpr int kUnreachableTimeouts = 10;  // How long a lender is suspect before it is unreachable.
-constexpr int kMaxOutageTimeouts = 4;     // The most that a suspicion or a late probe counts as an outage.
 
 bool is_connected(const std::shared_ptr<TcpSocket>& socket) {
   ErrorCode error;
@@ -80,8 +79,11 @@ asio::awaitable<void> LenderMonitor::probe_until_reachable(std::shared_ptr<Lende
       on_event_(lender->get_incarnation(), LenderEvent::kUnreachable);
   });
 
+  Duration duration{};  // Without the time in which this thread did not run.
   for (Duration interval = kMinProbeInterval;;) {
+    const TimePoint wait_time = Clock::now();
     co_await wait_for_timer(probes->timer, interval);
+    duration += std::min(Clock::now() - wait_time, 2 * interval);
     if (probes->has_succeeded || lender->is_removed()) break;
     interval = std::min(2 * interval, start_probe(lender, probes));
   }
@@ -93,9 +95,7 @@ asio::awaitable<void> LenderMonitor::probe_until_reachable(std::shared_ptr<Lende
   }
   log_event(LogLevel::kInfo, "lender_recovered", "lender={:?}", lender->get_address());
   on_event_(lender->get_incarnation(), LenderEvent::kReachable);
-  const TimePoint now = Clock::now();
-  get_controller(lender)->record_outage(std::min(now - probes->start_time, kMaxOutageTimeouts * read_timeout),
-                                        now);
+  get_controller(lender)->record_suspicion(duration, Clock::now());
 }
 
 Duration LenderMonitor::start_probe(const std::shared_ptr<Lender>& lender,
@@ -145,7 +145,8 @@ asio::awaitable<bool> LenderMonitor::probe_lender(std::shared_ptr<Lender> lender
   if (!socket->is_open()) co_return false;  // Another probe has succeeded.
   // It accepts connections, so it is slow rather than down.
   lender->set_silent(false);
-  get_controller(lender)->record_outage(kMaxOutageTimeouts * settings_.get_read_timeout(), Clock::now());
+  get_controller(lender)->record_outage(LinkController::kMaxOutageTimeouts * settings_.get_read_timeout(),
+                                        Clock::now());
   co_return false;
 }
 

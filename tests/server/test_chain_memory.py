@@ -1,0 +1,26 @@
+"""The metadata of large borrowed values fits the server's memory budget."""
+
+import random
+
+import pytest
+
+from support.fleet import make_tenant
+from support.processes import is_sanitizer_build, wait_until
+
+MIB = 1 << 20
+
+
+@pytest.mark.skipif(is_sanitizer_build(), reason="measures memory")
+@pytest.mark.xfail(reason="B2: the key and the chunk list of each chain are outside the pool", raises=AssertionError)
+def test_borrowed_chains_fit_the_memory_budget(fleet):
+    home = fleet.add_server("home", make_tenant("shop", "8MiB", max_buffered="4MiB", compression="off"),
+                            node={"worker_threads": 1}, trading={"read_timeout": "10s"})
+    fleet.add_server("lender", make_tenant("archive", "256MiB", floor="8MiB"))
+    fleet.start()
+    home.run_command("reserve", "shop", "240MiB", "--for", "1h")
+    wait_until(lambda: home.get_tenant_status("shop")["remote_pages"] >= 200, "remote pages")
+    client = home.connect("shop")
+    value = random.randbytes(2000)  # With its key, just above this tenant's largest record.
+    for batch in range(900):
+        client.set_many({f"{batch}:{index}".ljust(250, "k"): value for index in range(100)})
+    assert home.get_resident_bytes() < (8 * 1.02 + 24 + 4) * MIB
