@@ -12,3 +12,7 @@ now says to restart it, or for `reload` to send SIGHUP.
 
 **Tests.** `test_reload_names_the_remedy_for_a_release_without_that_command` and `test_the_program_has_the_version_of_its_release` in
 tests/cli/test_exit_codes.py. CI has no earlier release, so no test there runs the upgrades.
+
+**Checked** on four real processes with a cluster key. 898d004 and 0.3.0 formed one fleet and borrowed from each other with no item
+missing, and each opened the other's state file. From 9832bf4 in the documented order, both fleets traded and the last audit was exact.
+An upgrade that ignores the order still gives fleets of one.

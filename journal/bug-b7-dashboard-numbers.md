@@ -13,3 +13,6 @@ metrics and `report` share that estimate.
 
 **Tests.** `test_a_phone_shows_no_part_of_a_number` in tests/admin/test_dashboard.py runs in Chromium.
 `HistoryTest.GetsThatALenderFailsAreNotAvoidedMisses`.
+
+**Measured** on real processes, one run each: with its lender paused, a tenant had about 3,100 misses/s. 898d004 went from 2,863 to
+3,039 misses avoided a second, and the fix from 2,795 to 0.
