@@ -76,6 +76,9 @@ struct CacheCounters {
 };
 
 struct CacheUsage {
+  // The most garbage that a segment keeps while live items are evicted.
+  static constexpr double kMaxGarbageShare = 1.0 / 8;
+
   // Of whole records, keys and headers included.
   double get_compression_ratio() const {
     return live_bytes > 0

@@ -32,6 +32,19 @@ TEST(CapacityTest, GrowsTheIndexWhenMaintenanceRunsOnlyForBlockedWriters) {
   EXPECT_EQ(count_hits(client, 0, 10'000, 10), 10'000);
 }
 
+TEST(CapacityTest, AWriterThatIsPausedWhileTheIndexGrowsEvictsNothing) {
+  CacheHarness harness({.local_pages = 128});
+  TestClient client(harness);
+  for (uint32_t index = 0; index < 10'000; ++index) {
+    const std::string key = make_key(index);
+    const std::string value = make_value(index, 10);
+    Operation operation{.opcode = Opcode::kSet, .key = key, .value = value};
+    for (client.start_batch({&operation, 1}); !client.resume_batch();)
+      harness.advance_time(std::chrono::seconds(1));
+  }
+  EXPECT_EQ(count_hits(client, 0, 10'000, 10), 10'000);
+}
+
 TEST(CapacityTest, KeysAndValuesFillMostOfThePages) {
   CacheHarness harness({.page_bytes = 64 * kKiB, .local_pages = 256});
   TestClient client(harness);

@@ -52,7 +52,8 @@ MaintenanceStatus RecencyMaintainer::run_step(const SpaceStatus& status, TimePoi
 bool RecencyMaintainer::is_epoch_due(const SpaceStatus& status, TimePoint eviction_time) {
   const auto count_uses = [&] {
     return store_.get_counter(Counter::kGetHits) + store_.get_counter(Counter::kTouchHits) +
-           store_.get_counter(Counter::kSetCommands) + store_.get_counter(Counter::kStoredItems);
+           store_.get_counter(Counter::kUpdateLookups) +
+           store_.get_counter(get_removal_counter(Cause::kReplaced));
   };
   if (status.time.epoch != std::exchange(epoch_, status.time.epoch)) {
     epoch_start_time_ = status.now;
@@ -61,9 +62,12 @@ bool RecencyMaintainer::is_epoch_due(const SpaceStatus& status, TimePoint evicti
   // Maintenance runs about once an interval while the tenant is only read, and must not miss every second
   // run.
   const Duration elapsed = status.now - epoch_start_time_ + (kEpochInterval / 4);
-  return elapsed >= kEpochInterval && status.now >= eviction_time + kMinEvictionGap &&
-         std::cmp_greater(elapsed / kEpochInterval, store_.get_entry_count() / kEntriesPerInterval) &&
-         count_uses() != use_count_;
+  if (elapsed < kEpochInterval || status.now < eviction_time + kMinEvictionGap) return false;
+  const uint64_t entry_count = store_.get_entry_count();
+  const uint64_t used_bytes = (count_uses() - use_count_) * (store_.get_live_bytes() / (entry_count + 1));
+  const uint64_t capacity_bytes = uint64_t{status.capacity_count} * store_.geometry.segment_bytes;
+  return used_bytes > capacity_bytes / eviction::kEpochsPerTurnover &&
+         std::cmp_greater(elapsed / kEpochInterval, entry_count / kEntriesPerInterval);
 }
 
 void RecencyMaintainer::visit_entry(IndexSlot& slot, EvictionTime time) {

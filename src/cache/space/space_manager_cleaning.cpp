@@ -12,8 +12,8 @@ namespace {
 
 // A segment with a share of garbage is compacted before any live item is evicted. The share rises to twice
 // its minimum with the write pressure, and bounds the bytes that are copied for each one that is freed.
-constexpr double kMinLocalGarbageShare = kMaxGarbageShare / 4;
-constexpr double kMinRemoteGarbageShare = kMaxGarbageShare / 2;
+constexpr double kMinLocalGarbageShare = CacheUsage::kMaxGarbageShare / 4;
+constexpr double kMinRemoteGarbageShare = CacheUsage::kMaxGarbageShare / 2;
 // A cleaning that frees less of its segment has freed almost nothing.
 constexpr double kMinYieldShare = 1.0 / 16;
 // With this share it is compacted even if no space is needed, so that the memory shows as free.

@@ -13,9 +13,6 @@ namespace memtide {
 // A write waits this long for space that needs no eviction. Clients would take a longer wait for a failure.
 inline constexpr Duration kMaxWriterWait = std::chrono::milliseconds(200);
 
-// The most garbage that a segment keeps while live items are evicted.
-inline constexpr double kMaxGarbageShare = 1.0 / 8;
-
 struct SpaceStatus {
   // Free leased slots that cannot be written now, because their lender is silent or its link is busy.
   uint32_t get_delayed_slot_count() const { return remote.suspect_slot_count + remote.backlogged_slot_count; }

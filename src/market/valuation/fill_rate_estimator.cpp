@@ -12,22 +12,35 @@ double compute_item_bytes(const CacheUsage& usage) {
 }
 
 void FillRateEstimator::record_interval(const TenantReport& previous, const TenantReport& report,
-                                        double seconds, uint32_t page_bytes) {
+                                        double seconds, uint32_t page_bytes, uint32_t used_pages) {
   const auto stored_bytes =
       static_cast<double>(report.counters[Counter::kStoredBytes] - previous.counters[Counter::kStoredBytes]);
   // Growth counts from a high-water mark, since cleaning adds up to a page to the live bytes for a moment.
   // The mark rises only by what was stored, or one such peak would hide the next page of a slow fill.
   const auto written_bytes =
       static_cast<double>(report.usage.live_bytes + report.counters[Counter::kEvictedBytes]);
-  const double growth_bytes = std::clamp(written_bytes - written_bytes_mark_, 0.0, stored_bytes);
-  written_bytes_mark_ =
-      std::clamp(written_bytes_mark_ + growth_bytes, written_bytes - page_bytes, written_bytes + page_bytes);
+  const double live_growth_bytes = std::clamp(written_bytes - written_bytes_mark_, 0.0, stored_bytes);
+  written_bytes_mark_ = std::clamp(written_bytes_mark_ + live_growth_bytes, written_bytes - page_bytes,
+                                   written_bytes + page_bytes);
+
+  // Overwrites and promotions take space although the live bytes stay the same.
+  const CacheUsage& usage = report.usage;
+  const double item_bytes = compute_item_bytes(usage);
+  const auto promoted_count = static_cast<double>(report.counters[Counter::kPromotedItems] -
+                                                  previous.counters[Counter::kPromotedItems]);
+  const double rewritten_bytes = stored_bytes - live_growth_bytes + (promoted_count * item_bytes);
+  const double garbage_bytes = (static_cast<double>(used_pages) * page_bytes) -
+                               static_cast<double>(usage.live_bytes + usage.index_bytes);
+  const double growth_bytes =
+      live_growth_bytes + std::clamp(garbage_bytes - garbage_bytes_mark_, 0.0, rewritten_bytes);
+  garbage_bytes_mark_ =
+      std::clamp(garbage_bytes_mark_, garbage_bytes, garbage_bytes + (kMarginPages * page_bytes));
   total_growth_bytes_ += growth_bytes;
-  is_growing_ = growth_bytes > 0;
+  is_growing_ =
+      growth_bytes > 0 || (rewritten_bytes > 0 && usage.free_local_pages + usage.free_remote_pages == 0);
 
   // The mean is over half of the lead time, or over enough items that a gap between them is significant. A
   // significant rise by at least a page replaces it at once.
-  const double item_bytes = compute_item_bytes(report.usage);
   const double lead_seconds = to_seconds(kLeadTime);
   const bool has_risen = score_change({get_lead_bytes() / item_bytes, lead_seconds},
                                       {growth_bytes / item_bytes, seconds}) > kChangeLogLikelihood;

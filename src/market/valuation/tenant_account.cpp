@@ -12,7 +12,7 @@ namespace memtide {
 namespace {
 
 // The least share of the used pages that counts as live. The cache compacts further garbage before it evicts.
-constexpr double kMinLiveShare = 0.875;
+constexpr double kMinLiveShare = 1 - CacheUsage::kMaxGarbageShare;
 // Expiry and cleaning empty pages in bursts, which the fill takes again within this time.
 constexpr Duration kSurplusTime = 2 * kLeadTime;
 
@@ -23,9 +23,9 @@ uint32_t round_up_pages(double pages) {
 }  // namespace
 
 void TenantAccount::apply_report(const TenantReport& report, TimePoint now) {
-  if (report_.curve && now > report_time_)
-    fill_.record_interval(report_, report, to_seconds(now - report_time_), page_bytes_);
-  report_ = report;
+  const TenantReport previous = std::exchange(report_, report);
+  if (previous.curve && now > report_time_)
+    fill_.record_interval(previous, report, to_seconds(now - report_time_), page_bytes_, get_used_pages());
   report_time_ = now;
   is_valuation_outdated_ = true;
 }

@@ -1,0 +1,47 @@
+// What a tenant asks for, given its cache's reports.
+#include "market/valuation/tenant_account.h"
+
+#include <gtest/gtest.h>
+
+#include "base/hash.h"
+
+namespace memtide {
+namespace {
+
+TEST(TenantAccountTest, BuysPagesForTheGarbageOfOverwritesAndPromotions) {
+  constexpr uint32_t kItemBytes = 4 * kKiB;
+  constexpr uint64_t kItemsPerPage = kMiB / kItemBytes;
+  constexpr uint32_t kLivePages = 200;
+  constexpr Duration kIdleAge = std::chrono::hours(1);
+  for (const Counter counter : {Counter::kStoredBytes, Counter::kPromotedItems}) {
+    CurveEstimator estimator(64 * kMiB);
+    for (uint64_t key = 0; key < kLivePages * kItemsPerPage; ++key) {
+      const KeyEvent event{
+          .hash = hash_integer(key, 1), .item_bytes = kItemBytes, .kind = KeyEvent::Kind::kStore};
+      if (estimator.is_sampled(event.hash)) estimator.record_events({&event, 1}, 0);
+    }
+    TenantAccount account;
+    TenantState state{
+        .settings = {.size_pages = 64, .idle_age = kIdleAge}, .local_pages = 64, .remote_pages = 140};
+    CacheCounters counters;
+    TimePoint now;
+    // Each report follows a page of writes, which leave less garbage than the cache compacts.
+    for (uint32_t used_pages = kLivePages; used_pages < kLivePages + 15; ++used_pages) {
+      ASSERT_LE(used_pages, state.local_pages + state.remote_pages);
+      counters[counter] += counter == Counter::kStoredBytes ? kMiB : kItemsPerPage;
+      now += std::chrono::milliseconds(100);
+      const CacheUsage usage{.local_pages = state.local_pages,
+                             .remote_pages = state.remote_pages,
+                             .free_remote_pages = state.local_pages + state.remote_pages - used_pages,
+                             .max_remote_pages = 1000,
+                             .item_count = kLivePages * kItemsPerPage,
+                             .live_bytes = kLivePages * kMiB};
+      account.apply_report(make_tenant_report(estimator, counters, usage, 2000, kIdleAge, now), now);
+      account.apply_state(state, kMiB, {}, now);
+      state.remote_pages += account.get_demand_pages(0);
+    }
+  }
+}
+
+}  // namespace
+}  // namespace memtide
