@@ -97,8 +97,10 @@ Duration TenantAccount::get_affordable_notice() const {
 
 uint32_t TenantAccount::get_returnable_pages() const {
   if (!report_.curve) return 0;
+  // A reservation keeps cold items too.
+  const uint32_t item_pages = std::max(needed_pages_, std::min(get_used_pages(), state_.reserved_pages));
   const uint32_t retained_pages =
-      std::min(get_valued_pages(), needed_pages_ + kMarginPages + 1 + (2 * get_round_trip_pages()));
+      std::min(get_valued_pages(), item_pages + kMarginPages + 1 + (2 * get_round_trip_pages()));
   return subtract_saturating(state_.noticed_pages, subtract_saturating(retained_pages, get_held_pages()));
 }
 
