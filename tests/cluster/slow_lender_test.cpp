@@ -61,6 +61,23 @@ TEST_F(SlowLenderTest, LostRequestIsRetransmittedAtOnce) {
   expect_exact_ownership();
 }
 
+TEST_F(SlowLenderTest, SilentLenderDoesNotHoldUpTheTenantsDemand) {
+  filter_control = [](const auto&) { return false; };
+  borrow_pages(1, 0, 7);
+  const auto get_tenant = [&] { return policies[1]->get_market().get_tenants().front(); };
+  EXPECT_EQ(get_tenant().requested_pages, 7);
+  run_for(60ms);
+  EXPECT_EQ(get_tenant().requested_pages, 0);
+  EXPECT_TRUE(get_tenant().has_overdue_request);
+  EXPECT_FALSE(has_offer(1, 0));
+  EXPECT_TRUE(has_offer(1, 3));
+
+  filter_control = [](const auto&) { return true; };
+  run_for(100ms);
+  EXPECT_EQ(get_cache(1).get_remote_page_count(), 7);
+  EXPECT_TRUE(has_offer(1, 0));
+}
+
 TEST_F(SlowLenderTest, RequestWhoseAnswerIsLostIsGrantedOnce) {
   filter_control = [](const wire::Control& message) { return !message.has_renewal(); };
   borrow_pages(1, 0, 7);

@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "market/auction/herding_limits.h"
+#include "tests/market/test_fleet.h"
 
 namespace memtide {
 namespace {
@@ -35,6 +36,40 @@ TEST(HerdingTest, EveryServerSeesAnOfferThatIsNewOrPlentifulOrInASmallFleet) {
   EXPECT_EQ(count_requesters(1000, 300ms, 1000, true), 1000);
   EXPECT_EQ(count_requesters(1000, 5s, 10, false), 1000);
   EXPECT_EQ(count_requesters(20, 5s, 1000, true), 20);
+}
+
+TEST(HerdingTest, ABuyerInALargeFleetTakesScarceIdlePagesBeforeLiveOnes) {
+  for (const size_t seller_server : {0, 1}) {
+    TestFleet fleet;
+    TestTenant& buyer = fleet.add_empty_tenant(0);
+    TestTenant& seller = fleet.add_empty_tenant(seller_server);
+    fleet.add_empty_tenant(seller_server + 1);
+    std::vector<TestTenant*> others;
+    for (size_t server = seller_server + 2; server < 100; ++server)
+      others.push_back(&fleet.add_empty_tenant(server));
+    seller.set_traffic(1500, make_uniform_keys(61));
+    fleet.run_for(10ms);
+    for (TestTenant* other : others)
+      fleet.reload_tenant(*other, [](TenantSettings& settings) { settings.floor_pages = kTestTenantPages; });
+    fleet.run_for(15s);
+    ASSERT_EQ(fleet.get_status(0).member_count, 100);
+    seller.reset_statistics();
+    buyer.set_traffic(20'000, make_uniform_keys(85));
+    fleet.run_for(5s);
+    EXPECT_GE(buyer.get_pages(), 85) << seller_server;
+    EXPECT_EQ(seller.get_evicted_pages(), 0) << seller_server;
+  }
+}
+
+TEST(HerdingTest, AnIgnoredIdleOfferReturnsOnlyInPlaceOfLivePages) {
+  const auto count_candidates = [](std::vector<Offer> thinned_offers, bool can_buy_local_live_pages) {
+    std::vector<LenderCandidate> candidates{{1, kColdPrice, kIdlePages}, {2, make_live_price(1)}};
+    thin_candidates(candidates, thinned_offers, [&] { return can_buy_local_live_pages; });
+    return candidates.size();
+  };
+  EXPECT_EQ(count_candidates({}, false), 0);
+  EXPECT_EQ(count_candidates({}, true), 1);
+  EXPECT_EQ(count_candidates({{.lender = 2}}, false), 2);
 }
 
 TEST(HerdingTest, ManyTenantsOverloadALenderAndOneFastSurgeDoesNot) {

@@ -34,7 +34,9 @@ struct TenantState {
   uint32_t noticed_local_pages = 0;  // Included in `noticed_pages`.
   uint32_t leaving_pages = 0;        // Those of `noticed_pages` whose lender is only slow or unreachable.
   uint32_t requested_pages = 0;      // In requests that have no outcome yet.
-  uint32_t reserved_pages = 0;       // The operator's reservation, local and remote together; 0 if none.
+  bool has_overdue_request =
+      false;                    // Its lender is silent, so it counts as requested only under a reservation.
+  uint32_t reserved_pages = 0;  // The operator's reservation, local and remote together; 0 if none.
 };
 
 // Identifies the pages that one remote tenant leases at this server.

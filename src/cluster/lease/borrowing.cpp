@@ -97,7 +97,8 @@ bool Borrowing::is_avoided(Incarnation lender) const {
     const auto entry = end_times.find(lender);
     return entry != end_times.end() && context_.now < entry->second;
   };
-  return (session != sessions_.end() && !session->second.is_reachable()) ||
+  return (session != sessions_.end() &&
+          (!session->second.is_reachable() || session->second.has_overdue_request())) ||
          is_penalized(penalty_end_times_) || is_penalized(congestion_end_times_);
 }
 
@@ -206,7 +207,8 @@ Borrowing::PageCounts Borrowing::count_pages(TenantId tenant) const {
       counts.limited += holding->second.get_limited_page_count();
       counts.retained += holding->second.get_retained_page_count();
     }
-    if (const auto request = session.get_requests().find(tenant); request != session.get_requests().end()) {
+    if (const auto request = session.get_requests().find(tenant);
+        request != session.get_requests().end() && !request->second.is_overdue) {
       counts.requested += subtract_saturating(request->second.page_count, request->second.granted_pages);
     }
   }

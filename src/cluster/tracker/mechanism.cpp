@@ -112,8 +112,15 @@ std::vector<TenantState> Mechanism::get_tenants() const {
                 holding.get_noticed_page_count() - holding.get_due_page_count());
     }
     for (const auto& [tenant, request] : session.get_requests()) {
-      add_pages(tenant, &TenantState::requested_pages,
-                subtract_saturating(request.page_count, request.granted_pages));
+      const auto state = std::ranges::find(states, tenant, &TenantState::id);
+      if (state == states.end()) {
+        continue;
+      }
+      state->has_overdue_request |= request.is_overdue;
+      // A reservation can wait, and asking a second lender would double a large purchase.
+      if (!request.is_overdue || state->reserved_pages > 0) {
+        state->requested_pages += subtract_saturating(request.page_count, request.granted_pages);
+      }
     }
   }
   return states;

@@ -58,4 +58,23 @@ void thin_offers(std::vector<Offer>& offers, uint32_t member_count, const OfferB
   });
 }
 
+void thin_candidates(std::vector<LenderCandidate>& candidates, std::span<const Offer> thinned_offers,
+                     absl::FunctionRef<bool()> can_buy_local_live_pages) {
+  const auto is_visible = [&](const LenderCandidate& candidate) {
+    return candidate.lease_pages > 0 ||
+           std::ranges::count(thinned_offers, candidate.lender, &Offer::lender) > 0;
+  };
+  const auto has_candidate = [&](bool expects_visible, bool expects_idle) {
+    return std::ranges::any_of(candidates, [&](const LenderCandidate& candidate) {
+      return is_visible(candidate) == expects_visible && candidate.price.is_idle() == expects_idle;
+    });
+  };
+  const bool hides_all_idle_pages = has_candidate(false, true) && !has_candidate(true, true);
+  const bool keeps_idle_pages =
+      hides_all_idle_pages && (has_candidate(true, false) || can_buy_local_live_pages());
+  std::erase_if(candidates, [&](const LenderCandidate& candidate) {
+    return !is_visible(candidate) && !(keeps_idle_pages && candidate.price.is_idle());
+  });
+}
+
 }  // namespace memtide

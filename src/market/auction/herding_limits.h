@@ -2,11 +2,15 @@
 // growing with the fleet. Not thread-safe.
 #pragma once
 
+#include <absl/functional/function_ref.h>
+
 #include <cstdint>
 #include <map>
+#include <span>
 #include <vector>
 
 #include "cluster/core/policy.h"
+#include "market/auction/lender_selector.h"
 
 namespace memtide {
 
@@ -30,5 +34,9 @@ struct OfferBuyer {
 // While buyers compete, erases a random part of the offers that have had time to spread, so that each is
 // pursued by as many servers as it can supply. The choice changes once a second.
 void thin_offers(std::vector<Offer>& offers, uint32_t member_count, const OfferBuyer& buyer, TimePoint now);
+// Erases the new lenders that are not among `thinned_offers`. Idle ones stay if the buyer would otherwise
+// take live pages.
+void thin_candidates(std::vector<LenderCandidate>& candidates, std::span<const Offer> thinned_offers,
+                     absl::FunctionRef<bool()> can_buy_local_live_pages);
 
 }  // namespace memtide

@@ -135,6 +135,14 @@ uint32_t LocalMarket::buy_pages(Market& market, const TenantAccount& buyer, uint
                       explain_purchase(buyer.get_bid(), find_highest_sold_price(sellers)));
 }
 
+bool LocalMarket::can_buy_live_pages(const MarketView& view, const TenantAccount& buyer) {
+  std::vector<Seller> sellers = list_sellers(view, buyer.get_state().id);
+  run_auction({&buyer.get_valuation().bids, buyer.get_position(),
+               buyer.get_demand_pages(buyer.get_state().noticed_pages), buyer.get_demand_seconds()},
+              sellers);
+  return !find_highest_sold_price(sellers).is_idle();
+}
+
 void LocalMarket::buy_replacement_pages(Market& market, const TenantAccount& buyer, uint32_t page_count) {
   const TenantState& state = buyer.get_state();
   const uint32_t position = state.local_pages + state.incoming_pages;

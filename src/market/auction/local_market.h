@@ -43,6 +43,8 @@ class LocalMarket {
   // Buys up to `page_count` pages that cost about as much as at `alternatives` or less. Returns the count.
   uint32_t buy_pages(Market& market, const TenantAccount& buyer, uint32_t page_count,
                      const Alternatives& alternatives);
+  // Whether the buyer's bid exceeds the price of a page of this server that is not idle.
+  bool can_buy_live_pages(const MarketView& view, const TenantAccount& buyer);
   // Buys up to `page_count` idle pages to replace remote pages that hold valued items.
   void buy_replacement_pages(Market& market, const TenantAccount& buyer, uint32_t page_count);
   // Gives up to `page_count` of the pages that `holder` has beyond its size to tenants below theirs.

@@ -154,8 +154,9 @@ void UtilityMarketPolicy::acquire_pages(Market& market, const TenantAccount& acc
     fleet_idle_pages +=
         std::min(kMaxRequestPages, subtract_saturating(offer.supply.idle_pages, kMarginPages));
   std::vector<LenderCandidate> candidates = list_lenders(market, account, leases, offers);
-  // The pages at a slow or unreachable lender keep their items, so no other tenant's items replace them.
-  const bool allows_only_idle_pages = state.leaving_pages > 0 || is_early;
+  // The pages at a slow or unreachable lender keep their items, and a silent one may still grant, so no other
+  // tenant's items replace them.
+  const bool allows_only_idle_pages = state.leaving_pages > 0 || state.has_overdue_request || is_early;
   if (allows_only_idle_pages)
     std::erase_if(candidates, [](const LenderCandidate& candidate) { return !candidate.price.is_idle(); });
   const Alternatives alternatives{candidates, fleet_idle_pages, allows_only_idle_pages};
@@ -175,11 +176,6 @@ std::vector<LenderCandidate> UtilityMarketPolicy::list_lenders(const MarketView&
                                                                std::vector<Offer> offers) {
   if (view.get_mode() != TradingMode::kFleet || account.get_remote_allowance_pages() == 0) return {};
   const TenantState& state = account.get_state();
-  if (options_.thins_offers) {
-    const uint64_t seed = hash_integer(state.id, view.get_node().incarnation);
-    thin_offers(offers, view.get_member_count(),
-                {seed, state.settings.size_pages, buyers_[state.id].was_refused}, view.get_time());
-  }
   std::vector<LenderCandidate> candidates = buyers_[state.id].selector.list_candidates(
       state.id, leases, offers, account.get_demand_seconds(), view.get_time());
   std::erase_if(candidates, [&, bid = account.get_remote_bid()](const LenderCandidate& candidate) {
@@ -187,6 +183,12 @@ std::vector<LenderCandidate> UtilityMarketPolicy::list_lenders(const MarketView&
     return candidate.price >= bid ||
            (candidate.price.is_idle() && candidate.idle_pages <= account.get_opening_pages());
   });
+  if (options_.thins_offers) {
+    const uint64_t seed = hash_integer(state.id, view.get_node().incarnation);
+    thin_offers(offers, view.get_member_count(),
+                {seed, state.settings.size_pages, buyers_[state.id].was_refused}, view.get_time());
+    thin_candidates(candidates, offers, [&] { return local_market_.can_buy_live_pages(view, account); });
+  }
   return candidates;
 }
 
