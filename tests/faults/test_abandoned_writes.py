@@ -7,6 +7,7 @@ from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
+from faults.history_run import HistoryRun
 from support.fleet import make_tenant
 from support.processes import wait_until
 from support.text_connection import TextConnection, format_store
@@ -209,3 +210,10 @@ def test_write_after_a_delayed_flush_is_stored(server):
     assert reader.send_request(b"mn\r\n") == b"MN"  # This request starts after the due time.
     assert send_and_half_close(endpoint, format_store(b"key", b"new")) == b"STORED"
     assert reader.get_value(b"key") == b"new"
+
+
+def test_half_closing_clients_lose_no_item_and_share_no_lock(server):
+    address = server.get_tenant_config("shop")["listen"]
+    with HistoryRun(address, keys=100, clients=6, pipeline=2, half_close_percent=20,
+                    no_losses=True, no_ttls=True, filler_percent=0) as history:
+        history.wait_for_count("half_closed_batches", 1000)

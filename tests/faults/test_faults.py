@@ -101,6 +101,17 @@ def test_abandoned_writes_never_overwrite_their_retries(racing_fleet, role):
         assert history.get_window().counts["abandoned_writes"] > 0
 
 
+def test_clients_that_retry_before_they_close_read_no_old_value(racing_fleet):
+    with racing_fleet.start_clients(preload=True, clients=6, pipeline=32, early_retry_percent=100) as history:
+        wait_for_remote_majority(history)
+        lender = find_busiest_lender(racing_fleet.lenders)
+        for _ in range(8):
+            with injections.pause_server(racing_fleet, lender):
+                time.sleep(0.15)
+            history.wait_for_count("operations", 5000)
+        assert history.get_window().counts["early_retries"] > 0
+
+
 @pytest.mark.parametrize("inject, seconds", [(injections.pause_server, 0.4), (injections.block_both_ways, 1.5)])
 def test_outage_within_the_term_loses_only_evicted_items(tmp_path, inject, seconds):
     """A stored add, or a mutation's report of absence, shows that an item is lost."""

@@ -200,6 +200,52 @@ TEST(KeyChecker, AbandonedWriteCanFollowAWriteThatPrecededTheClose) {
   EXPECT_TRUE(History(history).add_next(make_hit(kFirst)).is_linearizable());
 }
 
+TEST(KeyChecker, WriteThatWasRetriedBeforeItsCloseCannotTakeEffectAfterIt) {
+  Operation abandoned = make_write(kSet, kFirst, kAbandoned);
+  abandoned.timed_out_at = TimePoint(std::chrono::seconds(2));
+  const History history =
+      History().add_overlapping(1, 6, abandoned).add_overlapping(3, 4, make_write(kSet, kSecond));
+  EXPECT_TRUE(History(history).add_next(make_hit(kFirst)).is_linearizable());
+  EXPECT_TRUE(History(history).add_next(make_hit(kSecond)).is_linearizable());
+  EXPECT_FALSE(History(history).add_next(make_hit(kSecond)).add_next(make_hit(kFirst)).is_linearizable());
+}
+
+TEST(KeyChecker, WithoutLossesOneOfTwoRacingAddsIsStoredAndNoItemMisses) {
+  const auto race_adds = [](Reply second_reply) {
+    return History()
+        .add_overlapping(
+            1, 4,
+            {.command = kAdd, .reply = kOk, .is_half_closed = true, .forbids_loss = true, .argument = kFirst})
+        .add_overlapping(2, 3,
+                         {.command = kAdd,
+                          .reply = second_reply,
+                          .is_half_closed = true,
+                          .forbids_loss = true,
+                          .argument = kSecond});
+  };
+  EXPECT_TRUE(race_adds(kExists).is_linearizable());
+  EXPECT_FALSE(race_adds(kOk).is_linearizable());
+  EXPECT_FALSE(
+      race_adds(kExists).add_next({.command = kGet, .reply = kMiss, .forbids_loss = true}).is_linearizable());
+  EXPECT_FALSE(race_adds(kExists)
+                   .add_next({.command = kTouch, .reply = kAbsent, .forbids_loss = true})
+                   .is_linearizable());
+}
+
+TEST(KeyChecker, OnlyAHalfClosedSetMayBeRefused) {
+  for (const bool is_half_closed : {false, true}) {
+    const History history = start_with(kFirst).add_next({.command = kSet,
+                                                         .reply = kAbsent,
+                                                         .is_half_closed = is_half_closed,
+                                                         .forbids_loss = true,
+                                                         .argument = kSecond});
+    EXPECT_EQ(
+        History(history).add_next({.command = kGet, .reply = kMiss, .forbids_loss = true}).is_linearizable(),
+        is_half_closed);
+    EXPECT_FALSE(History(history).add_next(make_hit(kFirst)).is_linearizable());
+  }
+}
+
 TEST(KeyChecker, RetriedIncrementCountsOnceOrTwiceButNotAfterASet) {
   const History history = start_with({100}).add_next(make_write(kIncrement, {1}, kAbandoned));
   EXPECT_TRUE(History(history).add_next(make_increment(1, 101)).is_linearizable());

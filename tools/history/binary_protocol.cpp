@@ -79,9 +79,9 @@ std::optional<Reply> parse_status(Command command, uint16_t status) {
   if (status == kStatusTooLarge || status == kStatusOutOfMemory) return Reply::kServerError;
   if (status == kStatusExists && (command == Command::kAdd || command == Command::kCas))
     return Reply::kExists;
-  const bool can_be_absent =
-      command != Command::kSet && command != Command::kAdd && command != Command::kFlushAll;
-  if (can_be_absent && status == (is_concatenation(command) ? kStatusNotStored : kStatusNotFound))
+  const bool reports_not_stored = is_concatenation(command) || command == Command::kSet;
+  if (command != Command::kAdd && command != Command::kFlushAll &&
+      status == (reports_not_stored ? kStatusNotStored : kStatusNotFound))
     return Reply::kAbsent;
   return std::nullopt;
 }

@@ -42,10 +42,35 @@ void Client::run_until_stopped(const std::stop_token& stop_token) {
     scheduled_at = options_.rate > 0 ? scheduled_at + period : Clock::now();
     std::this_thread::sleep_until(scheduled_at);
     std::vector<Request> batch = workload_.make_batch();
-    if (run_batch(batch, scheduled_at, workload_.draw_abandon_timeout(usual_latency_))) {
-      std::vector<Request> retry = workload_.make_retry(batch);
-      if (!retry.empty() && open_connection()) run_batch(retry, scheduled_at, std::nullopt);
-    }
+    if (run_batch(batch, scheduled_at, workload_.draw_abandon_timeout(usual_latency_)))
+      abandon_batch(batch, scheduled_at);
+  }
+}
+
+void Client::abandon_batch(std::span<Request> batch, TimePoint scheduled_at) {
+  report_.add_count("abandoned_batches", 1);
+  std::optional<ReplyStream> stream = std::move(stream_);
+  stream_.reset();
+  std::vector<Request> retry = workload_.make_retry(batch);
+  const auto run_retry = [&] {
+    if (!retry.empty() && open_connection()) run_batch(retry, scheduled_at, std::nullopt);
+  };
+  const bool retries_early = workload_.draw_early_retry() && stream->is_delivered();
+  if (retries_early) {
+    for (Request& request : batch) request.operation.timed_out_at = Clock::now();
+    report_.add_count("early_retries", 1);
+    run_retry();
+  }
+  const Reply reply = stream->deliver_close() ? Reply::kAbandoned : Reply::kLost;
+  stream.reset();
+  complete_pending_requests(batch, reply);
+  report_.add_batch(batch, protocol_.name, scheduled_at);
+  if (!retries_early) run_retry();
+}
+
+void Client::complete_pending_requests(std::span<Request> batch, Reply reply) {
+  for (Request& request : batch) {
+    if (request.operation.reply == Reply::kPending) record_completion(request, reply);
   }
 }
 
@@ -63,33 +88,34 @@ bool Client::open_connection() {
 
 bool Client::run_batch(std::span<Request> batch, TimePoint scheduled_at,
                        std::optional<Duration> abandon_timeout) {
+  const bool half_closes = !abandon_timeout && workload_.draw_half_close();
   for (Request& request : batch) {
     fill_key_and_value(request);
+    request.operation.is_half_closed = half_closes;
     record_invocation(request);
   }
   const TimePoint sent_at = Clock::now();
   stream_->set_timeout(options_.reply_timeout);
-  bool is_usable = stream_->send_bytes(protocol_.encode_batch(batch));
+  bool is_usable =
+      stream_->send_bytes(protocol_.encode_batch(batch)) && (!half_closes || stream_->shut_down_sending());
   const bool may_abandon = is_usable && abandon_timeout;
   if (may_abandon) stream_->set_timeout(*abandon_timeout);
   is_usable = is_usable && protocol_.read_replies(*stream_, batch, *this);
   if (const std::string_view bytes = stream_->get_malformed_bytes(); !bytes.empty())
     reject_reply(batch.back(), bytes);
-  const bool is_abandoned = !is_usable && may_abandon && stream_->has_timed_out();
+  if (!is_usable && may_abandon && stream_->has_timed_out()) return true;
   if (is_usable) {
     // Follows the median, which a stall does not move.
     usual_latency_ += (Clock::now() - sent_at > usual_latency_ ? 1 : -1) * usual_latency_ / 16;
   } else {
-    report_.add_count(is_abandoned ? "abandoned_batches" : "failed_connections", 1);
-    if (!is_abandoned && stream_->has_timed_out()) report_.add_count("reply_timeouts", 1);
-    const Reply reply = is_abandoned && stream_->deliver_close() ? Reply::kAbandoned : Reply::kLost;
-    stream_.reset();
-    for (Request& request : batch) {
-      if (request.operation.reply == Reply::kPending) record_completion(request, reply);
-    }
+    report_.add_count("failed_connections", 1);
+    if (stream_->has_timed_out()) report_.add_count("reply_timeouts", 1);
+    complete_pending_requests(batch, Reply::kLost);
   }
+  if (half_closes) report_.add_count("half_closed_batches", 1);
+  if (!is_usable || half_closes) stream_.reset();
   report_.add_batch(batch, protocol_.name, scheduled_at);
-  return is_abandoned;
+  return false;
 }
 
 // A flush_all is recorded as one operation on each key.
@@ -97,6 +123,7 @@ void Client::record_invocation(Request& request) {
   Operation& operation = request.operation;
   operation.connection_id = connection_id_;
   operation.allows_outage = options_.allows_outages;
+  operation.forbids_loss = options_.forbids_losses;
   operation.hides_errors = request.is_noreply && &protocol_ == &kTextProtocol;
   operation.invoked_at = Clock::now();
   const uint32_t end = operation.command == Command::kFlushAll ? options_.key_count : request.key_index + 1;

@@ -19,8 +19,11 @@ class Client final : private ReplyRecorder {
 
  private:
   bool open_connection();
-  // Returns true if it abandoned the batch after `abandon_timeout`.
+  // Returns true if the batch has exceeded `abandon_timeout`, and needs abandon_batch.
   bool run_batch(std::span<Request> batch, TimePoint scheduled_at, std::optional<Duration> abandon_timeout);
+  // Closes the connection and retries, in either order.
+  void abandon_batch(std::span<Request> batch, TimePoint scheduled_at);
+  void complete_pending_requests(std::span<Request> batch, Reply reply);
   void record_invocation(Request& request);
   void fill_key_and_value(Request& request) const;
   std::string format_key(uint32_t key_index) const;

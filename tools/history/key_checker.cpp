@@ -61,6 +61,11 @@ Result<> KeyChecker::open_operation(uint64_t id, const Operation& operation) {
         supersedes(operation, earlier)) {
       opened.superseded |= get_bit(i) & open_mask_;
     }
+    if (earlier.reply == Reply::kAbandoned && earlier.timed_out_at < operation.invoked_at) {
+      if (supersedes(operation, earlier)) opened.retried |= get_bit(i) & open_mask_;
+      if (earlier.completed_at + kCloseTolerance < operation.invoked_at)
+        opened.closed |= get_bit(i) & open_mask_;
+    }
   }
   open_operations_.resize(std::max(open_operations_.size(), index + 1));
   open_operations_[index] = opened;
@@ -97,9 +102,10 @@ std::vector<KeyChecker::Configuration> KeyChecker::linearize_through(OperationMa
       const OpenOperation& candidate = open_operations_[index];
       if ((candidate.predecessors & ~current.linearized) != 0) continue;
       for (const auto& [state, is_write, loses_item] : apply_operation(current.state, candidate.operation)) {
-        insert_configuration(
-            queue, {state, current.linearized | get_bit(index) | (is_write ? candidate.superseded : 0),
-                    current.loss_count + (loses_item ? 1 : 0)});
+        const OperationMask overtaken = current.overtaken | (is_write ? candidate.retried : 0);
+        const OperationMask expired = (is_write ? candidate.superseded : 0) | (overtaken & candidate.closed);
+        insert_configuration(queue, {state, current.linearized | get_bit(index) | expired,
+                                     current.loss_count + (loses_item ? 1 : 0), overtaken});
       }
     }
   }
@@ -112,6 +118,7 @@ void KeyChecker::insert_configuration(std::vector<Configuration>& configurations
   const bool is_redundant = std::ranges::any_of(configurations, [&](const Configuration& existing) {
     const OperationMask difference = existing.linearized ^ candidate.linearized;
     return (difference & ~(lost_mask_ & candidate.linearized)) == 0 && existing.state == candidate.state &&
+           (existing.overtaken & ~candidate.overtaken & ~candidate.linearized) == 0 &&
            existing.loss_count <= candidate.loss_count;
   });
   if (!is_redundant) configurations.push_back(candidate);
@@ -128,8 +135,13 @@ void KeyChecker::release_operations(OperationMask operations) {
   for (OpenOperation& open : open_operations_) {
     open.predecessors &= ~operations;
     open.superseded &= ~operations;
+    open.retried &= ~operations;
+    open.closed &= ~operations;
   }
-  for (Configuration& configuration : configurations_) configuration.linearized &= ~operations;
+  for (Configuration& configuration : configurations_) {
+    configuration.linearized &= ~operations;
+    configuration.overtaken &= ~operations;
+  }
   // Without this, configurations that differ only in their losses would accumulate.
   std::ranges::sort(configurations_, {}, &Configuration::loss_count);
   std::vector<Configuration> distinct;

@@ -7,7 +7,8 @@
 //
 // An unanswered operation takes effect once or not at all. An abandoned one moreover cannot follow a write
 // that was invoked after its connection had closed and that supersedes it: the server must invalidate the key
-// instead, which is an eviction.
+// instead, which is an eviction. If its client retried before it closed, it can follow the retry, but not
+// once an operation has been linearized that was invoked after the close.
 #pragma once
 
 #include <cstdint>
@@ -46,12 +47,15 @@ class KeyChecker {
     Operation operation;
     OperationMask predecessors = 0;  // Earlier open operations of the same connection.
     OperationMask superseded = 0;    // Operations that were abandoned before the invocation.
+    OperationMask retried = 0;       // Likewise those that had timed out, and whose connections closed later.
+    OperationMask closed = 0;        // Those whose close the server has noticed before the invocation.
   };
 
   struct Configuration {
     ItemState state;
     OperationMask linearized = 0;  // With the abandoned operations that can no longer take effect.
     uint32_t loss_count = 0;
+    OperationMask overtaken = 0;  // Retried operations, which can take effect only until their close.
   };
 
   Result<> open_operation(uint64_t id, const Operation& operation);

@@ -92,6 +92,22 @@ void add_options(CLI::App& app, Options& options) {
   add_duration_option(app, "--report-interval", options.report_interval, "Time between output lines");
 }
 
+void add_connection_options(CLI::App& app, Options& options) {
+  app.add_option(
+         "--half-close-percent", options.half_close_percent,
+         "Share of the batches after which the client shuts down its sending half, and reads the replies")
+      ->check(CLI::Range(0.0, 100.0));
+  app.add_option("--early-retry-percent", options.early_retry_percent,
+                 "Share of the abandoned batches that are retried before their connection is closed")
+      ->check(CLI::Range(0.0, 100.0))
+      ->needs("--abandon-timeout");
+  app.add_flag("--no-losses", options.forbids_losses,
+               "The tenant has space for every item and no fault, so a lost item or a second stored add is a "
+               "violation")
+      ->needs("--no-ttls")
+      ->excludes("--abandon-timeout", "--lender-outages");
+}
+
 // Prints one line for each interval until the duration has passed or one of `signals` arrives.
 void print_intervals(const Options& options, const sigset_t& signals, Report& report) {
   const int64_t nanoseconds = options.report_interval / std::chrono::nanoseconds(1);
@@ -129,6 +145,7 @@ int run_recorder(int argument_count, char** arguments) {
       "for each interval and one with the totals. Exits with 1 on a violation, and with 2 if no get hit.");
   Options options{.key_prefix = fmt::format("{:08x}:", std::random_device()())};
   add_options(app, options);
+  add_connection_options(app, options);
   try {
     app.parse(argument_count, arguments);
   } catch (const CLI::ParseError& error) {

@@ -67,7 +67,6 @@ std::optional<Reply> parse_status(const Request& request, std::string_view line)
   if (status == "SERVER_ERROR") return Reply::kServerError;
   if (command == Command::kFlushAll) return status == "OK" ? std::optional(Reply::kOk) : std::nullopt;
   if (status == "HD" && !is_retrieval(command) && !is_arithmetic(command)) return Reply::kOk;
-  if (command == Command::kSet) return std::nullopt;
   if (command == Command::kAdd) return status == "NS" ? std::optional(Reply::kExists) : std::nullopt;
   if (command == Command::kCas && status == "EX") return Reply::kExists;
   const char* absent_status = "NF";

@@ -1,6 +1,7 @@
 #include "tools/history/model.h"
 
 #include <algorithm>
+#include <functional>
 #include <optional>
 
 #include "base/arithmetic.h"
@@ -117,9 +118,7 @@ bool can_have_no_effect(const ItemState& state, const Operation& operation) {
           (operation.reply == Reply::kSuppressed && operation.hides_errors));
 }
 
-}  // namespace
-
-Transitions apply_operation(const ItemState& state, const Operation& operation) {
+Transitions apply_reply(const ItemState& state, const Operation& operation) {
   const Command command = operation.command;
   const Reply reply = operation.reply;
   if (reply == Reply::kMiss) return {{apply_miss(state, operation)}};
@@ -140,7 +139,35 @@ Transitions apply_operation(const ItemState& state, const Operation& operation) 
   return transitions;
 }
 
+// The server may refuse a half-closed connection's write as overtaken.
+std::optional<Transition> apply_refusal(const ItemState& state, const Operation& operation) {
+  const Command command = operation.command;
+  if (!operation.is_half_closed) return std::nullopt;
+  const Reply refusal = command == Command::kAdd ? Reply::kExists : Reply::kAbsent;
+  if (operation.reply != refusal && operation.reply != Reply::kSuppressed) return std::nullopt;
+  if (command == Command::kAdd) return Transition{state};
+  const bool invalidates = (is_storage(command) && command != Command::kCas) || is_arithmetic(command);
+  return invalidates ? std::optional(Transition{}) : std::nullopt;
+}
+
+}  // namespace
+
+Transitions apply_operation(const ItemState& state, const Operation& operation) {
+  const bool is_refused_set = operation.command == Command::kSet && operation.reply == Reply::kAbsent;
+  Transitions transitions = is_refused_set ? Transitions() : apply_reply(state, operation);
+  if (operation.forbids_loss) {
+    if (operation.reply == Reply::kMiss && operation.completed_at < state.unexpired_until) return {};
+    transitions.erase(
+        std::remove_if(transitions.begin(), transitions.end(), std::mem_fn(&Transition::loses_item)),
+        transitions.end());
+  }
+  if (const std::optional<Transition> refusal = apply_refusal(state, operation))
+    transitions.push_back(*refusal);
+  return transitions;
+}
+
 bool constrains_history(const Operation& operation) {
+  if (operation.forbids_loss && !is_unanswered(operation.reply)) return true;
   if (is_plain_read(operation.command)) return operation.reply == Reply::kOk;
   return !is_unanswered(operation.reply) ||
          (operation.command != Command::kDelete && operation.command != Command::kFlushAll);

@@ -3,7 +3,8 @@
 // An item may be evicted at any time, so a report of absence is always legal. After a retrieval's miss the
 // value may be seen again. After any other command's report of absence it may not, and the item counts as
 // lost. Every reply that is legal for an absent item is also legal for a present one, so eviction needs no
-// transition of its own.
+// transition of its own. With Operation::forbids_loss, no miss or other absence of an unexpired item is
+// legal.
 #pragma once
 
 #include <absl/container/inlined_vector.h>
@@ -16,6 +17,9 @@ namespace memtide::history {
 
 // Servers count expiry in whole seconds, on a clock that they may read once a second.
 inline constexpr auto kExpiryTolerance = std::chrono::milliseconds(1500);
+
+// A server notices a close within this time of its arrival, if other clients keep writing.
+inline constexpr auto kCloseTolerance = std::chrono::milliseconds(20);
 
 struct ItemState {
   Value value;

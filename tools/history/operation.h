@@ -57,14 +57,18 @@ struct Operation {
   Reply reply = Reply::kPending;
   int32_t ttl_seconds = 0;
   uint32_t connection_id = 0;
-  bool allows_outage = false;  // A lender may be suspect.
-  bool hides_errors = false;   // Sent with the text protocol's noreply.
-  Value argument;              // The value to write. For incr and decr, `digest` is the delta.
+  bool allows_outage = false;   // A lender may be suspect.
+  bool hides_errors = false;    // Sent with the text protocol's noreply.
+  bool is_half_closed = false;  // The client closed its sending half, and then read the reply.
+  bool forbids_loss = false;    // The tenant has space for every item, and no fault.
+  Value argument;               // The value to write. For incr and decr, `digest` is the delta.
   // The value or number in the reply. For cas, the value that came with `cas_token`.
   Value observed;
   uint64_t cas_token = 0;  // Returned by gets and gats, or sent by cas.
   TimePoint invoked_at;
   TimePoint completed_at;
+  // If the client retried before it closed: a time at which the server's kernel had the request.
+  TimePoint timed_out_at = TimePoint::max();
 };
 
 // The command's name in the text protocol.

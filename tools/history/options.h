@@ -34,6 +34,9 @@ struct Options {
   bool uses_ttls = true;
   bool preloads_keys = false;
   bool allows_outages = false;
+  bool forbids_losses = false;
+  double half_close_percent = 0;
+  double early_retry_percent = 0;
   Duration abandon_timeout{};
   Duration drift_interval{};
   Duration duration = std::chrono::seconds(10);

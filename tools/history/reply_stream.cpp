@@ -50,13 +50,18 @@ std::optional<bench::BinaryFrame> ReplyStream::read_binary_reply() {
   return frame;
 }
 
+bool ReplyStream::shut_down_sending() const { return shutdown(socket_.get_descriptor(), SHUT_WR) == 0; }
+
+bool ReplyStream::is_delivered() const {
+  int unacknowledged_bytes = 0;
+  return ioctl(socket_.get_descriptor(), SIOCOUTQ, &unacknowledged_bytes) == 0 && unacknowledged_bytes == 0;
+}
+
 bool ReplyStream::deliver_close() {
-  if (shutdown(socket_.get_descriptor(), SHUT_WR) != 0) return false;
+  if (!shut_down_sending()) return false;
   for (set_timeout(kCloseTimeout); Clock::now() < deadline_;
        std::this_thread::sleep_for(kClosePollInterval)) {
-    int unacknowledged_bytes = 0;
-    if (ioctl(socket_.get_descriptor(), SIOCOUTQ, &unacknowledged_bytes) != 0) return false;
-    if (unacknowledged_bytes == 0) return true;
+    if (is_delivered()) return true;
   }
   return false;
 }

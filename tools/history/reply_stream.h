@@ -28,6 +28,9 @@ class ReplyStream {
   // After a malformed reply, the bytes from its start. Otherwise empty.
   std::string_view get_malformed_bytes() const { return is_malformed_ ? get_unread() : ""; }
 
+  bool shut_down_sending() const;
+  // True if the peer's kernel has acknowledged everything that has been sent.
+  bool is_delivered() const;
   // Sends FIN. Returns true if the peer's kernel soon acknowledges it, and so every byte before it.
   bool deliver_close();
 

@@ -44,7 +44,6 @@ std::optional<Reply> parse_status_word(Command command, std::string_view line) {
   if (command == Command::kDelete && line == "DELETED") return Reply::kOk;
   if (command == Command::kCas && line == "EXISTS") return Reply::kExists;
   if (command == Command::kAdd && line == "NOT_STORED") return Reply::kExists;
-  if (command == Command::kSet) return std::nullopt;
   const bool reports_not_stored = is_storage(command) && command != Command::kCas;
   if (line == (reports_not_stored ? "NOT_STORED" : "NOT_FOUND")) return Reply::kAbsent;
   return std::nullopt;

@@ -63,7 +63,7 @@ std::vector<Request> Workload::make_retry(std::span<const Request> batch) {
   std::vector<Request> retry;
   for (const Request& request : batch) {
     const Command command = request.operation.command;
-    if (!is_unanswered(request.operation.reply) || is_plain_read(command) || request.ids.size() != 1)
+    if (request.operation.reply != Reply::kPending || is_plain_read(command) || request.ids.size() != 1)
       continue;
     // A newer value shows an overwrite by the abandoned request, which the same value would hide.
     if (draw_percent(50)) {

@@ -37,6 +37,13 @@ class Workload {
   // In the cache-aside mix, the next batch sets the key.
   void report_miss(uint32_t key_index);
 
+  bool draw_half_close() {
+    return options_.half_close_percent > 0 && draw_percent(options_.half_close_percent);
+  }
+  bool draw_early_retry() {
+    return options_.early_retry_percent > 0 && draw_percent(options_.early_retry_percent);
+  }
+
  private:
   bool draw_percent(double percent);
   uint32_t draw_below(uint32_t limit);
