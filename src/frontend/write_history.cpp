@@ -6,13 +6,28 @@
 #include <utility>
 #include <vector>
 
+#include "base/hash.h"
+
 namespace memtide {
 namespace {
 
 // Of each shard, also if no pending request is that old: see Arrival::previous_request_poll.
 constexpr size_t kMinKeptCount = 64;
-// A slot takes 13 bytes, so the table takes at most 13/16 of its limit.
-constexpr size_t kLimitBytesPerSlot = 16;
+// A slot takes 13 bytes, so the table takes at most 13/32 of the limit, and the filter 12/32.
+constexpr size_t kLimitBytesPerSlot = 32;
+constexpr size_t kFilterBitsPerLimitByte = 3;
+constexpr uint64_t kFilterProbeCount = 10;
+
+size_t get_filter_index(const std::vector<bool>& filter, uint64_t key, uint64_t probe) {
+  return hash_integer(key, probe) % filter.size();
+}
+
+bool may_contain_key(const std::vector<bool>& filter, uint64_t key) {
+  for (uint64_t probe = 0; probe < kFilterProbeCount; ++probe) {
+    if (!filter[get_filter_index(filter, key, probe)]) return false;
+  }
+  return true;
+}
 
 // What an Abseil table with `slot_count` slots holds without growing.
 constexpr size_t get_max_entry_count(size_t slot_count) { return (slot_count / 8 * 7) - 1; }
@@ -55,8 +70,11 @@ WriteHistory::Overlap WriteHistory::find_overlap(uint64_t hash, WriteKind kind, 
   if (shard.dropped_poll >= origin.arrival.poll) return Overlap::kSinceArrival;
   for (const WriteKind other_kind : {WriteKind::kReplacement, WriteKind::kUpdate}) {
     if (kind == WriteKind::kUpdate && other_kind == WriteKind::kUpdate) continue;
-    if (const auto entry = shard.entries.find(Entry::make_for_key(hash, other_kind));
-        entry != shard.entries.end())
+    const Entry key = Entry::make_for_key(hash, other_kind);
+    if (!shard.filter.empty() && shard.filter_poll >= origin.arrival.poll &&
+        may_contain_key(shard.filter, key.get_key()))
+      return Overlap::kSinceArrival;
+    if (const auto entry = shard.entries.find(key); entry != shard.entries.end())
       overlap = std::max(overlap, compute_overlap(entry->unpack_write(monitor_.get_next_poll()), origin));
   }
   return overlap;
@@ -87,15 +105,34 @@ void WriteHistory::rebuild_shard(Shard& shard) {
   size_t kept_count =
       std::ranges::count_if(entries, [&](const Entry& entry) { return get_poll(entry) >= pending_poll; });
   kept_count = std::clamp(kept_count, kMinKeptCount, max_slot_count / 4 * 3);
+  if (shard.filter_poll < pending_poll) {
+    shard.dropped_poll = std::max(shard.dropped_poll, shard.filter_poll);
+    shard.filter = std::vector<bool>();
+  }
   if (kept_count < entries.size()) {
     const auto first_dropped = entries.begin() + static_cast<ptrdiff_t>(kept_count);
     std::ranges::nth_element(entries, first_dropped, std::greater(), get_poll);
-    shard.dropped_poll = std::max(shard.dropped_poll, get_poll(*first_dropped));
+    retire_entries(shard, {first_dropped, entries.end()}, pending_poll);
     entries.erase(first_dropped, entries.end());
   }
   shard.slot_count = std::clamp(std::bit_ceil(2 * kept_count), kMinSlotCount, max_slot_count);
   shard.rebuild_poll = next_poll;
   shard.entries = decltype(shard.entries)(entries.begin(), entries.end(), shard.slot_count - 1);
+}
+
+void WriteHistory::retire_entries(Shard& shard, std::span<const Entry> entries, PollNumber pending_poll) {
+  for (const Entry& entry : entries) {
+    const PollNumber poll = entry.unpack_write(monitor_.get_next_poll()).poll;
+    if (poll < pending_poll) {
+      shard.dropped_poll = std::max(shard.dropped_poll, poll);
+      continue;
+    }
+    if (shard.filter.empty())
+      shard.filter.resize(1 + (max_bytes_ * kFilterBitsPerLimitByte / shards_.size()));
+    for (uint64_t probe = 0; probe < kFilterProbeCount; ++probe)
+      shard.filter[get_filter_index(shard.filter, entry.get_key(), probe)] = true;
+    shard.filter_poll = std::max(shard.filter_poll, poll);
+  }
 }
 
 void WriteHistory::store_flush(const WriteOrigin& origin) {

@@ -3,7 +3,8 @@
 // been executed and may have been sent later.
 //
 // It keeps every key that has been written since the oldest pending request arrived, and at least the last
-// 16,000 or so. Beyond its memory limit it drops the oldest, and then takes any write that old for overtaken.
+// 16,000 or so. Beyond its memory limit it moves the oldest to a Bloom filter, whose keys overtake any write
+// that is as old. The filter's false positives grow with its keys.
 //
 // Thread-safe.
 #pragma once
@@ -14,6 +15,8 @@
 #include <atomic>
 #include <cstdint>
 #include <mutex>
+#include <span>
+#include <vector>
 
 #include "base/prefetch.h"
 #include "base/types.h"
@@ -87,6 +90,7 @@ class WriteHistory {
     bool operator==(const Entry& other) const {
       return key_low == other.key_low && key_high == other.key_high;
     }
+    uint64_t get_key() const { return (uint64_t{key_high} << 32) | key_low; }
     // After 2^30 polls, the result's poll is too late, and never too early.
     LastWrite unpack_write(PollNumber next_poll) const;
 
@@ -98,7 +102,7 @@ class WriteHistory {
   };
 
   struct EntryHasher {
-    size_t operator()(const Entry& entry) const { return (uint64_t{entry.key_high} << 32) | entry.key_low; }
+    size_t operator()(const Entry& entry) const { return entry.get_key(); }
   };
 
   struct alignas(kCacheLineBytes) Shard {
@@ -107,6 +111,8 @@ class WriteHistory {
     size_t slot_count = kMinSlotCount;
     PollNumber rebuild_poll = 0;
     PollNumber dropped_poll = 0;  // The latest of any entry that has been dropped.
+    std::vector<bool> filter;
+    PollNumber filter_poll = 0;  // The latest of any entry in the filter.
   };
 
   static Overlap compute_overlap(const LastWrite& last_write, const WriteOrigin& origin);
@@ -114,6 +120,8 @@ class WriteHistory {
   Shard& get_shard(uint64_t hash) { return shards_[hash >> (64 - kShardBits)]; }
   // Drops old entries, and resizes the table for the others. Requires the shard's mutex.
   void rebuild_shard(Shard& shard);
+  // Takes entries that leave the table. Requires the shard's mutex.
+  void retire_entries(Shard& shard, std::span<const Entry> entries, PollNumber pending_poll);
   // Requires the flush mutex.
   void store_flush(const WriteOrigin& origin);
 

@@ -134,6 +134,12 @@ TEST_F(AbandonedWriteTest, OvertakenAddIsNotStoredAndBlocksNoOtherAdd) {
   EXPECT_EQ(second.send_request("add lock 0 0 1\r\n2\r\nmg lock v\r\n"), "STORED\r\nVA 1\r\n2\r\n");
 }
 
+TEST_F(AbandonedWriteTest, MissedIncrementOvertakesNoAdd) {
+  late_.close_connection();
+  current_.send_request("incr k 1\r\n");
+  EXPECT_EQ(late_.send_request("incr k 1\r\nadd k 0 0 1\r\n1\r\n"), "NOT_FOUND\r\nSTORED\r\n");
+}
+
 TEST_F(AbandonedWriteTest, CasWithTheCurrentTokenIsStored) {
   late_.close_connection();
   current_.send_request("ms k 1 E7\r\n2\r\n");
@@ -174,14 +180,17 @@ TEST(WriteHistoryTest, DroppedKeyStillOvertakes) {
 TEST(WriteHistoryTest, KeepsEveryKeyForAPendingRequest) {
   ArrivalMonitor monitor;
   WriteHistory history(monitor);
+  history.set_max_bytes(4 * kMiB);  // Most keys are then in the filter.
   const PollNumber poll = monitor.poll_sockets();
   std::mt19937_64 random(1);
   for (int index = 0; index < 300'000; ++index)
     history.record_write(random(), WriteKind::kReplacement, {.writer = {1, 0}, .poll = poll});
-  for (int index = 0; index < 10'000; ++index) {
-    ASSERT_EQ(history.find_overlap(random(), WriteKind::kReplacement, {.writer = {2, 0}, .arrival = {poll}}),
-              Overlap::kNone);
-  }
+  const WriteOrigin pending{.writer = {2, 0}, .arrival = {poll}};
+  for (int index = 0; index < 10'000; ++index)
+    ASSERT_EQ(history.find_overlap(random(), WriteKind::kReplacement, pending), Overlap::kNone);
+  random.seed(1);
+  for (int index = 0; index < 300'000; ++index)
+    ASSERT_EQ(history.find_overlap(random(), WriteKind::kReplacement, pending), Overlap::kSinceArrival);
 }
 
 TEST(WriteHistoryTest, ReusedDescriptorIsAnotherWriter) {
