@@ -11,4 +11,4 @@ lender ends a run.
 
 **Cost.** Large values are uploaded over one link at a time. A value at the end of a run is still split, as are values of several runs' length.
 
-**Test.** `LaggingLenderTest.TheLossOfOneLenderSparesTheLargeValuesAtAnother`.
+**Test.** `LaggingLenderTest.TheLossOfOneLenderSparesTheLargeValuesAtAnother`. The tester's script now loses 13% of the values.

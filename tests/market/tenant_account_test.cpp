@@ -43,5 +43,24 @@ TEST(TenantAccountTest, BuysPagesForTheGarbageOfOverwritesAndPromotions) {
   }
 }
 
+TEST(FillRateEstimatorTest, AnUnfinishedUploadIsGrowthAndAPeakOfCleaningIsNot) {
+  FillRateEstimator fill;
+  TenantReport report;
+  const auto add_live_bytes = [&](uint64_t byte_count) {
+    const TenantReport previous = report;
+    report.usage.live_bytes += byte_count;
+    fill.record_interval(previous, report, 0.1, kMiB, 0);
+  };
+  add_live_bytes(kMiB);
+  EXPECT_FALSE(fill.is_growing());
+  for (int interval = 0; interval < 8; ++interval) {
+    add_live_bytes(kMiB / 4);
+    EXPECT_TRUE(fill.is_growing());
+  }
+  EXPECT_EQ(fill.get_total_growth_bytes(), 2 * kMiB);
+  add_live_bytes(0);
+  EXPECT_FALSE(fill.is_growing());
+}
+
 }  // namespace
 }  // namespace memtide

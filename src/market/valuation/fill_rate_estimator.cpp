@@ -17,9 +17,15 @@ void FillRateEstimator::record_interval(const TenantReport& previous, const Tena
       static_cast<double>(report.counters[Counter::kStoredBytes] - previous.counters[Counter::kStoredBytes]);
   // Growth counts from a high-water mark, since cleaning adds up to a page to the live bytes for a moment.
   // The mark rises only by what was stored, or one such peak would hide the next page of a slow fill.
-  const auto written_bytes =
-      static_cast<double>(report.usage.live_bytes + report.counters[Counter::kEvictedBytes]);
-  const double live_growth_bytes = std::clamp(written_bytes - written_bytes_mark_, 0.0, stored_bytes);
+  const auto get_written_bytes = [](const TenantReport& source) {
+    return static_cast<double>(source.usage.live_bytes + source.counters[Counter::kEvictedBytes]);
+  };
+  const double written_bytes = get_written_bytes(report);
+  // A rise beyond that page is a large value that is still arriving, and so not counted as stored.
+  const double arriving_bytes =
+      written_bytes - std::max(written_bytes_mark_ + page_bytes, get_written_bytes(previous));
+  const double live_growth_bytes =
+      std::clamp(written_bytes - written_bytes_mark_, 0.0, std::max(stored_bytes, arriving_bytes));
   written_bytes_mark_ = std::clamp(written_bytes_mark_ + live_growth_bytes, written_bytes - page_bytes,
                                    written_bytes + page_bytes);
 
@@ -28,7 +34,8 @@ void FillRateEstimator::record_interval(const TenantReport& previous, const Tena
   const double item_bytes = compute_item_bytes(usage);
   const auto promoted_count = static_cast<double>(report.counters[Counter::kPromotedItems] -
                                                   previous.counters[Counter::kPromotedItems]);
-  const double rewritten_bytes = stored_bytes - live_growth_bytes + (promoted_count * item_bytes);
+  const double rewritten_bytes =
+      std::max(0.0, stored_bytes - live_growth_bytes) + (promoted_count * item_bytes);
   const double garbage_bytes = (static_cast<double>(used_pages) * page_bytes) -
                                static_cast<double>(usage.live_bytes + usage.index_bytes);
   const double growth_bytes =
