@@ -8,6 +8,6 @@ Cause: the table of recent writes kept extra keys only for 2 s and only once a c
 Fix: see bug-w2-abandoned-write-order.md, which needs no timestamps. Each tenant's `WriteHistory` grows for as long as a request is pending that is
 older than its entries, and shrinks afterwards. Entries take 12 bytes with 51 bits of the hash, so that 3.6 million fit in 52 MiB.
 
-Cost: that memory, within `max_buffered`. Beyond it, writes in doubt are still invalidated. Two keys with the same 51 bits count as one.
+Cost: that memory, within `max_buffered`. For what happens at the limit, see bug-n37-bulk-loaders-overflow.md. Two keys with the same 51 bits count as one.
 
 Tests: `test_parallel_bulk_loads_with_a_half_close_store_everything`, again with no loss in any build, and `WriteHistoryTest.KeepsEveryKeyForAPendingRequest`.

@@ -1,7 +1,6 @@
 #include "tools/history/model.h"
 
 #include <algorithm>
-#include <functional>
 #include <optional>
 
 #include "base/arithmetic.h"
@@ -157,9 +156,8 @@ Transitions apply_operation(const ItemState& state, const Operation& operation) 
   Transitions transitions = is_refused_set ? Transitions() : apply_reply(state, operation);
   if (operation.forbids_loss) {
     if (operation.reply == Reply::kMiss && operation.completed_at < state.unexpired_until) return {};
-    transitions.erase(
-        std::remove_if(transitions.begin(), transitions.end(), std::mem_fn(&Transition::loses_item)),
-        transitions.end());
+    const auto losses = std::ranges::remove_if(transitions, &Transition::loses_item);
+    transitions.erase(losses.begin(), losses.end());
   }
   if (const std::optional<Transition> refusal = apply_refusal(state, operation))
     transitions.push_back(*refusal);
