@@ -201,6 +201,22 @@ def test_pipeline_that_a_window_holds_back_keeps_its_date(server, key_count, val
         assert [key for key in keys if retry.get_value(key) not in (None, b"new")] == []
 
 
+@pytest.mark.xfail(reason="n40: the close arrives after the server has stopped waiting for it",
+                   raises=AssertionError, strict=True)
+def test_write_whose_close_the_network_delays_does_not_overwrite_a_newer_one(server):
+    """`network` delivers in three parts what a client has sent at once before it closed."""
+    endpoint = server.get_endpoint("shop")
+    retry, network = TextConnection(endpoint), TextConnection(endpoint)
+    abandoned = format_store(b"key", b"old") + format_store(b"other", b"v" * 300_000)
+    network.send_bytes(abandoned[:10])
+    retry.send_request(format_store(b"key", b"new"))
+    network.send_request(abandoned[10:60_000])
+    network.send_bytes(abandoned[60_000:])
+    network.close()
+    wait_for_closes(retry)
+    assert retry.get_value(b"key") in (None, b"new")
+
+
 def test_write_after_a_delayed_flush_is_stored(server):
     endpoint = server.get_endpoint("shop")
     reader = TextConnection(endpoint)
