@@ -128,6 +128,9 @@ std::optional<size_t> CacheAccess::append_value(ValueUpload& upload, const Opera
   Chain& chain = *upload.chain_;
   const Placement placement = time_.place_write(time_.epoch + upload.lifetime_offset_, worker_index_);
   const UnixSeconds expiry = resolve_expiry(operation.expiry, unix_now_);
+  SpaceManager& space_manager = *cache_.space_;
+  if (const auto block_time = std::exchange(upload.block_time_, std::nullopt))
+    upload.space_wait_ += space_manager.get_wait_clock() - *block_time;
   size_t written_bytes = 0;
   while (written_bytes < byte_count) {
     const uint32_t max_bytes =
@@ -136,7 +139,8 @@ std::optional<size_t> CacheAccess::append_value(ValueUpload& upload, const Opera
     const Reservation space = store_.log.try_reserve(placement, min_bytes, max_bytes);
     if (!space) {
       if (open_segment(placement, min_bytes)) continue;
-      cache_.space_->request_wakeup();
+      upload.block_time_ = space_manager.get_wait_clock();
+      space_manager.request_wakeup(upload.space_wait_);
       break;
     }
     const Chunk chunk{space.segment->sequence, space.segment->id, space.offset, chain.value_bytes,

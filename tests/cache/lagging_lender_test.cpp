@@ -58,6 +58,25 @@ TEST(LaggingLenderTest, NoWriterOfAFullTenantWaitsForATransfer) {
     ASSERT_EQ(store_over_slow_link(harness, index, 900, milliseconds(60)), Duration());
 }
 
+TEST(LaggingLenderTest, TheRefillsOfAFullTenantAreNotHeldToThePaceOfTheTransfers) {
+  CacheHarness harness({.local_pages = 64, .remote_pages = 64});
+  TestClient client(harness);
+  store_range(client, 0, 3000, 900);
+  Duration total_wait{};
+  for (uint32_t index = 3000; index < 6000; ++index) {
+    ASSERT_EQ(count_hits(client, index, 1, 900), 0);
+    total_wait += store_over_slow_link(harness, index, 900, milliseconds(5));
+  }
+  EXPECT_LT(total_wait, milliseconds(200));
+}
+
+TEST(LaggingLenderTest, TheWaitsForTheSlotsOfOneValueAddUp) {
+  CacheHarness harness({.page_bytes = 64 * kKiB, .local_pages = 32, .remote_pages = 256});
+  set_lagging(harness);
+  for (uint32_t index = 0; index < 30; ++index)
+    ASSERT_LE(store_over_slow_link(harness, index, 200'000, milliseconds(40)), milliseconds(210));
+}
+
 TEST(LaggingLenderTest, TransfersThatFreeNoLocalSlotDoNotExtendAWait) {
   CacheHarness harness({.page_bytes = 64 * kKiB, .local_pages = 32});
   TestClient client(harness);

@@ -30,6 +30,9 @@ constexpr Duration kMaxCountedStepGap = std::chrono::milliseconds(1);
 
 // A tenant counts as full for this long after it has started to evict a segment.
 constexpr Duration kTurnoverDuration = std::chrono::seconds(1);
+// The refills of a full tenant wait for at most one in this many seconds, beyond a first kMaxRefillWait.
+constexpr int kRefillWaitDivisor = 8;
+constexpr Duration kMaxRefillWait = std::chrono::milliseconds(50);
 
 // The index is local and covers both tiers. That sets `min_local_pages`, and can lower `max_remote_pages`.
 void apply_index_limits(CacheUsage& usage) {
@@ -57,7 +60,11 @@ SpaceManager::SpaceManager(ItemStore& store, PageTransfer& transfer, WaiterList&
       index_maintainer_(store),
       dictionary_maintainer_(store, order_) {}
 
-void SpaceManager::request_wakeup() {
+void SpaceManager::request_wakeup(Duration previous_wait) {
+  const Duration start = get_wait_clock() - previous_wait;
+  for (Duration first = first_wait_start_;
+       start < first && !first_wait_start_.compare_exchange_weak(first, start);) {
+  }
   waiters_.begin_wait();
   has_waiting_writer_ = true;
   store_.options.callbacks.request_maintenance();
@@ -77,7 +84,10 @@ MaintenanceStatus SpaceManager::run_step(TimePoint now, UnixSeconds unix_now) {
   result = std::max(result, releaser_.run_step(status));
   if (result == MaintenanceStatus::kWorking) status = get_status(now, unix_now);
   // A writer that finds no space after all waits again.
-  if (status.log.client_slot_count > 0 && has_waiting_writer_.exchange(false)) waiters_.notify_waiters();
+  if (status.log.client_slot_count > 0 && has_waiting_writer_.exchange(false)) {
+    first_wait_start_ = Duration::max();
+    waiters_.notify_waiters();
+  }
 
   const auto is_uploadable = [&](const Segment& segment) {
     return segment.is_sealed() && is_cleanable(segment);
@@ -100,6 +110,7 @@ MaintenanceStatus SpaceManager::run_step(TimePoint now, UnixSeconds unix_now) {
 // A writer waits for the network for at most kMaxWriterWait. After such a timeout, none waits until a
 // transfer has succeeded. A full tenant evicts in any case, so its writers do not wait for a lender that
 // lags.
+// For such a lender the waits for all slots of one value add up.
 void SpaceManager::update_writer_wait(SpaceStatus& status) {
   const RemoteStatus& remote = status.remote;
   const Duration elapsed = status.now - std::exchange(step_time_, status.now);
@@ -108,12 +119,27 @@ void SpaceManager::update_writer_wait(SpaceStatus& status) {
   if (remote.transfer_count != std::exchange(transfer_count_, remote.transfer_count) || !uses_network) {
     has_wait_timed_out_ = false;
   }
+  const bool is_full = status.now < remote_eviction_time_ + kTurnoverDuration;
+  if (has_exceeded_refill_wait(status, is_full, elapsed)) status.can_demote = false;
   if (!status.is_writer_waiting) return;
   writer_wait_ += std::min(elapsed, kMaxCountedStepGap);
+  wait_clock_ = get_wait_clock() + std::min(elapsed, kMaxCountedStepGap);
   status.writer_wait = writer_wait_;
   has_wait_timed_out_ |= writer_wait_ >= kMaxWriterWait;
-  const bool is_full = status.now < remote_eviction_time_ + kTurnoverDuration;
-  if (has_wait_timed_out_ || (is_full && remote.is_lagging)) status.can_demote = false;
+  const bool has_slow_value = first_wait_start_.load() <= get_wait_clock() - kMaxWriterWait;
+  if (has_wait_timed_out_ || (remote.is_lagging && (is_full || has_slow_value))) status.can_demote = false;
+}
+
+// Misses cause refills at their own rate. If those had to keep the pace of the transfers, the gets behind them
+// would queue without a bound. Writes without misses can be slowed, and keep the order of eviction.
+bool SpaceManager::has_exceeded_refill_wait(const SpaceStatus& status, bool is_full, Duration elapsed) {
+  refill_wait_ = std::max(Duration(), refill_wait_ - (elapsed / kRefillWaitDivisor));
+  if (is_full && status.is_writer_waiting) {
+    const uint64_t miss_count = store_.get_counter(Counter::kGetMisses);
+    if (miss_count != std::exchange(miss_count_, miss_count)) miss_time_ = status.now;
+    if (status.now < miss_time_ + kTurnoverDuration) refill_wait_ = std::min(refill_wait_ + elapsed, 2 * kMaxRefillWait);
+  }
+  return refill_wait_ > kMaxRefillWait;
 }
 
 void SpaceManager::apply_changes(TimePoint now) {

@@ -32,8 +32,11 @@ class SpaceManager {
 
   RemoteTier& get_remote_tier() { return remote_tier_; }
   void release_local_pages(uint32_t page_count) { releaser_.request_release(page_count); }
-  // For a writer that is about to wait for a slot or for the index.
-  void request_wakeup();
+  // For a writer that is about to wait for a slot or for the index. `previous_wait` is that for the earlier
+  // slots of its value.
+  void request_wakeup(Duration previous_wait = {});
+  // Advances only while a writer waits for a slot and this process runs.
+  Duration get_wait_clock() const { return wait_clock_; }
   bool has_waiting_writer() const { return has_waiting_writer_; }
   // For a writer whose shard is full. Returns false if it should evict an entry.
   bool request_index_growth() { return index_maintainer_.request_growth(); }
@@ -55,6 +58,7 @@ class SpaceManager {
   // space_manager.cpp: the state of the space.
   SpaceStatus get_status(TimePoint now, UnixSeconds unix_now) const;
   void update_writer_wait(SpaceStatus& status);
+  bool has_exceeded_refill_wait(const SpaceStatus& status, bool is_full, Duration elapsed);
   void apply_changes(TimePoint now);
   bool update_clock(const SpaceStatus& status);
   void advance_epoch(const SpaceStatus& status);
@@ -114,6 +118,8 @@ class SpaceManager {
 
   // See update_writer_wait.
   Duration writer_wait_{};  // Since the last client segment.
+  std::atomic<Duration> wait_clock_{};
+  std::atomic<Duration> first_wait_start_{Duration::max()};  // Of the waiting writers, by that clock.
   bool has_wait_timed_out_ = false;
   TimePoint step_time_;
 
@@ -121,6 +127,11 @@ class SpaceManager {
   TimePoint eviction_time_ = TimePoint::min();
   TimePoint remote_eviction_time_ = TimePoint::min();
   uint64_t transfer_count_ = 0;
+
+  // See has_exceeded_refill_wait.
+  Duration refill_wait_{};
+  uint64_t miss_count_ = 0;
+  TimePoint miss_time_ = TimePoint::min();
 
   // Every segment is inspected once a second, and after a flush.
   SegmentId next_inspected_id_ = kFirstSegmentId;
