@@ -130,14 +130,15 @@ void SpaceManager::update_writer_wait(SpaceStatus& status) {
   if (has_wait_timed_out_ || (remote.is_lagging && (is_full || has_slow_value))) status.can_demote = false;
 }
 
-// Misses cause refills at their own rate. If those had to keep the pace of the transfers, the gets behind them
-// would queue without a bound. Writes without misses can be slowed, and keep the order of eviction.
+// Misses cause refills at their own rate. If those had to keep the pace of the transfers, the gets behind
+// them would queue without a bound. Writes without misses can be slowed, and keep the order of eviction.
 bool SpaceManager::has_exceeded_refill_wait(const SpaceStatus& status, bool is_full, Duration elapsed) {
   refill_wait_ = std::max(Duration(), refill_wait_ - (elapsed / kRefillWaitDivisor));
   if (is_full && status.is_writer_waiting) {
     const uint64_t miss_count = store_.get_counter(Counter::kGetMisses);
     if (miss_count != std::exchange(miss_count_, miss_count)) miss_time_ = status.now;
-    if (status.now < miss_time_ + kTurnoverDuration) refill_wait_ = std::min(refill_wait_ + elapsed, 2 * kMaxRefillWait);
+    if (status.now < miss_time_ + kTurnoverDuration)
+      refill_wait_ = std::min(refill_wait_ + elapsed, 2 * kMaxRefillWait);
   }
   return refill_wait_ > kMaxRefillWait;
 }
