@@ -464,8 +464,9 @@ TEST_F(EndpointTest, ConnectionsAboveTheLimitAreRefused) {
 }
 
 TEST_F(EndpointTest, AcceptsAgainAfterDescriptorsRanOut) {
-  // UBSan opens a pipe for its first check of each dynamic type, so use a connection and a timer first.
-  EXPECT_EQ(TcpClient(port_).send_request("quit\r\n"), "");
+  // UBSan opens a pipe for its first check of each dynamic type, so use a connection and a timer first. The
+  // worker has finished closing the first connection once it has closed a second one.
+  for (int count = 0; count < 2; ++count) EXPECT_EQ(TcpClient(port_).send_request("quit\r\n"), "");
   boost::asio::io_context context;
   boost::asio::steady_timer timer(context, milliseconds(1));
   timer.async_wait([](const boost::system::error_code&) {});
