@@ -5,8 +5,8 @@ Found by an independent tester (a model): 6.6 s with a paused lender, 4 s in a r
 **Cause.** The escape after 50 ms restarted whenever any transfer ended, also a read-back that freed no local slot. The first two cases look like H8 and L23.
 The opposite rule, that no writer waits for a lender that lags, evicted half of a tenant beside free leased pages on a busy machine (T4).
 
-**Fix.** The wait counts from the last slot that a client got. After 200 ms the cleaner evicts locally, and the writer goes before read-backs. For a lagging lender the waits for all
-slots of one value add up, and a tenant whose leased pages are full, which evicts in any case, does not wait at all.
+**Fix.** Each write counts its own wait (N43). After 200 ms the cleaner evicts locally, and the writer goes before read-backs. A tenant whose leased pages are full, and so
+evicts in any case, does not wait for a lagging lender at all.
 
 With only that, the turnover script still queued gets for 43 s on a busy machine: every wait was short, but refills arrived faster than the transfers. So while a full tenant's
 gets miss, its writers wait for at most an eighth of the time.

@@ -54,6 +54,7 @@ class AccessState {
     remote_items_.reset_round_count();
     copy_.reset();
     evicted_copy_count_ = 0;
+    wait_start_.reset();
   }
   // Frees the buffers of remote reads, which are then repeated if needed.
   void discard_remote_reads() { remote_items_.clear(); }
@@ -87,6 +88,7 @@ class AccessState {
   RemoteItems remote_items_;
   std::optional<ValueCopy> copy_;
   uint32_t evicted_copy_count_ = 0;
+  std::optional<Duration> wait_start_;  // By SpaceManager::get_wait_clock.
 };
 
 }  // namespace memtide

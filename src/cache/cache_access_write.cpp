@@ -177,7 +177,10 @@ Status CacheAccess::prepare_retry(Write& write, WriteStatus status) {
     default:
       return Status::kOk;
   }
-  if (!write.is_promotion) cache_.space_->request_wakeup();  // A promotion gives up instead of waiting.
+  if (write.is_promotion) return Status::kWouldBlock;  // It gives up instead of waiting.
+  const Duration wait_clock = cache_.space_->get_wait_clock();
+  if (!state_.wait_start_) state_.wait_start_ = wait_clock;
+  cache_.space_->request_wakeup(wait_clock - *state_.wait_start_);
   return Status::kWouldBlock;
 }
 

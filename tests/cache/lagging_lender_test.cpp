@@ -72,9 +72,31 @@ TEST(LaggingLenderTest, TheRefillsOfAFullTenantAreNotHeldToThePaceOfTheTransfers
 
 TEST(LaggingLenderTest, TheWaitsForTheSlotsOfOneValueAddUp) {
   CacheHarness harness({.page_bytes = 64 * kKiB, .local_pages = 32, .remote_pages = 256});
-  set_lagging(harness);
   for (uint32_t index = 0; index < 30; ++index)
     ASSERT_LE(store_over_slow_link(harness, index, 200'000, milliseconds(40)), milliseconds(210));
+}
+
+TEST(LaggingLenderTest, AWriteThatLosesEverySlotToOthersEndsTheWaitForTheNetwork) {
+  CacheHarness harness({.local_pages = 64, .remote_pages = 512});
+  const std::string value(900, 'v');
+  AccessState state;
+  const auto try_store = [&](AccessState& access_state, uint32_t index) {
+    const std::string key = make_key(index);
+    Operation operation{.opcode = Opcode::kSet, .key = key, .value = value};
+    CacheAccess access(harness.get_cache(), 0, access_state, harness.get_time(), harness.get_unix_time());
+    access.prepare_operations({&operation, 1});
+    return access.execute_operation(operation).status == Status::kOk;
+  };
+  // The millisecond before each free slot does not count as a wait.
+  for (uint32_t index = 1; harness.get_counter(Counter::kEvictedItems) == 0;) {
+    ASSERT_LE(harness.get_time().time_since_epoch(), milliseconds(250));
+    for (AccessState other_state; try_store(other_state, index);) ++index;
+    if (try_store(state, 0) || harness.run_maintenance_step() || !harness.get_cache().has_stalled_writer())
+      continue;
+    harness.advance_time(milliseconds(1));
+    if (harness.get_time().time_since_epoch() % milliseconds(10) == Duration())
+      harness.get_network().deliver_transfer();
+  }
 }
 
 TEST(LaggingLenderTest, TransfersThatFreeNoLocalSlotDoNotExtendAWait) {

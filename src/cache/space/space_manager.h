@@ -32,8 +32,8 @@ class SpaceManager {
 
   RemoteTier& get_remote_tier() { return remote_tier_; }
   void release_local_pages(uint32_t page_count) { releaser_.request_release(page_count); }
-  // For a writer that is about to wait for a slot or for the index. `previous_wait` is that for the earlier
-  // slots of its value.
+  // For a writer that is about to wait for a slot or for the index, and has waited for `previous_wait`
+  // already.
   void request_wakeup(Duration previous_wait = {});
   // Advances only while a writer waits for a slot and this process runs.
   Duration get_wait_clock() const { return wait_clock_; }
