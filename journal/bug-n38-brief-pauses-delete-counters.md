@@ -9,4 +9,4 @@ Found by a tester (a model), as a regression of the fix of [W1](bug-w1-silent-le
 
 **Cost.** A backlog that takes longer than 50 ms to execute can wait for a second lender again.
 
-**Test.** `StaleValueTest.PendingRequestsShareOneWaitAndLaterOnesGetTheirOwn`.
+**Tests.** `test_mutations_wait_for_a_briefly_paused_lender`, and `StaleValueTest.PendingRequestsShareOneWaitAndLaterOnesGetTheirOwn`.

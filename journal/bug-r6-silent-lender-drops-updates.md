@@ -13,6 +13,6 @@ Erasing an update when its item is replaced looked tidy, but a get that holds no
 So updates stay until the table is full and their segment is gone.
 
 **Cost.** Up to 4 MiB or 1/128 of the tenant's size, only during and after outages. A remote hit reads one more counter. The
-history checker now allows a missing `gat` to have applied its TTL.
+history checker now requires that a missing `gat` has applied its TTL.
 
 **Tests.** `LenderOutageTest.NewExpiries*`, `TouchDoesNotRevive*`, `UpdatesCarry*`, `MetaInvalidations*`, `DeferredUpdateTest.*`.

@@ -2,6 +2,7 @@
 
 import signal
 import socket
+import threading
 import time
 
 import pytest
@@ -30,6 +31,25 @@ def send_requests(client: TextConnection, request: bytes, keys: list[bytes]) -> 
 
 def wait_for_items(client: TextConnection, keys: list[bytes]) -> None:
     wait_until(lambda: all(client.get_value(key) == VALUE for key in keys), "all items", timeout=15)
+
+
+def test_mutations_wait_for_a_briefly_paused_lender(tenant):
+    """Each pause outlasts the read timeout, and together they outlast the wait."""
+    tenant.server.config["trading"]["read_timeout"] = "50ms"
+    tenant.server.reload()
+    wait_until(lambda: "config_reloaded" in tenant.server.read_log())
+    client = TextConnection(tenant.endpoint)
+    for key in KEYS[::100]:
+        tenant.lender.pause()
+        resumption = threading.Timer(0.08, tenant.lender.send_signal, [signal.SIGCONT])
+        resumption.start()
+        start = time.monotonic()
+        reply = client.send_request(b"incr %s 1\r\n" % key)
+        seconds = time.monotonic() - start
+        resumption.join()
+        if reply != b"2":  # A busy machine can prolong a pause beyond the wait.
+            assert reply == b"NOT_FOUND" and seconds >= 0.19
+            break
 
 
 def test_commands_during_a_long_pause(tenant):

@@ -246,6 +246,25 @@ TEST(KeyChecker, OnlyAHalfClosedSetMayBeRefused) {
   }
 }
 
+TEST(KeyChecker, AnOutageExplainsTheRefusalOfALargeSetOnly) {
+  for (const bool is_large : {false, true}) {
+    const History history = start_with(kFirst).add_next({.command = kSet,
+                                                         .reply = kAbsent,
+                                                         .allows_outage = true,
+                                                         .is_large = is_large,
+                                                         .argument = kSecond});
+    EXPECT_EQ(history.is_linearizable(), is_large);
+    EXPECT_FALSE(History(history).add_next(make_hit(kFirst)).is_linearizable());
+    EXPECT_FALSE(History(history).add_next(make_hit(kSecond)).is_linearizable());
+  }
+}
+
+TEST(KeyChecker, AnItemThatAGatMissedReturnsOnlyWithTheNewTtl) {
+  const History history = start_with(kFirst).add_next({.command = kGat, .reply = kMiss, .ttl_seconds = -1});
+  EXPECT_TRUE(history.is_linearizable());
+  EXPECT_FALSE(History(history).add_next(make_hit(kFirst)).is_linearizable());
+}
+
 TEST(KeyChecker, RetriedIncrementCountsOnceOrTwiceButNotAfterASet) {
   const History history = start_with({100}).add_next(make_write(kIncrement, {1}, kAbandoned));
   EXPECT_TRUE(History(history).add_next(make_increment(1, 101)).is_linearizable());

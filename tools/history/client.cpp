@@ -11,6 +11,9 @@
 namespace memtide::history {
 namespace {
 
+// The largest record of the smallest tenant. A longer value can be received in pieces.
+constexpr uint32_t kMinRecordLimit = 1024;
+
 constexpr auto kReconnectDelay = std::chrono::milliseconds(20);
 constexpr size_t kMaxQuotedBytes = 200;
 
@@ -124,6 +127,7 @@ void Client::record_invocation(Request& request) {
   operation.connection_id = connection_id_;
   operation.allows_outage = options_.allows_outages;
   operation.forbids_loss = options_.forbids_losses;
+  operation.is_large = request.chunk_bytes > kMinRecordLimit;
   operation.hides_errors = request.is_noreply && &protocol_ == &kTextProtocol;
   operation.invoked_at = Clock::now();
   const uint32_t end = operation.command == Command::kFlushAll ? options_.key_count : request.key_index + 1;

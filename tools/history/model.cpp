@@ -98,11 +98,12 @@ Transition apply_absence(const ItemState& state, const Operation& operation, con
           operation.completed_at < state.unexpired_until};
 }
 
-// The miss of a `gat` or `mg T` whose item could not be read applies the TTL all the same.
+// The miss of a `gat` or `mg T` whose item could not be read applies the TTL all the same. The item may
+// also have been absent.
 ItemState apply_miss(ItemState state, const Operation& operation) {
   if (is_plain_read(operation.command) || !is_visible(state, operation)) return state;
   const ItemState touched = apply_ttl(state, operation);
-  state.visible_until = std::max(state.visible_until, touched.visible_until);
+  state.visible_until = touched.visible_until;
   state.unexpired_until = std::min(state.unexpired_until, touched.unexpired_until);
   return state;
 }
@@ -141,7 +142,9 @@ Transitions apply_reply(const ItemState& state, const Operation& operation) {
 // The server may refuse a half-closed connection's write as overtaken.
 std::optional<Transition> apply_refusal(const ItemState& state, const Operation& operation) {
   const Command command = operation.command;
-  if (!operation.is_half_closed) return std::nullopt;
+  // A borrower that cannot demote may evict the first part of a large value before the last has arrived.
+  const bool may_lose_value = command == Command::kSet && operation.is_large && operation.allows_outage;
+  if (!operation.is_half_closed && !may_lose_value) return std::nullopt;
   const Reply refusal = command == Command::kAdd ? Reply::kExists : Reply::kAbsent;
   if (operation.reply != refusal && operation.reply != Reply::kSuppressed) return std::nullopt;
   if (command == Command::kAdd) return Transition{state};

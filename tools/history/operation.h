@@ -60,6 +60,7 @@ struct Operation {
   bool allows_outage = false;   // A lender may be suspect.
   bool hides_errors = false;    // Sent with the text protocol's noreply.
   bool is_half_closed = false;  // The client closed its sending half, and then read the reply.
+  bool is_large = false;        // Its value is too long for any record of a small tenant.
   bool forbids_loss = false;    // The tenant has space for every item, and no fault.
   Value argument;               // The value to write. For incr and decr, `digest` is the delta.
   // The value or number in the reply. For cas, the value that came with `cas_token`.
