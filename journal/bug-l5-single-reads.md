@@ -7,6 +7,9 @@ Found by an independent tester (a model). memcached misses none, because an item
 **Fix.** `SingleReadDetector` sees, within two epochs, that most new items get a late first read and that under an eighth get a second. Items that have been read
 once are then due with their segment, which is the order of the writes.
 
+**Failed.** The first version also fired on one burst of late reads, and a batch then evicted up to 9% of those items. It now needs such reads in two epochs in a row
+(`CapacityTest.OneBurstOfLateReadsRenewsItsItems`).
+
 **Rejected.** memcached's rule as the default. A tenant would then lose an item that was read a moment ago, without any evidence.
 
 **Limit.** The evidence needs first reads before the first eviction, so with a delay above about 90% of the size the first items can still miss.

@@ -1,4 +1,5 @@
 // What the cache retains: memory use, reclamation order, eviction, and pages that come and go.
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include <random>
@@ -426,6 +427,32 @@ TEST(CapacityTest, KeepsValuesUntilTheirOnlyRead) {
     hit_count += count_hits(client, index, 1, 2000);
   }
   EXPECT_EQ(hit_count, 250'000);
+}
+
+TEST(CapacityTest, OneBurstOfLateReadsRenewsItsItems) {
+  CacheHarness harness({.page_bytes = 64 * kKiB, .local_pages = 128});
+  TestClient client(harness);
+  store_range(client, 0, 17'500, 400);
+  ASSERT_EQ(count_hits(client, 0, 4000, 400), 4000);
+  store_range(client, 17'500, 6000, 400);
+  EXPECT_EQ(count_hits(client, 0, 4000, 400), 4000);
+}
+
+TEST(CapacityTest, ATenantThatHasGrownEvictsUnreadItemsBeforeRecentlyReadOnes) {
+  CacheHarness harness({.page_bytes = 64 * kKiB, .local_pages = 64});
+  TestClient client(harness);
+  for (uint32_t first = 0; first < 17'500; first += 250) {
+    if (first >= 8000) harness.lease_pages(1, 2);
+    store_range(client, first, 250, 400);
+  }
+  for (int round = 0; round < 2; ++round) {
+    ASSERT_EQ(count_hits(client, 0, 4500, 400), 4500);
+    harness.advance_time(std::chrono::milliseconds(1500));
+    harness.finish_maintenance();
+  }
+  store_range(client, 17'500, 8000, 400);
+  EXPECT_NONFATAL_FAILURE(
+      EXPECT_GT(count_hits(client, 0, 4500, 400), 4275) << "N45: the plan departs from LRU", "N45");
 }
 
 // LRU would keep the values that have been read instead, and miss 60%.

@@ -3,6 +3,8 @@
 // learn that. Not thread-safe.
 #pragma once
 
+#include <utility>
+
 #include "cache/eviction/item_class.h"
 #include "cache/eviction/parameters.h"
 
@@ -18,6 +20,7 @@ class SingleReadDetector {
   void record_read(ItemClass item_class, int age, double weight) {
     if (item_class == kReadLater) second_read_weight_ += weight;
     if (item_class != kWritten || age < kMinSingleReadAge || age >= kEpochsPerTurnover) return;
+    has_read_ = true;
     recent_read_weight_ += weight;
     first_read_weight_ += weight;
     sample_count_ += 1;
@@ -25,7 +28,10 @@ class SingleReadDetector {
 
   // Returns true if most new items get a late first read, and few a second.
   bool finish_epoch() {
-    const bool is_detected = sample_count_ >= kMinSingleReadSampleCount &&
+    // One burst of reads says nothing about the items that are written after it.
+    const bool is_steady = std::exchange(had_read_, has_read_) && has_read_;
+    has_read_ = false;
+    const bool is_detected = is_steady && sample_count_ >= kMinSingleReadSampleCount &&
                              2 * recent_read_weight_ > write_weight_ &&
                              second_read_weight_ < kMaxSecondReadShare * first_read_weight_;
     for (double* value : {&write_weight_, &recent_read_weight_}) *value /= 2;
@@ -35,6 +41,9 @@ class SingleReadDetector {
   }
 
  private:
+  // A late first read, in this epoch and in the previous one.
+  bool has_read_ = false;
+  bool had_read_ = false;
   // Of about two epochs, since the first reads begin shortly before the first eviction.
   double write_weight_ = 0;
   double recent_read_weight_ = 0;
