@@ -24,5 +24,5 @@ checker accepts them for large values during outages.
 
 **Cost.** One more copy of a value that a flush interrupts.
 
-**Tests.** `LargeValueTest.AnUploadThatAFlushInterruptsIsStored`, `ASetWhoseUploadAFlushDestroys*`, `AWriteWhoseUploadIsEvicted*`
-and `UploadInProgressOutlastsAFlush`.
+**Tests.** `LargeValueTest.AnUploadThatAFlushInterruptsIsStored`, `ASetWhoseUploadAFlushDestroys*`, `AWriteWhoseUploadIsEvicted*`,
+`AnUploadThatMakesProgress*` and `UploadInProgressOutlastsAFlush`.

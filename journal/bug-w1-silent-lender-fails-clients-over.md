@@ -27,3 +27,7 @@ A `read_timeout` above 200 ms stays the wait. An operator who sets it has a netw
 too, where they had no effect. `delete` can wait 200 ms.
 
 **Tests.** `LenderOutageTest.*`, `InvalidationTest.*`, `PageIoTest.RequiredRead*`, `SuspectLenderThatAnswers*`, `test_lender_outage.py`.
+
+**What remains.** A tester measured 387 ms for one pipeline with 12 lenders cut off, against the goal of 200 ms. The likely cause is
+the `read_timeout` that each further lender adds. Default spymemcached (text and binary), twemproxy, Dalli and pylibmc over two shards
+neither failed over nor read an old value in one run each of a pause, a partition and a crash; that test needs Java and is not in the suite.

@@ -328,9 +328,10 @@ TEST(LargeValueTest, AWriteWhoseUploadIsEvictedIsRefusedAndRemovesTheOldValue) {
   }
 }
 
-TEST(LargeValueTest, AnUploadThatMakesProgressOutlastsSeveralTurnovers) {
-  CacheHarness harness(kOptions);
+TEST(LargeValueTest, AnUploadThatMakesProgressIsKeptWhileNothingCanBeDemoted) {
+  CacheHarness harness({.page_bytes = 64 * kKiB, .local_pages = 32, .remote_pages = 2000});
   TestClient client(harness);
+  for (const Incarnation lender : {1, 2}) harness.get_lender(lender).set_suspect(true);
   const std::string value = make_value(0, 900'000);
   SlowClient writer(harness, 0);
   for (uint32_t offset = 0; offset < value.size(); offset += 5000) {
