@@ -199,11 +199,11 @@ TEST(CapacityTest, ATenantThatHasShrunkKeepsNoOpenSegmentForEachWorker) {
   harness.get_cache().release_local_pages(2048 - 24);
   harness.finish_maintenance();
   TestClient reader(harness);
-  for (uint32_t index = 0; index < 250; ++index) {
+  for (uint32_t index = 0; index < 280; ++index) {
     TestClient writer(harness, index % kWorkerCount);
     store_range(writer, index, 1, 900);
   }
-  EXPECT_EQ(count_hits(reader, 0, 250, 900), 250);
+  EXPECT_EQ(count_hits(reader, 0, 280, 900), 280);
 }
 
 // The first read of all items would otherwise be as recent as every later one.
