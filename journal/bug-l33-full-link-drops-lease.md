@@ -5,9 +5,10 @@ Found by an independent tester (a model). A link that the server's own clients f
 **Cause.** Behind a full link no probe returns within `read_timeout`, so the lender counted as unreachable, and the tracker ended such a lease after
 8 s although its heartbeats were answered. A slow lender's lease was vacated without a replacement if it was under an eighth of the tenant.
 
-**Fix.** Only unanswered heartbeats end a lease, and a slow lender's pages are vacated only as they are replaced. A sibling: heartbeats to a
+**Fix.** An unreachable lender that answers heartbeats keeps its lease for 30 s, and a slow lender's pages are vacated only as they are replaced. A sibling: heartbeats to a
 slow or unreachable lender priced all of the lease as empty, so the lender could sell it as idle. They now leave the last bid in force.
 
-**Cost.** If only the page connections to a lender fail, its pages stay leased until they recover or the lender recalls them.
+**Still open.** A link that stays full for over 30 s ends the lease. The first fix had no such bound, and caused
+[n46](bug-n46-suspect-lender-never-expires.md). `SlowLenderTest.LinkThatIsFullForAMinuteCostsNoPage` expects that failure.
 
 **Tests.** `SlowLenderTest.UnreachableLenderKeepsItsPagesAndTheirBidWhileHeartbeatsAreAnswered` and `SmallLeaseStaysUntilItIsReplaced*`.

@@ -37,7 +37,8 @@ TrackerOptions make_tracker_options(const Config& config, Incarnation incarnatio
 }
 
 TrackerSettings make_tracker_settings(const Config& config) {
-  TrackerSettings settings{.mode = config.trading.mode};
+  TrackerSettings settings{.mode = config.trading.mode,
+                           .max_bandwidth = config.trading.max_bandwidth.value_or(0)};
   for (const HostPort& seed : config.node.seeds) settings.seeds.push_back(to_string(seed));
   for (const TenantConfig& tenant : config.tenants) {
     settings.tenants.push_back({.name = tenant.name,

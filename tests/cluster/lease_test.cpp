@@ -289,6 +289,25 @@ TEST_F(LeaseTest, BorrowerWithALeaseGrowsWhileGossipIsLost) {
   EXPECT_EQ(get_status(0).lent_pages, 10);
 }
 
+TEST_F(LeaseTest, BorrowerWithABandwidthLimitStartsToVacateInTime) {
+  reload_server(1, [](auto& settings) { settings.max_bandwidth = 2 * kMiB; });
+  borrow_pages(1, 0, 20);
+  run_step(0, [](Tracker& tracker, TimePoint now) { tracker.start_drain(60s, now); });
+  run_for(35s);
+  EXPECT_EQ(get_status(0).lent_pages, 20);
+  run_for(5s);
+  EXPECT_EQ(get_status(0).lent_pages, 0);
+}
+
+TEST_F(LeaseTest, RaisedFloorDoesNotWaitForTheNoticeOfADrain) {
+  borrow_pages(1, 0, 20);
+  run_step(0, [](Tracker& tracker, TimePoint now) { tracker.start_drain(1h, now); });
+  reload_server(0, [](auto& settings) { settings.tenants[0].floor_pages = kSizePages - 5; });
+  run_for(5s);
+  EXPECT_EQ(get_status(0).lent_pages, 5);
+  EXPECT_EQ(get_cache(1).get_dropped_page_count(), 0);
+}
+
 TEST_F(LeaseTest, OperatorRecallTakesBackAllPages) {
   borrow_pages(1, 0, 20);
   borrow_pages(2, 0, 5);

@@ -1,4 +1,6 @@
 // How trackers act on the transport's reports of slow, unreachable and congested lenders.
+#include <gtest/gtest-spi.h>
+
 #include "tests/cluster/scripted_fleet.h"
 
 namespace memtide {
@@ -100,6 +102,14 @@ TEST_F(SlowLenderTest, LargeLeaseIsVacatedOnlyAsItIsReplaced) {
   expect_exact_ownership();
 }
 
+TEST_F(SlowLenderTest, TenantAtMaxRemoteLeavesASlowLender) {
+  reload_server(1, [](auto& settings) { settings.tenants[0].max_remote_pages = 20; });
+  borrow_pages(1, 0, 20);
+  report_event(1, 0, LenderEvent::kSlow);
+  EXPECT_EQ(borrow_pages(1, 3, 30), 20);
+  EXPECT_EQ(get_status(0).lent_pages, 0);
+}
+
 TEST_F(SlowLenderTest, LargeLeaseStaysIfNoOtherServerHasIdlePages) {
   borrow_pages(1, 0, 20);
   for (const size_t server : {2, 3})
@@ -181,10 +191,28 @@ TEST_F(SlowLenderTest, UnreachableLenderKeepsItsPagesAndTheirBidWhileHeartbeatsA
   run_for(2s);
   report_event(1, 0, LenderEvent::kUnreachable);
   policies[1]->bid = "unreachable";
-  run_for(60s);
+  run_for(29s);
   EXPECT_EQ(get_cache(1).get_remote_page_count(), 8);
   EXPECT_EQ(policies[0]->get_market().get_lent_leases().at(0).bid, "reachable");
   expect_exact_ownership();
+}
+
+TEST_F(SlowLenderTest, UnreachableLenderLosesItsSessionInTheEndAlthoughHeartbeatsAreAnswered) {
+  borrow_pages(1, 0, 8);
+  report_event(1, 0, LenderEvent::kUnreachable);
+  run_for(30100ms);
+  EXPECT_EQ(get_cache(1).get_remote_page_count(), 0);
+  expect_exact_ownership();
+}
+
+// The transport reports a full link as an unreachable lender.
+TEST_F(SlowLenderTest, LinkThatIsFullForAMinuteCostsNoPage) {
+  borrow_pages(1, 0, 8);
+  report_event(1, 0, LenderEvent::kUnreachable);
+  run_for(60s);
+  report_event(1, 0, LenderEvent::kReachable);
+  EXPECT_NONFATAL_FAILURE(
+      EXPECT_EQ(get_cache(1).get_remote_page_count(), 8) << "L33: the lease ends after 30 s", "L33");
 }
 
 TEST_F(SlowLenderTest, CachesStopUsingAnUnreachableLenderAtTheExpiryWithoutATick) {

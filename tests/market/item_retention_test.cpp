@@ -146,6 +146,21 @@ TEST(ItemRetentionTest, SlowWriterTriesAgainSoonAfterAFailedPurchase) {
   EXPECT_GT(carts.get_remote_pages(), 0);
 }
 
+TEST(ItemRetentionTest, OwnerDoesNotWaitForTheNoticeOfADrain) {
+  TestFleet fleet(TradingMode::kFleet, 1h);
+  TestTenant& carts = fleet.add_empty_tenant(0);
+  TestTenant& owner = fleet.add_empty_tenant(1);
+  owner.set_traffic(1000, make_uniform_keys(8));
+  fleet.run_for(3s);
+  carts.start_writes(kTestTenantPages + 30, 4s);
+  fleet.run_for(6s);
+  ASSERT_LT(owner.get_pages(), 35);
+  fleet.run_step(1, [](Tracker& tracker, TimePoint now) { tracker.start_drain(1h, now); });
+  owner.set_traffic(2000, make_uniform_keys(50));
+  fleet.run_for(15s);
+  EXPECT_GE(owner.get_pages(), 53);
+}
+
 TEST(ItemRetentionTest, OutageOfALenderTakesNoItemsOfAThirdTenant) {
   TestFleet fleet(TradingMode::kFleet, 1h);
   TestTenant& shop = fleet.add_empty_tenant(0);

@@ -47,6 +47,7 @@ struct TrackerContext {
   Duration lease_term;
   TimePoint now;
   std::mt19937_64 random;
+  uint64_t max_bandwidth = 0;  // As in TrackerSettings.
   Supply supply;
   bool is_plan_due = false;  // Something has happened that the policy should act on.
   std::vector<Effect> effects;

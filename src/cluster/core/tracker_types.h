@@ -61,6 +61,7 @@ struct TrackerSettings {
   TradingMode mode = TradingMode::kFleet;
   std::vector<std::string> seeds;
   std::vector<TenantSettings> tenants;
+  uint64_t max_bandwidth = 0;  // Of page transfers, in bytes per second. 0 if there is no limit.
 };
 
 // What a server advertises by gossip. Prices are weighted hits per second per page.

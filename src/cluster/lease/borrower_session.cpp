@@ -12,6 +12,11 @@ constexpr Duration kRequestTimeout = 3s;
 constexpr Duration kUnansweredRequestTimeout = 1s;  // While the lender has not answered at all.
 // A request without an answer is overdue after this long. Heartbeats then follow at doubling intervals.
 constexpr Duration kOverdueDelay = 50ms;
+// What a lender's link is assumed to carry for all of its borrowers together.
+constexpr double kEvacuationBytesPerSecond = 64.0 * kMiB;
+// While a lender is unreachable, begun replies wait and its keys refuse `add`, so that must end even if
+// heartbeats are answered. A full link looks the same, so this is much longer than a lease.
+constexpr Duration kUnreachableTimeout = 30s;
 constexpr Duration kMinSlottedInterval = 5 * kHeartbeatSlot;
 
 // Returns the start of the lender's slot that is nearest to `time`. `renewal` has arrived at `now`.
@@ -108,7 +113,7 @@ void BorrowerSession::extend_deadline(const wire::Renewal& renewal) {
 
 void BorrowerSession::publish_deadline() {
   context_.emit_effect(effect::SetLeaseDeadline{
-      .lender = lender_.incarnation, .address = lender_.peer_address, .deadline = deadline_});
+      .lender = lender_.incarnation, .address = lender_.peer_address, .deadline = get_expiry()});
 }
 
 void BorrowerSession::apply_change(const wire::Change& change) {
@@ -172,7 +177,12 @@ void BorrowerSession::apply_notice(const wire::Notice& notice) {
   if (holding == holdings_.end()) {
     return;
   }
-  holding->second.apply_notice(notice, context_.node.page_bytes, context_.now);
+  double bytes_per_second = kEvacuationBytesPerSecond / std::max(1U, borrower_count_);
+  if (context_.max_bandwidth > 0) {
+    // An item may be read back and written again.
+    bytes_per_second = std::min(bytes_per_second, static_cast<double>(context_.max_bandwidth) / 2);
+  }
+  holding->second.apply_notice(notice, bytes_per_second / context_.node.page_bytes, context_.now);
   context_.is_plan_due = true;
 }
 
@@ -296,7 +306,12 @@ bool BorrowerSession::has_overdue_request() const {
 }
 
 void BorrowerSession::set_reachable(bool is_reachable) {
-  is_reachable_ = is_reachable;
+  const Duration timeout = std::max(kUnreachableTimeout, get_lease_validity(context_.lease_term));
+  unreachable_deadline_ =
+      is_reachable ? TimePoint::max() : std::min(unreachable_deadline_, context_.now + timeout);
+  if (renewed_send_time_ != TimePoint::min()) {
+    publish_deadline();
+  }
   update_holdings();
 }
 
@@ -366,7 +381,7 @@ uint32_t BorrowerSession::replace_noticed_pages(TenantId tenant, uint32_t page_c
 }
 
 TimePoint BorrowerSession::get_next_deadline() const {
-  TimePoint deadline = std::min({deadline_, penalty_end_time_, heartbeat_time_});
+  TimePoint deadline = std::min({get_expiry(), penalty_end_time_, heartbeat_time_});
   for (const auto& [tenant, request] : requests_) {
     deadline = std::min({deadline, get_request_deadline(request), get_overdue_time(request)});
   }

@@ -57,8 +57,7 @@ class BorrowerSession {
   void on_pages_released(TenantId tenant, std::span<const LeasedPage> pages);
   // Drops and returns all pages of `tenant`, and discards its request.
   void remove_tenant(TenantId tenant);
-  // While the lender is unreachable, all pages count as noticed. The session lasts while heartbeats are
-  // answered, since a full link looks the same.
+  // While the lender is unreachable, all pages count as noticed. The session expires if that lasts for 30 s.
   void set_reachable(bool is_reachable);
   // All pages count as noticed for kSlowLenderPenalty. They are vacated only as they are replaced.
   void leave_slow_lender();
@@ -77,10 +76,10 @@ class BorrowerSession {
   const Supply& get_lender_supply() const { return lender_supply_; }
   const std::map<TenantId, Holding>& get_holdings() const { return holdings_; }
   const std::map<TenantId, OpenRequest>& get_requests() const { return requests_; }
-  bool is_reachable() const { return is_reachable_; }
+  bool is_reachable() const { return unreachable_deadline_ == TimePoint::max(); }
   bool is_leaving() const { return !is_reachable() || penalty_end_time_ != TimePoint::max(); }
   bool has_overdue_request() const;
-  bool is_expired(TimePoint now) const { return now >= deadline_; }
+  bool is_expired(TimePoint now) const { return now >= get_expiry(); }
   // True if a periodic heartbeat is due and there is nothing to renew.
   bool is_unused() const;
   TimePoint get_next_deadline() const;
@@ -88,6 +87,7 @@ class BorrowerSession {
  private:
   wire::Control make_message() const;
   void extend_deadline(const wire::Renewal& renewal);
+  TimePoint get_expiry() const { return std::min(deadline_, unreachable_deadline_); }
   // The caches stop using the pages at the expiry, even if the next tick is late.
   void publish_deadline();
   void apply_change(const wire::Change& change);
@@ -117,8 +117,8 @@ class BorrowerSession {
   TimePoint start_time_;
   Duration term_;  // The shorter of the two servers'.
   TimePoint deadline_;
-  bool is_reachable_ = true;
-  TimePoint penalty_end_time_ = TimePoint::max();   // While the lender is avoided as slow.
+  TimePoint unreachable_deadline_ = TimePoint::max();  // While the lender is unreachable.
+  TimePoint penalty_end_time_ = TimePoint::max();      // While the lender is avoided as slow.
   TimePoint renewed_send_time_ = TimePoint::min();  // Of the latest heartbeat that the lender has answered.
   TimePoint heartbeat_time_;                        // When the next heartbeat is due.
   wire::Heartbeat heartbeat_;                       // The next one, with its requests, returns and flags.

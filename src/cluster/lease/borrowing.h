@@ -17,8 +17,7 @@ class Borrowing {
   void on_renewal(const wire::Control& message);
   void on_close(const wire::Control& message);
   void on_pages_released(TenantId tenant, Incarnation lender, std::span<const LeasedPage> pages);
-  // An unreachable lender's pages are replaced as other pages are found, and keep their items for as long as
-  // the lease is renewed.
+  // An unreachable lender's pages are replaced as other pages are found, and keep their items for 30 s.
   void set_lender_reachable(Incarnation lender, bool is_reachable);
   // Avoids the lender for kSlowLenderPenalty and moves off it, if another server has idle pages.
   void on_lender_slow(Incarnation lender, std::span<const Offer> offers);

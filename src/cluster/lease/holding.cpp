@@ -12,7 +12,6 @@ using namespace std::chrono_literals;
 
 // Pages without a replacement are vacated this long before a notice ends, plus the time of their transfer.
 constexpr Duration kMinEvacuationTime = 1s;
-constexpr double kEvacuationBytesPerSecond = 64.0 * kMiB;
 
 }  // namespace
 
@@ -45,17 +44,21 @@ uint32_t Holding::get_due_page_count() const {
 }
 
 uint32_t Holding::get_limited_page_count() const {
+  if (is_leaving) {
+    return 0;
+  }
   return notice_steps.empty() ? pages.size()
                               : std::min(get_retained_page_count(), notice_steps.back().keep_pages);
 }
 
-void Holding::apply_notice(const wire::Notice& notice, uint32_t page_bytes, TimePoint now) {
+void Holding::apply_notice(const wire::Notice& notice, double evacuated_pages_per_second, TimePoint now) {
   notice_steps.clear();
   for (const wire::Notice::Step& step : notice.steps()) {
     const Duration remaining = std::chrono::milliseconds(step.remaining_ms());
     const double page_count = subtract_saturating<uint32_t>(pages.size(), step.keep_pages());
     const Duration evacuation_time =
-        kMinEvacuationTime + to_duration(page_count * page_bytes / kEvacuationBytesPerSecond);
+        kMinEvacuationTime +
+        to_duration(std::min(to_seconds(remaining), page_count / evacuated_pages_per_second));
     notice_steps.push_back({.keep_pages = step.keep_pages(),
                             .release_time = now + remaining - std::min(remaining / 2, evacuation_time)});
   }

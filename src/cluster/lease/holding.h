@@ -28,10 +28,10 @@ struct Holding {
   uint32_t get_noticed_page_count() const {
     return is_leaving ? get_retained_page_count() : get_due_page_count();
   }
-  // The pages that count against max_remote. Those that the lender recalls do not, so they can be replaced.
+  // The pages that count against max_remote. Those under notice do not, so they can be replaced.
   uint32_t get_limited_page_count() const;
 
-  void apply_notice(const wire::Notice& notice, uint32_t page_bytes, TimePoint now);
+  void apply_notice(const wire::Notice& notice, double evacuated_pages_per_second, TimePoint now);
   // Advances past the deadlines up to `now`, and returns how many pages the caller must vacate.
   uint32_t expire_notice_steps(TimePoint now);
   TimePoint get_next_deadline() const;

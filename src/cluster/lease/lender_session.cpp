@@ -273,6 +273,14 @@ uint32_t LenderSession::add_notice(TenantId tenant, Notice notice) {
     return 0;
   }
   Lease& lease = entry->second;
+  // A shorter notice replaces a drain's or a reload's.
+  for (Notice& later : lease.notices) {
+    if (later.deadline > notice.deadline && later.destination == PageDestination{}) {
+      later.page_count -= std::min(later.page_count,
+                                   subtract_saturating(notice.page_count, lease.get_unnoticed_page_count()));
+    }
+  }
+  std::erase_if(lease.notices, [](const Notice& other) { return other.page_count == 0; });
   notice.page_count = std::min(notice.page_count, lease.get_unnoticed_page_count());
   if (notice.page_count == 0) {
     return 0;

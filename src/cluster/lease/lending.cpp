@@ -332,11 +332,13 @@ bool Lending::can_lend() const {
          !is_stopping_ && !is_shut_down_ && pool_.get_required_page_count() == 0;
 }
 
-uint32_t Lending::get_noticed_page_count() const {
+uint32_t Lending::get_noticed_page_count(TimePoint deadline) const {
   uint32_t page_count = 0;
   for (const auto& [borrower, session] : sessions_) {
     for (const auto& [tenant, lease] : session.get_leases()) {
-      page_count += lease.get_noticed_page_count();
+      for (const LenderSession::Notice& notice : lease.notices) {
+        page_count += notice.deadline <= deadline ? notice.page_count : 0;
+      }
     }
   }
   return page_count;

@@ -44,7 +44,8 @@ class Lending {
   bool is_draining() const { return is_draining_; }
   uint32_t get_drain_initial_page_count() const { return drain_initial_page_count_; }
   uint32_t get_lent_page_count() const;
-  uint32_t get_noticed_page_count() const;
+  // Of the notices that end by `deadline`.
+  uint32_t get_noticed_page_count(TimePoint deadline) const;
   const std::map<Incarnation, LenderSession>& get_sessions() const { return sessions_; }
 
  private:

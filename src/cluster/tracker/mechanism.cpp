@@ -41,7 +41,9 @@ void Mechanism::reclaim_required_pages() {
     lending.recall_any_pages(kUnlimitedPages, notice, {.text = "reload"});
   }
   uint32_t shortfall = pool.get_shortfall();
-  shortfall = shortfall > 0 ? subtract_saturating(shortfall, lending.get_noticed_page_count()) : 0;
+  shortfall = shortfall > 0
+                  ? subtract_saturating(shortfall, lending.get_noticed_page_count(context.now + notice))
+                  : 0;
   if (shortfall == 0) {
     return;
   }

@@ -101,10 +101,23 @@ uint32_t LocalMarket::recall_own_pages(Market& market, const TenantAccount& buye
   bought_pages += run_auction({&bids, position + bought_pages, page_count - bought_pages,
                                buyer.get_demand_seconds(), price_limit, true},
                               sellers);
-  if (bought_pages == 0) return 0;
+  if (bought_pages == 0)
+    return alternatives.allows_only_idle_pages ? 0 : shorten_notices(market, buyer, page_count);
   return settle_sales(market, sellers, state.id, buyer.get_affordable_notice(), alternatives.idle_pages > 0,
                       {"owner needs its share", get_measured_rate(bids.get_price(position)),
                        get_measured_rate(find_highest_sold_price(sellers))});
+}
+
+uint32_t LocalMarket::shorten_notices(Market& market, const TenantAccount& owner, uint32_t page_count) {
+  uint32_t moved_pages = 0;
+  for (const LentLease& lease : market.get_lent_leases()) {
+    // While a lease has pages without a notice, a recall would take those.
+    if (lease.page_count > 0 || moved_pages == page_count) continue;
+    moved_pages += market.recall_pages(lease.id, page_count - moved_pages, owner.get_state().id,
+                                       owner.get_affordable_notice(), {"owner needs its share"});
+  }
+  if (moved_pages > 0) update_accounts(market);
+  return moved_pages;
 }
 
 void LocalMarket::expedite_recalls(Market& market, const TenantAccount& owner) {

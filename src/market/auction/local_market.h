@@ -60,6 +60,8 @@ class LocalMarket {
     PriceSchedule asks;
   };
 
+  // Recalls up to `page_count` pages that a drain would take only later. Returns the count.
+  uint32_t shorten_notices(Market& market, const TenantAccount& owner, uint32_t page_count);
   // The supply to state in gossip and quotes.
   Supply compute_offer(std::vector<Seller> sellers, double demand_seconds, TimePoint now) const;
   // The holders of this server's pages other than `buyer`. The result points into this object.

@@ -1,0 +1,10 @@
+# n47: on a slow link, a forced drain fenced recently read items
+
+Found by an independent tester (a model). With `max_bandwidth = "10MiB/s"` and no idle memory, the borrower lost its hot remote items, and kept unread local ones.
+
+**Cause.** The fix of [L30](bug-l30-drain-ignores-notice.md) timed the last evacuation for 64 MiB/s.
+
+**Fix.** That rate is divided among the lender's borrowers, and limited to half of `max_bandwidth`. A slower link that is not configured still starts
+too late, since the tracker has no measured rate.
+
+**Test.** `LeaseTest.BorrowerWithABandwidthLimitStartsToVacateInTime`.
