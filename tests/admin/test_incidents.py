@@ -46,9 +46,10 @@ def test_failed_authentications_are_logged_without_secrets(fleet):
     name = 'shop "a" b=1'
     server = fleet.add_server("a", make_tenant(name, "8MiB", password_file="passwords"))
     fleet.start()
-    connection = TextConnection(server.get_endpoint(name))
     for credentials in [b"alice hunter2", b"hunter2 alice"] * 100:
+        connection = TextConnection(server.get_endpoint(name))  # One connection has only eight attempts.
         assert connection.send_request(format_store(b"auth", credentials)) == b"CLIENT_ERROR authentication failure"
+        connection.close()
     assert server.get_metric("tenant_authentication_failures_total", name.replace('"', r'\"')) == 200
     log = server.read_log()
     for user in ("alice", "(unknown)"):
