@@ -43,7 +43,7 @@ Arrival InputArrival::begin_read(ClientSocket& socket) {
 }
 
 void InputArrival::end_read(const ClientSocket& socket, size_t byte_count, bool is_drained) {
-  has_turn_read_ |= byte_count > 0;
+  has_unfinished_read_ |= byte_count > 0;
   burst_bytes_ += byte_count;
   checkpoint_bytes_ = subtract_saturating<uint64_t>(checkpoint_bytes_, byte_count);
   is_drained_ = is_drained;
@@ -60,7 +60,8 @@ Duration InputArrival::get_backlog_delay(const ClientSocket& socket) {
 
 void InputArrival::end_turn(ClientSocket& socket, PollNumber pending_poll, bool has_replied) {
   MonitoredSocket& state = socket.get_monitored_state();
-  if (std::exchange(has_turn_read_, false) && is_drained_) {
+  // A read's requests are counted as they are executed, which can take several turns.
+  if (std::exchange(has_unfinished_read_, has_unfinished_read_ && pending_poll != kNoPoll) && is_drained_) {
     // Nagle's algorithm holds even the second of two requests back, so one without a reply is acknowledged
     // too.
     if (!has_replied && (has_pipeline() || pending_poll == kNoPoll)) socket.acknowledge_input();

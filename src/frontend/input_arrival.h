@@ -54,7 +54,7 @@ class InputArrival {
   bool is_drained_ = true;
   bool is_following_backlog_ = false;
   bool is_following_pipeline_ = false;
-  bool has_turn_read_ = false;
+  bool has_unfinished_read_ = false;
   uint64_t burst_request_count_ = 0;
   Duration backlog_delay_{};  // 0 until it is needed.
   uint64_t burst_bytes_ = 0;  // Read since the socket was last empty before a read.

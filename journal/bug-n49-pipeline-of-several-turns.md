@@ -1,0 +1,15 @@
+# n49: an abandoned pipeline that took several turns overwrote newer values
+
+Found by CI.
+
+**Symptom.** `test_pipeline_that_a_window_holds_back_keeps_its_date[congestion_window]` failed once in CI, and in 1 of 150
+repeats: the 20 writes behind the first congestion window won. With 12 runs at a time on 4 cores, 18 of 250 failed.
+
+**Cause.** Whether a read was a pipeline was decided at the end of the turn that read it, from the requests executed so far. A
+worker that is preempted ends its turn after 1 ms, with fewer than eight. The rest of the pipeline then got a fresh date. The
+first guess, that the kernel delivers the rest late, was wrong.
+
+**Fix.** The decision is repeated at the end of each turn until all of the read's requests are executed. The same 250 runs then
+had no failure.
+
+**Test.** The same test, unchanged.
