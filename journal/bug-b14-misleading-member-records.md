@@ -24,3 +24,6 @@ that restarts as a whole with new names for all seeds forgets its dead members.
 **Tests.** In tests/cli/test_membership.py: `test_an_old_state_file_does_not_bring_back_a_forgotten_server`,
 `test_a_server_that_moves_to_another_fleet_drops_its_saved_members`, `test_a_running_server_of_another_fleet_can_be_forgotten` and
 `test_a_stopped_seed_with_an_alias_is_not_unreachable_after_a_restart`. The first form's is in tests/cluster/gossip_test.cpp.
+
+**What remains.** A server that moves to another fleet and keeps one old seed still imports its old members.
+`test_known_issues.py::test_server_that_moves_and_keeps_a_seed_drops_its_saved_members` shows it, and is expected to fail.

@@ -10,3 +10,6 @@ key and closes begun replies. There was no time to check that no old value can r
 **Cost.** The keys stay blocked for up to 30 s, and L33 remains for longer congestion.
 
 **Test.** `SlowLenderTest.UnreachableLenderLosesItsSessionInTheEndAlthoughHeartbeatsAreAnswered`.
+
+**What remains.** Until those 30 s have passed, `add` of an expired key at that lender is refused.
+`test_known_issues.py::test_add_of_an_expired_key_stores_at_a_lender_that_stays_suspect` shows it, and is expected to fail.

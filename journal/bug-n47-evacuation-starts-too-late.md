@@ -8,3 +8,6 @@ Found by an independent tester (a model). With `max_bandwidth = "10MiB/s"` and n
 too late, since the tracker has no measured rate.
 
 **Test.** `LeaseTest.BorrowerWithABandwidthLimitStartsToVacateInTime`.
+
+**What remains.** On a slow link without `max_bandwidth`, a forced drain still loses recently read items. With the limit configured, the same run lost none.
+`test_known_issues.py::test_forced_drain_on_a_slow_link_keeps_recently_read_items` shows it, and is expected to fail.

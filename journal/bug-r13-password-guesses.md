@@ -8,3 +8,6 @@ Fix: the eighth failure closes the connection. A guesser can still reconnect. A 
 password would delay or lock out every other client of its host or proxy. `allow` and a random password remain the protection.
 
 Test: `AuthenticationTest.EighthWrongPasswordEndsTheSession`.
+
+What remains: nothing limits the attempts across reconnections, and 500 took under 0.3 s.
+`test_known_issues.py::test_password_attempts_are_limited_across_connections` shows it, and is expected to fail.

@@ -15,3 +15,6 @@ the text was copied as it doubled, and it took 1.3 s on a busy machine.
 Each of the 64 connections can still hold one unsent response for 30 s. The README lists that.
 
 **Test.** `LedgerDocumentTest.NeedsLittleMoreMemoryThanItsText`
+
+**What remains.** Those unsent responses are outside the budget: 60 of them raised a server to 184 MiB, against a budget of 167 MiB.
+`test_known_issues.py::test_unread_ledger_responses_fit_the_memory_budget` shows it, and is expected to fail.

@@ -31,3 +31,6 @@ too, where they had no effect. `delete` can wait 200 ms.
 **What remains.** A tester measured 387 ms for one pipeline with 12 lenders cut off, against the goal of 200 ms. The likely cause is
 the `read_timeout` that each further lender adds. Default spymemcached (text and binary), twemproxy, Dalli and pylibmc over two shards
 neither failed over nor read an old value in one run each of a pause, a partition and a crash; that test needs Java and is not in the suite.
+
+With 12 paused lenders, a pipeline that reaches them in different batches waits about 440 ms. One that reaches all in one batch waited 212 ms.
+`test_known_issues.py::test_pipeline_waits_once_for_many_silent_lenders` shows it, and is expected to fail.
