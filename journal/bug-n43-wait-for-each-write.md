@@ -14,4 +14,4 @@ Found by a tester (a model), in the first fix of H4: 64 clients with values of 1
 
 **What remains.** With 64 writers on a full link, some sets still wait over 400 ms (the longest took 0.57 s and 0.71 s in two runs on a busy machine).
 Without the limit none did. The cause of the rest was not investigated.
-`test_known_issues.py::test_sets_on_a_full_link_wait_within_the_bound` showed it in four of five runs, and is expected to fail.
+`test_known_issues.py::test_sets_on_a_full_link_wait_within_the_bound` showed it in four of six runs, and is expected to fail.
