@@ -17,11 +17,13 @@ namespace {
 // True if `seeds` names other servers, and none of them was a seed or a member in `state`.
 bool has_only_new_seeds(const SavedState& state, Tracker::SeedMembers seeds) {
   seeds.erase(state.peer_address);
-  if (!state.seeds || seeds.empty()) return false;
+  if (!state.seeds) return false;
+  for (const auto& [seed, addresses] : *state.seeds) {
+    if (addresses == std::set{seed, state.peer_address}) seeds.erase(seed);  // An alias of this server.
+  }
+  if (seeds.empty()) return false;
   const auto is_seed = [&](const MemberSnapshot& member) { return seeds.contains(member.node.peer_address); };
-  const auto is_retained = [&](const auto& saved) {
-    return seeds.contains(saved.first) && !saved.second.contains(state.peer_address);
-  };
+  const auto is_retained = [&](const auto& saved) { return seeds.contains(saved.first); };
   return std::ranges::none_of(state.members, is_seed) && std::ranges::none_of(*state.seeds, is_retained);
 }
 

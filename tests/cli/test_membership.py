@@ -123,6 +123,19 @@ def test_a_stopped_seed_with_an_alias_is_not_unreachable_after_a_restart(fleet):
     assert "stopped: seed" in run_audit(server, expected_code=0)
 
 
+def test_a_seed_that_names_itself_by_an_alias_keeps_its_saved_members(fleet):
+    seed = fleet.add_server("seed", make_tenant("shop", "8MiB"))
+    seed_name = f"localhost:{split_address(seed.peer_address)[1]}"
+    seed.config["node"]["seeds"] = [seed_name]
+    member = fleet.add_server("a", make_tenant("shop", "8MiB"))
+    fleet.start()
+    wait_until(lambda: seed.get_status()["unreachable_seeds"] == [])
+    member.stop()
+    seed.stop()
+    seed.start()
+    assert list_known_names(seed) == ["a", "seed"]
+
+
 def test_a_server_that_shuts_down_in_order_is_listed_as_stopped(fleet):
     running, stopped = start_servers(fleet, "ab")
     stopped.stop()
