@@ -14,3 +14,5 @@ Independent testers (models) reviewed the tests that the fixes of 0.3.0 replaced
 - `test_drain_moves_the_borrower_to_another_lender` waits for the replacement instead of asserting it.
 - `RaisedFloorRecallsBeforeItIsPublished` no longer checks that local pages return at once.
 - The scale simulator's sale sets `idle_age = "2s"`, since its donor is filled by writes.
+- `test_full_link_sheds_reads_and_loses_no_page` cycles its delay through 0 ms, so its 20 hits can occur without congestion.
+- `test_stalled_writers` has no bound on the refused uploads of values that do not fit.
