@@ -2,6 +2,8 @@
 
 import select
 import signal
+import socket
+import subprocess
 import time
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, closing
@@ -11,6 +13,7 @@ import pytest
 from faults.fault_fleet import FaultFleet
 from faults.test_documented_fill import load_read_through
 from support.fleet import make_tenant, split_address
+from support.namespace import drop_packets, replace_hosts_file
 from support.processes import is_sanitizer_build, wait_until
 from support.text_connection import TextConnection, format_store
 from support.values import make_incompressible_value
@@ -245,3 +248,48 @@ def test_concurrent_appends_to_a_large_borrowed_value_make_progress(fleet):
             client.send_bytes(format_store(b"large", b"0123456789", command=b"append"))
             poller.register(client.socket, select.POLLIN)
         wait_until(lambda: len(poller.poll(0)) >= 10, "replies to 10 appends", timeout=5)
+
+
+@without_sanitizers
+@pytest.mark.own_network
+@pytest.mark.xfail(reason="N51: one refused connection counts as the lender's crash", raises=AssertionError)
+def test_firewall_reset_at_a_live_lender_does_not_let_add_overwrite(fleet):
+    node = {"page_size": "256KiB"}
+    home = fleet.add_server("home", make_tenant("shop", "2MiB"), node=node)
+    lender = fleet.add_server("lender", make_tenant("archive", "32MiB", floor="8MiB"), node=node)
+    fleet.start()
+    home.run_command("reserve", "shop", "16MiB", "--for", "1h", "--wait")
+    keys = store_items(home, 3000, 2000)[:100]
+    stored_count = 0
+    with closing(home.connect("shop")) as client:
+        assert client.stats()[b"evictions"] == 0
+        with drop_packets(f"tcp dport {split_address(lender.peer_address)[1]}", verdict="reject with tcp reset"):
+            end_time = time.monotonic() + 1
+            while keys and time.monotonic() < end_time:
+                stored_count += client.add(keys.pop(), b"successor")
+                time.sleep(0.01)
+    assert stored_count == 0
+
+
+@without_sanitizers
+@pytest.mark.own_network
+@pytest.mark.xfail(reason="N52: a reload resolves names on the signal thread", raises=AssertionError)
+def test_shutdown_does_not_wait_for_the_name_server_of_a_reload(fleet, tmp_path):
+    for name, text in (("resolv.conf", "nameserver 127.0.0.1\noptions timeout:30\n"),
+                       ("nsswitch.conf", "hosts: files dns\n")):
+        (tmp_path / name).write_text(text)
+        subprocess.run(["mount", "--bind", tmp_path / name, f"/etc/{name}"], check=True)
+    replace_hosts_file(tmp_path, {"cache.test": ["127.0.0.1"]})
+    server = fleet.add_server("home", make_tenant("shop", "8MiB", listen="cache.test:11211", allow=["127.0.0.0/8"]))
+    fleet.start()
+    replace_hosts_file(tmp_path, {})
+    with socket.socket(type=socket.SOCK_DGRAM) as silent_name_server:
+        silent_name_server.bind(("127.0.0.1", 53))
+        server.reload()
+        select.select([silent_name_server], [], [], 2)  # Waits for the query, if the reload sends one.
+        server.request_stop()
+        try:
+            wait_until(lambda: not server.is_running(), "the exit", timeout=5)
+        finally:
+            server.process.kill()
+            server.wait_for_exit()

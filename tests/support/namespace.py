@@ -32,13 +32,15 @@ def run_in_namespace(test_id: str, temporary_directory: Path) -> None:
                             text=True)
     if result.returncode != 0:
         pytest.fail(result.stdout, pytrace=False)
+    if "1 xfailed" in result.stdout:
+        pytest.xfail("failed as expected in its namespace")
 
 
 @contextmanager
-def drop_packets(*matches: str) -> Iterator[None]:
-    """Silently drops each packet that satisfies one of the nftables expressions `matches`."""
+def drop_packets(*matches: str, verdict: str = "drop") -> Iterator[None]:
+    """Drops each packet that satisfies one of the nftables expressions `matches`, silently unless `verdict` rejects."""
     assert is_in_namespace()
-    rules = "".join(f"{match} drop\n" for match in matches)
+    rules = "".join(f"{match} {verdict}\n" for match in matches)
     subprocess.run(["nft", "-f", "-"], check=True, text=True,
                    input=f"table inet faults {{\nchain input {{\ntype filter hook input priority 0\n{rules}}}\n}}\n")
     try:
