@@ -15,3 +15,4 @@ retries only add waiters.
 waiters sleep until it is released, and not to expire a lease whose holder waits for the server.
 
 **Test.** `test_known_issues.py::test_concurrent_appends_to_a_large_borrowed_value_make_progress`, expected to fail.
+It depends on timing, and passes in some runs.

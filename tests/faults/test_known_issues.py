@@ -244,9 +244,11 @@ def test_concurrent_appends_to_a_large_borrowed_value_make_progress(fleet):
         assert clients[0].send_request(format_store(b"large", value)) == b"STORED"
         store_items(home, 6000, 10_000)  # Demotes the large value.
         poller = select.poll()
+        home.pause()  # Otherwise the first append can finish before the others arrive.
         for client in clients:
             client.send_bytes(format_store(b"large", b"0123456789", command=b"append"))
             poller.register(client.socket, select.POLLIN)
+        home.send_signal(signal.SIGCONT)
         wait_until(lambda: len(poller.poll(0)) >= 10, "replies to 10 appends", timeout=5)
 
 
@@ -259,13 +261,14 @@ def test_firewall_reset_at_a_live_lender_does_not_let_add_overwrite(fleet):
     lender = fleet.add_server("lender", make_tenant("archive", "32MiB", floor="8MiB"), node=node)
     fleet.start()
     home.run_command("reserve", "shop", "16MiB", "--for", "1h", "--wait")
-    keys = store_items(home, 3000, 2000)[:100]
+    keys = store_items(home, 3000, 2000)[500:2000:5]
     stored_count = 0
     with closing(home.connect("shop")) as client:
         assert client.stats()[b"evictions"] == 0
         with drop_packets(f"tcp dport {split_address(lender.peer_address)[1]}", verdict="reject with tcp reset"):
-            end_time = time.monotonic() + 1
-            while keys and time.monotonic() < end_time:
+            end_time = time.monotonic() + 3
+            while stored_count == 0 and keys and time.monotonic() < end_time:
+                client.get(keys.pop())  # Requires a connection to the lender.
                 stored_count += client.add(keys.pop(), b"successor")
                 time.sleep(0.01)
     assert stored_count == 0
