@@ -72,12 +72,13 @@ TEST(LaggingLenderTest, TheRefillsOfAFullTenantAreNotHeldToThePaceOfTheTransfers
 
 TEST(LaggingLenderTest, TheWaitsForTheSlotsOfOneValueAddUp) {
   CacheHarness harness({.page_bytes = 64 * kKiB, .local_pages = 32, .remote_pages = 256});
+  set_lagging(harness);
   for (uint32_t index = 0; index < 30; ++index)
     ASSERT_LE(store_over_slow_link(harness, index, 200'000, milliseconds(40)), milliseconds(210));
 }
 
-TEST(LaggingLenderTest, AWriteThatLosesEverySlotToOthersEndsTheWaitForTheNetwork) {
-  CacheHarness harness({.local_pages = 64, .remote_pages = 512});
+// Lets one write lose every slot to others for `duration`. Returns true at the first eviction.
+bool is_eviction_caused_by_a_starved_write(CacheHarness& harness, milliseconds duration) {
   const std::string value(900, 'v');
   AccessState state;
   const auto try_store = [&](AccessState& access_state, uint32_t index) {
@@ -89,7 +90,7 @@ TEST(LaggingLenderTest, AWriteThatLosesEverySlotToOthersEndsTheWaitForTheNetwork
   };
   // The millisecond before each free slot does not count as a wait.
   for (uint32_t index = 1; harness.get_counter(Counter::kEvictedItems) == 0;) {
-    ASSERT_LE(harness.get_time().time_since_epoch(), milliseconds(250));
+    if (harness.get_time().time_since_epoch() > duration) return false;
     for (AccessState other_state; try_store(other_state, index);) ++index;
     if (try_store(state, 0) || harness.run_maintenance_step() || !harness.get_cache().has_stalled_writer())
       continue;
@@ -97,6 +98,18 @@ TEST(LaggingLenderTest, AWriteThatLosesEverySlotToOthersEndsTheWaitForTheNetwork
     if (harness.get_time().time_since_epoch() % milliseconds(10) == Duration())
       harness.get_network().deliver_transfer();
   }
+  return true;
+}
+
+TEST(LaggingLenderTest, AWriteThatLosesEverySlotToOthersEndsTheWaitForTheNetwork) {
+  CacheHarness harness({.local_pages = 64, .remote_pages = 512});
+  set_lagging(harness);
+  EXPECT_TRUE(is_eviction_caused_by_a_starved_write(harness, milliseconds(250)));
+}
+
+TEST(LaggingLenderTest, WritersThatOnlyWaitForEachOtherEvictNothing) {
+  CacheHarness harness({.local_pages = 64, .remote_pages = 512});
+  EXPECT_FALSE(is_eviction_caused_by_a_starved_write(harness, milliseconds(500)));
 }
 
 TEST(LaggingLenderTest, TransfersThatFreeNoLocalSlotDoNotExtendAWait) {

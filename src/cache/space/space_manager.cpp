@@ -107,9 +107,10 @@ MaintenanceStatus SpaceManager::run_step(TimePoint now, UnixSeconds unix_now) {
   return has_deferred_work ? MaintenanceStatus::kPolling : result;
 }
 
-// A write waits for the network for at most kMaxWriterWait, over all the slots that it needs or loses to
-// others. Once no writer has got a slot for that long, none waits until a transfer has succeeded. A full
-// tenant evicts in any case, so its writers do not wait for a lender that lags.
+// A write waits for a lagging lender for at most kMaxWriterWait, over all the slots that it needs or loses to
+// others. Otherwise it waits for other writers, which is no reason to evict. Once no writer has got a slot
+// for that long, none waits until a transfer has succeeded. A full tenant evicts in any case, so its writers
+// do not wait for a lender that lags.
 void SpaceManager::update_writer_wait(SpaceStatus& status) {
   const RemoteStatus& remote = status.remote;
   const Duration elapsed = status.now - std::exchange(step_time_, status.now);
@@ -126,7 +127,7 @@ void SpaceManager::update_writer_wait(SpaceStatus& status) {
   status.writer_wait = writer_wait_;
   has_wait_timed_out_ |= writer_wait_ >= kMaxWriterWait;
   const bool has_late_write = first_wait_start_.load() <= get_wait_clock() - kMaxWriterWait;
-  if (has_wait_timed_out_ || has_late_write || (is_full && remote.is_lagging)) status.can_demote = false;
+  if (has_wait_timed_out_ || (remote.is_lagging && (is_full || has_late_write))) status.can_demote = false;
 }
 
 // Misses cause refills at their own rate. If those had to keep the pace of the transfers, the gets behind
