@@ -13,3 +13,6 @@ during a release. `SpaceManager::defers_eviction` counts the blocks that a shrin
 **Found on the way.** A resize step that took the last free slot reported that it was idle, so the cleaner did not see the shortage until a writer did.
 
 **Test.** `CapacityTest.AnIndexThatGrewForFreePagesShrinksWhenTheyLeave`.
+
+The tester's `index_stays_oversized.py` reserves memory for a tenant whose floor is its size and whose `max_remote` is 0, which is now refused (L28).
+A copy with a floor of 63 MiB lost nothing, and neither did its variants `reload` and `lender`.

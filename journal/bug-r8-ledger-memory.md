@@ -18,3 +18,5 @@ Each of the 64 connections can still hold one unsent response for 30 s. The READ
 
 **What remains.** Those unsent responses are outside the budget: 60 of them raised a server to 184 MiB, against a budget of 167 MiB.
 `test_known_issues.py::test_unread_ledger_responses_fit_the_memory_budget` shows it, and is expected to fail.
+In the tester's script, one response first stayed within the budget. Later fixes raised the server's memory before the request by 18 MiB, and the
+peak is now 4,356 MiB against 4,346. `/healthz` took 0.2 s.
