@@ -45,10 +45,11 @@ struct PeerTransport::Parts {
         fence(arena),
         resolver(sockets.datagram.local_endpoint().protocol()),
         connector({.incarnation = options.incarnation, .page_bytes = arena.get_page_bytes()}, keys, resolver),
-        monitor(context, connector, settings, options.on_lender_event),
+        exit_detector(context, resolver, keys),
+        monitor(context, connector, exit_detector, settings, options.on_lender_event),
         page_server(fence, keys, options.page_server_threads, transfer_loop),
         page_transfer(transfer_loop, monitor, settings, arena.get_page_bytes()),
-        control(context, connector, keys, options.on_message),
+        control(context, connector, keys, exit_detector, options.on_message),
         datagrams(std::move(sockets.datagram), resolver, keys, options.on_datagram),
         listener(std::move(sockets.stream), connector, [this](TcpSocket socket, PeerSession session) {
           dispatch_connection(std::move(socket), std::move(session));
@@ -69,6 +70,7 @@ struct PeerTransport::Parts {
   PageFence fence;
   AddressResolver resolver;
   PeerConnector connector;
+  ExitDetector exit_detector;
   LenderMonitor monitor;
   EventLoop transfer_loop{"page-transfers", EventLoop::Priority::kBackground};
   PageServer page_server;

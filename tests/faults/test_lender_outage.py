@@ -7,6 +7,8 @@ import time
 
 import pytest
 
+from support.fleet import split_address
+from support.namespace import drop_packets
 from support.processes import wait_until
 from support.remote_tenant import RemoteTenant
 from support.text_connection import TextConnection, format_store
@@ -82,6 +84,19 @@ def test_keys_of_a_crashed_lender_are_free_before_its_lease_ends(tenant):
     wait_until(lambda: client.send_request(format_store(KEYS[0], b"x", command=b"add")) == b"STORED", "a stored add")
     assert tenant.server.get_metric("lost_pages_total") == 0
     assert send_requests(client, b"touch %s 1000\r\n", KEYS[1:]) == {b"NOT_FOUND"}
+
+
+@pytest.mark.own_network
+@pytest.mark.parametrize("protocols, verdict", [(["tcp"], "reject with tcp reset"), (["tcp", "udp"], "reject")])
+def test_firewall_that_rejects_a_live_lender_is_no_crash(tenant, protocols, verdict):
+    client = TextConnection(tenant.endpoint)
+    port = split_address(tenant.lender.peer_address)[1]
+    with drop_packets(*(f"{protocol} dport {port}" for protocol in protocols), verdict=verdict):
+        for key in KEYS[::10]:
+            assert client.send_request(format_store(key, b"x", command=b"add")) == b"NOT_STORED"
+            assert client.send_request(b"touch %s 1000\r\n" % key) == b"TOUCHED"
+            time.sleep(0.01)
+    wait_for_items(client, KEYS)
 
 
 def test_server_stops_while_a_mutation_waits(tenant):

@@ -2,6 +2,7 @@
 #include <gtest/gtest.h>
 
 #include <algorithm>
+#include <boost/asio/ip/udp.hpp>
 #include <random>
 
 #include "tests/transport/test_peer.h"
@@ -65,6 +66,12 @@ class PageIoTest : public testing::Test {
   // Of the 5 bytes that a test has written to `page_`.
   PageRead make_required_read() {
     return {lender_.handle.get(), page_.page, page_.epoch, 0, 5, bytes_.data(), false, /*is_required=*/true};
+  }
+
+  // From the lender, as for its renewals.
+  void open_control_connection() {
+    lender_.peer->send_message(borrower_.get_address(), "renewal");
+    ASSERT_TRUE(wait_until([&] { return !borrower_.get_messages().empty(); }));
   }
 
   std::string bytes_ = "?????";
@@ -141,6 +148,8 @@ TEST_F(PageIoTest, ResetMakesOnlyThatLenderSuspectAndARestartDoesNotClearIt) {
     ASSERT_EQ(borrower_.read_item(page, 0, 5), "bytes");
   }
   const uint16_t port = lender_.peer->get_transport().get_port();
+  open_control_connection();
+  get_settings().read_timeout = std::chrono::seconds(2);  // The wait for a datagram, if ICMP is limited.
   lender_.peer.reset();
   ASSERT_TRUE(wait_until([&] { return lender_.handle->is_suspect(); }));
   EXPECT_EQ(borrower_.read_item(other_page, 0, 5), "bytes");
@@ -150,6 +159,33 @@ TEST_F(PageIoTest, ResetMakesOnlyThatLenderSuspectAndARestartDoesNotClearIt) {
   restarted.get_transport().get_fence().grant_page({kBorrower, page_.page, page_.epoch});
   EXPECT_FALSE(borrower_.write_page(page_, "bytes"));
   EXPECT_TRUE(lender_.handle->is_suspect());
+}
+
+TEST_F(PageIoTest, RefusedConnectionsAloneAreNoCrash) {
+  ASSERT_TRUE(borrower_.write_page(page_, "bytes"));
+  lender_.peer.reset();
+  PageRead read = make_required_read();
+  borrower_.read_items({&read, 1});
+  EXPECT_TRUE(lender_.handle->is_silent());
+  EXPECT_FALSE(lender_.handle->has_crashed());
+}
+
+// As behind a TCP proxy that has stopped.
+TEST_F(PageIoTest, LenderThatAnswersDatagramsHasNotCrashed) {
+  namespace asio = boost::asio;
+  const uint16_t port = lender_.peer->get_transport().get_port();
+  open_control_connection();
+  lender_.peer.reset();
+  asio::io_context context;
+  asio::ip::udp::socket socket(context, {asio::ip::address_v4::loopback(), port});
+  EXPECT_FALSE(borrower_.write_page(page_, "bytes"));
+  for (int count = 0; count < 5; ++count) {
+    ASSERT_TRUE(wait_until([&] { return socket.available() > 0; }));
+    asio::ip::udp::endpoint source;
+    socket.receive_from(asio::buffer(bytes_), source);
+    socket.send_to(asio::buffer(bytes_), source);
+  }
+  EXPECT_FALSE(lender_.handle->has_crashed());
 }
 
 TEST_F(PageIoTest, SilentLenderTimesOutAndRecovers) {

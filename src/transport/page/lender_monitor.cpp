@@ -125,9 +125,14 @@ asio::awaitable<void> LenderMonitor::run_probe(std::shared_ptr<Lender> lender, s
 
 asio::awaitable<bool> LenderMonitor::probe_lender(std::shared_ptr<Lender> lender,
                                                   std::shared_ptr<TcpSocket> socket) {
-  bool has_exited = false;
+  ConnectFailure failure = ConnectFailure::kOther;
   const std::optional<PeerSession> session = co_await connector_.connect_peer(
-      socket, lender->get_address(), Channel::kItemReads, lender->get_incarnation(), &has_exited);
+      socket, lender->get_address(), Channel::kItemReads, lender->get_incarnation(), &failure);
+  bool has_exited = failure == ConnectFailure::kOtherIncarnation;
+  if (failure == ConnectFailure::kRefused && !lender->has_crashed()) {
+    has_exited = co_await exit_detector_.confirm_exit(lender->get_incarnation(), lender->get_address(),
+                                                      settings_.get_read_timeout());
+  }
   // Only this thread ends a suspicion.
   if (has_exited && lender->is_suspect()) lender->set_crashed();
   if (!session) co_return false;

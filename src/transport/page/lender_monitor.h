@@ -15,6 +15,7 @@
 #include "transport/flow_control/link_controller.h"
 #include "transport/flow_control/page_io_settings.h"
 #include "transport/page/borrower_counters.h"
+#include "transport/peer/exit_detector.h"
 #include "transport/peer/peer_connection.h"
 
 namespace memtide {
@@ -24,9 +25,13 @@ class LenderMonitor {
  public:
   using EventHandler = std::function<void(Incarnation lender, LenderEvent event)>;
 
-  LenderMonitor(asio::io_context& context, const PeerConnector& connector, const PageIoSettings& settings,
-                EventHandler on_event)
-      : context_(context), connector_(connector), settings_(settings), on_event_(std::move(on_event)) {}
+  LenderMonitor(asio::io_context& context, const PeerConnector& connector, ExitDetector& exit_detector,
+                const PageIoSettings& settings, EventHandler on_event)
+      : context_(context),
+        connector_(connector),
+        exit_detector_(exit_detector),
+        settings_(settings),
+        on_event_(std::move(on_event)) {}
 
   // Ignores a lender without a valid lease, whose idle connections may end for any reason.
   void report_failure(const std::shared_ptr<Lender>& lender, std::string_view cause);
@@ -51,6 +56,7 @@ class LenderMonitor {
 
   asio::io_context& context_;
   const PeerConnector& connector_;
+  ExitDetector& exit_detector_;
   const PageIoSettings& settings_;
   const EventHandler on_event_;
   std::mutex mutex_;  // Also makes the test and the setting of suspicion one step, so each has one probe.

@@ -6,6 +6,7 @@ memtide_add_library(peer
     control_frames.cpp
     datagram_channel.cpp
     datagram_codec.cpp
+    exit_detector.cpp
     handshake.cpp
     networking.cpp
     peer_connection.cpp

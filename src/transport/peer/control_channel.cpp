@@ -74,7 +74,7 @@ asio::awaitable<void> ControlChannel::send_queued_messages(std::shared_ptr<Link>
          keys_.contains_key(session.tls->get_cluster_key())) {
     if (link->queue.empty()) {
       const bool is_idle = co_await wait_for_timer(link->wake_timer, kIdleTimeout);
-      if (is_idle) co_return;
+      if (is_idle && link->queue.empty()) abort_socket(*link->socket);  // A FIN is a sign of an exit.
       continue;
     }
     std::string frames;
@@ -95,6 +95,7 @@ asio::awaitable<void> ControlChannel::receive_messages(TcpSocket socket, PeerSes
     const auto [error] = co_await socket.async_wait(TcpSocket::wait_read, kAwait);
     const std::optional<std::string_view> plaintext =
         error ? std::nullopt : receive_plaintext(socket, *session.tls);
+    if (!plaintext && has_received_fin(socket)) exit_detector_.record_control_close(session.peer_incarnation);
     if (!plaintext || !keys_.contains_key(session.tls->get_cluster_key())) co_return;
     received += *plaintext;
 
@@ -108,6 +109,7 @@ asio::awaitable<void> ControlChannel::receive_messages(TcpSocket socket, PeerSes
       }
       const std::optional<std::string_view>& message = *frame;
       if (!message) break;
+      exit_detector_.record_control_message(session.peer_incarnation);
       on_message_(session.peer_incarnation, *message);
     }
     received.erase(0, received.size() - input.size());

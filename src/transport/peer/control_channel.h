@@ -10,6 +10,7 @@
 #include <memory>
 #include <string>
 
+#include "transport/peer/exit_detector.h"
 #include "transport/peer/peer_connection.h"
 
 namespace memtide {
@@ -19,8 +20,12 @@ class ControlChannel {
   using Handler = std::function<void(Incarnation sender, std::string_view message)>;
 
   ControlChannel(asio::io_context& context, const PeerConnector& connector, const ClusterKeys& keys,
-                 Handler on_message)
-      : context_(context), connector_(connector), keys_(keys), on_message_(std::move(on_message)) {}
+                 ExitDetector& exit_detector, Handler on_message)
+      : context_(context),
+        connector_(connector),
+        keys_(keys),
+        exit_detector_(exit_detector),
+        on_message_(std::move(on_message)) {}
 
   void send_message(const std::string& address, std::string message);
   // True while a message has been neither handed to the kernel nor dropped.
@@ -38,6 +43,7 @@ class ControlChannel {
   asio::io_context& context_;
   const PeerConnector& connector_;
   const ClusterKeys& keys_;
+  ExitDetector& exit_detector_;
   const Handler on_message_;
   absl::flat_hash_map<std::string, std::shared_ptr<Link>> links_;  // By address.
 };

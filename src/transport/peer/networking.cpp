@@ -71,6 +71,13 @@ void abort_socket(TcpSocket& socket) {
   socket.close();
 }
 
+bool has_received_fin(TcpSocket& socket) {
+  tcp_info info{};
+  socklen_t length = sizeof(info);
+  getsockopt(socket.native_handle(), IPPROTO_TCP, TCP_INFO, &info, &length);
+  return info.tcpi_state == TCP_CLOSE_WAIT;
+}
+
 void enable_arrival_times(TcpSocket& socket) {
   const int is_enabled = 1;
   setsockopt(socket.native_handle(), SOL_SOCKET, SO_TIMESTAMPNS, &is_enabled, sizeof(is_enabled));

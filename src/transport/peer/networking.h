@@ -46,6 +46,9 @@ void set_acknowledgement_timeout(TcpSocket& socket, Duration timeout);
 // Closes with a reset, which discards unsent data.
 void abort_socket(TcpSocket& socket);
 
+// True if the peer has ended the connection with a FIN, and not with a reset.
+bool has_received_fin(TcpSocket& socket);
+
 // Makes the kernel record when each segment arrives.
 void enable_arrival_times(TcpSocket& socket);
 

@@ -109,7 +109,7 @@ std::nullopt_t log_failure(const std::string& address, const HandshakeExchange& 
 asio::awaitable<std::optional<PeerSession>> PeerConnector::connect_peer(std::shared_ptr<TcpSocket> socket,
                                                                         std::string address, Channel channel,
                                                                         Incarnation incarnation,
-                                                                        bool* has_exited) const {
+                                                                        ConnectFailure* failure) const {
   const auto resolved = co_await resolver_.resolve_address(address);
   if (!resolved) co_return log_refusal(address, resolved.error());
 
@@ -121,8 +121,7 @@ asio::awaitable<std::optional<PeerSession>> PeerConnector::connect_peer(std::sha
     const auto [error] = co_await socket->async_connect(endpoint, kAwait);
     if (error) {
       resolver_.report_failure(address, resolved->front());
-      if (has_exited != nullptr)
-        *has_exited = error == asio::error::connection_refused && resolved->size() == 1;
+      if (failure != nullptr && error == asio::error::connection_refused) *failure = ConnectFailure::kRefused;
       co_return log_unreachable(address, error);
     }
     configure_peer_socket(*socket);
@@ -133,7 +132,8 @@ asio::awaitable<std::optional<PeerSession>> PeerConnector::connect_peer(std::sha
     co_await exchange.send_frame(std::string(get_frame_bytes(hello)));
     const std::optional<Welcome> welcome = co_await exchange.receive_frame<Welcome>();
     if (welcome) {
-      if (has_exited != nullptr) *has_exited = welcome->incarnation != incarnation;
+      if (failure != nullptr && welcome->incarnation != incarnation)
+        *failure = ConnectFailure::kOtherIncarnation;
       if (const Result<> compatible = check_compatible(hello, *welcome); !compatible)
         co_return log_refusal(address, compatible.error());
       co_return PeerSession{channel, welcome->incarnation, tls};

@@ -23,6 +23,8 @@ struct PeerSession {
   std::shared_ptr<TlsStream> tls;
 };
 
+enum class ConnectFailure : uint8_t { kOther, kRefused, kOtherIncarnation };
+
 // Thread-safe.
 class PeerConnector {
  public:
@@ -30,11 +32,11 @@ class PeerConnector {
       : identity_(identity), keys_(keys), resolver_(resolver) {}
 
   // Connects `socket`, on whose loop this runs. `incarnation` 0 accepts any server. Logs a failure.
-  // Sets `has_exited` if the failure shows that the incarnation no longer runs.
+  // Sets `failure` if the cause is not kOther.
   asio::awaitable<std::optional<PeerSession>> connect_peer(std::shared_ptr<TcpSocket> socket,
                                                            std::string address, Channel channel,
                                                            Incarnation incarnation,
-                                                           bool* has_exited = nullptr) const;
+                                                           ConnectFailure* failure = nullptr) const;
   // Performs the server's half of the handshake. Logs a refusal.
   asio::awaitable<std::optional<PeerSession>> accept_peer(std::shared_ptr<TcpSocket> socket) const;
 
