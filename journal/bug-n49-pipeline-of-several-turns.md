@@ -9,7 +9,7 @@ repeats: the 20 writes behind the first congestion window won. With 12 runs at a
 worker that is preempted ends its turn after 1 ms, with fewer than eight. The rest of the pipeline then got a fresh date. The
 first guess, that the kernel delivers the rest late, was wrong.
 
-**Fix.** The decision is repeated at the end of each turn until all of the read's requests are executed. The same 250 runs then
-had no failure.
+**Fix.** The decision counts the requests that have been decoded. The same 250 runs then had no failure. The first fix, which
+repeated the decision after each turn, lost writes (n54).
 
 **Test.** The same test, unchanged.

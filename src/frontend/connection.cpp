@@ -108,7 +108,7 @@ size_t Connection::process_input(TimePoint now, const Session::Limits& limits) {
         session_.process_requests(*input, worker_.output, now, get_unix_time(), limits);
     state_ = progress.state;
     hidden_bytes += progress.work_bytes;
-    arrival_.add_requests(progress.request_count);
+    arrival_.add_requests(progress.request_count + progress.unexecuted_count);
     if (progress.upload_bytes > 0 || progress.request_count > 0) {
       expects_large_value_ = progress.upload_bytes > kMaxReadBytes / 2;
     }

@@ -43,7 +43,7 @@ Arrival InputArrival::begin_read(ClientSocket& socket) {
 }
 
 void InputArrival::end_read(const ClientSocket& socket, size_t byte_count, bool is_drained) {
-  has_unfinished_read_ |= byte_count > 0;
+  has_new_read_ |= byte_count > 0 || !is_drained_;
   burst_bytes_ += byte_count;
   checkpoint_bytes_ = subtract_saturating<uint64_t>(checkpoint_bytes_, byte_count);
   is_drained_ = is_drained;
@@ -60,13 +60,13 @@ Duration InputArrival::get_backlog_delay(const ClientSocket& socket) {
 
 void InputArrival::end_turn(ClientSocket& socket, PollNumber pending_poll, bool has_replied) {
   MonitoredSocket& state = socket.get_monitored_state();
-  // A read's requests are counted as they are executed, which can take several turns.
-  if (std::exchange(has_unfinished_read_, has_unfinished_read_ && pending_poll != kNoPoll) && is_drained_) {
-    // Nagle's algorithm holds even the second of two requests back, so one without a reply is acknowledged
-    // too.
-    if (!has_replied && (has_pipeline() || pending_poll == kNoPoll)) socket.acknowledge_input();
-    is_following_pipeline_ = has_pipeline() && socket.count_readable_bytes() > 0;
-  }
+  // Only in the turn of the read: the bytes that arrive while its requests are executed were not held back.
+  const bool has_read_pipeline = has_new_read_ && is_drained_ && has_pipeline();
+  has_unfinished_read_ |= std::exchange(has_new_read_, false);
+  const bool has_finished_read = pending_poll == kNoPoll && std::exchange(has_unfinished_read_, false);
+  // Nagle's algorithm holds even the second of two requests back, so one without a reply is acknowledged too.
+  if (!has_replied && (has_read_pipeline || (has_finished_read && is_drained_))) socket.acknowledge_input();
+  if (has_read_pipeline) is_following_pipeline_ = socket.count_readable_bytes() > 0;
   if (!is_drained_ || is_following_pipeline_ || pending_poll != kNoPoll) {
     state.pending_poll = std::min(pending_poll, arrival_.poll);
     return;

@@ -28,6 +28,7 @@ class InputArrival {
   Arrival begin_read(ClientSocket& socket);
   // With `is_drained`, the read has left the socket empty.
   void end_read(const ClientSocket& socket, size_t byte_count, bool is_drained);
+  // Counts decoded requests, executed or not. Only the count in the turn of their read matters.
   void add_requests(size_t request_count) { burst_request_count_ += request_count; }
   // `pending_poll` dates the oldest request that has been read, at least in part, and not executed. It is
   // kNoPoll if there is none.
@@ -54,7 +55,8 @@ class InputArrival {
   bool is_drained_ = true;
   bool is_following_backlog_ = false;
   bool is_following_pipeline_ = false;
-  bool has_unfinished_read_ = false;
+  bool has_new_read_ = false;         // In this turn.
+  bool has_unfinished_read_ = false;  // Its requests have not all been executed.
   uint64_t burst_request_count_ = 0;
   Duration backlog_delay_{};  // 0 until it is needed.
   uint64_t burst_bytes_ = 0;  // Read since the socket was last empty before a read.

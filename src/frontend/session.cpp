@@ -112,6 +112,7 @@ void Session::process_group(Call& call) {
   }
   if (index > 0) first_arrival_ = later_arrival_;
   call.progress.request_count += index;
+  call.progress.unexecuted_count = operations.size() - index;
   call.progress.work_bytes += index * kRequestWorkBytes;
   if (initial_decoder.uploaded_bytes > 0 && index > 0) upload_ = {};
 

@@ -89,8 +89,9 @@ class Session final : private AccessClient {
   struct Progress {
     State state = State::kNeedsInput;
     size_t request_count = 0;
-    size_t work_bytes = 0;    // Work that the input and the output do not show, in copied bytes.
-    size_t upload_bytes = 0;  // The length of a value that has moved to the log, or is doing so.
+    size_t unexecuted_count = 0;  // Requests that have been decoded, and remain in the input.
+    size_t work_bytes = 0;        // Work that the input and the output do not show, in copied bytes.
+    size_t upload_bytes = 0;      // The length of a value that has moved to the log, or is doing so.
   };
 
   struct Callbacks {

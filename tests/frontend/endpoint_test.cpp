@@ -204,6 +204,23 @@ TEST_F(EndpointTest, BacklogDatesNoWriteThatFollowsItLater) {
   EXPECT_EQ(other.send_request("mg k v\r\nmn\r\n", "MN\r\n"), "VA 3\r\nnew\r\nMN\r\n");
 }
 
+TEST_F(EndpointTest, RunningPipelineDatesNoWriteThatFollowsIt) {
+  store_remote_item();
+  std::string pipeline = "mg remote\r\n";
+  for (int index = 0; index < 12; ++index) pipeline += "mg absent q\r\n";
+  gate_.is_open = false;
+  const TcpClient closing(port_);
+  const TcpClient other(port_);
+  closing.send_bytes(pipeline);
+  ASSERT_TRUE(wait_until([&] { return gate_.started_count == 1; }));
+  EXPECT_EQ(other.send_request("ms k 3\r\nold\r\n"), "HD\r\n");
+  closing.send_bytes("ms k 3 q\r\nnew\r\n");
+  closing.shut_down_sending();
+  gate_.is_open = true;
+  EXPECT_EQ(closing.receive_until_closed(), "HD\r\n");
+  EXPECT_EQ(other.send_request("mg k v\r\nmn\r\n", "MN\r\n"), "VA 3\r\nnew\r\nMN\r\n");
+}
+
 TEST_F(EndpointTest, OpenConnectionStoresItsBacklogOverNewerWrites) {
   store_remote_item();
   std::string requests = "ms k 3 q\r\nown\r\n";

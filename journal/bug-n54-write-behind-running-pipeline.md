@@ -1,0 +1,18 @@
+# n54: a set that followed a running pipeline, and a close, deleted its key
+
+Found by a tester (a model). A pipelined 12 appends of borrowed keys. While they ran, B's `set k` was answered, and A then sent
+`set k noreply` and closed. The key was absent in 100 of 100 trials.
+
+**Cause.** A regression of n49's fix. It looked for held-back bytes after every turn until the pipeline had been executed, so all bytes
+that arrived meanwhile got the pipeline's date.
+
+**Fix.** The server looks once, at the end of the turn of the read. It counts the requests that it has decoded, executed or not, so a turn
+that ends early still recognizes a pipeline. The tester's script then lost 0 of 100 with borrowed keys, and 1 of 100 with a local value
+of 900 KB (before: 90). n49's test passed 250 of 250 runs, 12 at a time on 4 cores.
+
+**What stays in doubt.** With no pause at all between A's pipeline and B's set, the script loses 2 to 13 of 100 with borrowed keys (before: 99),
+at a load average of 35, and 82 of 100 with the local value. Presumably A's set then arrives before the server has read the pipeline, or within
+the 1 ms of that turn, as held-back bytes do. Looking before the first request is executed would shorten that time. It was not built: the
+rest of an abandoned pipeline from a sender that paces would more often get a fresh date, and an old value is worse than a miss.
+
+**Test.** `EndpointTest.RunningPipelineDatesNoWriteThatFollowsIt`.
