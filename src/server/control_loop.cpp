@@ -166,7 +166,7 @@ Result<> ControlLoop::open_components(const SavedState& state) {
       std::make_unique<EffectExecutor>(arena_, *transport_, *tenants_, static_cast<TenantObserver&>(*this));
   return check_config(*config_).map([&] {
     apply_config(config_, sockets_);
-    restore_state(state, tracker_, Clock::now());
+    restore_state(state, tracker_, node.cluster_keys, Clock::now());
     finish_step();
     is_serving_ = true;
   });

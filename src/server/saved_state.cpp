@@ -6,6 +6,7 @@
 #include "admin/member_json.h"
 #include "base/arithmetic.h"
 #include "base/log.h"
+#include "transport/peer/cluster_keys.h"
 
 namespace memtide {
 
@@ -14,23 +15,43 @@ using std::chrono::seconds;
 
 namespace {
 
-// True if `seeds` names other servers, and none of them was a seed or a member in `state`.
-bool has_only_new_seeds(const SavedState& state, Tracker::SeedMembers seeds) {
-  seeds.erase(state.peer_address);
-  if (!state.seeds) return false;
-  for (const auto& [seed, addresses] : *state.seeds) {
-    if (addresses == std::set{seed, state.peer_address}) seeds.erase(seed);  // An alias of this server.
+// 16 bits of a MAC each, which is too short to confirm a guess of the key.
+std::set<uint16_t> compute_key_fingerprints(const std::vector<std::string>& cluster_keys) {
+  std::set<uint16_t> fingerprints;
+  for (const std::string& key : ClusterKeys(cluster_keys).get_keys()) {
+    const Mac mac = compute_mac(key, {"memtide state file 1"});
+    fingerprints.insert((static_cast<uint8_t>(mac[0]) << 8) | static_cast<uint8_t>(mac[1]));
   }
-  if (seeds.empty()) return false;
-  const auto is_seed = [&](const MemberSnapshot& member) { return seeds.contains(member.node.peer_address); };
-  const auto is_retained = [&](const auto& saved) { return seeds.contains(saved.first); };
-  return std::ranges::none_of(state.members, is_seed) && std::ranges::none_of(*state.seeds, is_retained);
+  return fingerprints;
 }
 
-void restore_membership(const SavedState& state, Tracker& tracker) {
-  if (has_only_new_seeds(state, tracker.get_seeds())) {
+// True if a seed is unknown to `state`, and either no seed is known to it or no cluster key is.
+bool has_changed_fleet(const SavedState& state, Tracker::SeedMembers seeds,
+                       const std::vector<std::string>& cluster_keys) {
+  if (!state.seeds) return false;
+  const auto is_own_name = [&](const auto& seed) {
+    const auto saved = state.seeds->find(seed.first);
+    return seed.first == state.peer_address ||
+           (saved != state.seeds->end() && saved->second == std::set{seed.first, state.peer_address});
+  };
+  // A server can be a seed of any fleet, so its own names count only if it had no other seed.
+  if (!std::ranges::all_of(*state.seeds, is_own_name)) std::erase_if(seeds, is_own_name);
+  const size_t known_count = std::ranges::count_if(seeds, [&](const auto& seed) {
+    const auto is_seed = [&](const MemberSnapshot& member) { return member.node.peer_address == seed.first; };
+    return is_own_name(seed) || state.seeds->contains(seed.first) ||
+           std::ranges::any_of(state.members, is_seed);
+  });
+  if (known_count == seeds.size()) return false;
+  const auto is_saved = [&](uint16_t fingerprint) { return state.key_fingerprints.contains(fingerprint); };
+  return known_count == 0 || (!state.key_fingerprints.empty() &&
+                              std::ranges::none_of(compute_key_fingerprints(cluster_keys), is_saved));
+}
+
+void restore_membership(const SavedState& state, Tracker& tracker,
+                        const std::vector<std::string>& cluster_keys) {
+  if (has_changed_fleet(state, tracker.get_seeds(), cluster_keys)) {
     log_event(LogLevel::kInfo, "saved_members_dropped", "count={} cause={:?}", state.members.size(),
-              "no seed is a former seed or member, so they may be of another fleet");
+              "all seeds are new, or a seed and the cluster key are, so the members may be of another fleet");
     return;
   }
   tracker.restore_members(state.members);
@@ -52,13 +73,15 @@ std::vector<MemberSnapshot> decode_members(const json& records, TimePoint save_t
 
 }  // namespace
 
-SavedState capture_state(const Tracker& tracker, TimePoint now) {
+SavedState capture_state(const Tracker& tracker, const std::vector<std::string>& cluster_keys,
+                         TimePoint now) {
   const StatusSnapshot status = tracker.get_status(now);
   SavedState state{.is_draining = status.is_draining,
                    .peer_address = status.node.peer_address,
                    .members = tracker.get_members(),
                    .forgotten_members = tracker.get_forgotten_members(),
-                   .seeds = tracker.get_seeds()};
+                   .seeds = tracker.get_seeds(),
+                   .key_fingerprints = compute_key_fingerprints(cluster_keys)};
   state.members.erase(state.members.begin());
   for (const TenantSnapshot& tenant : status.tenants) {
     if (tenant.reserved_pages == 0) continue;
@@ -69,9 +92,10 @@ SavedState capture_state(const Tracker& tracker, TimePoint now) {
   return state;
 }
 
-void restore_state(const SavedState& state, Tracker& tracker, TimePoint now) {
+void restore_state(const SavedState& state, Tracker& tracker, const std::vector<std::string>& cluster_keys,
+                   TimePoint now) {
   const NodeIdentity node = tracker.get_status(now).node;
-  if (state.peer_address == node.peer_address) restore_membership(state, tracker);
+  if (state.peer_address == node.peer_address) restore_membership(state, tracker, cluster_keys);
   if (state.is_draining) {
     tracker.start_drain(Duration::zero(), now);
     log_event(LogLevel::kInfo, "drain_restored", "action={:?}", "run `memtide drain --undo` to lend again");
@@ -100,7 +124,8 @@ json encode_state(const SavedState& state, TimePoint now, UnixSeconds unix_time)
                    {"reservations", reservations},
                    {"peer", state.peer_address},
                    {"members", encode_members(state.members, now)},
-                   {"forgotten_members", encode_members(state.forgotten_members, now)}};
+                   {"forgotten_members", encode_members(state.forgotten_members, now)},
+                   {"key_fingerprints", state.key_fingerprints}};
   if (state.seeds) document["seeds"] = *state.seeds;
   return document;
 }
@@ -118,6 +143,7 @@ SavedState decode_state(const json& document, TimePoint now, UnixSeconds unix_ti
   state.members = decode_members(document.at("members"), saved_at);
   state.forgotten_members = decode_members(document.value("forgotten_members", json::array()), saved_at);
   if (document.contains("seeds")) state.seeds = document.at("seeds").get<Tracker::SeedMembers>();
+  state.key_fingerprints = document.value("key_fingerprints", std::set<uint16_t>());
   return state;
 }
 

@@ -4,6 +4,7 @@
 
 #include <nlohmann/json_fwd.hpp>
 #include <optional>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -26,12 +27,15 @@ struct SavedState {
   std::vector<MemberSnapshot> members;  // Without this server.
   std::vector<MemberSnapshot> forgotten_members;
   std::optional<Tracker::SeedMembers> seeds;  // Files of release 0.2.0 have none.
+  std::set<uint16_t> key_fingerprints;        // Of the cluster keys. Empty if the file has none.
 };
 
-SavedState capture_state(const Tracker& tracker, TimePoint now);
+SavedState capture_state(const Tracker& tracker, const std::vector<std::string>& cluster_keys, TimePoint now);
 // Omits the reservations that have ended or whose tenant is gone. Omits the members if the peer address has
-// changed or no seed is known, since the server may then belong to another fleet.
-void restore_state(const SavedState& state, Tracker& tracker, TimePoint now);
+// changed, if no seed is known, or if a seed and the keys are new, since the server may then belong to
+// another fleet.
+void restore_state(const SavedState& state, Tracker& tracker, const std::vector<std::string>& cluster_keys,
+                   TimePoint now);
 
 // `now` and `unix_time` are the same moment.
 nlohmann::json encode_state(const SavedState& state, TimePoint now, UnixSeconds unix_time);

@@ -81,6 +81,7 @@ Result<std::unique_ptr<Server>> Server::start(const Config& config,
 
 Result<ReloadReport> Server::reload_config(ReloadMode mode, bool is_forced) {
   const std::scoped_lock lock(reload_mutex_);
+  const std::shared_ptr<const Config> previous = get_config();
   Result<ReloadReport> report = load_fitted_config().and_then([&](Config config) {
     return apply_config(std::make_shared<const Config>(std::move(config)), mode, is_forced);
   });
@@ -93,7 +94,9 @@ Result<ReloadReport> Server::reload_config(ReloadMode mode, bool is_forced) {
   }
   for (const auto& [name, item_count] : report->removed_tenants)
     log_event(LogLevel::kWarning, "tenant_removed", "tenant={:?} discarded_items={}", name, item_count);
-  if (!report->removed_tenants.empty()) start_state_save();  // Their reservations have ended.
+  // The state has the reservations of removed tenants, and the fingerprints of the keys.
+  if (!report->removed_tenants.empty() || previous->node.cluster_keys != get_config()->node.cluster_keys)
+    start_state_save();
   log_event(LogLevel::kInfo, "config_reloaded", "path={:?} changes={:?}", report->path,
             fmt::format("{}", fmt::join(report->changes, "; ")));
   return report;
@@ -133,8 +136,10 @@ Result<ReloadReport> Server::apply_config(const std::shared_ptr<const Config>& n
 
 void Server::start_state_save() {
   const std::scoped_lock lock(state_mutex_);
-  store_->start_state_save(
-      control_->run_task([](const Context& context) { return capture_state(context.tracker, context.now); }));
+  const std::shared_ptr<const Config> config = get_config();
+  store_->start_state_save(control_->run_task([&](const Context& context) {
+    return capture_state(context.tracker, config->node.cluster_keys, context.now);
+  }));
 }
 
 Result<> Server::save_state() {

@@ -76,8 +76,8 @@ def test_an_old_state_file_does_not_bring_back_a_forgotten_server(fleet):
     fleet.wait_until_joined()
 
 
-def move_server(fleet, keeps_saved_seeds):
-    """Moves server b from a's fleet to c's, which has another key. Returns the three servers."""
+def move_server(fleet, keeps_saved_seeds, new_key_file="new", keeps_old_seed=False):
+    """Moves server b from a's fleet, with the key file "old", to c's. Returns the three servers."""
     for name in ("old", "new"):
         (fleet.directory / name).write_text(name * 16)
     old_seed = fleet.add_server("a", make_tenant("shop", "8MiB"), node={"cluster_key_file": "old", "seeds": []})
@@ -88,18 +88,20 @@ def move_server(fleet, keeps_saved_seeds):
     if not keeps_saved_seeds:
         state_path = moved.config_path.with_suffix(".state.json")
         state = json.loads(state_path.read_text())
-        new_keys = ("seeds", "forgotten_members")
+        new_keys = ("seeds", "forgotten_members", "key_fingerprints")
         state_path.write_text(json.dumps({key: value for key, value in state.items() if key not in new_keys}))
-    new_seed = fleet.add_server("c", make_tenant("shop", "8MiB"), node={"cluster_key_file": "new", "seeds": []})
+    new_seed = fleet.add_server("c", make_tenant("shop", "8MiB"), node={"cluster_key_file": new_key_file, "seeds": []})
     new_seed.start()
-    moved.config["node"].update(cluster_key_file="new", seeds=[new_seed.peer_address, moved.peer_address])
+    second_seed = old_seed if keeps_old_seed else moved
+    moved.config["node"].update(cluster_key_file=new_key_file, seeds=[new_seed.peer_address, second_seed.peer_address])
     moved.start()
     wait_for_member_count([moved, new_seed], 2)
     return old_seed, moved, new_seed
 
 
-def test_a_server_that_moves_to_another_fleet_drops_its_saved_members(fleet):
-    _, moved, new_seed = move_server(fleet, keeps_saved_seeds=True)
+@pytest.mark.parametrize("new_key_file, keeps_old_seed", [("new", False), ("old", False), ("new", True)])
+def test_a_server_that_moves_to_another_fleet_drops_its_saved_members(fleet, new_key_file, keeps_old_seed):
+    _, moved, new_seed = move_server(fleet, True, new_key_file, keeps_old_seed)
     assert list_known_names(moved) == list_known_names(new_seed) == ["b", "c"]
 
 
@@ -134,6 +136,37 @@ def test_a_seed_that_names_itself_by_an_alias_keeps_its_saved_members(fleet):
     seed.stop()
     seed.start()
     assert list_known_names(seed) == ["a", "seed"]
+
+
+@pytest.mark.parametrize("added_seed", ["localhost:{port}", "127.0.0.1:1"])
+def test_a_seed_that_gains_another_seed_keeps_its_saved_members(fleet, added_seed):
+    seed, member = [fleet.add_server(name, make_tenant("shop", "8MiB")) for name in "ab"]
+    seed.config["node"]["seeds"] = [seed.peer_address]
+    fleet.start()
+    member.stop()
+    seed.stop()
+    seed.config["node"]["seeds"].append(added_seed.format(port=split_address(seed.peer_address)[1]))
+    seed.start()
+    assert list_known_names(seed) == ["a", "b"]
+
+
+@pytest.mark.parametrize("is_reloaded", [False, True])
+def test_a_server_whose_fleet_changes_its_key_keeps_its_saved_members(fleet, is_reloaded):
+    key_path = fleet.directory / "key"
+    key_path.write_text("old" * 16)
+    seed, server = [fleet.add_server(name, make_tenant("shop", "8MiB"), node={"cluster_key_file": "key"})
+                    for name in "ab"]
+    fleet.start()
+    seed.stop()
+    wait_until(lambda: server.get_status()["stopped_count"] == 1)
+    key_path.write_text("new" * 16)
+    if is_reloaded:
+        server.reload()
+        wait_until(lambda: "config_reloaded" in server.read_log())
+        server.config["node"]["seeds"] = [seed.peer_address, "127.0.0.1:1"]
+    server.stop()
+    server.start()
+    assert list_known_names(server) == ["a", "b"]
 
 
 def test_a_server_that_shuts_down_in_order_is_listed_as_stopped(fleet):

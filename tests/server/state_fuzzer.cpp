@@ -23,10 +23,10 @@ void check_state(const std::string& text) {
                    .max_page_count = 8},
                   make_market_policy(1), now);
   if (!tracker.apply_settings({.tenants = {{.name = "t", .size_pages = 8}}}, now)) std::abort();
-  restore_state(state, tracker, now);
+  restore_state(state, tracker, {}, now);
   tracker.run_tick(now);
-  if (decode_state(encode_state(capture_state(tracker, now), now, kUnixTime), now, kUnixTime).is_draining !=
-      state.is_draining)
+  if (decode_state(encode_state(capture_state(tracker, {}, now), now, kUnixTime), now, kUnixTime)
+          .is_draining != state.is_draining)
     std::abort();
 }
 

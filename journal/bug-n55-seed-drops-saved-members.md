@@ -1,0 +1,13 @@
+# N55: a seed dropped its saved members after it gained another seed
+
+Found by an independent tester (a model).
+
+**Symptom.** A server whose only seed was itself restarted with a second seed, or with another name of itself. It no longer listed
+a dead member, so `audit` exited with 0. The fix of B14 caused this.
+
+**Cause.** The test for a move to another fleet ignored the server's own address among the seeds, so all seeds seemed new.
+
+**Fix.** Its own names count as known seeds if it had no other seed. A first attempt counted them whenever it had been a seed. A
+seed that moved to another fleet with the same key, and stayed its own seed, then joined the two fleets.
+
+**Test.** `test_membership.py::test_a_seed_that_gains_another_seed_keeps_its_saved_members`
