@@ -117,13 +117,14 @@ class AdminRouter final : public AdminServer {
                 authorized.error());
       return respond(make_text_response(kHttpForbidden, authorized.error()));
     }
-    boost::asio::post(command_thread_, [this, path, body = request.body, respond] {
-      try {
-        respond(make_json_response(execute_command(backend_, path, body), kHttpBadRequest));
-      } catch (const std::exception& exception) {
-        respond(make_text_response(kHttpInternalError, exception.what()));
-      }
-    });
+    boost::asio::post(is_reload_path(path) ? reload_thread_ : command_thread_,
+                      [this, path, body = request.body, respond] {
+                        try {
+                          respond(make_json_response(execute_command(backend_, path, body), kHttpBadRequest));
+                        } catch (const std::exception& exception) {
+                          respond(make_text_response(kHttpInternalError, exception.what()));
+                        }
+                      });
   }
 
   // Contacts only addresses from the member list, and only for the dashboard's two documents.
@@ -193,7 +194,8 @@ class AdminRouter final : public AdminServer {
   std::unique_ptr<HttpServer> server_;
   // These hold responders, so they are destroyed before server_.
   FleetProxy proxy_;
-  boost::asio::thread_pool command_thread_{1};  // A command may wait for a disk or for DNS.
+  boost::asio::thread_pool command_thread_{1};  // A command may wait for a disk.
+  boost::asio::thread_pool reload_thread_{1};   // A reload may wait for DNS, which must not delay a recall.
 };
 
 }  // namespace

@@ -14,6 +14,8 @@ namespace {
 using nlohmann::json;
 
 constexpr auto kMaxDuration = std::chrono::days(30);
+constexpr std::string_view kReloadPath = "/v1/reload";
+constexpr std::string_view kCheckReloadPath = "/v1/check-reload";
 
 Result<std::string> get_argument(const json& arguments, const char* name) {
   const auto argument = arguments.find(name);
@@ -94,8 +96,8 @@ constexpr auto kCommands = std::to_array<Command>({
     {"/v1/undrain", stop_drain, true},
     {"/v1/reserve", reserve_pages, true},
     {"/v1/forget", forget_server, true},
-    {"/v1/reload", reload_config<ReloadMode::kApply>},
-    {"/v1/check-reload", reload_config<ReloadMode::kDryRun>},
+    {kReloadPath, reload_config<ReloadMode::kApply>},
+    {kCheckReloadPath, reload_config<ReloadMode::kDryRun>},
 });
 
 }  // namespace
@@ -103,6 +105,8 @@ constexpr auto kCommands = std::to_array<Command>({
 bool is_command_path(std::string_view path) {
   return std::ranges::count(kCommands, path, &Command::path) > 0;
 }
+
+bool is_reload_path(std::string_view path) { return path == kReloadPath || path == kCheckReloadPath; }
 
 Result<std::string> execute_command(AdminBackend& backend, std::string_view path, std::string_view body) {
   const Command& command = *std::ranges::find(kCommands, path, &Command::path);

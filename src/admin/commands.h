@@ -10,6 +10,7 @@
 namespace memtide {
 
 bool is_command_path(std::string_view path);
+bool is_reload_path(std::string_view path);
 
 // Executes the command at `path` with the arguments in the JSON object `body`, and returns a JSON object.
 // Requires is_command_path(path), and that the caller has authorized the command.

@@ -5,10 +5,13 @@
 
 #include <algorithm>
 #include <climits>
+#include <future>
 #include <set>
+#include <thread>
 
 #include "base/clock.h"
 #include "base/log.h"
+#include "base/signals.h"
 
 namespace memtide {
 namespace {
@@ -19,6 +22,35 @@ using Tcp = asio::ip::tcp;
 
 // After a failed accept, such as with EMFILE. The connection stays in the kernel's backlog meanwhile.
 constexpr Duration kAcceptBackoff = std::chrono::milliseconds(20);
+
+constexpr Duration kSignalPollInterval = std::chrono::milliseconds(50);
+
+Result<std::set<Tcp::endpoint>> resolve_endpoints(const HostPort& listen) {
+  asio::io_context context(1);
+  ErrorCode error;
+  const auto results =
+      Tcp::resolver(context).resolve(listen.host, std::to_string(listen.port), Tcp::resolver::passive, error);
+  if (error) return tl::unexpected(error.message());
+  return std::set<Tcp::endpoint>(results.begin(), results.end());
+}
+
+// getaddrinfo cannot be interrupted, so a name is looked up on a thread that a stop signal abandons.
+Result<std::set<Tcp::endpoint>> resolve_until_stopped(const HostPort& listen) {
+  if (parse_ip_address(listen.host)) return resolve_endpoints(listen);
+  std::packaged_task lookup([listen] { return resolve_endpoints(listen); });
+  auto endpoints = lookup.get_future();
+  try {
+    std::thread(std::move(lookup)).detach();
+  } catch (const std::system_error& error) {
+    return make_error("cannot start the thread that resolves the name (see ulimit -u): {}",
+                      error.code().message());
+  }
+  while (endpoints.wait_for(kSignalPollInterval) == std::future_status::timeout) {
+    if (is_stop_signal_pending())
+      return make_error("the server is stopping, and the name is not resolved yet");
+  }
+  return endpoints.get();
+}
 
 // Binds a socket without SO_REUSEPORT, and closes it. Returns false if the kernel refuses.
 bool try_bind(const Tcp::endpoint& address) {
@@ -115,12 +147,12 @@ bool serves_local_address(const ListeningSockets& sockets, int descriptor) {
 }
 
 Result<ListeningSockets> bind_sockets(const HostPort& listen, const ListeningSockets& open_sockets) {
+  const Result<std::set<Tcp::endpoint>> addresses = resolve_until_stopped(listen);
+  if (!addresses) return tl::unexpected(addresses.error());
   asio::io_context context(1);
   ErrorCode error;
-  const auto results =
-      Tcp::resolver(context).resolve(listen.host, std::to_string(listen.port), Tcp::resolver::passive, error);
   ListeningSockets sockets;
-  for (const Tcp::endpoint& address : std::set<Tcp::endpoint>(results.begin(), results.end())) {
+  for (const Tcp::endpoint& address : *addresses) {
     try {
       sockets.push_back(bind_socket(context, address, open_sockets));
     } catch (const boost::system::system_error& exception) {

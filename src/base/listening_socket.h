@@ -52,8 +52,9 @@ bool overlaps_any(const ListeningSockets& sockets, const ListeningSocket::Addres
 bool serves_local_address(const ListeningSockets& sockets, int descriptor);
 
 // Returns a bound socket for each address of `listen.host` that this machine has, and at least one. Blocks
-// while it resolves the name. A socket of `open_sockets` with the same address is reused. A new socket that
-// overlaps one of them is returned with its port shared, and so is that one. Errors do not name `listen`.
+// while it resolves the name, unless is_stop_signal_pending. A socket of `open_sockets` with the same address
+// is reused. A new socket that overlaps one of them is returned with its port shared, and so is that one.
+// Errors do not name `listen`.
 Result<ListeningSockets> bind_sockets(const HostPort& listen, const ListeningSockets& open_sockets = {});
 
 // bind_sockets, and then start_listening on each.

@@ -16,4 +16,11 @@ inline sigset_t block_signals(std::initializer_list<int> signal_numbers) {
   return signals;
 }
 
+// Whether a blocked SIGINT or SIGTERM awaits the process.
+inline bool is_stop_signal_pending() {
+  sigset_t signals;
+  sigpending(&signals);
+  return sigismember(&signals, SIGINT) == 1 || sigismember(&signals, SIGTERM) == 1;
+}
+
 }  // namespace memtide

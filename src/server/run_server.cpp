@@ -2,6 +2,7 @@
 
 #include <malloc.h>
 #include <pthread.h>
+#include <unistd.h>
 
 #include <csignal>
 #include <cstring>
@@ -89,6 +90,7 @@ int run_server(const std::filesystem::path& config_path) {
   log_event(LogLevel::kInfo, "server_stopping", "signal=SIG{}", sigabbrev_np(signal_number));
   drain_before_exit(**server, signals);
   (*server)->save_files(/*is_stopping=*/true);
+  kill(getpid(), SIGTERM);  // Stays pending, and so ends the name lookups of reload commands.
   server->reset();
   flush_log();
   return 0;

@@ -3,7 +3,6 @@
 import http.client
 import json
 import socket
-import subprocess
 import threading
 from contextlib import ExitStack, contextmanager, suppress
 from http.server import BaseHTTPRequestHandler, HTTPServer
@@ -11,7 +10,7 @@ from http.server import BaseHTTPRequestHandler, HTTPServer
 import pytest
 
 from support.fleet import TIMEOUT_SECONDS, make_tenant, split_address
-from support.namespace import replace_hosts_file
+from support.namespace import replace_hosts_file, start_silent_name_server
 from support.processes import run_memtide
 
 
@@ -88,11 +87,6 @@ def test_a_host_name_of_a_loopback_address_refuses_a_foreign_host_header(fleet):
 
 @pytest.mark.own_network
 def test_the_timeout_includes_the_lookup_of_a_host_name(tmp_path):
-    for name, text in (("resolv.conf", "nameserver 127.0.0.1\noptions timeout:30\n"),
-                       ("nsswitch.conf", "hosts: dns\n")):
-        (tmp_path / name).write_text(text)
-        subprocess.run(["mount", "--bind", tmp_path / name, f"/etc/{name}"], check=True)
-    with socket.socket(type=socket.SOCK_DGRAM) as silent_name_server:
-        silent_name_server.bind(("127.0.0.1", 53))
+    with start_silent_name_server(tmp_path):
         result = run_memtide("status", "--admin", "cache.test:7401", "--timeout", "200ms", expected_code=2)
     assert "did not resolve within" in result.stderr

@@ -4,6 +4,7 @@ There it has only a loopback interface, and may drop packets and replace system 
 """
 
 import os
+import socket
 import subprocess
 import sys
 from collections.abc import Iterator
@@ -55,6 +56,19 @@ def replace_hosts_file(directory: Path, addresses_by_name: dict[str, list[str]])
     path.write_text("".join(f"{address} {name}\n" for name, addresses in addresses_by_name.items()
                             for address in addresses))
     subprocess.run(["mount", "--bind", path, "/etc/hosts"], check=True)
+
+
+@contextmanager
+def start_silent_name_server(directory: Path) -> Iterator[socket.socket]:
+    """Names that /etc/hosts lacks then take a minute to fail. The socket is readable once a query has arrived."""
+    assert is_in_namespace()
+    for name, text in (("resolv.conf", "nameserver 127.0.0.1\noptions timeout:30\n"),
+                       ("nsswitch.conf", "hosts: files dns\n")):
+        (directory / name).write_text(text)
+        subprocess.run(["mount", "--bind", directory / name, f"/etc/{name}"], check=True)
+    with socket.socket(type=socket.SOCK_DGRAM) as name_server:
+        name_server.bind(("127.0.0.1", 53))
+        yield name_server
 
 
 def replace_cgroup_files(directory: Path, contents_by_name: dict[str, str]) -> None:
