@@ -21,6 +21,8 @@ using std::filesystem::path;
 constexpr uint64_t kMaxKernelFileBytes = 64 * kKiB;
 constexpr uint64_t kFixedOverheadBytes = 24 * kMiB;
 constexpr uint64_t kPoolBytesPerOverheadByte = 50;
+// A segment's metadata, the tables of pages, and an entry of a /v1/ledger response.
+constexpr uint64_t kMinOverheadBytesPerPage = kKiB;
 // Address space that is mostly not resident: libraries, the threads that every server has, and one tenant.
 constexpr uint64_t kFixedAddressSpaceBytes = 192 * kMiB;
 // The stacks of a worker and of its share of the background threads.
@@ -58,7 +60,10 @@ uint64_t get_unused_address_space_bytes(const Config& config) {
 }
 
 uint64_t get_overhead_bytes(const Config& config) {
-  return config.get_pool_bytes() / kPoolBytesPerOverheadByte + kFixedOverheadBytes;
+  const uint64_t pool_bytes = config.get_pool_bytes();
+  return std::max(pool_bytes / kPoolBytesPerOverheadByte,
+                  pool_bytes / config.node.page_bytes * kMinOverheadBytesPerPage) +
+         kFixedOverheadBytes;
 }
 
 // A get holds a whole borrowed value.

@@ -201,6 +201,14 @@ TEST_F(ConfigTest, ThePoolMustFitEachMemoryLimit) {
               HasSubstr("(ulimit -v) of 400 MiB"));
 }
 
+TEST_F(ConfigTest, TheMetadataOfSmallPagesMustFitTheMemoryLimit) {
+  Config config{.tenants = {{.size_bytes = 4096 * kMiB}}};
+  const MemoryLimits limits{.cgroup_bytes = 4250 * kMiB};
+  EXPECT_TRUE(fit_to_memory(config, limits));
+  config.node.page_bytes = 16 * kKiB;
+  EXPECT_FALSE(fit_to_memory(config, limits));
+}
+
 TEST(CredentialsTest, AnyLineEndSeparatesUsersAndUtf16IsRejected) {
   EXPECT_THAT(parse_credentials("a:1\rb:2\r\nc:3\n", "passwords").value(),
               testing::ElementsAre(Credential{"a", "1"}, Credential{"b", "2"}, Credential{"c", "3"}));
