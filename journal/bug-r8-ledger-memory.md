@@ -12,11 +12,11 @@ delayed `/healthz` by more than a second.
 A first attempt built a json value for one extent at a time, and let the text grow. It still exceeded the budget by 14 MiB, since
 the text was copied as it doubled, and it took 1.3 s on a busy machine.
 
-Each of the 64 connections can still hold one unsent response for 30 s. The README lists that.
+Each of the 64 connections could still hold one unsent response for 30 s: 60 of them raised a server to 184 MiB, against a budget of
+167 MiB. Now a large response gets the status 503 while the unsent ones exceed 4 MiB and 0.5% of the pool. Closing the oldest reader
+instead would have let two concurrent audits break each other.
 
-**Test.** `LedgerDocumentTest.NeedsLittleMoreMemoryThanItsText`
+**Tests.** `LedgerDocumentTest.NeedsLittleMoreMemoryThanItsText`, `test_small_pages.py::test_unread_ledger_responses_fit_the_memory_budget`
 
-**What remains.** Those unsent responses are outside the budget: 60 of them raised a server to 184 MiB, against a budget of 167 MiB.
-`test_known_issues.py::test_unread_ledger_responses_fit_the_memory_budget` shows it, and is expected to fail.
-In the tester's script, one response first stayed within the budget. Later fixes raised the server's memory before the request by 18 MiB, and the
-peak is now 4,356 MiB against 4,346. `/healthz` took 0.2 s.
+**What remains.** The tester's script still peaks about 10 MiB above its budget of 4,346 MiB. One response needs about 200 B for each
+extent, and the metadata of its 16 KiB pages has already used that room (N56).

@@ -21,6 +21,10 @@
 namespace memtide {
 namespace {
 
+// The share of the memory budget for responses that clients have not read.
+constexpr uint64_t kMinUnsentBytes = 4 * kMiB;
+constexpr uint64_t kPoolBytesPerUnsentByte = 200;
+
 HttpResponse make_json_response(std::string body) {
   return {.headers = {{"content-type", "application/json"},
                       {"cache-control", "no-store"},
@@ -57,7 +61,12 @@ class AdminRouter final : public AdminServer {
     };
     return HttpServer::start({.listen = get_node().admin_listen,
                               .handle_request = std::bind_front(&AdminRouter::handle_request, this),
-                              .handle_tick = record_history})
+                              .handle_tick = record_history,
+                              .get_max_unsent_bytes =
+                                  [this] {
+                                    return kMinUnsentBytes + (backend_.get_config()->get_pool_bytes() /
+                                                              kPoolBytesPerUnsentByte);
+                                  }})
         .map([this](std::unique_ptr<HttpServer> server) { server_ = std::move(server); });
   }
 

@@ -33,6 +33,7 @@ inline constexpr unsigned kHttpPayloadTooLarge = 413;
 inline constexpr unsigned kHttpMisdirectedRequest = 421;
 inline constexpr unsigned kHttpInternalError = 500;
 inline constexpr unsigned kHttpBadGateway = 502;
+inline constexpr unsigned kHttpServiceUnavailable = 503;
 
 struct HttpResponse {
   unsigned status = kHttpOk;

@@ -31,12 +31,14 @@ constexpr uint32_t kMaxHeaderBytes = 16 * kKiB;
 constexpr uint64_t kMaxBodyBytes = 16 * kKiB;
 // The parser limits neither a chunk's header nor the trailers.
 constexpr size_t kMaxBufferBytes = kMaxHeaderBytes + kMaxBodyBytes;
+constexpr size_t kLargeResponseBytes = 64 * kKiB;
 constexpr auto kIdleTimeout = std::chrono::seconds(30);
 
 class Connection : public std::enable_shared_from_this<Connection> {
  public:
-  Connection(tcp::socket socket, const IpAddress& caller, const HttpServerOptions& options)
-      : stream_(std::move(socket)), caller_(caller), options_(options) {}
+  Connection(tcp::socket socket, const IpAddress& caller, const HttpServerOptions& options,
+             uint64_t& unsent_bytes)
+      : stream_(std::move(socket)), caller_(caller), options_(options), unsent_bytes_(unsent_bytes) {}
 
   void read_request() {
     is_responding_ = false;
@@ -94,14 +96,21 @@ class Connection : public std::enable_shared_from_this<Connection> {
   }
 
   void write_response(HttpResponse response) {
+    if (response.body.size() > kLargeResponseBytes && unsent_bytes_ > options_.get_max_unsent_bytes()) {
+      return write_response(make_text_response(
+          kHttpServiceUnavailable,
+          fmt::format("other clients have not yet read {} bytes of responses; try again", unsent_bytes_)));
+    }
     response_.result(response.status);
     for (const auto& [name, value] : response.headers) response_.set(name, value);
     response_.keep_alive(keep_alive_);
     response_.content_length(response.body.size());
     if (!is_head_request_) response_.body() = std::move(response.body);
+    unsent_bytes_ += response_.body().size();
     stream_.expires_after(kIdleTimeout);
     beast::http::async_write(stream_, response_,
                              [self = shared_from_this()](beast::error_code error, size_t) {
+                               self->unsent_bytes_ -= self->response_.body().size();
                                self->response_ = {};
                                if (!error && self->keep_alive_) self->read_request();
                              });
@@ -110,6 +119,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
   beast::tcp_stream stream_;
   IpAddress caller_;
   const HttpServerOptions& options_;
+  uint64_t& unsent_bytes_;  // Of all connections.
   beast::flat_buffer buffer_{kMaxBufferBytes};
   std::optional<beast::http::request_parser<beast::http::string_body>> parser_;
   beast::http::response<beast::http::string_body> response_;
@@ -155,12 +165,13 @@ class BeastServer final : public HttpServer {
       if (const auto connection = closed->lock()) connection->close();
       connections_.erase(closed);
     }
-    const auto connection = std::make_shared<Connection>(std::move(socket), caller, options_);
+    const auto connection = std::make_shared<Connection>(std::move(socket), caller, options_, unsent_bytes_);
     connections_.push_back(connection);
     connection->read_request();
   }
 
   HttpServerOptions options_;
+  uint64_t unsent_bytes_ = 0;
   asio::io_context context_{1};
   std::list<Acceptor> acceptors_;
   asio::steady_timer tick_timer_{context_};

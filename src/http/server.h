@@ -14,7 +14,7 @@ namespace memtide {
 // Completes a request. Call it once, on any thread, and destroy it before the server.
 using HttpResponder = std::function<void(HttpResponse)>;
 
-// Both callbacks run on the server's thread.
+// All callbacks run on the server's thread.
 struct HttpServerOptions {
   HostPort listen;
   // A HEAD request arrives as GET.
@@ -22,6 +22,9 @@ struct HttpServerOptions {
   // Runs at the start, and then every tick_interval.
   std::function<void()> handle_tick = [] {};
   Duration tick_interval = std::chrono::seconds(1);
+  // While the connections hold more bytes of unsent responses, a large response is replaced by the status
+  // 503.
+  std::function<uint64_t()> get_max_unsent_bytes = [] { return UINT64_MAX; };
 };
 
 class HttpServer {

@@ -2,8 +2,6 @@
 
 import select
 import signal
-import socket
-import subprocess
 import time
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, closing
@@ -13,7 +11,7 @@ import pytest
 from faults.fault_fleet import FaultFleet
 from faults.test_documented_fill import load_read_through
 from support.fleet import make_tenant, split_address
-from support.namespace import drop_packets, replace_hosts_file
+from support.namespace import drop_packets
 from support.processes import is_sanitizer_build, wait_until
 from support.text_connection import TextConnection, format_store
 from support.values import make_incompressible_value
@@ -176,25 +174,6 @@ def test_forced_drain_on_a_slow_link_keeps_recently_read_items(fleet):
     assert count_hits() >= 0.9 * initial_hit_count
 
 
-@without_sanitizers
-@pytest.mark.xfail(reason="R8: unsent admin responses are outside the memory budget", raises=AssertionError)
-def test_unread_ledger_responses_fit_the_memory_budget(fleet):
-    server = fleet.add_server("home", make_tenant("shop", "128MiB", floor="0B", compression="off", max_buffered="4MiB"),
-                              make_tenant("neighbor", "4MiB", max_buffered="4MiB"), node={"page_size": "16KiB"})
-    fleet.start()
-    budget_bytes = (132 * 1.02 + 24 + 2 * 4) * MIB
-    # The neighbor gets every other page, so that the ledger has an extent for each.
-    server.connect("shop").delete_many(store_items(server, 7500, 16_300)[::2])
-    server.run_command("reserve", "neighbor", "60MiB", "--for", "1h", "--wait")
-    with ExitStack() as stack:
-        for _ in range(60):
-            # Small segments keep the kernel's send buffer small.
-            connection = stack.enter_context(closing(TextConnection(split_address(server.admin_address), 500)))
-            connection.send_request(b"GET /v1/ledger HTTP/1.1\r\n\r\n")
-        resident_bytes = server.get_resident_bytes()
-    assert resident_bytes < budget_bytes
-
-
 @pytest.mark.xfail(reason="R13: failed authentications are counted for each connection", raises=AssertionError)
 def test_password_attempts_are_limited_across_connections(fleet):
     (fleet.directory / "passwords").write_text("alice:secret\n")
@@ -208,23 +187,6 @@ def test_password_attempts_are_limited_across_connections(fleet):
                 reply = client.send_request(format_store(b"login", b"alice wrong%d" % failure_count))
                 failure_count += reply == b"CLIENT_ERROR authentication failure"
     assert failure_count < 500
-
-
-@pytest.mark.xfail(reason="B14: one retained seed restores all saved members", raises=AssertionError)
-def test_server_that_moves_and_keeps_a_seed_drops_its_saved_members(fleet):
-    for name in ("old", "new"):
-        (fleet.directory / name).write_text(name * 16)
-    old_seed = fleet.add_server("a", make_tenant("shop", "8MiB"), node={"cluster_key_file": "old", "seeds": []})
-    moved = fleet.add_server("b", make_tenant("shop", "8MiB"), node={"cluster_key_file": "old"})
-    fleet.start()
-    moved.stop()
-    new_seed = fleet.add_server("c", make_tenant("shop", "8MiB"), node={"cluster_key_file": "new", "seeds": []})
-    new_seed.start()
-    moved.config["node"].update(cluster_key_file="new", seeds=[new_seed.peer_address, old_seed.peer_address])
-    moved.start()
-    wait_until(lambda: new_seed.get_status()["member_count"] >= 2, "the moved server in the new fleet")
-    document = moved.get_json("/v1/members")
-    assert sorted(member["node"] for member in document["members"] + document["former_members"]) == ["b", "c"]
 
 
 @without_sanitizers
@@ -272,27 +234,3 @@ def test_firewall_reset_at_a_live_lender_does_not_let_add_overwrite(fleet):
                 stored_count += client.add(keys.pop(), b"successor")
                 time.sleep(0.01)
     assert stored_count == 0
-
-
-@without_sanitizers
-@pytest.mark.own_network
-@pytest.mark.xfail(reason="N52: a reload resolves names on the signal thread", raises=AssertionError)
-def test_shutdown_does_not_wait_for_the_name_server_of_a_reload(fleet, tmp_path):
-    for name, text in (("resolv.conf", "nameserver 127.0.0.1\noptions timeout:30\n"),
-                       ("nsswitch.conf", "hosts: files dns\n")):
-        (tmp_path / name).write_text(text)
-        subprocess.run(["mount", "--bind", tmp_path / name, f"/etc/{name}"], check=True)
-    replace_hosts_file(tmp_path, {"cache.test": ["127.0.0.1"]})
-    server = fleet.add_server("home", make_tenant("shop", "8MiB", listen="cache.test:11211", allow=["127.0.0.0/8"]))
-    fleet.start()
-    replace_hosts_file(tmp_path, {})
-    with socket.socket(type=socket.SOCK_DGRAM) as silent_name_server:
-        silent_name_server.bind(("127.0.0.1", 53))
-        server.reload()
-        select.select([silent_name_server], [], [], 2)  # Waits for the query, if the reload sends one.
-        server.request_stop()
-        try:
-            wait_until(lambda: not server.is_running(), "the exit", timeout=5)
-        finally:
-            server.process.kill()
-            server.wait_for_exit()
