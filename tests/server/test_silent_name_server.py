@@ -28,4 +28,4 @@ def test_recall_and_shutdown_do_not_wait_for_the_name_server_of_a_reload(fleet, 
         server.request_stop()
         wait_until(lambda: not server.is_running(), "the exit", timeout=20)
         server.assert_clean_exit()
-    assert "the name is not resolved yet" in server.read_log()
+    assert "config_reloaded" not in server.read_log()
