@@ -1,5 +1,4 @@
 // What the cache retains: memory use, reclamation order, eviction, and pages that come and go.
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include <random>
@@ -439,20 +438,63 @@ TEST(CapacityTest, OneBurstOfLateReadsRenewsItsItems) {
 }
 
 TEST(CapacityTest, ATenantThatHasGrownEvictsUnreadItemsBeforeRecentlyReadOnes) {
-  CacheHarness harness({.page_bytes = 64 * kKiB, .local_pages = 64});
+  for (const auto& [has_evicted, is_drained] : {std::pair{false, false}, {false, true}, {true, true}}) {
+    CacheHarness harness({.page_bytes = 64 * kKiB, .local_pages = 64});
+    TestClient client(harness);
+    if (has_evicted) store_range(client, 100'000, 30'000, 400);
+    for (uint32_t first = 0; first < 17'500; first += 250) {
+      if (has_evicted ? first < 9500 : first >= 8000) harness.lease_pages(1, 2);
+      store_range(client, first, 250, 400);
+    }
+    uint32_t hit_count = 0;
+    for (int round = 0; round < 2; ++round) {
+      hit_count = count_hits(client, 0, 4500, 400);
+      ASSERT_GE(hit_count, has_evicted ? 2000 : 4500);
+      harness.advance_time(std::chrono::milliseconds(1500));
+      harness.finish_maintenance();
+    }
+    if (is_drained) {
+      harness.get_cache().release_remote_pages(1, 76);
+      harness.finish_maintenance();
+      ASSERT_EQ(harness.get_usage().remote_pages, 0);
+    } else {
+      store_range(client, 17'500, 11'500, 400);
+    }
+    EXPECT_EQ(count_hits(client, 0, 4500, 400), hit_count) << has_evicted << is_drained;
+  }
+}
+
+// A writer that outruns the cleaner meets a long run of segments that free nothing.
+TEST(CapacityTest, ABurstOfWritesEvictsNoRecentlyReadItemFromTheOldestSegments) {
+  CacheHarness harness({.page_bytes = 64 * kKiB, .local_pages = 128});
   TestClient client(harness);
-  for (uint32_t first = 0; first < 17'500; first += 250) {
-    if (first >= 8000) harness.lease_pages(1, 2);
-    store_range(client, first, 250, 400);
+  store_range(client, 0, 17'000, 400);
+  ASSERT_EQ(count_hits(client, 0, 6000, 400), 6000);
+  for (uint32_t index = 17'000; index < 22'000; ++index) {
+    client.execute_operation(
+        {.opcode = Opcode::kSet, .key = make_key(index), .value = make_value(index, 400)});
   }
-  for (int round = 0; round < 2; ++round) {
-    ASSERT_EQ(count_hits(client, 0, 4500, 400), 4500);
-    harness.advance_time(std::chrono::milliseconds(1500));
-    harness.finish_maintenance();
+  EXPECT_EQ(count_hits(client, 0, 6000, 400), 6000);
+}
+
+// Such a value fills the earliest segments when it is stored, and renewals make the other items young.
+TEST(CapacityTest, TheNewestValueIsEvictedLastAlsoIfItFillsHalfOfTheTenant) {
+  for (const uint64_t seed : {3, 18, 39}) {
+    CacheHarness harness({.page_bytes = 64 * kKiB, .local_pages = 64, .seed = seed});
+    TestClient client(harness);
+    const std::string value = make_value(0, harness.get_cache().get_max_value_bytes());
+    std::mt19937 random(seed);
+    for (uint32_t round = 0; round < 20; ++round) {
+      for (uint32_t count = round == 0 ? 30'000 : random() % 6000; count > 0; --count) {
+        const auto index =
+            static_cast<uint32_t>(12'000 * std::pow(std::generate_canonical<double, 32>(random), 3));
+        if (!client.get(make_key(index))) store_range(client, index, 1, 1000);
+      }
+      const std::string key = round % 2 == 0 ? "even" : "odd";
+      ASSERT_EQ(client.set(key, value), Status::kOk);
+      EXPECT_TRUE(client.get(key) == value) << "seed " << seed << ", round " << round;
+    }
   }
-  store_range(client, 17'500, 8000, 400);
-  EXPECT_NONFATAL_FAILURE(
-      EXPECT_GT(count_hits(client, 0, 4500, 400), 4275) << "N45: the plan departs from LRU", "N45");
 }
 
 // LRU would keep the values that have been read instead, and miss 60%.

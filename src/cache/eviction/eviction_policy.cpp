@@ -64,8 +64,17 @@ void EvictionPolicy::apply_pending_events() {
   applied_events_.clear();
 }
 
+// True if the items of `group` have been read, and none has yet been followed until `lru_lifetime`.
+bool EvictionPolicy::is_young_read_group(GroupIndex group, int lru_lifetime) const {
+  if (group % kItemClassCount < kReadAtOnce) return false;
+  const auto found = table_.get_histograms().find(group);
+  return found == table_.get_histograms().end() ||
+         found->second[get_age_bin(lru_lifetime - 1)].exposure_count == 0;
+}
+
 // The cache, not the plan, determines the horizon: the real lifetime at offset 0. Scaling all lifetimes with
-// it spreads the plan's error over the groups in proportion.
+// it spreads the plan's error over the groups in proportion. A young read group is exempt: the plan keeps all
+// of its items, and no sample justifies evicting them before unread ones.
 void EvictionPolicy::publish_rules(const LifetimePlan& plan, int lru_lifetime, int64_t horizon) {
   const auto get_lifetime = [&](const GroupLifetimes& group, int lane) {
     const double position = (lane + 0.5) / kLaneCount;
@@ -94,8 +103,10 @@ void EvictionPolicy::publish_rules(const LifetimePlan& plan, int lru_lifetime, i
   auto planned = plan.begin();
   for (GroupIndex group = 0; group < kGroupCount; ++group) {
     const bool is_planned = planned != plan.end() && planned->group == group;
+    const Rule default_rule = is_young_read_group(group, lru_lifetime) ? 0 : lru_rule;
     for (int lane = 0; lane < kLaneCount; ++lane) {
-      rules_[group][lane].store(is_planned ? make_rule(get_lifetime(*planned, lane)) : lru_rule,
+      const bool is_default = !is_planned || planned->lifetimes[lane] == lru_lifetime;
+      rules_[group][lane].store(is_default ? default_rule : make_rule(get_lifetime(*planned, lane)),
                                 std::memory_order_relaxed);
     }
     if (is_planned) ++planned;

@@ -57,6 +57,7 @@ class EvictionPolicy {
         std::memory_order_relaxed);
   }
   void apply_pending_events();
+  bool is_young_read_group(GroupIndex group, int lru_lifetime) const;
   void publish_rules(const LifetimePlan& plan, int lru_lifetime, int64_t horizon);
 
   std::array<std::array<std::atomic<Rule>, kLaneCount>, kGroupCount> rules_{};

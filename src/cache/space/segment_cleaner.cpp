@@ -337,12 +337,15 @@ EvictionEpoch SegmentCleaner::review_entry(IndexSlot& slot, size_t record_bytes,
   const EvictionEpoch early_deadline = deadline - (age / kEarlyEvictionDivisor);
   if (!is_due(early_deadline)) return deadline;
   // The policy cannot tell ages within an epoch apart, so it counts on an item outliving that of its last
-  // access.
-  if (age == 0) return std::min(plan_.max_evicted_deadline + 1, time_.epoch);
+  // access. The first chunks of a long value can be in the earliest segments already when it is stored, and
+  // that epoch can end at once.
+  const int64_t max_protected_age = record_bytes > store_.geometry.segment_bytes ? 1 : 0;
+  if (age <= max_protected_age) return std::min(plan_.max_evicted_deadline + 1, time_.epoch);
   if (!store_.policy.should_renew(entry.item_class, record_bytes + kIndexBytesPerEntry, hash)) {
     return early_deadline;
   }
-  const int64_t renewal = std::min<int64_t>(age, eviction::EvictionPolicy::kRenewalEpochs);
+  // A renewed item stays older than one that has just been stored or read.
+  const int64_t renewal = std::min<int64_t>(age - 1, eviction::EvictionPolicy::kRenewalEpochs);
   entry.access_epoch += renewal;
   slot.store_entry(store_.index.get_tag(hash), entry);
   return deadline + renewal;

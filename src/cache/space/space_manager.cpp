@@ -126,7 +126,8 @@ void SpaceManager::update_writer_wait(SpaceStatus& status) {
   wait_clock_ = get_wait_clock() + std::min(elapsed, kMaxCountedStepGap);
   status.writer_wait = writer_wait_;
   has_wait_timed_out_ |= writer_wait_ >= kMaxWriterWait;
-  const bool has_late_write = first_wait_start_.load() <= get_wait_clock() - kMaxWriterWait;
+  status.longest_write_wait = get_wait_clock() - std::min(first_wait_start_.load(), get_wait_clock());
+  const bool has_late_write = status.longest_write_wait >= kMaxWriterWait;
   if (has_wait_timed_out_ || (remote.is_lagging && (is_full || has_late_write))) status.can_demote = false;
 }
 

@@ -50,6 +50,7 @@ class SpaceManager {
   // How long cleaning has freed almost nothing. See record_yield.
   struct Stall {
     double count = 0;
+    double eviction_count = 0;  // Likewise, but a write counts as waiting only after kMaxCopyWait.
     EvictionEpoch earliest_deadline = INT64_MAX;  // Of the items that were kept meanwhile.
   };
 

@@ -27,6 +27,8 @@ constexpr Duration kMaxIndexShrinkWait = std::chrono::seconds(1);
 
 // While a writer waits, this many cleanings in a row that free almost nothing count as one stall.
 constexpr double kCleaningsPerStall = 4;
+// A write waits this long for the copying of recently used items, before stalls let the cleaner evict them.
+constexpr Duration kMaxCopyWait = kMaxWriterWait / 4;
 
 // The staged segments that have a leased slot, and so will free their local one soon.
 int64_t count_uploads(const SpaceStatus& status) {
@@ -126,8 +128,9 @@ void SpaceManager::record_yield(const SpaceStatus& status, const Segment& segmen
     return;
   }
   stall.earliest_deadline = std::min(stall.earliest_deadline, cleaner_->get_earliest_deadline());
-  stall.count +=
-      1 / (status.is_writer_waiting ? kCleaningsPerStall : std::max<double>(status.capacity_count, 1));
+  const double pass_count = std::max<double>(status.capacity_count, 1);
+  stall.count += 1 / (status.is_writer_waiting ? kCleaningsPerStall : pass_count);
+  stall.eviction_count += 1 / (status.longest_write_wait >= kMaxCopyWait ? kCleaningsPerStall : pass_count);
   // Nothing is older, so only time can make an item due.
   if (cleaner_->get_goal() == CleaningGoal::kEvict && segment.deadline >= status.time.epoch)
     advance_epoch(status);
@@ -138,9 +141,12 @@ void SpaceManager::record_yield(const SpaceStatus& status, const Segment& segmen
 CleaningPlan SpaceManager::plan_eviction(const SpaceStatus& status, const Segment& segment,
                                          const Stall& stall) {
   const EvictionEpoch deadline = segment.deadline;
-  const EvictionEpoch max_deadline = deadline + get_stall_margin(status.time, stall.count - 1);
+  EvictionEpoch max_deadline = deadline + get_stall_margin(status.time, stall.eviction_count - 1);
+  // The items of this epoch go last.
+  if (status.longest_write_wait < kMaxCopyWait)
+    max_deadline = std::max(deadline, std::min(max_deadline, status.time.epoch - 1));
   const EvictionEpoch earliest_deadline = std::clamp(stall.earliest_deadline, deadline, max_deadline);
-  const int64_t excess = std::max<int64_t>(get_stall_margin({}, stall.count - 1) - 1, 0);
+  const int64_t excess = std::max<int64_t>(get_stall_margin({}, stall.eviction_count - 1) - 1, 0);
   return {CleaningGoal::kEvict, std::min(max_deadline, earliest_deadline + excess)};
 }
 
@@ -374,9 +380,10 @@ Segment* SpaceManager::find_local_victim(double stall) const {
   for (const Group group : {Group::kSurvivor, Group::kOverflow}) {
     victim = SegmentOrder::choose_earlier(victim, order_.find_earliest(group, is_eligible));
   }
+  const EvictionTime time = store_.clock.get_time();
   const bool skips_run =
       client != nullptr && client->is_sealed() &&
-      client->deadline < victim->deadline + get_stall_margin(store_.clock.get_time(), stall);
+      client->deadline < std::min(victim->deadline + get_stall_margin(time, stall), time.epoch);
   return skips_run ? client : victim;
 }
 

@@ -36,6 +36,8 @@ struct SpaceStatus {
   bool can_demote = false;
   uint32_t pending_block_count = 0;  // See IndexMaintainer::count_pending_blocks.
   Duration writer_wait{};            // How long the waiting writer has waited.
+  Duration
+      longest_write_wait{};  // Of one waiting write, over all the slots that it needs or loses to others.
 };
 
 }  // namespace memtide
