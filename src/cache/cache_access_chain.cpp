@@ -62,6 +62,7 @@ void CacheAccess::examine_chain(const Operation& operation, Lookup& lookup, Item
       examine_unread_part(*segment, outcome, waits_for_unavailable_item(operation), lookup);
     }
   }
+  if (needs_value) chain.read_time = unix_now_;
   if (!item.is_compressed || !needs_value || !lookup.is_found()) return;
   lookup.chain_copy = copy_chain(chain);
   // A segment has just been uploaded or dropped. The next lookup finds out which.
@@ -79,14 +80,15 @@ std::string_view CacheAccess::find_piece(const Chain& chain, const Chunk& chunk,
 CacheAccess::ValuePieces CacheAccess::read_value(Chain& chain, uint32_t offset,
                                                  std::span<std::string_view> pieces) {
   std::unique_lock guard(store_.index.get_lock(chain.hash));
+  chain.read_time = unix_now_;
   size_t count = 0;
   Lookup lookup{.state = Lookup::State::kUnreadable};
   for (const Chunk& chunk : std::span(chain.find_chunk(offset), chain.chunks.end())) {
     if (count == pieces.size()) break;
     const std::string_view piece = find_piece(chain, chunk, offset);
     if (piece.empty()) {
-      const Segment* segment = store_.log.find_live_segment(chunk.get_segment());
-      if (count == 0 && segment != nullptr && segment->state == SegmentState::kRemote) {
+      const Segment* segment = store_.log.find_remote_segment(chunk.get_segment());
+      if (count == 0 && segment != nullptr) {
         examine_unread_part(*segment, remote_items_.find_chunk(chain, chunk), /*is_required=*/true, lookup);
       }
       break;

@@ -89,7 +89,7 @@ bool CacheAccess::can_read(const Segment* segment, bool is_required) const {
 void CacheAccess::add_chunk_reads(Chain& chain, uint32_t offset, size_t max_bytes, bool is_required) {
   const bool has_kept_chunks = remote_items_.has_kept_chunks();
   for (const Chunk& chunk : std::span(chain.find_chunk(offset), chain.chunks.end())) {
-    const Segment* segment = store_.log.find_live_segment(chunk.get_segment());
+    const Segment* segment = store_.log.find_remote_segment(chunk.get_segment());
     if (!can_read(segment, is_required)) continue;
     if (has_kept_chunks && !remote_items_.find_value(chain, chunk.value_offset).empty()) continue;
     remote_items_.add_chunk_read(store_.geometry, *segment, chain, chunk);

@@ -1,5 +1,4 @@
 // Values that are chains of chunks.
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include <cmath>
@@ -13,7 +12,9 @@ namespace memtide {
 namespace {
 
 constexpr HarnessOptions kOptions{.page_bytes = 64 * kKiB, .local_pages = 32};
+constexpr HarnessOptions kBorrowerOptions{.page_bytes = 64 * kKiB, .local_pages = 32, .remote_pages = 128};
 constexpr uint32_t kValueBytes = 200'000;
+constexpr std::chrono::seconds kStallDuration(Chain::kRecentReadSeconds);
 
 // A connection that writes or reads one value slowly.
 class SlowClient {
@@ -37,8 +38,16 @@ class SlowClient {
   }
 
   void start_get() {
-    CacheAccess access = start_access();
-    chain_ = access.execute_operation(prepare(access, Opcode::kGet)).item.chain;
+    for (Status status = Status::kNeedsRemoteRead; status == Status::kNeedsRemoteRead;) {
+      reader_.deliver_reads();
+      CacheAccess access = start_access();
+      const Operation get = prepare(access, Opcode::kGet);
+      const OperationResult result = access.execute_operation(get);
+      status = result.status;
+      if (status == Status::kNeedsRemoteRead) access.start_remote_reads({&get, 1}, kMiB, reader_, [] {});
+      if (status == Status::kOk) chain_ = result.item.chain;
+    }
+    state_.discard_remote_reads();
     ASSERT_TRUE(chain_);
   }
 
@@ -375,18 +384,104 @@ TEST(LargeValueTest, AReplyThatHasBegunOutlastsAFlush) {
   EXPECT_EQ(harness.get_usage().live_bytes, 0);
 }
 
-// Expected to fail: L12. A flush drops remote segments at once.
 TEST(LargeValueTest, AReplyOfABorrowedValueOutlastsAFlush) {
-  CacheHarness harness({.page_bytes = 64 * kKiB, .local_pages = 32, .remote_pages = 128});
+  CacheHarness harness(kBorrowerOptions);
   TestClient client(harness);
   store_range(client, 0, 1, kValueBytes);
-  SlowClient reader(harness, 0);
-  reader.start_get();
   store_range(client, 1, 12'000, 500);
+  {
+    SlowClient reader(harness, 0);
+    reader.start_get();
+    client.flush_items();
+    for (uint32_t round = 0; round < 3; ++round) {
+      ASSERT_EQ(count_hits(client, 0, 12'000, 500), 0);
+      store_range(client, 20'000 + (round * 10'000), 10'000, 500);
+      harness.advance_time(std::chrono::seconds(1));
+    }
+    EXPECT_TRUE(reader.finish_get() == make_value(0, kValueBytes));
+  }
   client.flush_items();
   harness.finish_maintenance();
-  const bool is_complete = reader.finish_get() == make_value(0, kValueBytes);
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_complete), "is_complete");
+  EXPECT_EQ(harness.get_usage().live_bytes, 0);
+}
+
+TEST(LargeValueTest, AStalledReaderKeepsNoFlushedPageOfALender) {
+  CacheHarness harness(kBorrowerOptions);
+  TestClient client(harness);
+  store_range(client, 0, 1, kValueBytes);
+  store_range(client, 1, 12'000, 500);
+  SlowClient reader(harness, 0);
+  reader.start_get();
+  client.flush_items();
+  for (const Incarnation lender : {1, 2}) harness.get_cache().release_remote_pages(lender, 128);
+  harness.finish_maintenance();
+  EXPECT_GT(harness.get_usage().remote_pages, 0);
+  harness.advance_time(kStallDuration);
+  harness.finish_maintenance();
+  EXPECT_EQ(harness.get_usage().remote_pages, 0);
+}
+
+TEST(LargeValueTest, FlushedValuesOfAnyTotalSizeStayForTheirReadersUntilItemsNeedTheSpace) {
+  for (const HarnessOptions& options : {kOptions, kBorrowerOptions}) {
+    for (const bool refills : {false, true}) {
+      CacheHarness harness(options);
+      TestClient client(harness);
+      const uint32_t capacity_bytes = (options.local_pages + options.remote_pages) * options.page_bytes;
+      const uint32_t value_count = capacity_bytes / kValueBytes * 7 / 10;
+      store_range(client, 0, value_count, kValueBytes);
+      store_range(client, 100, capacity_bytes / 550 / 10, 500);
+      std::deque<SlowClient> readers;
+      for (uint32_t index = 0; index < value_count; ++index) readers.emplace_back(harness, index).start_get();
+      client.flush_items();
+      harness.finish_maintenance();
+      const uint32_t item_count = refills ? capacity_bytes / 550 * 6 / 10 : 100;
+      store_range(client, 100, item_count, 500);
+      EXPECT_EQ(count_hits(client, 100, item_count, 500), item_count) << options.remote_pages;
+      for (uint32_t index = 0; index < value_count; ++index) {
+        const std::optional<std::string> value = readers[index].finish_get();
+        EXPECT_TRUE(value ? value == make_value(index, kValueBytes) : refills) << options.remote_pages;
+      }
+    }
+  }
+}
+
+TEST(LargeValueTest, ItemsThatAreBeingReadOutlastWritesWithMostOfTheTenant) {
+  for (const HarnessOptions& options : {kOptions, kBorrowerOptions}) {
+    CacheHarness harness(options);
+    TestClient client(harness);
+    const uint32_t value_count =
+        (options.local_pages + options.remote_pages) * options.page_bytes / kValueBytes * 6 / 10;
+    store_range(client, 0, value_count, kValueBytes);
+    std::deque<SlowClient> readers;
+    for (uint32_t index = 0; index < value_count; ++index) readers.emplace_back(harness, index).start_get();
+    store_range(client, 100, 4 * value_count, kValueBytes);
+    for (uint32_t index = 0; index < value_count; ++index)
+      EXPECT_TRUE(readers[index].finish_get() == make_value(index, kValueBytes)) << options.remote_pages;
+  }
+}
+
+TEST(LargeValueTest, ReadersLeaveSpaceForTheLargestValue) {
+  CacheHarness harness(kOptions);
+  TestClient client(harness);
+  std::deque<SlowClient> readers;
+  for (uint32_t index = 0; index < 50; ++index) {
+    store_range(client, index, 1, 100'000);
+    readers.emplace_back(harness, index).start_get();
+  }
+  store_range(client, 100, 1, harness.get_cache().get_max_value_bytes());
+  EXPECT_EQ(count_hits(client, 100, 1, harness.get_cache().get_max_value_bytes()), 1);
+}
+
+TEST(LargeValueTest, ReadersOfReplacedValuesEvictNothingFromAHalfFullTenant) {
+  CacheHarness harness(kOptions);
+  TestClient client(harness);
+  std::deque<SlowClient> readers;
+  for (uint32_t index = 0; index < 50; ++index) {
+    store_range(client, 0, 1, 100'000);
+    readers.emplace_back(harness, 0).start_get();
+  }
+  store_range(client, 100, 1900, 500);
+  EXPECT_EQ(count_hits(client, 100, 1900, 500), 1900);
 }
 
 TEST(LargeValueTest, StalledReadersKeepAtMostAQuarterOfTheTenant) {
@@ -397,6 +492,7 @@ TEST(LargeValueTest, StalledReadersKeepAtMostAQuarterOfTheTenant) {
     store_range(client, index, 1, 100'000);
     readers.emplace_back(harness, index).start_get();
   }
+  harness.advance_time(kStallDuration);
   store_range(client, 100, 20'000, 500);
   EXPECT_GT(count_hits(client, 100, 20'000, 500) * 550.0, 0.65 * 2 * kMiB);
   uint32_t finished_count = 0;

@@ -20,7 +20,7 @@ ChainReference ChainTable::create_chain(std::string_view key, uint64_t hash) {
   chain->hash = hash;
   chain->key = key;
   chain->value_bytes = 0;
-  chain->expiry = 0;
+  chain->expiry = chain->read_time = 0;
   chain->is_evicted = chain->was_indexed = false;
   chain->compression = {};
   chain->reference_count = 1;  // Publishes the other fields to the cleaner.

@@ -37,8 +37,20 @@ struct Chunk {
 struct Chain {
   using Chunks = absl::InlinedVector<Chunk, 2>;
 
+  // See PinnedChains.
+  struct Pin {
+    uint32_t byte_count = 0;
+    bool is_remote = false;     // Of the segment in which the chain was last due.
+    bool is_read_item = false;  // It was in the index then, and had a recent read.
+  };
+
+  static constexpr UnixSeconds kRecentReadSeconds = 60;
+
   // What the item would take as one record.
   size_t get_record_bytes() const { return kRecordKeyOffset + key.size() + value_bytes; }
+
+  // If false, the chain's readers have stalled.
+  bool has_recent_read(UnixSeconds now) const { return now < read_time + kRecentReadSeconds; }
 
   // The chunk that holds `value_offset`, or the end.
   Chunks::iterator find_chunk(uint32_t value_offset) {
@@ -61,6 +73,7 @@ struct Chain {
   uint64_t cas = 0;
   uint32_t client_flags = 0;
   UnixSeconds expiry = 0;
+  UnixSeconds read_time = 0;       // Of the latest read of any part of the value.
   CompressionSummary compression;  // Set when the chain enters the index.
   EvictionEpoch write_epoch = 0;
   bool is_stale = false;
@@ -68,7 +81,7 @@ struct Chain {
   bool is_evicted = false;
   bool was_indexed = false;  // Otherwise it is an upload, which can have no reader.
 
-  uint32_t pinned_bytes = 0;  // Maintenance only: see PinnedChains.
+  Pin pin;  // Maintenance only.
   Chain* next_released = nullptr;
 };
 

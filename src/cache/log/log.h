@@ -94,6 +94,11 @@ class Log {
     Segment& segment = get_segment(handle.id);
     return is_live(segment) && segment.sequence == handle.sequence ? &segment : nullptr;
   }
+  // Also finds a flushed one, until it is dropped.
+  const Segment* find_remote_segment(SegmentHandle handle) const {
+    const Segment& segment = get_segment(handle.id);
+    return segment.state == SegmentState::kRemote && segment.sequence == handle.sequence ? &segment : nullptr;
+  }
   // Increases with each flush.
   uint64_t get_first_live_sequence() const { return first_live_sequence_; }
   bool is_complete(const Segment& segment) const;

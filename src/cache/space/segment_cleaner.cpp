@@ -22,9 +22,8 @@ constexpr size_t kMaxRecompressedBytesPerStep = 32 * kKiB;
 constexpr double kExpiredSharePerScan = 1.0 / 64;
 constexpr uint32_t kBytesPerListedRecord = 8 * kKiB;
 
-// An upload that has grown within this many epochs may take this many times the share of other pinned chains.
+// An upload is active if it has grown within this many epochs.
 constexpr int64_t kMaxActiveUploadAge = 2;
-constexpr uint64_t kActiveUploadFactor = 3;
 
 // Lets the SpaceManager estimate how much of a remote segment has expired.
 void sample_expiry(const Reservation& space, uint32_t segment_bytes, UnixSeconds expiry) {
@@ -290,7 +289,7 @@ std::optional<SegmentCleaner::Destination> SegmentCleaner::examine_chunk(const P
   if (!has_client) pinned_chains_.unpin_chain(chain);
   if (is_due(deadline)) {
     deadline = time_.epoch;
-    if (!has_client || !try_pin_chain(chain)) {
+    if (!has_client || !try_pin_chain(chain, /*is_indexed=*/slot != nullptr)) {
       evict_chain(chain);
       return std::nullopt;
     }
@@ -316,16 +315,19 @@ void SegmentCleaner::evict_chain(Chain& chain) {
   pinned_chains_.unpin_chain(chain);
 }
 
-bool SegmentCleaner::try_pin_chain(Chain& chain) {
+bool SegmentCleaner::try_pin_chain(Chain& chain, bool is_indexed) {
   pinned_chains_.unpin_chain(chain);
-  // Uploads leave half to readers, whose connections the loss of a chain would close.
+  // These two are the tenant's most recently used items, and go last. A replaced value is no item.
+  const Chain::Pin pin{.byte_count = chain.value_bytes,
+                       .is_remote = is_remote(),
+                       .is_read_item = is_indexed && chain.has_recent_read(conditions_.now)};
+  const bool is_active_upload = !chain.was_indexed && time_.epoch - chain.write_epoch <= kMaxActiveUploadAge;
+  // Stalled uploads leave half to readers, whose connections the loss of a chain would close.
   uint64_t max_byte_count = pinned_chains_.max_byte_count / (chain.was_indexed ? 1 : 2);
-  // One that is making progress is the tenant's newest item, and goes last.
-  if (!chain.was_indexed && time_.epoch - chain.write_epoch <= kMaxActiveUploadAge)
-    max_byte_count = kActiveUploadFactor * pinned_chains_.max_byte_count;
-  if (pinned_chains_.byte_count + chain.value_bytes > max_byte_count) return false;
-  chain.pinned_bytes = chain.value_bytes;
-  pinned_chains_.byte_count += chain.pinned_bytes;
+  if (pin.is_read_item || is_active_upload)
+    max_byte_count = PinnedChains::kActiveChainFactor * pinned_chains_.max_byte_count;
+  if (pinned_chains_.count_competing_bytes(pin) + pin.byte_count > max_byte_count) return false;
+  pinned_chains_.pin_chain(chain, pin);
   return true;
 }
 

@@ -13,6 +13,7 @@
 #include <vector>
 
 #include "cache/remote/remote_tier.h"
+#include "cache/space/pinned_chains.h"
 #include "cache/store/item_store.h"
 
 namespace memtide {
@@ -37,16 +38,6 @@ struct CleaningConditions {
   bool has_local_space = false;  // Moving a remote item home evicts nothing.
   bool can_wait = false;         // A local slot will become free without this cleaning.
   bool is_writer_waiting = false;
-};
-
-// The chains that are kept beyond their deadline because a client is still reading or writing them.
-struct PinnedChains {
-  static constexpr double kMaxShare = 0.25;  // Of the slots that can hold them.
-
-  void unpin_chain(Chain& chain) { byte_count -= std::exchange(chain.pinned_bytes, 0); }
-
-  uint64_t byte_count = 0;
-  uint64_t max_byte_count = 0;
 };
 
 class SegmentCleaner {
@@ -108,7 +99,7 @@ class SegmentCleaner {
   void evict_chain(Chain& chain);
 
   bool is_due(EvictionEpoch deadline) const;
-  bool try_pin_chain(Chain& chain);
+  bool try_pin_chain(Chain& chain, bool is_indexed);
   Placement choose_placement(EvictionEpoch deadline, bool is_referenced);
   // The sizes are without the tag, as is the result's byte_count. Counts the bytes as live.
   Reservation reserve_space(const Destination& destination, uint32_t min_bytes, uint32_t max_bytes);

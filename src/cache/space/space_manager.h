@@ -14,6 +14,7 @@
 #include "base/waiter_list.h"
 #include "cache/remote/remote_tier.h"
 #include "cache/space/dictionary_maintainer.h"
+#include "cache/space/flushed_segments.h"
 #include "cache/space/index_maintainer.h"
 #include "cache/space/page_releaser.h"
 #include "cache/space/recency_maintainer.h"
@@ -74,7 +75,6 @@ class SpaceManager {
   // Returns nothing if the segment needs no further work.
   std::optional<MaintenanceStatus> inspect_segment(const SpaceStatus& status, Segment& segment);
   bool start_idle_read_back(const SpaceStatus& status);
-  bool has_reader(const Segment& segment);
   MaintenanceStatus free_local_slot(const SpaceStatus& status);
   MaintenanceStatus start_cleaning(Segment& segment, CleaningPlan plan);
   static bool can_read_back(const SpaceStatus& status);
@@ -103,6 +103,7 @@ class SpaceManager {
   RecencyMaintainer recency_maintainer_{store_, order_};
   DictionaryMaintainer dictionary_maintainer_;
   PinnedChains pinned_chains_;
+  FlushedSegments flushed_segments_{store_};
   std::optional<SegmentCleaner> cleaner_;
 
   std::atomic<bool> has_waiting_writer_{false};
@@ -143,8 +144,7 @@ class SpaceManager {
   UnixSeconds search_time_ = 0;
   bool has_idle_garbage_ = false;  // The inspection has found a remote segment that is half garbage.
   uint64_t first_live_sequence_ = 0;
-  bool has_flushed_segments_ = false;    // From a flush until an inspection has retained none.
-  uint32_t retained_flushed_count_ = 0;  // The flushed segments that this inspection has kept for readers.
+  bool has_flushed_segments_ = false;  // From a flush until an inspection has retained none.
 };
 
 }  // namespace memtide

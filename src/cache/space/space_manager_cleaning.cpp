@@ -1,6 +1,5 @@
 // The part of SpaceManager that decides which segment is cleaned next, and how.
 #include <algorithm>
-#include <mutex>
 #include <utility>
 
 #include "base/arithmetic.h"
@@ -152,11 +151,12 @@ CleaningPlan SpaceManager::plan_eviction(const SpaceStatus& status, const Segmen
 
 MaintenanceStatus SpaceManager::inspect_segments(const SpaceStatus& status) {
   if (next_inspected_id_ == kNoInspection &&
-      status.unix_now != std::exchange(inspection_time_, status.unix_now)) {
+      (flushed_segments_.check_space(status) ||
+       status.unix_now != std::exchange(inspection_time_, status.unix_now))) {
     next_inspected_id_ = kFirstSegmentId;
   }
   if (next_inspected_id_ == kNoInspection) return MaintenanceStatus::kIdle;
-  if (next_inspected_id_ == kFirstSegmentId) retained_flushed_count_ = 0;
+  if (next_inspected_id_ == kFirstSegmentId) flushed_segments_.start_inspection();
   const SegmentId end_id = store_.log.get_end_id();
   for (uint32_t count = 0; count < kInspectionsPerStep && next_inspected_id_ < end_id; ++count) {
     Segment& segment = store_.log.get_segment(next_inspected_id_);
@@ -171,7 +171,7 @@ MaintenanceStatus SpaceManager::inspect_segments(const SpaceStatus& status) {
   }
   if (next_inspected_id_ == end_id) {
     next_inspected_id_ = kNoInspection;
-    has_flushed_segments_ = retained_flushed_count_ > 0;
+    has_flushed_segments_ = flushed_segments_.finish_inspection();
     saved_bytes_per_live_byte_ =
         std::exchange(inspected_saved_bytes_, 0) / std::max(1.0, std::exchange(inspected_live_bytes_, 0));
   }
@@ -182,13 +182,9 @@ std::optional<MaintenanceStatus> SpaceManager::inspect_segment(const SpaceStatus
   if (!segment.maintenance.is_listed) return std::nullopt;
   if (!store_.log.is_live(segment)) {
     // A reply that began before the flush can finish.
-    if (segment.state == SegmentState::kLocal && segment.has_chunk &&
-        retained_flushed_count_ < status.local_count * PinnedChains::kMaxShare) {
+    if (segment.state != SegmentState::kDropped && segment.has_chunk) {
       if (!store_.log.is_complete(segment)) return MaintenanceStatus::kPolling;
-      if (has_reader(segment)) {
-        ++retained_flushed_count_;
-        return std::nullopt;
-      }
+      if (flushed_segments_.try_retain_segment(status, segment)) return std::nullopt;
     }
     drop_segment(segment);
     return std::nullopt;
@@ -215,26 +211,6 @@ bool SpaceManager::start_idle_read_back(const SpaceStatus& status) {
   Segment* segment = find_remote_garbage(status);
   has_idle_garbage_ = segment != nullptr && get_garbage_share(*segment, status.unix_now) >= kIdleGarbageShare;
   return has_idle_garbage_ && remote_tier_.start_read_back(*segment, /*evicts=*/false, status.now);
-}
-
-// True if a client may still be reading a chunk of the complete local `segment`.
-bool SpaceManager::has_reader(const Segment& segment) {
-  const char* bytes = store_.log.get_slot_address(segment.slot);
-  for (uint32_t offset = 0; offset < segment.get_used_bytes();) {
-    const Record record(bytes + offset);
-    offset += record.get_size() + segment.get_tag_bytes();
-    if (!record.is_chunk()) continue;
-    Chain& chain = store_.chains.get_chain(record.get_chain());
-    if (chain.reference_count == 0) continue;
-    const std::scoped_lock lock(store_.index.get_lock(chain.hash));
-    const auto* chunk = chain.find_chunk(record.get_value_offset());
-    const bool is_indexed = store_.find_chain_slot(chain) != nullptr;
-    if (chunk != chain.chunks.end() && chunk->sequence == segment.sequence &&
-        chain.reference_count > (is_indexed ? 1 : 0)) {
-      return true;
-    }
-  }
-  return false;
 }
 
 MaintenanceStatus SpaceManager::free_local_slot(const SpaceStatus& status) {

@@ -1,0 +1,79 @@
+#include "cache/space/flushed_segments.h"
+
+#include <algorithm>
+#include <mutex>
+
+#include "cache/space/pinned_chains.h"
+
+namespace memtide {
+namespace {
+
+uint32_t get_share(uint32_t slot_count) {
+  return static_cast<uint32_t>(PinnedChains::kMaxShare * slot_count);
+}
+
+}  // namespace
+
+bool FlushedSegments::check_space(const SpaceStatus& status) {
+  const int64_t local_surplus =
+      status.local_surplus + status.log.reclaiming_slot_count + status.pending_block_count;
+  // The margin lets the inspection precede the read-backs that evict.
+  const bool has_remote_space =
+      status.remote_surplus > int64_t{status.remote_reserve_count} + status.max_staged_count;
+  // New items can pass through the other local slots.
+  const uint32_t local_factor = has_remote_space && status.can_demote ? PinnedChains::kActiveChainFactor : 1;
+  if (local_surplus < 0) local_.max_count = local_factor * get_share(status.local_count);
+  if (local_surplus <= int64_t{status.log.head_limit} && !has_remote_space)
+    remote_.max_count = get_share(status.remote.page_count * store_.geometry.slots_per_page);
+  if (local_.retained_count > local_.max_count || remote_.retained_count > remote_.max_count) return true;
+  local_.max_count = remote_.max_count = kNoLimit;
+  return false;
+}
+
+bool FlushedSegments::try_retain_segment(const SpaceStatus& status, const Segment& segment) {
+  const bool is_remote = segment.state == SegmentState::kRemote;
+  Tier& tier = is_remote ? remote_ : local_;
+  if (tier.retained_count >= tier.max_count) return false;
+  // A retained remote segment delays the return of its page, so a stalled client keeps none.
+  const bool serves_stalled_client = !is_remote && tier.retained_count < get_share(status.local_count);
+  const Usage min_usage = serves_stalled_client ? Usage::kReferenced : Usage::kRecentlyRead;
+  if (find_usage(segment, status.unix_now) < min_usage) return false;
+  ++tier.retained_count;
+  return true;
+}
+
+bool FlushedSegments::finish_inspection() {
+  local_.max_count = remote_.max_count = kNoLimit;
+  return local_.retained_count + remote_.retained_count > 0;
+}
+
+FlushedSegments::Usage FlushedSegments::find_usage(const Segment& segment, UnixSeconds now) const {
+  Usage usage = Usage::kNone;
+  if (segment.kind == SegmentKind::kOverflow) {
+    for (const ChainId id : segment.chain_ids) usage = std::max(usage, find_usage(segment, id, now));
+    return usage;
+  }
+  const char* bytes = store_.log.get_slot_address(segment.slot);
+  for (uint32_t offset = 0; offset < segment.get_used_bytes();) {
+    const Record record(bytes + offset);
+    offset += record.get_size();
+    if (record.is_chunk()) usage = std::max(usage, find_usage(segment, record.get_chain(), now));
+  }
+  return usage;
+}
+
+// The chunk may have moved, and the chain's id may have been reused.
+FlushedSegments::Usage FlushedSegments::find_usage(const Segment& segment, ChainId id,
+                                                   UnixSeconds now) const {
+  const Chain& chain = store_.chains.get_chain(id);
+  if (chain.reference_count == 0) return Usage::kNone;
+  const std::scoped_lock lock(store_.index.get_lock(chain.hash));
+  const bool is_indexed = store_.find_chain_slot(chain) != nullptr;
+  if (chain.reference_count <= (is_indexed ? 1 : 0) ||
+      std::ranges::find(chain.chunks, segment.sequence.load(), &Chunk::sequence) == chain.chunks.end()) {
+    return Usage::kNone;
+  }
+  return chain.has_recent_read(now) ? Usage::kRecentlyRead : Usage::kReferenced;
+}
+
+}  // namespace memtide
