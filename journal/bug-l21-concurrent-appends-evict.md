@@ -4,10 +4,10 @@ Found by an independent tester (a model): 200 clients and one value of 900 KB co
 
 **Cause.** Each append that waited for space held a partial copy in the log, and started again whenever another succeeded.
 
-**Fix.** `CopyLeases` lets one connection at a time copy a chain. The lease ends with the copy, or after 250 ms without an attempt,
-so a client that stalls does not hold the others up.
+**Fix.** `CopyLeases` lets one connection at a time copy a chain. Its first version had a timeout of 250 ms and no order,
+which caused N50.
 
-**What remains.** The waiters are not served in order, and each append still copies the value. In the tester's script, on a busy
+**What remains.** Each append still copies the value. In the tester's script, on a busy
 machine, no item was lost, and the slowest of 1,132 appends took 4.3 s. Extending the chain in place would avoid the copy for
 `append`, but not for `prepend`, and needs a rule for merging small chunks. It was not built.
 

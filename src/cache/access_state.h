@@ -3,8 +3,10 @@
 #pragma once
 
 #include <cstdint>
+#include <functional>
 #include <optional>
 #include <string>
+#include <utility>
 
 #include "base/arithmetic.h"
 #include "cache/command/operation.h"
@@ -44,6 +46,10 @@ class ValueUpload {
 
 class AccessState {
  public:
+  AccessState() : AccessState([] {}) {}
+  // `on_copy_lease` is called on any thread. See awaits_copy_lease.
+  explicit AccessState(std::function<void()> on_copy_lease) : copy_lease_(std::move(on_copy_lease)) {}
+
   // Call at the end of each batch. Cheap if the batch did not wait.
   void clear() {
     remote_items_.clear();
@@ -53,9 +59,14 @@ class AccessState {
   void finish_operation() {
     remote_items_.reset_round_count();
     copy_.reset();
+    copy_lease_.release();
     evicted_copy_count_ = 0;
     wait_start_.reset();
   }
+  // After Status::kWouldBlock: true if `on_copy_lease` ends the wait, and Cache::add_waiter does not.
+  bool awaits_copy_lease() const { return copy_lease_.is_waiting(); }
+  // Lets other connections go first. The next attempt requests the lease again.
+  void release_copy_lease() { copy_lease_.release(); }
   // Frees the buffers of remote reads, which are then repeated if needed.
   void discard_remote_reads() { remote_items_.clear(); }
   // See RemoteItems::renew_wait.
@@ -73,7 +84,6 @@ class AccessState {
     std::string source_bytes;
     uint32_t source_offset = 0;   // In the copy, of the item's value.
     uint32_t operand_offset = 0;  // Likewise, of the operation's.
-    std::shared_ptr<CopyLeases::Lease> lease = std::make_shared<CopyLeases::Lease>();
   };
 
   // How much of the item's `chain` the copy has.
@@ -87,6 +97,7 @@ class AccessState {
 
   RemoteItems remote_items_;
   std::optional<ValueCopy> copy_;
+  CopyLease copy_lease_;
   uint32_t evicted_copy_count_ = 0;
   std::optional<Duration> wait_start_;  // By SpaceManager::get_wait_clock.
 };

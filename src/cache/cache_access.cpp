@@ -315,6 +315,12 @@ bool CacheAccess::would_miss(const Operation& operation) {
     result.status = Status::kNeedsRemoteRead;
     std::unique_lock guard(store_.index.get_lock(operation.hash));
     Lookup lookup = find_item(operation, /*is_locked=*/true, result.item);
+    if (needs_copy_lease(operation, lookup)) {  // Before any remote read, which a waiter could not use.
+      guard.unlock();
+      if (try_acquire_copy_lease(operation)) continue;
+      result = {.status = Status::kWouldBlock};
+      return;
+    }
     if (lookup.state == Lookup::State::kNeedsRead) return;
     if (modifies_value(operation) && lookup.is_found() && result.item.is_compressed &&
         !decompress_item(lookup.chain_copy, result.item)) {

@@ -9,6 +9,7 @@
 //       return;  // `resume` makes a new CacheAccess and continues with this operation.
 //     }
 //     if (result.status == Status::kWouldBlock) return cache.add_waiter(resume);
+//     (or wait for the state's callback: see AccessState::awaits_copy_lease)
 //   state.clear();
 //
 // No method waits. A CacheAccess delays the reuse of pages, so it must not exist across a wait or a system
@@ -234,7 +235,9 @@ class CacheAccess {
   void set_expiry(Chain& chain, UnixSeconds expiry) const;
   // Ends a write whose uploaded value is no longer readable, and changes its decision.
   WriteStatus finish_lost_upload(Write& write);
+  bool needs_copy_lease(const Operation& operation, const Lookup& lookup) const;
   bool has_copy_of(const Operation& operation, const Decision& decision) const;
+  bool try_acquire_copy_lease(const Operation& operation);
   // Continues the state's ValueCopy of the decision's value. Returns kOk, kWouldBlock, kOutOfMemory, or
   // kNotFound if the next part is not at hand.
   Status copy_value(const Operation& operation, const Decision& decision);

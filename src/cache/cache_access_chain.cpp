@@ -273,6 +273,19 @@ CacheAccess::WriteStatus CacheAccess::finish_lost_upload(Write& write) {
   return WriteStatus::kDone;
 }
 
+bool CacheAccess::needs_copy_lease(const Operation& operation, const Lookup& lookup) const {
+  if (!is_concatenation(operation) || state_.copy_lease_.is_held()) return false;
+  return state_.copy_lease_.is_waiting() ||
+         ((lookup.is_found() || lookup.state == Lookup::State::kNeedsRead) && lookup.slot != nullptr &&
+          lookup.entry.is_chain());
+}
+
+bool CacheAccess::try_acquire_copy_lease(const Operation& operation) {
+  if (state_.copy_lease_.try_acquire(cache_.copy_leases_, operation.hash)) return true;
+  state_.copy_.reset();  // The holder replaces its source.
+  return false;
+}
+
 // False if the item has changed since the copy was started.
 bool CacheAccess::has_copy_of(const Operation& operation, const Decision& decision) const {
   if (!state_.copy_) return false;
@@ -292,13 +305,6 @@ Status CacheAccess::copy_value(const Operation& operation, const Decision& decis
         ValueUpload(total_bytes), source.chain, std::string(source.bytes),
         operation.opcode == Opcode::kPrepend ? first_bytes : 0,
         operation.opcode == Opcode::kAppend && decision.value_suffix.size() > 0 ? first_bytes : 0};
-  }
-  if (const ChainReference& source = state_.copy_->source_chain;
-      source && is_concatenation(operation) &&
-      !cache_.copy_leases_.try_extend_lease(*source, state_.copy_->lease, now_)) {
-    state_.copy_.reset();
-    cache_.space_->request_wakeup();
-    return Status::kWouldBlock;
   }
   const Status status = copy_part(operation, first, 0);
   return status == Status::kOk ? copy_part(operation, decision.value_suffix, first.size()) : status;

@@ -1,45 +1,67 @@
-// Lets one connection at a time copy a chain for an append or a prepend. Only one of several concurrent
-// copies could be stored, and the others would evict items for their space.
+// Lets one connection at a time copy a key's chain for an append or a prepend, in the order of their
+// requests. Only one of several concurrent copies could be stored, and the others would evict items for their
+// space.
+//
+// A lease has no timeout, since a copy can take any time. A holder that waits for its client must release it.
 #pragma once
 
-#include <absl/container/flat_hash_map.h>
-
-#include <memory>
+#include <cstdint>
+#include <functional>
+#include <map>
 #include <mutex>
-
-#include "base/clock.h"
+#include <utility>
 
 namespace memtide {
 
-struct Chain;
+class CopyLease;
 
-// Thread-safe.
+// The requests of one cache, by key hash. The first request of each key holds its lease.
 class CopyLeases {
- public:
-  struct Lease {
-    TimePoint end_time;  // Guarded by the mutex.
-  };
-
-  // Acquires or extends `lease` for `chain`. Returns false if another holder has extended its own recently. A
-  // lease ends when its holder destroys it, and when the holder stalls.
-  bool try_extend_lease(const Chain& chain, const std::shared_ptr<Lease>& lease, TimePoint now) {
-    const std::scoped_lock lock(mutex_);
-    if (!leases_.contains(&chain))
-      absl::erase_if(leases_, [](const auto& entry) { return entry.second.expired(); });
-    std::weak_ptr<Lease>& current = leases_[&chain];
-    const std::shared_ptr<Lease> other = current.lock();
-    if (other != nullptr && other != lease && now < other->end_time) return false;
-    lease->end_time = now + kDuration;
-    current = lease;
-    return true;
-  }
-
- private:
-  // Longer than a wait for space or for a lender.
-  static constexpr Duration kDuration = std::chrono::milliseconds(250);
+  friend class CopyLease;
+  using Requests = std::multimap<uint64_t, const CopyLease*>;
 
   std::mutex mutex_;
-  absl::flat_hash_map<const Chain*, std::weak_ptr<Lease>> leases_;
+  Requests requests_;
+};
+
+// One connection's request. Not thread-safe, but those of several threads can share a CopyLeases.
+class CopyLease {
+ public:
+  // `on_granted` ends a wait. It is called on any thread, and must not use a lease.
+  explicit CopyLease(std::function<void()> on_granted) : on_granted_(std::move(on_granted)) {}
+  ~CopyLease() { release(); }
+  CopyLease(const CopyLease&) = delete;
+  CopyLease& operator=(const CopyLease&) = delete;
+
+  // Returns false if the request has to wait. Until `release`, further calls must have the same arguments.
+  bool try_acquire(CopyLeases& leases, uint64_t hash) {
+    const std::scoped_lock lock(leases.mutex_);
+    if (std::exchange(leases_, &leases) == nullptr) request_ = leases.requests_.emplace(hash, this);
+    is_held_ = leases.requests_.lower_bound(hash) == request_;
+    return is_held_;
+  }
+
+  // Also ends a wait.
+  void release() {
+    if (leases_ == nullptr) return;
+    CopyLeases& leases = *std::exchange(leases_, nullptr);
+    is_held_ = false;
+    const std::scoped_lock lock(leases.mutex_);
+    const uint64_t hash = request_->first;
+    const bool was_first = leases.requests_.lower_bound(hash) == request_;
+    const auto next = leases.requests_.erase(request_);
+    if (was_first && next != leases.requests_.end() && next->first == hash) next->second->on_granted_();
+  }
+
+  // Both are as of the last try_acquire.
+  bool is_held() const { return is_held_; }
+  bool is_waiting() const { return leases_ != nullptr && !is_held_; }
+
+ private:
+  const std::function<void()> on_granted_;
+  CopyLeases* leases_ = nullptr;  // From the request until its release.
+  CopyLeases::Requests::iterator request_;
+  bool is_held_ = false;
 };
 
 }  // namespace memtide

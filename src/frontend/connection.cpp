@@ -85,6 +85,10 @@ void Connection::run_turn(TimePoint now, size_t work_bytes, size_t free_bytes) {
   if (is_idle) jobs_.finish_job();
   if (is_idle && !std::exchange(has_unsent_limit_, true)) socket_->set_unsent_limit(true);
   lift_unsent_limit();
+  if (!is_writable_) {  // Other clients' appends must not wait for this one to read.
+    if (session_.awaits_copy_lease()) resume();
+    session_.release_copy_lease();
+  }
   update_remote_share(free_bytes);
   if (has_failed_ || (state_ == Session::State::kClosed && !has_short_write_)) close();
 }

@@ -23,6 +23,7 @@ Session::Session(const SessionContext& context, ClientChannel& channel, Callback
     : context_(context),
       channel_(channel),
       on_remote_complete_(std::move(callbacks.on_remote_complete)),
+      access_state_(callbacks.on_fill),
       fill_client_(context.tenant.pending_fills, std::move(callbacks.on_fill)) {}
 
 Session::Progress Session::process_requests(ByteBuffer& input, ReplyBuffer& output, TimePoint now,
@@ -171,6 +172,7 @@ size_t Session::execute_operations(Call& call, std::string_view undecoded_input)
     }
     if (result.status == Status::kNeedsRemoteRead || result.status == Status::kWouldBlock) {
       state = result.status == Status::kWouldBlock ? State::kBlocked : State::kAwaitsRemote;
+      if (access_state_.awaits_copy_lease()) state = State::kAwaitsFill;
       break;
     }
     if (result.status == Status::kOk && operation.opcode >= Opcode::kSet &&

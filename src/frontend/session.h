@@ -65,12 +65,12 @@ class ClientChannel {
 class Session final : private AccessClient {
  public:
   enum class State : uint8_t {
-    kNeedsInput,      // The input has no complete request.
-    kYielded,         // It has done the most that one call may, and requests may remain.
-    kDeferred,        // The same, because the channel has refused remote reads.
-    kAwaitsRemote,    // Call nothing but the const methods until `on_remote_complete` has been called.
-    kBlocked,         // The cache cannot execute the next request yet. See Cache::add_waiter.
-    kAwaitsFill,      // Call again after `on_fill`, or at get_fill_deadline(). See PendingFills.
+    kNeedsInput,    // The input has no complete request.
+    kYielded,       // It has done the most that one call may, and requests may remain.
+    kDeferred,      // The same, because the channel has refused remote reads.
+    kAwaitsRemote,  // Call nothing but the const methods until `on_remote_complete` has been called.
+    kBlocked,       // The cache cannot execute the next request yet. See Cache::add_waiter.
+    kAwaitsFill,    // Call again after `on_fill`, or at get_fill_deadline(). See PendingFills and CopyLease.
     kNeedsPeerState,  // The next write has to know whether the client has closed. See
                       // ClientChannel::PeerState.
     kClosed,          // The output is the last.
@@ -112,7 +112,12 @@ class Session final : private AccessClient {
   void record_input(const Arrival& arrival, TimePoint time);
   // Dates the first request that has been received, at least in part, and not executed. Otherwise kNoPoll.
   PollNumber get_pending_poll() const { return has_pending_request_ ? first_arrival_.poll : kNoPoll; }
-  TimePoint get_fill_deadline() const { return fill_wait_->deadline; }
+  TimePoint get_fill_deadline() const {
+    return awaits_copy_lease() ? TimePoint::max() : fill_wait_->deadline;
+  }
+  bool awaits_copy_lease() const { return access_state_.awaits_copy_lease(); }
+  // Call when the client delays the next call. Allowed in any state. It ends a wait for the lease.
+  void release_copy_lease() { access_state_.release_copy_lease(); }
   bool has_upload() const { return decoder_.uploaded_bytes > 0; }
   // The bytes that the incomplete request lacks, or 0 if that is not known.
   size_t get_missing_bytes() const { return decoder_.missing_bytes; }

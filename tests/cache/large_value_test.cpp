@@ -2,6 +2,7 @@
 #include <gtest/gtest.h>
 
 #include <cmath>
+#include <deque>
 #include <list>
 #include <optional>
 #include <random>
@@ -230,6 +231,54 @@ TEST(LargeValueTest, ConcurrentAppendsToOneValueEvictNothing) {
   EXPECT_TRUE(client.get("key") == make_value(0, kValueBytes) + std::string(kClientCount, 'x'));
   EXPECT_EQ(count_hits(client, 1, 2500, 1000), 2500);
   EXPECT_LT(harness.get_counter(Counter::kRelocatedBytes), kClientCount * kValueBytes / 4);
+}
+
+TEST(LargeValueTest, ConcurrentAppendsToABorrowedValueFinishInOrderHoweverSlowTheirReadsAre) {
+  CacheHarness harness({.page_bytes = kMiB, .local_pages = 16, .remote_pages = 64});
+  TestClient client(harness);
+  std::string expected = make_value(0, 2 * kMiB);
+  client.set("key", expected);
+  store_range(client, 1, 10'000, 3000);
+  const std::string_view letters = "abcdefghij";
+  std::vector<Operation> appends;
+  for (const char& letter : letters)
+    appends.push_back({.opcode = Opcode::kAppend, .key = "key", .value = {&letter, 1}});
+  std::list<TestClient> appenders;
+  for (Operation& append : appends) appenders.emplace_back(harness).start_batch({&append, 1});
+  for (int round = 0; round < 10'000 && !appenders.empty(); ++round) {
+    std::erase_if(appenders, [&](TestClient& appender) {
+      if (round < 100) harness.advance_time(std::chrono::seconds(1));
+      return appender.resume_batch();
+    });
+  }
+  EXPECT_TRUE(client.get("key") == expected.append(letters));
+}
+
+TEST(LargeValueTest, AnAppendThatWaitsForAnotherReadsNothingAndIsWokenInItsTurn) {
+  CacheHarness harness({.page_bytes = 64 * kKiB, .local_pages = 32, .remote_pages = 128});
+  TestClient client(harness);
+  client.set("key", make_value(0, kValueBytes));
+  store_range(client, 1, 12'000, 500);
+  const auto try_append = [&](AccessState& state) {
+    Operation append{.opcode = Opcode::kAppend, .key = "key", .value = "end"};
+    CacheAccess access(harness.get_cache(), 0, state, harness.get_time(), harness.get_unix_time());
+    access.prepare_operations({&append, 1});
+    return access.execute_operation(append).status;
+  };
+  std::vector<int> woken_indexes;
+  std::deque<AccessState> states;
+  for (int index = 0; index < 4; ++index) {
+    AccessState& state = states.emplace_back([&, index] { woken_indexes.push_back(index); });
+    EXPECT_EQ(try_append(state), index == 0 ? Status::kNeedsRemoteRead : Status::kWouldBlock);
+    EXPECT_EQ(state.awaits_copy_lease(), index > 0);
+  }
+  states[1].release_copy_lease();
+  EXPECT_TRUE(woken_indexes.empty());
+  states.pop_front();
+  EXPECT_EQ(woken_indexes, std::vector{2});
+  client.execute_operation({.opcode = Opcode::kDelete, .key = "key"});
+  EXPECT_EQ(try_append(states[1]), Status::kNotStored);
+  EXPECT_EQ(woken_indexes, (std::vector{2, 3}));
 }
 
 TEST(LargeValueTest, ADamagedOrLostChunkMakesTheWholeValueMiss) {

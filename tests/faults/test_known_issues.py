@@ -1,10 +1,9 @@
 """Each test asserts the right behaviour for a bug that is still open. The journal has a file for each."""
 
-import select
 import signal
 import time
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import ExitStack, closing
+from contextlib import closing
 
 import pytest
 
@@ -187,31 +186,6 @@ def test_password_attempts_are_limited_across_connections(fleet):
                 reply = client.send_request(format_store(b"login", b"alice wrong%d" % failure_count))
                 failure_count += reply == b"CLIENT_ERROR authentication failure"
     assert failure_count < 500
-
-
-@without_sanitizers
-@pytest.mark.xfail(reason="N50: concurrent appends take the copy lease from each other", raises=AssertionError)
-def test_concurrent_appends_to_a_large_borrowed_value_make_progress(fleet):
-    home = fleet.add_server("home", make_tenant("shop", "32MiB", max_value_size="16MiB"),
-                            trading={"injected_latency": "2ms"})
-    lender = fleet.add_server("lender", make_tenant("archive", "256MiB", floor="16MiB"))
-    fleet.start()
-    home.run_command("reserve", "shop", "160MiB", "--for", "1h", "--wait")
-    with ExitStack() as stack:
-        # The livelock outlasts the connections, so the teardown must not depend on a clean exit.
-        stack.callback(lender.kill)
-        stack.callback(home.kill)
-        clients = [stack.enter_context(closing(TextConnection(home.get_endpoint("shop")))) for _ in range(300)]
-        value = make_incompressible_value("large", 5000 * 1024)
-        assert clients[0].send_request(format_store(b"large", value)) == b"STORED"
-        store_items(home, 6000, 10_000)  # Demotes the large value.
-        poller = select.poll()
-        home.pause()  # Otherwise the first append can finish before the others arrive.
-        for client in clients:
-            client.send_bytes(format_store(b"large", b"0123456789", command=b"append"))
-            poller.register(client.socket, select.POLLIN)
-        home.send_signal(signal.SIGCONT)
-        wait_until(lambda: len(poller.poll(0)) >= 10, "replies to 10 appends", timeout=5)
 
 
 @without_sanitizers
