@@ -107,6 +107,35 @@ TEST_F(CurveEstimatorTest, ResizedTenantGetsACurveForItsNewSize) {
   EXPECT_NEAR(get_miss_ratio(40), 0.5, 0.03);
 }
 
+TEST_F(CurveEstimatorTest, UnreadWritesFromBeforeAResizeStayProtectedForIdleAge) {
+  for (uint64_t key = 0; key < kTenantItems / 2; ++key) driver_.send_event(key, KeyEvent::Kind::kStore);
+  driver_.pause_traffic(std::chrono::seconds(3));
+  driver_.get_estimator().set_tenant_bytes(3 * kTenantBytes);
+  read_uniformly(kTenantItems, kTenantItems / 4, kTenantItems);
+  EXPECT_GE(driver_.get_curve().unread_write_bytes, kTenantBytes * 3 / 4);
+  driver_.pause_traffic(kDefaultIdleAge);
+  EXPECT_EQ(driver_.get_curve().unread_write_bytes, 0);
+}
+
+TEST_F(CurveEstimatorTest, UnreadWritesStayProtectedWhenTinyKeysExpireAndTheQueueRestarts) {
+  constexpr uint64_t kCartCount = 2000;
+  driver_.set_item_bytes(kTenantBytes / 2 / kCartCount);
+  for (uint64_t key = 0; key < kCartCount; ++key) driver_.send_event(key, KeyEvent::Kind::kStore);
+  driver_.set_item_bytes(16);
+  for (uint64_t key = kCartCount; key < 300'000; ++key) driver_.send_event(key, KeyEvent::Kind::kStore);
+  driver_.pause_traffic(std::chrono::seconds(3));
+  ASSERT_LT(driver_.get_curve().sampling_rate, 0.2);
+  for (uint64_t key = kCartCount; key < 300'000; ++key)
+    driver_.send_event(key, KeyEvent::Kind::kStore, EstimatorDriver::kUnixNow - 1);
+  driver_.set_item_bytes(kTenantBytes / 2 / kCartCount);
+  read_uniformly(300'000, 200, 300'000);
+  ASSERT_EQ(driver_.get_curve().sampling_rate, 1);
+  EXPECT_GE(driver_.get_curve().unread_write_bytes, kTenantBytes / 2);
+  driver_.get_estimator().clear();
+  driver_.pause_traffic(std::chrono::seconds(3));
+  EXPECT_EQ(driver_.get_curve().unread_write_bytes, 0);
+}
+
 TEST_F(CurveEstimatorTest, MissWithoutAStoreCountsAsAUseOfTheKey) {
   // Each key is read after as many others have been written and read as half of the tenant holds.
   for (uint64_t key = 0; key < 8 * kTenantItems; ++key) {

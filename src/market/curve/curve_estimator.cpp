@@ -113,7 +113,9 @@ void CurveEstimator::set_tenant_bytes(uint64_t tenant_bytes) {
   const std::scoped_lock lock(state_->queue_mutex);
   const uint64_t old_bytes = state_->curve->tenant_bytes;
   if (tenant_bytes <= 2 * old_bytes && old_bytes <= 2 * tenant_bytes) return;
-  state_->queue = {tenant_bytes, choose_key_limit(tenant_bytes), ShadowQueue::kEventsPerSecondBudget};
+  ShadowQueue queue(tenant_bytes, choose_key_limit(tenant_bytes), ShadowQueue::kEventsPerSecondBudget);
+  queue.inherit_unread_writes(state_->queue);
+  state_->queue = std::move(queue);
   state_->large_items = LargeItemSample(tenant_bytes);
   state_->history = ReuseHistory(tenant_bytes);
   state_->curve = std::make_shared<MissCurve>(MissCurve{.tenant_bytes = tenant_bytes});

@@ -94,7 +94,7 @@ struct MissCurve {
   BucketValues idle_seconds{};
   // All items beyond this distance have been unused for idle_age.
   double active_bytes = std::numeric_limits<double>::infinity();
-  // All unread writes that are younger than idle_age lie within this distance.
+  // All unread writes that are younger than idle_age lie within this distance, which may be infinite.
   double unread_write_bytes = 0;
 
   // The distance at which `bucket` starts. get_bucket_start(kBucketCount) is the curve's reach.

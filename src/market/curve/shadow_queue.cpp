@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <limits>
 #include <numbers>
 
 namespace memtide {
@@ -83,11 +84,13 @@ void ShadowQueue::apply_event(const KeyEvent& event, UnixSeconds now, ReuseCount
 void ShadowQueue::clear() {
   entries_ = {};
   generations_ = {{get_head_generation() + 1, 0}};
+  untracked_write_time_ = TimePoint::min();
   events_until_sweep_ = kMinEventsPerSweep;
   set_sampling_rate(1);
 }
 
 void ShadowQueue::record_time(TimePoint now) {
+  untracked_write_time_ = std::min(untracked_write_time_, now);
   for (auto generation = generations_.rbegin();
        generation != generations_.rend() && generation->last_use_time > now; ++generation) {
     generation->last_use_time = now;
@@ -107,6 +110,8 @@ void ShadowQueue::measure_idle_times(TimePoint now, Duration idle_age, MissCurve
     for (; bucket < kBucketCount && (index == 0 || curve.get_bucket_start(bucket) < newer_bytes); ++bucket)
       curve.idle_seconds[bucket] = static_cast<float>(to_seconds(idle_time));
   }
+  if (untracked_write_time_ > now - idle_age)
+    curve.unread_write_bytes = std::numeric_limits<double>::infinity();
 }
 
 double ShadowQueue::get_bytes_since(uint32_t number) const {
@@ -134,6 +139,14 @@ ShadowQueue::Position ShadowQueue::find_position(uint32_t number) const {
     position.newer_bytes += generations_[position.generation_index--].sampled_bytes;
   }
   return position;
+}
+
+TimePoint ShadowQueue::find_last_write_time() const {
+  TimePoint time = untracked_write_time_;
+  for (const Generation& generation : generations_) {
+    if (generation.unread_write_count > 0) time = std::max(time, generation.last_use_time);
+  }
+  return time;
 }
 
 void ShadowQueue::count_event(UnixSeconds now) {
@@ -255,7 +268,12 @@ void ShadowQueue::sweep_entries(UnixSeconds now) {
   if (live_count >= kMinKeysForMeanSize) {
     items_per_tenant_size_ = tenant_bytes_ * static_cast<double>(live_count) / live_bytes;
     // The rate cannot rise in place, since the added keys would look cold. Restart if items have grown much.
-    if (4 * rate < std::min(1.0, key_limit / (get_reach_factor() * items_per_tenant_size_))) return clear();
+    if (4 * rate < std::min(1.0, key_limit / (get_reach_factor() * items_per_tenant_size_))) {
+      const TimePoint write_time = find_last_write_time();
+      clear();
+      untracked_write_time_ = write_time;
+      return;
+    }
     if (is_over_budget_) rate = std::min(rate, key_limit * kKeyShareOfTenantSize / items_per_tenant_size_);
   }
   set_sampling_rate(rate);

@@ -32,6 +32,10 @@ class ShadowQueue {
   void apply_event(const KeyEvent& event, UnixSeconds now, ReuseCounts& counts);
   // Removes all keys. Generation numbers keep increasing.
   void clear();
+  // Takes the place of `previous`, whose items are still in the cache.
+  void inherit_unread_writes(const ShadowQueue& previous) {
+    untracked_write_time_ = previous.find_last_write_time();
+  }
   // Dates the accesses since the previous call at `now`. So no item appears older than it is.
   void record_time(TimePoint now);
   // Reuses of keys from generations before `number` count as returns.
@@ -71,6 +75,8 @@ class ShadowQueue {
   };
 
   Position find_position(uint32_t number) const;
+  // Of the newest unread write, tracked or not.
+  TimePoint find_last_write_time() const;
   void count_event(UnixSeconds now);
   void record_miss(const Key& key);
   // Returns whether the store is a write, and not the fill of a miss.
@@ -99,6 +105,8 @@ class ShadowQueue {
   // The latest misses that no store has followed, newer half first.
   std::array<absl::flat_hash_set<Key>, 2> open_misses_;
   std::vector<Generation> generations_;  // Oldest first. Never empty.
+  // Of the newest unread write that a restart has removed from the queue, and not from the cache.
+  TimePoint untracked_write_time_ = TimePoint::min();
   uint32_t pause_generation_ = 0;
   double items_per_tenant_size_ = 0;
   size_t events_until_sweep_;
