@@ -73,6 +73,7 @@ json describe_tenant(const TenantSnapshot& tenant, const ServerSnapshot& snapsho
           {"reserved_pages", tenant.reserved_pages},
           {"reserved_seconds", round_estimate(to_seconds(tenant.reservation_remaining))},
           {"free_pages", usage.free_local_pages + usage.free_remote_pages},
+          {"idle_pages", tenant.prices.idle_pages},
           {"evicted_items", counters[get_removal_counter(Cause::kEvicted)]},
           {"recalled_items", counters[get_removal_counter(Cause::kRecalled)]},
           {"live_bytes", usage.live_bytes},

@@ -23,20 +23,18 @@ const json* find_tenant(const json& status, const json& name) {
 
 // The idle pages that the borrowers of `lender` could take at the server with `status`.
 uint64_t count_idle_pages(const json& status, const json& lender) {
-  uint64_t empty_pages = 0;
+  uint64_t idle_pages = 0;
   bool has_borrower = false;
   for (const json& tenant : status.at("tenants")) {
     const bool is_borrower = std::ranges::any_of(lender.at("lent"), [&](const json& lease) {
       return lease.at("node") == status.at("node") && lease.at("tenant") == tenant.at("name");
     });
     has_borrower |= is_borrower;
-    const auto spare_pages =
-        subtract_saturating<uint64_t>(tenant.at("local_pages"), tenant.at("floor_pages"));
-    empty_pages += is_borrower ? 0 : std::min(spare_pages, tenant.value("free_pages", uint64_t{0}));
+    idle_pages += is_borrower ? 0 : tenant.value("idle_pages", uint64_t{0});
   }
   const bool can_lend = status.at("mode") == "fleet" && status.at("draining") != true;
-  // The offer also has cold pages, but it is withdrawn at times.
-  return can_lend || has_borrower ? std::max<uint64_t>(empty_pages, status.at("idle_pages")) : 0;
+  // The offer also has the idle pages of leases, but it is withdrawn at times.
+  return can_lend || has_borrower ? std::max<uint64_t>(idle_pages, status.at("idle_pages")) : 0;
 }
 
 // A tenant evicts for other reasons too, so evictions count only if its server found no replacement.

@@ -11,11 +11,8 @@ using nlohmann::json;
 
 // Its one tenant has the server's name and 100 pages, of which `free_pages` are empty.
 RunningServer make_server(const std::string& name, uint32_t free_pages) {
-  const json tenant{{"name", name},
-                    {"size_pages", 100},
-                    {"floor_pages", 10},
-                    {"local_pages", 100},
-                    {"free_pages", free_pages}};
+  const json tenant{{"name", name},       {"size_pages", 100},        {"floor_pages", 10},
+                    {"local_pages", 100}, {"free_pages", free_pages}, {"idle_pages", free_pages}};
   return {{.name = name, .peer_address = name},
           {{"node", name},
            {"incarnation", name},
@@ -55,6 +52,11 @@ TEST_F(FleetCapacityTest, DrainCountsOnlyTheIdlePagesWithinTheBorrowersReach) {
     fleet.servers[2].status.update(change);
     EXPECT_EQ(forecast_drain(fleet, get_status(1)).idle_bytes, 0) << change;
   }
+}
+
+TEST_F(FleetCapacityTest, DrainDoesNotCountEmptyPagesThatTheirTenantKeeps) {
+  get_status(2)["tenants"][0]["idle_pages"] = 24;
+  EXPECT_EQ(forecast_drain(fleet_, get_status(1)).idle_bytes, 24 * kMiB);
 }
 
 TEST_F(FleetCapacityTest, ReservationDoesNotHoldThePagesOfACrashedOrDrainedLender) {

@@ -84,6 +84,7 @@ struct TenantPrices {
   double gain = 0;                     // From one more page.
   double loss = 0;                     // From one fewer.
   uint32_t active_pages = UINT32_MAX;  // The pages of the items that were used within idle_age.
+  uint32_t idle_pages = 0;             // The local pages that are cold or empty, and for sale.
 };
 
 }  // namespace memtide

@@ -57,7 +57,7 @@ uint32_t TenantAccount::get_borrowed_pages() const {
 TenantPrices TenantAccount::get_prices() const {
   return {curve_valuation_.bids.get_price(get_held_pages()).hits_per_second,
           curve_valuation_.bids.get_price(subtract_saturating(get_held_pages(), 1U)).hits_per_second,
-          report_.curve ? valuation_.active_pages : UINT32_MAX};
+          report_.curve ? valuation_.active_pages : UINT32_MAX, get_idle_local_pages()};
 }
 
 uint32_t TenantAccount::get_demand_pages(uint32_t noticed_pages) const {
@@ -120,6 +120,10 @@ uint32_t TenantAccount::get_sellable_local_pages() const {
   return subtract_saturating(
       state_.local_pages,
       std::max({state_.settings.floor_pages, report_.usage.min_local_pages, unsellable_pages_}));
+}
+
+uint32_t TenantAccount::get_idle_local_pages() const {
+  return std::min(get_sellable_local_pages(), subtract_saturating(state_.local_pages, get_valued_pages()));
 }
 
 uint32_t TenantAccount::get_remote_allowance_pages() const {

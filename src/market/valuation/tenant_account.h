@@ -50,6 +50,8 @@ class TenantAccount {
   // The pages of the next remote request that would hold no items, because it opens the remote tier.
   uint32_t get_opening_pages() const;
   uint32_t get_sellable_local_pages() const;
+  // Those of them that are cold or empty.
+  uint32_t get_idle_local_pages() const;
   // How many more remote pages the tenant may hold and index.
   uint32_t get_remote_allowance_pages() const;
   // Remote pages, and local ones beyond its size.
