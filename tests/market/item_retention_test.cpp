@@ -93,6 +93,14 @@ TEST_P(LentPagesTest, OwnerKeepsWritesThatFitItsSizeAgainstASale) {
   EXPECT_EQ(owner_.get_evicted_pages(), 0);
 }
 
+TEST_P(LentPagesTest, OwnerTakesItsPagesFromAHolderWhoseIndexNeedsThem) {
+  fill_carts(30);
+  carts_.set_min_local_pages(carts_.get_local_pages());
+  owner_.start_writes(kTestTenantPages - 4, 3s);
+  fleet_.run_for(10s);
+  EXPECT_EQ(owner_.get_evicted_pages(), 0);
+}
+
 TEST_P(LentPagesTest, UnreadWritesAreNotSoldToASale) {
   owner_.start_writes(kTestTenantPages - 4, 1s);
   fleet_.run_for(5s);

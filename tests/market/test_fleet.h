@@ -33,6 +33,7 @@ class TestTenant {
   void set_traffic(uint32_t gets_per_second, KeySource keys);
   // Stores `page_count` pages of new keys, which no miss precedes, within `duration`.
   void start_writes(uint32_t page_count, Duration duration);
+  void set_min_local_pages(uint32_t page_count) { usage_.min_local_pages = page_count; }
   // Serves the gets of `duration` with the pages of `pages`, and reports.
   TenantReport serve_requests(const sim::ModelCache& pages, Duration duration, TimePoint now);
   // Starts a new period for get_miss_ratio and get_evicted_share.

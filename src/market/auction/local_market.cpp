@@ -73,12 +73,11 @@ uint32_t LocalMarket::recall_own_pages(Market& market, const TenantAccount& buye
   for (Seller& seller : sellers) {
     bool can_move = true;
     if (!seller.lease) {
-      // A neighbor yields only its idle pages and those beyond its size.
+      // A neighbor yields only its idle pages and those beyond its size, even if its index needs these.
       const TenantAccount& holder = accounts_.at(seller.tenant);
       const TenantState& held = holder.get_state();
-      seller.sellable_pages = std::min(
-          seller.sellable_pages, std::max(subtract_saturating(held.local_pages, held.settings.size_pages),
-                                          subtract_saturating(seller.held_pages, holder.get_valued_pages())));
+      seller.sellable_pages = std::max(subtract_saturating(held.local_pages, held.settings.size_pages),
+                                       holder.get_idle_local_pages());
       can_move = holder.get_remote_allowance_pages() > 0;
     }
     // The borrower rather than the owner goes elsewhere, if it will find idle pages. Others compete for

@@ -1,0 +1,14 @@
+# N59: a neighbor with tiny items never returned an owner's pages
+
+Found by an independent tester (a model).
+
+**Symptom.** An empty tenant lent half of its pages to a neighbor with 1.9 million tiny items in remote pages. When the owner
+filled, it lost 13% to 30% of carts that fit its size.
+
+**Cause.** The local pages that the index of the remote items needs were not for sale, also to their owner.
+
+**Fix.** An owner can recall all of a neighbor's pages beyond that neighbor's size. The neighbor's index then shrinks and evicts.
+Limiting the remote tier by the size instead would have evicted items while memory was idle. Half of the runs still lost carts
+after this change, which led to N64.
+
+**Test.** `LentPagesTest.OwnerTakesItsPagesFromAHolderWhoseIndexNeedsThem`
