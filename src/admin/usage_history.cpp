@@ -134,7 +134,7 @@ json UsageHistory::encode_periods() const {
     for (const UsagePeriod& period : get_periods(tenant, 0)) {
       rows.push_back({period.hour, std::llround(period.seconds), period.gets, period.misses,
                       std::llround(period.misses_avoided), period.needed_bytes, period.useful_bytes,
-                      std::llround(period.avoidable_misses)});
+                      std::llround(period.avoidable_misses), period.counts_unread_items});
     }
   }
   return {{"tenants", tenants}};
@@ -144,8 +144,9 @@ UsageHistory UsageHistory::decode_periods(const json& document) {
   UsageHistory history;
   for (const auto& [tenant, rows] : document.at("tenants").items()) {
     for (const json& row : rows) {
-      history.series_[tenant].closed.push_back(
-          {row.at(0), row.at(1), row.at(2), row.at(3), row.at(4), row.at(5), row.at(6), row.at(7)});
+      history.series_[tenant].closed.push_back({row.at(0), row.at(1), row.at(2), row.at(3), row.at(4),
+                                                row.at(5), row.at(6), row.at(7),
+                                                row.size() > 8 && row.at(8) == true});
     }
   }
   return history;
@@ -158,8 +159,13 @@ std::string format_usage(const UsageHistory& history, const Config& config, Unix
   for (const TenantConfig& tenant : config.tenants) {
     const std::vector<UsagePeriod> periods = history.get_periods(tenant.name, since);
     UsagePeriod total;
-    for (const UsagePeriod& period : periods) total.seconds += period.seconds;
-    const bool has_enough_history = !periods.empty() && total.seconds >= to_seconds(config.trading.idle_age);
+    double evidence_seconds = 0;
+    for (const UsagePeriod& period : periods) {
+      total.seconds += period.seconds;
+      evidence_seconds += period.counts_unread_items ? period.seconds : 0;
+    }
+    const bool has_enough_history =
+        evidence_seconds > 0 && evidence_seconds >= to_seconds(config.trading.idle_age);
     const uint64_t min_bytes = has_enough_history ? get_min_size_bytes(config, tenant) : tenant.size_bytes;
     total.needed_bytes = total.useful_bytes = min_bytes;
     for (const UsagePeriod& period : periods) {

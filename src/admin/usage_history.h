@@ -26,7 +26,8 @@ struct UsagePeriod {
   uint64_t needed_bytes = 0;
   // More than `needed_bytes` if up to twice the memory would have removed a large share of the misses.
   uint64_t useful_bytes = 0;
-  double avoidable_misses = 0;  // With `useful_bytes`.
+  double avoidable_misses = 0;      // With `useful_bytes`.
+  bool counts_unread_items = true;  // In `needed_bytes`. False in the rows of release 0.2.0.
 };
 
 class UsageHistory {

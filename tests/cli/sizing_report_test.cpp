@@ -70,6 +70,19 @@ TEST(SizingReportTest, RecentItemsAreNeededAlsoWithoutHits) {
   EXPECT_EQ(make_sizing_report({loop.format_document()}).tenants.at(0).get_advice(), "keep");
 }
 
+TEST(SizingReportTest, RowsThatIgnoreUnreadItemsKeepTheirTotalsAndGiveNoAdvice) {
+  ServerHistory server;
+  server.record_minutes(600, 200);
+  nlohmann::json document = server.history.encode_periods();
+  for (nlohmann::json& row : document.at("tenants").at("shop")) row.erase(8);
+  server.history = UsageHistory::decode_periods(UsageHistory::decode_periods(document).encode_periods());
+  const SizingReport report = make_sizing_report({server.format_document()});
+  EXPECT_EQ(report.tenants.at(0).get_advice(), "unknown");
+  EXPECT_EQ(report.total.seconds, 36'000);
+  server.record_minutes(60, 200);
+  EXPECT_EQ(make_sizing_report({server.format_document()}).tenants.at(0).get_advice(), "shrink");
+}
+
 TEST(SizingReportTest, LessHistoryThanIdleAgeGivesNoAdvice) {
   ServerHistory server;
   server.record_minutes(59, 200);
