@@ -136,6 +136,22 @@ TEST_F(CurveEstimatorTest, UnreadWritesStayProtectedWhenTinyKeysExpireAndTheQueu
   EXPECT_EQ(driver_.get_curve().unread_write_bytes, 0);
 }
 
+TEST_F(CurveEstimatorTest, BusyCountersAndHeartbeatsDoNotOutweighWritesThatAreRead) {
+  constexpr uint64_t kCartCount = 1000;
+  for (uint64_t cart = 0; cart < kCartCount; ++cart) {
+    driver_.send_event(cart, KeyEvent::Kind::kStore);
+    for (int repeat = 0; repeat < 200; ++repeat) {
+      driver_.send_event(kCartCount, KeyEvent::Kind::kHit);
+      driver_.send_event(kCartCount, KeyEvent::Kind::kStore);
+      driver_.send_event(kCartCount + 1, KeyEvent::Kind::kStore);
+    }
+    driver_.send_event(cart, KeyEvent::Kind::kMiss);
+  }
+  driver_.pause_traffic(std::chrono::seconds(3));
+  const ReuseCounts history = driver_.get_curve().history;
+  EXPECT_GT(history.read_writes, 0.9 * history.writes);
+}
+
 TEST_F(CurveEstimatorTest, MissWithoutAStoreCountsAsAUseOfTheKey) {
   // Each key is read after as many others have been written and read as half of the tenant holds.
   for (uint64_t key = 0; key < 8 * kTenantItems; ++key) {

@@ -37,7 +37,7 @@ struct ReuseCounts {
   float new_key_bytes = 0;
   float stored_bytes = 0;
   // A fill is a store that follows a get's miss of its key, and a write is any other store.
-  float writes = 0;
+  float writes = 0;           // Without those that replace an unread one.
   float read_writes = 0;      // The first reads of writes, at any distance.
   float max_reuse_bytes = 0;  // Locates the end of a working set within its bucket.
   BucketValues reuses{};

@@ -47,7 +47,12 @@ void ShadowQueue::apply_event(const KeyEvent& event, UnixSeconds now, ReuseCount
   const bool is_write = event.kind == kStore && count_store(key, event.item_bytes, counts);
   if (event.kind == kMiss && !event.is_update) record_miss(key);
 
-  if (const auto found = entries_.find(key); found != entries_.end()) {
+  const auto found = entries_.find(key);
+  // An unread item counts once, so that a few keys that are written often do not outweigh all others.
+  const bool is_counted =
+      found != entries_.end() && found->second.is_unread_write && !has_expired(found->second.expiry, now);
+  if (is_write && !is_counted) counts.writes += sample_weight_;
+  if (found != entries_.end()) {
     Entry& entry = found->second;
     const Position position = find_position(entry.generation);
     Generation& generation = generations_[position.generation_index];
@@ -165,9 +170,7 @@ void ShadowQueue::record_miss(const Key& key) {
 
 bool ShadowQueue::count_store(const Key& key, uint32_t item_bytes, ReuseCounts& counts) {
   counts.stored_bytes += sample_weight_ * static_cast<float>(item_bytes);
-  const bool is_write = open_misses_[0].erase(key) + open_misses_[1].erase(key) == 0;
-  if (is_write) counts.writes += sample_weight_;
-  return is_write;
+  return open_misses_[0].erase(key) + open_misses_[1].erase(key) == 0;
 }
 
 void ShadowQueue::count_reuse(double sampled_distance, bool is_return, ReuseCounts& counts) const {
