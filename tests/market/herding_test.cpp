@@ -74,11 +74,19 @@ TEST(HerdingTest, AnIgnoredIdleOfferReturnsOnlyInPlaceOfLivePages) {
 
 TEST(HerdingTest, ManyTenantsOverloadALenderAndOneFastSurgeDoesNot) {
   LenderLoad load;
-  for (int request = 0; request < 100; ++request) load.record_request({1, 1}, kNow);
-  EXPECT_FALSE(load.is_overloaded(kNow));
-  for (Incarnation borrower = 1; borrower < 100; ++borrower) load.record_request({borrower, 1}, kNow);
-  EXPECT_TRUE(load.is_overloaded(kNow));
-  EXPECT_FALSE(load.is_overloaded(kNow + 2s));
+  for (int request = 0; request < 100; ++request) load.record_request({1, 1}, 2, kNow);
+  EXPECT_FALSE(load.is_overloaded(200, 64, kNow));
+  for (Incarnation borrower = 1; borrower < 100; ++borrower) load.record_request({borrower, 1}, 2, kNow);
+  EXPECT_TRUE(load.is_overloaded(200, 64, kNow));
+  EXPECT_FALSE(load.is_overloaded(200, 64, kNow + 2s));
+}
+
+TEST(HerdingTest, ALenderKeepsItsOfferInASmallFleetOrWithEnoughIdlePages) {
+  LenderLoad load;
+  for (Incarnation borrower = 1; borrower <= 32; ++borrower) load.record_request({borrower, 1}, 2, kNow);
+  EXPECT_TRUE(load.is_overloaded(100, 64, kNow));
+  EXPECT_FALSE(load.is_overloaded(100, 63, kNow));
+  EXPECT_FALSE(load.is_overloaded(1000, 400, kNow));
 }
 
 }  // namespace

@@ -12,7 +12,9 @@ namespace {
 // A request and the renewals that follow it take about this long to show in gossip.
 constexpr Duration kLoadInterval = 2 * kLeadTime;
 // More requesting tenants than this within kLoadInterval are a herd.
-constexpr ptrdiff_t kMaxRequesterCount = 16;
+constexpr uint32_t kMaxRequesterCount = 16;
+// A lender that can grant each of them this many more requests has no need to send them elsewhere.
+constexpr uint64_t kMinRequestRounds = 4;
 // In a smaller fleet every server knows most offers, and there are too few buyers for a herd.
 constexpr uint32_t kMinHerdingMemberCount = 64;
 // Idle pages are scarce if a server's offers together have fewer than this multiple of the buyer's size.
@@ -20,14 +22,21 @@ constexpr uint64_t kScarceIdleSizes = 8;
 
 }  // namespace
 
-void LenderLoad::record_request(LeaseId lease, TimePoint now) {
-  std::erase_if(request_times_, [&](const auto& entry) { return now - entry.second > kLoadInterval; });
-  request_times_[lease] = now;
+void LenderLoad::record_request(LeaseId lease, uint32_t page_count, TimePoint now) {
+  std::erase_if(requests_, [&](const auto& entry) { return now - entry.second.time > kLoadInterval; });
+  requests_[lease] = {page_count, now};
 }
 
-bool LenderLoad::is_overloaded(TimePoint now) const {
-  const auto is_recent = [&](const auto& entry) { return now - entry.second <= kLoadInterval; };
-  return std::ranges::count_if(request_times_, is_recent) > kMaxRequesterCount;
+bool LenderLoad::is_overloaded(uint32_t idle_pages, uint32_t member_count, TimePoint now) const {
+  uint32_t requester_count = 0;
+  uint64_t requested_pages = 0;
+  for (const auto& [lease, request] : requests_) {
+    if (now - request.time > kLoadInterval) continue;
+    ++requester_count;
+    requested_pages += request.page_count;
+  }
+  return member_count >= kMinHerdingMemberCount && requester_count > kMaxRequesterCount &&
+         idle_pages < kMinRequestRounds * requested_pages;
 }
 
 void thin_offers(std::vector<Offer>& offers, uint32_t member_count, const OfferBuyer& buyer, TimePoint now) {

@@ -14,15 +14,20 @@
 
 namespace memtide {
 
-// A lender that many tenants are asking withdraws its offer, which sends them elsewhere before it has to
-// refuse them.
+// A lender that many tenants are asking for much of its idle memory withdraws its offer, which sends them
+// elsewhere before it has to refuse them.
 class LenderLoad {
  public:
-  void record_request(LeaseId lease, TimePoint now);
-  bool is_overloaded(TimePoint now) const;
+  void record_request(LeaseId lease, uint32_t page_count, TimePoint now);
+  bool is_overloaded(uint32_t idle_pages, uint32_t member_count, TimePoint now) const;
 
  private:
-  std::map<LeaseId, TimePoint> request_times_;  // The last one of each recent requester.
+  struct Request {
+    uint32_t page_count = 0;
+    TimePoint time;
+  };
+
+  std::map<LeaseId, Request> requests_;  // The last one of each recent requester.
 };
 
 struct OfferBuyer {

@@ -188,8 +188,8 @@ RequestAnswer LocalMarket::answer_request(const PageRequest& request, const Mark
   std::erase_if(sellers, [&](const Seller& seller) { return seller.lease == request.lease; });
   run_auction({&bid.bids, 0, request.page_count, bid.demand_seconds, bid.price_limit}, sellers);
 
-  if (options_.sheds_requests) load_.record_request(request.lease, view.get_time());
-  const Supply supply = compute_offer(sellers, bid.demand_seconds, view.get_time());
+  if (options_.sheds_requests) load_.record_request(request.lease, request.page_count, view.get_time());
+  const Supply supply = compute_offer(sellers, bid.demand_seconds, view);
   RequestAnswer answer = list_sales(sellers);
   answer.quote = encode_quote(get_supply_price(supply).amortize_cost(bid.demand_seconds));
   supply_end_time_ = {};
@@ -212,20 +212,22 @@ Supply LocalMarket::get_supply(const MarketView& view) {
     update_accounts(view);
     const Duration idle_age =
         accounts_.empty() ? kDefaultIdleAge : accounts_.begin()->second.get_state().settings.idle_age;
-    supply_ = compute_offer(list_sellers(view, kNoTenant), to_seconds(idle_age), view.get_time());
+    supply_ = compute_offer(list_sellers(view, kNoTenant), to_seconds(idle_age), view);
     supply_end_time_ = view.get_time() + (kLeadTime / 2);
   }
   return supply_;
 }
 
-Supply LocalMarket::compute_offer(std::vector<Seller> sellers, double demand_seconds, TimePoint now) const {
+Supply LocalMarket::compute_offer(std::vector<Seller> sellers, double demand_seconds,
+                                  const MarketView& view) const {
   uint32_t pool_pages = 0;
   for (const auto& [id, account] : accounts_) pool_pages += account.get_state().settings.size_pages;
-  if (load_.is_overloaded(now) || accounts_.empty()) return {};
+  if (accounts_.empty()) return {};
   // The price is that of a batch of a mean tenant, about the size of a request.
   const auto lot_pages =
       static_cast<uint32_t>(pool_pages * kBatchSizeShare / static_cast<double>(accounts_.size()));
-  return compute_supply(std::move(sellers), std::max(1U, lot_pages), demand_seconds);
+  const Supply supply = compute_supply(std::move(sellers), std::max(1U, lot_pages), demand_seconds);
+  return load_.is_overloaded(supply.idle_pages, view.get_member_count(), view.get_time()) ? Supply{} : supply;
 }
 
 std::vector<Seller> LocalMarket::list_sellers(const MarketView& view, TenantId buyer) {

@@ -63,7 +63,7 @@ class LocalMarket {
   // Recalls up to `page_count` pages that a drain would take only later. Returns the count.
   uint32_t shorten_notices(Market& market, const TenantAccount& owner, uint32_t page_count);
   // The supply to state in gossip and quotes.
-  Supply compute_offer(std::vector<Seller> sellers, double demand_seconds, TimePoint now) const;
+  Supply compute_offer(std::vector<Seller> sellers, double demand_seconds, const MarketView& view) const;
   // The holders of this server's pages other than `buyer`. The result points into this object.
   std::vector<Seller> list_sellers(const MarketView& view, TenantId buyer);
   // Moves the pages that `sellers` sold. A lease has `notice`, and so has a local tenant's live data if it
