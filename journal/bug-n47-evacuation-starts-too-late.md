@@ -4,10 +4,11 @@ Found by an independent tester (a model). With `max_bandwidth = "10MiB/s"` and n
 
 **Cause.** The fix of [L30](bug-l30-drain-ignores-notice.md) timed the last evacuation for 64 MiB/s.
 
-**Fix.** That rate is divided among the lender's borrowers, and limited to half of `max_bandwidth`. A slower link that is not configured still starts
-too late, since the tracker has no measured rate.
+**First attempt.** That rate was divided among the lender's borrowers, and limited to half of `max_bandwidth`. A slow link that was not configured still started too late.
 
-**Test.** `LeaseTest.BorrowerWithABandwidthLimitStartsToVacateInTime`.
+**Fix.** During a notice the borrower also times a read-back of a sample, and plans with half of that rate. Earlier transfers cannot give the rate: there may have been
+none for hours. A transfer that needs more than half of the notice gets up to 7/8 of it, and tenants at one lender divide the rate.
 
-**What remains.** On a slow link without `max_bandwidth`, a forced drain still loses recently read items. With the limit configured, the same run lost none.
-`test_known_issues.py::test_forced_drain_on_a_slow_link_keeps_recently_read_items` shows it, and is expected to fail.
+**Cost.** A few reads of at most 1 MiB in each notice. A lender that stalls during a sample makes its borrower vacate early, which leaves less time for replacements.
+
+**Tests.** `LeaseTest.BorrowerWithABandwidthLimitStartsToVacateInTime`, `LeaseTest.BorrowerOnASlowLinkStartsToVacateInTime`, `test_slow_evacuation.py`.

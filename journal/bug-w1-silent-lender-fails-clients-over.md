@@ -19,18 +19,16 @@ its SYN in the partition, which TCP repeats only after a second.
 
 An earlier, unreleased attempt kept the wait in the frontend, with a timer for each connection, and failed a read after 10 ms of
 silence once the budget was spent. That invalidates counters at a healthy lender on a busy machine. Here a lender must be suspect
-first, so each further lender that fails in one backlog adds a `read_timeout`: an item is worth more than 50 ms.
+first. At first each further silent lender therefore added a `read_timeout`: a tester measured 387 ms for one pipeline with 12 lenders cut off.
+Now a worker that waits for one lender sends an empty read to all others once in each `read_timeout`, so their silences overlap. Only a lender
+that fails near the end of the wait, or after it, still adds one: an item is worth more than 50 ms.
 
 A `read_timeout` above 200 ms stays the wait. An operator who sets it has a network on which 200 ms of silence is normal.
 
 **Cost.** After 200 ms, and no longer 1 s, `replace`, `append` and `prepend` invalidate their key. `incr` and `decr` now do so
 too, where they had no effect. `delete` can wait 200 ms.
 
-**Tests.** `LenderOutageTest.*`, `InvalidationTest.*`, `PageIoTest.RequiredRead*`, `SuspectLenderThatAnswers*`, `test_lender_outage.py`.
+**Tests.** `LenderOutageTest.*`, `InvalidationTest.*`, `PageIoTest.RequiredRead*`, `SuspectLenderThatAnswers*`, `WaitForOneLenderFinds*`, `test_lender_outage.py`.
 
-**What remains.** A tester measured 387 ms for one pipeline with 12 lenders cut off, against the goal of 200 ms. The likely cause is
-the `read_timeout` that each further lender adds. Default spymemcached (text and binary), twemproxy, Dalli and pylibmc over two shards
+Default spymemcached (text and binary), twemproxy, Dalli and pylibmc over two shards
 neither failed over nor read an old value in one run each of a pause, a partition and a crash; that test needs Java and is not in the suite.
-
-With 12 paused lenders, a pipeline that reaches them in different batches waits about 440 ms. One that reaches all in one batch waited 212 ms.
-`test_known_issues.py::test_pipeline_waits_once_for_many_silent_lenders` shows it, and is expected to fail.

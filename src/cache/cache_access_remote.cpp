@@ -117,12 +117,24 @@ void CacheAccess::examine_remote_record(const Operation& operation, Lookup& look
     lookup.state = record.get_key() == operation.key ? Lookup::State::kFound : Lookup::State::kAbsent;
     record.decode_item(item);
     if (update) update->apply_to_item(item);
-  } else if (update && has_expired(update->expiry.value_or(0), unix_now_)) {
-    lookup.loss_cause = Cause::kExpired;
   } else {
+    const Lender& lender = *segment.remote_page.lender;
+    // While its lender answers, the record is read first, since it may be another key's.
+    const bool uses_expiries =
+        segment.record_expiries && (outcome == Outcome::kFailed || lender.is_suspect());
+    const auto [earliest, latest] =
+        uses_expiries ? segment.record_expiries->find_bounds(offset) : RecordExpiries::Bounds{};
+    if (update.value_or(DeferredUpdate{}).leaves_expired(latest, unix_now_)) {
+      lookup.loss_cause = Cause::kExpired;
+      return;
+    }
     examine_unread_part(segment, outcome, waits_for_unavailable_item(operation), lookup);
-    if (lookup.state == Lookup::State::kUnavailable && !needs_current_item(operation))
-      lookup.state = Lookup::State::kUnreadable;
+    if (lookup.state != Lookup::State::kUnavailable) return;
+    // Otherwise an expiry that did not fit its budget would block `add` for as long as the outage lasts.
+    const bool replaces_item = operation.opcode == Opcode::kAdd && lender.has_long_outage() &&
+                               update.value_or(DeferredUpdate{}).leaves_expired(earliest, unix_now_);
+    if (replaces_item) lookup.loss_cause = Cause::kLenderLost;
+    if (replaces_item || !needs_current_item(operation)) lookup.state = Lookup::State::kUnreadable;
   }
 }
 

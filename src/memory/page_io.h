@@ -37,6 +37,8 @@ class Lender : public std::enable_shared_from_this<Lender> {
   // any more. A crashed one has no process at its address, or a new one.
   bool is_silent() const { return is_silent_.load(std::memory_order_relaxed); }
   bool has_crashed() const { return has_crashed_.load(std::memory_order_relaxed); }
+  // It has been suspect for so long that begun replies wait no more, although heartbeats renew its lease.
+  bool has_long_outage() const { return has_long_outage_.load(std::memory_order_relaxed); }
   // False if its items are lost.
   bool holds_pages(TimePoint now) const { return has_lease(now) && !has_crashed(); }
   // The link to this lender has no spare bandwidth, so page transfers are slowed.
@@ -61,13 +63,17 @@ class Lender : public std::enable_shared_from_this<Lender> {
   void set_lease_deadline(TimePoint deadline) { lease_deadline_.store(deadline, std::memory_order_relaxed); }
   void set_suspect(bool is_suspect) {
     if (is_suspect) outage_wait_.start_period();
-    if (!is_suspect) is_silent_ = has_crashed_ = false;
+    if (!is_suspect) is_silent_ = has_crashed_ = has_long_outage_ = false;
     is_suspect_.store(is_suspect, std::memory_order_relaxed);
     if (!is_suspect) outage_wait_.end_period();
   }
   void set_silent(bool is_silent) { is_silent_.store(is_silent, std::memory_order_relaxed); }
   void set_crashed() {
     has_crashed_ = true;
+    outage_wait_.end_period();
+  }
+  void set_long_outage() {
+    has_long_outage_ = true;
     outage_wait_.end_period();
   }
   // Of item reads, from their send to their reply or failure.
@@ -89,6 +95,7 @@ class Lender : public std::enable_shared_from_this<Lender> {
   std::atomic<bool> is_suspect_{false};
   std::atomic<bool> is_silent_{false};
   std::atomic<bool> has_crashed_{false};
+  std::atomic<bool> has_long_outage_{false};
   OutageWait outage_wait_;
   LatencyHistogram read_latency_;
 };

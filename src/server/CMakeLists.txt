@@ -11,4 +11,5 @@ memtide_add_library(server
     state_store.cpp
     tenant_set.cpp
     tenant_sockets.cpp
+    transfer_rate.cpp
   DEPENDS memtide_admin memtide_frontend memtide_market_auction memtide_cluster_tracker memtide_transport)

@@ -249,4 +249,10 @@ void ControlLoop::on_tenant_stopped(TenantId tenant) {
   post_step([this, tenant](TimePoint now) { tracker_.on_tenant_stopped(tenant, now); });
 }
 
+void ControlLoop::on_transfer_rate(Incarnation lender, double bytes_per_second) {
+  post_step([this, lender, bytes_per_second](TimePoint now) {
+    tracker_.on_transfer_rate(lender, bytes_per_second, now);
+  });
+}
+
 }  // namespace memtide

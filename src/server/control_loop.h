@@ -77,6 +77,7 @@ class ControlLoop final : private TenantObserver {
   void on_local_pages_released(TenantId tenant, std::vector<PageIndex> pages) override;
   void on_remote_pages_released(TenantId tenant, Incarnation lender, std::vector<LeasedPage> pages) override;
   void on_tenant_stopped(TenantId tenant) override;
+  void on_transfer_rate(Incarnation lender, double bytes_per_second) override;
 
   // In the order of their dependencies.
   std::shared_ptr<const Config> config_;

@@ -3,6 +3,7 @@
 #include <map>
 
 #include "base/log.h"
+#include "server/transfer_rate.h"
 
 namespace memtide {
 
@@ -98,6 +99,14 @@ void EffectExecutor::apply_effect(const effect::SetLeaseDeadline& effect) {
 void EffectExecutor::apply_effect(const effect::RemoveLender& effect) {
   if (const auto removed = lenders_.extract(effect.lender))
     removed.mapped()->set_lease_deadline(TimePoint::min());
+}
+
+void EffectExecutor::apply_effect(const effect::MeasureTransferRate& effect) {
+  measure_transfer_rate(transport_.get_page_transfer(),
+                        {lenders_.at(effect.lender), effect.page.page, effect.page.epoch}, effect.byte_count,
+                        [observer = &observer_, lender = effect.lender](double bytes_per_second) {
+                          observer->on_transfer_rate(lender, bytes_per_second);
+                        });
 }
 
 void EffectExecutor::apply_effect(const effect::ExposePages& effect) {

@@ -12,7 +12,7 @@
 
 namespace memtide {
 
-// A tenant's callbacks to the tracker. Each is called on any thread.
+// The tenants' and transfers' callbacks to the tracker. Each is called on any thread.
 class TenantObserver {
  public:
   virtual ~TenantObserver() = default;
@@ -22,6 +22,7 @@ class TenantObserver {
   virtual void on_remote_pages_released(TenantId tenant, Incarnation lender,
                                         std::vector<LeasedPage> pages) = 0;
   virtual void on_tenant_stopped(TenantId tenant) = 0;
+  virtual void on_transfer_rate(Incarnation lender, double bytes_per_second) = 0;
 };
 
 class EffectExecutor {
@@ -48,6 +49,7 @@ class EffectExecutor {
   void apply_effect(const effect::DropRemotePages& effect);
   void apply_effect(const effect::SetLeaseDeadline& effect);
   void apply_effect(const effect::RemoveLender& effect);
+  void apply_effect(const effect::MeasureTransferRate& effect);
   void apply_effect(const effect::ExposePages& effect);
   void apply_effect(const effect::FencePages& effect);
   static void apply_effect(const effect::Log& effect);

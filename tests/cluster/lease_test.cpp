@@ -299,6 +299,26 @@ TEST_F(LeaseTest, BorrowerWithABandwidthLimitStartsToVacateInTime) {
   EXPECT_EQ(get_status(0).lent_pages, 0);
 }
 
+TEST_F(LeaseTest, BorrowerOnASlowLinkStartsToVacateInTime) {
+  borrow_pages(1, 0, 20);
+  // At these rates the transfer takes 10 s and 32 s.
+  for (const auto& [bytes_per_second, release_time] :
+       {std::pair(2 * kMiB, 39s), std::pair(640 * kKiB, 20s)}) {
+    run_step(0, [](Tracker& tracker, TimePoint now) { tracker.start_drain(60s, now); });
+    run_for(1s);
+    run_step(1, [this, rate = bytes_per_second](Tracker& tracker, TimePoint now) {
+      tracker.on_transfer_rate(get_incarnation(0), static_cast<double>(rate), now);
+    });
+    run_for(release_time - 2s);
+    EXPECT_EQ(get_status(0).lent_pages, 20);
+    run_for(2s);
+    EXPECT_EQ(get_status(0).lent_pages, 0);
+    run_step(0, [](Tracker& tracker, TimePoint now) { tracker.stop_drain(now); });
+    run_for(2s);
+    borrow_pages(1, 0, 20);
+  }
+}
+
 TEST_F(LeaseTest, RaisedFloorDoesNotWaitForTheNoticeOfADrain) {
   borrow_pages(1, 0, 20);
   run_step(0, [](Tracker& tracker, TimePoint now) { tracker.start_drain(1h, now); });

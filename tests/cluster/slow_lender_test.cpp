@@ -1,6 +1,4 @@
 // How trackers act on the transport's reports of slow, unreachable and congested lenders.
-#include <gtest/gtest-spi.h>
-
 #include "tests/cluster/scripted_fleet.h"
 
 namespace memtide {
@@ -197,22 +195,14 @@ TEST_F(SlowLenderTest, UnreachableLenderKeepsItsPagesAndTheirBidWhileHeartbeatsA
   expect_exact_ownership();
 }
 
-TEST_F(SlowLenderTest, UnreachableLenderLosesItsSessionInTheEndAlthoughHeartbeatsAreAnswered) {
-  borrow_pages(1, 0, 8);
-  report_event(1, 0, LenderEvent::kUnreachable);
-  run_for(30100ms);
-  EXPECT_EQ(get_cache(1).get_remote_page_count(), 0);
-  expect_exact_ownership();
-}
-
 // The transport reports a full link as an unreachable lender.
 TEST_F(SlowLenderTest, LinkThatIsFullForAMinuteCostsNoPage) {
   borrow_pages(1, 0, 8);
   report_event(1, 0, LenderEvent::kUnreachable);
   run_for(60s);
   report_event(1, 0, LenderEvent::kReachable);
-  EXPECT_NONFATAL_FAILURE(
-      EXPECT_EQ(get_cache(1).get_remote_page_count(), 8) << "L33: the lease ends after 30 s", "L33");
+  EXPECT_EQ(get_cache(1).get_remote_page_count(), 8);
+  expect_exact_ownership();
 }
 
 TEST_F(SlowLenderTest, CachesStopUsingAnUnreachableLenderAtTheExpiryWithoutATick) {

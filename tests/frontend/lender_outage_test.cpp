@@ -98,9 +98,24 @@ TEST_F(LenderOutageTest, TouchDoesNotReviveAnExpiredItem) {
   EXPECT_EQ(client_.send_request("touch k 5\r\n"), "TOUCHED\r\n");
   harness_.advance_time(seconds(11));
   EXPECT_EQ(client_.send_request("touch short 100\r\ntouch k 100\r\nadd k 0 0 1\r\nx\r\n"),
-            "TOUCHED\r\nNOT_FOUND\r\nSTORED\r\n");
+            "NOT_FOUND\r\nNOT_FOUND\r\nSTORED\r\n");
   end_outage();
   EXPECT_EQ(client_.send_request("mg short\r\n"), "EN\r\n");
+}
+
+TEST_F(LenderOutageTest, AddStoresOnceTheItemHasExpiredAndNeverOverALiveOne) {
+  const std::string adds = "add short 0 0 1\r\nx\r\nadd k 0 0 1\r\nx\r\n";
+  lender_.set_long_outage();
+  harness_.advance_time(seconds(9));
+  EXPECT_EQ(client_.send_request(adds), "NOT_STORED\r\nNOT_STORED\r\n");
+  harness_.advance_time(seconds(2));
+  EXPECT_EQ(client_.send_request(adds), "STORED\r\nNOT_STORED\r\n");
+}
+
+TEST_F(LenderOutageTest, AddHonorsANewExpiry) {
+  EXPECT_EQ(client_.send_request("touch short 100\r\n"), "TOUCHED\r\n");
+  harness_.advance_time(seconds(11));
+  EXPECT_EQ(client_.send_request("add short 0 0 1\r\nx\r\n"), "NOT_STORED\r\n");
 }
 
 TEST_F(LenderOutageTest, UpdatesCarryANewExpiryOverAndSetsClearIt) {
@@ -176,16 +191,95 @@ TEST_F(LenderOutageTest, ReplyThatHasBegunWaitsForTheLender) {
   EXPECT_TRUE(reply == fmt::format("VA {}\r\n{}\r\nMN\r\n", large_value_.size(), large_value_));
 }
 
+TEST_F(LenderOutageTest, ReplyThatHasBegunEndsAfterALongOutage) {
+  end_outage();
+  client_.set_limits({.work_bytes = 5000, .output_bytes = 5000});
+  client_.append_input("mg large v\r\n");
+  while (client_.run_turn().empty()) {
+  }
+  client_.drop_remote_items();
+  start_outage();
+  client_.run_turn();
+  ASSERT_TRUE(client_.is_blocked());
+  lender_.set_long_outage();
+  for (int turn = 0; turn < 100 && !client_.is_closed(); ++turn) client_.run_turn();
+  EXPECT_TRUE(client_.is_closed());
+}
+
+void set_outage(CacheHarness& harness, bool is_active) {
+  for (const Incarnation lender : {1, 2}) {
+    harness.get_lender(lender).set_suspect(is_active);
+    harness.get_lender(lender).set_silent(is_active);
+  }
+}
+
+// Stores `key_count` items, each with the expiry that `get_expiry` returns, and moves them to the lenders.
+void store_remote_items(CacheHarness& harness, int key_count, int key_bytes,
+                        const std::function<ClientExpiry(int)>& get_expiry) {
+  TestClient client(harness);
+  for (int index = 0; index < key_count; ++index) {
+    client.execute_operation({.opcode = Opcode::kSet,
+                              .key = fmt::format("{:0{}}", index, key_bytes),
+                              .value = "1",
+                              .expiry = get_expiry(index)});
+  }
+  const std::string filler(3000, 'f');
+  for (int index = 0; index < 2000; ++index) client.set(fmt::format("filler:{}", index), filler);
+  harness.finish_maintenance();
+  ASSERT_EQ(harness.get_counter(Counter::kEvictedItems), 0);
+}
+
+TEST(RecordExpiriesTest, BeyondTheMemoryBoundAddStoresAfterALongOutage) {
+  constexpr int kKeyCount = 40'000;  // The bound has space for 32,768 expiries.
+  CacheHarness harness({.page_bytes = 64 * kKiB, .local_pages = 48, .remote_pages = 256});
+  store_remote_items(harness, kKeyCount, 10, [](int index) { return index % 2 == 0 ? 10 : 0; });
+  set_outage(harness, true);
+  harness.advance_time(seconds(11));
+  TestClient client(harness);
+  const auto count_stored_adds = [&](int first_index) {
+    int stored_count = 0;
+    for (int index = first_index; index < kKeyCount; index += 2) {
+      const std::string key = fmt::format("{:010}", index);
+      stored_count +=
+          client.execute_operation({.opcode = Opcode::kAdd, .key = key}).status == Status::kOk ? 1 : 0;
+    }
+    return stored_count;
+  };
+  EXPECT_EQ(count_stored_adds(1), 0);
+  const int known_count = count_stored_adds(0);
+  EXPECT_THAT(known_count, testing::AllOf(testing::Gt(15'000), testing::Lt(kKeyCount / 2)));
+  for (const Incarnation lender : {1, 2}) harness.get_lender(lender).set_long_outage();
+  EXPECT_EQ(known_count + count_stored_adds(0), kKeyCount / 2);
+}
+
+TEST(DeferredUpdateTest, EachOutageHasTheWholeTable) {
+  constexpr int kKeyCount = 24'000;
+  constexpr int kOutageCount = 3;  // The bound has space for 10,230 keys.
+  CacheHarness harness({.page_bytes = 64 * kKiB, .local_pages = 16, .remote_pages = 240});
+  store_remote_items(harness, kKeyCount, 250, [](int) { return 0; });
+  SessionClient client(harness);
+  for (int outage = 0; outage < kOutageCount; ++outage) {
+    set_outage(harness, true);
+    for (int index = outage; index < kKeyCount; index += kOutageCount)
+      ASSERT_EQ(client.send_request(fmt::format("touch {:0250} 100\r\n", index)), "TOUCHED\r\n") << outage;
+    set_outage(harness, false);
+    harness.advance_time(seconds(1));
+    harness.finish_maintenance();
+  }
+  EXPECT_EQ(harness.get_counter(Counter::kEvictedItems), 0);
+  for (int index = 0; index < kKeyCount; ++index) {
+    ASSERT_EQ(client.send_request(fmt::format("mg {:0250} t\r\n", index)),
+              fmt::format("HD t{}\r\n", 100 - kOutageCount + (index % kOutageCount)));
+  }
+}
+
 TEST(DeferredUpdateTest, KeysAreInvalidatedBeyondTheMemoryBound) {
   constexpr int kKeyCount = 15'000;  // The bound has space for 10,230 of these.
   CacheHarness harness({.page_bytes = 64 * kKiB, .local_pages = 16, .remote_pages = 160});
   TestClient client(harness);
   const auto make_key = [](int index) { return fmt::format("{:0250}", index); };
   for (int index = 0; index < kKeyCount; ++index) client.set(make_key(index), "1");
-  for (const Incarnation lender : {1, 2}) {
-    harness.get_lender(lender).set_suspect(true);
-    harness.get_lender(lender).set_silent(true);
-  }
+  set_outage(harness, true);
   const OperationOptions touch{.new_expiry = 100, .is_touch_only = true};
   std::vector<bool> is_touched;
   for (int index = 0; index < kKeyCount; ++index) {
@@ -196,7 +290,7 @@ TEST(DeferredUpdateTest, KeysAreInvalidatedBeyondTheMemoryBound) {
   }
   EXPECT_THAT(std::ranges::count(is_touched, true),
               testing::AllOf(testing::Gt(10'000), testing::Lt(kKeyCount)));
-  for (const Incarnation lender : {1, 2}) harness.get_lender(lender).set_suspect(false);
+  set_outage(harness, false);
   for (int index = 0; index < kKeyCount; ++index) {
     const std::string key = make_key(index);
     const Reply reply = client.execute_operation({.opcode = Opcode::kGet, .key = key});

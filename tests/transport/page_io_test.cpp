@@ -221,6 +221,29 @@ TEST_F(PageIoTest, RequiredReadWaitsUntilTheLenderHasBeenSilentForTheWholeWait) 
   EXPECT_FALSE(lender_.handle->is_silent());
 }
 
+TEST_F(PageIoTest, WaitForOneLenderFindsOtherSilentOnes) {
+  for (const RemotePage& page : {page_, other_lender_.grant_page(0)})
+    ASSERT_TRUE(borrower_.write_page(page, "bytes"));
+  get_settings().read_timeout = milliseconds(20);
+  const LoopPause pause(lender_.peer->get_control_loop());
+  const LoopPause other_pause(other_lender_.peer->get_control_loop());
+  EXPECT_EQ(borrower_.read_item(page_, 0, 5), std::nullopt);
+  EXPECT_TRUE(wait_until([&] { return other_lender_.handle->is_suspect(); }));
+}
+
+TEST_F(PageIoTest, LongSuspicionEndsTheWaitOfBegunReplies) {
+  ASSERT_TRUE(borrower_.write_page(page_, "bytes"));
+  get_settings().read_timeout = milliseconds(20);
+  get_settings().long_outage_time = milliseconds(100);
+  {
+    const LoopPause pause(lender_.peer->get_control_loop());
+    EXPECT_EQ(borrower_.read_item(page_, 0, 5), std::nullopt);
+    EXPECT_TRUE(wait_until([&] { return lender_.handle->has_long_outage(); }));
+    get_settings().read_timeout = std::chrono::seconds(20);
+  }
+  EXPECT_TRUE(wait_until([&] { return !lender_.handle->has_long_outage(); }));
+}
+
 TEST_F(PageIoTest, SuspectLenderThatAnswersServesRequiredReads) {
   ASSERT_TRUE(borrower_.write_page(page_, "bytes"));
   lender_.handle->set_suspect(true);

@@ -22,6 +22,11 @@ struct DeferredUpdate {
     item.set_value({});
   }
 
+  // True if a record with `record_expiry` has expired at `now`, with this update.
+  bool leaves_expired(UnixSeconds record_expiry, UnixSeconds now) const {
+    return has_expired(record_expiry, time) || has_expired(expiry.value_or(record_expiry), now);
+  }
+
   // Requires that `expiry` has not passed at the time of `later`.
   void append_update(const DeferredUpdate& later) {
     if (!expiry) time = later.time;

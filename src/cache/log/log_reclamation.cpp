@@ -69,6 +69,7 @@ int64_t Log::reclaim_slots() {
       segment->state = SegmentState::kFree;
       segment->remote_page = {};
       segment->sealing_key.reset();
+      segment->record_expiries.reset();
       segment->saved_bytes = 0;
       for (uint32_t mask = segment->dictionary_mask.exchange(0); mask != 0; mask &= mask - 1) {
         --segment_counts_by_dictionary_[std::countr_zero(mask)];

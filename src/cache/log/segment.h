@@ -23,6 +23,7 @@
 #include "cache/codec/value_frame.h"
 #include "cache/eviction/access_event.h"
 #include "cache/log/geometry.h"
+#include "cache/log/record_expiries.h"
 #include "memory/page_io.h"
 
 namespace memtide {
@@ -83,6 +84,7 @@ struct alignas(kCacheLineBytes) Segment {
   uint32_t stored_byte_sum = 0;   // Likewise.
   uint32_t size_bound_sum = 0;    // Likewise. Scales the size of an entry that is removed unread.
   std::shared_ptr<const SealingKey> sealing_key;
+  std::unique_ptr<const RecordExpiries> record_expiries;  // Null if no record expires.
 
   // Written by workers.
   alignas(kCacheLineBytes) std::atomic<uint32_t> write_offset{0};  // With kSealedFlag.

@@ -10,6 +10,8 @@ namespace {
 constexpr uint64_t kMinTableBytes = 4 * kMiB;
 constexpr uint64_t kTenantBytesPerTableByte = 128;
 constexpr size_t kEntryBytes = 160;  // Without the key.
+// Below this share of the bound, updates wait for their segment's next cleaning.
+constexpr uint64_t kRewriteDivisor = 8;
 
 }  // namespace
 
@@ -56,14 +58,35 @@ Record DeferredUpdates::apply_update(const Segment& segment, uint32_t offset, Re
   return Record(buffer.data());
 }
 
-void DeferredUpdates::remove_dead_updates() {
-  std::erase_if(entries_, [this](const auto& element) {
-    const uint64_t sequence = std::get<uint64_t>(element.first);
-    if (log_.find_live_segment({element.second.segment, sequence}) != nullptr) return false;
-    byte_count_ -= kEntryBytes + std::get<std::string>(element.first).size();
+Segment* DeferredUpdates::find_segment_to_rewrite(UnixSeconds now,
+                                                  absl::FunctionRef<bool(const Segment&)> is_eligible) {
+  if (byte_count_ <= max_byte_count_ / kRewriteDivisor) return nullptr;
+  const std::scoped_lock lock(mutex_);
+  if (search_sequence_ == UINT64_MAX && std::exchange(search_time_, now) != now) search_sequence_ = 0;
+  for (auto first = entries_.lower_bound({search_sequence_, 0, {}}); first != entries_.end();
+       first = sweep_segment(first)) {
+    Segment* segment = log_.find_live_segment({first->second.segment, std::get<uint64_t>(first->first)});
+    if (segment == nullptr || !is_eligible(*segment)) continue;
+    search_sequence_ = std::get<uint64_t>(first->first) + 1;
+    return segment;
+  }
+  search_sequence_ = UINT64_MAX;
+  return nullptr;
+}
+
+DeferredUpdates::Entries::iterator DeferredUpdates::sweep_segment(Entries::iterator first) {
+  const uint64_t sequence = std::get<uint64_t>(first->first);
+  const auto end = entries_.lower_bound({sequence + 1, 0, {}});
+  if (log_.find_live_segment({first->second.segment, sequence}) != nullptr) return end;
+  for (; first != end; first = entries_.erase(first)) {
+    byte_count_ -= kEntryBytes + std::get<std::string>(first->first).size();
     --get_stripe(sequence).update_count;
-    return true;
-  });
+  }
+  return end;
+}
+
+void DeferredUpdates::remove_dead_updates() {
+  for (auto first = entries_.begin(); first != entries_.end();) first = sweep_segment(first);
 }
 
 }  // namespace memtide

@@ -5,6 +5,8 @@
 // Thread-safe. Most segments without updates cost their callers no lock.
 #pragma once
 
+#include <absl/functional/function_ref.h>
+
 #include <array>
 #include <atomic>
 #include <map>
@@ -41,6 +43,10 @@ class DeferredUpdates {
   // Changes with each update of a record of `segment`.
   uint32_t get_version(const Segment& segment) const { return get_stripe(segment.sequence).version; }
 
+  // Once the table is an eighth full, returns each segment with updates that `is_eligible`, at most once a
+  // second. The caller has the cleaner rewrite it, which applies the updates and so frees their entries.
+  Segment* find_segment_to_rewrite(UnixSeconds now, absl::FunctionRef<bool(const Segment&)> is_eligible);
+
  private:
   using RecordId = std::tuple<uint64_t, uint32_t, std::string>;  // Segment sequence, offset and key.
 
@@ -48,6 +54,8 @@ class DeferredUpdates {
     SegmentId segment = 0;
     DeferredUpdate update;
   };
+
+  using Entries = std::map<RecordId, Entry>;
 
   struct Stripe {
     std::atomic<uint32_t> update_count{0};
@@ -57,16 +65,20 @@ class DeferredUpdates {
   Stripe& get_stripe(uint64_t sequence) const { return stripes_[sequence % stripes_.size()]; }
   std::optional<DeferredUpdate> find_stored_update(const Segment& segment, uint32_t offset,
                                                    std::string_view key) const;
-  // Requires the mutex.
+  // These require the mutex. The first takes the first entry of a segment, removes all of them if the segment
+  // is gone, and returns the first entry of the next segment.
+  Entries::iterator sweep_segment(Entries::iterator first);
   void remove_dead_updates();
 
   const Log& log_;
   const uint64_t max_byte_count_;
   mutable std::array<Stripe, 512> stripes_;
   mutable std::mutex mutex_;
-  std::map<RecordId, Entry> entries_;
-  uint64_t byte_count_ = 0;
+  Entries entries_;
+  std::atomic<uint64_t> byte_count_{0};
   UnixSeconds sweep_time_ = 0;
+  UnixSeconds search_time_ = 0;            // When the latest pass of find_segment_to_rewrite began.
+  uint64_t search_sequence_ = UINT64_MAX;  // Where it continues. UINT64_MAX once it has ended.
 };
 
 }  // namespace memtide

@@ -7,10 +7,14 @@
 
 namespace memtide {
 
-RemoteTier::RemoteTier(const Geometry& geometry, Log& log, PageTransfer& transfer,
+RemoteTier::RemoteTier(const Geometry& geometry, uint32_t size_pages, Log& log, PageTransfer& transfer,
                        std::function<void()> on_completion,
                        std::function<void(std::vector<RemotePage>)> return_pages)
-    : geometry_(geometry), log_(log), transfer_(transfer), return_pages_(std::move(return_pages)) {
+    : geometry_(geometry),
+      log_(log),
+      transfer_(transfer),
+      return_pages_(std::move(return_pages)),
+      expiry_budget_(RecordExpiries::make_budget(uint64_t{size_pages} * geometry.page_bytes)) {
   completions_->notify = std::move(on_completion);
 }
 

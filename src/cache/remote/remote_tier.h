@@ -49,8 +49,8 @@ struct RemoteStatus {
 class RemoteTier {
  public:
   // Both callbacks can be called on any thread, under the mutex.
-  RemoteTier(const Geometry& geometry, Log& log, PageTransfer& transfer, std::function<void()> on_completion,
-             std::function<void(std::vector<RemotePage>)> return_pages);
+  RemoteTier(const Geometry& geometry, uint32_t size_pages, Log& log, PageTransfer& transfer,
+             std::function<void()> on_completion, std::function<void(std::vector<RemotePage>)> return_pages);
   ~RemoteTier();
   RemoteTier(const RemoteTier&) = delete;
   RemoteTier& operator=(const RemoteTier&) = delete;
@@ -162,6 +162,7 @@ class RemoteTier {
   // Maintenance only.
   RecordSealer sealer_;
   std::shared_ptr<const SealingKey> key_;  // Created by the first upload that needs it.
+  const RecordExpiries::Budget expiry_budget_;
   SealedImage sealed_image_;
   std::deque<Transfer> read_backs_;
   std::map<uint64_t, PendingUpload> uploads_;  // By id.

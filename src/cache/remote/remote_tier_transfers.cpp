@@ -61,8 +61,10 @@ std::span<const char> RemoteTier::seal_segment(Segment& segment) {
     if (key_ == nullptr) key_ = std::make_shared<SealingKey>();
     segment.sealing_key = key_;
     sealed_image_ = {segment.sequence, std::make_unique_for_overwrite<char[]>(byte_count)};
-    sealer_.seal_image(*key_, segment.sequence, {log_.get_slot_address(segment.slot), byte_count},
-                       {kRecordHeaderBytes, Record::decode_size}, sealed_image_.bytes.get());
+    const std::span<const char> image(log_.get_slot_address(segment.slot), byte_count);
+    if (!segment.record_expiries) segment.record_expiries = RecordExpiries::scan_image(image, expiry_budget_);
+    sealer_.seal_image(*key_, segment.sequence, image, {kRecordHeaderBytes, Record::decode_size},
+                       sealed_image_.bytes.get());
   }
   return {sealed_image_.bytes.get(), byte_count};
 }

@@ -54,8 +54,8 @@ void apply_index_limits(CacheUsage& usage) {
 SpaceManager::SpaceManager(ItemStore& store, PageTransfer& transfer, WaiterList& waiters)
     : store_(store),
       waiters_(waiters),
-      remote_tier_(store.geometry, store.log, transfer, store.options.callbacks.request_maintenance,
-                   store.options.callbacks.return_remote_pages),
+      remote_tier_(store.geometry, store.options.size_pages, store.log, transfer,
+                   store.options.callbacks.request_maintenance, store.options.callbacks.return_remote_pages),
       releaser_(store),
       index_maintainer_(store),
       dictionary_maintainer_(store, order_) {}

@@ -207,6 +207,12 @@ std::optional<MaintenanceStatus> SpaceManager::inspect_segment(const SpaceStatus
 
 // The inspection leaves these reads to later steps, so that it never waits for the network.
 bool SpaceManager::start_idle_read_back(const SpaceStatus& status) {
+  Segment* updated =
+      store_.deferred_updates.find_segment_to_rewrite(status.unix_now, [&](const Segment& segment) {
+        return segment.state == SegmentState::kRemote && is_readable(segment, status.now) &&
+               !segment.remote_page.lender->is_congested(status.now);
+      });
+  if (updated != nullptr) return remote_tier_.start_read_back(*updated, /*evicts=*/false, status.now);
   if (!has_idle_garbage_) return false;
   Segment* segment = find_remote_garbage(status);
   has_idle_garbage_ = segment != nullptr && get_garbage_share(*segment, status.unix_now) >= kIdleGarbageShare;

@@ -86,6 +86,13 @@ struct RemoveLender {
   Incarnation lender = 0;
 };
 
+// Time a read-back of `byte_count` from `page`, and call Tracker::on_transfer_rate. Best effort.
+struct MeasureTransferRate {
+  Incarnation lender = 0;
+  LeasedPage page;
+  uint32_t byte_count = 0;
+};
+
 // The page server accepts operations on `pages` from `borrower` with `epoch`. They count as unwritten.
 struct ExposePages {
   Incarnation borrower = 0;
@@ -104,10 +111,11 @@ struct Log {
 
 }  // namespace effect
 
-using Effect = std::variant<effect::SendControl, effect::SendGossip, effect::PopulatePages,
-                            effect::DiscardPages, effect::StartTenant, effect::StopTenant,
-                            effect::AddLocalPages, effect::ReleaseLocalPages, effect::AddRemotePages,
-                            effect::ReleaseRemotePages, effect::DropRemotePages, effect::SetLeaseDeadline,
-                            effect::RemoveLender, effect::ExposePages, effect::FencePages, effect::Log>;
+using Effect =
+    std::variant<effect::SendControl, effect::SendGossip, effect::PopulatePages, effect::DiscardPages,
+                 effect::StartTenant, effect::StopTenant, effect::AddLocalPages, effect::ReleaseLocalPages,
+                 effect::AddRemotePages, effect::ReleaseRemotePages, effect::DropRemotePages,
+                 effect::SetLeaseDeadline, effect::RemoveLender, effect::MeasureTransferRate,
+                 effect::ExposePages, effect::FencePages, effect::Log>;
 
 }  // namespace memtide

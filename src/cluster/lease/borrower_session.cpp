@@ -14,9 +14,11 @@ constexpr Duration kUnansweredRequestTimeout = 1s;  // While the lender has not 
 constexpr Duration kOverdueDelay = 50ms;
 // What a lender's link is assumed to carry for all of its borrowers together.
 constexpr double kEvacuationBytesPerSecond = 64.0 * kMiB;
-// While a lender is unreachable, begun replies wait and its keys refuse `add`, so that must end even if
-// heartbeats are answered. A full link looks the same, so this is much longer than a lease.
-constexpr Duration kUnreachableTimeout = 30s;
+// During a notice, the link's rate is measured on a sample of the bytes to vacate, at shrinking intervals.
+constexpr uint64_t kDueBytesPerMeasuredByte = 16;
+constexpr uint64_t kMaxMeasuredBytes = kMiB;
+constexpr int kMeasurementsPerNotice = 4;  // Of the remaining time.
+constexpr Duration kMinMeasurementInterval = 1s;
 constexpr Duration kMinSlottedInterval = 5 * kHeartbeatSlot;
 
 // Returns the start of the lender's slot that is nearest to `time`. `renewal` has arrived at `now`.
@@ -108,12 +110,9 @@ void BorrowerSession::extend_deadline(const wire::Renewal& renewal) {
       heartbeat_time_ = round_to_slot(heartbeat_time_, renewal, context_.now);
     }
   }
-  publish_deadline();
-}
-
-void BorrowerSession::publish_deadline() {
+  // The caches stop using the pages at the deadline, even if the next tick is late.
   context_.emit_effect(effect::SetLeaseDeadline{
-      .lender = lender_.incarnation, .address = lender_.peer_address, .deadline = get_expiry()});
+      .lender = lender_.incarnation, .address = lender_.peer_address, .deadline = deadline_});
 }
 
 void BorrowerSession::apply_change(const wire::Change& change) {
@@ -177,13 +176,62 @@ void BorrowerSession::apply_notice(const wire::Notice& notice) {
   if (holding == holdings_.end()) {
     return;
   }
-  double bytes_per_second = kEvacuationBytesPerSecond / std::max(1U, borrower_count_);
+  holding->second.apply_notice(notice, context_.now);
+  schedule_evacuations();
+  measurement_time_ =
+      std::min(measurement_time_, std::max(context_.now, last_measurement_time_ + kMinMeasurementInterval));
+  context_.is_plan_due = true;
+}
+
+void BorrowerSession::set_transfer_rate(double bytes_per_second) {
+  measured_bytes_per_second_ = bytes_per_second;
+  schedule_evacuations();
+}
+
+void BorrowerSession::schedule_evacuations() {
+  // An item may be read back and written again.
+  double bytes_per_second =
+      std::min(kEvacuationBytesPerSecond / std::max(1U, borrower_count_), measured_bytes_per_second_ / 2);
   if (context_.max_bandwidth > 0) {
-    // An item may be read back and written again.
     bytes_per_second = std::min(bytes_per_second, static_cast<double>(context_.max_bandwidth) / 2);
   }
-  holding->second.apply_notice(notice, bytes_per_second / context_.node.page_bytes, context_.now);
-  context_.is_plan_due = true;
+  for (auto& [tenant, holding] : holdings_) {
+    // The tenants share the link.
+    const double share = std::max(1.0, 1.0 * holding.get_due_page_count()) / std::max(1U, count_due_pages());
+    const double pages_per_byte = share / context_.node.page_bytes;
+    holding.schedule_evacuation(bytes_per_second * pages_per_byte,
+                                measured_bytes_per_second_ * pages_per_byte);
+  }
+}
+
+uint32_t BorrowerSession::count_due_pages() const {
+  uint32_t page_count = 0;
+  for (const auto& [tenant, holding] : holdings_) {
+    page_count += holding.get_due_page_count();
+  }
+  return page_count;
+}
+
+void BorrowerSession::measure_transfer_rate() {
+  measurement_time_ = TimePoint::max();
+  for (const auto& [tenant, holding] : holdings_) {
+    if (holding.notice_steps.empty() || holding.get_due_page_count() == 0) {
+      continue;
+    }
+    const Duration remaining = holding.notice_steps.back().end_time - context_.now;
+    if (remaining < 2 * kMinMeasurementInterval) {
+      continue;
+    }
+    const uint64_t byte_count = std::min(
+        kMaxMeasuredBytes, uint64_t{count_due_pages()} * context_.node.page_bytes / kDueBytesPerMeasuredByte);
+    const auto& [page, epoch] = *holding.pages.begin();
+    context_.emit_effect(effect::MeasureTransferRate{.lender = lender_.incarnation,
+                                                     .page = {page, epoch},
+                                                     .byte_count = static_cast<uint32_t>(byte_count)});
+    last_measurement_time_ = context_.now;
+    measurement_time_ = context_.now + std::max(kMinMeasurementInterval, remaining / kMeasurementsPerNotice);
+    return;
+  }
 }
 
 void BorrowerSession::request_pages(TenantId tenant, uint32_t page_count, std::string bid,
@@ -306,12 +354,7 @@ bool BorrowerSession::has_overdue_request() const {
 }
 
 void BorrowerSession::set_reachable(bool is_reachable) {
-  const Duration timeout = std::max(kUnreachableTimeout, get_lease_validity(context_.lease_term));
-  unreachable_deadline_ =
-      is_reachable ? TimePoint::max() : std::min(unreachable_deadline_, context_.now + timeout);
-  if (renewed_send_time_ != TimePoint::min()) {
-    publish_deadline();
-  }
+  is_reachable_ = is_reachable;
   update_holdings();
 }
 
@@ -352,6 +395,9 @@ void BorrowerSession::enforce_deadlines() {
     context_.counters.unreplaced_pages += release_pages(tenant, holding.expire_notice_steps(context_.now),
                                                         {.text = "notice ended, and no replacement found"});
   }
+  if (context_.now >= measurement_time_) {
+    measure_transfer_rate();
+  }
 }
 
 uint32_t BorrowerSession::limit_pages(TenantId tenant, uint32_t excess_pages, TimePoint release_time) {
@@ -381,7 +427,7 @@ uint32_t BorrowerSession::replace_noticed_pages(TenantId tenant, uint32_t page_c
 }
 
 TimePoint BorrowerSession::get_next_deadline() const {
-  TimePoint deadline = std::min({get_expiry(), penalty_end_time_, heartbeat_time_});
+  TimePoint deadline = std::min({deadline_, penalty_end_time_, measurement_time_, heartbeat_time_});
   for (const auto& [tenant, request] : requests_) {
     deadline = std::min({deadline, get_request_deadline(request), get_overdue_time(request)});
   }

@@ -3,6 +3,7 @@
 #pragma once
 
 #include <functional>
+#include <limits>
 #include <map>
 #include <optional>
 #include <span>
@@ -57,8 +58,10 @@ class BorrowerSession {
   void on_pages_released(TenantId tenant, std::span<const LeasedPage> pages);
   // Drops and returns all pages of `tenant`, and discards its request.
   void remove_tenant(TenantId tenant);
-  // While the lender is unreachable, all pages count as noticed. The session expires if that lasts for 30 s.
+  // While the lender is unreachable, all pages count as noticed.
   void set_reachable(bool is_reachable);
+  // Notices start their evacuation in time for this rate.
+  void set_transfer_rate(double bytes_per_second);
   // All pages count as noticed for kSlowLenderPenalty. They are vacated only as they are replaced.
   void leave_slow_lender();
   // Tells the lender that it is slow.
@@ -76,10 +79,10 @@ class BorrowerSession {
   const Supply& get_lender_supply() const { return lender_supply_; }
   const std::map<TenantId, Holding>& get_holdings() const { return holdings_; }
   const std::map<TenantId, OpenRequest>& get_requests() const { return requests_; }
-  bool is_reachable() const { return unreachable_deadline_ == TimePoint::max(); }
+  bool is_reachable() const { return is_reachable_; }
   bool is_leaving() const { return !is_reachable() || penalty_end_time_ != TimePoint::max(); }
   bool has_overdue_request() const;
-  bool is_expired(TimePoint now) const { return now >= get_expiry(); }
+  bool is_expired(TimePoint now) const { return now >= deadline_; }
   // True if a periodic heartbeat is due and there is nothing to renew.
   bool is_unused() const;
   TimePoint get_next_deadline() const;
@@ -87,12 +90,13 @@ class BorrowerSession {
  private:
   wire::Control make_message() const;
   void extend_deadline(const wire::Renewal& renewal);
-  TimePoint get_expiry() const { return std::min(deadline_, unreachable_deadline_); }
-  // The caches stop using the pages at the expiry, even if the next tick is late.
-  void publish_deadline();
   void apply_change(const wire::Change& change);
   void apply_grant(const wire::Grant& grant);
   void apply_notice(const wire::Notice& notice);
+  void schedule_evacuations();
+  uint32_t count_due_pages() const;
+  // Asks for a measurement if a notice has time left to use it.
+  void measure_transfer_rate();
   void retransmit_requests(TimePoint answered_send_time);
   void update_holdings();
   // Removes those of `pages` that the tenant holds with the same epoch, and returns them.
@@ -117,8 +121,8 @@ class BorrowerSession {
   TimePoint start_time_;
   Duration term_;  // The shorter of the two servers'.
   TimePoint deadline_;
-  TimePoint unreachable_deadline_ = TimePoint::max();  // While the lender is unreachable.
-  TimePoint penalty_end_time_ = TimePoint::max();      // While the lender is avoided as slow.
+  bool is_reachable_ = true;
+  TimePoint penalty_end_time_ = TimePoint::max();   // While the lender is avoided as slow.
   TimePoint renewed_send_time_ = TimePoint::min();  // Of the latest heartbeat that the lender has answered.
   TimePoint heartbeat_time_;                        // When the next heartbeat is due.
   wire::Heartbeat heartbeat_;                       // The next one, with its requests, returns and flags.
@@ -127,6 +131,9 @@ class BorrowerSession {
   uint64_t applied_sequence_ = 0;
   bool is_confirmed_ = false;  // The first grant is acknowledged at once; see get_unconfirmed_validity.
   uint64_t last_request_id_ = 0;
+  double measured_bytes_per_second_ = std::numeric_limits<double>::infinity();
+  TimePoint measurement_time_ = TimePoint::max();  // When the next one is due.
+  TimePoint last_measurement_time_ = TimePoint::min();
   Supply lender_supply_;
   uint32_t borrower_count_ = 0;  // Of the lender, from the latest renewal.
 };

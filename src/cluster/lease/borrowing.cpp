@@ -60,6 +60,12 @@ void Borrowing::set_lender_reachable(Incarnation lender, bool is_reachable) {
   }
 }
 
+void Borrowing::set_transfer_rate(Incarnation lender, double bytes_per_second) {
+  if (const auto entry = sessions_.find(lender); entry != sessions_.end()) {
+    entry->second.set_transfer_rate(bytes_per_second);
+  }
+}
+
 void Borrowing::on_lender_slow(Incarnation lender, std::span<const Offer> offers) {
   const auto entry = sessions_.find(lender);
   if (entry == sessions_.end()) {

@@ -17,8 +17,9 @@ class Borrowing {
   void on_renewal(const wire::Control& message);
   void on_close(const wire::Control& message);
   void on_pages_released(TenantId tenant, Incarnation lender, std::span<const LeasedPage> pages);
-  // An unreachable lender's pages are replaced as other pages are found, and keep their items for 30 s.
+  // An unreachable lender's pages are replaced as other pages are found, and keep their items.
   void set_lender_reachable(Incarnation lender, bool is_reachable);
+  void set_transfer_rate(Incarnation lender, double bytes_per_second);
   // Avoids the lender for kSlowLenderPenalty and moves off it, if another server has idle pages.
   void on_lender_slow(Incarnation lender, std::span<const Offer> offers);
   // Requests no pages from the lender for a moment, unless no other has idle ones.

@@ -1,6 +1,7 @@
 #include "cluster/lease/holding.h"
 
 #include <algorithm>
+#include <ranges>
 #include <utility>
 
 #include "base/arithmetic.h"
@@ -12,6 +13,9 @@ using namespace std::chrono_literals;
 
 // Pages without a replacement are vacated this long before a notice ends, plus the time of their transfer.
 constexpr Duration kMinEvacuationTime = 1s;
+// Of a notice, and as a factor of the measured transfer time, for a transfer that needs more than half of it.
+constexpr double kMaxEvacuationShare = 7.0 / 8;
+constexpr double kMinRateMargin = 1.25;
 
 }  // namespace
 
@@ -51,16 +55,27 @@ uint32_t Holding::get_limited_page_count() const {
                               : std::min(get_retained_page_count(), notice_steps.back().keep_pages);
 }
 
-void Holding::apply_notice(const wire::Notice& notice, double evacuated_pages_per_second, TimePoint now) {
+void Holding::apply_notice(const wire::Notice& notice, TimePoint now) {
   notice_steps.clear();
   for (const wire::Notice::Step& step : notice.steps()) {
-    const Duration remaining = std::chrono::milliseconds(step.remaining_ms());
-    const double page_count = subtract_saturating<uint32_t>(pages.size(), step.keep_pages());
-    const Duration evacuation_time =
-        kMinEvacuationTime +
-        to_duration(std::min(to_seconds(remaining), page_count / evacuated_pages_per_second));
     notice_steps.push_back({.keep_pages = step.keep_pages(),
-                            .release_time = now + remaining - std::min(remaining / 2, evacuation_time)});
+                            .start_time = now,
+                            .end_time = now + std::chrono::milliseconds(step.remaining_ms())});
+  }
+}
+
+void Holding::schedule_evacuation(double safe_pages_per_second, double measured_pages_per_second) {
+  const double min_seconds = to_seconds(kMinEvacuationTime);
+  TimePoint next_release_time = TimePoint::max();
+  for (NoticeStep& step : std::views::reverse(notice_steps)) {
+    const double notice_seconds = to_seconds(step.end_time - step.start_time);
+    const double page_count = subtract_saturating<uint32_t>(pages.size(), step.keep_pages);
+    // Replacements get half of the notice, unless the transfer itself needs more.
+    const double seconds =
+        std::max(std::min(notice_seconds / 2, min_seconds + (page_count / safe_pages_per_second)),
+                 std::min(notice_seconds * kMaxEvacuationShare,
+                          kMinRateMargin * page_count / measured_pages_per_second));
+    next_release_time = step.release_time = std::min(next_release_time, step.end_time - to_duration(seconds));
   }
 }
 

@@ -14,6 +14,8 @@ struct Holding {
   struct NoticeStep {
     uint32_t keep_pages = kUnlimitedPages;
     TimePoint release_time = TimePoint::max();
+    TimePoint start_time;  // Of a lender's notice.
+    TimePoint end_time;
   };
 
   std::vector<LeasedPage> list_pages() const;
@@ -31,7 +33,10 @@ struct Holding {
   // The pages that count against max_remote. Those under notice do not, so they can be replaced.
   uint32_t get_limited_page_count() const;
 
-  void apply_notice(const wire::Notice& notice, double evacuated_pages_per_second, TimePoint now);
+  // Call schedule_evacuation afterwards.
+  void apply_notice(const wire::Notice& notice, TimePoint now);
+  // Sets the release times of the notice steps. The first rate has a margin, and the second has none.
+  void schedule_evacuation(double safe_pages_per_second, double measured_pages_per_second);
   // Advances past the deadlines up to `now`, and returns how many pages the caller must vacate.
   uint32_t expire_notice_steps(TimePoint now);
   TimePoint get_next_deadline() const;

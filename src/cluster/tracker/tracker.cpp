@@ -182,6 +182,12 @@ void Tracker::on_lender_event(Incarnation lender, LenderEvent event, TimePoint n
   parts_->end_step();
 }
 
+void Tracker::on_transfer_rate(Incarnation lender, double bytes_per_second, TimePoint now) {
+  parts_->begin_step(now);
+  parts_->borrowing.set_transfer_rate(lender, bytes_per_second);
+  parts_->end_step();
+}
+
 void Tracker::on_tenant_report(TenantId tenant, const TenantReport& report, TimePoint now) {
   Parts& parts = *parts_;
   if (parts.pool.find_tenant(tenant) != nullptr) {

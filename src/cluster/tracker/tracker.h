@@ -58,6 +58,8 @@ class Tracker {
 
   // The transport's verdict on page operations at `lender`.
   void on_lender_event(Incarnation lender, LenderEvent event, TimePoint now);
+  // The result of effect::MeasureTransferRate.
+  void on_transfer_rate(Incarnation lender, double bytes_per_second, TimePoint now);
 
   // Events of a tenant's cache. Those of a tenant that has stopped are ignored.
   void on_tenant_report(TenantId tenant, const TenantReport& report, TimePoint now);

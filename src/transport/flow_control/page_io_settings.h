@@ -14,6 +14,8 @@ struct PageIoSettings {
 
   // The longest time without progress. The injected latency comes on top.
   std::atomic<Duration> read_timeout{std::chrono::milliseconds(50)};
+  // See Lender::has_long_outage. Longer than any lease.
+  std::atomic<Duration> long_outage_time{std::chrono::seconds(30)};
   std::atomic<Duration> injected_latency{};
   std::atomic<Duration> injected_jitter{};
   // Bytes per second over the page transfers that this server starts. 0 is unlimited.

@@ -69,6 +69,16 @@ std::shared_ptr<LinkController> LenderMonitor::get_controller(const std::shared_
   return controller;
 }
 
+std::vector<std::shared_ptr<Lender>> LenderMonitor::list_usable_lenders(TimePoint now) {
+  const std::scoped_lock lock(mutex_);
+  std::vector<std::shared_ptr<Lender>> lenders;
+  for (const auto& [weak_lender, controller] : controllers_) {
+    if (auto lender = weak_lender.lock(); lender && lender->is_usable(now))
+      lenders.push_back(std::move(lender));
+  }
+  return lenders;
+}
+
 asio::awaitable<void> LenderMonitor::probe_until_reachable(std::shared_ptr<Lender> lender) {
   const auto probes = std::make_shared<Probes>(context_);
   const Duration read_timeout = settings_.get_read_timeout();
@@ -85,6 +95,7 @@ asio::awaitable<void> LenderMonitor::probe_until_reachable(std::shared_ptr<Lende
     co_await wait_for_timer(probes->timer, interval);
     duration += std::min(Clock::now() - wait_time, 2 * interval);
     if (probes->has_succeeded || lender->is_removed()) break;
+    if (duration >= settings_.long_outage_time.load()) lender->set_long_outage();
     interval = std::min(2 * interval, start_probe(lender, probes));
   }
   for (const std::shared_ptr<TcpSocket>& socket : probes->sockets) abort_socket(*socket);

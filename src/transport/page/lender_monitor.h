@@ -9,6 +9,7 @@
 #include <memory>
 #include <mutex>
 #include <string_view>
+#include <vector>
 
 #include "base/lender_event.h"
 #include "memory/page_io.h"
@@ -39,6 +40,8 @@ class LenderMonitor {
   void report_silence(Lender& lender);
   // The same one for as long as `lender` exists.
   std::shared_ptr<LinkController> get_controller(const std::shared_ptr<Lender>& lender);
+  // Those that have had a connection, have a lease, and are not suspect.
+  std::vector<std::shared_ptr<Lender>> list_usable_lenders(TimePoint now);
   const PeerConnector& get_connector() const { return connector_; }
 
   BorrowerCounters& get_counters() { return counters_; }

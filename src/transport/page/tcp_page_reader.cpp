@@ -53,6 +53,16 @@ class TcpPageReader::Link final : public PageConnection {
     return true;
   }
 
+  // Sends an empty read, unless a request is unanswered already.
+  void send_probe(TimePoint now) {
+    if (!get_unanswered_requests().empty()) return;
+    restart_silence(now);
+    add_request({}, nullptr, kNoRead);
+    flush_requests();
+  }
+
+  bool is_in_outage_wait() const { return has_timed_out_ && !get_lender().is_silent(); }
+
   // Returns true for the first call after a flush.
   bool mark_unflushed() { return !std::exchange(is_unflushed_, true); }
 
@@ -320,10 +330,22 @@ void TcpPageReader::schedule_check(TimePoint time) {
   });
 }
 
+void TcpPageReader::probe_usable_lenders(TimePoint now) {
+  next_probe_time_ = now + settings_.get_read_timeout();
+  // A copy of each pointer, since a link may erase itself.
+  for (const auto& lender : monitor_.list_usable_lenders(now))
+    LinkPointer(get_link(*lender))->send_probe(now);
+}
+
 void TcpPageReader::check_links() {
   check_time_ = TimePoint::max();
   const TimePoint now = Clock::now();
   TimePoint next_check_time = TimePoint::max();
+  if (now >= next_probe_time_ && (!held_reads_.empty() || std::ranges::any_of(links_, [](const auto& entry) {
+        return entry.second->is_in_outage_wait();
+      }))) {
+    probe_usable_lenders(now);
+  }
   for (auto next = links_.begin(); next != links_.end();) {
     const LinkPointer link = (next++)->second;  // It may erase itself.
     next_check_time = std::min(next_check_time, link->check_progress(now));

@@ -9,6 +9,9 @@
 // Required reads wait on, since the lender may be slow or paused. They fail when their wait is over, and when
 // a probe finds the lender healthy: their caller then repeats them on a connection without TCP's backoff.
 //
+// During an outage's wait, the reader sends empty reads to all other lenders. Those that have failed too thus
+// become suspect meanwhile, and do not each add a `read_timeout` to the requests behind the wait.
+//
 // Not thread-safe. Destroy it only after its loop has stopped permanently.
 #pragma once
 
@@ -62,6 +65,7 @@ class TcpPageReader final : public PageReader {
   Duration get_check_interval() const;
   void schedule_check(TimePoint time);
   void check_links();
+  void probe_usable_lenders(TimePoint now);
 
   asio::io_context& context_;
   LenderMonitor& monitor_;
@@ -77,6 +81,7 @@ class TcpPageReader final : public PageReader {
   std::vector<uint32_t> finished_batches_;
   asio::steady_timer check_timer_;
   TimePoint check_time_ = TimePoint::max();
+  TimePoint next_probe_time_;
 };
 
 }  // namespace memtide

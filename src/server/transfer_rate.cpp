@@ -1,0 +1,38 @@
+#include "server/transfer_rate.h"
+
+#include <memory>
+#include <utility>
+
+namespace memtide {
+namespace {
+
+// Reports when the last of its transfers has ended.
+struct Measurement {
+  void finish_transfer() {
+    if (--unfinished_count == 0 && byte_count > 0)
+      on_complete(byte_count / to_seconds(Clock::now() - start_time));
+  }
+
+  const TimePoint start_time = Clock::now();
+  std::function<void(double)> on_complete;
+  std::atomic<uint32_t> byte_count{0};
+  std::atomic<uint32_t> unfinished_count{1};  // Includes the loop that starts the transfers.
+};
+
+}  // namespace
+
+void measure_transfer_rate(PageTransfer& transfer, const RemotePage& page, uint32_t byte_count,
+                           std::function<void(double)> on_complete) {
+  const auto measurement = std::make_shared<Measurement>();
+  measurement->on_complete = std::move(on_complete);
+  const auto finish_read = [measurement](const PageImage&) { measurement->finish_transfer(); };
+  for (; measurement->byte_count < byte_count; measurement->byte_count += kMinPageBytes) {
+    ++measurement->unfinished_count;
+    if (transfer.try_read(page, 0, kMinPageBytes, finish_read)) continue;
+    --measurement->unfinished_count;
+    break;
+  }
+  measurement->finish_transfer();
+}
+
+}  // namespace memtide
