@@ -9,6 +9,7 @@
 namespace memtide::history {
 namespace {
 
+using ::testing::ElementsAre;
 using ::testing::StartsWith;
 using enum Command;
 using enum Reply;
@@ -39,6 +40,11 @@ class History {
 
   // Returns nothing if the history is not linearizable.
   std::optional<uint32_t> count_losses() const {
+    const std::optional<AnomalyCounts> counts = count_anomalies();
+    return counts ? std::optional(counts->lost_items) : std::nullopt;
+  }
+
+  std::optional<AnomalyCounts> count_anomalies() const {
     KeyChecker checker;
     std::vector<uint64_t> ids(operations_.size());
     for (TimePoint now; now <= TimePoint(std::chrono::seconds(end_seconds_));
@@ -50,7 +56,7 @@ class History {
           return std::nullopt;
       }
     }
-    return checker.get_loss_count();
+    return checker.get_anomaly_counts();
   }
 
  private:
@@ -283,7 +289,9 @@ TEST(KeyChecker, OnlyAnOutageExplainsARefusalOrATouchWithoutAnItem) {
               .add_next({kDelete, kOk})
               .add_next(
                   {.command = command, .reply = reply, .allows_outage = allows_outage, .argument = kSecond});
-      EXPECT_EQ(history.is_linearizable(), allows_outage) << to_string(command);
+      EXPECT_EQ(history.count_anomalies(),
+                allows_outage ? std::optional(AnomalyCounts{.phantom_items = 1}) : std::nullopt)
+          << to_string(command);
       EXPECT_FALSE(History(history).add_next(make_hit(kFirst)).is_linearizable()) << to_string(command);
       EXPECT_FALSE(History(history).add_next(make_hit(kSecond)).is_linearizable()) << to_string(command);
     }
@@ -310,6 +318,120 @@ TEST(KeyChecker, CountsTheItemsThatMustHaveBeenLost) {
       History().add_next({.command = kSet, .reply = kOk, .ttl_seconds = 10, .argument = kFirst});
   EXPECT_EQ(History(expiring).add_overlapping(3, 4, addition).count_losses(), 1);
   EXPECT_EQ(History(expiring).add_overlapping(9, 10, addition).count_losses(), 0);
+}
+
+TEST(KeyChecker, AnOutageExplainsOnlyTheLossesThatAnInvalidatingCommandFinds) {
+  for (const Command command : {kReplace, kAppend, kIncrement, kCas, kTouch, kDelete}) {
+    const bool invalidates = command == kReplace || command == kAppend || command == kIncrement;
+    EXPECT_EQ(start_with(kFirst)
+                  .add_next({.command = command, .reply = kAbsent, .allows_outage = true})
+                  .count_anomalies(),
+              invalidates ? AnomalyCounts{.invalidated_items = 1} : AnomalyCounts{.lost_items = 1})
+        << to_string(command);
+  }
+}
+
+TEST(KeyChecker, AnOutageExplainsALossAfterASuppressedUpdate) {
+  EXPECT_EQ(
+      start_with(kFirst)
+          .add_next({.command = kAppend, .reply = kSuppressed, .allows_outage = true, .argument = kSecond})
+          .add_next({kTouch, kAbsent})
+          .count_anomalies(),
+      AnomalyCounts{.invalidated_items = 1});
+}
+
+// `flags` has the letters of the reply's flags X, W and Z.
+Operation make_meta_hit(Value value, std::string_view flags, Command command = kGet) {
+  const auto has_flag = [&](char flag) { return flags.find(flag) != std::string_view::npos; };
+  return {.command = command,
+          .reply = kOk,
+          .forbids_loss = true,
+          .recache_flags = RecacheFlags{has_flag('X'), has_flag('W'), has_flag('Z')},
+          .observed = value};
+}
+
+// Returns the combinations of X, W and Z with which an `mg` after `history` can return `value`.
+std::vector<std::string_view> list_legal_flags(const History& history, Value value, Command command = kGet) {
+  std::vector<std::string_view> combinations = {"", "X", "W", "Z", "XW", "XZ", "WZ", "XWZ"};
+  std::erase_if(combinations, [&](std::string_view flags) {
+    return !History(history).add_next(make_meta_hit(value, flags, command)).is_linearizable();
+  });
+  return combinations;
+}
+
+TEST(KeyChecker, OneOfTwoRacingVivifyingGetsWins) {
+  const History history = History().add_overlapping(1, 4, make_meta_hit({}, "W", kVivifyingGet));
+  EXPECT_TRUE(
+      History(history).add_overlapping(2, 3, make_meta_hit({}, "Z", kVivifyingGet)).is_linearizable());
+  EXPECT_FALSE(
+      History(history).add_overlapping(2, 3, make_meta_hit({}, "W", kVivifyingGet)).is_linearizable());
+  EXPECT_THAT(list_legal_flags(History(), {}, kVivifyingGet), ElementsAre("W"));
+  EXPECT_THAT(list_legal_flags(history, {}), ElementsAre("Z"));
+  EXPECT_THAT(list_legal_flags(start_with(kFirst), kFirst, kVivifyingGet), ElementsAre(""));
+  EXPECT_FALSE(History().add_next({kVivifyingGet, kMiss}).is_linearizable());
+}
+
+TEST(KeyChecker, AVivifiedItemReplacesALostOneAndHasItsOwnTtl) {
+  Operation vivification = make_meta_hit({}, "W", kVivifyingGet);
+  vivification.forbids_loss = false;
+  vivification.ttl_seconds = 5;
+  const History history = start_with(kFirst).add_next(vivification);
+  EXPECT_EQ(History(history).add_next(make_hit({})).count_losses(), 1);
+  EXPECT_FALSE(History(history).add_next(make_hit(kFirst)).is_linearizable());
+  EXPECT_FALSE(History(history).add_overlapping(20, 21, make_hit({})).is_linearizable());
+  // A hit keeps the item's TTL.
+  Operation hit = make_meta_hit(kFirst, "", kVivifyingGet);
+  hit.ttl_seconds = 5;
+  EXPECT_TRUE(start_with(kFirst).add_next(hit).add_overlapping(20, 21, make_hit(kFirst)).is_linearizable());
+}
+
+TEST(KeyChecker, AVivifyingUpdateCreatesOnlyAnAbsentItem) {
+  Operation increment{.command = kIncrement,
+                      .reply = kOk,
+                      .forbids_loss = true,
+                      .vivifies = true,
+                      .initial_number = 50,
+                      .argument = {1},
+                      .observed = {50}};
+  EXPECT_TRUE(History().add_next(increment).add_next(make_hit({50})).is_linearizable());
+  EXPECT_FALSE(History().add_next(increment).add_next(increment).is_linearizable());
+  increment.observed = {51};
+  EXPECT_FALSE(History().add_next(increment).is_linearizable());
+  EXPECT_TRUE(start_with({50}).add_next(increment).is_linearizable());
+
+  Operation append{
+      .command = kAppend, .reply = kOk, .forbids_loss = true, .vivifies = true, .argument = kSecond};
+  EXPECT_TRUE(History().add_next(append).add_next(make_hit(kSecond)).is_linearizable());
+  EXPECT_FALSE(start_with(kFirst).add_next(append).add_next(make_hit(kSecond)).is_linearizable());
+  increment.reply = append.reply = kAbsent;
+  EXPECT_FALSE(History().add_next(increment).is_linearizable());
+  EXPECT_FALSE(History().add_next(append).is_linearizable());
+}
+
+TEST(KeyChecker, AnInvalidatedItemIsStaleAndHasOneWinner) {
+  History history = start_with(kFirst).add_next({kInvalidate, kOk});
+  EXPECT_THAT(list_legal_flags(History(history).add_next(make_hit(kFirst)), kFirst), ElementsAre("XW"));
+  history.add_next(make_meta_hit(kFirst, "XW", kTouch));
+  EXPECT_THAT(list_legal_flags(history, kFirst), ElementsAre("XZ"));
+  EXPECT_THAT(list_legal_flags(History(history).add_next({kInvalidate, kOk}), kFirst), ElementsAre("XW"));
+  EXPECT_THAT(list_legal_flags(History(history).add_next(make_write(kSet, kSecond)), kSecond),
+              ElementsAre(""));
+  EXPECT_FALSE(History().add_next({kInvalidate, kOk}).is_linearizable());
+  EXPECT_FALSE(
+      start_with(kFirst).add_next({kInvalidate, kAbsent}).add_next(make_hit(kFirst)).is_linearizable());
+}
+
+TEST(KeyChecker, AFillWithATokenFromBeforeAnInvalidationIsRefusedOrStale) {
+  const History history = start_with(kFirst).add_next(make_gets(kFirst, 7)).add_next({kInvalidate, kOk});
+  EXPECT_TRUE(History(history).add_next(make_cas(kSecond, kExists)).is_linearizable());
+  Operation fill = make_cas(kSecond, kOk);
+  EXPECT_FALSE(History(history).add_next(fill).is_linearizable());
+  fill.invalidates = true;
+  EXPECT_THAT(list_legal_flags(History(history).add_next(fill), kSecond), ElementsAre("XW"));
+  EXPECT_THAT(list_legal_flags(start_with(kFirst).add_next(make_gets(kFirst, 7)).add_next(fill), kSecond),
+              ElementsAre(""));
+  fill.reply = kExists;
+  EXPECT_FALSE(History(history).add_next(fill).is_linearizable());
 }
 
 // Tries every permutation that respects real time.

@@ -29,7 +29,7 @@ Client::Client(const Options& options, TenantHistory& history, Report& report, u
       history_(history),
       report_(report),
       protocol_(*options.protocols[client_index % options.protocols.size()]),
-      workload_(options, history, client_index) {}
+      workload_(options, history, client_index, &protocol_ == &kMetaProtocol) {}
 
 void Client::run_until_stopped(const std::stop_token& stop_token) {
   const double batch_seconds =
@@ -154,8 +154,11 @@ void Client::record_completion(Request& request, Reply reply) {
 }
 
 void Client::record_hit(Request& request, std::string_view value_bytes, uint32_t flags) {
+  // The checker accepts an empty value only after `mg N` has created one.
   const Result<Value> value =
-      decode_value(value_bytes, {history_.get_tenant_index(), request.key_index}, flags);
+      value_bytes.empty() && options_.meta_flags_percent > 0
+          ? Value{.flags = flags}
+          : decode_value(value_bytes, {history_.get_tenant_index(), request.key_index}, flags);
   if (!value) report_violation(request.key_index, value.error());
   if (value_bytes.size() > options_.large_value_bytes / 10 && options_.large_value_bytes > 0)
     report_.add_count("large_hits", 1);

@@ -39,10 +39,9 @@ Result<> KeyChecker::record_completion(uint64_t id, const Operation& operation) 
   return {};
 }
 
-uint32_t KeyChecker::get_loss_count() const {
-  return configurations_.empty()
-             ? 0
-             : std::ranges::min(configurations_, {}, &Configuration::loss_count).loss_count;
+AnomalyCounts KeyChecker::get_anomaly_counts() const {
+  return configurations_.empty() ? AnomalyCounts{}
+                                 : std::ranges::min(configurations_, {}, &Configuration::anomalies).anomalies;
 }
 
 Result<> KeyChecker::open_operation(uint64_t id, const Operation& operation) {
@@ -101,11 +100,11 @@ std::vector<KeyChecker::Configuration> KeyChecker::linearize_through(OperationMa
       const auto index = static_cast<size_t>(std::countr_zero(rest));
       const OpenOperation& candidate = open_operations_[index];
       if ((candidate.predecessors & ~current.linearized) != 0) continue;
-      for (const auto& [state, is_write, loses_item] : apply_operation(current.state, candidate.operation)) {
+      for (const auto& [state, is_write, anomalies] : apply_operation(current.state, candidate.operation)) {
         const OperationMask overtaken = current.overtaken | (is_write ? candidate.retried : 0);
         const OperationMask expired = (is_write ? candidate.superseded : 0) | (overtaken & candidate.closed);
         insert_configuration(queue, {state, current.linearized | get_bit(index) | expired,
-                                     current.loss_count + (loses_item ? 1 : 0), overtaken});
+                                     current.anomalies + anomalies, overtaken});
       }
     }
   }
@@ -119,7 +118,7 @@ void KeyChecker::insert_configuration(std::vector<Configuration>& configurations
     const OperationMask difference = existing.linearized ^ candidate.linearized;
     return (difference & ~(lost_mask_ & candidate.linearized)) == 0 && existing.state == candidate.state &&
            (existing.overtaken & ~candidate.overtaken & ~candidate.linearized) == 0 &&
-           existing.loss_count <= candidate.loss_count;
+           existing.anomalies <= candidate.anomalies;
   });
   if (!is_redundant) configurations.push_back(candidate);
 }
@@ -142,8 +141,8 @@ void KeyChecker::release_operations(OperationMask operations) {
     configuration.linearized &= ~operations;
     configuration.overtaken &= ~operations;
   }
-  // Without this, configurations that differ only in their losses would accumulate.
-  std::ranges::sort(configurations_, {}, &Configuration::loss_count);
+  // Without this, configurations that differ only in their anomalies would accumulate.
+  std::ranges::sort(configurations_, {}, &Configuration::anomalies);
   std::vector<Configuration> distinct;
   for (const Configuration& configuration : configurations_) insert_configuration(distinct, configuration);
   configurations_ = std::move(distinct);

@@ -29,8 +29,8 @@ class KeyChecker {
   // pending one are checked when that one completes. After an error, the key is no longer checked.
   Result<> record_completion(uint64_t id, const Operation& operation);
 
-  // The fewest losses of an unexpired item that explain the checked operations.
-  uint32_t get_loss_count() const;
+  // The fewest anomalies that explain the checked operations.
+  AnomalyCounts get_anomaly_counts() const;
 
  private:
   // Bit i stands for open_operations_[i].
@@ -54,7 +54,7 @@ class KeyChecker {
   struct Configuration {
     ItemState state;
     OperationMask linearized = 0;  // With the abandoned operations that can no longer take effect.
-    uint32_t loss_count = 0;
+    AnomalyCounts anomalies;
     OperationMask overtaken = 0;  // Retried operations, which can take effect only until their close.
   };
 

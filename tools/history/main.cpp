@@ -101,6 +101,10 @@ void add_connection_options(CLI::App& app, Options& options) {
                  "Share of the abandoned batches that are retried before their connection is closed")
       ->check(CLI::Range(0.0, 100.0))
       ->needs("--abandon-timeout");
+  app.add_option(
+         "--meta-flags-percent", options.meta_flags_percent,
+         "Share of a meta connection's gets, updates, deletes and cas commands that have the flag N or I")
+      ->check(CLI::Range(0.0, 100.0));
   app.add_flag("--no-losses", options.forbids_losses,
                "The tenant has space for every item and no fault, so a lost item or a second stored add is a "
                "violation")
@@ -136,7 +140,12 @@ void run_clients(const Options& options, Report& report) {
   print_intervals(options, signals, report);
   for (std::jthread& thread : threads) thread.request_stop();
   threads.clear();
-  for (const TenantHistory& history : histories) report.add_count("lost_items", history.count_lost_items());
+  for (const TenantHistory& history : histories) {
+    const AnomalyCounts counts = history.count_anomalies();
+    report.add_count("lost_items", counts.lost_items);
+    report.add_count("phantom_items", counts.phantom_items);
+    report.add_count("invalidated_items", counts.invalidated_items);
+  }
 }
 
 int run_recorder(int argument_count, char** arguments) {

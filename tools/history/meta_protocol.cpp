@@ -25,6 +25,9 @@ std::string format_command(const Request& request) {
   const Operation& operation = request.operation;
   const Command command = operation.command;
   if (command == Command::kDelete) return "md " + request.key;
+  if (command == Command::kInvalidate) return fmt::format("md {} I", request.key);
+  if (command == Command::kVivifyingGet)
+    return fmt::format("mg {} v f c N{}", request.key, operation.ttl_seconds);
   if (command == Command::kTouch) return fmt::format("mg {} T{}", request.key, operation.ttl_seconds);
   if (is_arithmetic(command)) {
     return fmt::format("ma {} M{} D{}{}", request.key, command == Command::kIncrement ? 'I' : 'D',
@@ -39,6 +42,13 @@ std::string format_command(const Request& request) {
                      is_plain_read(command) ? "" : fmt::format(" T{}", operation.ttl_seconds));
 }
 
+std::string format_meta_flags(const Operation& operation) {
+  if (!operation.vivifies) return operation.invalidates ? " I" : "";
+  return is_arithmetic(operation.command)
+             ? fmt::format(" N{} J{}", operation.ttl_seconds, operation.initial_number)
+             : fmt::format(" N{}", operation.ttl_seconds);
+}
+
 // The opaque token is the request's index.
 std::string encode_batch(std::span<const Request> batch) {
   std::string output;
@@ -48,7 +58,8 @@ std::string encode_batch(std::span<const Request> batch) {
       output += is_quiet(request) ? "flush_all noreply\r\n" : "flush_all\r\n";
       continue;
     }
-    output += fmt::format("{} O{}{}\r\n", format_command(request), index, is_quiet(request) ? " q" : "");
+    output += fmt::format("{}{} O{}{}\r\n", format_command(request), format_meta_flags(request.operation),
+                          index, is_quiet(request) ? " q" : "");
     if (is_storage(request.operation.command)) output.append(request.value).append("\r\n");
   }
   return output + "mn\r\n";
@@ -69,6 +80,7 @@ std::optional<Reply> parse_status(const Request& request, std::string_view line)
   if (status == "HD" && !is_retrieval(command) && !is_arithmetic(command)) return Reply::kOk;
   if (command == Command::kAdd) return status == "NS" ? std::optional(Reply::kExists) : std::nullopt;
   if (command == Command::kCas && status == "EX") return Reply::kExists;
+  if (request.operation.invalidates && status == "NS") return Reply::kAbsent;
   const char* absent_status = "NF";
   if (is_retrieval(command) || command == Command::kTouch) absent_status = "EN";
   if (is_storage(command) && command != Command::kCas) absent_status = "NS";
@@ -92,6 +104,11 @@ bool record_value(Request& request, const bench::TextReply& text, const Tokens& 
 // `text` is the first reply that belongs to `request`.
 bool record_reply(Request& request, const bench::TextReply& text, const Tokens& tokens,
                   ReplyRecorder& recorder) {
+  const Command command = request.operation.command;
+  if ((is_retrieval(command) || command == Command::kTouch) && (tokens[0] == "VA" || tokens[0] == "HD")) {
+    const auto has_flag = [&](absl::string_view flag) { return std::ranges::count(tokens, flag) > 0; };
+    request.operation.recache_flags = {has_flag("X"), has_flag("W"), has_flag("Z")};
+  }
   if (tokens[0] == "VA") return record_value(request, text, tokens, recorder);
   const std::optional<Reply> reply = parse_status(request, text.line);
   if (!reply) return recorder.reject_reply(request, text.line);

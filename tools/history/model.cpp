@@ -36,15 +36,29 @@ bool matches_cas_token(const ItemState& state, const Operation& operation) {
   return state.cas_token == operation.cas_token && state.value == operation.observed;
 }
 
+// The first `mg` of a stale item wins, and the later ones see that.
+bool are_recache_flags_legal(const ItemState& state, const RecacheFlags& flags, bool forbids_loss) {
+  if (flags.is_stale != state.is_stale) return false;
+  if (!state.is_stale || state.has_recache_winner)
+    return !flags.has_won && flags.has_other_winner == state.has_recache_winner;
+  // The winner can be an `mg` whose reply was lost, which is not recorded.
+  return flags.has_won ? !flags.has_other_winner : flags.has_other_winner && !forbids_loss;
+}
+
+// Of a retrieval or a touch.
 std::optional<ItemState> apply_retrieval(ItemState state, const Operation& operation) {
-  if (operation.reply == Reply::kOk) {
+  if (const std::optional<RecacheFlags>& flags = operation.recache_flags) {
+    if (!are_recache_flags_legal(state, *flags, operation.forbids_loss)) return std::nullopt;
+    state.has_recache_winner = flags->has_won || flags->has_other_winner;
+  }
+  if (operation.reply == Reply::kOk && operation.command != Command::kTouch) {
     if (operation.observed != state.value) return std::nullopt;
     if (returns_cas_token(operation.command)) {
       if (state.cas_token != 0 && state.cas_token != operation.cas_token) return std::nullopt;
       state.cas_token = operation.cas_token;
     }
   }
-  return is_plain_read(operation.command) ? state : apply_ttl(state, operation);
+  return applies_new_ttl(operation.command) ? apply_ttl(state, operation) : state;
 }
 
 std::optional<ItemState> apply_arithmetic(const ItemState& state, const Operation& operation) {
@@ -56,6 +70,38 @@ std::optional<ItemState> apply_arithmetic(const ItemState& state, const Operatio
   return replace_value(state, value);
 }
 
+ItemState apply_concatenation(ItemState state, const Operation& operation) {
+  Value value = operation.command == Command::kAppend ? concatenate_values(state.value, operation.argument)
+                                                      : concatenate_values(operation.argument, state.value);
+  value.flags = state.value.flags;
+  state.is_stale = state.has_recache_winner = false;
+  return replace_value(state, value);
+}
+
+ItemState replace_with_stale_value(ItemState state, const Value& value) {
+  state.is_stale = true;
+  return replace_value(state, value);
+}
+
+// The item that a command with the meta flag N creates, if its reply permits that.
+std::optional<ItemState> apply_vivification(const Operation& operation) {
+  const bool has_value = operation.reply == Reply::kOk;
+  ItemState state{.value = operation.argument};
+  if (operation.command == Command::kVivifyingGet) {
+    state = {.cas_token = operation.cas_token, .has_recache_winner = true};
+    const RecacheFlags flags = operation.recache_flags.value_or(RecacheFlags{});
+    if (has_value &&
+        (operation.observed != Value{} || !flags.has_won || flags.is_stale || flags.has_other_winner))
+      return std::nullopt;
+  } else if (!operation.vivifies) {
+    return std::nullopt;
+  } else if (is_arithmetic(operation.command)) {
+    state.value = {.digest = operation.initial_number};
+    if (has_value && operation.observed.digest != operation.initial_number) return std::nullopt;
+  }
+  return apply_ttl(state, operation);
+}
+
 // The state after the operation has succeeded, if it can.
 std::optional<ItemState> apply_success(const ItemState& state, const Operation& operation) {
   const Command command = operation.command;
@@ -65,22 +111,22 @@ std::optional<ItemState> apply_success(const ItemState& state, const Operation& 
   if (command == Command::kFlushAll || (command == Command::kDelete && operation.allows_outage))
     return ItemState{};
   if (!is_visible(state, operation)) return std::nullopt;
-  if (is_retrieval(command)) return apply_retrieval(state, operation);
+  if (is_retrieval(command) || command == Command::kTouch) return apply_retrieval(state, operation);
   if (is_arithmetic(command)) return apply_arithmetic(state, operation);
+  if (is_concatenation(command)) return apply_concatenation(state, operation);
   switch (command) {
     case Command::kReplace:
       return stored;
     case Command::kCas:
-      return matches_cas_token(state, operation) ? std::optional(stored) : std::nullopt;
-    case Command::kAppend:
-      return replace_value(state, concatenate_values(state.value, operation.argument));
-    case Command::kPrepend: {
-      Value value = concatenate_values(operation.argument, state.value);
-      value.flags = state.value.flags;
-      return replace_value(state, value);
+      if (matches_cas_token(state, operation)) return stored;
+      // Every token that a client has seen is older than the item's.
+      if (!operation.invalidates || operation.cas_token == kUnissuedCasToken) return std::nullopt;
+      return replace_with_stale_value(state, operation.argument);
+    case Command::kInvalidate: {
+      ItemState next = replace_with_stale_value(state, state.value);
+      next.has_recache_winner = false;
+      return next;
     }
-    case Command::kTouch:
-      return apply_ttl(state, operation);
     default:
       return ItemState{};
   }
@@ -89,13 +135,26 @@ std::optional<ItemState> apply_success(const ItemState& state, const Operation& 
 bool can_report_existence(const ItemState& state, const Operation& operation) {
   if (!is_visible(state, operation)) return false;
   return operation.command == Command::kAdd ||
-         (operation.command == Command::kCas && !matches_cas_token(state, operation));
+         (operation.command == Command::kCas && !matches_cas_token(state, operation) &&
+          (!operation.invalidates || operation.cas_token == kUnissuedCasToken));
+}
+
+// True if the operation removes an item whose lender is silent, and then acts as after an eviction.
+bool may_invalidate_item(const Operation& operation) {
+  const Command command = operation.command;
+  return operation.allows_outage && (command == Command::kReplace || is_concatenation(command) ||
+                                     is_arithmetic(command) || command == Command::kVivifyingGet);
 }
 
 // The transition of a command that acts as if the item were absent.
 Transition apply_absence(const ItemState& state, const Operation& operation, const ItemState& next = {}) {
-  return {next, operation.command == Command::kDelete || operation.command == Command::kAdd,
-          operation.completed_at < state.unexpired_until};
+  const Command command = operation.command;
+  Transition transition{
+      next, command == Command::kDelete || command == Command::kInvalidate || command == Command::kAdd};
+  if (operation.completed_at < state.unexpired_until)
+    ++(may_invalidate_item(operation) ? transition.anomalies.invalidated_items
+                                      : transition.anomalies.lost_items);
+  return transition;
 }
 
 // The miss of a `gat` or `mg T` whose item could not be read applies the TTL all the same. The item may
@@ -108,10 +167,11 @@ ItemState apply_miss(ItemState state, const Operation& operation) {
   return state;
 }
 
-// Without the record of a suspect lender, add and cas are refused, and touch succeeds even if it has expired.
+// Without the record of a suspect lender, add and cas are refused, and touch and `md I` succeed even if it
+// has expired.
 bool can_have_no_effect(const ItemState& state, const Operation& operation) {
   if (!operation.allows_outage) return false;
-  if (operation.command == Command::kTouch)
+  if (operation.command == Command::kTouch || operation.command == Command::kInvalidate)
     return operation.reply == Reply::kOk && !is_visible(state, operation);
   return (operation.command == Command::kAdd || operation.command == Command::kCas) &&
          (operation.reply == Reply::kExists ||
@@ -121,11 +181,19 @@ bool can_have_no_effect(const ItemState& state, const Operation& operation) {
 Transitions apply_reply(const ItemState& state, const Operation& operation) {
   const Command command = operation.command;
   const Reply reply = operation.reply;
+  if (reply == Reply::kMiss && command == Command::kVivifyingGet) return {};
+  // An append fails if the copy of its item is evicted.
+  if (reply == Reply::kAbsent && operation.vivifies &&
+      !(is_concatenation(command) && is_visible(state, operation)))
+    return {};
   if (reply == Reply::kMiss) return {{apply_miss(state, operation)}};
   if (reply == Reply::kAbsent) return {apply_absence(state, operation)};
   if (reply == Reply::kServerError) return {{command == Command::kSet ? ItemState{} : state}};
   Transitions transitions;
-  if (can_have_no_effect(state, operation)) transitions.push_back({state});
+  if (can_have_no_effect(state, operation)) {
+    const bool is_phantom = state.visible_until == TimePoint::min() && reply != Reply::kSuppressed;
+    transitions.push_back({.state = state, .anomalies = {.phantom_items = is_phantom ? 1U : 0U}});
+  }
   const size_t outage_count = transitions.size();
   if (const std::optional<ItemState> next =
           reply != Reply::kExists ? apply_success(state, operation) : std::nullopt) {
@@ -133,9 +201,18 @@ Transitions apply_reply(const ItemState& state, const Operation& operation) {
     transitions.push_back(command == Command::kAdd ? apply_absence(state, operation, *next)
                                                    : Transition{*next, is_write});
   }
+  if (const std::optional<ItemState> next = apply_vivification(operation)) {
+    transitions.push_back(apply_absence(state, operation, *next));
+    transitions.back().is_write = operation.vivifies;
+  }
   if (reply != Reply::kOk && can_report_existence(state, operation)) transitions.push_back({state});
-  if (reply == Reply::kSuppressed && transitions.size() == outage_count)
+  if (reply == Reply::kSuppressed && transitions.size() == outage_count) {
     transitions.push_back(apply_absence(state, operation));
+  } else if (reply == Reply::kSuppressed && may_invalidate_item(operation) && !operation.vivifies) {
+    // Otherwise a later command would count the invalidation as a loss.
+    transitions.push_back(apply_absence(state, operation));
+    transitions.back().is_write = true;
+  }
   return transitions;
 }
 
@@ -148,7 +225,8 @@ std::optional<Transition> apply_refusal(const ItemState& state, const Operation&
   const Reply refusal = command == Command::kAdd ? Reply::kExists : Reply::kAbsent;
   if (operation.reply != refusal && operation.reply != Reply::kSuppressed) return std::nullopt;
   if (command == Command::kAdd) return Transition{state};
-  const bool invalidates = (is_storage(command) && command != Command::kCas) || is_arithmetic(command);
+  const bool invalidates = (is_storage(command) && command != Command::kCas) || is_arithmetic(command) ||
+                           command == Command::kInvalidate || operation.invalidates;
   return invalidates ? std::optional(Transition{}) : std::nullopt;
 }
 
@@ -159,7 +237,8 @@ Transitions apply_operation(const ItemState& state, const Operation& operation) 
   Transitions transitions = is_refused_set ? Transitions() : apply_reply(state, operation);
   if (operation.forbids_loss) {
     if (operation.reply == Reply::kMiss && operation.completed_at < state.unexpired_until) return {};
-    const auto losses = std::ranges::remove_if(transitions, &Transition::loses_item);
+    const auto losses = std::ranges::remove_if(
+        transitions, [](const Transition& transition) { return transition.anomalies.lost_items > 0; });
     transitions.erase(losses.begin(), losses.end());
   }
   if (const std::optional<Transition> refusal = apply_refusal(state, operation))

@@ -10,6 +10,7 @@
 #include <absl/container/inlined_vector.h>
 
 #include <chrono>
+#include <compare>
 
 #include "tools/history/operation.h"
 
@@ -28,26 +29,46 @@ struct ItemState {
   TimePoint visible_until = TimePoint::min();
   // An operation that completes earlier finds the item, unless it has been lost.
   TimePoint unexpired_until = TimePoint::min();
+  bool is_stale = false;
+  bool has_recache_winner = false;
 
   bool operator==(const ItemState&) const = default;
 };
 
-struct Transition {
-  ItemState state;
-  bool is_write = false;    // It stored a value or removed the key.
-  bool loses_item = false;  // It requires that the server has evicted or lost an unexpired item.
+// Events that are legal, but that a test may bound. An earlier field outweighs any number of the later ones.
+struct AnomalyCounts {
+  // Unexpired items that the server has evicted or lost.
+  uint32_t lost_items = 0;
+  // Replies that report a removed item as present, since a silent lender has another key with its tag.
+  uint32_t phantom_items = 0;
+  // Like `lost_items`, but found by a command that invalidates the item of a silent lender.
+  uint32_t invalidated_items = 0;
+
+  AnomalyCounts operator+(const AnomalyCounts& other) const {
+    return {lost_items + other.lost_items, phantom_items + other.phantom_items,
+            invalidated_items + other.invalidated_items};
+  }
+  auto operator<=>(const AnomalyCounts&) const = default;
 };
 
-using Transitions = absl::InlinedVector<Transition, 3>;
+struct Transition {
+  ItemState state;
+  bool is_write = false;         // It stored a value or removed the key.
+  AnomalyCounts anomalies = {};  // Those that it requires.
+};
+
+using Transitions = absl::InlinedVector<Transition, 4>;
 
 // Empty if the operation's reply is illegal in `state`.
 Transitions apply_operation(const ItemState& state, const Operation& operation);
 
 // True if `abandoned` may not take effect after `write`, which was invoked after its connection had closed.
-// A touch changes no value, and updates of a value commute with one another and with its creation.
+// A touch or `md I` changes no value, and updates of a value commute with one another and with its creation.
 inline bool supersedes(const Operation& write, const Operation& abandoned) {
   const auto is_update = [](Command command) { return is_arithmetic(command) || is_concatenation(command); };
-  if (is_retrieval(abandoned.command) || abandoned.command == Command::kTouch) return false;
+  if (is_retrieval(abandoned.command) || abandoned.command == Command::kTouch ||
+      abandoned.command == Command::kInvalidate)
+    return false;
   return !is_update(abandoned.command) || !(is_update(write.command) || write.command == Command::kAdd);
 }
 

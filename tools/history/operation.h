@@ -2,6 +2,7 @@
 #pragma once
 
 #include <cstdint>
+#include <optional>
 #include <string>
 #include <string_view>
 
@@ -25,6 +26,8 @@ enum class Command : uint8_t {
   kTouch,
   kDelete,
   kFlushAll,
+  kVivifyingGet,  // `mg N`, which returns the CAS token.
+  kInvalidate,    // `md I`
 };
 
 enum class Reply : uint8_t {
@@ -43,7 +46,7 @@ enum class Reply : uint8_t {
 // The identity of an item's bytes and flags. It is a number, or a sequence of chunks with unique ids.
 struct Value {
   uint64_t digest = 0;       // The number, or a polynomial hash of the chunk ids.
-  uint32_t chunk_count = 0;  // 0 for a number.
+  uint32_t chunk_count = 0;  // 0 for a number, and for the empty value that `mg N` creates.
   uint32_t flags = 0;
 
   bool operator==(const Value&) const = default;
@@ -51,6 +54,16 @@ struct Value {
 
 // The result has the flags of `first`.
 Value concatenate_values(const Value& first, const Value& second);
+
+// No server issues this token.
+inline constexpr uint64_t kUnissuedCasToken = UINT64_MAX;
+
+// The flags of a hit of `mg`.
+struct RecacheFlags {
+  bool is_stale = false;          // X
+  bool has_won = false;           // W
+  bool has_other_winner = false;  // Z
+};
 
 struct Operation {
   Command command = Command::kGet;
@@ -62,7 +75,11 @@ struct Operation {
   bool is_half_closed = false;  // The client closed its sending half, and then read the reply.
   bool is_large = false;        // Its value is too long for any record of a small tenant.
   bool forbids_loss = false;    // The tenant has space for every item, and no fault.
-  Value argument;               // The value to write. For incr and decr, `digest` is the delta.
+  bool vivifies = false;        // An append, prepend, incr or decr with the meta flag N.
+  bool invalidates = false;     // A cas with the meta flag I.
+  uint32_t initial_number = 0;  // The meta flag J.
+  std::optional<RecacheFlags> recache_flags = {};
+  Value argument;  // The value to write. For incr and decr, `digest` is the delta.
   // The value or number in the reply. For cas, the value that came with `cas_token`.
   Value observed;
   uint64_t cas_token = 0;  // Returned by gets and gats, or sent by cas.
@@ -72,13 +89,15 @@ struct Operation {
   TimePoint timed_out_at = TimePoint::max();
 };
 
-// The command's name in the text protocol.
+// The command's name in the text protocol, or else in the meta protocol.
 std::string_view to_string(Command command);
 std::string to_string(const Operation& operation);
 
 inline bool is_unanswered(Reply reply) { return reply == Reply::kLost || reply == Reply::kAbandoned; }
 
-inline bool is_retrieval(Command command) { return command <= Command::kGats; }
+inline bool is_retrieval(Command command) {
+  return command <= Command::kGats || command == Command::kVivifyingGet;
+}
 inline bool is_plain_read(Command command) { return command <= Command::kGets; }
 inline bool is_storage(Command command) { return command >= Command::kSet && command <= Command::kCas; }
 inline bool is_arithmetic(Command command) {
@@ -92,7 +111,10 @@ inline bool is_unconditional_write(Command command) {
   return command == Command::kSet || command == Command::kDelete || command == Command::kFlushAll;
 }
 inline bool returns_cas_token(Command command) {
-  return command == Command::kGets || command == Command::kGats;
+  return command == Command::kGets || command == Command::kGats || command == Command::kVivifyingGet;
+}
+inline bool applies_new_ttl(Command command) {
+  return command == Command::kGat || command == Command::kGats || command == Command::kTouch;
 }
 
 }  // namespace memtide::history

@@ -37,6 +37,7 @@ struct Options {
   bool forbids_losses = false;
   double half_close_percent = 0;
   double early_retry_percent = 0;
+  double meta_flags_percent = 0;
   Duration abandon_timeout{};
   Duration drift_interval{};
   Duration duration = std::chrono::seconds(10);

@@ -36,6 +36,8 @@ void Report::add_batch(std::span<const Request> requests, std::string_view proto
     if (is_unanswered(operation.reply)) continue;
     if (operation.reply == Reply::kServerError && !request.is_oversized) ++interval_counts_["server_errors"];
     if (operation.command == Command::kFlushAll) ++interval_counts_["flushes"];
+    if (const std::optional<RecacheFlags>& flags = operation.recache_flags; flags && flags->has_won)
+      ++interval_counts_[flags->is_stale ? "stale_item_wins" : "vivified_item_wins"];
     if (is_retrieval(operation.command)) ++(operation.reply == Reply::kOk ? hit_count : miss_count);
     Histogram& latencies = is_plain_read(operation.command) ? get_latencies_ : update_latencies_;
     ++latencies[get_bucket_bound(operation.completed_at - scheduled_at)];

@@ -38,10 +38,10 @@ class TenantHistory {
   }
 
   // Requires that no client runs.
-  uint64_t count_lost_items() const {
-    uint64_t count = 0;
-    for (const Key& key : keys_) count += key.checker.get_loss_count();
-    return count;
+  AnomalyCounts count_anomalies() const {
+    AnomalyCounts counts;
+    for (const Key& key : keys_) counts = counts + key.checker.get_anomaly_counts();
+    return counts;
   }
 
   // Clients publish the keys of their requests in flight, and choose from the published ones to race.
@@ -53,7 +53,7 @@ class TenantHistory {
   struct Key {
     std::mutex mutex;
     KeyChecker checker;
-    uint64_t last_cas_token = UINT64_MAX;  // No server issues this token.
+    uint64_t last_cas_token = kUnissuedCasToken;
     Value last_cas_value;
   };
 

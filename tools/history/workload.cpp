@@ -1,5 +1,6 @@
 #include "tools/history/workload.h"
 
+#include <algorithm>
 #include <cmath>
 
 #include "base/hash.h"
@@ -24,9 +25,10 @@ constexpr int kNumberShift = 8;  // Keeps numbers far from overflow.
 
 }  // namespace
 
-Workload::Workload(const Options& options, TenantHistory& history, uint32_t client_index)
+Workload::Workload(const Options& options, TenantHistory& history, uint32_t client_index, bool is_meta_client)
     : options_(options),
       history_(history),
+      sends_meta_flags_(is_meta_client && options.meta_flags_percent > 0),
       random_(hash_integer(client_index, hash_integer(history.get_tenant_index(), options.seed))),
       command_distribution_(kCommandWeights.begin(), kCommandWeights.end()),
       next_preloaded_key_(options.preloads_keys ? client_index : options.key_count) {
@@ -71,6 +73,9 @@ std::vector<Request> Workload::make_retry(std::span<const Request> batch) {
     } else {
       retry.push_back({.operation = {.command = command,
                                      .ttl_seconds = request.operation.ttl_seconds,
+                                     .vivifies = request.operation.vivifies,
+                                     .invalidates = request.operation.invalidates,
+                                     .initial_number = request.operation.initial_number,
                                      .argument = request.operation.argument},
                        .key_index = request.key_index,
                        .chunk_bytes = request.chunk_bytes,
@@ -167,7 +172,24 @@ Request Workload::make_racing_request(const std::vector<Request>& batch) {
   request.is_noreply = !is_retrieval(command) && !request.is_oversized && draw_percent(15);
   request.extends_previous = is_plain_read(command) && !batch.empty() &&
                              batch.back().operation.command == command && draw_percent(70);
+  if (sends_meta_flags_ && draw_percent(options_.meta_flags_percent)) add_meta_flag(request);
   return request;
+}
+
+void Workload::add_meta_flag(Request& request) {
+  Operation& operation = request.operation;
+  // The empty value that `mg N` creates is no number.
+  if (operation.command == Command::kGets && request.key_index % kNumberKeyStride != 0) {
+    operation.command = Command::kVivifyingGet;
+    request.extends_previous = false;
+  }
+  if (operation.command == Command::kDelete) operation.command = Command::kInvalidate;
+  operation.invalidates = operation.command == Command::kCas;
+  operation.vivifies = is_concatenation(operation.command) || is_arithmetic(operation.command);
+  if (operation.vivifies || operation.command == Command::kVivifyingGet) {
+    operation.ttl_seconds = std::max(0, draw_ttl());
+    operation.initial_number = draw_below(kMaxDelta);
+  }
 }
 
 Request Workload::make_cache_aside_request() {

@@ -26,7 +26,7 @@ struct Request {
 
 class Workload {
  public:
-  Workload(const Options& options, TenantHistory& history, uint32_t client_index);
+  Workload(const Options& options, TenantHistory& history, uint32_t client_index, bool is_meta_client);
 
   std::vector<Request> make_batch();
   // Returns the time after which the client abandons its next batch, if it does. It is well above
@@ -52,10 +52,12 @@ class Workload {
   int32_t draw_ttl();
   Request make_request(Command command, uint32_t key_index);
   Request make_racing_request(const std::vector<Request>& batch);
+  void add_meta_flag(Request& request);
   Request make_cache_aside_request();
 
   const Options& options_;
   TenantHistory& history_;
+  const bool sends_meta_flags_;
   std::mt19937_64 random_;
   std::discrete_distribution<int> command_distribution_;
   TimePoint next_flush_ = TimePoint::max();
