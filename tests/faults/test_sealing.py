@@ -29,7 +29,7 @@ def count_in_memory(server: Server, marker: bytes) -> int:
 def test_keys_and_values_are_hidden_from_the_network_and_the_lender(tmp_path):
     generator = random.Random(1)
     marker = CLEARTEXT_MARKER.encode()
-    with FaultFleet(tmp_path, PAGE_BYTES, read_timeout="10s") as fleet:
+    with FaultFleet(tmp_path, PAGE_BYTES) as fleet:
         borrower = fleet.add_proxied_server(fleet.make_tenant("shop", 40, 40))
         lender = fleet.add_proxied_server(fleet.make_tenant("archive", 400, 40))
         fleet.start()
