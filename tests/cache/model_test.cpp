@@ -54,6 +54,7 @@ class Model {
   uint64_t get_cas(const std::string& key) const { return items_.contains(key) ? items_.at(key).cas : 1; }
   void clear() { items_.clear(); }
   uint64_t get_hit_count() const { return hit_count_; }
+  uint64_t get_truncated_hit_count() const { return truncated_hit_count_; }
 
  private:
   void check_success(const Operation& operation, const Reply& reply, Reply& item) {
@@ -63,6 +64,7 @@ class Model {
     if (operation.opcode == Opcode::kIncrement) expected = std::to_string(std::stoull(item.value) + 1);
     if (operation.opcode == Opcode::kGet || operation.opcode == Opcode::kTouch) {
       ++hit_count_;
+      truncated_hit_count_ += reply.is_truncated && needs_current_value(operation) ? 1 : 0;
       expected = item.value;
       ASSERT_EQ(std::tie(reply.cas, reply.client_flags), std::tie(item.cas, item.client_flags));
       ASSERT_TRUE(operation.opcode == Opcode::kTouch || reply.expiry == item.expiry);
@@ -79,6 +81,7 @@ class Model {
 
   std::map<std::string, Reply> items_;
   uint64_t hit_count_ = 0;
+  uint64_t truncated_hit_count_ = 0;
 };
 
 // A connection that sends random batches.
@@ -237,6 +240,7 @@ uint64_t run_workers(CacheHarness& harness, uint32_t worker_count, uint64_t seed
                      absl::FunctionRef<void(uint32_t worker, RandomClient& client, int step)> finish_step,
                      int step_count = 8000) {
   std::atomic<uint64_t> hit_count = 0;
+  std::atomic<uint64_t> truncated_hit_count = 0;
   const std::jthread maintenance([&](const std::stop_token& stop) {
     while (!stop.stop_requested()) {
       if (!harness.run_maintenance_step() && !harness.get_network().deliver_transfer())
@@ -254,14 +258,16 @@ uint64_t run_workers(CacheHarness& harness, uint32_t worker_count, uint64_t seed
       finish_step(worker, client, step);
     }
     hit_count += model.get_hit_count();
+    truncated_hit_count += model.get_truncated_hit_count();
   });
+  // TestClient does not read a chunk that the maintenance thread uploads after the lookup.
+  EXPECT_LE(truncated_hit_count, hit_count / 100);
   return hit_count;
 }
 
 class ModelTest : public testing::TestWithParam<uint64_t> {};
 
-void run_interleaved_connections(uint64_t seed, size_t max_padding_bytes, uint32_t key_count,
-                                 uint64_t min_remote_hits) {
+void run_interleaved_connections(uint64_t seed, size_t max_padding_bytes, uint32_t key_count) {
   CacheHarness harness({.local_pages = kLocalPages, .remote_pages = 48, .seed = seed});
   harness.get_network().set_faults(kFaults);
   Model model;
@@ -281,18 +287,20 @@ void run_interleaved_connections(uint64_t seed, size_t max_padding_bytes, uint32
     }
   }
   EXPECT_GT(model.get_hit_count(), 5000);
-  EXPECT_GT(harness.get_counter(Counter::kRemoteHits), min_remote_hits);
+  EXPECT_GT(harness.get_counter(Counter::kRemoteHits), 500);
+  EXPECT_EQ(model.get_truncated_hit_count(), 0);
   clients.clear();  // An unfinished batch can refer to a chain.
   expect_no_leak(harness, trader);
 }
 
 TEST_P(ModelTest, InterleavedConnectionsSeeOnlyTheLatestValue) {
-  run_interleaved_connections(GetParam(), 6000, 4000, 500);
+  run_interleaved_connections(GetParam(), 6000, 4000);
 }
 
-// A third of the values are chains, whose reads rarely get past the faults of all their chunks.
+// With even seeds half of the values are chains, and otherwise a third.
 TEST_P(ModelTest, InterleavedConnectionsSeeOnlyTheLatestChain) {
-  run_interleaved_connections(GetParam(), 15'000, 2000, 25);
+  const bool is_even = GetParam() % 2 == 0;
+  run_interleaved_connections(GetParam(), is_even ? 30'000 : 15'000, is_even ? 800 : 2000);
 }
 
 TEST_P(ModelTest, ConcurrentWorkersSeeOnlyTheLatestValue) {

@@ -155,10 +155,10 @@ TEST(RemoteTierTest, ATenantBorrowsSixteenTimesItsSize) {
 TEST(RemoteTierTest, ItemsThatAreBeingReadStayLocal) {
   CacheHarness harness({.page_bytes = 64 * kKiB, .local_pages = 32, .remote_pages = 512});
   TestClient client(harness);
-  store_range(client, 0, 500, 500);
-  for (uint32_t first = 500; first < 40'000; first += 500) {
-    ASSERT_EQ(count_hits(client, 0, 500, 500), 500);
-    store_range(client, first, 500, 500);
+  store_range(client, 0, 1000, 500);
+  for (uint32_t first = 1000; first < 40'000; first += 1000) {
+    ASSERT_EQ(count_hits(client, 0, 1000, 500), 1000);
+    store_range(client, first, 1000, 500);
   }
   EXPECT_EQ(harness.get_counter(Counter::kRemoteHits), 0);
 }

@@ -32,10 +32,9 @@ def run_round(fleet: RacingFleet, history: HistoryRun, generator: random.Random,
     faults = choose_faults(fleet, generator)
     seconds = generator.choice(FAULT_DURATIONS) * lease_term_seconds
     print(f"{seconds:4.1f} s of", *(f"{inject.__name__}({server.name})" for inject, server in faults), flush=True)
-    # A surge ends with its checks, whose tenant may be borrowing through a link that another fault delays.
-    with ExitStack() as surges, ExitStack() as other_faults:
+    with ExitStack() as stack:
         for inject, server in faults:
-            (surges if inject is injections.surge_tenant else other_faults).enter_context(inject(fleet, server))
+            stack.enter_context(inject(fleet, server))
         time.sleep(seconds)
     recovery_seconds = fleet.measure_recovery()
     time.sleep(generator.uniform(0, 2))
@@ -76,7 +75,7 @@ def run_campaign() -> None:
         fleet.borrowers[0].config["tenant"][0]["miss_wait"] = arguments.miss_wait
         fleet.start()
         with fleet.start_clients(seed=arguments.seed, pipeline=48, flush_interval="20s",
-                                 report_interval="250ms",
+                                 report_interval="250ms", meta_flags_percent=20,
                                  drift_interval="10s" if arguments.compressible else "0s") as history:
             history.wait_for_count("server_memtide_remote_hits", 10_000)
             counts = history.get_window().counts

@@ -10,7 +10,7 @@ from support.processes import wait_until
 
 Injection = Callable[[FaultFleet, Server], AbstractContextManager[None]]
 
-HITS_PER_TIMEOUT = 500_000
+HITS_PER_TIMEOUT = 50_000
 
 
 @contextmanager
@@ -137,9 +137,9 @@ def surge_tenant(fleet: FaultFleet, server: Server) -> Iterator[None]:
     key_count = tenant["size_pages"] * fleet.page_bytes // value_bytes
     with HistoryRun(get_first_endpoint(server), cache_aside=True, preload=True, clients=1, keys=key_count,
                     value_bytes=value_bytes) as history:
-        history.wait_for_count("hits", 1)  # The first get follows the last set of the preload.
+        history.wait_for_hits(key_count, HITS_PER_TIMEOUT)
         yield
-        history.wait_for_hits(5 * key_count, HITS_PER_TIMEOUT)
+        history.wait_for_hits(4 * key_count, HITS_PER_TIMEOUT)
     client = server.connect(tenant["name"])
     client.flush_all()
     client.close()

@@ -11,7 +11,7 @@ from faults.fault_fleet import FaultFleet, find_busiest_lender, get_first_endpoi
 from faults.history_run import HistoryRun
 from faults.racing_fleet import RacingFleet
 from support.fleet import make_tenant
-from support.processes import wait_until
+from support.processes import is_sanitizer_build, wait_until
 
 LEASE_TERM_SECONDS = 1
 WITHIN_TERM = 0.3 * LEASE_TERM_SECONDS
@@ -97,7 +97,7 @@ def test_abandoned_writes_never_overwrite_their_retries(racing_fleet, role):
         for _ in range(8):
             with injections.pause_server(racing_fleet, server):
                 time.sleep(0.15)
-            history.wait_for_count("operations", 5000)
+            history.wait_for_count("operations", 5000 if is_sanitizer_build() else 20_000)
         assert history.get_window().counts["abandoned_writes"] > 0
 
 
@@ -125,11 +125,14 @@ def test_outage_within_the_term_loses_only_evicted_items(tmp_path, inject, secon
             history.wait_for_count("server_memtide_remote_hits", 15_000)
         statistics = borrower.connect("carts").stats()
         assert borrower.get_metric("lost_pages_total") == 0
-    # The second are the keys that a replace, append, prepend, incr or decr has invalidated after its wait.
-    eviction_count = statistics[b"evictions"] + statistics[b"memtide_removed_lender_lost"]
     counts = history.get_window().counts
     # During the outage a write removes each remote entry with its key's tag, which is rarely another key's.
-    assert counts["lost_items"] <= eviction_count + counts["operations"] // 1000
+    collision_limit = counts["operations"] // 1000
+    assert counts["lost_items"] <= statistics[b"evictions"] + collision_limit
+    assert counts["phantom_items"] <= collision_limit
+    # A replace, append, prepend, incr or decr invalidates its key after its wait.
+    assert (counts["lost_items"] + counts["invalidated_items"]
+            <= statistics[b"evictions"] + statistics[b"memtide_removed_lender_lost"] + collision_limit)
 
 
 def test_pause_fails_no_waiting_write(tmp_path):

@@ -300,7 +300,9 @@ TEST_F(EndpointTest, LongLinesTakeTurnsAndOnlyAStalledOneIsClosed) {
   EXPECT_TRUE(wait_until([&] {
     EXPECT_EQ(TcpClient(large_port_).send_request("mn\r\n"), "MN\r\n");
     const ConnectionCounters counters = large_endpoint_->get_counters();
-    EXPECT_LT(counters.buffered_bytes, 12 * kMiB);
+    // Until the stalled connection is closed, no other line grows.
+    EXPECT_LT(counters.buffered_bytes,
+              (large_endpoint_->get_counters().evicted_connections == 0 ? 6 : 12) * kMiB);
     return counters.evicted_connections > 0;
   }));
   EXPECT_EQ(stalled.receive_until_closed(), "");

@@ -1,6 +1,7 @@
 // Values that move between the channel and the log without a buffer.
 #include <fmt/core.h>
 
+#include <deque>
 #include <random>
 
 #include "tests/frontend/session_client.h"
@@ -45,6 +46,28 @@ class LargeValueTest : public testing::Test {
   SessionClient client_{harness_};
   SessionClient other_{harness_};
 };
+
+// The first halves take 70% of the tenant, and the whole values 140%.
+TEST(StalledUploadTest, OnlyTheUploadsThatDoNotFitAreRefused) {
+  constexpr size_t kClientCount = 100;
+  constexpr size_t kUploadBytes = 225'000;
+  CacheHarness harness({.page_bytes = 256 * kKiB, .local_pages = 64});
+  const std::string value = make_value(0, kUploadBytes);
+  std::deque<SessionClient> clients;
+  for (size_t index = 0; index < kClientCount; ++index) {
+    clients.emplace_back(harness).set_limits(kSmallLimits);
+    clients.back().send_request(
+        fmt::format("ms k{} {}\r\n{}", index, kUploadBytes, value.substr(0, kUploadBytes / 2)), 4000);
+  }
+  size_t stored_count = 0;
+  for (SessionClient& client : clients) {
+    const std::string reply = client.send_request(value.substr(kUploadBytes / 2) + "\r\n", 4000);
+    ASSERT_TRUE(reply == "HD\r\n" || reply == "NS\r\n") << reply;
+    stored_count += reply == "HD\r\n" ? 1 : 0;
+  }
+  EXPECT_GE(stored_count, 67);  // Nine tenths of the 74 values that equal the size of the tenant.
+  EXPECT_EQ(harness.get_counter(Counter::kOutOfMemoryStores), kClientCount - stored_count);
+}
 
 // The chunk size, and whether the session receives values by itself.
 class StreamingTest : public LargeValueTest, public testing::WithParamInterface<std::tuple<size_t, bool>> {

@@ -52,6 +52,17 @@ TEST_P(LentPagesTest, RaisingTheOwnersFloorMovesTheItemsToIdlePages) {
   expect_all_carts();
 }
 
+TEST_P(LentPagesTest, RaisingTheOwnersFloorTakesEmptyPagesWithoutNotice) {
+  fleet_.run_for(2s);
+  fleet_.reserve_pages(carts_, kTestTenantPages + 30);
+  fleet_.run_for(2s);
+  ASSERT_LE(owner_.get_local_pages(), kTestTenantPages - 30);
+  fleet_.reload_tenant(owner_, [](TenantSettings& settings) { settings.floor_pages = kTestTenantPages; });
+  fleet_.run_for(100ms);
+  EXPECT_EQ(owner_.get_local_pages(), kTestTenantPages);
+  EXPECT_FALSE(fleet_.get_status(GetParam()).is_reloading);
+}
+
 TEST_P(LentPagesTest, ShrinkingTheHolderMovesItsItemsToIdlePages) {
   fill_carts(30);
   add_idle_server();

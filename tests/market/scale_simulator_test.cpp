@@ -58,6 +58,14 @@ TEST(ScaleSimulatorTest, ReplayedWorkloadBorrowsIdleMemory) {
   EXPECT_LT(run_tracker_fleet(model, {}).misses, 1000);
 }
 
+TEST(ScaleSimulatorTest, DefaultIdleAgeLendsEmptyMemoryAndKeepsUnreadWrites) {
+  bench::Workload workload = make_sale_workload();
+  workload.idle_age = kDefaultIdleAge;
+  EXPECT_GT(run_tracker_fleet(make_fleet_model(workload), {}).misses, 45'000);
+  workload.tenants.back().prefill_share = 0;
+  EXPECT_LT(run_tracker_fleet(make_fleet_model(workload), {}).misses, 1000);
+}
+
 TEST(ScaleSimulatorTest, OverheadPagesHoldNoItems) {
   const bench::Workload workload = make_sale_workload();
   EXPECT_NEAR(run_tracker_fleet(make_fleet_model(workload, 0), {.mode = TradingMode::kOff}).misses, 50'000,
