@@ -80,10 +80,13 @@ TEST_F(MarketPolicyTest, SaleTakesMemoryFromAScan) {
   competitor_->set_traffic(2500, make_scan_keys());
   fleet_.run_for(7s);
   ASSERT_GT(competitor_->get_remote_pages(), kTestTenantPages);
+  const uint32_t lent_pages = kTestTenantPages - shop_.get_local_pages();
   shop_.set_traffic(kSaleGetsPerSecond, make_uniform_keys(200));
   fleet_.run_for(8s);
   EXPECT_EQ(competitor_->get_remote_pages(), 0);
   EXPECT_GT(shop_.get_pages(), 160);
+  // Only an owner takes pages without notice.
+  EXPECT_LE(competitor_->get_dropped_page_count(), lent_pages);
 }
 
 TEST_F(MarketPolicyTest, SurgingDonorRecallsItsShareAndTheBorrowerMoves) {
@@ -95,7 +98,8 @@ TEST_F(MarketPolicyTest, SurgingDonorRecallsItsShareAndTheBorrowerMoves) {
   donor.set_traffic(2000, make_uniform_keys(55));
   shop_.reset_statistics();
   fleet_.run_for(10s);
-  EXPECT_GE(donor.get_local_pages(), 55 + 3);  // Its keys and its overhead.
+  EXPECT_EQ(donor.get_local_pages(), kTestTenantPages);
+  EXPECT_EQ(shop_.get_dropped_page_count(), 0);
   EXPECT_LT(shop_.get_miss_ratio(), 0.01);
 }
 
