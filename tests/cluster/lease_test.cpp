@@ -230,6 +230,24 @@ TEST_F(LeaseTest, NoticeEndsOnTimeWithoutTheBorrower) {
   EXPECT_EQ(get_cache(0).get_local_page_count(), 32);
 }
 
+TEST_F(LeaseTest, NoticeForAnotherBorrowerTakesNoPageOfAPausedOne) {
+  borrow_pages(1, 0, 20);
+  fleet.get_process(1)->set_paused(true);
+  policies[0]->answer = {.preemptions = {{{get_incarnation(1), kFirst}, 8, 250ms}}};
+  borrow_pages(2, 0, 8);
+  run_for(2s);
+  EXPECT_TRUE(policies[0]->get_market().get_lent_leases().at(0).is_silent);
+  fleet.get_process(1)->set_paused(false);
+  run_for(2s);
+  EXPECT_EQ(get_cache(1).get_dropped_page_count(), 0);
+  EXPECT_EQ(get_cache(1).get_remote_page_count(), 20);
+  EXPECT_FALSE(policies[0]->get_market().get_lent_leases().at(0).is_silent);
+  borrow_pages(2, 0, 8);
+  run_for(1s);
+  EXPECT_EQ(get_cache(2).get_remote_page_count(), 8);
+  expect_exact_ownership();
+}
+
 TEST_F(LeaseTest, DrainRefusesRequestsAndReportsProgress) {
   borrow_pages(1, 0, 20);
   run_step(0, [](Tracker& tracker, TimePoint now) { tracker.start_drain(60s, now); });

@@ -52,7 +52,8 @@ struct LentLease {
   uint32_t page_count = 0;     // Without those under notice.
   uint32_t noticed_pages = 0;  // Recalled with notice, and not yet back.
   TimePoint last_grant_time;
-  std::string bid;  // From the latest request or heartbeat.
+  std::string bid;         // From the latest request or heartbeat.
+  bool is_silent = false;  // The borrower has not answered a notice.
 };
 
 // The pages that one local tenant leases at one lender.

@@ -77,6 +77,7 @@ void LenderSession::renew_term(const wire::Heartbeat& heartbeat) {
 
 std::vector<PageBatch> LenderSession::apply_heartbeat(const wire::Heartbeat& heartbeat) {
   renew_term(heartbeat);
+  is_silent_ = false;
   schedule_renewal();
   acknowledge_changes(heartbeat.applied_sequence());
   if (heartbeat.needs_retransmission()) {
@@ -286,6 +287,7 @@ uint32_t LenderSession::add_notice(TenantId tenant, Notice notice) {
     return 0;
   }
   const auto position = std::ranges::upper_bound(lease.notices, notice.deadline, {}, &Notice::deadline);
+  notice.sequence = last_sequence_ + 1;
   lease.notices.insert(position, notice);
   announce_notices(tenant, lease);
   return notice.page_count;
@@ -318,7 +320,17 @@ void LenderSession::announce_notices(TenantId tenant, const Lease& lease) {
 
 std::vector<PageBatch> LenderSession::enforce_notices() {
   std::vector<PageBatch> batches;
-  for (const auto& [tenant, lease] : leases_) {
+  // Only the borrower knows which pages are empty.
+  const auto is_unanswered = [&](const Notice& notice) {
+    return notice.is_optional && notice.expiry <= context_.now &&
+           notice.sequence > last_sequence_ - changes_.size();
+  };
+  for (auto& [tenant, lease] : leases_) {
+    if (std::erase_if(lease.notices, is_unanswered) > 0) {
+      is_silent_ = true;
+      context_.is_plan_due = true;
+      announce_notices(tenant, lease);
+    }
     while (lease.get_notice_expiry() <= context_.now) {
       const Notice notice = lease.notices.front();
       batches.push_back(

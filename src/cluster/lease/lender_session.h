@@ -23,6 +23,9 @@ class LenderSession {
     PageDestination destination;
     TimePoint expiry;             // When the remaining pages are fenced. Not before `deadline`.
     Duration progress_timeout{};  // Each returned page moves `expiry` at least this far ahead.
+    // The pages are for a buyer and not for their owner, so an unacknowledged notice is canceled at `expiry`.
+    bool is_optional = false;
+    uint64_t sequence = 0;  // Of the change that has announced it.
   };
   struct Lease {
     uint32_t get_noticed_page_count() const;
@@ -73,6 +76,8 @@ class LenderSession {
   const std::string& get_borrower_name() const { return borrower_name_; }
   const std::map<TenantId, Lease>& get_leases() const { return leases_; }
   uint32_t get_page_count() const;
+  // True from the cancellation of an unacknowledged notice until the next heartbeat.
+  bool is_silent() const { return is_silent_; }
   TimePoint get_lease_expiry() const { return lease_expiry_; }
   // By then the borrower has stopped using all pages.
   TimePoint get_session_expiry() const { return session_expiry_; }
@@ -120,6 +125,7 @@ class LenderSession {
   Epoch acknowledged_epoch_ = 0;  // The borrower has applied each grant up to this epoch.
   bool is_renewal_due_ = false;
   bool needs_inventory_ = false;
+  bool is_silent_ = false;
 };
 
 }  // namespace memtide

@@ -192,11 +192,16 @@ uint32_t Lending::recall_pages(LeaseId lease, uint32_t page_count, PageDestinati
   LenderSession& session = entry->second;
   if (notice > Duration::zero()) {
     const Duration timeout = get_progress_timeout(notice);
+    const LocalTenant* receiver = pool_.find_tenant(destination.tenant);
+    const bool is_purchase = destination.order != 0 ||
+                             (receiver != nullptr && pool_.get_retained_page_count(*receiver) + page_count >
+                                                         receiver->settings.size_pages);
     page_count = session.add_notice(lease.tenant, {.page_count = page_count,
                                                    .deadline = context_.now + notice,
                                                    .destination = destination,
                                                    .expiry = context_.now + std::max(notice, timeout),
-                                                   .progress_timeout = timeout});
+                                                   .progress_timeout = timeout,
+                                                   .is_optional = is_purchase});
   } else {
     std::vector<PageBatch> batches(1);
     batches[0] = {.pages = session.recall_pages(lease.tenant, page_count), .destination = destination};

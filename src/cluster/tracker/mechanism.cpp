@@ -137,7 +137,8 @@ std::vector<LentLease> Mechanism::get_lent_leases() const {
                           .page_count = lease.get_unnoticed_page_count(),
                           .noticed_pages = lease.get_noticed_page_count(),
                           .last_grant_time = lease.last_grant_time,
-                          .bid = lease.bid});
+                          .bid = lease.bid,
+                          .is_silent = session.is_silent()});
       }
     }
   }

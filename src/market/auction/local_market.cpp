@@ -72,7 +72,9 @@ uint32_t LocalMarket::recall_own_pages(Market& market, const TenantAccount& buye
   std::vector<Seller> sellers = list_sellers(market, state.id);
   for (Seller& seller : sellers) {
     bool can_move = true;
-    if (!seller.lease) {
+    if (seller.lease) {
+      seller.sellable_pages = seller.held_pages;  // Also if the borrower is silent.
+    } else {
       // A neighbor yields only its idle pages and those beyond its size, even if its index needs these.
       const TenantAccount& holder = accounts_.at(seller.tenant);
       const TenantState& held = holder.get_state();
@@ -255,7 +257,7 @@ std::vector<Seller> LocalMarket::list_sellers(const MarketView& view, TenantId b
     sellers.push_back({.lease = lease.id,
                        .asks = &parsed.asks,
                        .held_pages = lease.page_count,
-                       .sellable_pages = lease.page_count});
+                       .sellable_pages = lease.is_silent ? 0 : lease.page_count});
   }
   return sellers;
 }
