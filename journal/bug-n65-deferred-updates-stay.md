@@ -1,6 +1,6 @@
 # n65: the table of deferred updates stayed full after an outage
 
-Suspected from the code, and confirmed with a test. Each outage's touches stayed in the table, so a later outage reached the
+Found by an independent tester (a model): from the sixth pause of a lender on, thousands of touched sessions were lost. Each outage's touches stayed in the table, so a later outage reached the
 memory bound with far fewer keys than it states, and `touch` invalidated live items.
 
 **Cause.** An entry was freed only with its segment, and nothing rewrote a borrowed segment without garbage.

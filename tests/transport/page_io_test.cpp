@@ -133,6 +133,7 @@ TEST_F(PageIoTest, OneBatchSpansLendersAndExceedsTheSocketBuffers) {
 TEST_F(PageIoTest, RevokedPageFailsWithoutSuspicion) {
   ASSERT_TRUE(borrower_.write_page(page_, "bytes"));
   lender_.peer->get_transport().get_fence().revoke_page(page_.page);
+  EXPECT_EQ(borrower_.read_item(page_, 0, 5), std::nullopt);
   PageRead read = make_required_read();
   borrower_.read_items({&read, 1});
   EXPECT_TRUE(!read.has_succeeded && read.was_fenced);
