@@ -1,6 +1,7 @@
 // LinkControllers of borrowers that share one simulated link, in virtual time.
 #include "transport/flow_control/link_controller.h"
 
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include <deque>
@@ -48,7 +49,8 @@ struct Outcome {
 // A first-in, first-out queue without a limit.
 class SharedLink {
  public:
-  explicit SharedLink(size_t borrower_count) {
+  explicit SharedLink(size_t borrower_count, double bytes_per_second = kLinkBytesPerSecond)
+      : bytes_per_second_(bytes_per_second) {
     while (borrowers_.size() < borrower_count) borrowers_.emplace_back(*this);
     // The base round trips are learned on an idle link.
     run_traffic({.read_load = 0.1}, static_cast<int>(borrower_count) * 20ms);
@@ -67,9 +69,9 @@ class SharedLink {
       }
       now_ = read_time;
       send_read(borrowers_[random_() % borrowers_.size()]);
-      read_time += draw_delay(to_duration(kItemBytes / kLinkBytesPerSecond / traffic.read_load));
+      read_time += draw_delay(to_duration(kItemBytes / bytes_per_second_ / traffic.read_load));
     }
-    const double capacity_bytes = kLinkBytesPerSecond * to_seconds(duration);
+    const double capacity_bytes = bytes_per_second_ * to_seconds(duration);
     outcome_.shed_share /= read_count;
     outcome_.read_load /= capacity_bytes;
     outcome_.transfer_load /= capacity_bytes;
@@ -95,7 +97,7 @@ class SharedLink {
 
   RoundTrip send_bytes(size_t byte_count) {
     free_time_ =
-        std::max(free_time_, now_) + to_duration(static_cast<double>(byte_count) / kLinkBytesPerSecond);
+        std::max(free_time_, now_) + to_duration(static_cast<double>(byte_count) / bytes_per_second_);
     const Duration hold_time = draw_delay(traffic_.mean_hold_time);
     return {now_,
             free_time_ + kBaseRoundTrip + traffic_.added_delay + draw_delay(traffic_.mean_jitter) + hold_time,
@@ -138,6 +140,7 @@ class SharedLink {
     }
   }
 
+  const double bytes_per_second_;
   PageIoSettings settings_;
   RandomEngine random_{kItemBytes};
   std::deque<Borrower> borrowers_;
@@ -225,6 +228,14 @@ TEST_P(SharedLinkTest, PathThatGetsLongerAfterAnOverloadEndsTheShedding) {
 }
 
 INSTANTIATE_TEST_SUITE_P(BorrowerCounts, SharedLinkTest, testing::Values(1, 8, 64, 400));
+
+TEST(SlowLinkTest, TransfersUseALinkOf16Megabits) {
+  SharedLink link(1, 2e6);
+  link.run_traffic({.read_load = 0.1}, 5s);
+  const Outcome outcome = link.run_traffic({.read_load = 0.05, .has_transfers = true}, 20s);
+  EXPECT_NONFATAL_FAILURE(
+      EXPECT_GT(outcome.transfer_load, 0.4) << "N73: the smallest window counts as a full link", "N73");
+}
 
 class LinkControllerTest : public testing::Test {
  protected:
