@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "cache/borrowed_metadata.h"
 #include "cache/space/space_manager.h"
 
 namespace memtide {
@@ -10,7 +11,8 @@ namespace memtide {
 Cache::Cache(const CacheOptions& options, std::span<const PageIndex> local_pages, const PageArena& arena,
              PageTransfer& transfer, CurveEstimator& estimator)
     : store_(std::make_unique<ItemStore>(options, local_pages, arena, estimator)),
-      space_(std::make_unique<SpaceManager>(*store_, transfer, *waiters_)) {
+      space_(std::make_unique<SpaceManager>(*store_, transfer, *waiters_)),
+      borrowed_metadata_(std::make_unique<BorrowedMetadata>(*store_)) {
   set_max_value_bytes(std::min(kMiB, uint64_t{options.size_pages} * arena.get_page_bytes() / 2));
 }
 
@@ -28,6 +30,7 @@ void Cache::release_local_pages(uint32_t page_count) {
 
 void Cache::add_remote_pages(std::span<const RemotePage> pages) {
   space_->get_remote_tier().add_remote_pages(pages);
+  borrowed_metadata_->record_page_count(space_->get_remote_tier().get_status(TimePoint::min()).page_count);
   store_->options.callbacks.request_maintenance();
 }
 
@@ -45,7 +48,8 @@ MaintenanceStatus Cache::run_maintenance(TimePoint now, UnixSeconds unix_now) {
   if (std::exchange(lender_check_time_, unix_now) != unix_now && has_lender_waiter_.exchange(false)) {
     waiters_->notify_waiters();
   }
-  return space_->run_step(now, unix_now);
+  const MaintenanceStatus status = space_->run_step(now, unix_now);
+  return borrowed_metadata_->evict_excess_chains() ? MaintenanceStatus::kWorking : status;
 }
 
 void Cache::add_waiter(std::function<void()> callback) { waiters_->add_waiter(std::move(callback)); }
@@ -68,7 +72,17 @@ void Cache::set_max_training_bytes(uint64_t byte_count) {
   store_->compressor.set_max_training_bytes(byte_count);
 }
 
-CacheUsage Cache::get_usage(TimePoint now) const { return space_->get_usage(now); }
+void Cache::set_metadata_allowance_bytes(uint64_t byte_count) {
+  borrowed_metadata_->set_allowance_bytes(byte_count);
+}
+
+uint32_t Cache::get_metadata_page_limit() const { return borrowed_metadata_->get_max_page_count(); }
+
+CacheUsage Cache::get_usage(TimePoint now) const {
+  CacheUsage usage = space_->get_usage(now);
+  usage.max_remote_pages = std::min(usage.max_remote_pages, get_metadata_page_limit());
+  return usage;
+}
 
 CacheCounters Cache::get_counters() const {
   CacheCounters counters;

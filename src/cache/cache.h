@@ -21,6 +21,7 @@
 
 namespace memtide {
 
+class BorrowedMetadata;
 class CurveEstimator;
 class ItemStore;
 class SpaceManager;
@@ -71,6 +72,10 @@ class Cache {
   void set_compression_enabled(bool is_enabled);
   // Bounds the memory that the training of a dictionary takes while it runs.
   void set_max_training_bytes(uint64_t byte_count);
+  // What the metadata of borrowed memory may take besides CacheOptions::metadata_budget. It starts as 0.
+  void set_metadata_allowance_bytes(uint64_t byte_count);
+  // The most remote pages that those two can describe. CacheUsage::max_remote_pages includes this limit.
+  uint32_t get_metadata_page_limit() const;
   CacheUsage get_usage(TimePoint now) const;
   CacheCounters get_counters() const;
 
@@ -84,6 +89,7 @@ class Cache {
   UnixSeconds lender_check_time_ = 0;
   const std::unique_ptr<ItemStore> store_;
   const std::unique_ptr<SpaceManager> space_;
+  const std::unique_ptr<BorrowedMetadata> borrowed_metadata_;
 };
 
 }  // namespace memtide

@@ -94,6 +94,8 @@ struct Config {
   NodeConfig node;
   TradingConfig trading;
   std::vector<TenantConfig> tenants;
+  // For the metadata of borrowed memory, beyond the tenants' allowances. No key: fit_to_memory lowers it.
+  uint64_t max_metadata_bytes = INT64_MAX / 2;
 
   // Rounds down, and saturates.
   uint32_t to_pages(uint64_t bytes) const;

@@ -79,6 +79,25 @@ uint64_t sum_buffer_bytes(const Config& config) {
   return buffer_bytes;
 }
 
+// With full buffers and a training, and without the metadata of borrowed memory.
+uint64_t get_needed_bytes(const Config& config) {
+  uint64_t training_bytes = 0;
+  for (const TenantConfig& tenant : config.tenants)
+    training_bytes = std::max(training_bytes, tenant.max_training_bytes);
+  return config.get_pool_bytes() + get_overhead_bytes(config) + sum_buffer_bytes(config) + training_bytes;
+}
+
+// Half of what is spare, so the address space that is reserved for a larger pool does not lower it at a
+// reload.
+uint64_t get_max_metadata_bytes(const Config& config, const MemoryLimits& limits, uint64_t available_bytes) {
+  const uint64_t limit_bytes =
+      std::min({limits.machine_bytes, limits.cgroup_bytes,
+                subtract_saturating(limits.address_space_bytes, get_unused_address_space_bytes(config))});
+  const uint64_t needed_bytes = get_needed_bytes(config);
+  return std::min({config.max_metadata_bytes, subtract_saturating(limit_bytes, needed_bytes) / 2,
+                   subtract_saturating(available_bytes, needed_bytes)});
+}
+
 }  // namespace
 
 MemoryLimits read_memory_limits(const path& root) {
@@ -140,6 +159,7 @@ Result<Config> fit_to_memory(Config config, const MemoryLimits& limits, uint64_t
   const uint64_t training_bytes = subtract_saturating(spare_bytes, optional_bytes) + (overhead_bytes / 10);
   for (TenantConfig& tenant : config.tenants)
     tenant.max_training_bytes = std::min(tenant.max_training_bytes, training_bytes);
+  config.max_metadata_bytes = get_max_metadata_bytes(config, limits, available_bytes);
   if (optional_bytes <= spare_bytes) return config;
   const double share = static_cast<double>(spare_bytes) / static_cast<double>(optional_bytes);
   for (TenantConfig& tenant : config.tenants) {
@@ -153,11 +173,7 @@ Result<Config> fit_to_memory(Config config, const MemoryLimits& limits, uint64_t
 
 uint64_t get_max_pool_bytes(const Config& config, const MemoryLimits& limits) {
   const uint64_t pool_bytes = config.get_pool_bytes();
-  uint64_t training_bytes = 0;
-  for (const TenantConfig& tenant : config.tenants)
-    training_bytes = std::max(training_bytes, tenant.max_training_bytes);
-  const uint64_t needed_bytes = pool_bytes + get_overhead_bytes(config) + sum_buffer_bytes(config) +
-                                training_bytes + get_unused_address_space_bytes(config);
+  const uint64_t needed_bytes = get_needed_bytes(config) + get_unused_address_space_bytes(config);
   // The other half of the spare address space is for what a larger pool needs besides its pages.
   const uint64_t growth_bytes = subtract_saturating(limits.address_space_bytes, needed_bytes) / 2;
   return pool_bytes + std::min(growth_bytes, subtract_saturating(limits.machine_bytes, pool_bytes));

@@ -161,7 +161,8 @@ Result<> ControlLoop::open_components(const SavedState& state) {
     return has_descriptors;
   frontend_->take_descriptors(endpoint_count);
   tenants_ = std::make_unique<TenantSet>(TenantResources{arena_, transport_->get_page_transfer(), *frontend_,
-                                                         maintenance_, node.worker_threads, start_time_});
+                                                         maintenance_, node.worker_threads, start_time_,
+                                                         metadata_budget_});
   executor_ =
       std::make_unique<EffectExecutor>(arena_, *transport_, *tenants_, static_cast<TenantObserver&>(*this));
   return check_config(*config_).map([&] {
@@ -180,6 +181,7 @@ Result<> ControlLoop::check_config(const Config& config) {
 
 void ControlLoop::apply_config(std::shared_ptr<const Config> config, const TenantSockets& sockets) {
   config_ = std::move(config);
+  metadata_budget_->max_bytes = config_->max_metadata_bytes;
   transport_->replace_cluster_keys(config_->node.cluster_keys);
   PageIoSettings& settings = transport_->get_page_io_settings();
   settings.read_timeout = config_->trading.read_timeout;

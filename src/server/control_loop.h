@@ -84,6 +84,7 @@ class ControlLoop final : private TenantObserver {
   const Incarnation incarnation_;
   const TimePoint start_time_;
   PageArena arena_;
+  const std::shared_ptr<MetadataBudget> metadata_budget_ = std::make_shared<MetadataBudget>();
   EventLoop loop_{"control"};
   Tracker tracker_;
   std::unique_ptr<PeerTransport> transport_;

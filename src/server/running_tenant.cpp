@@ -2,7 +2,9 @@
 
 #include <algorithm>
 #include <thread>
+#include <utility>
 
+#include "base/log.h"
 #include "base/random.h"
 
 namespace memtide {
@@ -39,7 +41,8 @@ RunningTenant::RunningTenant(const TenantResources& resources, const effect::Sta
   const CacheOptions options{.size_pages = start.settings.size_pages,
                              .worker_count = resources.worker_count,
                              .secret = generate_secret(),
-                             .callbacks = std::move(callbacks)};
+                             .callbacks = std::move(callbacks),
+                             .metadata_budget = resources.metadata_budget};
   cache_ = std::make_shared<Cache>(options, start.pages, resources.arena, transfer_, estimator_);
   has_started_ = true;
   request_maintenance();
@@ -56,6 +59,7 @@ void RunningTenant::apply_endpoint_config(const TenantConfig& config) {
   cache_->set_compression_enabled(config.compresses_values);
   // Connections normally leave three quarters of max_buffered unused.
   cache_->set_max_training_bytes(std::min(config.max_training_bytes, config.max_buffered_bytes / 4 * 3));
+  cache_->set_metadata_allowance_bytes((config.size_bytes / 100) + (config.max_buffered_bytes / 4));
   if (!endpoint_) {
     endpoint_ = resources_.frontend.open_endpoint(config, cache_);
   } else if (config != endpoint_config_) {
@@ -103,6 +107,12 @@ TenantReport RunningTenant::make_report(Duration idle_age, TimePoint now) {
   if (needs_transfer_retry_.exchange(false)) request_maintenance();
   TenantReport report = make_tenant_report(estimator_, cache_->get_counters(), cache_->get_usage(now),
                                            cache_->get_page_limit(), idle_age, now);
+  if (report.usage.remote_pages > 0 && report.usage.remote_pages >= cache_->get_metadata_page_limit() &&
+      !std::exchange(has_logged_metadata_limit_, true)) {
+    log_event(LogLevel::kWarning, "borrowing_limited", "tenant={:?} remote_pages={} action={:?}", name_,
+              report.usage.remote_pages,
+              "raise the memory limit, which has no room for the metadata of more");
+  }
   burst_detector_.start_interval();
   const bool is_active = report.counters.values != reported_counters_.values;
   // Due times are aligned, so that all tenants of a server report in one wake-up.

@@ -25,6 +25,7 @@ struct TenantResources {
   MaintenancePool& maintenance;
   uint32_t worker_count;
   TimePoint start_time;
+  const std::shared_ptr<MetadataBudget>& metadata_budget;
 };
 
 class RunningTenant {
@@ -80,6 +81,7 @@ class RunningTenant {
   TenantConfig endpoint_config_;
   ListeningSockets sockets_;
 
+  bool has_logged_metadata_limit_ = false;
   TimePoint last_report_time_;
   TimePoint next_report_time_;
   CacheCounters reported_counters_;

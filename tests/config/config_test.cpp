@@ -226,6 +226,17 @@ TEST_F(ConfigTest, BuffersShrinkToTheMemoryThatRemains) {
   EXPECT_EQ(fit_to_memory(config, {.cgroup_bytes = kGiB}).value().tenants[0].max_training_bytes, 64 * kMiB);
 }
 
+TEST_F(ConfigTest, BorrowedMetadataGetsHalfOfTheSpareMemoryAlsoAfterAReload) {
+  const Config config{.tenants = {{.size_bytes = 250 * kMiB}}};
+  EXPECT_EQ(fit_to_memory(config, {.cgroup_bytes = 300 * kMiB}).value().max_metadata_bytes, 0);
+  EXPECT_EQ(
+      fit_to_memory(config, {.cgroup_bytes = (250 + 29 + 64 + 64 + 100) * kMiB}).value().max_metadata_bytes,
+      50 * kMiB);
+  const MemoryLimits limits{.address_space_bytes = 2 * kGiB};
+  const Config started = fit_to_memory(config, limits).value();
+  EXPECT_EQ(fit_to_memory(config, limits, get_max_pool_bytes(started, limits)), started);
+}
+
 TEST_F(ConfigTest, BuffersKeepTheSizeOfOneBorrowedValue) {
   Config config{.tenants = {{.size_bytes = 250 * kMiB, .max_value_bytes = 48 * kMiB}}};
   EXPECT_EQ(

@@ -5,6 +5,7 @@ import random
 import pytest
 
 from support.fleet import make_tenant
+from support.namespace import replace_cgroup_files
 from support.processes import is_sanitizer_build, wait_until
 
 MIB = 1 << 20
@@ -24,3 +25,22 @@ def test_borrowed_chains_fit_the_memory_budget(fleet):
     for batch in range(900):
         client.set_many({f"{batch}:{index}".ljust(250, "k"): value for index in range(100)})
     assert home.get_resident_bytes() < (8 * 1.02 + 24 + 4) * MIB
+
+
+@pytest.mark.skipif(is_sanitizer_build(), reason="measures memory")
+@pytest.mark.own_network
+def test_borrowing_stays_within_an_accepted_memory_limit(fleet):
+    limit_bytes = 38 * MIB
+    home = fleet.add_server("home", make_tenant("shop", "8MiB", max_buffered="4MiB", compression="off"),
+                            node={"worker_threads": 1}, trading={"read_timeout": "10s"})
+    fleet.add_server("lender", make_tenant("archive", "256MiB", floor="8MiB")).start()
+    replace_cgroup_files(fleet.directory, {"memory.max": f"{limit_bytes}\n"})
+    fleet.start()
+    home.post_reservation("shop", "240MiB", "1h")
+    wait_until(lambda: "event=borrowing_limited" in home.read_log(), "the limit on borrowing")
+    assert 0 < home.get_tenant_status("shop")["remote_pages"] < 200
+    client = home.connect("shop")
+    value = random.randbytes(2000)
+    for batch in range(900):
+        assert client.set_many({f"{batch}:{index}".ljust(250, "k"): value for index in range(100)}) == []
+    assert home.get_resident_bytes("VmHWM") < limit_bytes

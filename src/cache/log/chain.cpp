@@ -3,6 +3,12 @@
 #include <utility>
 
 namespace memtide {
+namespace {
+
+// The key's allocation has a header, and the free list an entry.
+uint64_t count_heap_bytes(const Chain& chain) { return sizeof(Chain) + chain.key.capacity() + 32; }
+
+}  // namespace
 
 ChainReference ChainTable::create_chain(std::string_view key, uint64_t hash) {
   std::unique_lock lock(mutex_);
@@ -19,6 +25,7 @@ ChainReference ChainTable::create_chain(std::string_view key, uint64_t hash) {
   lock.unlock();
   chain->hash = hash;
   chain->key = key;
+  byte_count_ += count_heap_bytes(*chain);
   chain->value_bytes = 0;
   chain->expiry = chain->read_time = 0;
   chain->is_evicted = chain->was_indexed = false;
@@ -37,6 +44,7 @@ void ChainTable::free_released_chains(absl::FunctionRef<void(Chain&)> on_free) {
   for (Chain* chain = released_chains_.exchange(nullptr); chain != nullptr;) {
     on_free(*chain);
     chain->chunks.clear();
+    byte_count_ -= count_heap_bytes(*chain);
     const std::scoped_lock lock(mutex_);
     free_chains_.push_back(std::exchange(chain, chain->next_released));
   }

@@ -91,9 +91,16 @@ using ChainReference = boost::intrusive_ptr<Chain>;
 // Thread-safe. Only the maintenance thread frees chains, so it can use one without a reference.
 class ChainTable {
  public:
+  // With a long key, its allocation's header, and an entry of the free list.
+  static constexpr uint64_t kMaxBytesPerChain = sizeof(Chain) + 288;
+
   explicit ChainTable(uint32_t id_count) : chains_(id_count) {}
 
   Chain& get_chain(ChainId id) const { return chains_[id]; }
+  // Ids below this one have been used.
+  ChainId get_end_id() const { return chains_.size(); }
+  // The heap memory of the chains that have not been freed, without long lists of chunks.
+  uint64_t get_byte_count() const { return byte_count_; }
 
   // Returns null if all ids are in use.
   ChainReference create_chain(std::string_view key, uint64_t hash);
@@ -105,6 +112,7 @@ class ChainTable {
  private:
   StableTable<Chain> chains_;
   std::atomic<Chain*> released_chains_{nullptr};
+  std::atomic<uint64_t> byte_count_{0};
   std::mutex mutex_;
   std::vector<Chain*> free_chains_;
 };

@@ -1,8 +1,10 @@
 // What the owner of a Cache supplies to it.
 #pragma once
 
+#include <atomic>
 #include <cstdint>
 #include <functional>
+#include <memory>
 #include <vector>
 
 #include "base/clock.h"
@@ -23,6 +25,12 @@ struct CacheCallbacks {
   std::function<void(std::vector<RemotePage>)> return_remote_pages = [](const auto&) {};
 };
 
+// The heap memory that a server's tenants share for the metadata of borrowed memory. See BorrowedMetadata.
+struct MetadataBudget {
+  std::atomic<uint64_t> max_bytes{INT64_MAX};
+  std::atomic<uint64_t> used_bytes{0};
+};
+
 struct CacheOptions {
   uint32_t size_pages = 0;    // The tenant's configured size. It fixes the Geometry.
   uint32_t worker_count = 1;  // Upper bound of CacheAccess's worker_index.
@@ -30,6 +38,7 @@ struct CacheOptions {
   // Dictionaries are then trained within a maintenance step, and compression ignores the machine's load.
   bool runs_in_virtual_time = false;
   CacheCallbacks callbacks;
+  std::shared_ptr<MetadataBudget> metadata_budget = std::make_shared<MetadataBudget>();
 };
 
 enum class MaintenanceStatus : uint8_t {

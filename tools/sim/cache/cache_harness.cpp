@@ -6,7 +6,7 @@
 
 namespace memtide {
 
-CacheHarness::CacheHarness(const HarnessOptions& options)
+CacheHarness::CacheHarness(const HarnessOptions& options, std::shared_ptr<MetadataBudget> metadata_budget)
     : arena_(options.page_bytes, options.local_pages + options.spare_pages),
       network_(options.seed),
       estimator_(uint64_t{options.page_bytes} * options.local_pages),
@@ -16,7 +16,8 @@ CacheHarness::CacheHarness(const HarnessOptions& options)
   CacheOptions cache_options{.size_pages = options.local_pages,
                              .worker_count = options.worker_count,
                              .secret = options.seed,
-                             .runs_in_virtual_time = true};
+                             .runs_in_virtual_time = true,
+                             .metadata_budget = std::move(metadata_budget)};
   cache_options.callbacks.request_maintenance = [this] { is_maintenance_requested_ = true; };
   cache_options.callbacks.return_local_pages = [this](const std::vector<PageIndex>& pages) {
     const std::scoped_lock lock(mutex_);

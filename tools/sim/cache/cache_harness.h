@@ -29,7 +29,8 @@ class CacheHarness {
  public:
   static constexpr Incarnation kLenderCount = 2;  // Their incarnations start at 1.
 
-  explicit CacheHarness(const HarnessOptions& options);
+  explicit CacheHarness(const HarnessOptions& options,
+                        std::shared_ptr<MetadataBudget> metadata_budget = std::make_shared<MetadataBudget>());
 
   Cache& get_cache() { return *cache_; }
   CurveEstimator& get_estimator() { return estimator_; }

@@ -1,0 +1,19 @@
+# N68: the metadata of borrowed pages aborted a server under a memory limit
+
+Found by an independent tester (a model). A tenant of 512 MiB with pages of 16 KiB, under a `ulimit -v` that the server had accepted, ended with
+`std::bad_alloc` at 6.3 GiB of borrowed memory.
+
+**Cause.** Each borrowed page, remote segment and chain has metadata on the heap. The check of the limits counted only the local pool, and nothing
+limited a loan by the memory that was left.
+
+**Fix.** `BorrowedMetadata` charges it to an allowance of the tenant, and then to half of the server's spare memory, and lowers
+`CacheUsage::max_remote_pages` to match. Reserved pages are borrowed before their items are known, so chains beyond the bound are evicted, by sampling,
+but never while the items fit the tenant's own size.
+
+**Rejected.** Only the spare memory: a tight limit has none, since `max_buffered` takes it, and would end all borrowing. A fixed part of it for each tenant:
+one borrower among 50 tenants would get a fiftieth. The worst case of chains for each page: 44% with pages of 16 KiB, also for tenants without a chain.
+
+**Cost.** Under a tight limit a tenant borrows less. The sizes are estimates, and the allowance overlaps the buffers' memory. Tenants that reserve within one
+report interval can each take half of what is left. A reload that grows the pool does not count the metadata that exists.
+
+**Tests.** `BorrowedMetadataTest`, `test_borrowing_stays_within_an_accepted_memory_limit`.

@@ -1,0 +1,117 @@
+#include "cache/borrowed_metadata.h"
+
+#include <algorithm>
+#include <tuple>
+#include <utility>
+
+#include "base/arithmetic.h"
+
+namespace memtide {
+namespace {
+
+// The entries of the lease's and the RemoteTier's tables, with the space that a hash table needs to grow.
+constexpr uint64_t kBytesPerPage = 256;
+// Likewise those of the SegmentOrder, and the lists in a Segment.
+constexpr uint64_t kBytesPerSlot = sizeof(Segment) + 160;
+
+constexpr uint64_t kMaxEvictionsPerStep = 256;
+constexpr uint32_t kSamplesPerEviction = 16;
+
+}  // namespace
+
+void BorrowedMetadata::set_allowance_bytes(uint64_t byte_count) {
+  const std::scoped_lock lock(mutex_);
+  allowance_bytes_ = byte_count;
+  update_shared_bytes();
+}
+
+void BorrowedMetadata::record_page_count(uint32_t remote_page_count) {
+  const std::scoped_lock lock(mutex_);
+  page_table_bytes_ = std::max(page_table_bytes_, remote_page_count * get_bytes_per_page());
+  update_shared_bytes();
+}
+
+uint32_t BorrowedMetadata::get_max_page_count() const {
+  const uint64_t page_bytes = store_.geometry.page_bytes;
+  const uint64_t chain_bytes_per_page =
+      store_.chains.get_byte_count() / (1 + (store_.get_live_bytes() / page_bytes));
+  const std::scoped_lock lock(mutex_);
+  const uint64_t max_bytes = get_max_bytes();
+  // Half is left for chains and for other tenants.
+  const uint64_t table_bytes =
+      std::max(page_table_bytes_, std::min(max_bytes / 2, subtract_saturating(max_bytes, chain_bytes_)));
+  const uint64_t page_count =
+      std::min(table_bytes / get_bytes_per_page(), max_bytes / (get_bytes_per_page() + chain_bytes_per_page));
+  return std::min<uint64_t>(page_count, UINT32_MAX);
+}
+
+bool BorrowedMetadata::evict_excess_chains() {
+  const uint64_t all_bytes = store_.chains.get_byte_count();
+  checked_bytes_ = std::min(checked_bytes_, all_bytes);
+  if (checked_bytes_ == all_bytes) return false;
+  const uint64_t needed_bytes = estimate_chain_bytes();
+  std::unique_lock lock(mutex_);
+  chain_bytes_ =
+      std::max(chain_bytes_, std::min(needed_bytes, subtract_saturating(get_max_bytes(), page_table_bytes_)));
+  update_shared_bytes();
+  const uint64_t excess_bytes = subtract_saturating(needed_bytes, chain_bytes_);
+  lock.unlock();
+  const uint64_t count = std::min(excess_bytes / ChainTable::kMaxBytesPerChain, kMaxEvictionsPerStep);
+  bool has_evicted = false;
+  for (uint64_t index = 0; index < count; ++index) has_evicted |= evict_sampled_chain();
+  if (count == 0) checked_bytes_ = all_bytes;
+  return has_evicted;
+}
+
+uint64_t BorrowedMetadata::get_bytes_per_page() const {
+  return kBytesPerPage + (store_.geometry.slots_per_page * kBytesPerSlot);
+}
+
+uint64_t BorrowedMetadata::estimate_chain_bytes() const {
+  const uint64_t own_bytes =
+      uint64_t{std::max(store_.options.size_pages, store_.log.get_status().page_count)} *
+      store_.geometry.page_bytes;
+  const uint64_t live_bytes = store_.get_live_bytes();
+  if (live_bytes <= own_bytes) return 0;
+  const double borrowed_share = static_cast<double>(live_bytes - own_bytes) / static_cast<double>(live_bytes);
+  return static_cast<uint64_t>(borrowed_share * static_cast<double>(store_.chains.get_byte_count()));
+}
+
+// A chain's fields are local, so this needs no read of its segments, which become garbage.
+bool BorrowedMetadata::evict_sampled_chain() {
+  const EvictionTime time = store_.clock.get_time();
+  const Chain* victim = nullptr;
+  EvictionEpoch min_deadline = INT64_MAX;
+  for (uint32_t count = 0; count < kSamplesPerEviction; ++count) {
+    const Chain& chain = store_.chains.get_chain(engine_() % store_.chains.get_end_id());
+    if (chain.reference_count != 1) continue;  // It is free, or a client uses it.
+    const std::scoped_lock lock(store_.index.get_lock(chain.hash));
+    const IndexSlot* slot = store_.find_chain_slot(chain);
+    if (slot == nullptr) continue;
+    const EvictionEpoch deadline =
+        store_.get_deadline(time, slot->load_entry(), chain.get_record_bytes(), chain.hash);
+    if (deadline < min_deadline) std::tie(victim, min_deadline) = std::pair(&chain, deadline);
+  }
+  if (victim == nullptr) return false;
+  const std::scoped_lock lock(store_.index.get_lock(victim->hash));
+  IndexSlot* slot = store_.find_chain_slot(*victim);
+  if (slot == nullptr) return false;
+  const IndexEntry entry = slot->load_entry();
+  ThreadState& state = store_.get_maintenance_state();
+  store_.count_eviction(entry, store_.index.get_key_id(victim->hash), state);
+  slot->clear();
+  store_.account_removal(entry, state);
+  return true;
+}
+
+uint64_t BorrowedMetadata::get_max_bytes() const {
+  return allowance_bytes_ + shared_bytes_ +
+         subtract_saturating(budget_.max_bytes.load(), budget_.used_bytes.load());
+}
+
+void BorrowedMetadata::update_shared_bytes() {
+  const uint64_t byte_count = subtract_saturating(page_table_bytes_ + chain_bytes_, allowance_bytes_);
+  budget_.used_bytes += byte_count - std::exchange(shared_bytes_, byte_count);
+}
+
+}  // namespace memtide
