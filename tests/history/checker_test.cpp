@@ -199,6 +199,19 @@ TEST(KeyChecker, AbandonedWriteCannotFollowALaterWrite) {
   }
 }
 
+TEST(KeyChecker, AbandonedWriteCanFollowASuppressedUpdateOfALostItem) {
+  const History history = start_with(kFirst).add_next(make_write(kSet, kSecond, kAbandoned));
+  EXPECT_EQ(History(history)
+                .add_next(make_write(kPrepend, kThird, kSuppressed))
+                .add_next(make_hit(kSecond))
+                .count_losses(),
+            1);
+  EXPECT_FALSE(History(history)
+                   .add_next(make_write(kReplace, kThird, kSuppressed))
+                   .add_next(make_hit(kSecond))
+                   .is_linearizable());
+}
+
 TEST(KeyChecker, AbandonedWriteCanFollowAWriteThatPrecededTheClose) {
   const History history = History()
                               .add_overlapping(1, 4, make_write(kSet, kFirst, kAbandoned))

@@ -178,6 +178,13 @@ bool can_have_no_effect(const ItemState& state, const Operation& operation) {
           (operation.reply == Reply::kSuppressed && operation.hides_errors));
 }
 
+// True for a write that fails without an item.
+bool requires_item(const Operation& operation) {
+  const Command command = operation.command;
+  return command == Command::kReplace || command == Command::kCas ||
+         ((is_concatenation(command) || is_arithmetic(command)) && !operation.vivifies);
+}
+
 Transitions apply_reply(const ItemState& state, const Operation& operation) {
   const Command command = operation.command;
   const Reply reply = operation.reply;
@@ -208,10 +215,11 @@ Transitions apply_reply(const ItemState& state, const Operation& operation) {
   if (reply != Reply::kOk && can_report_existence(state, operation)) transitions.push_back({state});
   if (reply == Reply::kSuppressed && transitions.size() == outage_count) {
     transitions.push_back(apply_absence(state, operation));
-  } else if (reply == Reply::kSuppressed && may_invalidate_item(operation) && !operation.vivifies) {
-    // Otherwise a later command would count the invalidation as a loss.
+  } else if (reply == Reply::kSuppressed && requires_item(operation)) {
+    // The item may have been lost or invalidated. A command that then fails supersedes nothing, but a
+    // replace.
     transitions.push_back(apply_absence(state, operation));
-    transitions.back().is_write = true;
+    transitions.back().is_write = command == Command::kReplace;
   }
   return transitions;
 }
