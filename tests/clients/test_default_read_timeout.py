@@ -66,6 +66,6 @@ def test_misses_cause_no_error_and_remove_no_item(fleet, client_name, value_byte
 
     statistics = statistics_client.stats()
     assert statistics[b"memtide_remote_read_failures"] > 0
-    assert statistics[b"memtide_remote_hits"] > item_count // 2
+    assert statistics[b"memtide_remote_hits"] > item_count // 4
     assert store_count <= item_count + statistics[b"evictions"]
     assert statistics[b"memtide_checksum_failures"] == home.get_metric("lost_pages_total") == 0

@@ -96,6 +96,12 @@ MUTATIONS = [
     Mutation("maximum in a remote read's length", "src/cache/space/segment_cleaner.cpp",
              "std::max(segment.max_stored_bytes, stored_bytes);", "stored_bytes;",
              ["cache_test", "test_faults.py::test_promises_hold[terminate_server-lender-0]"]),
+    Mutation("winner of a stale item", "src/cache/command/commands.cpp",
+             "!item.has_recache_winner && (item.is_stale", "(item.is_stale",
+             ["frontend_test", "test_meta_flags.py::test_each_missing_or_stale_item_has_exactly_one_winner",
+              "test_meta_flags.py::test_vivified_and_stale_items_during_a_lender_outage"]),
+    Mutation("notice of a preempted lease", "src/market/auction/local_market.cpp",
+             "choose_notice(seller)", "0 * choose_notice(seller)", ["market_test"]),
     Mutation("shedding of reads", "src/transport/flow_control/link_controller.cpp",
              "opening_time_ = opening_time;", "", ["transport_test"]),
 ]
