@@ -1,18 +1,56 @@
-# T1: fault tests had been loosened (partly open)
+# T1: fault tests had been loosened
 
-Found by an independent reader (a model), in the history: 5470154, d4e51d4, d189fb1, 09195a4, 8687fac, c70cf46, 6a529dc, 14f2b97, 408f987,
-17e0e66, 7e4845f, ddd5eb9 and 0e1fc2e.
+Found by an independent reader (a model), in the history. Independent testers (models) then found eight tests that the fixes of 0.3.0 had
+made weaker. Each former limit or workload was put back and run. None of the failures showed a bug: each is a documented rule that has
+replaced an older one.
 
-The bulk load of 5470154 allows no loss again, in every build (L1). The other commits have not been audited, for lack of time, nor have the
-market's rewritten tests.
+## The commits
 
-Independent testers (models) reviewed the tests that the fixes of 0.3.0 replaced. They found these weaker, and they still are:
+| Commit | What it changed | Verdict |
+| --- | --- | --- |
+| 5470154 | A bulk load could lose 0.1% | Restored with L1 |
+| d4e51d4 | 10,000 remote hits after the flushes got four timeouts | Kept. The count and the checks are the same, and only the required speed fell. |
+| d189fb1 | A surge's hits were awaited only after the other faults had healed | Restored. Each 50,000 hits now have a timeout, since the former 500,000 were the cause: they required 8,300 hits a second. |
+| 09195a4 | Dropped the mutation "source check of an update" as too rare a race | Restored. `AnUpdateWhoseSourceIsFlushedAfterItsLookupFindsNoItem` flushes from `admit_mutation`, and so detects it every time. The fence's process test had only moved to a mutation of its own. |
+| 8687fac | Dropped `frontend_test` as a detector of the failed append | Restored |
+| c70cf46 | The model test accepted any truncated value | With one thread, no hit may be truncated. With several, 1% may, since `TestClient` does not follow a chunk that is uploaded after the lookup: one was in a run of all seeds. |
+| 6a529dc | 200 hits on a full link became 20 | Restored, see below. Its deleted unit tests were those of deleted classes. |
+| 14f2b97 | A writer's wait for a silent network grew from 50 ms to 100, and later to 200 | Kept. The clock is fake, and the limit is one wait of the documented length. The wait itself was raised, to lose fewer items. |
+| 408f987 | A short outage is compared with the items present before it, at least 500 of 1,000 | Kept. The outage may still lose none. Evictions by the fixture's own writes depend on the machine, and `ASaturatingWriterLosesNothingThatFits` forbids them on a fake clock. |
+| 17e0e66 | 50 remote hits of chains became 25; 6 passes of filler instead of 3 | Now 500, as for small values. The filler only prepares the tests, so it stays. |
+| 7e4845f | Fewer chains, half as many hot items, 950 of 1,000 remote keys | The first two are restored, and the third already was. |
+| ddd5eb9 | 5,000 operations between pauses instead of 20,000; an abandon timeout that grows with the latency | 20,000 again without a sanitizer. The timeout is still 20 ms unless batches take over 3.3 ms. The coverage test's new workload has ten times the share of large values. |
+| 0e1fc2e | A stalled line of 3.4 MB instead of 2, and 12 MiB of buffers instead of 6 | 6 MiB again while the line stalls; 4.9 MB were measured. The shorter line is below the documented three quarters of `max_buffered`, and is rightly never closed. |
 
-- `test_outage_within_the_term_loses_only_evicted_items` excuses every item that the server counts as `lender_lost`.
-- With `--lender-outages`, the history checker accepts `TOUCHED` or `EXISTS` after an acknowledged delete, and a refused set over 1 KiB.
-- `RevokedPageFailsWithoutSuspicion` no longer checks ordinary reads.
-- `test_drain_moves_the_borrower_to_another_lender` waits for the replacement instead of asserting it.
-- `RaisedFloorRecallsBeforeItIsPublished` no longer checks that local pages return at once.
-- The scale simulator's sale sets `idle_age = "2s"`, since its donor is filled by writes.
-- `test_full_link_sheds_reads_and_loses_no_page` cycles its delay through 0 ms, so its 20 hits can occur without congestion.
-- `test_stalled_writers` has no bound on the refused uploads of values that do not fit.
+## The tests that 0.3.0 replaced
+
+| Test | Verdict |
+| --- | --- |
+| `test_outage_within_the_term_loses_only_evicted_items` excused every `lender_lost` | The checker now counts `invalidated_items` apart, and evictions alone must explain `lost_items`. In two runs without evictions these were 0 and 1, beside 21 and 87 invalidations. A first attempt counted the invalidations by `noreply` commands as losses. |
+| `--lender-outages` accepted `TOUCHED` or `EXISTS` after a delete | That is legal, since a silent lender may hold another key with the same tag. The checker now counts `phantom_items`, and the same test bounds them by 0.1% of the operations. |
+| `--lender-outages` accepts a refused set over 1 KiB | Still so: the refusal is documented, and the client cannot see its cause. The tests of stalled writers bound refusals. |
+| `RevokedPageFailsWithoutSuspicion` | Checks an ordinary read again |
+| `test_drain_moves_the_borrower_to_another_lender` waits for the replacement | Kept. Its pages are empty, and a borrower now returns those at once. `test_drain_of_the_only_lender_is_replaced_before_any_eviction` has pages with items. |
+| `RaisedFloorRecallsBeforeItIsPublished` | Pages with items now have a notice. `RaisingTheOwnersFloorTakesEmptyPagesWithoutNotice` requires the others within 100 ms, local and lent. |
+| The scale simulator's `idle_age = "2s"` | With the default the donor's unread writes are protected, so the sale misses 49,165 times. `DefaultIdleAgeLendsEmptyMemoryAndKeepsUnreadWrites` requires that, and the former limit with an empty donor. |
+| `test_full_link_sheds_reads_and_loses_no_page` | Requires 200 hits after each borrower has shed reads, and counts only those at a delay of 40 ms or more |
+| `test_stalled_writers` | Its refusals depend on the threads' order (18 to 23 in four runs). `OnlyTheUploadsThatDoNotFitAreRefused` has the same load on one thread, and requires 67 of the 74 values that fit; 73 are stored. |
+
+## The market
+
+The audit covered each changed assertion, duration and workload in the tests of the policy, the fleet's outcomes and the scale simulator, and
+the names of the tests that c72e396 deleted. It did not cover the histories of the estimator's and the lender selector's tests.
+
+| Commit | What it changed | Verdict |
+| --- | --- | --- |
+| 3c2238d | A surging donor needed only its keys' pages back, not its size | Restored. The borrower may also have no page fenced. |
+| c72e396 | Deleted the tests of a preempted lease's notice | `SaleTakesMemoryFromAScan` now bounds the fenced pages by those that the buyer owns: 17 of 48, and 97 without the notice. |
+| c72e396 | A scan returns its credit after 16 to 17 s, not 8 to 9, and scans faster; a neighbor's pages become idle after 200 s, not 10 | Kept. The old values fail, as the documented end of credit and the long window imply. So those moves did become slower. |
+| c72e396 | Deleted the tests of single prices and of opening and closing a remote tier | Not restored. They tested the former heuristics, and `FleetOutcomeTest` judges the new ones by misses only. |
+| 41ce720 | Replaced the herding tests with their rules | Kept. The bound on an offer's requesters is the same. |
+| 45478d7 | The central gain's 10% became 5% | No loosening. It is a premise about the reference allocator, which saves 8.6%. |
+
+## The mutations
+
+`faults.mutation_check`'s 22 mutations were run once, and each of their tests failed. So did those of the restored mutation and of two new ones:
+the winner of a stale item, and the notice of a preempted lease.

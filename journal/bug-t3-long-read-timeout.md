@@ -1,7 +1,11 @@
-# T3: some tests do not cover the default `read_timeout` (open)
+# T3: some tests did not cover the default `read_timeout`
 
 Found by an independent reader (a model). The tests of real clients, capacity and sealing set `read_timeout = "10s"`.
 
-They assert that every borrowed item is a hit. With the default, a lender that is short of CPU time may legally turn a get into a miss, so
-they would fail on a busy machine. No change was attempted. The fault tests use the default. So did the runs, outside the suite, in which
-spymemcached, twemproxy, Dalli and pylibmc did not fail over while a lender was paused, cut off or killed (W1).
+Cause: they assert that every borrowed item is a hit. With the default, a lender that is short of CPU time may legally turn a get into a miss.
+
+Fix: the sealing test never needed every hit, and now uses the default. `test_default_read_timeout.py` fills 80% of a mostly remote tenant with pymemcache
+and with binary pylibmc, pauses the lender, and requires what holds at any speed: no error, all items present at once, one hit of each with the right value,
+and no removal but evictions. It passed under ThreadSanitizer on two CPUs that it shared with two other fleets.
+
+The tests that need every first get to hit keep their 10 s: those of php-memcached, Dalli, twemproxy and `memccapable`, and the fills to 95%.
