@@ -12,5 +12,5 @@ Found by an independent tester (a model).
 The last one is a heuristic, and costs at most one more database read for each fill. If another client's get comes first, the filler's second get
 still waits until the deadline. The second lookup and the mutex cost only tenants with `miss_wait`.
 
-Tests: `MissWaitTest.FullTableForgetsOnlyKeysWithoutWaiters`, `PipelineKeepsItsDeadlineAcrossReads` and `FillerThatTakesALock*`. The first
-fault needs a store within nanoseconds of a lookup, so only the tester's script with 500 clients has shown it, and no test of the project.
+Tests: `MissWaitTest.FullTableForgetsOnlyKeysWithoutWaiters`, `PipelineKeepsItsDeadlineAcrossReads`, `FillerThatTakesALock*` and
+`StoreBetweenTheLookupAndTheWaitIsNotOverlooked`.

@@ -10,9 +10,8 @@ that arrived meanwhile got the pipeline's date.
 that ends early still recognizes a pipeline. The tester's script then lost 0 of 100 with borrowed keys, and 1 of 100 with a local value
 of 900 KB (before: 90). n49's test passed 250 of 250 runs, 12 at a time on 4 cores.
 
-**What stays in doubt.** With no pause at all between A's pipeline and B's set, the script loses 2 to 13 of 100 with borrowed keys (before: 99),
-at a load average of 35, and 82 of 100 with the local value. Presumably A's set then arrives before the server has read the pipeline, or within
-the 1 ms of that turn, as held-back bytes do. Looking before the first request is executed would shorten that time. It was not built: the
-rest of an abandoned pipeline from a sender that paces would more often get a fresh date, and an old value is worse than a miss.
+With no pause between A's pipeline and B's set, the local case still lost 82 of 100, since all of it happened within that turn. The count of
+segments (n62) brought that to 1 of 100, and the borrowed case to 2. Those presumably arrive before the server has read the pipeline. Requests that
+wait in one socket together share a date, since the later ones may have been held back.
 
-**Test.** `EndpointTest.RunningPipelineDatesNoWriteThatFollowsIt`.
+**Tests.** `EndpointTest.RunningPipelineDatesNoWriteThatFollowsIt`, `InputArrivalTest.BytesOfALaterTurnAreLaterThanThePipeline`.

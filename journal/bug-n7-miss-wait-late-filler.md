@@ -1,11 +1,15 @@
-# N7: `miss_wait` releases every waiter if the filler disconnects late
+# N7: `miss_wait` released every waiter if the filler disconnected late
 
-**Open.** Found by an independent tester (a model). With `miss_wait = "600ms"` and a database read of 400 ms, the first client disconnected after
+Found by an independent tester (a model). With `miss_wait = "600ms"` and a database read of 400 ms, the first client disconnected after
 350 ms. 101 clients then caused 101 database reads, and not the promised two.
 
-**Cause.** The waiter that takes over inherits the first deadline (`PendingFills::Client::~Client`), so the others miss before it stores.
+**Cause.** The waiter that took over inherited the first deadline, so the others missed before it stored.
 
-**What remains.** All of it: there was no time, and no fix was attempted. A new deadline for the successor would break the other promise, that a get
-waits at most `miss_wait` after the first miss. A `miss_wait` of twice a slow database read should leave the successor enough time.
+**Fix.** The successor's miss starts a new deadline, and the waiters follow it. The tester's script then gave 2 reads.
 
-**Test.** `test_known_issues.py::test_filler_that_disconnects_late_costs_one_more_database_read`, expected to fail.
+**Cost.** Two promises conflicted: two database reads, and no wait beyond `miss_wait` after the first miss. If the filler dies just before the
+deadline, no read can finish by then, unless it had been started while the filler lived, which would make two reads the rule. Sparing the database
+is the purpose of the setting, so a wait can now last twice `miss_wait`, only after a change of the filler. A key changes its filler once, and a
+pipeline extends its deadline once.
+
+**Tests.** `MissWaitTest.Successor*`, `MultiGetExtendsItsDeadlineOnce`.

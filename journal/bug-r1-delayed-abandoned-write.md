@@ -18,7 +18,8 @@ with a backlog would delete the keys that two bulk loaders share.
 
 What no server can do: a `noreply` write that the network delays past the newer one, followed by a close, is byte for byte and time for time
 a later `set noreply` and a close, which must be stored. The same holds for a connection's first request, which `nc -N` sends. And a write
-whose close arrives after it was executed is an ordinary write at that moment. The docs list these.
+whose close arrives after it was executed is an ordinary write at that moment: bug-n40-round-trip-defeats-lookahead.md has the proof.
+The docs list these.
 
 Tests: `test_later_bytes_do_not_date_an_abandoned_write`, `EndpointTest.AbandonedWriteNeverOverwritesANewerOne`,
 `OpenConnectionStoresItsBacklogOverNewerWrites`, `AbandonedWriteTest.StoreThatAsksForAReplyIsDatedByThePreviousRequest`.

@@ -296,7 +296,8 @@ inline void CacheAccess::decide_command(const Operation& operation, const Lookup
 bool CacheAccess::would_miss(const Operation& operation) {
   Item item;
   const Lookup lookup = find_item_unlocked(operation, item);
-  return !lookup.is_found() && lookup.state != Lookup::State::kNeedsRead;
+  if (lookup.is_found()) return !item.is_compressed && item.value == kPendingMarker;
+  return lookup.state != Lookup::State::kNeedsRead;
 }
 
 [[gnu::noinline]] void CacheAccess::execute_command(const Operation& operation, OperationResult& result) {

@@ -57,6 +57,8 @@ class ArrivalMonitor {
 
   // The first poll that has not completed.
   PollNumber get_next_poll() const { return completed_poll_ + 1; }
+  // The latest that has started. Bytes that arrive later follow all writes under it, even if it finds them.
+  PollNumber get_started_poll() const { return started_poll_; }
   // The start of a completed poll, normally the latest.
   TimePoint get_poll_time() const { return poll_time_; }
   // No request that is still to be executed had arrived at a poll before this one. It lags by milliseconds.

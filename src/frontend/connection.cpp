@@ -64,7 +64,9 @@ void Connection::run_turn(TimePoint now, size_t work_bytes, size_t free_bytes) {
   size_t done_bytes = kTurnWorkBytes;
   if (has_short_write_) send_replies(worker_.output, 0);
   if (free_bytes == 0 && is_writable_) is_writable_ = socket_->is_writable();
-  if (is_writable_ && !has_failed_ && state_ != Session::State::kClosed) {
+  if (lookahead_.is_running()) {  // Each attempt of the waiting write would leave its record in the log.
+    read_ahead(work_bytes);
+  } else if (is_writable_ && !has_failed_ && state_ != Session::State::kClosed) {
     const bool is_scarce = free_bytes == 0;
     done_bytes += process_input(now, {.work_bytes = work_bytes,
                                       .output_bytes = is_scarce ? kSmallBufferBytes : work_bytes,
@@ -201,17 +203,17 @@ size_t Connection::receive_bytes(std::span<char> destination) {
 
 size_t Connection::read_socket(std::span<char> destination, Arrival& arrival, TimePoint& arrival_time) {
   if (!is_readable_) return 0;
-  arrival = arrival_.begin_read(*socket_);
+  arrival = arrival_.begin_read(*socket_, session_.get_pending_poll() != kNoPoll);
   const auto [result, wall_time] = socket_->receive_bytes(destination);
   has_ended_ |= result == 0 || (result < 0 && errno != EAGAIN);
   const size_t received_bytes = std::max<ssize_t>(result, 0);
-  arrival_.end_read(*socket_, received_bytes, received_bytes < destination.size());
+  const TimePoint now = Clock::now();
+  arrival_time = wall_time ? std::min(TimePoint(*wall_time - worker_.wall_clock_offset), now) : now;
+  arrival_.end_read(*socket_, received_bytes, received_bytes < destination.size(), now - arrival_time);
   // The end of the stream follows the readable bytes without another event.
   is_readable_ = received_bytes == destination.size() || (has_close_event_ && received_bytes > 0);
   readable_bytes_ = subtract_saturating(readable_bytes_, received_bytes);
   context_.get_counters().bytes_read.add(received_bytes);
-  arrival_time = Clock::now();
-  if (wall_time) arrival_time = std::min(TimePoint(*wall_time - worker_.wall_clock_offset), arrival_time);
   return received_bytes;
 }
 
@@ -235,17 +237,21 @@ bool Connection::confirm_open() {
 }
 
 // Reads the rest of a backlog into input_, since the client's close can arrive only after it. The client
-// counts as open once its bytes slow down, or exceed what its kernel can have held back.
+// counts as open once its bytes slow down, or exceed what its kernel can have held back. After a stall, a
+// pause within a request is taken for the network's: see InputArrival.
 void Connection::read_ahead(size_t max_bytes) {
   const auto has_space = [&] {
+    const uint64_t max_buffered_bytes = context_.policy->get_config().max_buffered_bytes;
     return input_.size() < lookahead_.max_input_bytes &&
-           context_.tenant.get_buffered_bytes() < context_.policy->get_config().max_buffered_bytes / 2;
+           context_.tenant.get_buffered_bytes() <
+               std::min(max_buffered_bytes / 2, context_.tenant.get_buffer_limit(max_buffered_bytes) / 4 * 3);
   };
   if (lookahead_.max_input_bytes == 0)
     lookahead_.max_input_bytes =
         input_.size() + socket_->count_readable_bytes() + InputArrival::kMaxHeldBytes;
   is_readable_ = true;
-  for (size_t turn_bytes = 0; is_readable_ && has_space() && turn_bytes < max_bytes;) {
+  size_t turn_bytes = 0;
+  while (is_readable_ && has_space() && turn_bytes < max_bytes) {
     Arrival arrival;
     TimePoint arrival_time;
     char* tail = worker_.input.reserve_tail(kMaxReadBytes);
@@ -256,14 +262,29 @@ void Connection::read_ahead(size_t max_bytes) {
   }
   const bool has_slowed =
       !is_readable_ && lookahead_.wait_count > 0 && lookahead_.received_bytes < kMinLookaheadBytes;
-  lookahead_.is_finished =
-      has_ended_ || has_slowed || !has_space() || lookahead_.wait_count == kMaxLookaheadWaits;
+  const bool is_delayed = expects_delayed_bytes(turn_bytes);
+  lookahead_.is_finished = has_ended_ || (has_slowed && !is_delayed) || !has_space() ||
+                           lookahead_.wait_count == kMaxLookaheadWaits;
   if (lookahead_.is_finished || is_readable_) {
     state_ = Session::State::kYielded;
   } else {
-    ++lookahead_.wait_count;
+    state_ = Session::State::kNeedsPeerState;
+    if (turn_bytes > 0) socket_->acknowledge_input();
+    if (has_slowed) {
+      session_.release_copy_lease();  // Other clients' appends must not wait for this one's network.
+    } else {
+      ++lookahead_.wait_count;
+    }
     lookahead_.received_bytes = 0;
   }
+}
+
+bool Connection::expects_delayed_bytes(size_t new_bytes) {
+  const bool is_after_stall = arrival_.is_after_stall();
+  std::optional<RequestScanner>& scanner = lookahead_.scanner;
+  if (!scanner && is_after_stall) scanner.emplace(session_.get_decoder(), input_.size() - new_bytes);
+  if (scanner) scanner->scan_input(input_.get_bytes(), new_bytes, context_.batch);
+  return is_after_stall && scanner->has_incomplete_request();
 }
 
 TimePoint Connection::get_deadline() {
@@ -284,6 +305,7 @@ size_t Connection::send_replies(ReplyBuffer& replies, size_t repeatable_bytes) {
   if (parts.empty()) return 0;
   size_t sent_bytes = 0;
   if (is_writable_) {
+    arrival_.begin_reply(*socket_, context_.batch.size());
     const ssize_t result = socket_->send_parts(parts);
     has_failed_ |= result < 0 && errno != EAGAIN;
     sent_bytes = std::max<ssize_t>(result, 0);

@@ -19,6 +19,7 @@
 #include "frontend/client_socket.h"
 #include "frontend/input_arrival.h"
 #include "frontend/remote_window.h"
+#include "frontend/request_scanner.h"
 #include "frontend/session.h"
 
 namespace memtide {
@@ -98,10 +99,13 @@ class Connection final : private ClientChannel {
  private:
   // The search for a close behind the current input.
   struct Lookahead {
+    bool is_running() const { return max_input_bytes > 0 && !is_finished; }
+
     bool is_finished = false;
     uint8_t wait_count = 0;
     size_t received_bytes = 0;  // Since the last wait.
     size_t max_input_bytes = 0;
+    std::optional<RequestScanner> scanner;  // After a stall.
   };
 
   size_t process_input(TimePoint now, const Session::Limits& limits);
@@ -117,6 +121,8 @@ class Connection final : private ClientChannel {
   PeerState get_peer_state() const override;
   bool confirm_open() override;
   void read_ahead(size_t max_bytes);
+  // Call each time that read_ahead has added `new_bytes` to the input.
+  bool expects_delayed_bytes(size_t new_bytes);
   WriterId get_writer_id() const override { return socket_->get_writer_id(); }
   IpAddress get_peer_address() const override { return socket_->get_address(); }
   size_t send_replies(ReplyBuffer& replies, size_t repeatable_bytes) override;

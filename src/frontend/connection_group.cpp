@@ -156,12 +156,16 @@ void ConnectionGroup::run_connection(Entry& entry, TimePoint now, size_t work_by
   schedule_connection(entry);
 }
 
+uint64_t ConnectionGroup::get_buffer_limit() const {
+  return context_.tenant.get_buffer_limit(context_.policy->get_config().max_buffered_bytes);
+}
+
 bool ConnectionGroup::has_space_for_lines() const {
-  return context_.tenant.get_buffered_bytes() < context_.policy->get_config().max_buffered_bytes / 4 * 3;
+  return context_.tenant.get_buffered_bytes() < get_buffer_limit() / 4 * 3;
 }
 
 bool ConnectionGroup::is_tenant_full() const {
-  return context_.tenant.get_buffered_bytes() > context_.policy->get_config().max_buffered_bytes;
+  return context_.tenant.get_buffered_bytes() > get_buffer_limit();
 }
 
 bool ConnectionGroup::may_extend_line(Entry& entry) {
@@ -193,7 +197,7 @@ void ConnectionGroup::account_buffers(Entry& entry, bool is_destroyed) {
 }
 
 size_t ConnectionGroup::get_share_bytes() const {
-  return context_.policy->get_config().max_buffered_bytes / context_.tenant.worker_counters.size();
+  return get_buffer_limit() / context_.tenant.worker_counters.size();
 }
 
 void ConnectionGroup::close_connection(Entry& entry) {

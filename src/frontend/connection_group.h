@@ -60,6 +60,7 @@ class ConnectionGroup : public QueueHook, public std::enable_shared_from_this<Co
   // Any thread may call this.
   void end_fill_wait(const Entry& entry);
   void run_connection(Entry& entry, TimePoint now, size_t work_bytes);
+  uint64_t get_buffer_limit() const;
   bool has_space_for_lines() const;
   bool is_tenant_full() const;
   // Returns false if `entry` has to wait for that.

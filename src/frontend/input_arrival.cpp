@@ -13,10 +13,13 @@ namespace {
 constexpr int kRoundTripsPerBacklogDelay = 8;
 constexpr Duration kMinBacklogDelay = std::chrono::milliseconds(1);  // For a sender that paces its segments.
 constexpr Duration kMaxBacklogDelay = std::chrono::milliseconds(20);
+constexpr Duration kMinStallTime = std::chrono::milliseconds(10);  // Below any practical timeout of a client.
+// Linux retransmits a lost segment after 0.2 s, and again after 0.6 s.
+constexpr Duration kMaxRetransmissionDelay = std::chrono::seconds(1);
 
 }  // namespace
 
-Arrival InputArrival::begin_read(ClientSocket& socket) {
+Arrival InputArrival::begin_read(ClientSocket& socket, bool has_pending_request) {
   MonitoredSocket& state = socket.get_monitored_state();
   // In this order: a poll that completes meanwhile has either set `unread_poll`, or is not before
   // `next_poll`.
@@ -28,10 +31,12 @@ Arrival InputArrival::begin_read(ClientSocket& socket) {
   const PollNumber unread_poll = state.unread_poll.exchange(kNoPoll);
   if (is_drained_) {
     burst_bytes_ = burst_request_count_ = 0;
-    is_following_backlog_ = empty_time < backlog_end_;
+    is_following_backlog_ =
+        empty_time < backlog_end_ || (has_pending_request && empty_time < stall_recovery_end_);
   }
   if (!std::exchange(is_following_pipeline_, false) && is_drained_ && !is_following_backlog_) {
-    arrival_ = {.poll = std::min(unread_poll, next_poll), .previous_request_poll = idle_poll_};
+    arrival_ = {.poll = std::max(std::min(unread_poll, next_poll), drained_poll_ + 1),
+                .previous_request_poll = idle_poll_};
     checkpoint_poll_ = arrival_.poll;
     checkpoint_bytes_ = kMaxHeldBytes;
   } else if (checkpoint_bytes_ == 0) {
@@ -39,15 +44,25 @@ Arrival InputArrival::begin_read(ClientSocket& socket) {
     checkpoint_poll_ = next_poll;
     checkpoint_bytes_ = socket.count_readable_bytes() + kMaxHeldBytes;
   }
+  started_poll_ = socket.get_monitor().get_started_poll();
   return arrival_;
 }
 
-void InputArrival::end_read(const ClientSocket& socket, size_t byte_count, bool is_drained) {
-  has_new_read_ |= byte_count > 0 || !is_drained_;
+void InputArrival::end_read(const ClientSocket& socket, size_t byte_count, bool is_drained,
+                            Duration queue_time) {
+  has_unfinished_read_ |= byte_count > 0;
+  needs_probe_ = is_drained && (needs_probe_ || byte_count > 0 || !is_drained_);
   burst_bytes_ += byte_count;
   checkpoint_bytes_ = subtract_saturating<uint64_t>(checkpoint_bytes_, byte_count);
   is_drained_ = is_drained;
-  if (is_drained && burst_bytes_ >= kMinBacklogBytes) backlog_end_ = Clock::now() + get_backlog_delay(socket);
+  if (is_drained) {
+    if (byte_count > 0) ++read_segment_count_;
+    const PollNumber poll = socket.get_monitor().get_started_poll();
+    drained_poll_ = poll == started_poll_ || socket.count_readable_bytes() == 0 ? poll : started_poll_;
+  }
+  if (burst_bytes_ < kMinBacklogBytes) return;
+  if (is_drained) backlog_end_ = Clock::now() + get_backlog_delay(socket);
+  if (queue_time >= kMinStallTime) stall_recovery_end_ = Clock::now() + kMaxRetransmissionDelay;
 }
 
 Duration InputArrival::get_backlog_delay(const ClientSocket& socket) {
@@ -58,15 +73,29 @@ Duration InputArrival::get_backlog_delay(const ClientSocket& socket) {
   return backlog_delay_;
 }
 
+// The reply would acknowledge the pipeline too, but the bytes that follow a reply may be the answer to it.
+void InputArrival::begin_reply(const ClientSocket& socket, size_t batch_size) {
+  if (has_pipeline() || batch_size >= kMinPipelineRequests) probe_held_bytes(socket, true);
+}
+
+void InputArrival::probe_held_bytes(const ClientSocket& socket, bool has_reply) {
+  if (!std::exchange(needs_probe_, false)) return;
+  const uint32_t segment_count = count_received_segments(socket.get_descriptor());
+  const bool may_fill_window = segment_count - read_segment_count_ >= kMinPipelineSegments;
+  if (may_fill_window || !has_reply) socket.acknowledge_input();
+  const bool has_unread_bytes = socket.count_readable_bytes() > 0;
+  is_following_pipeline_ = may_fill_window && has_unread_bytes;
+  if (!has_unread_bytes) read_segment_count_ = segment_count;
+}
+
 void InputArrival::end_turn(ClientSocket& socket, PollNumber pending_poll, bool has_replied) {
   MonitoredSocket& state = socket.get_monitored_state();
   // Only in the turn of the read: the bytes that arrive while its requests are executed were not held back.
-  const bool has_read_pipeline = has_new_read_ && is_drained_ && has_pipeline();
-  has_unfinished_read_ |= std::exchange(has_new_read_, false);
-  const bool has_finished_read = pending_poll == kNoPoll && std::exchange(has_unfinished_read_, false);
+  if (has_pipeline()) probe_held_bytes(socket, has_replied);
+  needs_probe_ = false;
   // Nagle's algorithm holds even the second of two requests back, so one without a reply is acknowledged too.
-  if (!has_replied && (has_read_pipeline || (has_finished_read && is_drained_))) socket.acknowledge_input();
-  if (has_read_pipeline) is_following_pipeline_ = socket.count_readable_bytes() > 0;
+  if (pending_poll == kNoPoll && std::exchange(has_unfinished_read_, false) && is_drained_ && !has_replied)
+    socket.acknowledge_input();
   if (!is_drained_ || is_following_pipeline_ || pending_poll != kNoPoll) {
     state.pending_poll = std::min(pending_poll, arrival_.poll);
     return;

@@ -6,6 +6,10 @@
 // trips would slow every pipeline, so only the bytes that are there right after that acknowledgment inherit
 // its date.
 //
+// Jitter or a lost packet delays held-back bytes further. A client abandons requests only after a timeout,
+// and a window rarely ends where a request does. So if a backlog has waited for the server, and ends within a
+// request, the bytes of the next kMaxRetransmissionDelay inherit its date too.
+//
 // Used only by the thread that reads the socket.
 #pragma once
 
@@ -25,11 +29,14 @@ class InputArrival {
   static constexpr size_t kMaxHeldBytes = 8 * kMiB;
 
   // Call before each read of `socket`. Returns the date of the bytes that it will return.
-  Arrival begin_read(ClientSocket& socket);
-  // With `is_drained`, the read has left the socket empty.
-  void end_read(const ClientSocket& socket, size_t byte_count, bool is_drained);
+  Arrival begin_read(ClientSocket& socket, bool has_pending_request);
+  // With `is_drained`, the read has left the socket empty. Its bytes had waited there for `queue_time` or
+  // more.
+  void end_read(const ClientSocket& socket, size_t byte_count, bool is_drained, Duration queue_time);
   // Counts decoded requests, executed or not. Only the count in the turn of their read matters.
   void add_requests(size_t request_count) { burst_request_count_ += request_count; }
+  // Call before a reply is sent. `batch_size` requests have been decoded, which add_requests may lack.
+  void begin_reply(const ClientSocket& socket, size_t batch_size);
   // `pending_poll` dates the oldest request that has been read, at least in part, and not executed. It is
   // kNoPoll if there is none.
   void end_turn(ClientSocket& socket, PollNumber pending_poll, bool has_replied);
@@ -42,6 +49,8 @@ class InputArrival {
   bool has_pipeline(size_t request_count = 0) const {
     return burst_request_count_ + request_count >= kMinPipelineRequests || burst_bytes_ >= kMinPipelineBytes;
   }
+  // True if the rest of a backlog that has waited for the server may still be in the network.
+  bool is_after_stall() const { return Clock::now() < stall_recovery_end_; }
   // Bytes that were held back arrive within this time of the read that opens the window.
   Duration get_backlog_delay(const ClientSocket& socket);
 
@@ -49,18 +58,28 @@ class InputArrival {
   // A congestion window starts at 10 segments.
   static constexpr size_t kMinPipelineRequests = 8;
   static constexpr size_t kMinPipelineBytes = 8 * kKiB;
+  static constexpr uint32_t kMinPipelineSegments = 4;  // Beyond the first.
+
+  // If the latest read may have filled a congestion window, acknowledges it and looks for the bytes that this
+  // releases.
+  void probe_held_bytes(const ClientSocket& socket, bool has_reply);
 
   Arrival arrival_;
+  PollNumber started_poll_ = 0;  // At the start of the current read.
+  // A poll can report bytes after they have been read. Unread ones have arrived after this one started.
+  PollNumber drained_poll_ = 0;
   PollNumber idle_poll_ = kNoPoll;  // The first after the connection last ran out of input.
   bool is_drained_ = true;
   bool is_following_backlog_ = false;
   bool is_following_pipeline_ = false;
-  bool has_new_read_ = false;         // In this turn.
+  bool needs_probe_ = false;          // A read of this turn has emptied the socket.
   bool has_unfinished_read_ = false;  // Its requests have not all been executed.
   uint64_t burst_request_count_ = 0;
-  Duration backlog_delay_{};  // 0 until it is needed.
-  uint64_t burst_bytes_ = 0;  // Read since the socket was last empty before a read.
-  TimePoint backlog_end_;     // Bytes that may have arrived before this time follow a backlog.
+  uint32_t read_segment_count_ = 0;  // A lower bound: a read that empties the socket counts as one.
+  Duration backlog_delay_{};         // 0 until it is needed.
+  uint64_t burst_bytes_ = 0;         // Read since the socket was last empty before a read.
+  TimePoint backlog_end_;            // Bytes that may have arrived before this time follow a backlog.
+  TimePoint stall_recovery_end_;     // Replaces `backlog_end_` while a request is pending.
   // A stream that never pauses advances to `checkpoint_poll_` after another `checkpoint_bytes_`.
   PollNumber checkpoint_poll_ = 0;
   uint64_t checkpoint_bytes_ = 0;

@@ -13,7 +13,9 @@ void LargeReadBudget::set_max_bytes(size_t byte_count) {
 bool LargeReadBudget::try_acquire_bytes(const Waiter& waiter, size_t byte_count) {
   const std::scoped_lock lock(mutex_);
   if (std::ranges::count(waiters_, &waiter) == 0) waiters_.push_back(&waiter);
-  if (waiters_.front() != &waiter || (held_bytes_ > 0 && held_bytes_ + byte_count > max_bytes_)) return false;
+  if (waiters_.front() != &waiter ||
+      (held_bytes_ > 0 && held_bytes_ + byte_count + get_withheld_bytes_() > max_bytes_))
+    return false;
   held_bytes_ += byte_count;
   waiters_.pop_front();
   wake_first_waiter();

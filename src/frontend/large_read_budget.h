@@ -7,6 +7,7 @@
 #include <deque>
 #include <functional>
 #include <mutex>
+#include <utility>
 
 namespace memtide {
 
@@ -14,6 +15,10 @@ class LargeReadBudget {
  public:
   // Called on any thread when try_acquire_bytes may succeed. It must not use the budget.
   using Waiter = std::function<void()>;
+
+  // `get_withheld_bytes` returns by how much the limit is lowered at present. Any thread calls it.
+  explicit LargeReadBudget(std::function<size_t()> get_withheld_bytes = [] { return size_t{0}; })
+      : get_withheld_bytes_(std::move(get_withheld_bytes)) {}
 
   void set_max_bytes(size_t byte_count);
 
@@ -26,6 +31,7 @@ class LargeReadBudget {
   // Requires the mutex.
   void wake_first_waiter() const;
 
+  const std::function<size_t()> get_withheld_bytes_;
   std::mutex mutex_;
   size_t max_bytes_ = SIZE_MAX;
   size_t held_bytes_ = 0;

@@ -8,15 +8,7 @@ PendingFills::Client::~Client() {
   if (!has_missed_) return;
   const std::scoped_lock lock(fills_.mutex_);
   remove_waiter(*this);
-  while (!claims_.empty()) {
-    Fill& fill = claims_.front();
-    Client* successor = fill.has_changed_filler || fill.waiters.empty() ? nullptr : fill.waiters.back();
-    assign_filler(fill, successor);
-    if (successor == nullptr) continue;
-    fill.has_changed_filler = true;
-    remove_waiter(*successor);
-    successor->on_wake_();
-  }
+  while (!claims_.empty()) replace_filler(claims_.front());
 }
 
 std::optional<TimePoint> PendingFills::Client::record_miss(uint64_t hash, TimePoint now, Duration miss_wait,
@@ -25,6 +17,8 @@ std::optional<TimePoint> PendingFills::Client::record_miss(uint64_t hash, TimePo
   const std::scoped_lock lock(fills_.mutex_);
   remove_waiter(*this);
   Fill& fill = fills_.find_or_add_fill(hash);
+  const bool reads_marker_first = std::exchange(fill.has_unread_marker, false);
+  if (std::exchange(fill.needs_new_deadline, false)) fill.deadline = now + miss_wait;
   if (now >= fill.deadline) {
     if (!fill.has_caused_wait) {
       fill.deadline = now + miss_wait;
@@ -33,24 +27,43 @@ std::optional<TimePoint> PendingFills::Client::record_miss(uint64_t hash, TimePo
     }
     return std::nullopt;
   }
-  if (fill.filler == nullptr && !std::exchange(fill.has_changed_filler, true)) assign_filler(fill, this);
+  if (fill.filler == nullptr && !std::exchange(fill.has_changed_filler, true)) {
+    fill.deadline = now + miss_wait;
+    assign_filler(fill, this);
+  }
+  if (reads_marker_first) assign_filler(fill, this);
   if (!may_wait || depends_on(fill, *this)) return std::nullopt;
   if (fill.expects_second_miss && !std::exchange(fill.has_allowed_second_miss, true)) return std::nullopt;
   fill.has_caused_wait = true;
   fill.waiters.push_back(this);
   awaited_fill_ = &fill;
+  awaits_successor_ = false;
   return fill.deadline;
 }
 
-void PendingFills::Client::end_wait() {
+bool PendingFills::Client::end_wait() {
   const std::scoped_lock lock(fills_.mutex_);
+  const bool has_new_filler = awaited_fill_ != nullptr && awaits_successor_;
   remove_waiter(*this);
+  return has_new_filler;
 }
 
 void PendingFills::Client::record_add(uint64_t hash) {
   if (!has_missed_) return;
   const std::scoped_lock lock(fills_.mutex_);
   if (!claims_.empty() && !fills_.fills_.contains(hash)) claims_.back().expects_second_miss = true;
+}
+
+void PendingFills::Client::record_failed_cas(uint64_t hash) {
+  if (!has_missed_) return;
+  const std::scoped_lock lock(fills_.mutex_);
+  const auto found = fills_.fills_.find(hash);
+  if (found != fills_.fills_.end() && found->second.filler == this) replace_filler(found->second);
+}
+
+void PendingFills::record_marker(uint64_t hash) {
+  const std::scoped_lock lock(mutex_);
+  if (const auto found = fills_.find(hash); found != fills_.end()) found->second.has_unread_marker = true;
 }
 
 void PendingFills::finish_fill(uint64_t hash) {
@@ -89,6 +102,18 @@ void PendingFills::assign_filler(Fill& fill, Client* client) {
   fill.unlink();
   fill.filler = client;
   if (client != nullptr) client->claims_.push_back(fill);
+}
+
+void PendingFills::replace_filler(Fill& fill) {
+  Client* successor = fill.has_changed_filler || fill.waiters.empty() ? nullptr : fill.waiters.back();
+  assign_filler(fill, successor);
+  fill.needs_new_deadline = successor != nullptr;
+  if (successor == nullptr) return;
+  fill.has_changed_filler = true;
+  fill.has_unread_marker = false;
+  remove_waiter(*successor);
+  successor->on_wake_();
+  for (Client* waiter : fill.waiters) waiter->awaits_successor_ = true;
 }
 
 // Searches from the end, where a successor is.

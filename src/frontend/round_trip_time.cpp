@@ -1,4 +1,4 @@
-// The C library's tcp_info lacks tcpi_min_rtt, and its header conflicts with the kernel's.
+// The C library's tcp_info lacks these fields, and its header conflicts with the kernel's.
 #include "frontend/round_trip_time.h"
 
 #include <linux/tcp.h>
@@ -12,6 +12,13 @@ Duration get_min_round_trip_time(int descriptor) {
   socklen_t info_bytes = sizeof(info);
   getsockopt(descriptor, IPPROTO_TCP, TCP_INFO, &info, &info_bytes);
   return std::chrono::microseconds(info.tcpi_min_rtt);
+}
+
+uint32_t count_received_segments(int descriptor) {
+  tcp_info info{};
+  socklen_t info_bytes = sizeof(info);
+  getsockopt(descriptor, IPPROTO_TCP, TCP_INFO, &info, &info_bytes);
+  return info.tcpi_data_segs_in;
 }
 
 }  // namespace memtide

@@ -29,7 +29,7 @@ Session::Session(const SessionContext& context, ClientChannel& channel, Callback
 Session::Progress Session::process_requests(ByteBuffer& input, ReplyBuffer& output, TimePoint now,
                                             UnixSeconds unix_now, const Limits& limits) {
   Call call{input, output, now, unix_now, limits};
-  if (fill_wait_) fill_client_.end_wait();
+  if (fill_wait_) fill_wait_->has_new_filler = fill_client_.end_wait() && !fill_wait_->has_been_extended;
   context_.tenant.writes.record_due_flush(unix_now);
   do {
     process_group(call);
@@ -178,6 +178,9 @@ size_t Session::execute_operations(Call& call, std::string_view undecoded_input)
     if (result.status == Status::kOk && operation.opcode >= Opcode::kSet &&
         operation.opcode != Opcode::kDelete) {
       record_store(operation, has_miss_wait);
+    } else if (has_miss_wait && operation.options != nullptr && operation.options->expected_cas &&
+               operation.opcode == Opcode::kSet) {
+      fill_client_.record_failed_cas(operation.hash);
     }
     // A short request, such as touch or append, can copy a whole item.
     if (operation.opcode != Opcode::kGet && operation.opcode != Opcode::kSet) {
@@ -202,8 +205,11 @@ size_t Session::execute_operations(Call& call, std::string_view undecoded_input)
 
 // A reload that turns `miss_wait` off leaves waiters, for which the cheaper check suffices.
 void Session::record_store(const Operation& operation, bool has_miss_wait) {
-  if (has_miss_wait && operation.opcode == Opcode::kAdd) fill_client_.record_add(operation.hash);
   PendingFills& fills = context_.tenant.pending_fills;
+  if (has_miss_wait && operation.opcode == Opcode::kAdd) {
+    if (operation.value == kPendingMarker) return fills.record_marker(operation.hash);
+    fill_client_.record_add(operation.hash);
+  }
   if (has_miss_wait || fills.may_have_keys()) fills.finish_fill(operation.hash);
 }
 
@@ -211,8 +217,9 @@ bool Session::waits_for_fill(const Call& call, CacheAccess& access, const Reques
                              const Operation& operation) {
   const bool creates_item = operation.options != nullptr && operation.options->autovivify_expiry;
   if (creates_item || request.type == RequestType::kMetaDebug || !access.would_miss(operation)) return false;
-  const bool may_wait =
-      !fill_wait_ || (fill_wait_->hash != operation.hash && call.now < fill_wait_->last_deadline);
+  const bool extends_wait = fill_wait_ && fill_wait_->has_new_filler && fill_wait_->hash == operation.hash;
+  const bool may_wait = !fill_wait_ || extends_wait ||
+                        (fill_wait_->hash != operation.hash && call.now < fill_wait_->last_deadline);
   const std::optional<TimePoint> deadline =
       fill_client_.record_miss(operation.hash, call.now, context_.policy->get_config().miss_wait, may_wait);
   if (!access.would_miss(operation)) {  // The store has not seen this miss.
@@ -220,9 +227,12 @@ bool Session::waits_for_fill(const Call& call, CacheAccess& access, const Reques
     return false;
   }
   if (!deadline) return false;
-  const TimePoint last_deadline = fill_wait_ ? fill_wait_->last_deadline : *deadline;
-  fill_wait_ = {operation.hash, std::min(*deadline, last_deadline), last_deadline};
-  context_.get_counters().miss_waits.add(1);
+  const TimePoint last_deadline = fill_wait_ && !extends_wait ? fill_wait_->last_deadline : *deadline;
+  fill_wait_ = {.hash = operation.hash,
+                .deadline = std::min(*deadline, last_deadline),
+                .last_deadline = last_deadline,
+                .has_been_extended = extends_wait || (fill_wait_ && fill_wait_->has_been_extended)};
+  if (!extends_wait) context_.get_counters().miss_waits.add(1);
   return true;
 }
 

@@ -118,6 +118,8 @@ class Session final : private AccessClient {
   bool awaits_copy_lease() const { return access_state_.awaits_copy_lease(); }
   // Call when the client delays the next call. Allowed in any state. It ends a wait for the lease.
   void release_copy_lease() { access_state_.release_copy_lease(); }
+  // At the start of the input.
+  const DecoderState& get_decoder() const { return decoder_; }
   bool has_upload() const { return decoder_.uploaded_bytes > 0; }
   // The bytes that the incomplete request lacks, or 0 if that is not known.
   size_t get_missing_bytes() const { return decoder_.missing_bytes; }
@@ -149,9 +151,11 @@ class Session final : private AccessClient {
 
   // The requests of one input share their waits for fills.
   struct FillWait {
-    uint64_t hash = 0;        // Of the latest one.
-    TimePoint deadline;       // Likewise.
-    TimePoint last_deadline;  // Of all: that of the first.
+    uint64_t hash = 0;               // Of the latest one.
+    TimePoint deadline;              // Likewise.
+    TimePoint last_deadline;         // Of all: that of the first.
+    bool has_new_filler = false;     // The latest one may go on until the new deadline of its key.
+    bool has_been_extended = false;  // So that only one does.
   };
 
   struct Write {

@@ -1,5 +1,6 @@
 #include "frontend/tenant_context.h"
 
+#include <algorithm>
 #include <utility>
 
 namespace memtide {
@@ -14,6 +15,11 @@ uint64_t TenantContext::get_buffered_bytes() const {
     total_bytes += counters.buffered_bytes.get_value();
   }
   return total_bytes;
+}
+
+// After a reload, the history can exceed its share until it is next full.
+uint64_t TenantContext::get_buffer_limit(uint64_t max_buffered_bytes) const {
+  return max_buffered_bytes - std::min(writes.get_extra_bytes(), max_buffered_bytes / 32 * 25);
 }
 
 ConnectionCounters TenantContext::get_connection_counters() const {

@@ -49,6 +49,8 @@ class TenantContext {
   TenantContext(std::shared_ptr<Cache> tenant_cache, uint32_t worker_count, uint32_t bytes_per_page);
 
   uint64_t get_buffered_bytes() const;
+  // The part of `max_buffered_bytes` that the write history leaves to the connections.
+  uint64_t get_buffer_limit(uint64_t max_buffered_bytes) const;
   ConnectionCounters get_connection_counters() const;
   LatencyByTier get_latency() const;
 
@@ -61,7 +63,7 @@ class TenantContext {
   const TimePoint start_time = Clock::now();
   std::vector<WorkerCounters> worker_counters;
   PendingFills pending_fills;
-  LargeReadBudget large_reads;
+  LargeReadBudget large_reads{[this] { return writes.get_extra_bytes() / 2; }};
   HotKeySampler hot_keys;
   ConnectionList connections;
   ArrivalMonitor arrivals;

@@ -99,6 +99,7 @@ void WriteHistory::rebuild_shard(Shard& shard) {
   const PollNumber next_poll = monitor_.get_next_poll();
   const PollNumber pending_poll = monitor_.get_oldest_pending_poll();
   const auto get_poll = [&](const Entry& entry) { return entry.unpack_write(next_poll).poll; };
+  const uint64_t initial_bytes = shard.get_extra_bytes();
   std::vector<Entry> entries(shard.entries.begin(), shard.entries.end());
   const size_t max_slot_count =
       std::max<size_t>(std::bit_floor(max_bytes_ / kLimitBytesPerSlot / shards_.size()), kMinSlotCount);
@@ -118,6 +119,7 @@ void WriteHistory::rebuild_shard(Shard& shard) {
   shard.slot_count = std::clamp(std::bit_ceil(2 * kept_count), kMinSlotCount, max_slot_count);
   shard.rebuild_poll = next_poll;
   shard.entries = decltype(shard.entries)(entries.begin(), entries.end(), shard.slot_count - 1);
+  extra_bytes_ += shard.get_extra_bytes() - initial_bytes;  // Decreases by unsigned wraparound.
 }
 
 void WriteHistory::retire_entries(Shard& shard, std::span<const Entry> entries, PollNumber pending_poll) {

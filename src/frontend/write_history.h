@@ -59,6 +59,9 @@ class WriteHistory {
   // A lower limit applies to each part of the table when that is next full.
   void set_max_bytes(uint64_t byte_count) { max_bytes_ = byte_count; }
 
+  // Beyond the smallest tables, which are part of the server's fixed overhead.
+  uint64_t get_extra_bytes() const { return extra_bytes_; }
+
   // The caller serializes these two for each key.
   Overlap find_overlap(uint64_t hash, WriteKind kind, const WriteOrigin& origin);
   void record_write(uint64_t hash, WriteKind kind, const WriteOrigin& origin);
@@ -106,6 +109,10 @@ class WriteHistory {
   };
 
   struct alignas(kCacheLineBytes) Shard {
+    uint64_t get_extra_bytes() const {
+      return ((slot_count - kMinSlotCount) * (sizeof(Entry) + 1)) + (filter.size() / 8);
+    }
+
     std::mutex mutex;
     absl::flat_hash_set<Entry, EntryHasher> entries;
     size_t slot_count = kMinSlotCount;
@@ -127,6 +134,7 @@ class WriteHistory {
 
   ArrivalMonitor& monitor_;
   std::atomic<uint64_t> max_bytes_{64 * kMiB};
+  std::atomic<uint64_t> extra_bytes_{0};
   std::array<Shard, size_t{1} << kShardBits> shards_;
   std::mutex flush_mutex_;
   LastWrite last_flush_;

@@ -201,7 +201,7 @@ def test_pipeline_that_a_window_holds_back_keeps_its_date(server, key_count, val
         assert [key for key in keys if retry.get_value(key) not in (None, b"new")] == []
 
 
-@pytest.mark.xfail(reason="n40: the close arrives after the server has stopped waiting for it",
+@pytest.mark.xfail(reason="n40: the close arrives after the write has been answered",
                    raises=AssertionError, strict=True)
 def test_write_whose_close_the_network_delays_does_not_overwrite_a_newer_one(server):
     """`network` delivers in three parts what a client has sent at once before it closed."""

@@ -1,9 +1,12 @@
 """Runs the manual's code that fills the cache from a database against a writer."""
 
 import re
+from concurrent.futures import ThreadPoolExecutor
 
 from support.fleet import make_tenant
-from support.processes import SOURCE_DIRECTORY
+from support.processes import SOURCE_DIRECTORY, wait_until
+
+READER_COUNT = 20
 
 
 def load_read_through():
@@ -29,3 +32,22 @@ def test_late_fill_does_not_store_an_old_row(fleet):
     assert read_through(cache, "price", read_before_update) == b"old"
     assert read_through(cache, "price", lambda _key: b"new") == b"new"
     assert cache.get("price") == b"new"
+
+
+def test_documented_fill_with_miss_wait_reads_the_database_once(fleet):
+    server = fleet.add_server("home", make_tenant("shop", "8MiB", miss_wait="10s"))
+    fleet.start()
+    read_through = load_read_through()
+    observer = server.connect("shop")
+    read_keys = []
+
+    def read_database(key):
+        read_keys.append(key)
+        wait_until(lambda: len(read_keys) > 1 or observer.stats()[b"memtide_miss_waits"] >= READER_COUNT - 1,
+                   "the other readers' waits")
+        return b"row"
+
+    clients = [server.connect("shop") for _ in range(READER_COUNT)]
+    with ThreadPoolExecutor(READER_COUNT) as executor:
+        assert set(executor.map(lambda client: read_through(client, "price", read_database), clients)) == {b"row"}
+    assert len(read_keys) == 1

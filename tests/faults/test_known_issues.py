@@ -6,56 +6,14 @@ from contextlib import closing
 
 import pytest
 
-from faults.test_documented_fill import load_read_through
 from support.fleet import make_tenant
 from support.processes import is_sanitizer_build, wait_until
 from support.text_connection import TextConnection, format_store
 from support.values import make_incompressible_value
 
 MIB = 1 << 20
-READER_COUNT = 20
 
 without_sanitizers = pytest.mark.skipif(is_sanitizer_build(), reason="measures time or memory")
-
-
-@pytest.mark.xfail(reason="N7: the successor of a filler inherits its deadline", raises=AssertionError)
-def test_filler_that_disconnects_late_costs_one_more_database_read(fleet):
-    server = fleet.add_server("home", make_tenant("shop", "8MiB", miss_wait="2s"))
-    fleet.start()
-
-    def read_through(_):
-        """Returns the count of database reads."""
-        with closing(server.connect("shop")) as client:
-            if client.get("price") is not None:
-                return 0
-            time.sleep(1.5)
-            client.set("price", b"row")
-            return 1
-
-    with ThreadPoolExecutor(READER_COUNT) as executor:
-        with closing(server.connect("shop")) as filler:
-            assert filler.get("price") is None
-            read_counts = executor.map(read_through, range(READER_COUNT))
-            time.sleep(1.2)
-        assert sum(read_counts) == 1
-
-
-@pytest.mark.xfail(reason="N8: the add of the documented fill's marker ends miss_wait", raises=AssertionError)
-def test_documented_fill_with_miss_wait_reads_the_database_once(fleet):
-    server = fleet.add_server("home", make_tenant("shop", "8MiB", miss_wait="5s"))
-    fleet.start()
-    read_through = load_read_through()
-    read_keys = []
-
-    def read_database(key):
-        read_keys.append(key)
-        time.sleep(0.5)
-        return b"row"
-
-    clients = [server.connect("shop") for _ in range(READER_COUNT)]
-    with ThreadPoolExecutor(READER_COUNT) as executor:
-        assert set(executor.map(lambda client: read_through(client, "price", read_database), clients)) == {b"row"}
-    assert len(read_keys) == 1
 
 
 @without_sanitizers

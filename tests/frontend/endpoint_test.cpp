@@ -190,6 +190,48 @@ TEST_F(EndpointTest, AbandonedWriteNeverOverwritesANewerOne) {
   }
 }
 
+// The abandoned backlog waits behind a remote read. Its last part comes later than the longest backlog delay,
+// 20 ms, as after a lost packet. The overtaken write is in the first part, or in the last.
+TEST_F(EndpointTest, DelayedRestOfAStalledBacklogOverwritesNoNewerWrite) {
+  store_remote_item();
+  const TcpClient current(port_);
+  const std::string write = "ms k 3 q\r\nold\r\n";
+  std::string backlog;
+  for (int index = 0; index < 2000; ++index) backlog += "mg absent q Oopaque\r\n";
+  for (const auto& [first_part, last_part] : {std::pair(write + backlog + "mg abs", std::string("ent q\r\n")),
+                                              std::pair(backlog + "mg abs", "ent q\r\n" + write)}) {
+    gate_.is_open = false;
+    const int started_count = gate_.started_count;
+    const TcpClient late(port_);
+    late.send_bytes("mg remote u\r\n");
+    ASSERT_TRUE(wait_until([&] { return gate_.started_count > started_count; }));
+    ASSERT_TRUE(late.send_bytes(first_part));
+    std::this_thread::sleep_for(milliseconds(50));
+    EXPECT_EQ(current.send_request("ms k 3\r\nnew\r\n"), "HD\r\n");
+    gate_.is_open = true;
+    std::this_thread::sleep_for(milliseconds(60));
+    late.send_bytes(last_part);
+    late.shut_down_sending();
+    late.receive_until_closed();
+    EXPECT_EQ(current.send_request("mg k v\r\nmn\r\n", "MN\r\n"), "EN\r\nMN\r\n") << last_part;
+  }
+}
+
+TEST_F(EndpointTest, StalledBacklogWhoseRestNeverComesIsStored) {
+  store_remote_item();
+  std::string requests = "ms k 3\r\nown\r\nmg k v\r\nmn\r\n";
+  for (int index = 0; index < 2000; ++index) requests += "mg absent q Oopaque\r\n";
+  gate_.is_open = false;
+  const TcpClient late(port_);
+  late.send_bytes("mg remote\r\n");
+  ASSERT_TRUE(wait_until([&] { return gate_.started_count == 1; }));
+  ASSERT_TRUE(late.send_bytes(requests + "mg abs"));
+  std::this_thread::sleep_for(milliseconds(50));
+  EXPECT_EQ(TcpClient(port_).send_request("ms k 5\r\nother\r\n"), "HD\r\n");
+  gate_.is_open = true;
+  EXPECT_EQ(late.receive_until("MN\r\n"), "HD\r\nHD\r\nVA 3\r\nown\r\nMN\r\n");
+}
+
 // The last write is not in doubt once the socket has stayed empty for the longest backlog delay, 20 ms.
 TEST_F(EndpointTest, BacklogDatesNoWriteThatFollowsItLater) {
   const TcpClient closing(large_port_);
@@ -345,6 +387,26 @@ TEST_F(EndpointTest, StalledShortLinesStayWithinTheBound) {
     return counters.evicted_connections > 0 && counters.buffered_bytes <= config_.max_buffered_bytes;
   }));
   EXPECT_EQ(idle.send_request("mn\r\n"), "MN\r\n");
+}
+
+// An incomplete request makes the history keep every key. The stalled lines alone would fit.
+TEST_F(EndpointTest, WriteHistoryCountsAgainstTheBufferBound) {
+  config_.max_buffered_bytes = 4 * kMiB;
+  endpoint_->update_config(config_);
+  std::string line = "get";
+  for (int index = 0; index < 750; ++index) line += " product:12345678901";
+  std::deque<TcpClient> stalled;
+  for (int index = 0; index < 150; ++index) stalled.emplace_back(port_).send_bytes(line);
+  ASSERT_TRUE(wait_until([&] { return endpoint_->get_counters().bytes_read == 150 * line.size(); }));
+  ASSERT_LT(endpoint_->get_counters().buffered_bytes, config_.max_buffered_bytes);
+  const TcpClient writer(port_);
+  for (int batch = 0; batch < 150; ++batch) {
+    std::string deletes;
+    for (int index = 0; index < 1000; ++index)
+      deletes += fmt::format("delete {}:{} noreply\r\n", batch, index);
+    ASSERT_EQ(writer.send_request(deletes + "mn\r\n"), "MN\r\n");
+  }
+  EXPECT_TRUE(wait_until([&] { return endpoint_->get_counters().buffered_bytes < 2 * kMiB; }));
 }
 
 TEST_F(EndpointTest, IdleTimeoutSparesActiveAndSuspendedConnections) {

@@ -15,6 +15,8 @@ struct Chain;
 class IndexSlot;
 
 inline constexpr size_t kMaxKeyBytes = 250;
+// The value with which the manual's fill reserves a key. CacheAccess::would_miss takes it for a miss.
+inline constexpr std::string_view kPendingMarker{"\0pending", 8};
 
 // A value, in `bytes` or in the first `chain_bytes` of `chain`.
 struct ValueView {

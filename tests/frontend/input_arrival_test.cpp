@@ -1,0 +1,104 @@
+// Interleavings of a connection's turn with its client and with other workers' polls.
+#include "frontend/input_arrival.h"
+
+#include <fcntl.h>
+#include <gtest/gtest.h>
+
+#include <array>
+#include <optional>
+
+#include "tests/frontend/tcp_client.h"
+#include "tests/support/wait_until.h"
+
+namespace memtide {
+namespace {
+
+class InputArrivalTest : public testing::Test {
+ protected:
+  InputArrivalTest() {
+    fcntl(listeners_.front()->get_descriptor(), F_SETFL, O_NONBLOCK);
+    monitor_.set_listeners(listeners_, [this](int descriptor, const IpAddress& peer) {
+      EXPECT_TRUE(socket_.emplace(descriptor, peer, list_, count_, count_).join_monitor(monitor_));
+    });
+    EXPECT_TRUE(wait_until([this] { return monitor_.poll_sockets() > 0 && socket_.has_value(); }));
+  }
+
+  void deliver_bytes(size_t segment_count = 1) {
+    for (size_t byte_count = 1; byte_count <= segment_count; ++byte_count) {
+      client_.send_bytes("x");
+      EXPECT_TRUE(wait_until([&] { return socket_->count_readable_bytes() == byte_count; }));
+    }
+  }
+
+  // Returns the date of the bytes.
+  PollNumber read_requests(size_t request_count) {
+    std::array<char, 100> buffer{};
+    const Arrival arrival = arrival_.begin_read(*socket_, false);
+    arrival_.end_read(*socket_, socket_->receive_bytes(buffer).byte_count, true, {});
+    arrival_.add_requests(request_count);
+    return arrival.poll;
+  }
+
+  ArrivalMonitor monitor_;
+  ConnectionList list_;
+  std::atomic<uint32_t> count_{0};
+  const ListeningSockets listeners_ = open_listening_sockets({"127.0.0.1", 0}).value();
+  const TcpClient client_{listeners_.front()->get_address().port()};
+  std::optional<ClientSocket> socket_;
+  InputArrival arrival_;
+};
+
+TEST_F(InputArrivalTest, BytesThatPrecedeThePipelinesReplyKeepItsDate) {
+  deliver_bytes(8);
+  const PollNumber write_poll = monitor_.poll_sockets();
+  EXPECT_EQ(read_requests(12), write_poll);
+  deliver_bytes();
+  arrival_.begin_reply(*socket_, 12);
+  arrival_.end_turn(*socket_, kNoPoll, true);
+  EXPECT_EQ(read_requests(1), write_poll);
+}
+
+TEST_F(InputArrivalTest, AnswerToAReplyIsLaterThanThePipeline) {
+  deliver_bytes(8);
+  const PollNumber write_poll = monitor_.poll_sockets();
+  read_requests(12);
+  arrival_.begin_reply(*socket_, 12);
+  deliver_bytes();
+  arrival_.end_turn(*socket_, kNoPoll, true);
+  EXPECT_GT(read_requests(1), write_poll);
+}
+
+TEST_F(InputArrivalTest, BytesOfALaterTurnAreLaterThanThePipeline) {
+  deliver_bytes(8);
+  const PollNumber write_poll = monitor_.poll_sockets();
+  read_requests(12);
+  arrival_.end_turn(*socket_, write_poll, false);
+  deliver_bytes();
+  arrival_.end_turn(*socket_, kNoPoll, false);
+  EXPECT_GT(read_requests(1), write_poll);
+}
+
+TEST_F(InputArrivalTest, PipelineOfOneSegmentHoldsNothingBack) {
+  for (int index = 0; index < 8; ++index) {
+    deliver_bytes();
+    const PollNumber write_poll = monitor_.poll_sockets();
+    read_requests(12);
+    deliver_bytes();
+    arrival_.end_turn(*socket_, kNoPoll, false);
+    EXPECT_GT(read_requests(1), write_poll);
+    arrival_.end_turn(*socket_, kNoPoll, false);
+  }
+}
+
+TEST_F(InputArrivalTest, PollThatReportsReadBytesDatesNoLaterOnes) {
+  deliver_bytes();
+  const PollNumber write_poll = monitor_.poll_sockets();
+  read_requests(1);
+  socket_->get_monitored_state().unread_poll = write_poll;  // As if the poll had recorded its event only now.
+  deliver_bytes();
+  arrival_.end_turn(*socket_, kNoPoll, true);
+  EXPECT_GT(read_requests(1), write_poll);
+}
+
+}  // namespace
+}  // namespace memtide
