@@ -1,17 +1,26 @@
-# N43: single sets wait 10 s on a full link (open under `max_bandwidth`)
+# N43: single sets waited 10 s on a full link
 
 Found by a tester (a model), in the first fix of H4: 64 clients with values of 100 KB, and `max_bandwidth = "10MiB/s"`. One value of 1 MB took 0.98 s at 1 MiB/s.
 
-**Cause.** The wait was the tenant's, and restarted whenever any writer got a slot. A write could need many slots, or lose each to another.
+**Causes.**
 
-**Fix.** A write keeps the sum of its waits, on a clock that advances only while a writer waits and the process runs. If the lender lags, the oldest waiting write decides when the cleaner evicts.
+1. The wait was the tenant's, and restarted whenever any writer got a slot.
+2. All waiters were woken for each slot, and the same connections lost every time.
+3. A wait for `max_bandwidth` did not count as lag, so no bound applied.
+4. A session discards an upload that has written no byte, and with it the sum of its waits. With only 1 to 3 fixed, the longest set still took 6.8 s.
+
+**Fix.** A write keeps the sum of its waits in its connection's state, on a clock that advances only while a writer waits and the process runs. A write opens no segment while one that has waited
+20 ms longer needs a slot (`WriterPriority`). If the lender lags, which now includes `max_bandwidth`, a write that has waited 200 ms makes the cleaner evict.
+
+**Result.** The tester's two scripts have longest sets of 0.24 s and 0.23 s. With a healthy lender, 200 writers of 500 KiB lost nothing in 10 runs, five of them on two CPUs beside three busy loops.
+Their longest set fell from 0.26-1.23 s to 0.15-0.39 s, and from 2.3-6.8 s to 1.1-2.4 s on those CPUs. The load took 0.7-1.5 s before and 0.9-1.7 s after, on a shared machine.
 
 **Failed.** Evicting for any late write. It cut the longest set to 0.7 s, but lost half of the items of parallel writers at a healthy lender (n53), and was undone.
 
-**Cost.** Writes that outrun a congested link for more than 200 ms evict local items, although leased slots are free.
+**Not chosen.** One slot for each writer in turn: all large values would then be half written at once. A list of tickets: a closed connection would have to cancel its own.
 
-**Tests.** `LaggingLenderTest.TheWaitsForTheSlotsOfOneValueAddUp`, `LaggingLenderTest.AWriteThatLosesEverySlotToOthersEndsTheWaitForTheNetwork`.
+**Cost.** Writes that outrun the link for more than 200 ms evict local items, although leased slots are free. In the tester's case 1,398 of 3,738 values remain; before, all 1,767 for which there was time did.
+A write whose connection closes while it has priority delays younger ones by 10 ms. Without lag, a write still waits for all older ones, however long their CPU time is.
 
-**What remains.** A link that `max_bandwidth` limits does not count as lagging, so the tester's case is as before: the longest set took 10.3 s.
-Not tried: counting a wait for `max_bandwidth` as lag, and giving each free slot to the oldest waiting write.
-`test_known_issues.py::test_sets_on_a_full_link_wait_within_the_bound` is expected to fail.
+**Tests.** `LaggingLenderTest.NoWriteLosesEverySlotToOthers`, `ManyWritersWaitForASlowLinkOnlyUntilTheBound`, `AnUploadThatHasNotBegunKeepsItsPriority`, `TheWaitsForTheSlotsOfOneValueAddUp`,
+`AnAbandonedWriteBlocksNoOther`, and `PageIoTest.AWaitForMaxBandwidthCountsAsLag`. A process test was dropped: on a busy machine, the old code's link sometimes lags by chance.

@@ -8,7 +8,7 @@ tenant had reserved enough empty pages.
 **Cause.** The first fix of n43 evicted whenever any write had waited 200 ms. Waiters are not served in order, so among many
 writers one always had, while the transfers ran at full speed.
 
-**Fix.** A late write causes evictions only if the lender lags. The tester's script then lost nothing in four runs. That reopens
-n43 under `max_bandwidth`, since a lost item is worse than a wait.
+**Fix.** A late write causes evictions only if the lender lags. The tester's script then lost nothing in four runs. That reopened
+n43 under `max_bandwidth`, until its second fix.
 
-**Test.** `LaggingLenderTest.WritersThatOnlyWaitForEachOtherEvictNothing`. The two tests of n43 now mark the lender as lagging.
+**Test.** `LaggingLenderTest.WritersThatOnlyWaitForEachOtherEvictNothingAndFinishInTurn`.

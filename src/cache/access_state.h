@@ -40,8 +40,7 @@ class ValueUpload {
   ChainReference chain_;
   uint32_t total_bytes_ = 0;
   int lifetime_offset_ = 0;
-  Duration space_wait_{};               // The sum of its waits for slots.
-  std::optional<Duration> block_time_;  // By SpaceManager::get_wait_clock, while it waits.
+  Duration space_wait_{};  // The sum of its waits for slots.
 };
 
 class AccessState {

@@ -244,7 +244,7 @@ class CacheAccess {
   Status copy_part(const Operation& operation, const ValueView& part, uint32_t part_offset);
   bool start_upload(ValueUpload& upload, const Operation& operation);
 
-  // cache_access_write.cpp. All but the last five require the shard's lock.
+  // cache_access_write.cpp. All but the last four require the shard's lock.
   WriteStatus write_item(Write& write);
   WriteStatus write_record(Write& write, IndexSlot& slot, IndexEntry entry);
   IndexSlot* find_slot(const Write& write);
@@ -260,7 +260,6 @@ class CacheAccess {
   Status prepare_retry(Write& write, WriteStatus status);
   // Removes the key, and returns kOutOfMemory.
   Status fail_write(const Operation& operation);
-  bool open_segment(const Placement& placement, uint32_t min_bytes);
   bool admit_mutation(const Operation& operation) {
     return client_ == nullptr || !is_mutation(operation) || client_->admit_mutation(operation.hash);
   }

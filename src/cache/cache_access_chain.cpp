@@ -131,8 +131,9 @@ std::optional<size_t> CacheAccess::append_value(ValueUpload& upload, const Opera
   const Placement placement = time_.place_write(time_.epoch + upload.lifetime_offset_, worker_index_);
   const UnixSeconds expiry = resolve_expiry(operation.expiry, unix_now_);
   SpaceManager& space_manager = *cache_.space_;
-  if (const auto block_time = std::exchange(upload.block_time_, std::nullopt))
-    upload.space_wait_ += space_manager.get_wait_clock() - *block_time;
+  // While the write waits, the state keeps its sum, since the caller discards an upload that has no byte.
+  if (const auto wait_start = std::exchange(state_.wait_start_, std::nullopt))
+    upload.space_wait_ = space_manager.get_wait_clock() - *wait_start;
   size_t written_bytes = 0;
   while (written_bytes < byte_count) {
     const uint32_t max_bytes =
@@ -140,8 +141,8 @@ std::optional<size_t> CacheAccess::append_value(ValueUpload& upload, const Opera
     const uint32_t min_bytes = std::min(max_bytes, store_.geometry.min_chunk_bytes);
     const Reservation space = store_.log.try_reserve(placement, min_bytes, max_bytes);
     if (!space) {
-      if (open_segment(placement, min_bytes)) continue;
-      upload.block_time_ = space_manager.get_wait_clock();
+      if (space_manager.open_segment(placement, min_bytes, upload.space_wait_)) continue;
+      state_.wait_start_ = space_manager.get_wait_clock() - upload.space_wait_;
       space_manager.request_wakeup(upload.space_wait_);
       break;
     }

@@ -153,9 +153,15 @@ void CacheAccess::remove_entries(const Operation& operation, const Lookup& looku
 
 Status CacheAccess::prepare_retry(Write& write, WriteStatus status) {
   switch (status) {
-    case WriteStatus::kNeedsSegment:
-      if (open_segment(write.placement, write.record_bytes)) return Status::kOk;
-      break;
+    case WriteStatus::kNeedsSegment: {
+      const Duration wait_clock = cache_.space_->get_wait_clock();
+      const Duration wait = wait_clock - state_.wait_start_.value_or(wait_clock);
+      if (cache_.space_->open_segment(write.placement, write.record_bytes, wait)) return Status::kOk;
+      if (write.is_promotion) break;
+      state_.wait_start_ = wait_clock - wait;
+      cache_.space_->request_wakeup(wait);
+      return Status::kWouldBlock;
+    }
     case WriteStatus::kNeedsIndexSlot:
       write.may_evict_entry = !cache_.space_->request_index_growth();
       if (write.may_evict_entry) return Status::kOk;
@@ -178,9 +184,7 @@ Status CacheAccess::prepare_retry(Write& write, WriteStatus status) {
       return Status::kOk;
   }
   if (write.is_promotion) return Status::kWouldBlock;  // It gives up instead of waiting.
-  const Duration wait_clock = cache_.space_->get_wait_clock();
-  if (!state_.wait_start_) state_.wait_start_ = wait_clock;
-  cache_.space_->request_wakeup(wait_clock - *state_.wait_start_);
+  cache_.space_->request_wakeup();
   return Status::kWouldBlock;
 }
 
@@ -191,12 +195,6 @@ Status CacheAccess::fail_write(const Operation& operation) {
   thread_.add_count(Counter::kStoreFailures);
   thread_.add_count(Counter::kOutOfMemoryStores);
   return Status::kOutOfMemory;
-}
-
-bool CacheAccess::open_segment(const Placement& placement, uint32_t min_bytes) {
-  const bool has_space = store_.log.open_segment(placement, min_bytes);
-  store_.options.callbacks.request_maintenance();
-  return has_space;
 }
 
 void CacheAccess::account_replaced_entries() {

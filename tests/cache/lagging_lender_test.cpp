@@ -1,5 +1,4 @@
 // Writers of a tenant whose transfers wait for the network.
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include <deque>
@@ -77,39 +76,142 @@ TEST(LaggingLenderTest, TheWaitsForTheSlotsOfOneValueAddUp) {
     ASSERT_LE(store_over_slow_link(harness, index, 200'000, milliseconds(40)), milliseconds(210));
 }
 
-// Lets one write lose every slot to others for `duration`. Returns true at the first eviction.
-bool is_eviction_caused_by_a_starved_write(CacheHarness& harness, milliseconds duration) {
-  const std::string value(900, 'v');
-  AccessState state;
-  const auto try_store = [&](AccessState& access_state, uint32_t index) {
+// A connection that stores new keys, one at a time.
+struct Writer {
+  // Returns true if the current set has completed.
+  bool try_store(CacheHarness& harness) {
     const std::string key = make_key(index);
     Operation operation{.opcode = Opcode::kSet, .key = key, .value = value};
-    CacheAccess access(harness.get_cache(), 0, access_state, harness.get_time(), harness.get_unix_time());
+    CacheAccess access(harness.get_cache(), 0, state, harness.get_time(), harness.get_unix_time());
     access.prepare_operations({&operation, 1});
-    return access.execute_operation(operation).status == Status::kOk;
-  };
-  // The millisecond before each free slot does not count as a wait.
-  for (uint32_t index = 1; harness.get_counter(Counter::kEvictedItems) == 0;) {
-    if (harness.get_time().time_since_epoch() > duration) return false;
-    for (AccessState other_state; try_store(other_state, index);) ++index;
-    if (try_store(state, 0) || harness.run_maintenance_step() || !harness.get_cache().has_stalled_writer())
-      continue;
+    if (access.execute_operation(operation).status != Status::kOk) return false;
+    ++index;
+    start_time = harness.get_time();
+    return true;
+  }
+
+  std::string value;
+  uint32_t index = 0;
+  TimePoint start_time;
+  AccessState state;
+};
+
+// The writers always retry in the same order, so the first one could take every slot. The network ends one
+// transfer in each 10 ms. Returns the longest wait of a set, finished or not.
+Duration run_writers(CacheHarness& harness, uint32_t writer_count, size_t value_bytes,
+                     milliseconds duration) {
+  std::deque<Writer> writers;
+  for (uint32_t index = 0; index < writer_count; ++index)
+    writers.emplace_back(std::string(value_bytes, 'v'), index * 1'000'000, harness.get_time());
+  Duration longest_wait{};
+  for (const TimePoint end_time = harness.get_time() + duration; harness.get_time() < end_time;) {
+    bool has_stored = false;
+    for (Writer& writer : writers) {
+      longest_wait = std::max(longest_wait, harness.get_time() - writer.start_time);
+      while (writer.try_store(harness)) has_stored = true;
+    }
+    if (harness.run_maintenance_step() || has_stored || !harness.get_cache().has_stalled_writer()) continue;
     harness.advance_time(milliseconds(1));
     if (harness.get_time().time_since_epoch() % milliseconds(10) == Duration())
       harness.get_network().deliver_transfer();
   }
-  return true;
+  return longest_wait;
 }
 
-TEST(LaggingLenderTest, AWriteThatLosesEverySlotToOthersEndsTheWaitForTheNetwork) {
-  CacheHarness harness({.local_pages = 64, .remote_pages = 512});
+TEST(LaggingLenderTest, NoWriteLosesEverySlotToOthers) {
+  for (const bool is_lagging : {false, true}) {
+    for (const size_t value_bytes : {900, 6000}) {
+      CacheHarness harness({.local_pages = 64});
+      harness.lease_pages(1, 512);
+      if (is_lagging) set_lagging(harness);
+      EXPECT_LE(run_writers(harness, 4, value_bytes, milliseconds(2000)), milliseconds(150)) << value_bytes;
+      EXPECT_EQ(harness.get_counter(Counter::kEvictedItems), 0) << value_bytes;
+    }
+  }
+}
+
+TEST(LaggingLenderTest, ManyWritersWaitForASlowLinkOnlyUntilTheBound) {
+  CacheHarness harness({.local_pages = 64});
+  harness.lease_pages(1, 512);
   set_lagging(harness);
-  EXPECT_TRUE(is_eviction_caused_by_a_starved_write(harness, milliseconds(250)));
+  // The millisecond before each free slot does not count as a wait.
+  EXPECT_LE(run_writers(harness, 32, 6000, milliseconds(2000)), milliseconds(230));
 }
 
-TEST(LaggingLenderTest, WritersThatOnlyWaitForEachOtherEvictNothing) {
-  CacheHarness harness({.local_pages = 64, .remote_pages = 512});
-  EXPECT_FALSE(is_eviction_caused_by_a_starved_write(harness, milliseconds(500)));
+// The values of all writers take 480 ms to transfer.
+TEST(LaggingLenderTest, WritersThatOnlyWaitForEachOtherEvictNothingAndFinishInTurn) {
+  CacheHarness harness({.local_pages = 64});
+  harness.lease_pages(1, 512);
+  EXPECT_LE(run_writers(harness, 32, 6000, milliseconds(3000)), milliseconds(800));
+  EXPECT_EQ(harness.get_counter(Counter::kEvictedItems), 0);
+}
+
+TEST(LaggingLenderTest, AnAbandonedWriteBlocksNoOther) {
+  CacheHarness harness({.local_pages = 64});
+  harness.lease_pages(1, 512);
+  EXPECT_GT(run_writers(harness, 32, 6000, milliseconds(1000)), milliseconds(200));
+  for (uint32_t index = 100'000'000; index < 100'000'100; ++index)
+    ASSERT_LE(store_over_slow_link(harness, index, 900, milliseconds(1)), milliseconds(50));
+  EXPECT_EQ(harness.get_counter(Counter::kEvictedItems), 0);
+}
+
+// A session starts a new upload as long as it has written no byte.
+TEST(LaggingLenderTest, AnUploadThatHasNotBegunKeepsItsPriority) {
+  CacheHarness harness({.local_pages = 64});
+  harness.lease_pages(1, 512);
+  Writer other{.value = std::string(6000, 'v')};
+  AccessState state;
+  const auto try_begin_upload = [&] {
+    Operation operation{.opcode = Opcode::kSet, .key = "upload"};
+    CacheAccess access(harness.get_cache(), 0, state, harness.get_time(), harness.get_unix_time());
+    access.prepare_operations({&operation, 1});
+    ValueUpload upload(6000);
+    return access.append_value(upload, operation, std::string(6000, 'v')).value() > 0;
+  };
+  while (harness.get_time() < TimePoint(milliseconds(200))) {
+    while (other.try_store(harness)) {
+    }
+    if (harness.get_time() > TimePoint() && try_begin_upload()) return;
+    if (harness.run_maintenance_step() || !harness.get_cache().has_stalled_writer()) continue;
+    harness.advance_time(milliseconds(1));
+    if (harness.get_time().time_since_epoch() % milliseconds(10) == Duration())
+      harness.get_network().deliver_transfer();
+  }
+  ADD_FAILURE() << "the upload got no slot in 200 ms";
+}
+
+TEST(LaggingLenderTest, NoRemoteItemIsEvictedWhileFreeSlotsAreBehindABusyLink) {
+  CacheHarness harness({.page_bytes = 64 * kKiB, .local_pages = 32});
+  harness.lease_pages(1, 32);
+  harness.lease_pages(2, 100);
+  harness.get_lender(2).set_full_until(TimePoint(milliseconds(150)));
+  for (Writer writer{.value = std::string(900, 'v')}; writer.index < 8000;) {
+    if (!writer.try_store(harness)) harness.serve_blocked_client();
+  }
+  EXPECT_GE(harness.get_time(), TimePoint(milliseconds(150)));
+  EXPECT_EQ(harness.get_counter(Counter::kEvictedItems), 0);
+}
+
+TEST(LaggingLenderTest, ATenantThatWasFullWaitsForItsNewPages) {
+  for (const bool is_lagging : {false, true}) {
+    CacheHarness harness({.local_pages = 64, .remote_pages = 64});
+    if (is_lagging) set_lagging(harness);
+    const auto refill_range = [&](uint32_t first, uint32_t count) {
+      TestClient client(harness);
+      for (uint32_t index = first; index < first + count; ++index) {
+        ASSERT_EQ(count_hits(client, index, 1, 900), 0);
+        store_over_slow_link(harness, index, 900, milliseconds(5));
+      }
+    };
+    TestClient client(harness);
+    store_range(client, 0, 3000, 900);
+    refill_range(3000, 500);
+    harness.lease_pages(1, 256);
+    harness.finish_maintenance();
+    const uint64_t evicted_count = harness.get_counter(Counter::kEvictedItems);
+    refill_range(3500, 2000);
+    EXPECT_EQ(harness.get_counter(Counter::kEvictedItems), evicted_count) << is_lagging;
+  }
 }
 
 TEST(LaggingLenderTest, TransfersThatFreeNoLocalSlotDoNotExtendAWait) {
@@ -208,14 +310,46 @@ TEST(LaggingLenderTest, EitherCopyOfARepeatedUploadCanFinishOrFail) {
   }
 }
 
-// Expected to fail (n30): a write waits for at most 200 ms, and then evicts.
-TEST(LaggingLenderTest, ALongSilenceOfTheOnlyLenderEvictsNothing) {
-  CacheHarness harness({.page_bytes = 64 * kKiB, .local_pages = 32});
-  TestClient client(harness);
-  harness.lease_pages(1, 100);
-  harness.get_network().set_faults({.is_silent = true});
-  store_range(client, 0, 4000, 900);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(harness.get_counter(Counter::kEvictedItems), 0), "kEvictedItems");
+TEST(LaggingLenderTest, AShortSilenceOfTheOnlyLenderEvictsNothing) {
+  for (const bool is_suspect : {false, true}) {
+    CacheHarness harness({.page_bytes = 64 * kKiB, .local_pages = 32});
+    harness.lease_pages(1, 100);
+    Writer writer{.value = std::string(900, 'v')};
+    while (writer.index < 5000) {
+      const bool is_silent = harness.get_time() < TimePoint(milliseconds(190));
+      harness.get_network().set_faults({.is_silent = is_silent});
+      harness.get_lender(1).set_suspect(is_silent && is_suspect);
+      if (!writer.try_store(harness)) harness.serve_blocked_client();
+    }
+    EXPECT_EQ(harness.get_counter(Counter::kEvictedItems), 0) << is_suspect;
+  }
+}
+
+TEST(LaggingLenderTest, ALongSilenceCostsOneWaitAndWhatALocalCacheWouldEvict) {
+  constexpr uint32_t kItemCount = 6000;
+  CacheHarness local_harness({.page_bytes = 64 * kKiB, .local_pages = 32});
+  for (uint32_t index = 0; index < kItemCount; ++index)
+    store_over_slow_link(local_harness, index, 900, milliseconds(1));
+  for (const bool is_suspect : {false, true}) {
+    CacheHarness harness({.page_bytes = 64 * kKiB, .local_pages = 32});
+    harness.lease_pages(1, 100);
+    harness.get_network().set_faults({.is_silent = true});
+    harness.get_lender(1).set_suspect(is_suspect);
+    for (uint32_t index = 0; index < kItemCount; ++index)
+      store_over_slow_link(harness, index, 900, milliseconds(1));
+    EXPECT_LE(harness.get_time(), TimePoint(milliseconds(201)));
+    const uint64_t evicted_count = harness.get_counter(Counter::kEvictedItems);
+    // Items that wait for their upload have a tag.
+    EXPECT_LE(evicted_count, local_harness.get_counter(Counter::kEvictedItems) * 1.01) << is_suspect;
+
+    harness.get_network().set_faults({});
+    harness.get_lender(1).set_suspect(false);
+    harness.finish_maintenance();
+    for (uint32_t index = kItemCount; index < kItemCount + 3000; ++index)
+      store_over_slow_link(harness, index, 900, milliseconds(1));
+    TestClient client(harness);
+    EXPECT_EQ(count_hits(client, 0, kItemCount + 3000, 900), kItemCount + 3000 - evicted_count) << is_suspect;
+  }
 }
 
 TEST(LaggingLenderTest, TheLossOfOneLenderSparesTheLargeValuesAtAnother) {

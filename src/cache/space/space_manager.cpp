@@ -60,14 +60,22 @@ SpaceManager::SpaceManager(ItemStore& store, PageTransfer& transfer, WaiterList&
       index_maintainer_(store),
       dictionary_maintainer_(store, order_) {}
 
-void SpaceManager::request_wakeup(Duration previous_wait) {
-  const Duration start = get_wait_clock() - previous_wait;
-  for (Duration first = first_wait_start_;
-       start < first && !first_wait_start_.compare_exchange_weak(first, start);) {
-  }
+void SpaceManager::request_wakeup() {
   waiters_.begin_wait();
   has_waiting_writer_ = true;
   store_.options.callbacks.request_maintenance();
+}
+
+void SpaceManager::request_wakeup(Duration previous_wait) {
+  writer_priority_.add_waiter(previous_wait);
+  request_wakeup();
+}
+
+bool SpaceManager::open_segment(const Placement& placement, uint32_t min_bytes, Duration previous_wait) {
+  const bool has_space =
+      writer_priority_.try_take_turn(previous_wait) && store_.log.open_segment(placement, min_bytes);
+  store_.options.callbacks.request_maintenance();
+  return has_space;
 }
 
 MaintenanceStatus SpaceManager::run_step(TimePoint now, UnixSeconds unix_now) {
@@ -83,11 +91,7 @@ MaintenanceStatus SpaceManager::run_step(TimePoint now, UnixSeconds unix_now) {
       index_maintainer_.run_step(status, /*is_evicting=*/now < eviction_time_ + kTurnoverDuration);
   result = std::max(result, releaser_.run_step(status));
   if (result == MaintenanceStatus::kWorking) status = get_status(now, unix_now);
-  // A writer that finds no space after all waits again.
-  if (status.log.client_slot_count > 0 && has_waiting_writer_.exchange(false)) {
-    first_wait_start_ = Duration::max();
-    waiters_.notify_waiters();
-  }
+  result = std::max(result, wake_writers(status));
 
   const auto is_uploadable = [&](const Segment& segment) {
     return segment.is_sealed() && is_cleanable(segment);
@@ -107,10 +111,22 @@ MaintenanceStatus SpaceManager::run_step(TimePoint now, UnixSeconds unix_now) {
   return has_deferred_work ? MaintenanceStatus::kPolling : result;
 }
 
+// A writer that finds no space after all waits again.
+MaintenanceStatus SpaceManager::wake_writers(const SpaceStatus& status) {
+  if (writer_priority_.update_turn(status.now))
+    return has_waiting_writer_ ? MaintenanceStatus::kPolling : MaintenanceStatus::kIdle;
+  if (status.log.client_slot_count > 0 && has_waiting_writer_.exchange(false)) {
+    writer_priority_.start_turn(status.now);
+    waiters_.notify_waiters();
+  }
+  return MaintenanceStatus::kIdle;
+}
+
 // A write waits for a lagging lender for at most kMaxWriterWait, over all the slots that it needs or loses to
 // others. Otherwise it waits for other writers, which is no reason to evict. Once no writer has got a slot
 // for that long, none waits until a transfer has succeeded. A full tenant evicts in any case, so its writers
-// do not wait for a lender that lags.
+// do not wait for a lender that lags. A suspicion can end at once, so they also wait during its first
+// kMaxWriterWait.
 void SpaceManager::update_writer_wait(SpaceStatus& status) {
   const RemoteStatus& remote = status.remote;
   const Duration elapsed = status.now - std::exchange(step_time_, status.now);
@@ -119,16 +135,22 @@ void SpaceManager::update_writer_wait(SpaceStatus& status) {
   if (remote.transfer_count != std::exchange(transfer_count_, remote.transfer_count) || !uses_network) {
     has_wait_timed_out_ = false;
   }
-  const bool is_full = status.now < remote_eviction_time_ + kTurnoverDuration;
+  suspicion_time_ = remote.suspect_slot_count > 0 ? std::min(suspicion_time_, status.now) : TimePoint::max();
+  // More free slots than its own read-backs can have made are new pages.
+  const bool is_full = status.now < remote_eviction_time_ + kTurnoverDuration &&
+                       remote.free_slot_count <= status.remote_reserve_count + (2 * status.max_staged_count);
   if (has_exceeded_refill_wait(status, is_full, elapsed)) status.can_demote = false;
   if (!status.is_writer_waiting) return;
   writer_wait_ += std::min(elapsed, kMaxCountedStepGap);
-  wait_clock_ = get_wait_clock() + std::min(elapsed, kMaxCountedStepGap);
+  writer_priority_.advance_clock(std::min(elapsed, kMaxCountedStepGap));
   status.writer_wait = writer_wait_;
   has_wait_timed_out_ |= writer_wait_ >= kMaxWriterWait;
-  status.longest_write_wait = get_wait_clock() - std::min(first_wait_start_.load(), get_wait_clock());
+  status.longest_write_wait = writer_priority_.get_longest_wait();
   const bool has_late_write = status.longest_write_wait >= kMaxWriterWait;
   if (has_wait_timed_out_ || (remote.is_lagging && (is_full || has_late_write))) status.can_demote = false;
+  status.awaits_suspect_lender = suspicion_time_ <= status.now &&
+                                 status.now - suspicion_time_ < kMaxWriterWait && !has_wait_timed_out_ &&
+                                 !has_late_write && !is_full;
 }
 
 // Misses cause refills at their own rate. If those had to keep the pace of the transfers, the gets behind
@@ -141,7 +163,7 @@ bool SpaceManager::has_exceeded_refill_wait(const SpaceStatus& status, bool is_f
     if (status.now < miss_time_ + kTurnoverDuration)
       refill_wait_ = std::min(refill_wait_ + elapsed, 2 * kMaxRefillWait);
   }
-  return refill_wait_ > kMaxRefillWait;
+  return is_full && refill_wait_ > kMaxRefillWait;
 }
 
 void SpaceManager::apply_changes(TimePoint now) {

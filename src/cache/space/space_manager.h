@@ -21,6 +21,7 @@
 #include "cache/space/segment_cleaner.h"
 #include "cache/space/segment_order.h"
 #include "cache/space/segment_search.h"
+#include "cache/space/writer_priority.h"
 #include "cache/store/item_store.h"
 
 namespace memtide {
@@ -33,11 +34,13 @@ class SpaceManager {
 
   RemoteTier& get_remote_tier() { return remote_tier_; }
   void release_local_pages(uint32_t page_count) { releaser_.request_release(page_count); }
-  // For a writer that is about to wait for a slot or for the index, and has waited for `previous_wait`
-  // already.
-  void request_wakeup(Duration previous_wait = {});
-  // Advances only while a writer waits for a slot and this process runs.
-  Duration get_wait_clock() const { return wait_clock_; }
+  // For a writer that is about to wait for a step of maintenance.
+  void request_wakeup();
+  // For one that is about to wait for a slot, and has waited for `previous_wait` already.
+  void request_wakeup(Duration previous_wait);
+  // Opens a client segment for such a writer. Returns false if it has to wait.
+  bool open_segment(const Placement& placement, uint32_t min_bytes, Duration previous_wait);
+  Duration get_wait_clock() const { return writer_priority_.get_clock(); }
   bool has_waiting_writer() const { return has_waiting_writer_; }
   // For a writer whose shard is full. Returns false if it should evict an entry.
   bool request_index_growth() { return index_maintainer_.request_growth(); }
@@ -59,6 +62,7 @@ class SpaceManager {
 
   // space_manager.cpp: the state of the space.
   SpaceStatus get_status(TimePoint now, UnixSeconds unix_now) const;
+  MaintenanceStatus wake_writers(const SpaceStatus& status);
   void update_writer_wait(SpaceStatus& status);
   bool has_exceeded_refill_wait(const SpaceStatus& status, bool is_full, Duration elapsed);
   void apply_changes(TimePoint now);
@@ -120,10 +124,10 @@ class SpaceManager {
 
   // See update_writer_wait.
   Duration writer_wait_{};  // Since the last client segment.
-  std::atomic<Duration> wait_clock_{};
-  std::atomic<Duration> first_wait_start_{Duration::max()};  // Of the waiting writers, by that clock.
+  WriterPriority writer_priority_;
   bool has_wait_timed_out_ = false;
   TimePoint step_time_;
+  TimePoint suspicion_time_ = TimePoint::max();  // Since then, free slots have been at a suspect lender.
 
   // When the cleaner last started to evict.
   TimePoint eviction_time_ = TimePoint::min();

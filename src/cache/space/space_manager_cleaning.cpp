@@ -244,7 +244,8 @@ MaintenanceStatus SpaceManager::free_local_slot(const SpaceStatus& status) {
               (remote.read_back_count > 0 && status.log.free_slot_count >= Log::kSpareSlotCount))) {
     return wait_for_network(status);  // Free slots, garbage and older items in leased pages go first.
   }
-  if (defers_eviction(status)) return MaintenanceStatus::kIdle;
+  if (defers_eviction(status))
+    return status.awaits_suspect_lender ? MaintenanceStatus::kPolling : MaintenanceStatus::kIdle;
   Segment* segment = find_local_victim(local_stall_.count);
   if (segment == nullptr) return MaintenanceStatus::kIdle;
   eviction_time_ = status.now;
@@ -277,6 +278,11 @@ bool SpaceManager::free_remote_slot(const SpaceStatus& status) {
   if (Segment* segment = find_remote_garbage(status)) {
     return remote_tier_.start_read_back(*segment, /*evicts=*/false, status.now);
   }
+  // A writer waits for the free slots behind a busy link.
+  if (status.can_demote && status.remote_surplus + remote.read_back_count + remote.backlogged_slot_count >=
+                               status.remote_reserve_count) {
+    return false;
+  }
   Segment* segment = find_remote_victim(status);
   if (segment == nullptr || SegmentOrder::choose_earlier(segment, find_local_victim(0)) != segment ||
       defers_eviction(status) || find_local_garbage(status) != nullptr) {
@@ -294,7 +300,8 @@ bool SpaceManager::defers_eviction(const SpaceStatus& status) {
     return true;
   }
   // While free slots are delayed, items are evicted for a writer or a page's owner, but not for a reserve.
-  return status.get_delayed_slot_count() > 0 && !status.is_writer_waiting && status.release_count == 0;
+  return status.get_delayed_slot_count() > 0 && (!status.is_writer_waiting || status.awaits_suspect_lender) &&
+         status.release_count == 0;
 }
 
 bool SpaceManager::start_evacuation(const SpaceStatus& status) {

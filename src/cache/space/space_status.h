@@ -34,8 +34,9 @@ struct SpaceStatus {
   uint32_t max_staged_count = 0;
   bool is_writer_waiting = false;
   bool can_demote = false;
-  uint32_t pending_block_count = 0;  // See IndexMaintainer::count_pending_blocks.
-  Duration writer_wait{};            // How long the waiting writer has waited.
+  bool awaits_suspect_lender = false;  // The waiting writer has time left to wait for its free slots.
+  uint32_t pending_block_count = 0;    // See IndexMaintainer::count_pending_blocks.
+  Duration writer_wait{};              // How long the waiting writer has waited.
   Duration
       longest_write_wait{};  // Of one waiting write, over all the slots that it needs or loses to others.
 };

@@ -89,6 +89,7 @@ class TcpPageTransfer::Link final : public PageConnection {
       if (allowance.chunk_bytes == 0) return;
       const TimePoint now = Clock::now();
       if (bandwidth_charge_.bytes_per_second != owner_.settings_.max_bandwidth) bandwidth_charge_ = {};
+      if (bandwidth_charge_.end_time > now) get_controller().record_lag(now);
       if (const TimePoint time = std::max(chunk_time_ + allowance.gap, bandwidth_charge_.end_time);
           time > now) {
         resume_sending(std::min(time, now + kMaxGapWait));
