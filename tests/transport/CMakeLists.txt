@@ -8,6 +8,7 @@ memtide_add_test(transport
     page_io_test.cpp
     page_request_processor_test.cpp
     test_peer.cpp
+    transfer_buffer_pool_test.cpp
   DEPENDS memtide_transport)
 
 memtide_add_fuzzer(handshake SOURCES handshake_fuzzer.cpp DEPENDS memtide_transport)

@@ -167,7 +167,8 @@ TcpPageTransfer::TcpPageTransfer(EventLoop& loop, LenderMonitor& monitor, const 
 
 bool TcpPageTransfer::try_write(const RemotePage& page, uint32_t offset, std::span<const char> image,
                                 std::function<void(bool)> on_complete) {
-  TransferBuffer buffer = buffers_->try_acquire(page.lender->get_incarnation(), image.size());
+  TransferBuffer buffer = buffers_->try_acquire(page.lender->get_incarnation(),
+                                                TransferBufferPool::Direction::kWrite, image.size());
   if (!buffer) return false;
   std::ranges::copy(image, buffer.get());
   // The buffer is released first, so that the callback can start another transfer.
@@ -183,7 +184,8 @@ bool TcpPageTransfer::try_write(const RemotePage& page, uint32_t offset, std::sp
 
 bool TcpPageTransfer::try_read(const RemotePage& page, uint32_t offset, uint32_t length,
                                std::function<void(PageImage)> on_complete) {
-  TransferBuffer buffer = buffers_->try_acquire(page.lender->get_incarnation(), length);
+  TransferBuffer buffer =
+      buffers_->try_acquire(page.lender->get_incarnation(), TransferBufferPool::Direction::kRead, length);
   if (!buffer) return false;
   submit_transfer({page, offset, length, false, std::move(buffer), std::move(on_complete)});
   return true;
