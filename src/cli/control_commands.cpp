@@ -22,6 +22,8 @@ using nlohmann::json;
 constexpr auto kDrainPollInterval = std::chrono::milliseconds(250);
 // A recall does not wait longer for the counters of a borrower that is paused.
 constexpr Duration kImmediateStatusTimeout = std::chrono::seconds(1);
+// Above the longest lease_term, which is a reload's notice, and below systemd's timeout.
+constexpr Duration kMaxReloadWait = std::chrono::seconds(60);
 constexpr uint64_t kMaxComparedBytes = 16 * kMiB;
 
 // A running server that neither gossips with `entry` nor knows it belongs to another fleet.
@@ -123,6 +125,21 @@ int wait_until_drained(const ClientOptions& client, const NodeIdentity& server) 
   }
 }
 
+// Waits for the lent pages that a reload takes back. Returns true if it has taken any.
+bool wait_for_reload_recalls(const ClientOptions& client, const Target& target) {
+  const uint64_t initial_pages = target.status.at("lent_pages");
+  if (initial_pages == 0) return false;
+  const TimePoint deadline = Clock::now() + kMaxReloadWait;
+  for (;; std::this_thread::sleep_for(kDrainPollInterval)) {
+    const Result<json> status = fetch_status(client, target.server);
+    if (!status) return false;
+    const uint64_t lent_pages = status->at("lent_pages");
+    const bool is_recalling =
+        lent_pages > 0 && (status->at("reloading") == true || status->at("mode") != "fleet");
+    if (!is_recalling || Clock::now() >= deadline) return lent_pages < initial_pages;
+  }
+}
+
 }  // namespace
 
 int run_recall(const ClientOptions& client) {
@@ -183,23 +200,25 @@ int run_forget(const ClientOptions& client, const std::string& node) {
 int run_reload(const ClientOptions& client, bool is_dry_run, bool is_forced) {
   ClientOptions selection = client;
   selection.config_node.clear();  // A new name in the server's own file is for the server to reject.
-  const Result<NodeIdentity> server =
-      reach_selected_server(selection).map([](const Target& target) { return target.server; });
-  if (!server) return report_error(kExitNoResult, server.error());
-  if (const Result<> checked = check_reloaded_file(client, *server); !checked)
+  const Result<Target> target = reach_selected_server(selection);
+  if (!target) return report_error(kExitNoResult, target.error());
+  const NodeIdentity& server = target->server;
+  if (const Result<> checked = check_reloaded_file(client, server); !checked)
     return report_error(kExitNoResult, checked.error());
-  const Result<json> result =
-      send_command(client, *server, is_dry_run ? "/v1/check-reload" : "/v1/reload", {{"force", is_forced}});
-  return print_result(client, *server, result, [&](const json& report) {
-    for (const std::string change : report.at("changes")) print_progress(*server, change);
+  BorrowerLosses losses = watch_borrowers(client, *target, /*is_immediate=*/true);
+  Result<json> result =
+      send_command(client, server, is_dry_run ? "/v1/check-reload" : "/v1/reload", {{"force", is_forced}});
+  const bool has_recalled = result && !is_dry_run && wait_for_reload_recalls(client, *target);
+  const std::string loss_clause = has_recalled ? record_losses(losses, *result) : "";
+  return print_result(client, server, result, [&](const json& report) {
+    for (const std::string change : report.at("changes")) print_progress(server, change);
     for (const json& tenant : report.at("removed_tenants")) {
       print_progress(
-          *server,
-          fmt::format(R"({} tenant "{}", which has {} items)", is_dry_run ? "would empty" : "emptied",
-                      tenant.at("name").get<std::string>(), tenant.at("item_count").get<uint64_t>()));
+          server, fmt::format(R"({} tenant "{}", which has {} items)", is_dry_run ? "would empty" : "emptied",
+                              tenant.at("name").get<std::string>(), tenant.at("item_count").get<uint64_t>()));
     }
-    return fmt::format("{} {}, with {} changes", report.at("path").get<std::string>(),
-                       is_dry_run ? "would apply" : "is in force", report.at("changes").size());
+    return fmt::format("{} {}, with {} changes{}", report.at("path").get<std::string>(),
+                       is_dry_run ? "would apply" : "is in force", report.at("changes").size(), loss_clause);
   });
 }
 

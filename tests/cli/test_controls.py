@@ -16,6 +16,16 @@ def test_recall_takes_back_every_lent_page(fleet, remote_tenant):
     fleet.wait_until_exact()
 
 
+def test_reload_that_takes_back_lent_pages_reports_the_lost_items(remote_tenant):
+    lender = remote_tenant.lender
+    remote_tenant.store_remote_items()
+    tenant = lender.config["tenant"][0]
+    tenant["floor"] = tenant["size"]
+    lender.write_config()
+    assert re.search(r"is in force, .* its borrowers lost [1-9]\d* items", lender.run_command("reload").stdout)
+    assert lender.get_status()["lent_pages"] == 0
+
+
 def test_drain_moves_the_borrower_to_another_lender(fleet, remote_tenant):
     spare = fleet.add_server("spare", make_tenant("archive", "256MiB"))
     fleet.start()
