@@ -76,6 +76,8 @@ class Cache {
   void set_metadata_allowance_bytes(uint64_t byte_count);
   // The most remote pages that those two can describe. CacheUsage::max_remote_pages includes this limit.
   uint32_t get_metadata_page_limit() const;
+  // While true, items are evicted in the order of their last use, even if another order has more hits.
+  void set_lru_order(bool is_required);
   CacheUsage get_usage(TimePoint now) const;
   CacheCounters get_counters() const;
 

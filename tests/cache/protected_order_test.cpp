@@ -1,0 +1,50 @@
+// The order of eviction while the market protects a tenant's unread items.
+#include <gtest/gtest.h>
+
+#include <random>
+
+#include "market/curve/tenant_report.h"
+#include "market/valuation/protected_items.h"
+#include "tests/cache/numbered_items.h"
+
+namespace memtide {
+namespace {
+
+// A catalog that exceeds the tenant shares it with carts, which expire after 4 s. A tenth of them is read.
+uint32_t count_lost_carts(bool follows_market) {
+  constexpr uint32_t kPageCount = 256;
+  constexpr uint32_t kCatalogCount = 9000;
+  constexpr uint32_t kCartsPerStep = 10;
+  constexpr uint32_t kCheckoutSteps = 25;
+  CacheHarness harness({.local_pages = kPageCount});
+  TestClient client(harness);
+  std::mt19937 random(1);
+  uint32_t lost_count = 0;
+  for (uint32_t step = 0; step < 1000; ++step) {
+    for (int read = 0; read < 50; ++read) {
+      const uint32_t index = random() % kCatalogCount;
+      if (count_hits(client, index, 1, 400) == 0) store_range(client, index, 1, 400);
+    }
+    const auto get_first_cart = [](uint32_t cart_step) {
+      return kCatalogCount + (cart_step * kCartsPerStep);
+    };
+    store_range(client, get_first_cart(step), kCartsPerStep, 2000, /*expiry=*/4);
+    if (step >= kCheckoutSteps)
+      lost_count += 1 - count_hits(client, get_first_cart(step - kCheckoutSteps), 1, 2000);
+    harness.advance_time(std::chrono::milliseconds(100));
+    const TenantReport report =
+        make_tenant_report(harness.get_estimator(), harness.get_cache().get_counters(), harness.get_usage(),
+                           kPageCount, kDefaultIdleAge, harness.get_time());
+    harness.get_cache().set_lru_order(
+        follows_market && requires_lru_order(*report.curve, kDefaultIdleAge, kPageCount * 16 * kKiB));
+  }
+  return lost_count;
+}
+
+TEST(ProtectedOrderTest, CartsThatLruWouldKeepAreNotEvictedForACatalog) {
+  EXPECT_GT(count_lost_carts(/*follows_market=*/false), 0);
+  EXPECT_EQ(count_lost_carts(/*follows_market=*/true), 0);
+}
+
+}  // namespace
+}  // namespace memtide
