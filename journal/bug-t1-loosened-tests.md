@@ -13,7 +13,7 @@ replaced an older one.
 | d189fb1 | A surge's hits were awaited only after the other faults had healed | Restored. Each 50,000 hits now have a timeout, since the former 500,000 were the cause: they required 8,300 hits a second. |
 | 09195a4 | Dropped the mutation "source check of an update" as too rare a race | Restored. `AnUpdateWhoseSourceIsFlushedAfterItsLookupFindsNoItem` flushes from `admit_mutation`, and so detects it every time. The fence's process test had only moved to a mutation of its own. |
 | 8687fac | Dropped `frontend_test` as a detector of the failed append | Restored |
-| c70cf46 | The model test accepted any truncated value | With one thread, no hit may be truncated. With several, 1% may, since `TestClient` does not follow a chunk that is uploaded after the lookup: one was in a run of all seeds. |
+| c70cf46 | The model test accepted any truncated value | With one thread, no hit may be truncated. With several, 1% may, since `TestClient` does not follow a chunk that is uploaded after the lookup: one was in a run of all seeds. Its limit of 13 index bytes for each item, instead of 12, came with a new index and was kept. |
 | 6a529dc | 200 hits on a full link became 20 | Restored, see below. Its deleted unit tests were those of deleted classes. |
 | 14f2b97 | A writer's wait for a silent network grew from 50 ms to 100, and later to 200 | Kept. The clock is fake, and the limit is one wait of the documented length. The wait itself was raised, to lose fewer items. |
 | 408f987 | A short outage is compared with the items present before it, at least 500 of 1,000 | Kept. The outage may still lose none. Evictions by the fixture's own writes depend on the machine, and `ASaturatingWriterLosesNothingThatFits` forbids them on a fake clock. |
@@ -36,10 +36,15 @@ replaced an older one.
 | `test_full_link_sheds_reads_and_loses_no_page` | Requires 200 hits after each borrower has shed reads, and counts only those at a delay of 40 ms or more |
 | `test_stalled_writers` | Its refusals depend on the threads' order (18 to 23 in four runs). `OnlyTheUploadsThatDoNotFitAreRefused` has the same load on one thread, and requires 67 of the 74 values that fit; 73 are stored. |
 
+The longer test of the full link then lost 5 pages in one run of about 30, with 14 borrowers. That run's trades were not kept, but 4 of 12 further runs
+showed the likely cause. After each drained queue the clients catch up, and a tenant that needs 65 pages borrows up to 339 ahead of that burst. The donor ran
+out of idle pages and preempted leases, whose notice of 250 or 500 ms can end before a borrower has returned them over that link. The borrowers now have a
+`max_remote` that the donor can meet, and the test also forbids any recall. It passed 19 runs of 19.
+
 ## The market
 
 The audit covered each changed assertion, duration and workload in the tests of the policy, the fleet's outcomes and the scale simulator, and
-the names of the tests that c72e396 deleted. It did not cover the histories of the estimator's and the lender selector's tests.
+the names of the tests that c72e396 deleted. In the estimator's and the lender selector's tests it covered the assertions only.
 
 | Commit | What it changed | Verdict |
 | --- | --- | --- |
@@ -48,6 +53,7 @@ the names of the tests that c72e396 deleted. It did not cover the histories of t
 | c72e396 | A scan returns its credit after 16 to 17 s, not 8 to 9, and scans faster; a neighbor's pages become idle after 200 s, not 10 | Kept. The old values fail, as the documented end of credit and the long window imply. So those moves did become slower. |
 | c72e396 | Deleted the tests of single prices and of opening and closing a remote tier | Not restored. They tested the former heuristics, and `FleetOutcomeTest` judges the new ones by misses only. |
 | 41ce720 | Replaced the herding tests with their rules | Kept. The bound on an offer's requesters is the same. |
+| 69fa358 | The largest reuse distance within 0.15 tenant sizes, not 0.06 | Kept. It undid 4c16ee8's change of the estimator together with its limit. |
 | 45478d7 | The central gain's 10% became 5% | No loosening. It is a premise about the reference allocator, which saves 8.6%. |
 
 ## The mutations
