@@ -454,6 +454,22 @@ TEST(LargeValueTest, AReplyOfABorrowedValueOutlastsAFlush) {
   EXPECT_EQ(harness.get_usage().live_bytes, 0);
 }
 
+TEST(LargeValueTest, AFlushedSegmentThatStaysForAReaderIsNoPendingUpload) {
+  for (uint32_t value_count = 12; value_count < 16; ++value_count) {
+    CacheHarness harness(kBorrowerOptions);
+    TestClient client(harness);
+    store_range(client, 0, value_count, kValueBytes);
+    std::deque<SlowClient> readers;
+    for (uint32_t index = 0; index < value_count - 5; ++index) readers.emplace_back(harness, index).start_get();
+    client.flush_items();
+    harness.finish_maintenance();
+    const TimePoint start_time = harness.get_time();
+    store_range(client, 100, 6000, 500);
+    EXPECT_EQ(count_hits(client, 100, 6000, 500), 6000);
+    EXPECT_EQ(harness.get_time(), start_time);  // It advances while a writer waits in vain.
+  }
+}
+
 TEST(LargeValueTest, AStalledReaderKeepsNoFlushedPageOfALender) {
   CacheHarness harness(kBorrowerOptions);
   TestClient client(harness);

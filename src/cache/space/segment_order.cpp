@@ -44,7 +44,10 @@ void SegmentOrder::change_deadlines(absl::FunctionRef<EvictionEpoch(EvictionEpoc
 }
 
 void SegmentOrder::remove_segment(Segment& segment) {
-  if (!std::exchange(segment.maintenance.is_listed, false)) return;
+  if (std::exchange(segment.maintenance.is_listed, false)) withdraw_segment(segment);
+}
+
+void SegmentOrder::withdraw_segment(const Segment& segment) {
   if (by_deadline_[static_cast<size_t>(segment.kind)].erase(get_key(segment)) == 0) {
     by_deadline_[static_cast<size_t>(Group::kRemote)].erase(get_key(segment));
   }

@@ -26,6 +26,8 @@ class SegmentOrder {
   void requeue_segment(Segment& segment);
   // Replaces the deadline of every segment.
   void change_deadlines(absl::FunctionRef<EvictionEpoch(EvictionEpoch)> get_new_deadline);
+  // For a flushed segment that stays: it is neither cleaned nor uploaded, but remains listed.
+  void withdraw_segment(const Segment& segment);
   // Does nothing if the segment is not listed.
   void remove_segment(Segment& segment);
 

@@ -184,7 +184,10 @@ std::optional<MaintenanceStatus> SpaceManager::inspect_segment(const SpaceStatus
     // A reply that began before the flush can finish.
     if (segment.state != SegmentState::kDropped && segment.has_chunk) {
       if (!store_.log.is_complete(segment)) return MaintenanceStatus::kPolling;
-      if (flushed_segments_.try_retain_segment(status, segment)) return std::nullopt;
+      if (flushed_segments_.try_retain_segment(status, segment)) {
+        order_.withdraw_segment(segment);
+        return std::nullopt;
+      }
     }
     drop_segment(segment);
     return std::nullopt;
