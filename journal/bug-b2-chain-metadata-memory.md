@@ -10,6 +10,6 @@ That grows with the borrowed memory, and the budget grows only with the local po
 **Open.** Where the limits leave memory spare, it is used, so the server exceeds the documented sum. Applying N68's bound without the spare memory would
 hold the sum, but evict most of the tester's items although their pages are leased. So would a chain table in the tenant's pages: those items need 135 MB,
 and the tenant has 128 MiB. A fix that loses nothing has to move the key and the chunk list into the value's first chunk, which changes every lookup of a chain.
-It was not built. With pages of 16 KiB, the chains of a tenant's own size can also exceed the 2%, and nothing bounds those.
+It was not built. With pages of 16 KiB, the chains of a tenant's own size can also exceed the 2%.
 
 **Test, expected to fail.** `tests/server/test_chain_memory.py`.

@@ -14,6 +14,11 @@ constexpr uint64_t kBytesPerPage = 256;
 // Likewise those of the SegmentOrder, and the lists in a Segment.
 constexpr uint64_t kBytesPerSlot = sizeof(Segment) + 160;
 
+// The larger of these describes all chains of a tenant's own size, unless its pages are small or it has
+// grown.
+constexpr uint64_t kMinUnchargedBytes = 8 * kMiB;
+constexpr uint64_t kOwnBytesPerUnchargedByte = 100;
+
 constexpr uint64_t kMaxEvictionsPerStep = 256;
 constexpr uint32_t kSamplesPerEviction = 16;
 
@@ -71,10 +76,13 @@ uint64_t BorrowedMetadata::estimate_chain_bytes() const {
   const uint64_t own_bytes =
       uint64_t{std::max(store_.options.size_pages, store_.log.get_status().page_count)} *
       store_.geometry.page_bytes;
-  const uint64_t live_bytes = store_.get_live_bytes();
-  if (live_bytes <= own_bytes) return 0;
-  const double borrowed_share = static_cast<double>(live_bytes - own_bytes) / static_cast<double>(live_bytes);
-  return static_cast<uint64_t>(borrowed_share * static_cast<double>(store_.chains.get_byte_count()));
+  const uint64_t all_bytes = store_.chains.get_byte_count();
+  const double own_share =
+      static_cast<double>(own_bytes) / static_cast<double>(std::max(store_.get_live_bytes(), own_bytes));
+  const uint64_t max_uncharged_bytes = std::max(kMinUnchargedBytes, own_bytes / kOwnBytesPerUnchargedByte);
+  return subtract_saturating(
+      all_bytes,
+      std::min(static_cast<uint64_t>(own_share * static_cast<double>(all_bytes)), max_uncharged_bytes));
 }
 
 // A chain's fields are local, so this needs no read of its segments, which become garbage.

@@ -25,12 +25,12 @@ class BorrowedMetadata {
   // The most remote pages that can be described, with items like the present ones.
   uint32_t get_max_page_count() const;
   // Pages can fill with more chains than was expected when they were borrowed. Returns true if it has work
-  // left. It evicts nothing while the items fit the tenant's own size.
+  // left.
   bool evict_excess_chains();
 
  private:
   uint64_t get_bytes_per_page() const;
-  // The share of the chains' metadata that the tenant would not have without borrowing.
+  // The chains' metadata, less the usual amount for the tenant's own size.
   uint64_t estimate_chain_bytes() const;
   bool evict_sampled_chain();
   // These require the mutex.

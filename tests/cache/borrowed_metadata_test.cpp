@@ -57,5 +57,14 @@ TEST(BorrowedMetadataTest, ChainsThatFitTheTenantsOwnSizeNeedNoBudget) {
   EXPECT_EQ(count_hits(client, 0, 3200, kChainedValueBytes), 3200);
 }
 
+TEST(BorrowedMetadataTest, LocalChainsInSmallPagesAreBoundedToo) {
+  CacheHarness harness({.page_bytes = 16 * kKiB, .local_pages = 6000}, make_budget(kMiB));
+  TestClient client(harness);
+  store_range(client, 0, 70'000, kChainedValueBytes);
+  harness.finish_maintenance();
+  EXPECT_LT(harness.get_usage().item_count * sizeof(Chain), 9 * kMiB);
+  EXPECT_GT(harness.get_usage().item_count, 35'000);
+}
+
 }  // namespace
 }  // namespace memtide

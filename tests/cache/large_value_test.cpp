@@ -460,7 +460,8 @@ TEST(LargeValueTest, AFlushedSegmentThatStaysForAReaderIsNoPendingUpload) {
     TestClient client(harness);
     store_range(client, 0, value_count, kValueBytes);
     std::deque<SlowClient> readers;
-    for (uint32_t index = 0; index < value_count - 5; ++index) readers.emplace_back(harness, index).start_get();
+    for (uint32_t index = 0; index < value_count - 5; ++index)
+      readers.emplace_back(harness, index).start_get();
     client.flush_items();
     harness.finish_maintenance();
     const TimePoint start_time = harness.get_time();
