@@ -182,10 +182,10 @@ TEST(LaggingLenderTest, AnUploadThatHasNotBegunKeepsItsPriority) {
 
 TEST(LaggingLenderTest, NoRemoteItemIsEvictedWhileFreeSlotsAreBehindABusyLink) {
   CacheHarness harness({.page_bytes = 64 * kKiB, .local_pages = 32});
-  harness.lease_pages(1, 32);
+  harness.lease_pages(1, 100);
   harness.lease_pages(2, 100);
   harness.get_lender(2).set_full_until(TimePoint(milliseconds(150)));
-  for (Writer writer{.value = std::string(900, 'v')}; writer.index < 8000;) {
+  for (Writer writer{.value = std::string(900, 'v')}; writer.index < 12'000;) {
     if (!writer.try_store(harness)) harness.serve_blocked_client();
   }
   EXPECT_GE(harness.get_time(), TimePoint(milliseconds(150)));
@@ -323,6 +323,18 @@ TEST(LaggingLenderTest, AShortSilenceOfTheOnlyLenderEvictsNothing) {
     }
     EXPECT_EQ(harness.get_counter(Counter::kEvictedItems), 0) << is_suspect;
   }
+}
+
+TEST(LaggingLenderTest, AShortSuspicionEvictsNothingDuringTheOutageOfAnotherLender) {
+  CacheHarness harness({.page_bytes = 64 * kKiB, .local_pages = 32, .remote_pages = 200});
+  harness.get_lender(2).set_suspect(true);
+  harness.finish_maintenance();
+  harness.advance_time(milliseconds(1000));
+  for (Writer writer{.value = std::string(900, 'v')}; writer.index < 5000;) {
+    harness.get_lender(1).set_suspect(harness.get_time() < TimePoint(milliseconds(1100)));
+    if (!writer.try_store(harness)) harness.serve_blocked_client();
+  }
+  EXPECT_EQ(harness.get_counter(Counter::kEvictedItems), 0);
 }
 
 TEST(LaggingLenderTest, ALongSilenceCostsOneWaitAndWhatALocalCacheWouldEvict) {

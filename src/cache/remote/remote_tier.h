@@ -42,6 +42,7 @@ struct RemoteStatus {
   uint64_t transfer_count = 0;         // Cumulative, of those that have succeeded.
   uint32_t suspect_upload_count = 0;   // Of upload_count, those at a lender that is not usable.
   uint32_t suspect_slot_count = 0;     // Free, at such a lender.
+  uint32_t suspect_lender_count = 0;   // Those with such a slot.
   // A lender lags, and no other has a free slot.
   bool is_lagging = false;
 };

@@ -135,7 +135,8 @@ void SpaceManager::update_writer_wait(SpaceStatus& status) {
   if (remote.transfer_count != std::exchange(transfer_count_, remote.transfer_count) || !uses_network) {
     has_wait_timed_out_ = false;
   }
-  suspicion_time_ = remote.suspect_slot_count > 0 ? std::min(suspicion_time_, status.now) : TimePoint::max();
+  if (remote.suspect_lender_count > std::exchange(suspect_lender_count_, remote.suspect_lender_count))
+    suspicion_time_ = status.now;
   // More free slots than its own read-backs can have made are new pages.
   const bool is_full = status.now < remote_eviction_time_ + kTurnoverDuration &&
                        remote.free_slot_count <= status.remote_reserve_count + (2 * status.max_staged_count);
@@ -148,8 +149,8 @@ void SpaceManager::update_writer_wait(SpaceStatus& status) {
   status.longest_write_wait = writer_priority_.get_longest_wait();
   const bool has_late_write = status.longest_write_wait >= kMaxWriterWait;
   if (has_wait_timed_out_ || (remote.is_lagging && (is_full || has_late_write))) status.can_demote = false;
-  status.awaits_suspect_lender = suspicion_time_ <= status.now &&
-                                 status.now - suspicion_time_ < kMaxWriterWait && !has_wait_timed_out_ &&
+  status.awaits_suspect_lender = remote.suspect_lender_count > 0 &&
+                                 status.now < suspicion_time_ + kMaxWriterWait && !has_wait_timed_out_ &&
                                  !has_late_write && !is_full;
 }
 

@@ -127,7 +127,8 @@ class SpaceManager {
   WriterPriority writer_priority_;
   bool has_wait_timed_out_ = false;
   TimePoint step_time_;
-  TimePoint suspicion_time_ = TimePoint::max();  // Since then, free slots have been at a suspect lender.
+  uint32_t suspect_lender_count_ = 0;
+  TimePoint suspicion_time_ = TimePoint::min();  // When that count last rose.
 
   // When the cleaner last started to evict.
   TimePoint eviction_time_ = TimePoint::min();
