@@ -2,6 +2,7 @@
 #include <gtest/gtest.h>
 
 #include <deque>
+#include <functional>
 
 #include "tests/cache/numbered_items.h"
 
@@ -98,13 +99,15 @@ struct Writer {
 
 // The writers always retry in the same order, so the first one could take every slot. The network ends one
 // transfer in each 10 ms. Returns the longest wait of a set, finished or not.
-Duration run_writers(CacheHarness& harness, uint32_t writer_count, size_t value_bytes,
-                     milliseconds duration) {
+Duration run_writers(
+    CacheHarness& harness, uint32_t writer_count, size_t value_bytes, milliseconds duration,
+    const std::function<void()>& before_step = [] {}) {
   std::deque<Writer> writers;
   for (uint32_t index = 0; index < writer_count; ++index)
     writers.emplace_back(std::string(value_bytes, 'v'), index * 1'000'000, harness.get_time());
   Duration longest_wait{};
   for (const TimePoint end_time = harness.get_time() + duration; harness.get_time() < end_time;) {
+    before_step();
     bool has_stored = false;
     for (Writer& writer : writers) {
       longest_wait = std::max(longest_wait, harness.get_time() - writer.start_time);
@@ -144,6 +147,20 @@ TEST(LaggingLenderTest, WritersThatOnlyWaitForEachOtherEvictNothingAndFinishInTu
   harness.lease_pages(1, 512);
   EXPECT_LE(run_writers(harness, 32, 6000, milliseconds(3000)), milliseconds(800));
   EXPECT_EQ(harness.get_counter(Counter::kEvictedItems), 0);
+}
+
+TEST(LaggingLenderTest, AShortFaultEvictsNothingForWritersThatHaveWaitedForEachOther) {
+  for (const bool is_suspect : {false, true}) {
+    CacheHarness harness({.local_pages = 64});
+    harness.lease_pages(1, 512);
+    Lender& lender = harness.get_lender(1);
+    run_writers(harness, 32, 6000, milliseconds(2000), [&] {
+      const bool has_fault = harness.get_time().time_since_epoch() / milliseconds(150) == 8;
+      lender.set_suspect(has_fault && is_suspect);
+      lender.set_lagging_until(has_fault ? TimePoint::max() : TimePoint::min());
+    });
+    EXPECT_EQ(harness.get_counter(Counter::kEvictedItems), 0) << is_suspect;
+  }
 }
 
 TEST(LaggingLenderTest, AnAbandonedWriteBlocksNoOther) {

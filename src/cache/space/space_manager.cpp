@@ -141,17 +141,20 @@ void SpaceManager::update_writer_wait(SpaceStatus& status) {
   const bool is_full = status.now < remote_eviction_time_ + kTurnoverDuration &&
                        remote.free_slot_count <= status.remote_reserve_count + (2 * status.max_staged_count);
   if (has_exceeded_refill_wait(status, is_full, elapsed)) status.can_demote = false;
+  const bool has_new_suspect =
+      remote.suspect_lender_count > 0 && status.now < suspicion_time_ + kMaxWriterWait;
+  const bool is_delayed = remote.is_lagging || has_new_suspect;
+  if (!is_delayed) lag_wait_ = std::max(Duration(), lag_wait_ - elapsed);
   if (!status.is_writer_waiting) return;
+  if (is_delayed) lag_wait_ = std::min(lag_wait_ + std::min(elapsed, kMaxCountedStepGap), 2 * kMaxWriterWait);
   writer_wait_ += std::min(elapsed, kMaxCountedStepGap);
   writer_priority_.advance_clock(std::min(elapsed, kMaxCountedStepGap));
   status.writer_wait = writer_wait_;
   has_wait_timed_out_ |= writer_wait_ >= kMaxWriterWait;
   status.longest_write_wait = writer_priority_.get_longest_wait();
-  const bool has_late_write = status.longest_write_wait >= kMaxWriterWait;
+  const bool has_late_write = std::min(status.longest_write_wait, lag_wait_) >= kMaxWriterWait;
   if (has_wait_timed_out_ || (remote.is_lagging && (is_full || has_late_write))) status.can_demote = false;
-  status.awaits_suspect_lender = remote.suspect_lender_count > 0 &&
-                                 status.now < suspicion_time_ + kMaxWriterWait && !has_wait_timed_out_ &&
-                                 !has_late_write && !is_full;
+  status.awaits_suspect_lender = has_new_suspect && !has_wait_timed_out_ && !has_late_write && !is_full;
 }
 
 // Misses cause refills at their own rate. If those had to keep the pace of the transfers, the gets behind

@@ -124,6 +124,7 @@ class SpaceManager {
 
   // See update_writer_wait.
   Duration writer_wait_{};  // Since the last client segment.
+  Duration lag_wait_{};     // The writers' recent wait during lag or suspicion. It falls while there is none.
   WriterPriority writer_priority_;
   bool has_wait_timed_out_ = false;
   TimePoint step_time_;
