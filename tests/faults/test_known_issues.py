@@ -1,19 +1,12 @@
 """Each test asserts the right behaviour for a bug that is still open. The journal has a file for each."""
 
 import time
-from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing
 
 import pytest
 
 from support.fleet import make_tenant
-from support.processes import is_sanitizer_build, wait_until
 from support.text_connection import TextConnection, format_store
-from support.values import make_incompressible_value
-
-MIB = 1 << 20
-
-without_sanitizers = pytest.mark.skipif(is_sanitizer_build(), reason="measures time or memory")
 
 
 @pytest.mark.xfail(reason="R13: failed authentications are counted for each connection", raises=AssertionError)
