@@ -19,6 +19,11 @@ constexpr int kMaxAcceptsPerPoll = 32;
 // Of the search for the oldest pending request, which visits every socket.
 constexpr Duration kScanInterval = std::chrono::milliseconds(10);
 
+bool may_have_unread_bytes(int descriptor) {
+  int unread_bytes = 0;
+  return ioctl(descriptor, FIONREAD, &unread_bytes) != 0 || unread_bytes > 0;
+}
+
 }  // namespace
 
 ArrivalMonitor::~ArrivalMonitor() {
@@ -51,8 +56,8 @@ bool ArrivalMonitor::add_socket(int descriptor, MonitoredSocket& socket) {
   epoll_event event{.events = EPOLLIN | EPOLLRDHUP | EPOLLET, .data = {.ptr = &socket}};
   if (epoll_ctl(epoll_descriptor_, EPOLL_CTL_ADD, descriptor, &event) != 0) return false;
   sockets_.push_back(socket);
-  int unread_bytes = 0;
-  if (ioctl(descriptor, FIONREAD, &unread_bytes) != 0 || unread_bytes > 0) socket.unread_poll = backlog_poll_;
+  socket.descriptor = descriptor;
+  if (may_have_unread_bytes(descriptor)) socket.unread_poll = backlog_poll_;
   return true;
 }
 
@@ -99,13 +104,22 @@ bool ArrivalMonitor::collect_events(PollNumber poll) {
       }
       ++socket_count;
       if ((events[index].events & (EPOLLRDHUP | EPOLLHUP | EPOLLERR)) != 0) socket->has_closed = true;
-      if (PollNumber expected = kNoPoll; socket->unread_poll == expected) {
-        socket->empty_time = poll_time_.load();
-        socket->unread_poll.compare_exchange_strong(expected, poll);
-      }
+      record_unread_bytes(*socket, poll);
     }
   }
   return has_backlog;
+}
+
+// The reader may have taken the bytes since the kernel reported them. It stores `drained_poll` and then looks
+// at `unread_poll`, so one of the two sides withdraws the report.
+void ArrivalMonitor::record_unread_bytes(MonitoredSocket& socket, PollNumber poll) const {
+  PollNumber expected = kNoPoll;
+  if (socket.unread_poll != expected) return;
+  socket.empty_time = poll_time_.load();
+  if (socket.unread_poll.compare_exchange_strong(expected, poll) && socket.drained_poll >= poll &&
+      !may_have_unread_bytes(socket.descriptor)) {
+    socket.unread_poll.compare_exchange_strong(poll, kNoPoll);
+  }
 }
 
 int ArrivalMonitor::accept_connections() {

@@ -26,6 +26,7 @@ inline constexpr PollNumber kNoPoll = UINT64_MAX;
 
 // What a monitor and the reader of one socket share.
 struct MonitoredSocket : boost::intrusive::list_base_hook<> {
+  int descriptor = -1;
   // Written by polls. The reader resets `unread_poll` before it reads.
   std::atomic<PollNumber> unread_poll{kNoPoll};  // The first that found unread bytes.
   std::atomic<TimePoint> empty_time;             // The start of the poll before that one.
@@ -33,6 +34,9 @@ struct MonitoredSocket : boost::intrusive::list_base_hook<> {
   // Written by the reader: until `pending_end`, it may have requests that arrived before `pending_poll`.
   std::atomic<PollNumber> pending_poll{kNoPoll};
   std::atomic<TimePoint> pending_end{TimePoint::max()};
+  // Written by the reader: unread bytes have arrived after the start of this poll, which may report earlier
+  // ones.
+  std::atomic<PollNumber> drained_poll{0};
 };
 
 class ArrivalMonitor {
@@ -72,6 +76,7 @@ class ArrivalMonitor {
   bool watch_listeners();
   // Returns true if a listener has a connection.
   bool collect_events(PollNumber poll);
+  void record_unread_bytes(MonitoredSocket& socket, PollNumber poll) const;
   // See get_accept_error.
   int accept_connections();
   void update_oldest_pending_poll(PollNumber poll, TimePoint now);

@@ -64,7 +64,8 @@ void Connection::run_turn(TimePoint now, size_t work_bytes, size_t free_bytes) {
   size_t done_bytes = kTurnWorkBytes;
   if (has_short_write_) send_replies(worker_.output, 0);
   if (free_bytes == 0 && is_writable_) is_writable_ = socket_->is_writable();
-  if (lookahead_.is_running()) {  // Each attempt of the waiting write would leave its record in the log.
+  if (lookahead_.phase ==
+      Lookahead::Phase::kRunning) {  // Each attempt of the waiting write would leave its record in the log.
     read_ahead(work_bytes);
   } else if (is_writable_ && !has_failed_ && state_ != Session::State::kClosed) {
     const bool is_scarce = free_bytes == 0;
@@ -219,7 +220,7 @@ size_t Connection::read_socket(std::span<char> destination, Arrival& arrival, Ti
 
 Connection::PeerState Connection::get_peer_state() const {
   if (has_ended_ || has_failed_ || socket_->get_monitored_state().has_closed) return PeerState::kClosed;
-  if (lookahead_.is_finished || is_confirmed_open_) return PeerState::kOpen;
+  if (lookahead_.phase == Lookahead::Phase::kExhausted || is_confirmed_open_) return PeerState::kOpen;
   const bool has_unread_bytes = is_readable_ || socket_->get_monitored_state().unread_poll != kNoPoll;
   return has_unread_bytes || arrival_.has_backlog() || arrival_.has_pipeline(context_.batch.size())
              ? PeerState::kUnknown
@@ -232,7 +233,10 @@ bool Connection::confirm_open() {
     socket_->get_monitored_state().has_closed = true;
     return false;
   }
-  is_confirmed_open_ = !arrival_.has_backlog(socket_->count_readable_bytes());
+  const size_t unread_bytes = socket_->count_readable_bytes();
+  is_confirmed_open_ = lookahead_.phase == Lookahead::Phase::kDrained
+                           ? unread_bytes < InputArrival::kMinBacklogBytes
+                           : !arrival_.has_backlog(unread_bytes);
   return is_confirmed_open_;
 }
 
@@ -242,13 +246,14 @@ bool Connection::confirm_open() {
 void Connection::read_ahead(size_t max_bytes) {
   const auto has_space = [&] {
     const uint64_t max_buffered_bytes = context_.policy->get_config().max_buffered_bytes;
-    return input_.size() < lookahead_.max_input_bytes &&
+    return lookahead_.remaining_bytes > 0 &&
            context_.tenant.get_buffered_bytes() <
                std::min(max_buffered_bytes / 2, context_.tenant.get_buffer_limit(max_buffered_bytes) / 4 * 3);
   };
-  if (lookahead_.max_input_bytes == 0)
-    lookahead_.max_input_bytes =
-        input_.size() + socket_->count_readable_bytes() + InputArrival::kMaxHeldBytes;
+  using Phase = Lookahead::Phase;
+  if (lookahead_.phase == Phase::kNone)
+    lookahead_.remaining_bytes = socket_->count_readable_bytes() + InputArrival::kMaxHeldBytes;
+  if (std::exchange(lookahead_.phase, Phase::kRunning) != Phase::kRunning) lookahead_.has_waited = false;
   is_readable_ = true;
   size_t turn_bytes = 0;
   while (is_readable_ && has_space() && turn_bytes < max_bytes) {
@@ -259,13 +264,17 @@ void Connection::read_ahead(size_t max_bytes) {
     input_.append({tail, received_bytes});
     turn_bytes += received_bytes;
     lookahead_.received_bytes += received_bytes;
+    lookahead_.remaining_bytes = subtract_saturating(lookahead_.remaining_bytes, received_bytes);
   }
   const bool has_slowed =
-      !is_readable_ && lookahead_.wait_count > 0 && lookahead_.received_bytes < kMinLookaheadBytes;
+      !is_readable_ && lookahead_.has_waited && lookahead_.received_bytes < kMinLookaheadBytes;
   const bool is_delayed = expects_delayed_bytes(turn_bytes);
-  lookahead_.is_finished = has_ended_ || (has_slowed && !is_delayed) || !has_space() ||
-                           lookahead_.wait_count == kMaxLookaheadWaits;
-  if (lookahead_.is_finished || is_readable_) {
+  if (has_slowed && !is_delayed) {
+    lookahead_.phase = Phase::kDrained;
+  } else if (has_ended_ || !has_space() || lookahead_.wait_count == kMaxLookaheadWaits) {
+    lookahead_.phase = Phase::kExhausted;
+  }
+  if (lookahead_.phase != Phase::kRunning || is_readable_) {
     state_ = Session::State::kYielded;
   } else {
     state_ = Session::State::kNeedsPeerState;
@@ -275,6 +284,7 @@ void Connection::read_ahead(size_t max_bytes) {
     } else {
       ++lookahead_.wait_count;
     }
+    lookahead_.has_waited = true;
     lookahead_.received_bytes = 0;
   }
 }

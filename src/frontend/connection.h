@@ -61,6 +61,10 @@ class Connection final : private ClientChannel {
     return state_ == Session::State::kAwaitsFill || state_ == Session::State::kNeedsPeerState;
   }
   TimePoint get_deadline();
+  // The owner polls the tenant's ArrivalMonitor soon after this time.
+  TimePoint get_backlog_end() const {
+    return arrival_.get_backlog_end(session_.get_pending_poll() != kNoPoll);
+  }
   bool is_suspended() const { return is_awaiting_remote() || is_blocked() || is_awaiting_deadline(); }
   void resume() { state_ = Session::State::kYielded; }
 
@@ -97,14 +101,16 @@ class Connection final : private ClientChannel {
   }
 
  private:
-  // The search for a close behind the current input.
+  // The search for a close behind the current input. It starts again if another backlog builds up while that
+  // input waits, until it reaches one of its limits.
   struct Lookahead {
-    bool is_running() const { return max_input_bytes > 0 && !is_finished; }
+    enum class Phase : uint8_t { kNone, kRunning, kDrained, kExhausted };
 
-    bool is_finished = false;
+    Phase phase = Phase::kNone;
+    bool has_waited = false;  // Since it last started.
     uint8_t wait_count = 0;
     size_t received_bytes = 0;  // Since the last wait.
-    size_t max_input_bytes = 0;
+    size_t remaining_bytes = 0;
     std::optional<RequestScanner> scanner;  // After a stall.
   };
 

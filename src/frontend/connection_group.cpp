@@ -22,6 +22,7 @@ constexpr Duration kFullCheckInterval =
 constexpr Duration kIncompleteRequestTimeout = std::chrono::milliseconds(250);
 constexpr size_t kMaxKeptRequestBytes = kKiB;
 constexpr Duration kFlushCheckInterval = std::chrono::milliseconds(2);
+constexpr Duration kBacklogPollInterval = std::chrono::milliseconds(2);
 
 // The time of each level after which the worker polls its sockets and turns to other tenants.
 constexpr Duration kLevelTimeSlice = std::chrono::microseconds(250);
@@ -50,7 +51,8 @@ ConnectionGroup::ConnectionGroup(Worker& worker, TenantContext& tenant,
                        });
                      }),
       timer_(worker.get_io_context()),
-      flush_timer_(worker.get_io_context()) {}
+      flush_timer_(worker.get_io_context()),
+      backlog_timer_(worker.get_io_context()) {}
 
 void ConnectionGroup::add_connection(std::unique_ptr<ClientSocket> socket) {
   const int descriptor = socket->get_descriptor();
@@ -151,6 +153,8 @@ void ConnectionGroup::run_connection(Entry& entry, TimePoint now, size_t work_by
   }
   if (context_.tenant.writes.get_flush_due_time() != awaited_flush_time_) await_flush();
   if (connection.is_closed()) return close_connection(entry);
+  backlog_end_ = std::max(backlog_end_, connection.get_backlog_end());
+  await_backlog_end();
   account_buffers(entry);
   if (entry.budgeted_bytes <= Connection::kSmallBufferBytes) release_line_turn(entry);
   schedule_connection(entry);
@@ -263,6 +267,24 @@ void ConnectionGroup::await_flush() {
                              kFlushCheckInterval);
   flush_timer_.async_wait([this, lifetime = weak_from_this()](const boost::system::error_code& error) {
     if (!error && !lifetime.expired()) await_flush();
+  });
+}
+
+// Without this, a backlog of a tenant that executes no writes would date whatever came next, however much
+// later.
+void ConnectionGroup::await_backlog_end() {
+  if (awaits_backlog_end_ || backlog_end_ == TimePoint()) return;
+  if (backlog_end_ <= context_.tenant.arrivals.get_poll_time()) {
+    backlog_end_ = {};
+    return;
+  }
+  awaits_backlog_end_ = true;
+  backlog_timer_.expires_after(kBacklogPollInterval);
+  backlog_timer_.async_wait([this, lifetime = weak_from_this()](const boost::system::error_code& error) {
+    if (error || lifetime.expired()) return;
+    awaits_backlog_end_ = false;
+    context_.tenant.arrivals.poll_sockets();
+    await_backlog_end();
   });
 }
 

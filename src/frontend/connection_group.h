@@ -76,6 +76,7 @@ class ConnectionGroup : public QueueHook, public std::enable_shared_from_this<Co
   bool should_evict(Entry& entry, TimePoint now) const;
   void close_inactive_connections();
   void await_flush();
+  void await_backlog_end();
   void arm_timer();
 
   Worker& worker_;
@@ -91,6 +92,9 @@ class ConnectionGroup : public QueueHook, public std::enable_shared_from_this<Co
   std::optional<Duration> timer_interval_;  // While the timer is armed.
   boost::asio::steady_timer flush_timer_;
   UnixSeconds awaited_flush_time_ = WriteHistory::kNoFlush;
+  boost::asio::steady_timer backlog_timer_;
+  TimePoint backlog_end_;  // The latest of any connection.
+  bool awaits_backlog_end_ = false;
   std::function<void()> on_closed_;
 };
 

@@ -31,11 +31,10 @@ Arrival InputArrival::begin_read(ClientSocket& socket, bool has_pending_request)
   const PollNumber unread_poll = state.unread_poll.exchange(kNoPoll);
   if (is_drained_) {
     burst_bytes_ = burst_request_count_ = 0;
-    is_following_backlog_ =
-        empty_time < backlog_end_ || (has_pending_request && empty_time < stall_recovery_end_);
+    is_following_backlog_ = empty_time < get_backlog_end(has_pending_request);
   }
   if (!std::exchange(is_following_pipeline_, false) && is_drained_ && !is_following_backlog_) {
-    arrival_ = {.poll = std::max(std::min(unread_poll, next_poll), drained_poll_ + 1),
+    arrival_ = {.poll = std::max(std::min(unread_poll, next_poll), state.drained_poll + 1),
                 .previous_request_poll = idle_poll_};
     checkpoint_poll_ = arrival_.poll;
     checkpoint_bytes_ = kMaxHeldBytes;
@@ -48,8 +47,7 @@ Arrival InputArrival::begin_read(ClientSocket& socket, bool has_pending_request)
   return arrival_;
 }
 
-void InputArrival::end_read(const ClientSocket& socket, size_t byte_count, bool is_drained,
-                            Duration queue_time) {
+void InputArrival::end_read(ClientSocket& socket, size_t byte_count, bool is_drained, Duration queue_time) {
   has_unfinished_read_ |= byte_count > 0;
   needs_probe_ = is_drained && (needs_probe_ || byte_count > 0 || !is_drained_);
   burst_bytes_ += byte_count;
@@ -58,7 +56,13 @@ void InputArrival::end_read(const ClientSocket& socket, size_t byte_count, bool 
   if (is_drained) {
     if (byte_count > 0) ++read_segment_count_;
     const PollNumber poll = socket.get_monitor().get_started_poll();
-    drained_poll_ = poll == started_poll_ || socket.count_readable_bytes() == 0 ? poll : started_poll_;
+    MonitoredSocket& state = socket.get_monitored_state();
+    state.drained_poll = poll == started_poll_ || socket.count_readable_bytes() == 0 ? poll : started_poll_;
+    // A poll during the read may have found bytes that the read then took.
+    if (state.unread_poll != kNoPoll) {
+      const PollNumber unread_poll = state.unread_poll.exchange(kNoPoll);
+      if (socket.count_readable_bytes() > 0) state.unread_poll = unread_poll;
+    }
   }
   if (burst_bytes_ < kMinBacklogBytes) return;
   if (is_drained) backlog_end_ = Clock::now() + get_backlog_delay(socket);
@@ -103,10 +107,6 @@ void InputArrival::end_turn(ClientSocket& socket, PollNumber pending_poll, bool 
   idle_poll_ = socket.get_monitor().get_next_poll();
   state.pending_poll = backlog_end_ > socket.get_monitor().get_poll_time() ? arrival_.poll : kNoPoll;
   state.pending_end = backlog_end_;
-  // A poll during the last read may have found bytes that the read then took.
-  if (state.unread_poll == kNoPoll) return;
-  const PollNumber unread_poll = state.unread_poll.exchange(kNoPoll);
-  if (socket.count_readable_bytes() > 0) state.unread_poll = unread_poll;
 }
 
 }  // namespace memtide

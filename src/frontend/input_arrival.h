@@ -13,6 +13,7 @@
 // Used only by the thread that reads the socket.
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
 
 #include "base/types.h"
@@ -32,7 +33,7 @@ class InputArrival {
   Arrival begin_read(ClientSocket& socket, bool has_pending_request);
   // With `is_drained`, the read has left the socket empty. Its bytes had waited there for `queue_time` or
   // more.
-  void end_read(const ClientSocket& socket, size_t byte_count, bool is_drained, Duration queue_time);
+  void end_read(ClientSocket& socket, size_t byte_count, bool is_drained, Duration queue_time);
   // Counts decoded requests, executed or not. Only the count in the turn of their read matters.
   void add_requests(size_t request_count) { burst_request_count_ += request_count; }
   // Call before a reply is sent. `batch_size` requests have been decoded, which add_requests may lack.
@@ -48,6 +49,10 @@ class InputArrival {
   // True if the latest bytes, with `request_count` further requests, may have filled a congestion window.
   bool has_pipeline(size_t request_count = 0) const {
     return burst_request_count_ + request_count >= kMinPipelineRequests || burst_bytes_ >= kMinPipelineBytes;
+  }
+  // Bytes get a new date only if a poll at or after this time has found the socket empty.
+  TimePoint get_backlog_end(bool has_pending_request) const {
+    return has_pending_request ? std::max(backlog_end_, stall_recovery_end_) : backlog_end_;
   }
   // True if the rest of a backlog that has waited for the server may still be in the network.
   bool is_after_stall() const { return Clock::now() < stall_recovery_end_; }
@@ -65,9 +70,7 @@ class InputArrival {
   void probe_held_bytes(const ClientSocket& socket, bool has_reply);
 
   Arrival arrival_;
-  PollNumber started_poll_ = 0;  // At the start of the current read.
-  // A poll can report bytes after they have been read. Unread ones have arrived after this one started.
-  PollNumber drained_poll_ = 0;
+  PollNumber started_poll_ = 0;     // At the start of the current read.
   PollNumber idle_poll_ = kNoPoll;  // The first after the connection last ran out of input.
   bool is_drained_ = true;
   bool is_following_backlog_ = false;

@@ -15,7 +15,7 @@ class RequestScanner {
   RequestScanner(const DecoderState& decoder, size_t input_bytes)
       : decoder_(decoder), undecoded_bytes_(input_bytes) {}
 
-  // `input` has grown by `new_bytes` since the last call. Overwrites `batch`.
+  // `input` has grown by `new_bytes`, and may have lost complete requests at its start. Overwrites `batch`.
   void scan_input(std::string_view input, size_t new_bytes, RequestBatch& batch);
   bool has_incomplete_request() const {
     return !decoder_.is_closed && (undecoded_bytes_ > 0 || decoder_.discard_bytes > 0);

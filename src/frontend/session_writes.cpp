@@ -15,6 +15,10 @@ using PeerState = ClientChannel::PeerState;
 
 bool is_update(Opcode opcode) { return opcode >= Opcode::kAppend && opcode <= Opcode::kDecrement; }
 
+bool may_create_item(const Operation& operation) {
+  return operation.options != nullptr && operation.options->autovivify_expiry;
+}
+
 Overlap get_refused_overlap(const Request& request, const Operation& operation) {
   const OperationOptions* options = operation.options;
   // A token that matches proves that nothing has overtaken the write.
@@ -36,7 +40,9 @@ void Session::record_input(const Arrival& arrival, TimePoint time) {
 // An upload's value can arrive after the call's poll.
 void Session::poll_before_writes(Call& call) {
   if (call.poll && call.progress.upload_bytes == 0) return;
-  const auto is_write = [](const Operation& operation) { return operation.opcode >= Opcode::kSet; };
+  const auto is_write = [](const Operation& operation) {
+    return operation.opcode >= Opcode::kSet || may_create_item(operation);
+  };
   if (std::ranges::any_of(context_.batch.get_operations(), is_write) ||
       std::ranges::count(context_.batch.get_requests(), RequestType::kFlush, &Request::type) > 0) {
     call.poll = context_.tenant.arrivals.poll_sockets();
@@ -50,7 +56,12 @@ WriteOrigin Session::get_write_origin(const Call& call, size_t index) const {
 OperationResult Session::execute_operation(const Call& call, CacheAccess& access, size_t index) {
   const Operation& operation = context_.batch.get_operations()[index];
   const Opcode opcode = operation.opcode;
-  if (opcode < Opcode::kSet) return access.execute_operation(operation);
+  if (opcode < Opcode::kSet) {
+    // Like an add. The record comes first, so a write that follows the new item finds it.
+    if (may_create_item(operation) && access.would_miss(operation))
+      context_.tenant.writes.record_write(operation.hash, WriteKind::kUpdate, get_write_origin(call, index));
+    return access.execute_operation(operation);
+  }
   // An add replaces no value, so an update that it has overtaken applies to nothing newer than it meant to.
   write_ = {.origin = get_write_origin(call, index),
             .kind = is_update(opcode) ? WriteKind::kUpdate : WriteKind::kReplacement,

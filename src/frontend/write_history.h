@@ -62,7 +62,7 @@ class WriteHistory {
   // Beyond the smallest tables, which are part of the server's fixed overhead.
   uint64_t get_extra_bytes() const { return extra_bytes_; }
 
-  // The caller serializes these two for each key.
+  // The caller serializes these two for each key, or records a write before it takes effect.
   Overlap find_overlap(uint64_t hash, WriteKind kind, const WriteOrigin& origin);
   void record_write(uint64_t hash, WriteKind kind, const WriteOrigin& origin);
 

@@ -134,6 +134,16 @@ TEST_F(AbandonedWriteTest, OvertakenAddIsNotStoredAndBlocksNoOtherAdd) {
   EXPECT_EQ(second.send_request("add lock 0 0 1\r\n2\r\nmg lock v\r\n"), "STORED\r\nVA 1\r\n2\r\n");
 }
 
+TEST_F(AbandonedWriteTest, GetOvertakesASetOnlyIfItCreatesTheItem) {
+  current_.send_request("ms b 1\r\n0\r\n");
+  late_.send_request("mn\r\n");
+  late_.record_arrival();
+  late_.close_connection();
+  EXPECT_EQ(current_.send_request("mg a N30\r\nmg b N30\r\n"), "HD W\r\nHD\r\n");
+  EXPECT_EQ(late_.send_request("ms a 1 q\r\n1\r\nms b 1 q\r\n1\r\nmg a\r\nmg b v\r\n"),
+            "NS\r\nEN\r\nVA 1\r\n1\r\n");
+}
+
 TEST_F(AbandonedWriteTest, MissedIncrementOvertakesNoAdd) {
   late_.close_connection();
   current_.send_request("incr k 1\r\n");

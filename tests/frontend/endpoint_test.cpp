@@ -65,6 +65,13 @@ uint16_t listen_on_free_port(TenantEndpoint& endpoint) {
   return sockets.front()->get_address().port();
 }
 
+// Each takes 21 bytes, and has no reply.
+std::string make_quiet_gets(int count) {
+  std::string requests;
+  for (int index = 0; index < count; ++index) requests += "mg absent q Oopaque\r\n";
+  return requests;
+}
+
 // Two tenants on one worker.
 class EndpointTest : public testing::Test {
  protected:
@@ -196,8 +203,7 @@ TEST_F(EndpointTest, DelayedRestOfAStalledBacklogOverwritesNoNewerWrite) {
   store_remote_item();
   const TcpClient current(port_);
   const std::string write = "ms k 3 q\r\nold\r\n";
-  std::string backlog;
-  for (int index = 0; index < 2000; ++index) backlog += "mg absent q Oopaque\r\n";
+  const std::string backlog = make_quiet_gets(2000);
   for (const auto& [first_part, last_part] : {std::pair(write + backlog + "mg abs", std::string("ent q\r\n")),
                                               std::pair(backlog + "mg abs", "ent q\r\n" + write)}) {
     gate_.is_open = false;
@@ -219,8 +225,7 @@ TEST_F(EndpointTest, DelayedRestOfAStalledBacklogOverwritesNoNewerWrite) {
 
 TEST_F(EndpointTest, StalledBacklogWhoseRestNeverComesIsStored) {
   store_remote_item();
-  std::string requests = "ms k 3\r\nown\r\nmg k v\r\nmn\r\n";
-  for (int index = 0; index < 2000; ++index) requests += "mg absent q Oopaque\r\n";
+  const std::string requests = "ms k 3\r\nown\r\nmg k v\r\nmn\r\n" + make_quiet_gets(2000);
   gate_.is_open = false;
   const TcpClient late(port_);
   late.send_bytes("mg remote\r\n");
@@ -244,6 +249,49 @@ TEST_F(EndpointTest, BacklogDatesNoWriteThatFollowsItLater) {
   closing.shut_down_sending();
   EXPECT_EQ(closing.receive_until_closed(), "");
   EXPECT_EQ(other.send_request("mg k v\r\nmn\r\n", "MN\r\n"), "VA 3\r\nnew\r\nMN\r\n");
+}
+
+// No write follows the backlog, so only a timer can find the socket empty after it.
+TEST_F(EndpointTest, BacklogOfAQuietTenantDatesNoLaterWrite) {
+  store_remote_item();
+  gate_.is_open = false;
+  const TcpClient closing(port_);
+  const TcpClient other(port_);
+  closing.send_bytes("mg remote\r\n");
+  ASSERT_TRUE(wait_until([&] { return gate_.started_count == 1; }));
+  ASSERT_TRUE(closing.send_bytes(make_quiet_gets(2000) + "mn\r\n"));
+  EXPECT_EQ(other.send_request("ms k 3\r\nold\r\n"), "HD\r\n");
+  gate_.is_open = true;
+  EXPECT_EQ(closing.receive_until("MN\r\n"), "HD\r\nMN\r\n");
+  for (int count = 0; count < 5; ++count) {  // The worker runs its timers between these.
+    std::this_thread::sleep_for(milliseconds(25));
+    EXPECT_EQ(other.send_request("mn\r\n"), "MN\r\n");
+  }
+  closing.send_bytes("ms k 3 q\r\nnew\r\n");
+  closing.shut_down_sending();
+  EXPECT_EQ(closing.receive_until_closed(), "");
+  EXPECT_EQ(other.send_request("mg k v\r\nmn\r\n", "MN\r\n"), "VA 3\r\nnew\r\nMN\r\n");
+}
+
+// The write of `first` finds the client open. It closes behind another backlog during the second remote read.
+TEST_F(EndpointTest, LookaheadForOneWriteVouchesForNoLaterOne) {
+  store_remote_item();
+  gate_.max_completed_count = 0;
+  const TcpClient current(port_);
+  const TcpClient late(port_);
+  late.send_bytes("mg remote u\r\n");
+  ASSERT_TRUE(wait_until([&] { return gate_.started_count == 1; }));
+  ASSERT_TRUE(
+      late.send_bytes("ms first 1 q\r\n1\r\nmg remote u\r\nms k 3 q\r\nold\r\n" + make_quiet_gets(2000)));
+  EXPECT_EQ(current.send_request("ms first 1\r\n2\r\n"), "HD\r\n");
+  gate_.max_completed_count = 1;
+  ASSERT_TRUE(wait_until([&] { return gate_.started_count == 2; }));
+  ASSERT_TRUE(late.send_bytes(make_quiet_gets(20'000)));
+  late.shut_down_sending();
+  EXPECT_EQ(current.send_request("ms k 3\r\nnew\r\n"), "HD\r\n");
+  gate_.max_completed_count = INT32_MAX;
+  late.receive_until_closed();
+  EXPECT_EQ(current.send_request("mg k v\r\nmn\r\n", "MN\r\n"), "EN\r\nMN\r\n");
 }
 
 TEST_F(EndpointTest, RunningPipelineDatesNoWriteThatFollowsIt) {

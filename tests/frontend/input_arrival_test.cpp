@@ -90,6 +90,18 @@ TEST_F(InputArrivalTest, PipelineOfOneSegmentHoldsNothingBack) {
   }
 }
 
+TEST_F(InputArrivalTest, ReportOfReadBytesIsWithdrawnWhileTheirRequestWaits) {
+  deliver_bytes();
+  std::array<char, 100> buffer{};
+  const PollNumber read_poll = arrival_.begin_read(*socket_, false).poll;
+  monitor_.poll_sockets();
+  arrival_.end_read(*socket_, socket_->receive_bytes(buffer).byte_count, true, {});
+  arrival_.end_turn(*socket_, read_poll, false);
+  const PollNumber write_poll = monitor_.poll_sockets();
+  deliver_bytes();
+  EXPECT_GT(read_requests(1), write_poll);
+}
+
 TEST_F(InputArrivalTest, PollThatReportsReadBytesDatesNoLaterOnes) {
   deliver_bytes();
   const PollNumber write_poll = monitor_.poll_sockets();
