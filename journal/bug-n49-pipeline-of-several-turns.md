@@ -13,3 +13,7 @@ first guess, that the kernel delivers the rest late, was wrong.
 repeated the decision after each turn, lost writes (n54).
 
 **Test.** The same test, unchanged.
+
+**What remains.** At a load average of 55 to 105 on 32 cores, 2 of about 145,000 such trials still gave old values after the fixes of n62 and n76, and none of
+about 143,000 before n54's. The cause was not traced. The test needs the client's kernel to deliver the rest within the server's acknowledgment, and a later
+delivery is the open case of bug-n40-round-trip-defeats-lookahead.md.
