@@ -54,6 +54,8 @@ MaintenanceStatus Cache::run_maintenance(TimePoint now, UnixSeconds unix_now) {
 
 void Cache::add_waiter(std::function<void()> callback) { waiters_->add_waiter(std::move(callback)); }
 
+void Cache::wake_waiters() { waiters_->notify_waiters(); }
+
 bool Cache::has_stalled_writer() const { return space_->has_waiting_writer(); }
 
 uint32_t Cache::get_page_limit() const { return space_->get_page_limit(); }

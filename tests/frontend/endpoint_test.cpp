@@ -112,6 +112,22 @@ class EndpointTest : public testing::Test {
   const uint16_t large_port_ = listen_on_free_port(*large_endpoint_);
 };
 
+TEST_F(EndpointTest, DestructionEndsTheWaitOfAParkedConnection) {
+  const TcpClient client(port_);
+  // No maintenance frees space in this cache, so one of the sets is parked.
+  for (int index = 0; !harness_.get_cache().has_stalled_writer(); ++index) {
+    const uint64_t written_bytes = endpoint_->get_counters().bytes_written;
+    client.send_bytes(fmt::format("set key{} 0 0 900\r\n{:900}\r\n", index, ""));
+    ASSERT_TRUE(wait_until([&] {
+      return endpoint_->get_counters().bytes_written > written_bytes ||
+             harness_.get_cache().has_stalled_writer();
+    }));
+  }
+  auto destruction = std::async(std::launch::async, [this] { endpoint_.reset(); });
+  EXPECT_EQ(destruction.wait_for(std::chrono::seconds(30)), std::future_status::ready);
+  harness_.finish_maintenance();
+}
+
 TEST_F(EndpointTest, FlushAffectsOneTenant) {
   const TcpClient first(port_);
   const TcpClient second(large_port_);
