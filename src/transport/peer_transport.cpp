@@ -53,7 +53,9 @@ struct PeerTransport::Parts {
         datagrams(std::move(sockets.datagram), resolver, keys, options.on_datagram),
         listener(std::move(sockets.stream), connector, [this](TcpSocket socket, PeerSession session) {
           dispatch_connection(std::move(socket), std::move(session));
-        }) {}
+        }) {
+    resolver.start_resident_thread();
+  }
 
   void dispatch_connection(TcpSocket socket, PeerSession session) {
     if (session.channel == Channel::kControl) {

@@ -51,6 +51,16 @@ def test_lends_without_a_new_thread(fleet):
     borrow_from(fleet, lender)
 
 
+def test_resolves_a_peers_name_without_a_new_thread(fleet):
+    server = add_server_with_large_stacks(fleet, make_tenant("archive", "64MiB"))
+    fleet.start()
+    refuse_new_threads(server)
+    port = fleet.reserve_port()
+    fleet.add_server("b", make_tenant("shop", "8MiB"),
+                     node={"peer_listen": f"127.0.0.1:{port}", "peer_advertise": f"localhost:{port}"}).start()
+    wait_until(lambda: fleet.servers[1].get_status()["member_count"] == 2, "the first server's reply")
+
+
 def test_reloads_without_a_new_thread(fleet):
     server = add_server_with_large_stacks(fleet, *[make_tenant(name, "8MiB") for name in "xy"])
     fleet.start()

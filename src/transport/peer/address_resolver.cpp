@@ -1,6 +1,7 @@
 #include "transport/peer/address_resolver.h"
 
 #include <algorithm>
+#include <condition_variable>
 #include <deque>
 #include <mutex>
 #include <random>
@@ -37,6 +38,7 @@ class AddressResolver::HostCache : public std::enable_shared_from_this<HostCache
     if (Clock::now() >= entry.refresh_time) {
       entry.refresh_time = TimePoint::max();
       queue_.push_back(host);
+      queue_changed_.notify_one();
     }
     if (thread_count_ < std::min(queue_.size() + busy_thread_count_, kMaxLookupThreads))
       start_lookup_thread();
@@ -51,6 +53,18 @@ class AddressResolver::HostCache : public std::enable_shared_from_this<HostCache
                                   [&](const auto& other) { return other != address; });
   }
 
+  void start_resident_thread() {
+    const std::scoped_lock lock(mutex_);
+    std::thread([cache = shared_from_this()] { cache->look_up_queued_hosts(/*is_resident=*/true); }).detach();
+    ++thread_count_;
+  }
+
+  void stop_resident_thread() {
+    const std::scoped_lock lock(mutex_);
+    is_stopped_ = true;
+    queue_changed_.notify_one();
+  }
+
  private:
   struct Entry {
     std::optional<Result<Addresses>> answer;
@@ -60,7 +74,9 @@ class AddressResolver::HostCache : public std::enable_shared_from_this<HostCache
   // Requires the mutex. If the system refuses a thread, the next use of any name tries again.
   void start_lookup_thread() {
     try {
-      std::thread([cache = shared_from_this()] { cache->look_up_queued_hosts(); }).detach();
+      std::thread([cache = shared_from_this()] {
+        cache->look_up_queued_hosts(/*is_resident=*/false);
+      }).detach();
       ++thread_count_;
     } catch (const std::system_error& error) {
       log_event(LogLevel::kWarning, "thread_not_started", "purpose={:?} error={:?}", "name lookup",
@@ -68,9 +84,11 @@ class AddressResolver::HostCache : public std::enable_shared_from_this<HostCache
     }
   }
 
-  void look_up_queued_hosts() {
+  void look_up_queued_hosts(bool is_resident) {
     std::unique_lock lock(mutex_);
-    while (!queue_.empty()) {
+    while (true) {
+      queue_changed_.wait(lock, [&] { return !queue_.empty() || !is_resident || is_stopped_; });
+      if (queue_.empty()) break;
       const std::string host = std::move(queue_.front());
       queue_.pop_front();
       ++busy_thread_count_;
@@ -93,12 +111,18 @@ class AddressResolver::HostCache : public std::enable_shared_from_this<HostCache
   std::mutex mutex_;
   std::unordered_map<std::string, Entry> entries_;
   std::deque<std::string> queue_;
+  std::condition_variable queue_changed_;
+  bool is_stopped_ = false;
   size_t thread_count_ = 0;
   size_t busy_thread_count_ = 0;  // Those that have taken a host from queue_.
 };
 
 AddressResolver::AddressResolver(const asio::ip::udp& protocol, HostLookup look_up_host)
     : protocol_(protocol), hosts_(std::make_shared<HostCache>(protocol, std::move(look_up_host))) {}
+
+AddressResolver::~AddressResolver() { hosts_->stop_resident_thread(); }
+
+void AddressResolver::start_resident_thread() { hosts_->start_resident_thread(); }
 
 std::optional<Result<AddressResolver::Endpoints>> AddressResolver::try_resolve(const std::string& address) {
   const Result<HostPort> parsed = parse_host_port(address);

@@ -24,7 +24,13 @@ class AddressResolver {
 
   // Answers use `protocol`'s address family, which is that of the peer port.
   explicit AddressResolver(const asio::ip::udp& protocol, HostLookup look_up_host = look_up_system_host);
+  ~AddressResolver();
+  AddressResolver(const AddressResolver&) = delete;
+  AddressResolver& operator=(const AddressResolver&) = delete;
 
+  // Starts a lookup thread that stays, so that a later limit on threads stops no lookup. Throws
+  // std::system_error.
+  void start_resident_thread();
   // Returns nullopt while the first lookup of a name is pending.
   std::optional<Result<Endpoints>> try_resolve(const std::string& address);
   // Waits for that lookup, for about 2 s at most.
