@@ -90,6 +90,7 @@ BorrowerLosses watch_borrowers(const ClientOptions& client, const Target& target
 std::string record_losses(BorrowerLosses& losses, json& result) {
   const uint64_t item_count = losses.count_lost_items();
   result["lost_items"] = item_count;
+  if (!losses.is_complete()) result["is_loss_count_incomplete"] = true;
   if (losses.is_complete())
     return item_count == 0 ? "" : fmt::format(", and its borrowers lost {} items", item_count);
   return fmt::format(", and the borrowers that report their losses lost {} items", item_count);

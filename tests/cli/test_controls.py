@@ -2,6 +2,7 @@
 
 import json
 import re
+import signal
 
 import pytest
 
@@ -14,6 +15,13 @@ def test_recall_takes_back_every_lent_page(fleet, remote_tenant):
     assert result["node"] == "shop-lender" and result["recalled_pages"] >= 24
     assert remote_tenant.lender.get_metric("recalled_pages_total") >= 24
     fleet.wait_until_exact()
+
+
+def test_recall_says_that_a_paused_borrower_is_missing_from_its_loss_count(remote_tenant):
+    remote_tenant.server.pause()
+    output = remote_tenant.lender.run_command("recall", "--json").stdout
+    remote_tenant.server.send_signal(signal.SIGCONT)
+    assert json.loads(output)["is_loss_count_incomplete"]
 
 
 def test_reload_that_takes_back_lent_pages_reports_the_lost_items(remote_tenant):
