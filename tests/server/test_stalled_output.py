@@ -2,7 +2,10 @@
 
 import fcntl
 import os
+import signal
 from concurrent.futures import ThreadPoolExecutor
+
+import pytest
 
 from support.fleet import make_tenant
 from support.processes import MEMTIDE, start_process, wait_until
@@ -60,3 +63,15 @@ def test_failed_state_write_is_repeated_at_the_shutdown(fleet):
     server.stop()
     server.start()
     assert server.get_status()["draining"]
+
+
+@pytest.mark.xfail(reason="N87: a reload reads its files on the signal thread", raises=AssertionError)
+def test_shutdown_does_not_wait_for_the_file_of_a_reload(fleet):
+    server = fleet.add_server("a", make_tenant("shop", "8MiB"))
+    fleet.start()
+    server.config_path.unlink()
+    os.mkfifo(server.config_path)
+    server.send_signal(signal.SIGHUP)
+    with server.config_path.open("w"):  # Returns once the server has opened it.
+        server.request_stop()
+        wait_until(lambda: not server.is_running(), "the exit", timeout=3)

@@ -38,3 +38,12 @@ def test_command_lets_the_server_reject_an_invalid_tenant(fleet):
     server.write_config()
     assert "sise" in server.run_command("reload", expected_code=1).stderr
     assert server.get_metric("last_reload_failed") == 1
+
+
+@pytest.mark.xfail(reason="N86: the command takes its address from the new file", raises=AssertionError)
+def test_server_records_a_file_with_another_admin_address(fleet):
+    server = fleet.add_server("a", make_tenant("shop", "8MiB"))
+    fleet.start()
+    server.config_path.write_text(server.config_path.read_text().replace(server.admin_address, fleet.reserve_address()))
+    assert not run_unit_reload(server)
+    wait_until(lambda: server.get_metric("last_reload_failed") == 1, timeout=2)
