@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <boost/asio/use_future.hpp>
 
+#include "base/descriptor_limit.h"
 #include "base/log.h"
 #include "base/random.h"
 #include "config/resource_limits.h"
@@ -33,7 +34,10 @@ TrackerOptions make_tracker_options(const Config& config, Incarnation incarnatio
                    .page_bytes = config.node.page_bytes},
           .max_page_count = get_max_page_count(config),
           .random_seed = generate_secret(),
-          .lease_term = config.trading.lease_term};
+          .lease_term = config.trading.lease_term,
+          .worker_count = config.node.worker_threads,
+          // The rest is for clients, this server's own use, and the peers that only ask.
+          .max_borrower_connections = raise_descriptor_limit() / 3};
 }
 
 TrackerSettings make_tracker_settings(const Config& config) {

@@ -337,6 +337,22 @@ TEST_F(LeaseTest, BorrowerOnASlowLinkStartsToVacateInTime) {
   }
 }
 
+TEST_F(LeaseTest, LenderRefusesBorrowersBeyondItsDescriptors) {
+  sim::ServerOptions options = make_server_options();
+  options.max_borrower_connections = 7;  // A borrower with one worker needs 4.
+  start_servers(1, options);
+  run_for(2s);
+  for (const size_t borrower : {1, 2, 1}) borrow_pages(borrower, 3, 5);
+  EXPECT_EQ(get_cache(1).get_remote_page_count(), 10);
+  EXPECT_EQ(get_cache(2).get_remote_page_count(), 0);
+  EXPECT_EQ(policies[2]->outcomes.at(0).lender_supply.idle_pages, 0);
+
+  run_action(1, [&](Market& market) { return market.return_pages(kFirst, get_incarnation(3), 10, {}); });
+  run_for(3s);
+  borrow_pages(2, 3, 5);
+  EXPECT_EQ(get_cache(2).get_remote_page_count(), 5);
+}
+
 TEST_F(LeaseTest, RaisedFloorDoesNotWaitForTheNoticeOfADrain) {
   borrow_pages(1, 0, 20);
   run_step(0, [](Tracker& tracker, TimePoint now) { tracker.start_drain(1h, now); });

@@ -45,6 +45,8 @@ struct TrackerContext {
 
   NodeIdentity node;
   Duration lease_term;
+  uint32_t worker_count = 1;  // These two as in TrackerOptions.
+  uint64_t max_borrower_connections = UINT64_MAX;
   TimePoint now;
   std::mt19937_64 random;
   uint64_t max_bandwidth = 0;  // As in TrackerSettings.

@@ -244,6 +244,7 @@ void BorrowerSession::request_pages(TenantId tenant, uint32_t page_count, std::s
   request.set_bid(std::move(bid));
   request.set_zone(context_.node.zone);
   request.set_page_bytes(context_.node.page_bytes);
+  request.set_worker_count(context_.worker_count);
   requests_[tenant] = {.id = last_request_id_,
                        .page_count = page_count,
                        .send_time = context_.now,

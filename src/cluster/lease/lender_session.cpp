@@ -389,7 +389,7 @@ void LenderSession::flush_renewal(uint32_t borrower_count) {
   }
   sent_sequence_ = last_sequence_;
   renewal.set_needs_inventory(std::exchange(needs_inventory_, false));
-  *renewal.mutable_supply() = encode_supply(context_.supply);
+  *renewal.mutable_supply() = encode_supply(connection_count_ == 0U ? Supply{} : context_.supply);
   context_.send_control(borrower_address_, message);
 }
 

@@ -7,6 +7,7 @@
 
 #include <deque>
 #include <map>
+#include <optional>
 #include <string>
 #include <utility>
 #include <vector>
@@ -52,6 +53,9 @@ class LenderSession {
 
   // True unless the tenant's lease is under notice or the session would exceed kMaxSessionPages.
   bool can_grant(TenantId tenant, uint32_t page_count) const;
+  // The descriptors that are set aside for the borrower. With 0 it is refused, and sees no supply.
+  void set_connection_count(uint64_t count) { connection_count_ = count; }
+  uint64_t get_connection_count() const { return connection_count_.value_or(0); }
   // Leases pages from escrow, none of them quarantined.
   void grant_pages(const wire::Request& request, std::vector<PageIndex> pages);
   void finish_request(uint64_t request_id, std::string quote);
@@ -126,6 +130,7 @@ class LenderSession {
   bool is_renewal_due_ = false;
   bool needs_inventory_ = false;
   bool is_silent_ = false;
+  std::optional<uint64_t> connection_count_;  // From the first request on.
 };
 
 }  // namespace memtide

@@ -16,6 +16,10 @@ constexpr uint32_t kDrainStepPages = 1024;
 constexpr size_t kMinSlowReportCount = 2;
 constexpr size_t kBorrowersPerSlowReport = 4;
 constexpr Duration kMinSuspension = 2s;
+// A borrower has a connection for each worker, one for transfers, and a control connection in each direction.
+constexpr uint64_t kExtraConnectionCount = 3;
+constexpr uint32_t kDefaultWorkerCount = 8;
+constexpr Duration kRefusalWarningInterval = 1min;
 
 }  // namespace
 
@@ -99,6 +103,28 @@ void Lending::end_session(Incarnation borrower) {
   ended_sessions_[borrower] = {.id = entry.mapped().get_id(), .time = context_.now};
 }
 
+bool Lending::try_admit_borrower(LenderSession& session, const wire::Request& request) {
+  if (session.get_connection_count() > 0) {
+    return true;
+  }
+  uint64_t admitted_count = 0;
+  for (const auto& [borrower, other] : sessions_) {
+    admitted_count += other.get_connection_count();
+  }
+  const uint64_t count =
+      kExtraConnectionCount + (request.worker_count() == 0 ? kDefaultWorkerCount : request.worker_count());
+  const bool is_admitted = admitted_count == 0 || admitted_count + count <= context_.max_borrower_connections;
+  session.set_connection_count(is_admitted ? count : 0);
+  if (!is_admitted && context_.now >= next_refusal_warning_time_) {
+    next_refusal_warning_time_ = context_.now + kRefusalWarningInterval;
+    context_.log_warning(fmt::format(
+        "further borrowers are refused: the present ones may use {} of the {} descriptors for borrowers; "
+        "raise ulimit -n",
+        admitted_count, context_.max_borrower_connections));
+  }
+  return is_admitted;
+}
+
 void Lending::open_order(Incarnation borrower, const wire::Request& request) {
   ++context_.counters.requests_received;
   const LeaseId lease{.borrower = borrower, .tenant = request.tenant()};
@@ -106,7 +132,8 @@ void Lending::open_order(Incarnation borrower, const wire::Request& request) {
   const bool is_compatible =
       request.zone() == context_.node.zone && request.page_bytes() == context_.node.page_bytes;
   Order order{.borrower = borrower, .request = request, .deadline = context_.now + kOrderTimeout};
-  if (is_compatible && can_lend() && sessions_.at(borrower).can_grant(lease.tenant, remaining_pages)) {
+  if (is_compatible && can_lend() && sessions_.at(borrower).can_grant(lease.tenant, remaining_pages) &&
+      try_admit_borrower(sessions_.at(borrower), request)) {
     order.answer = answer_request_({.lease = lease, .page_count = remaining_pages, .bid = request.bid()});
   }
   const RequestAnswer answer = order.answer;

@@ -69,6 +69,8 @@ class Lending {
   void record_slow_report(Incarnation borrower);
   // How long a borrower under `notice` may return no page before the rest is fenced.
   Duration get_progress_timeout(Duration notice) const;
+  // False if the borrower's connections would exceed max_borrower_connections.
+  bool try_admit_borrower(LenderSession& session, const wire::Request& request);
   void open_order(Incarnation borrower, const wire::Request& request);
   void grant_held_pages(Order& order, LenderSession& session);
   void finish_order(Order& order, LenderSession& session);
@@ -90,6 +92,7 @@ class Lending {
   bool is_stopping_ = false;                     // The final drain has started.
   bool is_shut_down_ = false;
   uint32_t drain_initial_page_count_ = 0;
+  TimePoint next_refusal_warning_time_ = TimePoint::min();
 };
 
 }  // namespace memtide

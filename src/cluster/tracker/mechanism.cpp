@@ -6,6 +6,8 @@ Mechanism::Mechanism(const TrackerOptions& options, std::unique_ptr<MarketPolicy
                      TimePoint now)
     : context{.node = options.node,
               .lease_term = options.lease_term,
+              .worker_count = options.worker_count,
+              .max_borrower_connections = options.max_borrower_connections,
               .now = now,
               .random = std::mt19937_64(options.random_seed)},
       policy(std::move(market_policy)),

@@ -29,6 +29,8 @@ struct TrackerOptions {
   uint32_t max_page_count = 0;  // The arena's.
   uint64_t random_seed = 0;
   Duration lease_term = std::chrono::seconds(5);
+  uint32_t worker_count = 1;
+  uint64_t max_borrower_connections = UINT64_MAX;  // Of all borrowers. The first may exceed it.
 };
 
 class Tracker {

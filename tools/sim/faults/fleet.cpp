@@ -34,7 +34,8 @@ void Fleet::start_server(size_t server) {
                                                 .page_bytes = host.options.page_bytes},
                                        .max_page_count = host.options.max_page_count,
                                        .random_seed = random_.draw_bits(),
-                                       .lease_term = host.options.lease_term};
+                                       .lease_term = host.options.lease_term,
+                                       .max_borrower_connections = host.options.max_borrower_connections};
   std::unique_ptr<MarketPolicy> policy = options_.make_policy(server, random_.draw_bits());
   host.process = std::make_shared<ServerProcess>(
       ServerProcess::Environment{

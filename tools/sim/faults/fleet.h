@@ -26,6 +26,7 @@ struct ServerOptions {
   uint32_t page_bytes = kMiB;
   uint32_t max_page_count = 1U << 24;
   Duration lease_term = TrackerOptions().lease_term;
+  uint64_t max_borrower_connections = UINT64_MAX;
 };
 
 struct FleetOptions {
