@@ -81,11 +81,12 @@ OperationResult Session::execute_operation(const Call& call, CacheAccess& access
   return result;
 }
 
+// The removal is recorded as the refused write would have been. As a replacement, that of an update would get
+// the next pending updates refused, and so on without end.
 OperationResult Session::refuse_write(CacheAccess& access, const Operation& operation) {
   context_.get_counters().abandoned_writes.add(1);
   access_state_.finish_operation();
   if (write_->invalidates_if_refused) {
-    write_->recorded_kind = WriteKind::kReplacement;
     Operation removal{
         .opcode = Opcode::kDelete, .is_result_ignored = true, .is_invalidation = true, .key = operation.key};
     access.prepare_operations({&removal, 1});

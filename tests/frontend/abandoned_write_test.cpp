@@ -144,6 +144,16 @@ TEST_F(AbandonedWriteTest, GetOvertakesASetOnlyIfItCreatesTheItem) {
             "NS\r\nEN\r\nVA 1\r\n1\r\n");
 }
 
+TEST_F(AbandonedWriteTest, RefusedUpdateOvertakesASetButNoUpdate) {
+  late_.close_connection();
+  current_.send_request("ms a 1\r\n0\r\nms b 1\r\n0\r\n");
+  SessionClient second(&current_);
+  second.record_arrival();
+  second.close_connection();
+  EXPECT_EQ(late_.send_request("ma a N0\r\nma b N0\r\n"), "NF\r\nNF\r\n");
+  EXPECT_EQ(second.send_request("ma a N0 J5 v\r\nms b 1\r\n7\r\n"), "VA 1\r\n5\r\nNS\r\n");
+}
+
 TEST_F(AbandonedWriteTest, MissedIncrementOvertakesNoAdd) {
   late_.close_connection();
   current_.send_request("incr k 1\r\n");
