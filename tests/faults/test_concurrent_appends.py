@@ -13,9 +13,18 @@ SUFFIX = b"0123456789"
 APPEND_REQUEST = format_store(b"large", SUFFIX, command=b"append")
 
 
+def store_borrowed_value(client, value):
+    """Returns false if the value has been evicted, as it can be while the lender lags."""
+    assert client.send_request(format_store(b"large", value)) == b"STORED"
+    filler = make_incompressible_value("filler", 10_000)
+    for index in range(6000):
+        assert client.send_request(format_store(b"item:%d" % index, filler)) == b"STORED"
+    return client.send_request(b"touch large 0\r\n") == b"TOUCHED"
+
+
 def test_concurrent_appends_to_a_large_borrowed_value_are_all_stored(fleet):
     home = fleet.add_server("home", make_tenant("shop", "32MiB", max_value_size="16MiB"),
-                            trading={"injected_latency": "2ms", "read_timeout": "10s"})
+                            trading={"injected_latency": "5ms", "read_timeout": "10s"})
     fleet.add_server("lender", make_tenant("archive", "256MiB", floor="16MiB"))
     fleet.start()
     home.run_command("reserve", "shop", "160MiB", "--for", "1h", "--wait")
@@ -23,10 +32,7 @@ def test_concurrent_appends_to_a_large_borrowed_value_are_all_stored(fleet):
         clients = [stack.enter_context(closing(TextConnection(home.get_endpoint("shop"))))
                    for _ in range(10 if is_sanitizer_build() else 300)]
         value = make_incompressible_value("large", 5000 * 1024)
-        assert clients[0].send_request(format_store(b"large", value)) == b"STORED"
-        filler = make_incompressible_value("filler", 100_000)
-        for index in range(600):  # Demotes the large value.
-            assert clients[0].send_request(format_store(b"item:%d" % index, filler)) == b"STORED"
+        wait_until(lambda: store_borrowed_value(clients[0], value), "a borrowed value")
         home.pause()  # Otherwise the first append can finish before the others arrive.
         for client in clients:
             client.send_bytes(APPEND_REQUEST)
