@@ -41,6 +41,19 @@ showed the likely cause. After each drained queue the clients catch up, and a te
 out of idle pages and preempted leases, whose notice of 250 or 500 ms can end before a borrower has returned them over that link. The borrowers now have a
 `max_remote` that the donor can meet, and the test also forbids any recall. It passed 19 runs of 19.
 
+## Later replacements that are still weaker
+
+These are the verdicts of an independent tester (a model). The tests have not been restored, for lack of time. The tester found that the product
+passes the former scenarios of N43, N50 and W1.
+
+| Test | What is weaker |
+| --- | --- |
+| N47's | It no longer checks that items survive |
+| W1's | It no longer bounds the pipeline's time |
+| The outage test of meta flags (907e0b1) | The threshold of remote hits was halved, and it needs 1 win during an outage instead of 20 |
+| N50's | It has a `read_timeout` of 10 s, and no bound of 5 s |
+| N43's | It has only unit tests |
+
 ## The market
 
 The audit covered each changed assertion, duration and workload in the tests of the policy, the fleet's outcomes and the scale simulator, and
