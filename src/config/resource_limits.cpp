@@ -79,12 +79,9 @@ uint64_t sum_buffer_bytes(const Config& config) {
   return buffer_bytes;
 }
 
-// With full buffers and a training, and without the metadata of borrowed memory.
+// With full buffers, and without a training or the metadata of borrowed memory.
 uint64_t get_needed_bytes(const Config& config) {
-  uint64_t training_bytes = 0;
-  for (const TenantConfig& tenant : config.tenants)
-    training_bytes = std::max(training_bytes, tenant.max_training_bytes);
-  return config.get_pool_bytes() + get_overhead_bytes(config) + sum_buffer_bytes(config) + training_bytes;
+  return config.get_pool_bytes() + get_overhead_bytes(config) + sum_buffer_bytes(config);
 }
 
 // Half of what is spare, so the address space that is reserved for a larger pool does not lower it at a
@@ -93,7 +90,11 @@ uint64_t get_max_metadata_bytes(const Config& config, const MemoryLimits& limits
   const uint64_t limit_bytes =
       std::min({limits.machine_bytes, limits.cgroup_bytes,
                 subtract_saturating(limits.address_space_bytes, get_unused_address_space_bytes(config))});
-  const uint64_t needed_bytes = get_needed_bytes(config);
+  uint64_t training_bytes = 0;
+  for (const TenantConfig& tenant : config.tenants) {
+    if (tenant.compresses_values) training_bytes = std::max(training_bytes, get_training_bytes(tenant));
+  }
+  const uint64_t needed_bytes = get_needed_bytes(config) + training_bytes;
   return std::min({config.max_metadata_bytes, subtract_saturating(limit_bytes, needed_bytes) / 2,
                    subtract_saturating(available_bytes, needed_bytes)});
 }
@@ -132,7 +133,13 @@ uint32_t count_available_cpus(const path& root) {
   return std::max<uint64_t>(cpu_count, 1);
 }
 
-Result<Config> fit_to_memory(Config config, const MemoryLimits& limits, uint64_t reserved_pool_bytes) {
+uint64_t get_training_bytes(const TenantConfig& tenant) {
+  // Connections normally leave three quarters of max_buffered unused.
+  return std::min(tenant.max_training_bytes, tenant.max_buffered_bytes / 4 * 3);
+}
+
+Result<Config> fit_to_memory(Config config, const MemoryLimits& limits, uint64_t reserved_pool_bytes,
+                             uint64_t used_metadata_bytes) {
   const uint64_t unused_bytes = get_unused_address_space_bytes(config) +
                                 subtract_saturating(reserved_pool_bytes, config.get_pool_bytes());
   const uint64_t available_bytes = std::min({limits.machine_bytes, limits.cgroup_bytes,
@@ -141,7 +148,7 @@ Result<Config> fit_to_memory(Config config, const MemoryLimits& limits, uint64_t
   for (const TenantConfig& tenant : config.tenants) min_buffer_bytes += get_min_buffer_bytes(tenant);
   const uint64_t pool_bytes = config.get_pool_bytes();
   const uint64_t overhead_bytes = get_overhead_bytes(config) + min_buffer_bytes;
-  if (pool_bytes + overhead_bytes > available_bytes) {
+  if (pool_bytes + overhead_bytes + used_metadata_bytes > available_bytes) {
     const std::string limit =
         available_bytes == limits.machine_bytes ? "the machine's memory of " + format_size(available_bytes)
         : available_bytes == limits.cgroup_bytes
@@ -150,16 +157,24 @@ Result<Config> fit_to_memory(Config config, const MemoryLimits& limits, uint64_t
                   "the address space limit (ulimit -{}) of {}, less {} for libraries, stacks and tables",
                   limits.address_space_option, format_size(limits.address_space_bytes),
                   format_size(unused_bytes));
-    return make_error("the pool of {} (the sum of the tenants' sizes) and {} of overhead exceed {}",
-                      format_size(pool_bytes), format_size(overhead_bytes), limit);
+    const std::string metadata_note =
+        used_metadata_bytes == 0
+            ? ""
+            : fmt::format(
+                  "; the overhead includes {} for the metadata of borrowed memory, which a restart frees",
+                  format_size(used_metadata_bytes));
+    return make_error("the pool of {} (the sum of the tenants' sizes) and {} of overhead exceed {}{}",
+                      format_size(pool_bytes), format_size(overhead_bytes + used_metadata_bytes), limit,
+                      metadata_note);
   }
-  const uint64_t spare_bytes = available_bytes - pool_bytes - overhead_bytes;
+  const uint64_t spare_bytes = available_bytes - pool_bytes - overhead_bytes - used_metadata_bytes;
   const uint64_t optional_bytes = sum_buffer_bytes(config) - min_buffer_bytes;
   // One tenant at a time trains a dictionary. A tenth of the overhead is for that.
   const uint64_t training_bytes = subtract_saturating(spare_bytes, optional_bytes) + (overhead_bytes / 10);
   for (TenantConfig& tenant : config.tenants)
     tenant.max_training_bytes = std::min(tenant.max_training_bytes, training_bytes);
-  config.max_metadata_bytes = get_max_metadata_bytes(config, limits, available_bytes);
+  config.max_metadata_bytes =
+      std::max(used_metadata_bytes, get_max_metadata_bytes(config, limits, available_bytes));
   if (optional_bytes <= spare_bytes) return config;
   const double share = static_cast<double>(spare_bytes) / static_cast<double>(optional_bytes);
   for (TenantConfig& tenant : config.tenants) {
@@ -173,7 +188,11 @@ Result<Config> fit_to_memory(Config config, const MemoryLimits& limits, uint64_t
 
 uint64_t get_max_pool_bytes(const Config& config, const MemoryLimits& limits) {
   const uint64_t pool_bytes = config.get_pool_bytes();
-  const uint64_t needed_bytes = get_needed_bytes(config) + get_unused_address_space_bytes(config);
+  uint64_t training_bytes = 0;
+  for (const TenantConfig& tenant : config.tenants)
+    training_bytes = std::max(training_bytes, tenant.max_training_bytes);
+  const uint64_t needed_bytes =
+      get_needed_bytes(config) + training_bytes + get_unused_address_space_bytes(config);
   // The other half of the spare address space is for what a larger pool needs besides its pages.
   const uint64_t growth_bytes = subtract_saturating(limits.address_space_bytes, needed_bytes) / 2;
   return pool_bytes + std::min(growth_bytes, subtract_saturating(limits.machine_bytes, pool_bytes));

@@ -26,10 +26,14 @@ MemoryLimits read_memory_limits(const std::filesystem::path& root = "/");
 // The CPUs in the affinity mask, or the CPU quota rounded up if that is less.
 uint32_t count_available_cpus(const std::filesystem::path& root = "/");
 
+// The most memory that the training of one of the tenant's dictionaries takes.
+uint64_t get_training_bytes(const TenantConfig& tenant);
+
 // Lowers the tenants' max_buffered in proportion until the whole server fits `limits`. Fails if it does not
 // fit with the smallest buffers. `reserved_pool_bytes` is the address space that a running server holds for
-// its pool.
-Result<Config> fit_to_memory(Config config, const MemoryLimits& limits, uint64_t reserved_pool_bytes = 0);
+// its pool, and `used_metadata_bytes` what its tenants have taken of Config::max_metadata_bytes.
+Result<Config> fit_to_memory(Config config, const MemoryLimits& limits, uint64_t reserved_pool_bytes = 0,
+                             uint64_t used_metadata_bytes = 0);
 
 // The size up to which a reload can grow the pool, for which the server reserves address space. At least the
 // pool.

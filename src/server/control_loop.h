@@ -5,6 +5,7 @@
 // Thread-safe, but no method may be called on the control thread or on a worker.
 #pragma once
 
+#include <algorithm>
 #include <boost/asio/post.hpp>
 #include <boost/asio/steady_timer.hpp>
 #include <future>
@@ -43,6 +44,11 @@ class ControlLoop final : private TenantObserver {
   // The size up to which the pool can grow.
   uint64_t get_reserved_pool_bytes() const {
     return uint64_t{arena_.get_max_page_count()} * arena_.get_page_bytes();
+  }
+
+  // At most the budget, so that an overdraft cannot make the reload of an unchanged file fail.
+  uint64_t get_used_metadata_bytes() const {
+    return std::min(metadata_budget_->used_bytes.load(), metadata_budget_->max_bytes.load());
   }
 
   // Returns task(context). The effects that it causes have been carried out by then.

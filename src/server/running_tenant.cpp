@@ -6,6 +6,7 @@
 
 #include "base/log.h"
 #include "base/random.h"
+#include "config/resource_limits.h"
 #include "market/valuation/protected_items.h"
 
 namespace memtide {
@@ -58,8 +59,7 @@ void RunningTenant::apply_endpoint_config(const TenantConfig& config) {
   estimator_.set_tenant_bytes(config.size_bytes);
   cache_->set_max_value_bytes(config.max_value_bytes);
   cache_->set_compression_enabled(config.compresses_values);
-  // Connections normally leave three quarters of max_buffered unused.
-  cache_->set_max_training_bytes(std::min(config.max_training_bytes, config.max_buffered_bytes / 4 * 3));
+  cache_->set_max_training_bytes(get_training_bytes(config));
   cache_->set_metadata_allowance_bytes((config.size_bytes / 100) + (config.max_buffered_bytes / 4));
   if (!endpoint_) {
     endpoint_ = resources_.frontend.open_endpoint(config, cache_);

@@ -105,7 +105,8 @@ Result<ReloadReport> Server::reload_config(ReloadMode mode, bool is_forced) {
 Result<Config> Server::load_fitted_config() const {
   try {
     return load_config(config_path_).and_then([&](Config config) {
-      return fit_to_memory(std::move(config), read_memory_limits(), control_->get_reserved_pool_bytes());
+      return fit_to_memory(std::move(config), read_memory_limits(), control_->get_reserved_pool_bytes(),
+                           control_->get_used_metadata_bytes());
     });
   } catch (const std::bad_alloc&) {
     return make_error("out of memory while reading {}", config_path_.string());

@@ -230,11 +230,48 @@ TEST_F(ConfigTest, BorrowedMetadataGetsHalfOfTheSpareMemoryAlsoAfterAReload) {
   const Config config{.tenants = {{.size_bytes = 250 * kMiB}}};
   EXPECT_EQ(fit_to_memory(config, {.cgroup_bytes = 300 * kMiB}).value().max_metadata_bytes, 0);
   EXPECT_EQ(
-      fit_to_memory(config, {.cgroup_bytes = (250 + 29 + 64 + 64 + 100) * kMiB}).value().max_metadata_bytes,
+      fit_to_memory(config, {.cgroup_bytes = (250 + 29 + 64 + 48 + 100) * kMiB}).value().max_metadata_bytes,
       50 * kMiB);
   const MemoryLimits limits{.address_space_bytes = 2 * kGiB};
   const Config started = fit_to_memory(config, limits).value();
   EXPECT_EQ(fit_to_memory(config, limits, get_max_pool_bytes(started, limits)), started);
+}
+
+TEST_F(ConfigTest, ATrainingTakesOnlyWhatItCanUseFromTheMetadataBudget) {
+  Config config{.tenants = {{.size_bytes = 50 * kMiB, .max_buffered_bytes = 4 * kMiB}}};
+  const MemoryLimits limits{.cgroup_bytes = (50 + 25 + 4 + 32) * kMiB};
+  EXPECT_EQ(fit_to_memory(config, limits).value().max_metadata_bytes, (32 - 3) * kMiB / 2);
+  config.tenants[0].compresses_values = false;
+  EXPECT_EQ(fit_to_memory(config, limits).value().max_metadata_bytes, 16 * kMiB);
+}
+
+TEST_F(ConfigTest, AReloadCountsTheMetadataInUse) {
+  const Config config{.tenants = {{.size_bytes = 250 * kMiB}}};
+  const MemoryLimits limits{.cgroup_bytes = (250 + 29 + 64) * kMiB};
+  const Config fitted = fit_to_memory(config, limits, 0, 60 * kMiB).value();
+  EXPECT_EQ(fitted.tenants[0].max_buffered_bytes, 4 * kMiB);
+  EXPECT_EQ(fitted.max_metadata_bytes, 60 * kMiB);
+  const Result<Config> rejected = fit_to_memory(config, limits, 0, 61 * kMiB);
+  ASSERT_FALSE(rejected);
+  EXPECT_THAT(rejected.error(), HasSubstr("61 MiB for the metadata of borrowed memory"));
+}
+
+TEST_F(ConfigTest, AFullMetadataBudgetDoesNotAffectTheReloadOfAnUnchangedFile) {
+  const Config config{.tenants = {{.size_bytes = 250 * kMiB}}};
+  for (uint64_t limit_bytes = 500 * kMiB; limit_bytes < kGiB; limit_bytes += 7 * kMiB) {
+    for (const MemoryLimits& limits :
+         {MemoryLimits{.cgroup_bytes = limit_bytes - (200 * kMiB)},
+          MemoryLimits{.address_space_bytes = limit_bytes + (config.node.worker_threads * 16 * kMiB)}}) {
+      const Config started = fit_to_memory(config, limits).value();
+      const Config reloaded =
+          fit_to_memory(config, limits, get_max_pool_bytes(started, limits), started.max_metadata_bytes)
+              .value();
+      EXPECT_EQ(reloaded.tenants[0].max_buffered_bytes, started.tenants[0].max_buffered_bytes);
+      EXPECT_EQ(get_training_bytes(reloaded.tenants[0]), get_training_bytes(started.tenants[0]));
+      EXPECT_EQ(reloaded.max_metadata_bytes, started.max_metadata_bytes);
+      EXPECT_THAT(describe_changes(started, reloaded), testing::IsEmpty());
+    }
+  }
 }
 
 TEST_F(ConfigTest, BuffersKeepTheSizeOfOneBorrowedValue) {
