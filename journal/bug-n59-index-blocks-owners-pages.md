@@ -11,4 +11,7 @@ filled, it lost 13% to 30% of carts that fit its size.
 Limiting the remote tier by the size instead would have evicted items while memory was idle. Half of the runs still lost carts
 after this change, which led to N64.
 
-**Test.** `LentPagesTest.OwnerTakesItsPagesFromAHolderWhoseIndexNeedsThem`
+The first version always did so. An independent tester (a model) showed that the neighbor then lost a quarter of its items beside 450 MiB
+of idle memory. Now an owner that can borrow idle pages leaves those of the index.
+
+**Tests.** `ItemRetentionTest.OwnerBorrowsIdlePagesInsteadOfThoseOfANeighborsIndex`, `LentPagesTest.OwnerTakesItsPagesFromAHolderWhoseIndexNeedsThem`

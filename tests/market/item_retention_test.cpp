@@ -132,6 +132,23 @@ TEST_P(LentPagesTest, PinnedTenantHoldsNoPageBeyondItsSize) {
 
 INSTANTIATE_TEST_SUITE_P(OwnerServers, LentPagesTest, testing::Values(0, 1));
 
+TEST(ItemRetentionTest, OwnerBorrowsIdlePagesInsteadOfThoseOfANeighborsIndex) {
+  TestFleet fleet(TradingMode::kFleet, 1h);
+  TestTenant& counters = fleet.add_empty_tenant(0);
+  TestTenant& owner = fleet.add_empty_tenant(0);
+  fleet.run_for(2s);
+  counters.start_writes(kTestTenantPages + 20, 4s);
+  fleet.run_for(6s);
+  const uint32_t index_pages = counters.get_local_pages();
+  counters.set_min_local_pages(index_pages);
+  fleet.add_empty_tenant(1);
+  fleet.run_for(3s);
+  owner.start_writes(kTestTenantPages - 10, 6s);
+  fleet.run_for(10s);
+  EXPECT_EQ(counters.get_local_pages(), index_pages);
+  EXPECT_EQ(owner.get_evicted_pages(), 0);
+}
+
 TEST(ItemRetentionTest, LaterTenantGetsItsShareOfCreditAndNoPageMovesBack) {
   TestFleet fleet(TradingMode::kFleet, 1h);
   TestTenant& writer = fleet.add_empty_tenant(0);

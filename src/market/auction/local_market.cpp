@@ -75,11 +75,14 @@ uint32_t LocalMarket::recall_own_pages(Market& market, const TenantAccount& buye
     if (seller.lease) {
       seller.sellable_pages = seller.held_pages;  // Also if the borrower is silent.
     } else {
-      // A neighbor yields only its idle pages and those beyond its size, even if its index needs these.
+      // A neighbor yields only its idle pages and those beyond its size. Its index cannot move, so the owner
+      // takes those pages only if it can borrow no idle ones.
       const TenantAccount& holder = accounts_.at(seller.tenant);
       const TenantState& held = holder.get_state();
       seller.sellable_pages = std::max(subtract_saturating(held.local_pages, held.settings.size_pages),
                                        holder.get_idle_local_pages());
+      if (find_lowest_price(alternatives.lenders).is_idle())
+        seller.sellable_pages = std::min(seller.sellable_pages, holder.get_sellable_local_pages());
       can_move = holder.get_remote_allowance_pages() > 0;
     }
     // The borrower rather than the owner goes elsewhere, if it will find idle pages. Others compete for
