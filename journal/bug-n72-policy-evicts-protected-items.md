@@ -8,10 +8,11 @@ it held three times its carts. Another lost young carts beside idle memory, whil
 **Cause.** The market keeps the pages up to the LRU distance of the oldest protected item. The policy does not follow LRU: it
 found that unread writes earn few hits, and evicted them early.
 
-**Fix.** While LRU would keep all protected items in the pages that the tenant holds, the cache evicts in LRU order.
+**Fix.** While LRU would keep all protected items in the pages that the tenant holds, unread writes get the longest lifetime. The
+first fix evicted all items in LRU order then. An independent tester (a model) showed that one held lock sufficed for that, which
+took a loop from 69% hits to none.
 
-**Cost.** Such a tenant forgoes the policy's gain over LRU, about 10% of the misses in simulated workloads. A tenant whose unread
-items exceed its pages even under LRU still evicts them early.
+**Cost.** Such a tenant keeps unread writes that the policy would have evicted. One whose unread items exceed its pages even under
+LRU still evicts them early.
 
-**Test.** `ProtectedOrderTest.CartsThatLruWouldKeepAreNotEvictedForACatalog`. Three of the tester's cases lost nothing after the
-fix (one run each).
+**Test.** `ProtectedOrderTest.*`

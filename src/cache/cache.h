@@ -78,8 +78,8 @@ class Cache {
   void set_metadata_allowance_bytes(uint64_t byte_count);
   // The most remote pages that those two can describe. CacheUsage::max_remote_pages includes this limit.
   uint32_t get_metadata_page_limit() const;
-  // While true, items are evicted in the order of their last use, even if another order has more hits.
-  void set_lru_order(bool is_required);
+  // While true, unread writes are evicted no earlier than other items, even if that costs hits.
+  void set_keeps_unread_writes(bool is_enabled);
   CacheUsage get_usage(TimePoint now) const;
   CacheCounters get_counters() const;
 

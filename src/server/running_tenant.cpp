@@ -115,8 +115,8 @@ TenantReport RunningTenant::make_report(Duration idle_age, TimePoint now) {
               "raise the memory limit, which has no room for the metadata of more");
   }
   const uint64_t held_pages = report.usage.local_pages + report.usage.remote_pages;
-  cache_->set_lru_order(
-      requires_lru_order(*report.curve, idle_age, held_pages * resources_.arena.get_page_bytes()));
+  cache_->set_keeps_unread_writes(
+      can_keep_protected_items(*report.curve, idle_age, held_pages * resources_.arena.get_page_bytes()));
   burst_detector_.start_interval();
   const bool is_active = report.counters.values != reported_counters_.values;
   // Due times are aligned, so that all tenants of a server report in one wake-up.

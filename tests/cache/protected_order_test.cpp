@@ -35,8 +35,8 @@ uint32_t count_lost_carts(bool follows_market) {
     const TenantReport report =
         make_tenant_report(harness.get_estimator(), harness.get_cache().get_counters(), harness.get_usage(),
                            kPageCount, kDefaultIdleAge, harness.get_time());
-    harness.get_cache().set_lru_order(
-        follows_market && requires_lru_order(*report.curve, kDefaultIdleAge, kPageCount * 16 * kKiB));
+    harness.get_cache().set_keeps_unread_writes(
+        follows_market && can_keep_protected_items(*report.curve, kDefaultIdleAge, kPageCount * 16 * kKiB));
   }
   return lost_count;
 }
@@ -44,6 +44,22 @@ uint32_t count_lost_carts(bool follows_market) {
 TEST(ProtectedOrderTest, CartsThatLruWouldKeepAreNotEvictedForACatalog) {
   EXPECT_GT(count_lost_carts(/*follows_market=*/false), 0);
   EXPECT_EQ(count_lost_carts(/*follows_market=*/true), 0);
+}
+
+TEST(ProtectedOrderTest, ALoopThatExceedsTheTenantStillHits) {
+  CacheHarness harness({.local_pages = 128});
+  harness.get_cache().set_keeps_unread_writes(true);
+  TestClient client(harness);
+  constexpr uint32_t kLoopCount = 10'000;  // The cache holds 7,500.
+  uint32_t hit_count = 0;
+  for (uint32_t step = 0; step < 12 * kLoopCount; ++step) {
+    if (count_hits(client, step % kLoopCount, 1, 200) == 0) {
+      store_range(client, step % kLoopCount, 1, 200);
+    } else if (step >= 11 * kLoopCount) {
+      ++hit_count;
+    }
+  }
+  EXPECT_GT(hit_count, kLoopCount / 4);
 }
 
 }  // namespace

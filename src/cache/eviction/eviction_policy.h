@@ -43,8 +43,8 @@ class EvictionPolicy {
   // Whether to renew an item that has reached its deadline. Lock-free.
   bool should_renew(ItemClass item_class, uint32_t item_bytes, uint64_t hash) const;
 
-  // While true, advance_epoch gives all items the same lifetime.
-  void set_lru_order(bool is_required) { requires_lru_ = is_required; }
+  // While true, advance_epoch gives unread writes the longest lifetime.
+  void set_keeps_unread_writes(bool is_enabled) { keeps_unread_writes_ = is_enabled; }
   // Recomputes the lifetimes.
   void advance_epoch(const EpochSummary& summary);
   // Forgets all keys, after the cache has dropped all items.
@@ -64,7 +64,7 @@ class EvictionPolicy {
 
   std::array<std::array<std::atomic<Rule>, kLaneCount>, kGroupCount> rules_{};
   std::atomic<EvictionEpoch> epoch_{0};
-  std::atomic<bool> requires_lru_{false};
+  std::atomic<bool> keeps_unread_writes_{false};
   EvictionEpoch fallback_end_epoch_ = 0;
   double reference_lifetime_ = 0;  // The lifetime that has offset 0.
   int lru_lifetime_ = 0;           // In the previous epoch.

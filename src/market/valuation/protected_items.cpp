@@ -29,7 +29,7 @@ double find_protected_bytes(const MissCurve& curve, Duration idle_age) {
   return is_rarely_read(curve, idle_age, curve.write_ages) ? 0 : curve.unread_write_bytes;
 }
 
-bool requires_lru_order(const MissCurve& curve, Duration idle_age, uint64_t held_bytes) {
+bool can_keep_protected_items(const MissCurve& curve, Duration idle_age, uint64_t held_bytes) {
   const double protected_bytes = find_protected_bytes(curve, idle_age);
   return protected_bytes > 0 && protected_bytes <= static_cast<double>(held_bytes);
 }

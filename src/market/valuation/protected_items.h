@@ -10,7 +10,8 @@ namespace memtide {
 // The distance within which all protected items lie, or 0 if there are none. It may be infinite.
 double find_protected_bytes(const MissCurve& curve, Duration idle_age);
 
-// A distance protects items only in LRU order. True if that order keeps all of them in `held_bytes`.
-bool requires_lru_order(const MissCurve& curve, Duration idle_age, uint64_t held_bytes);
+// True if there are protected items, and LRU would keep all of them in `held_bytes`. The cache must then not
+// evict them early.
+bool can_keep_protected_items(const MissCurve& curve, Duration idle_age, uint64_t held_bytes);
 
 }  // namespace memtide
