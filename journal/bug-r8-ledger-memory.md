@@ -16,6 +16,9 @@ Each of the 64 connections could still hold one unsent response for 30 s: 60 of 
 167 MiB. Now a large response gets the status 503 while the unsent ones exceed 4 MiB and 0.5% of the pool. Closing the oldest reader
 instead would have let two concurrent audits break each other.
 
+The process test still failed now and then. Where the kernel took a whole response, the connection kept its string's capacity, and 51 such
+connections held 38 MiB. It is now freed. The test no longer expects a 503, which depends on the kernel's buffers; `HttpServerTest` covers that.
+
 **Tests.** `LedgerDocumentTest.NeedsLittleMoreMemoryThanItsText`, `test_small_pages.py::test_unread_ledger_responses_fit_the_memory_budget`
 
 **What remains.** The tester's script still peaks about 10 MiB above its budget of 4,346 MiB. One response needs about 200 B for each

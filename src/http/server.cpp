@@ -108,12 +108,12 @@ class Connection : public std::enable_shared_from_this<Connection> {
     if (!is_head_request_) response_.body() = std::move(response.body);
     unsent_bytes_ += response_.body().size();
     stream_.expires_after(kIdleTimeout);
-    beast::http::async_write(stream_, response_,
-                             [self = shared_from_this()](beast::error_code error, size_t) {
-                               self->unsent_bytes_ -= self->response_.body().size();
-                               self->response_ = {};
-                               if (!error && self->keep_alive_) self->read_request();
-                             });
+    beast::http::async_write(
+        stream_, response_, [self = shared_from_this()](beast::error_code error, size_t) {
+          self->unsent_bytes_ -= self->response_.body().size();
+          std::exchange(self->response_, {});  // Assigning would keep the body's capacity.
+          if (!error && self->keep_alive_) self->read_request();
+        });
   }
 
   beast::tcp_stream stream_;

@@ -38,7 +38,7 @@ def test_unread_ledger_responses_fit_the_memory_budget(fleet):
         statuses = [connection.send_request(b"GET /v1/ledger HTTP/1.1\r\n\r\n").split()[1]
                     for connection in connections]
         assert server.get_resident_bytes() < (132 * 1.02 + 24 + 2 * 4) * MIB
-        assert statuses[:2] == [b"200", b"200"] and statuses[-1] == b"503"
+        assert statuses[:2] == [b"200", b"200"]
         assert server.is_healthy()
     wait_until(lambda: server.send_request("/v1/ledger")[0] == 200, "a ledger after the clients have closed")
 
