@@ -152,6 +152,15 @@ TEST_F(CurveEstimatorTest, BusyCountersAndHeartbeatsDoNotOutweighWritesThatAreRe
   EXPECT_GT(history.read_writes, 0.9 * history.writes);
 }
 
+TEST_F(CurveEstimatorTest, AFlushEndsTheSurgeOfAScan) {
+  driver_.set_item_bytes(64 * kItemBytes);
+  for (uint64_t key = 0; key < kTenantItems / 2; ++key) driver_.request_key(key);
+  ASSERT_GT(driver_.get_curve().frontier_bytes, 16 * kTenantBytes);
+  driver_.get_estimator().clear();
+  driver_.pause_traffic(std::chrono::seconds(3));
+  EXPECT_LT(driver_.get_curve().frontier_bytes, kTenantBytes);
+}
+
 TEST_F(CurveEstimatorTest, MissWithoutAStoreCountsAsAUseOfTheKey) {
   // Each key is read after as many others have been written and read as half of the tenant holds.
   for (uint64_t key = 0; key < 8 * kTenantItems; ++key) {

@@ -105,6 +105,7 @@ void CurveEstimator::clear() {
   const std::scoped_lock lock(state_->queue_mutex);
   apply_buffered_events();
   state_->queue.clear();
+  state_->history.record_flush(state_->queue);
   state_->large_items.clear();
   publish_queue_state();
 }

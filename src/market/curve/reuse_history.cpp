@@ -142,6 +142,12 @@ void ReuseHistory::start_surge(const ShadowQueue& queue) {
   }
 }
 
+void ReuseHistory::record_flush(const ShadowQueue& queue) {
+  surge_generation_ = queue.get_head_generation();
+  frontier_bytes_ = surge_seconds_ = surge_stored_bytes_ = 0;
+  for (Interval& interval : intervals_) interval.frontier_bytes = 0;
+}
+
 void ReuseHistory::compact_intervals(double max_seconds) {
   const auto erase_intervals = [&](size_t first_index, size_t count) {
     const auto first = intervals_.begin() + static_cast<ptrdiff_t>(first_index);

@@ -24,6 +24,8 @@ class ReuseHistory {
   // Appends the interval of `seconds` that has just ended. `queue` produced `counts`.
   void add_interval(const ReuseCounts& counts, double get_count, double seconds, Duration idle_age,
                     const ShadowQueue& queue);
+  // After a flush, which has emptied `queue`, later requests are a new surge.
+  void record_flush(const ShadowQueue& queue);
   // Requires an interval. The curve lacks the idle times of the items.
   MissCurve build_curve(Duration idle_age) const;
   // The queue's head generation when the request rate last fell.
