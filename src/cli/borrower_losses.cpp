@@ -1,6 +1,7 @@
 #include "cli/borrower_losses.h"
 
 #include <algorithm>
+#include <optional>
 #include <thread>
 
 #include "base/arithmetic.h"
@@ -56,14 +57,20 @@ uint64_t count_removed_items(const json& before, const json& after, const json& 
 DrainForecast forecast_drain(const FleetStatus& fleet, const json& lender) {
   const uint64_t page_bytes = lender.at("page_bytes");
   DrainForecast forecast;
+  // Borrowers replace their empty pages too, so only the last one to buy can do without them.
+  std::optional<uint64_t> spare_pages;
   for (const json& lease : lender.at("lent")) {
     const auto borrower = std::ranges::find(fleet.servers, lease.at("node").get<std::string>(),
                                             [](const RunningServer& server) { return server.node.name; });
     const json* tenant =
         borrower == fleet.servers.end() ? nullptr : find_tenant(borrower->status, lease.at("tenant"));
     const uint64_t free_pages = tenant == nullptr ? 0 : tenant->value("free_pages", uint64_t{0});
-    forecast.needed_bytes += subtract_saturating<uint64_t>(lease.at("page_count"), free_pages) * page_bytes;
+    const uint64_t page_count = lease.at("page_count");
+    forecast.needed_bytes += page_count * page_bytes;
+    if (free_pages < page_count) spare_pages = std::min(spare_pages.value_or(free_pages), free_pages);
   }
+  // Without a borrower that needs any of its lent pages, nothing can be lost.
+  forecast.needed_bytes = spare_pages ? forecast.needed_bytes - (*spare_pages * page_bytes) : 0;
   for (const auto& [node, status] : fleet.servers) {
     if (status.at("incarnation") != lender.at("incarnation") && status.at("zone") == lender.at("zone") &&
         status.at("page_bytes") == page_bytes) {

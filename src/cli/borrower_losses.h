@@ -11,7 +11,7 @@
 namespace memtide {
 
 struct DrainForecast {
-  uint64_t needed_bytes = 0;  // Of the lent memory, beyond the borrowers' own empty pages.
+  uint64_t needed_bytes = 0;  // Of the lent memory, beyond one borrower's empty pages.
   uint64_t idle_bytes = 0;    // Within their reach. A member that does not answer counts as empty.
 };
 

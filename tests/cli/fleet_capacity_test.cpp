@@ -59,6 +59,11 @@ TEST_F(FleetCapacityTest, DrainDoesNotCountEmptyPagesThatTheirTenantKeeps) {
   EXPECT_EQ(forecast_drain(fleet_, get_status(1)).idle_bytes, 24 * kMiB);
 }
 
+TEST_F(FleetCapacityTest, DrainExpectsAllBorrowersButOneToReplaceTheirEmptyPages) {
+  get_status(1)["lent"].push_back({{"node", "spare"}, {"tenant", "spare"}, {"page_count", 40}});
+  EXPECT_EQ(forecast_drain(fleet_, get_status(1)).needed_bytes, 85 * kMiB);
+}
+
 TEST_F(FleetCapacityTest, ReservationDoesNotHoldThePagesOfACrashedOrDrainedLender) {
   EXPECT_EQ(count_held_pages(), 150);
   get_status(1)["draining"] = true;
