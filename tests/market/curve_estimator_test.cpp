@@ -1,5 +1,6 @@
 #include "market/curve/curve_estimator.h"
 
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include <cmath>
@@ -234,6 +235,29 @@ TEST(CurveEstimatorThreadTest, ConcurrentWorkersAllContribute) {
   }
   const auto curve = estimator.estimate_curve(now + std::chrono::seconds(1), kWorkerCount * kKeysPerWorker);
   EXPECT_DOUBLE_EQ(curve->cold_miss_rate, kWorkerCount * kKeysPerWorker);
+}
+
+// Expected to fail: N92.
+TEST(MixedSizesTest, LargeUnreadWritesOutsideTheUniformSampleAreProtected) {
+  constexpr uint32_t kCartBytes = 1'000'000;
+  CurveEstimator estimator(128 * kMiB, 2048, ShadowQueue::kEventsPerSecondBudget);
+  const auto record_event = [&](uint64_t hash, uint32_t item_bytes, KeyEvent::Kind kind) {
+    const KeyEvent event{hash, item_bytes, 0, kind};
+    estimator.record_events({&event, 1}, 1);
+  };
+  estimator.estimate_curve({}, 0);
+  uint64_t key = 0;
+  for (; key < 200'000; ++key) {
+    record_event(hash_integer(key, 0), 0, KeyEvent::Kind::kMiss);
+    record_event(hash_integer(key, 0), 40, KeyEvent::Kind::kStore);
+  }
+  for (int cart_count = 0; cart_count < 20; ++key) {
+    if (estimator.is_sampled(hash_integer(key, 0))) continue;
+    record_event(hash_integer(key, 0), kCartBytes, KeyEvent::Kind::kStore);
+    ++cart_count;
+  }
+  const auto curve = estimator.estimate_curve(TimePoint(std::chrono::seconds(3)), key);
+  EXPECT_NONFATAL_FAILURE(EXPECT_GE(curve->unread_write_bytes, 20.0 * kCartBytes), "unread_write_bytes");
 }
 
 TEST(MixedSizesTest, LargeItemsInUseAreActiveAmongManyColdTinyOnes) {

@@ -95,6 +95,9 @@ class TestFleet {
     fleet_.get_process(server_index)->run_step(std::move(step));
   }
   StatusSnapshot get_status(size_t server_index) const;
+  void set_paused(size_t server_index, bool is_paused) {
+    fleet_.get_process(server_index)->set_paused(is_paused);
+  }
   void crash_server(size_t server_index) { fleet_.crash_server(server_index); }
   // Local transfers and grants in the whole fleet.
   uint64_t count_moved_pages();
