@@ -12,6 +12,8 @@ found that unread writes earn few hits, and evicted them early.
 first fix evicted all items in LRU order then. An independent tester (a model) showed that one held lock sufficed for that, which
 took a loop from 69% hits to none.
 
+The longest lifetime alone still lost young sessions beside cold ones. So LRU order remains for a tenant that also holds cold items.
+
 **Cost.** Such a tenant keeps unread writes that the policy would have evicted. One whose unread items exceed its pages even under
 LRU still evicts them early.
 

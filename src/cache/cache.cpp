@@ -74,6 +74,8 @@ void Cache::set_max_training_bytes(uint64_t byte_count) {
   store_->compressor.set_max_training_bytes(byte_count);
 }
 
+void Cache::set_lru_order(bool is_enabled) { store_->policy.set_lru_order(is_enabled); }
+
 void Cache::set_keeps_unread_writes(bool is_enabled) { store_->policy.set_keeps_unread_writes(is_enabled); }
 
 void Cache::set_metadata_allowance_bytes(uint64_t byte_count) {

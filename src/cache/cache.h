@@ -80,6 +80,8 @@ class Cache {
   uint32_t get_metadata_page_limit() const;
   // While true, unread writes are evicted no earlier than other items, even if that costs hits.
   void set_keeps_unread_writes(bool is_enabled);
+  // While true, all items are evicted in the order of their last use.
+  void set_lru_order(bool is_enabled);
   CacheUsage get_usage(TimePoint now) const;
   CacheCounters get_counters() const;
 

@@ -114,9 +114,13 @@ TenantReport RunningTenant::make_report(Duration idle_age, TimePoint now) {
               report.usage.remote_pages,
               "raise the memory limit, which has no room for the metadata of more");
   }
-  const uint64_t held_pages = report.usage.local_pages + report.usage.remote_pages;
-  cache_->set_keeps_unread_writes(
-      can_keep_protected_items(*report.curve, idle_age, held_pages * resources_.arena.get_page_bytes()));
+  const uint64_t held_bytes =
+      uint64_t{report.usage.local_pages + report.usage.remote_pages} * resources_.arena.get_page_bytes();
+  const bool keeps_protected_items = can_keep_protected_items(*report.curve, idle_age, held_bytes);
+  cache_->set_keeps_unread_writes(keeps_protected_items);
+  // The market buys no pages for a tenant with cold items, so those must go first.
+  cache_->set_lru_order(keeps_protected_items &&
+                        report.curve->active_bytes <= static_cast<double>(held_bytes));
   burst_detector_.start_interval();
   const bool is_active = report.counters.values != reported_counters_.values;
   // Due times are aligned, so that all tenants of a server report in one wake-up.

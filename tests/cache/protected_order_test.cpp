@@ -46,9 +46,11 @@ TEST(ProtectedOrderTest, CartsThatLruWouldKeepAreNotEvictedForACatalog) {
   EXPECT_EQ(count_lost_carts(/*follows_market=*/true), 0);
 }
 
-TEST(ProtectedOrderTest, ALoopThatExceedsTheTenantStillHits) {
+// Of the last pass of a loop that exceeds the tenant.
+double measure_loop_hit_ratio(bool uses_lru) {
   CacheHarness harness({.local_pages = 128});
   harness.get_cache().set_keeps_unread_writes(true);
+  harness.get_cache().set_lru_order(uses_lru);
   TestClient client(harness);
   constexpr uint32_t kLoopCount = 10'000;  // The cache holds 7,500.
   uint32_t hit_count = 0;
@@ -59,7 +61,12 @@ TEST(ProtectedOrderTest, ALoopThatExceedsTheTenantStillHits) {
       ++hit_count;
     }
   }
-  EXPECT_GT(hit_count, kLoopCount / 4);
+  return static_cast<double>(hit_count) / kLoopCount;
+}
+
+TEST(ProtectedOrderTest, ALoopStillHitsUnlessLruOrderIsRequired) {
+  EXPECT_GT(measure_loop_hit_ratio(/*uses_lru=*/false), 0.25);
+  EXPECT_LT(measure_loop_hit_ratio(/*uses_lru=*/true), 0.05);
 }
 
 }  // namespace

@@ -45,6 +45,8 @@ class EvictionPolicy {
 
   // While true, advance_epoch gives unread writes the longest lifetime.
   void set_keeps_unread_writes(bool is_enabled) { keeps_unread_writes_ = is_enabled; }
+  // While true, it gives all items the same lifetime.
+  void set_lru_order(bool is_enabled) { requires_lru_ = is_enabled; }
   // Recomputes the lifetimes.
   void advance_epoch(const EpochSummary& summary);
   // Forgets all keys, after the cache has dropped all items.
@@ -65,6 +67,7 @@ class EvictionPolicy {
   std::array<std::array<std::atomic<Rule>, kLaneCount>, kGroupCount> rules_{};
   std::atomic<EvictionEpoch> epoch_{0};
   std::atomic<bool> keeps_unread_writes_{false};
+  std::atomic<bool> requires_lru_{false};
   EvictionEpoch fallback_end_epoch_ = 0;
   double reference_lifetime_ = 0;  // The lifetime that has offset 0.
   int lru_lifetime_ = 0;           // In the previous epoch.
