@@ -11,6 +11,7 @@ slow or unreachable lender priced all of the lease as empty, so the lender could
 **Failed attempts.** The first fix caused [n46](bug-n46-suspect-lender-never-expires.md), since waiting replies and expired keys relied on the lease's end.
 The second ended the lease after 30 s, so longer congestion still lost all items. Both waits now have bounds of their own.
 
-**Cost.** A lender that answers heartbeats and never a read keeps its items unavailable until it recovers or recalls the pages.
+**Cost.** A lender that answers heartbeats and never a read keeps its items unavailable until it recovers or recalls the pages, unless it
+[accepts no connection](bug-n97-add-refused-without-end.md).
 
 **Tests.** `SlowLenderTest.LinkThatIsFullForAMinuteCostsNoPage`, `SlowLenderTest.UnreachableLenderKeepsItsPagesAndTheirBidWhileHeartbeatsAreAnswered` and `SmallLeaseStaysUntilItIsReplaced*`.

@@ -11,6 +11,6 @@ none for hours. A transfer that needs more than half of the notice gets up to 7/
 
 Below about 40 Mbit/s, transfers are [too slow for another reason](bug-n73-transfers-stall-on-a-very-slow-link.md).
 
-**Cost.** A few reads of at most 1 MiB in each notice. A lender that stalls during a sample makes its borrower vacate early, which leaves less time for replacements.
+**Cost.** A few reads of at most 1 MiB in each notice. Trusting a single sample caused [n96](bug-n96-stalled-sample-vacates-early.md).
 
 **Tests.** `LeaseTest.BorrowerWithABandwidthLimitStartsToVacateInTime`, `LeaseTest.BorrowerOnASlowLinkStartsToVacateInTime`, `test_slow_evacuation.py`.

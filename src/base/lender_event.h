@@ -8,9 +8,10 @@ namespace memtide {
 enum class LenderEvent : uint8_t {
   kUnreachable,  // It has been suspect for longer than a brief fault explains.
   kReachable,    // Ends kUnreachable.
-  // These two are repeated while their cause lasts.
+  // These three are repeated while their cause lasts.
   kCongested,  // The link to it has no spare bandwidth.
   kSlow,       // It answers, but for much of the time its reads wait or are shed.
+  kBlocked,    // No probe has completed a handshake for `long_outage_time`.
 };
 
 }  // namespace memtide

@@ -9,12 +9,13 @@ namespace {
 // Reports when the last of its transfers has ended.
 struct Measurement {
   void finish_transfer() {
-    if (--unfinished_count == 0 && byte_count > 0)
+    if (--unfinished_count == 0 && byte_count > 0 && !has_outage)
       on_complete(byte_count / to_seconds(Clock::now() - start_time));
   }
 
   const TimePoint start_time = Clock::now();
   std::function<void(double)> on_complete;
+  std::atomic<bool> has_outage{false};
   std::atomic<uint32_t> byte_count{0};
   std::atomic<uint32_t> unfinished_count{1};  // Includes the loop that starts the transfers.
 };
@@ -25,7 +26,10 @@ void measure_transfer_rate(PageTransfer& transfer, const RemotePage& page, uint3
                            std::function<void(double)> on_complete) {
   const auto measurement = std::make_shared<Measurement>();
   measurement->on_complete = std::move(on_complete);
-  const auto finish_read = [measurement](const PageImage&) { measurement->finish_transfer(); };
+  const auto finish_read = [measurement, lender = page.lender](const PageImage& image) {
+    if (!image && lender->is_suspect()) measurement->has_outage = true;
+    measurement->finish_transfer();
+  };
   for (; measurement->byte_count < byte_count; measurement->byte_count += kMinPageBytes) {
     ++measurement->unfinished_count;
     if (transfer.try_read(page, 0, kMinPageBytes, finish_read)) continue;

@@ -1,4 +1,5 @@
 // Values that are chains of chunks.
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include <cmath>
@@ -485,6 +486,21 @@ TEST(LargeValueTest, AStalledReaderKeepsNoFlushedPageOfALender) {
   harness.advance_time(kStallDuration);
   harness.finish_maintenance();
   EXPECT_EQ(harness.get_usage().remote_pages, 0);
+}
+
+// Expected to fail: n99. A flushed segment is never moved, so the end of a notice closes its readers.
+TEST(LargeValueTest, FlushedValueLeavesARecalledPageWithItsReader) {
+  CacheHarness harness(kBorrowerOptions);
+  TestClient client(harness);
+  store_range(client, 0, 1, kValueBytes);
+  store_range(client, 1, 12'000, 500);
+  SlowClient reader(harness, 0);
+  reader.start_get();
+  client.flush_items();
+  for (const Incarnation lender : {1, 2}) harness.get_cache().release_remote_pages(lender, 128);
+  harness.finish_maintenance();
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(harness.get_usage().remote_pages, 0) << "n99", "n99");
+  EXPECT_TRUE(reader.finish_get() == make_value(0, kValueBytes));
 }
 
 TEST(LargeValueTest, FlushedValuesOfAnyTotalSizeStayForTheirReadersUntilItemsNeedTheSpace) {

@@ -323,10 +323,12 @@ TEST_F(LeaseTest, BorrowerOnASlowLinkStartsToVacateInTime) {
   for (const auto& [bytes_per_second, release_time] :
        {std::pair(2 * kMiB, 39s), std::pair(640 * kKiB, 20s)}) {
     run_step(0, [](Tracker& tracker, TimePoint now) { tracker.start_drain(60s, now); });
-    run_for(1s);
-    run_step(1, [this, rate = bytes_per_second](Tracker& tracker, TimePoint now) {
-      tracker.on_transfer_rate(get_incarnation(0), static_cast<double>(rate), now);
-    });
+    for (int sample_index = 0; sample_index < 2; ++sample_index) {
+      run_for(500ms);
+      run_step(1, [this, rate = bytes_per_second](Tracker& tracker, TimePoint now) {
+        tracker.on_transfer_rate(get_incarnation(0), static_cast<double>(rate), now);
+      });
+    }
     run_for(release_time - 2s);
     EXPECT_EQ(get_status(0).lent_pages, 20);
     run_for(2s);
@@ -351,6 +353,27 @@ TEST_F(LeaseTest, LenderRefusesBorrowersBeyondItsDescriptors) {
   run_for(3s);
   borrow_pages(2, 3, 5);
   EXPECT_EQ(get_cache(2).get_remote_page_count(), 5);
+}
+
+TEST_F(LeaseTest, StalledRateSamplesDoNotShortenANotice) {
+  const auto report_rate = [this](double bytes_per_second) {
+    run_step(1, [&](Tracker& tracker, TimePoint now) {
+      tracker.on_transfer_rate(get_incarnation(0), bytes_per_second, now);
+    });
+  };
+  borrow_pages(1, 0, 20);
+  run_step(0, [](Tracker& tracker, TimePoint now) { tracker.start_drain(60s, now); });
+  for (int stall_index = 0; stall_index < 2; ++stall_index) {
+    run_for(25s);
+    // Two samples overlap the stall, and end with it.
+    report_rate(1.0 * kKiB);
+    report_rate(2.0 * kKiB);
+    run_for(500ms);
+    report_rate(500.0 * kMiB);
+    EXPECT_EQ(get_status(0).lent_pages, 20);
+  }
+  run_for(8500ms);
+  EXPECT_EQ(get_status(0).lent_pages, 0);
 }
 
 TEST_F(LeaseTest, RaisedFloorDoesNotWaitForTheNoticeOfADrain) {

@@ -205,6 +205,29 @@ TEST_F(SlowLenderTest, LinkThatIsFullForAMinuteCostsNoPage) {
   expect_exact_ownership();
 }
 
+TEST_F(SlowLenderTest, BlockedLenderLosesItsSessionAlthoughHeartbeatsAreAnswered) {
+  borrow_pages(1, 0, 8);
+  report_event(1, 0, LenderEvent::kUnreachable);
+  run_for(30s);
+  report_event(1, 0, LenderEvent::kBlocked);
+  EXPECT_EQ(get_cache(1).get_remote_page_count(), 0);
+  expect_exact_ownership();
+}
+
+TEST_F(SlowLenderTest, LinkThatIsTooFullForHandshakesCostsNoPage) {
+  borrow_pages(1, 0, 8);
+  fleet.get_network().set_conditions({.min_delay = 400ms, .max_delay = 400ms});
+  report_event(1, 0, LenderEvent::kUnreachable);
+  run_for(30s);
+  report_event(1, 0, LenderEvent::kBlocked);
+  // After the congestion, a heartbeat can be answered before a handshake ends.
+  fleet.get_network().set_conditions({});
+  run_for(4s);
+  report_event(1, 0, LenderEvent::kBlocked);
+  EXPECT_EQ(get_cache(1).get_remote_page_count(), 8);
+  expect_exact_ownership();
+}
+
 TEST_F(SlowLenderTest, CachesStopUsingAnUnreachableLenderAtTheExpiryWithoutATick) {
   borrow_pages(1, 0, 8);
   report_event(1, 0, LenderEvent::kUnreachable);

@@ -99,6 +99,22 @@ def test_firewall_that_rejects_a_live_lender_is_no_crash(tenant, protocols, verd
     wait_for_items(client, KEYS)
 
 
+@pytest.mark.xfail(reason="n98: a crash without an open control connection is not confirmed", raises=AssertionError)
+@pytest.mark.own_network
+def test_keys_are_free_after_a_crash_that_follows_a_reset(tenant):
+    client = TextConnection(tenant.endpoint)
+    port = split_address(tenant.server.peer_address)[1]
+    # The reservation causes a grant, which resets the lender's control connection.
+    with drop_packets(f"tcp dport {port}", verdict="reject with tcp reset"):
+        tenant.server.run_command("reserve", "shop", "40MiB", "--for", "1h")
+        time.sleep(1)
+        tenant.lender.kill()
+        time.sleep(1)
+    assert client.get_value(KEYS[0]) is None
+    time.sleep(1)
+    assert client.send_request(format_store(KEYS[0], b"x", command=b"add")) == b"STORED"
+
+
 def test_server_stops_while_a_mutation_waits(tenant):
     tenant.lender.pause()
     with socket.create_connection(tenant.endpoint) as connection:

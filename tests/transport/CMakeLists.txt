@@ -3,6 +3,7 @@ memtide_add_test(transport
     address_resolver_test.cpp
     authentication_test.cpp
     key_rotation_test.cpp
+    lender_monitor_test.cpp
     link_controller_test.cpp
     messaging_test.cpp
     page_io_test.cpp

@@ -19,6 +19,10 @@ constexpr uint64_t kDueBytesPerMeasuredByte = 16;
 constexpr uint64_t kMaxMeasuredBytes = kMiB;
 constexpr int kMeasurementsPerNotice = 4;  // Of the remaining time.
 constexpr Duration kMinMeasurementInterval = 1s;
+constexpr Duration kConfirmationDelay = 250ms;  // From a sample that shows a lower rate to the next one.
+// A link with a longer round trip may be too full for a handshake to end within its timeout.
+constexpr Duration kMaxPromptRoundTrip = 500ms;
+constexpr Duration kMinPromptRenewalPeriod = 10s;  // Several handshake timeouts.
 constexpr Duration kMinSlottedInterval = 5 * kHeartbeatSlot;
 
 // Returns the start of the lender's slot that is nearest to `time`. `renewal` has arrived at `now`.
@@ -101,6 +105,9 @@ void BorrowerSession::extend_deadline(const wire::Renewal& renewal) {
   }
   term_ = std::min<Duration>(context_.lease_term, std::chrono::milliseconds(renewal.term_ms()));
   renewed_send_time_ = send_time;
+  if (context_.now - send_time > kMaxPromptRoundTrip) {
+    late_renewal_time_ = context_.now;
+  }
   deadline_ = send_time + std::clamp<Duration>(std::chrono::milliseconds(renewal.validity_ms()), term_,
                                                get_lease_validity(term_));
   if (send_time == last_send_time_ && heartbeat_time_ > context_.now) {
@@ -184,8 +191,20 @@ void BorrowerSession::apply_notice(const wire::Notice& notice) {
 }
 
 void BorrowerSession::set_transfer_rate(double bytes_per_second) {
-  measured_bytes_per_second_ = bytes_per_second;
+  // One stall slows all samples that overlap it, so a lower rate needs a second sample that started later.
+  const bool is_independent = last_measurement_time_ >= last_sample_time_;
+  measured_bytes_per_second_ =
+      std::max(bytes_per_second, is_independent ? last_sample_bytes_per_second_ : measured_bytes_per_second_);
+  last_sample_bytes_per_second_ = bytes_per_second;
+  last_sample_time_ = context_.now;
+  if (bytes_per_second < measured_bytes_per_second_ / 2) {
+    measurement_time_ = std::min(measurement_time_, context_.now + kConfirmationDelay);
+  }
   schedule_evacuations();
+}
+
+bool BorrowerSession::has_prompt_renewals() const {
+  return context_.now >= late_renewal_time_ + kMinPromptRenewalPeriod;
 }
 
 void BorrowerSession::schedule_evacuations() {

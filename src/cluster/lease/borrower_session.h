@@ -60,7 +60,7 @@ class BorrowerSession {
   void remove_tenant(TenantId tenant);
   // While the lender is unreachable, all pages count as noticed.
   void set_reachable(bool is_reachable);
-  // Notices start their evacuation in time for this rate.
+  // Notices start their evacuation in time for the higher of the last two samples.
   void set_transfer_rate(double bytes_per_second);
   // All pages count as noticed for kSlowLenderPenalty. They are vacated only as they are replaced.
   void leave_slow_lender();
@@ -82,6 +82,8 @@ class BorrowerSession {
   bool is_reachable() const { return is_reachable_; }
   bool is_leaving() const { return !is_reachable() || penalty_end_time_ != TimePoint::max(); }
   bool has_overdue_request() const;
+  // True if no recent heartbeat was answered late enough for a full link to explain failed handshakes.
+  bool has_prompt_renewals() const;
   bool is_expired(TimePoint now) const { return now >= deadline_; }
   // True if a periodic heartbeat is due and there is nothing to renew.
   bool is_unused() const;
@@ -134,6 +136,9 @@ class BorrowerSession {
   double measured_bytes_per_second_ = std::numeric_limits<double>::infinity();
   TimePoint measurement_time_ = TimePoint::max();  // When the next one is due.
   TimePoint last_measurement_time_ = TimePoint::min();
+  double last_sample_bytes_per_second_ = std::numeric_limits<double>::infinity();
+  TimePoint last_sample_time_ = TimePoint::min();   // When it ended.
+  TimePoint late_renewal_time_ = TimePoint::min();  // When the latest late renewal arrived.
   Supply lender_supply_;
   uint32_t borrower_count_ = 0;  // Of the lender, from the latest renewal.
 };

@@ -60,6 +60,16 @@ void Borrowing::set_lender_reachable(Incarnation lender, bool is_reachable) {
   }
 }
 
+void Borrowing::on_lender_blocked(Incarnation lender) {
+  const auto entry = sessions_.find(lender);
+  if (entry == sessions_.end() || !entry->second.has_prompt_renewals()) {
+    return;
+  }
+  context_.log_warning(fmt::format("ending the lease at '{}', which answers heartbeats but no new connection",
+                                   entry->second.get_lender().name));
+  end_session(lender, "the lender accepts no connections");
+}
+
 void Borrowing::set_transfer_rate(Incarnation lender, double bytes_per_second) {
   if (const auto entry = sessions_.find(lender); entry != sessions_.end()) {
     entry->second.set_transfer_rate(bytes_per_second);

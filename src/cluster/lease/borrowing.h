@@ -19,6 +19,8 @@ class Borrowing {
   void on_pages_released(TenantId tenant, Incarnation lender, std::span<const LeasedPage> pages);
   // An unreachable lender's pages are replaced as other pages are found, and keep their items.
   void set_lender_reachable(Incarnation lender, bool is_reachable);
+  // Ends the lease, unless late heartbeat replies show that the link may only be full.
+  void on_lender_blocked(Incarnation lender);
   void set_transfer_rate(Incarnation lender, double bytes_per_second);
   // Avoids the lender for kSlowLenderPenalty and moves off it, if another server has idle pages.
   void on_lender_slow(Incarnation lender, std::span<const Offer> offers);

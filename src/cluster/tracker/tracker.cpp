@@ -174,6 +174,8 @@ void Tracker::on_lender_event(Incarnation lender, LenderEvent event, TimePoint n
   parts_->begin_step(now);
   if (event == LenderEvent::kSlow) {
     parts_->borrowing.on_lender_slow(lender, parts_->get_offers());
+  } else if (event == LenderEvent::kBlocked) {
+    parts_->borrowing.on_lender_blocked(lender);
   } else if (event == LenderEvent::kCongested) {
     parts_->borrowing.on_lender_congested(lender, parts_->get_offers());
   } else {

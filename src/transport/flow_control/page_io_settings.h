@@ -14,7 +14,7 @@ struct PageIoSettings {
 
   // The longest time without progress. The injected latency comes on top.
   std::atomic<Duration> read_timeout{std::chrono::milliseconds(50)};
-  // See Lender::has_long_outage. Longer than any lease.
+  // See Lender::has_long_outage and LenderEvent::kBlocked. Longer than any lease.
   std::atomic<Duration> long_outage_time{std::chrono::seconds(30)};
   std::atomic<Duration> injected_latency{};
   std::atomic<Duration> injected_jitter{};

@@ -37,6 +37,7 @@ struct LenderMonitor::Probes {
   const TimePoint start_time = Clock::now();
   asio::steady_timer timer;                         // Canceled by a success.
   std::vector<std::shared_ptr<TcpSocket>> sockets;  // Of the unfinished ones, oldest first.
+  Duration blocked_duration{};                      // Since the latest completed handshake or kBlocked event.
   bool has_succeeded = false;
 };
 
@@ -93,9 +94,15 @@ asio::awaitable<void> LenderMonitor::probe_until_reachable(std::shared_ptr<Lende
   for (Duration interval = kMinProbeInterval;;) {
     const TimePoint wait_time = Clock::now();
     co_await wait_for_timer(probes->timer, interval);
-    duration += std::min(Clock::now() - wait_time, 2 * interval);
+    const Duration elapsed = std::min(Clock::now() - wait_time, 2 * interval);
+    duration += elapsed;
+    probes->blocked_duration += elapsed;
     if (probes->has_succeeded || lender->is_removed()) break;
     if (duration >= settings_.long_outage_time.load()) lender->set_long_outage();
+    if (probes->blocked_duration >= settings_.long_outage_time.load()) {
+      probes->blocked_duration = {};
+      on_event_(lender->get_incarnation(), LenderEvent::kBlocked);
+    }
     interval = std::min(2 * interval, start_probe(lender, probes));
   }
   for (const std::shared_ptr<TcpSocket>& socket : probes->sockets) abort_socket(*socket);
@@ -127,7 +134,7 @@ Duration LenderMonitor::start_probe(const std::shared_ptr<Lender>& lender,
 
 asio::awaitable<void> LenderMonitor::run_probe(std::shared_ptr<Lender> lender, std::shared_ptr<Probes> probes,
                                                std::shared_ptr<TcpSocket> socket) {
-  const bool is_reachable = co_await probe_lender(lender, socket);
+  const bool is_reachable = co_await probe_lender(lender, probes, socket);
   std::erase(probes->sockets, socket);
   if (!is_reachable) co_return;
   probes->has_succeeded = true;
@@ -135,6 +142,7 @@ asio::awaitable<void> LenderMonitor::run_probe(std::shared_ptr<Lender> lender, s
 }
 
 asio::awaitable<bool> LenderMonitor::probe_lender(std::shared_ptr<Lender> lender,
+                                                  std::shared_ptr<Probes> probes,
                                                   std::shared_ptr<TcpSocket> socket) {
   ConnectFailure failure = ConnectFailure::kOther;
   const std::optional<PeerSession> session = co_await connector_.connect_peer(
@@ -147,6 +155,7 @@ asio::awaitable<bool> LenderMonitor::probe_lender(std::shared_ptr<Lender> lender
   // Only this thread ends a suspicion.
   if (has_exited && lender->is_suspect()) lender->set_crashed();
   if (!session) co_return false;
+  probes->blocked_duration = {};
 
   // An empty read, which needs no lease. A lender that is slower than the read timeout stays suspect.
   const PageOperation request{};

@@ -55,7 +55,8 @@ class LenderMonitor {
   Duration start_probe(const std::shared_ptr<Lender>& lender, const std::shared_ptr<Probes>& probes);
   asio::awaitable<void> run_probe(std::shared_ptr<Lender> lender, std::shared_ptr<Probes> probes,
                                   std::shared_ptr<TcpSocket> socket);
-  asio::awaitable<bool> probe_lender(std::shared_ptr<Lender> lender, std::shared_ptr<TcpSocket> socket);
+  asio::awaitable<bool> probe_lender(std::shared_ptr<Lender> lender, std::shared_ptr<Probes> probes,
+                                     std::shared_ptr<TcpSocket> socket);
 
   asio::io_context& context_;
   const PeerConnector& connector_;
