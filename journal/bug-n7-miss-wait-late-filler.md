@@ -12,4 +12,4 @@ deadline, no read can finish by then, unless it had been started while the fille
 is the purpose of the setting, so a wait can now last twice `miss_wait`, only after a change of the filler. A key changes its filler once, and a
 pipeline extends its deadline once.
 
-**Tests.** `MissWaitTest.Successor*`, `MultiGetExtendsItsDeadlineOnce`.
+**Tests.** `test_documented_fill.py::test_filler_that_disconnects_late_*`, `MissWaitTest.Successor*`, `MultiGetExtendsItsDeadlineOnce`.

@@ -1,6 +1,7 @@
 """Runs the manual's code that fills the cache from a database against a writer."""
 
 import re
+import time
 from concurrent.futures import ThreadPoolExecutor
 
 from support.fleet import make_tenant
@@ -51,3 +52,28 @@ def test_documented_fill_with_miss_wait_reads_the_database_once(fleet):
     with ThreadPoolExecutor(READER_COUNT) as executor:
         assert set(executor.map(lambda client: read_through(client, "price", read_database), clients)) == {b"row"}
     assert len(read_keys) == 1
+
+
+def test_filler_that_disconnects_late_costs_one_more_database_read(fleet):
+    server = fleet.add_server("home", make_tenant("shop", "8MiB", miss_wait="6s"))
+    fleet.start()
+    observer, filler, *clients = [server.connect("shop") for _ in range(2 + READER_COUNT)]
+    read_clients = []
+
+    def read_through(client):
+        if (row := client.get("price")) is not None:
+            return row
+        read_clients.append(client)
+        time.sleep(max(0, start_time + 6.5 - time.monotonic()))  # Beyond the first filler's deadline.
+        client.set("price", b"row")
+        return b"row"
+
+    assert filler.get("price") is None
+    start_time = time.monotonic()
+    with ThreadPoolExecutor(READER_COUNT) as executor:
+        rows = executor.map(read_through, clients)
+        wait_until(lambda: observer.stats()[b"memtide_miss_waits"] == READER_COUNT, "the readers' waits")
+        time.sleep(max(0, start_time + 3.5 - time.monotonic()))
+        filler.close()
+        assert set(rows) == {b"row"}
+    assert len(read_clients) == 1
