@@ -10,7 +10,7 @@ Found by a tester (a model), in the first fix of H4: 64 clients with values of 1
 4. A session discards an upload that has written no byte, and with it the sum of its waits. With only 1 to 3 fixed, the longest set still took 6.8 s.
 
 **Fix.** A write keeps the sum of its waits in its connection's state, on a clock that advances only while a writer waits and the process runs. A write opens no segment while one that has waited
-20 ms longer needs a slot (`WriterPriority`). If the lender lags, which now includes `max_bandwidth`, a write that has waited 200 ms makes the cleaner evict.
+20 ms longer needs a slot (`WriterPriority`). If the lender lags or `max_bandwidth` throttles it (n106, n107), a write that has waited 200 ms makes the cleaner evict.
 
 **Result.** The tester's two scripts have longest sets of 0.24 s and 0.23 s. With a healthy lender, 200 writers of 500 KiB lost nothing in 10 runs, five of them on two CPUs beside three busy loops.
 Their longest set fell from 0.26-1.23 s to 0.15-0.39 s, and from 2.3-6.8 s to 1.1-2.4 s on those CPUs. The load took 0.7-1.5 s before and 0.9-1.7 s after, on a shared machine.
@@ -22,5 +22,5 @@ Their longest set fell from 0.26-1.23 s to 0.15-0.39 s, and from 2.3-6.8 s to 1.
 **Cost.** Writes that outrun the link for more than 200 ms evict local items, although leased slots are free. In the tester's case 1,398 of 3,738 values remain; before, all 1,767 for which there was time did.
 A write whose connection closes while it has priority delays younger ones by 10 ms. Without lag, a write still waits for all older ones, however long their CPU time is.
 
-**Tests.** `LaggingLenderTest.NoWriteLosesEverySlotToOthers`, `ManyWritersWaitForASlowLinkOnlyUntilTheBound`, `AnUploadThatHasNotBegunKeepsItsPriority`, `TheWaitsForTheSlotsOfOneValueAddUp`,
-`AnAbandonedWriteBlocksNoOther`, and `PageIoTest.AWaitForMaxBandwidthCountsAsLag`. A process test was dropped: on a busy machine, the old code's link sometimes lags by chance.
+**Tests.** `LaggingLenderTest.NoWriteLosesEverySlotToOthers`, `ManyWritersWaitForASlowLinkOnlyUntilTheBound`, `ManyWritersWaitForMaxBandwidthOnlyUntilTheBound`, `AnUploadThatHasNotBegunKeepsItsPriority`, `TheWaitsForTheSlotsOfOneValueAddUp`,
+`AnAbandonedWriteBlocksNoOther`, and `PageIoTest.AWaitForMaxBandwidthMarksTheLenderAsThrottled`. A process test was dropped: on a busy machine, the old code's link sometimes lags by chance.

@@ -50,6 +50,8 @@ class Lender : public std::enable_shared_from_this<Lender> {
   bool is_lagging(TimePoint now) const {
     return is_suspect() || now < lag_end_time_.load(std::memory_order_relaxed);
   }
+  // Transfers have recently waited for `max_bandwidth`. Most do so also far below that rate, so it is no lag.
+  bool is_throttled(TimePoint now) const { return now < throttle_end_time_.load(std::memory_order_relaxed); }
   // Start no transfer that can wait: item reads fill the link, or it is congested and has a transfer already.
   bool is_backlogged(TimePoint now) const {
     return now < full_end_time_.load(std::memory_order_relaxed) ||
@@ -81,6 +83,7 @@ class Lender : public std::enable_shared_from_this<Lender> {
   OutageWait& get_outage_wait() { return outage_wait_; }
   void set_congested_until(TimePoint time) { congestion_end_time_.store(time, std::memory_order_relaxed); }
   void set_lagging_until(TimePoint time) { lag_end_time_.store(time, std::memory_order_relaxed); }
+  void set_throttled_until(TimePoint time) { throttle_end_time_.store(time, std::memory_order_relaxed); }
   void set_full_until(TimePoint time) { full_end_time_.store(time, std::memory_order_relaxed); }
   void add_transfers(int count) { transfer_count_.fetch_add(count, std::memory_order_relaxed); }
 
@@ -90,6 +93,7 @@ class Lender : public std::enable_shared_from_this<Lender> {
   std::atomic<TimePoint> lease_deadline_{TimePoint::min()};
   std::atomic<TimePoint> congestion_end_time_{TimePoint::min()};
   std::atomic<TimePoint> lag_end_time_{TimePoint::min()};
+  std::atomic<TimePoint> throttle_end_time_{TimePoint::min()};
   std::atomic<TimePoint> full_end_time_{TimePoint::min()};
   std::atomic<int> transfer_count_{0};  // Submitted and not finished.
   std::atomic<bool> is_suspect_{false};

@@ -141,6 +141,37 @@ TEST(LaggingLenderTest, ManyWritersWaitForASlowLinkOnlyUntilTheBound) {
   EXPECT_LE(run_writers(harness, 32, 6000, milliseconds(2000)), milliseconds(230));
 }
 
+TEST(LaggingLenderTest, ManyWritersWaitForMaxBandwidthOnlyUntilTheBound) {
+  CacheHarness harness({.local_pages = 64});
+  harness.lease_pages(1, 512);
+  harness.get_lender(1).set_throttled_until(TimePoint::max());
+  EXPECT_LE(run_writers(harness, 32, 6000, milliseconds(2000)), milliseconds(230));
+}
+
+TEST(LaggingLenderTest, AFullTenantWaitsForMaxBandwidthAndKeepsItsNewestItems) {
+  CacheHarness harness({.local_pages = 64, .remote_pages = 256});
+  TestClient client(harness);
+  store_range(client, 0, 8000, 900);
+  for (const Incarnation lender : {1, 2}) harness.get_lender(lender).set_throttled_until(TimePoint::max());
+  for (uint32_t index = 8000; index < 12'000; ++index)
+    ASSERT_LE(store_over_slow_link(harness, index, 900, milliseconds(1)), milliseconds(200));
+  EXPECT_EQ(count_hits(client, 10'000, 2000, 900), 2000);
+}
+
+TEST(LaggingLenderTest, AWaitForMaxBandwidthEvictsNothingWhilePagesAreReleased) {
+  CacheHarness harness({.local_pages = 64});
+  harness.lease_pages(1, 256);
+  TestClient client(harness);
+  store_range(client, 0, 4000, 900);
+  harness.lease_pages(2, 512);
+  for (const Incarnation lender : {1, 2}) harness.get_lender(lender).set_throttled_until(TimePoint::max());
+  harness.get_cache().release_remote_pages(1, 256);
+  for (uint32_t index = 4000; index < 4020; ++index)
+    store_over_slow_link(harness, index, 60'000, milliseconds(10));
+  EXPECT_GT(harness.get_time(), TimePoint(milliseconds(1000)));
+  EXPECT_EQ(harness.get_counter(Counter::kEvictedItems), 0);
+}
+
 // The values of all writers take 480 ms to transfer.
 TEST(LaggingLenderTest, WritersThatOnlyWaitForEachOtherEvictNothingAndFinishInTurn) {
   CacheHarness harness({.local_pages = 64});

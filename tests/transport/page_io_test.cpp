@@ -306,12 +306,12 @@ TEST_F(PageIoTest, MaxBandwidthPacesTransfers) {
   EXPECT_GE(Clock::now() - start, milliseconds(290));
 }
 
-TEST_F(PageIoTest, AWaitForMaxBandwidthCountsAsLag) {
+TEST_F(PageIoTest, AWaitForMaxBandwidthMarksTheLenderAsThrottled) {
   get_settings().max_bandwidth = kMiB;
   const TimePoint start = Clock::now();
   ASSERT_TRUE(borrower_.write_page(page_, make_image(4)));
   // The last wait ends after about 1 s, and not with the window's first chunks.
-  EXPECT_TRUE(lender_.handle->is_lagging(start + milliseconds(500)));
+  EXPECT_TRUE(lender_.handle->is_throttled(start + milliseconds(500)));
 }
 
 TEST_F(PageIoTest, HigherMaxBandwidthEndsTheWaitUnderALowOne) {

@@ -152,6 +152,7 @@ RemoteStatus RemoteTier::get_status(TimePoint now) const {
     }
     const bool is_lagging = lender.lender->is_lagging(now);
     status.is_lagging |= is_lagging;
+    status.is_throttled |= lender.lender->is_throttled(now);
     has_prompt_slot |= !is_lagging && lender.slots.get_free_count() > 0;
     status.usable_slot_count += (lender.epochs.size() - lender.release_count) * geometry_.slots_per_page;
     status.releasing_slot_count +=

@@ -45,6 +45,7 @@ struct RemoteStatus {
   uint32_t suspect_lender_count = 0;   // Those with such a slot.
   // A lender lags, and no other has a free slot.
   bool is_lagging = false;
+  bool is_throttled = false;  // See Lender::is_throttled. The limit is shared by all lenders.
 };
 
 class RemoteTier {

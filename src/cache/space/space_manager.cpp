@@ -30,6 +30,8 @@ constexpr Duration kMaxCountedStepGap = std::chrono::milliseconds(1);
 
 // A tenant counts as full for this long after it has started to evict a segment.
 constexpr Duration kTurnoverDuration = std::chrono::seconds(1);
+// After a release of pages, the uploads get this long to restore the local reserve.
+constexpr Duration kReleaseRecoveryDuration = std::chrono::seconds(1);
 // The refills of a full tenant wait for at most one in this many seconds, beyond a first kMaxRefillWait.
 constexpr int kRefillWaitDivisor = 8;
 constexpr Duration kMaxRefillWait = std::chrono::milliseconds(50);
@@ -126,7 +128,8 @@ MaintenanceStatus SpaceManager::wake_writers(const SpaceStatus& status) {
 // others. Otherwise it waits for other writers, which is no reason to evict. Once no writer has got a slot
 // for that long, none waits until a transfer has succeeded. A full tenant evicts in any case, so its writers
 // do not wait for a lender that lags. A suspicion can end at once, so they also wait during its first
-// kMaxWriterWait.
+// kMaxWriterWait. `max_bandwidth` counts only against the bound of one write, and not while pages are being
+// released: their items use all of it, however little is written.
 void SpaceManager::update_writer_wait(SpaceStatus& status) {
   const RemoteStatus& remote = status.remote;
   const Duration elapsed = status.now - std::exchange(step_time_, status.now);
@@ -143,7 +146,9 @@ void SpaceManager::update_writer_wait(SpaceStatus& status) {
   if (has_exceeded_refill_wait(status, is_full, elapsed)) status.can_demote = false;
   const bool has_new_suspect =
       remote.suspect_lender_count > 0 && status.now < suspicion_time_ + kMaxWriterWait;
-  const bool is_delayed = remote.is_lagging || has_new_suspect;
+  if (remote.releasing_slot_count + status.release_count > 0) release_time_ = status.now;
+  const bool is_throttled = remote.is_throttled && status.now >= release_time_ + kReleaseRecoveryDuration;
+  const bool is_delayed = remote.is_lagging || is_throttled || has_new_suspect;
   if (!is_delayed) lag_wait_ = std::max(Duration(), lag_wait_ - elapsed);
   if (!status.is_writer_waiting) return;
   if (is_delayed) lag_wait_ = std::min(lag_wait_ + std::min(elapsed, kMaxCountedStepGap), 2 * kMaxWriterWait);
@@ -153,7 +158,9 @@ void SpaceManager::update_writer_wait(SpaceStatus& status) {
   has_wait_timed_out_ |= writer_wait_ >= kMaxWriterWait;
   status.longest_write_wait = writer_priority_.get_longest_wait();
   const bool has_late_write = std::min(status.longest_write_wait, lag_wait_) >= kMaxWriterWait;
-  if (has_wait_timed_out_ || (remote.is_lagging && (is_full || has_late_write))) status.can_demote = false;
+  if (has_wait_timed_out_ || (remote.is_lagging && (is_full || has_late_write)) ||
+      (is_throttled && has_late_write))
+    status.can_demote = false;
   status.awaits_suspect_lender = has_new_suspect && !has_wait_timed_out_ && !has_late_write && !is_full;
 }
 

@@ -118,6 +118,7 @@ class SpaceManager {
   bool has_writer_waited_ = false;     // Since the last client segment.
   uint64_t client_segment_count_ = 0;  // At the last update of write_pressure_.
   uint64_t reported_segment_count_ = 0;
+  uint64_t evacuation_client_segment_count_ = 0;  // At the last read-back of an evacuation.
 
   Stall local_stall_;
   Stall remote_stall_;
@@ -130,6 +131,7 @@ class SpaceManager {
   TimePoint step_time_;
   uint32_t suspect_lender_count_ = 0;
   TimePoint suspicion_time_ = TimePoint::min();  // When that count last rose.
+  TimePoint release_time_ = TimePoint::min();    // When pages of either tier were last being released.
 
   // When the cleaner last started to evict.
   TimePoint eviction_time_ = TimePoint::min();

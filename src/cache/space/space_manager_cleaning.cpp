@@ -29,11 +29,19 @@ constexpr double kCleaningsPerStall = 4;
 // A write waits this long for the copying of recently used items, before stalls let the cleaner evict them.
 constexpr Duration kMaxCopyWait = kMaxWriterWait / 4;
 
+// Under max_bandwidth, an evacuation fills only one in this many slots of the transfer pipeline.
+constexpr uint32_t kThrottledEvacuationDivisor = 8;
+
 // The staged segments that have a leased slot, and so will free their local one soon.
 int64_t count_uploads(const SpaceStatus& status) {
   const int64_t upload_count = std::max<int64_t>(
       status.remote.upload_count, status.staged_count + std::min<int64_t>(status.remote_surplus, 0));
   return upload_count - (status.is_writer_waiting ? status.remote.suspect_upload_count : 0);
+}
+
+// The read-backs in progress, and the staged segments if any of them can be uploaded.
+uint32_t count_pending_moves(const SpaceStatus& status) {
+  return status.remote.read_back_count + (status.remote.free_slot_count > 0 ? status.staged_count : 0);
 }
 
 // The end of a transfer requests maintenance. Only a waiting writer needs the timeout too.
@@ -265,10 +273,7 @@ MaintenanceStatus SpaceManager::start_cleaning(Segment& segment, CleaningPlan pl
 
 // Survivors wait in local slots, so read-backs keep pace with the uploads.
 bool SpaceManager::can_read_back(const SpaceStatus& status) {
-  const RemoteStatus& remote = status.remote;
-  const uint32_t pending_count =
-      remote.read_back_count + (remote.free_slot_count > 0 ? status.staged_count : 0);
-  return remote.page_count > 0 && pending_count < status.max_staged_count;
+  return status.remote.page_count > 0 && count_pending_moves(status) < status.max_staged_count;
 }
 
 // Leased slots are freed ahead of need, so that uploads do not wait for read-backs.
@@ -311,6 +316,12 @@ bool SpaceManager::start_evacuation(const SpaceStatus& status) {
   Segment* segment = remote_tier_.find_segment_to_release(status.now);
   if (segment == nullptr) return false;
   const RemoteStatus& remote = status.remote;
+  // Under max_bandwidth, survivors must not take the writers' local slots. One read-back for each client
+  // segment keeps writers from starving the evacuation.
+  if (remote.is_throttled && status.log.client_segment_count == evacuation_client_segment_count_ &&
+      count_pending_moves(status) > status.max_staged_count / kThrottledEvacuationDivisor) {
+    return false;
+  }
   const int64_t space_count = std::max<int64_t>(status.local_surplus, 0) + status.remote_surplus;
   // Items that the release will push out in any case are not moved first.
   const uint32_t pending_count =
@@ -320,6 +331,7 @@ bool SpaceManager::start_evacuation(const SpaceStatus& status) {
       find_remote_garbage(status) == nullptr && find_local_garbage(status) == nullptr;
   // Others wait for delayed slots, and for the space that read-backs in progress are making.
   if (!evicts && space_count <= remote.read_back_count && pending_count > 0) return false;
+  evacuation_client_segment_count_ = status.log.client_segment_count;
   return remote_tier_.start_read_back(*segment, evicts, status.now);
 }
 

@@ -15,6 +15,8 @@ constexpr int kIdleTickLimit = 40;
 constexpr Duration kMaxGapWait = std::chrono::milliseconds(5);
 // Lets transfers make up for a late timer under max_bandwidth.
 constexpr Duration kBandwidthBurst = std::chrono::milliseconds(10);
+// A lender counts as throttled for this long after a wait for max_bandwidth.
+constexpr Duration kThrottleDuration = std::chrono::milliseconds(250);
 
 }  // namespace
 
@@ -89,7 +91,7 @@ class TcpPageTransfer::Link final : public PageConnection {
       if (allowance.chunk_bytes == 0) return;
       const TimePoint now = Clock::now();
       if (bandwidth_charge_.bytes_per_second != owner_.settings_.max_bandwidth) bandwidth_charge_ = {};
-      if (bandwidth_charge_.end_time > now) get_controller().record_lag(now);
+      if (bandwidth_charge_.end_time > now) get_lender().set_throttled_until(now + kThrottleDuration);
       if (const TimePoint time = std::max(chunk_time_ + allowance.gap, bandwidth_charge_.end_time);
           time > now) {
         resume_sending(std::min(time, now + kMaxGapWait));

@@ -1,0 +1,15 @@
+# n107: a drain under `max_bandwidth` evicted the borrower's items
+
+Found by an independent tester (a model), in the fix of n43. A client wrote values of 900 KB at a fifth of the limit while a lender was drained, and 16 to 44 of about 137 were lost. The drain reported no loss.
+
+**Cause.** The evacuation used the whole limit, and its survivors took the free local slots. A write then waited 200 ms, and made the cleaner evict.
+
+**Fix.** `max_bandwidth` does not count towards a write's bound while pages are being released, nor for a second afterwards. A throttled evacuation fills only an eighth of the transfer pipeline, and may start
+one more read-back for each client segment. Six runs of the tester's script lost nothing, and their longest set took 0.20 s.
+
+**Failed.** The first rule alone left 0 to 6 losses, as before n43's fix: sets took up to 0.5 s, and a brief real lag made them evict. The pipeline limit without the read-back for each client segment let writers
+starve the evacuation: at 60% of the limit a drain took 30 s instead of 18 s.
+
+**Cost.** While pages are being released under `max_bandwidth`, one write can wait longer than 200 ms, as long as some writer gets a slot in each 200 ms. A kept item goes before that bound.
+
+**Test.** `LaggingLenderTest.AWaitForMaxBandwidthEvictsNothingWhilePagesAreReleased`, which fails without either part.
