@@ -1,4 +1,5 @@
 // What the cache retains: memory use, reclamation order, eviction, and pages that come and go.
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include <random>
@@ -495,6 +496,22 @@ TEST(CapacityTest, TheNewestValueIsEvictedLastAlsoIfItFillsHalfOfTheTenant) {
       EXPECT_TRUE(client.get(key) == value) << "seed " << seed << ", round " << round;
     }
   }
+}
+
+// Expected to fail (n108): items that were read or stored in one epoch have no order among them.
+TEST(CapacityTest, ANewBatchOutlivesItemsThatWereReadBeforeIt) {
+  constexpr uint32_t kItemCount = 2000;
+  constexpr uint32_t kBatchSize = 10;
+  CacheHarness harness({.local_pages = 128});
+  TestClient client(harness);
+  store_range(client, 0, kItemCount, 1000);
+  uint32_t lost_count = 0;
+  for (uint32_t index = kItemCount; index < 10 * kItemCount; index += kBatchSize) {
+    if (index % (kItemCount / 8) == 0) count_hits(client, 0, index, 1000);
+    store_range(client, index, kBatchSize, 1000);
+    lost_count += kBatchSize - count_hits(client, index, kBatchSize, 1000);
+  }
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(lost_count, 0), "lost_count");
 }
 
 // LRU would keep the values that have been read instead, and miss 60%.
