@@ -153,7 +153,8 @@ void TestFleet::run_for(Duration duration) {
     for (size_t server = 0; server < servers_.size(); ++server) {
       sim::ServerProcess* process = fleet_.get_process(server);
       if (process == nullptr) continue;
-      process->run_step([&](Tracker& tracker, TimePoint now) {
+      // A paused process runs the step after this call has returned.
+      process->run_step([this, process](Tracker& tracker, TimePoint now) {
         for (const auto& [id, tenant] : process->get_tenants()) {
           tracker.on_tenant_report(
               id, tenants_[std::stoul(tenant.name)]->serve_requests(tenant.cache, kReportInterval, now), now);
