@@ -296,7 +296,8 @@ inline void CacheAccess::decide_command(const Operation& operation, const Lookup
 bool CacheAccess::would_miss(const Operation& operation) {
   Item item;
   const Lookup lookup = find_item_unlocked(operation, item);
-  if (lookup.is_found()) return !item.is_compressed && item.value == kPendingMarker;
+  const bool may_create_item = operation.options != nullptr && operation.options->autovivify_expiry;
+  if (lookup.is_found()) return !may_create_item && !item.is_compressed && item.value == kPendingMarker;
   return lookup.state != Lookup::State::kNeedsRead;
 }
 

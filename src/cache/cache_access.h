@@ -76,8 +76,8 @@ class CacheAccess {
   // If the operation needs the chain's value, all of its remote chunks have been verified.
   OperationResult execute_operation(const Operation& operation);
 
-  // True if the prepared get would miss or return kPendingMarker, without a remote read first. It counts as
-  // no access.
+  // True if the prepared get would miss or return kPendingMarker, without a remote read first. For a get
+  // that may create the item, the marker is a hit. It counts as no access.
   bool would_miss(const Operation& operation);
 
   // Does what execute_operation would for the leading `operations` that are plain gets with a local record or

@@ -21,7 +21,7 @@ constexpr Duration kMaxTurnTime = std::chrono::milliseconds(1);
 // A socket with fewer unread bytes has an open receive window, so its client is not held back.
 constexpr size_t kMinBlockingBytes = 16 * kKiB;
 // A sender that a window has held back delivers kMinLookaheadBytes in each InputArrival::get_backlog_delay.
-// It doubles its rate with each round trip, so it needs few of them.
+// It doubles its rate with each round trip, so it needs few of them. Those after a stall are not counted.
 constexpr size_t kMinLookaheadBytes = 8 * kKiB;
 constexpr uint8_t kMaxLookaheadWaits = 32;
 
@@ -227,12 +227,15 @@ Connection::PeerState Connection::get_peer_state() const {
              : PeerState::kOpen;
 }
 
+bool Connection::detect_close() {
+  if (!socket_->has_peer_closed()) return false;
+  socket_->get_monitored_state().has_closed = true;
+  return true;
+}
+
 bool Connection::confirm_open() {
   socket_->acknowledge_input();
-  if (socket_->has_peer_closed()) {
-    socket_->get_monitored_state().has_closed = true;
-    return false;
-  }
+  if (detect_close()) return false;
   const size_t unread_bytes = socket_->count_readable_bytes();
   is_confirmed_open_ = lookahead_.phase == Lookahead::Phase::kDrained
                            ? unread_bytes < InputArrival::kMinBacklogBytes
@@ -244,11 +247,10 @@ bool Connection::confirm_open() {
 // counts as open once its bytes slow down, or exceed what its kernel can have held back. After a stall, a
 // pause within a request is taken for the network's: see InputArrival.
 void Connection::read_ahead(size_t max_bytes) {
+  // The write history does not reduce this space: a lookahead that ends early admits abandoned writes.
   const auto has_space = [&] {
-    const uint64_t max_buffered_bytes = context_.policy->get_config().max_buffered_bytes;
     return lookahead_.remaining_bytes > 0 &&
-           context_.tenant.get_buffered_bytes() <
-               std::min(max_buffered_bytes / 2, context_.tenant.get_buffer_limit(max_buffered_bytes) / 4 * 3);
+           context_.tenant.get_buffered_bytes() < context_.policy->get_config().max_buffered_bytes / 2;
   };
   using Phase = Lookahead::Phase;
   if (lookahead_.phase == Phase::kNone)
@@ -256,7 +258,8 @@ void Connection::read_ahead(size_t max_bytes) {
   if (std::exchange(lookahead_.phase, Phase::kRunning) != Phase::kRunning) lookahead_.has_waited = false;
   is_readable_ = true;
   size_t turn_bytes = 0;
-  while (is_readable_ && has_space() && turn_bytes < max_bytes) {
+  // Once the close has arrived, the rest stays in the kernel, which leaves the space to other lookaheads.
+  while (is_readable_ && !detect_close() && has_space() && turn_bytes < max_bytes) {
     Arrival arrival;
     TimePoint arrival_time;
     char* tail = worker_.input.reserve_tail(kMaxReadBytes);
@@ -271,7 +274,8 @@ void Connection::read_ahead(size_t max_bytes) {
   const bool is_delayed = expects_delayed_bytes(turn_bytes);
   if (has_slowed && !is_delayed) {
     lookahead_.phase = Phase::kDrained;
-  } else if (has_ended_ || !has_space() || lookahead_.wait_count == kMaxLookaheadWaits) {
+  } else if (get_peer_state() == PeerState::kClosed || !has_space() ||
+             lookahead_.wait_count == kMaxLookaheadWaits) {
     lookahead_.phase = Phase::kExhausted;
   }
   if (lookahead_.phase != Phase::kRunning || is_readable_) {
@@ -279,7 +283,7 @@ void Connection::read_ahead(size_t max_bytes) {
   } else {
     state_ = Session::State::kNeedsPeerState;
     if (turn_bytes > 0) socket_->acknowledge_input();
-    if (has_slowed) {
+    if (has_slowed || arrival_.is_after_stall()) {
       session_.release_copy_lease();  // Other clients' appends must not wait for this one's network.
     } else {
       ++lookahead_.wait_count;

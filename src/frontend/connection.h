@@ -125,6 +125,8 @@ class Connection final : private ClientChannel {
   // Does not date the bytes for the session.
   size_t read_socket(std::span<char> destination, Arrival& arrival, TimePoint& arrival_time);
   PeerState get_peer_state() const override;
+  // True if the client's close has reached the socket, which get_peer_state then reports too.
+  bool detect_close();
   bool confirm_open() override;
   void read_ahead(size_t max_bytes);
   // Call each time that read_ahead has added `new_bytes` to the input.

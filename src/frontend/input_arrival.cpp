@@ -32,6 +32,7 @@ Arrival InputArrival::begin_read(ClientSocket& socket, bool has_pending_request)
   if (is_drained_) {
     burst_bytes_ = burst_request_count_ = 0;
     is_following_backlog_ = empty_time < get_backlog_end(has_pending_request);
+    continues_stalled_request_ = has_pending_request && empty_time < stall_recovery_end_;
   }
   if (!std::exchange(is_following_pipeline_, false) && is_drained_ && !is_following_backlog_) {
     arrival_ = {.poll = std::max(std::min(unread_poll, next_poll), state.drained_poll + 1),
@@ -64,9 +65,10 @@ void InputArrival::end_read(ClientSocket& socket, size_t byte_count, bool is_dra
       if (socket.count_readable_bytes() > 0) state.unread_poll = unread_poll;
     }
   }
-  if (burst_bytes_ < kMinBacklogBytes) return;
-  if (is_drained) backlog_end_ = Clock::now() + get_backlog_delay(socket);
-  if (queue_time >= kMinStallTime) stall_recovery_end_ = Clock::now() + kMaxRetransmissionDelay;
+  const bool is_backlog = burst_bytes_ >= kMinBacklogBytes;
+  if (is_drained && (is_backlog || (continues_stalled_request_ && burst_bytes_ > 0)))
+    backlog_end_ = Clock::now() + get_backlog_delay(socket);
+  if (is_backlog && queue_time >= kMinStallTime) stall_recovery_end_ = Clock::now() + kMaxRetransmissionDelay;
 }
 
 Duration InputArrival::get_backlog_delay(const ClientSocket& socket) {

@@ -8,7 +8,8 @@
 //
 // Jitter or a lost packet delays held-back bytes further. A client abandons requests only after a timeout,
 // and a window rarely ends where a request does. So if a backlog has waited for the server, and ends within a
-// request, the bytes of the next kMaxRetransmissionDelay inherit its date too.
+// request, the bytes of the next kMaxRetransmissionDelay inherit its date too. One of their packets can end
+// with a request by chance, so a read that continues a request in that time counts as a backlog.
 //
 // Used only by the thread that reads the socket.
 #pragma once
@@ -75,8 +76,9 @@ class InputArrival {
   bool is_drained_ = true;
   bool is_following_backlog_ = false;
   bool is_following_pipeline_ = false;
-  bool needs_probe_ = false;          // A read of this turn has emptied the socket.
-  bool has_unfinished_read_ = false;  // Its requests have not all been executed.
+  bool continues_stalled_request_ = false;  // The burst began with a pending request, after a stall.
+  bool needs_probe_ = false;                // A read of this turn has emptied the socket.
+  bool has_unfinished_read_ = false;        // Its requests have not all been executed.
   uint64_t burst_request_count_ = 0;
   uint32_t read_segment_count_ = 0;  // A lower bound: a read that empties the socket counts as one.
   Duration backlog_delay_{};         // 0 until it is needed.

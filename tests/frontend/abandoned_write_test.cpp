@@ -61,6 +61,15 @@ TEST_F(AbandonedWriteTest, FailedCommandsOvertakeNothing) {
             "HD\r\nHD\r\nVA 1\r\ny\r\nVA 1\r\nz\r\n");
 }
 
+TEST_F(AbandonedWriteTest, AutovivifyThatHitsThePendingMarkerOvertakesNothing) {
+  current_.send_request("ms k 8\r\n" + std::string(kPendingMarker) + "\r\n");
+  SessionClient closed(&current_);
+  closed.record_arrival();
+  closed.close_connection();
+  EXPECT_EQ(current_.send_request("mg k N30\r\n"), "HD\r\n");
+  EXPECT_EQ(closed.send_request("ms k 1 q\r\n1\r\nmg k v\r\n"), "VA 1\r\n1\r\n");
+}
+
 TEST_F(AbandonedWriteTest, OpenConnectionStoresAnOvertakenWrite) {
   current_.send_request("set k 0 0 1\r\n2\r\n");
   EXPECT_EQ(late_.send_request("set k 0 0 1\r\n1\r\nmg k v\r\n"), "STORED\r\nVA 1\r\n1\r\n");

@@ -4,6 +4,7 @@
 #include <sys/resource.h>
 
 #include <boost/asio/io_context.hpp>
+#include <boost/asio/post.hpp>
 #include <boost/asio/steady_timer.hpp>
 #include <deque>
 #include <future>
@@ -88,6 +89,43 @@ class EndpointTest : public testing::Test {
     return request + "\r\n";
   }
 
+  // After a stall, an overtaken write is followed by `part_count` parts of 15 KB, and then by the close.
+  void expect_lookahead_finds_close(size_t part_count) {
+    constexpr size_t kPartBytes = 15'000;
+    gate_.is_open = false;
+    const TcpClient current(port_);
+    const TcpClient late(port_);
+    late.send_bytes("mg remote u\r\n");
+    ASSERT_TRUE(wait_until([&] { return gate_.started_count == 1; }));
+    ASSERT_TRUE(
+        late.send_bytes(fmt::format("ms k 3 q\r\nold\r\n{}ms oversized 750000\r\n", make_quiet_gets(2000))));
+    std::this_thread::sleep_for(milliseconds(50));
+    EXPECT_EQ(current.send_request("ms k 3\r\nnew\r\n"), "HD\r\n");
+    const TimePoint stall_end = Clock::now();
+    gate_.is_open = true;
+    for (size_t index = 0; index < part_count; ++index) {
+      std::this_thread::sleep_for(milliseconds(3));
+      ASSERT_TRUE(late.send_bytes(std::string(kPartBytes, 'v')));
+    }
+    std::this_thread::sleep_for(milliseconds(50));
+    late.shut_down_sending();
+    late.receive_until_closed();
+    if (Clock::now() - stall_end >= std::chrono::seconds(1))
+      GTEST_SKIP() << "The lookahead's 1 s has passed.";
+    EXPECT_EQ(current.send_request("mg k v\r\nmn\r\n", "MN\r\n"), "EN\r\nMN\r\n");
+  }
+
+  // Fills the write history of the first tenant, if a request is pending and `max_buffered` is 4 MiB.
+  void fill_write_history() const {
+    const TcpClient writer(port_);
+    for (int batch = 0; batch < 150; ++batch) {
+      std::string deletes;
+      for (int index = 0; index < 1000; ++index)
+        deletes += fmt::format("delete {}:{} noreply\r\n", batch, index);
+      ASSERT_EQ(writer.send_request(deletes + "mn\r\n"), "MN\r\n");
+    }
+  }
+
   TenantConfig config_{.name = "carts"};
   CacheHarness harness_{kTieredCache};
   CacheHarness large_harness_{{.page_bytes = kMiB, .local_pages = 32}};
@@ -102,7 +140,9 @@ class EndpointTest : public testing::Test {
     }
   }};
   ReadGate gate_;
+  std::atomic<boost::asio::io_context*> worker_context_{nullptr};
   Frontend frontend_{NodeConfig{}, [this](boost::asio::io_context& context) {
+                       worker_context_ = &context;
                        return std::make_unique<GatedReader>(context, harness_.get_network(), gate_);
                      }};
   std::unique_ptr<TenantEndpoint> endpoint_ = frontend_.open_endpoint(config_, share_cache(harness_));
@@ -327,6 +367,51 @@ TEST_F(EndpointTest, RunningPipelineDatesNoWriteThatFollowsIt) {
   EXPECT_EQ(other.send_request("mg k v\r\nmn\r\n", "MN\r\n"), "VA 3\r\nnew\r\nMN\r\n");
 }
 
+TEST_F(EndpointTest, LookaheadAfterAStallFollowsASteadySender) {
+  store_remote_item();
+  expect_lookahead_finds_close(50);
+}
+
+TEST_F(EndpointTest, FullWriteHistoryDoesNotShortenTheLookahead) {
+  config_.max_buffered_bytes = 4 * kMiB;
+  endpoint_->update_config(config_);
+  // These 1.4 MB exceed three quarters of what the history leaves, but not half of `max_buffered`.
+  std::string line = "get";
+  for (int index = 0; index < 750; ++index) line += " product:12345678901";
+  std::deque<TcpClient> stalled;
+  for (int index = 0; index < 95; ++index) stalled.emplace_back(port_).send_bytes(line);
+  fill_write_history();
+  store_remote_item();
+  expect_lookahead_finds_close(1);
+}
+
+TEST_F(EndpointTest, LookaheadBuffersNothingOnceTheCloseHasArrived) {
+  store_remote_item();
+  gate_.max_completed_count = 0;
+  const TcpClient current(port_);
+  const TcpClient late(port_);
+  late.send_bytes("mg remote u\r\n");
+  ASSERT_TRUE(wait_until([&] { return gate_.started_count == 1; }));
+  const std::string backlog = "ms k 3 q\r\nold\r\nmg remote u\r\n" + make_quiet_gets(2000) + "mg abs";
+  ASSERT_TRUE(late.send_bytes(backlog));
+  std::this_thread::sleep_for(milliseconds(50));
+  EXPECT_EQ(current.send_request("ms k 3\r\nnew\r\n"), "HD\r\n");
+  const uint64_t expected_bytes = endpoint_->get_counters().bytes_read + backlog.size();
+  gate_.max_completed_count = 1;
+  EXPECT_TRUE(wait_until([&] { return endpoint_->get_counters().bytes_read == expected_bytes; }));
+  std::atomic<bool> has_sent_rest{false};
+  boost::asio::post(*worker_context_.load(), [&] {  // The worker reads nothing between these calls.
+    late.send_bytes("ent q\r\n");
+    late.shut_down_sending();
+    std::this_thread::sleep_for(milliseconds(50));
+    has_sent_rest = true;
+  });
+  EXPECT_TRUE(wait_until([&] { return has_sent_rest && gate_.started_count == 2; }));
+  EXPECT_EQ(endpoint_->get_counters().bytes_read, expected_bytes);
+  gate_.max_completed_count = INT32_MAX;
+  late.receive_until_closed();
+}
+
 TEST_F(EndpointTest, OpenConnectionStoresItsBacklogOverNewerWrites) {
   store_remote_item();
   std::string requests = "ms k 3 q\r\nown\r\n";
@@ -463,13 +548,7 @@ TEST_F(EndpointTest, WriteHistoryCountsAgainstTheBufferBound) {
   for (int index = 0; index < 150; ++index) stalled.emplace_back(port_).send_bytes(line);
   ASSERT_TRUE(wait_until([&] { return endpoint_->get_counters().bytes_read == 150 * line.size(); }));
   ASSERT_LT(endpoint_->get_counters().buffered_bytes, config_.max_buffered_bytes);
-  const TcpClient writer(port_);
-  for (int batch = 0; batch < 150; ++batch) {
-    std::string deletes;
-    for (int index = 0; index < 1000; ++index)
-      deletes += fmt::format("delete {}:{} noreply\r\n", batch, index);
-    ASSERT_EQ(writer.send_request(deletes + "mn\r\n"), "MN\r\n");
-  }
+  fill_write_history();
   EXPECT_TRUE(wait_until([&] { return endpoint_->get_counters().buffered_bytes < 2 * kMiB; }));
 }
 

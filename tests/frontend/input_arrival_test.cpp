@@ -112,5 +112,21 @@ TEST_F(InputArrivalTest, PollThatReportsReadBytesDatesNoLaterOnes) {
   EXPECT_GT(read_requests(1), write_poll);
 }
 
+TEST_F(InputArrivalTest, OnlyTheRestOfARequestAfterAStallExtendsTheBacklog) {
+  const auto extends_backlog = [&](Duration queue_time, bool has_pending_request) {
+    InputArrival arrival;
+    arrival.begin_read(*socket_, false);
+    arrival.end_read(*socket_, InputArrival::kMinBacklogBytes, true, queue_time);
+    const TimePoint backlog_end = arrival.get_backlog_end(false);
+    EXPECT_TRUE(wait_until([&] { return Clock::now() > backlog_end; }));
+    arrival.begin_read(*socket_, has_pending_request);
+    arrival.end_read(*socket_, 1448, true, {});
+    return arrival.get_backlog_end(false) > backlog_end;
+  };
+  EXPECT_TRUE(extends_backlog(std::chrono::seconds(1), true));
+  EXPECT_FALSE(extends_backlog(std::chrono::seconds(1), false));
+  EXPECT_FALSE(extends_backlog({}, true));
+}
+
 }  // namespace
 }  // namespace memtide

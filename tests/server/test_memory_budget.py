@@ -2,11 +2,13 @@
 
 import random
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import ExitStack, closing, suppress
 
 import pytest
 
 from support.fleet import make_tenant
 from support.processes import is_sanitizer_build, wait_until
+from support.text_connection import TextConnection
 
 MIB = 1 << 20
 
@@ -46,3 +48,23 @@ def test_compression_stays_within_a_small_budget(fleet):
             client.set(f"page{index}", text)
             client.get(f"page{index}")
     assert server.get_resident_bytes("VmHWM") <= get_budget_bytes(16, 4)
+
+
+@pytest.mark.xfail(reason="n105: the write history grows regardless of the buffers", raises=AssertionError,
+                   strict=False)
+def test_write_history_after_stalled_lines_stays_within_the_budget(fleet):
+    server = fleet.add_server("a", make_tenant("shop", "64MiB"), node={"worker_threads": 4})
+    fleet.start()
+    for key_count in (2_600_000, 20_000, 0):
+        with ExitStack() as stack:
+            idle, writer, *stalled_clients = (
+                stack.enter_context(closing(TextConnection(server.get_endpoint("shop")))) for _ in range(72))
+            for client in stalled_clients:
+                client.socket.settimeout(0.05)
+                with suppress(OSError):  # The server may stop reading the line, or close the connection.
+                    client.send_bytes(b"get " + b"k " * 450_000)
+            idle.send_bytes(b"get a")
+            for first in range(0, key_count, 10_000):
+                stores = (b"set f%d 0 0 1 noreply\r\nx\r\n" % index for index in range(first, first + 10_000))
+                writer.send_request(b"".join(stores) + b"mn\r\n")
+    assert server.get_resident_bytes("VmHWM") <= get_budget_bytes(64, 64)
