@@ -10,3 +10,7 @@ In the evicting Zipf cases the hit ratio was 2 to 3 points lower (80.3% to 78.0%
 served half as many requests in the same time, so the runs are not comparable on that; it was not looked into.
 
 Not measured: unpipelined writes, overwrites of borrowed items, which now read the remote record first (R3), and the workload suites other than the demo.
+
+A second measurement, 898d004 against 91f94fe, gave 1.7 to 2.3 times the CPU for pipelined writes and 1.3 for pipelined `mg`. The VM's host was
+busy in two runs of the new build and one of the old; the first pair, which was quiet, gave 1.3 to 1.6. In H4's script the slowest get took 66 to 79 ms,
+against 1,037 to 4,956 ms.
