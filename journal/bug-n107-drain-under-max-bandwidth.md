@@ -10,6 +10,9 @@ one more read-back for each client segment. Six runs of the tester's script lost
 **Failed.** The first rule alone left 0 to 6 losses, as before n43's fix: sets took up to 0.5 s, and a brief real lag made them evict. The pipeline limit without the read-back for each client segment let writers
 starve the evacuation: at 60% of the limit a drain took 30 s instead of 18 s.
 
+The limit first applied also without writers. An independent tester (a model) showed that a drain over a link with latency then took 1.6 times as long, and lost 10% of the items at the
+end of a short notice. It now applies only for 2 s after clients have filled a segment (`AThrottledEvacuationWithoutWriters*`). With writers, such a drain is still that much slower.
+
 **Cost.** While pages are being released under `max_bandwidth`, one write can wait longer than 200 ms, as long as some writer gets a slot in each 200 ms. A kept item goes before that bound.
 
 **Test.** `LaggingLenderTest.AWaitForMaxBandwidthEvictsNothingWhilePagesAreReleased`, which fails without either part.

@@ -172,6 +172,25 @@ TEST(LaggingLenderTest, AWaitForMaxBandwidthEvictsNothingWhilePagesAreReleased) 
   EXPECT_EQ(harness.get_counter(Counter::kEvictedItems), 0);
 }
 
+TEST(LaggingLenderTest, AThrottledEvacuationWithoutWritersFillsTheTransferPipeline) {
+  const auto measure_started_bytes = [](bool is_throttled) {
+    CacheHarness harness({.local_pages = 64});
+    harness.lease_pages(1, 256);
+    TestClient client(harness);
+    store_range(client, 0, 4000, 900);
+    harness.lease_pages(2, 512);
+    harness.advance_time(milliseconds(3000));
+    harness.finish_maintenance();
+    for (const Incarnation lender : {1, 2})
+      harness.get_lender(lender).set_throttled_until(is_throttled ? TimePoint::max() : TimePoint::min());
+    const uint64_t initial_bytes = harness.get_network().get_transferred_bytes();
+    harness.get_cache().release_remote_pages(1, 256);
+    for (int step = 0; step < 100; ++step) harness.run_maintenance_step();
+    return harness.get_network().get_transferred_bytes() - initial_bytes;
+  };
+  EXPECT_EQ(measure_started_bytes(true), measure_started_bytes(false));
+}
+
 // The values of all writers take 480 ms to transfer.
 TEST(LaggingLenderTest, WritersThatOnlyWaitForEachOtherEvictNothingAndFinishInTurn) {
   CacheHarness harness({.local_pages = 64});

@@ -243,6 +243,7 @@ void SpaceManager::update_pressure(const SpaceStatus& status) {
   has_writer_waited_ |= status.is_writer_waiting;
   const uint64_t count = status.log.client_segment_count;
   if (count == client_segment_count_) return;
+  client_segment_time_ = status.now;
   writer_wait_ = {};
   const double decay = std::exp(-static_cast<double>(count - std::exchange(client_segment_count_, count)) /
                                 kPressureSegmentCount);

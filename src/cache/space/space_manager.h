@@ -115,8 +115,9 @@ class SpaceManager {
   // From 0 to 1: the recent share of client segments for which a writer had to wait. It trades memory for
   // throughput, through a larger reserve and less compaction.
   std::atomic<double> write_pressure_{0};
-  bool has_writer_waited_ = false;     // Since the last client segment.
-  uint64_t client_segment_count_ = 0;  // At the last update of write_pressure_.
+  bool has_writer_waited_ = false;                    // Since the last client segment.
+  uint64_t client_segment_count_ = 0;                 // At the last update of write_pressure_.
+  TimePoint client_segment_time_ = TimePoint::min();  // When that count last rose.
   uint64_t reported_segment_count_ = 0;
   uint64_t evacuation_client_segment_count_ = 0;  // At the last read-back of an evacuation.
 

@@ -29,8 +29,10 @@ constexpr double kCleaningsPerStall = 4;
 // A write waits this long for the copying of recently used items, before stalls let the cleaner evict them.
 constexpr Duration kMaxCopyWait = kMaxWriterWait / 4;
 
-// Under max_bandwidth, an evacuation fills only one in this many slots of the transfer pipeline.
+// Under max_bandwidth, an evacuation fills only one in this many slots of the transfer pipeline, for this
+// long after clients have filled a segment.
 constexpr uint32_t kThrottledEvacuationDivisor = 8;
+constexpr Duration kWriterActivityDuration = std::chrono::seconds(2);
 
 // The staged segments that have a leased slot, and so will free their local one soon.
 int64_t count_uploads(const SpaceStatus& status) {
@@ -318,7 +320,8 @@ bool SpaceManager::start_evacuation(const SpaceStatus& status) {
   const RemoteStatus& remote = status.remote;
   // Under max_bandwidth, survivors must not take the writers' local slots. One read-back for each client
   // segment keeps writers from starving the evacuation.
-  if (remote.is_throttled && status.log.client_segment_count == evacuation_client_segment_count_ &&
+  if (remote.is_throttled && status.now < client_segment_time_ + kWriterActivityDuration &&
+      status.log.client_segment_count == evacuation_client_segment_count_ &&
       count_pending_moves(status) > status.max_staged_count / kThrottledEvacuationDivisor) {
     return false;
   }
