@@ -2,6 +2,7 @@
 #include "frontend/input_arrival.h"
 
 #include <fcntl.h>
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include <array>
@@ -126,6 +127,22 @@ TEST_F(InputArrivalTest, OnlyTheRestOfARequestAfterAStallExtendsTheBacklog) {
   EXPECT_TRUE(extends_backlog(std::chrono::seconds(1), true));
   EXPECT_FALSE(extends_backlog(std::chrono::seconds(1), false));
   EXPECT_FALSE(extends_backlog({}, true));
+}
+
+// Expected to fail: N109.
+TEST_F(InputArrivalTest, SplitRequestAfterAnAnsweredBacklogIsNoBacklog) {
+  const TimePoint start_time = Clock::now();
+  arrival_.begin_read(*socket_, false);
+  arrival_.end_read(*socket_, InputArrival::kMinBacklogBytes, true, std::chrono::seconds(1));
+  arrival_.end_turn(*socket_, kNoPoll, true);
+  const TimePoint backlog_end = arrival_.get_backlog_end(false);
+  EXPECT_TRUE(wait_until([&] { return Clock::now() > backlog_end; }));
+  for (const bool has_pending_request : {false, true}) {
+    arrival_.begin_read(*socket_, has_pending_request);
+    arrival_.end_read(*socket_, 1448, true, {});
+  }
+  if (Clock::now() - start_time >= std::chrono::seconds(1)) GTEST_SKIP() << "the stall's second has passed";
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(arrival_.get_backlog_end(false), backlog_end), "backlog_end");
 }
 
 }  // namespace
