@@ -169,7 +169,9 @@ bool ConnectionGroup::has_space_for_lines() const {
 }
 
 bool ConnectionGroup::is_tenant_full() const {
-  return context_.tenant.get_buffered_bytes() > get_buffer_limit();
+  // Lookaheads may take half of max_buffered, also beside a full write history.
+  return context_.tenant.get_buffered_bytes() >
+         std::max(get_buffer_limit(), context_.policy->get_config().max_buffered_bytes / 2);
 }
 
 bool ConnectionGroup::may_extend_line(Entry& entry) {

@@ -116,9 +116,9 @@ class EndpointTest : public testing::Test {
   }
 
   // Fills the write history of the first tenant, if a request is pending and `max_buffered` is 4 MiB.
-  void fill_write_history() const {
+  void fill_write_history(int batch_count = 150) const {
     const TcpClient writer(port_);
-    for (int batch = 0; batch < 150; ++batch) {
+    for (int batch = 0; batch < batch_count; ++batch) {
       std::string deletes;
       for (int index = 0; index < 1000; ++index)
         deletes += fmt::format("delete {}:{} noreply\r\n", batch, index);
@@ -383,6 +383,18 @@ TEST_F(EndpointTest, FullWriteHistoryDoesNotShortenTheLookahead) {
   fill_write_history();
   store_remote_item();
   expect_lookahead_finds_close(1);
+}
+
+TEST_F(EndpointTest, FullWriteHistoryClosesNoConnectionWithinHalfOfMaxBuffered) {
+  config_.max_buffered_bytes = 4 * kMiB;
+  endpoint_->update_config(config_);
+  std::string line = "get";
+  for (int index = 0; index < 750; ++index) line += " product:12345678901";
+  std::deque<TcpClient> stalled;
+  for (int index = 0; index < 122; ++index) stalled.emplace_back(port_).send_bytes(line);
+  fill_write_history(300);
+  std::this_thread::sleep_for(milliseconds(1500));
+  EXPECT_EQ(endpoint_->get_counters().evicted_connections, 0);
 }
 
 TEST_F(EndpointTest, LookaheadBuffersNothingOnceTheCloseHasArrived) {
