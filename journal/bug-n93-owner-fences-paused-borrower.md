@@ -1,14 +1,20 @@
-# N93: an owner's growth fences a paused borrower's full pages (open)
+# N93: an owner's growth fenced a paused borrower's full pages
 
 Found by an independent tester (a model).
 
 **Symptom.** While a borrower with 40 empty leased pages was paused for 2 s, their owner stored 40 MiB. The borrower lost about
 1,600 carts, although a third server was idle.
 
-**Cause.** An owner's notice ends on time, and the lender fences the newest pages, since only the borrower knows which are empty
-(N71).
+**Cause.** An owner's notice ended on time, and the lender fenced the newest pages, since only the borrower knows which are empty
+(N71). The owner learned of the silence only then, when its own items were at risk.
 
-**Fix.** None yet. The owner could borrow idle pages while the borrower is silent, but it learns of the silence only at the end of
-the notice, when its own items are at risk.
+**Fix.** An owner's notice asks for an acknowledgement, in an optional field. It is overdue after 100 ms without one, or 100 ms before
+its end. If idle pages are for sale, the owner then cancels it. Until the borrower's next heartbeat the owner first takes idle pages and
+those of other holders, and recalls the remainder as before, so a failed purchase costs it no item.
 
-**Test.** `ItemRetentionTest.OwnerBorrowsIdlePagesWhileTheHolderIsPaused`, expected to fail.
+A buyer's notice asks for no acknowledgement. It would then count as answered, and fence a borrower that is merely slow.
+
+**Cost.** One more heartbeat for each owner's notice. The owner's new items may be remote although they fit its size, and they stay
+there until it grows again or a local page is idle. A borrower of an older release acknowledges late, so its owner borrows more often.
+
+**Tests.** `paused_borrower_test.cpp`. All eight cases of `PauseDelayTest` failed without the fix.

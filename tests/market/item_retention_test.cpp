@@ -1,5 +1,4 @@
 // Items that no database refills survive reloads, recalls and other tenants' demand while memory is idle.
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include <chrono>
@@ -148,24 +147,6 @@ TEST(ItemRetentionTest, OwnerBorrowsIdlePagesInsteadOfThoseOfANeighborsIndex) {
   fleet.run_for(10s);
   EXPECT_EQ(counters.get_local_pages(), index_pages);
   EXPECT_EQ(owner.get_evicted_pages(), 0);
-}
-
-// Expected to fail: N93.
-TEST(ItemRetentionTest, OwnerBorrowsIdlePagesWhileTheHolderIsPaused) {
-  TestFleet fleet(TradingMode::kFleet, 1h);
-  TestTenant& carts = fleet.add_empty_tenant(0);
-  TestTenant& owner = fleet.add_empty_tenant(1);
-  fleet.run_for(2s);
-  carts.start_writes(kTestTenantPages + 30, 4s);
-  fleet.run_for(6s);
-  fleet.add_empty_tenant(2);
-  fleet.run_for(3s);
-  fleet.set_paused(0, true);
-  owner.start_writes(kTestTenantPages - 15, 2s);
-  fleet.run_for(3s);
-  fleet.set_paused(0, false);
-  fleet.run_for(3s);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(carts.get_dropped_page_count(), 0), "get_dropped_page_count");
 }
 
 TEST(ItemRetentionTest, LaterTenantGetsItsShareOfCreditAndNoPageMovesBack) {

@@ -29,6 +29,7 @@ struct TenantState {
   uint32_t local_pages = 0;          // Without those that it is vacating or that are under notice.
   uint32_t incoming_pages = 0;       // Local pages on their way from a transfer or a recall with notice.
   uint32_t arriving_pages = 0;       // Those of `incoming_pages` that their donor is vacating already.
+  uint32_t overdue_pages = 0;        // Those of `incoming_pages` whose borrower is silent or late.
   uint32_t remote_pages = 0;         // Without those that it is vacating or that are under notice.
   uint32_t noticed_pages = 0;        // Remote and local pages under notice.
   uint32_t noticed_local_pages = 0;  // Included in `noticed_pages`.
@@ -148,6 +149,8 @@ class Market : public MarketView {
   // notices. Otherwise it gets them as the borrower returns them, and the rest when the notice ends.
   virtual uint32_t recall_pages(LeaseId lease, uint32_t page_count, TenantId receiver, Duration notice,
                                 const TradeReason& reason) = 0;
+  // Cancels the notices of the receiver's `overdue_pages`. Their leases are silent until the next heartbeat.
+  virtual uint32_t cancel_overdue_recalls(TenantId receiver) = 0;
   // Vacates and returns pages. The lender gives them to its tenants that are furthest below their size.
   virtual uint32_t return_pages(TenantId tenant, Incarnation lender, uint32_t page_count,
                                 const TradeReason& reason) = 0;

@@ -179,6 +179,9 @@ void BorrowerSession::apply_grant(const wire::Grant& grant) {
 }
 
 void BorrowerSession::apply_notice(const wire::Notice& notice) {
+  if (notice.needs_acknowledgement()) {
+    heartbeat_time_ = context_.now;
+  }
   const auto holding = holdings_.find(notice.tenant());
   if (holding == holdings_.end()) {
     return;

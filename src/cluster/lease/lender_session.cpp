@@ -9,6 +9,9 @@
 namespace memtide {
 namespace {
 
+// Leaves an owner most of its shortest notice to find other pages.
+constexpr Duration kOverdueDelay = std::chrono::milliseconds(100);
+
 // The longest that `duration` on the borrower's clock can take on the lender's.
 Duration add_clock_margin(Duration duration) { return duration + (duration / 5); }
 
@@ -78,6 +81,7 @@ void LenderSession::renew_term(const wire::Heartbeat& heartbeat) {
 std::vector<PageBatch> LenderSession::apply_heartbeat(const wire::Heartbeat& heartbeat) {
   renew_term(heartbeat);
   is_silent_ = false;
+  is_overdue_ = false;
   schedule_renewal();
   acknowledge_changes(heartbeat.applied_sequence());
   if (heartbeat.needs_retransmission()) {
@@ -288,6 +292,7 @@ uint32_t LenderSession::add_notice(TenantId tenant, Notice notice) {
   }
   const auto position = std::ranges::upper_bound(lease.notices, notice.deadline, {}, &Notice::deadline);
   notice.sequence = last_sequence_ + 1;
+  notice.start_time = context_.now;
   lease.notices.insert(position, notice);
   announce_notices(tenant, lease);
   return notice.page_count;
@@ -302,9 +307,46 @@ void LenderSession::cancel_notices(PageDestination destination) {
   }
 }
 
+uint32_t LenderSession::cancel_overdue_notices(TenantId receiver) {
+  if (!is_overdue_) {
+    return 0;
+  }
+  const auto is_canceled = [&](const Notice& notice) {
+    return notice.is_for_owner() && notice.destination.tenant == receiver;
+  };
+  uint32_t page_count = 0;
+  for (auto& [tenant, lease] : leases_) {
+    const uint32_t noticed_pages = lease.get_noticed_page_count();
+    if (std::erase_if(lease.notices, is_canceled) > 0) {
+      page_count += noticed_pages - lease.get_noticed_page_count();
+      is_silent_ = true;
+      announce_notices(tenant, lease);
+    }
+  }
+  return page_count;
+}
+
+bool LenderSession::is_acknowledged(const Notice& notice) const {
+  return notice.sequence <= last_sequence_ - changes_.size();
+}
+
+TimePoint LenderSession::get_overdue_time() const {
+  TimePoint time = TimePoint::max();
+  for (const auto& [tenant, lease] : leases_) {
+    for (const Notice& notice : lease.notices) {
+      if (notice.is_for_owner()) {
+        time = std::min(time, is_acknowledged(notice) ? notice.expiry - kOverdueDelay
+                                                      : notice.start_time + kOverdueDelay);
+      }
+    }
+  }
+  return time;
+}
+
 void LenderSession::announce_notices(TenantId tenant, const Lease& lease) {
   wire::Notice& message = *append_change().change.mutable_notice();
   message.set_tenant(tenant);
+  message.set_needs_acknowledgement(std::ranges::any_of(lease.notices, &Notice::is_for_owner));
   uint32_t keep_pages = lease.pages.size();
   wire::Notice::Step* step = nullptr;
   for (const Notice& notice : lease.notices) {
@@ -322,9 +364,12 @@ std::vector<PageBatch> LenderSession::enforce_notices() {
   std::vector<PageBatch> batches;
   // Only the borrower knows which pages are empty.
   const auto is_unanswered = [&](const Notice& notice) {
-    return notice.is_optional && notice.expiry <= context_.now &&
-           notice.sequence > last_sequence_ - changes_.size();
+    return notice.is_optional && notice.expiry <= context_.now && !is_acknowledged(notice);
   };
+  if (!is_overdue_ && context_.now >= get_overdue_time()) {
+    is_overdue_ = true;
+    context_.is_plan_due = true;
+  }
   for (auto& [tenant, lease] : leases_) {
     if (std::erase_if(lease.notices, is_unanswered) > 0) {
       is_silent_ = true;
@@ -409,7 +454,7 @@ TimePoint LenderSession::get_next_deadline() const {
   for (const auto& [tenant, lease] : leases_) {
     deadline = std::min(deadline, lease.get_notice_expiry());
   }
-  return deadline;
+  return is_overdue_ ? deadline : std::min(deadline, get_overdue_time());
 }
 
 }  // namespace memtide

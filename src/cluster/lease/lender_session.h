@@ -19,6 +19,8 @@ namespace memtide {
 class LenderSession {
  public:
   struct Notice {
+    bool is_for_owner() const { return destination.tenant != kNoTenant && !is_optional; }
+
     uint32_t page_count = 0;
     TimePoint deadline;  // As announced to the borrower.
     PageDestination destination;
@@ -27,6 +29,7 @@ class LenderSession {
     // The pages are for a buyer and not for their owner, so an unacknowledged notice is canceled at `expiry`.
     bool is_optional = false;
     uint64_t sequence = 0;  // Of the change that has announced it.
+    TimePoint start_time;
   };
   struct Lease {
     uint32_t get_noticed_page_count() const;
@@ -65,6 +68,8 @@ class LenderSession {
   // Returns the page count that the notice covers.
   uint32_t add_notice(TenantId tenant, Notice notice);
   void cancel_notices(PageDestination destination);
+  // Cancels the notices for the owner `receiver` if is_overdue(). Returns their page count.
+  uint32_t cancel_overdue_notices(TenantId receiver);
   std::vector<PageBatch> enforce_notices();
   // Recalls all pages. Their quarantine outlasts the borrower's use of them, even if its clock is slow.
   std::vector<PageBatch> expire_leases();
@@ -80,8 +85,10 @@ class LenderSession {
   const std::string& get_borrower_name() const { return borrower_name_; }
   const std::map<TenantId, Lease>& get_leases() const { return leases_; }
   uint32_t get_page_count() const;
-  // True from the cancellation of an unacknowledged notice until the next heartbeat.
+  // True from the cancellation of an unacknowledged or overdue notice until the next heartbeat.
   bool is_silent() const { return is_silent_; }
+  // True from get_overdue_time() until the next heartbeat.
+  bool is_overdue() const { return is_overdue_; }
   TimePoint get_lease_expiry() const { return lease_expiry_; }
   // By then the borrower has stopped using all pages.
   TimePoint get_session_expiry() const { return session_expiry_; }
@@ -100,6 +107,9 @@ class LenderSession {
   void schedule_renewal();
   PendingChange& append_change();
   void acknowledge_changes(uint64_t sequence);
+  bool is_acknowledged(const Notice& notice) const;
+  // When an owner's notice has been unacknowledged for kOverdueDelay, or is within that time of its expiry.
+  TimePoint get_overdue_time() const;
   void announce_notices(TenantId tenant, const Lease& lease);
   // Fences pages of `lease`, moves them to escrow, and assigns them to its notices in order.
   std::vector<PageBatch> remove_pages(TenantId tenant, Lease& lease, const std::vector<LeasedPage>& pages);
@@ -130,6 +140,7 @@ class LenderSession {
   bool is_renewal_due_ = false;
   bool needs_inventory_ = false;
   bool is_silent_ = false;
+  bool is_overdue_ = false;
   std::optional<uint64_t> connection_count_;  // From the first request on.
 };
 

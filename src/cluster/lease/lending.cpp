@@ -266,6 +266,14 @@ uint32_t Lending::recall_any_pages(uint32_t page_count, Duration notice, const T
   return recalled_pages;
 }
 
+uint32_t Lending::cancel_overdue_recalls(TenantId receiver) {
+  uint32_t page_count = 0;
+  for (auto& [borrower, session] : sessions_) {
+    page_count += session.cancel_overdue_notices(receiver);
+  }
+  return page_count;
+}
+
 void Lending::enforce_deadlines() {
   if (context_.now >= drain_deadline_ &&
       recall_any_pages(kDrainStepPages, Duration::zero(), {.text = "drain"}) == 0) {

@@ -32,6 +32,7 @@ class Lending {
                         const TradeReason& reason);
   // Recalls up to `page_count` pages from any leases.
   uint32_t recall_any_pages(uint32_t page_count, Duration notice, const TradeReason& reason);
+  uint32_t cancel_overdue_recalls(TenantId receiver);
   void start_drain(Duration notice);
   void stop_drain();
   // A drain that cannot be undone, and that does not count as the operator's.

@@ -104,6 +104,9 @@ std::vector<TenantState> Mechanism::get_tenants() const {
     for (const auto& [tenant, lease] : session.get_leases()) {
       for (const LenderSession::Notice& notice : lease.notices) {
         add_pages(notice.destination.tenant, &TenantState::incoming_pages, notice.page_count);
+        if (session.is_overdue() && notice.is_for_owner()) {
+          add_pages(notice.destination.tenant, &TenantState::overdue_pages, notice.page_count);
+        }
       }
     }
   }

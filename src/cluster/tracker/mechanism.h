@@ -33,6 +33,9 @@ struct Mechanism : Market {
                          const TradeReason& reason) override;
   uint32_t recall_pages(LeaseId lease, uint32_t page_count, TenantId receiver, Duration notice,
                         const TradeReason& reason) override;
+  uint32_t cancel_overdue_recalls(TenantId receiver) override {
+    return lending.cancel_overdue_recalls(receiver);
+  }
   uint32_t return_pages(TenantId tenant, Incarnation lender, uint32_t page_count,
                         const TradeReason& reason) override;
 

@@ -73,7 +73,7 @@ uint32_t LocalMarket::recall_own_pages(Market& market, const TenantAccount& buye
   for (Seller& seller : sellers) {
     bool can_move = true;
     if (seller.lease) {
-      seller.sellable_pages = seller.held_pages;  // Also if the borrower is silent.
+      if (!alternatives.excludes_silent_leases) seller.sellable_pages = seller.held_pages;
     } else {
       // A neighbor yields only its idle pages and those beyond its size. Its index cannot move, so the owner
       // takes those pages only if it can borrow no idle ones.
@@ -122,6 +122,12 @@ uint32_t LocalMarket::shorten_notices(Market& market, const TenantAccount& owner
   }
   if (moved_pages > 0) update_accounts(market);
   return moved_pages;
+}
+
+bool LocalMarket::has_idle_neighbor(const TenantAccount& buyer) const {
+  return std::ranges::any_of(accounts_, [&](const auto& entry) {
+    return entry.first != buyer.get_state().id && entry.second.get_idle_local_pages() > 0;
+  });
 }
 
 void LocalMarket::expedite_recalls(Market& market, const TenantAccount& owner) {

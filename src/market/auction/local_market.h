@@ -22,6 +22,7 @@ struct Alternatives {
   std::span<const LenderCandidate> lenders;
   uint32_t idle_pages = 0;  // In all offers, to which the holder of a local page could move.
   bool allows_only_idle_pages = false;
+  bool excludes_silent_leases = false;  // From an owner's recall.
 };
 
 class LocalMarket {
@@ -38,6 +39,8 @@ class LocalMarket {
   // Takes back up to `page_count` pages of the buyer's size. Returns the count.
   uint32_t recall_own_pages(Market& market, const TenantAccount& buyer, uint32_t page_count,
                             const Alternatives& alternatives);
+  // Whether a tenant of this server other than `buyer` has idle pages for sale.
+  bool has_idle_neighbor(const TenantAccount& buyer) const;
   // Ends the notice of the pages that `owner` cannot wait for.
   void expedite_recalls(Market& market, const TenantAccount& owner);
   // Buys up to `page_count` pages that cost about as much as at `alternatives` or less. Returns the count.

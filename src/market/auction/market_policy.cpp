@@ -33,6 +33,18 @@ uint32_t return_noticed_pages(Market& market, const TenantAccount& account,
   return returned_pages;
 }
 
+// Even where memory is scarce, an offer may have a margin of pages that were just emptied.
+uint32_t count_offered_idle_pages(std::span<const Offer> offers) {
+  uint32_t page_count = 0;
+  for (const Offer& offer : offers)
+    page_count += std::min(kMaxRequestPages, subtract_saturating(offer.supply.idle_pages, kMarginPages));
+  return page_count;
+}
+
+std::vector<Offer> list_offers(const MarketView& view) {
+  return view.get_mode() == TradingMode::kFleet ? view.get_offers() : std::vector<Offer>();
+}
+
 class UtilityMarketPolicy final : public MarketPolicy {
  public:
   UtilityMarketPolicy(uint64_t random_seed, const MarketOptions& options)
@@ -74,6 +86,11 @@ class UtilityMarketPolicy final : public MarketPolicy {
 
   // Covers the tenant's demand from this server and then from others.
   void acquire_pages(Market& market, const TenantAccount& account, std::span<const BorrowedLease> leases);
+  // Recalls, buys and requests up to `page_count` pages. Returns the count that it has not found.
+  uint32_t cover_demand(Market& market, const TenantAccount& account, uint32_t page_count,
+                        Alternatives alternatives);
+  // Whether idle pages are for sale to the tenant, at this server or in an offer.
+  bool can_buy_idle_pages(const MarketView& view, const TenantAccount& account) const;
   // The lenders whose price is below the tenant's remote bid.
   std::vector<LenderCandidate> list_lenders(const MarketView& view, const TenantAccount& account,
                                             std::span<const BorrowedLease> leases, std::vector<Offer> offers);
@@ -133,41 +150,67 @@ void UtilityMarketPolicy::acquire_pages(Market& market, const TenantAccount& acc
   const TenantState& state = account.get_state();
   Buyer& buyer = buyers_[state.id];
   const uint32_t noticed_pages = state.noticed_pages - return_noticed_pages(market, account, leases);
-  uint32_t demand_pages = account.get_demand_pages(noticed_pages);
+  // A lender cannot tell which of a silent borrower's pages are empty, so idle pages go before all of them.
+  uint32_t canceled_pages = 0;
+  if (state.overdue_pages > 0 && can_buy_idle_pages(market, account)) {
+    canceled_pages = market.cancel_overdue_recalls(state.id);
+    local_market_.update_accounts(market);
+  }
+  uint32_t demand_pages = std::max(canceled_pages, account.get_demand_pages(noticed_pages));
   if (demand_pages == 0) return;
   // A tenant that found no pages tries again when it has written another batch.
   const double growth_bytes = account.get_fill().get_total_growth_bytes();
   const double retry_bytes = kBatchSizeShare * state.settings.size_pages * market.get_node().page_bytes;
   const bool is_due =
-      growth_bytes >= buyer.growth_bytes + retry_bytes || noticed_pages > 0 ||
+      growth_bytes >= buyer.growth_bytes + retry_bytes || noticed_pages > 0 || canceled_pages > 0 ||
       account.get_protected_demand_pages() > 0 ||
       (state.reserved_pages > account.get_position() && now >= buyer.attempt_time + kLeadTime);
   // Meanwhile it keeps looking for idle pages, since a batch may be much more than its lead.
   const bool is_early = buyer.has_failed && !is_due;
   if (is_early && now < buyer.attempt_time + kLeadTime) return;
 
-  const std::vector<Offer> offers =
-      market.get_mode() == TradingMode::kFleet ? market.get_offers() : std::vector<Offer>();
-  // Even where memory is scarce, an offer may have a margin of pages that were just emptied.
-  uint32_t fleet_idle_pages = 0;
-  for (const Offer& offer : offers)
-    fleet_idle_pages +=
-        std::min(kMaxRequestPages, subtract_saturating(offer.supply.idle_pages, kMarginPages));
-  std::vector<LenderCandidate> candidates = list_lenders(market, account, leases, offers);
+  const std::vector<Offer> offers = list_offers(market);
+  const uint32_t fleet_idle_pages = count_offered_idle_pages(offers);
+  const uint32_t old_position = account.get_position();
+  if (state.local_pages < state.settings.size_pages &&
+      std::ranges::any_of(market.get_lent_leases(), &LentLease::is_silent) &&
+      can_buy_idle_pages(market, account)) {
+    demand_pages = cover_demand(market, account, demand_pages,
+                                {.lenders = list_lenders(market, account, leases, offers),
+                                 .idle_pages = fleet_idle_pages,
+                                 .allows_only_idle_pages = true,
+                                 .excludes_silent_leases = true});
+  }
   // The pages at a slow or unreachable lender keep their items, and a silent one may still grant, so no other
   // tenant's items replace them.
-  const bool allows_only_idle_pages = state.leaving_pages > 0 || state.has_overdue_request || is_early;
-  if (allows_only_idle_pages)
-    std::erase_if(candidates, [](const LenderCandidate& candidate) { return !candidate.price.is_idle(); });
-  const Alternatives alternatives{candidates, fleet_idle_pages, allows_only_idle_pages};
-  const uint32_t old_position = account.get_position();
-  demand_pages -= local_market_.recall_own_pages(market, account, demand_pages, alternatives);
-  demand_pages -= local_market_.buy_pages(market, account, demand_pages, alternatives);
-  request_remote_pages(market, account, std::min(demand_pages, account.get_remote_allowance_pages()),
-                       candidates);
+  cover_demand(market, account, demand_pages,
+               {.lenders = list_lenders(market, account, leases, offers),
+                .idle_pages = fleet_idle_pages,
+                .allows_only_idle_pages = state.leaving_pages > 0 || state.has_overdue_request || is_early});
   buyer.has_failed = account.get_position() == old_position;
   if (!is_early) buyer.growth_bytes = growth_bytes;
   buyer.attempt_time = now;
+}
+
+uint32_t UtilityMarketPolicy::cover_demand(Market& market, const TenantAccount& account, uint32_t page_count,
+                                           Alternatives alternatives) {
+  std::vector<LenderCandidate> candidates;
+  std::ranges::copy_if(alternatives.lenders, std::back_inserter(candidates),
+                       [&](const LenderCandidate& candidate) {
+                         return !alternatives.allows_only_idle_pages || candidate.price.is_idle();
+                       });
+  alternatives.lenders = candidates;
+  page_count -= local_market_.recall_own_pages(market, account, page_count, alternatives);
+  page_count -= local_market_.buy_pages(market, account, page_count, alternatives);
+  const uint32_t old_requested_pages = account.get_state().requested_pages;
+  request_remote_pages(market, account, std::min(page_count, account.get_remote_allowance_pages()),
+                       candidates);
+  return subtract_saturating(page_count, account.get_state().requested_pages - old_requested_pages);
+}
+
+bool UtilityMarketPolicy::can_buy_idle_pages(const MarketView& view, const TenantAccount& account) const {
+  return local_market_.has_idle_neighbor(account) ||
+         (account.get_remote_allowance_pages() > 0 && count_offered_idle_pages(list_offers(view)) > 0);
 }
 
 std::vector<LenderCandidate> UtilityMarketPolicy::list_lenders(const MarketView& view,

@@ -1,0 +1,93 @@
+// An owner that grows while the borrower of its pages is paused.
+#include <gtest/gtest.h>
+
+#include <chrono>
+
+#include "tests/market/test_fleet.h"
+
+namespace memtide {
+namespace {
+
+using namespace std::chrono_literals;
+
+class PausedBorrowerTest : public testing::Test {
+ protected:
+  PausedBorrowerTest() {
+    fleet_.run_for(2s);
+    carts_.start_writes(kTestTenantPages + 30, 4s);
+    fleet_.run_for(6s);
+  }
+  void add_idle_tenant(size_t server) {
+    fleet_.add_empty_tenant(server);
+    fleet_.run_for(3s);
+  }
+  // The borrower pauses for 3 s, starting `pause_delay` after the owner's first write.
+  void fill_owner(uint32_t page_count, Duration pause_delay) {
+    owner_.start_writes(page_count, 2s);
+    fleet_.run_for(pause_delay);
+    fleet_.set_paused(0, true);
+    fleet_.run_for(3s);
+    fleet_.set_paused(0, false);
+    fleet_.run_for(3s);
+  }
+  void expect_no_loss() const {
+    EXPECT_EQ(carts_.get_dropped_page_count(), 0);
+    EXPECT_EQ(carts_.get_evicted_pages(), 0);
+    EXPECT_EQ(owner_.get_evicted_pages(), 0);
+  }
+
+  TestFleet fleet_{TradingMode::kFleet, 1h};
+  TestTenant& carts_ = fleet_.add_empty_tenant(0);
+  TestTenant& owner_ = fleet_.add_empty_tenant(1);
+};
+
+class PauseDelayTest : public PausedBorrowerTest, public testing::WithParamInterface<int> {};
+
+TEST_P(PauseDelayTest, OwnerBorrowsIdlePages) {
+  add_idle_tenant(2);
+  fill_owner(kTestTenantPages - 15, std::chrono::milliseconds(GetParam()));
+  expect_no_loss();
+}
+
+INSTANTIATE_TEST_SUITE_P(Milliseconds, PauseDelayTest, testing::Range(0, 2000, 250));
+
+TEST_F(PausedBorrowerTest, OwnerWithoutAnAlternativeTakesItsPages) {
+  fill_owner(kTestTenantPages - 15, 0s);
+  EXPECT_GT(carts_.get_dropped_page_count(), 0);
+  EXPECT_EQ(owner_.get_evicted_pages(), 0);
+}
+
+TEST_F(PausedBorrowerTest, OwnerThatMayNotBorrowTakesItsPages) {
+  fleet_.reload_tenant(owner_, [](TenantSettings& settings) { settings.max_remote_pages = 0; });
+  add_idle_tenant(2);
+  fill_owner(kTestTenantPages - 15, 0s);
+  EXPECT_GT(carts_.get_dropped_page_count(), 0);
+  EXPECT_EQ(owner_.get_evicted_pages(), 0);
+}
+
+TEST_F(PausedBorrowerTest, OwnerTakesItsPagesIfTheIdleServerIsPausedToo) {
+  add_idle_tenant(2);
+  fleet_.set_paused(2, true);
+  fill_owner(kTestTenantPages - 15, 0s);
+  EXPECT_EQ(owner_.get_evicted_pages(), 0);
+}
+
+TEST_F(PausedBorrowerTest, OwnerTakesItsPagesBeyondItsMaxRemote) {
+  fleet_.reload_tenant(owner_, [](TenantSettings& settings) { settings.max_remote_pages = 8; });
+  add_idle_tenant(2);
+  fill_owner(kTestTenantPages - 4, 0s);
+  EXPECT_EQ(owner_.get_evicted_pages(), 0);
+}
+
+TEST_F(PausedBorrowerTest, OwnerBorrowsNothingIfTheBorrowerAnswers) {
+  add_idle_tenant(2);
+  owner_.start_writes(kTestTenantPages - 15, 6s);
+  for (int step = 0; step < 80; ++step) {
+    fleet_.run_for(100ms);
+    ASSERT_EQ(owner_.get_remote_pages(), 0);
+  }
+  expect_no_loss();
+}
+
+}  // namespace
+}  // namespace memtide
