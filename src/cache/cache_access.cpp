@@ -350,6 +350,12 @@ bool CacheAccess::would_miss(const Operation& operation) {
     }
     Write write{operation, lookup, decision, may_evict_entry};
     const WriteStatus write_status = write_item(write);
+    // A concatenation examines only the chunk that its copy needs next. The copy of the operand has replaced
+    // that copy, so the next attempt would find the chain again at its first chunk.
+    if (write_status != WriteStatus::kDone && is_concatenation(operation) &&
+        lookup.state == Lookup::State::kUnreadable && lookup.slot != nullptr) {
+      remove_entries(operation, lookup, Cause::kLenderLost);
+    }
     guard.unlock();
     if (replaced_count_ == replaced_entries_.size()) account_replaced_entries();
     if (write_status == WriteStatus::kDone) return finish_command(operation, lookup, decision);

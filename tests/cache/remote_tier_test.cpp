@@ -216,6 +216,30 @@ TEST(RemoteTierTest, AnEvacuationAndASaturatingWriterBothMakeProgress) {
   EXPECT_LT(released_count, 120);
 }
 
+// The first round trip reads only a part of the value, and the operand is too large for one record.
+TEST(RemoteTierTest, AVivifyingConcatenationReplacesAValueThatBecomesUnavailableDuringItsCopy) {
+  for (const Opcode opcode : {Opcode::kAppend, Opcode::kPrepend}) {
+    CacheHarness harness({.page_bytes = 64 * kKiB, .local_pages = 32, .remote_pages = 128});
+    TestClient client(harness);
+    store_range(client, 0, 1, 700'000);
+    store_range(client, 1, 8000, 500);
+    const std::string key = make_key(0);
+    const std::string operand = make_value(1, 20'000);
+    const OperationOptions options{.autovivify_expiry = 0};
+    Operation operation{.opcode = opcode, .key = key, .value = operand, .options = &options};
+    client.start_batch({&operation, 1});
+    ASSERT_FALSE(client.resume_batch());
+    for (const Incarnation lender : {1, 2}) {
+      harness.get_lender(lender).set_suspect(true);
+      harness.get_lender(lender).set_silent(true);
+    }
+    for (int attempt_count = 0; !client.resume_batch(); ++attempt_count) ASSERT_LT(attempt_count, 1000);
+    EXPECT_EQ(client.get_replies().front().status, Status::kOk);
+    for (const Incarnation lender : {1, 2}) harness.get_lender(lender).set_suspect(false);
+    EXPECT_TRUE(client.get(key) == operand);
+  }
+}
+
 TEST(RemoteTierTest, ADamagedReadBackIsRepeated) {
   CacheHarness harness({.local_pages = 32});
   TestClient client(harness);

@@ -16,7 +16,6 @@ CLIENT_COUNT = 12
 
 
 @pytest.mark.skipif(is_sanitizer_build(), reason="measures time")
-@pytest.mark.xfail(reason="N112: the command loops until the lender returns", raises=AssertionError, strict=False)
 def test_vivifying_append_does_not_wait_for_the_whole_outage(fleet):
     home = fleet.add_server("home", make_tenant("shop", "16MiB"))
     lenders = [fleet.add_server(name, make_tenant("archive", "96MiB", floor="16MiB")) for name in "ab"]
