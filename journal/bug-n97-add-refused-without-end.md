@@ -12,6 +12,8 @@ A timeout for any suspicion was rejected, since it brings L33 back.
 
 **Cost.** A firewall that blocks new connections for over 30 s costs the items at that lender.
 
-**Limit.** A lender that completes handshakes but answers each read late, or whose heartbeats are late too, looks like a full link and keeps its lease.
+Counting every failed probe caused [n113](bug-n113-descriptor-shortage-ends-lease.md).
+
+**Limit.** A lender that accepts connections but answers each read late, or whose heartbeats are late too, looks like a full link and keeps its lease.
 
 **Tests.** `SlowLenderTest.BlockedLenderLosesItsSession*`, `SlowLenderTest.LinkThatIsTooFullForHandshakesCostsNoPage`, `LenderMonitorTest.*`.

@@ -11,7 +11,7 @@ enum class LenderEvent : uint8_t {
   // These three are repeated while their cause lasts.
   kCongested,  // The link to it has no spare bandwidth.
   kSlow,       // It answers, but for much of the time its reads wait or are shed.
-  kBlocked,    // No probe has completed a handshake for `long_outage_time`.
+  kBlocked,    // For `long_outage_time`, the connection of each probe was refused, closed or dropped.
 };
 
 }  // namespace memtide

@@ -11,6 +11,7 @@ memtide_add_test(transport
     test_peer.cpp
     transfer_buffer_pool_test.cpp
   DEPENDS memtide_transport)
+target_compile_definitions(transport_test PRIVATE MEMTIDE_SANITIZERS="${MEMTIDE_SANITIZERS}")
 
 memtide_add_fuzzer(handshake SOURCES handshake_fuzzer.cpp DEPENDS memtide_transport)
 memtide_add_fuzzer(datagram SOURCES datagram_fuzzer.cpp DEPENDS memtide_transport)

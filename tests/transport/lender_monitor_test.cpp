@@ -1,9 +1,11 @@
 // The events that a borrower's probes of a suspect lender produce.
 #include <gtest/gtest.h>
+#include <sys/resource.h>
 
 #include <algorithm>
 
 #include "tests/transport/test_peer.h"
+#include "transport/peer/networking.h"
 
 namespace memtide {
 namespace {
@@ -18,6 +20,40 @@ TEST(LenderMonitorTest, LenderThatCompletesNoHandshakeIsRepeatedlyReportedAsBloc
   EXPECT_FALSE(borrower.write_page({lender, 0, 1}, "bytes"));
   EXPECT_TRUE(wait_until(
       [&] { return std::ranges::count(borrower.get_lender_events(), LenderEvent::kBlocked) >= 2; }));
+}
+
+// `lender_address` completes no handshake. Fails if the borrower reports the lender as blocked.
+void expect_no_blocked_event(TestPeer& borrower, const std::string& lender_address) {
+  borrower.get_transport().get_page_io_settings().long_outage_time = std::chrono::milliseconds(1500);
+  const auto lender = std::make_shared<Lender>(2, lender_address);
+  lender->set_lease_deadline(TimePoint::max());
+  EXPECT_EQ(borrower.read_item({lender, 0, 1}, 0, 5), std::nullopt);
+  // The event would be reported in the same step.
+  EXPECT_TRUE(wait_until([&] { return lender->has_long_outage(); }));
+  std::promise<void> step_end;
+  asio::post(borrower.get_control_loop(), [&] { step_end.set_value(); });
+  step_end.get_future().wait();
+  EXPECT_EQ(std::ranges::count(borrower.get_lender_events(), LenderEvent::kBlocked), 0);
+}
+
+// As with a lender that is out of descriptors.
+TEST(LenderMonitorTest, LenderWithConnectionsInItsAcceptQueueIsNotBlocked) {
+  TestPeer borrower({.incarnation = 1});
+  asio::io_context context;
+  const asio::ip::tcp::acceptor acceptor(context, {asio::ip::address_v4::loopback(), 0});
+  expect_no_blocked_event(borrower, format_endpoint(acceptor.local_endpoint()));
+}
+
+TEST(LenderMonitorTest, BorrowerWithoutDescriptorsReportsNoBlockedLender) {
+  if (!std::string_view(MEMTIDE_SANITIZERS).empty()) GTEST_SKIP() << "a sanitizer needs descriptors";
+  TestPeer borrower({.incarnation = 1});
+  const TestPeer lender({.incarnation = 2});
+  rlimit descriptor_limit{};
+  getrlimit(RLIMIT_NOFILE, &descriptor_limit);
+  const rlimit zero_limit{.rlim_cur = 0, .rlim_max = descriptor_limit.rlim_max};
+  ASSERT_EQ(setrlimit(RLIMIT_NOFILE, &zero_limit), 0);
+  expect_no_blocked_event(borrower, lender.get_address());
+  setrlimit(RLIMIT_NOFILE, &descriptor_limit);
 }
 
 }  // namespace

@@ -4,6 +4,7 @@
 
 #include "tests/transport/test_peer.h"
 #include "transport/peer/networking.h"
+#include "transport/peer/peer_listener.h"
 
 namespace memtide {
 namespace {
@@ -46,6 +47,26 @@ TEST(MessagingTest, ReachesARestartedPeer) {
       return !receiver.get_messages().empty() && !receiver.get_datagrams().empty();
     }));
   }
+}
+
+// Only an open control connection lets the receiver confirm the sender's exit.
+TEST(MessagingTest, ReplacesAResetConnectionWithoutANewMessage) {
+  const ClusterKeys keys({});
+  AddressResolver resolver(asio::ip::udp::v4());
+  const PeerConnector connector({.incarnation = 2, .page_bytes = kMinPageBytes}, keys, resolver);
+  std::atomic<int> connection_count = 0;
+  EventLoop loop("receiver");
+  asio::ip::tcp::acceptor acceptor(loop.get_context(), {asio::ip::address_v4::loopback(), 0});
+  const std::string address = format_endpoint(acceptor.local_endpoint());
+  const PeerListener listener(std::move(acceptor), connector, [&](TcpSocket socket, const PeerSession&) {
+    ErrorCode error;
+    if (++connection_count == 1) error = socket.wait(TcpSocket::wait_read, error);  // For the message.
+    abort_socket(socket);
+  });
+  TestPeer sender({.incarnation = 1});
+  sender.send_message(address, "message");
+  EXPECT_TRUE(wait_until([&] { return connection_count >= 2; }));
+  loop.stop();
 }
 
 TEST(MessagingTest, KeyRotationLosesNoMessage) {

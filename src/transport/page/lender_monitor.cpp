@@ -37,7 +37,7 @@ struct LenderMonitor::Probes {
   const TimePoint start_time = Clock::now();
   asio::steady_timer timer;                         // Canceled by a success.
   std::vector<std::shared_ptr<TcpSocket>> sockets;  // Of the unfinished ones, oldest first.
-  Duration blocked_duration{};                      // Since the latest completed handshake or kBlocked event.
+  Duration blocked_duration{};                      // See LenderEvent::kBlocked. Each event resets it.
   bool has_succeeded = false;
 };
 
@@ -119,7 +119,11 @@ asio::awaitable<void> LenderMonitor::probe_until_reachable(std::shared_ptr<Lende
 Duration LenderMonitor::start_probe(const std::shared_ptr<Lender>& lender,
                                     const std::shared_ptr<Probes>& probes) {
   std::vector<std::shared_ptr<TcpSocket>>& sockets = probes->sockets;
-  if (std::ranges::any_of(sockets, is_connected)) return kLateSynInterval;
+  if (std::ranges::any_of(sockets, is_connected)) {
+    // The connection may be in the accept queue of a lender that is out of descriptors.
+    probes->blocked_duration = {};
+    return kLateSynInterval;
+  }
   // A lender that refuses or resets connections is probed less and less often.
   const bool has_unanswered_syn = !sockets.empty();
   if (sockets.size() == kMaxProbeCount) {
@@ -154,8 +158,8 @@ asio::awaitable<bool> LenderMonitor::probe_lender(std::shared_ptr<Lender> lender
   }
   // Only this thread ends a suspicion.
   if (has_exited && lender->is_suspect()) lender->set_crashed();
+  if (session || failure == ConnectFailure::kNoLocalDescriptor) probes->blocked_duration = {};
   if (!session) co_return false;
-  probes->blocked_duration = {};
 
   // An empty read, which needs no lease. A lender that is slower than the read timeout stays suspect.
   const PageOperation request{};

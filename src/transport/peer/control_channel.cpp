@@ -11,6 +11,8 @@ namespace {
 // After a silent partition a connection is replaced this soon, instead of waiting out TCP's backoff.
 constexpr Duration kAcknowledgementTimeout = std::chrono::milliseconds(1500);
 constexpr Duration kIdleTimeout = std::chrono::seconds(20);
+// Limits the rate of connections to a peer that resets each one.
+constexpr Duration kReconnectDelay = std::chrono::milliseconds(10);
 // Bounds the thread's buffer in TlsStream.
 constexpr size_t kMaxEncryptBytes = 64 * kKiB;
 
@@ -24,6 +26,8 @@ struct ControlChannel::Link {
   std::vector<std::string> queue;
   size_t unsent_bytes = 0;
   std::string primary_key;  // When `socket` was connected.
+  TimePoint idle_time;      // kIdleTimeout after the latest message.
+  bool was_reset = false;   // Of `socket`.
 };
 
 void ControlChannel::send_message(const std::string& address, std::string message) {
@@ -41,6 +45,7 @@ void ControlChannel::send_message(const std::string& address, std::string messag
   }
   link->unsent_bytes += message.size();
   link->queue.push_back(std::move(message));
+  link->idle_time = Clock::now() + kIdleTimeout;
   link->wake_timer.cancel();
 }
 
@@ -50,20 +55,26 @@ bool ControlChannel::has_unsent_messages() const {
 
 asio::awaitable<void> ControlChannel::run_link(std::string address, std::shared_ptr<Link> link) {
   do {
+    if (std::exchange(link->was_reset, false) && link->queue.empty())
+      co_await wait_for_timer(link->wake_timer, kReconnectDelay);
+    const bool has_messages = !link->queue.empty();
     link->socket = std::make_shared<TcpSocket>(context_);
     link->primary_key = keys_.get_primary_key();
     const std::optional<PeerSession> session =
         co_await connector_.connect_peer(link->socket, address, Channel::kControl, 0);
-    if (!session) break;
+    if (!session && has_messages) break;
+    if (!session) continue;  // Messages that were queued meanwhile get an attempt of their own.
     set_acknowledgement_timeout(*link->socket, kAcknowledgementTimeout);
     // The receiver never sends, so a readable socket means that the connection has ended.
     link->socket->async_wait(TcpSocket::wait_read, [link, socket = link->socket](const ErrorCode&) {
+      if (socket->is_open()) link->was_reset = has_reset_error(*socket);
       abort_socket(*socket);
       link->wake_timer.cancel();
     });
     co_await send_queued_messages(link, *session);
     if (link->socket->is_open()) link->socket->close();
-  } while (!link->queue.empty());
+    // The peer's ExitDetector needs an open connection, so one that was reset is replaced without a message.
+  } while (!link->queue.empty() || (link->was_reset && Clock::now() < link->idle_time));
   links_.erase(address);
 }
 

@@ -1,5 +1,5 @@
 // Best-effort delivery of control messages to peer addresses. Each direction has its own connection, which
-// the sender opens on demand. Messages that are queued on a failed connection are dropped.
+// the sender opens on demand and after a reset. Messages that are queued on a failed connection are dropped.
 //
 // Runs on the control loop.
 #pragma once

@@ -78,6 +78,13 @@ bool has_received_fin(TcpSocket& socket) {
   return info.tcpi_state == TCP_CLOSE_WAIT;
 }
 
+bool has_reset_error(TcpSocket& socket) {
+  int error = 0;
+  socklen_t length = sizeof(error);
+  getsockopt(socket.native_handle(), SOL_SOCKET, SO_ERROR, &error, &length);
+  return error == ECONNRESET || error == ECONNABORTED;
+}
+
 void enable_arrival_times(TcpSocket& socket) {
   const int is_enabled = 1;
   setsockopt(socket.native_handle(), SOL_SOCKET, SO_TIMESTAMPNS, &is_enabled, sizeof(is_enabled));

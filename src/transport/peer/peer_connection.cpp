@@ -122,6 +122,10 @@ asio::awaitable<std::optional<PeerSession>> PeerConnector::connect_peer(std::sha
     if (error) {
       resolver_.report_failure(address, resolved->front());
       if (failure != nullptr && error == asio::error::connection_refused) *failure = ConnectFailure::kRefused;
+      if (failure != nullptr && (error == asio::error::no_descriptors ||
+                                 error == boost::system::errc::too_many_files_open_in_system)) {
+        *failure = ConnectFailure::kNoLocalDescriptor;
+      }
       co_return log_unreachable(address, error);
     }
     configure_peer_socket(*socket);

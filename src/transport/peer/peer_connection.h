@@ -23,7 +23,7 @@ struct PeerSession {
   std::shared_ptr<TlsStream> tls;
 };
 
-enum class ConnectFailure : uint8_t { kOther, kRefused, kOtherIncarnation };
+enum class ConnectFailure : uint8_t { kOther, kRefused, kOtherIncarnation, kNoLocalDescriptor };
 
 // Thread-safe.
 class PeerConnector {
