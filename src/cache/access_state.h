@@ -70,6 +70,7 @@ class AccessState {
   void discard_remote_reads() { remote_items_.clear(); }
   // See RemoteItems::renew_wait.
   bool has_waited_for_lender() const { return remote_items_.has_waited(); }
+  Duration get_lender_wait_time() const { return remote_items_.get_wait_time(); }
   void renew_lender_wait() { remote_items_.renew_wait(); }
   size_t get_byte_count() const { return remote_items_.get_byte_count(); }
 

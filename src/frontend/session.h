@@ -165,6 +165,11 @@ class Session final : private AccessClient {
     // The overlap from which a client that has closed may not write. kNone if it always may.
     WriteHistory::Overlap refused_overlap = WriteHistory::Overlap::kNone;
     bool invalidates_if_refused = true;
+    // Its client may have timed out, and may close only after the write. An open connection is then no proof.
+    bool may_have_timed_out = false;
+    WriteHistory::Overlap overlap = WriteHistory::Overlap::kNone;  // Set by admit_mutation, if it matters.
+
+    bool must_expire() const { return may_have_timed_out && overlap == WriteHistory::Overlap::kSinceArrival; }
   };
 
   // The arguments and the progress of one process_requests.
@@ -223,6 +228,7 @@ class Session final : private AccessClient {
   // Returns kNotAdmitted if the operation has to wait in kNeedsPeerState.
   OperationResult execute_operation(const Call& call, CacheAccess& access, size_t index);
   OperationResult refuse_write(CacheAccess& access, const Operation& operation);
+  OperationResult store_expired_value(CacheAccess& access, Operation operation);
   bool admit_mutation(uint64_t hash) override;
   void execute_flush(Call& call, CacheAccess& access, size_t index);
 

@@ -3,6 +3,9 @@
 // A client that closes its connection abandons its pending writes, and may retry them or write newer values
 // on another one. So a closed connection's write is refused if the WriteHistory says that it may have been
 // overtaken. It may also be the newest write, so it then invalidates its key.
+//
+// A client that has waited for a lender may have retried, and not closed yet. Its overtaken value is stored
+// as expired, so that it gets the usual reply if it still waits for one.
 #include <algorithm>
 
 #include "frontend/session.h"
@@ -13,10 +16,18 @@ namespace {
 using Overlap = WriteHistory::Overlap;
 using PeerState = ClientChannel::PeerState;
 
+// The shortest wait for a lender after which a client is taken to have timed out.
+constexpr Duration kMinClientTimeout = std::chrono::milliseconds(50);
+
 bool is_update(Opcode opcode) { return opcode >= Opcode::kAppend && opcode <= Opcode::kDecrement; }
 
 bool may_create_item(const Operation& operation) {
   return operation.options != nullptr && operation.options->autovivify_expiry;
+}
+
+bool overwrites_value(const Operation& operation) {
+  return (operation.opcode == Opcode::kSet || operation.opcode == Opcode::kReplace) &&
+         (operation.options == nullptr || !operation.options->expected_cas);
 }
 
 Overlap get_refused_overlap(const Request& request, const Operation& operation) {
@@ -68,9 +79,15 @@ OperationResult Session::execute_operation(const Call& call, CacheAccess& access
             .recorded_kind =
                 is_update(opcode) || opcode == Opcode::kAdd ? WriteKind::kUpdate : WriteKind::kReplacement,
             .refused_overlap = get_refused_overlap(context_.batch.get_requests()[index], operation),
-            .invalidates_if_refused = opcode != Opcode::kAdd};
+            .invalidates_if_refused = opcode != Opcode::kAdd,
+            .may_have_timed_out =
+                access_state_.get_lender_wait_time() >= kMinClientTimeout && overwrites_value(operation)};
   OperationResult result = access.execute_operation(operation);
   while (result.status == Status::kNotAdmitted && channel_.get_peer_state() != PeerState::kClosed) {
+    if (write_->must_expire()) {
+      result = store_expired_value(access, operation);
+      break;
+    }
     if (!channel_.confirm_open()) break;
     result = access.execute_operation(operation);
   }
@@ -96,12 +113,24 @@ OperationResult Session::refuse_write(CacheAccess& access, const Operation& oper
   return {.status = is_storage ? Status::kNotStored : Status::kNotFound};
 }
 
+OperationResult Session::store_expired_value(CacheAccess& access, Operation operation) {
+  operation.expiry = -1;
+  write_->refused_overlap = Overlap::kNone;
+  const OperationResult result = access.execute_operation(operation);
+  if (result.status == Status::kOk) context_.get_counters().abandoned_writes.add(1);
+  return result;
+}
+
 bool Session::admit_mutation(uint64_t hash) {
   if (!write_) return true;  // A touch changes no value.
   WriteHistory& history = context_.tenant.writes;
-  const bool is_refused = write_->refused_overlap != Overlap::kNone &&
-                          channel_.get_peer_state() != PeerState::kOpen &&
-                          history.find_overlap(hash, write_->kind, write_->origin) >= write_->refused_overlap;
+  bool is_refused = false;
+  if (write_->refused_overlap != Overlap::kNone) {
+    const bool is_open = channel_.get_peer_state() == PeerState::kOpen;
+    if (!is_open || write_->may_have_timed_out)
+      write_->overlap = history.find_overlap(hash, write_->kind, write_->origin);
+    is_refused = write_->must_expire() || (!is_open && write_->overlap >= write_->refused_overlap);
+  }
   if (!is_refused || write_->invalidates_if_refused)
     history.record_write(hash, write_->recorded_kind, write_->origin);
   return !is_refused;

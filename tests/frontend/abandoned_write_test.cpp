@@ -187,6 +187,51 @@ TEST_F(AbandonedWriteTest, DelayedFlushOvertakesOnlyOnceItIsDue) {
 }
 
 // A monitor without sockets reports no pending request.
+// The connection `late_` stays open, and its requests wait behind a touch of a borrowed item.
+class WriteBehindALenderTest : public testing::Test {
+ protected:
+  // Returns the replies to `requests`. `newer_requests` are executed during the wait.
+  std::string send_behind_touch(const std::string& requests, const std::string& newer_requests,
+                                std::chrono::milliseconds wait_time = std::chrono::milliseconds(200)) {
+    current_.send_request("ms borrowed 1\r\n1\r\n");
+    demote_all_items(harness_);
+    late_.record_arrival();
+    late_.delay_next_read(wait_time);
+    late_.append_input("touch borrowed 0 noreply\r\n");
+    EXPECT_EQ(late_.run_turn(), "");
+    current_.send_request(newer_requests);
+    return late_.send_request(requests);
+  }
+
+  CacheHarness harness_{kTieredCache};
+  SessionClient current_{harness_};
+  SessionClient late_{&current_};
+};
+
+TEST_F(WriteBehindALenderTest, OvertakenValueIsNeverServed) {
+  for (const auto& [request, reply] :
+       std::map<std::string, std::string>{{"set k 0 0 1\r\n1\r\n", "STORED\r\n"},
+                                          {"replace k 0 100 1 noreply\r\n1\r\n", ""},
+                                          {"md k q\r\nms k 1 T100\r\n1\r\nms k 1\r\n1\r\n", "HD\r\nHD\r\n"},
+                                          {"ms k 30000\r\n" + std::string(30'000, 'v') + "\r\n", "HD\r\n"}}) {
+    EXPECT_EQ(send_behind_touch(request + "mg k\r\n", "ms k 1\r\n2\r\n"), reply + "EN\r\n");
+    late_.record_arrival();
+    EXPECT_EQ(late_.send_request("ms k 1\r\n3\r\nmg k v\r\n"), "HD\r\nVA 1\r\n3\r\n");
+  }
+}
+
+TEST_F(WriteBehindALenderTest, OtherWritesTakeEffect) {
+  EXPECT_EQ(send_behind_touch("ms a 1\r\n1\r\nma n\r\nms n 1 MA\r\n0\r\nms lock 1 ME\r\n1\r\n"
+                              "mg a v\r\nmg n v\r\nmg lock v\r\n",
+                              "ms n 1\r\n2\r\nmd lock\r\n"),
+            "HD\r\nHD\r\nHD\r\nHD\r\nVA 1\r\n1\r\nVA 2\r\n30\r\nVA 1\r\n1\r\n");
+}
+
+TEST_F(WriteBehindALenderTest, ShortWaitKeepsAnOvertakenValue) {
+  EXPECT_EQ(send_behind_touch("ms k 1\r\n1\r\nmg k v\r\n", "ms k 1\r\n2\r\n", std::chrono::milliseconds(40)),
+            "HD\r\nVA 1\r\n1\r\n");
+}
+
 TEST(WriteHistoryTest, DroppedKeyStillOvertakes) {
   ArrivalMonitor monitor;
   WriteHistory history(monitor);

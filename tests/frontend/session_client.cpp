@@ -89,6 +89,10 @@ size_t SessionClient::receive_bytes(std::span<char> destination) {
 void SessionClient::read(std::span<PageRead> reads, std::function<void()> on_complete) {
   ++round_trip_count_;
   reader_.read(reads, std::move(on_complete));
+  if (const auto delay = std::exchange(read_delay_, std::nullopt)) {
+    reads.front().was_delayed = true;
+    harness_.advance_time(*delay);
+  }
 }
 
 void PrintTo(Delivery delivery, std::ostream* stream) {

@@ -45,6 +45,8 @@ class SessionClient : private PageReader, private ClientChannel {
   void set_limits(const Session::Limits& limits) { limits_ = limits; }
   // Of each send of repeatable bytes.
   void set_max_sent_bytes(size_t byte_count) { max_sent_bytes_ = byte_count; }
+  // The next round of remote reads takes `delay`, as in an outage of the lender.
+  void delay_next_read(std::chrono::milliseconds delay) { read_delay_ = delay; }
   void drop_remote_items() { session_.drop_remote_items(); }
   // The following requests have arrived now, and wait in the socket.
   void record_arrival() { session_.record_input({.poll = context_.tenant.arrivals.get_next_poll()}, {}); }
@@ -86,6 +88,7 @@ class SessionClient : private PageReader, private ClientChannel {
   Session::State state_ = Session::State::kNeedsInput;
   Session::Limits limits_;
   size_t max_sent_bytes_ = SIZE_MAX;
+  std::optional<std::chrono::milliseconds> read_delay_;
   bool receives_values_ = false;
   static inline std::atomic<uint32_t> next_descriptor{0};
   const WriterId writer_id_{next_descriptor++, 0};

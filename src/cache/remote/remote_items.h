@@ -34,6 +34,7 @@ class RemoteItems {
   // The requests that a client has sent share kMaxOutageWait, so that none waits longer behind the others.
   // Call renew_wait when all of them have been answered.
   bool has_waited() const { return wait_time_ > Duration::zero(); }
+  Duration get_wait_time() const { return wait_time_; }
   void renew_wait() { wait_time_ = {}; }
 
   // The remaining methods are for the cache.
