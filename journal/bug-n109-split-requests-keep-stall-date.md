@@ -1,4 +1,4 @@
-# N109: after a stall, a client's split requests keep the stall's date (open)
+# N109: after a stall, a client's split requests kept the stall's date
 
 Found by an independent tester (a model).
 
@@ -6,9 +6,15 @@ Found by an independent tester (a model).
 within a second a `set noreply` and a close. Another client had written that key meanwhile, and it was deleted in 10 of 35 trials.
 The fix of N102 caused this.
 
-**Cause.** For a second after a stall, each read that continues a request renews the backlog's date.
+**Cause.** For a second after a stall, each read that continued a request renewed the backlog's date.
 
-**Fix.** None. N102's fix stays, since it removed old values and this costs a miss. Ending the second when the stalled backlog
-ends with a request would bring back an old value whenever a window ends there by chance.
+**Fix.** The second ends at the third batch of under 8 requests, where a batch ends when the socket is empty and no request is pending. Held-back bytes are cut
+into packets regardless of their requests. By estimate, 4 MB of them in packets of 1,448 bytes have 0.1 such batches at the worst mean request size, and three
+once in 10,000 streams. The tester's script then lost 0 of 75 keys, against 7 of 25, and N102's gave no old value in 20 trials.
 
-**Test.** `InputArrivalTest.SplitRequestAfterAnAnsweredBacklogIsNoBacklog`, expected to fail.
+**Rejected.** Ending the second when the stalled backlog ends with a request, or at a reply: a window can end there by chance, and a half-closed client
+takes replies. Counting all packets that end with a request: with requests of 16 bytes, every second one does.
+
+**Limit.** The first two batches after the stall, and split batches of 8 or more requests, still pass the date on for 8 round trips each.
+
+**Test.** `StallRecoveryTest.SplitRequestsStopExtendingTheBacklog`, which failed without the fix. It replaces an expected failure that demanded the first rejected rule.

@@ -16,6 +16,9 @@ constexpr Duration kMaxBacklogDelay = std::chrono::milliseconds(20);
 constexpr Duration kMinStallTime = std::chrono::milliseconds(10);  // Below any practical timeout of a client.
 // Linux retransmits a lost segment after 0.2 s, and again after 0.6 s.
 constexpr Duration kMaxRetransmissionDelay = std::chrono::seconds(1);
+// Held-back bytes are cut into packets regardless of their requests. One short batch is then rare, and this
+// many show a client that sends its requests as it makes them.
+constexpr uint8_t kMaxShortBatchCount = 3;
 
 }  // namespace
 
@@ -68,7 +71,17 @@ void InputArrival::end_read(ClientSocket& socket, size_t byte_count, bool is_dra
   const bool is_backlog = burst_bytes_ >= kMinBacklogBytes;
   if (is_drained && (is_backlog || (continues_stalled_request_ && burst_bytes_ > 0)))
     backlog_end_ = Clock::now() + get_backlog_delay(socket);
-  if (is_backlog && queue_time >= kMinStallTime) stall_recovery_end_ = Clock::now() + kMaxRetransmissionDelay;
+  if (is_backlog && queue_time >= kMinStallTime) {
+    stall_recovery_end_ = Clock::now() + kMaxRetransmissionDelay;
+    short_batch_count_ = 0;
+  }
+}
+
+void InputArrival::end_batch() {
+  const uint64_t request_count = std::exchange(batch_request_count_, 0);
+  if (stall_recovery_end_ == TimePoint() || request_count == 0 || request_count >= kMinPipelineRequests)
+    return;
+  if (++short_batch_count_ == kMaxShortBatchCount) stall_recovery_end_ = {};
 }
 
 Duration InputArrival::get_backlog_delay(const ClientSocket& socket) {
@@ -106,6 +119,7 @@ void InputArrival::end_turn(ClientSocket& socket, PollNumber pending_poll, bool 
     state.pending_poll = std::min(pending_poll, arrival_.poll);
     return;
   }
+  end_batch();
   idle_poll_ = socket.get_monitor().get_next_poll();
   state.pending_poll = backlog_end_ > socket.get_monitor().get_poll_time() ? arrival_.poll : kNoPoll;
   state.pending_end = backlog_end_;

@@ -9,7 +9,8 @@
 // Jitter or a lost packet delays held-back bytes further. A client abandons requests only after a timeout,
 // and a window rarely ends where a request does. So if a backlog has waited for the server, and ends within a
 // request, the bytes of the next kMaxRetransmissionDelay inherit its date too. One of their packets can end
-// with a request by chance, so a read that continues a request in that time counts as a backlog.
+// with a request by chance, so a read that continues a request in that time counts as a backlog. That time
+// ends early once the input has repeatedly ended with one of a few requests, which held-back bytes do not.
 //
 // Used only by the thread that reads the socket.
 #pragma once
@@ -36,7 +37,10 @@ class InputArrival {
   // more.
   void end_read(ClientSocket& socket, size_t byte_count, bool is_drained, Duration queue_time);
   // Counts decoded requests, executed or not. Only the count in the turn of their read matters.
-  void add_requests(size_t request_count) { burst_request_count_ += request_count; }
+  void add_requests(size_t request_count) {
+    burst_request_count_ += request_count;
+    batch_request_count_ += request_count;
+  }
   // Call before a reply is sent. `batch_size` requests have been decoded, which add_requests may lack.
   void begin_reply(const ClientSocket& socket, size_t batch_size);
   // `pending_poll` dates the oldest request that has been read, at least in part, and not executed. It is
@@ -69,6 +73,8 @@ class InputArrival {
   // If the latest read may have filled a congestion window, acknowledges it and looks for the bytes that this
   // releases.
   void probe_held_bytes(const ClientSocket& socket, bool has_reply);
+  // Call when the socket is empty and no request is pending.
+  void end_batch();
 
   Arrival arrival_;
   PollNumber started_poll_ = 0;     // At the start of the current read.
@@ -80,11 +86,13 @@ class InputArrival {
   bool needs_probe_ = false;                // A read of this turn has emptied the socket.
   bool has_unfinished_read_ = false;        // Its requests have not all been executed.
   uint64_t burst_request_count_ = 0;
-  uint32_t read_segment_count_ = 0;  // A lower bound: a read that empties the socket counts as one.
-  Duration backlog_delay_{};         // 0 until it is needed.
-  uint64_t burst_bytes_ = 0;         // Read since the socket was last empty before a read.
-  TimePoint backlog_end_;            // Bytes that may have arrived before this time follow a backlog.
-  TimePoint stall_recovery_end_;     // Replaces `backlog_end_` while a request is pending.
+  uint64_t batch_request_count_ = 0;  // Since end_batch.
+  uint8_t short_batch_count_ = 0;     // Since the latest stall.
+  uint32_t read_segment_count_ = 0;   // A lower bound: a read that empties the socket counts as one.
+  Duration backlog_delay_{};          // 0 until it is needed.
+  uint64_t burst_bytes_ = 0;          // Read since the socket was last empty before a read.
+  TimePoint backlog_end_;             // Bytes that may have arrived before this time follow a backlog.
+  TimePoint stall_recovery_end_;      // Replaces `backlog_end_` while a request is pending.
   // A stream that never pauses advances to `checkpoint_poll_` after another `checkpoint_bytes_`.
   PollNumber checkpoint_poll_ = 0;
   uint64_t checkpoint_bytes_ = 0;

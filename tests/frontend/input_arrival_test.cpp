@@ -2,7 +2,6 @@
 #include "frontend/input_arrival.h"
 
 #include <fcntl.h>
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include <array>
@@ -129,20 +128,48 @@ TEST_F(InputArrivalTest, OnlyTheRestOfARequestAfterAStallExtendsTheBacklog) {
   EXPECT_FALSE(extends_backlog({}, true));
 }
 
-// Expected to fail: N109.
-TEST_F(InputArrivalTest, SplitRequestAfterAnAnsweredBacklogIsNoBacklog) {
-  const TimePoint start_time = Clock::now();
-  arrival_.begin_read(*socket_, false);
-  arrival_.end_read(*socket_, InputArrival::kMinBacklogBytes, true, std::chrono::seconds(1));
-  arrival_.end_turn(*socket_, kNoPoll, true);
-  const TimePoint backlog_end = arrival_.get_backlog_end(false);
-  EXPECT_TRUE(wait_until([&] { return Clock::now() > backlog_end; }));
-  for (const bool has_pending_request : {false, true}) {
-    arrival_.begin_read(*socket_, has_pending_request);
-    arrival_.end_read(*socket_, 1448, true, {});
+class StallRecoveryTest : public InputArrivalTest {
+ protected:
+  void read_stalled_backlog() {
+    arrival_.begin_read(*socket_, false);
+    arrival_.end_read(*socket_, InputArrival::kMinBacklogBytes, true, std::chrono::seconds(1));
+    arrival_.add_requests(1);
+    arrival_.end_turn(*socket_, kNoPoll, true);
   }
-  if (Clock::now() - start_time >= std::chrono::seconds(1)) GTEST_SKIP() << "the stall's second has passed";
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(arrival_.get_backlog_end(false), backlog_end), "backlog_end");
+
+  // Reads `request_count` requests in two packets, the first of which ends within a request. Returns true if
+  // they pass their date on to the next bytes.
+  bool read_split_batch(size_t request_count, bool has_reply = true) {
+    const TimePoint backlog_end = arrival_.get_backlog_end(false);
+    const PollNumber poll = arrival_.begin_read(*socket_, false).poll;
+    arrival_.end_read(*socket_, 1448, true, {});
+    arrival_.end_turn(*socket_, poll, false);
+    arrival_.begin_read(*socket_, true);
+    arrival_.end_read(*socket_, 1448, true, {});
+    arrival_.add_requests(request_count);
+    arrival_.end_turn(*socket_, kNoPoll, has_reply);
+    return arrival_.get_backlog_end(false) > backlog_end;
+  }
+};
+
+// No poll runs in these tests, so time alone does not end the recovery.
+TEST_F(StallRecoveryTest, SplitRequestsStopExtendingTheBacklog) {
+  for (const bool has_reply : {true, false}) {
+    read_stalled_backlog();
+    EXPECT_TRUE(read_split_batch(1, has_reply));
+    EXPECT_TRUE(read_split_batch(1, has_reply));
+    for (int index = 0; index < 10; ++index) EXPECT_FALSE(read_split_batch(1, has_reply));
+  }
+}
+
+TEST_F(StallRecoveryTest, PacketsThatEndWithOneOfManyRequestsExtendTheBacklog) {
+  read_stalled_backlog();
+  for (int index = 0; index < 10; ++index) EXPECT_TRUE(read_split_batch(30));
+}
+
+TEST_F(StallRecoveryTest, PacketsOfADiscardedValueExtendTheBacklog) {
+  read_stalled_backlog();
+  for (int index = 0; index < 10; ++index) EXPECT_TRUE(read_split_batch(0));
 }
 
 }  // namespace
