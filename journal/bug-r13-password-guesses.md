@@ -4,10 +4,15 @@ Found by an independent tester (a model).
 
 Cause: a failed authentication had no consequence.
 
-Fix: the eighth failure closes the connection. A guesser can still reconnect. A limit for each address was rejected: one process with an old
-password would delay or lock out every other client of its host or proxy. `allow` and a random password remain the protection.
+First fix: the eighth failure closes the connection. A guesser could still reconnect, and 500 attempts took under 0.3 s. A plain limit for each address was
+rejected: one process with an old password would delay or lock out every other client of its host or proxy.
 
-Test: `AuthenticationTest.EighthWrongPasswordEndsTheSession`.
+Fix: `AuthenticationThrottle` allows each address and user 32 wrong passwords, and then 10 a second. A repeated wrong password does not count. Neither does an
+unknown user, since each `set` of a client without credentials is an attempt with a new "password". An attempt beyond the limit waits before its reply, right or
+wrong: delaying only failures, or exempting a password that has worked before, would let a guesser take silence for the reply and reconnect.
 
-What remains: nothing limits the attempts across reconnections, and 500 took under 0.3 s.
-`test_known_issues.py::test_password_attempts_are_limited_across_connections` shows it, and is expected to fail.
+Cost: while somebody guesses, logins as that user from the same address wait, and are disconnected if other attempts take every turn for 2 s. Open connections
+are not affected. The delay shows which users exist. The table takes up to 0.7 MB for each tenant, only after failures from 1,024 sources.
+
+Tests: `AuthenticationTest.EighthWrongPasswordEndsTheSession`, `PasswordGuessTest.*`, and `test_password_attempts_are_limited_across_connections`, which was
+an expected failure before.

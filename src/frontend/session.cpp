@@ -16,6 +16,8 @@ constexpr size_t kGroupSize = 64;
 constexpr size_t kRequestWorkBytes = 128;
 constexpr size_t kControlRequestWorkBytes = 16 * kKiB;
 constexpr uint8_t kMaxFailedAuthentications = 8;  // Of one connection.
+// A throttled connection is then closed, so that no queue of attempts outlasts a flood of them.
+constexpr Duration kMaxAuthenticationWait = std::chrono::seconds(2);
 
 }  // namespace
 
@@ -29,6 +31,7 @@ Session::Session(const SessionContext& context, ClientChannel& channel, Callback
 Session::Progress Session::process_requests(ByteBuffer& input, ReplyBuffer& output, TimePoint now,
                                             UnixSeconds unix_now, const Limits& limits) {
   Call call{input, output, now, unix_now, limits};
+  call.previous_authentication_wait = std::exchange(authentication_wait_, std::nullopt);
   if (fill_wait_) fill_wait_->has_new_filler = fill_client_.end_wait() && !fill_wait_->has_been_extended;
   context_.tenant.writes.record_due_flush(unix_now);
   do {
@@ -107,9 +110,8 @@ void Session::process_group(Call& call) {
   // These take locks and can block, which is not allowed during a CacheAccess.
   if (state == State::kYielded && !download_ && index < operations.size() && requests[index].is_control() &&
       requests[index].type != RequestType::kFlush) {
-    execute_control_request(requests[index], operations[index], call.output);
+    if (execute_control_request(call, requests[index], operations[index])) ++index;
     call.progress.work_bytes += kControlRequestWorkBytes;
-    ++index;
   }
   if (index > 0) first_arrival_ = later_arrival_;
   call.progress.request_count += index;
@@ -286,22 +288,33 @@ bool Session::reserve_remote_round(Call& call, size_t byte_count) {
   return false;
 }
 
-void Session::execute_control_request(const Request& request, const Operation& operation,
-                                      ReplyBuffer& output) {
-  if (request.type == RequestType::kAuthenticate) {
-    const Status status = authenticate_client(operation) ? Status::kOk : Status::kNotStored;
-    encode_reply(request, {}, {.status = status}, 0, output);
-    return;
-  }
+bool Session::execute_control_request(Call& call, const Request& request, const Operation& operation) {
+  if (request.type == RequestType::kAuthenticate) return authenticate_client(call, request, operation);
   std::vector<Statistic> statistics;
   const StatisticsOutcome outcome =
       collect_statistics(request.text, context_.tenant, context_.policy->get_config(), statistics);
-  encode_statistics(request, outcome, statistics, output);
+  encode_statistics(request, outcome, statistics, call.output);
+  return true;
 }
 
-bool Session::authenticate_client(const Operation& credentials) {
+bool Session::authenticate_client(Call& call, const Request& request, const Operation& credentials) {
   const CredentialDigest digest = compute_credential_digest(credentials.key, credentials.value);
   const bool is_accepted = context_.policy->accepts_credential(digest);
+  const bool is_known_user = std::ranges::count(context_.policy->get_config().credentials, credentials.key,
+                                                &Credential::username) > 0;
+  // Each set of a client that has no credentials is an attempt, so those for unknown users must not count.
+  const TimePoint retry_time =
+      is_known_user ? context_.tenant.authentication_throttle.admit_attempt(
+                          {channel_.get_peer_address(), credentials.key, digest, is_accepted}, call.now)
+                    : call.now;
+  const auto previous_wait = std::exchange(call.previous_authentication_wait, std::nullopt);
+  if (retry_time > call.now) {
+    const TimePoint start_time = previous_wait ? previous_wait->start_time : call.now;
+    authentication_wait_ = {start_time, retry_time};
+    call.progress.state =
+        call.now - start_time < kMaxAuthenticationWait ? State::kAwaitsFill : State::kClosed;
+    return false;
+  }
   context_.get_counters().authentication_commands.add(1);
   if (is_accepted) {
     credential_ = digest;
@@ -309,12 +322,11 @@ bool Session::authenticate_client(const Operation& credentials) {
     context_.get_counters().authentication_failures.add(1);
     ++failed_authentication_count_;
     // An unknown user name may be a mistyped password.
-    const bool is_known_user = std::ranges::count(context_.policy->get_config().credentials, credentials.key,
-                                                  &Credential::username) > 0;
     log_event(LogLevel::kWarning, "authentication_failed", "{} user={:?}", describe_client(),
               is_known_user ? credentials.key : "(unknown)");
   }
-  return is_accepted;
+  encode_reply(request, {}, {.status = is_accepted ? Status::kOk : Status::kNotStored}, 0, call.output);
+  return true;
 }
 
 std::string Session::describe_client() const {

@@ -65,12 +65,13 @@ class ClientChannel {
 class Session final : private AccessClient {
  public:
   enum class State : uint8_t {
-    kNeedsInput,    // The input has no complete request.
-    kYielded,       // It has done the most that one call may, and requests may remain.
-    kDeferred,      // The same, because the channel has refused remote reads.
-    kAwaitsRemote,  // Call nothing but the const methods until `on_remote_complete` has been called.
-    kBlocked,       // The cache cannot execute the next request yet. See Cache::add_waiter.
-    kAwaitsFill,    // Call again after `on_fill`, or at get_fill_deadline(). See PendingFills and CopyLease.
+    kNeedsInput,      // The input has no complete request.
+    kYielded,         // It has done the most that one call may, and requests may remain.
+    kDeferred,        // The same, because the channel has refused remote reads.
+    kAwaitsRemote,    // Call nothing but the const methods until `on_remote_complete` has been called.
+    kBlocked,         // The cache cannot execute the next request yet. See Cache::add_waiter.
+    kAwaitsFill,      // Call again after `on_fill`, or at get_fill_deadline(). See PendingFills, CopyLease
+                      // and AuthenticationThrottle.
     kNeedsPeerState,  // The next write has to know whether the client has closed. See
                       // ClientChannel::PeerState.
     kClosed,          // The output is the last.
@@ -113,6 +114,7 @@ class Session final : private AccessClient {
   // Dates the first request that has been received, at least in part, and not executed. Otherwise kNoPoll.
   PollNumber get_pending_poll() const { return has_pending_request_ ? first_arrival_.poll : kNoPoll; }
   TimePoint get_fill_deadline() const {
+    if (authentication_wait_) return authentication_wait_->retry_time;
     return awaits_copy_lease() ? TimePoint::max() : fill_wait_->deadline;
   }
   bool awaits_copy_lease() const { return access_state_.awaits_copy_lease(); }
@@ -158,6 +160,11 @@ class Session final : private AccessClient {
     bool has_been_extended = false;  // So that only one does.
   };
 
+  struct AuthenticationWait {
+    TimePoint start_time;
+    TimePoint retry_time;
+  };
+
   struct Write {
     WriteOrigin origin;
     WriteKind kind = WriteKind::kReplacement;           // Decides what overtakes it.
@@ -193,7 +200,8 @@ class Session final : private AccessClient {
     const Limits& limits;
     Progress progress{.state = State::kYielded};
     size_t transferred_bytes = 0;
-    std::optional<PollNumber> poll;           // Precedes the call's first write.
+    std::optional<PollNumber> poll;                                  // Precedes the call's first write.
+    std::optional<AuthenticationWait> previous_authentication_wait;  // Of the first request.
     std::optional<ClientExpiry> flush_delay;  // Of the flush that this call has executed.
   };
 
@@ -216,8 +224,9 @@ class Session final : private AccessClient {
                           size_t first_index);
   // Returns false, and defers the call, if the reads have to wait.
   bool reserve_remote_round(Call& call, size_t byte_count);
-  void execute_control_request(const Request& request, const Operation& operation, ReplyBuffer& output);
-  bool authenticate_client(const Operation& credentials);
+  // These two return false, and set the call's state, if the request has not been executed.
+  bool execute_control_request(Call& call, const Request& request, const Operation& operation);
+  bool authenticate_client(Call& call, const Request& request, const Operation& credentials);
   // The fields of a log line that name the tenant and the client.
   std::string describe_client() const;
 
@@ -264,6 +273,7 @@ class Session final : private AccessClient {
   PendingFills::Client fill_client_;
   std::optional<FillWait> fill_wait_;
   std::optional<CredentialDigest> credential_;
+  std::optional<AuthenticationWait> authentication_wait_;
   uint8_t failed_authentication_count_ = 0;
 };
 

@@ -13,6 +13,7 @@
 #include "base/latency_histogram.h"
 #include "base/single_writer_counter.h"
 #include "cache/cache.h"
+#include "frontend/authentication_throttle.h"
 #include "frontend/connection_list.h"
 #include "frontend/hot_key_sampler.h"
 #include "frontend/large_read_budget.h"
@@ -65,6 +66,7 @@ class TenantContext {
   PendingFills pending_fills;
   LargeReadBudget large_reads{[this] { return writes.get_extra_bytes() / 2; }};
   HotKeySampler hot_keys;
+  AuthenticationThrottle authentication_throttle;
   ConnectionList connections;
   ArrivalMonitor arrivals;
   WriteHistory writes{arrivals};

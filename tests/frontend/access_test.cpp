@@ -45,6 +45,78 @@ TEST_F(AuthenticationTest, EighthWrongPasswordEndsTheSession) {
   EXPECT_TRUE(client_.is_closed());
 }
 
+class PasswordGuessTest : public AuthenticationTest {
+ protected:
+  static std::string format_login(std::string_view token) {
+    return fmt::format("set k 0 0 {}\r\n{}\r\n", token.size(), token);
+  }
+  // On a new connection. Returns nothing if the attempt has to wait.
+  std::string send_login(std::string_view token) {
+    return SessionClient(&client_).send_request(format_login(token));
+  }
+  void exhaust_attempts() {
+    for (int index = 0; index < AuthenticationThrottle::kMaxBurstCount; ++index)
+      ASSERT_EQ(send_login(fmt::format("bob wrong{}", index)), kFailure);
+  }
+
+  static constexpr std::string_view kFailure = "CLIENT_ERROR authentication failure\r\n";
+  static constexpr std::chrono::milliseconds kInterval{100};
+};
+
+TEST_F(PasswordGuessTest, AttemptsAreLimitedAcrossConnections) {
+  exhaust_attempts();
+  for (int index = 0; index < 3; ++index) {
+    EXPECT_EQ(send_login("bob another"), "");
+    EXPECT_EQ(send_login("bob secret"), "");
+    harness_.advance_time(kInterval);
+    EXPECT_EQ(send_login("bob secret"), "STORED\r\n");
+    EXPECT_EQ(send_login(fmt::format("bob later{}", index)), kFailure);
+  }
+  EXPECT_EQ(send_login("ann two words"), "STORED\r\n");
+}
+
+TEST_F(PasswordGuessTest, DelayedLoginKeepsItsPipeline) {
+  exhaust_attempts();
+  EXPECT_EQ(client_.send_request(format_login("bob secret") + "ms k 1\r\nx\r\n"), "");
+  EXPECT_EQ(client_.get_fill_deadline(), harness_.get_time() + kInterval);
+  harness_.advance_time(kInterval);
+  EXPECT_EQ(client_.send_request("mg k v\r\n"), "STORED\r\nHD\r\nVA 1\r\nx\r\n");
+}
+
+TEST_F(PasswordGuessTest, ConnectionIsClosedAfterWaitingForTwoSeconds) {
+  exhaust_attempts();
+  EXPECT_EQ(client_.send_request(format_login("bob secret")), "");
+  for (int index = 0; index < 20; ++index) {
+    ASSERT_TRUE(client_.is_awaiting_fill());
+    harness_.advance_time(kInterval);
+    EXPECT_EQ(send_login(fmt::format("bob later{}", index)), kFailure);
+    EXPECT_EQ(client_.run_turn(), "");
+  }
+  EXPECT_TRUE(client_.is_closed());
+}
+
+TEST_F(PasswordGuessTest, MisconfiguredClientsDelayNobody) {
+  for (int index = 0; index < 100; ++index) {
+    ASSERT_EQ(send_login(fmt::format("bob outdated{}", index % 4)), kFailure);
+    ASSERT_EQ(send_login(fmt::format("cached value {}", index)), kFailure);
+    ASSERT_EQ(send_login("bob secret"), "STORED\r\n");
+  }
+}
+
+TEST(AuthenticationThrottleTest, FullTableKeepsTheThrottledAddress) {
+  AuthenticationThrottle throttle;
+  const TimePoint now = Clock::now();
+  const auto is_admitted = [&](size_t host, int password) {
+    const IpAddress address{static_cast<uint8_t>(host >> 8), static_cast<uint8_t>(host)};
+    return throttle.admit_attempt({address, "bob", {static_cast<uint8_t>(password)}}, now) == now;
+  };
+  for (int password = 0; password < AuthenticationThrottle::kMaxBurstCount; ++password)
+    ASSERT_TRUE(is_admitted(0, password));
+  for (size_t host = 1; host < 2 * AuthenticationThrottle::kMaxSourceCount; ++host)
+    ASSERT_TRUE(is_admitted(host, 0));
+  EXPECT_FALSE(is_admitted(0, AuthenticationThrottle::kMaxBurstCount));
+}
+
 TEST_F(AuthenticationTest, UnauthenticatedClientCannotSendLongLines) {
   EXPECT_EQ(client_.send_request("get " + std::string(9000, ' ')), "CLIENT_ERROR line too long\r\n");
 }
