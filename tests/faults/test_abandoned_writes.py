@@ -1,9 +1,12 @@
 """A write whose connection has closed never overwrites a newer one, and is otherwise stored."""
 
+import os
+import random
 import signal
 import socket
 import time
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
 
 import pytest
 
@@ -20,6 +23,21 @@ def server(fleet):
     home = fleet.add_server("home", make_tenant("shop", "512MiB"))
     fleet.start()
     return home
+
+
+@pytest.fixture
+def shared_cpu(server):
+    """Pins the test and `server` to one CPU, so that loopback delivers a client's packets before the server runs.
+
+    A packet that a TCP timer sends can wait for the ksoftirqd of its CPU for milliseconds.
+    """
+    allowed_cpus = os.sched_getaffinity(0)
+    cpus = {random.choice(sorted(allowed_cpus))}
+    for thread_id in ["0", *os.listdir(f"/proc/{server.process.pid}/task")]:
+        with suppress(ProcessLookupError):  # The thread has ended.
+            os.sched_setaffinity(int(thread_id), cpus)
+    yield
+    os.sched_setaffinity(0, allowed_cpus)
 
 
 def wait_for_closes(connection: TextConnection, open_count: int = 1) -> None:
@@ -181,7 +199,9 @@ def test_later_bytes_do_not_date_an_abandoned_write(server, old_value, tail):
 
 @pytest.mark.parametrize("key_count, value_bytes, suffix", [(10, 30_000, b""), (30, 100, b" noreply")],
                          ids=["receive_window", "congestion_window"])
-def test_pipeline_that_a_window_holds_back_keeps_its_date(server, key_count, value_bytes, suffix):
+def test_pipeline_that_a_window_holds_back_keeps_its_date(request, server, key_count, value_bytes, suffix):
+    if request.node.callspec.id == "congestion_window":  # Its rule covers only bytes that arrive without a delay.
+        request.getfixturevalue("shared_cpu")
     endpoint = server.get_endpoint("shop")
     retry = TextConnection(endpoint)
     keys = [b"key%d" % index for index in range(key_count)]
