@@ -9,7 +9,7 @@ Found by an independent tester (a model). With `max_bandwidth = "10MiB/s"` and n
 **Fix.** During a notice the borrower also times a read-back of a sample, and plans with half of that rate. Earlier transfers cannot give the rate: there may have been
 none for hours. A transfer that needs more than half of the notice gets up to 7/8 of it, and tenants at one lender divide the rate.
 
-Below about 40 Mbit/s, transfers are [too slow for another reason](bug-n73-transfers-stall-on-a-very-slow-link.md).
+Below about 40 Mbit/s, transfers were [too slow for another reason](bug-n73-transfers-stall-on-a-very-slow-link.md).
 
 **Cost.** A few reads of at most 1 MiB in each notice. Trusting a single sample caused [n96](bug-n96-stalled-sample-vacates-early.md).
 

@@ -1,7 +1,6 @@
 // LinkControllers of borrowers that share one simulated link, in virtual time.
 #include "transport/flow_control/link_controller.h"
 
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include <deque>
@@ -46,11 +45,13 @@ struct Outcome {
   std::map<LenderEvent, int> event_counts;
 };
 
-// A first-in, first-out queue without a limit.
+// A first-in, first-out queue without a limit. After an idle time, `burst_bytes` pass at once, as with a
+// token bucket.
 class SharedLink {
  public:
-  explicit SharedLink(size_t borrower_count, double bytes_per_second = kLinkBytesPerSecond)
-      : bytes_per_second_(bytes_per_second) {
+  explicit SharedLink(size_t borrower_count, double bytes_per_second = kLinkBytesPerSecond,
+                      double burst_bytes = 0)
+      : bytes_per_second_(bytes_per_second), burst_duration_(to_duration(burst_bytes / bytes_per_second)) {
     while (borrowers_.size() < borrower_count) borrowers_.emplace_back(*this);
     // The base round trips are learned on an idle link.
     run_traffic({.read_load = 0.1}, static_cast<int>(borrower_count) * 20ms);
@@ -96,11 +97,12 @@ class SharedLink {
   }
 
   RoundTrip send_bytes(size_t byte_count) {
-    free_time_ =
-        std::max(free_time_, now_) + to_duration(static_cast<double>(byte_count) / bytes_per_second_);
+    free_time_ = std::max(free_time_, now_ - burst_duration_) +
+                 to_duration(static_cast<double>(byte_count) / bytes_per_second_);
     const Duration hold_time = draw_delay(traffic_.mean_hold_time);
     return {now_,
-            free_time_ + kBaseRoundTrip + traffic_.added_delay + draw_delay(traffic_.mean_jitter) + hold_time,
+            std::max(free_time_, now_) + kBaseRoundTrip + traffic_.added_delay +
+                draw_delay(traffic_.mean_jitter) + hold_time,
             hold_time};
   }
 
@@ -141,6 +143,7 @@ class SharedLink {
   }
 
   const double bytes_per_second_;
+  const Duration burst_duration_;
   PageIoSettings settings_;
   RandomEngine random_{kItemBytes};
   std::deque<Borrower> borrowers_;
@@ -229,12 +232,16 @@ TEST_P(SharedLinkTest, PathThatGetsLongerAfterAnOverloadEndsTheShedding) {
 
 INSTANTIATE_TEST_SUITE_P(BorrowerCounts, SharedLinkTest, testing::Values(1, 8, 64, 400));
 
-TEST(SlowLinkTest, TransfersUseALinkOf16Megabits) {
-  SharedLink link(1, 2e6);
-  link.run_traffic({.read_load = 0.1}, 5s);
-  const Outcome outcome = link.run_traffic({.read_load = 0.05, .has_transfers = true}, 20s);
-  EXPECT_NONFATAL_FAILURE(
-      EXPECT_GT(outcome.transfer_load, 0.4) << "N73: the smallest window counts as a full link", "N73");
+TEST(SlowLinkTest, TransfersUseALinkOf8To32Megabits) {
+  for (const double bytes_per_second : {1e6, 2e6, 4e6}) {
+    for (const double burst_bytes : {0, 32'768, 262'144}) {
+      SharedLink link(1, bytes_per_second, burst_bytes);
+      link.run_traffic({.read_load = 0.1}, 5s);
+      const Outcome outcome = link.run_traffic({.read_load = 0.05, .has_transfers = true}, 20s);
+      EXPECT_GT(outcome.transfer_load, 0.4) << bytes_per_second << " B/s, burst " << burst_bytes;
+      EXPECT_LT(outcome.shed_share, 0.005) << bytes_per_second << " B/s, burst " << burst_bytes;
+    }
+  }
 }
 
 class LinkControllerTest : public testing::Test {

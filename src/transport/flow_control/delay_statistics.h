@@ -99,4 +99,31 @@ class StandingQueueDetector {
   DelaySample first_;
 };
 
+// Tells the time that a link needs for a window of chunks from jitter, which differs from chunk to chunk.
+class ConstantDelayDetector {
+ public:
+  // After each kSampleCount consecutive late samples whose delays are within a factor of 2, returns the
+  // least.
+  std::optional<Duration> record_sample(const DelaySample& sample) {
+    const Duration delay = sample.queueing_delay;
+    min_delay_ = std::min(min_delay_, delay);
+    max_delay_ = std::max(max_delay_, delay);
+    if (sample_count_ == 0 || max_delay_ > 2 * min_delay_) {
+      min_delay_ = max_delay_ = delay;
+      sample_count_ = 0;
+    }
+    sample_count_ = delay > sample.delay_target ? sample_count_ + 1 : 0;
+    if (sample_count_ < kSampleCount) return std::nullopt;
+    sample_count_ = 0;
+    return min_delay_;
+  }
+
+ private:
+  static constexpr size_t kSampleCount = 8;
+
+  size_t sample_count_ = 0;
+  Duration min_delay_{};
+  Duration max_delay_{};
+};
+
 }  // namespace memtide

@@ -139,7 +139,7 @@ Duration LinkController::get_usual_silence() const {
 
 LinkController::TransferAllowance LinkController::get_transfer_allowance(size_t unanswered_bytes) const {
   const std::scoped_lock lock(mutex_);
-  return {.chunk_bytes = pacer_.get_chunk_bytes(unanswered_bytes), .gap = pacer_.get_gap()};
+  return {.chunk_bytes = pacer_.get_chunk_bytes(unanswered_bytes), .gap = pacer_.get_chunk_gap()};
 }
 
 }  // namespace memtide

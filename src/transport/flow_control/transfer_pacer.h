@@ -3,7 +3,8 @@
 //
 // A window of unanswered bytes bounds this borrower's own bursts, and shrinks after any late chunk. Hundreds
 // of the smallest windows still overfill a link, so a standing queue also puts a gap between chunks. Jitter
-// therefore costs at most the window. Not thread-safe.
+// therefore costs at most the window. On a slow link the base window is a queue by itself, so a constant
+// delay shrinks it further. Not thread-safe.
 #pragma once
 
 #include "base/types.h"
@@ -23,21 +24,28 @@ class TransferPacer {
 
   // The size of the next chunk, or 0 if the window is full.
   size_t get_chunk_bytes(size_t unanswered_bytes) const;
-  bool has_min_window() const { return window_bytes_ == kMinWindowBytes; }
-  // The least time between two chunks.
+  // True if one late chunk no longer shrinks the window.
+  bool has_min_window() const { return window_bytes_ <= kBaseWindowBytes; }
+  // The least time for each kBaseChunkBytes.
   Duration get_gap() const { return gap_; }
+  // The least time between two chunks.
+  Duration get_chunk_gap() const;
 
  private:
-  static constexpr size_t kMinWindowBytes = 32 * kKiB;
+  static constexpr size_t kBaseWindowBytes = 32 * kKiB;
+  static constexpr size_t kBaseChunkBytes = 8 * kKiB;
 
+  // Whether or not the window has space for it.
+  size_t get_chunk_size() const;
   // At most once per round trip.
   bool try_begin_decrease(const DelaySample& sample);
 
-  size_t window_bytes_ = kMinWindowBytes;
+  size_t window_bytes_ = kBaseWindowBytes;
   Duration gap_{};
   TimePoint decrease_time_;
   TimePoint resume_time_;
   StandingQueueDetector detector_;
+  ConstantDelayDetector constant_delay_;
 };
 
 }  // namespace memtide
