@@ -23,4 +23,4 @@ Their longest set fell from 0.26-1.23 s to 0.15-0.39 s, and from 2.3-6.8 s to 1.
 A write whose connection closes while it has priority delays younger ones by 10 ms. Without lag, a write still waits for all older ones, however long their CPU time is.
 
 **Tests.** `LaggingLenderTest.NoWriteLosesEverySlotToOthers`, `ManyWritersWaitForASlowLinkOnlyUntilTheBound`, `ManyWritersWaitForMaxBandwidthOnlyUntilTheBound`, `AnUploadThatHasNotBegunKeepsItsPriority`, `TheWaitsForTheSlotsOfOneValueAddUp`,
-`AnAbandonedWriteBlocksNoOther`, and `PageIoTest.AWaitForMaxBandwidthMarksTheLenderAsThrottled`. A process test was dropped: on a busy machine, the old code's link sometimes lags by chance.
+`AnAbandonedWriteBlocksNoOther`, and `PageIoTest.AWaitForMaxBandwidthMarksTheLenderAsThrottled`. On real processes: `test_sets_on_a_full_link_wait_within_the_bound`.

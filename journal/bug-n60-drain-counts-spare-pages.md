@@ -11,3 +11,5 @@ its pages.
 **Fix.** `/v1/status` has each tenant's `idle_pages`, as the market counts them, and the forecast uses those.
 
 **Test.** `FleetCapacityTest.DrainDoesNotCountEmptyPagesThatTheirTenantKeeps`. The tester's drain is now refused.
+
+With the former count of empty pages put back, the test fails.

@@ -17,3 +17,5 @@ waited for the upload of the segment that it was cleaning, changed nothing.
 **Test.** `TransferBufferPoolTest.ImagesThatAwaitTheCleanerLeaveBuffersForUploads`. On an overloaded machine, 7 of 8 runs of the
 overwrites then had no stall and no eviction, and one had one stall, which was not traced. No release stopped in 9 runs, but in 2
 it was slower than the owner's fill of 5 MB/s.
+
+With reads taking buffers as writes do, the test fails.

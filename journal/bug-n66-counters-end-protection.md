@@ -16,3 +16,5 @@ overwrites of a few keys that nobody reads would still outweigh the carts.
 
 **Test.** `CurveEstimatorTest.BusyCountersAndHeartbeatsDoNotOutweighWritesThatAreRead`. The tester's case lost no cart after the
 fix (one run).
+
+With the fix undone, the test fails.

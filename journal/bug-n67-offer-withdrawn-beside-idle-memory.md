@@ -14,3 +14,5 @@ keeping items comes first.
 
 **Test.** `HerdingTest.ALenderKeepsItsOfferInASmallFleetOrWithEnoughIdlePages`. The tester's fleets of 6 and 70 servers lost
 nothing after the fix (one run each).
+
+With both new conditions removed, the test fails.

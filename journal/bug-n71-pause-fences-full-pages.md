@@ -13,3 +13,5 @@ heartbeat. An owner's notice still ends on time. Waiting for the borrower instea
 idle memory.
 
 **Test.** `LeaseTest.NoticeForAnotherBorrowerTakesNoPageOfAPausedOne`
+
+With no notice marked as a buyer's, the test fails.

@@ -12,3 +12,5 @@ that the file was rejected. The dry run makes no forecast, and the evictions of 
 they cannot be told from ordinary ones.
 
 **Test.** `test_controls.py::test_reload_that_takes_back_lent_pages_reports_the_lost_items`
+
+With the fix undone, the test fails.

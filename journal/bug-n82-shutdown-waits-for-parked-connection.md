@@ -11,3 +11,5 @@ stopped by then.
 **Fix.** The endpoint wakes the cache's waiters after it has closed their connections, whatever they wait for.
 
 **Test.** `EndpointTest.DestructionEndsTheWaitOfAParkedConnection`
+
+Without the wakeup, the test fails.

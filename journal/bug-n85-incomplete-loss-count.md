@@ -10,3 +10,5 @@ Found by an independent tester (a model).
 of a rolling upgrade from 0.2.0 would fail otherwise.
 
 **Test.** `test_controls.py::test_recall_says_that_a_paused_borrower_is_missing_from_its_loss_count`
+
+With the fix undone, the test fails.

@@ -9,3 +9,5 @@ Found by an independent tester (a model).
 **Fix.** A flush starts a new surge.
 
 **Test.** `CurveEstimatorTest.AFlushEndsTheSurgeOfAScan`
+
+With the fix undone, the test fails.

@@ -12,3 +12,5 @@ nothing.
 reservations can therefore need `--force` although it would lose nothing.
 
 **Test.** `FleetCapacityTest.DrainExpectsAllBorrowersButOneToReplaceTheirEmptyPages`
+
+With the fix undone, the test fails.

@@ -13,3 +13,5 @@ Stalls in two consecutive samples still count as a slow link. In three drains at
 (before: 2.5 to 8.3 s), with losses in the same range.
 
 **Test.** `LeaseTest.StalledRateSamplesDoNotShortenANotice`. `LeaseTest.BorrowerOnASlowLinkStartsToVacateInTime` now supplies two samples, with the same release times.
+
+With the rate taken from the last sample alone, `StalledRateSamplesDoNotShortenANotice` fails.

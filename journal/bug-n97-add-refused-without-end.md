@@ -17,3 +17,6 @@ Counting every failed probe caused [n113](bug-n113-descriptor-shortage-ends-leas
 **Limit.** A lender that accepts connections but answers each read late, or whose heartbeats are late too, looks like a full link and keeps its lease.
 
 **Tests.** `SlowLenderTest.BlockedLenderLosesItsSession*`, `SlowLenderTest.LinkThatIsTooFullForHandshakesCostsNoPage`, `LenderMonitorTest.*`.
+
+Without the transport's report and the tracker's reaction, `LenderThatCompletesNoHandshakeIsRepeatedlyReportedAsBlocked` and
+`BlockedLenderLosesItsSessionAlthoughHeartbeatsAreAnswered` fail.

@@ -41,18 +41,25 @@ showed the likely cause. After each drained queue the clients catch up, and a te
 out of idle pages and preempted leases, whose notice of 250 or 500 ms can end before a borrower has returned them over that link. The borrowers now have a
 `max_remote` that the donor can meet, and the test also forbids any recall. It passed 19 runs of 19.
 
-## Later replacements that are still weaker
+## Later replacements that were weaker
 
-These are the verdicts of an independent tester (a model). The tests have not been restored, for lack of time. The tester found that the product
-passes the former scenarios of N43, N50 and W1.
+An independent tester (a model) found five more. The product passes all five former scenarios. The first four rows were also run on the parent of 72c4b3d,
+which has none of their fixes.
 
-| Test | What is weaker |
-| --- | --- |
-| N47's | It no longer checks that items survive |
-| W1's | It no longer bounds the pipeline's time |
-| The outage test of meta flags (907e0b1) | The threshold of remote hits was halved, and it needs 1 win during an outage instead of 20 |
-| N50's | It has a `read_timeout` of 10 s, and no bound of 5 s |
-| N43's | It has only unit tests |
+| Test | What was weaker | Now | On the unfixed code |
+| --- | --- | --- | --- |
+| N47's | It did not check that items survive | `test_forced_drain_on_a_slow_link_keeps_recently_read_items` is back. A loss is skipped only if the borrower stalled for over 0.5 s of its notice. | 48 of 1,000 items remain |
+| W1's | It did not bound the pipeline's time | `test_pipeline_waits_once_for_many_silent_lenders` is back, with 0.3 s | Fails in 5 of 5 runs |
+| N50's | A `read_timeout` of 10 s, and no bound of 5 s | `test_concurrent_appends_to_a_large_borrowed_value_make_progress` is back, and also checks the replies | Fails in 3 of 5 runs |
+| N43's | Only unit tests | `test_sets_on_a_full_link_wait_within_the_bound` is back, with 0.4 s | Fails in 5 of 5 runs |
+| 907e0b1 | 1 win during an outage instead of 20, and fewer remote hits in two tests | The former counts, in steps with a timeout each. The three racing tenants are back without a sanitizer. One pass of gets must hit over half of the items remotely. | |
+
+The three bounds are in `test_wait_bounds.py`, and skipped under sanitizers as before. They use `ObservedClock`, which omits the time in which the server or the test does
+not run. So they are as strict as before on an idle machine, and bound nothing on an overloaded one.
+
+Repeating a measurement until it meets its bound was rejected, since that also hides a bug that shows only at times. A first clock counted each round trip to the
+workers with at most 3 ms. With five tests on two CPUs, the sets then exceeded their bound in 5 of 5 runs. The likely cause is that a writer's wait counts at most 1 ms for each
+step of the maintenance thread, which waited for a CPU. The clock now subtracts the threads' time on the run queue.
 
 ## The market
 

@@ -8,4 +8,6 @@ Fix: the sealing test never needed every hit, and now uses the default. `test_de
 and with binary pylibmc, pauses the lender, and requires what holds at any speed: no error, all items present at once, one hit of each with the right value,
 and no removal but evictions. It passed under ThreadSanitizer on two CPUs that it shared with two other fleets.
 
-The tests that need every first get to hit keep their 10 s: those of php-memcached, Dalli, twemproxy and `memccapable`, and the fills to 95%.
+The tests of php-memcached, Dalli, twemproxy and `memccapable` need every first get to hit. They now run with both 10 s and the default. With the default, a failure
+is skipped if the server has counted a suspicion, an overdue read or a shed read: that happened in 1 of 30 runs with five tests on two CPUs. The fills to 95% also run with
+the default, except under sanitizers.

@@ -58,14 +58,20 @@ def test_misses_cause_no_error_and_remove_no_item(fleet, client_name, value_byte
                 unread_keys.remove(key)
         return not unread_keys
 
+    def count_remote_hits():
+        initial_count = statistics_client.stats()[b"memtide_remote_hits"]
+        assert all(client.get(key) in (value, None) for key, value in items.items())
+        return statistics_client.stats()[b"memtide_remote_hits"] - initial_count
+
     wait_until(add_absent_items, "all items to be stored", timeout=300)
     lender.pause()
     assert not read_items()
     lender.send_signal(signal.SIGCONT)
     wait_until(lambda: add_absent_items() and read_items(), "a hit of each item", timeout=300)
+    wait_until(lambda: add_absent_items() and count_remote_hits() > item_count // 2, "a pass of mostly remote hits",
+               timeout=300)
 
     statistics = statistics_client.stats()
     assert statistics[b"memtide_remote_read_failures"] > 0
-    assert statistics[b"memtide_remote_hits"] > item_count // 4
     assert store_count <= item_count + statistics[b"evictions"]
     assert statistics[b"memtide_checksum_failures"] == home.get_metric("lost_pages_total") == 0

@@ -2,6 +2,7 @@
 
 import json
 import subprocess
+from contextlib import contextmanager
 from pathlib import Path
 
 import pytest
@@ -12,6 +13,24 @@ from support.remote_tenant import RemoteTenant
 from support.twemproxy import run_twemproxy
 
 SCRIPT_DIRECTORY = Path(__file__).parent
+
+
+@pytest.fixture(params=["10s", None], ids=["long_timeout", "default_timeout"])
+def read_timeout(request):
+    return request.param
+
+
+@contextmanager
+def start_tenants(fleet, read_timeout, *names):
+    """With the default `read_timeout`, a failure is skipped if the machine was so slow that a lender timed out."""
+    tenants = [RemoteTenant(fleet, name, trading={"read_timeout": read_timeout}) for name in names]
+    try:
+        yield tenants
+    except AssertionError:
+        metrics = ("lender_suspicions_total", "overdue_reads_total", "shed_reads_total")
+        if read_timeout is None and any(tenant.server.get_metric(name) > 0 for tenant in tenants for name in metrics):
+            pytest.skip("a lender has missed the default read_timeout")
+        raise
 
 
 def run_program(*arguments):
@@ -25,27 +44,29 @@ def run_dalli(*arguments):
 
 
 @pytest.mark.parametrize("protocol", ["text", "binary"])
-def test_php_memcached_and_its_session_handler(remote_tenant, protocol):
-    def run_phase(phase):
-        script = SCRIPT_DIRECTORY / "php_client.php"
-        return json.loads(run_program("php", script, phase, protocol, *remote_tenant.endpoint))
+def test_php_memcached_and_its_session_handler(fleet, read_timeout, protocol):
+    with start_tenants(fleet, read_timeout, "shop") as [tenant]:
+        def run_phase(phase):
+            script = SCRIPT_DIRECTORY / "php_client.php"
+            return json.loads(run_program("php", script, phase, protocol, *tenant.endpoint))
 
-    assert run_phase("write") == {"is_stored": True}
-    remote_tenant.demote_items()
-    assert run_phase("read") == {
-        "session": {"cart": {"book": 2}}, "has_all_items": True, "counter": 42, "cas": [True, False],
-        "add": False, "touch": True, "delete": [True, False]}
-    assert remote_tenant.get_remote_hit_count() >= 180
+        assert run_phase("write") == {"is_stored": True}
+        tenant.demote_items()
+        assert run_phase("read") == {
+            "session": {"cart": {"book": 2}}, "has_all_items": True, "counter": 42, "cas": [True, False],
+            "add": False, "touch": True, "delete": [True, False]}
+        assert tenant.get_remote_hit_count() >= 180
 
 
-def test_dalli(remote_tenant):
-    address = "%s:%d" % remote_tenant.endpoint
-    assert run_dalli("write", address) == {"counter": 41}
-    remote_tenant.demote_items()
-    assert run_dalli("read", address) == {
-        "has_all_items": True, "counter": 42, "cas": 7, "add": False, "fetch": "computed", "gat": {"index": 2},
-        "delete": [True, None]}
-    assert remote_tenant.get_remote_hit_count() >= 180
+def test_dalli(fleet, read_timeout):
+    with start_tenants(fleet, read_timeout, "shop") as [tenant]:
+        address = "%s:%d" % tenant.endpoint
+        assert run_dalli("write", address) == {"counter": 41}
+        tenant.demote_items()
+        assert run_dalli("read", address) == {
+            "has_all_items": True, "counter": 42, "cas": 7, "add": False, "fetch": "computed", "gat": {"index": 2},
+            "delete": [True, None]}
+        assert tenant.get_remote_hit_count() >= 180
 
 
 def test_dalli_authenticates_with_sasl(fleet):
@@ -60,9 +81,9 @@ def test_dalli_authenticates_with_sasl(fleet):
         run_dalli("write", address, "shop", "wrong")
 
 
-def test_twemproxy_with_two_shards(fleet):
-    shards = [RemoteTenant(fleet, name) for name in ("east", "west")]
-    with run_twemproxy(fleet, {shard.name: shard.endpoint for shard in shards}) as endpoint:
+def test_twemproxy_with_two_shards(fleet, read_timeout):
+    with (start_tenants(fleet, read_timeout, "east", "west") as shards,
+          run_twemproxy(fleet, {shard.name: shard.endpoint for shard in shards}) as endpoint):
         client = Client(endpoint, default_noreply=False, timeout=60)
         items = {f"item:{index}": str(index).encode() for index in range(1000)}
         assert client.set_many(items) == []
@@ -76,6 +97,7 @@ def test_twemproxy_with_two_shards(fleet):
 
 
 @pytest.mark.parametrize("protocol_option", ["-a", "-b"])
-def test_memccapable(remote_tenant, protocol_option):
-    host, port = remote_tenant.endpoint
-    assert "All tests passed" in run_program("memccapable", protocol_option, "-h", host, "-p", port, "-t", 60)
+def test_memccapable(fleet, read_timeout, protocol_option):
+    with start_tenants(fleet, read_timeout, "shop") as [tenant]:
+        host, port = tenant.endpoint
+        assert "All tests passed" in run_program("memccapable", protocol_option, "-h", host, "-p", port, "-t", 60)

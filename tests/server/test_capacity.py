@@ -5,17 +5,17 @@ import math
 import pytest
 
 from support.fleet import make_tenant
-from support.processes import wait_until
+from support.processes import is_sanitizer_build, wait_until
 from support.values import make_incompressible_value
 
 MIB = 1 << 20
 
 
-def start_tenant(fleet, local_mib, remote_mib, **tenant_keys):
+def start_tenant(fleet, local_mib, remote_mib, has_default_timeout=False, **tenant_keys):
     """Returns the server of the tenant "shop", once that has all of its pages."""
     tenant = make_tenant("shop", f"{local_mib}MiB", max_remote=f"{remote_mib}MiB", **tenant_keys)
     # A read timeout is a miss. This one is long enough for a sanitizer build on a busy machine.
-    server = fleet.add_server("home", tenant, trading={"read_timeout": "10s"})
+    server = fleet.add_server("home", tenant, trading={} if has_default_timeout else {"read_timeout": "10s"})
     if remote_mib:
         fleet.add_server("lender", make_tenant("archive", f"{remote_mib + 32}MiB", floor="8MiB"))
     fleet.start()
@@ -45,6 +45,13 @@ def wait_until_held(client, value_count, value_bytes):
 @pytest.mark.parametrize("value_bytes", [100_000, 550_000, 3_000_000])
 def test_large_values_fill_95_percent(fleet, value_bytes, remote_mib):
     server = start_tenant(fleet, 128 - remote_mib, remote_mib, max_value_size="4MiB")
+    wait_until_held(server.connect("shop"), math.ceil(0.95 * 128 * MIB / value_bytes), value_bytes)
+
+
+@pytest.mark.skipif(is_sanitizer_build(), reason="needs one pass in which no read times out")
+@pytest.mark.parametrize("value_bytes", [100_000, 550_000, 3_000_000])
+def test_large_values_fill_95_percent_with_the_default_read_timeout(fleet, value_bytes):
+    server = start_tenant(fleet, 32, 96, has_default_timeout=True, max_value_size="4MiB")
     wait_until_held(server.connect("shop"), math.ceil(0.95 * 128 * MIB / value_bytes), value_bytes)
 
 

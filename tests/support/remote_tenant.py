@@ -15,14 +15,18 @@ FILLER_CONNECTION_COUNT = 4
 
 
 class RemoteTenant:
-    """Adds two servers to `fleet` and starts it. `tenant_keys` add to the tenant's table."""
+    """Adds two servers to `fleet` and starts it. `tenant_keys` add to the tenant's table.
+
+    A key of `trading` that is None gets the server's default.
+    """
 
     def __init__(self, fleet: Fleet, name: str = "shop", trading: Table | None = None, **tenant_keys: object) -> None:
         self.name = name
         self._fleet = fleet
         # A read timeout is a miss. This one is long enough for a sanitizer build on a busy machine.
+        trading = {"read_timeout": "10s", **(trading or {})}
         self.server = fleet.add_server(f"{name}-home", make_tenant(name, f"{SIZE_MIB}MiB", **tenant_keys),
-                                       trading={"read_timeout": "10s", **(trading or {})})
+                                       trading={key: value for key, value in trading.items() if value is not None})
         self.lender = fleet.add_server(f"{name}-lender", make_tenant("archive", "256MiB", floor="8MiB"))
         self.endpoint = self.server.get_endpoint(name)
         self._filler_indexes = itertools.count()
