@@ -10,7 +10,10 @@ a dead member, so `audit` exited with 0. The fix of B14 caused this.
 **Fix.** Its own names count as known seeds if it had no other seed. A first attempt counted them whenever it had been a seed. A
 seed that moved to another fleet with the same key, and stayed its own seed, then joined the two fleets.
 
-A lone seed that replaces its only name by a new alias still drops them. That is the limit in B14's file: without a lookup, a list of only new
-names cannot be told from a move.
+A lone seed that replaced its only name by a new alias still dropped them, since without a lookup only new names cannot be told from a
+move. A lookup at the start would wait for DNS (H11). Such a seed now restores its members once its own probes have returned from all its seeds.
 
-**Test.** `test_membership.py::test_a_seed_that_gains_another_seed_keeps_its_saved_members`
+**Cost.** It lists no saved member until then, about 200 ms after the name has resolved.
+
+**Tests.** In `test_membership.py`: `test_a_seed_that_gains_another_seed_keeps_its_saved_members`, and
+`test_a_lone_seed_that_replaces_its_name_keeps_its_saved_members`, which failed without the second change.

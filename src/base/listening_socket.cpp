@@ -5,13 +5,11 @@
 
 #include <algorithm>
 #include <climits>
-#include <future>
 #include <set>
-#include <thread>
 
 #include "base/clock.h"
 #include "base/log.h"
-#include "base/signals.h"
+#include "base/stoppable_call.h"
 
 namespace memtide {
 namespace {
@@ -22,8 +20,6 @@ using Tcp = asio::ip::tcp;
 
 // After a failed accept, such as with EMFILE. The connection stays in the kernel's backlog meanwhile.
 constexpr Duration kAcceptBackoff = std::chrono::milliseconds(20);
-
-constexpr Duration kSignalPollInterval = std::chrono::milliseconds(50);
 
 Result<std::set<Tcp::endpoint>> resolve_endpoints(const HostPort& listen) {
   asio::io_context context(1);
@@ -37,19 +33,13 @@ Result<std::set<Tcp::endpoint>> resolve_endpoints(const HostPort& listen) {
 // getaddrinfo cannot be interrupted, so a name is looked up on a thread that a stop signal abandons.
 Result<std::set<Tcp::endpoint>> resolve_until_stopped(const HostPort& listen) {
   if (parse_ip_address(listen.host)) return resolve_endpoints(listen);
-  std::packaged_task lookup([listen] { return resolve_endpoints(listen); });
-  auto endpoints = lookup.get_future();
   try {
-    std::thread(std::move(lookup)).detach();
+    return call_until_stopped([listen] { return resolve_endpoints(listen); })
+        .value_or(make_error("the server is stopping, and the name is not resolved yet"));
   } catch (const std::system_error& error) {
     return make_error("cannot start the thread that resolves the name (see ulimit -u): {}",
                       error.code().message());
   }
-  while (endpoints.wait_for(kSignalPollInterval) == std::future_status::timeout) {
-    if (is_stop_signal_pending())
-      return make_error("the server is stopping, and the name is not resolved yet");
-  }
-  return endpoints.get();
 }
 
 // Binds a socket without SO_REUSEPORT, and closes it. Returns false if the kernel refuses.

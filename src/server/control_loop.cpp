@@ -136,25 +136,27 @@ void ControlLoop::post_step(Step step) {
 
 Result<> ControlLoop::open_components(const SavedState& state) {
   const NodeConfig& node = config_->node;
-  Result<std::unique_ptr<PeerTransport>> transport =
-      PeerTransport::open(loop_.get_context(), arena_,
-                          {.listen = node.peer_listen,
-                           .incarnation = incarnation_,
-                           .cluster_keys = node.cluster_keys,
-                           .page_server_threads = get_background_thread_count(*config_),
-                           .on_message =
-                               [this](Incarnation, std::string_view bytes) {
-                                 finish_peer_message(tracker_.on_control_message(bytes, Clock::now()));
-                               },
-                           .on_datagram =
-                               [this](std::string_view bytes) {
-                                 finish_peer_message(tracker_.on_gossip_message(bytes, Clock::now()));
-                               },
-                           .on_lender_event =
-                               [this](Incarnation lender, LenderEvent event) {
-                                 tracker_.on_lender_event(lender, event, Clock::now());
-                                 finish_step();
-                               }});
+  Result<std::unique_ptr<PeerTransport>> transport = PeerTransport::open(
+      loop_.get_context(), arena_,
+      {.listen = node.peer_listen,
+       .incarnation = incarnation_,
+       .cluster_keys = node.cluster_keys,
+       .page_server_threads = get_background_thread_count(*config_),
+       .on_message =
+           [this](Incarnation, std::string_view bytes) {
+             finish_peer_message(tracker_.on_control_message(bytes, Clock::now()));
+           },
+       .on_datagram =
+           [this](std::string_view bytes) {
+             finish_peer_message(tracker_.on_gossip_message(bytes, Clock::now()));
+             if (deferred_state_ && try_restore_deferred_members(*deferred_state_, tracker_))
+               deferred_state_.reset();
+           },
+       .on_lender_event =
+           [this](Incarnation lender, LenderEvent event) {
+             tracker_.on_lender_event(lender, event, Clock::now());
+             finish_step();
+           }});
   if (!transport) return tl::unexpected(transport.error());
   transport_ = std::move(*transport);
   frontend_ = std::make_unique<Frontend>(node, [this](boost::asio::io_context& worker_loop) {
@@ -171,7 +173,7 @@ Result<> ControlLoop::open_components(const SavedState& state) {
       std::make_unique<EffectExecutor>(arena_, *transport_, *tenants_, static_cast<TenantObserver&>(*this));
   return check_config(*config_).map([&] {
     apply_config(config_, sockets_);
-    restore_state(state, tracker_, node.cluster_keys, Clock::now());
+    if (restore_state(state, tracker_, node.cluster_keys, Clock::now())) deferred_state_ = state;
     finish_step();
     is_serving_ = true;
   });
@@ -184,6 +186,7 @@ Result<> ControlLoop::check_config(const Config& config) {
 }
 
 void ControlLoop::apply_config(std::shared_ptr<const Config> config, const TenantSockets& sockets) {
+  if (config->node.seeds != config_->node.seeds) deferred_state_.reset();
   config_ = std::move(config);
   metadata_budget_->max_bytes = config_->max_metadata_bytes;
   transport_->replace_cluster_keys(config_->node.cluster_keys);

@@ -103,6 +103,7 @@ class ControlLoop final : private TenantObserver {
   boost::asio::steady_timer timer_;
   TimePoint wake_time_ = TimePoint::max();
   TimePoint next_maintenance_time_;
+  std::optional<SavedState> deferred_state_;  // See try_restore_deferred_members.
   bool is_serving_ = false;
 };
 

@@ -65,7 +65,7 @@ void drain_before_exit(Server& server, const sigset_t& signals) {
 }  // namespace
 
 int run_server(const std::filesystem::path& config_path) {
-  const sigset_t signals = block_signals({SIGHUP, SIGINT, SIGTERM});
+  block_signals({SIGHUP});
   // The write fails instead.
   for (const int signal_number : {SIGPIPE, SIGXFSZ}) static_cast<void>(std::signal(signal_number, SIG_IGN));
   raise_descriptor_limit();
@@ -73,6 +73,8 @@ int run_server(const std::filesystem::path& config_path) {
 
   const Result<Config> config = load_config(config_path);
   if (!config) return report_failure(config.error(), kExitInvalidConfig);
+  // Until here SIGINT and SIGTERM end the process, which may be waiting for a stalled disk.
+  const sigset_t signals = block_signals({SIGHUP, SIGINT, SIGTERM, SIGURG});
   set_log_level(config->node.log_level);
   Result<std::unique_ptr<Server>> server = start_server(*config, config_path);
   if (!server) return report_failure(server.error(), kExitFailure);
@@ -85,12 +87,13 @@ int run_server(const std::filesystem::path& config_path) {
     signal_number = sigtimedwait(&signals, nullptr, &kSaveInterval);
     if (signal_number == SIGHUP)
       std::ignore = (*server)->reload_config(ReloadMode::kApply, /*is_forced=*/false);
+    if (signal_number == SIGURG) (*server)->record_failed_reload();
     if (signal_number < 0) (*server)->save_files(/*is_stopping=*/false);
   }
   log_event(LogLevel::kInfo, "server_stopping", "signal=SIG{}", sigabbrev_np(signal_number));
   drain_before_exit(**server, signals);
   (*server)->save_files(/*is_stopping=*/true);
-  kill(getpid(), SIGTERM);  // Stays pending, and so ends the name lookups of reload commands.
+  kill(getpid(), SIGTERM);  // Stays pending, and so ends the name lookups and file reads of reload commands.
   server->reset();
   flush_log();
   return 0;

@@ -25,6 +25,13 @@ std::set<uint16_t> compute_key_fingerprints(const std::vector<std::string>& clus
   return fingerprints;
 }
 
+// Whether only the server at `peer_address` has answered at each of `seeds`.
+bool are_own_names(const Tracker::SeedMembers& seeds, const std::string& peer_address) {
+  return std::ranges::all_of(seeds, [&](const auto& seed) {
+    return seed.first == peer_address || seed.second == std::set{seed.first, peer_address};
+  });
+}
+
 // True if a seed is unknown to `state`, and either no seed is known to it or no cluster key is.
 bool has_changed_fleet(const SavedState& state, Tracker::SeedMembers seeds,
                        const std::vector<std::string>& cluster_keys) {
@@ -35,7 +42,7 @@ bool has_changed_fleet(const SavedState& state, Tracker::SeedMembers seeds,
            (saved != state.seeds->end() && saved->second == std::set{seed.first, state.peer_address});
   };
   // A server can be a seed of any fleet, so its own names count only if it had no other seed.
-  if (!std::ranges::all_of(*state.seeds, is_own_name)) std::erase_if(seeds, is_own_name);
+  if (!are_own_names(*state.seeds, state.peer_address)) std::erase_if(seeds, is_own_name);
   const size_t known_count = std::ranges::count_if(seeds, [&](const auto& seed) {
     const auto is_seed = [&](const MemberSnapshot& member) { return member.node.peer_address == seed.first; };
     return is_own_name(seed) || state.seeds->contains(seed.first) ||
@@ -47,13 +54,7 @@ bool has_changed_fleet(const SavedState& state, Tracker::SeedMembers seeds,
                               std::ranges::none_of(compute_key_fingerprints(cluster_keys), is_saved));
 }
 
-void restore_membership(const SavedState& state, Tracker& tracker,
-                        const std::vector<std::string>& cluster_keys) {
-  if (has_changed_fleet(state, tracker.get_seeds(), cluster_keys)) {
-    log_event(LogLevel::kInfo, "saved_members_dropped", "count={} cause={:?}", state.members.size(),
-              "all seeds are new, or a seed and the cluster key are, so the members may be of another fleet");
-    return;
-  }
+void restore_membership(const SavedState& state, Tracker& tracker) {
   tracker.restore_members(state.members);
   tracker.restore_forgotten_members(state.forgotten_members);
   if (state.seeds) tracker.restore_seeds(*state.seeds);
@@ -92,10 +93,17 @@ SavedState capture_state(const Tracker& tracker, const std::vector<std::string>&
   return state;
 }
 
-void restore_state(const SavedState& state, Tracker& tracker, const std::vector<std::string>& cluster_keys,
+bool restore_state(const SavedState& state, Tracker& tracker, const std::vector<std::string>& cluster_keys,
                    TimePoint now) {
   const NodeIdentity node = tracker.get_status(now).node;
-  if (state.peer_address == node.peer_address) restore_membership(state, tracker, cluster_keys);
+  const bool has_same_address = state.peer_address == node.peer_address;
+  const bool has_new_seeds = has_same_address && has_changed_fleet(state, tracker.get_seeds(), cluster_keys);
+  if (has_new_seeds) {
+    log_event(LogLevel::kInfo, "saved_members_dropped", "count={} cause={:?}", state.members.size(),
+              "all seeds are new, or a seed and the cluster key are, so the members may be of another fleet");
+  } else if (has_same_address) {
+    restore_membership(state, tracker);
+  }
   if (state.is_draining) {
     tracker.start_drain(Duration::zero(), now);
     log_event(LogLevel::kInfo, "drain_restored", "action={:?}", "run `memtide drain --undo` to lend again");
@@ -110,6 +118,15 @@ void restore_state(const SavedState& state, Tracker& tracker, const std::vector<
       log_event(LogLevel::kWarning, "reservation_dropped", "error={:?}", reserved.error());
     }
   }
+  return has_new_seeds && state.seeds && are_own_names(*state.seeds, state.peer_address);
+}
+
+bool try_restore_deferred_members(const SavedState& state, Tracker& tracker) {
+  if (!are_own_names(tracker.get_seeds(), state.peer_address)) return false;
+  restore_membership(state, tracker);
+  log_event(LogLevel::kInfo, "saved_members_restored", "count={} cause={:?}", state.members.size(),
+            "the new seeds are names of this server");
+  return true;
 }
 
 json encode_state(const SavedState& state, TimePoint now, UnixSeconds unix_time) {

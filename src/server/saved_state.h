@@ -33,9 +33,12 @@ struct SavedState {
 SavedState capture_state(const Tracker& tracker, const std::vector<std::string>& cluster_keys, TimePoint now);
 // Omits the reservations that have ended or whose tenant is gone. Omits the members if the peer address has
 // changed, if no seed is known, or if a seed and the keys are new, since the server may then belong to
-// another fleet.
-void restore_state(const SavedState& state, Tracker& tracker, const std::vector<std::string>& cluster_keys,
+// another fleet. Returns true if that is deferred: the server was its own only seed, and the new seeds may be
+// its aliases.
+bool restore_state(const SavedState& state, Tracker& tracker, const std::vector<std::string>& cluster_keys,
                    TimePoint now);
+// Restores the members that restore_state has deferred, once all seeds have answered as this server.
+bool try_restore_deferred_members(const SavedState& state, Tracker& tracker);
 
 // `now` and `unix_time` are the same moment.
 nlohmann::json encode_state(const SavedState& state, TimePoint now, UnixSeconds unix_time);

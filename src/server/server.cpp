@@ -1,6 +1,7 @@
 #include "server/server.h"
 
 #include "base/log.h"
+#include "base/stoppable_call.h"
 #include "config/resource_limits.h"
 #include "server/control_loop.h"
 #include "server/state_store.h"
@@ -25,6 +26,21 @@ std::vector<NamedCounter> get_transport_counters(const PeerTransport& transport)
       {"overdue_reads", "Remote reads that failed because the lender was silent past the deadline.",
        failed.overdue_read_count},
   };
+}
+
+Result<Config> load_config_until_stopped(const std::filesystem::path& path) {
+  try {
+    return call_until_stopped([path] { return load_config(path); })
+        .value_or(make_error("the server is stopping, and {} or a file that it names is not read yet",
+                             path.string()));
+  } catch (const std::system_error&) {
+    return load_config(path);  // At its thread limit, a server must still be able to revoke a password.
+  }
+}
+
+void log_rejected_reload(const std::string& error) {
+  log_event(LogLevel::kError, "reload_rejected", "error={:?} action={:?}", error,
+            "the previous configuration stays in force");
 }
 
 void log_lowered_buffers(const Config& configured, const Config& fitted) {
@@ -82,14 +98,11 @@ Result<std::unique_ptr<Server>> Server::start(const Config& config,
 Result<ReloadReport> Server::reload_config(ReloadMode mode, bool is_forced) {
   const std::scoped_lock lock(reload_mutex_);
   const std::shared_ptr<const Config> previous = get_config();
-  Result<ReloadReport> report = load_fitted_config().and_then([&](Config config) {
-    return apply_config(std::make_shared<const Config>(std::move(config)), mode, is_forced);
-  });
+  Result<ReloadReport> report = load_and_apply_config(mode, is_forced);
   if (mode == ReloadMode::kDryRun) return report;
   last_reload_failed_ = !report;
   if (!report) {
-    log_event(LogLevel::kError, "reload_rejected", "error={:?} action={:?}", report.error(),
-              "the previous configuration stays in force");
+    log_rejected_reload(report.error());
     return report;
   }
   for (const auto& [name, item_count] : report->removed_tenants)
@@ -102,9 +115,26 @@ Result<ReloadReport> Server::reload_config(ReloadMode mode, bool is_forced) {
   return report;
 }
 
+void Server::record_failed_reload() {
+  const std::scoped_lock lock(reload_mutex_);
+  if (last_reload_failed_) return;
+  const Result<ReloadReport> report = load_and_apply_config(ReloadMode::kDryRun, /*is_forced=*/false);
+  if (report && report->changes.empty()) return;
+  last_reload_failed_ = true;
+  log_rejected_reload(report ? fmt::format("the reload command failed, so these changes are not in force: {}",
+                                           fmt::join(report->changes, "; "))
+                             : report.error());
+}
+
+Result<ReloadReport> Server::load_and_apply_config(ReloadMode mode, bool is_forced) {
+  return load_fitted_config().and_then([&](Config config) {
+    return apply_config(std::make_shared<const Config>(std::move(config)), mode, is_forced);
+  });
+}
+
 Result<Config> Server::load_fitted_config() const {
   try {
-    return load_config(config_path_).and_then([&](Config config) {
+    return load_config_until_stopped(config_path_).and_then([&](Config config) {
       return fit_to_memory(std::move(config), read_memory_limits(), control_->get_reserved_pool_bytes(),
                            control_->get_used_metadata_bytes());
     });

@@ -33,6 +33,9 @@ class Server final : public AdminBackend {
   void prepare_shutdown(Duration timeout);
   // Whether there is no reason to wait for the borrowers any longer.
   bool poll_shutdown();
+  // For a reload command that has failed, perhaps without reaching this server. Records a rejected reload
+  // unless the file is in force. Changes no setting.
+  void record_failed_reload();
 
   std::shared_ptr<const Config> get_config() override;
   ServerSnapshot get_snapshot() override;
@@ -51,6 +54,7 @@ class Server final : public AdminBackend {
  private:
   Server(std::shared_ptr<const Config> config, std::filesystem::path config_path,
          std::unique_ptr<StateStore> store, std::unique_ptr<ControlLoop> control);
+  Result<ReloadReport> load_and_apply_config(ReloadMode mode, bool is_forced);
   Result<Config> load_fitted_config() const;
   Result<ReloadReport> apply_config(const std::shared_ptr<const Config>& next, ReloadMode mode,
                                     bool is_forced);

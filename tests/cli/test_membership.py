@@ -150,6 +150,17 @@ def test_a_seed_that_gains_another_seed_keeps_its_saved_members(fleet, added_see
     assert list_known_names(seed) == ["a", "b"]
 
 
+def test_a_lone_seed_that_replaces_its_name_keeps_its_saved_members(fleet):
+    seed, member = [fleet.add_server(name, make_tenant("shop", "8MiB")) for name in "ab"]
+    seed.config["node"]["seeds"] = [seed.peer_address]
+    fleet.start()
+    member.stop()
+    seed.stop()
+    seed.config["node"]["seeds"] = [f"localhost:{split_address(seed.peer_address)[1]}"]
+    seed.start()
+    wait_until(lambda: list_known_names(seed) == ["a", "b"])
+
+
 @pytest.mark.parametrize("is_reloaded", [False, True])
 def test_a_server_whose_fleet_changes_its_key_keeps_its_saved_members(fleet, is_reloaded):
     key_path = fleet.directory / "key"

@@ -3,6 +3,7 @@
 import fcntl
 import os
 import signal
+import subprocess
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
@@ -65,13 +66,24 @@ def test_failed_state_write_is_repeated_at_the_shutdown(fleet):
     assert server.get_status()["draining"]
 
 
-@pytest.mark.xfail(reason="N87: a reload reads its files on the signal thread", raises=AssertionError)
-def test_shutdown_does_not_wait_for_the_file_of_a_reload(fleet):
+@pytest.mark.parametrize("is_command", [False, True])
+def test_shutdown_does_not_wait_for_the_file_of_a_reload(fleet, is_command):
     server = fleet.add_server("a", make_tenant("shop", "8MiB"))
     fleet.start()
     server.config_path.unlink()
     os.mkfifo(server.config_path)
-    server.send_signal(signal.SIGHUP)
-    with server.config_path.open("w"):  # Returns once the server has opened it.
-        server.request_stop()
-        wait_until(lambda: not server.is_running(), "the exit", timeout=3)
+    with ThreadPoolExecutor() as executor:
+        if is_command:
+            executor.submit(subprocess.run, [MEMTIDE, "reload", "--admin", server.admin_address])
+        else:
+            server.send_signal(signal.SIGHUP)
+        with server.config_path.open("w"):  # Returns once the server has opened it.
+            server.stop()
+
+
+def test_sigterm_ends_a_start_that_waits_for_its_file(tmp_path):
+    config_path = tmp_path / "memtide.toml"
+    os.mkfifo(config_path)
+    with start_process(MEMTIDE, "serve", "--config", config_path) as process, config_path.open("w"):
+        process.terminate()
+        wait_until(lambda: process.poll() is not None, "the exit")

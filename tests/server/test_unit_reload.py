@@ -40,10 +40,22 @@ def test_command_lets_the_server_reject_an_invalid_tenant(fleet):
     assert server.get_metric("last_reload_failed") == 1
 
 
-@pytest.mark.xfail(reason="N86: the command takes its address from the new file", raises=AssertionError)
 def test_server_records_a_file_with_another_admin_address(fleet):
     server = fleet.add_server("a", make_tenant("shop", "8MiB"))
     fleet.start()
     server.config_path.write_text(server.config_path.read_text().replace(server.admin_address, fleet.reserve_address()))
     assert not run_unit_reload(server)
-    wait_until(lambda: server.get_metric("last_reload_failed") == 1, timeout=2)
+    wait_until(lambda: server.get_metric("last_reload_failed") == 1)
+
+
+def test_server_records_a_file_without_its_cluster_key_and_keeps_that_key(fleet):
+    key_path = fleet.directory / "key"
+    key_path.write_text("old" * 16)
+    server = fleet.add_server("a", make_tenant("shop", "8MiB"), node={"cluster_key_file": "key"})
+    fleet.start()
+    key_path.write_text("new" * 16)
+    assert not run_unit_reload(server)
+    wait_until(lambda: server.get_metric("last_reload_failed") == 1)
+    key_path.write_text("old" * 16)
+    assert run_unit_reload(server)
+    assert server.get_metric("last_reload_failed") == 0
