@@ -91,6 +91,10 @@ class TestFleet {
   void run_for(Duration duration);
   void reserve_pages(const TestTenant& tenant, uint32_t page_count);
   void reload_tenant(const TestTenant& tenant, const std::function<void(TenantSettings&)>& change);
+  void reload_mode(size_t server_index, TradingMode mode) {
+    servers_[server_index].mode = mode;
+    fleet_.reload_server(server_index, servers_[server_index]);
+  }
   void run_step(size_t server_index, sim::ServerProcess::Step step) {
     fleet_.get_process(server_index)->run_step(std::move(step));
   }

@@ -140,8 +140,9 @@ class Market : public MarketView {
   // Like transfer_pages, but `donor` has `notice` to find other pages before it vacates these.
   virtual uint32_t transfer_pages_with_notice(TenantId donor, TenantId receiver, uint32_t page_count,
                                               Duration notice, const TradeReason& reason) = 0;
-  // Vacates local pages of `donor` that are under notice now.
-  virtual uint32_t release_noticed_pages(TenantId donor, uint32_t page_count) = 0;
+  // Vacates local pages of `donor` that are under notice now. Those of a reload's notice go to `receiver`,
+  // unless that is kNoTenant.
+  virtual uint32_t release_noticed_pages(TenantId donor, uint32_t page_count, TenantId receiver) = 0;
   // `lender` is any live member. A tenant has at most one open request at each lender.
   virtual uint32_t request_pages(TenantId tenant, Incarnation lender, uint32_t page_count, std::string bid,
                                  const TradeReason& reason) = 0;

@@ -136,7 +136,12 @@ uint32_t LocalPool::release_pages(TenantId donor, uint32_t page_count, PageDesti
   LocalTenant& tenant = entry->second;
   page_count = std::min(page_count, get_spare_page_count(tenant));
   if (page_count > 0) {
-    tenant.releases.push_back({.page_count = page_count, .destination = destination});
+    // A tenant's pages are vacated before those of a reload.
+    const auto position =
+        destination.tenant == kNoTenant
+            ? tenant.releases.end()
+            : std::ranges::find(tenant.releases, PageDestination{}, &LocalTenant::Release::destination);
+    tenant.releases.insert(position, {.page_count = page_count, .destination = destination});
     tenant.releasing_pages += page_count;
     context_.emit_effect(effect::ReleaseLocalPages{.tenant = donor, .page_count = page_count});
   }
@@ -162,7 +167,7 @@ uint32_t LocalPool::add_notice(TenantId donor, uint32_t page_count, PageDestinat
   return page_count;
 }
 
-uint32_t LocalPool::release_noticed_pages(TenantId donor, uint32_t page_count) {
+uint32_t LocalPool::release_noticed_pages(TenantId donor, uint32_t page_count, TenantId receiver) {
   const auto entry = tenants_.find(donor);
   if (entry == tenants_.end()) {
     return 0;
@@ -175,7 +180,9 @@ uint32_t LocalPool::release_noticed_pages(TenantId donor, uint32_t page_count) {
     remaining_pages -= count;
     notice.page_count -= count;
     tenant.noticed_pages -= count;
-    release_pages(donor, count, notice.destination);
+    release_pages(
+        donor, count,
+        notice.destination == PageDestination{} ? PageDestination{.tenant = receiver} : notice.destination);
     if (notice.page_count == 0) {
       tenant.notices.pop_front();
     }
@@ -196,7 +203,7 @@ void LocalPool::cancel_reload_notices() {
 void LocalPool::enforce_notices() {
   for (const auto& [id, tenant] : tenants_) {
     while (!tenant.notices.empty() && context_.now >= tenant.notices.front().release_time) {
-      release_noticed_pages(id, tenant.notices.front().page_count);
+      release_noticed_pages(id, tenant.notices.front().page_count, kNoTenant);
     }
   }
 }
@@ -258,6 +265,11 @@ void LocalPool::on_tenant_stopped(TenantId tenant) {
 }
 
 void LocalPool::distribute_pages(std::span<const PageIndex> pages, TenantId receiver) {
+  // An owner may be about to evict, whereas a reload takes other pages in their place.
+  if (const LocalTenant* owner = find_tenant(receiver)) {
+    assign_pages(pages, subtract_saturating(owner->settings.size_pages, get_retained_page_count(*owner)),
+                 receiver);
+  }
   for (const auto& [id, tenant] : tenants_) {
     const uint32_t floor_pages = ledger_.get_floor(tenant.owner);
     assign_pages(pages, subtract_saturating(floor_pages, ledger_.get_page_count(tenant.owner)), id);

@@ -68,7 +68,8 @@ class LocalPool {
   // Like release_pages, but the cache is told only after `notice`, or by release_noticed_pages.
   uint32_t add_notice(TenantId donor, uint32_t page_count, PageDestination destination, Duration notice);
   // Ends the notice of up to `page_count` pages of `donor`, earliest first. Returns the count.
-  uint32_t release_noticed_pages(TenantId donor, uint32_t page_count);
+  // The pages of a reload's notice go to `receiver`, unless that is kNoTenant.
+  uint32_t release_noticed_pages(TenantId donor, uint32_t page_count, TenantId receiver);
   // Cancels the notices that have no destination.
   void cancel_reload_notices();
   void enforce_notices();
@@ -76,7 +77,8 @@ class LocalPool {
   // Moves vacated pages to escrow, except those that the tenant's floor now needs.
   std::vector<PageBatch> accept_released_pages(TenantId donor, std::span<const PageIndex> pages);
   void on_tenant_stopped(TenantId tenant);
-  // Gives pages in escrow to unmet floors, then to a shrinking pool, and then to `receiver` if it exists.
+  // Gives pages in escrow to `receiver` up to its size, to unmet floors, to a shrinking pool, and to
+  // `receiver` again.
   void distribute_pages(std::span<const PageIndex> pages, TenantId receiver = kNoTenant);
 
   // The pages that floors and a shrinking pool need.

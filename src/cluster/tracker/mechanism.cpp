@@ -188,8 +188,8 @@ uint32_t Mechanism::transfer_pages(TenantId donor, TenantId receiver, uint32_t p
   return transfer_pages_with_notice(donor, receiver, page_count, Duration::zero(), reason);
 }
 
-uint32_t Mechanism::release_noticed_pages(TenantId donor, uint32_t page_count) {
-  return pool.release_noticed_pages(donor, page_count);
+uint32_t Mechanism::release_noticed_pages(TenantId donor, uint32_t page_count, TenantId receiver) {
+  return pool.release_noticed_pages(donor, page_count, receiver);
 }
 
 uint32_t Mechanism::transfer_pages_with_notice(TenantId donor, TenantId receiver, uint32_t page_count,

@@ -135,7 +135,7 @@ void LocalMarket::expedite_recalls(Market& market, const TenantAccount& owner) {
   uint32_t page_count = owner.get_urgent_pages();
   if (page_count == 0) return;
   for (const auto& [id, holder] : accounts_) {
-    if (id != tenant) page_count -= market.release_noticed_pages(id, page_count);
+    if (id != tenant) page_count -= market.release_noticed_pages(id, page_count, tenant);
   }
   for (const LentLease& lease : market.get_lent_leases()) {
     if (const uint32_t count = std::min(page_count, lease.noticed_pages); count > 0) {

@@ -23,7 +23,7 @@ uint32_t return_noticed_pages(Market& market, const TenantAccount& account,
                               std::span<const BorrowedLease> leases) {
   const TenantId tenant = account.get_state().id;
   const uint32_t page_count = account.get_returnable_pages();
-  uint32_t returned_pages = market.release_noticed_pages(tenant, page_count);
+  uint32_t returned_pages = market.release_noticed_pages(tenant, page_count, kNoTenant);
   for (const BorrowedLease& lease : leases) {
     const uint32_t count =
         lease.tenant == tenant ? std::min(page_count - returned_pages, lease.noticed_pages) : 0;
@@ -112,8 +112,10 @@ TimePoint UtilityMarketPolicy::plan_trades(Market& market) {
                 [&](const auto& entry) { return !local_market_.get_accounts().contains(entry.first); });
   const std::vector<BorrowedLease> leases = market.get_borrowed_leases();
   if (market.get_mode() == TradingMode::kOff) {
-    for (const auto& [id, account] : local_market_.get_accounts())
+    for (const auto& [id, account] : local_market_.get_accounts()) {
       return_noticed_pages(market, account, leases);
+      local_market_.expedite_recalls(market, account);
+    }
     return now + kLeadTime;
   }
 
