@@ -143,7 +143,7 @@ void ArrivalMonitor::update_oldest_pending_poll(PollNumber poll, TimePoint now) 
   PollNumber oldest_poll = std::min(poll, backlog_poll_);
   for (const MonitoredSocket& socket : sockets_) {
     oldest_poll = std::min<PollNumber>(oldest_poll, socket.unread_poll);
-    if (poll_time_.load() < socket.pending_end.load())
+    if (socket.get_empty_time(poll_time_) < socket.pending_end.load())
       oldest_poll = std::min<PollNumber>(oldest_poll, socket.pending_poll);
   }
   oldest_pending_poll_ = oldest_poll;

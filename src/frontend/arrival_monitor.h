@@ -26,12 +26,18 @@ inline constexpr PollNumber kNoPoll = UINT64_MAX;
 
 // What a monitor and the reader of one socket share.
 struct MonitoredSocket : boost::intrusive::list_base_hook<> {
+  // The start of the latest poll that has found no unread bytes. `poll_time` is that of a completed poll.
+  TimePoint get_empty_time(TimePoint poll_time) const {
+    return unread_poll != kNoPoll ? empty_time.load() : poll_time;
+  }
+
   int descriptor = -1;
   // Written by polls. The reader resets `unread_poll` before it reads.
   std::atomic<PollNumber> unread_poll{kNoPoll};  // The first that found unread bytes.
   std::atomic<TimePoint> empty_time;             // The start of the poll before that one.
   std::atomic<bool> has_closed{false};           // The end of the stream or a reset has arrived.
-  // Written by the reader: until `pending_end`, it may have requests that arrived before `pending_poll`.
+  // Written by the reader: until get_empty_time reaches `pending_end`, it may have requests that arrived
+  // before `pending_poll`.
   std::atomic<PollNumber> pending_poll{kNoPoll};
   std::atomic<TimePoint> pending_end{TimePoint::max()};
   // Written by the reader: unread bytes have arrived after the start of this poll, which may report earlier

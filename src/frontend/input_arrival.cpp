@@ -27,10 +27,10 @@ Arrival InputArrival::begin_read(ClientSocket& socket, bool has_pending_request)
   // In this order: a poll that completes meanwhile has either set `unread_poll`, or is not before
   // `next_poll`.
   const PollNumber next_poll = socket.get_monitor().get_next_poll();
-  TimePoint empty_time = socket.get_monitor().get_poll_time();
   state.pending_poll = std::min({state.pending_poll.load(), state.unread_poll.load(), next_poll});
   state.pending_end = TimePoint::max();
-  if (state.unread_poll != kNoPoll) empty_time = state.empty_time;
+  // After `pending_end`, so that no date is inherited that a poll has already taken for finished.
+  const TimePoint empty_time = state.get_empty_time(socket.get_monitor().get_poll_time());
   const PollNumber unread_poll = state.unread_poll.exchange(kNoPoll);
   if (is_drained_) {
     burst_bytes_ = burst_request_count_ = 0;
@@ -121,7 +121,8 @@ void InputArrival::end_turn(ClientSocket& socket, PollNumber pending_poll, bool 
   }
   end_batch();
   idle_poll_ = socket.get_monitor().get_next_poll();
-  state.pending_poll = backlog_end_ > socket.get_monitor().get_poll_time() ? arrival_.poll : kNoPoll;
+  state.pending_poll =
+      backlog_end_ > state.get_empty_time(socket.get_monitor().get_poll_time()) ? arrival_.poll : kNoPoll;
   state.pending_end = backlog_end_;
 }
 

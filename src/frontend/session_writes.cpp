@@ -129,6 +129,10 @@ bool Session::admit_mutation(uint64_t hash) {
     const bool is_open = channel_.get_peer_state() == PeerState::kOpen;
     if (!is_open || write_->may_have_timed_out)
       write_->overlap = history.find_overlap(hash, write_->kind, write_->origin);
+    if (!is_open && write_->overlap == Overlap::kNone &&
+        write_->refused_overlap == Overlap::kSincePreviousRequest &&
+        history.has_retired_overlap(hash, write_->origin.arrival))
+      write_->overlap = Overlap::kSincePreviousRequest;
     is_refused = write_->must_expire() || (!is_open && write_->overlap >= write_->refused_overlap);
   }
   if (!is_refused || write_->invalidates_if_refused)

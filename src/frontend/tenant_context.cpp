@@ -19,7 +19,7 @@ uint64_t TenantContext::get_buffered_bytes() const {
 
 // After a reload, the history can exceed its share until it is next full.
 uint64_t TenantContext::get_buffer_limit(uint64_t max_buffered_bytes) const {
-  return max_buffered_bytes - std::min(writes.get_extra_bytes(), max_buffered_bytes / 32 * 25);
+  return max_buffered_bytes - std::min(writes.get_extra_bytes(), max_buffered_bytes / 32 * 26);
 }
 
 ConnectionCounters TenantContext::get_connection_counters() const {

@@ -17,6 +17,8 @@ constexpr size_t kMinKeptCount = 64;
 constexpr size_t kLimitBytesPerSlot = 32;
 constexpr size_t kFilterBitsPerLimitByte = 3;
 constexpr uint64_t kFilterProbeCount = 10;
+constexpr size_t kLimitBytesPerRetiredByte = 32;
+constexpr size_t kMinRetiredBytes = 2 * kKiB;  // Of each shard. It holds all of a smallest table.
 
 size_t get_filter_index(const std::vector<bool>& filter, uint64_t key, uint64_t probe) {
   return hash_integer(key, probe) % filter.size();
@@ -80,6 +82,19 @@ WriteHistory::Overlap WriteHistory::find_overlap(uint64_t hash, WriteKind kind, 
   return overlap;
 }
 
+bool WriteHistory::has_retired_overlap(uint64_t hash, const Arrival& arrival) {
+  const PollNumber poll = arrival.previous_request_poll;
+  Shard& shard = get_shard(hash);
+  const std::scoped_lock lock(shard.mutex);
+  const Entry replacement = Entry::make_for_key(hash, WriteKind::kReplacement);
+  if (!shard.filter.empty() && shard.filter_poll >= poll &&
+      (may_contain_key(shard.filter, replacement.get_key()) ||
+       may_contain_key(shard.filter, Entry::make_for_key(hash, WriteKind::kUpdate).get_key())))
+    return true;
+  return shard.dropped_poll >= poll &&
+         shard.retired_writes.may_contain_write(replacement.key_low, poll, Clock::now());
+}
+
 void WriteHistory::record_write(uint64_t hash, WriteKind kind, const WriteOrigin& origin) {
   Shard& shard = get_shard(hash);
   const std::scoped_lock lock(shard.mutex);
@@ -106,7 +121,8 @@ void WriteHistory::rebuild_shard(Shard& shard) {
   size_t kept_count =
       std::ranges::count_if(entries, [&](const Entry& entry) { return get_poll(entry) >= pending_poll; });
   kept_count = std::clamp(kept_count, kMinKeptCount, max_slot_count / 4 * 3);
-  if (shard.filter_poll < pending_poll) {
+  if (!shard.filter.empty() && shard.filter_poll < pending_poll) {
+    shard.retired_writes.record_dropped_writes(shard.filter_poll, Clock::now());
     shard.dropped_poll = std::max(shard.dropped_poll, shard.filter_poll);
     shard.filter = std::vector<bool>();
   }
@@ -123,10 +139,13 @@ void WriteHistory::rebuild_shard(Shard& shard) {
 }
 
 void WriteHistory::retire_entries(Shard& shard, std::span<const Entry> entries, PollNumber pending_poll) {
+  std::vector<RetiredWrites::Write> writes;
+  writes.reserve(entries.size());
   for (const Entry& entry : entries) {
     const PollNumber poll = entry.unpack_write(monitor_.get_next_poll()).poll;
     if (poll < pending_poll) {
       shard.dropped_poll = std::max(shard.dropped_poll, poll);
+      writes.push_back({entry.key_low, poll});
       continue;
     }
     if (shard.filter.empty())
@@ -135,6 +154,9 @@ void WriteHistory::retire_entries(Shard& shard, std::span<const Entry> entries, 
       shard.filter[get_filter_index(shard.filter, entry.get_key(), probe)] = true;
     shard.filter_poll = std::max(shard.filter_poll, poll);
   }
+  const size_t max_bytes =
+      std::max(max_bytes_ / kLimitBytesPerRetiredByte / shards_.size(), kMinRetiredBytes);
+  shard.retired_writes.add_writes(writes, max_bytes, Clock::now());
 }
 
 void WriteHistory::store_flush(const WriteOrigin& origin) {

@@ -4,7 +4,8 @@
 //
 // It keeps every key that has been written since the oldest pending request arrived, and at least the last
 // 16,000 or so. Beyond its memory limit it moves the oldest to a Bloom filter, whose keys overtake any write
-// that is as old. The filter's false positives grow with its keys.
+// that is as old. The filter's false positives grow with its keys. Keys that no pending request needs go to
+// RetiredWrites.
 //
 // Thread-safe.
 #pragma once
@@ -21,6 +22,7 @@
 #include "base/prefetch.h"
 #include "base/types.h"
 #include "frontend/arrival_monitor.h"
+#include "frontend/retired_writes.h"
 
 namespace memtide {
 
@@ -65,6 +67,9 @@ class WriteHistory {
   // The caller serializes these two for each key, or records a write before it takes effect.
   Overlap find_overlap(uint64_t hash, WriteKind kind, const WriteOrigin& origin);
   void record_write(uint64_t hash, WriteKind kind, const WriteOrigin& origin);
+  // Call after find_overlap has returned kNone. True if a write that has left the table may make that
+  // kSincePreviousRequest. It takes about a microsecond after a long pause of the connection.
+  bool has_retired_overlap(uint64_t hash, const Arrival& arrival);
 
   // Precedes the execution of a flush for `due_time`, which replaces any delayed one.
   void record_flush(const WriteOrigin& origin, UnixSeconds due_time, UnixSeconds now);
@@ -110,7 +115,8 @@ class WriteHistory {
 
   struct alignas(kCacheLineBytes) Shard {
     uint64_t get_extra_bytes() const {
-      return ((slot_count - kMinSlotCount) * (sizeof(Entry) + 1)) + (filter.size() / 8);
+      return ((slot_count - kMinSlotCount) * (sizeof(Entry) + 1)) + (filter.size() / 8) +
+             retired_writes.get_byte_count();
     }
 
     std::mutex mutex;
@@ -120,6 +126,7 @@ class WriteHistory {
     PollNumber dropped_poll = 0;  // The latest of any entry that has been dropped.
     std::vector<bool> filter;
     PollNumber filter_poll = 0;  // The latest of any entry in the filter.
+    RetiredWrites retired_writes;
   };
 
   static Overlap compute_overlap(const LastWrite& last_write, const WriteOrigin& origin);

@@ -3,6 +3,7 @@
 #include <random>
 
 #include "tests/frontend/session_client.h"
+#include "tests/support/wait_until.h"
 
 namespace memtide {
 namespace {
@@ -114,6 +115,63 @@ TEST_F(AbandonedWriteTest, StoreThatAsksForAReplyIsDatedByThePreviousRequest) {
   EXPECT_EQ(closed.send_request(
                 "md a\r\nms a 1\r\n1\r\nms b 1 q\r\n3\r\nms b 1 q\r\n4\r\nms c 1\r\n1\r\nmg a\r\nmg b v\r\n"),
             "HD\r\nNS\r\nHD\r\nEN\r\nVA 1\r\n4\r\n");
+}
+
+class DelayedWriteTest : public AbandonedWriteTest {
+ protected:
+  // Returns the date of a request that arrives after `requests` and `key_count` other keys, on a connection
+  // that was idle meanwhile.
+  Arrival write_during_pause(const std::string& requests, int key_count) {
+    const PollNumber previous_poll = late_.get_next_poll();
+    current_.send_request(requests);
+    std::string deletes;
+    for (int index = 1; index <= key_count; ++index) {
+      deletes += "delete other" + std::to_string(index) + " noreply\r\n";
+      if (index % 5000 != 0) continue;
+      current_.send_request(std::exchange(deletes, {}));
+      ArrivalMonitor& monitor = late_.get_arrival_monitor();
+      const PollNumber poll = monitor.get_next_poll();
+      EXPECT_TRUE(wait_until(
+          [&] { return monitor.poll_sockets() > 0 && monitor.get_oldest_pending_poll() >= poll; }));
+    }
+    return {.poll = late_.get_next_poll(), .previous_request_poll = previous_poll};
+  }
+};
+
+TEST_F(DelayedWriteTest, RetiredKeyOvertakesAndOtherKeysAreStored) {
+  late_.send_request("ms own 1\r\n0\r\n");
+  late_.record_arrival(write_during_pause("ms a 1\r\n2\r\nms b 1 ME\r\n2\r\n", 100'000));
+  late_.close_connection();
+  EXPECT_EQ(
+      late_.send_request("ms a 1\r\n1\r\nms b 1\r\n1\r\nms own 1\r\n1\r\nms c 1\r\n1\r\nmg a\r\nmg b\r\n"),
+      "NS\r\nNS\r\nHD\r\nHD\r\nEN\r\nEN\r\n");
+}
+
+TEST_F(DelayedWriteTest, DroppedKeyOvertakesOnlyAClosedStoreThatAsksForAReply) {
+  const Arrival arrival = write_during_pause("ms a 1\r\n2\r\nms b 1\r\n2\r\nms c 1\r\n2\r\n", 450'000);
+  late_.record_arrival(arrival);
+  EXPECT_EQ(late_.send_request("ms c 1\r\n1\r\n"), "HD\r\n");
+  late_.close_connection();
+  late_.record_arrival(arrival);
+  EXPECT_EQ(late_.send_request("ms a 1\r\n1\r\nms b 1 q\r\n1\r\nmg a\r\nmg b v\r\n"),
+            "NS\r\nEN\r\nVA 1\r\n1\r\n");
+}
+
+TEST(RetiredWritesTest, DroppedWritesMatterOnlyUpToTheirPollAndForTheRetentionTime) {
+  RetiredWrites retired;
+  std::vector<RetiredWrites::Write> writes;
+  for (uint32_t key = 5000; key > 0; --key) writes.push_back({key, key});
+  const TimePoint now = Clock::now();
+  retired.add_writes(writes, 8 * kKiB, now);
+  EXPECT_LE(retired.get_byte_count(), 8 * kKiB);
+  EXPECT_TRUE(retired.may_contain_write(4600, 4600, now));
+  EXPECT_FALSE(retired.may_contain_write(4600, 4601, now));
+  EXPECT_FALSE(retired.may_contain_write(9999, 4500, now));
+  EXPECT_TRUE(retired.may_contain_write(9999, 3000, now));
+  const TimePoint end = now + RetiredWrites::kRetentionTime;
+  EXPECT_FALSE(retired.may_contain_write(9999, 3000, end));
+  retired.add_writes({}, 8 * kKiB, end);
+  EXPECT_EQ(retired.get_byte_count(), 0);
 }
 
 TEST_F(AbandonedWriteTest, RacingUpdatesAndTouchesAllApply) {

@@ -128,6 +128,29 @@ TEST_F(InputArrivalTest, OnlyTheRestOfARequestAfterAStallExtendsTheBacklog) {
   EXPECT_FALSE(extends_backlog({}, true));
 }
 
+TEST_F(InputArrivalTest, DateThatUnreadBytesInheritStaysPending) {
+  for (const bool ends_turn_first : {true, false}) {
+    const PollNumber backlog_poll = arrival_.begin_read(*socket_, false).poll;
+    monitor_.poll_sockets();
+    arrival_.end_read(*socket_, InputArrival::kMinBacklogBytes, true, {});
+    if (ends_turn_first) arrival_.end_turn(*socket_, kNoPoll, false);
+    deliver_bytes();
+    const auto poll_until = [&](TimePoint end) {
+      EXPECT_TRUE(wait_until([&] { return monitor_.poll_sockets() > 0 && monitor_.get_poll_time() > end; }));
+    };
+    constexpr Duration kScanTime = std::chrono::milliseconds(30);
+    poll_until(arrival_.get_backlog_end(false));
+    if (!ends_turn_first) arrival_.end_turn(*socket_, kNoPoll, false);
+    poll_until(Clock::now() + kScanTime);
+    EXPECT_LE(monitor_.get_oldest_pending_poll(), backlog_poll);
+    EXPECT_EQ(read_requests(1), backlog_poll);
+    arrival_.end_turn(*socket_, kNoPoll, false);
+    poll_until(Clock::now() + kScanTime);
+    poll_until(Clock::now() + kScanTime);
+    EXPECT_GT(monitor_.get_oldest_pending_poll(), backlog_poll);
+  }
+}
+
 class StallRecoveryTest : public InputArrivalTest {
  protected:
   void read_stalled_backlog() {

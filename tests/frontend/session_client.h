@@ -52,6 +52,7 @@ class SessionClient : private PageReader, private ClientChannel {
   void record_arrival() { session_.record_input({.poll = context_.tenant.arrivals.get_next_poll()}, {}); }
   void record_arrival(const Arrival& arrival) { session_.record_input(arrival, {}); }
   PollNumber get_next_poll() const { return context_.tenant.arrivals.get_next_poll(); }
+  ArrivalMonitor& get_arrival_monitor() const { return context_.tenant.arrivals; }
   PendingFills& get_pending_fills() const { return context_.tenant.pending_fills; }
   void close_connection() { peer_state_ = PeerState::kClosed; }
   bool is_awaiting_fill() const { return state_ == Session::State::kAwaitsFill; }

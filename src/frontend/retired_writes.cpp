@@ -1,0 +1,46 @@
+#include "frontend/retired_writes.h"
+
+#include <algorithm>
+
+namespace memtide {
+namespace {
+
+constexpr size_t kMaxBlockWriteCount = 128;
+
+}  // namespace
+
+void RetiredWrites::add_writes(std::span<Write> writes, size_t max_bytes, TimePoint now) {
+  std::ranges::sort(writes, {}, &Write::poll);
+  for (size_t offset = 0; offset < writes.size(); offset += kMaxBlockWriteCount) {
+    const std::span<const Write> part =
+        writes.subspan(offset, std::min(kMaxBlockWriteCount, writes.size() - offset));
+    Block& block = blocks_.emplace_back(Block{.last_poll = part.back().poll, .time = now});
+    block.writes.reserve(part.size());
+    for (const Write& write : part)
+      block.writes.push_back({write.key, static_cast<uint32_t>(block.last_poll - write.poll)});
+    byte_count_ += block.get_byte_count();
+  }
+  auto first_kept = blocks_.begin();
+  for (; first_kept != blocks_.end() && (byte_count_ > max_bytes || first_kept->time + kRetentionTime <= now);
+       ++first_kept) {
+    record_dropped_writes(first_kept->last_poll, first_kept->time);
+    byte_count_ -= first_kept->get_byte_count();
+  }
+  blocks_.erase(blocks_.begin(), first_kept);
+}
+
+void RetiredWrites::record_dropped_writes(PollNumber poll, TimePoint time) {
+  dropped_poll_ = std::max(dropped_poll_, poll);
+  dropped_end_ = std::max(dropped_end_, time + kRetentionTime);
+}
+
+bool RetiredWrites::may_contain_write(uint32_t key, PollNumber first_poll, TimePoint now) const {
+  if (dropped_poll_ >= first_poll && now < dropped_end_) return true;
+  return std::ranges::any_of(blocks_, [&](const Block& block) {
+    return block.last_poll >= first_poll && std::ranges::any_of(block.writes, [&](const PackedWrite& write) {
+             return write.key == key && block.last_poll - write.age >= first_poll;
+           });
+  });
+}
+
+}  // namespace memtide

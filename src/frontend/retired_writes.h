@@ -1,0 +1,56 @@
+// The writes that have left one shard of a WriteHistory, since no pending request is that old. A request that
+// the network still delays can be. They are appended, and rarely searched, so they need no index.
+//
+// Not thread-safe.
+#pragma once
+
+#include <chrono>
+#include <cstdint>
+#include <span>
+#include <vector>
+
+#include "base/clock.h"
+#include "frontend/arrival_monitor.h"
+
+namespace memtide {
+
+class RetiredWrites {
+ public:
+  // Linux stops retransmitting for a closed socket after about 100 s, so older writes overtake nothing.
+  static constexpr Duration kRetentionTime = std::chrono::minutes(2);
+
+  struct Write {
+    uint32_t key = 0;  // A part of its hash.
+    PollNumber poll = 0;
+  };
+
+  // Adds `writes`, which it sorts, and drops the oldest beyond `max_bytes`.
+  void add_writes(std::span<Write> writes, size_t max_bytes, TimePoint now);
+  // Records that writes of unknown keys, up to `poll`, have been dropped. They were executed before `time`.
+  void record_dropped_writes(PollNumber poll, TimePoint time);
+  // False only if no write of `key` under `first_poll` or later has been added or dropped in the last
+  // kRetentionTime.
+  bool may_contain_write(uint32_t key, PollNumber first_poll, TimePoint now) const;
+  size_t get_byte_count() const { return byte_count_; }
+
+ private:
+  struct PackedWrite {
+    uint32_t key = 0;
+    uint32_t age = 0;  // In polls before its block's last. An overflow makes a write later, never earlier.
+  };
+
+  struct Block {
+    size_t get_byte_count() const { return sizeof(Block) + (writes.size() * sizeof(PackedWrite)); }
+
+    PollNumber last_poll = 0;
+    TimePoint time;
+    std::vector<PackedWrite> writes;
+  };
+
+  std::vector<Block> blocks_;  // The oldest first.
+  size_t byte_count_ = 0;
+  PollNumber dropped_poll_ = 0;
+  TimePoint dropped_end_;  // Until this time, the dropped writes can overtake a request.
+};
+
+}  // namespace memtide
