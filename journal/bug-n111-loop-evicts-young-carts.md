@@ -1,13 +1,17 @@
-# N111: beside a loop, some carts are evicted before LRU would evict them (open)
+# N111: beside a loop, some carts were evicted before LRU would evict them
 
-Found by an independent tester (a model).
+Found by an independent tester (a model). A tenant had a loop of 1.3 times its size, and two carts for each 100 gets. About 1% of the carts were missing at 65%
+to 93% of LRU's lifetime.
 
-**Symptom.** A tenant had a loop of 1.3 times its size, and two carts for each 100 gets. About 1% of the carts were missing at 65%
-to 93% of LRU's lifetime. It is what remains of N72.
+**Cause.** N72's fix gave unread writes offset 0, so they lived for the horizon. When the policy starts to renew a loop's items, those that are to pay for it are still in late
+segments, and a trace shows the horizon at 27 epochs against LRU's 31. After a fallback to LRU, the renewed items count as young and shorten it too.
 
-**Cause.** Not traced. A cache that always keeps unread writes lost none in three similar in-process runs, so the sampled decision
-to keep them may be false at times.
+**Wrong guess.** That `can_keep_protected_items` changes between reports. In the trace it stayed true from before the first eviction.
 
-**Fix.** None. LRU order, N72's first fix, kept the carts and took the loop's hits from about 60% to none.
+**Failed.** LRU order, N72's first fix, kept the carts and took the loop's hits from about 60% to none.
 
-**Test.** `test_eviction_order.py`, expected to fail.
+**Fix.** While unread writes are kept, the cleaner evicts none that the shadow table's LRU still holds, up to twice the horizon. A stalled cleaner's margin overrides that.
+
+**Cost.** Such an item can be copied once or twice more, and other items go earlier in its place.
+
+**Tests.** `ProtectedOrderTest.CartsBesideALoopLiveAsLongAsUnderLru`, which lost 7 carts without the fix. It replaces a process test of 31 s whose failure was uncertain.

@@ -14,7 +14,8 @@ took a loop from 69% hits to none.
 
 The longest lifetime alone still lost young sessions beside cold ones. So LRU order remains for a tenant that also holds cold items.
 In 1 of 8 runs of the tester's two mixes, 5 of about 58,700 items of one kind were still lost before `idle_age`; the first fix lost up to
-14 in 2 of 8. That was not traced, and has no test.
+14 in 2 of 8. Traces showed two causes: N119, and reads of a busy lender that timed out, whose items
+were found 300 ms later.
 
 **Cost.** Such a tenant keeps unread writes that the policy would have evicted. One whose unread items exceed its pages even under
 LRU still evicts them early.

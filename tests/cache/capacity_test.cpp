@@ -1,5 +1,4 @@
 // What the cache retains: memory use, reclamation order, eviction, and pages that come and go.
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include <random>
@@ -498,7 +497,7 @@ TEST(CapacityTest, TheNewestValueIsEvictedLastAlsoIfItFillsHalfOfTheTenant) {
   }
 }
 
-// Expected to fail (n108): items that were read or stored in one epoch have no order among them.
+// The reads and the batch that follows them are in one epoch.
 TEST(CapacityTest, ANewBatchOutlivesItemsThatWereReadBeforeIt) {
   constexpr uint32_t kItemCount = 2000;
   constexpr uint32_t kBatchSize = 10;
@@ -511,7 +510,7 @@ TEST(CapacityTest, ANewBatchOutlivesItemsThatWereReadBeforeIt) {
     store_range(client, index, kBatchSize, 1000);
     lost_count += kBatchSize - count_hits(client, index, kBatchSize, 1000);
   }
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(lost_count, 0), "lost_count");
+  EXPECT_EQ(lost_count, 0);
 }
 
 // LRU would keep the values that have been read instead, and miss 60%.

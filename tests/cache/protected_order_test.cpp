@@ -69,5 +69,57 @@ TEST(ProtectedOrderTest, ALoopStillHitsUnlessLruOrderIsRequired) {
   EXPECT_LT(measure_loop_hit_ratio(/*uses_lru=*/true), 0.05);
 }
 
+// A loop exceeds the tenant, and each step adds two carts. One is read at about 90% of LRU's lifetime.
+uint32_t count_lost_carts_beside_loop(uint64_t seed) {
+  constexpr uint32_t kLoopCount = 10'000;  // The cache holds 8,000 items, or 78 steps.
+  constexpr uint32_t kCheckoutSteps = 71;
+  CacheHarness harness({.local_pages = 128, .seed = seed});
+  harness.get_cache().set_keeps_unread_writes(true);
+  TestClient client(harness);
+  uint32_t lost_count = 0;
+  for (uint32_t step = 0; step < 600; ++step) {
+    for (uint32_t index = step * 100; index < (step + 1) * 100; ++index) {
+      if (count_hits(client, index % kLoopCount, 1, 200) == 0)
+        store_range(client, index % kLoopCount, 1, 200);
+    }
+    store_range(client, kLoopCount + (2 * step), 2, 200);
+    if (step < kCheckoutSteps) continue;
+    const uint32_t first_cart = kLoopCount + (2 * (step - kCheckoutSteps));
+    lost_count += 1 - count_hits(client, first_cart, 1, 200);
+    for (const uint32_t cart : {first_cart, first_cart + 1})
+      client.execute_operation({.opcode = Opcode::kDelete, .key = make_key(cart)});
+  }
+  return lost_count;
+}
+
+TEST(ProtectedOrderTest, CartsBesideALoopLiveAsLongAsUnderLru) {
+  for (const uint64_t seed : {1, 2, 3}) EXPECT_EQ(count_lost_carts_beside_loop(seed), 0) << seed;
+}
+
+// The released pages hold the oldest segments, whose recently read items need slots in the other pages.
+TEST(ProtectedOrderTest, AReleaseOfTheOldestPagesEvictsNoNewItem) {
+  for (const uint32_t slots_per_page : {1, 4}) {
+    CacheHarness harness({.page_bytes = slots_per_page * uint32_t{16 * kKiB},
+                          .local_pages = 256 / slots_per_page,
+                          .remote_pages = 768 / slots_per_page});
+    harness.get_cache().set_lru_order(true);
+    TestClient client(harness);
+    store_range(client, 0, 20'000, 1000);
+    const auto read_old_items = [&] {
+      uint32_t hit_count = 0;
+      for (uint32_t index = 0; index < 10'000; index += 3) hit_count += count_hits(client, index, 1, 1000);
+      return hit_count;
+    };
+    const uint32_t hit_count = read_old_items();
+    ASSERT_GT(hit_count, 1500);
+    for (const Incarnation lender : {1, 2})
+      harness.get_cache().release_remote_pages(lender, 120 / slots_per_page);
+    harness.finish_maintenance();
+    EXPECT_EQ(harness.get_usage().remote_pages, 528 / slots_per_page);
+    EXPECT_EQ(read_old_items(), hit_count) << slots_per_page;
+    EXPECT_EQ(count_hits(client, 13'000, 7000, 1000), 7000) << slots_per_page;
+  }
+}
+
 }  // namespace
 }  // namespace memtide

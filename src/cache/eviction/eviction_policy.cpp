@@ -36,6 +36,7 @@ void EvictionPolicy::advance_epoch(const EpochSummary& summary) {
                        has_regret ? kFallbackEvidenceShare : 1 - (1 / kEvidenceEpochs));
 
   const int lru_lifetime = std::min(table_.get_lru_lifetime(), kMaxHorizon);
+  min_write_lifetime_ = keeps_unread_writes_ && !requires_lru_ ? lru_lifetime : 0;
   const bool is_fallback = summary.epoch < fallback_end_epoch_ || requires_lru_;
   const bool has_single_reads = table_.get_single_read_detector().finish_epoch() && !is_fallback;
   const bool uses_lru = is_fallback || has_single_reads || lru_lifetime == kMaxHorizon;
@@ -104,9 +105,7 @@ void EvictionPolicy::publish_rules(const LifetimePlan& plan, int lru_lifetime, i
   for (GroupIndex group = 0; group < kGroupCount; ++group) {
     const bool is_planned = planned != plan.end() && planned->group == group;
     const Rule default_rule = is_young_read_group(group, lru_lifetime) ? 0 : lru_rule;
-    const ItemClass item_class = group % kItemClassCount;
-    const bool is_kept = keeps_unread_writes_ &&
-                         (item_class == kWritten || item_class == kOverwritten || item_class == kUpdated);
+    const bool is_kept = keeps_unread_writes_ && is_unread_write(group % kItemClassCount);
     for (int lane = 0; lane < kLaneCount; ++lane) {
       const bool is_default = !is_planned || planned->lifetimes[lane] == lru_lifetime;
       const Rule rule = is_default ? default_rule : make_rule(get_lifetime(*planned, lane));

@@ -43,7 +43,12 @@ class EvictionPolicy {
   // Whether to renew an item that has reached its deadline. Lock-free.
   bool should_renew(ItemClass item_class, uint32_t item_bytes, uint64_t hash) const;
 
-  // While true, advance_epoch gives unread writes the longest lifetime.
+  // An item of `item_class` is not due before this age, whatever the horizon is. Lock-free.
+  int get_min_lifetime(ItemClass item_class) const {
+    return is_unread_write(item_class) ? min_write_lifetime_.load(std::memory_order_relaxed) : 0;
+  }
+
+  // While true, advance_epoch gives unread writes the longest lifetime, and at least LRU's.
   void set_keeps_unread_writes(bool is_enabled) { keeps_unread_writes_ = is_enabled; }
   // While true, it gives all items the same lifetime.
   void set_lru_order(bool is_enabled) { requires_lru_ = is_enabled; }
@@ -68,6 +73,7 @@ class EvictionPolicy {
   std::atomic<EvictionEpoch> epoch_{0};
   std::atomic<bool> keeps_unread_writes_{false};
   std::atomic<bool> requires_lru_{false};
+  std::atomic<int> min_write_lifetime_{0};
   EvictionEpoch fallback_end_epoch_ = 0;
   double reference_lifetime_ = 0;  // The lifetime that has offset 0.
   int lru_lifetime_ = 0;           // In the previous epoch.

@@ -23,6 +23,11 @@ inline constexpr ItemClass kReadAtOnce = 5;  // Only in the epoch of its store, 
 inline constexpr ItemClass kReadLater = 6;   // In one later epoch.
 inline constexpr ItemClass kReadOften = 7;   // In several later epochs.
 
+// True for the unread classes other than fills.
+constexpr bool is_unread_write(ItemClass item_class) {
+  return item_class == kWritten || item_class == kOverwritten || item_class == kUpdated;
+}
+
 // What the cache knows about a key when it stores an item.
 struct WriteHistory {
   std::optional<ItemClass> replaced_class;  // The class of the key's previous item, if it has one.

@@ -70,10 +70,11 @@ bool RemoteTier::drop_page(LenderPages& lender, PageIndex page, Cause cause) {
   return true;
 }
 
-void RemoteTier::remove_segment(Segment& segment, bool is_clean) {
+void RemoteTier::remove_segment(Segment& segment, bool is_clean, uint32_t reserve_count) {
   const std::scoped_lock lock(mutex_);
   if (segment.state != SegmentState::kRemote) return;
-  set_slot_free(lenders_.at(segment.remote_page.lender->get_incarnation()), segment.remote_slot);
+  set_slot_free(lenders_.at(segment.remote_page.lender->get_incarnation()), segment.remote_slot,
+                reserve_count);
   if (is_clean) {
     log_.free_segment(segment);
   } else {
@@ -82,19 +83,23 @@ void RemoteTier::remove_segment(Segment& segment, bool is_clean) {
   }
 }
 
-void RemoteTier::set_slot_free(LenderPages& lender, SlotIndex slot) {
+void RemoteTier::set_slot_free(LenderPages& lender, SlotIndex slot, uint32_t reserve_count) {
   lender.slots.set_owner(slot, kFreeSlot);
   const PageIndex page = geometry_.get_page(slot);
   if (lender.release_count == 0 || !lender.slots.is_empty(page)) return;
+  // The free slots of a draining page are not counted, so the reserve never retains it.
+  reserve_count = std::min(reserve_count, lender.slots.get_free_count());
   lender.slots.set_draining(page, false);  // update_release looks for empty pages among the others.
-  update_release(lender);
+  update_release(lender, reserve_count);
 }
 
-void RemoteTier::update_release(LenderPages& lender) {
+void RemoteTier::update_release(LenderPages& lender, uint32_t reserve_count) {
   std::vector<RemotePage> pages;
   for (; lender.release_count > 0; --lender.release_count) {
     const std::optional<PageIndex> page = lender.slots.find_emptiest_page();
-    if (!page || !lender.slots.is_empty(*page)) break;
+    if (!page || !lender.slots.is_empty(*page) ||
+        lender.slots.get_free_count() < reserve_count + geometry_.slots_per_page)
+      break;
     lender.slots.remove_page(*page);
     pages.push_back({lender.lender, *page, lender.epochs.extract(*page).mapped()});
   }
@@ -135,6 +140,13 @@ Segment* RemoteTier::find_segment_to_release(TimePoint now) const {
     }
   }
   return nullptr;
+}
+
+bool RemoteTier::is_draining(const Segment& segment) const {
+  const std::scoped_lock lock(mutex_);
+  return segment.state == SegmentState::kRemote && lenders_.at(segment.remote_page.lender->get_incarnation())
+                                                       .slots.get_draining_pages()
+                                                       .contains(segment.remote_page.page);
 }
 
 RemoteStatus RemoteTier::get_status(TimePoint now) const {

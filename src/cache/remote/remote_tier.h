@@ -77,6 +77,8 @@ class RemoteTier {
 
   // Returns an unclaimed segment in a page that is to be released, at a lender that can be read.
   Segment* find_segment_to_release(TimePoint now) const;
+  // True if `segment` is remote, in a page that is to be released.
+  bool is_draining(const Segment& segment) const;
   // Claims and reads a segment. Returns false if that cannot start now. A failed read ends the claim, and
   // leaves the segment in place.
   bool start_read_back(Segment& segment, bool evicts, TimePoint now);
@@ -85,8 +87,9 @@ class RemoteTier {
   void finish_read_back();
 
   // Frees a remote segment and its slot, unless it has been dropped with its page. Index entries may remain
-  // only if `is_clean` is false.
-  void remove_segment(Segment& segment, bool is_clean);
+  // only if `is_clean` is false. A page that is empty then replaces a draining one, unless fewer than
+  // `reserve_count` slots of its lender would stay free.
+  void remove_segment(Segment& segment, bool is_clean, uint32_t reserve_count = 0);
 
  private:
   struct LenderPages {
@@ -149,10 +152,10 @@ class RemoteTier {
   void record_outcome(const Transfer& transfer, TimePoint now);
   // Returns the segment if it has become remote.
   Segment* finish_upload(const Transfer& upload);
-  void set_slot_free(LenderPages& lender, SlotIndex slot);
+  void set_slot_free(LenderPages& lender, SlotIndex slot, uint32_t reserve_count = 0);
   bool drop_page(LenderPages& lender, PageIndex page, Cause cause);
-  // Returns empty pages, and makes release_count of the others drain.
-  void update_release(LenderPages& lender);
+  // Returns the empty pages beyond `reserve_count` free slots, and makes release_count of the others drain.
+  void update_release(LenderPages& lender, uint32_t reserve_count = 0);
   void drain_pages(LenderPages& lender, uint32_t page_count) const;
 
   const Geometry geometry_;

@@ -25,6 +25,9 @@ constexpr uint32_t kBytesPerListedRecord = 8 * kKiB;
 // An upload is active if it has grown within this many epochs.
 constexpr int64_t kMaxActiveUploadAge = 2;
 
+// Limits the policy's minimum lifetime, so that its sampling error cannot take the space of all other items.
+constexpr int64_t kMaxLifetimeInHorizons = 2;
+
 // Lets the SpaceManager estimate how much of a remote segment has expired.
 void sample_expiry(const Reservation& space, uint32_t segment_bytes, UnixSeconds expiry) {
   const uint32_t stride = segment_bytes / Segment::kExpirySampleCount;
@@ -344,7 +347,12 @@ EvictionEpoch SegmentCleaner::review_entry(IndexSlot& slot, size_t record_bytes,
   const int64_t max_protected_age = record_bytes > store_.geometry.segment_bytes ? 1 : 0;
   if (age <= max_protected_age) return std::min(plan_.max_evicted_deadline + 1, time_.epoch);
   if (!store_.policy.should_renew(entry.item_class, record_bytes + kIndexBytesPerEntry, hash)) {
-    return early_deadline;
+    // Renewals and a change of the lifetimes can shorten the horizon below LRU's lifetime. The minimum does
+    // not hold against a stall's margin, so the cleaner always frees a slot.
+    const int64_t min_lifetime = std::min<int64_t>(store_.policy.get_min_lifetime(entry.item_class),
+                                                   kMaxLifetimeInHorizons * time_.get_horizon());
+    if (age >= min_lifetime || plan_.max_evicted_deadline > segment_.deadline) return early_deadline;
+    return std::min(plan_.max_evicted_deadline + min_lifetime - age, time_.epoch);
   }
   // A renewed item stays older than one that has just been stored or read.
   const int64_t renewal = std::min<int64_t>(age - 1, eviction::EvictionPolicy::kRenewalEpochs);

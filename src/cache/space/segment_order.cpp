@@ -1,5 +1,7 @@
 #include "cache/space/segment_order.h"
 
+#include <utility>
+
 namespace memtide {
 namespace {
 
@@ -37,7 +39,7 @@ void SegmentOrder::move_to_remote(Segment& segment) {
 void SegmentOrder::change_deadlines(absl::FunctionRef<EvictionEpoch(EvictionEpoch)> get_new_deadline) {
   for (auto& segments : by_deadline_) {
     for (const auto& [key, segment] : std::exchange(segments, {})) {
-      segment->deadline = get_new_deadline(key.first);
+      segment->deadline = get_new_deadline(segment->deadline);
       segments.emplace(get_key(*segment), segment);
     }
   }

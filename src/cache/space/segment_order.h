@@ -8,7 +8,7 @@
 #include <array>
 #include <cstdint>
 #include <ranges>
-#include <utility>
+#include <tuple>
 
 #include "cache/log/segment.h"
 
@@ -49,8 +49,12 @@ class SegmentOrder {
   static Segment* choose_earlier(Segment* first, Segment* second);
 
  private:
-  using Key = std::pair<EvictionEpoch, uint64_t>;
-  static Key get_key(const Segment& segment) { return {segment.deadline.load(), segment.sequence.load()}; }
+  // Client segments are the last of their deadline. An epoch has a bounded amount of new items, but all the
+  // others can be read in it, and the cleaner copies those after the new ones have been written.
+  using Key = std::tuple<EvictionEpoch, bool, uint64_t>;
+  static Key get_key(const Segment& segment) {
+    return {segment.deadline.load(), segment.kind == SegmentKind::kClient, segment.sequence.load()};
+  }
 
   std::array<absl::btree_map<Key, Segment*>, 4> by_deadline_;
   absl::btree_map<uint64_t, Segment*> by_age_;

@@ -89,7 +89,7 @@ class SpaceManager {
   double get_garbage_share(const Segment& segment, UnixSeconds now) const;
   Segment* find_local_garbage(const SpaceStatus& status);
   Segment* find_remote_garbage(const SpaceStatus& status);
-  Segment* find_local_victim(double stall) const;
+  Segment* find_local_victim(const Stall& stall) const;
   Segment* find_demotion_victim();
   Segment* find_remote_victim(const SpaceStatus& status) const;
   bool is_cleanable(const Segment& segment) const;

@@ -117,7 +117,8 @@ MaintenanceStatus SpaceManager::run_cleaner(const SpaceStatus& status) {
       record_yield(status, *segment);
       order_.remove_segment(*segment);
       if (cleaner_->is_remote()) {
-        remote_tier_.remove_segment(*segment, /*is_clean=*/true);
+        remote_tier_.remove_segment(*segment, /*is_clean=*/true,
+                                    status.remote_reserve_count + status.staged_count);
       } else {
         store_.log.free_segment(*segment);
       }
@@ -259,7 +260,7 @@ MaintenanceStatus SpaceManager::free_local_slot(const SpaceStatus& status) {
   }
   if (defers_eviction(status))
     return status.awaits_suspect_lender ? MaintenanceStatus::kPolling : MaintenanceStatus::kIdle;
-  Segment* segment = find_local_victim(local_stall_.count);
+  Segment* segment = find_local_victim(local_stall_);
   if (segment == nullptr) return MaintenanceStatus::kIdle;
   eviction_time_ = status.now;
   return start_cleaning(*segment, plan_eviction(status, *segment, local_stall_));
@@ -294,7 +295,7 @@ bool SpaceManager::free_remote_slot(const SpaceStatus& status) {
     return false;
   }
   Segment* segment = find_remote_victim(status);
-  if (segment == nullptr || SegmentOrder::choose_earlier(segment, find_local_victim(0)) != segment ||
+  if (segment == nullptr || SegmentOrder::choose_earlier(segment, find_local_victim({})) != segment ||
       defers_eviction(status) || find_local_garbage(status) != nullptr) {
     return false;
   }
@@ -332,8 +333,11 @@ bool SpaceManager::start_evacuation(const SpaceStatus& status) {
   const bool evicts =
       order_.is_among_earliest(*segment, remote.releasing_slot_count - space_count - pending_count) &&
       find_remote_garbage(status) == nullptr && find_local_garbage(status) == nullptr;
-  // Others wait for delayed slots, and for the space that read-backs in progress are making.
-  if (!evicts && space_count <= remote.read_back_count && pending_count > 0) return false;
+  // Others wait for delayed slots, and for the space that read-backs in progress are making. So do the
+  // survivors of an eviction if leased slots remain: they would take the last local slots, and force out
+  // newer local items.
+  if ((!evicts || remote.usable_slot_count > 0) && space_count <= remote.read_back_count && pending_count > 0)
+    return false;
   evacuation_client_segment_count_ = status.log.client_segment_count;
   return remote_tier_.start_read_back(*segment, evicts, status.now);
 }
@@ -379,18 +383,20 @@ Segment* SpaceManager::find_remote_garbage(const SpaceStatus& status) {
 }
 
 // The cleaner packs items that are being read together. A writer does not wait for a long run of such
-// segments.
-Segment* SpaceManager::find_local_victim(double stall) const {
+// segments, if a client segment is older than all the items that the run has kept.
+Segment* SpaceManager::find_local_victim(const Stall& stall) const {
   const auto is_eligible = [&](const Segment& segment) { return frees_slot(segment); };
   Segment* client = order_.find_earliest(Group::kClient, is_eligible);
   Segment* victim = client;
   for (const Group group : {Group::kSurvivor, Group::kOverflow}) {
     victim = SegmentOrder::choose_earlier(victim, order_.find_earliest(group, is_eligible));
   }
+  // Pinned chains can move from one open segment to the next without an end.
+  if (client != nullptr && client->deadline == victim->deadline && !victim->is_sealed()) return client;
   const EvictionTime time = store_.clock.get_time();
-  const bool skips_run =
-      client != nullptr && client->is_sealed() &&
-      client->deadline < std::min(victim->deadline + get_stall_margin(time, stall), time.epoch);
+  const bool skips_run = client != nullptr && client->is_sealed() &&
+                         client->deadline < std::min({victim->deadline + get_stall_margin(time, stall.count),
+                                                      stall.earliest_deadline, time.epoch});
   return skips_run ? client : victim;
 }
 
@@ -411,9 +417,11 @@ Segment* SpaceManager::find_demotion_victim() {
   return nullptr;
 }
 
+// A segment in a page that is being released frees no slot for survivors or writers.
 Segment* SpaceManager::find_remote_victim(const SpaceStatus& status) const {
-  return order_.find_earliest(Group::kRemote,
-                              [&](const Segment& segment) { return is_readable(segment, status.now); });
+  return order_.find_earliest(Group::kRemote, [&](const Segment& segment) {
+    return is_readable(segment, status.now) && !remote_tier_.is_draining(segment);
+  });
 }
 
 bool SpaceManager::is_cleanable(const Segment& segment) const {

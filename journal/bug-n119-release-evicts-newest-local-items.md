@@ -1,0 +1,17 @@
+# N119: giving up borrowed pages evicted young local items
+
+Found by a developer (a model), in a trace of the losses that remained of N72. A tenant sold its cold pages, and the cleaner evicted local items of a third of the age of those that it kept. In process,
+a release of 31% of the borrowed pages took 16% of the 7,000 newest items.
+
+**Causes.** The released pages hold the oldest segments. Their recently read items need slots in the pages that stay.
+
+1. The cleaner made room for them by evicting the earliest remote segment, which was in a released page too and freed no usable slot.
+2. Up to 32 such segments were read back without regard to space. Their survivors took the last local slots, and the cleaner then evicted local segments.
+3. A page that was emptied to make room was released at once in place of another. With one slot in a page, as in a tenant of 1 GiB, no slot ever became free.
+
+**Fix.** Room is made only in pages that stay, an evacuation waits for it, and a release leaves the reserve of free leased slots.
+
+**Cost.** A partial release by a full tenant has only as many read-backs in flight as its reserve has slots, so it is slower on a link with a long round trip. In 2 of 4 runs on real processes, a writer still
+took the last local slots a few times, which evicted 3 to 5 segments at 75% to 92% of the horizon. Any full borrower does that now and then.
+
+**Test.** `ProtectedOrderTest.AReleaseOfTheOldestPagesEvictsNoNewItem`, which failed without the fix for both page sizes.
