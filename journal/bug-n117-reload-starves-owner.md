@@ -13,4 +13,5 @@ gets a neighbor's pages under a reload's notice, also in mode `off`, and a neigh
 
 **Cost.** The pages that replace an owner's have a new notice, so a reload can take one `lease_term` longer after the owner's last recall.
 
-**Test.** `ReloadingOwnerTest`, which failed without the fix.
+**Test.** `ReloadingOwnerTest`. Its four cases with a remote sale failed without the fix. Those with a local sale passed, and only
+the tester's script showed that loss.

@@ -14,7 +14,7 @@ what default pages can need is exempt now.
 **Rejected.** Only the spare memory: a tight limit has none, since `max_buffered` takes it, and would end all borrowing. A fixed part of it for each tenant:
 one borrower among 50 tenants would get a fiftieth. The worst case of chains for each page: 44% with pages of 16 KiB, also for tenants without a chain.
 
-**Cost.** Under a tight limit a tenant borrows less, and one with small pages holds fewer large values. The sizes are estimates, and the allowance overlaps the buffers' memory. Tenants that reserve within one
-report interval can each take half of what is left. N88 and N89 correct the budget and the reload's check.
+**Cost.** Under a tight limit a tenant borrows less, and one with small pages holds fewer large values. The sizes are estimates, and the allowance overlaps the buffers' memory.
+N88, N89 and N123 correct the budget, the reload's check and simultaneous requests.
 
 **Tests.** `BorrowedMetadataTest`, `test_borrowing_stays_within_an_accepted_memory_limit`.

@@ -2,6 +2,7 @@
 
 #include <map>
 
+#include "base/arithmetic.h"
 #include "base/log.h"
 #include "server/transfer_rate.h"
 
@@ -76,10 +77,19 @@ void EffectExecutor::apply_effect(const effect::ReleaseLocalPages& effect) {
 
 void EffectExecutor::apply_effect(const effect::AddRemotePages& effect) {
   const std::shared_ptr<Lender>& lender = lenders_.at(effect.lender);
+  Cache& cache = get_changing_cache(effect.tenant);
+  // Since this tenant's request, others may have taken the metadata budget.
+  const uint64_t max_page_count =
+      uint64_t{effect.replacement_count} +
+      subtract_saturating(cache.get_metadata_page_limit(), cache.get_usage(Clock::now()).remote_pages);
+  const size_t page_count = std::min<uint64_t>(effect.pages.size(), max_page_count);
   std::vector<RemotePage> pages;
-  pages.reserve(effect.pages.size());
-  for (const LeasedPage& page : effect.pages) pages.push_back({lender, page.page, page.epoch});
-  get_changing_cache(effect.tenant).add_remote_pages(pages);
+  pages.reserve(page_count);
+  for (const LeasedPage& page : std::span(effect.pages).first(page_count))
+    pages.push_back({lender, page.page, page.epoch});
+  cache.add_remote_pages(pages);
+  if (const auto excess = std::span(effect.pages).subspan(page_count); !excess.empty())
+    observer_.on_remote_pages_released(effect.tenant, effect.lender, {excess.begin(), excess.end()});
 }
 
 void EffectExecutor::apply_effect(const effect::ReleaseRemotePages& effect) {

@@ -44,9 +44,10 @@ void log_rejected_reload(const std::string& error) {
 }
 
 void log_lowered_buffers(const Config& configured, const Config& fitted) {
-  if (configured.tenants == fitted.tenants) return;
+  const std::vector<std::string> changes = describe_changes(configured, fitted);
+  if (changes.empty()) return;
   log_event(LogLevel::kWarning, "max_buffered_lowered", "cause={:?} changes={:?}", "the memory limit",
-            fmt::format("{}", fmt::join(describe_changes(configured, fitted), "; ")));
+            fmt::format("{}", fmt::join(changes, "; ")));
 }
 
 // A new name on a removed tenant's port is a rename, and more often a misspelling than a wish to empty it.

@@ -44,3 +44,23 @@ def test_borrowing_stays_within_an_accepted_memory_limit(fleet):
     for batch in range(900):
         assert client.set_many({f"{batch}:{index}".ljust(250, "k"): value for index in range(100)}) == []
     assert home.get_resident_bytes("VmHWM") < limit_bytes
+
+
+@pytest.mark.skipif(is_sanitizer_build(), reason="measures memory")
+@pytest.mark.own_network
+def test_simultaneous_reservations_share_the_metadata_budget(fleet):
+    names = [f"shop{index}" for index in range(8)]
+    tenants = [make_tenant(name, "1MiB", floor="1MiB", max_buffered="4MiB", compression="off") for name in names]
+    node = {"worker_threads": 1, "page_size": "16KiB"}
+    lender = fleet.add_server("lender", make_tenant("archive", "512MiB", floor="1MiB"), node=node)
+    lender.start()
+    lender.run_command("drain")
+    home = fleet.add_server("home", *tenants, node=node)
+    replace_cgroup_files(fleet.directory, {"memory.max": f"{74 * MIB}\n"})
+    fleet.start()
+    for name in names:
+        home.post_reservation(name, "1GiB", "1h")
+    lender.run_command("drain", "--undo")
+    wait_until(lambda: home.read_log().count("event=borrowing_limited") == len(names), "the limit of each tenant")
+    # One tenant alone may borrow about 1,400 pages, and all of them together about 6,600.
+    wait_until(lambda: sum(home.get_tenant_status(name)["remote_pages"] for name in names) < 8000, "the return")

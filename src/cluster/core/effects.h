@@ -62,6 +62,7 @@ struct AddRemotePages {
   TenantId tenant = kNoTenant;
   Incarnation lender = 0;
   std::vector<LeasedPage> pages;
+  uint32_t replacement_count = 0;  // The tenant vacates this many other remote pages for them.
 };
 struct ReleaseRemotePages {
   TenantId tenant = kNoTenant;

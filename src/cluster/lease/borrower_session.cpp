@@ -173,8 +173,11 @@ void BorrowerSession::apply_grant(const wire::Grant& grant) {
     request->second.granted_pages += page_count;
   }
   context_.counters.borrowed_pages += page_count;
-  context_.emit_effect(
-      effect::AddRemotePages{.tenant = tenant, .lender = lender_.incarnation, .pages = std::move(accepted)});
+  context_.emit_effect(effect::AddRemotePages{
+      .tenant = tenant,
+      .lender = lender_.incarnation,
+      .pages = std::move(accepted),
+      .replacement_count = std::min(page_count, callbacks_.count_noticed_pages(tenant))});
   callbacks_.report_gain(tenant, page_count);
 }
 

@@ -22,6 +22,8 @@ struct BorrowerCallbacks {
   std::function<void(const RequestOutcome& outcome)> report_outcome;
   // How many more remote pages the tenant may hold.
   std::function<uint32_t(TenantId tenant)> get_page_allowance;
+  // The tenant's remote pages that are under notice.
+  std::function<uint32_t(TenantId tenant)> count_noticed_pages;
   std::function<void(TenantId tenant, uint32_t page_count)> report_gain;
 };
 

@@ -20,6 +20,7 @@ Borrowing::Borrowing(TrackerContext& context, const LocalPool& pool, BorrowerCal
   callbacks_.get_page_allowance = [this](TenantId tenant) {
     return subtract_saturating(get_page_limit(tenant), count_pages(tenant).limited);
   };
+  callbacks_.count_noticed_pages = [this](TenantId tenant) { return count_pages(tenant).noticed; };
   callbacks_.report_gain = [this](TenantId tenant, uint32_t page_count) {
     replace_noticed_pages(tenant, page_count);
   };
@@ -221,6 +222,7 @@ Borrowing::PageCounts Borrowing::count_pages(TenantId tenant) const {
   for (const auto& [lender, session] : sessions_) {
     if (const auto holding = session.get_holdings().find(tenant); holding != session.get_holdings().end()) {
       counts.limited += holding->second.get_limited_page_count();
+      counts.noticed += holding->second.get_noticed_page_count();
       counts.retained += holding->second.get_retained_page_count();
     }
     if (const auto request = session.get_requests().find(tenant);

@@ -49,6 +49,7 @@ class Borrowing {
  private:
   struct PageCounts {
     uint32_t limited = 0;  // Count against max_remote.
+    uint32_t noticed = 0;
     uint32_t retained = 0;
     uint32_t requested = 0;
   };
