@@ -125,6 +125,8 @@ struct PageRead {
   Duration max_wait = kMaxOutageWait;
   bool was_fenced = false;   // The lender answered that the page is no longer leased.
   bool was_delayed = false;  // By an outage of the lender.
+  // In which the lender was silent, without the pauses of the reader's thread. The maximum if not measured.
+  Duration wait_time = Duration::max();
 };
 
 // Reads items for one worker thread. Not thread-safe.

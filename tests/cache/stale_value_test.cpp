@@ -208,8 +208,10 @@ TEST_F(StaleValueTest, PendingRequestsShareOneWaitAndLaterOnesGetTheirOwn) {
     void read(std::span<PageRead> reads, std::function<void()> /*on_complete*/) override {
       max_wait = reads.front().max_wait;
       reads.front().was_delayed = true;
+      reads.front().wait_time = wait_time;
     }
     Duration max_wait{};
+    Duration wait_time = Duration::max();
   } reader;
   store_remote(kKey, "1");
   AccessState state;
@@ -224,7 +226,10 @@ TEST_F(StaleValueTest, PendingRequestsShareOneWaitAndLaterOnesGetTheirOwn) {
   EXPECT_EQ(run_after(0, true), kMaxOutageWait);
   EXPECT_EQ(run_after(70, true), kMaxOutageWait - std::chrono::milliseconds(70));
   run_after(70, false);
+  reader.wait_time = std::chrono::milliseconds(30);
   EXPECT_EQ(run_after(100, true), kMaxOutageWait);
+  // The rest of this round is a pause of the home server.
+  EXPECT_EQ(run_after(500, true), kMaxOutageWait - reader.wait_time);
 }
 
 TEST_F(StaleValueTest, AFailedReadBackIsRetried) {

@@ -215,6 +215,7 @@ TEST_F(PageIoTest, RequiredReadWaitsUntilTheLenderHasBeenSilentForTheWholeWait) 
     borrower_.read_items({&read, 1});
     EXPECT_GE(Clock::now() - start, kMaxOutageWait);
     EXPECT_TRUE(!read.has_succeeded && !read.was_fenced && read.was_delayed);
+    EXPECT_GE(read.wait_time, kMaxOutageWait);
     EXPECT_TRUE(lender_.handle->is_silent() && !lender_.handle->has_crashed());
     get_settings().read_timeout = std::chrono::seconds(20);
   }
@@ -270,6 +271,7 @@ TEST_F(PageIoTest, PausedBorrowerDoesNotBlameTheLender) {
   });
   done.get_future().wait();
   EXPECT_TRUE(read.has_succeeded);
+  EXPECT_LT(read.wait_time, milliseconds(200));
   EXPECT_FALSE(lender_.handle->is_suspect());
 }
 

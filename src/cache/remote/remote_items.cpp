@@ -112,7 +112,9 @@ RemoteItems::Outcome RemoteItems::find_record(const RecordSealer& sealer, const 
 void RemoteItems::process_round(const RecordSealer& sealer, TimePoint now) {
   const std::optional<TimePoint> start_time = std::exchange(round_start_time_, std::nullopt);
   if (start_time && std::ranges::any_of(page_reads_, &PageRead::was_delayed)) {
-    wait_time_ += now - *start_time;
+    // The round's duration includes the pauses of this process, and a read's wait_time is rounded up.
+    wait_time_ +=
+        std::min(now - *start_time, std::ranges::max(page_reads_, {}, &PageRead::wait_time).wait_time);
     wait_end_time_ = now;
   }
   if (now - wait_end_time_ > kMaxBacklogTime) renew_wait();

@@ -29,6 +29,11 @@ uint64_t make_tag(uint32_t batch_index, size_t read_index) {
 }
 uint32_t get_batch_index(uint64_t tag) { return tag >> 32; }
 
+// `outage` can have begun before the read, whose `max_wait` then lacks that part already.
+bool can_wait(const PageRead& read, Duration outage) {
+  return std::min(read.wait_time, outage) < read.max_wait;
+}
+
 }  // namespace
 
 class TcpPageReader::Link final : public PageConnection {
@@ -82,7 +87,7 @@ class TcpPageReader::Link final : public PageConnection {
       // A late check means that this thread, or the whole machine, was not running.
       const Duration gap = now - std::exchange(check_time_, now);
       const Duration elapsed = std::min(gap, interval + (interval / 4));
-      outage_ += std::min({gap, std::max(elapsed, kMaxOutageStep), now - progress_time_});
+      add_outage(std::min({gap, std::max(elapsed, kMaxOutageStep), now - progress_time_}));
       silence_ += std::min(elapsed, now - progress_time_);
       age_ += elapsed;
       if (silence_ >= interval) receive_replies();
@@ -108,6 +113,13 @@ class TcpPageReader::Link final : public PageConnection {
  private:
   PageRead& get_read(uint64_t tag) const { return reader_.get_read(tag); }
 
+  void add_outage(Duration duration) {
+    outage_ += duration;
+    for (const Request& request : get_unanswered_requests()) {
+      if (request.tag != kNoRead) get_read(request.tag).wait_time += duration;
+    }
+  }
+
   // The connection stays, since it is the only one on which a slow lender can answer in time.
   void handle_timeout(TimePoint now) {
     has_timed_out_ = is_overdue_ = true;
@@ -126,7 +138,7 @@ class TcpPageReader::Link final : public PageConnection {
     const bool is_over = lender.is_silent() || lender.has_crashed();
     if (!is_over && !has_timed_out_) return;
     for (Request& request : get_unanswered_requests()) {
-      if (request.tag == kNoRead || (!is_over && outage_ < get_read(request.tag).max_wait)) continue;
+      if (request.tag == kNoRead || (!is_over && can_wait(get_read(request.tag), outage_))) continue;
       request.destination = nullptr;
       reader_.fail_delayed_read(std::exchange(request.tag, kNoRead));
     }
@@ -239,6 +251,7 @@ void TcpPageReader::read(std::span<PageRead> reads, std::function<void()> on_com
   const TimePoint now = Clock::now();
   for (size_t index = 0; index < reads.size(); ++index) {
     reads[index].has_succeeded = reads[index].was_fenced = reads[index].was_delayed = false;
+    reads[index].wait_time = {};
     const LinkPointer& link = get_link(*reads[index].lender);
     if (!link->try_add_read(reads[index], make_tag(batch_index, index), now)) {
       finish_read(batch_index);
@@ -260,11 +273,15 @@ void TcpPageReader::fail_delayed_read(uint64_t tag) {
 
 bool TcpPageReader::check_held_reads(HeldReads& held, TimePoint now) {
   Lender& lender = *held.lender;
-  held.outage += std::clamp(now - std::exchange(held.check_time, now), Duration::zero(), kMaxOutageStep);
+  const Duration elapsed =
+      std::clamp(now - std::exchange(held.check_time, now), Duration::zero(), kMaxOutageStep);
+  held.outage += elapsed;
   if (held.outage >= kMaxOutageWait) monitor_.report_silence(lender);
   const bool is_over = !lender.is_suspect() || lender.is_silent() || !lender.holds_pages(now);
   std::erase_if(held.tags, [&](uint64_t tag) {
-    if (!is_over && held.outage < get_read(tag).max_wait) return false;
+    PageRead& read = get_read(tag);
+    read.wait_time += elapsed;
+    if (!is_over && can_wait(read, held.outage)) return false;
     fail_delayed_read(tag);
     return true;
   });
