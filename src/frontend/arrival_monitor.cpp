@@ -8,6 +8,7 @@
 #include <algorithm>
 #include <array>
 #include <cerrno>
+#include <optional>
 #include <utility>
 
 namespace memtide {
@@ -19,9 +20,11 @@ constexpr int kMaxAcceptsPerPoll = 32;
 // Of the search for the oldest pending request, which visits every socket.
 constexpr Duration kScanInterval = std::chrono::milliseconds(10);
 
-bool may_have_unread_bytes(int descriptor) {
+// Returns nothing if the kernel does not tell.
+std::optional<size_t> count_unread_bytes(int descriptor) {
   int unread_bytes = 0;
-  return ioctl(descriptor, FIONREAD, &unread_bytes) != 0 || unread_bytes > 0;
+  if (ioctl(descriptor, FIONREAD, &unread_bytes) != 0) return std::nullopt;
+  return unread_bytes;
 }
 
 }  // namespace
@@ -57,7 +60,9 @@ bool ArrivalMonitor::add_socket(int descriptor, MonitoredSocket& socket) {
   if (epoll_ctl(epoll_descriptor_, EPOLL_CTL_ADD, descriptor, &event) != 0) return false;
   sockets_.push_back(socket);
   socket.descriptor = descriptor;
-  if (may_have_unread_bytes(descriptor)) socket.unread_poll = backlog_poll_;
+  const std::optional<size_t> unread_bytes = count_unread_bytes(descriptor);
+  socket.initial_bytes = unread_bytes.value_or(0);
+  if (unread_bytes != 0U) socket.unread_poll = backlog_poll_;
   return true;
 }
 
@@ -117,7 +122,7 @@ void ArrivalMonitor::record_unread_bytes(MonitoredSocket& socket, PollNumber pol
   if (socket.unread_poll != expected) return;
   socket.empty_time = poll_time_.load();
   if (socket.unread_poll.compare_exchange_strong(expected, poll) && socket.drained_poll >= poll &&
-      !may_have_unread_bytes(socket.descriptor)) {
+      count_unread_bytes(socket.descriptor) == 0U) {
     socket.unread_poll.compare_exchange_strong(poll, kNoPoll);
   }
 }

@@ -32,6 +32,7 @@ struct MonitoredSocket : boost::intrusive::list_base_hook<> {
   }
 
   int descriptor = -1;
+  size_t initial_bytes = 0;  // Those that had arrived when it was accepted.
   // Written by polls. The reader resets `unread_poll` before it reads.
   std::atomic<PollNumber> unread_poll{kNoPoll};  // The first that found unread bytes.
   std::atomic<TimePoint> empty_time;             // The start of the poll before that one.

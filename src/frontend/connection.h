@@ -132,6 +132,7 @@ class Connection final : private ClientChannel {
   // Call each time that read_ahead has added `new_bytes` to the input.
   bool expects_delayed_bytes(size_t new_bytes);
   WriterId get_writer_id() const override { return socket_->get_writer_id(); }
+  PollNumber get_input_end_poll() const override { return arrival_.get_input_end_poll(*socket_); }
   IpAddress get_peer_address() const override { return socket_->get_address(); }
   size_t send_replies(ReplyBuffer& replies, size_t repeatable_bytes) override;
   void retain_replies(ReplyBuffer& replies, size_t first_offset, size_t end_offset);

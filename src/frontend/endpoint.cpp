@@ -119,6 +119,7 @@ void Endpoint::set_sockets(const ListeningSockets& sockets) {
       ClientSocket::configure_listener(socket->get_descriptor());
       acceptors_.emplace_back(resources_.acceptor_context, socket, [this] {
         tenant_.arrivals.poll_sockets();
+        tenant_.arrivals.poll_sockets();  // At once: see InputArrival::get_input_end_poll.
         return boost::system::error_code(tenant_.arrivals.get_accept_error(),
                                          boost::system::system_category());
       });

@@ -54,6 +54,7 @@ Arrival InputArrival::begin_read(ClientSocket& socket, bool has_pending_request)
 void InputArrival::end_read(ClientSocket& socket, size_t byte_count, bool is_drained, Duration queue_time) {
   has_unfinished_read_ |= byte_count > 0;
   needs_probe_ = is_drained && (needs_probe_ || byte_count > 0 || !is_drained_);
+  total_bytes_ += byte_count;
   burst_bytes_ += byte_count;
   checkpoint_bytes_ = subtract_saturating<uint64_t>(checkpoint_bytes_, byte_count);
   is_drained_ = is_drained;
@@ -82,6 +83,13 @@ void InputArrival::end_batch() {
   if (stall_recovery_end_ == TimePoint() || request_count == 0 || request_count >= kMinPipelineRequests)
     return;
   if (++short_batch_count_ == kMaxShortBatchCount) stall_recovery_end_ = {};
+}
+
+// A client can close and reconnect before a worker has woken up. The write on its second connection is then
+// known to be later only if the first counts from its arrival, and not from its execution.
+PollNumber InputArrival::get_input_end_poll(ClientSocket& socket) const {
+  return total_bytes_ <= socket.get_monitored_state().initial_bytes ? socket.get_writer_id().first_poll + 1
+                                                                    : kNoPoll;
 }
 
 Duration InputArrival::get_backlog_delay(const ClientSocket& socket) {

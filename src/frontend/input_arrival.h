@@ -59,6 +59,9 @@ class InputArrival {
   TimePoint get_backlog_end(bool has_pending_request) const {
     return has_pending_request ? std::max(backlog_end_, stall_recovery_end_) : backlog_end_;
   }
+  // A poll that has started, or will start, after the arrival of all bytes that have been read. kNoPoll if
+  // none is known.
+  PollNumber get_input_end_poll(ClientSocket& socket) const;
   // True if the rest of a backlog that has waited for the server may still be in the network.
   bool is_after_stall() const { return Clock::now() < stall_recovery_end_; }
   // Bytes that were held back arrive within this time of the read that opens the window.
@@ -90,9 +93,10 @@ class InputArrival {
   uint8_t short_batch_count_ = 0;     // Since the latest stall.
   uint32_t read_segment_count_ = 0;   // A lower bound: a read that empties the socket counts as one.
   Duration backlog_delay_{};          // 0 until it is needed.
-  uint64_t burst_bytes_ = 0;          // Read since the socket was last empty before a read.
-  TimePoint backlog_end_;             // Bytes that may have arrived before this time follow a backlog.
-  TimePoint stall_recovery_end_;      // Replaces `backlog_end_` while a request is pending.
+  uint64_t total_bytes_ = 0;
+  uint64_t burst_bytes_ = 0;      // Read since the socket was last empty before a read.
+  TimePoint backlog_end_;         // Bytes that may have arrived before this time follow a backlog.
+  TimePoint stall_recovery_end_;  // Replaces `backlog_end_` while a request is pending.
   // A stream that never pauses advances to `checkpoint_poll_` after another `checkpoint_bytes_`.
   PollNumber checkpoint_poll_ = 0;
   uint64_t checkpoint_bytes_ = 0;

@@ -56,6 +56,8 @@ class ClientChannel {
   // After kUnknown: asks the kernel, and returns true if the state is now kOpen.
   virtual bool confirm_open() = 0;
   virtual WriterId get_writer_id() const = 0;
+  // See InputArrival::get_input_end_poll.
+  virtual PollNumber get_input_end_poll() const = 0;
   virtual IpAddress get_peer_address() const = 0;
 
  protected:

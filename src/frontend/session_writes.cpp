@@ -61,7 +61,8 @@ void Session::poll_before_writes(Call& call) {
 }
 
 WriteOrigin Session::get_write_origin(const Call& call, size_t index) const {
-  return {channel_.get_writer_id(), index == 0 ? first_arrival_ : later_arrival_, *call.poll};
+  return {channel_.get_writer_id(), index == 0 ? first_arrival_ : later_arrival_,
+          std::min(*call.poll, channel_.get_input_end_poll())};
 }
 
 OperationResult Session::execute_operation(const Call& call, CacheAccess& access, size_t index) {

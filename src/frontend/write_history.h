@@ -43,7 +43,7 @@ struct WriterId {
 struct WriteOrigin {
   WriterId writer;
   Arrival arrival;
-  PollNumber poll = 0;  // One that started after the request had been read.
+  PollNumber poll = 0;  // One that started after the whole request had arrived.
 };
 
 // Updates do not overtake one another.

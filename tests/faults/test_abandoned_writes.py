@@ -237,6 +237,22 @@ def test_write_whose_close_the_network_delays_does_not_overwrite_a_newer_one(ser
     assert retry.get_value(b"key") in (None, b"new")
 
 
+@pytest.mark.xfail(reason="n122: writes that wait at the same time cannot be ordered",
+                   raises=AssertionError, strict=True)
+def test_writes_on_consecutive_connections_keep_the_last_value(server):
+    endpoint = server.get_endpoint("shop")
+    reader = TextConnection(endpoint)
+    server.pause()  # Stands for the time that its threads take to wake up.
+    for value in (b"first", b"second"):
+        client = TextConnection(endpoint)
+        client.send_bytes(format_store(b"key", value, b" noreply"))
+        client.close()
+    server.send_signal(signal.SIGCONT)
+    wait_until(lambda: reader.get_statistic("total_connections") == 3, "the accepts")
+    wait_for_closes(reader)
+    assert reader.get_value(b"key") == b"second"
+
+
 def test_write_after_a_delayed_flush_is_stored(server):
     endpoint = server.get_endpoint("shop")
     reader = TextConnection(endpoint)

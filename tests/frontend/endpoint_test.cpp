@@ -307,6 +307,43 @@ TEST_F(EndpointTest, BacklogDatesNoWriteThatFollowsItLater) {
   EXPECT_EQ(other.send_request("mg k v\r\nmn\r\n", "MN\r\n"), "VA 3\r\nnew\r\nMN\r\n");
 }
 
+class ConsecutiveConnectionTest : public EndpointTest {
+ protected:
+  // The first connection sends `early_requests` before its accept, and `late_requests` after the second has
+  // sent a set of "k". Both close, and run in their order. Returns the reply to a get of "k".
+  std::string run_connections(const std::string& early_requests, const std::string& late_requests) {
+    store_remote_item();
+    gate_.max_completed_count = 0;
+    const ListeningSockets sockets = open_listening_sockets({"127.0.0.1", 0}).value();
+    const uint16_t port = sockets.front()->get_address().port();
+    const TcpClient first(port);
+    first.send_bytes("mg remote u\r\n" + early_requests);
+    endpoint_->set_sockets(sockets);
+    EXPECT_TRUE(wait_until([&] { return gate_.started_count == 1; }));
+    const TcpClient reader(port);
+    EXPECT_EQ(reader.send_request("mn\r\n"), "MN\r\n");
+    const TcpClient second(port);
+    second.send_bytes("mg remote u\r\nset k 0 0 1 noreply\r\n2\r\n");
+    second.shut_down_sending();
+    EXPECT_TRUE(wait_until([&] { return gate_.started_count == 2; }));
+    first.send_bytes(late_requests);
+    first.shut_down_sending();
+    for (const TcpClient* client : {&first, &second}) {
+      ++gate_.max_completed_count;
+      EXPECT_EQ(client->receive_until_closed(), "HD\r\n");
+    }
+    return reader.send_request("mg k v\r\nmn\r\n", "MN\r\n");
+  }
+};
+
+TEST_F(ConsecutiveConnectionTest, WriteThatPrecedesItsAcceptOvertakesNoLaterOne) {
+  EXPECT_EQ(run_connections("set k 0 0 1 noreply\r\n1\r\n", ""), "VA 1\r\n2\r\nMN\r\n");
+}
+
+TEST_F(ConsecutiveConnectionTest, WriteThatEndsAfterItsAcceptOvertakes) {
+  EXPECT_EQ(run_connections("set k 0 0 1 noreply\r\n", "3\r\n"), "EN\r\nMN\r\n");
+}
+
 // No write follows the backlog, so only a timer can find the socket empty after it.
 TEST_F(EndpointTest, BacklogOfAQuietTenantDatesNoLaterWrite) {
   store_remote_item();

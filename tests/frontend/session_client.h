@@ -78,6 +78,7 @@ class SessionClient : private PageReader, private ClientChannel {
   PeerState get_peer_state() const override { return peer_state_; }
   bool confirm_open() override { return true; }
   WriterId get_writer_id() const override { return writer_id_; }
+  PollNumber get_input_end_poll() const override { return kNoPoll; }
   IpAddress get_peer_address() const override { return {}; }
 
   CacheHarness& harness_;
