@@ -69,9 +69,9 @@ struct Chain {
   std::atomic<uint32_t> value_bytes{0};
 
   // Guarded by that lock.
+  uint32_t client_flags = 0;
   Chunks chunks;  // By value_offset. Empty if is_evicted.
   uint64_t cas = 0;
-  uint32_t client_flags = 0;
   UnixSeconds expiry = 0;
   UnixSeconds read_time = 0;       // Of the latest read of any part of the value.
   CompressionSummary compression;  // Set when the chain enters the index.

@@ -85,6 +85,7 @@ struct alignas(kCacheLineBytes) Segment {
   uint32_t size_bound_sum = 0;    // Likewise. Scales the size of an entry that is removed unread.
   std::shared_ptr<const SealingKey> sealing_key;
   std::unique_ptr<const RecordExpiries> record_expiries;  // Null if no record expires.
+  std::vector<ChainId> chain_ids;                         // Of its chunks. Maintenance only.
 
   // Written by workers.
   alignas(kCacheLineBytes) std::atomic<uint32_t> write_offset{0};  // With kSealedFlag.
@@ -93,6 +94,8 @@ struct alignas(kCacheLineBytes) Segment {
   std::atomic<UnixSeconds> expiry_scan_time{kNeverExpires};
   std::atomic<bool> has_chunk{false};
   std::atomic<uint64_t> seal_grace_period{0};  // 0 while the segment is open.
+  // Maintenance only, of an overflow segment: at evenly spaced offsets. Fills this cache line.
+  std::array<UnixSeconds, kExpirySampleCount> expiry_samples{};
 
   // Apart from write_offset: any worker adds to it, also while another appends.
   alignas(kCacheLineBytes) std::atomic<uint32_t> dead_bytes{0};
@@ -107,9 +110,10 @@ struct alignas(kCacheLineBytes) Segment {
     uint64_t queue_position = 0;                   // In the order of demotion.
     std::vector<ExpiringRecord> expiring_records;  // Before the next scan. The earliest is last.
   } maintenance;
-  std::array<UnixSeconds, kExpirySampleCount> expiry_samples{};  // Overflow only: at evenly spaced offsets.
-  std::vector<ChainId> chain_ids;                                // Overflow only: of its chunks.
 };
+
+// With small pages, the segments are the largest part of the memory beyond the pool.
+static_assert(sizeof(Segment) <= 4 * kCacheLineBytes);
 
 // Identifies one use of a segment id, for work that can outlast it.
 struct SegmentHandle {
