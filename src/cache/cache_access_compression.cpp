@@ -1,5 +1,7 @@
 // The part of CacheAccess that converts between the client's values and the stored ones. Everything between a
 // lookup and a write moves stored bytes, and knows only that they are compressed.
+#include <absl/cleanup/cleanup.h>
+
 #include <mutex>
 
 #include "cache/cache_access.h"
@@ -30,6 +32,7 @@ void CacheAccess::execute_store(const Operation& operation, OperationResult& res
   const std::optional<std::string_view> stored =
       plain_bytes != nullptr ? compressor.finish_attempt(worker_index_, {plain_bytes, value.size()})
                              : std::nullopt;
+  const absl::Cleanup release_frame = [] { release_encoded_frame(); };
   if (!stored) return execute_command(operation, result);
 
   OperationOptions options = operation.options != nullptr ? *operation.options : OperationOptions{};

@@ -2,6 +2,10 @@
 
 #include <gtest/gtest.h>
 
+#include <thread>
+#include <vector>
+
+#include "cache/codec/compression_context.h"
 #include "tests/codec/sample_values.h"
 
 namespace memtide {
@@ -25,13 +29,31 @@ TEST(ValueFrameTest, RestoresValuesAroundEveryBoundaryOfTheFormat) {
 TEST(ValueFrameTest, TheWorkspaceSufficesForTheLargestDictionaryAndValue) {
   const std::string content = make_random_bytes(1, 514 * kKiB);
   const EncodingDictionary encoder(content, kGiB);
-  const std::string value = content.substr(content.size() - kMaxDictionaryValueBytes);
-  const std::string stored(encode_frame(value, 1, &encoder).value());
-  EXPECT_LT(stored.size(), 1000);
   const DecodingDictionary decoder(content);
-  std::string decoded(value.size(), '\0');
-  EXPECT_TRUE(decode_frame(parse_frame(stored).value(), &decoder, decoded.data()));
-  EXPECT_EQ(decoded, value);
+  for (const size_t length : {CompressionContext::kMaxUnsharedValueBytes, size_t{kMaxDictionaryValueBytes}}) {
+    const std::string value = content.substr(content.size() - length);
+    const std::string stored(encode_frame(value, 1, &encoder).value());
+    EXPECT_LT(stored.size(), 1000);
+    std::string decoded(value.size(), '\0');
+    EXPECT_TRUE(decode_frame(parse_frame(stored).value(), &decoder, decoded.data()));
+    EXPECT_EQ(decoded, value);
+  }
+}
+
+TEST(ValueFrameTest, MoreThreadsThanSharedContextsRestoreTheirOwnValues) {
+  std::vector<std::jthread> threads(24);
+  for (size_t index = 0; index < threads.size(); ++index) {
+    threads[index] = std::jthread([index] {
+      const std::string value = make_random_bytes(index, 20'000) + std::string(100'000, 'x');
+      for (int round = 0; round < 20; ++round) {
+        std::string decoded(value.size(), '\0');
+        EXPECT_TRUE(decode_frame(parse_frame(encode_frame(value, 0, nullptr).value()).value(), nullptr,
+                                 decoded.data()));
+        EXPECT_TRUE(decoded == value);
+        release_encoded_frame();
+      }
+    });
+  }
 }
 
 TEST(ValueFrameTest, LeavesIncompressibleValuesAlone) {

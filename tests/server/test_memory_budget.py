@@ -36,8 +36,6 @@ def test_gets_of_large_borrowed_values_stay_within_the_budget(fleet):
     assert server.get_resident_bytes("VmHWM") <= get_budget_bytes(64, 64)
 
 
-@pytest.mark.xfail(reason="N25: the workers' zstd workspaces are outside the budget", raises=AssertionError,
-                   strict=False)
 def test_compression_stays_within_a_small_budget(fleet):
     server = fleet.add_server("a", make_tenant("shop", "16MiB", max_buffered="4MiB"), node={"worker_threads": 16})
     fleet.start()
@@ -47,6 +45,24 @@ def test_compression_stays_within_a_small_budget(fleet):
         for index in range(4):
             client.set(f"page{index}", text)
             client.get(f"page{index}")
+    assert server.get_resident_bytes("VmHWM") <= get_budget_bytes(16, 4)
+
+
+@pytest.mark.xfail(reason="N25: the workers' buffers for large values are outside the budget", raises=AssertionError,
+                   strict=False)
+def test_concurrent_compression_stays_within_a_small_budget(fleet):
+    server = fleet.add_server("a", make_tenant("shop", "16MiB", max_buffered="4MiB"), node={"worker_threads": 16})
+    fleet.start()
+    value = bytes(random.Random(1).choices(range(100), k=260_000))  # Compresses by about a sixth.
+
+    def store_and_read(client):
+        for index in range(50):
+            client.set(f"page{index}", value)
+            client.get(f"page{index}")
+
+    with ThreadPoolExecutor(16) as executor:
+        for future in [executor.submit(store_and_read, server.connect("shop")) for _ in range(16)]:
+            future.exception()  # The server may refuse a set, or close a connection that exceeds max_buffered.
     assert server.get_resident_bytes("VmHWM") <= get_budget_bytes(16, 4)
 
 

@@ -1,5 +1,5 @@
 memtide_add_library(cache_codec
   SOURCES
-    cpu_budget.cpp dictionary_manager.cpp dictionary_table.cpp dictionary_trainer.cpp record_sealer.cpp
-    training_schedule.cpp value_compressor.cpp value_frame.cpp
+    compression_context.cpp cpu_budget.cpp dictionary_manager.cpp dictionary_table.cpp dictionary_trainer.cpp
+    record_sealer.cpp training_schedule.cpp value_compressor.cpp value_frame.cpp
   DEPENDS memtide_base absl::function_ref Boost::headers OpenSSL::Crypto PkgConfig::zstd)

@@ -1,4 +1,4 @@
-#define ZSTD_STATIC_LINKING_ONLY  // The stable API cannot size tables and workspaces.
+#define ZSTD_STATIC_LINKING_ONLY  // The stable API cannot size tables.
 #include "cache/codec/value_frame.h"
 
 #include <algorithm>
@@ -9,12 +9,11 @@
 #include <stdexcept>
 #include <string>
 
-#include "base/mapped_region.h"
+#include "cache/codec/compression_context.h"
 
 namespace memtide {
 namespace {
 
-constexpr size_t kWorkspaceBytes = 3 * kMiB;  // Resident as far as it is used.
 constexpr size_t kBytesPerTableEntry = 6;
 constexpr unsigned kMinHashLog = 12;
 constexpr size_t kMaxVarintBytes = 4;
@@ -25,22 +24,26 @@ constexpr size_t kBlockHeaderBytes = 3;
 constexpr int kBlockSizeShift = 3;
 constexpr uint32_t kLastCompressedBlock = 0b101;
 
-// Each thread's contexts serve all tenants. This one has a fixed workspace: zstd would otherwise reallocate
-// it as the values' sizes vary, which fragments the heap by megabytes.
-ZSTD_CCtx* get_compression_context() {
-  static thread_local const MappedRegion workspace(kWorkspaceBytes);
-  static thread_local ZSTD_CCtx* const context = [] {
-    ZSTD_CCtx* created = ZSTD_initStaticCCtx(workspace.data(), workspace.size());
-    ZSTD_CCtx_setParameter(created, ZSTD_c_compressionLevel, kFastCompressionLevel);
-    ZSTD_CCtx_setParameter(created, ZSTD_c_contentSizeFlag, 0);
-    ZSTD_CCtx_setParameter(created, ZSTD_c_dictIDFlag, 0);
-    // The default copies the dictionary's tables for each value above 32 KiB.
-    ZSTD_CCtx_setParameter(created, ZSTD_c_forceAttachDict, ZSTD_dictForceAttach);
-    return created;
-  }();
-  return context;
-}
+// Only a frame of a large value needs the heap, which gets that memory back for other uses.
+class FrameBuffer {
+ public:
+  // Invalidates the previous result.
+  char* get_bytes(size_t byte_count) {
+    release_large_bytes();
+    if (byte_count <= small_bytes_.size()) return small_bytes_.data();
+    large_bytes_ = std::make_unique_for_overwrite<char[]>(byte_count);
+    return large_bytes_.get();
+  }
+  void release_large_bytes() { large_bytes_.reset(); }
 
+ private:
+  std::array<char, ZSTD_COMPRESSBOUND(CompressionContext::kMaxUnsharedValueBytes)> small_bytes_;
+  std::unique_ptr<char[]> large_bytes_;
+};
+
+thread_local FrameBuffer frame_buffer;
+
+// Each thread's context serves all tenants.
 ZSTD_DCtx* get_decompression_context() {
   static thread_local const std::unique_ptr<ZSTD_DCtx, decltype(&ZSTD_freeDCtx)> context(ZSTD_createDCtx(),
                                                                                          &ZSTD_freeDCtx);
@@ -91,36 +94,39 @@ std::optional<ValueFrame> parse_frame(std::string_view stored) {
 
 std::optional<std::string_view> encode_frame(std::string_view value, DictionaryId dictionary_id,
                                              const EncodingDictionary* dictionary) {
-  constexpr size_t kBufferBytes = ZSTD_COMPRESSBOUND(kMaxCompressibleBytes);
-  static thread_local const auto buffer = std::make_unique_for_overwrite<char[]>(kBufferBytes);
-  ZSTD_CCtx* context = get_compression_context();
-  ZSTD_CCtx_reset(context, ZSTD_reset_session_only);
-  ZSTD_CCtx_refCDict(context, dictionary != nullptr ? dictionary->get() : nullptr);
-  const size_t frame_bytes = ZSTD_compress2(context, buffer.get(), kBufferBytes, value.data(), value.size());
+  const size_t buffer_bytes = ZSTD_compressBound(value.size());
+  char* const buffer = frame_buffer.get_bytes(buffer_bytes);
+  const CompressionContext context(value.size());
+  ZSTD_CCtx_reset(context.get(), ZSTD_reset_session_only);
+  ZSTD_CCtx_refCDict(context.get(), dictionary != nullptr ? dictionary->get() : nullptr);
+  const size_t frame_bytes = ZSTD_compress2(context.get(), buffer, buffer_bytes, value.data(), value.size());
   // Without optional fields, the header differs from kZstdFrameHeader only in its last byte, the window size.
   if (ZSTD_isError(frame_bytes) != 0 ||
-      !std::string_view(buffer.get(), frame_bytes).starts_with(kZstdFrameHeader.substr(0, 5))) {
+      !std::string_view(buffer, frame_bytes).starts_with(kZstdFrameHeader.substr(0, 5))) {
     return std::nullopt;
   }
-  char* blocks = buffer.get() + kZstdFrameHeader.size();
+  char* blocks = buffer + kZstdFrameHeader.size();
   const bool has_block_headers = (*blocks & 0b111) != kLastCompressedBlock;
   const char* start = prepend_varint((value.size() << 5) | (dictionary_id << 1) | (has_block_headers ? 1 : 0),
                                      blocks + (has_block_headers ? 0 : kBlockHeaderBytes));
-  const std::string_view stored(start, buffer.get() + frame_bytes);
+  const std::string_view stored(start, buffer + frame_bytes);
   if (stored.size() > value.size() - (value.size() / 8)) return std::nullopt;
   return stored;
 }
 
+void release_encoded_frame() { frame_buffer.release_large_bytes(); }
+
 bool decode_frame(const ValueFrame& frame, const DecodingDictionary* dictionary, char* destination) {
-  static thread_local std::string zstd_frame;
-  zstd_frame.assign(kZstdFrameHeader);
+  FrameBuffer buffer;
+  char* const start = buffer.get_bytes(kZstdFrameHeader.size() + kBlockHeaderBytes + frame.blocks.size());
+  char* end = std::ranges::copy(kZstdFrameHeader, start).out;
   if (!frame.has_block_headers) {
     const uint32_t block_header = (frame.blocks.size() << kBlockSizeShift) | kLastCompressedBlock;
-    zstd_frame.append(reinterpret_cast<const char*>(&block_header), kBlockHeaderBytes);
+    end = std::copy_n(reinterpret_cast<const char*>(&block_header), kBlockHeaderBytes, end);
   }
-  zstd_frame.append(frame.blocks);
-  return ZSTD_decompress_usingDDict(get_decompression_context(), destination, frame.plain_bytes,
-                                    zstd_frame.data(), zstd_frame.size(),
+  end = std::copy_n(frame.blocks.data(), frame.blocks.size(), end);
+  return ZSTD_decompress_usingDDict(get_decompression_context(), destination, frame.plain_bytes, start,
+                                    end - start,
                                     dictionary != nullptr ? dictionary->get() : nullptr) == frame.plain_bytes;
 }
 

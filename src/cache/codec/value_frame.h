@@ -86,6 +86,8 @@ inline CompressionSummary summarize_frame(std::string_view stored) {
 // 0.
 std::optional<std::string_view> encode_frame(std::string_view value, DictionaryId dictionary_id,
                                              const EncodingDictionary* dictionary);
+// Ends the validity of this thread's latest result, and frees its memory if it is large.
+void release_encoded_frame();
 
 // Writes frame.plain_bytes bytes. Returns false, and stays within them, if the frame is malformed.
 bool decode_frame(const ValueFrame& frame, const DecodingDictionary* dictionary, char* destination);
