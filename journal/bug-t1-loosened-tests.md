@@ -28,7 +28,7 @@ replaced an older one.
 | --- | --- |
 | `test_outage_within_the_term_loses_only_evicted_items` excused every `lender_lost` | The checker now counts `invalidated_items` apart, and evictions alone must explain `lost_items`. In two runs without evictions these were 0 and 1, beside 21 and 87 invalidations. A first attempt counted the invalidations by `noreply` commands as losses. |
 | `--lender-outages` accepted `TOUCHED` or `EXISTS` after a delete | That is legal, since a silent lender may hold another key with the same tag. The checker now counts `phantom_items`, and the same test bounds them by 0.1% of the operations. |
-| `--lender-outages` accepts a refused set over 1 KiB | Still so: the refusal is documented, and the client cannot see its cause. The tests of stalled writers bound refusals. |
+| `--lender-outages` accepts a refused set over 1 KiB | Still so: the refusal is documented, and a racing client cannot see its cause. The tests of stalled writers bound refusals, and `test_large_sets_in_outage.py` allows a single writer none. |
 | `RevokedPageFailsWithoutSuspicion` | Checks an ordinary read again |
 | `test_drain_moves_the_borrower_to_another_lender` waits for the replacement | Kept. Its pages are empty, and a borrower now returns those at once. `test_drain_of_the_only_lender_is_replaced_before_any_eviction` has pages with items. |
 | `RaisedFloorRecallsBeforeItIsPublished` | Pages with items now have a notice. `RaisingTheOwnersFloorTakesEmptyPagesWithoutNotice` requires the others within 100 ms, local and lent. |
@@ -71,7 +71,7 @@ the names of the tests that c72e396 deleted. In the estimator's and the lender s
 | 3c2238d | A surging donor needed only its keys' pages back, not its size | Restored. The borrower may also have no page fenced. |
 | c72e396 | Deleted the tests of a preempted lease's notice | `SaleTakesMemoryFromAScan` now bounds the fenced pages by those that the buyer owns: 17 of 48, and 97 without the notice. |
 | c72e396 | A scan returns its credit after 16 to 17 s, not 8 to 9, and scans faster; a neighbor's pages become idle after 200 s, not 10 | Kept. The old values fail, as the documented end of credit and the long window imply. So those moves did become slower. |
-| c72e396 | Deleted the tests of single prices and of opening and closing a remote tier | Not restored. They tested the former heuristics, and `FleetOutcomeTest` judges the new ones by misses only. |
+| c72e396 | Deleted the tests of single prices and of opening and closing a remote tier | `RemoteTierAccountTest` has the four rules that still exist: the first pages' lower bid, the closing of a tier below its overhead, only if its items fit locally, and not under a notice. The single prices and the delay of a reopening belonged to the former heuristics, and `FleetOutcomeTest` judges the new ones by misses only. |
 | 41ce720 | Replaced the herding tests with their rules | Kept. The bound on an offer's requesters is the same. |
 | 69fa358 | The largest reuse distance within 0.15 tenant sizes, not 0.06 | Kept. It undid 4c16ee8's change of the estimator together with its limit. |
 | 45478d7 | The central gain's 10% became 5% | No loosening. It is a premise about the reference allocator, which saves 8.6%. |
