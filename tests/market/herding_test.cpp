@@ -61,10 +61,26 @@ TEST(HerdingTest, ABuyerInALargeFleetTakesScarceIdlePagesBeforeLiveOnes) {
   }
 }
 
+TEST(HerdingTest, ALoneBuyerInALargeFleetEvictsNothingBesideTheOnlyIdleOffer) {
+  TestFleet fleet(TradingMode::kFleet, 1h);
+  std::vector<TestTenant*> tenants;
+  for (size_t server = 0; server < 100; ++server) tenants.push_back(&fleet.add_empty_tenant(server));
+  fleet.run_for(10ms);
+  for (const TestTenant* tenant : tenants) {
+    if (tenant != tenants[1])
+      fleet.reload_tenant(*tenant, [](TenantSettings& settings) { settings.floor_pages = kTestTenantPages; });
+  }
+  fleet.run_for(15s);
+  ASSERT_EQ(fleet.get_status(0).member_count, 100);
+  tenants[0]->start_writes(kTestTenantPages + 8, 8s);
+  fleet.run_for(9s);
+  EXPECT_EQ(tenants[0]->get_evicted_pages(), 0);
+}
+
 TEST(HerdingTest, AnIgnoredIdleOfferReturnsOnlyInPlaceOfLivePages) {
-  const auto count_candidates = [](std::vector<Offer> thinned_offers, bool can_buy_local_live_pages) {
+  const auto count_candidates = [](std::vector<Offer> thinned_offers, bool needs_idle_offers) {
     std::vector<LenderCandidate> candidates{{1, kColdPrice, kIdlePages}, {2, make_live_price(1)}};
-    thin_candidates(candidates, thinned_offers, [&] { return can_buy_local_live_pages; });
+    thin_candidates(candidates, thinned_offers, [&] { return needs_idle_offers; });
     return candidates.size();
   };
   EXPECT_EQ(count_candidates({}, false), 0);

@@ -68,7 +68,7 @@ void thin_offers(std::vector<Offer>& offers, uint32_t member_count, const OfferB
 }
 
 void thin_candidates(std::vector<LenderCandidate>& candidates, std::span<const Offer> thinned_offers,
-                     absl::FunctionRef<bool()> can_buy_local_live_pages) {
+                     absl::FunctionRef<bool()> needs_idle_offers) {
   const auto is_visible = [&](const LenderCandidate& candidate) {
     return candidate.lease_pages > 0 ||
            std::ranges::count(thinned_offers, candidate.lender, &Offer::lender) > 0;
@@ -79,8 +79,7 @@ void thin_candidates(std::vector<LenderCandidate>& candidates, std::span<const O
     });
   };
   const bool hides_all_idle_pages = has_candidate(false, true) && !has_candidate(true, true);
-  const bool keeps_idle_pages =
-      hides_all_idle_pages && (has_candidate(true, false) || can_buy_local_live_pages());
+  const bool keeps_idle_pages = hides_all_idle_pages && (has_candidate(true, false) || needs_idle_offers());
   std::erase_if(candidates, [&](const LenderCandidate& candidate) {
     return !is_visible(candidate) && !(keeps_idle_pages && candidate.price.is_idle());
   });

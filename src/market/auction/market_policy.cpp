@@ -17,6 +17,8 @@ namespace {
 
 // Limits the traffic of returning remote pages and of exchanging them for local ones, in each kLeadTime.
 constexpr uint32_t kMaxReturnPages = 128;
+// For this long, a refusal shows that other buyers compete for the idle pages on offer.
+constexpr Duration kCompetitionDuration = std::chrono::seconds(4);
 
 // Returns at once the pages under notice that the tenant does not need meanwhile, and their count.
 uint32_t return_noticed_pages(Market& market, const TenantAccount& account,
@@ -57,7 +59,7 @@ class UtilityMarketPolicy final : public MarketPolicy {
     Buyer& buyer = buyers_[outcome.tenant];
     buyer.selector.record_outcome(outcome, now, random_);
     buyer.has_failed = outcome.granted_pages == 0;
-    buyer.was_refused = buyer.has_failed;
+    buyer.refusal_time = buyer.has_failed ? std::optional(now) : std::nullopt;
   }
   RequestAnswer answer_request(const PageRequest& request, const MarketView& view) override {
     return local_market_.answer_request(request, view);
@@ -77,7 +79,7 @@ class UtilityMarketPolicy final : public MarketPolicy {
   struct Buyer {
     LenderSelector selector;
     TimePoint next_return_time;
-    bool was_refused = false;  // By its last request.
+    std::optional<TimePoint> refusal_time;  // Of its last request, if that was refused.
     // Of the last attempt to acquire pages.
     bool has_failed = false;
     double growth_bytes = 0;
@@ -230,9 +232,13 @@ std::vector<LenderCandidate> UtilityMarketPolicy::list_lenders(const MarketView&
   });
   if (options_.thins_offers) {
     const uint64_t seed = hash_integer(state.id, view.get_node().incarnation);
-    thin_offers(offers, view.get_member_count(),
-                {seed, state.settings.size_pages, buyers_[state.id].was_refused}, view.get_time());
-    thin_candidates(candidates, offers, [&] { return local_market_.can_buy_live_pages(view, account); });
+    const std::optional<TimePoint> refusal_time = buyers_[state.id].refusal_time;
+    thin_offers(offers, view.get_member_count(), {seed, state.settings.size_pages, refusal_time.has_value()},
+                view.get_time());
+    thin_candidates(candidates, offers, [&] {
+      const bool has_competitors = refusal_time && view.get_time() < *refusal_time + kCompetitionDuration;
+      return !has_competitors || state.noticed_pages > 0 || local_market_.can_buy_live_pages(view, account);
+    });
   }
   return candidates;
 }
