@@ -80,6 +80,15 @@ Result<Target> reach_selected_server(const ClientOptions& client) {
   });
 }
 
+// A service manager's restart returns before the server listens.
+Result<Target> wait_for_selected_server(const ClientOptions& client) {
+  const TimePoint deadline = Clock::now() + client.http.timeout;
+  for (;; std::this_thread::sleep_for(kDrainPollInterval)) {
+    Result<Target> target = reach_selected_server(client);
+    if (target || Clock::now() >= deadline) return target;
+  }
+}
+
 BorrowerLosses watch_borrowers(const ClientOptions& client, const Target& target, bool is_immediate) {
   return {fetch_members(client.admin_address, client.http).value_or(std::vector<MemberSnapshot>()),
           target.status,
@@ -156,7 +165,8 @@ int run_recall(const ClientOptions& client) {
 }
 
 int run_drain(const ClientOptions& client, const DrainOptions& options) {
-  const Result<Target> target = reach_selected_server(client);
+  const Result<Target> target =
+      options.is_undo ? wait_for_selected_server(client) : reach_selected_server(client);
   if (!target) return report_error(kExitNoResult, target.error());
   const NodeIdentity& server = target->server;
   if (options.is_undo) {

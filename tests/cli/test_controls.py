@@ -145,6 +145,17 @@ def test_sigterm_moves_the_borrowers_items_and_leaves_no_drain_behind(fleet, rem
     assert not lender.get_status()["draining"]
 
 
+def test_undo_waits_for_a_server_that_is_starting(fleet):
+    server = fleet.add_server("a", make_tenant("shop", "8MiB"))
+    fleet.start()
+    server.run_command("drain")
+    server.stop()
+    server.command_prefix = ["sh", "-c", 'sleep 1 && exec "$@"', "sh"]
+    server.start(wait=False)
+    server.run_command("drain", "--undo")
+    assert not server.get_status()["draining"]
+
+
 def test_reservations_and_drains_survive_a_restart(fleet):
     server = fleet.add_server("a", make_tenant("sale", "8MiB"), make_tenant("archive", "64MiB"))
     fleet.start()
