@@ -95,6 +95,7 @@ std::vector<TenantInterval> History::record_snapshot(const ServerSnapshot& snaps
                        .gets = sample.gets - previous.gets,
                        .misses = sample.misses - previous.misses});
     interval.active_pages = std::min(interval.used_pages, tenant.prices.active_pages);
+    interval.protected_write_pages = std::min(interval.used_pages, tenant.prices.protected_write_pages);
     if (interval.gets > 0) interval.curve = get_curve(name);
     const auto count_saved_misses = [&](double pages) {
       return static_cast<double>(interval.gets) *

@@ -35,9 +35,10 @@ struct TenantInterval {
   std::string tenant;
   uint32_t page_bytes = 0;
   uint32_t size_pages = 0;
-  uint32_t held_pages = 0;    // Without borrowed pages that are empty.
-  uint32_t used_pages = 0;    // Without any empty pages.
-  uint32_t active_pages = 0;  // Without the items that have been unused for idle_age.
+  uint32_t held_pages = 0;             // Without borrowed pages that are empty.
+  uint32_t used_pages = 0;             // Without any empty pages.
+  uint32_t active_pages = 0;           // Without the items that have been unused for idle_age.
+  uint32_t protected_write_pages = 0;  // See TenantPrices.
   double seconds = 0;
   uint64_t gets = 0;
   uint64_t misses = 0;

@@ -47,9 +47,10 @@ void UsageHistory::OpenPeriod::add_interval(const TenantInterval& interval) {
   totals.misses += interval.misses;
   totals.misses_avoided += interval.misses_avoided;
   max_active_pages = std::max(max_active_pages, interval.active_pages);
-  if (interval.gets == 0) return;
+  max_protected_write_pages = std::max(max_protected_write_pages, interval.protected_write_pages);
   const uint32_t held_pages = std::max(size_pages, interval.held_pages);
   max_held_pages = std::max(max_held_pages, held_pages);
+  if (interval.gets == 0) return;
   // Without a curve, each hit may have needed all the memory in use.
   const auto count_misses = [&](double pages) {
     if (interval.curve.empty())
@@ -75,8 +76,9 @@ uint64_t UsageHistory::OpenPeriod::add_headroom(double pages) const {
 
 UsagePeriod UsageHistory::OpenPeriod::close_period() const {
   UsagePeriod period = totals;
-  period.needed_bytes = std::min(find_sufficient_bytes(held_misses),
-                                 uint64_t{std::max(size_pages, max_held_pages)} * page_bytes);
+  period.needed_bytes =
+      std::min(std::max(find_sufficient_bytes(held_misses), add_headroom(max_protected_write_pages)),
+               uint64_t{max_held_pages} * page_bytes);
   // The curve shows neither the reads that are still to come, nor the hits of a loop that does not fit LRU.
   period.needed_bytes = std::max(period.needed_bytes,
                                  std::min(add_headroom(max_active_pages), uint64_t{size_pages} * page_bytes));

@@ -64,6 +64,7 @@ class UsageHistory {
     uint32_t size_pages = 0;
     uint32_t max_held_pages = 0;
     uint32_t max_active_pages = 0;
+    uint32_t max_protected_write_pages = 0;
     double held_misses = 0;     // At the larger of the size and the memory held.
     double doubled_misses = 0;  // At twice that.
     std::array<double, kSizeCount> misses_by_size{};

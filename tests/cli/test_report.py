@@ -62,3 +62,18 @@ def test_the_advice_saves_memory_and_misses_and_survives_a_restart(fleet):
     server.restart()
     read_working_sets(server, 7)
     assert max(read_working_sets(server, 2).values()) < 0.01
+
+
+def test_unread_items_in_borrowed_pages_are_needed(fleet):
+    server = fleet.add_server("a", make_tenant("carts", "8MiB"), make_tenant("quiet", "64MiB", floor="8MiB"),
+                              node={"page_size": "64KiB"}, trading={"idle_age": "4s"})
+    fleet.start()
+    client = server.connect("carts")
+    carts = {f"cart:{index}": make_incompressible_value(f"cart:{index}", VALUE_BYTES) for index in range(2000)}
+
+    def has_advice_to_grow():
+        assert client.set_many(carts) == []
+        sizing = next(tenant for tenant in get_report(server)["tenants"] if tenant["tenant"] == "carts")
+        return sizing["advice"] == "grow" and sizing["needed_bytes"] >= len(carts) * VALUE_BYTES
+
+    wait_until(has_advice_to_grow, "the advice to grow")

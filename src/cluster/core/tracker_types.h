@@ -85,6 +85,7 @@ struct TenantPrices {
   double loss = 0;                     // From one fewer.
   uint32_t active_pages = UINT32_MAX;  // The pages of the items that were used within idle_age.
   uint32_t idle_pages = 0;             // The local pages that are cold or empty, and for sale.
+  uint32_t protected_write_pages = 0;  // The pages of the unread writes that are protected.
 };
 
 }  // namespace memtide

@@ -18,6 +18,10 @@ bool is_rarely_read(const MissCurve& curve, Duration idle_age, const AgeCounts& 
 
 }  // namespace
 
+double find_protected_write_bytes(const MissCurve& curve, Duration idle_age) {
+  return is_rarely_read(curve, idle_age, curve.write_ages) ? 0 : curve.unread_write_bytes;
+}
+
 double find_protected_bytes(const MissCurve& curve, Duration idle_age) {
   // Fills are protected until a reuse has been measured. So are the items from before a resize, which
   // restarts the history.
@@ -26,7 +30,7 @@ double find_protected_bytes(const MissCurve& curve, Duration idle_age) {
       !is_rarely_read(curve, idle_age, curve.new_key_ages)) {
     return curve.active_bytes;
   }
-  return is_rarely_read(curve, idle_age, curve.write_ages) ? 0 : curve.unread_write_bytes;
+  return find_protected_write_bytes(curve, idle_age);
 }
 
 bool can_keep_protected_items(const MissCurve& curve, Duration idle_age, uint64_t held_bytes) {

@@ -9,6 +9,8 @@ namespace memtide {
 
 // The distance within which all protected items lie, or 0 if there are none. It may be infinite.
 double find_protected_bytes(const MissCurve& curve, Duration idle_age);
+// The same without fills.
+double find_protected_write_bytes(const MissCurve& curve, Duration idle_age);
 
 // True if there are protected items, and LRU would keep all of them in `held_bytes`. The cache must then not
 // evict them early.

@@ -57,7 +57,8 @@ uint32_t TenantAccount::get_borrowed_pages() const {
 TenantPrices TenantAccount::get_prices() const {
   return {curve_valuation_.bids.get_price(get_held_pages()).hits_per_second,
           curve_valuation_.bids.get_price(subtract_saturating(get_held_pages(), 1U)).hits_per_second,
-          report_.curve ? valuation_.active_pages : UINT32_MAX, get_idle_local_pages()};
+          report_.curve ? valuation_.active_pages : UINT32_MAX, get_idle_local_pages(),
+          curve_valuation_.protected_write_pages};
 }
 
 uint32_t TenantAccount::get_demand_pages(uint32_t noticed_pages) const {

@@ -131,6 +131,7 @@ Valuation evaluate_pages(const MissCurve& curve, const TenantFacts& tenant, cons
   const PageCapacity& capacity = tenant.capacity;
   const double reused_bytes = find_reused_bytes(curve, tenant);
   const double protected_bytes = find_protected_bytes(curve, tenant.idle_age);
+  const double write_bytes = find_protected_write_bytes(curve, tenant.idle_age);
   // Credit ends once a surge has run through all the memory that it could hold.
   const bool has_credit =
       options.uses_credit && curve.frontier_bytes < std::min(capacity.count_bytes(capacity.max_pages),
@@ -141,6 +142,7 @@ Valuation evaluate_pages(const MissCurve& curve, const TenantFacts& tenant, cons
                                  : std::max({tenant.size_pages, measured.lower_bounds.get_end_page(),
                                              capacity.count_pages(kDistanceSlack * reused_bytes)}),
       .protected_pages = protected_bytes > 0 ? capacity.count_pages(kDistanceSlack * protected_bytes) : 0,
+      .protected_write_pages = write_bytes > 0 ? capacity.count_pages(write_bytes) : 0,
       .is_surging = is_displacing(curve, tenant) && curve.surge_seconds < to_seconds(tenant.idle_age)};
   for (const PriceSchedule::Step& step : item_prices.get_steps())
     valuation.recall_bids.append_step(step.end_page, make_live_price(step.price.hits_per_second));

@@ -19,7 +19,8 @@ struct Valuation {
   uint32_t credit_pages = 0;  // Nothing justifies the positions beyond these, whatever they hold.
   // The positions with protected items. Within its size they are not sold, and are recalled at any price.
   uint32_t protected_pages = 0;
-  bool is_surging = false;  // For less than idle_age, and with reuses.
+  uint32_t protected_write_pages = 0;  // The same without fills, and also beyond its size.
+  bool is_surging = false;             // For less than idle_age, and with reuses.
 };
 
 // The claims to the first `page_count` positions without any evidence. A claim falls with the pages that the
