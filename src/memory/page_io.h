@@ -52,6 +52,10 @@ class Lender : public std::enable_shared_from_this<Lender> {
   }
   // Transfers have recently waited for `max_bandwidth`. Most do so also far below that rate, so it is no lag.
   bool is_throttled(TimePoint now) const { return now < throttle_end_time_.load(std::memory_order_relaxed); }
+  // `max_bandwidth` times the round trip, as of the latest such wait: what is in flight without a queue.
+  uint64_t get_bandwidth_delay_bytes() const {
+    return bandwidth_delay_bytes_.load(std::memory_order_relaxed);
+  }
   // Start no transfer that can wait: item reads fill the link, or it is congested and has a transfer already.
   bool is_backlogged(TimePoint now) const {
     return now < full_end_time_.load(std::memory_order_relaxed) ||
@@ -84,6 +88,9 @@ class Lender : public std::enable_shared_from_this<Lender> {
   void set_congested_until(TimePoint time) { congestion_end_time_.store(time, std::memory_order_relaxed); }
   void set_lagging_until(TimePoint time) { lag_end_time_.store(time, std::memory_order_relaxed); }
   void set_throttled_until(TimePoint time) { throttle_end_time_.store(time, std::memory_order_relaxed); }
+  void set_bandwidth_delay_bytes(uint64_t byte_count) {
+    bandwidth_delay_bytes_.store(byte_count, std::memory_order_relaxed);
+  }
   void set_full_until(TimePoint time) { full_end_time_.store(time, std::memory_order_relaxed); }
   void add_transfers(int count) { transfer_count_.fetch_add(count, std::memory_order_relaxed); }
 
@@ -95,6 +102,7 @@ class Lender : public std::enable_shared_from_this<Lender> {
   std::atomic<TimePoint> lag_end_time_{TimePoint::min()};
   std::atomic<TimePoint> throttle_end_time_{TimePoint::min()};
   std::atomic<TimePoint> full_end_time_{TimePoint::min()};
+  std::atomic<uint64_t> bandwidth_delay_bytes_{0};
   std::atomic<int> transfer_count_{0};  // Submitted and not finished.
   std::atomic<bool> is_suspect_{false};
   std::atomic<bool> is_silent_{false};

@@ -191,6 +191,27 @@ TEST(LaggingLenderTest, AThrottledEvacuationWithoutWritersFillsTheTransferPipeli
   EXPECT_EQ(measure_started_bytes(true), measure_started_bytes(false));
 }
 
+TEST(LaggingLenderTest, AThrottledEvacuationWithWritersKeepsTheBandwidthDelayProductInFlight) {
+  const auto measure_started_bytes = [](uint64_t bandwidth_delay_bytes) {
+    CacheHarness harness({.local_pages = 64});
+    harness.lease_pages(1, 256);
+    TestClient client(harness);
+    store_range(client, 0, 4000, 900);
+    harness.lease_pages(2, 512);
+    harness.finish_maintenance();
+    for (const Incarnation lender : {1, 2}) {
+      harness.get_lender(lender).set_throttled_until(TimePoint::max());
+      harness.get_lender(lender).set_bandwidth_delay_bytes(bandwidth_delay_bytes);
+    }
+    const uint64_t initial_bytes = harness.get_network().get_transferred_bytes();
+    harness.get_cache().release_remote_pages(1, 256);
+    for (int step = 0; step < 100; ++step) harness.run_maintenance_step();
+    return harness.get_network().get_transferred_bytes() - initial_bytes;
+  };
+  EXPECT_LT(measure_started_bytes(0), 32 * kKiB);
+  EXPECT_GT(measure_started_bytes(64 * kKiB), 64 * kKiB);
+}
+
 // The values of all writers take 480 ms to transfer.
 TEST(LaggingLenderTest, WritersThatOnlyWaitForEachOtherEvictNothingAndFinishInTurn) {
   CacheHarness harness({.local_pages = 64});

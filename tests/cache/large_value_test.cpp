@@ -1,5 +1,4 @@
 // Values that are chains of chunks.
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include <cmath>
@@ -480,6 +479,7 @@ TEST(LargeValueTest, AStalledReaderKeepsNoFlushedPageOfALender) {
   SlowClient reader(harness, 0);
   reader.start_get();
   client.flush_items();
+  harness.get_network().set_faults({.is_silent = true});  // Otherwise the value would move.
   for (const Incarnation lender : {1, 2}) harness.get_cache().release_remote_pages(lender, 128);
   harness.finish_maintenance();
   EXPECT_GT(harness.get_usage().remote_pages, 0);
@@ -488,7 +488,6 @@ TEST(LargeValueTest, AStalledReaderKeepsNoFlushedPageOfALender) {
   EXPECT_EQ(harness.get_usage().remote_pages, 0);
 }
 
-// Expected to fail: n99. A flushed segment is never moved, so the end of a notice closes its readers.
 TEST(LargeValueTest, FlushedValueLeavesARecalledPageWithItsReader) {
   CacheHarness harness(kBorrowerOptions);
   TestClient client(harness);
@@ -499,8 +498,36 @@ TEST(LargeValueTest, FlushedValueLeavesARecalledPageWithItsReader) {
   client.flush_items();
   for (const Incarnation lender : {1, 2}) harness.get_cache().release_remote_pages(lender, 128);
   harness.finish_maintenance();
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(harness.get_usage().remote_pages, 0) << "n99", "n99");
+  EXPECT_EQ(harness.get_usage().remote_pages, 0);
+  EXPECT_EQ(client.get(make_key(0)), std::nullopt);
   EXPECT_TRUE(reader.finish_get() == make_value(0, kValueBytes));
+}
+
+// Every segment stays for a reader, so no sweep of the index removes the flushed entries.
+TEST(LargeValueTest, FlushAtAnyStepOfAnEvacuationKeepsReadersAndRestoresNoItem) {
+  constexpr uint32_t kValueCount = 14;
+  for (const int step_count : {0, 1, 2, 3, 5, 8, 13, 21, 34}) {
+    SCOPED_TRACE(step_count);
+    CacheHarness harness({.page_bytes = 64 * kKiB, .local_pages = 32, .spare_pages = 8});
+    harness.lease_pages(1, 64);
+    TestClient client(harness);
+    store_range(client, 0, kValueCount, kValueBytes);
+    std::deque<SlowClient> readers;
+    for (uint32_t index = 0; index < kValueCount; ++index) readers.emplace_back(harness, index).start_get();
+    harness.lease_pages(2, 64);
+    harness.restore_local_pages();  // A full local tier keeps only a share of its flushed values.
+    harness.get_cache().release_remote_pages(1, 64);
+    for (int step = 0; step < step_count; ++step) {
+      harness.run_maintenance_step();
+      if (step % 2 == 1) harness.get_network().deliver_transfer();
+    }
+    client.flush_items();
+    harness.finish_maintenance();
+    EXPECT_EQ(harness.get_usage().remote_pages, 64);
+    EXPECT_EQ(count_hits(client, 0, kValueCount, kValueBytes), 0);
+    for (uint32_t index = 0; index < kValueCount; ++index)
+      EXPECT_TRUE(readers[index].finish_get() == make_value(index, kValueBytes)) << index;
+  }
 }
 
 TEST(LargeValueTest, FlushedValuesOfAnyTotalSizeStayForTheirReadersUntilItemsNeedTheSpace) {

@@ -94,7 +94,13 @@ class Log {
     Segment& segment = get_segment(handle.id);
     return is_live(segment) && segment.sequence == handle.sequence ? &segment : nullptr;
   }
-  // Also finds a flushed one, until it is dropped.
+  // These two also find a flushed one, until it is dropped.
+  Segment* find_stored_segment(SegmentHandle handle) const {
+    Segment& segment = get_segment(handle.id);
+    const SegmentState state = segment.state;
+    const bool is_stored = state == SegmentState::kLocal || state == SegmentState::kRemote;
+    return is_stored && segment.sequence == handle.sequence ? &segment : nullptr;
+  }
   const Segment* find_remote_segment(SegmentHandle handle) const {
     const Segment& segment = get_segment(handle.id);
     return segment.state == SegmentState::kRemote && segment.sequence == handle.sequence ? &segment : nullptr;

@@ -129,17 +129,20 @@ void RemoteTier::drain_pages(LenderPages& lender, uint32_t page_count) const {
 
 Segment* RemoteTier::find_segment_to_release(TimePoint now) const {
   const std::scoped_lock lock(mutex_);
+  Segment* flushed_segment = nullptr;
   for (const auto& [incarnation, lender] : lenders_) {
     if (!lender.is_usable(now)) continue;
     for (const PageIndex page : lender.slots.get_draining_pages()) {
       for (const SlotOwner owner : lender.slots.get_owners(page)) {
         if (owner < kFirstSegmentId) continue;
         Segment& segment = log_.get_segment(owner);
-        if (!segment.maintenance.is_claimed && log_.is_live(segment)) return &segment;
+        if (segment.maintenance.is_claimed) continue;
+        if (log_.is_live(segment)) return &segment;
+        if (flushed_segment == nullptr) flushed_segment = &segment;
       }
     }
   }
-  return nullptr;
+  return flushed_segment;
 }
 
 bool RemoteTier::is_draining(const Segment& segment) const {
@@ -164,7 +167,11 @@ RemoteStatus RemoteTier::get_status(TimePoint now) const {
     }
     const bool is_lagging = lender.lender->is_lagging(now);
     status.is_lagging |= is_lagging;
-    status.is_throttled |= lender.lender->is_throttled(now);
+    if (lender.lender->is_throttled(now)) {
+      status.is_throttled = true;
+      status.bandwidth_delay_count = std::max<uint64_t>(
+          status.bandwidth_delay_count, lender.lender->get_bandwidth_delay_bytes() / geometry_.segment_bytes);
+    }
     has_prompt_slot |= !is_lagging && lender.slots.get_free_count() > 0;
     status.usable_slot_count += (lender.epochs.size() - lender.release_count) * geometry_.slots_per_page;
     status.releasing_slot_count +=

@@ -43,6 +43,8 @@ struct RemoteStatus {
   uint32_t suspect_upload_count = 0;   // Of upload_count, those at a lender that is not usable.
   uint32_t suspect_slot_count = 0;     // Free, at such a lender.
   uint32_t suspect_lender_count = 0;   // Those with such a slot.
+  // The segments that a throttled lender needs in flight to use `max_bandwidth`. The most of any lender.
+  uint32_t bandwidth_delay_count = 0;
   // A lender lags, and no other has a free slot.
   bool is_lagging = false;
   bool is_throttled = false;  // See Lender::is_throttled. The limit is shared by all lenders.
@@ -75,7 +77,8 @@ class RemoteTier {
   // segments that have become remote.
   std::vector<Segment*> finish_transfers(TimePoint now);
 
-  // Returns an unclaimed segment in a page that is to be released, at a lender that can be read.
+  // Returns an unclaimed segment in a page that is to be released, at a lender that can be read. A flushed
+  // one comes last.
   Segment* find_segment_to_release(TimePoint now) const;
   // True if `segment` is remote, in a page that is to be released.
   bool is_draining(const Segment& segment) const;

@@ -156,6 +156,11 @@ Segment* RemoteTier::finish_upload(const Transfer& upload) {
                                                                : lender.upload_count);
   Segment* segment = log_.find_live_segment(upload.handle);
   if (segment != nullptr && segment->state != SegmentState::kLocal) segment = nullptr;
+  // A flushed segment can stay for its readers, and must not keep its page from being released.
+  if (Segment* stored = log_.find_stored_segment(upload.handle);
+      stored != nullptr && stored->state == SegmentState::kLocal && segment == nullptr) {
+    stored->maintenance.is_claimed = false;
+  }
   const auto epoch = lender.epochs.find(upload.page.page);
   const bool has_slot = epoch != lender.epochs.end() && epoch->second == upload.page.epoch;
   const bool has_succeeded = has_slot && segment != nullptr && upload.has_succeeded;
@@ -236,7 +241,7 @@ std::optional<SegmentImage> RemoteTier::take_image() {
   for (; !read_backs_.empty(); finish_read_back()) {
     const Transfer transfer = std::move(read_backs_.front());
     read_backs_.pop_front();
-    Segment* segment = log_.find_live_segment(transfer.handle);
+    Segment* segment = log_.find_stored_segment(transfer.handle);
     if (segment == nullptr) continue;
     if (transfer.has_succeeded) {
       const uint32_t byte_count = segment->get_used_bytes();

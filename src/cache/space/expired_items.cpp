@@ -4,11 +4,15 @@
 
 namespace memtide {
 
-void remove_expired_entry(ItemStore& store, IndexSlot& slot, uint64_t hash) {
+void remove_lost_entry(ItemStore& store, IndexSlot& slot, uint64_t hash, Cause cause) {
   const IndexEntry entry = slot.load_entry();
   slot.clear();
-  store.count_removal(entry, Cause::kExpired, store.index.get_key_id(hash), store.get_maintenance_state());
+  store.count_removal(entry, cause, store.index.get_key_id(hash), store.get_maintenance_state());
   store.account_removal(entry, store.get_maintenance_state());
+}
+
+void remove_expired_entry(ItemStore& store, IndexSlot& slot, uint64_t hash) {
+  remove_lost_entry(store, slot, hash, Cause::kExpired);
 }
 
 bool remove_expired_records(ItemStore& store, Segment& segment, UnixSeconds now) {

@@ -5,7 +5,8 @@
 
 namespace memtide {
 
-// Requires the key's lock.
+// These two require the key's lock.
+void remove_lost_entry(ItemStore& store, IndexSlot& slot, uint64_t hash, Cause cause);
 void remove_expired_entry(ItemStore& store, IndexSlot& slot, uint64_t hash);
 
 // Of a local segment: the records that expire before its next scan. Returns true if any was due.

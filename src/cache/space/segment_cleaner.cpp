@@ -46,7 +46,8 @@ SegmentCleaner::SegmentCleaner(ItemStore& store, PinnedChains& pinned_chains, Se
       pinned_chains_(pinned_chains),
       segment_(segment),
       handle_(make_handle(segment)),
-      plan_(plan),
+      is_flushed_(image && !store.log.is_live(segment)),
+      plan_(is_flushed_ ? CleaningPlan{} : plan),
       image_(std::move(image)),
       bytes_(image_ ? std::span<const char>(image_->bytes.get(), image_->byte_count)
                     : std::span<const char>(store.log.get_slot_address(segment.slot),
@@ -55,7 +56,7 @@ SegmentCleaner::SegmentCleaner(ItemStore& store, PinnedChains& pinned_chains, Se
 }
 
 SegmentCleaner::Progress SegmentCleaner::run_step(const CleaningConditions& conditions) {
-  if (store_.log.find_live_segment(handle_) == nullptr) return Progress::kAbandoned;
+  if (!has_segment()) return Progress::kAbandoned;
   conditions_ = conditions;
   recompressed_bytes_ = 0;
   time_ = store_.clock.get_time();
@@ -99,8 +100,13 @@ SegmentCleaner::Progress SegmentCleaner::run_step(const CleaningConditions& cond
   return Progress::kAbandoned;
 }
 
+bool SegmentCleaner::has_segment() const {
+  return (is_flushed_ ? store_.log.find_stored_segment(handle_) : store_.log.find_live_segment(handle_)) !=
+         nullptr;
+}
+
 bool SegmentCleaner::needs_lookup(const Record& record) const {
-  if (plan_.goal != CleaningGoal::kExpire) return true;
+  if (plan_.goal != CleaningGoal::kExpire) return !is_flushed_;
   const UnixSeconds expiry = record.get_expiry();
   return expiry > segment_.maintenance.scanned_time && expiry <= conditions_.now;
 }
@@ -254,7 +260,7 @@ bool SegmentCleaner::clean_chunk(const PendingRecord& pending) {
   }
   const bool is_waiting = !value.empty() && should_wait();
   const std::scoped_lock lock(store_.index.get_lock(chain.hash));
-  const bool is_current = holds_chunk(chain, pending) && store_.log.is_live(segment_);
+  const bool is_current = holds_chunk(chain, pending) && has_segment();
   if (is_current && value.empty()) {
     const auto* next = chain.chunks.erase(chain.find_chunk(pending.record.get_value_offset()));
     chain.chunks.insert(next, copies.begin(), copies.end());
@@ -278,6 +284,13 @@ std::optional<SegmentCleaner::Destination> SegmentCleaner::examine_chunk(const P
   const std::scoped_lock lock(store_.index.get_lock(chain.hash));
   if (!holds_chunk(chain, pending)) return std::nullopt;
   IndexSlot* slot = store_.find_chain_slot(chain);
+  if (is_flushed_) {
+    // With its chunks in live segments, the item would return.
+    if (slot != nullptr)
+      remove_lost_entry(store_, *std::exchange(slot, nullptr), chain.hash, Cause::kFlushed);
+    // The flush has retired the dictionary. A reply never reads such a value piece by piece.
+    if (chain.compression.dictionary_mask != 0) return std::nullopt;
+  }
   if (slot != nullptr && has_expired(chain.expiry, conditions_.now)) {
     remove_expired_entry(store_, *std::exchange(slot, nullptr), chain.hash);
   }

@@ -52,7 +52,8 @@ class SegmentCleaner {
     kAbandoned,  // The segment has been dropped or flushed, or the rest of its image is damaged.
   };
 
-  // `segment` is complete. `image` has its records if it is remote.
+  // `segment` is complete. `image` has its records if it is remote. Of a segment that has been flushed, only
+  // the chunks that clients still use are copied, and entries can remain.
   SegmentCleaner(ItemStore& store, PinnedChains& pinned_chains, Segment& segment, CleaningPlan plan,
                  std::optional<SegmentImage> image = std::nullopt);
 
@@ -61,6 +62,8 @@ class SegmentCleaner {
 
   SegmentHandle get_handle() const { return handle_; }
   bool is_remote() const { return image_.has_value(); }
+  // True if the flush preceded the cleaning.
+  bool is_flushed() const { return is_flushed_; }
   CleaningGoal get_goal() const { return plan_.goal; }
   // The bytes that stayed in the segment's tier.
   uint32_t get_retained_bytes() const { return retained_bytes_; }
@@ -80,6 +83,8 @@ class SegmentCleaner {
     UnixSeconds expiry = 0;
   };
 
+  // False if the segment has been dropped, or flushed during the cleaning.
+  bool has_segment() const;
   bool needs_lookup(const Record& record) const;
   // These return false if they have to wait for a free slot.
   bool clean_record(const PendingRecord& pending);
@@ -112,6 +117,7 @@ class SegmentCleaner {
   PinnedChains& pinned_chains_;
   Segment& segment_;
   const SegmentHandle handle_;
+  const bool is_flushed_;
   const CleaningPlan plan_;
   const std::optional<SegmentImage> image_;
   const std::span<const char> bytes_;

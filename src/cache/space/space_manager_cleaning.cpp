@@ -29,8 +29,8 @@ constexpr double kCleaningsPerStall = 4;
 // A write waits this long for the copying of recently used items, before stalls let the cleaner evict them.
 constexpr Duration kMaxCopyWait = kMaxWriterWait / 4;
 
-// Under max_bandwidth, an evacuation fills only one in this many slots of the transfer pipeline, for this
-// long after clients have filled a segment.
+// Under max_bandwidth, an evacuation fills only one in this many slots of the transfer pipeline beyond the
+// bandwidth-delay product, for this long after clients have filled a segment.
 constexpr uint32_t kThrottledEvacuationDivisor = 8;
 constexpr Duration kWriterActivityDuration = std::chrono::seconds(2);
 
@@ -109,11 +109,14 @@ MaintenanceStatus SpaceManager::run_cleaner(const SpaceStatus& status) {
   if (progress == SegmentCleaner::Progress::kWaiting) return wait_for_network(status);
 
   if (cleaner_->is_remote()) remote_tier_.finish_read_back();
-  if (Segment* segment = store_.log.find_live_segment(cleaner_->get_handle())) {
+  if (Segment* segment = store_.log.find_stored_segment(cleaner_->get_handle())) {
     segment->maintenance.is_claimed = false;
-    if (progress == SegmentCleaner::Progress::kAbandoned) {
+    const bool is_live = store_.log.is_live(*segment);
+    // Entries can still refer to a flushed segment. If the flush has interrupted the cleaning, the inspection
+    // decides whether the segment stays for its readers.
+    if (cleaner_->is_flushed() || (is_live && progress == SegmentCleaner::Progress::kAbandoned)) {
       drop_segment(*segment);
-    } else if (cleaner_->get_goal() != CleaningGoal::kExpire) {
+    } else if (is_live && cleaner_->get_goal() != CleaningGoal::kExpire) {
       record_yield(status, *segment);
       order_.remove_segment(*segment);
       if (cleaner_->is_remote()) {
@@ -323,10 +326,16 @@ bool SpaceManager::start_evacuation(const SpaceStatus& status) {
   // segment keeps writers from starving the evacuation.
   if (remote.is_throttled && status.now < client_segment_time_ + kWriterActivityDuration &&
       status.log.client_segment_count == evacuation_client_segment_count_ &&
-      count_pending_moves(status) > status.max_staged_count / kThrottledEvacuationDivisor) {
+      count_pending_moves(status) >
+          (status.max_staged_count / kThrottledEvacuationDivisor) + remote.bandwidth_delay_count) {
     return false;
   }
   const int64_t space_count = std::max<int64_t>(status.local_surplus, 0) + status.remote_surplus;
+  // A flushed segment that an inspection has left has readers. Its chains take only free space.
+  if (!store_.log.is_live(*segment)) {
+    return next_inspected_id_ == kNoInspection && space_count > remote.read_back_count &&
+           remote_tier_.start_read_back(*segment, /*evicts=*/false, status.now);
+  }
   // Items that the release will push out in any case are not moved first.
   const uint32_t pending_count =
       remote.read_back_count + status.get_delayed_slot_count() + status.pending_block_count;

@@ -137,6 +137,11 @@ Duration LinkController::get_usual_silence() const {
   return (get_time_scale() / kUsualSilenceDivisor) + (2 * base_round_trip_.get_value());
 }
 
+Duration LinkController::get_base_round_trip() const {
+  const std::scoped_lock lock(mutex_);
+  return base_round_trip_.get_value() + settings_.injected_latency.load();
+}
+
 LinkController::TransferAllowance LinkController::get_transfer_allowance(size_t unanswered_bytes) const {
   const std::scoped_lock lock(mutex_);
   return {.chunk_bytes = pacer_.get_chunk_bytes(unanswered_bytes), .gap = pacer_.get_chunk_gap()};

@@ -91,7 +91,12 @@ class TcpPageTransfer::Link final : public PageConnection {
       if (allowance.chunk_bytes == 0) return;
       const TimePoint now = Clock::now();
       if (bandwidth_charge_.bytes_per_second != owner_.settings_.max_bandwidth) bandwidth_charge_ = {};
-      if (bandwidth_charge_.end_time > now) get_lender().set_throttled_until(now + kThrottleDuration);
+      if (bandwidth_charge_.end_time > now) {
+        get_lender().set_bandwidth_delay_bytes(
+            static_cast<uint64_t>(static_cast<double>(bandwidth_charge_.bytes_per_second) *
+                                  to_seconds(get_controller().get_base_round_trip())));
+        get_lender().set_throttled_until(now + kThrottleDuration);
+      }
       if (const TimePoint time = std::max(chunk_time_ + allowance.gap, bandwidth_charge_.end_time);
           time > now) {
         resume_sending(std::min(time, now + kMaxGapWait));
