@@ -12,9 +12,14 @@ Found by an independent tester (a model).
 its end. If idle pages are for sale, the owner then cancels it. Until the borrower's next heartbeat the owner first takes idle pages and
 those of other holders, and recalls the remainder as before, so a failed purchase costs it no item.
 
+With no idle memory elsewhere, the borrower still lost 1,092 carts beside its own empty pages. Each heartbeat now lists up to 1,024 of those
+for each lease, and any recall fences them first. A grant discards the list, since a growing borrower's newest pages are its emptiest. The
+list is up to 1 s old, so a page that was filled just before the pause can still be taken.
+
 A buyer's notice asks for no acknowledgement. It would then count as answered, and fence a borrower that is merely slow.
 
-**Cost.** One more heartbeat for each owner's notice. The owner's new items may be remote although they fit its size, and they stay
+**Cost.** One more heartbeat for each owner's notice, and the list in each. The owner's new items may be remote although they fit its size, and they stay
 there until it grows again or a local page is idle. A borrower of an older release acknowledges late, so its owner borrows more often.
 
-**Tests.** `paused_borrower_test.cpp`. All eight cases of `PauseDelayTest` failed without the fix.
+**Tests.** `paused_borrower_test.cpp`. All eight cases of `PauseDelayTest` failed without the fix. `EmptyPagesTest` and
+`ListedEmptyPagesHoldNoItem` use the new interface; on real processes that case lost 1,092 carts in three runs before it, and none in two with it.

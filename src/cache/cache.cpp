@@ -39,6 +39,10 @@ void Cache::release_remote_pages(Incarnation lender, uint32_t page_count) {
   store_->options.callbacks.request_maintenance();
 }
 
+std::vector<RemotePage> Cache::list_empty_remote_pages(uint32_t max_count_per_lender) const {
+  return space_->get_remote_tier().list_empty_pages(max_count_per_lender);
+}
+
 void Cache::drop_remote_pages(Incarnation lender, std::span<const PageIndex> pages, Cause cause) {
   space_->get_remote_tier().drop_remote_pages(lender, pages, cause);
   store_->options.callbacks.request_maintenance();

@@ -17,6 +17,8 @@ constexpr Duration kMaintenanceInterval = std::chrono::seconds(1);
 // A peer that does not get the last messages reclaims its pages after the lease term instead.
 constexpr Duration kShutdownTimeout = std::chrono::seconds(1);
 constexpr Duration kShutdownPollInterval = std::chrono::milliseconds(20);
+// For each lease. It bounds the size of a heartbeat.
+constexpr uint32_t kMaxReportedEmptyPages = 1024;
 
 uint32_t get_max_page_count(const Config& config) {
   return config.to_pages(get_max_pool_bytes(config, read_memory_limits()));
@@ -213,8 +215,10 @@ void ControlLoop::run_due_work() {
     for (const auto& [id, tenant] : tenants_->get_tenants()) tenant->request_maintenance();
   }
   for (const auto& [id, tenant] : tenants_->get_tenants()) {
-    if (now >= tenant->get_next_report_time())
-      tracker_.on_tenant_report(id, tenant->make_report(config_->trading.idle_age, now), now);
+    if (now < tenant->get_next_report_time()) continue;
+    tracker_.on_tenant_report(id, tenant->make_report(config_->trading.idle_age, now), now);
+    tracker_.set_empty_remote_pages(
+        id, group_by_lender(tenant->get_cache().list_empty_remote_pages(kMaxReportedEmptyPages)));
   }
   if (now >= tracker_.get_next_tick()) tracker_.run_tick(now);
 }

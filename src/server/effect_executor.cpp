@@ -1,12 +1,17 @@
 #include "server/effect_executor.h"
 
-#include <map>
-
 #include "base/arithmetic.h"
 #include "base/log.h"
 #include "server/transfer_rate.h"
 
 namespace memtide {
+
+PagesByLender group_by_lender(std::span<const RemotePage> pages) {
+  PagesByLender pages_by_lender;
+  for (const RemotePage& page : pages)
+    pages_by_lender[page.lender->get_incarnation()].push_back({page.page, page.epoch});
+  return pages_by_lender;
+}
 
 void EffectExecutor::execute_effect(Effect& effect) {
   std::visit([this](auto& alternative) { this->apply_effect(alternative); }, effect);
@@ -43,10 +48,7 @@ void EffectExecutor::apply_effect(const effect::StartTenant& effect) {
   TenantObserver* const observer = &observer_;
   const TenantId tenant = effect.tenant;
   const auto return_remote_pages = [=](const std::vector<RemotePage>& pages) {
-    std::map<Incarnation, std::vector<LeasedPage>> pages_by_lender;
-    for (const RemotePage& page : pages)
-      pages_by_lender[page.lender->get_incarnation()].push_back({page.page, page.epoch});
-    for (auto& [lender, leased] : pages_by_lender)
+    for (auto& [lender, leased] : group_by_lender(pages))
       observer->on_remote_pages_released(tenant, lender, std::move(leased));
   };
   tenants_.start_tenant(effect, {.report_memory_pressure = [=] { observer->on_memory_pressure(tenant); },

@@ -12,6 +12,8 @@
 
 namespace memtide {
 
+PagesByLender group_by_lender(std::span<const RemotePage> pages);
+
 // The tenants' and transfers' callbacks to the tracker. Each is called on any thread.
 class TenantObserver {
  public:

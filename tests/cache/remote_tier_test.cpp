@@ -17,6 +17,19 @@ TEST(RemoteTierTest, FillsRemotePagesBeforeEvicting) {
   EXPECT_GT(harness.get_counter(Counter::kRemoteHits), 6500);
 }
 
+TEST(RemoteTierTest, ListedEmptyPagesHoldNoItem) {
+  CacheHarness harness({.local_pages = 32, .remote_pages = 128});
+  TestClient client(harness);
+  store_range(client, 0, 4000, 200);
+  Cache& cache = harness.get_cache();
+  EXPECT_EQ(cache.list_empty_remote_pages(5).size(), 10);  // At two lenders.
+  const std::vector<RemotePage> pages = cache.list_empty_remote_pages(128);
+  EXPECT_GT(pages.size(), 50);
+  for (const RemotePage& page : pages)
+    cache.drop_remote_pages(page.lender->get_incarnation(), {&page.page, 1}, Cause::kRecalled);
+  EXPECT_EQ(count_hits(client, 0, 4000, 200), 4000);
+}
+
 TEST(RemoteTierTest, AFullSmallTenantEvictsAtMostOnePageToStartDemoting) {
   CacheHarness harness({.page_bytes = 256 * kKiB, .local_pages = 32});
   TestClient client(harness);

@@ -52,6 +52,16 @@ std::optional<PageIndex> SlotAllocator::find_emptiest_page() const {
   return allocatable_pages_.rbegin()->second;
 }
 
+std::vector<PageIndex> SlotAllocator::list_empty_pages(uint32_t max_count) const {
+  std::vector<PageIndex> pages;
+  for (auto entry = allocatable_pages_.rbegin();
+       entry != allocatable_pages_.rend() && entry->first == slots_per_page_ && pages.size() < max_count;
+       ++entry) {
+    pages.push_back(entry->second);
+  }
+  return pages;
+}
+
 void SlotAllocator::set_allocatable(PageIndex page, bool is_allocatable) {
   const uint32_t count = get_free_count(page);
   if (!is_allocatable) {

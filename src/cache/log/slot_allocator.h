@@ -11,6 +11,7 @@
 #include <optional>
 #include <span>
 #include <utility>
+#include <vector>
 
 #include "cache/log/geometry.h"
 
@@ -45,6 +46,8 @@ class SlotAllocator {
   bool is_empty(PageIndex page) const { return get_free_count(page) == slots_per_page_; }
   // The page with the most free slots, if one that is not draining has any.
   std::optional<PageIndex> find_emptiest_page() const;
+  // Up to `max_count` empty pages that are not draining, starting with the last that would be filled.
+  std::vector<PageIndex> list_empty_pages(uint32_t max_count) const;
 
  private:
   struct Page {

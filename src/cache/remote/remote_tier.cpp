@@ -152,6 +152,16 @@ bool RemoteTier::is_draining(const Segment& segment) const {
                                                        .contains(segment.remote_page.page);
 }
 
+std::vector<RemotePage> RemoteTier::list_empty_pages(uint32_t max_count_per_lender) const {
+  const std::scoped_lock lock(mutex_);
+  std::vector<RemotePage> pages;
+  for (const auto& [incarnation, lender] : lenders_) {
+    for (const PageIndex page : lender.slots.list_empty_pages(max_count_per_lender))
+      pages.push_back({lender.lender, page, lender.epochs.at(page)});
+  }
+  return pages;
+}
+
 RemoteStatus RemoteTier::get_status(TimePoint now) const {
   const std::scoped_lock lock(mutex_);
   RemoteStatus status = counts_;

@@ -65,6 +65,7 @@ class RemoteTier {
   void drop_remote_pages(Incarnation lender, std::span<const PageIndex> pages, Cause cause);
 
   RemoteStatus get_status(TimePoint now) const;
+  std::vector<RemotePage> list_empty_pages(uint32_t max_count_per_lender) const;
   // Of free_slot_count, those at a lender whose uploads make no progress.
   uint32_t count_stalled_slots(TimePoint now) const;
 

@@ -2,6 +2,7 @@
 // before the next: a page is fenced before a tenant gets it, and dropped before that is acknowledged.
 #pragma once
 
+#include <map>
 #include <string>
 #include <variant>
 #include <vector>
@@ -15,6 +16,8 @@ struct LeasedPage {
   PageIndex page = 0;
   Epoch epoch = 0;
 };
+
+using PagesByLender = std::map<Incarnation, std::vector<LeasedPage>>;
 
 namespace effect {
 

@@ -46,6 +46,7 @@ bool is_heartbeat_valid(const wire::Heartbeat& heartbeat) {
   const auto is_bid_valid = [](const auto& entry) { return entry.bid().size() <= kMaxBidBytes; };
   return std::ranges::all_of(heartbeat.returns(), is_valid) &&
          std::ranges::all_of(heartbeat.inventory(), is_valid) &&
+         std::ranges::all_of(heartbeat.empty_pages(), is_valid) &&
          std::ranges::all_of(heartbeat.bids(), is_bid_valid) &&
          std::ranges::all_of(heartbeat.requests(), is_bid_valid);
 }

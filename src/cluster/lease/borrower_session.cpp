@@ -166,6 +166,7 @@ void BorrowerSession::apply_grant(const wire::Grant& grant) {
   }
   const uint32_t page_count = accepted.size();
   holdings_[tenant].notice_steps.clear();
+  holdings_[tenant].empty_pages.clear();
   holdings_[tenant].is_leaving = is_leaving();
   holdings_[tenant].last_grant_time = context_.now;
   if (const auto request = requests_.find(tenant);
@@ -358,6 +359,12 @@ void BorrowerSession::return_pages(TenantId tenant, std::vector<LeasedPage> page
   }
 }
 
+void BorrowerSession::set_empty_pages(TenantId tenant, std::vector<LeasedPage> pages) {
+  if (const auto holding = holdings_.find(tenant); holding != holdings_.end()) {
+    holding->second.empty_pages = std::move(pages);
+  }
+}
+
 void BorrowerSession::remove_tenant(TenantId tenant) {
   if (const auto holding = holdings_.find(tenant); holding != holdings_.end()) {
     return_pages(tenant, drop_pages(tenant, holding->second.list_pages(), Cause::kDeleted, "tenant removed"));
@@ -493,6 +500,9 @@ void BorrowerSession::flush_heartbeat() {
       wire::Bid& bid = *heartbeat.add_bids();
       bid.set_tenant(tenant);
       bid.set_bid(callbacks_.get_bid(tenant, lender_.incarnation));
+    }
+    if (!holding.empty_pages.empty()) {
+      *heartbeat.add_empty_pages() = encode_extents(tenant, holding.empty_pages);
     }
     if (heartbeat.has_inventory()) {
       *heartbeat.add_inventory() = encode_extents(tenant, holding.list_pages());

@@ -59,6 +59,7 @@ class BorrowerSession {
   uint32_t limit_pages(TenantId tenant, uint32_t excess_pages, TimePoint release_time);
   void on_pages_released(TenantId tenant, std::span<const LeasedPage> pages);
   // Drops and returns all pages of `tenant`, and discards its request.
+  void set_empty_pages(TenantId tenant, std::vector<LeasedPage> pages);
   void remove_tenant(TenantId tenant);
   // While the lender is unreachable, all pages count as noticed.
   void set_reachable(bool is_reachable);

@@ -191,6 +191,12 @@ void Borrowing::replace_noticed_pages(TenantId tenant, uint32_t page_count) {
   }
 }
 
+void Borrowing::set_empty_pages(TenantId tenant, PagesByLender pages) {
+  for (auto& [lender, session] : sessions_) {
+    session.set_empty_pages(tenant, std::move(pages[lender]));
+  }
+}
+
 void Borrowing::remove_tenant(TenantId tenant) {
   for (auto& [lender, session] : sessions_) {
     session.remove_tenant(tenant);

@@ -42,6 +42,7 @@ struct Holding {
   TimePoint get_next_deadline() const;
 
   absl::btree_map<PageIndex, Epoch> pages;
+  std::vector<LeasedPage> empty_pages;  // As of the cache's latest report since the last grant.
   uint32_t releasing_pages = 0;
   uint32_t replaced_pages = 0;  // While the lender is unreachable. They keep their items.
   std::vector<NoticeStep> notice_steps;

@@ -23,10 +23,21 @@ std::vector<PageIndex> join_batches(const std::vector<PageBatch>& batches) {
   return pages;
 }
 
-std::vector<LeasedPage> get_newest_pages(const LenderSession::Lease& lease, uint32_t page_count) {
+// The pages that the borrower has reported as empty, and then the newest. It fills empty pages in index
+// order.
+std::vector<LeasedPage> select_recalled_pages(const LenderSession::Lease& lease, uint32_t page_count) {
   std::vector<LeasedPage> pages;
+  absl::btree_set<PageIndex> selected;
+  const std::vector<LeasedPage> empty_pages = decode_extents(lease.empty_pages);
+  for (auto page = empty_pages.rbegin(); page != empty_pages.rend() && pages.size() < page_count; ++page) {
+    if (lease.pages.contains({page->epoch, page->page}) && selected.insert(page->page).second) {
+      pages.push_back(*page);
+    }
+  }
   for (auto entry = lease.pages.rbegin(); entry != lease.pages.rend() && pages.size() < page_count; ++entry) {
-    pages.push_back({.page = entry->second, .epoch = entry->first});
+    if (!selected.contains(entry->second)) {
+      pages.push_back({.page = entry->second, .epoch = entry->first});
+    }
   }
   return pages;
 }
@@ -92,6 +103,7 @@ std::vector<PageBatch> LenderSession::apply_heartbeat(const wire::Heartbeat& hea
       lease->second.bid = bid.bid();
     }
   }
+  record_empty_pages(heartbeat);
   std::vector<PageBatch> batches;
   for (const wire::Extents& extents : heartbeat.returns()) {
     accept_returns(extents.tenant(), decode_extents(extents), batches);
@@ -107,6 +119,20 @@ std::vector<PageBatch> LenderSession::apply_heartbeat(const wire::Heartbeat& hea
     return entry.second.pages.empty();
   });
   return batches;
+}
+
+void LenderSession::record_empty_pages(const wire::Heartbeat& heartbeat) {
+  for (auto& [tenant, lease] : leases_) {
+    lease.empty_pages.Clear();
+  }
+  for (const wire::Extents& extents : heartbeat.empty_pages()) {
+    // A borrower that is still getting pages is about to fill the listed ones.
+    const auto lease = leases_.find(extents.tenant());
+    if (lease != leases_.end() && !lease->second.pages.empty() &&
+        lease->second.pages.rbegin()->first <= acknowledged_epoch_) {
+      lease->second.empty_pages = extents;
+    }
+  }
 }
 
 void LenderSession::acknowledge_changes(uint64_t sequence) {
@@ -215,6 +241,7 @@ void LenderSession::grant_pages(const wire::Request& request, std::vector<PageIn
     lease.tenant_name = request.tenant_name();
   }
   lease.bid = request.bid();
+  lease.empty_pages.Clear();
   lease.last_grant_time = context_.now;
   const Epoch epoch = pool_.get_ledger().transfer_pages(pages, pool_.get_escrow(), lease.owner).value();
   PendingChange& pending = append_change();
@@ -257,7 +284,7 @@ std::vector<PageBatch> LenderSession::expire_leases() {
 }
 
 std::vector<PageBatch> LenderSession::quarantine_pages(TenantId tenant, Lease& lease, uint32_t page_count) {
-  std::vector<LeasedPage> pages = get_newest_pages(lease, page_count);
+  std::vector<LeasedPage> pages = select_recalled_pages(lease, page_count);
   if (pages.empty()) {
     return {};
   }
@@ -389,7 +416,7 @@ std::vector<PageBatch> LenderSession::end_session() {
   acknowledge_changes(last_sequence_);
   std::vector<PageBatch> batches;
   for (auto& [tenant, lease] : leases_) {
-    std::ranges::move(remove_pages(tenant, lease, get_newest_pages(lease, kUnlimitedPages)),
+    std::ranges::move(remove_pages(tenant, lease, select_recalled_pages(lease, kUnlimitedPages)),
                       std::back_inserter(batches));
     pool_.get_ledger().remove_owner(lease.owner);
   }

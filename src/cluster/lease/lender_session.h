@@ -39,6 +39,7 @@ class LenderSession {
     std::string tenant_name;
     OwnerId owner = kNoOwner;
     absl::btree_set<std::pair<Epoch, PageIndex>> pages;
+    wire::Extents empty_pages;    // From the latest heartbeat, unless a later grant has outdated them.
     std::vector<Notice> notices;  // By deadline. They never add up to more than `pages`.
     TimePoint last_grant_time;
     std::string bid;
@@ -63,7 +64,7 @@ class LenderSession {
   void grant_pages(const wire::Request& request, std::vector<PageIndex> pages);
   void finish_request(uint64_t request_id, std::string quote);
 
-  // Takes back the most recently granted pages, which are the most likely to be empty, and quarantines them.
+  // Takes back the pages that are the most likely to be empty, and quarantines them.
   std::vector<PageIndex> recall_pages(TenantId tenant, uint32_t page_count);
   // Returns the page count that the notice covers.
   uint32_t add_notice(TenantId tenant, Notice notice);
@@ -110,10 +111,11 @@ class LenderSession {
   bool is_acknowledged(const Notice& notice) const;
   // When an owner's notice has been unacknowledged for kOverdueDelay, or is within that time of its expiry.
   TimePoint get_overdue_time() const;
+  void record_empty_pages(const wire::Heartbeat& heartbeat);
   void announce_notices(TenantId tenant, const Lease& lease);
   // Fences pages of `lease`, moves them to escrow, and assigns them to its notices in order.
   std::vector<PageBatch> remove_pages(TenantId tenant, Lease& lease, const std::vector<LeasedPage>& pages);
-  // Removes the newest pages of `lease`, quarantines them and tells the borrower.
+  // Removes pages of `lease`, quarantines them and tells the borrower.
   std::vector<PageBatch> quarantine_pages(TenantId tenant, Lease& lease, uint32_t page_count);
   void accept_returns(TenantId tenant, std::vector<LeasedPage> pages, std::vector<PageBatch>& batches);
   void reconcile_inventory(const wire::Heartbeat& heartbeat, std::vector<PageBatch>& batches);

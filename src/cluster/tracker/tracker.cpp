@@ -199,6 +199,10 @@ void Tracker::on_tenant_report(TenantId tenant, const TenantReport& report, Time
   }
 }
 
+void Tracker::set_empty_remote_pages(TenantId tenant, PagesByLender pages) {
+  parts_->borrowing.set_empty_pages(tenant, std::move(pages));
+}
+
 void Tracker::on_local_pages_released(TenantId tenant, std::span<const PageIndex> pages, TimePoint now) {
   parts_->begin_step(now);
   parts_->lending.route_pages(parts_->pool.accept_released_pages(tenant, pages));

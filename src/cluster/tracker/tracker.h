@@ -65,6 +65,8 @@ class Tracker {
 
   // Events of a tenant's cache. Those of a tenant that has stopped are ignored.
   void on_tenant_report(TenantId tenant, const TenantReport& report, TimePoint now);
+  // Replaces the list of the tenant's remote pages that hold no items. Their lenders fence those first.
+  void set_empty_remote_pages(TenantId tenant, PagesByLender pages);
   void on_local_pages_released(TenantId tenant, std::span<const PageIndex> pages, TimePoint now);
   void on_remote_pages_released(TenantId tenant, Incarnation lender, std::span<const LeasedPage> pages,
                                 TimePoint now);
