@@ -1,14 +1,17 @@
-# N92: a few large unread items among a million tiny fills are not protected (open)
+# N92: a few large unread items among a million tiny fills were not protected (open for small ones)
 
-Found by an independent tester (a model).
+Found by an independent tester (a model). A neighbor's sale took the pages of all 20 carts of 1 MB in a tenant that also held a million 40-byte fills, in 8 of 9 runs.
 
-**Symptom.** A neighbor's sale took the pages of all 20 carts of 1 MB in a tenant that also held a million 40-byte fills, in 8 of
-9 runs.
+**Cause.** The uniform sample has none of the carts. The sample of large items has them, but sees no misses, so it cannot tell a write from a fill.
 
-**Cause.** The uniform sample has none of the carts. The sample of large items has them, but sees no misses, so it cannot tell a
-write from a fill.
+**Fix.** `UnreadWriteSample` follows unread writes in proportion to their size, also after the uniform sample has dropped them. The cache says whether a store follows a miss. Its table
+of recent misses was direct-mapped and forgot a fifth of a batch of 1,000, each of which would have protected the whole tenant, so it now has four ways.
 
-**Fix.** None yet. Counting every unread large item as a write would stop most caches with mixed sizes from lending. The cache
-knows whether a store follows a miss, and could put that into the event.
+**Rejected.** Counting every unread large item as a write, or counting writes exactly: one forgotten miss in a million would then stop a cache from lending.
 
-**Test.** `MixedSizesTest.LargeUnreadWritesOutsideTheUniformSampleAreProtected`, expected to fail.
+**Cost.** 8 KiB more for the table, and up to 17 KiB for the sample. A large write that is deleted with `noreply` protects its pages until `idle_age`, and so does a large fill that comes thousands of misses
+after its own.
+
+**Open.** Unread writes that are both under about 1% of the tenant's size and too few for the uniform sample can be in neither sample, and are then for sale.
+
+**Tests.** `UnsampledCartTest.*`, of which `SmallWritesAreProtected` is expected to fail, and `ProtectedOrderTest.LargeWritesAmongTinyFills*`. The earlier expected failure showed the first case without the fix.

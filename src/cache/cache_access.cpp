@@ -179,7 +179,8 @@ inline CacheAccess::Lookup CacheAccess::find_item_unlocked(const Operation& oper
 // `item` is null for a miss or a delete. `entry` is empty if the operation has not changed its class or
 // epoch.
 [[gnu::always_inline]] inline void CacheAccess::record_event(const Operation& operation, KeyEvent::Kind kind,
-                                                             const Item* item, IndexEntry entry) {
+                                                             const Item* item, IndexEntry entry,
+                                                             bool is_overwrite) {
   const bool is_curve_sample =
       store_.estimator.is_sampled(operation.hash) ||
       (item != nullptr && store_.estimator.is_sampled_by_size(operation.hash, item->get_value_bytes()));
@@ -189,11 +190,14 @@ inline CacheAccess::Lookup CacheAccess::find_item_unlocked(const Operation& oper
       item != nullptr ? Record::get_encoded_size(*item, item->get_value_bytes()) + kIndexBytesPerEntry : 0;
   const UnixSeconds expiry = item != nullptr ? item->expiry : 0;
   if (is_curve_sample) {
+    const bool follows_miss =
+        kind == KeyEvent::Kind::kStore && !is_overwrite && store_.recent_misses.has_key(operation.hash);
     thread_.key_events.push_back({.hash = operation.hash,
                                   .item_bytes = item_bytes,
                                   .expiry = expiry,
                                   .kind = kind,
-                                  .is_update = operation.opcode > Opcode::kTouch});
+                                  .is_update = operation.opcode > Opcode::kTouch,
+                                  .follows_miss = follows_miss});
   }
   const eviction::AccessEvent event{.hash = operation.hash,
                                     .item_bytes = item_bytes,
@@ -247,7 +251,7 @@ void CacheAccess::record_write(const Operation& operation, const Lookup& lookup,
   const IndexEntry entry = is_repeated ? IndexEntry{} : written_entry_;
   if (lookup.is_found() && is_conditional_update(operation))
     record_event(operation, KeyEvent::Kind::kHit, &item, entry);
-  record_event(operation, KeyEvent::Kind::kStore, &item, entry);
+  record_event(operation, KeyEvent::Kind::kStore, &item, entry, /*is_overwrite=*/lookup.is_found());
 }
 
 [[gnu::always_inline]] inline void CacheAccess::count_miss_cause(const Operation& operation,

@@ -187,7 +187,8 @@ class CacheAccess {
   void record_update(const Operation& operation, const Lookup& lookup, const Decision& decision);
   void record_write(const Operation& operation, const Lookup& lookup, const Decision& decision);
   void count_miss_cause(const Operation& operation, Cause known_cause);
-  void record_event(const Operation& operation, KeyEvent::Kind kind, const Item* item, IndexEntry entry);
+  void record_event(const Operation& operation, KeyEvent::Kind kind, const Item* item, IndexEntry entry,
+                    bool is_overwrite = false);
   bool try_plain_get(const Operation& operation, OperationResult& result);
   void decide_command(const Operation& operation, const Lookup& lookup, Decision& decision);
   void execute_command(const Operation& operation, OperationResult& result);

@@ -116,7 +116,11 @@ TenantReport RunningTenant::make_report(Duration idle_age, TimePoint now) {
   }
   const uint64_t held_bytes =
       uint64_t{report.usage.local_pages + report.usage.remote_pages} * resources_.arena.get_page_bytes();
-  const bool keeps_protected_items = can_keep_protected_items(*report.curve, idle_age, held_bytes);
+  // One large write that has been deleted or evicted must not end the protection of the others.
+  MissCurve uniform_curve = *report.curve;
+  uniform_curve.unread_write_bytes = uniform_curve.uniform_unread_write_bytes;
+  const bool keeps_protected_items = can_keep_protected_items(
+      uniform_curve.unread_write_bytes > 0 ? uniform_curve : *report.curve, idle_age, held_bytes);
   cache_->set_keeps_unread_writes(keeps_protected_items);
   // The market buys no pages for a tenant with cold items, so those must go first.
   cache_->set_lru_order(keeps_protected_items &&

@@ -96,6 +96,32 @@ TEST(ProtectedOrderTest, CartsBesideALoopLiveAsLongAsUnderLru) {
   for (const uint64_t seed : {1, 2, 3}) EXPECT_EQ(count_lost_carts_beside_loop(seed), 0) << seed;
 }
 
+// The miss ratio curve samples few of these keys, so it relies on the cache to tell a fill from a write.
+TEST(ProtectedOrderTest, LargeWritesAmongTinyFillsAreProtectedAndLargeFillsAreNot) {
+  constexpr uint32_t kFillCount = 100'000;
+  constexpr uint32_t kLargeBytes = 50'000;
+  CacheHarness harness({.page_bytes = 64 * kKiB, .local_pages = 256});
+  TestClient client(harness);
+  const auto measure_write_bytes = [&] {
+    harness.advance_time(std::chrono::seconds(3));
+    return harness.get_estimator().estimate_curve(harness.get_time(), 0)->unread_write_bytes;
+  };
+  const auto fill_items = [&](uint32_t first, uint32_t count, uint32_t value_bytes) {
+    ASSERT_EQ(count_hits(client, first, count, value_bytes), 0);
+    store_range(client, first, count, value_bytes);
+  };
+  measure_write_bytes();
+  for (uint32_t first = 0; first < kFillCount; first += 100) fill_items(first, 100, 8);
+  fill_items(kFillCount, 20, kLargeBytes);
+  EXPECT_EQ(measure_write_bytes(), 0);
+  for (uint32_t index = 2 * kFillCount; index < (2 * kFillCount) + 8; ++index) {
+    store_range(client, index, 1, kLargeBytes);
+    EXPECT_GT(measure_write_bytes(), 0) << index;
+    ASSERT_EQ(count_hits(client, index, 1, kLargeBytes), 1);
+    EXPECT_EQ(measure_write_bytes(), 0) << index;
+  }
+}
+
 // The released pages hold the oldest segments, whose recently read items need slots in the other pages.
 TEST(ProtectedOrderTest, AReleaseOfTheOldestPagesEvictsNoNewItem) {
   for (const uint32_t slots_per_page : {1, 4}) {

@@ -237,27 +237,72 @@ TEST(CurveEstimatorThreadTest, ConcurrentWorkersAllContribute) {
   EXPECT_DOUBLE_EQ(curve->cold_miss_rate, kWorkerCount * kKeysPerWorker);
 }
 
+// Stores 20 carts outside the uniform sample, and 200,000 tiny fills before or after them.
+class UnsampledCartTest : public testing::Test {
+ protected:
+  static constexpr uint64_t kFillCount = 200'000;
+  static constexpr uint32_t kFillBytes = 40;
+  static constexpr uint32_t kCartBytes = 1'000'000;
+  static constexpr uint64_t kCartCount = 20;
+
+  UnsampledCartTest() { estimator_.estimate_curve({}, 0); }
+
+  void record_event(const KeyEvent& event, UnixSeconds now = 1) {
+    if (estimator_.is_sampled(event.hash) || estimator_.is_sampled_by_size(event.hash, event.item_bytes))
+      estimator_.record_events({&event, 1}, now);
+  }
+  void fill_items() {
+    for (uint64_t key = 0; key < kFillCount; ++key) {
+      record_event({hash_integer(key, 0), 0, 0, KeyEvent::Kind::kMiss});
+      record_event({hash_integer(key, 0), kFillBytes, 0, KeyEvent::Kind::kStore});
+    }
+  }
+  // The sample bits of these keys are a third of their range.
+  void record_cart_events(KeyEvent event) {
+    for (uint64_t cart = 0; cart < kCartCount; ++cart) {
+      event.hash = (cart << 32) + (kSampleSpace / 3);
+      record_event(event);
+    }
+  }
+  double measure_write_bytes(int seconds = 3) {
+    EXPECT_FALSE(estimator_.is_sampled(kSampleSpace / 3));
+    return estimator_.estimate_curve(TimePoint(std::chrono::seconds(seconds)), kFillCount)
+        ->unread_write_bytes;
+  }
+
+  CurveEstimator estimator_{128 * kMiB, 2048, ShadowQueue::kEventsPerSecondBudget};
+};
+
+TEST_F(UnsampledCartTest, LargeWritesAreProtectedUntilTheyAreRead) {
+  fill_items();
+  record_cart_events({.item_bytes = kCartBytes, .kind = KeyEvent::Kind::kStore});
+  EXPECT_NEAR(measure_write_bytes(), kCartCount * kCartBytes, kCartBytes * 5);
+  record_cart_events({.item_bytes = kCartBytes, .kind = KeyEvent::Kind::kHit});
+  EXPECT_EQ(measure_write_bytes(6), 0);
+}
+
+TEST_F(UnsampledCartTest, WritesThatLeaveTheUniformSampleAreProtectedUntilIdleAge) {
+  record_cart_events({.item_bytes = kCartBytes / 10, .kind = KeyEvent::Kind::kStore});
+  fill_items();
+  EXPECT_GT(measure_write_bytes(), 0.9 * kFillCount * kFillBytes);
+  EXPECT_EQ(measure_write_bytes(3 + static_cast<int>(to_seconds(kDefaultIdleAge))), 0);
+}
+
+TEST_F(UnsampledCartTest, LargeFillsAndExpiredWritesAreNotProtected) {
+  fill_items();
+  record_cart_events({.item_bytes = kCartBytes, .kind = KeyEvent::Kind::kStore, .follows_miss = true});
+  EXPECT_EQ(measure_write_bytes(), 0);
+  record_cart_events({.item_bytes = kCartBytes, .expiry = 5, .kind = KeyEvent::Kind::kStore});
+  EXPECT_GT(measure_write_bytes(6), 0);
+  record_event({.hash = 0, .kind = KeyEvent::Kind::kMiss}, /*now=*/9);
+  EXPECT_EQ(measure_write_bytes(9), 0);
+}
+
 // Expected to fail: N92.
-TEST(MixedSizesTest, LargeUnreadWritesOutsideTheUniformSampleAreProtected) {
-  constexpr uint32_t kCartBytes = 1'000'000;
-  CurveEstimator estimator(128 * kMiB, 2048, ShadowQueue::kEventsPerSecondBudget);
-  const auto record_event = [&](uint64_t hash, uint32_t item_bytes, KeyEvent::Kind kind) {
-    const KeyEvent event{hash, item_bytes, 0, kind};
-    estimator.record_events({&event, 1}, 1);
-  };
-  estimator.estimate_curve({}, 0);
-  uint64_t key = 0;
-  for (; key < 200'000; ++key) {
-    record_event(hash_integer(key, 0), 0, KeyEvent::Kind::kMiss);
-    record_event(hash_integer(key, 0), 40, KeyEvent::Kind::kStore);
-  }
-  for (int cart_count = 0; cart_count < 20; ++key) {
-    if (estimator.is_sampled(hash_integer(key, 0))) continue;
-    record_event(hash_integer(key, 0), kCartBytes, KeyEvent::Kind::kStore);
-    ++cart_count;
-  }
-  const auto curve = estimator.estimate_curve(TimePoint(std::chrono::seconds(3)), key);
-  EXPECT_NONFATAL_FAILURE(EXPECT_GE(curve->unread_write_bytes, 20.0 * kCartBytes), "unread_write_bytes");
+TEST_F(UnsampledCartTest, SmallWritesAreProtected) {
+  fill_items();
+  record_cart_events({.item_bytes = 1000, .kind = KeyEvent::Kind::kStore});
+  EXPECT_NONFATAL_FAILURE(EXPECT_GT(measure_write_bytes(), 0), "measure_write_bytes");
 }
 
 TEST(MixedSizesTest, LargeItemsInUseAreActiveAmongManyColdTinyOnes) {

@@ -1,5 +1,6 @@
-// The keys whose get has missed lately, so that the eviction policy can tell a fill from another write. A
-// direct-mapped table of fingerprints: it can forget a key, and rarely reports another. Thread-safe.
+// The keys whose get has missed lately, so that a fill can be told from another write. A set-associative
+// table of fingerprints: it forgets a key after several later misses in its set, and rarely reports another.
+// Thread-safe, but one of two simultaneous additions to a set can be lost.
 #pragma once
 
 #include <array>
@@ -11,20 +12,28 @@ namespace memtide {
 class RecentMisses {
  public:
   void add_key(uint64_t hash) {
-    entries_[get_index(hash)].store(get_fingerprint(hash), std::memory_order_relaxed);
+    std::atomic<uint64_t>& set = sets_[get_index(hash)];
+    const uint64_t fingerprints = set.load(std::memory_order_relaxed);
+    if (static_cast<uint16_t>(fingerprints) != get_fingerprint(hash))
+      set.store((fingerprints << kFingerprintBits) | get_fingerprint(hash), std::memory_order_relaxed);
   }
   bool has_key(uint64_t hash) const {
-    return entries_[get_index(hash)].load(std::memory_order_relaxed) == get_fingerprint(hash);
+    const uint64_t fingerprints = sets_[get_index(hash)].load(std::memory_order_relaxed);
+    bool is_found = false;
+    for (int shift = 0; shift < 64; shift += kFingerprintBits)
+      is_found |= static_cast<uint16_t>(fingerprints >> shift) == get_fingerprint(hash);
+    return is_found;
   }
 
  private:
-  // Far more than the fills that a tenant's clients have in progress.
-  static constexpr size_t kEntryCount = 4096;
+  // After 1,000 later misses, under 0.2% of the keys are forgotten.
+  static constexpr size_t kSetCount = 2048;
+  static constexpr int kFingerprintBits = 16;
 
-  static size_t get_index(uint64_t hash) { return hash % kEntryCount; }
+  static size_t get_index(uint64_t hash) { return hash % kSetCount; }
   static uint16_t get_fingerprint(uint64_t hash) { return static_cast<uint16_t>(hash >> 32); }
 
-  std::array<std::atomic<uint16_t>, kEntryCount> entries_{};
+  std::array<std::atomic<uint64_t>, kSetCount> sets_{};  // The newest fingerprint is in the low bits.
 };
 
 }  // namespace memtide

@@ -13,6 +13,7 @@
 #include "market/curve/large_item_sample.h"
 #include "market/curve/reuse_history.h"
 #include "market/curve/shadow_queue.h"
+#include "market/curve/unread_write_sample.h"
 
 namespace memtide {
 namespace {
@@ -61,6 +62,8 @@ struct CurveEstimator::State {
   std::vector<KeyEvent> applied_events;
   ShadowQueue queue;
   LargeItemSample large_items;
+  UnreadWriteSample unread_writes;
+  UnixSeconds applied_unix_now = 0;
   ReuseHistory history;
   std::shared_ptr<const MissCurve> curve;
   ReuseCounts interval_counts;
@@ -107,6 +110,7 @@ void CurveEstimator::clear() {
   state_->queue.clear();
   state_->history.record_flush(state_->queue);
   state_->large_items.clear();
+  state_->unread_writes.clear();
   publish_queue_state();
 }
 
@@ -118,6 +122,7 @@ void CurveEstimator::set_tenant_bytes(uint64_t tenant_bytes) {
   queue.inherit_unread_writes(state_->queue);
   state_->queue = std::move(queue);
   state_->large_items = LargeItemSample(tenant_bytes);
+  state_->unread_writes.reset_generations();
   state_->history = ReuseHistory(tenant_bytes);
   state_->curve = std::make_shared<MissCurve>(MissCurve{.tenant_bytes = tenant_bytes});
   state_->interval_counts = {};
@@ -143,6 +148,10 @@ std::shared_ptr<const MissCurve> CurveEstimator::estimate_curve(TimePoint now, u
     state.queue.set_pause_generation(state.history.get_pause_generation());
     auto curve = std::make_shared<MissCurve>(state.history.build_curve(idle_age));
     state.queue.measure_idle_times(now, idle_age, *curve);
+    curve->uniform_unread_write_bytes = curve->unread_write_bytes;
+    if (const auto distance =
+            state.unread_writes.measure_distance(now, state.applied_unix_now, idle_age, state.queue))
+      curve->unread_write_bytes = std::max({curve->unread_write_bytes, *distance, 1.0});  // 0 means none.
     state.large_items.correct_curve(now, idle_age, state.queue.get_threshold(), *curve);
     state.curve = std::move(curve);
     state.interval_event_count = 0;
@@ -154,21 +163,22 @@ std::shared_ptr<const MissCurve> CurveEstimator::estimate_curve(TimePoint now, u
 
 size_t CurveEstimator::get_memory_bytes() const {
   const std::scoped_lock lock(state_->queue_mutex);
-  return sizeof(State) + state_->queue.get_memory_bytes() + state_->large_items.get_memory_bytes();
+  return sizeof(State) + state_->queue.get_memory_bytes() + state_->large_items.get_memory_bytes() +
+         state_->unread_writes.get_memory_bytes();
 }
 
 void CurveEstimator::apply_buffered_events() {
   State& state = *state_;
-  UnixSeconds unix_now = 0;
   {
     const std::scoped_lock lock(state.buffer_mutex);
     state.applied_events.swap(state.buffered_events);
-    unix_now = state.unix_now;
+    state.applied_unix_now = state.unix_now;
   }
   if (state.applied_events.empty()) return;
   for (const KeyEvent& event : state.applied_events) {
-    state.queue.apply_event(event, unix_now, state.interval_counts);
+    state.queue.apply_event(event, state.applied_unix_now, state.interval_counts);
     state.large_items.apply_event(event, state.queue.get_threshold());
+    state.unread_writes.apply_event(event, state.large_items.get_threshold_per_byte(), state.queue);
   }
   state.interval_event_count += state.applied_events.size();
   state.applied_events.clear();

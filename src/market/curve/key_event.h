@@ -17,6 +17,8 @@ struct KeyEvent {
   // With kMiss: the command was no get, such as the add of a new key. It counts only if a larger cache would
   // have had the item.
   bool is_update = false;
+  // With kStore: the key was absent, and a get of it has missed recently.
+  bool follows_miss = false;
 };
 
 // Keys are sampled by the low 24 bits of their hash, which the cache's index does not use.

@@ -40,6 +40,7 @@ void LargeItemSample::correct_curve(TimePoint now, Duration idle_age, uint32_t u
   if (missing_bytes <= 0) return;
   curve.active_bytes += missing_bytes;
   if (curve.unread_write_bytes > 0) curve.unread_write_bytes += missing_bytes;
+  if (curve.uniform_unread_write_bytes > 0) curve.uniform_unread_write_bytes += missing_bytes;
   // The missing items are at most max_idle_time old, and push the older ones back.
   const BucketValues idle_seconds = curve.idle_seconds;
   for (size_t bucket = 0; bucket < kBucketCount; ++bucket) {

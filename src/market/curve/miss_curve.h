@@ -96,6 +96,8 @@ struct MissCurve {
   double active_bytes = std::numeric_limits<double>::infinity();
   // All unread writes that are younger than idle_age lie within this distance, which may be infinite.
   double unread_write_bytes = 0;
+  // Likewise, without the large ones outside the uniform sample, whose deletes and misses are not seen.
+  double uniform_unread_write_bytes = 0;
 
   // The distance at which `bucket` starts. get_bucket_start(kBucketCount) is the curve's reach.
   double get_bucket_start(size_t bucket) const;

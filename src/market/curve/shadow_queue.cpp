@@ -42,7 +42,7 @@ void ShadowQueue::apply_event(const KeyEvent& event, UnixSeconds now, ReuseCount
   using enum KeyEvent::Kind;
   if (get_sample_bits(event.hash) >= threshold_) return;
   count_event(now);
-  const Key key{static_cast<uint32_t>(event.hash), static_cast<uint32_t>(event.hash >> 32)};
+  const Key key = make_key(event.hash);
   const bool is_resident = event.kind == kHit || event.kind == kStore;
   const bool is_write = event.kind == kStore && count_store(key, event.item_bytes, counts);
   if (event.kind == kMiss && !event.is_update) record_miss(key);
@@ -117,6 +117,15 @@ void ShadowQueue::measure_idle_times(TimePoint now, Duration idle_age, MissCurve
   }
   if (untracked_write_time_ > now - idle_age)
     curve.unread_write_bytes = std::numeric_limits<double>::infinity();
+}
+
+bool ShadowQueue::has_generation(uint32_t number) const {
+  return !is_older(number, generations_.front().first_number);
+}
+
+bool ShadowQueue::is_unread_write(uint64_t hash) const {
+  const auto found = entries_.find(make_key(hash));
+  return found != entries_.end() && found->second.is_unread_write;
 }
 
 double ShadowQueue::get_bytes_since(uint32_t number) const {

@@ -45,6 +45,10 @@ class ShadowQueue {
   uint32_t get_threshold() const { return threshold_; }
   double get_sampling_rate() const { return static_cast<double>(threshold_) / kSampleSpace; }
   uint32_t get_head_generation() const { return generations_.back().first_number; }
+  // False if generation `number` is beyond the queue's reach, or from before a restart.
+  bool has_generation(uint32_t number) const;
+  // False also for a key outside the sample.
+  bool is_unread_write(uint64_t hash) const;
   // The estimated bytes of all keys, sampled or not, accessed in generation `number` or later.
   double get_bytes_since(uint32_t number) const;
   // Sets the curve's idle_seconds, active_bytes and unread_write_bytes. Requires record_time(now).
@@ -74,6 +78,9 @@ class ShadowQueue {
     uint64_t newer_bytes;  // Sampled bytes of all newer generations.
   };
 
+  static Key make_key(uint64_t hash) {
+    return {static_cast<uint32_t>(hash), static_cast<uint32_t>(hash >> 32)};
+  }
   Position find_position(uint32_t number) const;
   // Of the newest unread write, tracked or not.
   TimePoint find_last_write_time() const;
