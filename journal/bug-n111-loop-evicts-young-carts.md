@@ -8,9 +8,10 @@ segments, and a trace shows the horizon at 27 epochs against LRU's 31. After a f
 
 **Wrong guess.** That `can_keep_protected_items` changes between reports. In the trace it stayed true from before the first eviction.
 
-**Failed.** LRU order, N72's first fix, kept the carts and took the loop's hits from about 60% to none.
+**Failed.** LRU order, N72's first fix, kept the carts and took the loop's hits from about 60% to none. A minimum lifetime also without renewals: the shadow LRU lags
+behind a shrinking tenant, so a drain kept old unread writes and evicted all newer read items. `test_slow_evacuation.py` showed that.
 
-**Fix.** While unread writes are kept, the cleaner evicts none that the shadow table's LRU still holds, up to twice the horizon. A stalled cleaner's margin overrides that.
+**Fix.** While unread writes are kept and other items are renewed, the cleaner evicts none that the shadow table's LRU still holds, up to twice the horizon. A stalled cleaner's margin overrides that.
 
 **Cost.** Such an item can be copied once or twice more, and other items go earlier in its place.
 

@@ -5,11 +5,11 @@ Found by an independent tester (a model). A neighbor's sale took the pages of al
 **Cause.** The uniform sample has none of the carts. The sample of large items has them, but sees no misses, so it cannot tell a write from a fill.
 
 **Fix.** `UnreadWriteSample` follows unread writes in proportion to their size, also after the uniform sample has dropped them. The cache says whether a store follows a miss. Its table
-of recent misses was direct-mapped and forgot a fifth of a batch of 1,000, each of which would have protected the whole tenant, so it now has four ways.
+of recent misses was direct-mapped and forgot a fifth of a batch of 1,000, each of which would have protected the whole tenant, so it now has three ways. Four ways of 16 bits took a cart for a fill in an existing test.
 
 **Rejected.** Counting every unread large item as a write, or counting writes exactly: one forgotten miss in a million would then stop a cache from lending.
 
-**Cost.** 8 KiB more for the table, and up to 17 KiB for the sample. A large write that is deleted with `noreply` protects its pages until `idle_age`, and so does a large fill that comes thousands of misses
+**Cost.** 24 KiB more for the table, and up to 17 KiB for the sample. A large write that is deleted with `noreply` protects its pages until `idle_age`, and so does a large fill that comes thousands of misses
 after its own.
 
 **Open.** Unread writes that are both under about 1% of the tenant's size and too few for the uniform sample can be in neither sample, and are then for sale.

@@ -96,6 +96,19 @@ TEST(ProtectedOrderTest, CartsBesideALoopLiveAsLongAsUnderLru) {
   for (const uint64_t seed : {1, 2, 3}) EXPECT_EQ(count_lost_carts_beside_loop(seed), 0) << seed;
 }
 
+// Until the release ends, LRU seems to have room for all of the unread writes.
+TEST(ProtectedOrderTest, KeptWritesDoNotDisplaceNewerReadsInADrain) {
+  CacheHarness harness({.page_bytes = 64 * kKiB, .local_pages = 128});
+  harness.get_cache().set_keeps_unread_writes(true);
+  harness.lease_pages(1, 128);
+  TestClient client(harness);
+  store_range(client, 0, 7000, 2000);
+  ASSERT_EQ(count_hits(client, 1500, 1000, 2000), 1000);
+  harness.get_cache().release_remote_pages(1, 128);
+  harness.finish_maintenance();
+  EXPECT_EQ(count_hits(client, 1500, 1000, 2000), 1000);
+}
+
 // The miss ratio curve samples few of these keys, so it relies on the cache to tell a fill from a write.
 TEST(ProtectedOrderTest, LargeWritesAmongTinyFillsAreProtectedAndLargeFillsAreNot) {
   constexpr uint32_t kFillCount = 100'000;

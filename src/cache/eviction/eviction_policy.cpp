@@ -36,12 +36,14 @@ void EvictionPolicy::advance_epoch(const EpochSummary& summary) {
                        has_regret ? kFallbackEvidenceShare : 1 - (1 / kEvidenceEpochs));
 
   const int lru_lifetime = std::min(table_.get_lru_lifetime(), kMaxHorizon);
-  min_write_lifetime_ = keeps_unread_writes_ && !requires_lru_ ? lru_lifetime : 0;
   const bool is_fallback = summary.epoch < fallback_end_epoch_ || requires_lru_;
   const bool has_single_reads = table_.get_single_read_detector().finish_epoch() && !is_fallback;
   const bool uses_lru = is_fallback || has_single_reads || lru_lifetime == kMaxHorizon;
   publish_rules(uses_lru ? LifetimePlan{} : plan_lifetimes(table_.get_histograms(), lru_lifetime),
                 lru_lifetime, summary.horizon);
+  // Without renewals the horizon is at least LRU's lifetime, and a minimum would only add its own error.
+  const bool has_renewed_items = summary.epoch < renewal_end_epoch_;
+  min_write_lifetime_ = keeps_unread_writes_ && !requires_lru_ && has_renewed_items ? lru_lifetime : 0;
   if (!has_single_reads) return;
   // Such an item is then due when its segment is, which has the deadline of its write.
   for (GroupIndex group = kReadLater; group < kGroupCount; group += kItemClassCount) {
@@ -109,6 +111,7 @@ void EvictionPolicy::publish_rules(const LifetimePlan& plan, int lru_lifetime, i
     for (int lane = 0; lane < kLaneCount; ++lane) {
       const bool is_default = !is_planned || planned->lifetimes[lane] == lru_lifetime;
       const Rule rule = is_default ? default_rule : make_rule(get_lifetime(*planned, lane));
+      if (rule > 0 && !is_kept) renewal_end_epoch_ = epoch_ + kMaxHorizon;
       rules_[group][lane].store(is_kept ? std::max<Rule>(rule, 0) : rule, std::memory_order_relaxed);
     }
     if (is_planned) ++planned;

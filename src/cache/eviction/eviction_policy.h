@@ -75,8 +75,9 @@ class EvictionPolicy {
   std::atomic<bool> requires_lru_{false};
   std::atomic<int> min_write_lifetime_{0};
   EvictionEpoch fallback_end_epoch_ = 0;
-  double reference_lifetime_ = 0;  // The lifetime that has offset 0.
-  int lru_lifetime_ = 0;           // In the previous epoch.
+  EvictionEpoch renewal_end_epoch_ = 0;  // Until then, renewed items other than kept writes can remain.
+  double reference_lifetime_ = 0;        // The lifetime that has offset 0.
+  int lru_lifetime_ = 0;                 // In the previous epoch.
 
   std::mutex pending_mutex_;  // Is taken after table_mutex_.
   std::vector<AccessEvent> pending_events_;

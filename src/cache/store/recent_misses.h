@@ -14,24 +14,25 @@ class RecentMisses {
   void add_key(uint64_t hash) {
     std::atomic<uint64_t>& set = sets_[get_index(hash)];
     const uint64_t fingerprints = set.load(std::memory_order_relaxed);
-    if (static_cast<uint16_t>(fingerprints) != get_fingerprint(hash))
+    if ((fingerprints & kFingerprintMask) != get_fingerprint(hash))
       set.store((fingerprints << kFingerprintBits) | get_fingerprint(hash), std::memory_order_relaxed);
   }
   bool has_key(uint64_t hash) const {
     const uint64_t fingerprints = sets_[get_index(hash)].load(std::memory_order_relaxed);
     bool is_found = false;
-    for (int shift = 0; shift < 64; shift += kFingerprintBits)
-      is_found |= static_cast<uint16_t>(fingerprints >> shift) == get_fingerprint(hash);
+    for (int shift = 0; shift + kFingerprintBits <= 64; shift += kFingerprintBits)
+      is_found |= ((fingerprints >> shift) & kFingerprintMask) == get_fingerprint(hash);
     return is_found;
   }
 
  private:
-  // After 1,000 later misses, under 0.2% of the keys are forgotten.
-  static constexpr size_t kSetCount = 2048;
-  static constexpr int kFingerprintBits = 16;
+  // After 1,000 later misses, about 0.2% of the keys are forgotten.
+  static constexpr size_t kSetCount = 4096;
+  static constexpr int kFingerprintBits = 21;
+  static constexpr uint64_t kFingerprintMask = (uint64_t{1} << kFingerprintBits) - 1;
 
   static size_t get_index(uint64_t hash) { return hash % kSetCount; }
-  static uint16_t get_fingerprint(uint64_t hash) { return static_cast<uint16_t>(hash >> 32); }
+  static uint64_t get_fingerprint(uint64_t hash) { return (hash >> 32) & kFingerprintMask; }
 
   std::array<std::atomic<uint64_t>, kSetCount> sets_{};  // The newest fingerprint is in the low bits.
 };
