@@ -9,10 +9,11 @@ against a budget of 2,137 MiB. 898d004 had 2,153 MiB. The default page size is n
 3.7% of 16 KiB.
 
 **Fix.** Only in part. The check against the memory limits now counts at least 1 KiB for each page, so that a limit which the
-server has accepted does not end it. Another order of their fields made `Segment` 256 B instead of 320, and `Chain` 176 B instead of 184.
+server has accepted does not end it. Another order of their fields made `Segment` 256 B instead of 320, and `Chain` 176 B instead of 184. The `SlotAllocator` keeps its pages in a
+B-tree, since its hash table was up to half empty; each opened or freed segment pays a few lookups in it, which were not timed. A full pool of 4 GiB then had 4,276 MiB resident, not 4,315.
 
-**What remains.** By a heap profile with one value in each page, a page then has about 620 B, of which 2% allows 327: the segment, the value's chain, up to 82 B in the
-`SlotAllocator`, 40 B in the `SegmentOrder`, and smaller tables. Meeting 2% needs segments that span pages, which was not attempted. Leaving slots unused, as for
+**What remains.** With one value in each page, the test measures 655 B for each page (before: 743), and 2% allows 327. By a heap profile, those are the segment, the value's
+chain, about 40 B each in the `SlotAllocator` and the `SegmentOrder`, and smaller tables. Meeting 2% needs segments that span pages, which was not attempted. Leaving slots unused, as for
 dictionaries, frees nothing, since the whole pool is resident. Discarding those pages would evict items that fit today.
 
 **Test.** `test_small_pages.py::test_metadata_of_small_pages_is_within_two_percent_of_the_pool`, expected to fail, and

@@ -21,5 +21,5 @@ connections held 38 MiB. It is now freed. The test no longer expects a 503, whic
 
 **Tests.** `LedgerDocumentTest.NeedsLittleMoreMemoryThanItsText`, `test_small_pages.py::test_unread_ledger_responses_fit_the_memory_budget`
 
-**What remains.** The tester's script peaks at 4,345 MiB, only just within its budget of 4,346 MiB. One response needs about 200 B for each
+**What remains.** The tester's script peaks at 4,317 MiB, within its budget of 4,346 MiB. One response needs about 200 B for each
 extent, and the metadata of its 16 KiB pages has already used most of the room (N56).

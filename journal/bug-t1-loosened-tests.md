@@ -54,6 +54,8 @@ which has none of their fixes.
 | N43's | Only unit tests | `test_sets_on_a_full_link_wait_within_the_bound` is back, with 0.4 s | Fails in 5 of 5 runs |
 | 907e0b1 | 1 win during an outage instead of 20, and fewer remote hits in two tests | The former counts, in steps with a timeout each. The three racing tenants are back without a sanitizer. One pass of gets must hit over half of the items remotely. | |
 
+N47's test then failed on b022662, with at most 8 items left, until dfdd0d1 limited that commit's minimum lifetime of unread writes.
+
 The three bounds are in `test_wait_bounds.py`, and skipped under sanitizers as before. They use `ObservedClock`, which omits the time in which the server or the test does
 not run. So they are as strict as before on an idle machine, and bound nothing on an overloaded one.
 

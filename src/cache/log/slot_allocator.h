@@ -3,8 +3,8 @@
 // allocated. Not thread-safe.
 #pragma once
 
+#include <absl/container/btree_map.h>
 #include <absl/container/btree_set.h>
-#include <absl/container/flat_hash_map.h>
 #include <absl/container/inlined_vector.h>
 
 #include <cstdint>
@@ -61,7 +61,7 @@ class SlotAllocator {
   uint32_t slots_per_page_;
   uint32_t free_count_ = 0;
   uint32_t all_free_count_ = 0;
-  absl::flat_hash_map<PageIndex, Page> pages_;
+  absl::btree_map<PageIndex, Page> pages_;  // A hash table takes up to twice the memory.
   absl::btree_set<std::pair<uint32_t, PageIndex>> allocatable_pages_;  // By their nonzero free_count.
   absl::btree_set<PageIndex> draining_pages_;
 };
