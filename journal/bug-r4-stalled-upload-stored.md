@@ -9,7 +9,7 @@ the rest was answered `STORED` although the key was absent. A value stored after
 
 | Loss | Result |
 | --- | --- |
-| A flush, and the chunks are still in local memory | They are copied, and the value is stored. |
+| A flush, and the chunks are still retained, [also at a lender](bug-n124-flush-refuses-borrowed-upload.md) | They are copied, and the value is stored. |
 | A flush, and they are not | A plain `set` began before the flush, so it takes effect before it and leaves a later value alone. |
 | Any other | `NOT_STORED`, and the old value is removed. `cas` gets `EXISTS` and has no effect. |
 

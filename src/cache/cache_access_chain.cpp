@@ -163,6 +163,7 @@ std::optional<size_t> CacheAccess::append_value(ValueUpload& upload, const Opera
     if (!is_filled) return std::nullopt;
     chain.value_bytes += chunk.value_bytes;
     chain.write_epoch = time_.epoch;
+    chain.read_time = unix_now_;  // So that its borrowed chunks outlast a flush.
     written_bytes += chunk.value_bytes;
   }
   return written_bytes;
@@ -207,7 +208,7 @@ CacheAccess::WriteStatus CacheAccess::write_chain(Write& write, IndexSlot& slot,
                ? finish_lost_upload(write)
                : WriteStatus::kRepeat;
   }
-  chain.was_indexed = true;
+  if (!std::exchange(chain.was_indexed, true)) chain.read_time = 0;
   if (item.is_compressed && &chain != source.chain) {
     chain.compression = compression;
     store_.add_compressed_chunks(chain, chain.chunks);
@@ -238,10 +239,11 @@ CacheAccess::WriteStatus CacheAccess::examine_copy(Write& write) {
   const uint32_t offset = state_.count_copied_operand_bytes();
   if (upload == nullptr || offset >= upload->value_bytes) return WriteStatus::kNeedsCopy;
   if (upload->is_evicted) return finish_lost_upload(write);
+  upload->read_time = unix_now_;
   const Chunk& chunk = *upload->find_chunk(offset);
   if (!find_piece(*upload, chunk, offset).empty()) return WriteStatus::kNeedsCopy;
   Lookup lookup;
-  const Segment* segment = store_.log.find_live_segment(chunk.get_segment());
+  const Segment* segment = store_.log.find_remote_segment(chunk.get_segment());
   if (segment != nullptr)
     examine_unread_part(*segment, remote_items_.find_chunk(*upload, chunk), /*is_required=*/true, lookup);
   return lookup.state == Lookup::State::kNeedsRead ? WriteStatus::kNeedsRead : finish_lost_upload(write);

@@ -344,9 +344,10 @@ TEST(LargeValueTest, AnUploadThatAFlushInterruptsIsStored) {
 TEST(LargeValueTest, ASetWhoseUploadAFlushDestroysKeepsALaterValue) {
   CacheHarness harness(kOptions);
   TestClient client(harness);
-  constexpr uint32_t kUploadBytes = 900'000;  // More than a flush retains.
+  constexpr uint32_t kUploadBytes = 900'000;  // More than a flush retains for stalled clients.
   SlowClient writer(harness, 0);
   writer.upload_bytes(make_value(0, kUploadBytes), kUploadBytes);
+  harness.advance_time(kStallDuration);
   client.flush_items();
   client.set(make_key(0), "later");
   harness.finish_maintenance();
@@ -468,6 +469,22 @@ TEST(LargeValueTest, AFlushedSegmentThatStaysForAReaderIsNoPendingUpload) {
     store_range(client, 100, 6000, 500);
     EXPECT_EQ(count_hits(client, 100, 6000, 500), 6000);
     EXPECT_EQ(harness.get_time(), start_time);  // It advances while a writer waits in vain.
+  }
+}
+
+TEST(LargeValueTest, AnUploadWithBorrowedChunksOutlastsAFlush) {
+  for (const Opcode opcode : {Opcode::kAdd, Opcode::kSet}) {
+    CacheHarness harness(kBorrowerOptions);
+    TestClient client(harness);
+    const std::string value = make_value(0, kValueBytes);
+    SlowClient writer(harness, 0);
+    writer.upload_bytes(std::string_view(value).substr(0, kValueBytes / 2), kValueBytes);
+    store_range(client, 1, 8000, 500);
+    client.flush_items();
+    harness.finish_maintenance();
+    writer.upload_bytes(std::string_view(value).substr(kValueBytes / 2), kValueBytes);
+    EXPECT_EQ(writer.finish_upload(opcode), Status::kOk);
+    EXPECT_TRUE(client.get(make_key(0)) == value);
   }
 }
 

@@ -73,7 +73,7 @@ struct Chain {
   Chunks chunks;  // By value_offset. Empty if is_evicted.
   uint64_t cas = 0;
   UnixSeconds expiry = 0;
-  UnixSeconds read_time = 0;       // Of the latest read of any part of the value.
+  UnixSeconds read_time = 0;       // Of the latest read of any part of the value, or write of an upload.
   CompressionSummary compression;  // Set when the chain enters the index.
   EvictionEpoch write_epoch = 0;
   bool is_stale = false;
