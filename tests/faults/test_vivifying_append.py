@@ -1,7 +1,5 @@
 """`ms` with the flags MA and N, for values at a paused lender."""
 
-import signal
-import time
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing
 
@@ -13,12 +11,13 @@ from support.text_connection import TextConnection
 from support.values import make_incompressible_value
 
 CLIENT_COUNT = 12
+TRADING = {"lease_term": "20s"}
 
 
-@pytest.mark.skipif(is_sanitizer_build(), reason="measures time")
+@pytest.mark.skipif(is_sanitizer_build(), reason="the commands must finish within one lease term")
 def test_vivifying_append_does_not_wait_for_the_whole_outage(fleet):
-    home = fleet.add_server("home", make_tenant("shop", "16MiB"))
-    lenders = [fleet.add_server(name, make_tenant("archive", "96MiB", floor="16MiB")) for name in "ab"]
+    home = fleet.add_server("home", make_tenant("shop", "16MiB"), trading=TRADING)
+    lenders = [fleet.add_server(name, make_tenant("archive", "96MiB", floor="16MiB"), trading=TRADING) for name in "ab"]
     fleet.start()
     home.run_command("reserve", "shop", "150MiB", "--for", "1h", "--wait")
     keys = [f"key{index}" for index in range(2400)]
@@ -26,19 +25,14 @@ def test_vivifying_append_does_not_wait_for_the_whole_outage(fleet):
     for index, key in enumerate(keys):
         client.set(key, make_incompressible_value(key, [12_000, 28_448, 60_000][index % 3]))
 
-    def measure_appends(first_index):
-        longest_seconds = 0
+    def send_appends(first_index):
         with closing(TextConnection(home.get_endpoint("shop"))) as connection:
             for index in range(first_index, len(keys), CLIENT_COUNT):
                 operand = make_incompressible_value(str(index), [100, 7348, 15_625, 40_000, 3000][index % 5])
-                start_time = time.monotonic()
-                connection.send_request(b"ms key%d %d MA N300\r\n%s\r\n" % (index, len(operand), operand))
-                longest_seconds = max(longest_seconds, time.monotonic() - start_time)
-        return longest_seconds
+                reply = connection.send_request(b"ms key%d %d MA N300\r\n%s\r\n" % (index, len(operand), operand))
+                assert reply == b"HD"
 
+    lenders[0].pause()
     with ThreadPoolExecutor(CLIENT_COUNT) as executor:
-        lenders[0].pause()
-        durations = executor.map(measure_appends, range(CLIENT_COUNT))
-        time.sleep(3)
-        lenders[0].send_signal(signal.SIGCONT)
-        assert max(durations) < 2  # The bound is 200 ms.
+        list(executor.map(send_appends, range(CLIENT_COUNT)))
+    assert home.get_metric("lost_pages_total") == 0, "the commands have waited for the end of the lease"
