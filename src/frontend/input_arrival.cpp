@@ -56,6 +56,7 @@ void InputArrival::end_read(ClientSocket& socket, size_t byte_count, bool is_dra
   needs_probe_ = is_drained && (needs_probe_ || byte_count > 0 || !is_drained_);
   total_bytes_ += byte_count;
   burst_bytes_ += byte_count;
+  has_delayed_batch_ |= queue_time >= kMinBacklogDelay;
   checkpoint_bytes_ = subtract_saturating<uint64_t>(checkpoint_bytes_, byte_count);
   is_drained_ = is_drained;
   if (is_drained) {
@@ -78,8 +79,9 @@ void InputArrival::end_read(ClientSocket& socket, size_t byte_count, bool is_dra
   }
 }
 
-void InputArrival::end_batch() {
+void InputArrival::end_batch(bool has_replied) {
   const uint64_t request_count = std::exchange(batch_request_count_, 0);
+  if (!std::exchange(has_delayed_batch_, false) && request_count == 1 && has_replied) backlog_end_ = {};
   if (stall_recovery_end_ == TimePoint() || request_count == 0 || request_count >= kMinPipelineRequests)
     return;
   if (++short_batch_count_ == kMaxShortBatchCount) stall_recovery_end_ = {};
@@ -103,6 +105,7 @@ Duration InputArrival::get_backlog_delay(const ClientSocket& socket) {
 // The reply would acknowledge the pipeline too, but the bytes that follow a reply may be the answer to it.
 void InputArrival::begin_reply(const ClientSocket& socket, size_t batch_size) {
   if (has_pipeline() || batch_size >= kMinPipelineRequests) probe_held_bytes(socket, true);
+  if (has_backlog() && !has_delayed_batch_) has_delayed_batch_ = socket.count_readable_bytes() > 0;
 }
 
 void InputArrival::probe_held_bytes(const ClientSocket& socket, bool has_reply) {
@@ -127,7 +130,7 @@ void InputArrival::end_turn(ClientSocket& socket, PollNumber pending_poll, bool 
     state.pending_poll = std::min(pending_poll, arrival_.poll);
     return;
   }
-  end_batch();
+  end_batch(has_replied);
   idle_poll_ = socket.get_monitor().get_next_poll();
   state.pending_poll =
       backlog_end_ > state.get_empty_time(socket.get_monitor().get_poll_time()) ? arrival_.poll : kNoPoll;

@@ -6,6 +6,9 @@
 // trips would slow every pipeline, so only the bytes that are there right after that acknowledgment inherit
 // its date.
 //
+// A request that arrives by itself, and is answered at once and before any further byte, ends a backlog. Its
+// client waits for replies, and has had no reason to time out.
+//
 // Jitter or a lost packet delays held-back bytes further. A client abandons requests only after a timeout,
 // and a window rarely ends where a request does. So if a backlog has waited for the server, and ends within a
 // request, the bytes of the next kMaxRetransmissionDelay inherit its date too. One of their packets can end
@@ -77,7 +80,7 @@ class InputArrival {
   // releases.
   void probe_held_bytes(const ClientSocket& socket, bool has_reply);
   // Call when the socket is empty and no request is pending.
-  void end_batch();
+  void end_batch(bool has_replied);
 
   Arrival arrival_;
   PollNumber started_poll_ = 0;     // At the start of the current read.
@@ -86,8 +89,9 @@ class InputArrival {
   bool is_following_backlog_ = false;
   bool is_following_pipeline_ = false;
   bool continues_stalled_request_ = false;  // The burst began with a pending request, after a stall.
-  bool needs_probe_ = false;                // A read of this turn has emptied the socket.
-  bool has_unfinished_read_ = false;        // Its requests have not all been executed.
+  bool has_delayed_batch_ = false;    // Since end_batch, bytes have waited for a read, or behind a reply.
+  bool needs_probe_ = false;          // A read of this turn has emptied the socket.
+  bool has_unfinished_read_ = false;  // Its requests have not all been executed.
   uint64_t burst_request_count_ = 0;
   uint64_t batch_request_count_ = 0;  // Since end_batch.
   uint8_t short_batch_count_ = 0;     // Since the latest stall.

@@ -6,8 +6,6 @@
 #include <utility>
 #include <vector>
 
-#include "base/hash.h"
-
 namespace memtide {
 namespace {
 
@@ -16,20 +14,8 @@ constexpr size_t kMinKeptCount = 64;
 // A slot takes 13 bytes, so the table takes at most 13/32 of the limit, and the filter 12/32.
 constexpr size_t kLimitBytesPerSlot = 32;
 constexpr size_t kFilterBitsPerLimitByte = 3;
-constexpr uint64_t kFilterProbeCount = 10;
 constexpr size_t kLimitBytesPerRetiredByte = 32;
 constexpr size_t kMinRetiredBytes = 2 * kKiB;  // Of each shard. It holds all of a smallest table.
-
-size_t get_filter_index(const std::vector<bool>& filter, uint64_t key, uint64_t probe) {
-  return hash_integer(key, probe) % filter.size();
-}
-
-bool may_contain_key(const std::vector<bool>& filter, uint64_t key) {
-  for (uint64_t probe = 0; probe < kFilterProbeCount; ++probe) {
-    if (!filter[get_filter_index(filter, key, probe)]) return false;
-  }
-  return true;
-}
 
 // What an Abseil table with `slot_count` slots holds without growing.
 constexpr size_t get_max_entry_count(size_t slot_count) { return (slot_count / 8 * 7) - 1; }
@@ -73,9 +59,7 @@ WriteHistory::Overlap WriteHistory::find_overlap(uint64_t hash, WriteKind kind, 
   for (const WriteKind other_kind : {WriteKind::kReplacement, WriteKind::kUpdate}) {
     if (kind == WriteKind::kUpdate && other_kind == WriteKind::kUpdate) continue;
     const Entry key = Entry::make_for_key(hash, other_kind);
-    if (!shard.filter.empty() && shard.filter_poll >= origin.arrival.poll &&
-        may_contain_key(shard.filter, key.get_key()))
-      return Overlap::kSinceArrival;
+    if (shard.filter.may_contain_key(key.get_key(), origin.arrival.poll)) return Overlap::kSinceArrival;
     if (const auto entry = shard.entries.find(key); entry != shard.entries.end())
       overlap = std::max(overlap, compute_overlap(entry->unpack_write(monitor_.get_next_poll()), origin));
   }
@@ -87,9 +71,8 @@ bool WriteHistory::has_retired_overlap(uint64_t hash, const Arrival& arrival) {
   Shard& shard = get_shard(hash);
   const std::scoped_lock lock(shard.mutex);
   const Entry replacement = Entry::make_for_key(hash, WriteKind::kReplacement);
-  if (!shard.filter.empty() && shard.filter_poll >= poll &&
-      (may_contain_key(shard.filter, replacement.get_key()) ||
-       may_contain_key(shard.filter, Entry::make_for_key(hash, WriteKind::kUpdate).get_key())))
+  if (shard.filter.may_contain_key(replacement.get_key(), poll) ||
+      shard.filter.may_contain_key(Entry::make_for_key(hash, WriteKind::kUpdate).get_key(), poll))
     return true;
   return shard.dropped_poll >= poll &&
          shard.retired_writes.may_contain_write(replacement.key_low, poll, Clock::now());
@@ -121,10 +104,9 @@ void WriteHistory::rebuild_shard(Shard& shard) {
   size_t kept_count =
       std::ranges::count_if(entries, [&](const Entry& entry) { return get_poll(entry) >= pending_poll; });
   kept_count = std::clamp(kept_count, kMinKeptCount, max_slot_count / 4 * 3);
-  if (!shard.filter.empty() && shard.filter_poll < pending_poll) {
-    shard.retired_writes.record_dropped_writes(shard.filter_poll, Clock::now());
-    shard.dropped_poll = std::max(shard.dropped_poll, shard.filter_poll);
-    shard.filter = std::vector<bool>();
+  if (const PollNumber poll = shard.filter.drop_old_keys(pending_poll); poll > 0) {
+    shard.retired_writes.record_dropped_writes(poll, Clock::now());
+    shard.dropped_poll = std::max(shard.dropped_poll, poll);
   }
   if (kept_count < entries.size()) {
     const auto first_dropped = entries.begin() + static_cast<ptrdiff_t>(kept_count);
@@ -148,11 +130,8 @@ void WriteHistory::retire_entries(Shard& shard, std::span<const Entry> entries, 
       writes.push_back({entry.key_low, poll});
       continue;
     }
-    if (shard.filter.empty())
-      shard.filter.resize(1 + (max_bytes_ * kFilterBitsPerLimitByte / shards_.size()));
-    for (uint64_t probe = 0; probe < kFilterProbeCount; ++probe)
-      shard.filter[get_filter_index(shard.filter, entry.get_key(), probe)] = true;
-    shard.filter_poll = std::max(shard.filter_poll, poll);
+    shard.filter.add_key(entry.get_key(), poll, pending_poll,
+                         max_bytes_ * kFilterBitsPerLimitByte / shards_.size());
   }
   const size_t max_bytes =
       std::max(max_bytes_ / kLimitBytesPerRetiredByte / shards_.size(), kMinRetiredBytes);

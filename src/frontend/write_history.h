@@ -17,10 +17,10 @@
 #include <cstdint>
 #include <mutex>
 #include <span>
-#include <vector>
 
 #include "base/prefetch.h"
 #include "base/types.h"
+#include "frontend/aging_filter.h"
 #include "frontend/arrival_monitor.h"
 #include "frontend/retired_writes.h"
 
@@ -115,7 +115,7 @@ class WriteHistory {
 
   struct alignas(kCacheLineBytes) Shard {
     uint64_t get_extra_bytes() const {
-      return ((slot_count - kMinSlotCount) * (sizeof(Entry) + 1)) + (filter.size() / 8) +
+      return ((slot_count - kMinSlotCount) * (sizeof(Entry) + 1)) + filter.get_byte_count() +
              retired_writes.get_byte_count();
     }
 
@@ -124,8 +124,7 @@ class WriteHistory {
     size_t slot_count = kMinSlotCount;
     PollNumber rebuild_poll = 0;
     PollNumber dropped_poll = 0;  // The latest of any entry that has been dropped.
-    std::vector<bool> filter;
-    PollNumber filter_poll = 0;  // The latest of any entry in the filter.
+    AgingFilter filter;
     RetiredWrites retired_writes;
   };
 

@@ -1,4 +1,6 @@
 // Writes that are executed after a write of their key that may have been sent later.
+#include <gtest/gtest-spi.h>
+
 #include <map>
 #include <random>
 
@@ -323,6 +325,40 @@ TEST(WriteHistoryTest, KeepsEveryKeyForAPendingRequest) {
   random.seed(1);
   for (int index = 0; index < 300'000; ++index)
     ASSERT_EQ(history.find_overlap(random(), WriteKind::kReplacement, pending), Overlap::kSinceArrival);
+}
+
+// Expected to fail: n127.
+TEST(WriteHistoryTest, UnwrittenKeyIsNotOvertakenByAnOverloadedFilter) {
+  ArrivalMonitor monitor;
+  WriteHistory history(monitor);
+  history.set_max_bytes(kMiB);
+  const PollNumber poll = monitor.poll_sockets();
+  std::mt19937_64 random(1);
+  for (int index = 0; index < 400'000; ++index)
+    history.record_write(random(), WriteKind::kReplacement, {.writer = {1, 0}, .poll = poll});
+  const WriteOrigin pending{.writer = {2, 0}, .arrival = {poll}};
+  int overtaken_count = 0;
+  for (int index = 0; index < 10'000; ++index)
+    overtaken_count +=
+        history.find_overlap(random(), WriteKind::kReplacement, pending) != Overlap::kNone ? 1 : 0;
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(overtaken_count, 0), "overtaken_count");
+}
+
+TEST(AgingFilterTest, OverlappingRequestsDoNotSaturateIt) {
+  constexpr uint64_t kWindow = 10'000;  // Each key has a poll of its own.
+  constexpr uint64_t kEnd = 30 * kWindow;
+  AgingFilter filter;
+  for (uint64_t key = kWindow + 1; key <= kEnd; ++key) {
+    ASSERT_LT(filter.drop_old_keys(key - kWindow), key - kWindow);
+    filter.add_key(key, key, key - kWindow, 80 * kWindow);
+  }
+  EXPECT_LE(filter.get_byte_count(), 10 * kWindow);
+  int false_count = 0;
+  for (uint64_t index = 0; index <= kWindow; ++index) {
+    ASSERT_TRUE(filter.may_contain_key(kEnd - index, kEnd - index));
+    false_count += filter.may_contain_key(kEnd + 1 + index, kEnd - kWindow) ? 1 : 0;
+  }
+  EXPECT_EQ(false_count, 0);
 }
 
 TEST(WriteHistoryTest, ReusedDescriptorIsAnotherWriter) {

@@ -151,6 +151,31 @@ TEST_F(InputArrivalTest, DateThatUnreadBytesInheritStaysPending) {
   }
 }
 
+TEST_F(InputArrivalTest, OnlyAPromptReplyToASingleRequestEndsABacklog) {
+  struct Batch {
+    size_t request_count = 1;
+    Duration queue_time{};
+    bool has_reply = true;
+    bool has_unread_bytes = false;
+  };
+  const auto keeps_date = [&](const Batch& batch) {
+    InputArrival arrival;
+    const PollNumber poll = arrival.begin_read(*socket_, false).poll;
+    monitor_.poll_sockets();
+    arrival.end_read(*socket_, InputArrival::kMinBacklogBytes, true, batch.queue_time);
+    arrival.add_requests(batch.request_count);
+    if (batch.has_unread_bytes) deliver_bytes();
+    if (batch.has_reply) arrival.begin_reply(*socket_, batch.request_count);
+    arrival.end_turn(*socket_, kNoPoll, batch.has_reply);
+    return arrival.begin_read(*socket_, false).poll == poll;
+  };
+  EXPECT_FALSE(keeps_date({}));
+  EXPECT_TRUE(keeps_date({.request_count = 2}));
+  EXPECT_TRUE(keeps_date({.queue_time = std::chrono::milliseconds(2)}));
+  EXPECT_TRUE(keeps_date({.has_reply = false}));
+  EXPECT_TRUE(keeps_date({.has_unread_bytes = true}));
+}
+
 class StallRecoveryTest : public InputArrivalTest {
  protected:
   void read_stalled_backlog() {
@@ -179,9 +204,9 @@ class StallRecoveryTest : public InputArrivalTest {
 TEST_F(StallRecoveryTest, SplitRequestsStopExtendingTheBacklog) {
   for (const bool has_reply : {true, false}) {
     read_stalled_backlog();
-    EXPECT_TRUE(read_split_batch(1, has_reply));
-    EXPECT_TRUE(read_split_batch(1, has_reply));
-    for (int index = 0; index < 10; ++index) EXPECT_FALSE(read_split_batch(1, has_reply));
+    EXPECT_TRUE(read_split_batch(2, has_reply));
+    EXPECT_TRUE(read_split_batch(2, has_reply));
+    for (int index = 0; index < 10; ++index) EXPECT_FALSE(read_split_batch(2, has_reply));
   }
 }
 
