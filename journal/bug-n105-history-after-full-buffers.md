@@ -5,6 +5,7 @@ a request was pending. A server whose budget is 153 MiB peaked at 155 to 164 MiB
 
 **Cause, from reading.** The history grows regardless of the buffers, and stalled clients are closed only afterwards. Freed tables and buffers probably stay resident.
 
-No fix was tried, for lack of time. A smaller history would lose writes (n37), and a shorter lookahead would admit old values.
+One experiment: with malloc's mmap threshold at 32 KiB, which returns freed tables and buffers, the peaks fell from 174 to 158 MiB (lines, then history) and from 166 to 133 MiB (alternating).
+So both causes are real, and freeing alone is not enough. No fix was built, for lack of time. A smaller history would lose writes (n37), and a shorter lookahead would admit old values.
 
 **Test, expected to fail.** `test_write_history_after_stalled_lines_stays_within_the_budget`.

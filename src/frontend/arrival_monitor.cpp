@@ -11,6 +11,8 @@
 #include <optional>
 #include <utility>
 
+#include "frontend/round_trip_time.h"
+
 namespace memtide {
 namespace {
 
@@ -38,6 +40,8 @@ void ArrivalMonitor::set_listeners(ListeningSockets listeners, AcceptHandler han
   for (const auto& listener : listeners_)
     epoll_ctl(epoll_descriptor_, EPOLL_CTL_DEL, listener->get_descriptor(), nullptr);
   listeners_ = std::move(listeners);
+  std::erase_if(backlog_polls_,
+                [&](const auto& entry) { return std::ranges::count(listeners_, entry.first) == 0; });
   accept_handler_ = std::move(handler);
   has_watched_listeners_ = false;
   watch_listeners();
@@ -62,7 +66,7 @@ bool ArrivalMonitor::add_socket(int descriptor, MonitoredSocket& socket) {
   socket.descriptor = descriptor;
   const std::optional<size_t> unread_bytes = count_unread_bytes(descriptor);
   socket.initial_bytes = unread_bytes.value_or(0);
-  if (unread_bytes != 0U) socket.unread_poll = backlog_poll_;
+  if (unread_bytes != 0U) socket.unread_poll = accept_poll_;
   return true;
 }
 
@@ -80,13 +84,16 @@ PollNumber ArrivalMonitor::poll_sockets() {
   const TimePoint now = Clock::now();
   const bool has_listeners = watch_listeners();
   const bool has_backlog = collect_events(poll);
-  backlog_poll_ = std::min(backlog_poll_, poll);
   if (!has_listeners) {
     accept_error_ = EMFILE;
   } else {
-    accept_error_ = has_backlog ? accept_connections() : EAGAIN;
+    accept_error_ = has_backlog ? accept_connections(poll) : EAGAIN;
   }
-  if (accept_error_ == EAGAIN) backlog_poll_ = kNoPoll;
+  if (accept_error_ == EAGAIN) {
+    backlog_polls_.clear();
+  } else {
+    record_backlogs(poll);
+  }
   if (now >= next_scan_time_) update_oldest_pending_poll(poll, now);
   poll_time_ = now;
   completed_poll_ = poll;
@@ -127,9 +134,10 @@ void ArrivalMonitor::record_unread_bytes(MonitoredSocket& socket, PollNumber pol
   }
 }
 
-int ArrivalMonitor::accept_connections() {
+int ArrivalMonitor::accept_connections(PollNumber poll) {
   int result = EAGAIN;
   for (const auto& listener : listeners_) {
+    const auto backlog = backlog_polls_.find(listener);
     int error = 0;
     for (int index = 0; index < kMaxAcceptsPerPoll && (error == 0 || error == ECONNABORTED); ++index) {
       sockaddr_storage storage{};
@@ -137,6 +145,9 @@ int ArrivalMonitor::accept_connections() {
       socklen_t peer_bytes = sizeof(storage);
       const int descriptor = accept4(listener->get_descriptor(), peer, &peer_bytes, SOCK_CLOEXEC);
       error = descriptor < 0 ? errno : 0;
+      const bool has_date = backlog != backlog_polls_.end() && !backlog->second.empty();
+      accept_poll_ = has_date ? backlog->second.front() : poll;
+      if (has_date && (error == 0 || error == ECONNABORTED)) backlog->second.pop_front();
       if (descriptor >= 0) accept_handler_(descriptor, get_ip_address(*peer));
     }
     if (error != EAGAIN && result != 0) result = error == ECONNABORTED ? 0 : error;
@@ -144,8 +155,16 @@ int ArrivalMonitor::accept_connections() {
   return result;
 }
 
+void ArrivalMonitor::record_backlogs(PollNumber poll) {
+  for (const auto& listener : listeners_)
+    backlog_polls_[listener].resize(count_queued_connections(listener->get_descriptor()), poll);
+}
+
 void ArrivalMonitor::update_oldest_pending_poll(PollNumber poll, TimePoint now) {
-  PollNumber oldest_poll = std::min(poll, backlog_poll_);
+  PollNumber oldest_poll = poll;
+  for (const auto& [listener, polls] : backlog_polls_) {
+    if (!polls.empty()) oldest_poll = std::min(oldest_poll, polls.front());
+  }
   for (const MonitoredSocket& socket : sockets_) {
     oldest_poll = std::min<PollNumber>(oldest_poll, socket.unread_poll);
     if (socket.get_empty_time(poll_time_) < socket.pending_end.load())

@@ -12,7 +12,9 @@
 #include <atomic>
 #include <boost/intrusive/list.hpp>
 #include <cstdint>
+#include <deque>
 #include <functional>
+#include <map>
 #include <mutex>
 
 #include "base/address.h"
@@ -85,7 +87,9 @@ class ArrivalMonitor {
   bool collect_events(PollNumber poll);
   void record_unread_bytes(MonitoredSocket& socket, PollNumber poll) const;
   // See get_accept_error.
-  int accept_connections();
+  int accept_connections(PollNumber poll);
+  // Dates the connections that have joined the listeners' backlogs since the previous call.
+  void record_backlogs(PollNumber poll);
   void update_oldest_pending_poll(PollNumber poll, TimePoint now);
 
   std::mutex mutex_;
@@ -94,7 +98,9 @@ class ArrivalMonitor {
   bool has_watched_listeners_ = true;
   AcceptHandler accept_handler_;
   boost::intrusive::list<MonitoredSocket> sockets_;
-  PollNumber backlog_poll_ = kNoPoll;  // The first poll that may have left a connection in a backlog.
+  // For each connection in a listener's backlog, in their order, the first poll that has left it there.
+  std::map<std::shared_ptr<const ListeningSocket>, std::deque<PollNumber>> backlog_polls_;
+  PollNumber accept_poll_ = kNoPoll;  // The first that has found the connection that is being accepted.
   TimePoint next_scan_time_;
   std::atomic<PollNumber> started_poll_{0};
   std::atomic<PollNumber> completed_poll_{0};

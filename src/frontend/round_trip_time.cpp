@@ -6,19 +6,23 @@
 #include <sys/socket.h>
 
 namespace memtide {
+namespace {
 
-Duration get_min_round_trip_time(int descriptor) {
+tcp_info get_tcp_info(int descriptor) {
   tcp_info info{.tcpi_min_rtt = UINT32_MAX};
   socklen_t info_bytes = sizeof(info);
   getsockopt(descriptor, IPPROTO_TCP, TCP_INFO, &info, &info_bytes);
-  return std::chrono::microseconds(info.tcpi_min_rtt);
+  return info;
 }
 
-uint32_t count_received_segments(int descriptor) {
-  tcp_info info{};
-  socklen_t info_bytes = sizeof(info);
-  getsockopt(descriptor, IPPROTO_TCP, TCP_INFO, &info, &info_bytes);
-  return info.tcpi_data_segs_in;
+}  // namespace
+
+Duration get_min_round_trip_time(int descriptor) {
+  return std::chrono::microseconds(get_tcp_info(descriptor).tcpi_min_rtt);
 }
+
+uint32_t count_received_segments(int descriptor) { return get_tcp_info(descriptor).tcpi_data_segs_in; }
+
+uint32_t count_queued_connections(int descriptor) { return get_tcp_info(descriptor).tcpi_unacked; }
 
 }  // namespace memtide

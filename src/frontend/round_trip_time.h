@@ -11,5 +11,7 @@ namespace memtide {
 Duration get_min_round_trip_time(int descriptor);
 // Those with data, modulo 2^32.
 uint32_t count_received_segments(int descriptor);
+// Those in the backlog of the listening socket `descriptor`.
+uint32_t count_queued_connections(int descriptor);
 
 }  // namespace memtide

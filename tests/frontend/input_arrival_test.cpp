@@ -5,8 +5,10 @@
 #include <gtest/gtest.h>
 
 #include <array>
+#include <list>
 #include <optional>
 
+#include "frontend/round_trip_time.h"
 #include "tests/frontend/tcp_client.h"
 #include "tests/support/wait_until.h"
 
@@ -174,6 +176,32 @@ TEST_F(InputArrivalTest, OnlyAPromptReplyToASingleRequestEndsABacklog) {
   EXPECT_TRUE(keeps_date({.queue_time = std::chrono::milliseconds(2)}));
   EXPECT_TRUE(keeps_date({.has_reply = false}));
   EXPECT_TRUE(keeps_date({.has_unread_bytes = true}));
+}
+
+// A poll accepts 32 connections, so the first two leave some in the backlog.
+TEST_F(InputArrivalTest, QueuedConnectionIsDatedByTheFirstPollAfterItsArrival) {
+  std::list<ClientSocket> sockets;
+  monitor_.set_listeners(listeners_, [&](int descriptor, const IpAddress& peer) {
+    EXPECT_TRUE(sockets.emplace_back(descriptor, peer, list_, count_, count_).join_monitor(monitor_));
+  });
+  std::list<TcpClient> clients;
+  const auto connect_clients = [&](size_t client_count) {
+    for (size_t index = 0; index < client_count; ++index)
+      clients.emplace_back(listeners_.front()->get_address().port()).send_bytes("x");
+    EXPECT_TRUE(wait_until([&] {
+      return count_queued_connections(listeners_.front()->get_descriptor()) ==
+             clients.size() - sockets.size();
+    }));
+  };
+  connect_clients(70);
+  const PollNumber first_poll = monitor_.poll_sockets();
+  connect_clients(1);
+  const PollNumber second_poll = monitor_.poll_sockets();
+  monitor_.poll_sockets();
+  ASSERT_EQ(sockets.size(), clients.size());
+  for (ClientSocket& socket : sockets)
+    EXPECT_EQ(socket.get_monitored_state().unread_poll,
+              &socket == &sockets.back() ? second_poll : first_poll);
 }
 
 class StallRecoveryTest : public InputArrivalTest {
