@@ -28,6 +28,11 @@ void Cache::release_local_pages(uint32_t page_count) {
   store_->options.callbacks.request_maintenance();
 }
 
+void Cache::expedite_local_release(uint32_t page_count) {
+  space_->expedite_local_release(page_count);
+  store_->options.callbacks.request_maintenance();
+}
+
 void Cache::add_remote_pages(std::span<const RemotePage> pages) {
   space_->get_remote_tier().add_remote_pages(pages);
   borrowed_metadata_->record_page_count(space_->get_remote_tier().get_status(TimePoint::min()).page_count);

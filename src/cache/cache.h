@@ -41,6 +41,8 @@ class Cache {
   // Gives up `page_count` more pages, whose space comes from garbage first and then from the items that are
   // due soonest. It keeps get_min_page_count.
   void release_local_pages(uint32_t page_count);
+  // For the next `page_count` of those pages, it evicts instead of waiting for a lender or for max_bandwidth.
+  void expedite_local_release(uint32_t page_count);
 
   void add_remote_pages(std::span<const RemotePage> pages);
   // Vacates up to `page_count` more pages at `lender`, empty and old ones first. Their items move to the

@@ -46,6 +46,7 @@ class EffectExecutor {
   void apply_effect(const effect::StopTenant& effect);
   void apply_effect(const effect::AddLocalPages& effect);
   void apply_effect(const effect::ReleaseLocalPages& effect);
+  void apply_effect(const effect::ExpediteLocalPages& effect);
   void apply_effect(const effect::AddRemotePages& effect);
   void apply_effect(const effect::ReleaseRemotePages& effect);
   void apply_effect(const effect::DropRemotePages& effect);

@@ -13,7 +13,17 @@ uint32_t PageReleaser::get_page_count(uint32_t local_page_count) const {
       subtract_saturating(local_page_count, get_min_tenant_pages(store_.options.size_pages)));
 }
 
-MaintenanceStatus PageReleaser::run_step(const SpaceStatus& status) {
+std::optional<Duration> PageReleaser::update_owner_wait(const SpaceStatus& status) {
+  if (status.release_count == 0) awaited_count_ = 0;
+  if (awaited_count_ == 0) {
+    wait_start_time_.reset();
+    return std::nullopt;
+  }
+  wait_start_time_ = wait_start_time_.value_or(status.now);
+  return status.now - *wait_start_time_;
+}
+
+MaintenanceStatus PageReleaser::run_step(const SpaceStatus& status, std::optional<SegmentId> cleaned_id) {
   const uint32_t slots_per_page = store_.geometry.slots_per_page;
   // A resize of the index must be able to finish, beside a head of each kind.
   const uint32_t needed_slot_count = store_.index.get_peak_block_count() + Log::kSpareSlotCount + 3;
@@ -31,18 +41,22 @@ MaintenanceStatus PageReleaser::run_step(const SpaceStatus& status) {
   if (std::vector<PageIndex> pages = store_.log.take_empty_pages(max_page_count, retained_slot_count);
       !pages.empty()) {
     requested_count_ -= pages.size();
+    awaited_count_ =
+        subtract_saturating<uint32_t>(awaited_count_, pages.size());  // A lost update is repeated.
     store_.log.withhold_slots(slots_per_page, slots_per_page);
     store_.options.callbacks.return_local_pages(std::move(pages));
     return MaintenanceStatus::kWorking;
   }
   MaintenanceStatus result = MaintenanceStatus::kIdle;
   for (const auto& [slot, owner] : store_.log.drain_page(retained_slot_count)) {
-    result = std::max(result, vacate_slot(slot, owner, retained_slot_count));
+    result = std::max(result, vacate_slot(slot, owner, retained_slot_count,
+                                          /*moves_upload=*/awaited_count_ > 0 && owner != cleaned_id));
   }
   return result;
 }
 
-MaintenanceStatus PageReleaser::vacate_slot(SlotIndex slot, SlotOwner owner, uint32_t retained_slot_count) {
+MaintenanceStatus PageReleaser::vacate_slot(SlotIndex slot, SlotOwner owner, uint32_t retained_slot_count,
+                                            bool moves_upload) {
   Log& log = store_.log;
   if (owner == kIndexSlot) {
     const std::optional<SlotIndex> target = log.allocate_index_block(retained_slot_count);
@@ -53,7 +67,8 @@ MaintenanceStatus PageReleaser::vacate_slot(SlotIndex slot, SlotOwner owner, uin
   }
   Segment& segment = log.get_segment(owner);
   if (!segment.maintenance.is_listed) return MaintenanceStatus::kPolling;
-  if (segment.maintenance.is_claimed) return MaintenanceStatus::kIdle;  // Its upload or cleaning will end.
+  // Its upload or cleaning will end. An upload sends a copy, so it does not need this slot.
+  if (segment.maintenance.is_claimed && !moves_upload) return MaintenanceStatus::kIdle;
   log.seal_segment(segment);
   if (!log.is_complete(segment)) return MaintenanceStatus::kPolling;
   return log.move_segment(segment, retained_slot_count) ? MaintenanceStatus::kWorking

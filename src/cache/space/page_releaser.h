@@ -2,11 +2,13 @@
 // by moving its segments and index blocks to the free slots of others. While a writer waits, the two take
 // turns.
 //
-// request_release and get_page_count are thread-safe. Only the maintenance thread calls run_step.
+// request_release, expedite_release and get_page_count are thread-safe. Only the maintenance thread calls the
+// others.
 #pragma once
 
 #include <atomic>
 #include <cstdint>
+#include <optional>
 
 #include "cache/space/space_status.h"
 #include "cache/store/item_store.h"
@@ -18,16 +20,24 @@ class PageReleaser {
   explicit PageReleaser(ItemStore& store) : store_(store) {}
 
   void request_release(uint32_t page_count) { requested_count_ += page_count; }
+  // Another tenant is waiting for the next `page_count` of those pages.
+  void expedite_release(uint32_t page_count) { awaited_count_ = page_count; }
   // How many of `local_page_count` pages are still to be given up.
   uint32_t get_page_count(uint32_t local_page_count) const;
 
-  MaintenanceStatus run_step(const SpaceStatus& status);
+  // Returns how long a tenant has been waiting for a page, or nothing if none is waiting.
+  std::optional<Duration> update_owner_wait(const SpaceStatus& status);
+  // `cleaned_id` is the segment that the cleaner is working on.
+  MaintenanceStatus run_step(const SpaceStatus& status, std::optional<SegmentId> cleaned_id);
 
  private:
-  MaintenanceStatus vacate_slot(SlotIndex slot, SlotOwner owner, uint32_t retained_slot_count);
+  MaintenanceStatus vacate_slot(SlotIndex slot, SlotOwner owner, uint32_t retained_slot_count,
+                                bool moves_upload);
 
   ItemStore& store_;
   std::atomic<uint32_t> requested_count_{0};
+  std::atomic<uint32_t> awaited_count_{0};
+  std::optional<TimePoint> wait_start_time_;
   bool is_active_ = false;  // The log withholds slots from clients.
 };
 

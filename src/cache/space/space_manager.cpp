@@ -32,6 +32,10 @@ constexpr Duration kMaxCountedStepGap = std::chrono::milliseconds(1);
 constexpr Duration kTurnoverDuration = std::chrono::seconds(1);
 // After a release of pages, the uploads get this long to restore the local reserve.
 constexpr Duration kReleaseRecoveryDuration = std::chrono::seconds(1);
+// How long an owner that needs its pages waits for uploads. They wait briefly for max_bandwidth also far
+// below that rate.
+constexpr Duration kMaxOwnerWait = kMaxWriterWait / 2;
+constexpr Duration kMaxThrottledOwnerWait = std::chrono::milliseconds(10);
 // The refills of a full tenant wait for at most one in this many seconds, beyond a first kMaxRefillWait.
 constexpr int kRefillWaitDivisor = 8;
 constexpr Duration kMaxRefillWait = std::chrono::milliseconds(50);
@@ -91,7 +95,8 @@ MaintenanceStatus SpaceManager::run_step(TimePoint now, UnixSeconds unix_now) {
   update_pressure(status);
   MaintenanceStatus result =
       index_maintainer_.run_step(status, /*is_evicting=*/now < eviction_time_ + kTurnoverDuration);
-  result = std::max(result, releaser_.run_step(status));
+  result = std::max(
+      result, releaser_.run_step(status, cleaner_ ? std::optional(cleaner_->get_handle().id) : std::nullopt));
   if (result == MaintenanceStatus::kWorking) status = get_status(now, unix_now);
   result = std::max(result, wake_writers(status));
 
@@ -102,6 +107,7 @@ MaintenanceStatus SpaceManager::run_step(TimePoint now, UnixSeconds unix_now) {
   const bool has_started_upload = staged != nullptr && remote_tier_.start_upload(*staged, now);
   if (has_started_upload) status = get_status(now, unix_now);
   update_writer_wait(status);
+  result = std::max(result, limit_owner_wait(status));
   status.pending_block_count = index_maintainer_.count_pending_blocks();
 
   if (update_clock(status) || has_started_upload) result = MaintenanceStatus::kWorking;
@@ -162,6 +168,19 @@ void SpaceManager::update_writer_wait(SpaceStatus& status) {
       (is_throttled && has_late_write))
     status.can_demote = false;
   status.awaits_suspect_lender = has_new_suspect && !has_wait_timed_out_ && !has_late_write && !is_full;
+}
+
+// An owner that is out of space would evict items within its size, so those of this tenant go first.
+MaintenanceStatus SpaceManager::limit_owner_wait(SpaceStatus& status) {
+  const std::optional<Duration> wait = releaser_.update_owner_wait(status);
+  if (!wait || !status.can_demote) return MaintenanceStatus::kIdle;
+  const RemoteStatus& remote = status.remote;
+  const bool is_stalled =
+      remote.free_slot_count > 0 && remote_tier_.count_stalled_slots(status.now) >= remote.free_slot_count;
+  if (remote.is_lagging || is_stalled ||
+      *wait >= (remote.is_throttled ? kMaxThrottledOwnerWait : kMaxOwnerWait))
+    status.can_demote = false;
+  return MaintenanceStatus::kPolling;  // Nothing requests maintenance when a lender starts to lag.
 }
 
 // Misses cause refills at their own rate. If those had to keep the pace of the transfers, the gets behind

@@ -34,6 +34,7 @@ class SpaceManager {
 
   RemoteTier& get_remote_tier() { return remote_tier_; }
   void release_local_pages(uint32_t page_count) { releaser_.request_release(page_count); }
+  void expedite_local_release(uint32_t page_count) { releaser_.expedite_release(page_count); }
   // For a writer that is about to wait for a step of maintenance.
   void request_wakeup();
   // For one that is about to wait for a slot, and has waited for `previous_wait` already.
@@ -64,6 +65,7 @@ class SpaceManager {
   SpaceStatus get_status(TimePoint now, UnixSeconds unix_now) const;
   MaintenanceStatus wake_writers(const SpaceStatus& status);
   void update_writer_wait(SpaceStatus& status);
+  MaintenanceStatus limit_owner_wait(SpaceStatus& status);
   bool has_exceeded_refill_wait(const SpaceStatus& status, bool is_full, Duration elapsed);
   void apply_changes(TimePoint now);
   bool update_clock(const SpaceStatus& status);

@@ -61,6 +61,11 @@ struct ReleaseLocalPages {
   TenantId tenant = kNoTenant;
   uint32_t page_count = 0;
 };
+// The next `page_count` pages of the tenant's pending release are for an owner that is about to evict.
+struct ExpediteLocalPages {
+  TenantId tenant = kNoTenant;
+  uint32_t page_count = 0;
+};
 struct AddRemotePages {
   TenantId tenant = kNoTenant;
   Incarnation lender = 0;
@@ -118,8 +123,8 @@ struct Log {
 using Effect =
     std::variant<effect::SendControl, effect::SendGossip, effect::PopulatePages, effect::DiscardPages,
                  effect::StartTenant, effect::StopTenant, effect::AddLocalPages, effect::ReleaseLocalPages,
-                 effect::AddRemotePages, effect::ReleaseRemotePages, effect::DropRemotePages,
-                 effect::SetLeaseDeadline, effect::RemoveLender, effect::MeasureTransferRate,
-                 effect::ExposePages, effect::FencePages, effect::Log>;
+                 effect::ExpediteLocalPages, effect::AddRemotePages, effect::ReleaseRemotePages,
+                 effect::DropRemotePages, effect::SetLeaseDeadline, effect::RemoveLender,
+                 effect::MeasureTransferRate, effect::ExposePages, effect::FencePages, effect::Log>;
 
 }  // namespace memtide

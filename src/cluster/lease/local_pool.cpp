@@ -190,6 +190,24 @@ uint32_t LocalPool::release_noticed_pages(TenantId donor, uint32_t page_count, T
   return page_count;
 }
 
+void LocalPool::expedite_releases(TenantId receiver, uint32_t page_count) {
+  for (const auto& [id, tenant] : tenants_) {
+    uint32_t preceding_pages = 0;
+    uint32_t expedited_pages = 0;
+    for (const LocalTenant::Release& release : tenant.releases) {
+      if (release.destination.tenant == receiver && page_count > 0) {
+        const uint32_t count = std::min(page_count, release.page_count);
+        page_count -= count;
+        expedited_pages = preceding_pages + count;
+      }
+      preceding_pages += release.page_count;
+    }
+    if (expedited_pages > 0) {
+      context_.emit_effect(effect::ExpediteLocalPages{.tenant = id, .page_count = expedited_pages});
+    }
+  }
+}
+
 void LocalPool::cancel_reload_notices() {
   for (auto& [id, tenant] : tenants_) {
     std::erase_if(tenant.notices, [&](const LocalTenant::Notice& notice) {

@@ -71,6 +71,8 @@ class LocalPool {
   // The pages of a reload's notice go to `receiver`, unless that is kNoTenant.
   uint32_t release_noticed_pages(TenantId donor, uint32_t page_count, TenantId receiver);
   // Cancels the notices that have no destination.
+  // See Market::expedite_transfers.
+  void expedite_releases(TenantId receiver, uint32_t page_count);
   void cancel_reload_notices();
   void enforce_notices();
   TimePoint get_next_deadline() const;

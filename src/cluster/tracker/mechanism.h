@@ -29,6 +29,9 @@ struct Mechanism : Market {
   uint32_t transfer_pages_with_notice(TenantId donor, TenantId receiver, uint32_t page_count, Duration notice,
                                       const TradeReason& reason) override;
   uint32_t release_noticed_pages(TenantId donor, uint32_t page_count, TenantId receiver) override;
+  void expedite_transfers(TenantId receiver, uint32_t page_count) override {
+    pool.expedite_releases(receiver, page_count);
+  }
   uint32_t request_pages(TenantId tenant, Incarnation lender, uint32_t page_count, std::string bid,
                          const TradeReason& reason) override;
   uint32_t recall_pages(LeaseId lease, uint32_t page_count, TenantId receiver, Duration notice,

@@ -132,8 +132,13 @@ bool LocalMarket::has_idle_neighbor(const TenantAccount& buyer) const {
 
 void LocalMarket::expedite_recalls(Market& market, const TenantAccount& owner) {
   const TenantId tenant = owner.get_state().id;
-  uint32_t page_count = owner.get_urgent_pages();
-  if (page_count == 0) return;
+  if (const uint32_t page_count = owner.get_urgent_pages(); page_count > 0)
+    end_notices(market, tenant, page_count);
+  if (const uint32_t page_count = owner.get_awaited_pages(); page_count > 0)
+    market.expedite_transfers(tenant, page_count);
+}
+
+void LocalMarket::end_notices(Market& market, TenantId tenant, uint32_t page_count) {
   for (const auto& [id, holder] : accounts_) {
     if (id != tenant) page_count -= market.release_noticed_pages(id, page_count, tenant);
   }

@@ -41,7 +41,7 @@ class LocalMarket {
                             const Alternatives& alternatives);
   // Whether a tenant of this server other than `buyer` has idle pages for sale.
   bool has_idle_neighbor(const TenantAccount& buyer) const;
-  // Ends the notice of the pages that `owner` cannot wait for.
+  // Ends the notice of the pages that `owner` cannot wait for, and their local holders' wait for the network.
   void expedite_recalls(Market& market, const TenantAccount& owner);
   // Buys up to `page_count` pages that cost about as much as at `alternatives` or less. Returns the count.
   uint32_t buy_pages(Market& market, const TenantAccount& buyer, uint32_t page_count,
@@ -65,6 +65,8 @@ class LocalMarket {
 
   // Recalls up to `page_count` pages that a drain would take only later. Returns the count.
   uint32_t shorten_notices(Market& market, const TenantAccount& owner, uint32_t page_count);
+  // Takes up to `page_count` pages under notice for `tenant` at once.
+  void end_notices(Market& market, TenantId tenant, uint32_t page_count);
   // The supply to state in gossip and quotes.
   Supply compute_offer(std::vector<Seller> sellers, double demand_seconds, const MarketView& view) const;
   // The holders of this server's pages other than `buyer`. The result points into this object.

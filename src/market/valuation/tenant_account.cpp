@@ -76,6 +76,15 @@ uint32_t TenantAccount::get_protected_demand_pages() const {
 }
 
 uint32_t TenantAccount::get_urgent_pages() const {
+  return subtract_saturating(get_required_local_pages(), state_.local_pages + state_.arriving_pages);
+}
+
+uint32_t TenantAccount::get_awaited_pages() const {
+  const uint32_t required_pages = std::min(get_required_local_pages(), valuation_.protected_pages);
+  return std::min(state_.arriving_pages, subtract_saturating(required_pages, state_.local_pages));
+}
+
+uint32_t TenantAccount::get_required_local_pages() const {
   if (!fill_.is_growing()) return 0;
   const bool is_protected = valuation_.protected_pages > state_.local_pages;
   const uint32_t write_pages = round_up_pages(compute_item_bytes(report_.usage) / page_bytes_);
@@ -85,8 +94,7 @@ uint32_t TenantAccount::get_urgent_pages() const {
       std::min(std::max(state_.local_pages + state_.incoming_pages, valuation_.protected_pages),
                state_.settings.size_pages);
   const uint32_t other_pages = state_.remote_pages + state_.noticed_pages + state_.requested_pages;
-  return subtract_saturating(std::min(subtract_saturating(required_pages, other_pages), entitled_pages),
-                             state_.local_pages + state_.arriving_pages);
+  return std::min(subtract_saturating(required_pages, other_pages), entitled_pages);
 }
 
 Duration TenantAccount::get_affordable_notice() const {

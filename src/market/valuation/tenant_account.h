@@ -40,6 +40,8 @@ class TenantAccount {
   uint32_t get_protected_demand_pages() const;
   // The pages of its size that it needs now, so that their notice must end.
   uint32_t get_urgent_pages() const;
+  // The arriving pages that its protected items need now.
+  uint32_t get_awaited_pages() const;
   // How long it can wait for more pages.
   Duration get_affordable_notice() const;
   // Those of the pages under notice that hold no valued items.
@@ -61,6 +63,8 @@ class TenantAccount {
 
  private:
   uint32_t get_held_pages() const { return state_.local_pages + state_.remote_pages; }
+  // The local pages that it is entitled to, and needs now.
+  uint32_t get_required_local_pages() const;
   uint32_t get_used_pages() const;
   uint32_t get_tier_overhead_pages() const;
   uint32_t get_lead_pages() const;
