@@ -75,7 +75,9 @@ void Session::sample_keys(size_t request_count, TimePoint now) {
 
 bool Session::has_revoked_credential() const {
   const AccessPolicy& policy = *context_.policy;
-  return credential_ && policy.requires_authentication() && !policy.accepts_credential(*credential_);
+  if (!policy.requires_authentication()) return false;
+  if (credential_) return !policy.accepts_credential(*credential_);
+  return !decoder_.requires_authentication && (has_upload() || decoder_.key_list.remaining_bytes > 0);
 }
 
 CacheAccess Session::access_cache(const Call& call) {

@@ -136,7 +136,8 @@ class Session final : private AccessClient {
     access_state_.discard_remote_reads();
     awaited_item_bytes_ = 0;
   }
-  // True if the session authenticated with a credential that the context's policy no longer has.
+  // True if the session authenticated with a credential that the context's policy no longer has, or is within
+  // a command that it began when the policy needed none.
   bool has_revoked_credential() const;
 
  private:

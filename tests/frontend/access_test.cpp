@@ -45,6 +45,22 @@ TEST_F(AuthenticationTest, EighthWrongPasswordEndsTheSession) {
   EXPECT_TRUE(client_.is_closed());
 }
 
+TEST_F(AuthenticationTest, NewPasswordsRevokeOnlyASessionWithinACommand) {
+  std::string retrieval = "get";
+  for (int index = 0; index < 200; ++index) retrieval += " k";
+  for (const auto& [request, is_revoked] : {std::pair{retrieval + "\r\n", true},
+                                            {"set k 0 0 30000\r\n" + std::string(20'000, 'v'), true},
+                                            {"get k"s, false}}) {
+    SessionClient client(harness_);
+    client.set_limits({.work_bytes = 4 * kKiB, .input_bytes = 4 * kKiB});
+    client.append_input(request);
+    client.run_turn();
+    EXPECT_FALSE(client.has_revoked_credential());
+    client.update_config({.credentials = {{"bob", "secret"}}});
+    EXPECT_EQ(client.has_revoked_credential(), is_revoked) << request.substr(0, 5);
+  }
+}
+
 class PasswordGuessTest : public AuthenticationTest {
  protected:
   static std::string format_login(std::string_view token) {

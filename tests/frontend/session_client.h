@@ -47,6 +47,8 @@ class SessionClient : private PageReader, private ClientChannel {
   void set_max_sent_bytes(size_t byte_count) { max_sent_bytes_ = byte_count; }
   // The next round of remote reads takes `delay`, as in an outage of the lender.
   void delay_next_read(std::chrono::milliseconds delay) { read_delay_ = delay; }
+  void update_config(const TenantConfig& config) { context_.policy = std::make_shared<AccessPolicy>(config); }
+  bool has_revoked_credential() const { return session_.has_revoked_credential(); }
   void drop_remote_items() { session_.drop_remote_items(); }
   // The following requests have arrived now, and wait in the socket.
   void record_arrival() { session_.record_input({.poll = context_.tenant.arrivals.get_next_poll()}, {}); }
