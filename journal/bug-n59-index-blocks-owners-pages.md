@@ -1,4 +1,4 @@
-# N59: a neighbor with tiny items never returned an owner's pages
+# N59: a neighbor with tiny items never returned an owner's pages (partly open)
 
 Found by an independent tester (a model).
 
@@ -15,3 +15,8 @@ The first version always did so. An independent tester (a model) showed that the
 of idle memory. Now an owner that can borrow idle pages leaves those of the index.
 
 **Tests.** `ItemRetentionTest.OwnerBorrowsIdlePagesInsteadOfThoseOfANeighborsIndex`, `LentPagesTest.OwnerTakesItsPagesFromAHolderWhoseIndexNeedsThem`
+
+**Still open.** The holder can be slower than the owner's fill. Once its local pages are mostly index, each further one needs about 100,000
+evictions of remote items, and it gave up 10 to 20 pages a second. In single runs the owner lost nothing at 5 MB/s, 0.2% to 9% at 20 MB/s,
+and 0.5% to 8% at 50 MB/s, and nothing beside values of 1,000 bytes. Evicting instead of waiting for uploads does not end that.
+A faster way to shrink the index was not tried. `test_tiny_item_holder.py` is expected to fail, and did so in 4 of 5 runs.
