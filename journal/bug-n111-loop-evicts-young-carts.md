@@ -11,8 +11,9 @@ segments, and a trace shows the horizon at 27 epochs against LRU's 31. After a f
 **Failed.** LRU order, N72's first fix, kept the carts and took the loop's hits from about 60% to none. A minimum lifetime also without renewals: the shadow LRU lags
 behind a shrinking tenant, so a drain kept old unread writes and evicted all newer read items. `test_slow_evacuation.py` showed that.
 
-**Fix.** While unread writes are kept and other items are renewed, the cleaner evicts none that the shadow table's LRU still holds, up to twice the horizon. A stalled cleaner's margin overrides that.
+**Fix.** While unread writes are kept and other items are renewed, the cleaner evicts none that the shadow table's LRU still holds, up to twice the horizon. That holds only for segments at the cutoff, so not against a stall's margin or a lagging lender.
 
 **Cost.** Such an item can be copied once or twice more, and other items go earlier in its place.
 
 **Tests.** `ProtectedOrderTest.CartsBesideALoopLiveAsLongAsUnderLru`, which lost 7 carts without the fix. It replaces a process test of 31 s whose failure was uncertain.
+`KeptWritesDoNotDisplaceNewerReadsInADrain` fails with the minimum lifetime of the failed attempt.

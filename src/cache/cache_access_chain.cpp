@@ -108,6 +108,7 @@ CacheAccess::ValuePieces CacheAccess::read_value(Chain& chain, uint32_t offset,
 bool CacheAccess::start_upload(ValueUpload& upload, const Operation& operation) {
   upload.chain_ = store_.chains.create_chain(operation.key, operation.hash);
   if (!upload.chain_) return false;
+  store_.unindexed_chain_ids.add_id(upload.chain_->id);
   const std::scoped_lock guard(store_.index.get_lock(operation.hash));
   Candidates candidates = store_.index.find(operation.hash);
   const IndexEntry entry =

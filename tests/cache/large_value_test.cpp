@@ -610,6 +610,67 @@ TEST(LargeValueTest, ReadersOfReplacedValuesEvictNothingFromAHalfFullTenant) {
   EXPECT_EQ(count_hits(client, 100, 1900, 500), 1900);
 }
 
+// Each test adds 5 MB that will not become items to a tenant of 2 MiB, which holds older items of 40% of it.
+class UnindexedChainTest : public testing::TestWithParam<uint32_t> {
+ protected:
+  static constexpr uint32_t kClientCount = 100;
+  static constexpr uint32_t kChainBytes = 50'000;
+  static constexpr uint32_t kItemCount = 1500;
+
+  UnindexedChainTest() { store_range(client_, 1000, kItemCount, 500); }
+  uint32_t count_items() { return count_hits(client_, 1000, kItemCount, 500); }
+
+  CacheHarness harness_{{.page_bytes = 64 * kKiB, .local_pages = 32, .remote_pages = GetParam()}};
+  TestClient client_{harness_};
+  std::deque<SlowClient> slow_clients_;
+};
+
+INSTANTIATE_TEST_SUITE_P(RemotePages, UnindexedChainTest, testing::Values(0, 16));
+
+TEST_P(UnindexedChainTest, ReadersOfReplacedValuesEvictNoOlderItem) {
+  for (uint32_t index = 0; index < kClientCount; ++index) {
+    store_range(client_, 0, 1, kChainBytes);
+    slow_clients_.emplace_back(harness_, 0).start_get();
+    harness_.advance_time(std::chrono::milliseconds(200));
+  }
+  EXPECT_EQ(count_items(), kItemCount);
+  EXPECT_TRUE(slow_clients_[kClientCount - 2].finish_get() == make_value(0, kChainBytes));
+}
+
+TEST_P(UnindexedChainTest, StalledUploadsEvictNoOlderItem) {
+  for (uint32_t index = 0; index < kClientCount; ++index) {
+    slow_clients_.emplace_back(harness_, index).upload_bytes(make_value(index, kChainBytes), 2 * kChainBytes);
+    harness_.advance_time(std::chrono::milliseconds(200));
+  }
+  EXPECT_EQ(count_items(), kItemCount);
+}
+
+TEST_P(UnindexedChainTest, SimultaneousUploadsOfOneKeyEvictNoOlderItem) {
+  const std::string piece(kChainBytes / 10, 'v');
+  for (uint32_t index = 0; index < kClientCount; ++index) slow_clients_.emplace_back(harness_, 0);
+  for (int round = 0; round < 10; ++round) {
+    for (SlowClient& writer : slow_clients_) writer.upload_bytes(piece, kChainBytes);
+  }
+  uint32_t stored_count = 0;
+  for (SlowClient& writer : slow_clients_)
+    stored_count += writer.finish_upload(Opcode::kSet) == Status::kOk ? 1 : 0;
+  EXPECT_GE(stored_count, 8);
+  EXPECT_EQ(count_items(), kItemCount);
+}
+
+TEST(LargeValueTest, SimultaneousUploadsOfDistinctKeysCanTakeHalfOfAFullTenant) {
+  CacheHarness harness(kOptions);
+  TestClient client(harness);
+  store_range(client, 1000, 5000, 500);
+  std::deque<SlowClient> writers;
+  for (uint32_t index = 0; index < 20; ++index) writers.emplace_back(harness, index);
+  for (int round = 0; round < 10; ++round) {
+    for (SlowClient& writer : writers) writer.upload_bytes(std::string(5000, 'v'), 50'000);
+    harness.advance_time(std::chrono::milliseconds(200));
+  }
+  for (SlowClient& writer : writers) EXPECT_EQ(writer.finish_upload(Opcode::kSet), Status::kOk);
+}
+
 TEST(LargeValueTest, StalledReadersKeepAtMostAQuarterOfTheTenant) {
   CacheHarness harness(kOptions);
   TestClient client(harness);

@@ -360,11 +360,11 @@ EvictionEpoch SegmentCleaner::review_entry(IndexSlot& slot, size_t record_bytes,
   const int64_t max_protected_age = record_bytes > store_.geometry.segment_bytes ? 1 : 0;
   if (age <= max_protected_age) return std::min(plan_.max_evicted_deadline + 1, time_.epoch);
   if (!store_.policy.should_renew(entry.item_class, record_bytes + kIndexBytesPerEntry, hash)) {
-    // Renewals and a change of the lifetimes can shorten the horizon below LRU's lifetime. The minimum does
-    // not hold against a stall's margin, so the cleaner always frees a slot.
+    // Renewals and a change of the lifetimes can shorten the horizon below LRU's lifetime. The minimum holds
+    // only at the cutoff: a stall, a release or a lagging lender evicts beyond it, and has to free a slot.
     const int64_t min_lifetime = std::min<int64_t>(store_.policy.get_min_lifetime(entry.item_class),
                                                    kMaxLifetimeInHorizons * time_.get_horizon());
-    if (age >= min_lifetime || plan_.max_evicted_deadline > segment_.deadline) return early_deadline;
+    if (age >= min_lifetime || plan_.max_evicted_deadline > time_.cutoff + 1) return early_deadline;
     return std::min(plan_.max_evicted_deadline + min_lifetime - age, time_.epoch);
   }
   // A renewed item stays older than one that has just been stored or read.

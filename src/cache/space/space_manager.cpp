@@ -107,6 +107,7 @@ MaintenanceStatus SpaceManager::run_step(TimePoint now, UnixSeconds unix_now) {
   const bool has_started_upload = staged != nullptr && remote_tier_.start_upload(*staged, now);
   if (has_started_upload) status = get_status(now, unix_now);
   update_writer_wait(status);
+  unindexed_chains_.track_progress(status);
   result = std::max(result, limit_owner_wait(status));
   status.pending_block_count = index_maintainer_.count_pending_blocks();
 

@@ -21,6 +21,7 @@
 #include "cache/space/segment_cleaner.h"
 #include "cache/space/segment_order.h"
 #include "cache/space/segment_search.h"
+#include "cache/space/unindexed_chains.h"
 #include "cache/space/writer_priority.h"
 #include "cache/store/item_store.h"
 
@@ -86,6 +87,8 @@ class SpaceManager {
   static bool can_read_back(const SpaceStatus& status);
   bool free_remote_slot(const SpaceStatus& status);
   static bool defers_eviction(const SpaceStatus& status);
+  // Returns true if it has made garbage, which is then cleaned instead of an eviction.
+  bool discard_unindexed_chains(const SpaceStatus& status);
   bool start_evacuation(const SpaceStatus& status);
   static CleaningPlan plan_eviction(const SpaceStatus& status, const Segment& segment, const Stall& stall);
   double get_garbage_share(const Segment& segment, UnixSeconds now) const;
@@ -109,6 +112,7 @@ class SpaceManager {
   RecencyMaintainer recency_maintainer_{store_, order_};
   DictionaryMaintainer dictionary_maintainer_;
   PinnedChains pinned_chains_;
+  UnindexedChains unindexed_chains_{store_, pinned_chains_};
   FlushedSegments flushed_segments_{store_};
   std::optional<SegmentCleaner> cleaner_;
 

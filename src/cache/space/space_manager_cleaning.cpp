@@ -263,6 +263,7 @@ MaintenanceStatus SpaceManager::free_local_slot(const SpaceStatus& status) {
   }
   if (defers_eviction(status))
     return status.awaits_suspect_lender ? MaintenanceStatus::kPolling : MaintenanceStatus::kIdle;
+  if (discard_unindexed_chains(status)) return MaintenanceStatus::kWorking;
   Segment* segment = find_local_victim(local_stall_);
   if (segment == nullptr) return MaintenanceStatus::kIdle;
   eviction_time_ = status.now;
@@ -302,6 +303,7 @@ bool SpaceManager::free_remote_slot(const SpaceStatus& status) {
       defers_eviction(status) || find_local_garbage(status) != nullptr) {
     return false;
   }
+  if (discard_unindexed_chains(status)) return true;
   eviction_time_ = remote_eviction_time_ = status.now;
   return remote_tier_.start_read_back(*segment, /*evicts=*/true, status.now);
 }
@@ -316,6 +318,13 @@ bool SpaceManager::defers_eviction(const SpaceStatus& status) {
   // While free slots are delayed, items are evicted for a writer or a page's owner, but not for a reserve.
   return status.get_delayed_slot_count() > 0 && (!status.is_writer_waiting || status.awaits_suspect_lender) &&
          status.release_count == 0;
+}
+
+bool SpaceManager::discard_unindexed_chains(const SpaceStatus& status) {
+  if (!unindexed_chains_.discard_excess(status)) return false;
+  local_search_.discard_result();
+  remote_search_.discard_result();
+  return true;
 }
 
 bool SpaceManager::start_evacuation(const SpaceStatus& status) {

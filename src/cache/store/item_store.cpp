@@ -89,7 +89,11 @@ size_t ItemStore::get_record_bytes(IndexEntry entry) const {
 
 void ItemStore::account_removal(IndexEntry entry, ThreadState& state) const {
   state.entry_count.add(-1);
-  if (entry.is_chain()) return intrusive_ptr_release(&get_chain(entry));
+  if (entry.is_chain()) {
+    Chain& chain = get_chain(entry);
+    if (chain.reference_count > 1) unindexed_chain_ids.add_id(chain.id);
+    return intrusive_ptr_release(&chain);
+  }
   Segment& segment = log.get_segment(entry.segment);
   account_garbage(segment, get_record_bytes(entry) + segment.get_tag_bytes(), state);
 }

@@ -20,6 +20,7 @@
 #include "cache/log/record.h"
 #include "cache/remote/deferred_updates.h"
 #include "cache/store/cache_options.h"
+#include "cache/store/chain_id_queue.h"
 #include "cache/store/eviction_clock.h"
 #include "cache/store/recent_misses.h"
 #include "cache/store/thread_state.h"
@@ -104,6 +105,8 @@ class ItemStore {
   Log log;
   Index index;
   ChainTable chains;
+  mutable ChainIdQueue
+      unindexed_chain_ids;  // Of new chains, and of those that clients hold at their removal.
   DeferredUpdates deferred_updates;
   eviction::EvictionPolicy policy;
   EvictionClock clock;
