@@ -64,6 +64,7 @@ TEST(HerdingTest, ABuyerInALargeFleetTakesScarceIdlePagesBeforeLiveOnes) {
 TEST(HerdingTest, ALoneBuyerInALargeFleetEvictsNothingBesideTheOnlyIdleOffer) {
   TestFleet fleet(TradingMode::kFleet, 1h);
   std::vector<TestTenant*> tenants;
+  tenants.reserve(100);
   for (size_t server = 0; server < 100; ++server) tenants.push_back(&fleet.add_empty_tenant(server));
   fleet.run_for(10ms);
   for (const TestTenant* tenant : tenants) {
