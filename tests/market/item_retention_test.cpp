@@ -149,6 +149,23 @@ TEST(ItemRetentionTest, OwnerBorrowsIdlePagesInsteadOfThoseOfANeighborsIndex) {
   EXPECT_EQ(owner.get_evicted_pages(), 0);
 }
 
+TEST(ItemRetentionTest, ShortBurstTakesNoItemsForItsLead) {
+  TestFleet fleet(TradingMode::kFleet, 1h);
+  TestTenant& carts = fleet.add_empty_tenant(0);
+  TestTenant& writer = fleet.add_empty_tenant(1);
+  for (const TestTenant* tenant : {&carts, &writer})
+    fleet.reload_tenant(*tenant, [](TenantSettings& settings) { settings.floor_pages = kTestTenantPages; });
+  for (int count = 0; count < 4; ++count) fleet.add_empty_tenant(2);
+  fleet.run_for(2s);
+  writer.start_writes(kTestTenantPages - 14, 5s);
+  carts.start_writes(kTestTenantPages + 140, 10s);
+  fleet.run_for(15s);
+  writer.start_writes(15, 30ms);
+  fleet.run_for(5s);
+  EXPECT_EQ(carts.get_evicted_pages(), 0);
+  EXPECT_EQ(carts.get_dropped_page_count(), 0);
+}
+
 TEST(ItemRetentionTest, LaterTenantGetsItsShareOfCreditAndNoPageMovesBack) {
   TestFleet fleet(TradingMode::kFleet, 1h);
   TestTenant& writer = fleet.add_empty_tenant(0);

@@ -262,7 +262,11 @@ void UtilityMarketPolicy::request_remote_pages(Market& market, const TenantAccou
                        .price_limit = price_limit,
                        .demand_seconds = account.get_demand_seconds()};
     if (opening_pages > 0) {
-      lease_bid.bids.append_step(count, bid);
+      // The pages beyond the tenant's claim must be idle ones.
+      const uint32_t claimed_pages =
+          subtract_saturating(valuation.bids.count_pages_above(kCreditPrice), account.get_position());
+      lease_bid.bids.append_step(std::min(count, opening_pages + claimed_pages), bid);
+      lease_bid.bids.raise_prices(count, kCreditPrice);
     } else {
       lease_bid.bids = slice_bids(valuation.bids, account.get_position(), count);
     }

@@ -20,12 +20,19 @@ uint32_t round_up_pages(double pages) {
   return static_cast<uint32_t>(std::clamp(std::ceil(pages), 0.0, 1e9));
 }
 
+uint32_t add_sale_margin(uint32_t lead_pages) { return lead_pages + std::max(kMarginPages, lead_pages / 2); }
+
 }  // namespace
 
 void TenantAccount::apply_report(const TenantReport& report, TimePoint now) {
   const TenantReport previous = std::exchange(report_, report);
-  if (previous.curve && now > report_time_)
-    fill_.record_interval(previous, report, to_seconds(now - report_time_), page_bytes_, get_used_pages());
+  if (previous.curve && now > report_time_) {
+    const double seconds = to_seconds(now - report_time_);
+    const double old_growth_bytes = fill_.get_total_growth_bytes();
+    fill_.record_interval(previous, report, seconds, page_bytes_, get_used_pages());
+    recent_growth_bytes_ = (recent_growth_bytes_ * std::exp(-seconds / to_seconds(2 * kLeadTime))) +
+                           fill_.get_total_growth_bytes() - old_growth_bytes;
+  }
   report_time_ = now;
   is_valuation_outdated_ = true;
 }
@@ -158,8 +165,8 @@ uint32_t TenantAccount::get_tier_overhead_pages() const {
   return round_up_pages(report_.usage.remote_overhead_pages - report_.usage.local_overhead_pages);
 }
 
-uint32_t TenantAccount::get_lead_pages() const {
-  const double pages = fill_.get_lead_bytes() / page_bytes_;
+uint32_t TenantAccount::compute_lead_pages(double lead_bytes) const {
+  const double pages = lead_bytes / page_bytes_;
   double item_pages = compute_item_bytes(report_.usage) / page_bytes_;
   // Protected items have room for a notice at any fill rate, and for a burst too small to raise that rate.
   if (curve_valuation_.protected_pages > 0) {
@@ -234,16 +241,21 @@ void TenantAccount::update_valuation(const MarketOptions& options, TimePoint now
   needed_pages_ = std::min({used_pages, valuation_.active_pages, valuation_.credit_pages});
   // It buys one lead ahead and sells only beyond a further margin, so that no page moves back and forth.
   const uint32_t lead_pages = get_lead_pages();
-  const uint32_t spare_pages = lead_pages + std::max(kMarginPages, lead_pages / 2);
+  const uint32_t spare_pages = add_sale_margin(lead_pages);
   const uint32_t valued_pages = std::min(needed_pages_ + spare_pages, valuation_.credit_pages);
   update_protection(spare_pages, now);
   const uint32_t reserved_pages = std::min(state_.reserved_pages, report_.page_limit);
   const PriceSchedule claims =
       compute_credit_prices(valued_pages, state_.settings.size_pages, state_.settings.weight);
-  for (PriceSchedule* bids : {&valuation_.bids, &valuation_.recall_bids}) {
-    bids->raise_prices(claims);
-    bids->raise_prices(reserved_pages, kCreditPrice);
-  }
+  // A burst may end at once, so the lead beyond its growth so far takes idle pages, and no other tenant's
+  // credit.
+  const uint32_t claimed_pages =
+      std::min(valued_pages, needed_pages_ + add_sale_margin(compute_lead_pages(recent_growth_bytes_)));
+  valuation_.bids.raise_prices(
+      compute_credit_prices(claimed_pages, state_.settings.size_pages, state_.settings.weight));
+  valuation_.recall_bids.raise_prices(claims);
+  for (PriceSchedule* bids : {&valuation_.bids, &valuation_.recall_bids})
+    bids->raise_prices(std::max(valued_pages, reserved_pages), kCreditPrice);
   valuation_.asks.truncate_prices(valued_pages);
   valuation_.asks.raise_prices(claims);
   // A surge would recall the cold pages of its own size as soon as it has sold them.

@@ -67,7 +67,8 @@ class TenantAccount {
   uint32_t get_required_local_pages() const;
   uint32_t get_used_pages() const;
   uint32_t get_tier_overhead_pages() const;
-  uint32_t get_lead_pages() const;
+  uint32_t get_lead_pages() const { return compute_lead_pages(fill_.get_lead_bytes()); }
+  uint32_t compute_lead_pages(double lead_bytes) const;
   uint32_t get_round_trip_pages() const;
   uint32_t count_idle_borrowed_pages() const;
   PageCapacity compute_capacity() const;
@@ -80,6 +81,7 @@ class TenantAccount {
   TimePoint report_time_;
   bool is_valuation_outdated_ = true;
   FillRateEstimator fill_;
+  double recent_growth_bytes_ = 0;  // Decays over twice kLeadTime.
 
   std::shared_ptr<const MissCurve> evaluated_curve_;
   Valuation curve_valuation_;  // Of evaluated_curve_.
