@@ -47,6 +47,16 @@ TEST_F(ShutdownTest, EndsEarlyIfNoServerOffersIdlePages) {
   EXPECT_TRUE(poll_shutdown(0, 2100ms));
 }
 
+TEST_F(ShutdownTest, ALargeFleetWaitsLongerForAnOffer) {
+  start_servers(61);
+  for (size_t server = 1; server < 64; ++server)
+    run_step(server, [](Tracker& tracker, TimePoint now) { tracker.start_drain(0s, now); });
+  run_for(10s);
+  prepare_shutdown(0);
+  EXPECT_FALSE(poll_shutdown(0, 2900ms));
+  EXPECT_TRUE(poll_shutdown(0, 200ms));
+}
+
 TEST_F(ShutdownTest, ServersThatStopTogetherDoNotWaitForEachOther) {
   borrow_pages(0, 1, 20);
   for (const size_t server : {0, 1}) prepare_shutdown(server);

@@ -1,13 +1,17 @@
 #include "cluster/tracker/tracker.h"
 
+#include <bit>
 #include "cluster/core/wire.h"
+
 #include "cluster/tracker/mechanism.h"
 
 namespace memtide {
 namespace {
 
-// Long enough for a new offer to arrive by gossip.
-constexpr Duration kShutdownStallTimeout = std::chrono::seconds(2);
+// Long enough for a new offer to arrive by gossip: 2 s, and 1 s more for each doubling from 64 members on.
+Duration compute_shutdown_stall_timeout(uint32_t member_count) {
+  return std::chrono::seconds(2 + std::bit_width(member_count / 64));
+}
 
 }  // namespace
 
@@ -293,7 +297,8 @@ bool Tracker::poll_shutdown(TimePoint now) {
                           [](const Offer& offer) { return offer.supply.idle_pages > 0; })) {
     parts.progress_time = now;
   }
-  return lent_pages == 0 || now - parts.progress_time >= kShutdownStallTimeout;
+  return lent_pages == 0 ||
+         now - parts.progress_time >= compute_shutdown_stall_timeout(parts.get_member_count());
 }
 
 void Tracker::shut_down(TimePoint now) {
