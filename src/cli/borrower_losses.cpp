@@ -1,10 +1,12 @@
 #include "cli/borrower_losses.h"
 
 #include <algorithm>
+#include <map>
 #include <optional>
 #include <thread>
 
 #include "base/arithmetic.h"
+#include "market/auction/lender_selector.h"
 
 namespace memtide {
 namespace {
@@ -38,6 +40,26 @@ uint64_t count_idle_pages(const json& status, const json& lender) {
   return can_lend || has_borrower ? std::max<uint64_t>(idle_pages, status.at("idle_pages")) : 0;
 }
 
+// The idle pages that `tenant` of `borrower` can take within its limit of lenders. `idle_pages` has those of
+// each server, by its name.
+uint64_t count_reachable_pages(std::map<std::string, uint64_t> idle_pages, const json& borrower,
+                               const json& tenant, const json& drained_node) {
+  const auto take_pages = [&](const json& node) { return std::exchange(idle_pages[node], 0); };
+  uint64_t page_count = take_pages(borrower.at("node"));
+  size_t lender_count = 0;
+  for (const json& lease : borrower.at("borrowed")) {
+    if (lease.at("tenant") != tenant || lease.at("node") == drained_node) continue;
+    page_count += take_pages(lease.at("node"));
+    ++lender_count;
+  }
+  for (; lender_count < kMaxLendersPerTenant; ++lender_count) {
+    const auto largest =
+        std::ranges::max_element(idle_pages, {}, [](const auto& entry) { return entry.second; });
+    page_count += std::exchange(largest->second, 0);
+  }
+  return page_count;
+}
+
 // A tenant evicts for other reasons too, so evictions count only if its server found no replacement.
 uint64_t count_removed_items(const json& before, const json& after, const json& tenant_name) {
   const json* old_tenant = find_tenant(before, tenant_name);
@@ -56,7 +78,19 @@ uint64_t count_removed_items(const json& before, const json& after, const json& 
 
 DrainForecast forecast_drain(const FleetStatus& fleet, const json& lender) {
   const uint64_t page_bytes = lender.at("page_bytes");
+  std::map<std::string, uint64_t> idle_pages;
+  for (const auto& [node, status] : fleet.servers) {
+    if (status.at("incarnation") != lender.at("incarnation") && status.at("zone") == lender.at("zone") &&
+        status.at("page_bytes") == page_bytes) {
+      idle_pages[node.name] += count_idle_pages(status, lender);
+    }
+  }
+  for (const auto& [member, error] : fleet.unreachable) {
+    if (member.is_member() && lender.at("zone") == member.node.zone && member.node.page_bytes == page_bytes)
+      idle_pages[member.node.name] += member.summary.pool_pages;
+  }
   DrainForecast forecast;
+  for (const auto& [name, page_count] : idle_pages) forecast.idle_bytes += page_count * page_bytes;
   // Borrowers replace their empty pages too, so only the last one to buy can do without them.
   std::optional<uint64_t> spare_pages;
   for (const json& lease : lender.at("lent")) {
@@ -67,20 +101,16 @@ DrainForecast forecast_drain(const FleetStatus& fleet, const json& lender) {
     const uint64_t free_pages = tenant == nullptr ? 0 : tenant->value("free_pages", uint64_t{0});
     const uint64_t page_count = lease.at("page_count");
     forecast.needed_bytes += page_count * page_bytes;
-    if (free_pages < page_count) spare_pages = std::min(spare_pages.value_or(free_pages), free_pages);
+    if (free_pages >= page_count) continue;
+    spare_pages = std::min(spare_pages.value_or(free_pages), free_pages);
+    if (tenant == nullptr) continue;
+    const uint64_t reachable_pages =
+        count_reachable_pages(idle_pages, borrower->status, lease.at("tenant"), lender.at("node"));
+    if (reachable_pages < page_count - free_pages)
+      return {(page_count - free_pages) * page_bytes, reachable_pages * page_bytes};
   }
   // Without a borrower that needs any of its lent pages, nothing can be lost.
   forecast.needed_bytes = spare_pages ? forecast.needed_bytes - (*spare_pages * page_bytes) : 0;
-  for (const auto& [node, status] : fleet.servers) {
-    if (status.at("incarnation") != lender.at("incarnation") && status.at("zone") == lender.at("zone") &&
-        status.at("page_bytes") == page_bytes) {
-      forecast.idle_bytes += count_idle_pages(status, lender) * page_bytes;
-    }
-  }
-  for (const auto& [member, error] : fleet.unreachable) {
-    if (member.is_member() && lender.at("zone") == member.node.zone && member.node.page_bytes == page_bytes)
-      forecast.idle_bytes += member.summary.pool_pages * page_bytes;
-  }
   return forecast;
 }
 

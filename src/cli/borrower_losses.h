@@ -15,7 +15,8 @@ struct DrainForecast {
   uint64_t idle_bytes = 0;    // Within their reach. A member that does not answer counts as empty.
 };
 
-// `lender` is the /v1/status of the server to drain.
+// `lender` is the /v1/status of the server to drain. If one borrower alone lacks pages, the result is its
+// own.
 DrainForecast forecast_drain(const FleetStatus& fleet, const nlohmann::json& lender);
 
 // Counts the items that the borrowers of one server lose from its construction on.

@@ -114,9 +114,10 @@ int check_drain(const ClientOptions& client, const Target& target) {
   if (forecast.needed_bytes <= forecast.idle_bytes) return kExitSuccess;
   return report_error(
       kExitFailure,
-      fmt::format("the drain would lose items: the borrowers need {} elsewhere, and {} is idle. "
-                  "Nothing has changed; add memory, or pass --force",
-                  format_size(forecast.needed_bytes), format_size(forecast.idle_bytes)));
+      fmt::format(
+          "the drain would lose items: the borrowers need {} elsewhere, and {} is idle within their reach. "
+          "Nothing has changed; add memory, or pass --force",
+          format_size(forecast.needed_bytes), format_size(forecast.idle_bytes)));
 }
 
 // Returns the exit code.

@@ -60,8 +60,18 @@ TEST_F(FleetCapacityTest, DrainDoesNotCountEmptyPagesThatTheirTenantKeeps) {
 }
 
 TEST_F(FleetCapacityTest, DrainExpectsAllBorrowersButOneToReplaceTheirEmptyPages) {
+  fleet_.servers.push_back(make_server("empty", 90));
   get_status(1)["lent"].push_back({{"node", "spare"}, {"tenant", "spare"}, {"page_count", 40}});
   EXPECT_EQ(forecast_drain(fleet_, get_status(1)).needed_bytes, 85 * kMiB);
+}
+
+TEST_F(FleetCapacityTest, DrainCountsOnlyAsManyLendersAsABorrowerMayHave) {
+  fleet_.servers.pop_back();
+  for (int index = 0; index < 50; ++index) fleet_.servers.push_back(make_server(std::to_string(index), 1));
+  EXPECT_EQ(forecast_drain(fleet_, get_status(1)).idle_bytes, 32 * kMiB);
+  fleet_.servers.push_back(make_server("full", 0));
+  get_status(0)["borrowed"].push_back({{"node", "full"}, {"tenant", "shop"}, {"page_count", 1}});
+  EXPECT_EQ(forecast_drain(fleet_, get_status(1)).idle_bytes, 31 * kMiB);
 }
 
 TEST_F(FleetCapacityTest, ReservationDoesNotHoldThePagesOfACrashedOrDrainedLender) {
