@@ -3,7 +3,7 @@
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
-from pymemcache.client.base import Client
+from pymemcache.client.base import Client, PooledClient
 
 from support.fleet import TIMEOUT_SECONDS, make_tenant
 from support.processes import wait_until
@@ -43,6 +43,18 @@ def test_stampede_reads_the_database_once(server, does_filler_die):
         values = list(executor.map(read_through, range(CLIENT_COUNT)))
     assert len(readers) == 1 + does_filler_die
     assert values.count(b"9.99") == CLIENT_COUNT - does_filler_die
+
+
+@pytest.mark.xfail(reason="n135: a connection never waits for itself", raises=AssertionError, strict=True)
+def test_threads_that_share_a_pool_read_the_database_once(server):
+    pool = PooledClient(server.get_endpoint("shop"), timeout=TIMEOUT_SECONDS)
+    observer = TextConnection(server.get_endpoint("shop"))
+    assert pool.get("price") is None
+    with ThreadPoolExecutor() as executor:
+        reader = executor.submit(pool.get, "price")
+        wait_until(lambda: reader.done() or observer.get_statistic("memtide_miss_waits") > 0, "the second get")
+        pool.set("price", b"9.99")
+        assert reader.result() == b"9.99"
 
 
 def test_proxies_that_fill_for_each_other_do_not_deadlock(fleet, server):
