@@ -8,9 +8,9 @@ Found by an independent tester (a model).
 
 **Fix.** The files are read on a thread that a stop signal abandons, as N52's lookups are. That was first rejected, because a server at
 its thread limit could no longer revoke a password. Such a server now reads them itself, and only it still waits for the disk. A start
-blocks SIGTERM only after it has read these files. Its read of the state file still delays the signal.
+blocks SIGTERM only after it has read these files. It reads the state and usage files on such a thread too.
 
 **Cost.** A thread for the duration of each reload.
 
 **Tests.** In `test_stalled_output.py`: `test_shutdown_does_not_wait_for_the_file_of_a_reload` and
-`test_sigterm_ends_a_start_that_waits_for_its_file`. Both failed without the fix.
+`test_sigterm_ends_a_start_that_waits_for_its_file` and `..._its_state`. All failed without the fix.

@@ -85,8 +85,14 @@ Result<std::unique_ptr<Server>> Server::start(const Config& config,
   if (!fitted) return tl::unexpected(fitted.error());
   log_lowered_buffers(config, *fitted);
   const auto shared_config = std::make_shared<const Config>(*fitted);
-  auto store = std::make_unique<StateStore>(*shared_config, config_path);
-  Result<std::unique_ptr<ControlLoop>> control = ControlLoop::start(shared_config, store->load_state());
+  auto loaded = call_until_stopped([shared_config, config_path] {
+    auto store = std::make_unique<StateStore>(*shared_config, config_path);
+    SavedState state = store->load_state();
+    return std::pair(std::move(store), std::move(state));
+  });
+  if (!loaded) return make_error("the server is stopping, and its state or usage file is not read yet");
+  auto& [store, state] = *loaded;
+  Result<std::unique_ptr<ControlLoop>> control = ControlLoop::start(shared_config, state);
   if (!control) return tl::unexpected(control.error());
   std::unique_ptr<Server> server(
       new Server(shared_config, config_path, std::move(store), std::move(*control)));

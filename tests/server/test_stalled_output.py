@@ -81,6 +81,18 @@ def test_shutdown_does_not_wait_for_the_file_of_a_reload(fleet, is_command):
             server.stop()
 
 
+@pytest.mark.parametrize("suffix", [".state.json", ".usage.json"])
+def test_sigterm_ends_a_start_that_waits_for_its_state(fleet, suffix):
+    server = fleet.add_server("a", make_tenant("shop", "8MiB"))
+    server.write_config()
+    path = server.config_path.with_suffix(suffix)
+    os.mkfifo(path)
+    with start_process(MEMTIDE, "serve", "--config", server.config_path) as process, path.open("w"):
+        process.terminate()
+        wait_until(lambda: process.poll() is not None, "the exit")
+    assert process.returncode == 1
+
+
 def test_sigterm_ends_a_start_that_waits_for_its_file(tmp_path):
     config_path = tmp_path / "memtide.toml"
     os.mkfifo(config_path)
