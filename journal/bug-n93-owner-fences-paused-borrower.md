@@ -10,7 +10,7 @@ Found by an independent tester (a model).
 
 **Fix.** An owner's notice asks for an acknowledgement, in an optional field. It is overdue after 100 ms without one, or 100 ms before
 its end. If idle pages are for sale, the owner then cancels it. Until the borrower's next heartbeat the owner first takes idle pages and
-those of other holders, and recalls the remainder as before, so a failed purchase costs it no item.
+those of other holders, and recalls the remainder as before. With many silent offers that was not enough; see N140.
 
 With no idle memory elsewhere, the borrower still lost 1,092 carts beside its own empty pages. Each heartbeat now lists up to 1,024 of those
 for each lease, and any recall fences them first. A grant discards the list, since a growing borrower's newest pages are its emptiest. The

@@ -72,6 +72,14 @@ TEST_F(PausedBorrowerTest, OwnerTakesItsPagesIfTheIdleServerIsPausedToo) {
   EXPECT_EQ(owner_.get_evicted_pages(), 0);
 }
 
+TEST_F(PausedBorrowerTest, OwnerTakesItsPagesIfManyIdleServersArePausedToo) {
+  for (size_t server = 2; server < 22; ++server) fleet_.add_empty_tenant(server);
+  fleet_.run_for(5s);
+  for (size_t server = 2; server < 22; ++server) fleet_.set_paused(server, true);
+  fill_owner(kTestTenantPages - 15, 0s);
+  EXPECT_EQ(owner_.get_evicted_pages(), 0);
+}
+
 TEST_F(PausedBorrowerTest, OwnerTakesItsPagesBeyondItsMaxRemote) {
   fleet_.reload_tenant(owner_, [](TenantSettings& settings) { settings.max_remote_pages = 8; });
   add_idle_tenant(2);

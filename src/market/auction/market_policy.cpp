@@ -213,8 +213,10 @@ uint32_t UtilityMarketPolicy::cover_demand(Market& market, const TenantAccount& 
 }
 
 bool UtilityMarketPolicy::can_buy_idle_pages(const MarketView& view, const TenantAccount& account) const {
+  // After an overdue request, this server may be cut off from all offers.
   return local_market_.has_idle_neighbor(account) ||
-         (account.get_remote_allowance_pages() > 0 && count_offered_idle_pages(list_offers(view)) > 0);
+         (!account.get_state().has_overdue_request && account.get_remote_allowance_pages() > 0 &&
+          count_offered_idle_pages(list_offers(view)) > 0);
 }
 
 std::vector<LenderCandidate> UtilityMarketPolicy::list_lenders(const MarketView& view,
