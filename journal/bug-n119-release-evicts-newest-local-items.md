@@ -14,4 +14,15 @@ a release of 31% of the borrowed pages took 16% of the 7,000 newest items.
 **Cost.** A partial release by a full tenant has only as many read-backs in flight as its reserve has slots, so it is slower on a link with a long round trip. In 2 of 4 runs on real processes, a writer still
 took the last local slots a few times, which evicted 3 to 5 segments at 75% to 92% of the horizon. Any full borrower does that now and then.
 
+That residue is not listed as a bug. It needs a tenant whose items exceed all its pages, so no item that fits is lost, and architecture.md says that such a tenant's writers evict instead of waiting
+for its leased pages. Eviction by segments is also only close to LRU in any tenant: an item goes if it is due within an eighth of its age, and ages count in epochs. In process, with a writer that
+never lets maintenance catch up, the youngest evicted item had this share of the age at which an exact LRU of equally many items evicts:
+
+| | No leased pages | Three quarters leased |
+| --- | --- | --- |
+| Steady | 86% to 90% | 91% |
+| Releasing 240 of 1,024 pages | 84% | 81% to 86% |
+
+The 75% of the real processes did not repeat there.
+
 **Test.** `ProtectedOrderTest.AReleaseOfTheOldestPagesEvictsNoNewItem`, which failed without the fix for both page sizes.

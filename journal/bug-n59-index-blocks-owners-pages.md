@@ -20,3 +20,6 @@ of idle memory. Now an owner that can borrow idle pages leaves those of the inde
 evictions of remote items, and it gave up 10 to 20 pages a second. In single runs the owner lost nothing at 5 MB/s, 0.2% to 9% at 20 MB/s,
 and 0.5% to 8% at 50 MB/s, and nothing beside values of 1,000 bytes. Evicting instead of waiting for uploads does not end that.
 A faster way to shrink the index was not tried. `test_tiny_item_holder.py` is expected to fail, and did so in 4 of 5 runs.
+
+Since N138 the owner's writers wait for each page, which covers the holder's usual 20 to 110 ms. The test still failed in 5 of 14 runs. In the three that were traced, the holder
+had returned no page for over 200 ms, which ends the wait. Why it pauses was not traced.

@@ -33,6 +33,8 @@ void Cache::expedite_local_release(uint32_t page_count) {
   store_->options.callbacks.request_maintenance();
 }
 
+void Cache::set_awaits_lent_pages(bool is_enabled) { space_->set_awaits_lent_pages(is_enabled); }
+
 void Cache::add_remote_pages(std::span<const RemotePage> pages) {
   space_->get_remote_tier().add_remote_pages(pages);
   borrowed_metadata_->record_page_count(space_->get_remote_tier().get_status(TimePoint::min()).page_count);

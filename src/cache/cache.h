@@ -43,6 +43,9 @@ class Cache {
   void release_local_pages(uint32_t page_count);
   // For the next `page_count` of those pages, it evicts instead of waiting for a lender or for max_bandwidth.
   void expedite_local_release(uint32_t page_count);
+  // While enabled, a writer waits for further local pages instead of evicting. That ends after kMaxWriterWait
+  // without a page, until the next one arrives.
+  void set_awaits_lent_pages(bool is_enabled);
 
   void add_remote_pages(std::span<const RemotePage> pages);
   // Vacates up to `page_count` more pages at `lender`, empty and old ones first. Their items move to the

@@ -81,6 +81,10 @@ void EffectExecutor::apply_effect(const effect::ExpediteLocalPages& effect) {
   tenants_.get_tenants().at(effect.tenant)->get_cache().expedite_local_release(effect.page_count);
 }
 
+void EffectExecutor::apply_effect(const effect::SetAwaitsLentPages& effect) {
+  tenants_.get_tenants().at(effect.tenant)->get_cache().set_awaits_lent_pages(effect.is_enabled);
+}
+
 void EffectExecutor::apply_effect(const effect::AddRemotePages& effect) {
   const std::shared_ptr<Lender>& lender = lenders_.at(effect.lender);
   Cache& cache = get_changing_cache(effect.tenant);

@@ -47,6 +47,7 @@ class EffectExecutor {
   void apply_effect(const effect::AddLocalPages& effect);
   void apply_effect(const effect::ReleaseLocalPages& effect);
   void apply_effect(const effect::ExpediteLocalPages& effect);
+  void apply_effect(const effect::SetAwaitsLentPages& effect);
   void apply_effect(const effect::AddRemotePages& effect);
   void apply_effect(const effect::ReleaseRemotePages& effect);
   void apply_effect(const effect::DropRemotePages& effect);

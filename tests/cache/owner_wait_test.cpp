@@ -1,7 +1,8 @@
-// A release of local pages for an owner that cannot wait for this tenant's uploads.
+// An owner that is out of space: the release of its pages by their holder, and its writers' wait for them.
 #include <gtest/gtest.h>
 
 #include <chrono>
+#include <functional>
 
 #include "tests/cache/numbered_items.h"
 
@@ -67,6 +68,60 @@ TEST_F(OwnerWaitTest, PromptLenderTakesTheItemsOfExpeditedPages) {
   run_for(milliseconds(300), milliseconds(1));
   EXPECT_EQ(harness_.get_released_local_count(), 24);
   EXPECT_EQ(count_intact_items(), kItemCount);
+}
+
+// The tenant has lent half of its pages.
+class LentPageWaitTest : public testing::Test {
+ protected:
+  LentPageWaitTest() { harness_.get_cache().set_awaits_lent_pages(true); }
+
+  // Calls `on_wait` with the total wait so far, whenever a write is blocked. Returns that total.
+  milliseconds store_items(uint32_t item_count, const std::function<void(milliseconds)>& on_wait) {
+    const TimePoint start_time = harness_.get_time();
+    const auto get_wait = [&] {
+      return std::chrono::duration_cast<milliseconds>(harness_.get_time() - start_time);
+    };
+    for (uint32_t count = 0; count < item_count; ++count, ++next_index_) {
+      const std::string key = make_key(next_index_);
+      const std::string value = make_value(next_index_, kValueBytes);
+      Operation operation{.opcode = Opcode::kSet, .key = key, .value = value};
+      for (client_.start_batch({&operation, 1}); !client_.resume_batch();) on_wait(get_wait());
+      EXPECT_EQ(client_.get_replies().at(0).status, Status::kOk);
+    }
+    return get_wait();
+  }
+
+  static constexpr uint32_t kValueBytes = 900;
+  static constexpr uint32_t kFittingItemCount = 1600;  // Fill about 100 pages.
+  CacheHarness harness_{{.page_bytes = 16 * kKiB, .local_pages = 64, .spare_pages = 64}};
+  TestClient client_{harness_};
+  uint32_t next_index_ = 0;
+};
+
+TEST_F(LentPageWaitTest, WriterWaitsForPagesInsteadOfEvicting) {
+  store_items(kFittingItemCount, [&](milliseconds wait) {
+    if (wait == milliseconds(150)) harness_.restore_local_pages();
+  });
+  EXPECT_EQ(count_hits(client_, 0, kFittingItemCount, kValueBytes), kFittingItemCount);
+}
+
+TEST_F(LentPageWaitTest, PagesThatDoNotArriveDelayTheWritersOnce) {
+  const milliseconds wait = store_items(10 * kFittingItemCount, [](milliseconds) {});
+  EXPECT_GE(wait, milliseconds(190));
+  EXPECT_LE(wait, milliseconds(210));
+  harness_.get_cache().set_awaits_lent_pages(false);
+  harness_.get_cache().set_awaits_lent_pages(true);
+  EXPECT_LE(store_items(kFittingItemCount, [](milliseconds) {}), milliseconds(10));
+  harness_.restore_local_pages();
+  EXPECT_GE(store_items(kFittingItemCount, [](milliseconds) {}), milliseconds(190));
+}
+
+TEST_F(LentPageWaitTest, WaitEndsWhenNoPageIsExpected) {
+  const milliseconds wait = store_items(kFittingItemCount, [&](milliseconds elapsed) {
+    if (elapsed == milliseconds(20)) harness_.get_cache().set_awaits_lent_pages(false);
+  });
+  EXPECT_LE(wait, milliseconds(30));
+  EXPECT_GT(harness_.get_counter(Counter::kEvictedItems), 0);
 }
 
 }  // namespace

@@ -43,6 +43,33 @@ TEST(TenantAccountTest, BuysPagesForTheGarbageOfOverwritesAndPromotions) {
   }
 }
 
+TEST(TenantAccountTest, OnlyAnOwnerOfProtectedItemsBelowItsSizeAwaitsPages) {
+  constexpr uint32_t kItemBytes = 4 * kKiB;
+  constexpr uint32_t kLivePages = 60;
+  constexpr uint64_t kItemCount = kLivePages * kMiB / kItemBytes;
+  constexpr Duration kIdleAge = std::chrono::hours(1);
+  const auto should_await_pages = [&](uint32_t size_pages, Duration item_age) {
+    CurveEstimator estimator(size_pages * kMiB);
+    for (uint64_t key = 0; key < kItemCount; ++key) {
+      const KeyEvent event{
+          .hash = hash_integer(key, 1), .item_bytes = kItemBytes, .kind = KeyEvent::Kind::kStore};
+      if (estimator.is_sampled(event.hash)) estimator.record_events({&event, 1}, 0);
+    }
+    const CacheUsage usage{
+        .local_pages = 64, .free_local_pages = 4, .item_count = kItemCount, .live_bytes = kLivePages * kMiB};
+    const TenantState state{.settings = {.size_pages = size_pages, .idle_age = kIdleAge}, .local_pages = 64};
+    TenantAccount account;
+    for (TimePoint now; now <= TimePoint() + item_age; now += std::chrono::minutes(1)) {
+      account.apply_report(make_tenant_report(estimator, {}, usage, 2000, kIdleAge, now), now);
+      account.apply_state(state, kMiB, {}, now);
+    }
+    return account.should_await_lent_pages();
+  };
+  EXPECT_TRUE(should_await_pages(128, kIdleAge / 2));
+  EXPECT_FALSE(should_await_pages(64, kIdleAge / 2));
+  EXPECT_FALSE(should_await_pages(128, 2 * kIdleAge));
+}
+
 TEST(FillRateEstimatorTest, AnUnfinishedUploadIsGrowthAndAPeakOfCleaningIsNot) {
   FillRateEstimator fill;
   TenantReport report;

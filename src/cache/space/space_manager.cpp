@@ -25,9 +25,6 @@ constexpr double kPressureSegmentCount = 32;
 // Memory pressure is reported this many pages before eviction starts.
 constexpr uint32_t kPressureFreePages = 8;
 
-// A longer gap between steps means that this process was not running, which is no fault of the network.
-constexpr Duration kMaxCountedStepGap = std::chrono::milliseconds(1);
-
 // A tenant counts as full for this long after it has started to evict a segment.
 constexpr Duration kTurnoverDuration = std::chrono::seconds(1);
 // After a release of pages, the uploads get this long to restore the local reserve.
@@ -108,6 +105,7 @@ MaintenanceStatus SpaceManager::run_step(TimePoint now, UnixSeconds unix_now) {
   if (has_started_upload) status = get_status(now, unix_now);
   update_writer_wait(status);
   unindexed_chains_.track_progress(status);
+  owner_wait_.record_page_count(status.log.page_count);
   result = std::max(result, limit_owner_wait(status));
   status.pending_block_count = index_maintainer_.count_pending_blocks();
 

@@ -16,6 +16,7 @@
 #include "cache/space/dictionary_maintainer.h"
 #include "cache/space/flushed_segments.h"
 #include "cache/space/index_maintainer.h"
+#include "cache/space/owner_wait.h"
 #include "cache/space/page_releaser.h"
 #include "cache/space/recency_maintainer.h"
 #include "cache/space/segment_cleaner.h"
@@ -36,6 +37,7 @@ class SpaceManager {
   RemoteTier& get_remote_tier() { return remote_tier_; }
   void release_local_pages(uint32_t page_count) { releaser_.request_release(page_count); }
   void expedite_local_release(uint32_t page_count) { releaser_.expedite_release(page_count); }
+  void set_awaits_lent_pages(bool is_enabled) { owner_wait_.set_enabled(is_enabled); }
   // For a writer that is about to wait for a step of maintenance.
   void request_wakeup();
   // For one that is about to wait for a slot, and has waited for `previous_wait` already.
@@ -87,6 +89,7 @@ class SpaceManager {
   static bool can_read_back(const SpaceStatus& status);
   bool free_remote_slot(const SpaceStatus& status);
   static bool defers_eviction(const SpaceStatus& status);
+  bool try_await_lent_pages(const SpaceStatus& status);
   // Returns true if it has made garbage, which is then cleaned instead of an eviction.
   bool discard_unindexed_chains(const SpaceStatus& status);
   bool start_evacuation(const SpaceStatus& status);
@@ -114,6 +117,7 @@ class SpaceManager {
   PinnedChains pinned_chains_;
   UnindexedChains unindexed_chains_{store_, pinned_chains_};
   FlushedSegments flushed_segments_{store_};
+  OwnerWait owner_wait_;
   std::optional<SegmentCleaner> cleaner_;
 
   std::atomic<bool> has_waiting_writer_{false};

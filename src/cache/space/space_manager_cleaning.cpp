@@ -263,6 +263,7 @@ MaintenanceStatus SpaceManager::free_local_slot(const SpaceStatus& status) {
   }
   if (defers_eviction(status))
     return status.awaits_suspect_lender ? MaintenanceStatus::kPolling : MaintenanceStatus::kIdle;
+  if (try_await_lent_pages(status)) return MaintenanceStatus::kPolling;
   if (discard_unindexed_chains(status)) return MaintenanceStatus::kWorking;
   Segment* segment = find_local_victim(local_stall_);
   if (segment == nullptr) return MaintenanceStatus::kIdle;
@@ -300,7 +301,7 @@ bool SpaceManager::free_remote_slot(const SpaceStatus& status) {
   }
   Segment* segment = find_remote_victim(status);
   if (segment == nullptr || SegmentOrder::choose_earlier(segment, find_local_victim({})) != segment ||
-      defers_eviction(status) || find_local_garbage(status) != nullptr) {
+      defers_eviction(status) || find_local_garbage(status) != nullptr || try_await_lent_pages(status)) {
     return false;
   }
   if (discard_unindexed_chains(status)) return true;
@@ -318,6 +319,13 @@ bool SpaceManager::defers_eviction(const SpaceStatus& status) {
   // While free slots are delayed, items are evicted for a writer or a page's owner, but not for a reserve.
   return status.get_delayed_slot_count() > 0 && (!status.is_writer_waiting || status.awaits_suspect_lender) &&
          status.release_count == 0;
+}
+
+// The market recalls pages, or ends the wait, only when it gets a report.
+bool SpaceManager::try_await_lent_pages(const SpaceStatus& status) {
+  if (!owner_wait_.try_defer_eviction(status)) return false;
+  store_.options.callbacks.report_memory_pressure();
+  return true;
 }
 
 bool SpaceManager::discard_unindexed_chains(const SpaceStatus& status) {

@@ -12,6 +12,8 @@ namespace memtide {
 
 // A write waits this long for space that needs no eviction. Clients would take a longer wait for a failure.
 inline constexpr Duration kMaxWriterWait = std::chrono::milliseconds(200);
+// A longer gap between steps means that this process was not running, which is no fault of the network.
+inline constexpr Duration kMaxCountedStepGap = std::chrono::milliseconds(1);
 
 struct SpaceStatus {
   // Free leased slots that cannot be written now, because their lender is silent or its link is busy.

@@ -66,6 +66,10 @@ struct ExpediteLocalPages {
   TenantId tenant = kNoTenant;
   uint32_t page_count = 0;
 };
+struct SetAwaitsLentPages {
+  TenantId tenant = kNoTenant;
+  bool is_enabled = false;
+};
 struct AddRemotePages {
   TenantId tenant = kNoTenant;
   Incarnation lender = 0;
@@ -123,8 +127,9 @@ struct Log {
 using Effect =
     std::variant<effect::SendControl, effect::SendGossip, effect::PopulatePages, effect::DiscardPages,
                  effect::StartTenant, effect::StopTenant, effect::AddLocalPages, effect::ReleaseLocalPages,
-                 effect::ExpediteLocalPages, effect::AddRemotePages, effect::ReleaseRemotePages,
-                 effect::DropRemotePages, effect::SetLeaseDeadline, effect::RemoveLender,
-                 effect::MeasureTransferRate, effect::ExposePages, effect::FencePages, effect::Log>;
+                 effect::ExpediteLocalPages, effect::SetAwaitsLentPages, effect::AddRemotePages,
+                 effect::ReleaseRemotePages, effect::DropRemotePages, effect::SetLeaseDeadline,
+                 effect::RemoveLender, effect::MeasureTransferRate, effect::ExposePages, effect::FencePages,
+                 effect::Log>;
 
 }  // namespace memtide

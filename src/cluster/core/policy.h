@@ -145,6 +145,8 @@ class Market : public MarketView {
   virtual uint32_t release_noticed_pages(TenantId donor, uint32_t page_count, TenantId receiver) = 0;
   // The donors of the next `page_count` of the receiver's `arriving_pages` stop waiting for a slow network.
   virtual void expedite_transfers(TenantId receiver, uint32_t page_count) = 0;
+  // While enabled, the tenant's writers wait briefly for further local pages instead of evicting.
+  virtual void set_awaits_lent_pages(TenantId tenant, bool is_enabled) = 0;
   // `lender` is any live member. A tenant has at most one open request at each lender.
   virtual uint32_t request_pages(TenantId tenant, Incarnation lender, uint32_t page_count, std::string bid,
                                  const TradeReason& reason) = 0;

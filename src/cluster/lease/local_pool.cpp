@@ -208,6 +208,13 @@ void LocalPool::expedite_releases(TenantId receiver, uint32_t page_count) {
   }
 }
 
+void LocalPool::set_awaits_lent_pages(TenantId tenant, bool is_enabled) {
+  const auto entry = tenants_.find(tenant);
+  if (entry != tenants_.end() && std::exchange(entry->second.awaits_lent_pages, is_enabled) != is_enabled) {
+    context_.emit_effect(effect::SetAwaitsLentPages{.tenant = tenant, .is_enabled = is_enabled});
+  }
+}
+
 void LocalPool::cancel_reload_notices() {
   for (auto& [id, tenant] : tenants_) {
     std::erase_if(tenant.notices, [&](const LocalTenant::Notice& notice) {

@@ -51,6 +51,7 @@ struct LocalTenant {
   uint32_t shrunk_pages = 0;     // By how much the latest reload has lowered its size.
   uint32_t reserved_pages = 0;
   TimePoint reservation_end;
+  bool awaits_lent_pages = false;  // What the cache has been told.
 };
 
 class LocalPool {
@@ -73,6 +74,7 @@ class LocalPool {
   // Cancels the notices that have no destination.
   // See Market::expedite_transfers.
   void expedite_releases(TenantId receiver, uint32_t page_count);
+  void set_awaits_lent_pages(TenantId tenant, bool is_enabled);
   void cancel_reload_notices();
   void enforce_notices();
   TimePoint get_next_deadline() const;

@@ -32,6 +32,9 @@ struct Mechanism : Market {
   void expedite_transfers(TenantId receiver, uint32_t page_count) override {
     pool.expedite_releases(receiver, page_count);
   }
+  void set_awaits_lent_pages(TenantId tenant, bool is_enabled) override {
+    pool.set_awaits_lent_pages(tenant, is_enabled);
+  }
   uint32_t request_pages(TenantId tenant, Incarnation lender, uint32_t page_count, std::string bid,
                          const TradeReason& reason) override;
   uint32_t recall_pages(LeaseId lease, uint32_t page_count, TenantId receiver, Duration notice,

@@ -136,6 +136,7 @@ void LocalMarket::expedite_recalls(Market& market, const TenantAccount& owner) {
     end_notices(market, tenant, page_count);
   if (const uint32_t page_count = owner.get_awaited_pages(); page_count > 0)
     market.expedite_transfers(tenant, page_count);
+  market.set_awaits_lent_pages(tenant, owner.should_await_lent_pages());
 }
 
 void LocalMarket::end_notices(Market& market, TenantId tenant, uint32_t page_count) {

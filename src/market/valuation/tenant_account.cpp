@@ -91,17 +91,28 @@ uint32_t TenantAccount::get_awaited_pages() const {
   return std::min(state_.arriving_pages, subtract_saturating(required_pages, state_.local_pages));
 }
 
+// It also holds before a fill starts, since a burst can take the free pages between two reports.
+bool TenantAccount::should_await_lent_pages() const {
+  if (!report_.curve || state_.local_pages >= state_.settings.size_pages) return false;
+  const uint32_t used_pages = get_used_pages();
+  return needed_pages_ + get_round_trip_pages() >= used_pages &&
+         std::max(valuation_.protected_pages, state_.incoming_pages > 0 ? get_entitled_pages() : 0) >
+             used_pages;
+}
+
 uint32_t TenantAccount::get_required_local_pages() const {
   if (!fill_.is_growing()) return 0;
   const bool is_protected = valuation_.protected_pages > state_.local_pages;
   const uint32_t write_pages = round_up_pages(compute_item_bytes(report_.usage) / page_bytes_);
   const uint32_t required_pages = needed_pages_ + get_round_trip_pages() + (is_protected ? write_pages : 0);
-  // Protected items also take the pages whose notice is a drain's or a reload's.
-  const uint32_t entitled_pages =
-      std::min(std::max(state_.local_pages + state_.incoming_pages, valuation_.protected_pages),
-               state_.settings.size_pages);
   const uint32_t other_pages = state_.remote_pages + state_.noticed_pages + state_.requested_pages;
-  return std::min(subtract_saturating(required_pages, other_pages), entitled_pages);
+  return std::min(subtract_saturating(required_pages, other_pages), get_entitled_pages());
+}
+
+// Protected items also take the pages whose notice is a drain's or a reload's.
+uint32_t TenantAccount::get_entitled_pages() const {
+  return std::min(std::max(state_.local_pages + state_.incoming_pages, valuation_.protected_pages),
+                  state_.settings.size_pages);
 }
 
 Duration TenantAccount::get_affordable_notice() const {

@@ -42,6 +42,8 @@ class TenantAccount {
   uint32_t get_urgent_pages() const;
   // The arriving pages that its protected items need now.
   uint32_t get_awaited_pages() const;
+  // True if it has no cold items to evict, and will get pages of its size without notice once it is full.
+  bool should_await_lent_pages() const;
   // How long it can wait for more pages.
   Duration get_affordable_notice() const;
   // Those of the pages under notice that hold no valued items.
@@ -65,6 +67,7 @@ class TenantAccount {
   uint32_t get_held_pages() const { return state_.local_pages + state_.remote_pages; }
   // The local pages that it is entitled to, and needs now.
   uint32_t get_required_local_pages() const;
+  uint32_t get_entitled_pages() const;
   uint32_t get_used_pages() const;
   uint32_t get_tier_overhead_pages() const;
   uint32_t get_lead_pages() const { return compute_lead_pages(fill_.get_lead_bytes()); }

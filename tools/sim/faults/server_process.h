@@ -92,6 +92,7 @@ class ServerProcess : public std::enable_shared_from_this<ServerProcess> {
   void apply_effect(const effect::ExposePages& effect);
   void apply_effect(const effect::FencePages& effect);
   static void apply_effect(const effect::ExpediteLocalPages& /*effect*/) {}
+  static void apply_effect(const effect::SetAwaitsLentPages& /*effect*/) {}
   static void apply_effect(const effect::MeasureTransferRate& /*effect*/) {}
   static void apply_effect(const effect::Log& /*effect*/) {}
 
