@@ -78,3 +78,19 @@ def test_lost_syn_does_not_lengthen_an_outage(fleet):
         wait_until(lambda: len(subprocess.check_output(["ss", "-Htn", "state", "syn-sent", f"dport = {port}"])
                                .splitlines()) >= 8, "overlapping probes")
     wait_until(lambda: "lender_recovered" in tenant.server.read_log(), "the recovery")
+
+
+@pytest.mark.own_network
+@pytest.mark.xfail(reason="n137: each lost SYN of a read's own connection takes a read timeout of the wait",
+                   raises=AssertionError)
+def test_append_survives_lost_syns_at_a_lender_that_answers_probes(fleet):
+    tenant = RemoteTenant(fleet, trading={"lease_term": "20s"})
+    client = tenant.server.connect(tenant.name)
+    keys = list(tenant.store_remote_items())[:100]
+    tenant.server.config["trading"]["read_timeout"] = "50ms"
+    tenant.server.reload()
+    wait_until(lambda: "config_reloaded" in tenant.server.read_log())
+    port = split_address(tenant.lender.peer_address)[1]
+    # The read opens the first connection, and then alternates with the probes.
+    with drop_packets(f"tcp dport {port} tcp flags == syn numgen inc mod 2 == 0"):
+        assert all(client.append(key, b"suffix", noreply=False) for key in keys)

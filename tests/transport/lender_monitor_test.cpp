@@ -44,6 +44,29 @@ TEST(LenderMonitorTest, LenderWithConnectionsInItsAcceptQueueIsNotBlocked) {
   expect_no_blocked_event(borrower, format_endpoint(acceptor.local_endpoint()));
 }
 
+// As when the handshake's segments are lost.
+TEST(LenderMonitorTest, StalledHandshakeDoesNotDelayFurtherProbes) {
+  TestPeer borrower({.incarnation = 1});
+  asio::io_context context;
+  asio::ip::tcp::acceptor acceptor(context, {asio::ip::address_v4::loopback(), 0});
+  acceptor.non_blocking(true);
+  const auto lender = std::make_shared<Lender>(2, format_endpoint(acceptor.local_endpoint()));
+  lender->set_lease_deadline(TimePoint::max());
+  EXPECT_EQ(borrower.read_item({lender, 0, 1}, 0, 5), std::nullopt);
+
+  std::vector<TcpSocket> sockets;
+  EXPECT_TRUE(wait_until([&] {
+    ErrorCode error;
+    if (TcpSocket socket = acceptor.accept(error); !error) sockets.push_back(std::move(socket));
+    // The read's connection, and two probes.
+    return std::ranges::count_if(sockets, [](const TcpSocket& socket) {
+             ErrorCode reset_error;
+             socket.remote_endpoint(reset_error);
+             return !reset_error;
+           }) >= 3;
+  }));
+}
+
 TEST(LenderMonitorTest, BorrowerWithoutDescriptorsReportsNoBlockedLender) {
   if (!std::string_view(MEMTIDE_SANITIZERS).empty()) GTEST_SKIP() << "a sanitizer needs descriptors";
   TestPeer borrower({.incarnation = 1});

@@ -18,6 +18,9 @@ constexpr Duration kEarlySynInterval = std::chrono::milliseconds(10);
 constexpr Duration kLateSynInterval = std::chrono::milliseconds(40);
 // The probes that may wait for an answer to their SYN. The oldest stays, for a network with long round trips.
 constexpr size_t kMaxProbeCount = 8;
+// A connected probe may be waiting for TCP to repeat a segment. So this many probes of one suspicion start
+// although another has connected. Each occupies the accept queue of a paused lender.
+constexpr size_t kMaxRedundantProbeCount = 4;
 
 // In multiples of the read timeout.
 constexpr int kUnreachableTimeouts = 10;  // How long a lender is suspect before it is unreachable.
@@ -38,6 +41,7 @@ struct LenderMonitor::Probes {
   asio::steady_timer timer;                         // Canceled by a success.
   std::vector<std::shared_ptr<TcpSocket>> sockets;  // Of the unfinished ones, oldest first.
   Duration blocked_duration{};                      // See LenderEvent::kBlocked. Each event resets it.
+  size_t redundant_count = 0;
   bool has_succeeded = false;
 };
 
@@ -122,13 +126,16 @@ Duration LenderMonitor::start_probe(const std::shared_ptr<Lender>& lender,
   if (std::ranges::any_of(sockets, is_connected)) {
     // The connection may be in the accept queue of a lender that is out of descriptors.
     probes->blocked_duration = {};
-    return kLateSynInterval;
+    if (probes->redundant_count == kMaxRedundantProbeCount) return kLateSynInterval;
+    ++probes->redundant_count;
   }
   // A lender that refuses or resets connections is probed less and less often.
   const bool has_unanswered_syn = !sockets.empty();
   if (sockets.size() == kMaxProbeCount) {
-    abort_socket(*sockets[1]);
-    sockets.erase(sockets.begin() + 1);
+    const auto unanswered = std::find_if_not(sockets.begin() + 1, sockets.end(), is_connected);
+    if (unanswered == sockets.end()) return kLateSynInterval;
+    abort_socket(**unanswered);
+    sockets.erase(unanswered);
   }
   sockets.push_back(std::make_shared<TcpSocket>(context_));
   spawn_task(context_.get_executor(), run_probe(lender, probes, sockets.back()));

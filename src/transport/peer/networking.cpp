@@ -16,7 +16,8 @@ constexpr int kMinRetransmissionTimeoutOption = 45;
 constexpr int kMinRetransmissionTimeoutMicroseconds = 20'000;
 
 // Supported options fail only on a connection that has already ended, which its next operation reports.
-void set_tcp_option(TcpSocket& socket, int name, int value) {
+template <typename Socket>
+void set_tcp_option(Socket& socket, int name, int value) {
   setsockopt(socket.native_handle(), IPPROTO_TCP, name, &value, sizeof(value));
 }
 
@@ -58,6 +59,10 @@ void configure_peer_socket(TcpSocket& socket) {
   set_tcp_option(socket, TCP_KEEPIDLE, kKeepaliveIdleSeconds);
   set_tcp_option(socket, TCP_KEEPINTVL, kKeepaliveIntervalSeconds);
   set_tcp_option(socket, TCP_KEEPCNT, kKeepaliveProbeCount);
+}
+
+void configure_peer_acceptor(asio::ip::tcp::acceptor& acceptor) {
+  set_tcp_option(acceptor, kMinRetransmissionTimeoutOption, kMinRetransmissionTimeoutMicroseconds);
 }
 
 void set_acknowledgement_timeout(TcpSocket& socket, Duration timeout) {

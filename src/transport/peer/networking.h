@@ -37,8 +37,11 @@ void spawn_task(const asio::any_io_executor& executor, asio::awaitable<void> tas
 asio::awaitable<bool> wait_for_timer(asio::steady_timer& timer, Duration duration);
 
 // Sets what every peer connection needs: no Nagle delay, and keepalives that remove the
-// connection of a vanished peer.
+// connection of a vanished peer. Call it before connect, since TCP derives the first retransmission timeouts
+// from the minimum that was set when it exchanged the SYNs.
 void configure_peer_socket(TcpSocket& socket);
+// Sets that minimum for the connections that `acceptor` will accept.
+void configure_peer_acceptor(asio::ip::tcp::acceptor& acceptor);
 
 // Makes the kernel reset the connection if sent data stays unacknowledged for `timeout`.
 void set_acknowledgement_timeout(TcpSocket& socket, Duration timeout);

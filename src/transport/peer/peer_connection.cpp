@@ -118,7 +118,12 @@ asio::awaitable<std::optional<PeerSession>> PeerConnector::connect_peer(std::sha
   const Hello hello{.client = identity_, .channel = channel, .server_incarnation = incarnation};
   const std::vector<std::string> keys = keys_.get_keys();
   for (size_t index = 0;; ++index) {
-    const auto [error] = co_await socket->async_connect(endpoint, kAwait);
+    ErrorCode error;
+    if (!socket->is_open()) std::ignore = socket->open(endpoint.protocol(), error);
+    if (!error) {
+      configure_peer_socket(*socket);
+      std::tie(error) = co_await socket->async_connect(endpoint, kAwait);
+    }
     if (error) {
       resolver_.report_failure(address, resolved->front());
       if (failure != nullptr && error == asio::error::connection_refused) *failure = ConnectFailure::kRefused;
@@ -128,7 +133,6 @@ asio::awaitable<std::optional<PeerSession>> PeerConnector::connect_peer(std::sha
       }
       co_return log_unreachable(address, error);
     }
-    configure_peer_socket(*socket);
 
     const auto tls = std::make_shared<TlsStream>(keys[index], index + 1 < keys.size());
     HandshakeExchange exchange(*socket, *tls);

@@ -16,6 +16,7 @@ constexpr Duration kAcceptRetryInterval = std::chrono::milliseconds(100);
 PeerListener::PeerListener(asio::ip::tcp::acceptor acceptor, const PeerConnector& connector,
                            Handler on_authenticated)
     : acceptor_(std::move(acceptor)), connector_(connector), on_authenticated_(std::move(on_authenticated)) {
+  configure_peer_acceptor(acceptor_);
   spawn_task(acceptor_.get_executor(), accept_connections());
 }
 
