@@ -215,6 +215,15 @@ TEST_P(TextProtocolTest, StatisticsCountCommandsAndCanBeReset) {
   EXPECT_EQ(send_request("stats unknown\r\n"), "ERROR\r\n");
 }
 
+TEST_P(TextProtocolTest, StatisticsOmitTheCommandsThatMemcachedOmits) {
+  send_request("set k 0 0 1\r\nx\r\n");
+  EXPECT_THAT(
+      send_request("stats reset\r\nms k 1 MA C99999\r\ny\r\nmd k I\r\nma a N0\r\nma b N0 MD\r\nstats\r\n"),
+      AllOf(HasSubstr("RESET\r\nEX\r\nHD\r\nHD\r\nHD\r\n"), HasSubstr("STAT cas_badval 0\r\n"),
+            HasSubstr("STAT delete_hits 0\r\n"), HasSubstr("STAT incr_misses 0\r\n"),
+            HasSubstr("STAT decr_misses 0\r\n")));
+}
+
 class TextLimitTest : public testing::Test {
  protected:
   CacheHarness harness_{kTieredCache};

@@ -133,7 +133,8 @@ void decide_store(const Context& context) {
                             : request_store(context, operation.expiry, counter);
   }
   if (is_concatenation || !options.invalidates || *options.expected_cas > item.cas) {
-    return report_status(context, Status::kCasMismatch, Counter::kCasMismatches);
+    return report_status(context, Status::kCasMismatch,
+                         is_concatenation ? std::nullopt : std::optional(Counter::kCasMismatches));
   }
   // A late write of an older version is kept, but as stale. The expiry and the recache winner remain.
   item.set_value(operation.get_value());
@@ -158,10 +159,11 @@ bool parse_number(std::string_view value, uint64_t& number) {
 void decide_arithmetic(const Context& context, NumberBuffer& buffer) {
   const auto& [operation, options, is_found, now, decision, item] = context;
   const bool is_increment = operation.opcode == Opcode::kIncrement;
-  Counter counter = is_increment ? Counter::kIncrementMisses : Counter::kDecrementMisses;
+  const Counter miss_counter = is_increment ? Counter::kIncrementMisses : Counter::kDecrementMisses;
+  std::optional<Counter> counter;  // Creating the item is neither a hit nor a miss.
   uint64_t number = options.initial_number;
   if (!is_found) {
-    if (!options.autovivify_expiry) return report_status(context, Status::kNotFound, counter);
+    if (!options.autovivify_expiry) return report_status(context, Status::kNotFound, miss_counter);
     autovivify_item(context);
   } else {  // A stale number stays stale.
     if (item.get_value_bytes() > 0 && has_cas_mismatch(context))
@@ -194,7 +196,7 @@ void decide_delete(const Context& context) {
   item.is_stale = options.invalidates;
   decision.is_in_place = !options.removes_value_only;
   apply_new_expiry(context);
-  request_write(context, Counter::kDeleteHits);
+  request_write(context, options.invalidates ? std::nullopt : std::optional(Counter::kDeleteHits));
 }
 
 [[gnu::noinline]] void decide_command(const Operation& operation, bool is_found, UnixSeconds now,

@@ -54,10 +54,12 @@ inline void decide_without_item(const Operation& operation, Decision& decision) 
     decision.result = {.status = Status::kNotStored};
   } else if (compares_cas_token(operation)) {
     decision.result = {.status = Status::kCasMismatch};
-    decision.counter = operation.opcode == Opcode::kDelete ? Counter::kDeleteMisses : Counter::kCasMismatches;
+    if (!is_concatenation(operation))
+      decision.counter =
+          operation.opcode == Opcode::kDelete ? Counter::kDeleteMisses : Counter::kCasMismatches;
   } else if (operation.opcode == Opcode::kDelete) {
     decision.result = {.status = Status::kOk};
-    decision.counter = Counter::kDeleteHits;
+    if (options == nullptr || !options->invalidates) decision.counter = Counter::kDeleteHits;
     if (options == nullptr || !(options->invalidates || options->removes_value_only))
       decision.action = Decision::Action::kRemove;
   } else if (options != nullptr && options->is_touch_only) {
