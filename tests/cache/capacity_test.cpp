@@ -1,4 +1,5 @@
 // What the cache retains: memory use, reclamation order, eviction, and pages that come and go.
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include <random>
@@ -292,6 +293,23 @@ TEST(CapacityTest, FindsGarbageAfterManySegmentIdsHaveBeenUsed) {
 }
 
 // Maintenance runs only while the writer is blocked.
+// One overwritten record is 1/18 of its segment, which is between the two limits of the threshold for
+// compaction.
+TEST(CapacityTest, WritePressureStartsNoEvictionInANearlyFullTenant) {
+  constexpr uint32_t kItemCount = 4396;
+  constexpr uint32_t kValueBytes = 3480;
+  CacheHarness harness({.page_bytes = kMiB, .local_pages = 16});
+  TestClient client(harness);
+  store_range(client, 0, kItemCount, kValueBytes);
+  for (uint32_t write = 0; write < 2 * kItemCount; ++write) {
+    const uint32_t index = hash_integer(write, 1) % kItemCount;
+    client.execute_operation(
+        {.opcode = Opcode::kSet, .key = make_key(index), .value = make_value(index, kValueBytes)});
+  }
+  const uint64_t evicted_count = harness.get_counter(Counter::kEvictedItems);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(evicted_count, 0) << "N144: the threshold doubles", "N144");
+}
+
 TEST(CapacityTest, SaturatingOverwritesLoseNothingThatFits) {
   CacheHarness harness({.page_bytes = 64 * kKiB, .local_pages = 128});
   TestClient client(harness);
