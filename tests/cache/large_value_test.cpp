@@ -1,4 +1,5 @@
 // Values that are chains of chunks.
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include <cmath>
@@ -6,6 +7,7 @@
 #include <list>
 #include <optional>
 #include <random>
+#include <ranges>
 
 #include "tests/cache/numbered_items.h"
 
@@ -20,14 +22,17 @@ constexpr std::chrono::seconds kStallDuration(Chain::kRecentReadSeconds);
 // A connection that writes or reads one value slowly.
 class SlowClient {
  public:
-  SlowClient(CacheHarness& harness, uint32_t index)
-      : harness_(harness), reader_(harness.get_network()), key_(make_key(index)) {}
+  SlowClient(CacheHarness& harness, uint32_t index, Opcode upload_opcode = Opcode::kSet)
+      : harness_(harness),
+        reader_(harness.get_network()),
+        key_(make_key(index)),
+        upload_opcode_(upload_opcode) {}
 
   void upload_bytes(std::string_view bytes, uint32_t total_bytes) {
     if (!upload_) upload_.emplace(total_bytes);
     for (; !bytes.empty(); harness_.finish_maintenance()) {
       CacheAccess access = start_access();
-      bytes.remove_prefix(access.append_value(*upload_, prepare(access, Opcode::kSet), bytes).value());
+      bytes.remove_prefix(access.append_value(*upload_, prepare(access, upload_opcode_), bytes).value());
     }
   }
 
@@ -81,6 +86,7 @@ class SlowClient {
   CacheHarness& harness_;
   FakeReader reader_;
   const std::string key_;
+  const Opcode upload_opcode_;
   AccessState state_;
   std::optional<ValueUpload> upload_;
   ChainReference chain_;
@@ -658,6 +664,18 @@ TEST_P(UnindexedChainTest, SimultaneousUploadsOfOneKeyEvictNoOlderItem) {
   EXPECT_EQ(count_items(), kItemCount);
 }
 
+// Expected to fail (n147): active uploads of replace, append and prepend have no share of the tenant.
+TEST_P(UnindexedChainTest, SimultaneousReplacesOfOneKeyEvictNoOlderItem) {
+  const std::string piece(kChainBytes / 10, 'v');
+  for (uint32_t index = 0; index < kClientCount; ++index)
+    slow_clients_.emplace_back(harness_, 0, Opcode::kReplace);
+  for (int round = 0; round < 10; ++round) {
+    for (SlowClient& writer : slow_clients_) writer.upload_bytes(piece, kChainBytes);
+  }
+  const uint32_t item_count = count_items();
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(item_count, kItemCount), "item_count");
+}
+
 TEST(LargeValueTest, SimultaneousUploadsOfDistinctKeysCanTakeHalfOfAFullTenant) {
   CacheHarness harness(kOptions);
   TestClient client(harness);
@@ -669,6 +687,98 @@ TEST(LargeValueTest, SimultaneousUploadsOfDistinctKeysCanTakeHalfOfAFullTenant) 
     harness.advance_time(std::chrono::milliseconds(200));
   }
   for (SlowClient& writer : writers) EXPECT_EQ(writer.finish_upload(Opcode::kSet), Status::kOk);
+}
+
+// The uploads of each test take more than a quarter of a full tenant.
+class ConcurrentUploadTest : public testing::Test {
+ protected:
+  static constexpr uint32_t kWriterCount = 16;
+  static constexpr uint32_t kUploadBytes = 50'000;
+  static constexpr uint32_t kPieceCount = 10;
+
+  ConcurrentUploadTest() { store_range(client_, 1000, 5000, 500); }
+
+  void upload_pieces(uint32_t piece_count) {
+    for (uint32_t round = 0; round < piece_count; ++round) {
+      for (SlowClient& writer : writers_)
+        writer.upload_bytes(std::string(kUploadBytes / kPieceCount, 'v'), kUploadBytes);
+    }
+  }
+  void cause_evictions() { store_range(client_, 10'000, 400, 500); }
+  Status get_status() { return client_.execute_operation({.opcode = Opcode::kGet, .key = key_}).status; }
+  // The key's sets begin in the order of `writers_`.
+  void upload_sets() {
+    for (uint32_t index = 0; index < 2 * kWriterCount; ++index) writers_.emplace_back(harness_, 0);
+    upload_pieces(kPieceCount);
+    cause_evictions();
+  }
+
+  const std::string key_ = make_key(0);
+  CacheHarness harness_{kOptions};
+  TestClient client_{harness_};
+  std::deque<SlowClient> writers_;
+};
+
+TEST_F(ConcurrentUploadTest, KeyIsPresentIfTheLatestSetIsTheShortest) {
+  for (uint32_t index = 0; index < 2 * kWriterCount; ++index) writers_.emplace_back(harness_, 0);
+  upload_pieces(1);
+  SlowClient latest(harness_, 0);
+  latest.upload_bytes(std::string(1000, 'v'), 1000);
+  upload_pieces(kPieceCount - 1);
+  cause_evictions();
+  for (SlowClient& writer : writers_) writer.finish_upload(Opcode::kSet);
+  EXPECT_EQ(latest.finish_upload(Opcode::kSet), Status::kOk);
+  EXPECT_EQ(get_status(), Status::kOk);
+}
+
+TEST_F(ConcurrentUploadTest, KeyIsPresentIfSetsFinishInReverseOrder) {
+  upload_sets();
+  uint32_t refused_count = 0;
+  for (SlowClient& writer : std::views::reverse(writers_)) {
+    refused_count += writer.finish_upload(Opcode::kSet) == Status::kNotStored ? 1 : 0;
+    EXPECT_EQ(get_status(), Status::kOk);
+  }
+  EXPECT_GT(refused_count, 0);
+}
+
+// The first set may have timed out, and the refused one be its retry.
+TEST_F(ConcurrentUploadTest, RefusedSetRemovesTheValueOfASetThatBeganEarlier) {
+  SlowClient first(harness_, 0);
+  first.upload_bytes(std::string(2 * kUploadBytes, '1'), 2 * kUploadBytes);
+  upload_sets();
+  ASSERT_EQ(first.finish_upload(Opcode::kSet), Status::kOk);
+  ASSERT_EQ(writers_.front().finish_upload(Opcode::kSet), Status::kNotStored);
+  EXPECT_EQ(get_status(), Status::kNotFound);
+}
+
+TEST_F(ConcurrentUploadTest, EveryAppendToOneKeyIsStored) {
+  for (uint32_t index = 0; index < kWriterCount; ++index) writers_.emplace_back(harness_, 0, Opcode::kAppend);
+  upload_pieces(kPieceCount);
+  for (int step = 0; step < 10; ++step) harness_.advance_time(std::chrono::milliseconds(100));
+  cause_evictions();
+  store_range(client_, 0, 1, 10);
+  for (; !writers_.empty(); writers_.pop_front())
+    EXPECT_EQ(writers_.front().finish_upload(Opcode::kAppend), Status::kOk);
+}
+
+TEST_F(ConcurrentUploadTest, EveryReplaceOfOneKeyIsStored) {
+  for (uint32_t index = 0; index < kWriterCount; ++index)
+    writers_.emplace_back(harness_, 0, Opcode::kReplace);
+  upload_pieces(kPieceCount);
+  cause_evictions();
+  store_range(client_, 0, 1, 10);
+  for (; !writers_.empty(); writers_.pop_front())
+    EXPECT_EQ(writers_.front().finish_upload(Opcode::kReplace), Status::kOk);
+}
+
+TEST_F(ConcurrentUploadTest, ServerPauseIsNoStall) {
+  for (uint32_t index = 0; index < kWriterCount; ++index) writers_.emplace_back(harness_, index);
+  upload_pieces(kPieceCount - 1);
+  harness_.advance_time(std::chrono::milliseconds(100));
+  harness_.advance_time(std::chrono::milliseconds(700));
+  cause_evictions();
+  upload_pieces(1);
+  for (SlowClient& writer : writers_) EXPECT_EQ(writer.finish_upload(Opcode::kSet), Status::kOk);
 }
 
 TEST(LargeValueTest, StalledReadersKeepAtMostAQuarterOfTheTenant) {

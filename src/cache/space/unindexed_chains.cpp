@@ -11,6 +11,8 @@ namespace {
 
 // An upload that has not grown for this long has stalled.
 constexpr Duration kUploadStallDuration = std::chrono::milliseconds(500);
+// A longer gap between steps may be a pause of the server, during which no upload can grow.
+constexpr Duration kMaxStallClockStep = std::chrono::milliseconds(100);
 constexpr Duration kRefreshInterval = std::chrono::milliseconds(100);
 // Bounds the mean number of chains that are examined for each eviction.
 constexpr size_t kChainsPerEviction = 256;
@@ -19,7 +21,8 @@ constexpr size_t kChainsPerEviction = 256;
 
 void UnindexedChains::track_progress(const SpaceStatus& status) {
   const Duration elapsed = status.now - std::exchange(step_time_, status.now);
-  if (!std::exchange(was_writer_waiting_, status.is_writer_waiting)) clock_ += elapsed;
+  if (!std::exchange(was_writer_waiting_, status.is_writer_waiting))
+    clock_ += std::min(elapsed, kMaxStallClockStep);
   if (status.now < refresh_time_ + kRefreshInterval) return;
   refresh_time_ = status.now;
   refresh_chains();
@@ -58,7 +61,12 @@ void UnindexedChains::refresh_chains() {
     Progress& progress = element.second;
     const bool has_changed =
         progress.value_bytes != chain.value_bytes || progress.read_time != chain.read_time;
-    progress = {chain.hash, chain.value_bytes, chain.read_time, !chain.was_indexed,
+    progress = {chain.hash,
+                chain.value_bytes,
+                chain.read_time,
+                chain.overwrite_token,
+                chain.update_bytes,
+                !chain.was_indexed,
                 has_changed ? clock_ : progress.change_time};
     return false;
   });
@@ -71,9 +79,19 @@ bool UnindexedChains::is_unindexed(const Chain& chain) const {
 
 std::vector<ChainId> UnindexedChains::list_discardable_chains() const {
   std::vector<ChainId> ids;
-  absl::flat_hash_map<uint64_t, ChainId> longest_uploads;  // By hash.
+  absl::flat_hash_map<uint64_t, ChainId> longest_uploads;                         // By hash.
+  absl::flat_hash_map<uint64_t, std::pair<uint64_t, ChainId>> latest_overwrites;  // Token and id, by hash.
   for (const auto& [id, progress] : chains_) {
-    if (!progress.is_upload || clock_ - progress.change_time >= kUploadStallDuration) {
+    const bool is_active = progress.is_upload && clock_ - progress.change_time < kUploadStallDuration;
+    // A refused update would remove the item that the others need. A complete one waits for the server.
+    if (progress.is_upload && progress.update_bytes > 0 &&
+        (is_active || progress.value_bytes == progress.update_bytes))
+      continue;
+    if (is_active && progress.overwrite_token != 0) {
+      auto& latest = latest_overwrites[progress.hash];
+      latest = std::max(latest, std::pair(progress.overwrite_token, id));
+    }
+    if (!is_active) {
       ids.push_back(id);
     } else if (const auto [found, is_new] = longest_uploads.emplace(progress.hash, id); !is_new) {
       const bool is_longer = std::pair(progress.value_bytes, id) >
@@ -81,6 +99,11 @@ std::vector<ChainId> UnindexedChains::list_discardable_chains() const {
       ids.push_back(is_longer ? std::exchange(found->second, id) : id);
     }
   }
+  // A refusal of the latest overwrite would remove the value that another one has stored.
+  std::erase_if(ids, [&](ChainId id) {
+    const auto found = latest_overwrites.find(chains_.at(id).hash);
+    return found != latest_overwrites.end() && found->second.second == id;
+  });
   // Among active chains, the shortest is first: such an upload is furthest from its end.
   std::ranges::sort(ids, {}, [&](ChainId id) {
     const Progress& progress = chains_.at(id);
