@@ -29,6 +29,6 @@ Rejected:
 
 Cost: if two healthy connections write one key during an outage's wait, and the later write is in a pipeline behind that wait, the key misses. That miss is not
 needless. The server has the same bytes at the same times as from a client that has retried and will close, so it can serve the waiting value in neither case. The other value is
-ruled out by the connection's own order, as above. A key with one writer, a wait under 50 ms, and `add`, `cas`, `incr` and `append` are unaffected.
+ruled out by the connection's own order, as above. A key with one writer (but see n148), a wait under 50 ms, and `add`, `cas`, `incr` and `append` are unaffected.
 
 Tests: `WriteBehindALenderTest.*`. `OvertakenValueIsNeverServed` failed without the fix.

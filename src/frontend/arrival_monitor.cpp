@@ -21,6 +21,8 @@ constexpr int kMaxEventsPerCall = 256;
 constexpr int kMaxAcceptsPerPoll = 32;
 // Of the search for the oldest pending request, which visits every socket.
 constexpr Duration kScanInterval = std::chrono::milliseconds(10);
+// The resolution of RecentPolls.
+constexpr Duration kRecentPollInterval = std::chrono::seconds(1);
 
 // Returns nothing if the kernel does not tell.
 std::optional<size_t> count_unread_bytes(int descriptor) {
@@ -30,6 +32,13 @@ std::optional<size_t> count_unread_bytes(int descriptor) {
 }
 
 }  // namespace
+
+PollNumber RecentPolls::add_poll(PollNumber poll, TimePoint now) {
+  if (intervals_.empty() || now >= intervals_.back().end_time)
+    intervals_.push_back({poll, now + kRecentPollInterval});
+  while (intervals_.front().end_time + kMaxAge <= now) intervals_.pop_front();
+  return intervals_.front().first_poll;
+}
 
 ArrivalMonitor::~ArrivalMonitor() {
   if (epoll_descriptor_ >= 0) close(epoll_descriptor_);
@@ -95,6 +104,7 @@ PollNumber ArrivalMonitor::poll_sockets() {
     record_backlogs(poll);
   }
   if (now >= next_scan_time_) update_oldest_pending_poll(poll, now);
+  first_recent_poll_ = recent_polls_.add_poll(poll, now);
   poll_time_ = now;
   completed_poll_ = poll;
   return poll;

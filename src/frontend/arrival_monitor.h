@@ -48,6 +48,24 @@ struct MonitoredSocket : boost::intrusive::list_base_hook<> {
   std::atomic<PollNumber> drained_poll{0};
 };
 
+// Tells the polls of the last kMaxAge from the older ones. Not thread-safe.
+class RecentPolls {
+ public:
+  // Linux stops retransmitting for a closed socket after about 100 s, so older writes overtake nothing.
+  static constexpr Duration kMaxAge = std::chrono::minutes(2);
+
+  // Call for each poll. Returns a poll before which all have started at least kMaxAge before `now`.
+  PollNumber add_poll(PollNumber poll, TimePoint now);
+
+ private:
+  struct Interval {
+    PollNumber first_poll = 0;
+    TimePoint end_time;
+  };
+
+  std::deque<Interval> intervals_;  // The oldest first.
+};
+
 class ArrivalMonitor {
  public:
   // Owns `descriptor`. Runs within a poll, on any thread, and may call only add_socket and the const methods.
@@ -76,6 +94,8 @@ class ArrivalMonitor {
   TimePoint get_poll_time() const { return poll_time_; }
   // No request that is still to be executed had arrived at a poll before this one. It lags by milliseconds.
   PollNumber get_oldest_pending_poll() const { return oldest_pending_poll_; }
+  // The result of RecentPolls::add_poll for the latest poll.
+  PollNumber get_first_recent_poll() const { return first_recent_poll_; }
   // EAGAIN if the latest poll has emptied the backlogs, 0 if it has stopped before, or the errno of its
   // failure.
   int get_accept_error() const { return accept_error_; }
@@ -102,6 +122,8 @@ class ArrivalMonitor {
   std::map<std::shared_ptr<const ListeningSocket>, std::deque<PollNumber>> backlog_polls_;
   PollNumber accept_poll_ = kNoPoll;  // The first that has found the connection that is being accepted.
   TimePoint next_scan_time_;
+  RecentPolls recent_polls_;
+  std::atomic<PollNumber> first_recent_poll_{0};
   std::atomic<PollNumber> started_poll_{0};
   std::atomic<PollNumber> completed_poll_{0};
   std::atomic<TimePoint> poll_time_;

@@ -34,8 +34,9 @@ void RetiredWrites::record_dropped_writes(PollNumber poll, TimePoint time) {
   dropped_end_ = std::max(dropped_end_, time + kRetentionTime);
 }
 
-bool RetiredWrites::may_contain_write(uint32_t key, PollNumber first_poll, TimePoint now) const {
-  if (dropped_poll_ >= first_poll && now < dropped_end_) return true;
+bool RetiredWrites::may_contain_write(uint32_t key, PollNumber first_poll, TimePoint now,
+                                      PollNumber first_recent_poll) const {
+  if (dropped_poll_ >= std::max(first_poll, first_recent_poll) && now < dropped_end_) return true;
   return std::ranges::any_of(blocks_, [&](const Block& block) {
     return block.last_poll >= first_poll && std::ranges::any_of(block.writes, [&](const PackedWrite& write) {
              return write.key == key && block.last_poll - write.age >= first_poll;

@@ -16,8 +16,7 @@ namespace memtide {
 
 class RetiredWrites {
  public:
-  // Linux stops retransmitting for a closed socket after about 100 s, so older writes overtake nothing.
-  static constexpr Duration kRetentionTime = std::chrono::minutes(2);
+  static constexpr Duration kRetentionTime = RecentPolls::kMaxAge;
 
   struct Write {
     uint32_t key = 0;  // A part of its hash.
@@ -29,8 +28,9 @@ class RetiredWrites {
   // Records that writes of unknown keys, up to `poll`, have been dropped. They were executed before `time`.
   void record_dropped_writes(PollNumber poll, TimePoint time);
   // False only if no write of `key` under `first_poll` or later has been added or dropped in the last
-  // kRetentionTime.
-  bool may_contain_write(uint32_t key, PollNumber first_poll, TimePoint now) const;
+  // kRetentionTime. Dropped writes before `first_recent_poll` are older than that, whenever they were added.
+  bool may_contain_write(uint32_t key, PollNumber first_poll, TimePoint now,
+                         PollNumber first_recent_poll = 0) const;
   size_t get_byte_count() const { return byte_count_; }
 
  private:

@@ -34,10 +34,12 @@ Session::Progress Session::process_requests(ByteBuffer& input, ReplyBuffer& outp
   call.previous_authentication_wait = std::exchange(authentication_wait_, std::nullopt);
   if (fill_wait_) fill_wait_->has_new_filler = fill_client_.end_wait() && !fill_wait_->has_been_extended;
   context_.tenant.writes.record_due_flush(unix_now);
+  const Duration previous_wait_time = access_state_.get_lender_wait_time();
   do {
     process_group(call);
     call.check_deadline();
   } while (call.progress.state == State::kYielded && call.has_budget() && !download_);
+  update_lender_wait(call, previous_wait_time);
   record_latency(call.progress);
   if (call.progress.state == State::kYielded) context_.get_counters().yields.add(1);
   if (decoder_.oversized_store_count > 0)
@@ -114,6 +116,11 @@ void Session::process_group(Call& call) {
       requests[index].type != RequestType::kFlush) {
     if (execute_control_request(call, requests[index], operations[index])) ++index;
     call.progress.work_bytes += kControlRequestWorkBytes;
+    // A throttled login that is the last request of a closed connection would only count against its limit.
+    if (authentication_wait_ && index + 1 == operations.size() && decoded_bytes == input.size() &&
+        channel_.get_peer_state() == ClientChannel::PeerState::kClosed &&
+        channel_.count_readable_bytes(1) == 0)
+      state = State::kClosed;
   }
   if (index > 0) first_arrival_ = later_arrival_;
   call.progress.request_count += index;

@@ -18,6 +18,9 @@ using PeerState = ClientChannel::PeerState;
 
 // The shortest wait for a lender after which a client is taken to have timed out.
 constexpr Duration kMinClientTimeout = std::chrono::milliseconds(50);
+// The packets of a held-back pipeline rarely end with a request. After this many batches, the client is taken
+// to await their replies, even if they inherit the date of the requests that have waited.
+constexpr uint8_t kMaxWaitingBatchCount = 3;
 
 bool is_update(Opcode opcode) { return opcode >= Opcode::kAppend && opcode <= Opcode::kDecrement; }
 
@@ -48,6 +51,20 @@ void Session::record_input(const Arrival& arrival, TimePoint time) {
   arrival_time_ = time;
 }
 
+void Session::update_lender_wait(const Call& call, Duration previous_wait_time) {
+  const Duration wait_time = access_state_.get_lender_wait_time();
+  if (wait_time >= kMinClientTimeout && wait_time > previous_wait_time)
+    lender_wait_ = LenderWait{.end_poll = context_.tenant.arrivals.get_started_poll()};
+  if (lender_wait_ && call.progress.state == State::kNeedsInput && call.input.empty() &&
+      channel_.count_readable_bytes(1) == 0 && ++lender_wait_->batch_count == kMaxWaitingBatchCount)
+    lender_wait_.reset();
+}
+
+bool Session::has_waited_for_lender(const Arrival& arrival) const {
+  return access_state_.get_lender_wait_time() >= kMinClientTimeout ||
+         (lender_wait_ && arrival.poll <= lender_wait_->end_poll);
+}
+
 // An upload's value can arrive after the call's poll.
 void Session::poll_before_writes(Call& call) {
   if (call.poll && call.progress.upload_bytes == 0) return;
@@ -74,15 +91,15 @@ OperationResult Session::execute_operation(const Call& call, CacheAccess& access
       context_.tenant.writes.record_write(operation.hash, WriteKind::kUpdate, get_write_origin(call, index));
     return access.execute_operation(operation);
   }
+  const WriteOrigin origin = get_write_origin(call, index);
   // An add replaces no value, so an update that it has overtaken applies to nothing newer than it meant to.
-  write_ = {.origin = get_write_origin(call, index),
+  write_ = {.origin = origin,
             .kind = is_update(opcode) ? WriteKind::kUpdate : WriteKind::kReplacement,
             .recorded_kind =
                 is_update(opcode) || opcode == Opcode::kAdd ? WriteKind::kUpdate : WriteKind::kReplacement,
             .refused_overlap = get_refused_overlap(context_.batch.get_requests()[index], operation),
             .invalidates_if_refused = opcode != Opcode::kAdd,
-            .may_have_timed_out =
-                access_state_.get_lender_wait_time() >= kMinClientTimeout && overwrites_value(operation)};
+            .may_have_timed_out = has_waited_for_lender(origin.arrival) && overwrites_value(operation)};
   OperationResult result = access.execute_operation(operation);
   while (result.status == Status::kNotAdmitted && channel_.get_peer_state() != PeerState::kClosed) {
     if (write_->must_expire()) {

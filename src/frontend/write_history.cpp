@@ -75,7 +75,8 @@ bool WriteHistory::has_retired_overlap(uint64_t hash, const Arrival& arrival) {
       shard.filter.may_contain_key(Entry::make_for_key(hash, WriteKind::kUpdate).get_key(), poll))
     return true;
   return shard.dropped_poll >= poll &&
-         shard.retired_writes.may_contain_write(replacement.key_low, poll, Clock::now());
+         shard.retired_writes.may_contain_write(replacement.key_low, poll, Clock::now(),
+                                                monitor_.get_first_recent_poll());
 }
 
 void WriteHistory::record_write(uint64_t hash, WriteKind kind, const WriteOrigin& origin) {

@@ -159,6 +159,32 @@ TEST_F(DelayedWriteTest, DroppedKeyOvertakesOnlyAClosedStoreThatAsksForAReply) {
             "NS\r\nEN\r\nVA 1\r\n1\r\n");
 }
 
+TEST_F(DelayedWriteTest, UnwrittenKeyIsStoredAfterManyOtherWrites) {
+  late_.record_arrival(write_during_pause("mn\r\n", 450'000));
+  late_.close_connection();
+  // Open: the keys of the dropped writes are unknown, so each of them may be `own`.
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(late_.send_request("ms own 1\r\n1\r\n"), "HD\r\n"), "NS");
+}
+
+TEST(RetiredWritesTest, RetentionTimeCountsFromTheWritesAndNotFromTheirRetirement) {
+  RecentPolls polls;
+  std::vector<RetiredWrites::Write> writes;
+  const TimePoint start_time = Clock::now();
+  for (uint32_t poll = 1; poll <= 5000; ++poll) {
+    EXPECT_EQ(polls.add_poll(poll, start_time + std::chrono::milliseconds(poll)), 1U);
+    writes.push_back({poll, poll});
+  }
+  RetiredWrites retired;
+  TimePoint now = start_time + RetiredWrites::kRetentionTime;
+  retired.add_writes(writes, 8 * kKiB, now);
+  EXPECT_TRUE(retired.may_contain_write(9999, 1, now, polls.add_poll(5001, now)));
+  now += std::chrono::seconds(3);
+  EXPECT_TRUE(retired.may_contain_write(9999, 1, now, polls.add_poll(5002, now)));
+  now += std::chrono::seconds(3);
+  EXPECT_FALSE(retired.may_contain_write(9999, 1, now, polls.add_poll(5003, now)));
+  EXPECT_TRUE(retired.may_contain_write(4600, 1, now, polls.add_poll(5004, now)));
+}
+
 TEST(RetiredWritesTest, DroppedWritesMatterOnlyUpToTheirPollAndForTheRetentionTime) {
   RetiredWrites retired;
   std::vector<RetiredWrites::Write> writes;
@@ -278,6 +304,56 @@ TEST_F(WriteBehindALenderTest, OvertakenValueIsNeverServed) {
     late_.record_arrival();
     EXPECT_EQ(late_.send_request("ms k 1\r\n3\r\nmg k v\r\n"), "HD\r\nVA 1\r\n3\r\n");
   }
+}
+
+TEST_F(WriteBehindALenderTest, OvertakenValueThatArrivesInPartsIsNeverServed) {
+  for (const size_t value_bytes : {10, 30'000}) {
+    EXPECT_EQ(send_behind_touch("ms k " + std::to_string(value_bytes) + "\r\nv", "ms k 1\r\n2\r\n"), "");
+    harness_.advance_time(std::chrono::milliseconds(100));
+    EXPECT_EQ(late_.send_request(std::string(value_bytes - 1, 'v') + "\r\nmg k\r\n", 1000), "HD\r\nEN\r\n");
+  }
+}
+
+// Requests without a record_arrival keep the date of the touch, as those that a receive window holds back do.
+TEST_F(WriteBehindALenderTest, OvertakenValueInAHeldBackPipelineIsNeverServed) {
+  EXPECT_EQ(send_behind_touch("ms a 1 q\r\n", "ms k 1\r\n2\r\n"), "");
+  for (int index = 0; index < 10; ++index) EXPECT_EQ(late_.send_request("1\r\nms a 1 q\r\n"), "");
+  EXPECT_EQ(late_.send_request("1\r\n"), "");
+  EXPECT_EQ(late_.send_request("ms k 1\r\n1\r\nmg k\r\nmg a\r\n"), "HD\r\nEN\r\nHD\r\n");
+}
+
+TEST_F(WriteBehindALenderTest, WriteThatArrivesAfterTheWaitKeepsItsValue) {
+  send_behind_touch("", "ms k 1\r\n2\r\n");
+  late_.run_turn();
+  late_.record_arrival();
+  current_.send_request("ms k 1\r\n2\r\n");
+  EXPECT_EQ(late_.send_request("ms k 1\r\n3\r\nmg k v\r\n"), "HD\r\nVA 1\r\n3\r\n");
+}
+
+TEST_F(WriteBehindALenderTest, ClientThatAwaitsEachBatchKeepsItsLaterValues) {
+  send_behind_touch("mn\r\n", "ms k 1\r\n2\r\n");
+  for (int index = 0; index < 2; ++index) EXPECT_EQ(late_.send_request("mn\r\n"), "MN\r\n");
+  EXPECT_EQ(late_.send_request("ms k 1\r\n3\r\nmg k v\r\n"), "HD\r\nVA 1\r\n3\r\n");
+}
+
+TEST_F(WriteBehindALenderTest, OvertakenValueIsNeverServedAfterThreePausesBetweenRequests) {
+  send_behind_touch("ms a 1 q\r\n1\r\n", "ms k 1\r\n2\r\n");
+  for (int index = 0; index < 2; ++index) late_.send_request("ms a 1 q\r\n1\r\n");
+  // Open: a held-back pipeline whose packets end with requests is taken for separate batches.
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(late_.send_request("ms k 1 q\r\n1\r\nmg k\r\n"), "EN\r\n"), "HD");
+}
+
+TEST_F(WriteBehindALenderTest, LaterWriteThatSharesTheDateOfAWaitingRequestKeepsItsValue) {
+  EXPECT_EQ(send_behind_touch("mn\r\n", "ms k 1\r\n1\r\n"), "MN\r\n");
+  // Open: a write that joins `mn` in the socket after the other connection's reply has the date of `mn`.
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(late_.send_request("ms k 1 q\r\n2\r\nmg k\r\n"), "HD\r\n"), "EN");
+}
+
+TEST_F(WriteBehindALenderTest, OvertakenAddBehindItsOwnDeleteIsNeverServed) {
+  const std::string replies =
+      send_behind_touch("md k q\r\nms k 1 ME q\r\n1\r\nmg k v\r\n", "ms k 1\r\n2\r\n");
+  // Open: only a set or a replace can be overtaken on an open connection.
+  EXPECT_NONFATAL_FAILURE(EXPECT_NE(replies, "VA 1\r\n1\r\n"), "VA 1");
 }
 
 TEST_F(WriteBehindALenderTest, OtherWritesTakeEffect) {

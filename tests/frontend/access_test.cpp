@@ -99,6 +99,20 @@ TEST_F(PasswordGuessTest, DelayedLoginKeepsItsPipeline) {
   EXPECT_EQ(client_.send_request("mg k v\r\n"), "STORED\r\nHD\r\nVA 1\r\nx\r\n");
 }
 
+TEST_F(PasswordGuessTest, ClosedConnectionWaitsOnlyIfRequestsFollowItsLogin) {
+  exhaust_attempts();
+  for (const char* token : {"bob another", "bob secret"}) {
+    SessionClient closed(&client_);
+    closed.close_connection();
+    EXPECT_EQ(closed.send_request(format_login(token)), "");
+    EXPECT_TRUE(closed.is_closed());
+  }
+  client_.close_connection();
+  EXPECT_EQ(client_.send_request(format_login("bob secret") + "ms k 1\r\nx\r\n"), "");
+  harness_.advance_time(kInterval);
+  EXPECT_EQ(client_.run_turn(), "STORED\r\nHD\r\n");
+}
+
 TEST_F(PasswordGuessTest, ConnectionIsClosedAfterWaitingForTwoSeconds) {
   exhaust_attempts();
   EXPECT_EQ(client_.send_request(format_login("bob secret")), "");
