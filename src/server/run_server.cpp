@@ -65,16 +65,15 @@ void drain_before_exit(Server& server, const sigset_t& signals) {
 }  // namespace
 
 int run_server(const std::filesystem::path& config_path) {
-  block_signals({SIGHUP});
+  const sigset_t signals = block_signals({SIGHUP, SIGINT, SIGTERM, SIGURG});
   // The write fails instead.
   for (const int signal_number : {SIGPIPE, SIGXFSZ}) static_cast<void>(std::signal(signal_number, SIG_IGN));
   raise_descriptor_limit();
   if (read_memory_limits().address_space_bytes != UINT64_MAX) conserve_address_space();
 
-  const Result<Config> config = load_config(config_path);
-  if (!config) return report_failure(config.error(), kExitInvalidConfig);
-  // Until here SIGINT and SIGTERM end the process, which may be waiting for a stalled disk.
-  const sigset_t signals = block_signals({SIGHUP, SIGINT, SIGTERM, SIGURG});
+  const Result<Config> config = load_config_until_stopped(config_path);
+  if (!config)
+    return report_failure(config.error(), is_stop_signal_pending() ? kExitFailure : kExitInvalidConfig);
   set_log_level(config->node.log_level);
   Result<std::unique_ptr<Server>> server = start_server(*config, config_path);
   if (!server) return report_failure(server.error(), kExitFailure);

@@ -28,16 +28,6 @@ std::vector<NamedCounter> get_transport_counters(const PeerTransport& transport)
   };
 }
 
-Result<Config> load_config_until_stopped(const std::filesystem::path& path) {
-  try {
-    return call_until_stopped([path] { return load_config(path); })
-        .value_or(make_error("the server is stopping, and {} or a file that it names is not read yet",
-                             path.string()));
-  } catch (const std::system_error&) {
-    return load_config(path);  // At its thread limit, a server must still be able to revoke a password.
-  }
-}
-
 void log_rejected_reload(const std::string& error) {
   log_event(LogLevel::kError, "reload_rejected", "error={:?} action={:?}", error,
             "the previous configuration stays in force");
@@ -69,6 +59,16 @@ Result<> check_renames(const Config& current, const Config& next, const ReloadRe
 }
 
 }  // namespace
+
+Result<Config> load_config_until_stopped(const std::filesystem::path& path) {
+  try {
+    return call_until_stopped([path] { return load_config(path); })
+        .value_or(make_error("the server is stopping, and {} or a file that it names is not read yet",
+                             path.string()));
+  } catch (const std::system_error&) {
+    return load_config(path);  // At its thread limit, a server must still be able to revoke a password.
+  }
+}
 
 Server::Server(std::shared_ptr<const Config> config, std::filesystem::path config_path,
                std::unique_ptr<StateStore> store, std::unique_ptr<ControlLoop> control)

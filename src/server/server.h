@@ -14,6 +14,9 @@
 
 namespace memtide {
 
+// Fails if a blocked SIGINT or SIGTERM becomes pending before the files are read.
+Result<Config> load_config_until_stopped(const std::filesystem::path& path);
+
 class ControlLoop;
 class StateStore;
 

@@ -99,3 +99,4 @@ def test_sigterm_ends_a_start_that_waits_for_its_file(tmp_path):
     with start_process(MEMTIDE, "serve", "--config", config_path) as process, config_path.open("w"):
         process.terminate()
         wait_until(lambda: process.poll() is not None, "the exit")
+    assert process.returncode == 1  # The signal's default action would not end process 1 of a container.
