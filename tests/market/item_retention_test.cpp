@@ -1,4 +1,5 @@
 // Items that no database refills survive reloads, recalls and other tenants' demand while memory is idle.
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include <chrono>
@@ -147,6 +148,22 @@ TEST(ItemRetentionTest, OwnerBorrowsIdlePagesInsteadOfThoseOfANeighborsIndex) {
   fleet.run_for(10s);
   EXPECT_EQ(counters.get_local_pages(), index_pages);
   EXPECT_EQ(owner.get_evicted_pages(), 0);
+}
+
+// Expected to fail: N152.
+TEST(ItemRetentionTest, FastFillGetsItsShareOfCreditInTime) {
+  TestFleet fleet(TradingMode::kFleet, 1h);
+  TestTenant& holder = fleet.add_empty_tenant(0);
+  TestTenant& carts = fleet.add_empty_tenant(1);
+  fleet.reload_tenant(carts, [](TenantSettings& settings) { settings.floor_pages = kTestTenantPages; });
+  for (int count = 0; count < 8; ++count) fleet.add_empty_tenant(2);
+  fleet.run_for(2s);
+  carts.start_writes(kTestTenantPages - 14, 5s);
+  holder.start_writes(kTestTenantPages + 400, 10s);
+  fleet.run_for(15s);
+  carts.start_writes(100, 1s);
+  fleet.run_for(5s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(carts.get_evicted_pages(), 0), "get_evicted_pages");
 }
 
 TEST(ItemRetentionTest, ShortBurstTakesNoItemsForItsLead) {

@@ -80,6 +80,31 @@ TEST_F(PausedBorrowerTest, OwnerTakesItsPagesIfManyIdleServersArePausedToo) {
   EXPECT_EQ(owner_.get_evicted_pages(), 0);
 }
 
+TEST_F(PausedBorrowerTest, OwnerWithAReservationTakesItsPagesIfTheIdleServerIsPausedToo) {
+  add_idle_tenant(2);
+  fleet_.reserve_pages(owner_, kTestFloorPages);
+  fleet_.set_paused(2, true);
+  fill_owner(kTestTenantPages - 15, 0s);
+  EXPECT_EQ(owner_.get_evicted_pages(), 0);
+}
+
+TEST_F(PausedBorrowerTest, OwnerBorrowsNothingFasterThanItsMaxBandwidth) {
+  add_idle_tenant(2);
+  fleet_.set_max_bandwidth(1, 5 * kMiB);
+  fleet_.set_paused(0, true);
+  owner_.start_writes(kTestTenantPages - 15, 2s);
+  fleet_.run_for(2s);
+  EXPECT_LE(owner_.get_remote_pages(), 2 * 5);
+  EXPECT_EQ(owner_.get_evicted_pages(), 0);
+}
+
+TEST_F(PausedBorrowerTest, OwnerBorrowsWithinItsMaxBandwidth) {
+  add_idle_tenant(2);
+  fleet_.set_max_bandwidth(1, 500 * kMiB);
+  fill_owner(kTestTenantPages - 15, 0s);
+  expect_no_loss();
+}
+
 TEST_F(PausedBorrowerTest, OwnerTakesItsPagesBeyondItsMaxRemote) {
   fleet_.reload_tenant(owner_, [](TenantSettings& settings) { settings.max_remote_pages = 8; });
   add_idle_tenant(2);

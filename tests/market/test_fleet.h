@@ -95,6 +95,10 @@ class TestFleet {
     servers_[server_index].mode = mode;
     fleet_.reload_server(server_index, servers_[server_index]);
   }
+  void set_max_bandwidth(size_t server_index, uint64_t bytes_per_second) {
+    servers_[server_index].max_bandwidth = bytes_per_second;
+    fleet_.reload_server(server_index, servers_[server_index]);
+  }
   void run_step(size_t server_index, sim::ServerProcess::Step step) {
     fleet_.get_process(server_index)->run_step(std::move(step));
   }

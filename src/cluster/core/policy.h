@@ -124,6 +124,8 @@ class MarketView {
   // server slow.
   virtual bool can_lend() const = 0;
   virtual uint32_t get_member_count() const = 0;
+  // As in TrackerSettings.
+  virtual uint64_t get_max_bandwidth() const = 0;
   virtual std::vector<TenantState> get_tenants() const = 0;
   virtual std::vector<LentLease> get_lent_leases() const = 0;
   virtual std::vector<BorrowedLease> get_borrowed_leases() const = 0;

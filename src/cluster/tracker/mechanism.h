@@ -19,6 +19,7 @@ struct Mechanism : Market {
   TradingMode get_mode() const override { return pool.get_mode(); }
   bool can_lend() const override { return lending.can_lend(); }
   uint32_t get_member_count() const override { return gossip.get_members().get_member_count(); }
+  uint64_t get_max_bandwidth() const override { return context.max_bandwidth; }
   std::vector<TenantState> get_tenants() const override;
   std::vector<LentLease> get_lent_leases() const override;
   std::vector<BorrowedLease> get_borrowed_leases() const override;

@@ -91,7 +91,7 @@ class UtilityMarketPolicy final : public MarketPolicy {
   // Recalls, buys and requests up to `page_count` pages. Returns the count that it has not found.
   uint32_t cover_demand(Market& market, const TenantAccount& account, uint32_t page_count,
                         Alternatives alternatives);
-  // Whether idle pages are for sale to the tenant, at this server or in an offer.
+  // Whether idle pages that the tenant can fill in time are for sale, at this server or in an offer.
   bool can_buy_idle_pages(const MarketView& view, const TenantAccount& account) const;
   // The lenders whose price is below the tenant's remote bid.
   std::vector<LenderCandidate> list_lenders(const MarketView& view, const TenantAccount& account,
@@ -213,10 +213,16 @@ uint32_t UtilityMarketPolicy::cover_demand(Market& market, const TenantAccount& 
 }
 
 bool UtilityMarketPolicy::can_buy_idle_pages(const MarketView& view, const TenantAccount& account) const {
-  // After an overdue request, this server may be cut off from all offers.
-  return local_market_.has_idle_neighbor(account) ||
-         (!account.get_state().has_overdue_request && account.get_remote_allowance_pages() > 0 &&
-          count_offered_idle_pages(list_offers(view)) > 0);
+  if (local_market_.has_idle_neighbor(account)) return true;
+  const TenantState& state = account.get_state();
+  // After an overdue request, this server may be cut off from all offers. A reservation waits for that
+  // request.
+  if (state.has_overdue_request || state.reserved_pages > state.local_pages + state.remote_pages)
+    return false;
+  const double fill_bytes_per_second = account.get_fill().get_lead_bytes() / to_seconds(kLeadTime);
+  const auto max_bandwidth = static_cast<double>(view.get_max_bandwidth());
+  return (max_bandwidth == 0 || 2 * fill_bytes_per_second <= max_bandwidth) &&
+         account.get_remote_allowance_pages() > 0 && count_offered_idle_pages(list_offers(view)) > 0;
 }
 
 std::vector<LenderCandidate> UtilityMarketPolicy::list_lenders(const MarketView& view,
