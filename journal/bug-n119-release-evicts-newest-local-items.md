@@ -26,3 +26,6 @@ never lets maintenance catch up, the youngest evicted item had this share of the
 The 75% of the real processes did not repeat there.
 
 **Test.** `ProtectedOrderTest.AReleaseOfTheOldestPagesEvictsNoNewItem`, which failed without the fix for both page sizes.
+
+**Open.** Segments that are moved out of released pages can still take the last local slots, also without a writer. A trace shows the cleaner evicting local segments with one slot free, while read-backs wait for two.
+A release of 1,000 slots lost 17 of the 2,000 newest items, with and without the fix of N149. There was no time to try a fix. `ProtectedOrderTest.AReleaseThatMovesRecentSegmentsEvictsNoNewItem` is expected to fail.

@@ -1,4 +1,5 @@
 // The order of eviction while the market protects a tenant's unread items.
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include <random>
@@ -158,6 +159,37 @@ TEST(ProtectedOrderTest, AReleaseOfTheOldestPagesEvictsNoNewItem) {
     EXPECT_EQ(read_old_items(), hit_count) << slots_per_page;
     EXPECT_EQ(count_hits(client, 13'000, 7000, 1000), 7000) << slots_per_page;
   }
+}
+
+// Releases all `page_count` pages of lender 1, which hold the oldest segments. Evictions have put recent
+// segments into its first pages, and those need slots at lender 2. Counts misses among the 2,000 newest
+// items.
+uint32_t count_new_items_lost_in_release(uint32_t page_count) {
+  constexpr uint32_t kValueBytes = 5000;  // A page has one slot, which holds about three items.
+  constexpr uint32_t kSecondBatchCount = 7000;
+  const uint32_t first_batch_count = 3 * page_count;
+  CacheHarness harness({.local_pages = 256});
+  harness.get_cache().set_lru_order(true);
+  TestClient client(harness);
+  harness.lease_pages(1, page_count);
+  store_range(client, 0, first_batch_count, kValueBytes);
+  harness.lease_pages(2, 1400);
+  store_range(client, first_batch_count, kSecondBatchCount, kValueBytes);
+  harness.get_cache().release_remote_pages(1, page_count);
+  harness.finish_maintenance();
+  EXPECT_EQ(harness.get_usage().remote_pages, 1400);
+  return 2000 - count_hits(client, first_batch_count + kSecondBatchCount - 2000, 2000, kValueBytes);
+}
+
+// More segments drain than SegmentOrder::find_earliest skips. The next test shows what the limit allows for.
+TEST(ProtectedOrderTest, AReleaseOfThousandsOfOldSegmentsKeepsTheLocalTier) {
+  EXPECT_LT(count_new_items_lost_in_release(6000), 50);
+}
+
+// Expected to fail (n119): moved segments can take the last local slots, which evicts a few local segments.
+TEST(ProtectedOrderTest, AReleaseThatMovesRecentSegmentsEvictsNoNewItem) {
+  const uint32_t lost_count = count_new_items_lost_in_release(1000);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(lost_count, 0), "lost_count");
 }
 
 }  // namespace

@@ -1,5 +1,6 @@
 #include "cache/space/segment_order.h"
 
+#include <algorithm>
 #include <utility>
 
 namespace memtide {
@@ -7,6 +8,8 @@ namespace {
 
 // Bounds a step while many segments are at an unusable lender.
 constexpr size_t kMaxSkippedCount = 4096;
+// A shorter run of draining segments is visited again by each search, since its pages can stop draining.
+constexpr size_t kMinCursorAdvanceCount = 256;
 
 Segment* find_first(const auto& segments, SegmentOrder::Predicate is_eligible) {
   size_t skipped_count = 0;
@@ -31,12 +34,14 @@ void SegmentOrder::requeue_segment(Segment& segment) {
 }
 
 void SegmentOrder::move_to_remote(Segment& segment) {
+  if (remote_cursor_) remote_cursor_ = std::min(*remote_cursor_, get_key(segment));
   by_age_.erase(segment.maintenance.queue_position);
   by_deadline_[static_cast<size_t>(Group::kRemote)].insert(
       by_deadline_[static_cast<size_t>(Group::kOverflow)].extract(get_key(segment)));
 }
 
 void SegmentOrder::change_deadlines(absl::FunctionRef<EvictionEpoch(EvictionEpoch)> get_new_deadline) {
+  reset_remote_cursor();
   for (auto& segments : by_deadline_) {
     for (const auto& [key, segment] : std::exchange(segments, {})) {
       segment->deadline = get_new_deadline(segment->deadline);
@@ -58,6 +63,16 @@ void SegmentOrder::withdraw_segment(const Segment& segment) {
 
 Segment* SegmentOrder::find_earliest(Group group, Predicate is_eligible) const {
   return find_first(by_deadline_[static_cast<size_t>(group)], is_eligible);
+}
+
+Segment* SegmentOrder::find_earliest_retained(Predicate is_draining, Predicate is_eligible) {
+  const auto& segments = by_deadline_[static_cast<size_t>(Group::kRemote)];
+  auto entry = remote_cursor_ ? segments.lower_bound(*remote_cursor_) : segments.begin();
+  for (size_t skipped_count = 1; entry != segments.end() && is_draining(*entry->second); ++entry) {
+    if (skipped_count++ >= kMinCursorAdvanceCount) remote_cursor_ = entry->first;
+  }
+  return find_first(std::ranges::subrange(entry, segments.end()),
+                    [&](const Segment& segment) { return is_eligible(segment) && !is_draining(segment); });
 }
 
 Segment* SegmentOrder::find_oldest(Predicate is_eligible) const { return find_first(by_age_, is_eligible); }

@@ -7,6 +7,7 @@
 
 #include <array>
 #include <cstdint>
+#include <optional>
 #include <ranges>
 #include <tuple>
 
@@ -37,6 +38,10 @@ class SegmentOrder {
   }
   // Each returns the first segment that `is_eligible` accepts, or null.
   Segment* find_earliest(Group group, Predicate is_eligible) const;
+  // Like find_earliest for Group::kRemote, but first skips any number of leading segments that `is_draining`
+  // accepts. Later calls resume behind a long run of those, until reset_remote_cursor.
+  Segment* find_earliest_retained(Predicate is_draining, Predicate is_eligible);
+  void reset_remote_cursor() { remote_cursor_.reset(); }
   // Of the local segments.
   Segment* find_oldest(Predicate is_eligible) const;
   // Likewise: the last one whose queue_position is below `end_position`.
@@ -58,6 +63,7 @@ class SegmentOrder {
 
   std::array<absl::btree_map<Key, Segment*>, 4> by_deadline_;
   absl::btree_map<uint64_t, Segment*> by_age_;
+  std::optional<Key> remote_cursor_;  // The remote segments before it were draining when last visited.
   uint64_t last_position_ = 0;
 };
 

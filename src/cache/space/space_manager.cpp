@@ -87,8 +87,10 @@ MaintenanceStatus SpaceManager::run_step(TimePoint now, UnixSeconds unix_now) {
   if (unix_now != std::exchange(search_time_, unix_now)) {  // Items have expired.
     local_search_.discard_result();
     remote_search_.discard_result();
+    order_.reset_remote_cursor();  // Pages can have stopped draining.
   }
   SpaceStatus status = get_status(now, unix_now);
+  if (status.remote.releasing_slot_count == 0) order_.reset_remote_cursor();
   update_pressure(status);
   MaintenanceStatus result =
       index_maintainer_.run_step(status, /*is_evicting=*/now < eviction_time_ + kTurnoverDuration);

@@ -99,7 +99,7 @@ class SpaceManager {
   Segment* find_remote_garbage(const SpaceStatus& status);
   Segment* find_local_victim(const Stall& stall) const;
   Segment* find_demotion_victim();
-  Segment* find_remote_victim(const SpaceStatus& status) const;
+  Segment* find_remote_victim(const SpaceStatus& status);
   bool is_cleanable(const Segment& segment) const;
   bool frees_slot(const Segment& segment) const;
   bool is_readable(const Segment& segment, TimePoint now) const;

@@ -444,10 +444,11 @@ Segment* SpaceManager::find_demotion_victim() {
 }
 
 // A segment in a page that is being released frees no slot for survivors or writers.
-Segment* SpaceManager::find_remote_victim(const SpaceStatus& status) const {
-  return order_.find_earliest(Group::kRemote, [&](const Segment& segment) {
-    return is_readable(segment, status.now) && !remote_tier_.is_draining(segment);
-  });
+Segment* SpaceManager::find_remote_victim(const SpaceStatus& status) {
+  const auto is_eligible = [&](const Segment& segment) { return is_readable(segment, status.now); };
+  if (status.remote.releasing_slot_count == 0) return order_.find_earliest(Group::kRemote, is_eligible);
+  return order_.find_earliest_retained(
+      [&](const Segment& segment) { return remote_tier_.is_draining(segment); }, is_eligible);
 }
 
 bool SpaceManager::is_cleanable(const Segment& segment) const {
