@@ -16,3 +16,5 @@ busy machine, the missing keys fell from 75% to 38% (previous release: 14%), and
 the same order. Their receive timestamps are those of the closes, which the kernel merges with the data. Keeping the second connection's value would there serve an old one.
 
 **Tests.** `ConsecutiveConnectionTest.WriteThatPrecedesItsAcceptOvertakesNoLaterOne`, which failed without the fix. Expected to fail: `test_writes_on_consecutive_connections_keep_the_last_value`.
+
+A later measurement on a loaded machine gave 60% to 83%.

@@ -15,3 +15,6 @@ and 4 in 974 with one of 1,500 (before: 2 in 901, with the same value size and T
 delay's end up to 5 ms late. That was left, since it also covers paced senders.
 
 **Test.** `InputArrivalTest.OnlyAPromptReplyToASingleRequestEndsABacklog`, which failed without the fix.
+
+**Open.** On a loaded machine the same script still lost 19 of 16,800 carts, probably where the large set had waited over 1 ms. No fix was tried.
+`InputArrivalTest.RequestAfterALateReplyToALargeValueHasItsOwnDate` is expected to fail.

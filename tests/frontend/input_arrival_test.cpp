@@ -2,6 +2,7 @@
 #include "frontend/input_arrival.h"
 
 #include <fcntl.h>
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include <array>
@@ -151,6 +152,18 @@ TEST_F(InputArrivalTest, DateThatUnreadBytesInheritStaysPending) {
     poll_until(Clock::now() + kScanTime);
     EXPECT_GT(monitor_.get_oldest_pending_poll(), backlog_poll);
   }
+}
+
+// Expected to fail: n126. The client has awaited the reply, but the server cannot know that.
+TEST_F(InputArrivalTest, RequestAfterALateReplyToALargeValueHasItsOwnDate) {
+  InputArrival arrival;
+  const PollNumber first_poll = arrival.begin_read(*socket_, false).poll;
+  monitor_.poll_sockets();
+  arrival.end_read(*socket_, InputArrival::kMinBacklogBytes, true, std::chrono::milliseconds(2));
+  arrival.add_requests(1);
+  arrival.begin_reply(*socket_, 1);
+  arrival.end_turn(*socket_, kNoPoll, true);
+  EXPECT_NONFATAL_FAILURE(EXPECT_GT(arrival.begin_read(*socket_, false).poll, first_poll), "first_poll");
 }
 
 TEST_F(InputArrivalTest, OnlyAPromptReplyToASingleRequestEndsABacklog) {
