@@ -13,7 +13,7 @@ replaced and deleted values, uploads that have not grown for 500 ms, and all but
 **Cost.** Beyond the quarter, such a reader is disconnected and such a set gets `NOT_STORED` at the tenant's next eviction, and no longer a turnover later. The refused set removes the key's value, as before.
 Of the tester's 100 simultaneous sets of one key, 39 are stored.
 
-**Regressions.** N145 and N146. Their fixes leave N147 open.
+**Regressions.** N145, N146 and N155. The rule for simultaneous uploads of a key has been undone, which leaves N147 open.
 
 **Limit.** Uploads of distinct keys that stall within the same 500 ms evict what they would have evicted as items.
 

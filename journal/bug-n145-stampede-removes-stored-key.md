@@ -13,3 +13,6 @@ Found by an independent tester (a model), as a regression of N125's fix. After 6
 **Limits.** Discarded sets still get `NOT_STORED`, and the key can miss until the last one to begin is stored. Each shard lock retains one key's latest start, so a large set of another key in between brings the removal back. See also N147.
 
 **Tests.** `ConcurrentUploadTest.KeyIsPresent*` and `EveryAppendToOneKeyIsStored` failed without the fix. `EveryReplaceOfOneKeyIsStored` was added afterwards, and `RefusedSetRemovesTheValueOfASetThatBeganEarlier` guards against the rejected fix.
+
+**Replaced.** Leaving a later set's value gave an old value (N155). No active upload is discarded any more, so every simultaneous set is stored.
+`EverySetOfOneKeyIsStoredInReverseOrder` replaces `KeyIsPresentIfSetsFinishInReverseOrder`.

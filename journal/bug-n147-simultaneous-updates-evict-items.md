@@ -5,3 +5,5 @@ The rest of N125, which an independent tester (a model) found with sets. Active 
 **Tried.** N125's fix discarded them. Each refusal then removed the item that the other updates needed, with acknowledged appends (N145), from a quarter of the tenant on. N145's fix undid that part. There was no time for another attempt.
 
 **Test.** `UnindexedChainTest.SimultaneousReplacesOfOneKeyEvictNoOlderItem`, expected to fail.
+
+Since N155 this holds for sets too, as in release 0.2.0, and `SimultaneousUploadsOfOneKeyEvictNoOlderItem` is expected to fail as well.

@@ -284,7 +284,6 @@ class CacheAccess {
   std::optional<std::pmr::monotonic_buffer_resource> buffers_;  // For decompressed values.
   LargeFrame large_frame_;
   uint64_t first_live_sequence_ = 0;  // Of the log, before the current operation's value was compressed.
-  uint64_t overwrite_token_ = 0;      // Of the current operation's upload, or 0. See Chain::overwrite_token.
   IndexEntry written_entry_{};        // By the current operation.
   // Overwritten entries whose records are not yet counted as garbage. That takes a cache line from the worker
   // that wrote the record, which a hot key's lock should not wait for.

@@ -36,11 +36,6 @@ ValueView get_source(const Operation& operation, const Decision& decision) {
   return is_operand ? ValueView{} : first;
 }
 
-bool is_overwrite(const Operation& operation) {
-  return (operation.opcode == Opcode::kSet || operation.opcode == Opcode::kReplace) &&
-         !compares_cas_token(operation);
-}
-
 }  // namespace
 
 void CacheAccess::examine_chain(const Operation& operation, Lookup& lookup, Item& item) {
@@ -115,9 +110,6 @@ bool CacheAccess::start_upload(ValueUpload& upload, const Operation& operation) 
   if (!upload.chain_) return false;
   store_.unindexed_chain_ids.add_id(upload.chain_->id);
   const std::scoped_lock guard(store_.index.get_lock(operation.hash));
-  const bool is_copy = state_.copy_ && &upload == &state_.copy_->upload;
-  upload.chain_->overwrite_token =
-      is_copy || !is_overwrite(operation) ? overwrite_token_ : take_cas_token(operation.hash);
   upload.chain_->update_bytes =
       is_concatenation(operation) || operation.opcode == Opcode::kReplace ? upload.total_bytes_ : 0;
   Candidates candidates = store_.index.find(operation.hash);
@@ -275,12 +267,7 @@ CacheAccess::WriteStatus CacheAccess::finish_lost_upload(Write& write) {
     decision.action = Decision::Action::kKeep;
     return WriteStatus::kDone;
   }
-  // Only a write that began later is newer for certain: an earlier one may have timed out, and this be its
-  // retry.
-  const bool is_superseded =
-      overwrite_token_ != 0 &&
-      store_.index.get_lock(operation.hash).has_later_overwrite(operation.hash, overwrite_token_);
-  const bool keeps_item = operation.opcode == Opcode::kAdd || compares_cas_token(operation) || is_superseded;
+  const bool keeps_item = operation.opcode == Opcode::kAdd || compares_cas_token(operation);
   if (!keeps_item) {  // The outdated value must not survive.
     if (!admit_mutation(operation)) return WriteStatus::kNotAdmitted;
     remove_entries(operation, write.lookup, Cause::kEvicted);

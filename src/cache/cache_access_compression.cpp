@@ -20,8 +20,6 @@ void CacheAccess::execute_store(const Operation& operation, OperationResult& res
   const ValueView value = operation.get_value();
   ValueCompressor& compressor = store_.compressor;
   first_live_sequence_ = store_.log.get_first_live_sequence();
-  if (value.chain != nullptr) overwrite_token_ = value.chain->overwrite_token;
-  const absl::Cleanup reset_token = [this] { overwrite_token_ = 0; };
   if (value.size() > store_.max_value_bytes.load(std::memory_order_relaxed) ||
       !compressor.start_attempt(worker_index_, value.size())) {
     return execute_command(operation, result);

@@ -126,8 +126,6 @@ void CacheAccess::commit_entry(const Write& write, IndexSlot& slot, IndexEntry e
   slot.store_entry(store_.index.get_tag(write.operation.hash), entry);
   thread_.entry_count.add(1);
   written_entry_ = entry;
-  if (overwrite_token_ != 0)
-    store_.index.get_lock(write.operation.hash).record_overwrite(write.operation.hash, overwrite_token_);
 }
 
 // Removes the key's entry. If that has not been found, it removes every remote record with the key's tag,

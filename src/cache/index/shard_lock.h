@@ -24,22 +24,11 @@ class alignas(kCacheLineBytes) ShardLock {
     return last_cas_token_ = std::max(min_token, last_cas_token_ + 1);
   }
 
-  // Both require the lock. `token` is a Chain::overwrite_token. Only the key of the last record is retained.
-  void record_overwrite(uint64_t hash, uint64_t token) {
-    if (!has_later_overwrite(hash, token)) overwrite_token_ = token;
-    overwrite_hash_ = hash;
-  }
-  bool has_later_overwrite(uint64_t hash, uint64_t token) const {
-    return hash == overwrite_hash_ && overwrite_token_ > token;
-  }
-
  private:
   void wait_and_lock();
 
   std::atomic<uint32_t> version_{0};
   uint64_t last_cas_token_ = 0;
-  uint64_t overwrite_hash_ = 0;
-  uint64_t overwrite_token_ = 0;
 };
 
 }  // namespace memtide

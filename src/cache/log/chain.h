@@ -72,8 +72,6 @@ struct Chain {
   uint32_t client_flags = 0;
   Chunks chunks;  // By value_offset. Empty if is_evicted.
   uint64_t cas = 0;
-  // Orders the starts of the uploads of a key's sets and replaces. It is 0 for other commands.
-  uint64_t overwrite_token = 0;
   uint32_t update_bytes = 0;  // The final size for an append, a prepend or a replace, and otherwise 0.
   UnixSeconds expiry = 0;
   UnixSeconds read_time = 0;       // Of the latest read of any part of the value, or write of an upload.

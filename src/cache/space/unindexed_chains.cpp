@@ -61,13 +61,8 @@ void UnindexedChains::refresh_chains() {
     Progress& progress = element.second;
     const bool has_changed =
         progress.value_bytes != chain.value_bytes || progress.read_time != chain.read_time;
-    progress = {chain.hash,
-                chain.value_bytes,
-                chain.read_time,
-                chain.overwrite_token,
-                chain.update_bytes,
-                !chain.was_indexed,
-                has_changed ? clock_ : progress.change_time};
+    progress = {chain.hash,         chain.value_bytes,  chain.read_time,
+                chain.update_bytes, !chain.was_indexed, has_changed ? clock_ : progress.change_time};
     return false;
   });
 }
@@ -79,32 +74,14 @@ bool UnindexedChains::is_unindexed(const Chain& chain) const {
 
 std::vector<ChainId> UnindexedChains::list_discardable_chains() const {
   std::vector<ChainId> ids;
-  absl::flat_hash_map<uint64_t, ChainId> longest_uploads;                         // By hash.
-  absl::flat_hash_map<uint64_t, std::pair<uint64_t, ChainId>> latest_overwrites;  // Token and id, by hash.
   for (const auto& [id, progress] : chains_) {
-    const bool is_active = progress.is_upload && clock_ - progress.change_time < kUploadStallDuration;
-    // A refused update would remove the item that the others need. A complete one waits for the server.
-    if (progress.is_upload && progress.update_bytes > 0 &&
-        (is_active || progress.value_bytes == progress.update_bytes))
-      continue;
-    if (is_active && progress.overwrite_token != 0) {
-      auto& latest = latest_overwrites[progress.hash];
-      latest = std::max(latest, std::pair(progress.overwrite_token, id));
-    }
-    if (!is_active) {
+    // A complete update waits for the server, and its refusal would remove the item.
+    const bool is_complete_update =
+        progress.update_bytes > 0 && progress.value_bytes == progress.update_bytes;
+    if (!progress.is_upload || (!is_complete_update && clock_ - progress.change_time >= kUploadStallDuration))
       ids.push_back(id);
-    } else if (const auto [found, is_new] = longest_uploads.emplace(progress.hash, id); !is_new) {
-      const bool is_longer = std::pair(progress.value_bytes, id) >
-                             std::pair(chains_.at(found->second).value_bytes, found->second);
-      ids.push_back(is_longer ? std::exchange(found->second, id) : id);
-    }
   }
-  // A refusal of the latest overwrite would remove the value that another one has stored.
-  std::erase_if(ids, [&](ChainId id) {
-    const auto found = latest_overwrites.find(chains_.at(id).hash);
-    return found != latest_overwrites.end() && found->second.second == id;
-  });
-  // Among active chains, the shortest is first: such an upload is furthest from its end.
+  // Among the values that are still being read, the shortest is first.
   std::ranges::sort(ids, {}, [&](ChainId id) {
     const Progress& progress = chains_.at(id);
     return std::tuple(std::min(progress.change_time, clock_ - kUploadStallDuration), progress.value_bytes,

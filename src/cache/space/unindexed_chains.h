@@ -31,7 +31,6 @@ class UnindexedChains {
     uint64_t hash = 0;
     uint32_t value_bytes = 0;
     UnixSeconds read_time = 0;
-    uint64_t overwrite_token = 0;
     uint32_t update_bytes = 0;
     bool is_upload = false;
     Duration change_time{};  // On `clock_`, when a change of the other members was last seen.
@@ -41,8 +40,7 @@ class UnindexedChains {
   void refresh_chains();
   // Requires the key's lock.
   bool is_unindexed(const Chain& chain) const;
-  // All but the active updates, and each key's longest active upload and latest active overwrite. The
-  // least recently active one is first.
+  // All but the active uploads. The least recently active one is first.
   std::vector<ChainId> list_discardable_chains() const;
 
   ItemStore& store_;

@@ -1,0 +1,35 @@
+"""An owner grows much faster than `max_bandwidth`, while a neighbor holds its pages."""
+
+import time
+
+import pytest
+
+from support.fleet import make_tenant
+from support.processes import is_sanitizer_build
+from support.values import make_incompressible_value
+
+VALUE_BYTES = 4000
+
+
+def store_batches(client, prefix, count, delay_seconds):
+    batches = [{(key := f"{prefix}:{index}"): make_incompressible_value(key, VALUE_BYTES)
+                for index in range(start, start + 100)} for start in range(0, count, 100)]
+    for batch in batches:
+        assert client.set_many(batch) == []
+        time.sleep(delay_seconds)
+
+
+@pytest.mark.skipif(is_sanitizer_build(), reason="the fill is too slow")
+@pytest.mark.xfail(reason="n156: the owner counts remote pages that it cannot fill", raises=AssertionError)
+def test_throttled_owner_keeps_the_items_that_fit_its_size(fleet):
+    home = fleet.add_server("home", make_tenant("carts", "128MiB", floor="32MiB"), make_tenant("sale", "32MiB"),
+                            trading={"max_bandwidth": "1MB"})
+    fleet.start()
+    carts = home.connect("carts")
+    store_batches(carts, "cart", 6000, 0.005)
+    store_batches(home.connect("sale"), "product", 31_000, 0.01)
+    fleet.add_server("idle", make_tenant("archive", "512MiB")).start()
+    fleet.wait_until_joined()
+    time.sleep(1)  # For its offer.
+    store_batches(carts, "burst", 21_000, 0)
+    assert carts.stats()[b"curr_items"] == 27_000
