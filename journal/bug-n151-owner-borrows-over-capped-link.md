@@ -12,3 +12,5 @@ the same effect, which has not been tested.
 
 **Test.** `PausedBorrowerTest.OwnerBorrowsNothingFasterThanItsMaxBandwidth`, which borrows 46 pages without the fix, and
 `OwnerBorrowsWithinItsMaxBandwidth`.
+
+A later test confirmed the slow link's case, as N158.

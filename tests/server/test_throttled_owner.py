@@ -1,6 +1,8 @@
-"""An owner grows much faster than `max_bandwidth`, while a neighbor holds its pages."""
+"""An owner grows much faster than `max_bandwidth` or its link, while another tenant holds its pages."""
 
+import signal
 import time
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
@@ -33,3 +35,23 @@ def test_throttled_owner_keeps_the_items_that_fit_its_size(fleet):
     time.sleep(1)  # For its offer.
     store_batches(carts, "burst", 21_000, 0)
     assert carts.stats()[b"curr_items"] == 27_000
+
+
+@pytest.mark.skipif(is_sanitizer_build(), reason="the fill is too slow")
+@pytest.mark.xfail(reason="n158: the owner replaces its recall by pages that it cannot fill", raises=AssertionError)
+def test_owner_on_a_slow_link_keeps_the_items_that_fit_its_size(fleet):
+    home = fleet.add_server("home", make_tenant("carts", "128MiB"), trading={"injected_latency": "1s"})
+    borrower = fleet.add_server("borrower", make_tenant("sale", "32MiB"))
+    fleet.start()
+    carts = home.connect("carts")
+    store_batches(carts, "cart", 13_000, 0.005)
+    store_batches(borrower.connect("sale"), "product", 24_000, 0.01)
+    fleet.add_server("idle", make_tenant("archive", "512MiB")).start()
+    fleet.wait_until_joined()
+    time.sleep(1)  # For its offer.
+    borrower.pause()
+    with ThreadPoolExecutor(30) as executor:
+        list(executor.map(lambda index: store_batches(home.connect("carts"), f"burst{index}", 500, 0.4), range(30)))
+    item_count = carts.stats()[b"curr_items"]
+    borrower.send_signal(signal.SIGCONT)
+    assert item_count == 28_000
