@@ -224,6 +224,11 @@ TEST_P(TextProtocolTest, StatisticsOmitTheCommandsThatMemcachedOmits) {
             HasSubstr("STAT decr_misses 0\r\n")));
 }
 
+TEST_P(TextProtocolTest, AppendWithAMatchingTokenIsNoCasHit) {
+  EXPECT_THAT(send_request("ms k 1 E7\r\nx\r\nms k 1 MA C7\r\ny\r\nstats\r\n"),
+              AllOf(testing::StartsWith("HD\r\nHD\r\n"), HasSubstr("STAT cas_hits 0\r\n")));
+}
+
 class TextLimitTest : public testing::Test {
  protected:
   CacheHarness harness_{kTieredCache};

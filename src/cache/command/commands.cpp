@@ -104,13 +104,13 @@ void request_store(const Context& context, ClientExpiry expiry,
   request_write(context, counter);
 }
 
-void request_concatenation(const Context& context, std::optional<Counter> counter) {
+void request_concatenation(const Context& context) {
   Item& item = context.item;
   const bool is_append = context.operation.opcode == Opcode::kAppend;
   context.decision.value_suffix = is_append ? context.operation.get_value() : item.get_value();
   if (!is_append) item.set_value(context.operation.get_value());
   item.is_stale = item.has_recache_winner = false;
-  request_write(context, counter);
+  request_write(context, std::nullopt);
 }
 
 void decide_store(const Context& context) {
@@ -129,7 +129,7 @@ void decide_store(const Context& context) {
   }
   if (opcode == Opcode::kAdd) return report_status(context, Status::kNotStored);
   if (!has_cas_mismatch(context)) {
-    return is_concatenation ? request_concatenation(context, counter)
+    return is_concatenation ? request_concatenation(context)
                             : request_store(context, operation.expiry, counter);
   }
   if (is_concatenation || !options.invalidates || *options.expected_cas > item.cas) {
