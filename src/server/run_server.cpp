@@ -71,7 +71,12 @@ int run_server(const std::filesystem::path& config_path) {
   raise_descriptor_limit();
   if (read_memory_limits().address_space_bytes != UINT64_MAX) conserve_address_space();
 
-  const Result<Config> config = load_config_until_stopped(config_path);
+  Result<Config> config;
+  try {
+    config = load_config_until_stopped(config_path);
+  } catch (const std::exception& error) {
+    return report_failure(fmt::format("cannot start the server: {}", error.what()), kExitFailure);
+  }
   if (!config)
     return report_failure(config.error(), is_stop_signal_pending() ? kExitFailure : kExitInvalidConfig);
   set_log_level(config->node.log_level);

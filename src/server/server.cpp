@@ -1,5 +1,8 @@
 #include "server/server.h"
 
+#include <boost/asio/packaged_task.hpp>
+#include <boost/asio/post.hpp>
+#include <boost/asio/thread_pool.hpp>
 #include "base/log.h"
 #include "base/stoppable_call.h"
 #include "config/resource_limits.h"
@@ -61,13 +64,13 @@ Result<> check_renames(const Config& current, const Config& next, const ReloadRe
 }  // namespace
 
 Result<Config> load_config_until_stopped(const std::filesystem::path& path) {
-  try {
-    return call_until_stopped([path] { return load_config(path); })
-        .value_or(make_error("the server is stopping, and {} or a file that it names is not read yet",
-                             path.string()));
-  } catch (const std::system_error&) {
-    return load_config(path);  // At its thread limit, a server must still be able to revoke a password.
-  }
+  // Starts with the server, which must be able to revoke a password at its thread limit. It is never joined,
+  // since it may wait for a stalled disk.
+  static auto* const reader_thread = new boost::asio::thread_pool(1);
+  std::future<Result<Config>> config =
+      boost::asio::post(*reader_thread, std::packaged_task([path] { return load_config(path); }));
+  if (wait_until_stopped(config)) return config.get();
+  return make_error("the server is stopping, and {} or a file that it names is not read yet", path.string());
 }
 
 Server::Server(std::shared_ptr<const Config> config, std::filesystem::path config_path,

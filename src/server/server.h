@@ -14,7 +14,8 @@
 
 namespace memtide {
 
-// Fails if a blocked SIGINT or SIGTERM becomes pending before the files are read.
+// Fails if a blocked SIGINT or SIGTERM becomes pending before the files are read. The first call throws if
+// the thread that reads them cannot start.
 Result<Config> load_config_until_stopped(const std::filesystem::path& path);
 
 class ControlLoop;

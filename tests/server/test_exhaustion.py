@@ -2,6 +2,7 @@
 
 import os
 import resource
+import signal
 import socket
 from contextlib import ExitStack
 
@@ -69,6 +70,17 @@ def test_reloads_without_a_new_thread(fleet):
     server.write_config()
     assert "cannot start the thread" in server.run_command("reload", expected_code=1).stderr
     assert len(server.get_status()["tenants"]) == 2
+
+
+def test_stops_during_a_stalled_reload_without_a_new_thread(fleet):
+    server = add_server_with_large_stacks(fleet, make_tenant("shop", "8MiB"))
+    fleet.start()
+    refuse_new_threads(server)
+    server.config_path.unlink()
+    os.mkfifo(server.config_path)
+    server.send_signal(signal.SIGHUP)
+    with server.config_path.open("w"):  # Returns once the server has opened it.
+        server.stop()
 
 
 def test_clients_leave_the_reserved_descriptors_to_a_borrower(fleet):
