@@ -1,5 +1,4 @@
 // What the cache retains: memory use, reclamation order, eviction, and pages that come and go.
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include <random>
@@ -292,22 +291,42 @@ TEST(CapacityTest, FindsGarbageAfterManySegmentIdsHaveBeenUsed) {
   EXPECT_EQ(count_hits(client, 0, 1920, 900), 1920);
 }
 
-// Maintenance runs only while the writer is blocked.
-// One overwritten record is 1/18 of its segment, which is between the two limits of the threshold for
-// compaction.
+constexpr uint32_t kOverwriteValueBytes = 3480;  // 18 of them fill a segment of 64 KiB.
+
+// Stores random keys below `key_count`. Maintenance runs only while the writer is blocked.
+void store_under_pressure(TestClient& client, uint32_t key_count, uint32_t write_count, uint64_t seed) {
+  for (uint32_t write = 0; write < write_count; ++write) {
+    const uint32_t index = hash_integer(write, seed) % key_count;
+    client.execute_operation(
+        {.opcode = Opcode::kSet, .key = make_key(index), .value = make_value(index, kOverwriteValueBytes)});
+  }
+}
+
+// One overwritten record is 1/18 of its segment, between the two limits of the threshold for compaction. The
+// second count also needs the slots that the pressure adds to the reserve.
 TEST(CapacityTest, WritePressureStartsNoEvictionInANearlyFullTenant) {
+  for (const uint32_t item_count : {4396, 4450}) {
+    CacheHarness harness({.page_bytes = kMiB, .local_pages = 16});
+    TestClient client(harness);
+    store_range(client, 0, item_count, kOverwriteValueBytes);
+    store_under_pressure(client, item_count, /*write_count=*/4000, /*seed=*/1);
+    harness.finish_maintenance();  // Restores the reserve.
+    EXPECT_EQ(harness.get_counter(Counter::kEvictedItems), 0) << item_count;
+  }
+}
+
+TEST(CapacityTest, RefillsAfterAnOverflowDoNotSustainEviction) {
   constexpr uint32_t kItemCount = 4396;
-  constexpr uint32_t kValueBytes = 3480;
   CacheHarness harness({.page_bytes = kMiB, .local_pages = 16});
   TestClient client(harness);
-  store_range(client, 0, kItemCount, kValueBytes);
-  for (uint32_t write = 0; write < 2 * kItemCount; ++write) {
-    const uint32_t index = hash_integer(write, 1) % kItemCount;
-    client.execute_operation(
-        {.opcode = Opcode::kSet, .key = make_key(index), .value = make_value(index, kValueBytes)});
-  }
+  store_under_pressure(client, 2 * kItemCount, /*write_count=*/3 * kItemCount, /*seed=*/1);
+  ASSERT_GT(harness.get_counter(Counter::kEvictedItems), kItemCount / 2);
+  for (uint32_t index = kItemCount; index < 2 * kItemCount; ++index)
+    client.execute_operation({.opcode = Opcode::kDelete, .key = make_key(index)});
+  store_under_pressure(client, kItemCount, /*write_count=*/3 * kItemCount, /*seed=*/2);
   const uint64_t evicted_count = harness.get_counter(Counter::kEvictedItems);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(evicted_count, 0) << "N144: the threshold doubles", "N144");
+  store_under_pressure(client, kItemCount, /*write_count=*/2 * kItemCount, /*seed=*/3);
+  EXPECT_EQ(harness.get_counter(Counter::kEvictedItems), evicted_count);
 }
 
 TEST(CapacityTest, SaturatingOverwritesLoseNothingThatFits) {

@@ -21,6 +21,9 @@ constexpr uint32_t kMaxPipelineBytes = 4 * kMiB;
 
 // The write pressure is an average over this many client segments.
 constexpr double kPressureSegmentCount = 32;
+// The write pressure costs a tenant less than this share of its items, so refills of those cannot sustain a
+// higher eviction_share_.
+constexpr double kMinOverflowShare = 1.0 / 16;
 
 // Memory pressure is reported this many pages before eviction starts.
 constexpr uint32_t kPressureFreePages = 8;
@@ -237,14 +240,18 @@ SpaceStatus SpaceManager::get_status(TimePoint now, UnixSeconds unix_now) const 
     return std::min(static_cast<uint32_t>(slot_count),
                     std::max(kMaxPipelineSlots, kMaxPipelineBytes / store_.geometry.segment_bytes));
   };
-  const auto get_reserve = [&](uint32_t slot_count, double max_share) {
-    return 1 + limit_pipeline(slot_count * std::lerp(kMinReserveShare, max_share, write_pressure_.load()));
+  const auto get_reserve = [&](uint32_t slot_count, double max_share, double pressure) {
+    return 1 + limit_pipeline(slot_count * std::lerp(kMinReserveShare, max_share, pressure));
   };
+  status.can_demote = remote.usable_slot_count > 0;
+  const double pressure = write_pressure_;
+  const double max_share = status.can_demote ? kMaxStagedShare : kMaxReserveShare;
+  const uint32_t local_reserve_count = get_reserve(status.local_count, max_share, pressure);
   status.reserve_count =
-      Log::kSpareSlotCount +
-      get_reserve(status.local_count, remote.usable_slot_count > 0 ? kMaxStagedShare : kMaxReserveShare) +
-      dictionary_maintainer_.get_slot_count(status.local_count);
-  status.remote_reserve_count = get_reserve(remote.usable_slot_count, kMaxReserveShare);
+      Log::kSpareSlotCount + local_reserve_count + dictionary_maintainer_.get_slot_count(status.local_count);
+  status.optional_reserve_count = subtract_saturating(
+      local_reserve_count, get_reserve(status.local_count, max_share, get_local_pressure(status)));
+  status.remote_reserve_count = get_reserve(remote.usable_slot_count, kMaxReserveShare, pressure);
   status.max_staged_count = std::max(1U, limit_pipeline(log.page_count * slots_per_page * kMaxStagedShare));
   status.capacity_count =
       status.local_count + (remote.page_count * slots_per_page) - status.reserve_count - (log.head_limit / 2);
@@ -254,7 +261,6 @@ SpaceStatus SpaceManager::get_status(TimePoint now, UnixSeconds unix_now) const 
   status.remote_surplus = int64_t{remote.free_slot_count} - remote.backlogged_slot_count -
                           subtract_saturating(status.staged_count, remote.upload_count);
   status.is_writer_waiting = has_waiting_writer_ && log.client_slot_count == 0;
-  status.can_demote = remote.usable_slot_count > 0;
   return status;
 }
 
@@ -265,14 +271,25 @@ void SpaceManager::update_pressure(const SpaceStatus& status) {
   if (count == client_segment_count_) return;
   client_segment_time_ = status.now;
   writer_wait_ = {};
-  const double decay = std::exp(-static_cast<double>(count - std::exchange(client_segment_count_, count)) /
-                                kPressureSegmentCount);
+  const auto segment_count = static_cast<double>(count - std::exchange(client_segment_count_, count));
+  const double decay = std::exp(-segment_count / kPressureSegmentCount);
+  const uint64_t evicted_bytes = store_.get_counter(Counter::kEvictedBytes);
+  const double share = static_cast<double>(evicted_bytes - std::exchange(evicted_bytes_, evicted_bytes)) /
+                       (segment_count * store_.geometry.segment_bytes);
+  eviction_share_ = std::min(1.0, std::lerp(share, eviction_share_.load(), decay));
   write_pressure_ = (write_pressure_ * decay) + (std::exchange(has_writer_waited_, false) ? 1 - decay : 0);
   if (count >= reported_segment_count_ + slots_per_page &&
       status.local_surplus < int64_t{kPressureFreePages} * slots_per_page) {
     reported_segment_count_ = count;
     store_.options.callbacks.report_memory_pressure();
   }
+}
+
+// The part of write_pressure_ that may take the space of local items. It is 0 unless they can be demoted, or
+// the tenant evicts in any case, so that the pressure never starts an eviction.
+double SpaceManager::get_local_pressure(const SpaceStatus& status) const {
+  if (status.can_demote) return write_pressure_;
+  return write_pressure_ * std::clamp((eviction_share_ / kMinOverflowShare) - 1, 0.0, 1.0);
 }
 
 // Returns true if an epoch has passed.

@@ -74,6 +74,7 @@ class SpaceManager {
   bool update_clock(const SpaceStatus& status);
   void advance_epoch(const SpaceStatus& status);
   void update_pressure(const SpaceStatus& status);
+  double get_local_pressure(const SpaceStatus& status) const;
   void drop_segment(Segment& segment);
 
   // space_manager_cleaning.cpp: what is cleaned next.
@@ -125,6 +126,9 @@ class SpaceManager {
   // From 0 to 1: the recent share of client segments for which a writer had to wait. It trades memory for
   // throughput, through a larger reserve and less compaction.
   std::atomic<double> write_pressure_{0};
+  // From 0 to 1: the recently evicted bytes for each byte of client segments.
+  std::atomic<double> eviction_share_{0};
+  uint64_t evicted_bytes_ = 0;                        // At the last update of eviction_share_.
   bool has_writer_waited_ = false;                    // Since the last client segment.
   uint64_t client_segment_count_ = 0;                 // At the last update of write_pressure_.
   TimePoint client_segment_time_ = TimePoint::min();  // When that count last rose.

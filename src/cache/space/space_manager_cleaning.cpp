@@ -239,9 +239,8 @@ bool SpaceManager::start_idle_read_back(const SpaceStatus& status) {
 MaintenanceStatus SpaceManager::free_local_slot(const SpaceStatus& status) {
   const RemoteStatus& remote = status.remote;
   const int64_t uploading_count = status.can_demote ? count_uploads(status) : 0;
-  if (status.local_surplus + status.log.reclaiming_slot_count + uploading_count >= 0) {
-    return uploading_count > 0 ? wait_for_network(status) : MaintenanceStatus::kIdle;
-  }
+  const int64_t missing_count = -status.local_surplus - status.log.reclaiming_slot_count - uploading_count;
+  if (missing_count <= 0) return uploading_count > 0 ? wait_for_network(status) : MaintenanceStatus::kIdle;
   if (status.log.free_slot_count < Log::kSpareSlotCount &&
       status.log.reclaiming_slot_count + uploading_count > 0) {
     return wait_for_network(status);
@@ -261,6 +260,7 @@ MaintenanceStatus SpaceManager::free_local_slot(const SpaceStatus& status) {
               (remote.read_back_count > 0 && status.log.free_slot_count >= Log::kSpareSlotCount))) {
     return wait_for_network(status);  // Free slots, garbage and older items in leased pages go first.
   }
+  if (missing_count <= status.optional_reserve_count) return MaintenanceStatus::kIdle;
   if (defers_eviction(status))
     return status.awaits_suspect_lender ? MaintenanceStatus::kPolling : MaintenanceStatus::kIdle;
   if (try_await_lent_pages(status)) return MaintenanceStatus::kPolling;
@@ -385,7 +385,7 @@ double SpaceManager::get_garbage_share(const Segment& segment, UnixSeconds now) 
 
 // Also returns a segment that is due for its expiry scan, unless a writer has waited long for such scans.
 Segment* SpaceManager::find_local_garbage(const SpaceStatus& status) {
-  const double min_share = kMinLocalGarbageShare * (1 + write_pressure_);
+  const double min_share = kMinLocalGarbageShare * (1 + get_local_pressure(status));
   return local_search_.find_segment([&](const Segment& segment) {
     if (!segment.maintenance.is_listed || segment.state != SegmentState::kLocal || !segment.is_sealed())
       return 0.0;

@@ -25,14 +25,15 @@ struct SpaceStatus {
   LogStatus log;
   RemoteStatus remote;
 
-  uint32_t local_count = 0;           // Without the pages that are to be released.
-  uint32_t release_count = 0;         // In those pages.
-  uint32_t capacity_count = 0;        // What items and the index can fill, in both tiers.
-  uint32_t reserve_count = 0;         // Kept free ahead of the writers, and for the dictionaries.
-  uint32_t remote_reserve_count = 0;  // Kept free ahead of the uploads.
-  int64_t local_surplus = 0;          // Free beyond the reserve and the release.
-  int64_t remote_surplus = 0;         // Free beyond the segments that wait for their upload.
-  uint32_t staged_count = 0;          // Sealed overflow segments in local slots.
+  uint32_t local_count = 0;             // Without the pages that are to be released.
+  uint32_t release_count = 0;           // In those pages.
+  uint32_t capacity_count = 0;          // What items and the index can fill, in both tiers.
+  uint32_t reserve_count = 0;           // Kept free ahead of the writers, and for the dictionaries.
+  uint32_t optional_reserve_count = 0;  // Of those, the ones for which no item is evicted.
+  uint32_t remote_reserve_count = 0;    // Kept free ahead of the uploads.
+  int64_t local_surplus = 0;            // Free beyond the reserve and the release.
+  int64_t remote_surplus = 0;           // Free beyond the segments that wait for their upload.
+  uint32_t staged_count = 0;            // Sealed overflow segments in local slots.
   uint32_t max_staged_count = 0;
   bool is_writer_waiting = false;
   bool can_demote = false;
