@@ -1,5 +1,4 @@
 // An owner that grows while the borrower of its pages is paused.
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include <chrono>
@@ -89,14 +88,13 @@ TEST_F(PausedBorrowerTest, OwnerWithAReservationTakesItsPagesIfTheIdleServerIsPa
   EXPECT_EQ(owner_.get_evicted_pages(), 0);
 }
 
-// Expected to fail: N157.
 TEST_F(PausedBorrowerTest, OwnerWithAnUnmetReservationTakesItsPagesIfTheIdleServersArePausedToo) {
   for (size_t server = 2; server < 22; ++server) fleet_.add_empty_tenant(server);
   fleet_.run_for(5s);
   for (size_t server = 2; server < 22; ++server) fleet_.set_paused(server, true);
   fleet_.reserve_pages(owner_, 2 * kTestTenantPages);
   fill_owner(kTestTenantPages - 15, 0s);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(owner_.get_evicted_pages(), 0), "get_evicted_pages");
+  EXPECT_EQ(owner_.get_evicted_pages(), 0);
 }
 
 TEST_F(PausedBorrowerTest, OwnerBorrowsNothingFasterThanItsMaxBandwidth) {

@@ -25,16 +25,17 @@ inline constexpr Duration kMaxPreemptionNotice = std::chrono::seconds(1);
 // A local tenant.
 struct TenantState {
   TenantId id = kNoTenant;
-  TenantSettings settings;           // `floor_pages` is at least kMinTenantPages.
-  uint32_t local_pages = 0;          // Without those that it is vacating or that are under notice.
-  uint32_t incoming_pages = 0;       // Local pages on their way from a transfer or a recall with notice.
-  uint32_t arriving_pages = 0;       // Those of `incoming_pages` that their donor is vacating already.
-  uint32_t overdue_pages = 0;        // Those of `incoming_pages` whose borrower is silent or late.
-  uint32_t remote_pages = 0;         // Without those that it is vacating or that are under notice.
-  uint32_t noticed_pages = 0;        // Remote and local pages under notice.
-  uint32_t noticed_local_pages = 0;  // Included in `noticed_pages`.
-  uint32_t leaving_pages = 0;        // Those of `noticed_pages` whose lender is only slow or unreachable.
-  uint32_t requested_pages = 0;      // In requests that have no outcome yet.
+  TenantSettings settings;               // `floor_pages` is at least kMinTenantPages.
+  uint32_t local_pages = 0;              // Without those that it is vacating or that are under notice.
+  uint32_t incoming_pages = 0;           // Local pages on their way from a transfer or a recall with notice.
+  uint32_t arriving_pages = 0;           // Those of `incoming_pages` that their donor is vacating already.
+  uint32_t overdue_pages = 0;            // Those of `incoming_pages` whose borrower is silent or late.
+  uint32_t remote_pages = 0;             // Without those that it is vacating or that are under notice.
+  uint32_t noticed_pages = 0;            // Remote and local pages under notice.
+  uint32_t noticed_local_pages = 0;      // Included in `noticed_pages`.
+  uint32_t leaving_pages = 0;            // Those of `noticed_pages` whose lender is only slow or unreachable.
+  uint32_t requested_pages = 0;          // In requests that have no outcome yet.
+  uint32_t overdue_requested_pages = 0;  // Those of `requested_pages` whose lender is silent.
   bool has_overdue_request =
       false;                    // Its lender is silent, so it counts as requested only under a reservation.
   uint32_t reserved_pages = 0;  // The operator's reservation, local and remote together; 0 if none.

@@ -126,7 +126,9 @@ std::vector<TenantState> Mechanism::get_tenants() const {
       state->has_overdue_request |= request.is_overdue;
       // A reservation can wait, and asking a second lender would double a large purchase.
       if (!request.is_overdue || state->reserved_pages > state->local_pages + state->remote_pages) {
-        state->requested_pages += subtract_saturating(request.page_count, request.granted_pages);
+        const uint32_t page_count = subtract_saturating(request.page_count, request.granted_pages);
+        state->requested_pages += page_count;
+        state->overdue_requested_pages += request.is_overdue ? page_count : 0;
       }
     }
   }

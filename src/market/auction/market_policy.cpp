@@ -126,6 +126,10 @@ TimePoint UtilityMarketPolicy::plan_trades(Market& market) {
   std::ranges::stable_sort(accounts, std::greater(), &TenantAccount::get_bid);
   for (const TenantAccount* account : accounts) {
     acquire_pages(market, *account, leases);
+    if (const uint32_t page_count = account->get_fallback_pages(); page_count > 0) {
+      local_market_.recall_own_pages(market, *account, page_count,
+                                     {.idle_pages = count_offered_idle_pages(list_offers(market))});
+    }
     local_market_.expedite_recalls(market, *account);
     Buyer& buyer = buyers_[account->get_state().id];
     if (account->get_borrowed_pages() > 0 && now >= buyer.next_return_time) {

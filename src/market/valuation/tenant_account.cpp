@@ -82,6 +82,13 @@ uint32_t TenantAccount::get_protected_demand_pages() const {
   return subtract_saturating(valuation_.protected_pages, state_.local_pages + state_.incoming_pages);
 }
 
+uint32_t TenantAccount::get_fallback_pages() const {
+  if (!fill_.is_growing() || state_.overdue_requested_pages == 0) return 0;
+  const uint32_t usable_pages = state_.local_pages + state_.incoming_pages + get_other_usable_pages();
+  return std::min(get_protected_demand_pages(),
+                  subtract_saturating(needed_pages_ + get_lead_pages(), usable_pages));
+}
+
 uint32_t TenantAccount::get_urgent_pages() const {
   return subtract_saturating(get_required_local_pages(), state_.local_pages + state_.arriving_pages);
 }
@@ -105,8 +112,11 @@ uint32_t TenantAccount::get_required_local_pages() const {
   const bool is_protected = valuation_.protected_pages > state_.local_pages;
   const uint32_t write_pages = round_up_pages(compute_item_bytes(report_.usage) / page_bytes_);
   const uint32_t required_pages = needed_pages_ + get_round_trip_pages() + (is_protected ? write_pages : 0);
-  const uint32_t other_pages = state_.remote_pages + state_.noticed_pages + state_.requested_pages;
-  return std::min(subtract_saturating(required_pages, other_pages), get_entitled_pages());
+  return std::min(subtract_saturating(required_pages, get_other_usable_pages()), get_entitled_pages());
+}
+
+uint32_t TenantAccount::get_other_usable_pages() const {
+  return state_.remote_pages + state_.noticed_pages + state_.requested_pages - state_.overdue_requested_pages;
 }
 
 // Protected items also take the pages whose notice is a drain's or a reload's.

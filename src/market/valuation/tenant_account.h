@@ -38,6 +38,8 @@ class TenantAccount {
   uint32_t get_demand_pages(uint32_t noticed_pages) const;
   // The pages of its size that its protected items and their growth need, and that are not on their way.
   uint32_t get_protected_demand_pages() const;
+  // Those of them that its lead needs, because remote pages in its position cannot take writes in time.
+  uint32_t get_fallback_pages() const;
   // The pages of its size that it needs now, so that their notice must end.
   uint32_t get_urgent_pages() const;
   // The arriving pages that its protected items need now.
@@ -67,6 +69,8 @@ class TenantAccount {
   uint32_t get_held_pages() const { return state_.local_pages + state_.remote_pages; }
   // The local pages that it is entitled to, and needs now.
   uint32_t get_required_local_pages() const;
+  // The positions beyond its local and incoming pages that hold items or can take writes in time.
+  uint32_t get_other_usable_pages() const;
   uint32_t get_entitled_pages() const;
   uint32_t get_used_pages() const;
   uint32_t get_tier_overhead_pages() const;
