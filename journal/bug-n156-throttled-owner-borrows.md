@@ -1,14 +1,14 @@
-# N156: under `max_bandwidth`, a fast owner borrows pages that it cannot fill (open)
+# N156: under `max_bandwidth`, a fast owner evicted beside remote pages that it could not fill
 
 Found by an independent tester (a model).
 
 **Symptom.** A neighbor held the owner's empty pages, and another server was idle. With a limit of 1 MB/s, an unpaced fill lost
 17,456 of 27,000 carts that fit the size. At 50 MB/s, or without the idle server, none was lost.
 
-**Cause.** By reading: the owner asks for remote idle pages, and counts them as space although they are empty, so no recall is
-urgent.
+**Cause.** The part of the lead beyond its size took remote idle pages. The owner counted them as space, so no recall was urgent.
 
-**Fix.** None. Hiding the offers while protected items need pages and the fill exceeds half of the limit still lost 14,384 and
-15,664 carts, and was dropped.
+**Fix.** That of N158. Before it, hiding the offers while protected items need pages and the fill exceeds half of the limit still lost
+14,384 and 15,664 carts, and was dropped.
 
-**Test.** `test_throttled_owner.py` is expected to fail.
+**Tests.** Those of N158, and `test_throttled_owner_keeps_the_items_that_fit_its_size`, which kept 36% and 50% of the carts without the fix.
+The tester's script lost none at limits of 1 and 5 MB/s.

@@ -124,5 +124,43 @@ TEST_F(LentPageWaitTest, WaitEndsWhenNoPageIsExpected) {
   EXPECT_GT(harness_.get_counter(Counter::kEvictedItems), 0);
 }
 
+// Returns how long the usage has shown slow uploads by the first eviction, or by the end of the writes. The
+// network ends one transfer in each `interval`.
+Duration measure_slow_upload_notice(CacheHarness& harness, milliseconds interval) {
+  for (const Incarnation lender : {1, 2}) harness.get_lender(lender).set_lagging_until(TimePoint::max());
+  TestClient client(harness);
+  Duration notice{};
+  for (uint32_t index = 0; index < 3000 && harness.get_counter(Counter::kEvictedItems) == 0; ++index) {
+    const std::string key = make_key(index);
+    const std::string value = make_value(index, 900);
+    Operation operation{.opcode = Opcode::kSet, .key = key, .value = value};
+    for (client.start_batch({&operation, 1}); true;) {
+      const TimePoint time = harness.get_time();
+      harness.get_network().set_faults({.is_silent = true});
+      if (client.resume_batch()) break;
+      if (harness.get_time() == time) continue;
+      if (harness.get_usage().has_slow_uploads) notice += harness.get_time() - time;
+      harness.get_network().set_faults({});
+      if (harness.get_time().time_since_epoch() % interval == Duration())
+        harness.get_network().deliver_transfer();
+    }
+  }
+  return notice;
+}
+
+TEST(SlowUploadTest, UsageShowsSlowUploadsBeforeTheFirstEviction) {
+  CacheHarness harness({.local_pages = 64, .remote_pages = 256});
+  EXPECT_GE(measure_slow_upload_notice(harness, milliseconds(1000)), milliseconds(45));
+  EXPECT_GT(harness.get_counter(Counter::kEvictedItems), 0);
+  harness.advance_time(milliseconds(1100));
+  EXPECT_FALSE(harness.get_usage().has_slow_uploads);
+}
+
+TEST(SlowUploadTest, UploadsThatOnlySlowTheWriterAreNotReported) {
+  CacheHarness harness({.local_pages = 64, .remote_pages = 256});
+  EXPECT_EQ(measure_slow_upload_notice(harness, milliseconds(10)), Duration());
+  EXPECT_EQ(harness.get_counter(Counter::kEvictedItems), 0);
+}
+
 }  // namespace
 }  // namespace memtide

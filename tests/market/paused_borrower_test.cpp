@@ -107,6 +107,13 @@ TEST_F(PausedBorrowerTest, OwnerBorrowsNothingFasterThanItsMaxBandwidth) {
   EXPECT_EQ(owner_.get_evicted_pages(), 0);
 }
 
+TEST_F(PausedBorrowerTest, OwnerTakesItsPagesIfItsUploadsAreTooSlow) {
+  add_idle_tenant(2);
+  owner_.block_uploads();
+  fill_owner(kTestTenantPages - 15, 0s);
+  EXPECT_EQ(owner_.get_evicted_pages(), 0);
+}
+
 TEST_F(PausedBorrowerTest, OwnerBorrowsWithinItsMaxBandwidth) {
   add_idle_tenant(2);
   fleet_.set_max_bandwidth(1, 500 * kMiB);

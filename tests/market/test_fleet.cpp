@@ -58,7 +58,9 @@ void TestTenant::start_writes(uint32_t page_count, Duration duration) {
 TenantReport TestTenant::serve_requests(const sim::ModelCache& pages, Duration duration, TimePoint now) {
   usage_.local_pages = pages.get_local_page_count();
   usage_.remote_pages = pages.get_remote_page_count();
-  const size_t max_item_count = (get_pages() - kOverheadPages) * kItemsPerPage;
+  const uint32_t blocked_pages = are_uploads_blocked_ ? usage_.remote_pages : 0;
+  usage_.has_slow_uploads = blocked_pages > 0;
+  const size_t max_item_count = (get_pages() - blocked_pages - kOverheadPages) * kItemsPerPage;
   evict_items(max_item_count);
   for (auto remaining = duration * gets_per_second_ / std::chrono::seconds(1); remaining > 0; --remaining) {
     request_key(keys_());
@@ -70,7 +72,8 @@ TenantReport TestTenant::serve_requests(const sim::ModelCache& pages, Duration d
     evict_items(max_item_count);
   }
   dropped_page_count_ = pages.get_dropped_page_count();
-  const auto free_pages = static_cast<uint32_t>((max_item_count - items_.size()) / kItemsPerPage);
+  const auto free_pages =
+      static_cast<uint32_t>((max_item_count - items_.size()) / kItemsPerPage) + blocked_pages;
   usage_.free_remote_pages = std::min(free_pages, usage_.remote_pages);
   usage_.free_local_pages = free_pages - usage_.free_remote_pages;
   usage_.max_remote_pages = kPageLimit - usage_.local_pages;

@@ -34,6 +34,8 @@ class TestTenant {
   // Stores `page_count` pages of new keys, which no miss precedes, within `duration`.
   void start_writes(uint32_t page_count, Duration duration);
   void set_min_local_pages(uint32_t page_count) { usage_.min_local_pages = page_count; }
+  // From now on, remote pages take no items, and the reports say so while it has any.
+  void block_uploads() { are_uploads_blocked_ = true; }
   // Serves the gets of `duration` with the pages of `pages`, and reports.
   TenantReport serve_requests(const sim::ModelCache& pages, Duration duration, TimePoint now);
   // Starts a new period for get_miss_ratio and get_evicted_share.
@@ -74,6 +76,7 @@ class TestTenant {
   uint64_t write_count_ = 0;
   uint64_t max_write_count_ = 0;
   uint64_t dropped_page_count_ = 0;
+  bool are_uploads_blocked_ = false;
   CacheCounters counters_;
   CacheCounters baseline_;
   CacheUsage usage_;

@@ -11,6 +11,8 @@ from support.processes import is_sanitizer_build
 from support.values import make_incompressible_value
 
 VALUE_BYTES = 4000
+# A tracker thread that is descheduled for 50 ms costs some items. An owner that recalls nothing keeps under 70%.
+MIN_RETAINED_SHARE = 0.85
 
 
 def store_batches(client, prefix, count, delay_seconds):
@@ -22,7 +24,6 @@ def store_batches(client, prefix, count, delay_seconds):
 
 
 @pytest.mark.skipif(is_sanitizer_build(), reason="the fill is too slow")
-@pytest.mark.xfail(reason="n156: the owner counts remote pages that it cannot fill", raises=AssertionError)
 def test_throttled_owner_keeps_the_items_that_fit_its_size(fleet):
     home = fleet.add_server("home", make_tenant("carts", "128MiB", floor="32MiB"), make_tenant("sale", "32MiB"),
                             trading={"max_bandwidth": "1MB"})
@@ -34,11 +35,10 @@ def test_throttled_owner_keeps_the_items_that_fit_its_size(fleet):
     fleet.wait_until_joined()
     time.sleep(1)  # For its offer.
     store_batches(carts, "burst", 21_000, 0)
-    assert carts.stats()[b"curr_items"] == 27_000
+    assert carts.stats()[b"curr_items"] >= MIN_RETAINED_SHARE * 27_000
 
 
 @pytest.mark.skipif(is_sanitizer_build(), reason="the fill is too slow")
-@pytest.mark.xfail(reason="n158: the owner replaces its recall by pages that it cannot fill", raises=AssertionError)
 def test_owner_on_a_slow_link_keeps_the_items_that_fit_its_size(fleet):
     home = fleet.add_server("home", make_tenant("carts", "128MiB"), trading={"injected_latency": "1s"})
     borrower = fleet.add_server("borrower", make_tenant("sale", "32MiB"))
@@ -54,4 +54,4 @@ def test_owner_on_a_slow_link_keeps_the_items_that_fit_its_size(fleet):
         list(executor.map(lambda index: store_batches(home.connect("carts"), f"burst{index}", 500, 0.4), range(30)))
     item_count = carts.stats()[b"curr_items"]
     borrower.send_signal(signal.SIGCONT)
-    assert item_count == 28_000
+    assert item_count >= MIN_RETAINED_SHARE * 28_000

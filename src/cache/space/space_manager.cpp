@@ -111,6 +111,8 @@ MaintenanceStatus SpaceManager::run_step(TimePoint now, UnixSeconds unix_now) {
   update_writer_wait(status);
   unindexed_chains_.track_progress(status);
   owner_wait_.record_page_count(status.log.page_count);
+  if (slow_upload_detector_.record_write_wait(status, lag_wait_))
+    store_.options.callbacks.report_memory_pressure();
   result = std::max(result, limit_owner_wait(status));
   status.pending_block_count = index_maintainer_.count_pending_blocks();
 
@@ -369,6 +371,7 @@ CacheUsage SpaceManager::get_usage(TimePoint now) const {
       std::llround(static_cast<double>(usage.live_bytes) * saved_bytes_per_live_byte_);
   usage.dictionary_bytes = store_.compressor.get_dictionaries().get_memory_bytes();
   usage.dictionary_count = store_.compressor.get_dictionaries().get_dictionary_count();
+  usage.has_slow_uploads = slow_upload_detector_.has_slow_uploads(now);
   apply_index_limits(usage);
   return usage;
 }

@@ -22,6 +22,7 @@
 #include "cache/space/segment_cleaner.h"
 #include "cache/space/segment_order.h"
 #include "cache/space/segment_search.h"
+#include "cache/space/slow_upload_detector.h"
 #include "cache/space/unindexed_chains.h"
 #include "cache/space/writer_priority.h"
 #include "cache/store/item_store.h"
@@ -119,6 +120,7 @@ class SpaceManager {
   UnindexedChains unindexed_chains_{store_, pinned_chains_};
   FlushedSegments flushed_segments_{store_};
   OwnerWait owner_wait_;
+  SlowUploadDetector slow_upload_detector_;
   std::optional<SegmentCleaner> cleaner_;
 
   std::atomic<bool> has_waiting_writer_{false};

@@ -223,6 +223,7 @@ bool UtilityMarketPolicy::can_buy_idle_pages(const MarketView& view, const Tenan
   // request.
   if (state.has_overdue_request || state.reserved_pages > state.local_pages + state.remote_pages)
     return false;
+  if (account.is_limited_by_uploads()) return false;
   const double fill_bytes_per_second = account.get_fill().get_lead_bytes() / to_seconds(kLeadTime);
   const auto max_bandwidth = static_cast<double>(view.get_max_bandwidth());
   return (max_bandwidth == 0 || 2 * fill_bytes_per_second <= max_bandwidth) &&

@@ -82,8 +82,12 @@ uint32_t TenantAccount::get_protected_demand_pages() const {
   return subtract_saturating(valuation_.protected_pages, state_.local_pages + state_.incoming_pages);
 }
 
+bool TenantAccount::is_limited_by_uploads() const {
+  return report_.usage.has_slow_uploads && valuation_.protected_pages > state_.local_pages;
+}
+
 uint32_t TenantAccount::get_fallback_pages() const {
-  if (!fill_.is_growing() || state_.overdue_requested_pages == 0) return 0;
+  if (!is_limited_by_uploads() && (!fill_.is_growing() || state_.overdue_requested_pages == 0)) return 0;
   const uint32_t usable_pages = state_.local_pages + state_.incoming_pages + get_other_usable_pages();
   return std::min(get_protected_demand_pages(),
                   subtract_saturating(needed_pages_ + get_lead_pages(), usable_pages));
@@ -108,7 +112,8 @@ bool TenantAccount::should_await_lent_pages() const {
 }
 
 uint32_t TenantAccount::get_required_local_pages() const {
-  if (!fill_.is_growing()) return 0;
+  // Blocked writers show no growth.
+  if (!fill_.is_growing() && !is_limited_by_uploads()) return 0;
   const bool is_protected = valuation_.protected_pages > state_.local_pages;
   const uint32_t write_pages = round_up_pages(compute_item_bytes(report_.usage) / page_bytes_);
   const uint32_t required_pages = needed_pages_ + get_round_trip_pages() + (is_protected ? write_pages : 0);
@@ -116,6 +121,11 @@ uint32_t TenantAccount::get_required_local_pages() const {
 }
 
 uint32_t TenantAccount::get_other_usable_pages() const {
+  if (is_limited_by_uploads()) {
+    const uint32_t occupied_pages =
+        subtract_saturating(report_.usage.local_pages, report_.usage.free_local_pages);
+    return subtract_saturating(needed_pages_, occupied_pages) + state_.noticed_local_pages;
+  }
   return state_.remote_pages + state_.noticed_pages + state_.requested_pages - state_.overdue_requested_pages;
 }
 

@@ -38,7 +38,10 @@ class TenantAccount {
   uint32_t get_demand_pages(uint32_t noticed_pages) const;
   // The pages of its size that its protected items and their growth need, and that are not on their way.
   uint32_t get_protected_demand_pages() const;
-  // Those of them that its lead needs, because remote pages in its position cannot take writes in time.
+  // True if its protected items exceed its local pages, and its uploads do not keep up with its writes.
+  bool is_limited_by_uploads() const;
+  // Those protected demand pages that its lead needs, because remote pages in its position cannot take writes
+  // in time.
   uint32_t get_fallback_pages() const;
   // The pages of its size that it needs now, so that their notice must end.
   uint32_t get_urgent_pages() const;
