@@ -51,6 +51,7 @@ def test_pipeline_waits_once_for_many_silent_lenders(fleet):
                 replies += client.socket.recv(1 << 20) or pytest.fail("the server has closed the connection")
             else:
                 clock.wait_for_tick()
+    assert clock.unresponsive_seconds < 0.3
     assert set(replies.split()) <= {b"TOUCHED", b"NOT_FOUND"}
     assert home.get_metric("lender_suspicions_total") > 0
 
@@ -80,6 +81,7 @@ def test_sets_on_a_full_link_wait_within_the_bound(fleet):
                 assert client.read_line() == b"STORED"
                 del start_seconds[client]
             assert all(clock.seconds - seconds < 0.4 for seconds in start_seconds.values()), "the wait is 200 ms"
+    assert clock.unresponsive_seconds < 0.4
 
 
 def test_concurrent_appends_to_a_large_borrowed_value_make_progress(fleet):
@@ -103,6 +105,7 @@ def test_concurrent_appends_to_a_large_borrowed_value_make_progress(fleet):
         while len(answered_clients := list_readable_clients(clients)) < 10:
             assert clock.seconds < 5, f"only {len(answered_clients)} appends have been answered"
             clock.wait_for_tick()
+        assert clock.seconds + clock.unresponsive_seconds < 5
         replies = {client.read_line() for client in answered_clients}
         # An append to a value at a suspect lender may invalidate it.
         assert replies == {b"STORED"} or (

@@ -1,6 +1,8 @@
 """A clock for upper bounds on a server's waits. It omits the time in which the server or the test does not run."""
 
+import select
 import time
+from bisect import bisect_left, bisect_right
 from contextlib import suppress
 from pathlib import Path
 
@@ -10,6 +12,7 @@ from support.text_connection import TextConnection
 TICK_SECONDS = 0.002
 MAX_TICK_SECONDS = 0.003
 MIN_STALL_SECONDS = 0.05
+REPLY_POLL_MILLISECONDS = 5
 
 
 class ObservedClock:
@@ -18,12 +21,17 @@ class ObservedClock:
     def __init__(self, server: Server, tenant: str) -> None:
         assert server.process is not None
         self.seconds = 0.0  # Can decrease, since the kernel reports a thread's delay when that has ended.
-        self.stalled_seconds = 0.0  # The sum of the ticks that took at least MIN_STALL_SECONDS.
+        # `seconds` also omits the time in which a worker sleeps or loops, so a bound on it needs one on this sum.
+        self.unresponsive_seconds = 0.0
+        self.stalled_seconds = 0.0  # The rest of the ticks that took at least MIN_STALL_SECONDS.
         self._statistics_paths = list(Path(f"/proc/{server.process.pid}/task").glob("*/schedstat"))
         self._connections = [TextConnection(server.get_endpoint(tenant))
                              for _ in range(server.config["node"]["worker_threads"])]
         self._delays_ns: dict[Path, int] = {}
         self._deadline: float | None = None
+        self._step_time = time.monotonic()
+        self._omitted_seconds = 0.0  # The threads' delays and the test's own pauses.
+        self._ticks = [(self._step_time, 0.0)]  # The end time of each, and `_omitted_seconds` at that time.
 
     def close(self) -> None:
         for connection in self._connections:
@@ -32,26 +40,64 @@ class ObservedClock:
     def wait_for_tick(self) -> None:
         """Sleeps, and waits for a reply of each worker. Fails TIMEOUT_SECONDS of real time after the first call.
 
-        It counts at most MAX_TICK_SECONDS, less the time that the server's threads have waited for a CPU.
+        It adds at most MAX_TICK_SECONDS to `seconds`, less the time that the server's threads have waited for a CPU.
+        A wait for the replies that exceeds all of those delays by MIN_STALL_SECONDS adds to `unresponsive_seconds`.
         """
         start_time = time.monotonic()
         self._deadline = self._deadline or start_time + TIMEOUT_SECONDS
         assert start_time < self._deadline, f"timed out after {TIMEOUT_SECONDS} s"
         time.sleep(TICK_SECONDS)
-        for connection in self._connections:
-            assert connection.send_request(b"mn\r\n") == b"MN"
-        delay_seconds = self._read_new_delay_seconds()
+        self._end_step()
+        reply_seconds = sum(self._measure_reply(connection, self._deadline) for connection in self._connections)
+        delays_seconds = self._read_new_delays_seconds()
+        self._end_step()
+        self._omitted_seconds += max(delays_seconds, default=0)
+        self._ticks.append((self._step_time, self._omitted_seconds))
         tick_seconds = time.monotonic() - start_time
-        self.seconds += min(tick_seconds, MAX_TICK_SECONDS) - delay_seconds
+        self.seconds += min(tick_seconds, MAX_TICK_SECONDS) - max(delays_seconds, default=0)
+        # A worker can wait for a lock of any descheduled thread. Without the statistics, the cause is unknown.
+        if delays_seconds and (unresponsive_seconds := reply_seconds - sum(delays_seconds)) >= MIN_STALL_SECONDS:
+            self.unresponsive_seconds += unresponsive_seconds
+            tick_seconds -= unresponsive_seconds
         if tick_seconds >= MIN_STALL_SECONDS:
             self.stalled_seconds += tick_seconds
 
-    def _read_new_delay_seconds(self) -> float:
-        """Returns the largest increase of a thread's time on the run queue."""
-        increase_ns = 0
+    def measure_interval(self, start_time: float, end_time: float) -> float:
+        """Returns the real time between two values of time.monotonic, less the delays of the ticks that overlap it.
+
+        Unlike `seconds`, it includes the time in which a worker sleeps or loops. Requires a tick after `end_time`.
+        """
+        first_tick = self._ticks[bisect_right(self._ticks, (start_time,)) - 1]
+        last_tick = self._ticks[bisect_left(self._ticks, (end_time,))]
+        return end_time - start_time - (last_tick[1] - first_tick[1])
+
+    def _end_step(self) -> float:
+        """Returns the time since the previous call, or 0 if that is so long that the test cannot have run."""
+        previous_time, self._step_time = self._step_time, time.monotonic()
+        if (step_seconds := self._step_time - previous_time) < MIN_STALL_SECONDS:
+            return step_seconds
+        self._omitted_seconds += step_seconds
+        return 0
+
+    def _measure_reply(self, connection: TextConnection, deadline: float) -> float:
+        """Sends `mn`, and returns the time in which the test has run without getting the reply."""
+        connection.send_bytes(b"mn\r\n")
+        poller = select.poll()
+        poller.register(connection.socket, select.POLLIN)
+        wait_seconds = 0.0
+        while not poller.poll(REPLY_POLL_MILLISECONDS):
+            assert time.monotonic() < deadline, f"timed out after {TIMEOUT_SECONDS} s"
+            wait_seconds += self._end_step()
+        assert connection.read_line() == b"MN"
+        self._end_step()
+        return wait_seconds
+
+    def _read_new_delays_seconds(self) -> list[float]:
+        """Returns the increase of each thread's time on the run queue."""
+        increases_seconds = []
         for path in self._statistics_paths:
             with suppress(OSError):  # The thread has exited.
                 delay_ns = int(path.read_bytes().split()[1])
-                increase_ns = max(increase_ns, delay_ns - self._delays_ns.get(path, delay_ns))
+                increases_seconds.append((delay_ns - self._delays_ns.get(path, delay_ns)) / 1e9)
                 self._delays_ns[path] = delay_ns
-        return increase_ns / 1e9
+        return increases_seconds
