@@ -18,3 +18,7 @@ takes replies. Counting all packets that end with a request: with requests of 16
 **Limit.** The first two batches after the stall, and split batches of 8 or more requests, still pass the date on for 8 round trips each.
 
 **Test.** `StallRecoveryTest.SplitRequestsStopExtendingTheBacklog`, which failed without the fix. It replaces an expected failure that demanded the first rejected rule.
+
+That assertion cannot be restored. It read a stalled backlog that ends with a request, and then one split request, and required a new date. A receive window that ends with a request by chance, followed by held-back packets,
+gives `InputArrival` the same calls, and a new date there lets an abandoned set overwrite its retry, as in N102. One of the two must lose, and a removed key is better than an old value. So the test requires the first two batches to
+keep the date, and docs/guarantees.md says so.

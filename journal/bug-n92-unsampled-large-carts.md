@@ -15,3 +15,5 @@ after its own.
 **Open.** Unread writes that are both under about 1% of the tenant's size and too few for the uniform sample can be in neither sample, and are then for sale.
 
 **Tests.** `UnsampledCartTest.*`, of which `SmallWritesAreProtected` is expected to fail, and `ProtectedOrderTest.LargeWritesAmongTinyFills*`. The earlier expected failure showed the first case without the fix.
+
+Its replacement had accepted 15 to 25 MB for the 20 MB of carts. It requires at least 20 MB again, and the estimate is 21.8 MB.

@@ -16,3 +16,6 @@ are not affected. The delay shows which users exist. The table takes up to 0.7 M
 
 Tests: `AuthenticationTest.EighthWrongPasswordEndsTheSession`, `PasswordGuessTest.*`, and `test_password_attempts_are_limited_across_connections`, which was
 an expected failure before.
+
+The fix had cut that test's 5 s to 2 s, so a slow machine passed it without any limit. It has 5 s again, and also allows only the documented 32 attempts and 10 for each measured second. A server without the limit
+that is slowed to 45 attempts a second fails that.

@@ -276,7 +276,9 @@ class UnsampledCartTest : public testing::Test {
 TEST_F(UnsampledCartTest, LargeWritesAreProtectedUntilTheyAreRead) {
   fill_items();
   record_cart_events({.item_bytes = kCartBytes, .kind = KeyEvent::Kind::kStore});
-  EXPECT_NEAR(measure_write_bytes(), kCartCount * kCartBytes, kCartBytes * 5);
+  const double write_bytes = measure_write_bytes();
+  EXPECT_GE(write_bytes, kCartCount * kCartBytes);
+  EXPECT_LE(write_bytes, (kCartCount + 5) * kCartBytes);
   record_cart_events({.item_bytes = kCartBytes, .kind = KeyEvent::Kind::kHit});
   EXPECT_EQ(measure_write_bytes(6), 0);
 }
