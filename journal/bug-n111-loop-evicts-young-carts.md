@@ -1,4 +1,4 @@
-# N111: beside a loop, some carts were evicted before LRU would evict them
+# N111: beside a loop, some carts were evicted before LRU would evict them (open for the last steps)
 
 Found by an independent tester (a model). A tenant had a loop of 1.3 times its size, and two carts for each 100 gets. About 1% of the carts were missing at 65%
 to 93% of LRU's lifetime.
@@ -17,3 +17,9 @@ behind a shrinking tenant, so a drain kept old unread writes and evicted all new
 
 **Tests.** `ProtectedOrderTest.CartsBesideALoopLiveAsLongAsUnderLru`, which lost 7 carts without the fix. It replaces a process test of 31 s whose failure was uncertain.
 `KeptWritesDoNotDisplaceNewerReadsInADrain` fails with the minimum lifetime of the failed attempt.
+
+That replacement was weaker: 600 steps, a checkout at 91% of LRU's lifetime, and no decision by the server. `LoopWiringTest.CartsLiveAsLongAsUnderLruAndTheLoopStillHits` has the former loop, 2,500 steps and 94%
+on the server's own classes, with a fixed hash function. It loses 7 carts without the fix.
+
+**Open.** The restored test showed a rest of the bug, which depends on the hash function. Of about 2,400 checkouts, one was lost with 3 of 220 functions at 94% of LRU's lifetime, and 1 to 5 with 4 of 40 at 97% to 98%. In LRU order, those 40 runs
+lost none. The likely cause is the sampling error of the shadow table's lifetime; it was not traced, and no fix was tried. `LoopWiringTest.CartsLiveUntilTheEndOfLrusLifetime` is expected to fail.

@@ -15,5 +15,6 @@ The first attempt tested only for lag and `max_bandwidth`. A paused lender that 
 
 **Cost.** The holder loses items beyond its size instead: 3,452 in the 1 s pause, where the owner had lost 2,645.
 
-**Tests.** `OwnerWaitTest` and `LocalPoolTest` use the new interface. The tester's script lost carts in three pauses and two bandwidth limits
+**Tests.** `OwnerWaitTest` and `LocalPoolTest` use the new interface. `WiringTest.OwnerDoesNotWaitForTheUploadsOfItsNeighbor` covers the path from the policy to the cache: without the market's call
+or the executor's, the owner keeps 995 of 3,000 items. The tester's script lost carts in three pauses and two bandwidth limits
 without the fix, and none with it. Its controls lose nothing in either tenant.

@@ -16,5 +16,7 @@ Two designs were rejected untried. A count of arriving pages is zero between two
 **Cost.** A burst runs at the holder's pace: 145 to 190 MB/s instead of about 390 MB/s in the tester's script. Five tenants that evicted steadily beside a sale, four of them below their size, had no
 batch of writes over 12 ms in 20 s.
 
-**Tests.** `LentPageWaitTest` and `TenantAccountTest.OnlyAnOwnerOfProtectedItemsBelowItsSizeAwaitsPages` use the new interface. The tester's scripts lost items or had sets refused in 8 of 10 cases
+**Tests.** `LentPageWaitTest` and `TenantAccountTest.OnlyAnOwnerOfProtectedItemsBelowItsSizeAwaitsPages` use the new interface. With the deferral removed, two of the three `LentPageWaitTest`s fail; the third
+bounds the wait from above. With `should_await_lent_pages` always false, the account's test fails. `WiringTest.BurstOfAnOwnerWaitsForItsLentPages` covers the path between them: it keeps 995 of 3,000 items
+without either part, without the market's call, or without the executor's. The tester's scripts lost items or had sets refused in 8 of 10 cases
 without the fix, and in none with it.

@@ -20,4 +20,10 @@ were found 300 ms later.
 **Cost.** Such a tenant keeps unread writes that the policy would have evicted. One whose unread items exceed its pages even under
 LRU still evicts them early.
 
-**Test.** `ProtectedOrderTest.*`
+**Tests.** `ProtectedOrderTest.*`, and for the server's decision `wiring_test.cpp`:
+
+| Change of `RunningTenant` | Test that fails |
+| --- | --- |
+| It never keeps unread writes | `CartsThatLruWouldKeepAreNotEvictedForACatalog`, `CartsLiveAsLongAsUnderLruAndTheLoopStillHits` |
+| It never requires LRU order | `ColdItemsAreEvictedBeforeYoungOnes` |
+| It always does, as the first fix did | `CartsLiveAsLongAsUnderLruAndTheLoopStillHits` |

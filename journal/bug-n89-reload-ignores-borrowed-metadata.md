@@ -11,5 +11,5 @@ could make the reload of an unchanged file fail. The new budget is therefore at 
 **Cost.** The metadata counts at its peak until its tenant is gone or the server restarts, so a reload that removes a borrower still counts it.
 Metadata that is added between the check and the change is not counted.
 
-**Tests.** `AReloadCountsTheMetadataInUse` and `AFullMetadataBudgetDoesNotAffectTheReloadOfAnUnchangedFile`. No test in the repository covers the server's
-passing of the amount; the tester's scenario on real processes now ends with a rejected reload.
+**Tests.** `AReloadCountsTheMetadataInUse` and `AFullMetadataBudgetDoesNotAffectTheReloadOfAnUnchangedFile`. `test_reload_metadata.py` fails if the server
+does not pass the amount. The tester's scenario on real processes now ends with a rejected reload.
