@@ -6,4 +6,4 @@ Found by a tester (a model). With `max_connections = 1024`, one client connected
 
 **Fix.** Such a connection is closed at the next attempt, within 100 ms, whether the password is right or not. One with further requests still waits, so that its writes are not lost.
 
-**Test.** `PasswordGuessTest.ClosedConnectionWaitsOnlyIf*`. It was not run without the fix.
+**Test.** `PasswordGuessTest.ClosedConnectionWaitsOnlyIf*`, which fails without the fix.

@@ -8,4 +8,4 @@ Found by an independent tester (a model).
 
 **Fix.** The signals are blocked at once, and the start reads its configuration as a reload does.
 
-**Test.** `test_sigterm_ends_a_start_that_waits_for_its_file` now requires the server's own exit code.
+**Test.** `test_sigterm_ends_a_start_that_waits_for_its_file` now requires the server's own exit code. With the fix reverted it fails, since the signal ends the process.

@@ -10,5 +10,5 @@ had the old value, in 10 of 10 trials. It was a regression of N145's fix.
 **Fix.** A refused set always removes its key. Alone, that brought N145 back: after a stampede the key was absent in 11 of 15
 rounds. So active uploads are no longer discarded at all, which undoes that part of N125's fix and widens N147.
 
-**Test.** `ConcurrentUploadTest.RefusedSetRemovesTheValueOfASetThatBeganLater`. It was not run without the fix; the tester's
-script was. The test for an earlier set now stalls its uploads to get them refused, and has the same assertions.
+**Test.** `ConcurrentUploadTest.RefusedSetRemovesTheValueOfASetThatBeganLater`. With the fix reverted it fails, since the key keeps
+the delayed value, and so does `EverySetOfOneKeyIsStoredInReverseOrder`. The test for an earlier set now stalls its uploads to get them refused, and has the same assertions.
