@@ -25,11 +25,7 @@ constexpr size_t kMaxRedundantProbeCount = 4;
 // In multiples of the read timeout.
 constexpr int kUnreachableTimeouts = 10;  // How long a lender is suspect before it is unreachable.
 
-bool is_connected(const std::shared_ptr<TcpSocket>& socket) {
-  ErrorCode error;
-  socket->remote_endpoint(error);
-  return !error;
-}
+bool has_connected(const std::shared_ptr<TcpSocket>& socket) { return is_connected(*socket); }
 
 }  // namespace
 
@@ -123,7 +119,7 @@ asio::awaitable<void> LenderMonitor::probe_until_reachable(std::shared_ptr<Lende
 Duration LenderMonitor::start_probe(const std::shared_ptr<Lender>& lender,
                                     const std::shared_ptr<Probes>& probes) {
   std::vector<std::shared_ptr<TcpSocket>>& sockets = probes->sockets;
-  if (std::ranges::any_of(sockets, is_connected)) {
+  if (std::ranges::any_of(sockets, has_connected)) {
     // The connection may be in the accept queue of a lender that is out of descriptors.
     probes->blocked_duration = {};
     if (probes->redundant_count == kMaxRedundantProbeCount) return kLateSynInterval;
@@ -132,7 +128,7 @@ Duration LenderMonitor::start_probe(const std::shared_ptr<Lender>& lender,
   // A lender that refuses or resets connections is probed less and less often.
   const bool has_unanswered_syn = !sockets.empty();
   if (sockets.size() == kMaxProbeCount) {
-    const auto unanswered = std::find_if_not(sockets.begin() + 1, sockets.end(), is_connected);
+    const auto unanswered = std::find_if_not(sockets.begin() + 1, sockets.end(), has_connected);
     if (unanswered == sockets.end()) return kLateSynInterval;
     abort_socket(**unanswered);
     sockets.erase(unanswered);
@@ -156,8 +152,9 @@ asio::awaitable<bool> LenderMonitor::probe_lender(std::shared_ptr<Lender> lender
                                                   std::shared_ptr<Probes> probes,
                                                   std::shared_ptr<TcpSocket> socket) {
   ConnectFailure failure = ConnectFailure::kOther;
-  const std::optional<PeerSession> session = co_await connector_.connect_peer(
-      socket, lender->get_address(), Channel::kItemReads, lender->get_incarnation(), &failure);
+  const std::optional<PeerSession> session =
+      co_await connector_.connect_peer(socket, lender->get_address(), Channel::kItemReads,
+                                       lender->get_incarnation(), Duration::zero(), &failure);
   bool has_exited = failure == ConnectFailure::kOtherIncarnation;
   if (failure == ConnectFailure::kRefused && !lender->has_crashed()) {
     has_exited = co_await exit_detector_.confirm_exit(lender->get_incarnation(), lender->get_address(),

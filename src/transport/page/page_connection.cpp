@@ -64,7 +64,7 @@ void PageConnection::check_keys() {
 asio::awaitable<void> PageConnection::connect_socket(std::shared_ptr<PageConnection> /*self*/) {
   primary_key_ = monitor_.get_connector().get_keys().get_primary_key();
   const std::optional<PeerSession> session = co_await monitor_.get_connector().connect_peer(
-      socket_, lender_->get_address(), channel_, lender_->get_incarnation());
+      socket_, lender_->get_address(), channel_, lender_->get_incarnation(), kMaxOutageWait);
   if (is_closed()) co_return;
   if (session) {
     state_ = State::kOpen;

@@ -11,5 +11,6 @@ memtide_add_library(peer
     networking.cpp
     peer_connection.cpp
     peer_listener.cpp
+    redundant_connect.cpp
     tls_stream.cpp
   DEPENDS memtide_base absl::flat_hash_map Boost::headers OpenSSL::SSL)

@@ -76,6 +76,12 @@ void abort_socket(TcpSocket& socket) {
   socket.close();
 }
 
+bool is_connected(const TcpSocket& socket) {
+  ErrorCode error;
+  socket.remote_endpoint(error);
+  return !error;
+}
+
 bool has_received_fin(TcpSocket& socket) {
   tcp_info info{};
   socklen_t length = sizeof(info);

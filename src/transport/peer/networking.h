@@ -49,6 +49,8 @@ void set_acknowledgement_timeout(TcpSocket& socket, Duration timeout);
 // Closes with a reset, which discards unsent data.
 void abort_socket(TcpSocket& socket);
 
+// True from the answer to its SYN on, also before the handler of its connect has run.
+bool is_connected(const TcpSocket& socket);
 // True if the peer has ended the connection with a FIN, and not with a reset.
 bool has_received_fin(TcpSocket& socket);
 // True if the connection has ended with a reset, and not with a FIN or a timeout. Clears the socket's error.

@@ -1,6 +1,7 @@
 #include "transport/peer/peer_connection.h"
 
 #include "base/log.h"
+#include "transport/peer/redundant_connect.h"
 
 namespace memtide {
 namespace {
@@ -109,6 +110,7 @@ std::nullopt_t log_failure(const std::string& address, const HandshakeExchange& 
 asio::awaitable<std::optional<PeerSession>> PeerConnector::connect_peer(std::shared_ptr<TcpSocket> socket,
                                                                         std::string address, Channel channel,
                                                                         Incarnation incarnation,
+                                                                        Duration redundancy_duration,
                                                                         ConnectFailure* failure) const {
   const auto resolved = co_await resolver_.resolve_address(address);
   if (!resolved) co_return log_refusal(address, resolved.error());
@@ -122,7 +124,7 @@ asio::awaitable<std::optional<PeerSession>> PeerConnector::connect_peer(std::sha
     if (!socket->is_open()) std::ignore = socket->open(endpoint.protocol(), error);
     if (!error) {
       configure_peer_socket(*socket);
-      std::tie(error) = co_await socket->async_connect(endpoint, kAwait);
+      error = co_await connect_redundantly(socket, endpoint, redundancy_duration);
     }
     if (error) {
       resolver_.report_failure(address, resolved->front());

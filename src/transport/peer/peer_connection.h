@@ -32,10 +32,11 @@ class PeerConnector {
       : identity_(identity), keys_(keys), resolver_(resolver) {}
 
   // Connects `socket`, on whose loop this runs. `incarnation` 0 accepts any server. Logs a failure.
-  // Sets `failure` if the cause is not kOther.
+  // See connect_redundantly for `redundancy_duration`. Sets `failure` if the cause is not kOther.
   asio::awaitable<std::optional<PeerSession>> connect_peer(std::shared_ptr<TcpSocket> socket,
                                                            std::string address, Channel channel,
                                                            Incarnation incarnation,
+                                                           Duration redundancy_duration = {},
                                                            ConnectFailure* failure = nullptr) const;
   // Performs the server's half of the handshake. Logs a refusal.
   asio::awaitable<std::optional<PeerSession>> accept_peer(std::shared_ptr<TcpSocket> socket) const;
