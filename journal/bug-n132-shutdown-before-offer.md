@@ -11,5 +11,5 @@ exited after 2.1 s, and its borrower lost all 22,100 remote carts.
 **Fix.** The wait grows by 1 s for each doubling from 64 servers on. That is also the cost for a lender's stop when nothing is
 idle.
 
-**Test.** `ShutdownTest.ALargeFleetWaitsLongerForAnOffer`, which fails without the fix. The tester's script was not rerun, since
-it needs dozens of runs with 400 servers.
+**Test.** `ShutdownTest.ALargeFleetWaitsLongerForAnOffer`, which fails without the fix. A rerun of the tester's script with 400
+servers lost nothing in 12 stops, which took 2.4 to 5.5 s. That is too few to exclude the old rate of one in eight.

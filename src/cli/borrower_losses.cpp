@@ -2,7 +2,9 @@
 
 #include <algorithm>
 #include <map>
+#include <numeric>
 #include <optional>
+#include <random>
 #include <thread>
 
 #include "base/arithmetic.h"
@@ -40,6 +42,21 @@ uint64_t count_idle_pages(const json& status, const json& lender) {
   return can_lend || has_borrower ? std::max<uint64_t>(idle_pages, status.at("idle_pages")) : 0;
 }
 
+// Gossip shows a borrower a random part of the `offers`, so it cannot choose the largest. Returns the pages
+// that `lender_count` random ones reach in 95% of all draws. The result is the same for the same input.
+uint64_t estimate_sampled_pages(const std::vector<uint64_t>& offers, size_t lender_count) {
+  constexpr size_t kDrawCount = 200;
+  std::mt19937_64 random(offers.size());
+  std::vector<uint64_t> page_counts;
+  for (size_t index = 0; index < kDrawCount; ++index) {
+    std::vector<uint64_t> sample;
+    std::ranges::sample(offers, std::back_inserter(sample), static_cast<ptrdiff_t>(lender_count), random);
+    page_counts.push_back(std::reduce(sample.begin(), sample.end()));
+  }
+  std::ranges::sort(page_counts);
+  return page_counts[kDrawCount / 20];
+}
+
 // The idle pages that `tenant` of `borrower` can take within its limit of lenders. `idle_pages` has those of
 // each server, by its name.
 uint64_t count_reachable_pages(std::map<std::string, uint64_t> idle_pages, const json& borrower,
@@ -52,12 +69,11 @@ uint64_t count_reachable_pages(std::map<std::string, uint64_t> idle_pages, const
     page_count += take_pages(lease.at("node"));
     ++lender_count;
   }
-  for (; lender_count < kMaxLendersPerTenant; ++lender_count) {
-    const auto largest =
-        std::ranges::max_element(idle_pages, {}, [](const auto& entry) { return entry.second; });
-    page_count += std::exchange(largest->second, 0);
+  std::vector<uint64_t> offers;
+  for (const auto& [node, offered_pages] : idle_pages) {
+    if (offered_pages > 0) offers.push_back(offered_pages);
   }
-  return page_count;
+  return page_count + estimate_sampled_pages(offers, subtract_saturating(kMaxLendersPerTenant, lender_count));
 }
 
 // A tenant evicts for other reasons too, so evictions count only if its server found no replacement.

@@ -74,6 +74,20 @@ TEST_F(FleetCapacityTest, DrainCountsOnlyAsManyLendersAsABorrowerMayHave) {
   EXPECT_EQ(forecast_drain(fleet_, get_status(1)).idle_bytes, 31 * kMiB);
 }
 
+TEST_F(FleetCapacityTest, DrainDoesNotExpectABorrowerToFindTheLargestOffers) {
+  get_status(2)["tenants"][0]["idle_pages"] = 90;
+  for (int index = 0; index < 400; ++index)
+    fleet_.servers.push_back(make_server(fmt::format("full{}", index), 0));
+  EXPECT_EQ(forecast_drain(fleet_, get_status(1)).idle_bytes, 90 * kMiB);
+  for (int index = 0; index < 120; ++index)
+    fleet_.servers.push_back(make_server(fmt::format("small{}", index), 1));
+  EXPECT_EQ(forecast_drain(fleet_, get_status(1)).idle_bytes, 32 * kMiB);
+  for (int index = 0; index < 40; ++index)
+    fleet_.servers.push_back(make_server(fmt::format("large{}", index), 90));
+  const DrainForecast forecast = forecast_drain(fleet_, get_status(1));
+  EXPECT_GT(forecast.idle_bytes, forecast.needed_bytes);
+}
+
 TEST_F(FleetCapacityTest, ReservationDoesNotHoldThePagesOfACrashedOrDrainedLender) {
   EXPECT_EQ(count_held_pages(), 150);
   get_status(1)["draining"] = true;

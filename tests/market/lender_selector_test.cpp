@@ -1,5 +1,6 @@
 #include "market/auction/lender_selector.h"
 
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include <chrono>
@@ -107,6 +108,19 @@ TEST_F(LenderSelectorTest, ReplacesADrainingLenderAtTheLimit) {
   for (Incarnation lender = 2; lender <= kMaxLendersPerTenant; ++lender)
     leases_.push_back({kTenant, lender, 10});
   EXPECT_EQ(choose_lender(), 1000);
+}
+
+// Expected to fail: N133.
+TEST_F(LenderSelectorTest, SmallOffersLeaveALenderForALargeOneThatGossipShowsLater) {
+  leases_ = {{.tenant = kTenant, .lender = 1, .noticed_pages = 100}};
+  for (Incarnation lender = 2; lender < 2 * kMaxLendersPerTenant; ++lender) {
+    offers_ = {{.lender = lender, .supply = {.idle_pages = 1, .lendable_pages = 1}}};
+    if (choose_lender() != lender) continue;
+    leases_.push_back({kTenant, lender, 1});
+    --leases_[0].noticed_pages;
+  }
+  offers_ = {{.lender = 1000, .supply = kIdleSupply}};
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(choose_lender(), 1000), "choose_lender");
 }
 
 }  // namespace
