@@ -88,10 +88,15 @@ groups:
         annotations:
           summary: "A client has flushed {{ $labels.tenant }} on {{ $labels.instance }}."
 
+      # After a recall with notice, the items that find no other memory count as evicted.
       - alert: MemtideRemoteItemsLost
         expr: >-
           sum without (cause) (increase(memtide_tenant_removed_items_total{cause=~"recalled|lender_lost"}[5m]))
             > 0.1 * max_over_time(memtide_tenant_items[5m])
+          or
+          sum without (cause) (increase(memtide_tenant_removed_items_total{cause=~"recalled|lender_lost|evicted"}[5m]))
+            > 0.1 * max_over_time(memtide_tenant_items[5m])
+          and increase(memtide_tenant_unreplaced_bytes_total[5m]) > 0.1 * max_over_time(memtide_tenant_live_bytes[5m])
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.tenant }} has lost over 10% of its items to a recall or with a lender."

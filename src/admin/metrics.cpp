@@ -153,6 +153,9 @@ void add_tenant_metrics(MetricSet& metrics, const TenantSnapshot& tenant, double
                     tenant.prices.gain, labels);
   metrics.add_gauge("tenant_marginal_loss", "Weighted hits per second lost with one page fewer.",
                     tenant.prices.loss, labels);
+  metrics.add_counter("tenant_unreplaced_bytes",
+                      "Borrowed memory vacated after a notice, with no replacement.",
+                      static_cast<double>(tenant.unreplaced_pages) * page_bytes, labels);
   metrics.add_counter("tenant_misses_avoided", "Estimated misses avoided by borrowing.",
                       sample.misses_avoided, labels);
   metrics.add_counter("tenant_misses_added", "Estimated misses added by lending.", sample.misses_added,

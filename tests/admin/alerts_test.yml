@@ -28,6 +28,24 @@ tests:
           - {labels: '{alertname="MemtideTenantFlushed",tenant="a"}', value: 1}
           - {labels: '{alertname="MemtideRemoteItemsLost",tenant="a"}', value: 1}
           - {labels: '{alertname="MemtideAuthenticationsFailing",tenant="a"}', value: 1}
+  - interval: 30s
+    input_series:
+      - {series: 'memtide_tenant_removed_items_total{tenant="drained",cause="evicted"}', values: 0+0x25 500+0x4}
+      - {series: 'memtide_tenant_removed_items_total{tenant="full",cause="evicted"}', values: 0+50x30}
+      - {series: 'memtide_tenant_removed_items_total{tenant="empty",cause="evicted"}', values: 0+0x30}
+      - {series: 'memtide_tenant_unreplaced_bytes_total{tenant="drained"}', values: 0+0x25 5000+0x4}
+      - {series: 'memtide_tenant_unreplaced_bytes_total{tenant="full"}', values: 0+0x25 100+0x4}
+      - {series: 'memtide_tenant_unreplaced_bytes_total{tenant="empty"}', values: 0+0x25 5000+0x4}
+      - {series: 'memtide_tenant_items{tenant="drained"}', values: 1000+0x25 500+0x4}
+      - {series: 'memtide_tenant_items{tenant="full"}', values: 1000+0x30}
+      - {series: 'memtide_tenant_items{tenant="empty"}', values: 1000+0x30}
+      - {series: 'memtide_tenant_live_bytes{tenant="drained"}', values: 10000+0x25 5000+0x4}
+      - {series: 'memtide_tenant_live_bytes{tenant="full"}', values: 10000+0x30}
+      - {series: 'memtide_tenant_live_bytes{tenant="empty"}', values: 10000+0x30}
+    promql_expr_test:
+      - expr: count by (alertname, tenant) (ALERTS{alertstate="firing"})
+        eval_time: 15m
+        exp_samples: [{labels: '{alertname="MemtideRemoteItemsLost",tenant="drained"}', value: 1}]
   - interval: 1m
     input_series:
       - {series: 'memtide_idle_bytes{instance="a"}', values: 0+0x40}

@@ -259,6 +259,8 @@ TEST_F(LeaseTest, DrainRefusesRequestsAndReportsProgress) {
   run_for(1s);
   EXPECT_EQ(get_status(0).drain_initial_pages, 20);
   EXPECT_EQ(get_status(1).counters.unreplaced_pages, 20);
+  EXPECT_EQ(get_status(1).tenants.at(0).unreplaced_pages, 20);
+  EXPECT_EQ(get_status(1).tenants.at(1).unreplaced_pages, 0);
   EXPECT_EQ(get_status(0).lent_pages, 0);
   EXPECT_EQ(get_cache(1).get_dropped_page_count(), 0);
 }

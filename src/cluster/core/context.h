@@ -6,6 +6,7 @@
 
 #include <algorithm>
 #include <deque>
+#include <map>
 #include <random>
 #include <string>
 #include <vector>
@@ -54,6 +55,7 @@ struct TrackerContext {
   bool is_plan_due = false;  // Something has happened that the policy should act on.
   std::vector<Effect> effects;
   TrackerCounters counters;
+  std::map<TenantId, uint64_t> unreplaced_pages;  // Each tenant's part of that counter.
   std::deque<Trade> trades;
 };
 

@@ -17,6 +17,7 @@ struct TenantSnapshot {
   uint32_t reserved_pages = 0;  // Of an active reservation.
   Duration reservation_remaining{};
   TenantPrices prices;
+  uint64_t unreplaced_pages = 0;  // Cumulative, as in TrackerCounters.
 };
 
 // The pages that one tenant leases at one server.

@@ -425,8 +425,10 @@ void BorrowerSession::enforce_deadlines() {
     }
   }
   for (auto& [tenant, holding] : holdings_) {
-    context_.counters.unreplaced_pages += release_pages(tenant, holding.expire_notice_steps(context_.now),
-                                                        {.text = "notice ended, and no replacement found"});
+    const uint32_t page_count = release_pages(tenant, holding.expire_notice_steps(context_.now),
+                                              {.text = "notice ended, and no replacement found"});
+    context_.counters.unreplaced_pages += page_count;
+    context_.unreplaced_pages[tenant] += page_count;
   }
   if (context_.now >= measurement_time_) {
     measure_transfer_rate();

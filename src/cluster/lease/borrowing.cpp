@@ -201,6 +201,7 @@ void Borrowing::remove_tenant(TenantId tenant) {
   for (auto& [lender, session] : sessions_) {
     session.remove_tenant(tenant);
   }
+  context_.unreplaced_pages.erase(tenant);
 }
 
 void Borrowing::notice_excess_pages() {

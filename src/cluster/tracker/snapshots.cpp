@@ -90,6 +90,7 @@ StatusSnapshot Mechanism::make_status_snapshot(TimePoint now) const {
     }
   }
   for (const auto& [id, tenant] : pool.get_tenants()) {
+    const auto unreplaced = context.unreplaced_pages.find(id);
     const bool is_reserved = now < tenant.reservation_end;
     status.tenants.push_back(
         {.id = id,
@@ -98,7 +99,8 @@ StatusSnapshot Mechanism::make_status_snapshot(TimePoint now) const {
          .remote_pages = remote_pages[id],
          .reserved_pages = is_reserved ? tenant.reserved_pages : 0,
          .reservation_remaining = is_reserved ? tenant.reservation_end - now : Duration{},
-         .prices = policy->get_prices(id)});
+         .prices = policy->get_prices(id),
+         .unreplaced_pages = unreplaced == context.unreplaced_pages.end() ? 0 : unreplaced->second});
   }
   return status;
 }
