@@ -27,5 +27,12 @@ The 75% of the real processes did not repeat there.
 
 **Test.** `ProtectedOrderTest.AReleaseOfTheOldestPagesEvictsNoNewItem`, which failed without the fix for both page sizes.
 
-**Open.** Segments that are moved out of released pages can still take the last local slots, also without a writer. A trace shows the cleaner evicting local segments with one slot free, while read-backs wait for two.
-A release of 1,000 slots lost 17 of the 2,000 newest items, with and without the fix of N149. There was no time to try a fix. `ProtectedOrderTest.AReleaseThatMovesRecentSegmentsEvictsNoNewItem` is expected to fail.
+**A fourth cause.** A release of 1,000 slots still lost 17 of the 2,000 newest items, also without a writer. With no read-back in progress, an evacuation started even if no slot was free in either tier. Its survivors
+took one of the two spare slots. The read-backs that would have freed leased slots need both, so the cleaner evicted a local segment of any age.
+
+Such an evacuation now waits until the cleaner has freed a slot in the order of deadlines. In process, over 48 combinations of page size, value size, release, reads and writes, 12 lost 5 to 13 new items
+before, and none afterwards. The number of steps stayed within 3%.
+
+It does not wait while a writer does, or while local pages are being released. Either would take each freed slot, and the release could miss its notice. That is the residue described above.
+
+`ProtectedOrderTest.AReleaseThatMovesRecentSegmentsEvictsNoNewItem` failed without this fix. `AReleaseOfThousandsOfOldSegmentsKeepsTheLocalTier` now allows no loss either.

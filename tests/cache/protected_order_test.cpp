@@ -1,5 +1,4 @@
 // The order of eviction while the market protects a tenant's unread items.
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include <random>
@@ -181,15 +180,13 @@ uint32_t count_new_items_lost_in_release(uint32_t page_count) {
   return 2000 - count_hits(client, first_batch_count + kSecondBatchCount - 2000, 2000, kValueBytes);
 }
 
-// More segments drain than SegmentOrder::find_earliest skips. The next test shows what the limit allows for.
+// More segments drain than SegmentOrder::find_earliest skips.
 TEST(ProtectedOrderTest, AReleaseOfThousandsOfOldSegmentsKeepsTheLocalTier) {
-  EXPECT_LT(count_new_items_lost_in_release(6000), 50);
+  EXPECT_EQ(count_new_items_lost_in_release(6000), 0);
 }
 
-// Expected to fail (n119): moved segments can take the last local slots, which evicts a few local segments.
 TEST(ProtectedOrderTest, AReleaseThatMovesRecentSegmentsEvictsNoNewItem) {
-  const uint32_t lost_count = count_new_items_lost_in_release(1000);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(lost_count, 0), "lost_count");
+  EXPECT_EQ(count_new_items_lost_in_release(1000), 0);
 }
 
 }  // namespace

@@ -364,6 +364,12 @@ bool SpaceManager::start_evacuation(const SpaceStatus& status) {
   // newer local items.
   if ((!evicts || remote.usable_slot_count > 0) && space_count <= remote.read_back_count && pending_count > 0)
     return false;
+  // With one spare slot left no image is cleaned, so a local segment of any age would be evicted. The cleaner
+  // first restores a free slot, in the order of deadlines. A waiting writer would take each such slot.
+  if (remote.usable_slot_count > 0 && space_count <= 0 &&
+      status.log.free_slot_count <= Log::kSpareSlotCount && !status.is_writer_waiting &&
+      status.release_count == 0)
+    return false;
   evacuation_client_segment_count_ = status.log.client_segment_count;
   return remote_tier_.start_read_back(*segment, evicts, status.now);
 }
