@@ -1,4 +1,5 @@
 // Writers of a tenant whose transfers wait for the network.
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include <deque>
@@ -423,6 +424,18 @@ TEST(LaggingLenderTest, AShortSuspicionEvictsNothingDuringTheOutageOfAnotherLend
     if (!writer.try_store(harness)) harness.serve_blocked_client();
   }
   EXPECT_EQ(harness.get_counter(Counter::kEvictedItems), 0);
+}
+
+// Expected to fail (n161): after kMaxWriterWait, a writer gets its slot from an eviction.
+TEST(LaggingLenderTest, SuspicionOfAllLendersFor400MillisecondsEvictsNothing) {
+  CacheHarness harness({.page_bytes = 64 * kKiB, .local_pages = 32, .remote_pages = 200});
+  for (Writer writer{.value = std::string(900, 'v')}; writer.index < 5000;) {
+    for (const Incarnation lender : {1, 2})
+      harness.get_lender(lender).set_suspect(harness.get_time() < TimePoint(milliseconds(400)));
+    if (!writer.try_store(harness)) harness.serve_blocked_client();
+  }
+  const uint64_t evicted_count = harness.get_counter(Counter::kEvictedItems);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(evicted_count, 0), "evicted_count");
 }
 
 TEST(LaggingLenderTest, ALongSilenceCostsOneWaitAndWhatALocalCacheWouldEvict) {
