@@ -15,4 +15,5 @@ during a release. `SpaceManager::defers_eviction` counts the blocks that a shrin
 **Test.** `CapacityTest.AnIndexThatGrewForFreePagesShrinksWhenTheyLeave`.
 
 The tester's `index_stays_oversized.py` reserves memory for a tenant whose floor is its size and whose `max_remote` is 0, which is now refused (L28).
-A copy with a floor of 63 MiB lost nothing, and neither did its variants `reload` and `lender`.
+The script is at fault for its `ERROR`, and not the product: such a tenant holds no page beyond its size, so `reserve` exits with 1 and changes nothing. A copy that ignores the refusal lost none of
+1,100,000 items. A copy with a floor of 63 MiB got its 256 MiB and lost nothing, and neither did the variants `reload` and `lender`.
