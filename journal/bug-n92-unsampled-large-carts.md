@@ -14,6 +14,9 @@ after its own.
 
 **Open.** Unread writes that are both under about 1% of the tenant's size and too few for the uniform sample can be in neither sample, and are then for sale.
 
+A sample of only the stores that follow no miss would have them. It was not built, since it would have forgotten fills too. `RecentMisses` alone, with random keys in one thread, takes this many of a million fills for writes:
+0.6 if the misses come in batches of 100, 14 in batches of 300, and 515 in batches of 1,000. The 20 carts cannot be told from those, and each protects every newer item, so such a cache would stop lending.
+
 **Tests.** `UnsampledCartTest.*`, of which `SmallWritesAreProtected` is expected to fail, and `ProtectedOrderTest.LargeWritesAmongTinyFills*`. The earlier expected failure showed the first case without the fix.
 
 Its replacement had accepted 15 to 25 MB for the 20 MB of carts. It requires at least 20 MB again, and the estimate is 21.8 MB.
