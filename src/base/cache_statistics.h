@@ -102,7 +102,8 @@ struct CacheUsage {
   uint64_t compression_saved_bytes = 0;  // What they would take more without compression. An estimate.
   uint64_t dictionary_bytes = 0;         // Included in the overhead pages.
   uint32_t dictionary_count = 0;
-  bool has_slow_uploads = false;  // See SlowUploadDetector.
+  bool has_waiting_writer = false;  // For a free slot.
+  bool has_slow_uploads = false;    // See SlowUploadDetector.
 };
 
 }  // namespace memtide

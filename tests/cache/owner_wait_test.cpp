@@ -105,6 +105,16 @@ TEST_F(LentPageWaitTest, WriterWaitsForPagesInsteadOfEvicting) {
   EXPECT_EQ(count_hits(client_, 0, kFittingItemCount, kValueBytes), kFittingItemCount);
 }
 
+TEST_F(LentPageWaitTest, UsageShowsAWaitingWriter) {
+  bool has_waiting_writer = false;
+  store_items(kFittingItemCount, [&](milliseconds wait) {
+    if (wait == milliseconds(100)) has_waiting_writer = harness_.get_usage().has_waiting_writer;
+  });
+  EXPECT_TRUE(has_waiting_writer);
+  harness_.finish_maintenance();
+  EXPECT_FALSE(harness_.get_usage().has_waiting_writer);
+}
+
 TEST_F(LentPageWaitTest, PagesThatDoNotArriveDelayTheWritersOnce) {
   const milliseconds wait = store_items(10 * kFittingItemCount, [](milliseconds) {});
   EXPECT_GE(wait, milliseconds(190));

@@ -89,5 +89,16 @@ TEST(FillRateEstimatorTest, AnUnfinishedUploadIsGrowthAndAPeakOfCleaningIsNot) {
   EXPECT_FALSE(fill.is_growing());
 }
 
+TEST(FillRateEstimatorTest, AFullTenantWithAWaitingWriterIsGrowing) {
+  const auto is_growing = [](const CacheUsage& usage) {
+    FillRateEstimator fill;
+    fill.record_interval({}, {.usage = usage}, 0.1, kMiB, 0);
+    return fill.is_growing();
+  };
+  EXPECT_TRUE(is_growing({.has_waiting_writer = true}));
+  EXPECT_FALSE(is_growing({}));
+  EXPECT_FALSE(is_growing({.free_remote_pages = 1, .has_waiting_writer = true}));
+}
+
 }  // namespace
 }  // namespace memtide

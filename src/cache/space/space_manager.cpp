@@ -371,6 +371,7 @@ CacheUsage SpaceManager::get_usage(TimePoint now) const {
       std::llround(static_cast<double>(usage.live_bytes) * saved_bytes_per_live_byte_);
   usage.dictionary_bytes = store_.compressor.get_dictionaries().get_memory_bytes();
   usage.dictionary_count = store_.compressor.get_dictionaries().get_dictionary_count();
+  usage.has_waiting_writer = status.is_writer_waiting;
   usage.has_slow_uploads = slow_upload_detector_.has_slow_uploads(now);
   apply_index_limits(usage);
   return usage;

@@ -43,8 +43,9 @@ void FillRateEstimator::record_interval(const TenantReport& previous, const Tena
   garbage_bytes_mark_ =
       std::clamp(garbage_bytes_mark_, garbage_bytes, garbage_bytes + (kMarginPages * page_bytes));
   total_growth_bytes_ += growth_bytes;
-  is_growing_ =
-      growth_bytes > 0 || (rewritten_bytes > 0 && usage.free_local_pages + usage.free_remote_pages == 0);
+  // A writer that waits for space stores nothing meanwhile.
+  const bool is_full = usage.free_local_pages + usage.free_remote_pages == 0;
+  is_growing_ = growth_bytes > 0 || (is_full && (rewritten_bytes > 0 || usage.has_waiting_writer));
 
   // The mean is over half of the lead time, or over enough items that a gap between them is significant. A
   // significant rise by at least a page replaces it at once.
