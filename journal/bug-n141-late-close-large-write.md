@@ -9,6 +9,21 @@ Found by a tester (a model). A `set` of 200 KB, or a small one behind 300 KB of 
 **Cost.** A client that sends its next large batch right after the replies inherits the date. So the doubt ends once the input has ended between two requests three times. Until then, a key that another connection has written since that date misses.
 
 **Open.** A held-back pipeline whose packets end with a request three times can still bring back an old value. Without that limit, a healthy client could lose its shared keys in up to 16 MiB of batches.
-The doubt also covers no `add` or `ms MA N`: behind its connection's own `delete` or expired `set`, such a command stores its old value (2 of 2 rounds). No fix was tried.
 
-**Tests.** `WriteBehindALenderTest.OvertakenValueThatArrivesInParts*` and `OvertakenValueInAHeldBackPipeline*` failed without the fix. `OvertakenValueIsNeverServedAfterThreePauses*` and `OvertakenAdd*` are expected to fail.
+**Tests.** `WriteBehindALenderTest.OvertakenValueThatArrivesInParts*` and `OvertakenValueInAHeldBackPipeline*` failed without the fix. `OvertakenValueIsNeverServedAfterThreePauses*` is expected to fail.
+
+## `add` and `ms MA N`
+
+Behind its connection's own `delete` or expired `set`, such a command found no item, and stored its old value in the place of the retry's.
+
+**Fix.** An overtaken `ms MA N` or `ms MP N` that creates the item stores it as expired. One that finds an item applies to it, as before. An `add` expires if its own connection has
+removed the key since it arrived, and another has written it.
+
+**Failed attempt.** Answering `NOT_STORED` to every overtaken `add`. After the connection's own `DELETED`, or another's `delete` that found nothing, no order explains that reply to a client that still waits.
+
+**Open, and no server can fix it.** A's `add k` waits, B's `delete k` is answered, and A is open when the `add` runs. If A has timed out and closes later, the value is older than the delete. If A waits for a lock that B has
+released, the bytes and times are the same up to the reply. `NOT_STORED` is then wrong, and an expired item gives the lock two owners. So the `add` is stored. `OvertakenAddDoesNotRestore*` is expected to fail.
+
+**Cost.** Two more lookups in the history for such a command behind a wait.
+
+**Tests.** `OvertakenValueBehindItsOwnRemoval*` and `OvertakenVivifyingAppend*` failed without the fix.

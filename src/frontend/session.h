@@ -184,9 +184,9 @@ class Session final : private AccessClient {
     bool invalidates_if_refused = true;
     // Its client may have timed out, and may close only after the write. An open connection is then no proof.
     bool may_have_timed_out = false;
-    WriteHistory::Overlap overlap = WriteHistory::Overlap::kNone;  // Set by admit_mutation, if it matters.
-
-    bool must_expire() const { return may_have_timed_out && overlap == WriteHistory::Overlap::kSinceArrival; }
+    // These two are set by admit_mutation, if they matter.
+    WriteHistory::Overlap overlap = WriteHistory::Overlap::kNone;
+    bool is_overtaken_after_wait = false;  // It may have timed out, and its key has been written since.
   };
 
   // The arguments and the progress of one process_requests.
@@ -249,6 +249,10 @@ class Session final : private AccessClient {
   WriteOrigin get_write_origin(const Call& call, size_t index) const;
   // Returns kNotAdmitted if the operation has to wait in kNeedsPeerState.
   OperationResult execute_operation(const Call& call, CacheAccess& access, size_t index);
+  // Call after admit_mutation has refused `operation`. Returns kNotAdmitted as execute_operation does.
+  OperationResult resolve_overtaken_write(CacheAccess& access, const Operation& operation);
+  // Executes an append or a prepend with an `autovivify_expiry` in the past.
+  OperationResult concatenate_or_store_expired(CacheAccess& access, Operation operation);
   OperationResult refuse_write(CacheAccess& access, const Operation& operation);
   OperationResult store_expired_value(CacheAccess& access, Operation operation);
   bool admit_mutation(uint64_t hash) override;

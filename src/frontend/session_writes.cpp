@@ -5,7 +5,8 @@
 // overtaken. It may also be the newest write, so it then invalidates its key.
 //
 // A client that has waited for a lender may have retried, and not closed yet. Its overtaken value is stored
-// as expired, so that it gets the usual reply if it still waits for one.
+// as expired, so that it gets the usual reply if it still waits for one. An expired add would give a lock two
+// owners, so an add expires only if its own connection has removed the newer value.
 #include <algorithm>
 
 #include "frontend/session.h"
@@ -28,8 +29,15 @@ bool may_create_item(const Operation& operation) {
   return operation.options != nullptr && operation.options->autovivify_expiry;
 }
 
-bool overwrites_value(const Operation& operation) {
-  return (operation.opcode == Opcode::kSet || operation.opcode == Opcode::kReplace) &&
+bool is_vivifying_concatenation(const Operation& operation) {
+  return (operation.opcode == Opcode::kAppend || operation.opcode == Opcode::kPrepend) &&
+         may_create_item(operation);
+}
+
+// True if the request's value can become the item's whole value, without a CAS token.
+bool may_store_whole_value(const Operation& operation) {
+  return ((operation.opcode >= Opcode::kSet && operation.opcode <= Opcode::kReplace) ||
+          is_vivifying_concatenation(operation)) &&
          (operation.options == nullptr || !operation.options->expected_cas);
 }
 
@@ -99,21 +107,39 @@ OperationResult Session::execute_operation(const Call& call, CacheAccess& access
                 is_update(opcode) || opcode == Opcode::kAdd ? WriteKind::kUpdate : WriteKind::kReplacement,
             .refused_overlap = get_refused_overlap(context_.batch.get_requests()[index], operation),
             .invalidates_if_refused = opcode != Opcode::kAdd,
-            .may_have_timed_out = has_waited_for_lender(origin.arrival) && overwrites_value(operation)};
+            .may_have_timed_out = has_waited_for_lender(origin.arrival) && may_store_whole_value(operation)};
   OperationResult result = access.execute_operation(operation);
-  while (result.status == Status::kNotAdmitted && channel_.get_peer_state() != PeerState::kClosed) {
-    if (write_->must_expire()) {
-      result = store_expired_value(access, operation);
-      break;
-    }
-    if (!channel_.confirm_open()) break;
-    result = access.execute_operation(operation);
-  }
-  if (result.status == Status::kNotAdmitted && channel_.get_peer_state() == PeerState::kClosed) {
-    result = refuse_write(access, operation);
-  }
+  if (result.status == Status::kNotAdmitted) [[unlikely]]
+    result = resolve_overtaken_write(access, operation);
   write_.reset();
   return result;
+}
+
+OperationResult Session::resolve_overtaken_write(CacheAccess& access, const Operation& operation) {
+  OperationResult result{.status = Status::kNotAdmitted};
+  while (result.status == Status::kNotAdmitted) {
+    if (write_->is_overtaken_after_wait && is_vivifying_concatenation(operation))
+      return concatenate_or_store_expired(access, operation);
+    if (channel_.get_peer_state() == PeerState::kClosed) return refuse_write(access, operation);
+    if (write_->is_overtaken_after_wait) return store_expired_value(access, operation);
+    if (channel_.confirm_open()) {
+      result = access.execute_operation(operation);
+    } else if (channel_.get_peer_state() != PeerState::kClosed) {
+      break;
+    }
+  }
+  return result;
+}
+
+OperationResult Session::concatenate_or_store_expired(CacheAccess& access, Operation operation) {
+  OperationOptions options = *operation.options;
+  options.autovivify_expiry = -1;
+  operation.options = &options;
+  write_->may_have_timed_out = write_->is_overtaken_after_wait = false;
+  const OperationResult result = access.execute_operation(operation);
+  if (result.status == Status::kOk && result.item.expiry == resolve_expiry(-1, 0))
+    context_.get_counters().abandoned_writes.add(1);
+  return result.status == Status::kNotAdmitted ? resolve_overtaken_write(access, operation) : result;
 }
 
 // The removal is recorded as the refused write would have been. As a replacement, that of an update would get
@@ -144,14 +170,18 @@ bool Session::admit_mutation(uint64_t hash) {
   WriteHistory& history = context_.tenant.writes;
   bool is_refused = false;
   if (write_->refused_overlap != Overlap::kNone) {
+    // Updates overtake a concatenation too: the connection's own delete may have removed their item.
+    write_->is_overtaken_after_wait =
+        write_->may_have_timed_out &&
+        history.find_overlap(hash, WriteKind::kReplacement, write_->origin) == Overlap::kSinceArrival &&
+        (write_->invalidates_if_refused || history.may_have_own_replacement(hash, write_->origin));
     const bool is_open = channel_.get_peer_state() == PeerState::kOpen;
-    if (!is_open || write_->may_have_timed_out)
-      write_->overlap = history.find_overlap(hash, write_->kind, write_->origin);
+    if (!is_open) write_->overlap = history.find_overlap(hash, write_->kind, write_->origin);
     if (!is_open && write_->overlap == Overlap::kNone &&
         write_->refused_overlap == Overlap::kSincePreviousRequest &&
         history.has_retired_overlap(hash, write_->origin.arrival))
       write_->overlap = Overlap::kSincePreviousRequest;
-    is_refused = write_->must_expire() || (!is_open && write_->overlap >= write_->refused_overlap);
+    is_refused = write_->is_overtaken_after_wait || (!is_open && write_->overlap >= write_->refused_overlap);
   }
   if (!is_refused || write_->invalidates_if_refused)
     history.record_write(hash, write_->recorded_kind, write_->origin);

@@ -349,11 +349,42 @@ TEST_F(WriteBehindALenderTest, LaterWriteThatSharesTheDateOfAWaitingRequestKeeps
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(late_.send_request("ms k 1 q\r\n2\r\nmg k\r\n"), "HD\r\n"), "EN");
 }
 
-TEST_F(WriteBehindALenderTest, OvertakenAddBehindItsOwnDeleteIsNeverServed) {
-  const std::string replies =
-      send_behind_touch("md k q\r\nms k 1 ME q\r\n1\r\nmg k v\r\n", "ms k 1\r\n2\r\n");
-  // Open: only a set or a replace can be overtaken on an open connection.
+TEST_F(WriteBehindALenderTest, OvertakenValueBehindItsOwnRemovalIsNeverServed) {
+  for (const std::string request : {"ms k 1 ME\r\n1\r\n", "ms k 1 MA N0\r\n1\r\n", "ms k 1 MP N0\r\n1\r\n"}) {
+    for (const std::string removal : {"md k q\r\n", "ms k 1 q\r\n1\r\n", "flush_all noreply\r\n"}) {
+      for (const std::string newer_request : {"ms k 1\r\n2\r\n", "ms k 1 ME\r\n2\r\n"}) {
+        EXPECT_EQ(send_behind_touch(removal + request + "mg k v\r\n", newer_request), "HD\r\nEN\r\n")
+            << removal << request << newer_request;
+      }
+    }
+  }
+}
+
+TEST_F(WriteBehindALenderTest, OvertakenVivifyingAppendDoesNotRestoreADeletedKey) {
+  EXPECT_EQ(send_behind_touch("ms k 1 MA N0\r\n1\r\nmg k\r\n", "md k\r\n"), "HD\r\nEN\r\n");
+}
+
+TEST_F(WriteBehindALenderTest, OvertakenAddDoesNotRestoreADeletedKey) {
+  const std::string replies = send_behind_touch("ms k 1 ME q\r\n1\r\nmg k v\r\n", "md k\r\n");
+  // Open: these are also the requests of a client that takes a released lock, as in OtherWritesTakeEffect.
   EXPECT_NONFATAL_FAILURE(EXPECT_NE(replies, "VA 1\r\n1\r\n"), "VA 1");
+}
+
+TEST_F(WriteBehindALenderTest, AddKeepsItsValueUnlessItsConnectionRemovedANewerOne) {
+  EXPECT_EQ(send_behind_touch("ms a 1 ME\r\n1\r\nmd b\r\nms b 1 ME\r\n1\r\nmg a\r\nmg b\r\n",
+                              "ms a 1 ME\r\n2\r\nmd a\r\n"),
+            "HD\r\nNF\r\nHD\r\nHD\r\nHD\r\n");
+}
+
+TEST_F(WriteBehindALenderTest, RacingVivifyingAppendsAllApply) {
+  const std::string value(30'000, 'v');
+  EXPECT_EQ(send_behind_touch("ms k 1 MA N0\r\n1\r\nms k 30000 MA N0\r\n" + value + "\r\nmg k s\r\n",
+                              "ms k 1 MA N0\r\n2\r\n"),
+            "HD\r\nHD\r\nHD s30002\r\n");
+  late_.close_connection();
+  EXPECT_EQ(send_behind_touch("ms j 1 MA N0\r\n1\r\nmg j v\r\n", "ms j 1 MA N0\r\n2\r\n"),
+            "HD\r\nVA 2\r\n21\r\n");
+  EXPECT_EQ(send_behind_touch("ms j 1 MA N0\r\n1\r\nmg j v\r\n", "ms j 1\r\n2\r\n"), "NS\r\nEN\r\n");
 }
 
 TEST_F(WriteBehindALenderTest, OtherWritesTakeEffect) {
