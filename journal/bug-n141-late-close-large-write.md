@@ -6,11 +6,16 @@ Found by a tester (a model). A `set` of 200 KB, or a small one behind 300 KB of 
 
 **Fix.** The session keeps the poll at the end of the wait, and doubts the writes that are dated up to it. The tester's script gives 0 of 8 for both shapes.
 
-**Cost.** A client that sends its next large batch right after the replies inherits the date. So the doubt ends once the input has ended between two requests three times. Until then, a key that another connection has written since that date misses.
+**Failed attempt.** The doubt first ended once the input had ended between two requests three times, to spare a client that sends its next large batch right after the replies. On a link of 30 Mbit/s, the packets of 10,000
+or 20,000 short sets do that too, and the old value won in 8 of 12 rounds. Without that limit it won in 2 of 12, presumably where a packet came later than the backlog delay, which docs/guarantees.md lists.
+Replies do not tell the two clients apart: a reply also carries the window update that releases held-back bytes.
 
-**Open.** A held-back pipeline whose packets end with a request three times can still bring back an old value. Without that limit, a healthy client could lose its shared keys in up to 16 MiB of batches.
+**Cost.** A healthy client that had a backlog during the wait, and goes on with batches of 32 KiB without a gap of 8 round trips, keeps the date for up to 16 MiB. Until then, a key that another connection has written
+since that date misses: see bug-n148-open-set-expires-without-race.md.
 
-**Tests.** `WriteBehindALenderTest.OvertakenValueThatArrivesInParts*` and `OvertakenValueInAHeldBackPipeline*` failed without the fix. `OvertakenValueIsNeverServedAfterThreePauses*` is expected to fail.
+**Limit.** Only a read that has timed out counts as a wait. With a `read_timeout` above 50 ms, a shorter delay of the lender causes no doubt.
+
+**Tests.** `WriteBehindALenderTest.OvertakenValueThatArrivesInParts*`, `OvertakenValueInAHeldBackPipeline*` and `OvertakenValueIsNeverServedAfterPauses*` failed without their fixes.
 
 ## `add` and `ms MA N`
 

@@ -39,7 +39,7 @@ Session::Progress Session::process_requests(ByteBuffer& input, ReplyBuffer& outp
     process_group(call);
     call.check_deadline();
   } while (call.progress.state == State::kYielded && call.has_budget() && !download_);
-  update_lender_wait(call, previous_wait_time);
+  update_lender_wait(previous_wait_time);
   record_latency(call.progress);
   if (call.progress.state == State::kYielded) context_.get_counters().yields.add(1);
   if (decoder_.oversized_store_count > 0)

@@ -163,13 +163,6 @@ class Session final : private AccessClient {
     bool has_been_extended = false;  // So that only one does.
   };
 
-  // A wait for a lender in which the client may have timed out. It also applies to the requests that the
-  // receive window held back meanwhile.
-  struct LenderWait {
-    PollNumber end_poll = 0;  // The requests that are dated up to this poll have waited.
-    uint8_t batch_count = 0;  // The times that the input has since ended between two requests.
-  };
-
   struct AuthenticationWait {
     TimePoint start_time;
     TimePoint retry_time;
@@ -241,8 +234,8 @@ class Session final : private AccessClient {
   std::string describe_client() const;
 
   // session_writes.cpp
-  // Call at the end of `call`. `previous_wait_time` is the lender wait time at its start.
-  void update_lender_wait(const Call& call, Duration previous_wait_time);
+  // Call at the end of process_requests. `previous_wait_time` is the lender wait time at its start.
+  void update_lender_wait(Duration previous_wait_time);
   bool has_waited_for_lender(const Arrival& arrival) const;
   void poll_before_writes(Call& call);
   // Of the batch's request at `index`.
@@ -289,7 +282,9 @@ class Session final : private AccessClient {
   std::optional<Download> download_;
   PendingFills::Client fill_client_;
   std::optional<FillWait> fill_wait_;
-  std::optional<LenderWait> lender_wait_;
+  // The requests that are dated up to this poll have waited for a lender, so their client may have timed out.
+  // They include those that the receive window held back meanwhile.
+  std::optional<PollNumber> lender_wait_end_poll_;
   std::optional<CredentialDigest> credential_;
   std::optional<AuthenticationWait> authentication_wait_;
   uint8_t failed_authentication_count_ = 0;

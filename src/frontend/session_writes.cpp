@@ -19,9 +19,6 @@ using PeerState = ClientChannel::PeerState;
 
 // The shortest wait for a lender after which a client is taken to have timed out.
 constexpr Duration kMinClientTimeout = std::chrono::milliseconds(50);
-// The packets of a held-back pipeline rarely end with a request. After this many batches, the client is taken
-// to await their replies, even if they inherit the date of the requests that have waited.
-constexpr uint8_t kMaxWaitingBatchCount = 3;
 
 bool is_update(Opcode opcode) { return opcode >= Opcode::kAppend && opcode <= Opcode::kDecrement; }
 
@@ -59,18 +56,15 @@ void Session::record_input(const Arrival& arrival, TimePoint time) {
   arrival_time_ = time;
 }
 
-void Session::update_lender_wait(const Call& call, Duration previous_wait_time) {
+void Session::update_lender_wait(Duration previous_wait_time) {
   const Duration wait_time = access_state_.get_lender_wait_time();
   if (wait_time >= kMinClientTimeout && wait_time > previous_wait_time)
-    lender_wait_ = LenderWait{.end_poll = context_.tenant.arrivals.get_started_poll()};
-  if (lender_wait_ && call.progress.state == State::kNeedsInput && call.input.empty() &&
-      channel_.count_readable_bytes(1) == 0 && ++lender_wait_->batch_count == kMaxWaitingBatchCount)
-    lender_wait_.reset();
+    lender_wait_end_poll_ = context_.tenant.arrivals.get_started_poll();
 }
 
 bool Session::has_waited_for_lender(const Arrival& arrival) const {
   return access_state_.get_lender_wait_time() >= kMinClientTimeout ||
-         (lender_wait_ && arrival.poll <= lender_wait_->end_poll);
+         (lender_wait_end_poll_ && arrival.poll <= *lender_wait_end_poll_);
 }
 
 // An upload's value can arrive after the call's poll.
