@@ -58,6 +58,8 @@ class ClientChannel {
   virtual WriterId get_writer_id() const = 0;
   // See InputArrival::get_input_end_poll.
   virtual PollNumber get_input_end_poll() const = 0;
+  // QueuedInput::find_poll for the first of the last `input_bytes` that have been received.
+  virtual PollNumber find_queued_poll(size_t input_bytes) = 0;
   virtual IpAddress get_peer_address() const = 0;
 
  protected:
@@ -115,6 +117,8 @@ class Session final : private AccessClient {
   void record_input(const Arrival& arrival, TimePoint time);
   // Dates the first request that has been received, at least in part, and not executed. Otherwise kNoPoll.
   PollNumber get_pending_poll() const { return has_pending_request_ ? first_arrival_.poll : kNoPoll; }
+  // True if the latest input has waited for a lender for so long that its client may have timed out.
+  bool is_behind_lender_wait() const { return has_waited_for_lender(later_arrival_); }
   TimePoint get_fill_deadline() const {
     if (authentication_wait_) return authentication_wait_->retry_time;
     return awaits_copy_lease() ? TimePoint::max() : fill_wait_->deadline;
@@ -237,6 +241,10 @@ class Session final : private AccessClient {
   // Call at the end of process_requests. `previous_wait_time` is the lender wait time at its start.
   void update_lender_wait(Duration previous_wait_time);
   bool has_waited_for_lender(const Arrival& arrival) const;
+  // Gives the input's first request its own date, if it has joined others in the socket during a wait.
+  void redate_input(const Call& call);
+  // True if the batch's request at `index` should start a group, so that redate_input applies to it.
+  bool needs_own_date(const Call& call, size_t index) const;
   void poll_before_writes(Call& call);
   // Of the batch's request at `index`.
   WriteOrigin get_write_origin(const Call& call, size_t index) const;

@@ -13,6 +13,7 @@ import pytest
 from faults.history_run import HistoryRun
 from support.fleet import make_tenant
 from support.processes import wait_until
+from support.remote_tenant import RemoteTenant
 from support.text_connection import TextConnection, format_store
 
 TRIAL_COUNT = 60
@@ -73,6 +74,32 @@ def test_write_behind_a_remote_read_does_not_overwrite_a_newer_one(remote_tenant
 
     wait_for_closes(current)
     assert {key: current.get_value(key) for key in keys if current.get_value(key) not in (None, newer_value)} == {}
+
+
+def test_write_that_joins_requests_behind_a_lender_wait_keeps_its_value(fleet):
+    tenant = RemoteTenant(fleet, trading={"read_timeout": "250ms", "lease_term": "20s"})
+    items = {b"borrowed%d" % index: os.urandom(1000) for index in range(2000)}
+    assert tenant.server.connect("shop").set_many(items) == []
+    tenant.demote_items()
+    borrowed_keys = iter(items)
+    current = TextConnection(tenant.endpoint)
+
+    def keeps_later_value() -> bool:
+        """False also if a slow server has not read the touch before the next requests arrive."""
+        wait_until(lambda: current.get_value(next(borrowed_keys)) is not None, "a hit")
+        waiting = TextConnection(tenant.endpoint)
+        tenant.lender.pause()
+        waiting.send_bytes(b"touch %s 0 noreply\r\n" % next(borrowed_keys))
+        time.sleep(0.1)
+        waiting.send_bytes(b"mn\r\n")
+        assert current.send_request(format_store(b"key", b"first")) == b"STORED"
+        waiting.send_bytes(format_store(b"key", b"second"))
+        assert (waiting.read_line(), waiting.read_line()) == (b"MN", b"STORED")
+        waiting.close()
+        tenant.lender.send_signal(signal.SIGCONT)
+        return current.get_value(b"key") == b"second"
+
+    assert any(keeps_later_value() for _ in range(8))
 
 
 @pytest.mark.parametrize("closes_before_retry", [True, False])
