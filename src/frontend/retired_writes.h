@@ -23,7 +23,8 @@ class RetiredWrites {
     PollNumber poll = 0;
   };
 
-  // Adds `writes`, which it sorts, and drops the oldest beyond `max_bytes`.
+  // Adds `writes`, which it sorts, and drops the oldest beyond `max_bytes`. Repeated writes of a key drop
+  // no other key while the distinct keys take less than about half of that.
   void add_writes(std::span<Write> writes, size_t max_bytes, TimePoint now);
   // Records that writes of unknown keys, up to `poll`, have been dropped. They were executed before `time`.
   void record_dropped_writes(PollNumber poll, TimePoint time);
@@ -47,8 +48,12 @@ class RetiredWrites {
     std::vector<PackedWrite> writes;
   };
 
+  // Removes each write whose key has one in a newer block, under the same poll or a later one.
+  void remove_repeated_writes();
+
   std::vector<Block> blocks_;  // The oldest first.
   size_t byte_count_ = 0;
+  size_t added_bytes_ = 0;  // Since remove_repeated_writes.
   PollNumber dropped_poll_ = 0;
   TimePoint dropped_end_;  // Until this time, the dropped writes can overtake a request.
 };

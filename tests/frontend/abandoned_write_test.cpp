@@ -185,6 +185,28 @@ TEST(RetiredWritesTest, RetentionTimeCountsFromTheWritesAndNotFromTheirRetiremen
   EXPECT_TRUE(retired.may_contain_write(4600, 1, now, polls.add_poll(5004, now)));
 }
 
+TEST(RetiredWritesTest, RepeatedWritesOfFewKeysDropNoKey) {
+  constexpr uint32_t kKeyCount = 350;
+  RetiredWrites retired;
+  const TimePoint now = Clock::now();
+  std::vector<RetiredWrites::Write> writes{{9998, 1}};
+  PollNumber poll = 0;
+  while (poll < PollNumber{100} * kKeyCount) {
+    ++poll;
+    writes.push_back({static_cast<uint32_t>(poll % kKeyCount), poll});
+    if (poll % 140 != 0) continue;
+    retired.add_writes(writes, 8 * kKiB, now);
+    writes.clear();
+    ASSERT_LE(retired.get_byte_count(), 8 * kKiB);
+  }
+  EXPECT_FALSE(retired.may_contain_write(9999, 1, now));
+  EXPECT_TRUE(retired.may_contain_write(9998, 1, now));
+  for (PollNumber last_poll = poll - kKeyCount + 1; last_poll <= poll; ++last_poll) {
+    EXPECT_TRUE(retired.may_contain_write(last_poll % kKeyCount, last_poll, now));
+    EXPECT_FALSE(retired.may_contain_write(last_poll % kKeyCount, last_poll + 1, now));
+  }
+}
+
 TEST(RetiredWritesTest, DroppedWritesMatterOnlyUpToTheirPollAndForTheRetentionTime) {
   RetiredWrites retired;
   std::vector<RetiredWrites::Write> writes;
