@@ -254,6 +254,8 @@ class Session final : private AccessClient {
   OperationResult resolve_overtaken_write(CacheAccess& access, const Operation& operation);
   // Executes an append or a prepend with an `autovivify_expiry` in the past.
   OperationResult concatenate_or_store_expired(CacheAccess& access, Operation operation);
+  // Executes a closed connection's append or prepend without its `autovivify_expiry`.
+  OperationResult concatenate_without_vivifying(CacheAccess& access, Operation operation);
   OperationResult refuse_write(CacheAccess& access, const Operation& operation);
   OperationResult store_expired_value(CacheAccess& access, Operation operation);
   bool admit_mutation(uint64_t hash) override;

@@ -44,7 +44,8 @@ Overlap get_refused_overlap(const Request& request, const Operation& operation) 
   if (options != nullptr && options->expected_cas && !options->invalidates) return Overlap::kNone;
   // A client that closes without a reply that it has asked for has probably timed out, and the network may
   // have delayed its request.
-  const bool stores_value = operation.opcode >= Opcode::kSet && operation.opcode <= Opcode::kReplace;
+  const bool stores_value = (operation.opcode >= Opcode::kSet && operation.opcode <= Opcode::kReplace) ||
+                            is_vivifying_concatenation(operation);
   return stores_value && !request.is_quiet ? Overlap::kSincePreviousRequest : Overlap::kSinceArrival;
 }
 
@@ -130,7 +131,11 @@ OperationResult Session::resolve_overtaken_write(CacheAccess& access, const Oper
   while (result.status == Status::kNotAdmitted) {
     if (write_->is_overtaken_after_wait && is_vivifying_concatenation(operation))
       return concatenate_or_store_expired(access, operation);
-    if (channel_.get_peer_state() == PeerState::kClosed) return refuse_write(access, operation);
+    if (channel_.get_peer_state() == PeerState::kClosed) {
+      return is_vivifying_concatenation(operation) && write_->overlap == Overlap::kSincePreviousRequest
+                 ? concatenate_without_vivifying(access, operation)
+                 : refuse_write(access, operation);
+    }
     if (write_->is_overtaken_after_wait) return store_expired_value(access, operation);
     if (channel_.confirm_open()) {
       result = access.execute_operation(operation);
@@ -150,6 +155,17 @@ OperationResult Session::concatenate_or_store_expired(CacheAccess& access, Opera
   if (result.status == Status::kOk && result.item.expiry == resolve_expiry(-1, 0))
     context_.get_counters().abandoned_writes.add(1);
   return result.status == Status::kNotAdmitted ? resolve_overtaken_write(access, operation) : result;
+}
+
+OperationResult Session::concatenate_without_vivifying(CacheAccess& access, Operation operation) {
+  OperationOptions options = *operation.options;
+  options.autovivify_expiry.reset();
+  operation.options = &options;
+  write_->refused_overlap = Overlap::kSinceArrival;
+  write_->may_have_timed_out = false;
+  const OperationResult result = access.execute_operation(operation);
+  if (result.status == Status::kNotStored) context_.get_counters().abandoned_writes.add(1);
+  return result.status == Status::kNotAdmitted ? refuse_write(access, operation) : result;
 }
 
 // The removal is recorded as the refused write would have been. As a replacement, that of an update would get

@@ -119,6 +119,19 @@ TEST_F(AbandonedWriteTest, StoreThatAsksForAReplyIsDatedByThePreviousRequest) {
             "HD\r\nNS\r\nHD\r\nEN\r\nVA 1\r\n4\r\n");
 }
 
+TEST_F(AbandonedWriteTest, DelayedConcatenationCreatesNoOvertakenItem) {
+  SessionClient closed(&current_);
+  closed.close_connection();
+  const PollNumber previous_poll = closed.get_next_poll();
+  current_.send_request("md a\r\nmd b\r\nmd c\r\nms d 1\r\n2\r\nms e 1 MA N0\r\n2\r\n");
+  closed.record_arrival({.poll = closed.get_next_poll(), .previous_request_poll = previous_poll});
+  EXPECT_EQ(closed.send_request("ms a 1 MA N0\r\n1\r\nms b 1 MP N0\r\n1\r\nmg a\r\nmg b\r\n"),
+            "NS\r\nNS\r\nEN\r\nEN\r\n");
+  EXPECT_EQ(closed.send_request("ms c 1 MA N0 q\r\n1\r\nms d 1 MA N0\r\n1\r\nms e 1 MA N0\r\n1\r\n"
+                                "ms f 1 MA N0\r\n1\r\nmg c v\r\nmg d v\r\nmg e v\r\nmg f v\r\n"),
+            "HD\r\nHD\r\nHD\r\nVA 1\r\n1\r\nVA 2\r\n21\r\nVA 2\r\n21\r\nVA 1\r\n1\r\n");
+}
+
 class DelayedWriteTest : public AbandonedWriteTest {
  protected:
   // Returns the date of a request that arrives after `requests` and `key_count` other keys, on a connection
