@@ -13,7 +13,8 @@ busy machine, the missing keys fell from 75% to 38% (previous release: 14%), and
 **Open.** The key still misses if both writes are there when the acceptor wakes up, or if the workers run them in the reverse order.
 
 **Rejected.** Ordering them by their accepts. A client that opens both connections, abandons a write on the second and retries on the first leaves the same two sockets, with the same bytes, in
-the same order. Their receive timestamps are those of the closes, which the kernel merges with the data. Keeping the second connection's value would there serve an old one.
+the same order. Their receive timestamps are those of the closes, which the kernel merges with the data. Keeping the second connection's value would there serve an old one,
+and keeping the first's would in the reported case. So no server that wakes up after both closes can keep either value.
 
 **Tests.** `ConsecutiveConnectionTest.WriteThatPrecedesItsAcceptOvertakesNoLaterOne`, which failed without the fix. Expected to fail: `test_writes_on_consecutive_connections_keep_the_last_value`.
 

@@ -16,5 +16,8 @@ delay's end up to 5 ms late. That was left, since it also covers paced senders.
 
 **Test.** `InputArrivalTest.OnlyAPromptReplyToASingleRequestEndsABacklog`, which failed without the fix.
 
-**Open.** On a loaded machine the same script still lost 19 of 16,800 carts, probably where the large set had waited over 1 ms. No fix was tried.
+**Open.** On a loaded machine the same script still lost 19 of 16,800 carts, probably where the large set had waited over 1 ms.
+Raising the 1 ms would bring back old values. In one history B awaits the reply to its large set, and then writes the cart. In the other, B has sent both at once and closed, a window has ended with the large set, and the
+reply's acknowledgment releases the rest. If the large set has waited in the socket, the server sees the same bytes one round trip after its reply in both, and A's write in that wait is the older in the first and the newer in the second.
+Only a miss is right in both. No change was built.
 `InputArrivalTest.RequestAfterALateReplyToALargeValueHasItsOwnDate` is expected to fail.

@@ -8,7 +8,12 @@ another client had written the key since the connection's previous request, the 
 
 **Cause.** R1's rule dates a `set` that asks for a reply, and whose client has closed, by the connection's previous request.
 
-**Fix.** None. Trusting the `quit` was considered, and not built: a client that times out and then sends `quit` produces the same
-bytes, and a retransmission delivers them in one segment. That would pay for a kept write with an old value.
+**No server can fix it.** Take these two histories, in which B has read the key at time 0, and A's `set` is answered at time 2:
+
+1. B sends its `set`, `quit` and a half-close at time 3.
+2. B sends its `set` at time 1, and the packet is lost. It times out, sends `quit`, closes, and retries as A. Its kernel retransmits all of that at time 3.
+
+The server gets the same bytes at the same times, and a retransmission carries no mark. B's value is the newer in the first history, and A's in the second. Only a miss is right in both. With packets dropped for 1.2 s,
+real processes gave the second history, `quit` included, and the key missed in 20 of 20 trials. Trusting the `quit` would have served the old value there.
 
 **Test.** `test_buffered_write_before_a_close_is_stored` is expected to fail.
