@@ -1,10 +1,14 @@
-// Which pages under notice a borrower returns before it has others.
+// Which pages under notice a borrower returns before it has others, and how long it has to find those.
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "market/valuation/tenant_account.h"
+#include "tests/market/test_fleet.h"
 
 namespace memtide {
 namespace {
+
+using namespace std::chrono_literals;
 
 TEST(NoticedPagesTest, AReservationKeepsThoseWithColdItemsAndReturnsEmptyOnes) {
   CurveEstimator estimator(64 * kMiB);
@@ -22,6 +26,75 @@ TEST(NoticedPagesTest, AReservationKeepsThoseWithColdItemsAndReturnsEmptyOnes) {
   EXPECT_LE(account.get_returnable_pages(), 64);
   EXPECT_GT(account.get_returnable_pages(), 50);
 }
+
+// The carts exceed their size by about 30 pages of the owner. The parameter is the owner's server: the carts'
+// own, or another.
+class ReloadNoticeTest : public testing::TestWithParam<size_t> {
+ protected:
+  void SetUp() override {
+    fleet_.run_for(2s);
+    carts_.start_writes(kTestTenantPages + 27, 4s);
+    fleet_.run_for(6s);
+    ASSERT_LE(owner_.get_local_pages(), kTestTenantPages - 30);
+  }
+  void add_spare_server(uint32_t floor_pages) {
+    fleet_.reload_tenant(fleet_.add_empty_tenant(spare_server_),
+                         [&](TenantSettings& settings) { settings.floor_pages = floor_pages; });
+    fleet_.run_for(3s);
+  }
+  void shrink_owner() {
+    fleet_.reload_tenant(owner_, [](TenantSettings& settings) { settings.size_pages = kTestFloorPages; });
+  }
+  // Resumes the spare server just within the lease term.
+  void expect_no_loss_after_pause() {
+    fleet_.run_for(4800ms);
+    fleet_.set_paused(spare_server_, false);
+    fleet_.run_for(10s);
+    EXPECT_FALSE(fleet_.get_status(GetParam()).is_reloading);
+    EXPECT_EQ(fleet_.get_status(GetParam()).lent_pages, 0);
+    EXPECT_EQ(carts_.get_evicted_pages(), 0);
+    EXPECT_EQ(carts_.get_dropped_page_count(), 0);
+  }
+
+  TestFleet fleet_{TradingMode::kFleet, 1h};
+  TestTenant& carts_ = fleet_.add_empty_tenant(0);
+  TestTenant& owner_ = fleet_.add_empty_tenant(GetParam());
+  const size_t spare_server_ = GetParam() + 1;
+};
+
+TEST_P(ReloadNoticeTest, OutlastsAPauseOfTheOnlyIdleServer) {
+  add_spare_server(kTestFloorPages);
+  fleet_.set_paused(spare_server_, true);
+  shrink_owner();
+  expect_no_loss_after_pause();
+}
+
+// Expected to fail: N160.
+TEST_P(ReloadNoticeTest, OutlastsThatPauseAfterARaisedFloor) {
+  add_spare_server(kTestFloorPages);
+  fleet_.set_paused(spare_server_, true);
+  fleet_.reload_tenant(owner_, [](TenantSettings& settings) { settings.floor_pages = kTestTenantPages; });
+  EXPECT_NONFATAL_FAILURE(expect_no_loss_after_pause(), "get_evicted_pages");
+}
+
+class ModeChangeNoticeTest : public ReloadNoticeTest {};
+
+TEST_P(ModeChangeNoticeTest, OutlastsAPauseOfTheOnlyIdleServer) {
+  add_spare_server(kTestFloorPages);
+  fleet_.set_paused(spare_server_, true);
+  fleet_.reload_mode(1, TradingMode::kLocal);
+  expect_no_loss_after_pause();
+}
+
+TEST_P(ReloadNoticeTest, LastsOneTermIfFewPagesAreIdle) {
+  add_spare_server(kTestTenantPages - 4);
+  shrink_owner();
+  fleet_.run_for(5500ms);
+  EXPECT_FALSE(fleet_.get_status(GetParam()).is_reloading);
+}
+
+INSTANTIATE_TEST_SUITE_P(OwnerServers, ReloadNoticeTest, testing::Values(0, 1));
+INSTANTIATE_TEST_SUITE_P(OwnerServers, ModeChangeNoticeTest, testing::Values(1));
 
 }  // namespace
 }  // namespace memtide

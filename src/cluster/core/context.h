@@ -43,6 +43,7 @@ struct TrackerContext {
   Duration add_jitter(Duration interval);
   // How long the holder of a page that a reload needs has to find another. It outlasts a tolerated outage.
   Duration get_reload_notice() const { return lease_term; }
+  Duration get_max_reload_notice() const { return 2 * lease_term; }
 
   NodeIdentity node;
   Duration lease_term;

@@ -89,6 +89,8 @@ class LocalPool {
   uint32_t get_required_page_count() const;
   // Those of them that are neither being vacated nor under notice at a local tenant.
   uint32_t get_shortfall() const;
+  // The pages by which the pool must still shrink.
+  uint32_t get_surplus_page_count() const;
   // Publishes each size and floor that the ledger now satisfies.
   void publish_settings();
 
@@ -114,7 +116,6 @@ class LocalPool {
   // These two consume the first `page_count` of `pages`, or all of them if there are fewer.
   void assign_pages(std::span<const PageIndex>& pages, uint32_t page_count, TenantId receiver);
   void discard_pages(std::span<const PageIndex>& pages, uint32_t page_count);
-  uint32_t get_surplus_page_count() const;
 
   TrackerContext& context_;
   Ledger ledger_;

@@ -37,15 +37,31 @@ RequestAnswer Mechanism::answer_request(const PageRequest& request) {
   return policy->answer_request(request, *this);
 }
 
+// A holder starts to vacate its pages after as little as half of its notice. Until then, the server with its
+// replacements may be in a tolerated outage.
+Duration Mechanism::choose_reload_notice(uint32_t page_count) const {
+  // A tenant below its floor would meanwhile recall further pages, in addition to those under notice.
+  if (pool.get_required_page_count() > pool.get_surplus_page_count()) {
+    return context.get_reload_notice();
+  }
+  uint64_t idle_pages = 0;
+  for (const Offer& offer : gossip.get_offer_cache().get_offers()) {
+    idle_pages += offer.supply.idle_pages;
+  }
+  return 2 * idle_pages >= page_count ? context.get_max_reload_notice() : context.get_reload_notice();
+}
+
 void Mechanism::reclaim_required_pages() {
-  const Duration notice = context.get_reload_notice();
-  if (pool.get_mode() != TradingMode::kFleet) {
-    lending.recall_any_pages(kUnlimitedPages, notice, {.text = "reload"});
+  if (const uint32_t lent_pages =
+          pool.get_mode() == TradingMode::kFleet ? 0 : lending.get_lent_page_count()) {
+    lending.recall_any_pages(kUnlimitedPages, choose_reload_notice(lent_pages), {.text = "reload"});
   }
   uint32_t shortfall = pool.get_shortfall();
-  shortfall = shortfall > 0
-                  ? subtract_saturating(shortfall, lending.get_noticed_page_count(context.now + notice))
-                  : 0;
+  shortfall =
+      shortfall > 0
+          ? subtract_saturating(shortfall,
+                                lending.get_noticed_page_count(context.now + context.get_max_reload_notice()))
+          : 0;
   if (shortfall == 0) {
     return;
   }
@@ -53,6 +69,7 @@ void Mechanism::reclaim_required_pages() {
   for (const auto& [donor, page_count] : idle.donations) {
     shortfall -= pool.release_pages(donor, std::min(shortfall, page_count), {});
   }
+  const Duration notice = choose_reload_notice(shortfall);
   for (const RequestAnswer::Preemption& preemption : idle.preemptions) {
     shortfall -= lending.recall_pages(preemption.lease, std::min(shortfall, preemption.page_count), {},
                                       notice, {.text = "reload"});

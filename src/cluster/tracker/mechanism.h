@@ -49,6 +49,9 @@ struct Mechanism : Market {
   RequestAnswer answer_request(const PageRequest& request);
   // Takes the pages that floors, a shrinking pool and the mode need: idle ones first, and others with notice.
   void reclaim_required_pages();
+  // The longer notice if the offers have idle pages for at least half of `page_count`, and all floors are
+  // met.
+  Duration choose_reload_notice(uint32_t page_count) const;
   // Reduces `page_count` to the local pages that `receiver` may gain.
   uint32_t limit_local_gain(TenantId receiver, uint32_t page_count) const;
   // The scans behind Tracker::get_status and Tracker::get_ledger.
