@@ -126,6 +126,12 @@ TEST_F(LentPageWaitTest, PagesThatDoNotArriveDelayTheWritersOnce) {
   EXPECT_GE(store_items(kFittingItemCount, [](milliseconds) {}), milliseconds(190));
 }
 
+TEST_F(LentPageWaitTest, ALeasedPageResetsTheTimeout) {
+  store_items(kFittingItemCount, [](milliseconds) {});
+  harness_.lease_pages(1, 8);
+  EXPECT_GE(store_items(kFittingItemCount, [](milliseconds) {}), milliseconds(190));
+}
+
 TEST_F(LentPageWaitTest, WaitEndsWhenNoPageIsExpected) {
   const milliseconds wait = store_items(kFittingItemCount, [&](milliseconds elapsed) {
     if (elapsed == milliseconds(20)) harness_.get_cache().set_awaits_lent_pages(false);

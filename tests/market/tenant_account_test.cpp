@@ -70,6 +70,40 @@ TEST(TenantAccountTest, OnlyAnOwnerOfProtectedItemsBelowItsSizeAwaitsPages) {
   EXPECT_FALSE(should_await_pages(128, 2 * kIdleAge));
 }
 
+TEST(TenantAccountTest, UnreadWritesAwaitRequestedPagesUnlessTheTenantEvictsInAnyCase) {
+  constexpr uint32_t kItemBytes = 4 * kKiB;
+  constexpr uint64_t kItemCount = 62 * kMiB / kItemBytes;
+  constexpr Duration kIdleAge = std::chrono::hours(1);
+  const auto should_await_pages = [&](TenantState state, uint64_t evicted_bytes, bool has_misses = false) {
+    CurveEstimator estimator(64 * kMiB);
+    for (uint64_t key = 0; key < kItemCount; ++key) {
+      const KeyEvent miss{.hash = hash_integer(key, 1), .kind = KeyEvent::Kind::kMiss};
+      const KeyEvent store{.hash = miss.hash, .item_bytes = kItemBytes, .kind = KeyEvent::Kind::kStore};
+      if (!estimator.is_sampled(miss.hash)) continue;
+      if (has_misses) estimator.record_events({&miss, 1}, 0);
+      estimator.record_events({&store, 1}, 0);
+    }
+    state.settings = {.size_pages = 64, .idle_age = kIdleAge};
+    state.local_pages = 64;
+    const CacheUsage usage{
+        .local_pages = 64, .item_count = kItemCount, .live_bytes = kItemCount * kItemBytes};
+    TenantAccount account;
+    CacheCounters counters;
+    for (TimePoint now; now <= TimePoint() + std::chrono::seconds(2); now += std::chrono::seconds(1)) {
+      counters[Counter::kEvictedBytes] += evicted_bytes;
+      account.apply_report(make_tenant_report(estimator, counters, usage, 2000, kIdleAge, now), now);
+      account.apply_state(state, kMiB, {}, now);
+    }
+    return account.should_await_lent_pages();
+  };
+  EXPECT_TRUE(should_await_pages({.requested_pages = 8}, 0));
+  EXPECT_TRUE(should_await_pages({.incoming_pages = 8}, 0));
+  EXPECT_FALSE(should_await_pages({}, 0));
+  EXPECT_FALSE(should_await_pages({.requested_pages = 8, .overdue_requested_pages = 8}, 0));
+  EXPECT_FALSE(should_await_pages({.requested_pages = 8}, kMiB));
+  EXPECT_FALSE(should_await_pages({.requested_pages = 8}, 0, /*has_misses=*/true));
+}
+
 TEST(FillRateEstimatorTest, AnUnfinishedUploadIsGrowthAndAPeakOfCleaningIsNot) {
   FillRateEstimator fill;
   TenantReport report;

@@ -1,4 +1,5 @@
-// Decides how long an owner defers eviction for pages that it has lent, and that return as it fills.
+// Decides how long an owner defers eviction for pages that it has lent and that return as it fills, or that
+// it has bought.
 //
 // set_enabled is thread-safe. Only the maintenance thread calls the other methods.
 #pragma once
@@ -15,7 +16,7 @@ class OwnerWait {
  public:
   void set_enabled(bool is_enabled) { is_enabled_ = is_enabled; }
 
-  // Only a further local page resets the timeout, so pages that never arrive delay the writers once.
+  // Only a further page resets the timeout, so pages that never arrive delay the writers once.
   void record_page_count(uint32_t page_count) {
     if (page_count > std::exchange(page_count_, page_count)) wait_ = {};
   }

@@ -110,7 +110,7 @@ MaintenanceStatus SpaceManager::run_step(TimePoint now, UnixSeconds unix_now) {
   if (has_started_upload) status = get_status(now, unix_now);
   update_writer_wait(status);
   unindexed_chains_.track_progress(status);
-  owner_wait_.record_page_count(status.log.page_count);
+  owner_wait_.record_page_count(status.log.page_count + status.remote.page_count);
   if (slow_upload_detector_.record_write_wait(status, lag_wait_))
     store_.options.callbacks.report_memory_pressure();
   result = std::max(result, limit_owner_wait(status));

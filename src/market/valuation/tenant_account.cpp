@@ -30,8 +30,12 @@ void TenantAccount::apply_report(const TenantReport& report, TimePoint now) {
     const double seconds = to_seconds(now - report_time_);
     const double old_growth_bytes = fill_.get_total_growth_bytes();
     fill_.record_interval(previous, report, seconds, page_bytes_, get_used_pages());
-    recent_growth_bytes_ = (recent_growth_bytes_ * std::exp(-seconds / to_seconds(2 * kLeadTime))) +
-                           fill_.get_total_growth_bytes() - old_growth_bytes;
+    const double old_share = std::exp(-seconds / to_seconds(2 * kLeadTime));
+    recent_growth_bytes_ =
+        (recent_growth_bytes_ * old_share) + fill_.get_total_growth_bytes() - old_growth_bytes;
+    recent_evicted_bytes_ =
+        (recent_evicted_bytes_ * old_share) + static_cast<double>(report.counters[Counter::kEvictedBytes] -
+                                                                  previous.counters[Counter::kEvictedBytes]);
   }
   report_time_ = now;
   is_valuation_outdated_ = true;
@@ -104,9 +108,15 @@ uint32_t TenantAccount::get_awaited_pages() const {
 
 // It also holds before a fill starts, since a burst can take the free pages between two reports.
 bool TenantAccount::should_await_lent_pages() const {
-  if (!report_.curve || state_.local_pages >= state_.settings.size_pages) return false;
   const uint32_t used_pages = get_used_pages();
-  return needed_pages_ + get_round_trip_pages() >= used_pages &&
+  if (!report_.curve || needed_pages_ + get_round_trip_pages() < used_pages) return false;
+  // A fast fill can overtake the notice of the pages that it has bought. A tenant that evicts in any case
+  // does not stall for each purchase.
+  if (state_.incoming_pages + state_.requested_pages > state_.overdue_requested_pages &&
+      2 * curve_valuation_.protected_write_pages > used_pages && recent_evicted_bytes_ < page_bytes_) {
+    return true;
+  }
+  return state_.local_pages < state_.settings.size_pages &&
          std::max(valuation_.protected_pages, state_.incoming_pages > 0 ? get_entitled_pages() : 0) >
              used_pages;
 }

@@ -47,7 +47,8 @@ class TenantAccount {
   uint32_t get_urgent_pages() const;
   // The arriving pages that its protected items need now.
   uint32_t get_awaited_pages() const;
-  // True if it has no cold items to evict, and will get pages of its size without notice once it is full.
+  // True if it has no cold items to evict, and will get pages of its size without notice once it is full, or
+  // has bought pages for unread writes.
   bool should_await_lent_pages() const;
   // How long it can wait for more pages.
   Duration get_affordable_notice() const;
@@ -91,7 +92,9 @@ class TenantAccount {
   TimePoint report_time_;
   bool is_valuation_outdated_ = true;
   FillRateEstimator fill_;
-  double recent_growth_bytes_ = 0;  // Decays over twice kLeadTime.
+  // Both decay over twice kLeadTime.
+  double recent_growth_bytes_ = 0;
+  double recent_evicted_bytes_ = 0;
 
   std::shared_ptr<const MissCurve> evaluated_curve_;
   Valuation curve_valuation_;  // Of evaluated_curve_.
