@@ -205,7 +205,7 @@ bool Session::admit_mutation(uint64_t hash) {
     if (!is_open) write_->overlap = history.find_overlap(hash, write_->kind, write_->origin);
     if (!is_open && write_->overlap == Overlap::kNone &&
         write_->refused_overlap == Overlap::kSincePreviousRequest &&
-        history.has_retired_overlap(hash, write_->origin.arrival))
+        history.has_retired_overlap(hash, write_->origin))
       write_->overlap = Overlap::kSincePreviousRequest;
     is_refused = write_->is_overtaken_after_wait || (!is_open && write_->overlap >= write_->refused_overlap);
   }

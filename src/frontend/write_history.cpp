@@ -68,8 +68,8 @@ WriteHistory::Overlap WriteHistory::find_overlap(uint64_t hash, WriteKind kind, 
   return overlap;
 }
 
-bool WriteHistory::has_retired_overlap(uint64_t hash, const Arrival& arrival) {
-  const PollNumber poll = arrival.previous_request_poll;
+bool WriteHistory::has_retired_overlap(uint64_t hash, const WriteOrigin& origin) {
+  const PollNumber poll = origin.arrival.previous_request_poll;
   Shard& shard = get_shard(hash);
   const std::scoped_lock lock(shard.mutex);
   const Entry replacement = Entry::make_for_key(hash, WriteKind::kReplacement);
@@ -78,7 +78,7 @@ bool WriteHistory::has_retired_overlap(uint64_t hash, const Arrival& arrival) {
     return true;
   return shard.dropped_poll >= poll &&
          shard.retired_writes.may_contain_write(replacement.key_low, poll, Clock::now(),
-                                                monitor_.get_first_recent_poll());
+                                                monitor_.get_first_recent_poll(), origin.writer.descriptor);
 }
 
 bool WriteHistory::may_have_own_replacement(uint64_t hash, const WriteOrigin& origin) {
@@ -146,7 +146,11 @@ void WriteHistory::retire_entries(Shard& shard, std::span<const Entry> entries, 
     const PollNumber poll = entry.unpack_write(monitor_.get_next_poll()).poll;
     if (poll < pending_poll) {
       shard.dropped_poll = std::max(shard.dropped_poll, poll);
-      writes.push_back({entry.key_low, poll});
+      // An entry with an overlap also stands for the other connection's write that it has replaced.
+      const bool has_one_writer = static_cast<Overlap>(entry.overlap) == Overlap::kNone;
+      writes.push_back(
+          {entry.key_low, poll,
+           has_one_writer ? uint32_t{entry.descriptor} : uint32_t{RetiredWrites::kUnknownWriter}});
       continue;
     }
     shard.filter.add_key(entry.get_key(), poll, pending_poll,

@@ -69,7 +69,7 @@ class WriteHistory {
   void record_write(uint64_t hash, WriteKind kind, const WriteOrigin& origin);
   // Call after find_overlap has returned kNone. True if a write that has left the table may make that
   // kSincePreviousRequest. It takes about a microsecond after a long pause of the connection.
-  bool has_retired_overlap(uint64_t hash, const Arrival& arrival);
+  bool has_retired_overlap(uint64_t hash, const WriteOrigin& origin);
 
   // True if `origin.writer` may have executed the key's latest kReplacement, or the latest flush, since
   // `origin.arrival`.

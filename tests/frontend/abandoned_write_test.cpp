@@ -139,17 +139,22 @@ class DelayedWriteTest : public AbandonedWriteTest {
   Arrival write_during_pause(const std::string& requests, int key_count) {
     const PollNumber previous_poll = late_.get_next_poll();
     current_.send_request(requests);
+    write_other_keys(current_, key_count);
+    return {.poll = late_.get_next_poll(), .previous_request_poll = previous_poll};
+  }
+
+  void write_other_keys(SessionClient& client, int key_count) {
     std::string deletes;
     for (int index = 1; index <= key_count; ++index) {
       deletes += "delete other" + std::to_string(index) + " noreply\r\n";
       if (index % 5000 != 0) continue;
-      current_.send_request(std::exchange(deletes, {}));
+      client.record_arrival();
+      client.send_request(std::exchange(deletes, {}));
       ArrivalMonitor& monitor = late_.get_arrival_monitor();
       const PollNumber poll = monitor.get_next_poll();
       EXPECT_TRUE(wait_until(
           [&] { return monitor.poll_sockets() > 0 && monitor.get_oldest_pending_poll() >= poll; }));
     }
-    return {.poll = late_.get_next_poll(), .previous_request_poll = previous_poll};
   }
 };
 
@@ -170,6 +175,28 @@ TEST_F(DelayedWriteTest, DroppedKeyOvertakesOnlyAClosedStoreThatAsksForAReply) {
   late_.record_arrival(arrival);
   EXPECT_EQ(late_.send_request("ms a 1\r\n1\r\nms b 1 q\r\n1\r\nmg a\r\nmg b v\r\n"),
             "NS\r\nEN\r\nVA 1\r\n1\r\n");
+}
+
+// A stream whose reads all end within a request keeps the poll of its last complete batch.
+TEST_F(DelayedWriteTest, OwnRetiredWriteOvertakesNothingAndHidesNoOtherWrite) {
+  const PollNumber previous_poll = late_.get_next_poll();
+  current_.send_request("ms before 1\r\n2\r\n");
+  late_.record_arrival({.poll = late_.get_next_poll(), .previous_request_poll = previous_poll});
+  late_.send_request("ms own 1\r\n0\r\nms before 1\r\n0\r\nms after 1\r\n0\r\n");
+  current_.send_request("ms after 1\r\n2\r\n");
+  write_other_keys(current_, 100'000);
+  late_.close_connection();
+  late_.record_arrival({.poll = late_.get_next_poll(), .previous_request_poll = previous_poll});
+  EXPECT_EQ(late_.send_request("ms own 1\r\n1\r\nms before 1\r\n1\r\nms after 1\r\n1\r\n"),
+            "HD\r\nNS\r\nNS\r\n");
+}
+
+TEST_F(DelayedWriteTest, OwnDroppedWritesOvertakeNothing) {
+  const PollNumber previous_poll = late_.get_next_poll();
+  write_other_keys(late_, 450'000);
+  late_.close_connection();
+  late_.record_arrival({.poll = late_.get_next_poll(), .previous_request_poll = previous_poll});
+  EXPECT_EQ(late_.send_request("ms other1 1\r\n1\r\nms own 1\r\n1\r\n"), "HD\r\nHD\r\n");
 }
 
 TEST_F(DelayedWriteTest, UnwrittenKeyIsStoredAfterManyOtherWrites) {
@@ -217,6 +244,31 @@ TEST(RetiredWritesTest, RepeatedWritesOfFewKeysDropNoKey) {
   for (PollNumber last_poll = poll - kKeyCount + 1; last_poll <= poll; ++last_poll) {
     EXPECT_TRUE(retired.may_contain_write(last_poll % kKeyCount, last_poll, now));
     EXPECT_FALSE(retired.may_contain_write(last_poll % kKeyCount, last_poll + 1, now));
+  }
+}
+
+TEST(RetiredWritesTest, NoWriteOfAnotherConnectionIsForgotten) {
+  std::mt19937_64 random(1);
+  const TimePoint now = Clock::now();
+  for (const uint32_t key_count : {300, 3000}) {
+    for (const PollNumber max_poll_step : {2, 100'000}) {
+      RetiredWrites retired;
+      std::vector<RetiredWrites::Write> all_writes;
+      PollNumber poll = 1;
+      for (int batch = 0; batch < 30; ++batch) {
+        std::vector<RetiredWrites::Write> writes(140);
+        for (RetiredWrites::Write& write : writes) {
+          poll += random() % max_poll_step;
+          write = {static_cast<uint32_t>(random() % key_count), poll, random() % 20 == 0 ? 65'541U : 5U};
+          all_writes.push_back(write);
+        }
+        retired.add_writes(writes, 8 * kKiB, now);
+      }
+      for (const RetiredWrites::Write& write : all_writes) {
+        ASSERT_TRUE(
+            retired.may_contain_write(write.key, write.poll, now, 0, write.descriptor == 5 ? 65'541 : 5));
+      }
+    }
   }
 }
 
