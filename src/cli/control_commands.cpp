@@ -121,11 +121,16 @@ int check_drain(const ClientOptions& client, const Target& target) {
 }
 
 // Returns the exit code.
-int wait_until_drained(const ClientOptions& client, const NodeIdentity& server) {
+int wait_until_drained(const ClientOptions& client, const NodeIdentity& server, BorrowerLosses& losses) {
   for (uint64_t previous_percent = UINT64_MAX;; std::this_thread::sleep_for(kDrainPollInterval)) {
     const Result<json> status = fetch_status(client, server);
     if (!status) return report_error(kExitNoResult, "cannot follow the drain: " + status.error());
-    if (status->at("draining") != true) return report_error(kExitFailure, "the drain was undone");
+    if (status->at("draining") != true) {
+      json result{{"node", server.name}, {"draining", false}, {"lent_pages", status->at("lent_pages")}};
+      const std::string loss_clause = record_losses(losses, result);
+      if (client.prints_json) print_text(serialize_json(result) + '\n');
+      return report_error(kExitFailure, "the drain was undone" + loss_clause);
+    }
     const uint64_t lent_pages = status->at("lent_pages");
     if (lent_pages == 0) return kExitSuccess;
     const uint64_t percent =
@@ -184,7 +189,8 @@ int run_drain(const ClientOptions& client, const DrainOptions& options) {
                                              {{"notice", fmt::format("{:f}s", to_seconds(options.notice))}});
   if (!response || options.skips_wait)
     return print_result(client, server, response, [](const json&) { return "draining"; });
-  if (const int exit_code = wait_until_drained(client, server); exit_code != kExitSuccess) return exit_code;
+  if (const int exit_code = wait_until_drained(client, server, losses); exit_code != kExitSuccess)
+    return exit_code;
   json result{{"node", server.name}, {"draining", true}, {"lent_pages", 0}};
   const std::string loss_clause = record_losses(losses, result);
   print_result(client, server, result, [&](const json&) {

@@ -3,6 +3,7 @@
 import json
 import re
 import signal
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
@@ -56,6 +57,25 @@ def test_drain_shows_progress_and_can_be_undone(fleet, remote_tenant):
     lender.run_command("drain", "--undo")
     wait_until(lambda: lender.get_status()["lent_pages"] > 0, "a new lease")
     fleet.wait_until_exact()
+
+
+def test_undone_drain_reports_the_lost_items(remote_tenant):
+    home, lender = remote_tenant.server, remote_tenant.lender
+    remote_tenant.store_remote_items()
+    with ThreadPoolExecutor() as executor:
+        command = executor.submit(lender.run_command, "drain", "--notice", "1h", "--force", "--json", expected_code=1)
+        try:
+            wait_until(lambda: lender.get_status()["draining"], "the drain")
+            # The borrower vacates most of its pages without a replacement, and the drain does not end.
+            home.config["tenant"][0]["max_remote"] = "3MiB"
+            home.reload()
+            wait_until(lambda: lender.get_status()["lent_pages"] <= 3, "the release")
+        finally:
+            lender.run_command("drain", "--undo")
+        result = command.result()
+    lost_item_count = int(re.search(r"the drain was undone, and its borrowers lost (\d+) items", result.stderr)[1])
+    assert 0 < lost_item_count <= home.get_tenant_status(remote_tenant.name)["evicted_items"]
+    assert json.loads(result.stdout).items() >= {"draining": False, "lost_items": lost_item_count}.items()
 
 
 def test_reserve_finds_the_tenant_and_respects_floors(fleet):
