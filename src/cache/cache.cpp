@@ -46,6 +46,11 @@ void Cache::release_remote_pages(Incarnation lender, uint32_t page_count) {
   store_->options.callbacks.request_maintenance();
 }
 
+void Cache::cancel_remote_release(Incarnation lender, uint32_t page_count) {
+  space_->get_remote_tier().cancel_remote_release(lender, page_count);
+  store_->options.callbacks.request_maintenance();
+}
+
 std::vector<RemotePage> Cache::list_empty_remote_pages(uint32_t max_count_per_lender) const {
   return space_->get_remote_tier().list_empty_pages(max_count_per_lender);
 }

@@ -51,6 +51,8 @@ class Cache {
   // Vacates up to `page_count` more pages at `lender`, empty and old ones first. Their items move to the
   // tenant's other pages, where they compete with the items already there.
   void release_remote_pages(Incarnation lender, uint32_t page_count);
+  // Lowers the pending release at `lender` by up to `page_count` pages, which keep their remaining items.
+  void cancel_remote_release(Incarnation lender, uint32_t page_count);
   // Stops using `pages` of `lender` before it returns, without reading them. Ignores unknown pages. Each
   // dropped page also counts towards a pending release at that lender. Their items are counted under `cause`.
   void drop_remote_pages(Incarnation lender, std::span<const PageIndex> pages, Cause cause);

@@ -106,6 +106,10 @@ void EffectExecutor::apply_effect(const effect::ReleaseRemotePages& effect) {
   get_changing_cache(effect.tenant).release_remote_pages(effect.lender, effect.page_count);
 }
 
+void EffectExecutor::apply_effect(const effect::CancelRemoteRelease& effect) {
+  get_changing_cache(effect.tenant).cancel_remote_release(effect.lender, effect.page_count);
+}
+
 void EffectExecutor::apply_effect(const effect::DropRemotePages& effect) {
   get_changing_cache(effect.tenant).drop_remote_pages(effect.lender, effect.pages, effect.cause);
 }

@@ -50,6 +50,7 @@ class EffectExecutor {
   void apply_effect(const effect::SetAwaitsLentPages& effect);
   void apply_effect(const effect::AddRemotePages& effect);
   void apply_effect(const effect::ReleaseRemotePages& effect);
+  void apply_effect(const effect::CancelRemoteRelease& effect);
   void apply_effect(const effect::DropRemotePages& effect);
   void apply_effect(const effect::SetLeaseDeadline& effect);
   void apply_effect(const effect::RemoveLender& effect);

@@ -84,6 +84,25 @@ TEST(RemoteTierTest, EvacuatesALenderToAnotherWithoutLoss) {
   EXPECT_EQ(count_hits(client, 0, 7000, 200), 7000);
 }
 
+TEST(RemoteTierTest, CanceledReleaseKeepsItsPagesAndTheirItems) {
+  CacheHarness harness({.local_pages = 32});
+  TestClient client(harness);
+  harness.lease_pages(1, 100);
+  store_range(client, 0, 7000, 200);
+  harness.get_cache().release_remote_pages(1, 100);
+  const uint32_t page_count = harness.get_usage().remote_pages;  // The empty pages have left.
+  ASSERT_GT(page_count, 50);
+  harness.get_cache().cancel_remote_release(1, 100);
+  harness.finish_maintenance();
+  EXPECT_EQ(harness.get_usage().remote_pages, page_count);
+  EXPECT_GT(count_hits(client, 0, 7000, 200), 6500);
+
+  harness.get_cache().release_remote_pages(1, 30);
+  harness.get_cache().cancel_remote_release(1, 10);
+  harness.finish_maintenance();
+  EXPECT_EQ(harness.get_usage().remote_pages, page_count - 20);
+}
+
 TEST(RemoteTierTest, UploadsPreferALenderThatIsNotCongested) {
   CacheHarness harness({.local_pages = 32, .remote_pages = 200});
   TestClient client(harness);

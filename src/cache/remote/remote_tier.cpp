@@ -47,6 +47,15 @@ void RemoteTier::release_remote_pages(Incarnation lender, uint32_t page_count) {
   update_release(pages);
 }
 
+void RemoteTier::cancel_remote_release(Incarnation lender, uint32_t page_count) {
+  const std::scoped_lock lock(mutex_);
+  const auto found = lenders_.find(lender);
+  if (found == lenders_.end()) return;
+  LenderPages& pages = found->second;
+  pages.release_count -= std::min(pages.release_count, page_count);
+  update_release(pages);
+}
+
 void RemoteTier::drop_remote_pages(Incarnation lender, std::span<const PageIndex> pages, Cause cause) {
   const std::scoped_lock lock(mutex_);
   const auto found = lenders_.find(lender);

@@ -62,6 +62,7 @@ class RemoteTier {
   // See the methods of Cache with these names.
   void add_remote_pages(std::span<const RemotePage> pages);
   void release_remote_pages(Incarnation lender, uint32_t page_count);
+  void cancel_remote_release(Incarnation lender, uint32_t page_count);
   void drop_remote_pages(Incarnation lender, std::span<const PageIndex> pages, Cause cause);
 
   RemoteStatus get_status(TimePoint now) const;

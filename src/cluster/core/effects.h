@@ -81,6 +81,11 @@ struct ReleaseRemotePages {
   Incarnation lender = 0;
   uint32_t page_count = 0;
 };
+struct CancelRemoteRelease {
+  TenantId tenant = kNoTenant;
+  Incarnation lender = 0;
+  uint32_t page_count = 0;
+};
 struct DropRemotePages {
   TenantId tenant = kNoTenant;
   Incarnation lender = 0;
@@ -128,8 +133,8 @@ using Effect =
     std::variant<effect::SendControl, effect::SendGossip, effect::PopulatePages, effect::DiscardPages,
                  effect::StartTenant, effect::StopTenant, effect::AddLocalPages, effect::ReleaseLocalPages,
                  effect::ExpediteLocalPages, effect::SetAwaitsLentPages, effect::AddRemotePages,
-                 effect::ReleaseRemotePages, effect::DropRemotePages, effect::SetLeaseDeadline,
-                 effect::RemoveLender, effect::MeasureTransferRate, effect::ExposePages, effect::FencePages,
-                 effect::Log>;
+                 effect::ReleaseRemotePages, effect::CancelRemoteRelease, effect::DropRemotePages,
+                 effect::SetLeaseDeadline, effect::RemoveLender, effect::MeasureTransferRate,
+                 effect::ExposePages, effect::FencePages, effect::Log>;
 
 }  // namespace memtide

@@ -166,6 +166,7 @@ void BorrowerSession::apply_grant(const wire::Grant& grant) {
   }
   const uint32_t page_count = accepted.size();
   holdings_[tenant].notice_steps.clear();
+  holdings_[tenant].final_keep_pages = kUnlimitedPages;
   holdings_[tenant].empty_pages.clear();
   holdings_[tenant].is_leaving = is_leaving();
   holdings_[tenant].last_grant_time = context_.now;
@@ -318,6 +319,26 @@ uint32_t BorrowerSession::release_optional_pages(TenantId tenant, uint32_t page_
   return page_count;
 }
 
+// Pages that the cache has vacated but not yet reported are still returned.
+uint32_t BorrowerSession::cancel_release(TenantId tenant, uint32_t max_page_count) {
+  const auto entry = holdings_.find(tenant);
+  const uint32_t page_count =
+      entry == holdings_.end() ? 0 : std::min(max_page_count, entry->second.get_cancelable_page_count());
+  if (page_count > 0) {
+    entry->second.releasing_pages -= page_count;
+    entry->second.unreplaced_pages -= page_count;
+    context_.emit_effect(effect::CancelRemoteRelease{
+        .tenant = tenant, .lender = lender_.incarnation, .page_count = page_count});
+    context_.is_plan_due = true;
+  }
+  return page_count;
+}
+
+bool BorrowerSession::has_cancelable_release() const {
+  return std::ranges::any_of(holdings_,
+                             [](const auto& entry) { return entry.second.get_cancelable_page_count() > 0; });
+}
+
 void BorrowerSession::on_pages_released(TenantId tenant, std::span<const LeasedPage> pages) {
   return_pages(tenant, remove_pages(tenant, pages));
 }
@@ -427,6 +448,7 @@ void BorrowerSession::enforce_deadlines() {
   for (auto& [tenant, holding] : holdings_) {
     const uint32_t page_count = release_pages(tenant, holding.expire_notice_steps(context_.now),
                                               {.text = "notice ended, and no replacement found"});
+    holding.unreplaced_pages += page_count;
     context_.counters.unreplaced_pages += page_count;
     context_.unreplaced_pages[tenant] += page_count;
   }

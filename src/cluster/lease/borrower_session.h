@@ -52,6 +52,9 @@ class BorrowerSession {
   // Like release_pages, unless the lender is unreachable. The cache could not move the items then, so the
   // pages only count as released until the lender is reachable again.
   uint32_t release_optional_pages(TenantId tenant, uint32_t page_count, const TradeReason& reason);
+  // Retains up to `max_page_count` of the pages that the cache is vacating without a replacement, as far as
+  // the lender's latest notice allows. Returns the count.
+  uint32_t cancel_release(TenantId tenant, uint32_t max_page_count);
   // Vacates up to `page_count` of the pages under notice, since the tenant has gained others.
   uint32_t replace_noticed_pages(TenantId tenant, uint32_t page_count);
   // Puts up to `excess_pages` under notice until `release_time`, in place of the previous call's. Returns the
@@ -85,6 +88,7 @@ class BorrowerSession {
   bool is_reachable() const { return is_reachable_; }
   bool is_leaving() const { return !is_reachable() || penalty_end_time_ != TimePoint::max(); }
   bool has_overdue_request() const;
+  bool has_cancelable_release() const;
   // True if no recent heartbeat was answered late enough for a full link to explain failed handshakes.
   bool has_prompt_renewals() const;
   bool is_expired(TimePoint now) const { return now >= deadline_; }

@@ -36,6 +36,10 @@ BorrowerSession* Borrowing::find_session(const wire::Control& message) {
 void Borrowing::on_renewal(const wire::Control& message) {
   if (BorrowerSession* session = find_session(message)) {
     session->apply_renewal(message.renewal());
+    // This follows all changes of the renewal, since a lender replaces a notice by canceling it first.
+    if (session->has_cancelable_release()) {
+      notice_excess_pages();
+    }
   } else if (message.borrower() == context_.node.incarnation) {
     // Another incarnation's session is left to expire: only that process knows that its pages are unused.
     context_.refuse_session(message);
@@ -206,6 +210,10 @@ void Borrowing::remove_tenant(TenantId tenant) {
 
 void Borrowing::notice_excess_pages() {
   for (const auto& [tenant, record] : pool_.get_tenants()) {
+    uint32_t allowed_pages = subtract_saturating(get_page_limit(tenant), count_pages(tenant).retained);
+    for (auto& [lender, session] : sessions_) {
+      allowed_pages -= session.cancel_release(tenant, allowed_pages);
+    }
     uint32_t excess_pages = subtract_saturating(count_pages(tenant).retained, get_page_limit(tenant));
     for (auto& [lender, session] : sessions_) {
       excess_pages -= session.limit_pages(tenant, excess_pages, context_.now + context_.get_reload_notice());

@@ -41,7 +41,8 @@ class Borrowing {
   void replace_noticed_pages(TenantId tenant, uint32_t page_count);
   void set_empty_pages(TenantId tenant, PagesByLender pages);
   void remove_tenant(TenantId tenant);
-  // Puts the pages that the current settings no longer allow under notice.
+  // Puts the pages that the current settings no longer allow under notice, and cancels the releases that
+  // neither the settings nor a lender's notice still require.
   void notice_excess_pages();
   void shut_down();
 

@@ -38,6 +38,7 @@ std::vector<LeasedPage> Holding::remove_pages(std::span<const LeasedPage> candid
   }
   // As in the cache, a dropped page counts towards a pending release.
   releasing_pages = subtract_saturating<uint32_t>(releasing_pages, removed.size());
+  unreplaced_pages = std::min(unreplaced_pages, releasing_pages);
   replaced_pages = std::min<uint32_t>(replaced_pages, pages.size() - releasing_pages);
   return removed;
 }
@@ -55,6 +56,10 @@ uint32_t Holding::get_limited_page_count() const {
                               : std::min(get_retained_page_count(), notice_steps.back().keep_pages);
 }
 
+uint32_t Holding::get_cancelable_page_count() const {
+  return std::min(unreplaced_pages, subtract_saturating(final_keep_pages, get_retained_page_count()));
+}
+
 void Holding::apply_notice(const wire::Notice& notice, TimePoint now) {
   notice_steps.clear();
   for (const wire::Notice::Step& step : notice.steps()) {
@@ -62,6 +67,7 @@ void Holding::apply_notice(const wire::Notice& notice, TimePoint now) {
                             .start_time = now,
                             .end_time = now + std::chrono::milliseconds(step.remaining_ms())});
   }
+  final_keep_pages = notice_steps.empty() ? kUnlimitedPages : notice_steps.back().keep_pages;
 }
 
 void Holding::schedule_evacuation(double safe_pages_per_second, double measured_pages_per_second) {

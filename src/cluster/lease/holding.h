@@ -32,6 +32,8 @@ struct Holding {
   }
   // The pages that count against max_remote. Those under notice do not, so they can be replaced.
   uint32_t get_limited_page_count() const;
+  // Those of `unreplaced_pages` that the lender's latest notice does not require.
+  uint32_t get_cancelable_page_count() const;
 
   // Call schedule_evacuation afterwards.
   void apply_notice(const wire::Notice& notice, TimePoint now);
@@ -44,8 +46,10 @@ struct Holding {
   absl::btree_map<PageIndex, Epoch> pages;
   std::vector<LeasedPage> empty_pages;  // As of the cache's latest report since the last grant.
   uint32_t releasing_pages = 0;
-  uint32_t replaced_pages = 0;  // While the lender is unreachable. They keep their items.
+  uint32_t unreplaced_pages = 0;  // Those of `releasing_pages` that are vacated because a notice expired.
+  uint32_t replaced_pages = 0;    // While the lender is unreachable. They keep their items.
   std::vector<NoticeStep> notice_steps;
+  uint32_t final_keep_pages = kUnlimitedPages;  // Of the last notice step, also after it has expired.
   NoticeStep limit_step;    // For the pages beyond a max_remote that a reload has lowered.
   bool is_leaving = false;  // The lender is slow or unreachable.
   TimePoint last_grant_time;

@@ -44,6 +44,12 @@ void ModelCache::release_remote_pages(Incarnation lender, uint32_t page_count) {
   }
 }
 
+void ModelCache::cancel_remote_release(Incarnation lender, uint32_t page_count) {
+  if (const auto entry = remote_pages_.find(lender); entry != remote_pages_.end()) {
+    entry->second.pending_release = subtract_saturating(entry->second.pending_release, page_count);
+  }
+}
+
 void ModelCache::drop_remote_pages(Incarnation lender, std::vector<PageIndex> pages) {
   std::ranges::sort(pages);
   RemotePages& remote = remote_pages_[lender];

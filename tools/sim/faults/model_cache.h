@@ -21,6 +21,7 @@ class ModelCache {
   void release_local_pages(uint32_t page_count);
   void add_remote_pages(Incarnation lender, std::span<const LeasedPage> pages);
   void release_remote_pages(Incarnation lender, uint32_t page_count);
+  void cancel_remote_release(Incarnation lender, uint32_t page_count);
   void drop_remote_pages(Incarnation lender, std::vector<PageIndex> pages);
 
   // These carry out the pending release with random pages, or at most `max_page_count` of it.

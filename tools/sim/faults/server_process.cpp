@@ -213,6 +213,10 @@ void ServerProcess::apply_effect(const effect::ReleaseRemotePages& effect) {
   schedule_remote_release(effect.tenant, effect.lender);
 }
 
+void ServerProcess::apply_effect(const effect::CancelRemoteRelease& effect) {
+  get_cache(effect.tenant).cancel_remote_release(effect.lender, effect.page_count);
+}
+
 void ServerProcess::apply_effect(const effect::DropRemotePages& effect) {
   get_cache(effect.tenant).drop_remote_pages(effect.lender, effect.pages);
 }

@@ -86,6 +86,7 @@ class ServerProcess : public std::enable_shared_from_this<ServerProcess> {
   void apply_effect(const effect::ReleaseLocalPages& effect);
   void apply_effect(const effect::AddRemotePages& effect);
   void apply_effect(const effect::ReleaseRemotePages& effect);
+  void apply_effect(const effect::CancelRemoteRelease& effect);
   void apply_effect(const effect::DropRemotePages& effect);
   void apply_effect(const effect::SetLeaseDeadline& effect);
   void apply_effect(const effect::RemoveLender& effect);
