@@ -123,10 +123,12 @@ void TestTenant::evict_items(size_t max_item_count) {
   }
 }
 
-TestFleet::TestFleet(TradingMode mode, Duration idle_age)
+TestFleet::TestFleet(TradingMode mode, Duration idle_age, const sim::CacheTiming& cache_timing)
     : mode_(mode),
       idle_age_(idle_age),
-      fleet_({.seed = 1, .make_policy = [](size_t, uint64_t seed) { return make_market_policy(seed); }}) {}
+      fleet_({.seed = 1,
+              .make_policy = [](size_t, uint64_t seed) { return make_market_policy(seed); },
+              .cache_timing = cache_timing}) {}
 
 TestTenant& TestFleet::add_tenant(size_t server_index, double weight, uint32_t max_remote_pages) {
   servers_.resize(std::max(servers_.size(), server_index + 1), {mode_, {sim::get_server_address(0)}});

@@ -84,7 +84,8 @@ class TestTenant {
 
 class TestFleet {
  public:
-  explicit TestFleet(TradingMode mode = TradingMode::kFleet, Duration idle_age = std::chrono::seconds(4));
+  explicit TestFleet(TradingMode mode = TradingMode::kFleet, Duration idle_age = std::chrono::seconds(4),
+                     const sim::CacheTiming& cache_timing = {});
 
   // A server's tenants are added before the run_for that starts it.
   TestTenant& add_tenant(size_t server_index, double weight = 1, uint32_t max_remote_pages = kUnlimitedPages);

@@ -34,6 +34,7 @@ struct TenantState {
   uint32_t noticed_pages = 0;            // Remote and local pages under notice.
   uint32_t noticed_local_pages = 0;      // Included in `noticed_pages`.
   uint32_t leaving_pages = 0;            // Those of `noticed_pages` whose lender is only slow or unreachable.
+  uint32_t unreplaced_pages = 0;         // Remote pages that it is vacating without a replacement.
   uint32_t requested_pages = 0;          // In requests that have no outcome yet.
   uint32_t overdue_requested_pages = 0;  // Those of `requested_pages` whose lender is silent.
   bool has_overdue_request =

@@ -483,6 +483,16 @@ uint32_t BorrowerSession::replace_noticed_pages(TenantId tenant, uint32_t page_c
       {.text = is_leaving() ? "slow lender, and replaced" : "recalled with notice, and replaced"});
 }
 
+uint32_t BorrowerSession::replace_releasing_pages(TenantId tenant, uint32_t page_count) {
+  const auto entry = holdings_.find(tenant);
+  if (entry == holdings_.end()) {
+    return 0;
+  }
+  page_count = std::min(page_count, entry->second.unreplaced_pages);
+  entry->second.unreplaced_pages -= page_count;
+  return page_count;
+}
+
 TimePoint BorrowerSession::get_next_deadline() const {
   TimePoint deadline = std::min({deadline_, penalty_end_time_, measurement_time_, heartbeat_time_});
   for (const auto& [tenant, request] : requests_) {

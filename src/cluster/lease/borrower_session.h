@@ -22,7 +22,7 @@ struct BorrowerCallbacks {
   std::function<void(const RequestOutcome& outcome)> report_outcome;
   // How many more remote pages the tenant may hold.
   std::function<uint32_t(TenantId tenant)> get_page_allowance;
-  // The tenant's remote pages that are under notice.
+  // The tenant's remote pages that are under notice, or being vacated without a replacement.
   std::function<uint32_t(TenantId tenant)> count_noticed_pages;
   std::function<void(TenantId tenant, uint32_t page_count)> report_gain;
 };
@@ -57,6 +57,8 @@ class BorrowerSession {
   uint32_t cancel_release(TenantId tenant, uint32_t max_page_count);
   // Vacates up to `page_count` of the pages under notice, since the tenant has gained others.
   uint32_t replace_noticed_pages(TenantId tenant, uint32_t page_count);
+  // Counts up to `page_count` of the pages that the cache is already vacating as replaced. Returns the count.
+  uint32_t replace_releasing_pages(TenantId tenant, uint32_t page_count);
   // Puts up to `excess_pages` under notice until `release_time`, in place of the previous call's. Returns the
   // count.
   uint32_t limit_pages(TenantId tenant, uint32_t excess_pages, TimePoint release_time);

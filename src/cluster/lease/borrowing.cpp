@@ -20,7 +20,10 @@ Borrowing::Borrowing(TrackerContext& context, const LocalPool& pool, BorrowerCal
   callbacks_.get_page_allowance = [this](TenantId tenant) {
     return subtract_saturating(get_page_limit(tenant), count_pages(tenant).limited);
   };
-  callbacks_.count_noticed_pages = [this](TenantId tenant) { return count_pages(tenant).noticed; };
+  callbacks_.count_noticed_pages = [this](TenantId tenant) {
+    const PageCounts counts = count_pages(tenant);
+    return counts.noticed + counts.unreplaced;
+  };
   callbacks_.report_gain = [this](TenantId tenant, uint32_t page_count) {
     replace_noticed_pages(tenant, page_count);
   };
@@ -185,7 +188,10 @@ uint32_t Borrowing::release_pages(TenantId tenant, Incarnation lender, uint32_t 
 }
 
 void Borrowing::replace_noticed_pages(TenantId tenant, uint32_t page_count) {
-  // Recalls come first, since they have a deadline.
+  for (auto& [lender, session] : sessions_) {
+    page_count -= session.replace_releasing_pages(tenant, page_count);
+  }
+  // Recalls come next, since they have a deadline.
   for (const bool is_leaving : {false, true}) {
     for (auto& [lender, session] : sessions_) {
       if (session.is_leaving() == is_leaving) {
@@ -238,6 +244,7 @@ Borrowing::PageCounts Borrowing::count_pages(TenantId tenant) const {
     if (const auto holding = session.get_holdings().find(tenant); holding != session.get_holdings().end()) {
       counts.limited += holding->second.get_limited_page_count();
       counts.noticed += holding->second.get_noticed_page_count();
+      counts.unreplaced += holding->second.unreplaced_pages;
       counts.retained += holding->second.get_retained_page_count();
     }
     if (const auto request = session.get_requests().find(tenant);

@@ -37,7 +37,8 @@ class Borrowing {
   uint32_t request_pages(TenantId tenant, const NodeIdentity& lender, uint32_t page_count, std::string bid,
                          const TradeReason& reason);
   uint32_t release_pages(TenantId tenant, Incarnation lender, uint32_t page_count, const TradeReason& reason);
-  // The tenant gains `page_count` pages, so it vacates as many of those that are under notice.
+  // The tenant gains `page_count` pages, so it vacates as many of those that are under notice, less those
+  // that it is already vacating without a replacement.
   void replace_noticed_pages(TenantId tenant, uint32_t page_count);
   void set_empty_pages(TenantId tenant, PagesByLender pages);
   void remove_tenant(TenantId tenant);
@@ -52,6 +53,7 @@ class Borrowing {
   struct PageCounts {
     uint32_t limited = 0;  // Count against max_remote.
     uint32_t noticed = 0;
+    uint32_t unreplaced = 0;
     uint32_t retained = 0;
     uint32_t requested = 0;
   };

@@ -52,8 +52,9 @@ uint32_t Holding::get_limited_page_count() const {
   if (is_leaving) {
     return 0;
   }
-  return notice_steps.empty() ? pages.size()
-                              : std::min(get_retained_page_count(), notice_steps.back().keep_pages);
+  return notice_steps.empty() && unreplaced_pages == 0
+             ? pages.size()
+             : std::min(get_retained_page_count(), final_keep_pages);
 }
 
 uint32_t Holding::get_cancelable_page_count() const {

@@ -132,6 +132,7 @@ std::vector<TenantState> Mechanism::get_tenants() const {
       add_pages(tenant, &TenantState::remote_pages,
                 holding.get_retained_page_count() - holding.get_noticed_page_count());
       add_pages(tenant, &TenantState::noticed_pages, holding.get_noticed_page_count());
+      add_pages(tenant, &TenantState::unreplaced_pages, holding.unreplaced_pages);
       add_pages(tenant, &TenantState::leaving_pages,
                 holding.get_noticed_page_count() - holding.get_due_page_count());
     }

@@ -88,6 +88,9 @@ class UtilityMarketPolicy final : public MarketPolicy {
 
   // Covers the tenant's demand from this server and then from others.
   void acquire_pages(Market& market, const TenantAccount& account, std::span<const BorrowedLease> leases);
+  // Acquires idle pages for the items in the tenant's `unreplaced_pages`.
+  void replace_releasing_pages(Market& market, const TenantAccount& account,
+                               std::span<const BorrowedLease> leases);
   // Recalls, buys and requests up to `page_count` pages. Returns the count that it has not found.
   uint32_t cover_demand(Market& market, const TenantAccount& account, uint32_t page_count,
                         Alternatives alternatives);
@@ -126,6 +129,7 @@ TimePoint UtilityMarketPolicy::plan_trades(Market& market) {
   std::ranges::stable_sort(accounts, std::greater(), &TenantAccount::get_bid);
   for (const TenantAccount* account : accounts) {
     acquire_pages(market, *account, leases);
+    replace_releasing_pages(market, *account, leases);
     if (const uint32_t page_count = account->get_fallback_pages(); page_count > 0) {
       local_market_.recall_own_pages(market, *account, page_count,
                                      {.idle_pages = count_offered_idle_pages(list_offers(market))});
@@ -198,6 +202,21 @@ void UtilityMarketPolicy::acquire_pages(Market& market, const TenantAccount& acc
   buyer.has_failed = account.get_position() == old_position;
   if (!is_early) buyer.growth_bytes = growth_bytes;
   buyer.attempt_time = now;
+}
+
+void UtilityMarketPolicy::replace_releasing_pages(Market& market, const TenantAccount& account,
+                                                  std::span<const BorrowedLease> leases) {
+  const TenantState& state = account.get_state();
+  if (state.unreplaced_pages == 0) return;
+  local_market_.update_accounts(market);
+  const uint32_t page_count = std::min(
+      state.unreplaced_pages, account.get_demand_pages(state.noticed_pages + state.unreplaced_pages));
+  if (page_count == 0) return;
+  const std::vector<Offer> offers = list_offers(market);
+  cover_demand(market, account, page_count,
+               {.lenders = list_lenders(market, account, leases, offers),
+                .idle_pages = count_offered_idle_pages(offers),
+                .allows_only_idle_pages = true});
 }
 
 uint32_t UtilityMarketPolicy::cover_demand(Market& market, const TenantAccount& account, uint32_t page_count,

@@ -113,8 +113,8 @@ void ServerProcess::schedule_remote_release(TenantId tenant, Incarnation lender)
     if (cache == nullptr) {
       return;
     }
-    const auto pages =
-        cache->vacate_remote_pages(lender, environment_.cache_timing.max_batch_pages, environment_.random);
+    const auto pages = cache->vacate_remote_pages(lender, environment_.cache_timing.max_remote_batch_pages,
+                                                  environment_.random);
     if (pages.empty()) {
       return;
     }

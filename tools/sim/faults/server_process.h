@@ -21,6 +21,7 @@ struct CacheTiming {
   Duration min_delay = std::chrono::microseconds(100);
   Duration max_delay = std::chrono::microseconds(100);
   uint32_t max_batch_pages = kUnlimitedPages;  // Vacated after each delay.
+  uint32_t max_remote_batch_pages = max_batch_pages;
 };
 
 class ServerProcess : public std::enable_shared_from_this<ServerProcess> {
