@@ -1,4 +1,6 @@
 // Notices that are canceled or replaced while the borrower is vacating their pages.
+#include <gtest/gtest-spi.h>
+
 #include "tests/cluster/scripted_fleet.h"
 
 namespace memtide {
@@ -98,6 +100,22 @@ TEST_F(CanceledReleaseTest, ReloadOfTheBorrowerDoesNotCancelTheReleaseOfADrain) 
   run_until_vacated(15);
   set_max_remote_pages(30);
   expect_final_page_count(0);
+}
+
+// Expected to fail: N165.
+TEST_F(CanceledReleaseTest, RevertedFloorLeavesTheRemainingLocalPagesOfANeighbor) {
+  run_action(2, [](Market& market) { return market.transfer_pages(kFirst, kSecond, 20, {}); });
+  run_for(2s);
+  ASSERT_EQ(get_cache(2, kSecond).get_local_page_count(), kSizePages + 20);
+  reload_server(2, [](auto& settings) { settings.tenants[0].floor_pages = kSizePages; });
+  for (int step = 0; step < 2000 && get_cache(2, kSecond).get_local_page_count() > kSizePages + 15; ++step) {
+    run_for(10ms);
+  }
+  ASSERT_EQ(get_cache(2, kSecond).get_local_page_count(), kSizePages + 15);
+  reload_server(2, [](auto& settings) { settings.tenants[0].floor_pages = kFloorPages; });
+  run_for(2s);
+  const uint32_t local_page_count = get_cache(2, kSecond).get_local_page_count();
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(local_page_count, kSizePages + 15), "local_page_count");
 }
 
 }  // namespace
