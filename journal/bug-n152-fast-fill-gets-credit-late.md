@@ -1,4 +1,4 @@
-# N152: a fast fill beyond the size evicted before it had its share of credit
+# N152: a fast fill beyond the size evicted before it had its share of credit (partly open)
 
 Found by an independent tester (a model).
 
@@ -14,8 +14,12 @@ in over half of its depth, no cold items, and under a page of evictions in about
 A larger claim was tried first. In the simulated fleet, twice the claim still evicted at 50 MiB/s and failed N131's test. Three times
 the claim passed both, but by calculation it exceeds the idle memory of N131's real case, and still evicted at 67 MiB/s.
 
-**Cost.** Where nothing is idle, a write of such a fill can wait for up to 200 ms. The notice is 250 ms, or 500 ms on the buyer's own
-server, so a tenant that is full when it asks can still evict for the remainder.
+**Cost.** Where nothing is idle, a write of such a fill can wait for up to 200 ms.
 
-**Tests.** `TenantAccountTest.UnreadWritesAwaitRequestedPages*` and `LentPageWaitTest.ALeasedPageResetsTheTimeout`. The tester's
+**Tests.** `ItemRetentionTest.FastFillGetsItsShareOfCreditInTime`, whose simulated tenant now waits as the cache does,
+`TenantAccountTest.UnreadWritesAwaitRequestedPages*` and `LentPageWaitTest.ALeasedPageResetsTheTimeout`. The tester's
 script lost 1,877 to 7,292 carts in 4 runs without the fix, and none in 8 with it, at 50 to 200 MB/s. An earlier version of the same wait lost 64 in one of 6.
+
+**Still open.** The notice is 250 ms, or 500 ms on the buyer's own server, so it can outlast the wait. A tenant that was nearly full at the
+start lost carts in 3 of 8 runs: 128 and 916 at 50 MB/s, and 20,052 at 200 MB/s. A notice of 125 ms lost none in 6 runs of the original case, but
+it halves the holder's time to move its newer items, and that cost was not measured. `FastFillOfANearlyFullTenant*` is expected to fail.

@@ -23,3 +23,5 @@ A faster way to shrink the index was not tried. `test_tiny_item_holder.py` is ex
 
 Since N138 the owner's writers wait for each page, which covers the holder's usual 20 to 110 ms. The test still failed in 5 of 14 runs. In the three that were traced, the holder
 had returned no page for over 200 ms, which ends the wait. Why it pauses was not traced.
+
+N168's fix does not cure it: the test then failed in 8 of 10 runs, and in 10 of 10 before.

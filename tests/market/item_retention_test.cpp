@@ -150,20 +150,49 @@ TEST(ItemRetentionTest, OwnerBorrowsIdlePagesInsteadOfThoseOfANeighborsIndex) {
   EXPECT_EQ(owner.get_evicted_pages(), 0);
 }
 
-// Expected to fail: N152.
-TEST(ItemRetentionTest, FastFillGetsItsShareOfCreditInTime) {
+// Another tenant holds all spare pages on credit. Returns the pages that a fast fill then evicts.
+double measure_fast_fill_evictions(uint32_t initial_pages) {
   TestFleet fleet(TradingMode::kFleet, 1h);
   TestTenant& holder = fleet.add_empty_tenant(0);
   TestTenant& carts = fleet.add_empty_tenant(1);
   fleet.reload_tenant(carts, [](TenantSettings& settings) { settings.floor_pages = kTestTenantPages; });
   for (int count = 0; count < 8; ++count) fleet.add_empty_tenant(2);
   fleet.run_for(2s);
-  carts.start_writes(kTestTenantPages - 14, 5s);
+  carts.start_writes(initial_pages, 5s);
   holder.start_writes(kTestTenantPages + 400, 10s);
   fleet.run_for(15s);
+  carts.set_write_timeout(200ms);
   carts.start_writes(100, 1s);
   fleet.run_for(5s);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(carts.get_evicted_pages(), 0), "get_evicted_pages");
+  EXPECT_GT(carts.get_pages(), initial_pages + 80);
+  return carts.get_evicted_pages();
+}
+
+TEST(ItemRetentionTest, FastFillGetsItsShareOfCreditInTime) {
+  EXPECT_EQ(measure_fast_fill_evictions(kTestTenantPages - 14), 0);
+}
+
+// Expected to fail: N152.
+TEST(ItemRetentionTest, FastFillOfANearlyFullTenantGetsItsShareOfCreditInTime) {
+  double evicted_pages = 0;
+  for (uint32_t empty_pages = 9; empty_pages <= 12; ++empty_pages)
+    evicted_pages += measure_fast_fill_evictions(kTestTenantPages - empty_pages);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(evicted_pages, 0), "evicted_pages");
+}
+
+TEST(ItemRetentionTest, WriterThatEvictsInAnyCaseDoesNotWaitForItsPurchases) {
+  TestFleet fleet(TradingMode::kFleet, 1h);
+  TestTenant& writer = fleet.add_empty_tenant(0);
+  fleet.run_for(2s);
+  writer.start_writes(600, 30s);
+  fleet.run_for(10s);
+  writer.set_write_timeout(200ms);
+  for (size_t server = 1; server < 4; ++server) {
+    fleet.add_empty_tenant(server);
+    fleet.run_for(2s);
+  }
+  EXPECT_GT(writer.get_remote_pages(), 0);
+  EXPECT_EQ(writer.get_total_write_wait(), 0s);
 }
 
 TEST(ItemRetentionTest, ShortBurstTakesNoItemsForItsLead) {

@@ -55,7 +55,10 @@ void TestTenant::start_writes(uint32_t page_count, Duration duration) {
   writes_per_second_ = static_cast<double>(page_count * kItemsPerPage) / to_seconds(duration);
 }
 
-TenantReport TestTenant::serve_requests(const sim::ModelCache& pages, Duration duration, TimePoint now) {
+TenantReport TestTenant::serve_requests(const sim::ServerProcess::Tenant& tenant, Duration duration,
+                                        TimePoint now) {
+  const sim::ModelCache& pages = tenant.cache;
+  if (pages.get_local_page_count() + pages.get_remote_page_count() > get_pages()) write_wait_ = {};
   usage_.local_pages = pages.get_local_page_count();
   usage_.remote_pages = pages.get_remote_page_count();
   const uint32_t blocked_pages = are_uploads_blocked_ ? usage_.remote_pages : 0;
@@ -68,6 +71,12 @@ TenantReport TestTenant::serve_requests(const sim::ModelCache& pages, Duration d
   }
   due_write_count_ += writes_per_second_ * to_seconds(duration);
   while (write_count_ < std::min(max_write_count_, static_cast<uint64_t>(due_write_count_))) {
+    if (items_.size() == max_item_count && tenant.awaits_lent_pages && write_wait_ < write_timeout_) {
+      write_wait_ += duration;
+      total_write_wait_ += duration;
+      due_write_count_ = static_cast<double>(write_count_);
+      break;
+    }
     store_key(get_first_key(4, 0) + write_count_++);
     evict_items(max_item_count);
   }
@@ -162,7 +171,7 @@ void TestFleet::run_for(Duration duration) {
       process->run_step([this, process](Tracker& tracker, TimePoint now) {
         for (const auto& [id, tenant] : process->get_tenants()) {
           tracker.on_tenant_report(
-              id, tenants_[std::stoul(tenant.name)]->serve_requests(tenant.cache, kReportInterval, now), now);
+              id, tenants_[std::stoul(tenant.name)]->serve_requests(tenant, kReportInterval, now), now);
         }
       });
     }

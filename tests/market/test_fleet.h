@@ -36,8 +36,11 @@ class TestTenant {
   void set_min_local_pages(uint32_t page_count) { usage_.min_local_pages = page_count; }
   // From now on, remote pages take no items, and the reports say so while it has any.
   void block_uploads() { are_uploads_blocked_ = true; }
-  // Serves the gets of `duration` with the pages of `pages`, and reports.
-  TenantReport serve_requests(const sim::ModelCache& pages, Duration duration, TimePoint now);
+  // From now on, the writes of start_writes wait up to `timeout` for a page while the policy expects one.
+  void set_write_timeout(Duration timeout) { write_timeout_ = timeout; }
+  Duration get_total_write_wait() const { return total_write_wait_; }
+  // Serves the gets of `duration` with the pages of `tenant`, and reports.
+  TenantReport serve_requests(const sim::ServerProcess::Tenant& tenant, Duration duration, TimePoint now);
   // Starts a new period for get_miss_ratio and get_evicted_share.
   void reset_statistics() { baseline_ = counters_; }
 
@@ -77,6 +80,9 @@ class TestTenant {
   uint64_t max_write_count_ = 0;
   uint64_t dropped_page_count_ = 0;
   bool are_uploads_blocked_ = false;
+  Duration write_timeout_{};
+  Duration write_wait_{};  // Since its page count last rose.
+  Duration total_write_wait_{};
   CacheCounters counters_;
   CacheCounters baseline_;
   CacheUsage usage_;

@@ -40,6 +40,7 @@ class ServerProcess : public std::enable_shared_from_this<ServerProcess> {
     std::string name;
     ModelCache cache;
     bool is_stopping = false;
+    bool awaits_lent_pages = false;
   };
   // Who can access a page of the arena.
   struct PageUse {
@@ -93,8 +94,10 @@ class ServerProcess : public std::enable_shared_from_this<ServerProcess> {
   void apply_effect(const effect::RemoveLender& effect);
   void apply_effect(const effect::ExposePages& effect);
   void apply_effect(const effect::FencePages& effect);
+  void apply_effect(const effect::SetAwaitsLentPages& effect) {
+    tenants_.at(effect.tenant).awaits_lent_pages = effect.is_enabled;
+  }
   static void apply_effect(const effect::ExpediteLocalPages& /*effect*/) {}
-  static void apply_effect(const effect::SetAwaitsLentPages& /*effect*/) {}
   static void apply_effect(const effect::MeasureTransferRate& /*effect*/) {}
   static void apply_effect(const effect::Log& /*effect*/) {}
 
