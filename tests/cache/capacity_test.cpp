@@ -1,4 +1,5 @@
 // What the cache retains: memory use, reclamation order, eviction, and pages that come and go.
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include <random>
@@ -562,6 +563,32 @@ TEST(CapacityTest, KeepsValuesWhoseOnlyReadFollowsMostOfATurnover) {
     hit_count += count_hits(client, index, 1, 400);
   }
   EXPECT_EQ(hit_count, 60'000);
+}
+
+// The market returns free pages under notice, and buys no replacement for them.
+TEST(CapacityTest, ReserveOfALargeRemoteTierIsNotReportedAsFree) {
+  CacheHarness harness({.local_pages = 64, .remote_pages = 1100});
+  EXPECT_EQ(harness.get_usage().free_remote_pages, 1100);
+  TestClient client(harness);
+  store_range(client, 0, 20'000, 1000);
+  harness.finish_maintenance();
+  ASSERT_GT(harness.get_counter(Counter::kEvictedItems), 0);
+  EXPECT_EQ(harness.get_usage().free_remote_pages, 0);
+}
+
+// Expected to fail: N164.
+TEST(CapacityTest, FreeLocalPagesReplaceReleasedRemoteOnes) {
+  CacheHarness harness({.local_pages = 1024, .remote_pages = 1100, .spare_pages = 6});
+  TestClient client(harness);
+  store_range(client, 0, 40'000, 1000);
+  harness.finish_maintenance();
+  const uint64_t evicted_count = harness.get_counter(Counter::kEvictedItems);
+  harness.restore_local_pages();
+  ASSERT_GE(harness.get_usage().free_local_pages, 5);
+  harness.get_cache().release_remote_pages(1, 3);
+  harness.finish_maintenance();
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(harness.get_counter(Counter::kEvictedItems), evicted_count),
+                          "evicted_count");
 }
 
 }  // namespace

@@ -27,6 +27,29 @@ TEST(NoticedPagesTest, AReservationKeepsThoseWithColdItemsAndReturnsEmptyOnes) {
   EXPECT_GT(account.get_returnable_pages(), 50);
 }
 
+TEST(NoticedPagesTest, ALargeRemoteTierKeepsAMarginOfItsOverhead) {
+  const auto count_returnable_pages = [](float remote_overhead_pages) {
+    CurveEstimator estimator(4096 * kMiB);
+    const CacheUsage usage{.local_pages = 4096,
+                           .remote_pages = 2000,
+                           .free_remote_pages = 1000,
+                           .max_remote_pages = 10'000,
+                           .remote_overhead_pages = remote_overhead_pages,
+                           .item_count = 5000,
+                           .live_bytes = 5096 * kMiB};
+    TenantAccount account;
+    account.apply_report(make_tenant_report(estimator, {}, usage, 20'000, 1s, {}), {});
+    account.apply_state({.settings = {.size_pages = 4096},
+                         .local_pages = 4096,
+                         .noticed_pages = 2000,
+                         .reserved_pages = 6096},
+                        kMiB, {}, {});
+    return account.get_returnable_pages();
+  };
+  EXPECT_EQ(count_returnable_pages(0), 997);
+  EXPECT_EQ(count_returnable_pages(20), 977);
+}
+
 // The carts exceed their size by about 30 pages of the owner. The parameter is the owner's server: the carts'
 // own, or another.
 class ReloadNoticeTest : public testing::TestWithParam<size_t> {

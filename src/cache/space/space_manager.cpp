@@ -351,6 +351,10 @@ CacheUsage SpaceManager::get_usage(TimePoint now) const {
   const float head_count = static_cast<float>(status.log.head_limit) / 2;  // Each is half empty.
   const float local_overhead = static_cast<float>(status.reserve_count) + head_count;
   const float remote_overhead = local_overhead + static_cast<float>(status.remote_reserve_count) + head_count;
+  // Items are evicted to restore it. An empty tier can be returned whole.
+  const uint32_t remote_reserve_count =
+      std::min(status.remote_reserve_count,
+               subtract_saturating(status.remote.usable_slot_count, status.remote.free_slot_count));
   const uint32_t index_block_count = store_.index.get_block_count();
   CacheUsage usage{
       .local_pages = status.log.page_count,
@@ -358,7 +362,7 @@ CacheUsage SpaceManager::get_usage(TimePoint now) const {
       .index_pages = count_pages(index_block_count + geometry.slots_per_page - 1),
       .free_local_pages = count_pages(status.local_surplus + status.release_count),
       .free_remote_pages = count_pages(status.remote_surplus + status.remote.backlogged_slot_count -
-                                       remote_tier_.count_stalled_slots(now)),
+                                       remote_tier_.count_stalled_slots(now) - remote_reserve_count),
       .min_local_pages = get_min_tenant_pages(store_.options.size_pages),
       .max_remote_pages = subtract_saturating(get_page_limit(), status.log.page_count),
       .local_overhead_pages = local_overhead / static_cast<float>(geometry.slots_per_page),

@@ -156,8 +156,13 @@ uint32_t TenantAccount::get_returnable_pages() const {
   if (!report_.curve) return 0;
   // A reservation keeps cold items too.
   const uint32_t item_pages = std::max(needed_pages_, std::min(get_used_pages(), state_.reserved_pages));
-  const uint32_t retained_pages =
-      std::min(get_valued_pages(), item_pages + kMarginPages + 1 + (2 * get_round_trip_pages()));
+  // Some free local slots cannot restore a remote tier's reserve, so the cache would evict for it.
+  const float tier_pages = item_pages > state_.local_pages + state_.noticed_local_pages
+                               ? report_.usage.remote_overhead_pages - report_.usage.local_overhead_pages
+                               : 0;
+  const uint32_t margin_pages =
+      kMarginPages + 1 + (2 * get_round_trip_pages()) + static_cast<uint32_t>(std::max(tier_pages, 0.0F));
+  const uint32_t retained_pages = std::min(get_valued_pages(), item_pages + margin_pages);
   return subtract_saturating(state_.noticed_pages, subtract_saturating(retained_pages, get_held_pages()));
 }
 
