@@ -57,6 +57,12 @@ bool Connection::is_runnable() const {
   return is_readable_ || has_short_write_ || state_ != Session::State::kNeedsInput;
 }
 
+// Unread bytes count, so that a line which must wait for its turn leaves them in the kernel.
+bool Connection::has_long_line() {
+  return is_within_line() && input_.size() >= kMinReadBytes &&
+         input_.size() + count_readable_bytes(kSmallBufferBytes) > kSmallBufferBytes;
+}
+
 void Connection::run_turn(TimePoint now, size_t work_bytes, size_t free_bytes) {
   last_activity_time_ = now;
   has_replied_ = is_confirmed_open_ = false;
@@ -162,6 +168,13 @@ bool Connection::is_inactive_for(Duration duration, TimePoint now) {
   const bool is_ready = is_writable_ ? socket_->count_readable_bytes() > 0 : socket_->is_writable();
   last_activity_time_ = is_ready ? now : std::max(last_activity_time_, now - socket_->get_idle_time());
   return now - last_activity_time_ >= duration;
+}
+
+// A client that the receive window has held back resumes within the backlog delay of the last turn.
+bool Connection::is_line_stalled_for(Duration duration, TimePoint now) {
+  if (session_.get_decoder().key_list.remaining_bytes > 0) return is_inactive_for(duration, now);
+  return is_within_line() && is_inactive_for(arrival_.get_backlog_delay(*socket_), now) &&
+         socket_->get_idle_time() >= duration;
 }
 
 bool Connection::is_excluded() const {

@@ -84,10 +84,7 @@ class Connection final : private ClientChannel {
     return get_buffered_bytes() - (remote_share_.is_held() ? session_.get_remote_bytes() : 0);
   }
   // True if the next turn would extend a long retrieval line, which cannot be executed in parts.
-  bool has_long_line() const {
-    return state_ == Session::State::kNeedsInput && input_.size() > kSmallBufferBytes &&
-           session_.get_missing_bytes() == 0;
-  }
+  bool has_long_line();
   // True if only the client can end the connection's wait.
   bool is_waiting_for_client() const {
     return !is_runnable() && !is_suspended() && !remote_share_.is_waiting();
@@ -95,6 +92,8 @@ class Connection final : private ClientChannel {
   bool is_replying() const { return !is_writable_; }
   // Requires is_waiting_for_client(). True if the client has neither sent nor read for `duration`.
   bool is_inactive_for(Duration duration, TimePoint now);
+  // Likewise, with a line that is incomplete or not wholly executed. A wait for the line's turn counts too.
+  bool is_line_stalled_for(Duration duration, TimePoint now);
   // 0 unless the connection waits for the rest of a request.
   size_t get_incomplete_request_bytes() const {
     return state_ == Session::State::kNeedsInput && is_writable_ ? input_.size() : 0;
@@ -114,6 +113,9 @@ class Connection final : private ClientChannel {
     std::optional<RequestScanner> scanner;  // After a stall.
   };
 
+  bool is_within_line() const {
+    return state_ == Session::State::kNeedsInput && !input_.empty() && session_.get_missing_bytes() == 0;
+  }
   size_t process_input(TimePoint now, const Session::Limits& limits);
   uint64_t count_transferred_bytes() const;
   // Returns the buffer that has the input, or null if nothing has arrived.

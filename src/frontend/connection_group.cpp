@@ -156,7 +156,8 @@ void ConnectionGroup::run_connection(Entry& entry, TimePoint now, size_t work_by
   backlog_end_ = std::max(backlog_end_, connection.get_backlog_end());
   await_backlog_end();
   account_buffers(entry);
-  if (entry.budgeted_bytes <= Connection::kSmallBufferBytes) release_line_turn(entry);
+  if (entry.budgeted_bytes <= Connection::kSmallBufferBytes && !connection.has_long_line())
+    release_line_turn(entry);
   schedule_connection(entry);
 }
 
@@ -224,8 +225,11 @@ void ConnectionGroup::close_connections_if(const std::function<bool(Entry&)>& pr
   }
 }
 
-bool ConnectionGroup::should_evict(Entry& entry, TimePoint now) const {
+bool ConnectionGroup::should_evict(Entry& entry, bool are_lines_waiting, TimePoint now) const {
   Connection& connection = entry.connection;
+  if (are_lines_waiting && entry.budgeted_bytes > kMaxKeptRequestBytes &&
+      connection.is_line_stalled_for(kStallTimeout, now))
+    return true;
   if (entry.budgeted_bytes <= Connection::kSmallBufferBytes) {
     return connection.get_incomplete_request_bytes() > kMaxKeptRequestBytes && is_tenant_full() &&
            connection.is_inactive_for(kIncompleteRequestTimeout, now);
@@ -242,7 +246,12 @@ void ConnectionGroup::close_inactive_connections() {
     schedule_connection(waiter);
   }
   const TenantConfig& config = context_.policy->get_config();
-  if (!config.idle_timeout && line_waiters_.empty() && !is_tenant_full()) return;
+  context_.get_counters().has_line_waiters = !line_waiters_.empty();
+  // Holds for the whole pass. If the closing stopped at three quarters, each check would admit only one line.
+  const bool are_lines_waiting =
+      !has_space_for_lines() &&
+      std::ranges::any_of(context_.tenant.worker_counters, &WorkerCounters::has_line_waiters);
+  if (!config.idle_timeout && !are_lines_waiting && !is_tenant_full()) return;
   close_connections_if([&, now = Clock::now()](Entry& entry) {
     if (!entry.connection.is_waiting_for_client()) return false;
     if (config.idle_timeout &&
@@ -252,7 +261,7 @@ void ConnectionGroup::close_inactive_connections() {
       context_.get_counters().idle_connections.add(1);
       return true;
     }
-    const bool is_evicted = should_evict(entry, now);
+    const bool is_evicted = should_evict(entry, are_lines_waiting, now);
     if (is_evicted) context_.get_counters().evicted_connections.add(1);
     return is_evicted;
   });

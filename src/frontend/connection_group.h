@@ -3,8 +3,9 @@
 // No connection waits for another's memory, since a stalled client would then stall healthy ones. Once the
 // group's buffers take a quarter of its share of `max_buffered`, turns leave next to nothing in them instead.
 // Only a long retrieval line cannot be handled so: once the tenant has three quarters of `max_buffered`,
-// one connection at a time extends one. While the tenant exceeds `max_buffered`, clients that have stalled
-// with a large buffer or within a request are closed, the longest stall first.
+// one connection at a time extends one, and while others wait for that, clients that have stalled with a
+// retrieval line are closed. While the tenant exceeds `max_buffered`, so are those that have stalled with a
+// large buffer or within a request, the longest stall first.
 //
 // Used only on the worker's thread.
 #pragma once
@@ -73,7 +74,7 @@ class ConnectionGroup : public QueueHook, public std::enable_shared_from_this<Co
   // Destroys `entry` unless it is suspended.
   void close_connection(Entry& entry);
   void close_connections_if(const std::function<bool(Entry&)>& predicate);
-  bool should_evict(Entry& entry, TimePoint now) const;
+  bool should_evict(Entry& entry, bool are_lines_waiting, TimePoint now) const;
   void close_inactive_connections();
   void await_flush();
   void await_backlog_end();

@@ -282,7 +282,7 @@ void Session::start_remote_reads(Call& call, CacheAccess& access, std::string_vi
       access.prepare_operations(batch.get_operations().subspan(std::exchange(prepared_count, batch.size())));
     }
     const size_t size_bound = batch.get_operations()[end_index].read_size_bound;
-    if (byte_count + size_bound > call.get_round_bytes()) break;
+    if (byte_count + size_bound > get_round_bytes(call)) break;
     byte_count += size_bound;
   }
   if (!reserve_remote_round(call, byte_count)) return;
@@ -293,7 +293,9 @@ void Session::start_remote_reads(Call& call, CacheAccess& access, std::string_vi
 }
 
 bool Session::reserve_remote_round(Call& call, size_t byte_count) {
-  if (channel_.reserve_remote_bytes(byte_count, awaited_item_bytes_ > 0)) return true;
+  const bool is_reserved = channel_.reserve_remote_bytes(byte_count, awaited_item_bytes_ > 0);
+  deferred_round_bytes_ = is_reserved ? SIZE_MAX : byte_count;
+  if (is_reserved) return true;
   drop_remote_items();
   call.progress.state = State::kDeferred;
   return false;

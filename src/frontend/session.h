@@ -191,8 +191,6 @@ class Session final : private AccessClient {
     size_t get_remaining_bytes() const {
       return subtract_saturating(limits.work_bytes, output.size() + transferred_bytes + progress.work_bytes);
     }
-    // Several turns' worth, so that a long reply needs few round trips.
-    size_t get_round_bytes() const { return 2 * limits.output_bytes; }
     bool has_budget() const { return get_remaining_bytes() > 0 && output.size() < limits.output_bytes; }
     // Uses up the budget at the deadline.
     void check_deadline() {
@@ -229,6 +227,11 @@ class Session final : private AccessClient {
   size_t execute_plain_gets(Call& call, CacheAccess& access, size_t index);
   void start_remote_reads(Call& call, CacheAccess& access, std::string_view undecoded_input,
                           size_t first_index);
+  // Several turns' worth, so that a long reply needs few round trips, but no more than a deferred round has
+  // waited for.
+  size_t get_round_bytes(const Call& call) const {
+    return std::min(2 * call.limits.output_bytes, deferred_round_bytes_);
+  }
   // Returns false, and defers the call, if the reads have to wait.
   bool reserve_remote_round(Call& call, size_t byte_count);
   // These two return false, and set the call's state, if the request has not been executed.
@@ -281,8 +284,9 @@ class Session final : private AccessClient {
   std::function<void()> on_remote_complete_;
   DecoderState decoder_;
   AccessState access_state_;
-  size_t awaited_item_bytes_ = 0;    // Of the next request, once its remote reads have started.
-  bool has_awaited_remote_ = false;  // For the current input.
+  size_t deferred_round_bytes_ = SIZE_MAX;  // The share that the channel will grant.
+  size_t awaited_item_bytes_ = 0;           // Of the next request, once its remote reads have started.
+  bool has_awaited_remote_ = false;         // For the current input.
   bool has_pending_request_ = false;
   Arrival first_arrival_;  // Of the input's first request.
   Arrival later_arrival_;  // Of the others.

@@ -145,7 +145,7 @@ void Session::start_value_read(Call& call, CacheAccess& access) {
   const Download& download = *download_;
   const size_t byte_count = download.is_compressed
                                 ? download.chain->value_bytes.load()
-                                : std::min(download.value_bytes - download.offset, call.get_round_bytes());
+                                : std::min(download.value_bytes - download.offset, get_round_bytes(call));
   if (!reserve_remote_round(call, byte_count)) return;
   // The limit counts the chunks' headers too, and a frame needs all its chunks in one round.
   access.start_value_read(*download.chain, download.is_compressed ? 0 : download.offset,

@@ -25,6 +25,7 @@ namespace memtide {
 // One worker's share of a tenant's counters.
 struct alignas(kCacheLineBytes) WorkerCounters {
   std::atomic<uint32_t> open_connections{0};     // An accept increments it and the worker decrements it.
+  std::atomic<bool> has_line_waiters{false};     // At the worker's last check for inactive connections.
   SingleWriterCounter<uint64_t> buffered_bytes;  // Decreases by unsigned wraparound.
   SingleWriterCounter<uint64_t> evicted_connections;
   SingleWriterCounter<uint64_t> idle_connections;

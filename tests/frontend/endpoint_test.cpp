@@ -549,6 +549,46 @@ TEST_F(EndpointTest, LongLinesTakeTurnsAndOnlyAStalledOneIsClosed) {
   for (auto& reply : replies) EXPECT_EQ(reply.get(), "END\r\n");
 }
 
+// The stalled lines take more than three quarters of max_buffered, and less than all of it.
+TEST_F(EndpointTest, WaitingLineClosesAllStalledLines) {
+  config_.max_buffered_bytes = 4 * kMiB;
+  endpoint_->update_config(config_);
+  std::string line = "get";
+  for (int index = 0; index < 750; ++index) line += " product:12345678901";
+  std::deque<TcpClient> stalled;
+  for (int index = 0; index < 220; ++index) stalled.emplace_back(port_).send_bytes(line);
+  ASSERT_TRUE(wait_until([&] { return endpoint_->get_counters().bytes_read == 220 * line.size(); }));
+  ASSERT_GT(endpoint_->get_counters().buffered_bytes, 3 * kMiB);
+  ASSERT_LT(endpoint_->get_counters().buffered_bytes, 7 * kMiB / 2);
+  std::this_thread::sleep_for(milliseconds(1100));
+  EXPECT_EQ(endpoint_->get_counters().evicted_connections, 0);
+  for (int index = 0; index < 3; ++index) stalled.emplace_back(port_).send_bytes(line + line + line);
+  EXPECT_TRUE(wait_until([&] { return endpoint_->get_counters().evicted_connections >= 220; }));
+  EXPECT_EQ(TcpClient(port_).send_request(line + line.substr(3) + "\r\n"), "END\r\n");
+}
+
+TEST_F(EndpointTest, LinesThatWaitForTheirTurnStayInTheKernel) {
+  config_.max_buffered_bytes = 4 * kMiB;
+  endpoint_->update_config(config_);
+  std::string line = "get";
+  for (int index = 0; index < 1500; ++index) line += " product:12345678901";
+  std::deque<TcpClient> clients;
+  for (int index = 0; index < 400; ++index)
+    ASSERT_EQ(clients.emplace_back(port_).send_request("mn\r\n"), "MN\r\n");
+  std::promise<void> resumption;
+  boost::asio::post(*worker_context_, [future = resumption.get_future()] { future.wait(); });
+  for (const TcpClient& client : clients) client.send_bytes(line);
+  resumption.set_value();
+  // Each has had a turn by the time at which the first stalled one is closed.
+  size_t peak_bytes = 0;
+  ASSERT_TRUE(wait_until([&] {
+    const ConnectionCounters counters = endpoint_->get_counters();
+    peak_bytes = std::max<size_t>(peak_bytes, counters.buffered_bytes);
+    return counters.evicted_connections > 0;
+  }));
+  EXPECT_LT(peak_bytes, 6 * kMiB);
+}
+
 TEST_F(EndpointTest, SlowReaderOfALongLineBlocksNoOtherLine) {
   Frontend frontend(NodeConfig{.worker_threads = 8}, [this](boost::asio::io_context& context) {
     return std::make_unique<GatedReader>(context, harness_.get_network(), gate_);

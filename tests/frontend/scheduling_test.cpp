@@ -31,6 +31,28 @@ TEST(JobLevelTest, SmallJobFollowsALargeOneWithoutPenalty) {
   EXPECT_EQ(get_level(100 * kMiB, kKiB), get_level(kKiB, kKiB));
 }
 
+TEST(RemoteRoundTest, DeferredRoundStaysWithinItsShare) {
+  CacheHarness harness(kTieredCache);
+  SessionClient client(harness);
+  std::string request = "get";
+  for (int index = 0; index < 20; ++index) {
+    TestClient(harness).set(std::to_string(index), std::string(500, 'v'));
+    request += " " + std::to_string(index);
+  }
+  demote_all_items(harness);
+  client.append_input(request + "\r\n");
+  client.set_limits({.output_bytes = kKiB});
+  client.defer_next_read();
+  client.run_turn();
+  const size_t share_bytes = client.get_requested_share_bytes();
+  client.set_limits({});
+  client.run_turn();
+  EXPECT_EQ(client.get_round_trip_count(), 1);
+  EXPECT_EQ(client.get_requested_share_bytes(), share_bytes);
+  EXPECT_TRUE(client.send_request("mn\r\n").ends_with("END\r\nMN\r\n"));
+  EXPECT_GT(client.get_requested_share_bytes(), share_bytes);
+}
+
 class RemoteWindowTest : public testing::Test {
  protected:
   static constexpr size_t kHalf = RemoteWindow::kWindowBytes / 2;

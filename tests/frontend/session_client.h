@@ -47,6 +47,9 @@ class SessionClient : private PageReader, private ClientChannel {
   void set_max_sent_bytes(size_t byte_count) { max_sent_bytes_ = byte_count; }
   // The next round of remote reads takes `delay`, as in an outage of the lender.
   void delay_next_read(std::chrono::milliseconds delay) { read_delay_ = delay; }
+  // The next round of remote reads has to wait for its share.
+  void defer_next_read() { defers_read_ = true; }
+  size_t get_requested_share_bytes() const { return requested_share_bytes_; }
   void update_config(const TenantConfig& config) { context_.policy = std::make_shared<AccessPolicy>(config); }
   bool has_revoked_credential() const { return session_.has_revoked_credential(); }
   void drop_remote_items() { session_.drop_remote_items(); }
@@ -81,7 +84,10 @@ class SessionClient : private PageReader, private ClientChannel {
     return receives_values_ ? std::min(unread_request_.size(), max_bytes) : 0;
   }
   size_t receive_bytes(std::span<char> destination) override;
-  bool reserve_remote_bytes(size_t /*byte_count*/, bool /*repeats_request*/) override { return true; }
+  bool reserve_remote_bytes(size_t byte_count, bool /*repeats_request*/) override {
+    requested_share_bytes_ = byte_count;
+    return !std::exchange(defers_read_, false);
+  }
   PeerState get_peer_state() const override { return peer_state_; }
   bool confirm_open() override { return true; }
   WriterId get_writer_id() const override { return writer_id_; }
@@ -101,6 +107,8 @@ class SessionClient : private PageReader, private ClientChannel {
   Session::Limits limits_;
   size_t max_sent_bytes_ = SIZE_MAX;
   std::optional<std::chrono::milliseconds> read_delay_;
+  bool defers_read_ = false;
+  size_t requested_share_bytes_ = 0;
   bool receives_values_ = false;
   static inline std::atomic<uint32_t> next_descriptor{0};
   const WriterId writer_id_{next_descriptor++, 0};

@@ -1,6 +1,8 @@
 """Peak resident memory against the budget of docs/configuration.md."""
 
 import random
+import resource
+import signal
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, closing, suppress
 
@@ -84,3 +86,40 @@ def test_write_history_after_stalled_lines_stays_within_the_budget(fleet):
                 stores = (b"set f%d 0 0 1 noreply\r\nx\r\n" % index for index in range(first, first + 10_000))
                 writer.send_request(b"".join(stores) + b"mn\r\n")
     assert server.get_resident_bytes("VmHWM") <= get_budget_bytes(64, 64)
+
+
+@pytest.mark.xfail(reason="n167: each connection of a burst buffers a part of its line", raises=AssertionError,
+                   strict=False)
+def test_burst_of_multigets_stays_within_the_budget(fleet):
+    connection_count = 6000
+    _, descriptor_limit = resource.getrlimit(resource.RLIMIT_NOFILE)
+    if descriptor_limit < 2 * connection_count:
+        pytest.skip("ulimit -n is too low")
+    resource.setrlimit(resource.RLIMIT_NOFILE, (descriptor_limit, descriptor_limit))
+    server = fleet.add_server("a", make_tenant("shop", "16MiB", max_buffered="4MiB"))
+    fleet.start()
+    with ExitStack() as stack:
+        clients = [stack.enter_context(closing(TextConnection(server.get_endpoint("shop"))))
+                   for _ in range(connection_count)]
+        server.pause()
+        for client in clients:
+            client.send_bytes(b"get" + b" product:12345678901" * 1000 + b"\r\n")
+        server.send_signal(signal.SIGCONT)
+        for client in clients:
+            client.send_request(b"")
+    assert server.get_resident_bytes("VmHWM") <= get_budget_bytes(16, 4)
+
+
+@pytest.mark.xfail(reason="n166: stalled lines that wait for their turns are closed one at a time",
+                   raises=TimeoutError, strict=False)
+def test_stalled_lines_beyond_the_buffers_delay_no_other_line(fleet):
+    server = fleet.add_server("a", make_tenant("shop", "16MiB", max_buffered="4MiB"), node={"worker_threads": 1})
+    fleet.start()
+    line = b"get" + b" product:12345678901" * 3000
+    with ExitStack() as stack:
+        *stalled_clients, client = (
+            stack.enter_context(closing(TextConnection(server.get_endpoint("shop")))) for _ in range(900))
+        for stalled_client in stalled_clients:
+            stalled_client.send_bytes(line)
+        client.socket.settimeout(3)
+        assert client.send_request(line + b"\r\n") == b"END"
