@@ -140,6 +140,7 @@ class Connection final : private ClientChannel {
   PollNumber find_queued_poll(size_t input_bytes) override;
   IpAddress get_peer_address() const override { return socket_->get_address(); }
   size_t send_replies(ReplyBuffer& replies, size_t repeatable_bytes) override;
+  bool has_unsent_replies() const override { return has_short_write_; }
   void retain_replies(ReplyBuffer& replies, size_t first_offset, size_t end_offset);
   bool reserve_remote_bytes(size_t byte_count, bool repeats_request) override;
   void update_remote_share(size_t free_bytes);

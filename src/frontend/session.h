@@ -44,6 +44,8 @@ class ClientChannel {
   // Sends or copies `replies`, and clears them. Of their last `repeatable_bytes`, it drops instead of copying
   // those that the socket does not take, and returns their number.
   virtual size_t send_replies(ReplyBuffer& replies, size_t repeatable_bytes) = 0;
+  // True if the last send_replies had to copy bytes.
+  virtual bool has_unsent_replies() const { return false; }
   // How many of the `max_bytes` that follow the input receive_bytes can return at once.
   virtual size_t count_readable_bytes(size_t max_bytes) = 0;
   virtual size_t receive_bytes(std::span<char> destination) = 0;
@@ -191,7 +193,9 @@ class Session final : private AccessClient {
     size_t get_remaining_bytes() const {
       return subtract_saturating(limits.work_bytes, output.size() + transferred_bytes + progress.work_bytes);
     }
-    bool has_budget() const { return get_remaining_bytes() > 0 && output.size() < limits.output_bytes; }
+    bool has_budget() const {
+      return get_remaining_bytes() > 0 && output.size() < limits.output_bytes && !has_unsent_replies;
+    }
     // Uses up the budget at the deadline.
     void check_deadline() {
       if (get_remaining_bytes() > 0 && Clock::now() >= limits.deadline)
@@ -205,7 +209,8 @@ class Session final : private AccessClient {
     const Limits& limits;
     Progress progress{.state = State::kYielded};
     size_t transferred_bytes = 0;
-    std::optional<PollNumber> poll;                                  // Precedes the call's first write.
+    bool has_unsent_replies = false;  // The channel would have to copy further ones too.
+    std::optional<PollNumber> poll;   // Precedes the call's first write.
     std::optional<AuthenticationWait> previous_authentication_wait;  // Of the first request.
     std::optional<ClientExpiry> flush_delay;  // Of the flush that this call has executed.
   };

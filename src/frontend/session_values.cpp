@@ -133,6 +133,7 @@ void Session::send_referenced_values(Call& call) {
   if (call.output.has_references() || repeatable_bytes >= kMinDownloadPieceBytes) {
     call.transferred_bytes += call.output.size();
     dropped_bytes = channel_.send_replies(call.output, repeatable_bytes);
+    call.has_unsent_replies = channel_.has_unsent_replies();
   }
   if (!download_) return;
   download_->offset -= dropped_bytes;

@@ -589,6 +589,26 @@ TEST_F(EndpointTest, LinesThatWaitForTheirTurnStayInTheKernel) {
   EXPECT_LT(peak_bytes, 6 * kMiB);
 }
 
+// Replies refer to values of this size in the cache, and copy them if the socket is full.
+TEST_F(EndpointTest, SlowReadersOfMediumValuesStayWithinTheBound) {
+  config_.max_buffered_bytes = 4 * kMiB;
+  CacheHarness harness({.page_bytes = kMiB, .local_pages = 256});
+  const auto endpoint = frontend_.open_endpoint(config_, share_cache(harness));
+  const uint16_t port = listen_on_free_port(*endpoint);
+  ASSERT_GE(harness.get_cache().get_max_record_bytes(), 9000);
+  TestClient(harness).set("k", std::string(8500, 'v'));
+  std::string request = "get";
+  for (int index = 0; index < 1000; ++index) request += " k";
+  std::deque<TcpClient> readers;
+  for (int index = 0; index < 40; ++index) {
+    readers.emplace_back(port).send_bytes(request + "\r\n");
+    ASSERT_TRUE(readers.back().wait_until_readable());
+    EXPECT_EQ(TcpClient(port).send_request("mn\r\n"), "MN\r\n");
+    ASSERT_LT(endpoint->get_counters().buffered_bytes, config_.max_buffered_bytes);
+  }
+  EXPECT_EQ(endpoint->get_counters().evicted_connections, 0);
+}
+
 TEST_F(EndpointTest, SlowReaderOfALongLineBlocksNoOtherLine) {
   Frontend frontend(NodeConfig{.worker_threads = 8}, [this](boost::asio::io_context& context) {
     return std::make_unique<GatedReader>(context, harness_.get_network(), gate_);
