@@ -17,6 +17,9 @@ idle time only for the turn's owner left 19 s in the first case.
 **Open.** If the waiting lines alone fill three quarters, they are still closed one at a time, since the server knows that a line
 has stalled only once it has read all of it. With 8,000 such clients, a line waited for over 30 s on a busy machine.
 
+The owner of the turn also keeps it until its client has read the replies (H10). With 3,500 clients that read them at 200 KB/s,
+another long line had no reply within 25 s. `test_slow_readers_beyond_the_buffers_delay_no_other_line` is expected to fail.
+
 **Cost.** A client whose packets are lost just after it has waited 1 s for its turn can be closed.
 
 **Test.** `EndpointTest.WaitingLineClosesAllStalledLines`, which fails without the fix.

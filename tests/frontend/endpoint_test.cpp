@@ -562,9 +562,10 @@ TEST_F(EndpointTest, WaitingLineClosesAllStalledLines) {
   ASSERT_LT(endpoint_->get_counters().buffered_bytes, 7 * kMiB / 2);
   std::this_thread::sleep_for(milliseconds(1100));
   EXPECT_EQ(endpoint_->get_counters().evicted_connections, 0);
-  for (int index = 0; index < 3; ++index) stalled.emplace_back(port_).send_bytes(line + line + line);
+  const std::string long_line = line + line.substr(3);
+  for (int index = 0; index < 3; ++index) stalled.emplace_back(port_).send_bytes(long_line);
   EXPECT_TRUE(wait_until([&] { return endpoint_->get_counters().evicted_connections >= 220; }));
-  EXPECT_EQ(TcpClient(port_).send_request(line + line.substr(3) + "\r\n"), "END\r\n");
+  EXPECT_EQ(TcpClient(port_).send_request(long_line + "\r\n"), "END\r\n");
 }
 
 TEST_F(EndpointTest, LinesThatWaitForTheirTurnStayInTheKernel) {

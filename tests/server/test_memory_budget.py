@@ -2,7 +2,9 @@
 
 import random
 import resource
+import select
 import signal
+import time
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, closing, suppress
 
@@ -123,3 +125,25 @@ def test_stalled_lines_beyond_the_buffers_delay_no_other_line(fleet):
             stalled_client.send_bytes(line)
         client.socket.settimeout(3)
         assert client.send_request(line + b"\r\n") == b"END"
+
+
+@pytest.mark.xfail(reason="n166: a line keeps its turn until its client has read the replies",
+                   raises=AssertionError, strict=False)
+def test_slow_readers_beyond_the_buffers_delay_no_other_line(fleet):
+    server = fleet.add_server("a", make_tenant("shop", "16MiB", max_buffered="4MiB"), node={"worker_threads": 1})
+    fleet.start()
+    server.connect("shop").set("product:12345678901", random.Random(1).randbytes(1000))
+    line = b"get" + b" product:12345678901" * 3000 + b"\r\n"
+    with ExitStack() as stack:
+        *readers, client = (
+            stack.enter_context(closing(TextConnection(server.get_endpoint("shop")))) for _ in range(300))
+        for reader in readers:
+            reader.send_bytes(line)
+            reader.socket.setblocking(False)
+        client.send_bytes(line)
+        for _ in range(30):
+            for reader in readers:
+                with suppress(OSError):  # It has no reply yet, or is closed.
+                    reader.socket.recv(50_000)
+            time.sleep(0.1)
+        assert select.select([client.socket], [], [], 0)[0]
