@@ -51,6 +51,36 @@ TEST_P(PauseDelayTest, OwnerBorrowsIdlePages) {
 
 INSTANTIATE_TEST_SUITE_P(Milliseconds, PauseDelayTest, testing::Range(0, 2000, 250));
 
+TEST_P(PauseDelayTest, DrainCoversThePagesOfACanceledNotice) {
+  add_idle_tenant(2);
+  add_idle_tenant(3);
+  fleet_.set_paused(0, true);
+  fleet_.run_step(1, [](Tracker& tracker, TimePoint now) { tracker.start_drain(20s, now); });
+  fill_owner(kTestTenantPages - 15, std::chrono::milliseconds(GetParam() / 4));
+  EXPECT_EQ(fleet_.get_status(1).lent_pages, 0);
+  fleet_.run_for(20s);
+  expect_no_loss();
+}
+
+TEST_F(PausedBorrowerTest, StopCoversThePagesOfACanceledNotice) {
+  add_idle_tenant(2);
+  add_idle_tenant(3);
+  fleet_.set_paused(0, true);
+  fleet_.run_step(1, [](Tracker& tracker, TimePoint now) { tracker.prepare_shutdown(20s, now); });
+  fill_owner(kTestTenantPages - 15, 0s);
+  EXPECT_EQ(fleet_.get_status(1).lent_pages, 0);
+  EXPECT_EQ(carts_.get_dropped_page_count(), 0);
+}
+
+TEST_F(PausedBorrowerTest, OwnerTakesItsPagesFromADrainIfTheIdleServerIsPausedToo) {
+  add_idle_tenant(2);
+  fleet_.set_paused(0, true);
+  fleet_.set_paused(2, true);
+  fleet_.run_step(1, [](Tracker& tracker, TimePoint now) { tracker.start_drain(20s, now); });
+  fill_owner(kTestTenantPages - 15, 0s);
+  EXPECT_EQ(owner_.get_evicted_pages(), 0);
+}
+
 TEST_F(PausedBorrowerTest, OwnerWithoutAnAlternativeTakesItsPages) {
   fill_owner(kTestTenantPages - 15, 0s);
   EXPECT_GT(carts_.get_dropped_page_count(), 0);

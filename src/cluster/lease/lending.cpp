@@ -341,7 +341,23 @@ void Lending::start_final_drain(Duration notice) {
     session.cancel_notices({});
   }
   is_stopping_ = true;
+  stop_deadline_ = context_.now + notice;
   recall_any_pages(kUnlimitedPages, notice, {.text = "shutdown"});
+}
+
+void Lending::restore_drain_notices() {
+  const TimePoint deadline = std::min(drain_deadline_, stop_deadline_);
+  if (deadline == TimePoint::max() || deadline <= context_.now) {
+    return;
+  }
+  for (const auto& [borrower, session] : sessions_) {
+    for (const auto& [tenant, lease] : session.get_leases()) {
+      if (const uint32_t page_count = lease.get_unnoticed_page_count(); page_count > 0) {
+        recall_pages({.borrower = borrower, .tenant = tenant}, page_count, {}, deadline - context_.now,
+                     {.text = is_stopping_ ? "shutdown" : "drain"});
+      }
+    }
+  }
 }
 
 void Lending::stop_drain() {

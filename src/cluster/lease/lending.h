@@ -37,6 +37,8 @@ class Lending {
   void stop_drain();
   // A drain that cannot be undone, and that does not count as the operator's.
   void start_final_drain(Duration notice);
+  // Puts the pages of canceled notices under the notice of the running drain or final drain, if any.
+  void restore_drain_notices();
   // Cancels the notices that have no destination, unless a drain needs them.
   void cancel_reload_notices();
   void shut_down();
@@ -91,6 +93,7 @@ class Lending {
   bool is_draining_ = false;
   TimePoint drain_deadline_ = TimePoint::max();  // All pages that are still lent then are recalled.
   bool is_stopping_ = false;                     // The final drain has started.
+  TimePoint stop_deadline_ = TimePoint::max();   // The end of the final drain's notice.
   bool is_shut_down_ = false;
   uint32_t drain_initial_page_count_ = 0;
   TimePoint next_refusal_warning_time_ = TimePoint::min();

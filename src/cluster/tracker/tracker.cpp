@@ -35,6 +35,7 @@ struct Tracker::Parts : Mechanism {
     }
     lending.advance_orders();
     reclaim_required_pages();
+    lending.restore_drain_notices();
     if (!can_lend()) {
       context.supply = {};
     } else if (std::exchange(is_supply_stale, false)) {
