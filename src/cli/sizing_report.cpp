@@ -33,6 +33,15 @@ void add_shard(TenantSizing& sizing, const json& shard) {
   sizing.avoidable_misses += shard.at("avoidable_misses").get<double>();
 }
 
+// A server of 0.2.0 omits `has_enough_history`, and estimates needs from a history of any length.
+void discard_unchecked_needs(json& usage) {
+  for (json& shard : usage.at("tenants")) {
+    if (shard.contains("has_enough_history")) continue;
+    shard["needed_bytes"] = shard["suggested_bytes"] = shard.at("size_bytes");
+    usage["needed_bytes_by_hour"] = json::array();
+  }
+}
+
 }  // namespace
 
 std::string_view TenantSizing::get_advice() const {
@@ -46,7 +55,8 @@ SizingReport make_sizing_report(const std::vector<std::string>& usage_documents)
   std::map<std::string, TenantSizing> tenants;
   std::map<std::tuple<json, json, json>, TradingGroup> groups;
   for (const std::string& document : usage_documents) {
-    const json usage = json::parse(document);
+    json usage = json::parse(document);
+    discard_unchecked_needs(usage);
     uint64_t peak_sum_bytes = 0;
     for (const json& shard : usage.at("tenants")) {
       add_shard(tenants[shard.at("name")], shard);

@@ -139,6 +139,18 @@ TEST(SizingReportTest, PeaksInDifferentHoursShareMemoryOnlyIfTheServersTrade) {
             3000 * kMiB);
 }
 
+TEST(SizingReportTest, ShardOfAnEarlierReleaseNeedsItsSize) {
+  ServerHistory server;
+  server.record_minutes(60, 200);
+  nlohmann::json usage = nlohmann::json::parse(server.format_document());
+  usage.at("tenants").at(0).erase("has_enough_history");
+  const SizingReport report = make_sizing_report({usage.dump()});
+  EXPECT_EQ(report.tenants.at(0).get_advice(), "unknown");
+  EXPECT_EQ(report.tenants.at(0).needed_bytes, kSizePages * kMiB);
+  EXPECT_EQ(report.tenants.at(0).suggested_bytes, kSizePages * kMiB);
+  EXPECT_EQ(report.shared_need_bytes, kSizePages * kMiB);
+}
+
 TEST(SizingReportTest, HistorySurvivesEncodingAndIsBounded) {
   ServerHistory server;
   server.record_minutes(40 * 24 * 60, 200);
