@@ -124,6 +124,77 @@ Result<json> send_reservations(const ClientOptions& client, const ReserveOptions
   return responses;
 }
 
+void print_outcome(const ClientOptions& client, const ReserveOptions& options, const json& responses,
+                   uint64_t total_bytes, uint64_t held_bytes, uint64_t shortfall_bytes) {
+  if (!client.prints_json) return;
+  // A tenant with one shard also has the fields of its server's response.
+  json document = responses.size() == 1 ? responses.front() : json::object();
+  document.update({{"tenant", options.tenant},
+                   {"reserved_bytes", total_bytes},
+                   {"held_bytes", held_bytes},
+                   {"shortfall_bytes", shortfall_bytes},
+                   {"shards", responses}});
+  print_text(serialize_json(document) + '\n');
+}
+
+// Replaces the reservations `earlier` with `shards`, or restores them on a failure. Returns the exit code.
+int change_reservations(const ClientOptions& client, const ReserveOptions& options, const FleetStatus& fleet,
+                        const std::vector<ShardReservation>& earlier,
+                        const std::vector<ShardReservation>& shards) {
+  uint64_t total_bytes = 0;
+  for (const ShardReservation& shard : shards) total_bytes += shard.size_bytes;
+  // Even a brief reservation would evict cold items everywhere.
+  const ReservationProgress initial = measure_progress(fleet, options.tenant, shards);
+  if (initial.attainable_bytes < total_bytes) {
+    print_outcome(client, options, json::array(), total_bytes, initial.held_bytes,
+                  total_bytes - initial.attainable_bytes);
+    return report_error(kExitFailure,
+                        describe_shortfall(options, initial, total_bytes) + "; nothing has changed");
+  }
+  // A lowered shard loses its idle items, which no withdrawal restores. So the others are raised first.
+  std::vector<ShardReservation> raised = shards;
+  for (size_t index = 0; index < raised.size(); ++index)
+    raised[index].size_bytes = std::max(raised[index].size_bytes, earlier[index].size_bytes);
+  const uint64_t surplus_bytes =
+      measure_progress(fleet, options.tenant, raised).held_bytes - initial.held_bytes;
+  bool has_released_surplus = false;
+  const auto withdraw_reservation = [&](int exit_code, const std::string& cause) {
+    report_error(exit_code, cause);
+    if (options.size_bytes == 0) return exit_code;
+    if (has_released_surplus)
+      report_error(exit_code, fmt::format("shards were lowered by {} meanwhile, and may have lost idle items",
+                                          format_size(surplus_bytes)));
+    const Result<json> restored = send_reservations(client, options, earlier);
+    return report_error(exit_code, restored
+                                       ? "the reservation is withdrawn, and any earlier one is in force again"
+                                       : "cannot withdraw the reservation: " + restored.error());
+  };
+  const auto get_shortfall = [&](const ReservationProgress& progress) {
+    return total_bytes -
+           (options.waits ? progress.held_bytes : std::max(progress.held_bytes, progress.available_bytes));
+  };
+  const auto report_outcome = [&](const json& responses, const ReservationProgress& progress) {
+    print_outcome(client, options, responses, total_bytes, progress.held_bytes, get_shortfall(progress));
+    return get_shortfall(progress) == 0
+               ? kExitSuccess
+               : withdraw_reservation(kExitFailure, describe_shortfall(options, progress, total_bytes));
+  };
+  Result<ReservationProgress> progress = ReservationProgress();
+  if (surplus_bytes > 0 && initial.held_bytes < total_bytes) {
+    const Result<json> responses = send_reservations(client, options, raised);
+    if (!responses) return withdraw_reservation(kExitFailure, responses.error());
+    progress = follow_progress(client, options, shards, total_bytes);
+    if (!progress) return withdraw_reservation(kExitNoResult, progress.error());
+    if (get_shortfall(*progress) > surplus_bytes) return report_outcome(*responses, *progress);
+  }
+  has_released_surplus = surplus_bytes > 0;
+  const Result<json> responses = send_reservations(client, options, shards);
+  if (!responses) return withdraw_reservation(kExitFailure, responses.error());
+  if (get_shortfall(*progress) > 0) progress = follow_progress(client, options, shards, total_bytes);
+  if (!progress) return withdraw_reservation(kExitNoResult, progress.error());
+  return report_outcome(*responses, *progress);
+}
+
 }  // namespace
 
 int run_reserve(const ClientOptions& client, const ReserveOptions& options) {
@@ -141,53 +212,15 @@ int run_reserve(const ClientOptions& client, const ReserveOptions& options) {
                             ? fmt::format(R"(no server has a tenant "{}")", options.tenant)
                             : fmt::format(R"(server "{}" has no tenant "{}")", client.node, options.tenant));
   }
-  uint64_t total_bytes = 0;
-  for (const ShardReservation& shard : shards) total_bytes += shard.size_bytes;
-  const auto print_outcome = [&](const json& responses, const ReservationProgress& progress,
-                                 uint64_t shortfall_bytes) {
-    if (!client.prints_json) return;
-    // A tenant with one shard also has the fields of its server's response.
-    json document = responses.size() == 1 ? responses.front() : json::object();
-    document.update({{"tenant", options.tenant},
-                     {"reserved_bytes", total_bytes},
-                     {"held_bytes", progress.held_bytes},
-                     {"shortfall_bytes", shortfall_bytes},
-                     {"shards", responses}});
-    print_text(serialize_json(document) + '\n');
-  };
-  // Even a brief reservation would evict cold items everywhere.
   const Result<FleetStatus> whole_fleet =
       client.node.empty() ? fleet : fetch_fleet_status(client.admin_address, client.http);
   if (!whole_fleet) return report_error(kExitNoResult, whole_fleet.error());
-  if (const ReservationProgress initial = measure_progress(*whole_fleet, options.tenant, shards);
-      initial.attainable_bytes < total_bytes) {
-    print_outcome(json::array(), initial, total_bytes - initial.attainable_bytes);
-    return report_error(kExitFailure,
-                        describe_shortfall(options, initial, total_bytes) + "; nothing has changed");
-  }
-  const auto withdraw_reservation = [&](int exit_code, const std::string& cause) {
-    report_error(exit_code, cause);
-    if (options.size_bytes == 0) return exit_code;
-    const Result<json> restored =
-        send_reservations(client, options, list_reservations(*fleet, options.tenant));
-    return report_error(exit_code, restored
-                                       ? "the reservation is withdrawn, and any earlier one is in force again"
-                                       : "cannot withdraw the reservation: " + restored.error());
-  };
+  if (complete)
+    return change_reservations(client, options, *whole_fleet, list_reservations(*fleet, options.tenant),
+                               shards);
   const Result<json> responses = send_reservations(client, options, shards);
-  if (!responses) return withdraw_reservation(kExitFailure, responses.error());
-  if (!complete) return report_error(kExitNoResult, complete.error());
-
-  const Result<ReservationProgress> progress =
-      total_bytes == 0 ? ReservationProgress() : follow_progress(client, options, shards, total_bytes);
-  if (!progress) return withdraw_reservation(kExitNoResult, progress.error());
-  const uint64_t shortfall_bytes =
-      total_bytes -
-      (options.waits ? progress->held_bytes : std::max(progress->held_bytes, progress->available_bytes));
-  print_outcome(*responses, *progress, shortfall_bytes);
-  return shortfall_bytes == 0
-             ? kExitSuccess
-             : withdraw_reservation(kExitFailure, describe_shortfall(options, *progress, total_bytes));
+  return responses ? report_error(kExitNoResult, complete.error())
+                   : report_error(kExitFailure, responses.error());
 }
 
 }  // namespace memtide

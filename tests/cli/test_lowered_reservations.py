@@ -1,0 +1,38 @@
+"""`memtide reserve` with a total whose split lowers one shard's earlier reservation."""
+
+from support.fleet import make_tenant
+
+
+def start_shards(fleet):
+    """Shard "first" holds all 24 MiB that the donor can lend."""
+    first, second = (fleet.add_server(name, make_tenant("sale", "8MiB", floor="7MiB")) for name in ("first", "second"))
+    fleet.add_server("donor", make_tenant("archive", "32MiB", floor="8MiB"))
+    fleet.start()
+    second.run_command("reserve", "sale", "8MiB", "--for", "1h", "--wait", "--node", "second")
+    first.run_command("reserve", "sale", "32MiB", "--for", "1h", "--wait", "--node", "first")
+    return first, second
+
+
+def test_failed_reservation_lowers_no_shard(fleet):
+    first, second = start_shards(fleet)
+    busy = fleet.add_server("busy", make_tenant("carts", "32MiB", floor="8MiB"))
+    fleet.start()
+    busy.run_command("reserve", "carts", "32MiB", "--for", "1h", "--wait")
+    result = first.run_command("reserve", "sale", "52MiB", "--for", "1h", "--wait", expected_code=1)
+    assert "in force again" in result.stderr
+    assert [shard.get_tenant_status("sale")["reserved_pages"] for shard in (first, second)] == [32, 8]
+    assert [shard.get_tenant_status("sale")["remote_pages"] for shard in (first, second)] == [24, 0]
+
+
+def test_shard_gets_the_pages_that_a_lowered_one_releases(fleet):
+    first, second = start_shards(fleet)
+    first.run_command("reserve", "sale", "40MiB", "--for", "1h", "--wait")
+    assert [shard.get_tenant_status("sale")["reserved_pages"] for shard in (first, second)] == [20, 20]
+
+
+def test_shard_is_lowered_once_the_others_hold_their_shares(fleet):
+    first, second = start_shards(fleet)
+    fleet.add_server("spare", make_tenant("logs", "64MiB", floor="8MiB"))
+    fleet.start()
+    first.run_command("reserve", "sale", "52MiB", "--for", "1h", "--wait")
+    assert [shard.get_tenant_status("sale")["reserved_pages"] for shard in (first, second)] == [26, 26]
