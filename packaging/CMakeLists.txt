@@ -35,7 +35,12 @@ foreach(program memtide memtide-bench memtide-sim)
 endforeach()
 
 install(DIRECTORY ${PROJECT_SOURCE_DIR}/docs/ TYPE DOC COMPONENT runtime)
-install(FILES debian/copyright ${PROJECT_SOURCE_DIR}/CHANGELOG.md TYPE DOC COMPONENT runtime)
+# The installed changelog is in the same directory as the pages that it links to.
+set_property(DIRECTORY APPEND PROPERTY CMAKE_CONFIGURE_DEPENDS ${PROJECT_SOURCE_DIR}/CHANGELOG.md)
+file(READ ${PROJECT_SOURCE_DIR}/CHANGELOG.md changelog_text)
+string(REPLACE "](docs/" "](" changelog_text "${changelog_text}")
+file(WRITE ${CMAKE_CURRENT_BINARY_DIR}/CHANGELOG.md "${changelog_text}")
+install(FILES debian/copyright ${CMAKE_CURRENT_BINARY_DIR}/CHANGELOG.md TYPE DOC COMPONENT runtime)
 install(FILES /usr/share/doc/libjs-chart.js/copyright TYPE DOC RENAME chart.js-copyright COMPONENT runtime OPTIONAL)
 install(FILES /usr/share/doc/node-preact/copyright TYPE DOC RENAME preact-copyright COMPONENT runtime OPTIONAL)
 install(FILES alerts.yml memtide.toml DESTINATION ${CMAKE_INSTALL_DATADIR}/memtide COMPONENT runtime)

@@ -1,5 +1,6 @@
 """The Debian package and `cmake --install`, unpacked outside the checkout."""
 
+import re
 import subprocess
 
 from support.processes import BINARY_DIRECTORY
@@ -19,6 +20,9 @@ def assert_installed(prefix, program_path):
     for path in ["bin/memtide-bench", "bin/memtide-sim", "share/man/man1/memtide.1.gz", "share/memtide/alerts.yml",
                  "share/memtide/workloads/demo.toml", "share/doc/memtide/operations.md"]:
         assert (prefix / path).is_file(), path
+    manual = prefix / "share/doc/memtide"
+    links = re.findall(r"]\((?:docs/)?[a-z-]+\.md", (manual / "CHANGELOG.md").read_text())
+    assert links and all((manual / link.removeprefix("](")).is_file() for link in links), links
 
 
 # One test, since both steps write the unit into the build directory.
