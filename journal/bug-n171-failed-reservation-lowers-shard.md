@@ -17,4 +17,5 @@ once they hold their shares, or if the pages that it would release cover their s
 **Limit.** If the released pages would cover the shortfall but only some of them are idle, the command still fails after it has lowered
 the shard. It then says so. The status does not tell how many reserved pages would be idle without the reservation.
 
-**Tests.** `tests/cli/test_lowered_reservations.py`. `test_failed_reservation_lowers_no_shard` failed without the fix.
+**Tests.** `tests/cli/test_lowered_reservations.py`. `test_failed_reservation_lowers_no_shard` failed without the fix. The last test shows the limit,
+and is expected to fail.

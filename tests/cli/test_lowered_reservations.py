@@ -1,6 +1,9 @@
 """`memtide reserve` with a total whose split lowers one shard's earlier reservation."""
 
+import pytest
+
 from support.fleet import make_tenant
+from support.values import make_incompressible_value
 
 
 def start_shards(fleet):
@@ -36,3 +39,14 @@ def test_shard_is_lowered_once_the_others_hold_their_shares(fleet):
     fleet.start()
     first.run_command("reserve", "sale", "52MiB", "--for", "1h", "--wait")
     assert [shard.get_tenant_status("sale")["reserved_pages"] for shard in (first, second)] == [26, 26]
+
+
+@pytest.mark.xfail(reason="N171: a shard is lowered if its surplus would cover the shortfall, idle or not",
+                   raises=AssertionError)
+def test_failed_reservation_lowers_no_shard_whose_surplus_is_partly_in_use(fleet):
+    first, _ = start_shards(fleet)
+    client = first.connect("sale")
+    for index in range(240):
+        client.set(f"cart:{index}", make_incompressible_value(str(index), 100_000))
+    result = first.run_command("reserve", "sale", "40MiB", "--for", "1h", "--wait", expected_code=None)
+    assert result.returncode == 0 or "were lowered" not in result.stderr, result.stderr
