@@ -47,5 +47,36 @@ TEST_P(LateReplacementTest, IdlePagesOfAnotherServerTakeTheRemainingItems) {
 
 INSTANTIATE_TEST_SUITE_P(MaxRemotePages, LateReplacementTest, testing::Values(kUnlimitedPages, 32));
 
+// The parameter is true if the server with the replacements ends the session, and false if it recalls them.
+class LostReplacementTest : public testing::TestWithParam<bool> {};
+
+TEST_P(LostReplacementTest, IdlePagesOfAnotherServerTakeTheRemainingItems) {
+  TestFleet fleet{
+      TradingMode::kFleet, 1h, {.min_delay = 400ms, .max_delay = 400ms, .max_remote_batch_pages = 1}};
+  TestTenant& borrower = fleet.add_empty_tenant(0);
+  fleet.add_empty_tenant(1);
+  fleet.run_for(2s);
+  borrower.start_writes(kTestTenantPages + 24, 80s);
+  fleet.run_for(90s);
+  fleet.add_empty_tenant(2);
+  fleet.run_for(5s);
+  fleet.run_step(1, [](Tracker& tracker, TimePoint now) { tracker.start_drain(60s, now); });
+  fleet.run_for(1500ms);
+  ASSERT_GT(fleet.get_status(2).lent_pages, 20);
+  fleet.add_empty_tenant(3);
+  fleet.run_for(1s);
+  ASSERT_GT(fleet.get_status(1).lent_pages, 18);
+  ASSERT_EQ(borrower.get_evicted_pages(), 0);
+  fleet.run_step(2, [](Tracker& tracker, TimePoint now) {
+    GetParam() ? tracker.shut_down(now) : tracker.start_drain(0s, now);
+  });
+  fleet.run_for(20s);
+  EXPECT_EQ(fleet.get_status(1).lent_pages, 0);
+  EXPECT_LT(borrower.get_evicted_pages(), 10);
+  EXPECT_GT(fleet.get_status(0).counters.unreplaced_pages, 0);
+}
+
+INSTANTIATE_TEST_SUITE_P(EndsSession, LostReplacementTest, testing::Bool());
+
 }  // namespace
 }  // namespace memtide

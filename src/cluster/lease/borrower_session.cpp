@@ -360,7 +360,12 @@ std::vector<LeasedPage> BorrowerSession::remove_pages(TenantId tenant, std::span
 
 std::vector<LeasedPage> BorrowerSession::drop_pages(TenantId tenant, std::span<const LeasedPage> pages,
                                                     Cause cause, const std::string& reason) {
+  const auto holding = holdings_.find(tenant);
+  const uint32_t releasing_pages = holding == holdings_.end() ? 0 : holding->second.releasing_pages;
   std::vector<LeasedPage> dropped = remove_pages(tenant, pages);
+  if (cause != Cause::kDeleted && dropped.size() > releasing_pages) {
+    callbacks_.report_loss(tenant, dropped.size() - releasing_pages);
+  }
   if (!dropped.empty()) {
     effect::DropRemotePages drop{.tenant = tenant, .lender = lender_.incarnation, .cause = cause};
     std::ranges::transform(dropped, std::back_inserter(drop.pages), &LeasedPage::page);
@@ -490,6 +495,21 @@ uint32_t BorrowerSession::replace_releasing_pages(TenantId tenant, uint32_t page
   }
   page_count = std::min(page_count, entry->second.unreplaced_pages);
   entry->second.unreplaced_pages -= page_count;
+  return page_count;
+}
+
+uint32_t BorrowerSession::revoke_replacements(TenantId tenant, uint32_t page_count) {
+  const auto entry = holdings_.find(tenant);
+  if (entry == holdings_.end()) {
+    return 0;
+  }
+  Holding& holding = entry->second;
+  page_count = std::min(page_count, holding.releasing_pages - holding.unreplaced_pages);
+  holding.unreplaced_pages += page_count;
+  // The next renewal cancels the release of the others.
+  const uint32_t recalled_pages = subtract_saturating(page_count, holding.get_cancelable_page_count());
+  context_.counters.unreplaced_pages += recalled_pages;
+  context_.unreplaced_pages[tenant] += recalled_pages;
   return page_count;
 }
 

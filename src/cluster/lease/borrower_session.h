@@ -25,6 +25,8 @@ struct BorrowerCallbacks {
   // The tenant's remote pages that are under notice, or being vacated without a replacement.
   std::function<uint32_t(TenantId tenant)> count_noticed_pages;
   std::function<void(TenantId tenant, uint32_t page_count)> report_gain;
+  // Of dropped pages that the tenant was not vacating.
+  std::function<void(TenantId tenant, uint32_t page_count)> report_loss;
 };
 
 class BorrowerSession {
@@ -59,6 +61,8 @@ class BorrowerSession {
   uint32_t replace_noticed_pages(TenantId tenant, uint32_t page_count);
   // Counts up to `page_count` of the pages that the cache is already vacating as replaced. Returns the count.
   uint32_t replace_releasing_pages(TenantId tenant, uint32_t page_count);
+  // The inverse, since the tenant has lost `page_count` other pages. Returns the count.
+  uint32_t revoke_replacements(TenantId tenant, uint32_t page_count);
   // Puts up to `excess_pages` under notice until `release_time`, in place of the previous call's. Returns the
   // count.
   uint32_t limit_pages(TenantId tenant, uint32_t excess_pages, TimePoint release_time);

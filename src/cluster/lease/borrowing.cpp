@@ -27,6 +27,11 @@ Borrowing::Borrowing(TrackerContext& context, const LocalPool& pool, BorrowerCal
   callbacks_.report_gain = [this](TenantId tenant, uint32_t page_count) {
     replace_noticed_pages(tenant, page_count);
   };
+  callbacks_.report_loss = [this](TenantId tenant, uint32_t page_count) {
+    for (auto& [lender, session] : sessions_) {
+      page_count -= session.revoke_replacements(tenant, page_count);
+    }
+  };
 }
 
 BorrowerSession* Borrowing::find_session(const wire::Control& message) {

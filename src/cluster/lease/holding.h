@@ -46,9 +46,8 @@ struct Holding {
   absl::btree_map<PageIndex, Epoch> pages;
   std::vector<LeasedPage> empty_pages;  // As of the cache's latest report since the last grant.
   uint32_t releasing_pages = 0;
-  uint32_t unreplaced_pages =
-      0;  // Those of `releasing_pages` that had no replacement when a notice expired, and have none yet.
-  uint32_t replaced_pages = 0;  // While the lender is unreachable. They keep their items.
+  uint32_t unreplaced_pages = 0;  // Those of `releasing_pages` that have no replacement.
+  uint32_t replaced_pages = 0;    // While the lender is unreachable. They keep their items.
   std::vector<NoticeStep> notice_steps;
   uint32_t final_keep_pages = kUnlimitedPages;  // Of the last notice step, also after it has expired.
   NoticeStep limit_step;    // For the pages beyond a max_remote that a reload has lowered.
