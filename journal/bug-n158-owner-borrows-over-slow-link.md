@@ -23,3 +23,4 @@ the owner evicts until they do.
 second fails if the market ignores the report.
 `test_owner_on_a_slow_link_keeps_the_items_that_fit_its_size` kept 61% and 66% of the carts without the fix. The tester's script lost none
 on links of 8 to 400 Mbit/s. At 150 and 400 Mbit/s the borrower lost items in as many runs as before, 2 of 7.
+Both process tests require every cart. They report a loss of up to 15% as an expected failure if the servers' threads have waited 50 ms for a CPU.

@@ -8,11 +8,13 @@ import pytest
 
 from support.fleet import make_tenant
 from support.processes import is_sanitizer_build
+from support.run_queue_delays import RunQueueDelays
 from support.values import make_incompressible_value
 
 VALUE_BYTES = 4000
-# A tracker thread that is descheduled for 50 ms costs some items. An owner that recalls nothing keeps under 70%.
-MIN_RETAINED_SHARE = 0.85
+# A recall has the last 50 ms of a write's wait, so a longer delay of the server's threads can cost some items.
+RECALL_SECONDS = 0.05
+MIN_RETAINED_SHARE = 0.85  # After such a delay. An owner that recalls nothing keeps under 70%.
 
 
 def store_batches(client, prefix, count, delay_seconds):
@@ -21,6 +23,14 @@ def store_batches(client, prefix, count, delay_seconds):
     for batch in batches:
         assert client.set_many(batch) == []
         time.sleep(delay_seconds)
+
+
+def assert_no_item_lost(item_count, expected_count, delays):
+    """Reports a small loss as an expected failure if `delays` add up to RECALL_SECONDS."""
+    delay_seconds = sum(delays.read_new_delays_seconds())
+    if MIN_RETAINED_SHARE * expected_count <= item_count < expected_count and delay_seconds >= RECALL_SECONDS:
+        pytest.xfail(f"n158: lost {expected_count - item_count} items after waits of {delay_seconds:.2f} s for a CPU")
+    assert item_count == expected_count
 
 
 @pytest.mark.skipif(is_sanitizer_build(), reason="the fill is too slow")
@@ -34,8 +44,9 @@ def test_throttled_owner_keeps_the_items_that_fit_its_size(fleet):
     fleet.add_server("idle", make_tenant("archive", "512MiB")).start()
     fleet.wait_until_joined()
     time.sleep(1)  # For its offer.
+    delays = RunQueueDelays(*fleet.servers)
     store_batches(carts, "burst", 21_000, 0)
-    assert carts.stats()[b"curr_items"] >= MIN_RETAINED_SHARE * 27_000
+    assert_no_item_lost(carts.stats()[b"curr_items"], 27_000, delays)
 
 
 @pytest.mark.skipif(is_sanitizer_build(), reason="the fill is too slow")
@@ -49,9 +60,10 @@ def test_owner_on_a_slow_link_keeps_the_items_that_fit_its_size(fleet):
     fleet.add_server("idle", make_tenant("archive", "512MiB")).start()
     fleet.wait_until_joined()
     time.sleep(1)  # For its offer.
+    delays = RunQueueDelays(*fleet.servers)
     borrower.pause()
     with ThreadPoolExecutor(30) as executor:
         list(executor.map(lambda index: store_batches(home.connect("carts"), f"burst{index}", 500, 0.4), range(30)))
     item_count = carts.stats()[b"curr_items"]
     borrower.send_signal(signal.SIGCONT)
-    assert item_count >= MIN_RETAINED_SHARE * 28_000
+    assert_no_item_lost(item_count, 28_000, delays)

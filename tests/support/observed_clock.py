@@ -3,10 +3,9 @@
 import select
 import time
 from bisect import bisect_left, bisect_right
-from contextlib import suppress
-from pathlib import Path
 
 from support.fleet import TIMEOUT_SECONDS, Server
+from support.run_queue_delays import RunQueueDelays
 from support.text_connection import TextConnection
 
 TICK_SECONDS = 0.002
@@ -19,15 +18,13 @@ class ObservedClock:
     """Create it while `tenant` has no other connection, so that each worker gets one of its connections."""
 
     def __init__(self, server: Server, tenant: str) -> None:
-        assert server.process is not None
         self.seconds = 0.0  # Can decrease, since the kernel reports a thread's delay when that has ended.
         # `seconds` also omits the time in which a worker sleeps or loops, so a bound on it needs one on this sum.
         self.unresponsive_seconds = 0.0
         self.stalled_seconds = 0.0  # The rest of the ticks that took at least MIN_STALL_SECONDS.
-        self._statistics_paths = list(Path(f"/proc/{server.process.pid}/task").glob("*/schedstat"))
         self._connections = [TextConnection(server.get_endpoint(tenant))
                              for _ in range(server.config["node"]["worker_threads"])]
-        self._delays_ns: dict[Path, int] = {}
+        self._delays = RunQueueDelays(server)
         self._deadline: float | None = None
         self._step_time = time.monotonic()
         self._omitted_seconds = 0.0  # The threads' delays and the test's own pauses.
@@ -44,12 +41,14 @@ class ObservedClock:
         A wait for the replies that exceeds all of those delays by MIN_STALL_SECONDS adds to `unresponsive_seconds`.
         """
         start_time = time.monotonic()
-        self._deadline = self._deadline or start_time + TIMEOUT_SECONDS
+        if self._deadline is None:
+            self._deadline = start_time + TIMEOUT_SECONDS
+            self._delays.read_new_delays_seconds()  # Those of the test's setup do not count.
         assert start_time < self._deadline, f"timed out after {TIMEOUT_SECONDS} s"
         time.sleep(TICK_SECONDS)
         self._end_step()
         reply_seconds = sum(self._measure_reply(connection, self._deadline) for connection in self._connections)
-        delays_seconds = self._read_new_delays_seconds()
+        delays_seconds = self._delays.read_new_delays_seconds()
         self._end_step()
         self._omitted_seconds += max(delays_seconds, default=0)
         self._ticks.append((self._step_time, self._omitted_seconds))
@@ -91,13 +90,3 @@ class ObservedClock:
         assert connection.read_line() == b"MN"
         self._end_step()
         return wait_seconds
-
-    def _read_new_delays_seconds(self) -> list[float]:
-        """Returns the increase of each thread's time on the run queue."""
-        increases_seconds = []
-        for path in self._statistics_paths:
-            with suppress(OSError):  # The thread has exited.
-                delay_ns = int(path.read_bytes().split()[1])
-                increases_seconds.append((delay_ns - self._delays_ns.get(path, delay_ns)) / 1e9)
-                self._delays_ns[path] = delay_ns
-        return increases_seconds
