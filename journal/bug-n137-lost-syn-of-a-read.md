@@ -29,5 +29,6 @@ A few in a row exhaust the 200 ms. No bounded wait survives every sequence of lo
 **Cost.** One more descriptor for each connection that is waiting for its SYN, and up to 20 more SYNs.
 
 **Tests.** `RedundantConnectTest.*`, and `test_append_survives_lost_syns_at_a_lender_that_answers_probes`, which failed without the fix.
-Its first version dropped every second SYN with a `read_timeout` of 50 ms. That passed ten of ten runs with the fix, but depended on the machine's speed.
+`test_append_survives_the_loss_of_every_second_syn` has a `read_timeout` of 50 ms, and lost items in 7 of 8 runs without the fix. It reports a loss as an
+expected failure under a sanitizer, or if the servers' threads have waited 40 ms for a CPU.
 `test_append_survives_lost_replies_at_a_lender_that_answers_probes` is expected to fail.

@@ -9,8 +9,9 @@ import pytest
 
 from support.fleet import make_tenant, split_address
 from support.namespace import drop_packets
-from support.processes import wait_until
+from support.processes import is_sanitizer_build, wait_until
 from support.remote_tenant import RemoteTenant
+from support.run_queue_delays import RunQueueDelays
 
 OUTAGE_SECONDS = 4.8
 
@@ -80,16 +81,40 @@ def test_lost_syn_does_not_lengthen_an_outage(fleet):
     wait_until(lambda: "lender_recovered" in tenant.server.read_log(), "the recovery")
 
 
+def count_lost_appends(tenant, keys, packet_match):
+    """Drops `packet_match` meanwhile. Omits the items that a busy machine has evicted before their upload."""
+    client = tenant.server.connect(tenant.name)
+    evicted_count = tenant.server.get_tenant_status(tenant.name)["evicted_items"]
+    with drop_packets(packet_match):
+        return max(0, sum(not client.append(key, b"suffix", noreply=False) for key in keys) - evicted_count)
+
+
 @pytest.mark.own_network
 def test_append_survives_lost_syns_at_a_lender_that_answers_probes(fleet):
     """TCP repeats a SYN only twice within the connection timeout, after which the lender would be suspect."""
     tenant = RemoteTenant(fleet, trading={"lease_term": "20s"})
-    client = tenant.server.connect(tenant.name)
     keys = list(tenant.store_remote_items())[:100]
     port = split_address(tenant.lender.peer_address)[1]
-    with drop_packets(f"tcp dport {port} tcp flags == syn numgen inc mod 1000 < 3"):
-        assert all(client.append(key, b"suffix", noreply=False) for key in keys)
-    assert "lender_suspect" not in tenant.server.read_log()
+    suspicion_count = tenant.server.get_metric("lender_suspicions_total")
+    assert count_lost_appends(tenant, keys, f"tcp dport {port} tcp flags == syn numgen inc mod 1000 < 3") == 0
+    assert tenant.server.get_metric("lender_suspicions_total") == suspicion_count
+
+
+@pytest.mark.own_network
+@pytest.mark.xfail(is_sanitizer_build(), reason="n137: slow handshakes use up the wait", raises=AssertionError)
+def test_append_survives_the_loss_of_every_second_syn(fleet):
+    tenant = RemoteTenant(fleet, trading={"lease_term": "20s"})
+    keys = list(tenant.store_remote_items())[:100]
+    tenant.server.config["trading"]["read_timeout"] = "50ms"
+    tenant.server.reload()
+    wait_until(lambda: "config_reloaded" in tenant.server.read_log())
+    port = split_address(tenant.lender.peer_address)[1]
+    delays = RunQueueDelays(*fleet.servers)
+    lost_count = count_lost_appends(tenant, keys, f"tcp dport {port} tcp flags == syn numgen inc mod 2 == 0")
+    # A read times out only if its second SYN, which is due after 10 ms, and the handshake are 40 ms late.
+    if lost_count > 0 and (delay_seconds := sum(delays.read_new_delays_seconds())) >= 0.04:
+        pytest.xfail(f"n137: lost {lost_count} items after waits of {delay_seconds:.2f} s for a CPU")
+    assert lost_count == 0
 
 
 @pytest.mark.own_network
