@@ -310,7 +310,7 @@ TEST(CapacityTest, WritePressureStartsNoEvictionInANearlyFullTenant) {
     CacheHarness harness({.page_bytes = kMiB, .local_pages = 16});
     TestClient client(harness);
     store_range(client, 0, item_count, kOverwriteValueBytes);
-    store_under_pressure(client, item_count, /*write_count=*/4000, /*seed=*/1);
+    store_under_pressure(client, item_count, /*write_count=*/2 * item_count, /*seed=*/1);
     harness.finish_maintenance();  // Restores the reserve.
     EXPECT_EQ(harness.get_counter(Counter::kEvictedItems), 0) << item_count;
   }
