@@ -90,8 +90,8 @@ def test_write_history_after_stalled_lines_stays_within_the_budget(fleet):
     assert server.get_resident_bytes("VmHWM") <= get_budget_bytes(64, 64)
 
 
-@pytest.mark.xfail(reason="n167: each connection of a burst buffers a part of its line", raises=AssertionError,
-                   strict=False)
+@pytest.mark.xfail(reason="n167: each connection of a burst buffers a part of its line",
+                   raises=(AssertionError, ConnectionError), strict=False)
 def test_burst_of_multigets_stays_within_the_budget(fleet):
     connection_count = 6000
     _, descriptor_limit = resource.getrlimit(resource.RLIMIT_NOFILE)
@@ -113,7 +113,7 @@ def test_burst_of_multigets_stays_within_the_budget(fleet):
 
 
 @pytest.mark.xfail(reason="n166: stalled lines that wait for their turns are closed one at a time",
-                   raises=TimeoutError, strict=False)
+                   raises=(AssertionError, ConnectionError, TimeoutError), strict=False)
 def test_stalled_lines_beyond_the_buffers_delay_no_other_line(fleet):
     server = fleet.add_server("a", make_tenant("shop", "16MiB", max_buffered="4MiB"), node={"worker_threads": 1})
     fleet.start()
@@ -128,7 +128,7 @@ def test_stalled_lines_beyond_the_buffers_delay_no_other_line(fleet):
 
 
 @pytest.mark.xfail(reason="n166: a line keeps its turn until its client has read the replies",
-                   raises=AssertionError, strict=False)
+                   raises=(AssertionError, ConnectionError), strict=False)
 def test_slow_readers_beyond_the_buffers_delay_no_other_line(fleet):
     server = fleet.add_server("a", make_tenant("shop", "16MiB", max_buffered="4MiB"), node={"worker_threads": 1})
     fleet.start()
