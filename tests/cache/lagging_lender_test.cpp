@@ -438,6 +438,33 @@ TEST(LaggingLenderTest, SuspicionOfAllLendersFor400MillisecondsEvictsNothing) {
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(evicted_count, 0), "evicted_count");
 }
 
+// The only lender is suspect for 100 ms, usable for 200 ms, and suspect for another 100 ms, in which a writer
+// fills the local pages. With `runs_maintenance`, maintenance runs between the two suspicions.
+uint64_t count_evictions_in_second_suspicion(bool runs_maintenance) {
+  CacheHarness harness({.page_bytes = 64 * kKiB, .local_pages = 32});
+  harness.lease_pages(1, 100);
+  Lender& lender = harness.get_lender(1);
+  lender.set_suspect(true);
+  harness.finish_maintenance();
+  harness.advance_time(milliseconds(100));
+  lender.set_suspect(false);
+  if (runs_maintenance) harness.finish_maintenance();
+  harness.advance_time(milliseconds(200));
+  const TimePoint recovery_time = harness.get_time() + milliseconds(100);
+  for (Writer writer{.value = std::string(900, 'v')}; writer.index < 5000;) {
+    lender.set_suspect(harness.get_time() < recovery_time);
+    if (!writer.try_store(harness)) harness.serve_blocked_client();
+  }
+  return harness.get_counter(Counter::kEvictedItems);
+}
+
+// Expected to fail (n176): two suspicions without a maintenance step between them count as one.
+TEST(LaggingLenderTest, RepeatedShortSuspicionsEvictNothing) {
+  EXPECT_EQ(count_evictions_in_second_suspicion(/*runs_maintenance=*/true), 0);
+  const uint64_t evicted_count = count_evictions_in_second_suspicion(/*runs_maintenance=*/false);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(evicted_count, 0), "evicted_count");
+}
+
 TEST(LaggingLenderTest, ALongSilenceCostsOneWaitAndWhatALocalCacheWouldEvict) {
   constexpr uint32_t kItemCount = 6000;
   CacheHarness local_harness({.page_bytes = 64 * kKiB, .local_pages = 32});
