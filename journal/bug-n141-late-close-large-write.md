@@ -17,18 +17,16 @@ since that date misses: see bug-n148-open-set-expires-without-race.md.
 
 **Tests.** `WriteBehindALenderTest.OvertakenValueThatArrivesInParts*`, `OvertakenValueInAHeldBackPipeline*` and `OvertakenValueIsNeverServedAfterPauses*` failed without their fixes.
 
-## `add` and `ms MA N`
+## `add` and `ms MA N` (open)
 
-Behind its connection's own `delete` or expired `set`, such a command found no item, and stored its old value in the place of the retry's.
+Behind its connection's own `delete` or expired `set`, or another's `delete`, such a command finds no item, and stores its old value in the place of the retry's.
 
-**Fix.** An overtaken `ms MA N` or `ms MP N` that creates the item stores it as expired. One that finds an item applies to it, as before. An `add` expires if its own connection has
-removed the key since it arrived, and another has written it.
+**Failed attempts.**
 
-**Failed attempt.** Answering `NOT_STORED` to every overtaken `add`. After the connection's own `DELETED`, or another's `delete` that found nothing, no order explains that reply to a client that still waits.
+- Answering `NOT_STORED` to every overtaken `add`. After the connection's own `DELETED`, or another's `delete` that found nothing, no order explains that reply to a client that still waits.
+- Storing the item as expired: for an `ms MA N` always, for an `add` after its own connection's removal of the key. It gave a lock two owners, and was undone: see bug-n177-lock-has-two-owners.md.
 
-**Open, and no server can fix it.** A's `add k` waits, B's `delete k` is answered, and A is open when the `add` runs. If A has timed out and closes later, the value is older than the delete. If A waits for a lock that B has
-released, the bytes and times are the same up to the reply. `NOT_STORED` is then wrong, and an expired item gives the lock two owners. So the `add` is stored. `OvertakenAddDoesNotRestore*` is expected to fail.
+**No server can fix it.** A's `add k` waits, B's `delete k` is answered, and A is open when the `add` runs. If A has timed out and closes later, the value is older than the delete. If A waits for a lock that B has
+released, the bytes and times are the same up to the reply. `NOT_STORED` is then wrong, and an expired item gives the lock two owners. So the `add` is stored. On a proxy's connection, the same holds for its own `delete`.
 
-**Cost.** Two more lookups in the history for such a command behind a wait.
-
-**Tests.** `OvertakenValueBehindItsOwnRemoval*` and `OvertakenVivifyingAppend*` failed without the fix.
+**Tests.** `OvertakenAddDoesNotRestore*`, `OvertakenValueBehindItsOwnRemoval*` and `OvertakenVivifyingAppend*` are expected to fail.

@@ -260,8 +260,6 @@ class Session final : private AccessClient {
   OperationResult execute_operation(const Call& call, CacheAccess& access, size_t index);
   // Call after admit_mutation has refused `operation`. Returns kNotAdmitted as execute_operation does.
   OperationResult resolve_overtaken_write(CacheAccess& access, const Operation& operation);
-  // Executes an append or a prepend with an `autovivify_expiry` in the past.
-  OperationResult concatenate_or_store_expired(CacheAccess& access, Operation operation);
   // Executes a closed connection's append or prepend without its `autovivify_expiry`.
   OperationResult concatenate_without_vivifying(CacheAccess& access, Operation operation);
   OperationResult refuse_write(CacheAccess& access, const Operation& operation);

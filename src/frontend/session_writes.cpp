@@ -5,8 +5,9 @@
 // overtaken. It may also be the newest write, so it then invalidates its key.
 //
 // A client that has waited for a lender may have retried, and not closed yet. Its overtaken value is stored
-// as expired, so that it gets the usual reply if it still waits for one. An expired add would give a lock two
-// owners, so an add expires only if its own connection has removed the newer value.
+// as expired, so that it gets the usual reply if it still waits for one. An add never expires, since a lock
+// would get two owners. Neither does a vivifying append, since the next one would create a value that lacks
+// it.
 #include <algorithm>
 
 #include "frontend/session.h"
@@ -31,10 +32,8 @@ bool is_vivifying_concatenation(const Operation& operation) {
          may_create_item(operation);
 }
 
-// True if the request's value can become the item's whole value, without a CAS token.
-bool may_store_whole_value(const Operation& operation) {
-  return ((operation.opcode >= Opcode::kSet && operation.opcode <= Opcode::kReplace) ||
-          is_vivifying_concatenation(operation)) &&
+bool overwrites_value(const Operation& operation) {
+  return (operation.opcode == Opcode::kSet || operation.opcode == Opcode::kReplace) &&
          (operation.options == nullptr || !operation.options->expected_cas);
 }
 
@@ -118,7 +117,7 @@ OperationResult Session::execute_operation(const Call& call, CacheAccess& access
                 is_update(opcode) || opcode == Opcode::kAdd ? WriteKind::kUpdate : WriteKind::kReplacement,
             .refused_overlap = get_refused_overlap(context_.batch.get_requests()[index], operation),
             .invalidates_if_refused = opcode != Opcode::kAdd,
-            .may_have_timed_out = has_waited_for_lender(origin.arrival) && may_store_whole_value(operation)};
+            .may_have_timed_out = has_waited_for_lender(origin.arrival) && overwrites_value(operation)};
   OperationResult result = access.execute_operation(operation);
   if (result.status == Status::kNotAdmitted) [[unlikely]]
     result = resolve_overtaken_write(access, operation);
@@ -129,8 +128,6 @@ OperationResult Session::execute_operation(const Call& call, CacheAccess& access
 OperationResult Session::resolve_overtaken_write(CacheAccess& access, const Operation& operation) {
   OperationResult result{.status = Status::kNotAdmitted};
   while (result.status == Status::kNotAdmitted) {
-    if (write_->is_overtaken_after_wait && is_vivifying_concatenation(operation))
-      return concatenate_or_store_expired(access, operation);
     if (channel_.get_peer_state() == PeerState::kClosed) {
       return is_vivifying_concatenation(operation) && write_->overlap == Overlap::kSincePreviousRequest
                  ? concatenate_without_vivifying(access, operation)
@@ -146,23 +143,11 @@ OperationResult Session::resolve_overtaken_write(CacheAccess& access, const Oper
   return result;
 }
 
-OperationResult Session::concatenate_or_store_expired(CacheAccess& access, Operation operation) {
-  OperationOptions options = *operation.options;
-  options.autovivify_expiry = -1;
-  operation.options = &options;
-  write_->may_have_timed_out = write_->is_overtaken_after_wait = false;
-  const OperationResult result = access.execute_operation(operation);
-  if (result.status == Status::kOk && result.item.expiry == resolve_expiry(-1, 0))
-    context_.get_counters().abandoned_writes.add(1);
-  return result.status == Status::kNotAdmitted ? resolve_overtaken_write(access, operation) : result;
-}
-
 OperationResult Session::concatenate_without_vivifying(CacheAccess& access, Operation operation) {
   OperationOptions options = *operation.options;
   options.autovivify_expiry.reset();
   operation.options = &options;
   write_->refused_overlap = Overlap::kSinceArrival;
-  write_->may_have_timed_out = false;
   const OperationResult result = access.execute_operation(operation);
   if (result.status == Status::kNotStored) context_.get_counters().abandoned_writes.add(1);
   return result.status == Status::kNotAdmitted ? refuse_write(access, operation) : result;
@@ -196,11 +181,9 @@ bool Session::admit_mutation(uint64_t hash) {
   WriteHistory& history = context_.tenant.writes;
   bool is_refused = false;
   if (write_->refused_overlap != Overlap::kNone) {
-    // Updates overtake a concatenation too: the connection's own delete may have removed their item.
     write_->is_overtaken_after_wait =
         write_->may_have_timed_out &&
-        history.find_overlap(hash, WriteKind::kReplacement, write_->origin) == Overlap::kSinceArrival &&
-        (write_->invalidates_if_refused || history.may_have_own_replacement(hash, write_->origin));
+        history.find_overlap(hash, write_->kind, write_->origin) == Overlap::kSinceArrival;
     const bool is_open = channel_.get_peer_state() == PeerState::kOpen;
     if (!is_open) write_->overlap = history.find_overlap(hash, write_->kind, write_->origin);
     if (!is_open && write_->overlap == Overlap::kNone &&

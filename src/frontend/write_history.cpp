@@ -33,15 +33,13 @@ WriteHistory::LastWrite WriteHistory::Entry::unpack_write(PollNumber next_poll) 
           .overlap = static_cast<Overlap>(overlap)};
 }
 
-bool WriteHistory::is_own_write(const LastWrite& last_write, const WriteOrigin& origin) {
-  return last_write.descriptor == origin.writer.descriptor && last_write.poll >= origin.writer.first_poll;
-}
-
 WriteHistory::Overlap WriteHistory::compute_overlap(const LastWrite& last_write, const WriteOrigin& origin) {
   Overlap overlap = Overlap::kNone;
   if (last_write.poll >= origin.arrival.previous_request_poll) overlap = Overlap::kSincePreviousRequest;
   if (last_write.poll >= origin.arrival.poll) overlap = Overlap::kSinceArrival;
-  return is_own_write(last_write, origin) ? std::min(overlap, last_write.overlap) : overlap;
+  const bool is_own_write =
+      last_write.descriptor == origin.writer.descriptor && last_write.poll >= origin.writer.first_poll;
+  return is_own_write ? std::min(overlap, last_write.overlap) : overlap;
 }
 
 WriteHistory::LastWrite WriteHistory::merge_write(const LastWrite& last_write, const WriteOrigin& origin) {
@@ -79,22 +77,6 @@ bool WriteHistory::has_retired_overlap(uint64_t hash, const WriteOrigin& origin)
   return shard.dropped_poll >= poll &&
          shard.retired_writes.may_contain_write(replacement.key_low, poll, Clock::now(),
                                                 monitor_.get_first_recent_poll(), origin.writer.descriptor);
-}
-
-bool WriteHistory::may_have_own_replacement(uint64_t hash, const WriteOrigin& origin) {
-  const auto is_own_since_arrival = [&](const LastWrite& write) {
-    return is_own_write(write, origin) && write.poll >= origin.arrival.poll;
-  };
-  if (flush_poll_ >= origin.arrival.poll) {
-    const std::scoped_lock lock(flush_mutex_);
-    if (is_own_since_arrival(last_flush_)) return true;
-  }
-  Shard& shard = get_shard(hash);
-  const std::scoped_lock lock(shard.mutex);
-  const Entry key = Entry::make_for_key(hash, WriteKind::kReplacement);
-  const auto entry = shard.entries.find(key);
-  return entry != shard.entries.end() ? is_own_since_arrival(entry->unpack_write(monitor_.get_next_poll()))
-                                      : shard.filter.may_contain_key(key.get_key(), origin.arrival.poll);
 }
 
 void WriteHistory::record_write(uint64_t hash, WriteKind kind, const WriteOrigin& origin) {

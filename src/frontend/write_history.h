@@ -71,10 +71,6 @@ class WriteHistory {
   // kSincePreviousRequest. It takes about a microsecond after a long pause of the connection.
   bool has_retired_overlap(uint64_t hash, const WriteOrigin& origin);
 
-  // True if `origin.writer` may have executed the key's latest kReplacement, or the latest flush, since
-  // `origin.arrival`.
-  bool may_have_own_replacement(uint64_t hash, const WriteOrigin& origin);
-
   // Precedes the execution of a flush for `due_time`, which replaces any delayed one.
   void record_flush(const WriteOrigin& origin, UnixSeconds due_time, UnixSeconds now);
   // Of the delayed flush, or kNoFlush.
@@ -132,7 +128,6 @@ class WriteHistory {
     RetiredWrites retired_writes;
   };
 
-  static bool is_own_write(const LastWrite& last_write, const WriteOrigin& origin);
   static Overlap compute_overlap(const LastWrite& last_write, const WriteOrigin& origin);
   static LastWrite merge_write(const LastWrite& last_write, const WriteOrigin& origin);
   Shard& get_shard(uint64_t hash) { return shards_[hash >> (64 - kShardBits)]; }
