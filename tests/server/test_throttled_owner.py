@@ -67,3 +67,20 @@ def test_owner_on_a_slow_link_keeps_the_items_that_fit_its_size(fleet):
     item_count = carts.stats()[b"curr_items"]
     borrower.send_signal(signal.SIGCONT)
     assert_no_item_lost(item_count, 28_000, delays)
+
+
+@pytest.mark.skipif(is_sanitizer_build(), reason="the fill is too slow")
+@pytest.mark.xfail(reason="n185: after one slow write, the owner takes its pages without notice", raises=AssertionError)
+def test_neighbor_keeps_its_items_while_a_throttled_owner_fills_a_reservation(fleet):
+    home = fleet.add_server("home", make_tenant("carts", "128MiB", floor="16MiB"), make_tenant("sale", "32MiB"),
+                            trading={"max_bandwidth": "7MB"})
+    fleet.start()
+    sale = home.connect("sale")
+    store_batches(sale, "product", 31_000, 0.005)
+    fleet.add_server("idle", make_tenant("archive", "600MiB", floor="16MiB")).start()
+    fleet.wait_until_joined()
+    time.sleep(2.5)  # For its offer.
+    expected_count = sale.stats()[b"curr_items"]
+    home.run_command("reserve", "carts", "200MiB", "--for", "1h")
+    store_batches(home.connect("carts"), "cart", 28_000, 0.009)
+    assert sale.stats()[b"curr_items"] == expected_count
