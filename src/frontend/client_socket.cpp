@@ -63,6 +63,11 @@ ClientSocket::Receipt ClientSocket::receive_bytes(std::span<char> destination) c
   return receipt;
 }
 
+std::string_view ClientSocket::peek_bytes(std::span<char> buffer) const {
+  const ssize_t byte_count = recv(descriptor_, buffer.data(), buffer.size(), MSG_PEEK | MSG_DONTWAIT);
+  return {buffer.data(), static_cast<size_t>(std::max<ssize_t>(byte_count, 0))};
+}
+
 size_t ClientSocket::count_readable_bytes() const {
   int byte_count = 0;
   return ioctl(descriptor_, FIONREAD, &byte_count) == 0 ? byte_count : 0;

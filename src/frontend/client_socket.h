@@ -64,6 +64,8 @@ class ClientSocket {
   };
 
   Receipt receive_bytes(std::span<char> destination) const;
+  // Copies unread bytes to `buffer` and returns them. They stay in the socket.
+  std::string_view peek_bytes(std::span<char> buffer) const;
   size_t count_readable_bytes() const;
   // True if the end of the stream or a reset has arrived, even behind unread bytes.
   bool has_peer_closed() const;

@@ -3,6 +3,7 @@
 #include <sys/epoll.h>
 
 #include <algorithm>
+#include <array>
 #include <cerrno>
 #include <utility>
 
@@ -59,8 +60,12 @@ bool Connection::is_runnable() const {
 
 // Unread bytes count, so that a line which must wait for its turn leaves them in the kernel.
 bool Connection::has_long_line() {
-  return is_within_line() && input_.size() >= kMinReadBytes &&
-         input_.size() + count_readable_bytes(kSmallBufferBytes) > kSmallBufferBytes;
+  if (!is_within_line() || input_.size() < kMinReadBytes) return false;
+  if (input_.size() > kSmallBufferBytes) return true;
+  const size_t missing_bytes = kSmallBufferBytes + 1 - input_.size();
+  if (count_readable_bytes(missing_bytes) < missing_bytes) return false;
+  std::array<char, kSmallBufferBytes> buffer{};
+  return socket_->peek_bytes({buffer.data(), missing_bytes}).find('\n') == std::string_view::npos;
 }
 
 void Connection::run_turn(TimePoint now, size_t work_bytes, size_t free_bytes) {
@@ -168,13 +173,6 @@ bool Connection::is_inactive_for(Duration duration, TimePoint now) {
   const bool is_ready = is_writable_ ? socket_->count_readable_bytes() > 0 : socket_->is_writable();
   last_activity_time_ = is_ready ? now : std::max(last_activity_time_, now - socket_->get_idle_time());
   return now - last_activity_time_ >= duration;
-}
-
-// A client that the receive window has held back resumes within the backlog delay of the last turn.
-bool Connection::is_line_stalled_for(Duration duration, TimePoint now) {
-  if (session_.get_decoder().key_list.remaining_bytes > 0) return is_inactive_for(duration, now);
-  return is_within_line() && is_inactive_for(arrival_.get_backlog_delay(*socket_), now) &&
-         socket_->get_idle_time() >= duration;
 }
 
 bool Connection::is_excluded() const {

@@ -92,8 +92,10 @@ class Connection final : private ClientChannel {
   bool is_replying() const { return !is_writable_; }
   // Requires is_waiting_for_client(). True if the client has neither sent nor read for `duration`.
   bool is_inactive_for(Duration duration, TimePoint now);
-  // Likewise, with a line that is incomplete or not wholly executed. A wait for the line's turn counts too.
-  bool is_line_stalled_for(Duration duration, TimePoint now);
+  // Of a line that is incomplete, or whose keys are not all executed.
+  size_t get_line_bytes() const {
+    return is_within_line() ? input_.size() : session_.get_decoder().key_list.remaining_bytes;
+  }
   // 0 unless the connection waits for the rest of a request.
   size_t get_incomplete_request_bytes() const {
     return state_ == Session::State::kNeedsInput && is_writable_ ? input_.size() : 0;

@@ -227,8 +227,9 @@ void ConnectionGroup::close_connections_if(const std::function<bool(Entry&)>& pr
 
 bool ConnectionGroup::should_evict(Entry& entry, bool are_lines_waiting, TimePoint now) const {
   Connection& connection = entry.connection;
-  if (are_lines_waiting && entry.budgeted_bytes > kMaxKeptRequestBytes &&
-      connection.is_line_stalled_for(kStallTimeout, now))
+  if (are_lines_waiting && connection.get_line_bytes() > kMaxKeptRequestBytes &&
+      connection.is_inactive_for(
+          kStallTimeout + (connection.is_replying() ? kWindowReadTime : Duration::zero()), now))
     return true;
   if (entry.budgeted_bytes <= Connection::kSmallBufferBytes) {
     return connection.get_incomplete_request_bytes() > kMaxKeptRequestBytes && is_tenant_full() &&

@@ -102,7 +102,10 @@ class EndpointTest : public testing::Test {
     std::this_thread::sleep_for(milliseconds(50));
     EXPECT_EQ(current.send_request("ms k 3\r\nnew\r\n"), "HD\r\n");
     const TimePoint stall_end = Clock::now();
+    const uint64_t initial_bytes = endpoint_->get_counters().bytes_read;
     gate_.is_open = true;
+    // The parts stand for bytes that the receive window holds back until the server reads.
+    ASSERT_TRUE(wait_until([&] { return endpoint_->get_counters().bytes_read > initial_bytes; }));
     for (size_t index = 0; index < part_count; ++index) {
       std::this_thread::sleep_for(milliseconds(3));
       ASSERT_TRUE(late.send_bytes(std::string(kPartBytes, 'v')));
@@ -588,6 +591,51 @@ TEST_F(EndpointTest, LinesThatWaitForTheirTurnStayInTheKernel) {
     return counters.evicted_connections > 0;
   }));
   EXPECT_LT(peak_bytes, 6 * kMiB);
+}
+
+// The line that has the turn grows too often to be closed.
+TEST_F(EndpointTest, PipelinedShortLinesNeedNoTurn) {
+  config_.max_buffered_bytes = 4 * kMiB;
+  large_endpoint_->update_config(config_);
+  const TcpClient owner(large_port_);
+  std::string long_line = "get";
+  for (int index = 0; index < 17'000; ++index) long_line += fmt::format(" {:0199}", index);
+  owner.send_bytes(long_line);
+  ASSERT_TRUE(wait_until([&] { return large_endpoint_->get_counters().bytes_read == long_line.size(); }));
+  const std::jthread sender([&](const std::stop_token& stop) {
+    for (; !stop.stop_requested(); std::this_thread::sleep_for(milliseconds(20))) owner.send_bytes(" k");
+  });
+  std::string pipeline;
+  for (int index = 0; index < 6; ++index) pipeline.append(long_line, 0, 5003).append("\r\n");
+  EXPECT_EQ(TcpClient(large_port_).send_request(pipeline + "mn\r\n", "MN\r\n"),
+            "END\r\nEND\r\nEND\r\nEND\r\nEND\r\nEND\r\nMN\r\n");
+}
+
+// The server sees a slow client's reads only every few seconds.
+TEST_F(EndpointTest, WaitingLineClosesNoSlowReader) {
+  TestClient(large_harness_).set("k", std::string(4000, 'v'));
+  std::string long_line = "get";
+  for (int index = 0; index < 20'000; ++index) long_line += fmt::format(" {:0199}", index);
+  const TcpClient owner(large_port_);
+  owner.send_bytes(long_line);
+  ASSERT_TRUE(wait_until([&] { return large_endpoint_->get_counters().bytes_read == long_line.size(); }));
+  EXPECT_EQ(TcpClient(large_port_).send_request("mn\r\n"), "MN\r\n");  // The last turn is accounted.
+  config_.max_buffered_bytes = large_endpoint_->get_counters().buffered_bytes / 7 * 8;
+  large_endpoint_->update_config(config_);
+  const TcpClient reader(large_port_);
+  EXPECT_EQ(reader.send_request("mn\r\n"), "MN\r\n");
+  std::string request = "get";
+  for (int index = 0; index < 1500; ++index) request += " k";
+  const TimePoint start_time = Clock::now();
+  reader.send_bytes(request + "\r\nmn\r\n");
+  const TcpClient waiter(large_port_);
+  for (int index = 0; index < 100; ++index) {
+    if (index == 10) waiter.send_bytes(long_line.substr(0, 30'000));
+    owner.send_bytes(" k");
+    std::this_thread::sleep_for(milliseconds(20));
+  }
+  if (Clock::now() - start_time >= std::chrono::seconds(5)) GTEST_SKIP() << "The reader has stalled.";
+  EXPECT_TRUE(reader.receive_until("MN\r\n").ends_with("END\r\nMN\r\n"));
 }
 
 // Replies refer to values of this size in the cache, and copy them if the socket is full.
