@@ -20,6 +20,7 @@ displaces are a smaller share, so the state ends with the overflow, which was th
 
 **Cost.** Under saturating overwrites, a tenant whose items nearly fill it, or exceed it by a few percent, copies up to 31 bytes for each overwritten one instead of 15. Side by side on a busy machine, the tester's case ran 7% to 13%
 fewer requests. A tenant of 256 MiB ran within 5% of its earlier rate at 85%, 105% and 150% full, in one run each. At 105% its longest batch of 64 sets took 227 ms instead of 163.
+A tester (a model) measured 13% to 29% fewer overwrites in tenants that overflow by 2% to 8%, and no batch that waited over 50 ms.
 
 **Limit.** A tenant with usable leased pages keeps both doubled thresholds, since it demotes and buys pages for that garbage.
 

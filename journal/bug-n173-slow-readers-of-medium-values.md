@@ -1,4 +1,4 @@
-# n173: slow readers of values of 8 to 64 KiB held 1 MB each
+# n173: slow readers of values of 8 to 64 KiB held 1 MB each (open in part)
 
 Found by an independent tester (a model).
 
@@ -12,5 +12,9 @@ although the socket was full.
 
 **Fix.** A turn ends with the first send that leaves bytes over. The 500 clients then had 42 MiB buffered, and the 1,000 had 24
 MiB and no abort.
+
+**Open.** A reader of a compressed value of up to 64 KiB keeps its unsent rest, about 30 KB on average. 6,000 of them had 140 to 160 MiB
+buffered. Sending such values in pieces, as larger ones are, would decompress them in each turn, and was not tried.
+`test_slow_readers_of_compressed_values_stay_within_the_budget` is expected to fail.
 
 **Test.** `EndpointTest.SlowReadersOfMediumValuesStayWithinTheBound`, which fails without the fix.

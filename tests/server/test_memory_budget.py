@@ -147,3 +147,19 @@ def test_slow_readers_beyond_the_buffers_delay_no_other_line(fleet):
                     reader.socket.recv(50_000)
             time.sleep(0.1)
         assert select.select([client.socket], [], [], 0)[0]
+
+
+@pytest.mark.xfail(reason="n173: each reader keeps the unsent rest of a decompressed value",
+                   raises=(AssertionError, ConnectionError), strict=False)
+def test_slow_readers_of_compressed_values_stay_within_the_budget(fleet):
+    server = fleet.add_server("a", make_tenant("shop", "16MiB", max_buffered="4MiB"))
+    fleet.start()
+    server.connect("shop").set("page", b"<p>text</p>" * 5800)
+    with ExitStack() as stack:
+        readers = [stack.enter_context(closing(TextConnection(server.get_endpoint("shop")))) for _ in range(900)]
+        for reader in readers:
+            reader.send_bytes(b"get" + b" page" * 100 + b"\r\n")
+        for reader in readers:
+            reader.read_line()
+        time.sleep(0.5)
+    assert server.get_resident_bytes("VmHWM") <= get_budget_bytes(16, 4)
