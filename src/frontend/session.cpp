@@ -92,7 +92,6 @@ void Session::process_group(Call& call) {
     decoder_.offers_authentication = context_.policy->requires_authentication();
     decoder_.requires_authentication = decoder_.offers_authentication && !credential_;
   }
-  redate_input(call);
   // Authentication changes how the next request is decoded.
   const size_t group_size = decoder_.requires_authentication || has_upload() ? 1 : kGroupSize;
   const DecoderState initial_decoder = decoder_;
@@ -176,7 +175,6 @@ size_t Session::execute_operations(Call& call, std::string_view undecoded_input)
       if (requests[index].type != RequestType::kFlush) break;
       execute_flush(call, access, index);
     } else {
-      if (needs_own_date(call, index)) break;
       result = execute_operation(call, access, index);
     }
     if (result.status == Status::kNotAdmitted) [[unlikely]] {

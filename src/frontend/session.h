@@ -249,10 +249,6 @@ class Session final : private AccessClient {
   // Call at the end of process_requests. `previous_wait_time` is the lender wait time at its start.
   void update_lender_wait(Duration previous_wait_time);
   bool has_waited_for_lender(const Arrival& arrival) const;
-  // Gives the input's first request its own date, if it has joined others in the socket during a wait.
-  void redate_input(const Call& call);
-  // True if the batch's request at `index` should start a group, so that redate_input applies to it.
-  bool needs_own_date(const Call& call, size_t index) const;
   void poll_before_writes(Call& call);
   // Of the batch's request at `index`.
   WriteOrigin get_write_origin(const Call& call, size_t index) const;

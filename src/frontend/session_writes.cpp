@@ -67,22 +67,6 @@ bool Session::has_waited_for_lender(const Arrival& arrival) const {
          (lender_wait_end_poll_ && arrival.poll <= *lender_wait_end_poll_);
 }
 
-// The input lacks the uploaded bytes, so its size does not tell where an upload's command began.
-void Session::redate_input(const Call& call) {
-  if (has_upload() || !has_waited_for_lender(first_arrival_)) return;
-  const PollNumber poll = channel_.find_queued_poll(call.input.size());
-  first_arrival_.poll = std::max(first_arrival_.poll, poll);
-  later_arrival_.poll = std::max(later_arrival_.poll, poll);
-}
-
-bool Session::needs_own_date(const Call& call, size_t index) const {
-  const Operation& operation = context_.batch.get_operations()[index];
-  return index > 0 && operation.opcode >= Opcode::kSet && has_waited_for_lender(later_arrival_) &&
-         channel_.find_queued_poll(0) > later_arrival_.poll &&
-         context_.tenant.writes.find_overlap(operation.hash, WriteKind::kReplacement,
-                                             get_write_origin(call, index)) == Overlap::kSinceArrival;
-}
-
 // An upload's value can arrive after the call's poll.
 void Session::poll_before_writes(Call& call) {
   if (call.poll && call.progress.upload_bytes == 0) return;

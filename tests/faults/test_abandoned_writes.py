@@ -5,13 +5,14 @@ import random
 import signal
 import socket
 import time
+from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 
 import pytest
 
 from faults.history_run import HistoryRun
-from support.fleet import make_tenant
+from support.fleet import Fleet, make_tenant
 from support.processes import wait_until
 from support.remote_tenant import RemoteTenant
 from support.text_connection import TextConnection, format_store
@@ -76,12 +77,45 @@ def test_write_behind_a_remote_read_does_not_overwrite_a_newer_one(remote_tenant
     assert {key: current.get_value(key) for key in keys if current.get_value(key) not in (None, newer_value)} == {}
 
 
-def test_write_that_joins_requests_behind_a_lender_wait_keeps_its_value(fleet):
+def start_borrower(fleet: Fleet) -> tuple[RemoteTenant, Iterator[bytes]]:
+    """Returns a tenant whose reads wait 250 ms for a paused lender, and the keys of its borrowed items."""
     tenant = RemoteTenant(fleet, trading={"read_timeout": "250ms", "lease_term": "20s"})
     items = {b"borrowed%d" % index: os.urandom(1000) for index in range(2000)}
     assert tenant.server.connect("shop").set_many(items) == []
     tenant.demote_items()
-    borrowed_keys = iter(items)
+    return tenant, iter(items)
+
+
+def test_writes_that_nagle_holds_back_do_not_overwrite_their_retries(fleet):
+    tenant, borrowed_keys = start_borrower(fleet)
+    current = TextConnection(tenant.endpoint)
+
+    def has_no_old_value(trial: int) -> bool:
+        """False also if a slow machine ends the wait before the retries, or starts it after them."""
+        wait_until(lambda: current.get_value(next(borrowed_keys)) is not None, "a hit")
+        waiting = TextConnection(tenant.endpoint)
+        waiting.socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 0)
+        for _ in range(20):  # The server's kernel then delays its acknowledgements.
+            assert waiting.send_request(b"mn\r\n") == b"MN"
+        tenant.lender.pause()
+        waiting.send_bytes(b"touch %s 0 noreply\r\n" % next(borrowed_keys))
+        keys = [b"key%d-%d" % (trial, index) for index in range(20)]
+        for key in keys:
+            waiting.send_bytes(format_store(key, b"old"))
+            time.sleep(0.005)
+        for key in keys:
+            assert current.send_request(format_store(key, b"new")) == b"STORED"
+        assert [waiting.read_line() for _ in keys] == [b"STORED"] * len(keys)
+        waiting.close()
+        tenant.lender.send_signal(signal.SIGCONT)
+        return all(current.get_value(key) != b"old" for key in keys)
+
+    assert any(has_no_old_value(trial) for trial in range(5))
+
+
+@pytest.mark.xfail(reason="n148: requests in one socket share the date of the first", raises=AssertionError)
+def test_write_that_joins_requests_behind_a_lender_wait_keeps_its_value(fleet):
+    tenant, borrowed_keys = start_borrower(fleet)
     current = TextConnection(tenant.endpoint)
 
     def keeps_later_value() -> bool:

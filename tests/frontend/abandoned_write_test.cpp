@@ -366,18 +366,14 @@ class WriteBehindALenderTest : public testing::Test {
   // Returns the replies to `requests`. `newer_requests` are executed during the wait.
   std::string send_behind_touch(const std::string& requests, const std::string& newer_requests,
                                 std::chrono::milliseconds wait_time = std::chrono::milliseconds(200)) {
-    start_touch(wait_time);
-    current_.send_request(newer_requests);
-    return late_.send_request(requests);
-  }
-
-  void start_touch(std::chrono::milliseconds wait_time = std::chrono::milliseconds(200)) {
     current_.send_request("ms borrowed 1\r\n1\r\n");
     demote_all_items(harness_);
     late_.record_arrival();
     late_.delay_next_read(wait_time);
     late_.append_input("touch borrowed 0 noreply\r\n");
     EXPECT_EQ(late_.run_turn(), "");
+    current_.send_request(newer_requests);
+    return late_.send_request(requests);
   }
 
   CacheHarness harness_{kTieredCache};
@@ -436,23 +432,10 @@ TEST_F(WriteBehindALenderTest, BatchThatInheritsTheDateOfTheWaitKeepsItsValue) {
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(late_.send_request("ms k 1 q\r\n3\r\nmg k\r\n"), "HD\r\n"), "EN");
 }
 
-TEST_F(WriteBehindALenderTest, WriteThatJoinsWaitingRequestsHasItsOwnDate) {
-  start_touch();
-  current_.send_request("ms a 1\r\n2\r\nms b 1\r\n2\r\nms c 1\r\n2\r\nms d 1\r\n2\r\n");
-  const std::string earlier_bytes = "ms a 1\r\n1\r\nm";
-  const std::string later_bytes =
-      "s b 1\r\n1\r\nms c 1\r\n3\r\nmd d\r\nms d 1 ME\r\n3\r\nmg a\r\nmg b\r\nmg c v\r\nmg d v\r\n";
-  late_.record_queued_bytes(later_bytes.size());
-  EXPECT_EQ(late_.send_request(earlier_bytes + later_bytes),
-            "HD\r\nHD\r\nHD\r\nHD\r\nHD\r\nEN\r\nEN\r\nVA 1\r\n3\r\nVA 1\r\n3\r\n");
-}
-
-TEST_F(WriteBehindALenderTest, UploadKeepsTheDateOfItsCommand) {
-  start_touch();
-  current_.send_request("ms k 1\r\n2\r\n");
-  late_.record_queued_bytes(30'000);
-  EXPECT_EQ(late_.send_request("ms k 30000\r\n" + std::string(29'990, 'v') + "vvvvvvvvvv"), "");
-  EXPECT_EQ(late_.send_request("\r\nmg k\r\n"), "HD\r\nEN\r\n");
+TEST_F(WriteBehindALenderTest, LaterWriteThatSharesTheDateOfAWaitingRequestKeepsItsValue) {
+  EXPECT_EQ(send_behind_touch("mn\r\n", "ms k 1\r\n1\r\n"), "MN\r\n");
+  // Open: a write that joins `mn` in the socket after the other connection's reply has the date of `mn`.
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(late_.send_request("ms k 1 q\r\n2\r\nmg k\r\n"), "HD\r\n"), "EN");
 }
 
 // Expected to fail: n141. These are also the requests of the two handover tests below.

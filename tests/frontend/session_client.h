@@ -56,11 +56,6 @@ class SessionClient : private PageReader, private ClientChannel {
   // The following requests have arrived now, and wait in the socket.
   void record_arrival() { session_.record_input({.poll = context_.tenant.arrivals.get_next_poll()}, {}); }
   void record_arrival(const Arrival& arrival) { session_.record_input(arrival, {}); }
-  // The last `byte_count` bytes of the next request have arrived now, behind the others.
-  void record_queued_bytes(size_t byte_count) {
-    queued_bytes_ = byte_count;
-    queued_poll_ = get_next_poll();
-  }
   PollNumber get_next_poll() const { return context_.tenant.arrivals.get_next_poll(); }
   ArrivalMonitor& get_arrival_monitor() const { return context_.tenant.arrivals; }
   PendingFills& get_pending_fills() const { return context_.tenant.pending_fills; }
@@ -92,9 +87,7 @@ class SessionClient : private PageReader, private ClientChannel {
   bool confirm_open() override { return true; }
   WriterId get_writer_id() const override { return writer_id_; }
   PollNumber get_input_end_poll() const override { return kNoPoll; }
-  PollNumber find_queued_poll(size_t input_bytes) override {
-    return input_bytes <= queued_bytes_ ? queued_poll_ : 0;
-  }
+  PollNumber find_queued_poll(size_t /*input_bytes*/) override { return 0; }
   IpAddress get_peer_address() const override { return {}; }
 
   CacheHarness& harness_;
@@ -114,8 +107,6 @@ class SessionClient : private PageReader, private ClientChannel {
   const WriterId writer_id_{next_descriptor++, 0};
   PeerState peer_state_ = PeerState::kOpen;
   bool is_woken_ = false;
-  size_t queued_bytes_ = 0;
-  PollNumber queued_poll_ = 0;
   ByteBuffer input_;
   std::string_view unread_request_;
   std::string replies_;
