@@ -13,7 +13,7 @@ Replies do not tell the two clients apart: a reply also carries the window updat
 **Cost.** A healthy client that had a backlog during the wait, and goes on with batches of 32 KiB without a gap of 8 round trips, keeps the date for up to 16 MiB. Until then, a key that another connection has written
 since that date misses: see bug-n148-open-set-expires-without-race.md.
 
-**Limit.** Only a read that has timed out counts as a wait. With a `read_timeout` above 50 ms, a shorter delay of the lender causes no doubt.
+**Limit.** Only a read that has timed out counts as a wait. With a `read_timeout` above 50 ms, a shorter delay of the lender causes no doubt: see bug-n179-late-close-unmarked-wait.md.
 
 **Tests.** `WriteBehindALenderTest.OvertakenValueThatArrivesInParts*`, `OvertakenValueInAHeldBackPipeline*` and `OvertakenValueIsNeverServedAfterPauses*` failed without their fixes.
 

@@ -393,6 +393,19 @@ TEST_F(WriteBehindALenderTest, OvertakenValueIsNeverServed) {
   }
 }
 
+// Expected to fail: n179. Only a read that has timed out counts as a wait.
+TEST_F(WriteBehindALenderTest, OvertakenValueBehindAnUnmarkedWaitIsNeverServed) {
+  current_.send_request("ms borrowed 1\r\n1\r\n");
+  demote_all_items(harness_);
+  late_.record_arrival();
+  late_.delay_next_read(std::chrono::milliseconds(120), false);
+  late_.append_input("touch borrowed 0 noreply\r\n");
+  EXPECT_EQ(late_.run_turn(), "");
+  current_.send_request("ms k 1\r\n2\r\n");
+  const std::string replies = late_.send_request("ms k 1 q\r\n1\r\nmg k v\r\n");
+  EXPECT_NONFATAL_FAILURE(EXPECT_NE(replies, "VA 1\r\n1\r\n"), "VA 1");
+}
+
 TEST_F(WriteBehindALenderTest, OvertakenValueThatArrivesInPartsIsNeverServed) {
   for (const size_t value_bytes : {10, 30'000}) {
     EXPECT_EQ(send_behind_touch("ms k " + std::to_string(value_bytes) + "\r\nv", "ms k 1\r\n2\r\n"), "");

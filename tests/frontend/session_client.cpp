@@ -90,7 +90,7 @@ void SessionClient::read(std::span<PageRead> reads, std::function<void()> on_com
   ++round_trip_count_;
   reader_.read(reads, std::move(on_complete));
   if (const auto delay = std::exchange(read_delay_, std::nullopt)) {
-    reads.front().was_delayed = true;
+    reads.front().was_delayed = has_read_timed_out_;
     harness_.advance_time(*delay);
   }
 }

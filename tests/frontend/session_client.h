@@ -46,7 +46,10 @@ class SessionClient : private PageReader, private ClientChannel {
   // Of each send of repeatable bytes.
   void set_max_sent_bytes(size_t byte_count) { max_sent_bytes_ = byte_count; }
   // The next round of remote reads takes `delay`, as in an outage of the lender.
-  void delay_next_read(std::chrono::milliseconds delay) { read_delay_ = delay; }
+  void delay_next_read(std::chrono::milliseconds delay, bool has_timed_out = true) {
+    read_delay_ = delay;
+    has_read_timed_out_ = has_timed_out;
+  }
   // The next round of remote reads has to wait for its share.
   void defer_next_read() { defers_read_ = true; }
   size_t get_requested_share_bytes() const { return requested_share_bytes_; }
@@ -100,6 +103,7 @@ class SessionClient : private PageReader, private ClientChannel {
   Session::Limits limits_;
   size_t max_sent_bytes_ = SIZE_MAX;
   std::optional<std::chrono::milliseconds> read_delay_;
+  bool has_read_timed_out_ = false;
   bool defers_read_ = false;
   size_t requested_share_bytes_ = 0;
   bool receives_values_ = false;
