@@ -11,6 +11,6 @@ After 400,000 sets, so did a key that nobody had written.
 
 **Cost.** A write still takes 8 bytes, so its age has 16 bits. In a block that spans more polls, it is rounded to a later poll, by at most 1/32,768 of that span. Descriptors from 65,535 count as another connection's.
 
-**Limit.** Such a stream counts as idle for the limit of n142: other connections' 250,000 writes during it still refuse its last sets, and so can fewer that are dropped among its own.
+**Limit.** Such a stream counts as idle for the limit of n142: other connections' 250,000 writes during it still refuse its last sets, and so can fewer that are dropped among its own. See also bug-n180-second-loader-overtakes-itself.md.
 
 **Tests.** `DelayedWriteTest.OwnRetiredWrite*` and `OwnDroppedWrites*` failed without the fix. `RetiredWritesTest.NoWriteOfAnotherConnectionIsForgotten` checks the other direction.

@@ -247,6 +247,24 @@ TEST(RetiredWritesTest, RepeatedWritesOfFewKeysDropNoKey) {
   }
 }
 
+// Expected to fail: n180. The merged write has the later poll and no writer.
+TEST(RetiredWritesTest, WriteBeforeAConnectionDoesNotOvertakeItsRepeatedWrite) {
+  constexpr uint32_t kKeyCount = 600;
+  constexpr uint32_t kSecondDescriptor = 6;
+  RetiredWrites retired;
+  const TimePoint now = Clock::now();
+  PollNumber poll = 0;
+  for (const uint32_t descriptor : {5U, kSecondDescriptor}) {
+    std::vector<RetiredWrites::Write> writes;
+    writes.reserve(kKeyCount);
+    for (uint32_t key = 0; key < kKeyCount; ++key) writes.push_back({key, ++poll, descriptor});
+    retired.add_writes(writes, 8 * kKiB, now);
+  }
+  EXPECT_NONFATAL_FAILURE(
+      EXPECT_FALSE(retired.may_contain_write(kKeyCount - 1, kKeyCount + 1, now, 0, kSecondDescriptor)),
+      "may_contain_write");
+}
+
 TEST(RetiredWritesTest, NoWriteOfAnotherConnectionIsForgotten) {
   std::mt19937_64 random(1);
   const TimePoint now = Clock::now();
