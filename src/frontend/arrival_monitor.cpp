@@ -23,8 +23,6 @@ constexpr int kMaxAcceptsPerPoll = 32;
 constexpr Duration kScanInterval = std::chrono::milliseconds(10);
 // The resolution of RecentPolls.
 constexpr Duration kRecentPollInterval = std::chrono::seconds(1);
-// Of a QueuedInput, which then takes 8 KiB. Further bytes share the last date.
-constexpr size_t kMaxRangeCount = 512;
 
 // Returns nothing if the kernel does not tell.
 std::optional<size_t> count_unread_bytes(int descriptor) {
@@ -34,49 +32,6 @@ std::optional<size_t> count_unread_bytes(int descriptor) {
 }
 
 }  // namespace
-
-void QueuedInput::start_recording(uint64_t read_bytes, size_t max_bytes) {
-  if (is_recording_) return;
-  const std::scoped_lock lock(mutex_);
-  read_bytes_ = read_bytes;
-  max_bytes_ = max_bytes;
-  unread_bytes_.reset();
-  is_recording_ = has_started_ = true;
-}
-
-void QueuedInput::stop_recording(int descriptor, PollNumber next_poll) {
-  if (!is_recording_) return;
-  const std::scoped_lock lock(mutex_);
-  add_range(descriptor, next_poll);
-  is_recording_ = false;
-}
-
-void QueuedInput::clear_dates() {
-  if (!std::exchange(has_started_, false)) return;
-  const std::scoped_lock lock(mutex_);
-  is_recording_ = false;
-  ranges_ = std::vector<Range>();
-}
-
-void QueuedInput::record_poll(int descriptor, PollNumber poll) {
-  if (!is_recording_) return;
-  const std::scoped_lock lock(mutex_);
-  if (is_recording_) add_range(descriptor, poll);
-}
-
-// Bytes that arrive after one count cause an event, so no poll between that count and `poll` has found them.
-void QueuedInput::add_range(int descriptor, PollNumber poll) {
-  if (unread_bytes_ >= max_bytes_ || ranges_.size() == kMaxRangeCount) return;
-  const size_t unread_bytes = count_unread_bytes(descriptor).value_or(max_bytes_);
-  if (unread_bytes_ && unread_bytes > *unread_bytes_) ranges_.push_back({read_bytes_ + *unread_bytes_, poll});
-  unread_bytes_ = unread_bytes;
-}
-
-PollNumber QueuedInput::find_poll(uint64_t offset) {
-  const std::scoped_lock lock(mutex_);
-  const auto next_range = std::ranges::upper_bound(ranges_, offset, {}, &Range::first_offset);
-  return next_range == ranges_.begin() ? 0 : std::prev(next_range)->poll;
-}
 
 PollNumber RecentPolls::add_poll(PollNumber poll, TimePoint now) {
   if (intervals_.empty() || now >= intervals_.back().end_time)
@@ -172,7 +127,6 @@ bool ArrivalMonitor::collect_events(PollNumber poll) {
       ++socket_count;
       if ((events[index].events & (EPOLLRDHUP | EPOLLHUP | EPOLLERR)) != 0) socket->has_closed = true;
       record_unread_bytes(*socket, poll);
-      socket->queued_input.record_poll(socket->descriptor, poll);
     }
   }
   return has_backlog;

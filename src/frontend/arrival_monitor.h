@@ -16,8 +16,6 @@
 #include <functional>
 #include <map>
 #include <mutex>
-#include <optional>
-#include <vector>
 
 #include "base/address.h"
 #include "base/clock.h"
@@ -27,43 +25,6 @@ namespace memtide {
 
 using PollNumber = uint64_t;
 inline constexpr PollNumber kNoPoll = UINT64_MAX;
-
-// Dates the bytes that join others in a socket while its reader waits for the cache. They would otherwise
-// share the date of the first. Offsets count from the start of the stream.
-//
-// Polls call record_poll. Only the reader calls the other methods.
-class QueuedInput {
- public:
-  // Requires that the client's kernel holds no bytes back. `read_bytes` is the offset of the first unread
-  // byte. The receive window may be full once `max_bytes` are unread, so later bytes get no date of their
-  // own.
-  void start_recording(uint64_t read_bytes, size_t max_bytes);
-  // Must precede each read. `next_poll` is the first that has not completed.
-  void stop_recording(int descriptor, PollNumber next_poll);
-  // Replaces stop_recording if the dates are not needed.
-  void clear_dates();
-  // Call for each poll that reports the socket.
-  void record_poll(int descriptor, PollNumber poll);
-  // The byte at `offset` has arrived after all polls before the result, which is 0 if it has no date.
-  PollNumber find_poll(uint64_t offset);
-
- private:
-  struct Range {
-    uint64_t first_offset = 0;
-    PollNumber poll = 0;
-  };
-
-  // Requires the mutex.
-  void add_range(int descriptor, PollNumber poll);
-
-  std::mutex mutex_;
-  std::atomic<bool> is_recording_{false};
-  bool has_started_ = false;  // Since clear_dates. Polls do not use it.
-  uint64_t read_bytes_ = 0;
-  size_t max_bytes_ = 0;
-  std::optional<size_t> unread_bytes_;  // At the latest poll of this recording.
-  std::vector<Range> ranges_;           // By offset.
-};
 
 // What a monitor and the reader of one socket share.
 struct MonitoredSocket : boost::intrusive::list_base_hook<> {
@@ -85,7 +46,6 @@ struct MonitoredSocket : boost::intrusive::list_base_hook<> {
   // Written by the reader: unread bytes have arrived after the start of this poll, which may report earlier
   // ones.
   std::atomic<PollNumber> drained_poll{0};
-  QueuedInput queued_input;
 };
 
 // Tells the polls of the last kMaxAge from the older ones. Not thread-safe.

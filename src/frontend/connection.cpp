@@ -92,7 +92,6 @@ void Connection::run_turn(TimePoint now, size_t work_bytes, size_t free_bytes) {
     if (state_ == Session::State::kNeedsPeerState) read_ahead(work_bytes);
   }
   arrival_.end_turn(*socket_, session_.get_pending_poll(), has_replied_);
-  if (is_awaiting_remote() || is_blocked()) record_queued_input();
   done_bytes += count_transferred_bytes() - initial_bytes;
   const bool is_idle = state_ == Session::State::kNeedsInput && is_writable_ && !is_readable_ &&
                        !session_.has_upload() && !has_long_line();
@@ -139,18 +138,6 @@ size_t Connection::process_input(TimePoint now, const Session::Limits& limits) {
                limits.work_bytes);
   if (has_ended_ && state_ == Session::State::kNeedsInput) state_ = Session::State::kClosed;
   return hidden_bytes;
-}
-
-void Connection::record_queued_input() {
-  if (is_readable_ || arrival_.has_backlog() || arrival_.is_after_stall()) return;
-  socket_->get_monitored_state().queued_input.start_recording(arrival_.get_read_bytes(),
-                                                              InputArrival::kMinBacklogBytes);
-}
-
-// A closed connection keeps the earlier date, which also covers a request that the network has delayed.
-PollNumber Connection::find_queued_poll(size_t input_bytes) {
-  if (get_peer_state() == PeerState::kClosed) return 0;
-  return socket_->get_monitored_state().queued_input.find_poll(arrival_.get_read_bytes() - input_bytes);
 }
 
 // By all connections of the group.
@@ -228,12 +215,6 @@ size_t Connection::receive_bytes(std::span<char> destination) {
 
 size_t Connection::read_socket(std::span<char> destination, Arrival& arrival, TimePoint& arrival_time) {
   if (!is_readable_) return 0;
-  if (QueuedInput& queued_input = socket_->get_monitored_state().queued_input;
-      session_.is_behind_lender_wait()) {
-    queued_input.stop_recording(get_descriptor(), socket_->get_monitor().get_next_poll());
-  } else {
-    queued_input.clear_dates();
-  }
   arrival = arrival_.begin_read(*socket_, session_.get_pending_poll() != kNoPoll);
   const auto [result, wall_time] = socket_->receive_bytes(destination);
   has_ended_ |= result == 0 || (result < 0 && errno != EAGAIN);

@@ -137,9 +137,6 @@ class Connection final : private ClientChannel {
   bool expects_delayed_bytes(size_t new_bytes);
   WriterId get_writer_id() const override { return socket_->get_writer_id(); }
   PollNumber get_input_end_poll() const override { return arrival_.get_input_end_poll(*socket_); }
-  // Starts to date the requests that arrive during a wait, unless a window may have held them back.
-  void record_queued_input();
-  PollNumber find_queued_poll(size_t input_bytes) override;
   IpAddress get_peer_address() const override { return socket_->get_address(); }
   size_t send_replies(ReplyBuffer& replies, size_t repeatable_bytes) override;
   bool has_unsent_replies() const override { return has_short_write_; }

@@ -65,7 +65,6 @@ class InputArrival {
   // A poll that has started, or will start, after the arrival of all bytes that have been read. kNoPoll if
   // none is known.
   PollNumber get_input_end_poll(ClientSocket& socket) const;
-  uint64_t get_read_bytes() const { return total_bytes_; }
   // True if the rest of a backlog that has waited for the server may still be in the network.
   bool is_after_stall() const { return Clock::now() < stall_recovery_end_; }
   // Bytes that were held back arrive within this time of the read that opens the window.

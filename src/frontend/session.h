@@ -60,8 +60,6 @@ class ClientChannel {
   virtual WriterId get_writer_id() const = 0;
   // See InputArrival::get_input_end_poll.
   virtual PollNumber get_input_end_poll() const = 0;
-  // QueuedInput::find_poll for the first of the last `input_bytes` that have been received.
-  virtual PollNumber find_queued_poll(size_t input_bytes) = 0;
   virtual IpAddress get_peer_address() const = 0;
 
  protected:
@@ -119,8 +117,6 @@ class Session final : private AccessClient {
   void record_input(const Arrival& arrival, TimePoint time);
   // Dates the first request that has been received, at least in part, and not executed. Otherwise kNoPoll.
   PollNumber get_pending_poll() const { return has_pending_request_ ? first_arrival_.poll : kNoPoll; }
-  // True if the latest input has waited for a lender for so long that its client may have timed out.
-  bool is_behind_lender_wait() const { return has_waited_for_lender(later_arrival_); }
   TimePoint get_fill_deadline() const {
     if (authentication_wait_) return authentication_wait_->retry_time;
     return awaits_copy_lease() ? TimePoint::max() : fill_wait_->deadline;

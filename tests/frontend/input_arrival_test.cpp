@@ -217,47 +217,6 @@ TEST_F(InputArrivalTest, QueuedConnectionIsDatedByTheFirstPollAfterItsArrival) {
               &socket == &sockets.back() ? second_poll : first_poll);
 }
 
-class QueuedInputTest : public InputArrivalTest {
- protected:
-  void queue_bytes(size_t byte_count) {
-    const size_t unread_bytes = socket_->count_readable_bytes() + byte_count;
-    client_.send_bytes(std::string(byte_count, 'x'));
-    EXPECT_TRUE(wait_until([&] { return socket_->count_readable_bytes() == unread_bytes; }));
-  }
-
-  QueuedInput& input_ = socket_->get_monitored_state().queued_input;
-};
-
-TEST_F(QueuedInputTest, BytesAreDatedByTheFirstPollAfterTheirArrival) {
-  input_.start_recording(100, 1000);
-  queue_bytes(10);
-  EXPECT_TRUE(wait_until(
-      [&] { return monitor_.poll_sockets() > 0 && socket_->get_monitored_state().unread_poll != kNoPoll; }));
-  const PollNumber earlier_poll = monitor_.poll_sockets();
-  queue_bytes(10);
-  EXPECT_TRUE(wait_until([&] { return monitor_.poll_sockets() > 0 && input_.find_poll(110) > 0; }));
-  const PollNumber second_poll = monitor_.get_started_poll();
-  queue_bytes(10);
-  input_.stop_recording(socket_->get_descriptor(), monitor_.get_next_poll());
-  EXPECT_EQ(input_.find_poll(109), 0U);
-  EXPECT_GT(input_.find_poll(110), earlier_poll);
-  EXPECT_EQ(input_.find_poll(119), second_poll);
-  EXPECT_EQ(input_.find_poll(120), monitor_.get_next_poll());
-  input_.clear_dates();
-  EXPECT_EQ(input_.find_poll(120), 0U);
-}
-
-TEST_F(QueuedInputTest, BytesBehindAFullWindowGetNoLaterDate) {
-  input_.start_recording(0, 20);
-  queue_bytes(10);
-  input_.record_poll(socket_->get_descriptor(), 5);
-  queue_bytes(10);
-  input_.record_poll(socket_->get_descriptor(), 6);
-  queue_bytes(10);
-  input_.stop_recording(socket_->get_descriptor(), 7);
-  EXPECT_EQ(input_.find_poll(25), 6U);
-}
-
 class StallRecoveryTest : public InputArrivalTest {
  protected:
   void read_stalled_backlog() {

@@ -90,7 +90,6 @@ class SessionClient : private PageReader, private ClientChannel {
   bool confirm_open() override { return true; }
   WriterId get_writer_id() const override { return writer_id_; }
   PollNumber get_input_end_poll() const override { return kNoPoll; }
-  PollNumber find_queued_poll(size_t /*input_bytes*/) override { return 0; }
   IpAddress get_peer_address() const override { return {}; }
 
   CacheHarness& harness_;
