@@ -101,9 +101,10 @@ def test_writes_that_nagle_holds_back_do_not_overwrite_their_retries(fleet):
         waiting.send_bytes(b"touch %s 0 noreply\r\n" % next(borrowed_keys))
         keys = [b"key%d-%d" % (trial, index) for index in range(20)]
         for key in keys:
+            if key != keys[-1]:  # The last set is then sent while bytes are unacknowledged.
+                time.sleep(0.005)
             waiting.send_bytes(format_store(key, b"old"))
-            time.sleep(0.005)
-        for key in keys:
+        for key in reversed(keys):
             assert current.send_request(format_store(key, b"new")) == b"STORED"
         assert [waiting.read_line() for _ in keys] == [b"STORED"] * len(keys)
         waiting.close()
