@@ -19,6 +19,13 @@ Items lost in consecutive drains, on real processes:
 **Wrong guess.** The rest looked like the curve's sampling error. A further margin of 1/128 did not help (195 to 588 items in 4 of 18 stops), and
 changed a market test. A trace then showed that the needed pages equal the used ones.
 
+**The feedback loop.** The tester later lost 9% to 18% of 4.4 GiB in three default drains. Each eviction lowered the needed pages, so more pages went back
+as "not needed", until the replacement arrived. The fix above removes the first eviction of that case: two reruns lost nothing, nor did two drains whose
+replacement was paused for 2 s. Any other eviction could still start the loop. So a tenant without cold items that has evicted under a notice now returns
+no further pages until it can return them all, or gets a new notice. Applied to tenants with cold items too, that rule left a scan three pages in
+`MarketPolicyTest.SaleTakesMemoryFromAScan`. `NoticedPagesTest.EvictionsUnderNoticeMakeNoFurtherPagesReturnable` failed without the rule. No run on real
+processes showed the loop after the first fix, with or without the rule.
+
 **Open.** With tiny items, the index shrinks and frees a few local slots. The market counts them as free, but up to `head_limit` of them do not keep
 `free_remote_slot` from evicting for the remote reserve. `drain` does not count those evictions, since no notice has ended. Counting the remote
 deficit against the free local pages would change what every full borrower reports, and was not tried.

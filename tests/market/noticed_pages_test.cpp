@@ -50,6 +50,49 @@ TEST(NoticedPagesTest, ALargeRemoteTierKeepsAMarginOfItsOverhead) {
   EXPECT_EQ(count_returnable_pages(20), 977);
 }
 
+TEST(NoticedPagesTest, EvictionsUnderNoticeMakeNoFurtherPagesReturnable) {
+  CurveEstimator estimator(64 * kMiB);
+  TenantAccount account;
+  TimePoint now;
+  CacheCounters counters;
+  TenantState state{.settings = {.size_pages = 64}, .local_pages = 64, .noticed_pages = 100};
+  // Reports `item_pages` of unread items, and returns the count of returnable pages.
+  const auto report_usage = [&](uint32_t item_pages) {
+    now += 10ms;
+    const uint32_t remote_pages = state.remote_pages + state.noticed_pages;
+    const CacheUsage usage{.local_pages = 64,
+                           .remote_pages = remote_pages,
+                           .free_remote_pages = 64 + remote_pages - item_pages,
+                           .max_remote_pages = 1000,
+                           .item_count = item_pages * 256,
+                           .live_bytes = item_pages * kMiB};
+    account.apply_report(make_tenant_report(estimator, counters, usage, 1000, 1h, now), now);
+    account.apply_state(state, kMiB, {}, now);
+    return account.get_returnable_pages();
+  };
+  const uint32_t free_pages = report_usage(140);
+  ASSERT_GT(free_pages, 0);
+  ASSERT_LT(free_pages, 24);
+  state.noticed_pages -= free_pages;
+  ASSERT_EQ(report_usage(140), 0);
+  // Deletions free pages.
+  ASSERT_EQ(report_usage(135), 5);
+  state.noticed_pages -= 5;
+
+  counters[Counter::kEvictedBytes] += 5 * kMiB;
+  EXPECT_EQ(report_usage(130), 0);
+  EXPECT_EQ(report_usage(130), 0);
+  // A new notice takes free pages at once.
+  state.noticed_pages += 10;
+  EXPECT_EQ(report_usage(130), 15);
+  counters[Counter::kEvictedBytes] += 5 * kMiB;
+  EXPECT_EQ(report_usage(125), 0);
+  // The replacement has arrived.
+  state.remote_pages = state.noticed_pages - 20;
+  state.noticed_pages = 20;
+  EXPECT_EQ(report_usage(125), 20);
+}
+
 // The carts exceed their size by about 30 pages of the owner. The parameter is the owner's server: the carts'
 // own, or another.
 class ReloadNoticeTest : public testing::TestWithParam<size_t> {

@@ -37,6 +37,8 @@ void TenantAccount::apply_report(const TenantReport& report, TimePoint now) {
         (recent_evicted_bytes_ * old_share) + static_cast<double>(report.counters[Counter::kEvictedBytes] -
                                                                   previous.counters[Counter::kEvictedBytes]);
   }
+  has_evicted_under_notice_ |=
+      report.counters[Counter::kEvictedBytes] > previous.counters[Counter::kEvictedBytes];
   report_time_ = now;
   is_valuation_outdated_ = true;
 }
@@ -49,6 +51,7 @@ void TenantAccount::apply_state(const TenantState& state, uint32_t page_bytes, c
     evaluated_curve_.reset();
   }
   is_valuation_outdated_ |= !evaluated_curve_ || state.reserved_pages != state_.reserved_pages;
+  if (state.noticed_pages > state_.noticed_pages) has_evicted_under_notice_ = false;
   state_ = state;
   page_bytes_ = page_bytes;
   if (!report_.curve || !std::exchange(is_valuation_outdated_, false)) return;
@@ -163,7 +166,10 @@ uint32_t TenantAccount::get_returnable_pages() const {
   const uint32_t margin_pages =
       kMarginPages + 1 + (2 * get_round_trip_pages()) + static_cast<uint32_t>(std::max(tier_pages, 0.0F));
   const uint32_t retained_pages = std::min(get_valued_pages(), item_pages + margin_pages);
-  return subtract_saturating(state_.noticed_pages, subtract_saturating(retained_pages, get_held_pages()));
+  const uint32_t missing_pages = subtract_saturating(retained_pages, get_held_pages());
+  // Evictions lower `needed_pages_`, and a return of the difference would cause further evictions.
+  if (has_evicted_under_notice_ && needed_pages_ >= get_used_pages() && missing_pages > 0) return 0;
+  return subtract_saturating(state_.noticed_pages, missing_pages);
 }
 
 Price TenantAccount::get_remote_bid() const {

@@ -52,7 +52,8 @@ class TenantAccount {
   bool should_await_lent_pages() const;
   // How long it can wait for more pages.
   Duration get_affordable_notice() const;
-  // Those of the pages under notice that hold no valued items.
+  // Those of the pages under notice that hold no valued items. After an eviction under notice, a tenant
+  // without cold items returns none until it can return them all.
   uint32_t get_returnable_pages() const;
   Price get_bid() const { return valuation_.bids.get_price(get_position()); }
   // The bid for the next remote page. The first ones must also pay for get_opening_pages.
@@ -95,6 +96,7 @@ class TenantAccount {
   // Both decay over twice kLeadTime.
   double recent_growth_bytes_ = 0;
   double recent_evicted_bytes_ = 0;
+  bool has_evicted_under_notice_ = false;  // Since `state_.noticed_pages` last rose.
 
   std::shared_ptr<const MissCurve> evaluated_curve_;
   Valuation curve_valuation_;  // Of evaluated_curve_.
