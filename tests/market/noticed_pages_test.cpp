@@ -159,6 +159,14 @@ TEST_P(ReloadNoticeTest, LastsOneTermIfFewPagesAreIdle) {
   EXPECT_FALSE(fleet_.get_status(GetParam()).is_reloading);
 }
 
+TEST_P(ReloadNoticeTest, EndsWithinTwoTermsIfTheIdleServerStaysPaused) {
+  add_spare_server(kTestFloorPages);
+  fleet_.set_paused(spare_server_, true);
+  shrink_owner();
+  fleet_.run_for(9500ms);
+  EXPECT_FALSE(fleet_.get_status(GetParam()).is_reloading);
+}
+
 INSTANTIATE_TEST_SUITE_P(OwnerServers, ReloadNoticeTest, testing::Values(0, 1));
 INSTANTIATE_TEST_SUITE_P(OwnerServers, ModeChangeNoticeTest, testing::Values(1));
 

@@ -43,10 +43,12 @@ struct TrackerContext {
   Duration add_jitter(Duration interval);
   // How long the holder of a page that a reload needs has to find another. It outlasts a tolerated outage.
   Duration get_reload_notice() const { return lease_term; }
-  Duration get_max_reload_notice() const { return 2 * lease_term; }
+  // Less than two terms, after which a reload must be complete.
+  Duration get_max_reload_notice() const { return 9 * lease_term / 5; }
 
   NodeIdentity node;
   Duration lease_term;
+  TimePoint reload_time;      // When settings were last applied.
   uint32_t worker_count = 1;  // These two as in TrackerOptions.
   uint64_t max_borrower_connections = UINT64_MAX;
   TimePoint now;

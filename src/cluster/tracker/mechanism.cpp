@@ -48,7 +48,12 @@ Duration Mechanism::choose_reload_notice(uint32_t page_count) const {
   for (const Offer& offer : gossip.get_offer_cache().get_offers()) {
     idle_pages += offer.supply.idle_pages;
   }
-  return 2 * idle_pages >= page_count ? context.get_max_reload_notice() : context.get_reload_notice();
+  if (2 * idle_pages < page_count) {
+    return context.get_reload_notice();
+  }
+  // It counts from the reload, so that a notice in a later step does not delay the reload further.
+  return std::max<Duration>(context.get_reload_notice(),
+                            context.reload_time + context.get_max_reload_notice() - context.now);
 }
 
 void Mechanism::reclaim_required_pages() {

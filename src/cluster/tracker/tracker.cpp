@@ -92,6 +92,7 @@ Result<> Tracker::apply_settings(const TrackerSettings& settings, TimePoint now)
   const uint32_t old_required_pages = parts.pool.get_required_page_count();
   const TradingMode old_mode = parts.pool.get_mode();
   parts.context.max_bandwidth = settings.max_bandwidth;
+  parts.context.reload_time = parts.context.now;
   parts.pool.apply_settings(settings);
   parts.gossip.apply_settings(settings);
   parts.borrowing.notice_excess_pages();
