@@ -104,6 +104,36 @@ TEST(TenantAccountTest, UnreadWritesAwaitRequestedPagesUnlessTheTenantEvictsInAn
   EXPECT_FALSE(should_await_pages({.requested_pages = 8}, 0, /*has_misses=*/true));
 }
 
+TEST(TenantAccountTest, OwnerEndsANoticeIfItsWriterWaitsLongForRequestedPages) {
+  constexpr uint32_t kItemBytes = 4 * kKiB;
+  constexpr uint64_t kItemCount = 62 * kMiB / kItemBytes;
+  constexpr Duration kIdleAge = std::chrono::hours(1);
+  const auto count_urgent_pages = [&](Duration writer_wait, uint32_t gained_pages_per_report = 0) {
+    CurveEstimator estimator(128 * kMiB);
+    for (uint64_t key = 0; key < kItemCount; ++key) {
+      const KeyEvent event{
+          .hash = hash_integer(key, 1), .item_bytes = kItemBytes, .kind = KeyEvent::Kind::kStore};
+      if (estimator.is_sampled(event.hash)) estimator.record_events({&event, 1}, 0);
+    }
+    TenantState state{.settings = {.size_pages = 128, .idle_age = kIdleAge}, .local_pages = 64};
+    state.incoming_pages = 40;
+    state.requested_pages = 30;
+    CacheUsage usage{.local_pages = 64, .item_count = kItemCount, .live_bytes = kItemCount * kItemBytes};
+    TenantAccount account;
+    const TimePoint wait_start_time = TimePoint() + std::chrono::seconds(1);
+    for (TimePoint now; now <= wait_start_time + writer_wait; now += std::chrono::milliseconds(10)) {
+      usage.has_waiting_writer = now >= wait_start_time;
+      if (usage.has_waiting_writer) state.local_pages = usage.local_pages += gained_pages_per_report;
+      account.apply_report(make_tenant_report(estimator, {}, usage, 2000, kIdleAge, now), now);
+      account.apply_state(state, kMiB, {}, now);
+    }
+    return account.get_urgent_pages();
+  };
+  EXPECT_EQ(count_urgent_pages(std::chrono::milliseconds(40)), 0);
+  EXPECT_GT(count_urgent_pages(std::chrono::milliseconds(100)), 0);
+  EXPECT_EQ(count_urgent_pages(std::chrono::milliseconds(100), /*gained_pages_per_report=*/1), 0);
+}
+
 TEST(FillRateEstimatorTest, AnUnfinishedUploadIsGrowthAndAPeakOfCleaningIsNot) {
   FillRateEstimator fill;
   TenantReport report;

@@ -15,6 +15,9 @@ namespace {
 constexpr double kMinLiveShare = 1 - CacheUsage::kMaxGarbageShare;
 // Expiry and cleaning empty pages in bursts, which the fill takes again within this time.
 constexpr Duration kSurplusTime = 2 * kLeadTime;
+// A writer's wait after which requested pages no longer count as space. Idle pages arrive sooner, and the
+// cache defers eviction for long enough that a recall without notice still arrives.
+constexpr Duration kMaxRequestWait = std::chrono::milliseconds(50);
 
 uint32_t round_up_pages(double pages) {
   return static_cast<uint32_t>(std::clamp(std::ceil(pages), 0.0, 1e9));
@@ -39,6 +42,11 @@ void TenantAccount::apply_report(const TenantReport& report, TimePoint now) {
   }
   has_evicted_under_notice_ |=
       report.counters[Counter::kEvictedBytes] > previous.counters[Counter::kEvictedBytes];
+  const auto count_pages = [](const CacheUsage& usage) { return usage.local_pages + usage.remote_pages; };
+  if (!previous.usage.has_waiting_writer || !report.usage.has_waiting_writer ||
+      count_pages(report.usage) > count_pages(previous.usage)) {
+    writer_wait_start_time_ = now;
+  }
   report_time_ = now;
   is_valuation_outdated_ = true;
 }
@@ -139,7 +147,10 @@ uint32_t TenantAccount::get_other_usable_pages() const {
         subtract_saturating(report_.usage.local_pages, report_.usage.free_local_pages);
     return subtract_saturating(needed_pages_, occupied_pages) + state_.noticed_local_pages;
   }
-  return state_.remote_pages + state_.noticed_pages + state_.requested_pages - state_.overdue_requested_pages;
+  // A lender that answers can still take long, if it must first recall the requested pages.
+  const bool has_delayed_writer = report_time_ - writer_wait_start_time_ >= kMaxRequestWait;
+  return state_.remote_pages + state_.noticed_pages +
+         (has_delayed_writer ? 0 : state_.requested_pages - state_.overdue_requested_pages);
 }
 
 // Protected items also take the pages whose notice is a drain's or a reload's.

@@ -91,6 +91,8 @@ class TenantAccount {
   uint32_t page_bytes_ = 1;
   TenantReport report_;
   TimePoint report_time_;
+  // Each report since then has shown a waiting writer and no further page. Otherwise it is report_time_.
+  TimePoint writer_wait_start_time_;
   bool is_valuation_outdated_ = true;
   FillRateEstimator fill_;
   // Both decay over twice kLeadTime.
