@@ -4,7 +4,7 @@ Found by an independent tester (a model). It is a regression of N158's fix.
 
 **Symptom.** An owner of 128 MiB with a reservation of 200 MiB stored 110 MiB at 40 MB/s, under a limit of 10 MB/s, beside an idle server.
 The neighbor that held its pages lost about 30% of its items. Before N158's fix the fill took twice as long, the neighbor lost nothing, and the
-owner lost up to 0.14%.
+owner lost up to 0.1%.
 
 **Cause.** One write that waits 150 ms for an upload makes the owner count no empty remote page as space for a second. It takes its pages
 without notice at the writers' full rate, which the neighbor's uploads cannot match.
