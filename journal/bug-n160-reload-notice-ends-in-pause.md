@@ -19,7 +19,7 @@ under notice. With the idle server paused for good, its borrower kept 16,136 ite
 | 2 terms | Violations with seeds 132 and 353 | 1 of 11 |
 | 1.5 terms | A violation with seed 932 | 0 of 6 |
 | 1.5 terms, counted from the reload | None in 4,000 seeds | 6 of 11, at a higher load |
-| 1.8 terms, counted from the reload | None in 3,000 seeds | 0 of 9 |
+| 1.8 terms, counted from the reload | None in 10,000 seeds | 0 of 9 |
 
 **Rejected without building it.** Vacating later, by the measured rate alone, gains at most 1.5 s, and turns evictions of the oldest items into random losses if the rate falls.
 
