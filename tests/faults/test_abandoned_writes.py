@@ -318,15 +318,17 @@ def test_writes_on_consecutive_connections_keep_the_last_value(server):
 @pytest.mark.xfail(reason="n134: a close before the reply looks like a timeout", raises=AssertionError, strict=True)
 def test_buffered_write_before_a_close_is_stored(server):
     endpoint = server.get_endpoint("shop")
-    buffering, other = TextConnection(endpoint), TextConnection(endpoint)
-    assert buffering.get_value(b"cart") is None
-    assert other.send_request(format_store(b"cart", b"first")) == b"STORED"
-    server.pause()  # So that the write and the close arrive together.
-    buffering.send_bytes(format_store(b"cart", b"second") + b"quit\r\n")
-    buffering.socket.shutdown(socket.SHUT_WR)
-    server.send_signal(signal.SIGCONT)
-    wait_for_closes(other)
-    assert other.get_value(b"cart") == b"second"
+    other = TextConnection(endpoint)
+    for key in (b"cart%d" % trial for trial in range(10)):  # About 1 trial in 80 does not show the bug.
+        buffering = TextConnection(endpoint)
+        assert buffering.get_value(key) is None
+        assert other.send_request(format_store(key, b"first")) == b"STORED"
+        server.pause()  # So that the write and the close arrive together.
+        buffering.send_bytes(format_store(key, b"second") + b"quit\r\n")
+        buffering.socket.shutdown(socket.SHUT_WR)
+        server.send_signal(signal.SIGCONT)
+        wait_for_closes(other)
+        assert other.get_value(key) == b"second"
 
 
 def test_write_after_a_delayed_flush_is_stored(server):
