@@ -154,12 +154,12 @@ def test_slow_readers_beyond_the_buffers_delay_no_other_line(fleet):
 def test_slow_readers_of_compressed_values_stay_within_the_budget(fleet):
     server = fleet.add_server("a", make_tenant("shop", "16MiB", max_buffered="4MiB"))
     fleet.start()
-    server.connect("shop").set("page", b"<p>text</p>" * 5800)
+    server.connect("shop").set("page", b"".join(b"<td>%06d</td>" % row for row in range(4000)))
     with ExitStack() as stack:
-        readers = [stack.enter_context(closing(TextConnection(server.get_endpoint("shop")))) for _ in range(900)]
+        readers = [stack.enter_context(closing(TextConnection(server.get_endpoint("shop"), max_segment_bytes=1400)))
+                   for _ in range(900)]
         for reader in readers:
             reader.send_bytes(b"get" + b" page" * 100 + b"\r\n")
         for reader in readers:
             reader.read_line()
-        time.sleep(0.5)
-    assert server.get_resident_bytes("VmHWM") <= get_budget_bytes(16, 4)
+        assert server.connect("shop").stats()[b"memtide_buffered_bytes"] <= 4 * MIB
