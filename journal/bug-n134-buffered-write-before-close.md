@@ -16,4 +16,4 @@ another client had written the key since the connection's previous request, the 
 The server gets the same bytes at the same times, and a retransmission carries no mark. B's value is the newer in the first history, and A's in the second. Only a miss is right in both. With packets dropped for 1.2 s,
 real processes gave the second history, `quit` included, and the key missed in 20 of 20 trials. Trusting the `quit` would have served the old value there.
 
-**Test.** `test_buffered_write_before_a_close_is_stored` is expected to fail.
+**Test.** `test_buffered_write_before_a_close_is_stored` is expected to fail. About 1 trial in 80 keeps the value, for an unknown reason, so it has 10 trials and its mark is not strict.

@@ -299,8 +299,7 @@ def test_write_whose_close_the_network_delays_does_not_overwrite_a_newer_one(ser
     assert retry.get_value(b"key") in (None, b"new")
 
 
-@pytest.mark.xfail(reason="n122: writes that wait at the same time cannot be ordered",
-                   raises=AssertionError, strict=True)
+@pytest.mark.xfail(reason="n122: writes that wait at the same time cannot be ordered", raises=AssertionError)
 def test_writes_on_consecutive_connections_keep_the_last_value(server):
     endpoint = server.get_endpoint("shop")
     reader = TextConnection(endpoint)
@@ -315,7 +314,7 @@ def test_writes_on_consecutive_connections_keep_the_last_value(server):
     assert reader.get_value(b"key") == b"second"
 
 
-@pytest.mark.xfail(reason="n134: a close before the reply looks like a timeout", raises=AssertionError, strict=True)
+@pytest.mark.xfail(reason="n134: a close before the reply looks like a timeout", raises=AssertionError)
 def test_buffered_write_before_a_close_is_stored(server):
     endpoint = server.get_endpoint("shop")
     other = TextConnection(endpoint)

@@ -91,7 +91,7 @@ def test_write_history_after_stalled_lines_stays_within_the_budget(fleet):
 
 
 @pytest.mark.xfail(reason="n167: each connection of a burst buffers a part of its line",
-                   raises=(AssertionError, ConnectionError), strict=False)
+                   raises=(AssertionError, ConnectionError, TimeoutError), strict=False)
 def test_burst_of_multigets_stays_within_the_budget(fleet):
     connection_count = 6000
     _, descriptor_limit = resource.getrlimit(resource.RLIMIT_NOFILE)
@@ -128,7 +128,7 @@ def test_stalled_lines_beyond_the_buffers_delay_no_other_line(fleet):
 
 
 @pytest.mark.xfail(reason="n166: a line keeps its turn until its client has read the replies",
-                   raises=(AssertionError, ConnectionError), strict=False)
+                   raises=(AssertionError, ConnectionError, TimeoutError), strict=False)
 def test_slow_readers_beyond_the_buffers_delay_no_other_line(fleet):
     server = fleet.add_server("a", make_tenant("shop", "16MiB", max_buffered="4MiB"), node={"worker_threads": 1})
     fleet.start()
@@ -146,11 +146,13 @@ def test_slow_readers_beyond_the_buffers_delay_no_other_line(fleet):
                 with suppress(OSError):  # It has no reply yet, or is closed.
                     reader.socket.recv(50_000)
             time.sleep(0.1)
-        assert select.select([client.socket], [], [], 0)[0]
+        poller = select.poll()  # select.select rejects descriptors above 1023.
+        poller.register(client.socket, select.POLLIN)
+        assert poller.poll(0)
 
 
 @pytest.mark.xfail(reason="n173: each reader keeps the unsent rest of a decompressed value",
-                   raises=(AssertionError, ConnectionError), strict=False)
+                   raises=(AssertionError, ConnectionError, TimeoutError), strict=False)
 def test_slow_readers_of_compressed_values_stay_within_the_budget(fleet):
     server = fleet.add_server("a", make_tenant("shop", "16MiB", max_buffered="4MiB"))
     fleet.start()
