@@ -14,5 +14,5 @@ items was missing, against 47% of the newest tenth.
 
 **Cost.** During a release, one step in each second visits the whole run.
 
-**Test.** `ProtectedOrderTest.AReleaseOfThousandsOfOldSegmentsKeepsTheLocalTier`, which lost 240 new items without the fix. It still loses 13: see the open part of N119.
+**Test.** `ProtectedOrderTest.AReleaseOfThousandsOfOldSegmentsKeepsTheLocalTier`, which lost 240 new items without the fix. The last 13 had the fourth cause of N119, and it now loses none.
 Two earlier versions passed without the fix. The released pages must also hold recent segments, which are moved and not evicted.
