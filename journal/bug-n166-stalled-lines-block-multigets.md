@@ -8,7 +8,7 @@ after 391 s. Release 0.2.0 does the same.
 **Cause.** Between three quarters of `max_buffered` and all of it, only the connection that had the lines' turn could be closed.
 Each stalled waiter in turn read its bytes, and got a whole new second. Those that held the three quarters were never closed.
 
-**Fix.** While lines wait on any worker, every client that has stalled with a line is closed. With 1,400 such clients, the line is
+**Fix.** While lines wait on any worker, every client that has stalled within a line is closed. With 1,400 such clients, the line is
 now answered in 1 ms. With 2,000 it took 0.07 s in one run, and 14 s in another.
 
 **Failed.** Counting the kernel's idle time, so that a wait for the turn does not restart the second, answered the 2,000 in 1 ms.

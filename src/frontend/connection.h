@@ -83,6 +83,9 @@ class Connection final : private ClientChannel {
   size_t get_budgeted_bytes() const {
     return get_buffered_bytes() - (remote_share_.is_held() ? session_.get_remote_bytes() : 0);
   }
+  bool is_within_line() const {
+    return state_ == Session::State::kNeedsInput && !input_.empty() && session_.get_missing_bytes() == 0;
+  }
   // True if the next turn would extend a long retrieval line, which cannot be executed in parts.
   bool has_long_line();
   // True if only the client can end the connection's wait.
@@ -92,10 +95,6 @@ class Connection final : private ClientChannel {
   bool is_replying() const { return !is_writable_; }
   // Requires is_waiting_for_client(). True if the client has neither sent nor read for `duration`.
   bool is_inactive_for(Duration duration, TimePoint now);
-  // Of a line that is incomplete, or whose keys are not all executed.
-  size_t get_line_bytes() const {
-    return is_within_line() ? input_.size() : session_.get_decoder().key_list.remaining_bytes;
-  }
   // 0 unless the connection waits for the rest of a request.
   size_t get_incomplete_request_bytes() const {
     return state_ == Session::State::kNeedsInput && is_writable_ ? input_.size() : 0;
@@ -115,9 +114,6 @@ class Connection final : private ClientChannel {
     std::optional<RequestScanner> scanner;  // After a stall.
   };
 
-  bool is_within_line() const {
-    return state_ == Session::State::kNeedsInput && !input_.empty() && session_.get_missing_bytes() == 0;
-  }
   size_t process_input(TimePoint now, const Session::Limits& limits);
   uint64_t count_transferred_bytes() const;
   // Returns the buffer that has the input, or null if nothing has arrived.

@@ -156,7 +156,8 @@ void ConnectionGroup::run_connection(Entry& entry, TimePoint now, size_t work_by
   backlog_end_ = std::max(backlog_end_, connection.get_backlog_end());
   await_backlog_end();
   account_buffers(entry);
-  if (entry.budgeted_bytes <= Connection::kSmallBufferBytes && !connection.has_long_line())
+  if (entry.budgeted_bytes <= Connection::kSmallBufferBytes &&
+      (connection.is_replying() || !connection.has_long_line()))
     release_line_turn(entry);
   schedule_connection(entry);
 }
@@ -227,9 +228,9 @@ void ConnectionGroup::close_connections_if(const std::function<bool(Entry&)>& pr
 
 bool ConnectionGroup::should_evict(Entry& entry, bool are_lines_waiting, TimePoint now) const {
   Connection& connection = entry.connection;
-  if (are_lines_waiting && connection.get_line_bytes() > kMaxKeptRequestBytes &&
-      connection.is_inactive_for(
-          kStallTimeout + (connection.is_replying() ? kWindowReadTime : Duration::zero()), now))
+  if (are_lines_waiting && connection.is_within_line() &&
+      connection.get_incomplete_request_bytes() > kMaxKeptRequestBytes &&
+      connection.is_inactive_for(kStallTimeout, now))
     return true;
   if (entry.budgeted_bytes <= Connection::kSmallBufferBytes) {
     return connection.get_incomplete_request_bytes() > kMaxKeptRequestBytes && is_tenant_full() &&

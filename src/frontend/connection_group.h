@@ -3,7 +3,7 @@
 // No connection waits for another's memory, since a stalled client would then stall healthy ones. Once the
 // group's buffers take a quarter of its share of `max_buffered`, turns leave next to nothing in them instead.
 // Only a long retrieval line cannot be handled so: once the tenant has three quarters of `max_buffered`,
-// one connection at a time extends one, and while others wait for that, clients that have stalled with a
+// one connection at a time extends one, and while others wait for that, clients that have stalled within a
 // retrieval line are closed. While the tenant exceeds `max_buffered`, so are those that have stalled with a
 // large buffer or within a request, the longest stall first.
 //

@@ -638,6 +638,28 @@ TEST_F(EndpointTest, WaitingLineClosesNoSlowReader) {
   EXPECT_TRUE(reader.receive_until("MN\r\n").ends_with("END\r\nMN\r\n"));
 }
 
+// Stalled uploads keep three quarters of max_buffered full.
+TEST_F(EndpointTest, ClientThatReadsNothingLeavesTheTurnOfItsNextLine) {
+  TestClient(large_harness_).set("k", std::string(7000, 'v'));
+  std::deque<TcpClient> stalled;
+  for (int index = 0; index < 480; ++index)
+    stalled.emplace_back(large_port_).send_bytes("ms upload 8000\r\n" + std::string(7000, 'v'));
+  ASSERT_TRUE(wait_until([&] { return large_endpoint_->get_counters().buffered_bytes > 480 * 7000; }));
+  config_.max_buffered_bytes = 4 * kMiB;
+  large_endpoint_->update_config(config_);
+  std::string line = "get k";
+  for (int index = 0; index < 110; ++index) line += fmt::format(" {:0199}", index);
+  line += "\r\n";
+  const TcpClient pipeliner(large_port_);
+  EXPECT_EQ(pipeliner.send_request("mn\r\n"), "MN\r\n");
+  const std::jthread sender([&] {
+    for (int index = 0; index < 2000 && pipeliner.send_bytes(line);) ++index;
+  });
+  std::this_thread::sleep_for(milliseconds(500));
+  EXPECT_EQ(TcpClient(large_port_).send_request(line, "END\r\n").size(), 7023);
+  pipeliner.shut_down_sending();
+}
+
 // Replies refer to values of this size in the cache, and copy them if the socket is full.
 TEST_F(EndpointTest, SlowReadersOfMediumValuesStayWithinTheBound) {
   config_.max_buffered_bytes = 4 * kMiB;
