@@ -50,3 +50,11 @@ def test_failed_reservation_lowers_no_shard_whose_surplus_is_partly_in_use(fleet
         client.set(f"cart:{index}", make_incompressible_value(str(index), 100_000))
     result = first.run_command("reserve", "sale", "40MiB", "--for", "1h", "--wait", expected_code=None)
     assert result.returncode == 0 or "were lowered" not in result.stderr, result.stderr
+
+
+@pytest.mark.xfail(reason="N190: a short reservation expires while the command waits to lower a shard",
+                   raises=AssertionError)
+def test_short_reservation_gets_the_pages_that_a_lowered_shard_releases(fleet):
+    first, _ = start_shards(fleet)
+    result = first.run_command("reserve", "sale", "40MiB", "--for", "3s", "--wait", expected_code=None)
+    assert result.returncode == 0, result.stderr

@@ -492,6 +492,21 @@ TEST_F(WriteBehindALenderTest, LockHasOneOwnerAfterAHandoverOnASharedConnection)
   EXPECT_EQ(current_.send_request("ms lock 1 ME\r\nC\r\nmg lock v\r\n"), "NS\r\nVA 1\r\nB\r\n");
 }
 
+// Expected to fail: n188. The second owner's replace shares the date of its connection's backlog.
+TEST_F(WriteBehindALenderTest, LockHasOneOwnerAfterARenewalByReplace) {
+  EXPECT_EQ(send_behind_touch("md lock\r\nms lock 1 ME\r\nB\r\n", "ms lock 1 ME\r\nA\r\n"), "HD\r\nHD\r\n");
+  EXPECT_EQ(late_.send_request("replace lock 0 60 1\r\nB\r\n"), "STORED\r\n");
+  current_.record_arrival();
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(current_.send_request("ms lock 1 ME\r\nC\r\n"), "NS\r\n"), "HD");
+}
+
+TEST_F(WriteBehindALenderTest, LockHasOneOwnerAfterARenewalByTouch) {
+  EXPECT_EQ(send_behind_touch("md lock\r\nms lock 1 ME\r\nB\r\n", "ms lock 1 ME\r\nA\r\n"), "HD\r\nHD\r\n");
+  EXPECT_EQ(late_.send_request("touch lock 60\r\n"), "TOUCHED\r\n");
+  current_.record_arrival();
+  EXPECT_EQ(current_.send_request("ms lock 1 ME\r\nC\r\nmg lock v\r\n"), "NS\r\nVA 1\r\nB\r\n");
+}
+
 TEST_F(WriteBehindALenderTest, ListHasEachElementAfterAHandoverOnASharedConnection) {
   EXPECT_EQ(send_behind_touch("md list\r\nms list 1 MA N0\r\nB\r\n", "ms list 1 MA N0\r\nA\r\n"),
             "HD\r\nHD\r\n");

@@ -167,6 +167,42 @@ TEST_P(ReloadNoticeTest, EndsWithinTwoTermsIfTheIdleServerStaysPaused) {
   EXPECT_FALSE(fleet_.get_status(GetParam()).is_reloading);
 }
 
+// A reload takes kMovedPages from a lender's tenant, and a new tenant with that floor fills. The only idle
+// server is paused. Returns the count of pages whose items the borrower loses.
+double measure_loss_for_added_tenant(bool uses_two_reloads) {
+  constexpr uint32_t kMovedPages = 24;
+  TestFleet fleet(TradingMode::kFleet, 1h);
+  TestTenant& borrower = fleet.add_empty_tenant(0);
+  const TestTenant& owner = fleet.add_empty_tenant(1);
+  fleet.run_for(2s);
+  borrower.start_writes(kTestTenantPages + 44, 4s);
+  fleet.run_for(6s);
+  fleet.add_empty_tenant(2);
+  fleet.run_for(3s);
+  fleet.set_paused(2, true);
+  const auto shrink_owner = [&] {
+    fleet.reload_tenant(owner, [](TenantSettings& settings) { settings.size_pages -= kMovedPages; });
+  };
+  if (uses_two_reloads) {
+    shrink_owner();
+    fleet.run_for(500ms);
+  }
+  TestTenant& added = fleet.add_empty_tenant(1);
+  fleet.reload_tenant(
+      added, [](TenantSettings& settings) { settings.size_pages = settings.floor_pages = kMovedPages; });
+  if (!uses_two_reloads) shrink_owner();
+  added.start_writes(kMovedPages - 4, 6s);
+  fleet.run_for(12s);
+  return borrower.get_evicted_pages();
+}
+
+// Expected to fail: N189.
+TEST(SecondReloadTest, AddedTenantCostsTheBorrowerNoMoreThanInOneReload) {
+  const double single_reload_loss = measure_loss_for_added_tenant(false);
+  const double two_reload_loss = measure_loss_for_added_tenant(true);
+  EXPECT_NONFATAL_FAILURE(EXPECT_LE(two_reload_loss, single_reload_loss + 3), "two_reload_loss");
+}
+
 INSTANTIATE_TEST_SUITE_P(OwnerServers, ReloadNoticeTest, testing::Values(0, 1));
 INSTANTIATE_TEST_SUITE_P(OwnerServers, ModeChangeNoticeTest, testing::Values(1));
 
