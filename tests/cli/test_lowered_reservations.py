@@ -58,3 +58,18 @@ def test_short_reservation_gets_the_pages_that_a_lowered_shard_releases(fleet):
     first, _ = start_shards(fleet)
     result = first.run_command("reserve", "sale", "40MiB", "--for", "3s", "--wait", expected_code=None)
     assert result.returncode == 0, result.stderr
+
+
+@pytest.mark.xfail(reason="N191: a shard is lowered although the shard with the shortfall cannot use its pages",
+                   raises=AssertionError)
+def test_failed_reservation_lowers_no_shard_of_another_zone(fleet):
+    first = fleet.add_server("first", make_tenant("sale", "8MiB", floor="7MiB"))
+    fleet.add_server("donor", make_tenant("archive", "32MiB", floor="8MiB"))
+    second = fleet.add_server("second", make_tenant("sale", "8MiB", floor="7MiB"),
+                              make_tenant("carts", "32MiB", floor="8MiB"), node={"zone": "other"})
+    fleet.start()
+    second.run_command("reserve", "sale", "8MiB", "--for", "1h", "--wait", "--node", "second")
+    second.run_command("reserve", "carts", "32MiB", "--for", "1h", "--wait")
+    first.run_command("reserve", "sale", "32MiB", "--for", "1h", "--wait", "--node", "first")
+    result = first.run_command("reserve", "sale", "40MiB", "--for", "1h", "--wait", expected_code=1)
+    assert "were lowered" not in result.stderr, result.stderr
