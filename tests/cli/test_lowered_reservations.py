@@ -1,8 +1,11 @@
 """`memtide reserve` with a total whose split lowers one shard's earlier reservation."""
 
+import subprocess
+
 import pytest
 
 from support.fleet import make_tenant
+from support.processes import MEMTIDE, wait_until
 from support.values import make_incompressible_value
 
 
@@ -73,3 +76,17 @@ def test_failed_reservation_lowers_no_shard_of_another_zone(fleet):
     first.run_command("reserve", "sale", "32MiB", "--for", "1h", "--wait", "--node", "first")
     result = first.run_command("reserve", "sale", "40MiB", "--for", "1h", "--wait", expected_code=1)
     assert "were lowered" not in result.stderr, result.stderr
+
+
+@pytest.mark.xfail(reason="N190: the command changes the shards in two phases, 10 s apart", raises=AssertionError)
+@pytest.mark.parametrize("action, max_reserved_pages", [("terminate", 40), ("cancel", 0)])
+def test_interrupted_reservation_leaves_no_excess(fleet, action, max_reserved_pages):
+    first, second = start_shards(fleet)
+    arguments = [MEMTIDE, "reserve", "sale", "40MiB", "--for", "1h", "--wait", "--config", first.config_path]
+    with subprocess.Popen(arguments) as command:
+        wait_until(lambda: second.get_tenant_status("sale")["reserved_pages"] == 20, "the raised shard")
+        if action == "terminate":
+            command.terminate()
+        else:
+            first.run_command("reserve", "sale", "0")
+    assert sum(shard.get_tenant_status("sale")["reserved_pages"] for shard in (first, second)) <= max_reserved_pages

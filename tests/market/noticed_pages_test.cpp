@@ -203,6 +203,33 @@ TEST(SecondReloadTest, AddedTenantCostsTheBorrowerNoMoreThanInOneReload) {
   EXPECT_NONFATAL_FAILURE(EXPECT_LE(two_reload_loss, single_reload_loss + 3), "two_reload_loss");
 }
 
+// A reload shrinks a tenant that holds its local neighbor's pages, and the neighbor fills. Another server has
+// too few idle pages. Returns the count of remote pages that the shrunk tenant ends with.
+uint32_t count_replacement_pages(bool raises_floor) {
+  TestFleet fleet(TradingMode::kFleet, 1h);
+  TestTenant& holder = fleet.add_empty_tenant(0);
+  TestTenant& neighbor = fleet.add_empty_tenant(0);
+  fleet.run_for(2s);
+  holder.start_writes(kTestTenantPages + 44, 4s);
+  fleet.run_for(6s);
+  fleet.add_empty_tenant(1);
+  fleet.run_for(3s);
+  fleet.reload_tenant(holder, [](TenantSettings& settings) { settings.size_pages = 24; });
+  fleet.run_for(300ms);
+  if (raises_floor)
+    fleet.reload_tenant(neighbor, [](TenantSettings& settings) { settings.floor_pages = kTestTenantPages; });
+  neighbor.start_writes(kTestTenantPages - 10, 4s);
+  fleet.run_for(12s);
+  return holder.get_remote_pages();
+}
+
+// Expected to fail: N192.
+TEST(SecondReloadTest, RaisedFloorLeavesTheNeighborsReplacementPages) {
+  const uint32_t control_pages = count_replacement_pages(false);
+  const uint32_t raised_floor_pages = count_replacement_pages(true);
+  EXPECT_NONFATAL_FAILURE(EXPECT_GE(raised_floor_pages + 3, control_pages), "raised_floor_pages");
+}
+
 INSTANTIATE_TEST_SUITE_P(OwnerServers, ReloadNoticeTest, testing::Values(0, 1));
 INSTANTIATE_TEST_SUITE_P(OwnerServers, ModeChangeNoticeTest, testing::Values(1));
 
