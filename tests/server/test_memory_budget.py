@@ -165,3 +165,21 @@ def test_slow_readers_of_compressed_values_stay_within_the_budget(fleet):
         for reader in readers:
             reader.read_line()
         assert server.connect("shop").stats()[b"memtide_buffered_bytes"] <= 4 * MIB
+
+
+@pytest.mark.xfail(reason="n193: an active client keeps the lines' turn without a limit",
+                   raises=(AssertionError, ConnectionError, TimeoutError), strict=False)
+def test_line_that_arrives_slowly_delays_no_other_line(fleet):
+    server = fleet.add_server("a", make_tenant("shop", "16MiB", max_buffered="4MiB"), node={"worker_threads": 1})
+    fleet.start()
+    with ExitStack() as stack:
+        owner, client = (stack.enter_context(closing(TextConnection(server.get_endpoint("shop")))) for _ in range(2))
+        owner.send_bytes(b"get" + b" product:12345678901" * 170_000)
+        for index in range(30):
+            if index == 5:
+                client.send_bytes(b"get" + b" product:12345678901" * 1500 + b"\r\n")
+            owner.send_bytes(b" k")
+            time.sleep(0.1)
+        poller = select.poll()
+        poller.register(client.socket, select.POLLIN)
+        assert poller.poll(0)
