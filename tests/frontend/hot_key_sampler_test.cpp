@@ -1,4 +1,4 @@
-#include "frontend/hot_key_sampler.h"
+#include "frontend/session/hot_key_sampler.h"
 
 #include <gtest/gtest.h>
 

@@ -1,7 +1,7 @@
 // The memory of replies to slow readers of compressed values, and of large borrowed values.
 #include <fmt/core.h>
 
-#include "frontend/remote_window.h"
+#include "frontend/scheduling/remote_window.h"
 #include "tests/codec/sample_values.h"
 #include "tests/frontend/session_client.h"
 

@@ -3,7 +3,7 @@
 
 #include <deque>
 
-#include "frontend/remote_window.h"
+#include "frontend/scheduling/remote_window.h"
 #include "tests/frontend/session_client.h"
 
 namespace memtide {

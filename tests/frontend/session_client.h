@@ -7,7 +7,7 @@
 #include <string>
 #include <string_view>
 
-#include "frontend/session.h"
+#include "frontend/session/session.h"
 #include "tools/sim/cache/cache_harness.h"
 
 namespace memtide {

@@ -1,0 +1,3 @@
+memtide_add_library(frontend_access
+  SOURCES access_policy.cpp authentication_throttle.cpp
+  DEPENDS memtide_config absl::flat_hash_map Boost::headers OpenSSL::Crypto)

@@ -1,0 +1,3 @@
+memtide_add_library(frontend_connection
+  SOURCES client_socket.cpp connection.cpp connection_group.cpp endpoint.cpp worker.cpp
+  DEPENDS memtide_frontend_session)

@@ -1,0 +1,103 @@
+#include "frontend/connection/client_socket.h"
+
+#include <netinet/in.h>
+#include <netinet/tcp.h>
+#include <poll.h>
+#include <sys/ioctl.h>
+
+#include <algorithm>
+#include <array>
+#include <climits>
+#include <cstring>
+
+namespace memtide {
+namespace {
+
+// The kernel would otherwise take megabytes for each client that does not read.
+constexpr int kMaxUnsentBytes = 256 * 1024;
+
+}  // namespace
+
+void ClientSocket::configure_listener(int listening_descriptor) {
+  const int is_enabled = 1;
+  setsockopt(listening_descriptor, SOL_SOCKET, SO_TIMESTAMPNS, &is_enabled, sizeof(is_enabled));
+  setsockopt(listening_descriptor, IPPROTO_TCP, TCP_NOTSENT_LOWAT, &kMaxUnsentBytes, sizeof(kMaxUnsentBytes));
+}
+
+// A preemption between the readings spoils a sample, so the narrowest one counts.
+Duration measure_wall_clock_offset() {
+  constexpr int kSampleCount = 2;
+  Duration offset{};
+  Duration min_width = Duration::max();
+  TimePoint start = Clock::now();
+  for (int index = 0; index < kSampleCount; ++index) {
+    const Duration wall_time = std::chrono::system_clock::now().time_since_epoch();
+    const TimePoint end = Clock::now();
+    if (end - start < min_width) {
+      min_width = end - start;
+      offset = wall_time - end.time_since_epoch();
+    }
+    start = end;
+  }
+  return offset;
+}
+
+ClientSocket::Receipt ClientSocket::receive_bytes(std::span<char> destination) const {
+  iovec part{destination.data(), destination.size()};
+  alignas(cmsghdr) std::array<char, CMSG_SPACE(sizeof(timespec))> control{};
+  msghdr message{
+      .msg_iov = &part, .msg_iovlen = 1, .msg_control = &control, .msg_controllen = control.size()};
+  Receipt receipt{.byte_count = recvmsg(descriptor_, &message, MSG_DONTWAIT)};
+  if (const cmsghdr* header = CMSG_FIRSTHDR(&message); receipt.byte_count > 0 && header != nullptr) {
+    timespec time{};
+    std::memcpy(&time, CMSG_DATA(header), sizeof(time));
+    receipt.wall_time = to_duration(time);
+  }
+  return receipt;
+}
+
+std::string_view ClientSocket::peek_bytes(std::span<char> buffer) const {
+  const ssize_t byte_count = recv(descriptor_, buffer.data(), buffer.size(), MSG_PEEK | MSG_DONTWAIT);
+  return {buffer.data(), static_cast<size_t>(std::max<ssize_t>(byte_count, 0))};
+}
+
+size_t ClientSocket::count_readable_bytes() const {
+  int byte_count = 0;
+  return ioctl(descriptor_, FIONREAD, &byte_count) == 0 ? byte_count : 0;
+}
+
+bool ClientSocket::has_peer_closed() const {
+  pollfd request{.fd = descriptor_, .events = POLLRDHUP};
+  return poll(&request, 1, 0) > 0;
+}
+
+void ClientSocket::acknowledge_input() const {
+  const int is_enabled = 1;
+  setsockopt(descriptor_, IPPROTO_TCP, TCP_QUICKACK, &is_enabled, sizeof(is_enabled));
+}
+
+Duration ClientSocket::get_idle_time() const {
+  tcp_info info{};
+  socklen_t info_bytes = sizeof(info);
+  getsockopt(descriptor_, IPPROTO_TCP, TCP_INFO, &info, &info_bytes);
+  return std::chrono::milliseconds(std::min(info.tcpi_last_data_recv, info.tcpi_last_data_sent));
+}
+
+ssize_t ClientSocket::send_parts(std::span<iovec> parts) const {
+  constexpr int kFlags = MSG_DONTWAIT | MSG_NOSIGNAL;
+  if (parts.size() == 1) return send(descriptor_, parts[0].iov_base, parts[0].iov_len, kFlags);
+  const msghdr message{.msg_iov = parts.data(), .msg_iovlen = parts.size()};
+  return sendmsg(descriptor_, &message, kFlags);
+}
+
+bool ClientSocket::is_writable() const {
+  pollfd request{.fd = descriptor_, .events = POLLOUT};
+  return poll(&request, 1, 0) != 0;
+}
+
+void ClientSocket::set_unsent_limit(bool is_limited) const {
+  const int byte_count = is_limited ? kMaxUnsentBytes : INT_MAX;
+  setsockopt(descriptor_, IPPROTO_TCP, TCP_NOTSENT_LOWAT, &byte_count, sizeof(byte_count));
+}
+
+}  // namespace memtide

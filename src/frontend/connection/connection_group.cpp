@@ -1,0 +1,348 @@
+#include "frontend/connection/connection_group.h"
+
+#include <sys/epoll.h>
+
+#include <algorithm>
+#include <chrono>
+#include <utility>
+
+#include "base/arithmetic.h"
+#include "frontend/connection/worker.h"
+
+namespace memtide {
+namespace {
+
+constexpr Duration kStallTimeout = std::chrono::seconds(1);
+// A client's reads show only when its kernel reopens the window, which can take 256 KiB of them. This allows
+// for 50 KB/s.
+constexpr Duration kWindowReadTime = std::chrono::seconds(5);
+constexpr Duration kCheckInterval = std::chrono::milliseconds(250);
+constexpr Duration kFullCheckInterval =
+    std::chrono::milliseconds(10);  // From three quarters of `max_buffered`.
+// While the tenant exceeds `max_buffered`, this stall within a longer request can close a connection. Long
+// lines are bounded by their turns.
+constexpr Duration kIncompleteRequestTimeout = std::chrono::milliseconds(250);
+constexpr size_t kMaxKeptRequestBytes = kKiB;
+constexpr Duration kDelayCheckInterval = std::chrono::milliseconds(2);
+constexpr Duration kMinRegisteredDelay = std::chrono::milliseconds(5);
+
+// The time of each level after which the worker polls its sockets and turns to other tenants.
+constexpr Duration kLevelTimeSlice = std::chrono::microseconds(100);
+// The connections of a level share this work in each pass over them, within the bounds of a turn.
+constexpr size_t kWorkBytesPerPass = 16 * kMiB;
+constexpr size_t kMinTurnBytes = 32 * kKiB;
+
+}  // namespace
+
+ConnectionGroup::Entry::Entry(ConnectionGroup& owner, std::unique_ptr<ClientSocket> socket)
+    : group(owner),
+      fill_timer(std::make_shared<boost::asio::steady_timer>(owner.worker_.get_io_context())),
+      connection(std::move(socket), owner.context_, owner.worker_.get_state(), owner.remote_window_,
+                 {.on_remote_complete = [this] { group.resume_connection(*this); },
+                  .on_fill = [this] { group.end_fill_wait(*this); }},
+                 [this] { group.schedule_connection(*this); }) {}
+
+ConnectionGroup::ConnectionGroup(Worker& worker, TenantContext& tenant,
+                                 std::shared_ptr<const AccessPolicy> policy)
+    : worker_(worker),
+      context_{tenant, std::move(policy), worker.get_index(), worker.get_page_reader(), worker.get_batch()},
+      remote_window_(tenant.large_reads,
+                     [this] {
+                       worker_.post_task([lifetime = weak_from_this()] {
+                         if (const auto group = lifetime.lock()) group->remote_window_.grant_waiting_shares();
+                       });
+                     }),
+      timer_(worker.get_io_context()),
+      recovery_timer_(worker.get_io_context()),
+      delay_timer_(worker.get_io_context()) {}
+
+void ConnectionGroup::add_connection(std::unique_ptr<ClientSocket> socket) {
+  const int descriptor = socket->get_descriptor();
+  Entry& entry = entries_.emplace_back(*this, std::move(socket));
+  entry.position = std::prev(entries_.end());
+  if (!worker_.watch_socket(descriptor, entry)) close_connection(entry);
+  arm_timer();
+}
+
+void ConnectionGroup::handle_events(Entry& entry, uint32_t events) {
+  entry.connection.record_events(events);
+  schedule_connection(entry);
+}
+
+bool ConnectionGroup::run_connections() {
+  TimePoint now = Clock::now();
+  if (!runnable_entries_.empty()) {
+    while (runnable_entries_.get_size(next_level_ % kLevelCount) == 0) ++next_level_;
+    const size_t level = next_level_++ % kLevelCount;
+    for (const TimePoint end = now + kLevelTimeSlice; now < end && runnable_entries_.get_size(level) > 0;
+         now = Clock::now()) {
+      const size_t work_bytes = std::clamp(kWorkBytesPerPass / runnable_entries_.get_size(level),
+                                           kMinTurnBytes, Session::Limits().work_bytes);
+      run_connection(runnable_entries_.pop_element(level), now, work_bytes);
+    }
+  }
+  return !runnable_entries_.empty();
+}
+
+void ConnectionGroup::update_policy(std::shared_ptr<const AccessPolicy> policy) {
+  context_.policy = std::move(policy);
+  close_connections_if([](const Entry& entry) { return entry.connection.is_excluded(); });
+  arm_timer();
+}
+
+void ConnectionGroup::close_unserved_connections(const ListeningSockets& sockets) {
+  close_connections_if(
+      [&](const Entry& entry) { return !serves_local_address(sockets, entry.connection.get_descriptor()); });
+}
+
+void ConnectionGroup::close_connections(std::function<void()> on_closed) {
+  close_connections_if([](const Entry&) { return true; });
+  if (entries_.empty()) {
+    on_closed();
+  } else {
+    on_closed_ = std::move(on_closed);
+  }
+}
+
+void ConnectionGroup::schedule_connection(Entry& entry) {
+  if (!entry.TurnHook::is_linked() && !entry.QueueHook::is_linked() && entry.connection.is_runnable()) {
+    runnable_entries_.push_element(entry, entry.connection.get_queue_level());
+    worker_.schedule_group(*this);
+  }
+}
+
+void ConnectionGroup::resume_connection(Entry& entry) {
+  if (entry.connection.is_awaiting_remote() || entry.connection.is_awaiting_deadline())
+    worker_.record_resumption();
+  entry.connection.resume();
+  if (!entry.connection.is_closed()) {
+    schedule_connection(entry);
+    return;
+  }
+  close_connection(entry);
+  if (entries_.empty() && on_closed_) std::exchange(on_closed_, nullptr)();
+}
+
+// One callback of the cache serves all of the group's parked connections.
+void ConnectionGroup::park_connection(Entry& entry) {
+  parked_entries_.push_back(&entry);
+  if (parked_entries_.size() > 1) return;
+  context_.tenant.cache->add_waiter([this] {
+    worker_.post_task([this] {
+      for (Entry* parked : std::exchange(parked_entries_, {})) resume_connection(*parked);
+    });
+  });
+}
+
+void ConnectionGroup::end_fill_wait(const Entry& entry) {
+  worker_.post_task([lifetime = std::weak_ptr(entry.fill_timer)] {
+    if (const auto timer = lifetime.lock()) timer->cancel();
+  });
+}
+
+void ConnectionGroup::run_connection(Entry& entry, TimePoint now, size_t work_bytes) {
+  Connection& connection = entry.connection;
+  if (connection.has_long_line() && !may_extend_line(entry)) return;
+  entries_.splice(entries_.end(), entries_, entry.position);
+  connection.run_turn(now, work_bytes, subtract_saturating(get_share_bytes() / 4, budgeted_bytes_));
+  if (connection.is_awaiting_remote()) {
+    worker_.record_suspension();
+  } else if (connection.is_awaiting_deadline()) {
+    worker_.record_suspension();
+    entry.fill_timer->expires_at(connection.get_deadline());
+    entry.fill_timer->async_wait(
+        [this, &entry](const boost::system::error_code&) { resume_connection(entry); });
+  } else if (connection.is_blocked()) {
+    park_connection(entry);
+  }
+  if (connection.is_closed()) return close_connection(entry);
+  if (connection.get_delay_start() != TimePoint::max() && !std::exchange(entry.is_delayed, true)) {
+    delayed_entries_.insert(&entry);
+    await_delayed_connections();
+  }
+  account_buffers(entry);
+  if (entry.budgeted_bytes <= Connection::kSmallBufferBytes &&
+      (connection.is_replying() || !connection.has_long_line()))
+    release_line_turn(entry);
+  schedule_connection(entry);
+}
+
+uint64_t ConnectionGroup::get_buffer_limit() const {
+  return context_.policy->get_config().max_buffered_bytes;
+}
+
+bool ConnectionGroup::has_space_for_lines() const {
+  return context_.tenant.get_buffered_bytes() < get_buffer_limit() / 4 * 3;
+}
+
+bool ConnectionGroup::is_tenant_full() const {
+  // Lookaheads may take half of max_buffered, also beside a full write history.
+  return context_.tenant.get_buffered_bytes() >
+         std::max(get_buffer_limit(), context_.policy->get_config().max_buffered_bytes / 2);
+}
+
+bool ConnectionGroup::may_extend_line(Entry& entry) {
+  if (line_owner_ == &entry || has_space_for_lines()) return true;
+  if (line_owner_ != nullptr) {
+    line_waiters_.push_back(entry);
+    return false;
+  }
+  line_owner_ = &entry;
+  return true;
+}
+
+void ConnectionGroup::release_line_turn(Entry& entry) {
+  if (line_owner_ != &entry) return;
+  line_owner_ = line_waiters_.empty() ? nullptr : &line_waiters_.front();
+  if (line_owner_ == nullptr) return;
+  line_waiters_.pop_front();
+  schedule_connection(*line_owner_);
+}
+
+void ConnectionGroup::account_buffers(Entry& entry, bool is_destroyed) {
+  const size_t buffered_bytes = is_destroyed ? 0 : entry.connection.get_buffered_bytes();
+  if (buffered_bytes == 0 && entry.buffered_bytes == 0) return;
+  context_.get_counters().buffered_bytes.add(buffered_bytes -
+                                             std::exchange(entry.buffered_bytes, buffered_bytes));
+  const size_t budgeted_bytes = is_destroyed ? 0 : entry.connection.get_budgeted_bytes();
+  budgeted_bytes_ += budgeted_bytes - std::exchange(entry.budgeted_bytes, budgeted_bytes);
+  arm_timer();
+}
+
+size_t ConnectionGroup::get_share_bytes() const {
+  return get_buffer_limit() / context_.tenant.worker_counters.size();
+}
+
+void ConnectionGroup::close_connection(Entry& entry) {
+  runnable_entries_.remove_element(entry);
+  entry.QueueHook::unlink();
+  entry.connection.close();
+  if (entry.is_delayed) delayed_entries_.erase(&entry);
+  entry.fill_timer->cancel();
+  release_line_turn(entry);
+  const bool is_destroyed = !entry.connection.is_suspended();
+  account_buffers(entry, is_destroyed);
+  if (is_destroyed) entries_.erase(entry.position);
+}
+
+void ConnectionGroup::close_connections_if(const std::function<bool(Entry&)>& predicate) {
+  for (auto position = entries_.begin(); position != entries_.end();) {
+    Entry& entry = *position++;
+    if (!entry.connection.is_closed() && predicate(entry)) close_connection(entry);
+  }
+}
+
+bool ConnectionGroup::should_evict(Entry& entry, bool are_lines_waiting, TimePoint now) const {
+  Connection& connection = entry.connection;
+  if (are_lines_waiting && connection.is_within_line() &&
+      connection.get_incomplete_request_bytes() > kMaxKeptRequestBytes &&
+      connection.is_inactive_for(kStallTimeout, now))
+    return true;
+  if (entry.budgeted_bytes <= Connection::kSmallBufferBytes) {
+    return connection.get_incomplete_request_bytes() > kMaxKeptRequestBytes && is_tenant_full() &&
+           connection.is_inactive_for(kIncompleteRequestTimeout, now);
+  }
+  return ((&entry == line_owner_ && !line_waiters_.empty()) || is_tenant_full()) &&
+         connection.is_inactive_for(kStallTimeout, now);
+}
+
+void ConnectionGroup::close_inactive_connections() {
+  // Other workers may have freed memory.
+  while (!line_waiters_.empty() && has_space_for_lines()) {
+    Entry& waiter = line_waiters_.front();
+    line_waiters_.pop_front();
+    schedule_connection(waiter);
+  }
+  const TenantConfig& config = context_.policy->get_config();
+  context_.get_counters().has_line_waiters = !line_waiters_.empty();
+  // Holds for the whole pass. If the closing stopped at three quarters, each check would admit only one line.
+  const bool are_lines_waiting =
+      !has_space_for_lines() &&
+      std::ranges::any_of(context_.tenant.worker_counters, &WorkerCounters::has_line_waiters);
+  if (!config.idle_timeout && !are_lines_waiting && !is_tenant_full()) return;
+  close_connections_if([&, now = Clock::now()](Entry& entry) {
+    if (!entry.connection.is_waiting_for_client()) return false;
+    if (config.idle_timeout &&
+        entry.connection.is_inactive_for(
+            *config.idle_timeout + (entry.connection.is_replying() ? kWindowReadTime : Duration::zero()),
+            now)) {
+      context_.get_counters().idle_connections.add(1);
+      return true;
+    }
+    const bool is_evicted = should_evict(entry, are_lines_waiting, now);
+    if (is_evicted) context_.get_counters().evicted_connections.add(1);
+    return is_evicted;
+  });
+}
+
+void ConnectionGroup::await_delayed_connections() {
+  if (delayed_entries_.empty() || std::exchange(is_delay_timer_armed_, true)) return;
+  delay_timer_.expires_after(kDelayCheckInterval);
+  delay_timer_.async_wait([this, lifetime = weak_from_this()](const boost::system::error_code& error) {
+    if (error || lifetime.expired()) return;
+    is_delay_timer_armed_ = false;
+    const TimePoint now = Clock::now();
+    std::erase_if(delayed_entries_, [&](Entry* entry) {
+      const TimePoint delay_start = entry->connection.get_delay_start();
+      entry->is_delayed = delay_start != TimePoint::max();
+      if (entry->is_delayed && !entry->connection.is_runnable() && now - delay_start >= kMinRegisteredDelay) {
+        entry->connection.register_writes(now, false);
+        account_buffers(*entry);
+        schedule_connection(*entry);
+      }
+      return !entry->is_delayed;
+    });
+    await_delayed_connections();
+  });
+}
+
+void ConnectionGroup::run_round(bool has_paused, bool is_long_pause, std::function<void()> on_complete) {
+  continue_round(has_paused, is_long_pause, true, std::move(on_complete));
+}
+
+void ConnectionGroup::continue_round(bool has_paused, bool is_long_pause, bool is_first_call,
+                                     std::function<void()> on_complete) {
+  worker_.collect_events();
+  const TimePoint now = Clock::now();
+  bool is_complete = true;
+  for (Entry& entry : entries_) {
+    Connection& connection = entry.connection;
+    if (connection.is_closed() || !entry.is_in_close_set) continue;
+    if (is_first_call) entry.is_searched = has_paused && connection.has_input();
+    if (entry.is_searched) is_complete &= connection.search_for_close(now, is_first_call);
+    if (connection.has_peer_closed()) {
+      connection.register_received_writes(is_long_pause);
+      epoll_ctl(context_.tenant.close_set, EPOLL_CTL_DEL, connection.get_descriptor(), nullptr);
+      entry.is_in_close_set = false;
+      if (!std::exchange(entry.is_delayed, true)) delayed_entries_.insert(&entry);
+      await_delayed_connections();
+    } else if (!entry.is_searched) {
+      continue;
+    }
+    account_buffers(entry);
+    schedule_connection(entry);
+  }
+  if (is_complete) return on_complete();
+  recovery_timer_.expires_after(std::chrono::milliseconds(1));
+  recovery_timer_.async_wait([=, this, lifetime = weak_from_this()](const boost::system::error_code& error) {
+    if (!error && !lifetime.expired()) continue_round(has_paused, is_long_pause, false, on_complete);
+  });
+}
+
+void ConnectionGroup::arm_timer() {
+  if (entries_.empty() || (budgeted_bytes_ == 0 && !context_.policy->get_config().idle_timeout)) return;
+  // The first test saves reading the other workers' counters.
+  const bool is_urgent = budgeted_bytes_ > get_share_bytes() / 4 && !has_space_for_lines();
+  const Duration interval = is_urgent ? kFullCheckInterval : kCheckInterval;
+  if (timer_interval_ && *timer_interval_ <= interval) return;
+  timer_interval_ = interval;
+  timer_.expires_after(interval);
+  timer_.async_wait([this, lifetime = weak_from_this()](const boost::system::error_code& error) {
+    if (error || lifetime.expired()) return;
+    timer_interval_.reset();
+    close_inactive_connections();
+    arm_timer();
+  });
+}
+
+}  // namespace memtide

@@ -1,0 +1,112 @@
+// One tenant's connections on one worker: gives them turns (see turn_queue.h) and bounds their buffers.
+//
+// No connection waits for another's memory, since a stalled client would then stall healthy ones. Once the
+// group's buffers take a quarter of its share of `max_buffered`, turns leave next to nothing in them instead.
+// Only a long retrieval line cannot be handled so: once the tenant has three quarters of `max_buffered`,
+// one connection at a time extends one, and while others wait for that, clients that have stalled within a
+// retrieval line are closed. While the tenant exceeds `max_buffered`, so are those that have stalled with a
+// large buffer or within a request, the longest stall first.
+//
+// Used only on the worker's thread.
+#pragma once
+
+#include <boost/asio/steady_timer.hpp>
+#include <functional>
+#include <list>
+#include <memory>
+#include <set>
+#include <vector>
+
+#include "base/listening_socket.h"
+#include "frontend/connection/connection.h"
+#include "frontend/scheduling/turn_queue.h"
+
+namespace memtide {
+
+class Worker;
+
+class ConnectionGroup : public QueueHook, public std::enable_shared_from_this<ConnectionGroup> {
+ public:
+  // A connection with its scheduling state. The worker's epoll events point to it. The QueueHook is for
+  // line_waiters_.
+  struct Entry : TurnHook, QueueHook {
+    Entry(ConnectionGroup& owner, std::unique_ptr<ClientSocket> socket);
+
+    ConnectionGroup& group;
+    const std::shared_ptr<boost::asio::steady_timer> fill_timer;
+    Connection connection;
+    std::list<Entry>::iterator position;
+    size_t buffered_bytes = 0;  // As the sums include them.
+    size_t budgeted_bytes = 0;
+    bool is_in_close_set = true;
+    bool is_delayed = false;
+    bool is_searched = false;  // For its close, after a pause.
+  };
+
+  ConnectionGroup(Worker& worker, TenantContext& tenant, std::shared_ptr<const AccessPolicy> policy);
+
+  TimePoint virtual_time;
+
+  void add_connection(std::unique_ptr<ClientSocket> socket);
+  void handle_events(Entry& entry, uint32_t events);
+
+  // Runs connections for a bounded time. Returns true if some are still runnable.
+  bool run_connections();
+
+  // Registers the writes of the connections that their clients have closed, and then calls `on_complete`.
+  void run_round(bool has_paused, bool is_long_pause, std::function<void()> on_complete);
+
+  // Closes the connections that `policy` excludes.
+  void update_policy(std::shared_ptr<const AccessPolicy> policy);
+  // Closes the connections to addresses that `sockets` do not serve.
+  void close_unserved_connections(const ListeningSockets& sockets);
+  // Closes all connections. `on_closed` is called once none is suspended.
+  void close_connections(std::function<void()> on_closed);
+
+ private:
+  void schedule_connection(Entry& entry);
+  void resume_connection(Entry& entry);
+  void park_connection(Entry& entry);
+  // Any thread may call this.
+  void end_fill_wait(const Entry& entry);
+  void run_connection(Entry& entry, TimePoint now, size_t work_bytes);
+  uint64_t get_buffer_limit() const;
+  bool has_space_for_lines() const;
+  bool is_tenant_full() const;
+  // Returns false if `entry` has to wait for that.
+  bool may_extend_line(Entry& entry);
+  void release_line_turn(Entry& entry);
+  // Records the connection's buffers, or none if it is about to be destroyed.
+  void account_buffers(Entry& entry, bool is_destroyed = false);
+  // Of `max_buffered`.
+  size_t get_share_bytes() const;
+  // Destroys `entry` unless it is suspended.
+  void close_connection(Entry& entry);
+  void close_connections_if(const std::function<bool(Entry&)>& predicate);
+  bool should_evict(Entry& entry, bool are_lines_waiting, TimePoint now) const;
+  void close_inactive_connections();
+  void continue_round(bool has_paused, bool is_long_pause, bool is_first_call,
+                      std::function<void()> on_complete);
+  void await_delayed_connections();
+  void arm_timer();
+
+  Worker& worker_;
+  SessionContext context_;
+  RemoteWindow remote_window_;
+  std::list<Entry> entries_;  // In the order of their last turns.
+  TurnQueue<Entry> runnable_entries_;
+  std::vector<Entry*> parked_entries_;  // Blocked by the cache.
+  IntrusiveQueue<Entry> line_waiters_;
+  Entry* line_owner_ = nullptr;  // May extend its long line although memory is scarce.
+  size_t budgeted_bytes_ = 0;
+  size_t next_level_ = 0;
+  boost::asio::steady_timer timer_;
+  std::optional<Duration> timer_interval_;  // While the timer is armed.
+  boost::asio::steady_timer recovery_timer_;
+  boost::asio::steady_timer delay_timer_;
+  bool is_delay_timer_armed_ = false;
+  std::set<Entry*> delayed_entries_;
+  std::function<void()> on_closed_;
+};
+
+}  // namespace memtide

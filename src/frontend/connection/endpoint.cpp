@@ -1,0 +1,204 @@
+#include "frontend/connection/endpoint.h"
+
+#include <netinet/tcp.h>
+#include <sys/epoll.h>
+#include <sys/socket.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <boost/asio/post.hpp>
+#include <boost/asio/use_future.hpp>
+#include <future>
+#include <string_view>
+#include <utility>
+
+#include "base/arithmetic.h"
+#include "base/log.h"
+
+namespace memtide {
+namespace {
+
+namespace asio = boost::asio;
+
+// A tenant may hold this many descriptors for each one that is still free. One tenant can therefore take
+// four fifths of the free descriptors, and a flood always leaves some to the others.
+constexpr uint64_t kHeldPerFreeDescriptor = 4;
+
+template <typename Function>
+auto run_and_wait(asio::io_context& context, Function function) {
+  return asio::post(context, asio::use_future(std::move(function))).get();
+}
+
+void run_and_wait(Worker& worker, std::function<void()> function) {
+  std::packaged_task<void()> task(std::move(function));
+  std::future<void> completion = task.get_future();
+  worker.post_task([task = std::move(task)]() mutable { task(); });
+  completion.get();
+}
+
+// The line is informative only, so a failure to send it is ignored.
+void refuse_connection(int descriptor, std::string_view line) {
+  send(descriptor, line.data(), line.size(), MSG_DONTWAIT | MSG_NOSIGNAL);
+  close(descriptor);
+}
+
+// Lowers max_connections to what the descriptors allow one tenant, so that `stats` reports the real limit.
+std::shared_ptr<const AccessPolicy> make_policy(TenantConfig config, const EndpointResources& resources) {
+  const uint32_t reachable_count =
+      resources.descriptor_budget - resources.descriptor_budget / (kHeldPerFreeDescriptor + 1);
+  if (reachable_count < config.max_connections) {
+    log_event(LogLevel::kInfo, "max_connections_lowered", "tenant={:?} max_connections={} action={:?}",
+              config.name, reachable_count, "raise ulimit -n");
+    config.max_connections = reachable_count;
+  }
+  return std::make_shared<AccessPolicy>(config);
+}
+
+}  // namespace
+
+Endpoint::Endpoint(EndpointResources& resources, const TenantConfig& config, std::shared_ptr<Cache> cache)
+    : resources_(resources),
+      tenant_(std::move(cache), static_cast<uint32_t>(resources.workers.size()), resources.page_bytes),
+      policy_(make_policy(config, resources)) {
+  set_memory_limits(config);
+  tenant_.pauses = &resources.pauses;
+  tenant_.recovered_pause_count = resources.pauses.get_pause_count();
+  tenant_.start_round = [this] { asio::post(resources_.acceptor_context, [this] { start_round(); }); };
+  for (const auto& worker : resources.workers) {
+    groups_.push_back(std::make_shared<ConnectionGroup>(*worker, tenant_, policy_));
+  }
+}
+
+Endpoint::~Endpoint() {
+  run_and_wait(resources_.acceptor_context, [this] {
+    acceptors_.clear();
+    tenant_.is_round_running = true;
+  });
+  for (size_t index = 0; index < groups_.size(); ++index) {
+    Worker& worker = *resources_.workers[index];
+    std::promise<void> closed;
+    run_and_wait(worker, [&] { groups_[index]->close_connections([&closed] { closed.set_value(); }); });
+    tenant_.cache->wake_waiters();  // At a shutdown, nothing else ends the wait of a parked connection.
+    closed.get_future().wait();
+    run_and_wait(worker, [&] { groups_[index].reset(); });
+  }
+}
+
+void Endpoint::set_memory_limits(const TenantConfig& config) {
+  tenant_.large_reads.set_max_bytes(config.max_buffered_bytes / 2);
+}
+
+void Endpoint::update_config(const TenantConfig& config) {
+  run_and_wait(resources_.acceptor_context, [&] {
+    set_memory_limits(config);
+    {  // The connections that the previous policy has admitted are then queued for their workers.
+      auto policy = make_policy(config, resources_);
+      const std::scoped_lock lock(policy_mutex_);
+      policy_ = std::move(policy);
+    }
+    for (size_t index = 0; index < groups_.size(); ++index) {
+      run_and_wait(*resources_.workers[index], [&] { groups_[index]->update_policy(policy_); });
+    }
+  });
+}
+
+void Endpoint::release_addresses(const ListeningSockets& next) {
+  run_and_wait(resources_.acceptor_context, [&] {
+    acceptors_.remove_if([&](Acceptor& acceptor) {
+      if (std::ranges::count(next, acceptor.get_socket()) > 0) return false;
+      if (overlaps_any(next, acceptor.get_socket()->get_address())) acceptor.accept_queued_connections();
+      return true;
+    });
+  });
+  for (size_t index = 0; index < groups_.size(); ++index)
+    run_and_wait(*resources_.workers[index], [&] { groups_[index]->close_unserved_connections(next); });
+}
+
+void Endpoint::set_sockets(const ListeningSockets& sockets) {
+  run_and_wait(resources_.acceptor_context, [&] {
+    acceptors_.clear();
+    for (const auto& socket : sockets) {
+      ClientSocket::configure_listener(socket->get_descriptor());
+      epoll_event listener_event{.events = EPOLLIN};
+      epoll_ctl(tenant_.close_set, EPOLL_CTL_ADD, socket->get_descriptor(), &listener_event);
+      acceptors_.emplace_back(resources_.acceptor_context, socket,
+                              [this, listener = socket->get_descriptor()] {
+                                sockaddr_storage storage{};
+                                auto* peer = reinterpret_cast<sockaddr*>(&storage);
+                                socklen_t peer_bytes = sizeof(storage);
+                                ++tenant_.accept_sequence;
+                                const int descriptor = accept4(listener, peer, &peer_bytes, SOCK_CLOEXEC);
+                                const int error = descriptor < 0 && errno != ECONNABORTED ? errno : 0;
+                                if (descriptor >= 0) admit_connection(descriptor, get_ip_address(*peer));
+                                ++tenant_.accept_sequence;
+                                return boost::system::error_code(error, boost::system::system_category());
+                              });
+    }
+  });
+}
+
+void Endpoint::start_round() {
+  const uint64_t round = ++tenant_.started_round;
+  const uint64_t pause_count = resources_.pauses.get_pause_count();
+  const bool has_paused = pause_count != tenant_.recovered_pause_count;
+  const bool is_long_pause = resources_.pauses.get_last_long_pause() > tenant_.recovered_pause_count;
+  for (Acceptor& acceptor : acceptors_) acceptor.accept_queued_connections();
+  const auto remaining_count = std::make_shared<std::atomic<size_t>>(groups_.size());
+  for (size_t index = 0; index < groups_.size(); ++index) {
+    resources_.workers[index]->post_task([=, this] {
+      groups_[index]->run_round(has_paused, is_long_pause, [=, this] {
+        if (--*remaining_count > 0) return;
+        tenant_.recovered_pause_count = pause_count;
+        tenant_.finish_round(round);
+      });
+    });
+  }
+}
+
+void Endpoint::admit_connection(int descriptor, const IpAddress& address) {
+  const std::scoped_lock lock(policy_mutex_);
+  if (!policy_->allows_address(address)) {
+    tenant_.denied_connections.add(1);
+    refuse_connection(descriptor, "CLIENT_ERROR address is not in the allow list\r\n");
+    return;
+  }
+  const uint64_t tenant_count = tenant_.get_connection_counters().open_connections;
+  const uint64_t free_count =
+      subtract_saturating<uint32_t>(resources_.descriptor_budget, resources_.open_connections);
+  if (tenant_count >= policy_->get_config().max_connections ||
+      tenant_count >= kHeldPerFreeDescriptor * free_count) {
+    tenant_.rejected_connections.add(1);
+    refuse_connection(descriptor, "ERROR Too many open connections\r\n");
+    return;
+  }
+  // These fail only if the peer has reset the connection, which the worker then finds.
+  const int is_enabled = 1;
+  setsockopt(descriptor, IPPROTO_TCP, TCP_NODELAY, &is_enabled, sizeof(is_enabled));
+  setsockopt(descriptor, SOL_SOCKET, SO_KEEPALIVE, &is_enabled, sizeof(is_enabled));
+  tenant_.accepted_connections.add(1);
+  epoll_event event{.events = EPOLLRDHUP};
+  epoll_ctl(tenant_.close_set, EPOLL_CTL_ADD, descriptor, &event);
+  const size_t index = select_worker();
+  auto client = std::make_unique<ClientSocket>(descriptor, address, tenant_.connections,
+                                               tenant_.worker_counters[index].open_connections,
+                                               resources_.open_connections);
+  resources_.workers[index]->post_task([group = groups_[index].get(), client = std::move(client)]() mutable {
+    group->add_connection(std::move(client));
+  });
+}
+
+size_t Endpoint::select_worker() {
+  const std::vector<WorkerCounters>& counters = tenant_.worker_counters;
+  const size_t first_index = resources_.next_worker_index;
+  size_t best_index = first_index;
+  for (size_t offset = 1; offset < counters.size(); ++offset) {
+    const size_t index = (first_index + offset) % counters.size();
+    if (counters[index].open_connections < counters[best_index].open_connections) {
+      best_index = index;
+    }
+  }
+  resources_.next_worker_index = (best_index + 1) % counters.size();
+  return best_index;
+}
+
+}  // namespace memtide

@@ -1,0 +1,57 @@
+// The implementation of TenantEndpoint. It admits or refuses the connections that the tenant's ArrivalMonitor
+// accepts, and gives each to the worker that has the fewest of this tenant's.
+#pragma once
+
+#include <atomic>
+#include <boost/asio/io_context.hpp>
+#include <list>
+#include <memory>
+#include <mutex>
+#include <vector>
+
+#include "frontend/connection/worker.h"
+#include "frontend/frontend.h"
+
+namespace memtide {
+
+// What the endpoints of a Frontend share.
+struct EndpointResources {
+  boost::asio::io_context acceptor_context{1};
+  std::vector<std::unique_ptr<Worker>> workers;
+  PauseDetector pauses;
+  boost::asio::steady_timer tick_timer{acceptor_context};
+  uint32_t page_bytes = 0;
+  std::atomic<uint32_t> descriptor_budget{0};  // For the client connections of all tenants.
+  std::atomic<uint32_t> open_connections{0};
+  std::atomic<size_t> next_worker_index{0};  // Breaks ties between workers.
+};
+
+class Endpoint final : public TenantEndpoint {
+ public:
+  Endpoint(EndpointResources& resources, const TenantConfig& config, std::shared_ptr<Cache> cache);
+  ~Endpoint() override;
+  Endpoint(const Endpoint&) = delete;
+  Endpoint& operator=(const Endpoint&) = delete;
+
+  void update_config(const TenantConfig& config) override;
+  void release_addresses(const ListeningSockets& next) override;
+  void set_sockets(const ListeningSockets& sockets) override;
+  ConnectionCounters get_counters() const override { return tenant_.get_connection_counters(); }
+  LatencyByTier get_latency() const override { return tenant_.get_latency(); }
+
+ private:
+  void set_memory_limits(const TenantConfig& config);
+  // These run on the acceptor thread.
+  void start_round();
+  void admit_connection(int descriptor, const IpAddress& address);
+  size_t select_worker();
+
+  EndpointResources& resources_;
+  TenantContext tenant_;
+  std::vector<std::shared_ptr<ConnectionGroup>> groups_;  // One per worker, and used on its thread.
+  std::mutex policy_mutex_;
+  std::shared_ptr<const AccessPolicy> policy_;
+  std::list<Acceptor> acceptors_;
+};
+
+}  // namespace memtide

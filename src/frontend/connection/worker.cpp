@@ -1,0 +1,131 @@
+#include "frontend/connection/worker.h"
+
+#include <pthread.h>
+#include <sys/epoll.h>
+#include <sys/eventfd.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <array>
+#include <cerrno>
+#include <chrono>
+#include <system_error>
+#include <utility>
+
+namespace memtide {
+namespace {
+
+constexpr int kMaxEventsPerPoll = 256;
+// The longest wait in the worker's own epoll set, and the time after which it visits the io_context.
+constexpr std::chrono::milliseconds kServiceInterval{5};
+
+}  // namespace
+
+Worker::Worker(uint32_t index, const PageReaderFactory& make_page_reader)
+    : index_(index),
+      epoll_set_(io_context_, epoll_create1(EPOLL_CLOEXEC)),
+      interrupt_descriptor_(eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK)),
+      page_reader_(make_page_reader(io_context_)) {
+  epoll_event event{.events = EPOLLIN, .data = {.ptr = nullptr}};
+  if (epoll_ctl(epoll_set_.native_handle(), EPOLL_CTL_ADD, interrupt_descriptor_, &event) != 0) {
+    throw std::system_error(errno, std::system_category(), "cannot create a worker's eventfd");
+  }
+  wait_for_sockets();
+  thread_ = std::thread([this] {
+    pthread_setname_np(pthread_self(), "worker");
+    io_context_.run();
+  });
+}
+
+Worker::~Worker() {
+  io_context_.stop();
+  thread_.join();
+  close(interrupt_descriptor_);
+}
+
+bool Worker::watch_socket(int descriptor, ConnectionGroup::Entry& entry) {
+  epoll_event event{.events = EPOLLIN | EPOLLOUT | EPOLLRDHUP | EPOLLET, .data = {.ptr = &entry}};
+  return epoll_ctl(epoll_set_.native_handle(), EPOLL_CTL_ADD, descriptor, &event) == 0;
+}
+
+void Worker::schedule_group(ConnectionGroup& group) {
+  if (!group.is_linked()) {
+    group.virtual_time = std::max(group.virtual_time, virtual_time_);
+    runnable_groups_.push_back(group);
+  }
+  post_service();
+}
+
+void Worker::serve_clients() {
+  is_service_pending_ = true;
+  const TimePoint deadline = Clock::now() + kServiceInterval;
+  state_.wall_clock_offset = measure_wall_clock_offset();
+  bool is_active = true;
+  for (bool may_continue = true; may_continue;) {
+    const bool may_block = runnable_groups_.empty() && suspended_count_ == 0;
+    may_continue = poll_sockets(may_block ? static_cast<int>(kServiceInterval.count()) : 0);
+    is_active = !runnable_groups_.empty();
+    run_round();
+    may_continue = may_continue && is_active && suspended_count_ == 0 && Clock::now() < deadline;
+  }
+  is_service_pending_ = false;
+  if (!runnable_groups_.empty() || (is_active && suspended_count_ == 0)) {
+    post_service();
+  } else {
+    wait_for_sockets();
+  }
+}
+
+// Takes all pending events, so that the queues' levels and not the kernel's list decide who is served first.
+bool Worker::poll_sockets(int timeout_milliseconds) {
+  std::array<epoll_event, kMaxEventsPerPoll> events;
+  bool is_interrupted = false;
+  for (int event_count = kMaxEventsPerPoll; event_count == kMaxEventsPerPoll;) {
+    event_count = epoll_wait(epoll_set_.native_handle(), events.data(), kMaxEventsPerPoll,
+                             std::exchange(timeout_milliseconds, 0));
+    for (int index = 0; index < event_count; ++index) {
+      if (auto* entry = static_cast<ConnectionGroup::Entry*>(events[index].data.ptr)) {
+        entry->group.handle_events(*entry, events[index].events);
+      } else {
+        eventfd_t interrupt_count = 0;
+        eventfd_read(interrupt_descriptor_, &interrupt_count);
+        is_interrupted = true;
+      }
+    }
+  }
+  return !is_interrupted;
+}
+
+void Worker::interrupt_poll() const { eventfd_write(interrupt_descriptor_, 1); }
+
+void Worker::run_round() {
+  if (runnable_groups_.empty()) return;
+  ConnectionGroup& group = *std::ranges::min_element(runnable_groups_, {}, &ConnectionGroup::virtual_time);
+  group.unlink();
+  virtual_time_ = group.virtual_time;
+  const TimePoint start_time = Clock::now();
+  const bool is_runnable = group.run_connections();
+  group.virtual_time += Clock::now() - start_time;
+  if (is_runnable) schedule_group(group);
+}
+
+void Worker::post_service() {
+  if (!std::exchange(is_service_pending_, true)) {
+    boost::asio::post(io_context_, [this] { serve_clients(); });
+  }
+}
+
+void Worker::wait_for_sockets() {
+  if (std::exchange(is_waiting_, true)) {
+    return;
+  }
+  epoll_set_.async_wait(boost::asio::posix::descriptor_base::wait_read,
+                        [this](const boost::system::error_code&) {
+                          is_waiting_ = false;
+                          if (!is_service_pending_) {
+                            serve_clients();
+                          }
+                        });
+}
+
+}  // namespace memtide

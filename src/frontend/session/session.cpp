@@ -1,0 +1,343 @@
+#include "frontend/session/session.h"
+
+#include <algorithm>
+#include <utility>
+#include <vector>
+
+#include "base/log.h"
+#include "frontend/session/statistics.h"
+
+namespace memtide {
+namespace {
+
+// Requests whose memory accesses are prefetched together.
+constexpr size_t kGroupSize = 64;
+// Each takes about as long as copying this much.
+constexpr size_t kRequestWorkBytes = 128;
+constexpr size_t kControlRequestWorkBytes = 16 * kKiB;
+constexpr uint8_t kMaxFailedAuthentications = 8;  // Of one connection.
+// A throttled connection is then closed, so that no queue of attempts outlasts a flood of them.
+constexpr Duration kMaxAuthenticationWait = std::chrono::seconds(2);
+
+}  // namespace
+
+Session::Session(const SessionContext& context, ClientChannel& channel, Callbacks callbacks)
+    : context_(context),
+      channel_(channel),
+      on_remote_complete_(std::move(callbacks.on_remote_complete)),
+      access_state_(callbacks.on_fill),
+      fill_client_(context.tenant.pending_fills, std::move(callbacks.on_fill)) {}
+
+Session::Progress Session::process_requests(ByteBuffer& input, ReplyBuffer& output, TimePoint now,
+                                            UnixSeconds unix_now, const Limits& limits) {
+  Call call{input, output, now, unix_now, limits};
+  call.previous_authentication_wait = std::exchange(authentication_wait_, std::nullopt);
+  if (fill_wait_) fill_wait_->has_new_filler = fill_client_.end_wait() && !fill_wait_->has_been_extended;
+  do {
+    process_group(call);
+    call.check_deadline();
+  } while (call.progress.state == State::kYielded && call.has_budget() && !download_);
+  context_.tenant.pending_writes.remove_writes(write_queue_, executed_count_);
+  record_latency(call.progress);
+  if (call.progress.state == State::kYielded) context_.get_counters().yields.add(1);
+  if (decoder_.oversized_store_count > 0)
+    context_.get_counters().oversized_stores.add(std::exchange(decoder_.oversized_store_count, 0));
+  if (call.flush_delay) {  // Here, since a CacheAccess must not wait for the log.
+    log_event(LogLevel::kWarning, "flush_all", "{} delay={}", describe_client(), *call.flush_delay);
+  }
+  if (call.progress.state == State::kNeedsInput) {
+    access_state_.clear();
+    if (access_state_.has_waited_for_lender() && channel_.count_readable_bytes(1) == 0)
+      access_state_.renew_lender_wait();
+    // A long pipeline takes several reads.
+    if (fill_wait_ && input.empty() && channel_.count_readable_bytes(1) == 0) fill_wait_.reset();
+  }
+  return call.progress;
+}
+
+// The requests of one call share a clock reading.
+void Session::record_latency(const Progress& progress) {
+  if (progress.request_count > 0) {
+    WorkerCounters& counters = context_.get_counters();
+    (has_awaited_remote_ ? counters.remote_latency : counters.local_latency)
+        .record_latency(Clock::now() - arrival_time_, progress.request_count);
+  }
+  has_awaited_remote_ =
+      progress.state == State::kAwaitsRemote || (has_awaited_remote_ && progress.state != State::kNeedsInput);
+}
+
+void Session::sample_keys(size_t request_count, TimePoint now) {
+  for (const Operation& operation : context_.batch.get_operations().first(request_count)) {
+    if (operation.opcode != Opcode::kNone) context_.tenant.hot_keys.record_request(operation.key, now);
+  }
+}
+
+bool Session::has_revoked_credential() const {
+  const AccessPolicy& policy = *context_.policy;
+  if (!policy.requires_authentication()) return false;
+  if (credential_) return !policy.accepts_credential(*credential_);
+  return !decoder_.requires_authentication && (has_upload() || decoder_.key_list.remaining_bytes > 0);
+}
+
+CacheAccess Session::access_cache(const Call& call) {
+  return {*context_.tenant.cache, context_.worker_index, access_state_, call.now, call.unix_now};
+}
+
+void Session::process_group(Call& call) {
+  if (!has_upload()) {  // The command of an upload is decoded repeatedly, and a reload must not change it.
+    decoder_.max_value_bytes = context_.tenant.cache->get_max_value_bytes();
+    decoder_.offers_authentication = context_.policy->requires_authentication();
+    decoder_.requires_authentication = decoder_.offers_authentication && !credential_;
+  }
+  // Authentication changes how the next request is decoded.
+  const size_t group_size = decoder_.requires_authentication || has_upload() ? 1 : kGroupSize;
+  const DecoderState initial_decoder = decoder_;
+  ByteBuffer& input = call.input;
+  RequestBatch& batch = context_.batch;
+  batch.clear();
+  const size_t decoded_bytes = decode_requests(decoder_, input.get_bytes(), batch, group_size);
+  const std::span<Operation> operations = batch.get_operations();
+  const std::span<const Request> requests = batch.get_requests();
+  if (initial_decoder.uploaded_bytes > 0 && !operations.empty()) {
+    attach_upload(operations.front());
+    call.progress.upload_bytes = initial_decoder.uploaded_bytes;
+  }
+
+  State& state = call.progress.state;
+  size_t index = execute_operations(call, input.get_bytes().substr(decoded_bytes));
+  if (context_.tenant.hot_keys.is_active()) [[unlikely]]
+    sample_keys(index, call.now);
+  // These take locks and can block, which is not allowed during a CacheAccess.
+  if (state == State::kYielded && !download_ && index < operations.size() && requests[index].is_control() &&
+      requests[index].type != RequestType::kFlush) {
+    if (execute_control_request(call, requests[index], operations[index])) ++index;
+    call.progress.work_bytes += kControlRequestWorkBytes;
+    // A throttled login that is the last request of a closed connection would only count against its limit.
+    if (authentication_wait_ && index + 1 == operations.size() && decoded_bytes == input.size() &&
+        channel_.has_peer_closed() && channel_.count_readable_bytes(1) == 0)
+      state = State::kClosed;
+  }
+  executed_count_ += index;
+  call.progress.request_count += index;
+  call.progress.unexecuted_count = operations.size() - index;
+  call.progress.work_bytes += index * kRequestWorkBytes;
+  if (initial_decoder.uploaded_bytes > 0 && index > 0) upload_ = {};
+
+  if (failed_authentication_count_ >= kMaxFailedAuthentications) [[unlikely]] {
+    state = State::kClosed;
+    return;
+  }
+  if (index < operations.size()) {  // Rewinds to the first unexecuted request.
+    decoder_ = initial_decoder;
+    batch.clear();
+    input.consume(decode_requests(decoder_, input.get_bytes(), batch, index));
+    return;
+  }
+  input.consume(decoded_bytes);
+  if (download_ || state != State::kYielded) return;
+  if (decoder_.is_closed) {
+    state = State::kClosed;
+  } else if (wants_upload(call.limits)) {
+    if (operations.empty() && decoded_bytes == 0) continue_upload(call);  // Otherwise in the next group.
+  } else if (index < group_size || input.empty()) {
+    state = State::kNeedsInput;
+  }
+}
+
+size_t Session::execute_operations(Call& call, std::string_view undecoded_input) {
+  const std::span<Operation> operations = context_.batch.get_operations();
+  const std::span<const Request> requests = context_.batch.get_requests();
+  if (operations.empty() && !download_) return 0;
+  CacheAccess access = access_cache(call);
+  access.prepare_operations(operations);
+  State& state = call.progress.state;
+  const bool has_miss_wait = context_.policy->get_config().miss_wait > Duration::zero();
+  size_t index = 0;
+  while ((!download_ || queue_download(call, access)) && index < operations.size() && call.has_budget()) {
+    download_.reset();
+    if (operations[index].opcode == Opcode::kGet && has_miss_wait) {
+      if (waits_for_fill(call, access, requests[index], operations[index])) {
+        state = State::kAwaitsFill;
+        break;
+      }
+    } else if (operations[index].opcode == Opcode::kGet) {
+      index = execute_plain_gets(call, access, index);
+      if (index == operations.size() || !call.has_budget()) break;
+    }
+    const Operation& operation = operations[index];
+    OperationResult result{.status = Status::kOk};
+    if (requests[index].is_control()) [[unlikely]] {
+      if (requests[index].type != RequestType::kFlush) break;
+      if (!execute_flush(call, access, index)) result.status = Status::kNotAdmitted;
+    } else {
+      result = execute_operation(call, access, index);
+    }
+    if (result.status == Status::kNotAdmitted) [[unlikely]] {
+      state = State::kAwaitsWrite;
+      break;
+    }
+    if (result.status == Status::kNeedsRemoteRead || result.status == Status::kWouldBlock) {
+      state = result.status == Status::kWouldBlock ? State::kBlocked : State::kAwaitsRemote;
+      if (access_state_.awaits_copy_lease()) state = State::kAwaitsFill;
+      break;
+    }
+    if (result.status == Status::kOk && operation.opcode >= Opcode::kSet &&
+        operation.opcode != Opcode::kDelete) {
+      record_store(operation, has_miss_wait);
+    } else if (has_miss_wait && operation.options != nullptr && operation.options->expected_cas &&
+               operation.opcode == Opcode::kSet) {
+      fill_client_.record_failed_cas(operation.hash);
+    }
+    // A short request, such as touch or append, can copy a whole item.
+    if (operation.opcode != Opcode::kGet && operation.opcode != Opcode::kSet) {
+      call.progress.work_bytes += result.item.get_value_bytes();
+    }
+    encode_reply(requests[index++], operation, result, call.unix_now, call.output);
+    call.check_deadline();
+    if (std::optional<std::string> suffix = call.output.take_suffix()) {
+      download_ = {result.item.chain, result.item.chain_bytes, std::move(*suffix)};
+    }
+  }
+  if (!download_) start_compressed_download(call, access);
+  send_referenced_values(call);
+  if (index > 0) awaited_item_bytes_ = 0;
+  if (state == State::kAwaitsRemote && download_) {
+    start_value_read(call, access);
+  } else if (state == State::kAwaitsRemote) {
+    start_remote_reads(call, access, undecoded_input, index);
+  }
+  return index;
+}
+
+// A reload that turns `miss_wait` off leaves waiters, for which the cheaper check suffices.
+void Session::record_store(const Operation& operation, bool has_miss_wait) {
+  PendingFills& fills = context_.tenant.pending_fills;
+  if (has_miss_wait && operation.opcode == Opcode::kAdd) {
+    if (operation.value == kPendingMarker) return fills.record_marker(operation.hash);
+    fill_client_.record_add(operation.hash);
+  }
+  if (has_miss_wait || fills.may_have_keys()) fills.finish_fill(operation.hash);
+}
+
+bool Session::waits_for_fill(const Call& call, CacheAccess& access, const Request& request,
+                             const Operation& operation) {
+  const bool creates_item = operation.options != nullptr && operation.options->autovivify_expiry;
+  if (creates_item || request.type == RequestType::kMetaDebug || !access.would_miss(operation)) return false;
+  const bool extends_wait = fill_wait_ && fill_wait_->has_new_filler && fill_wait_->hash == operation.hash;
+  const bool may_wait = !fill_wait_ || extends_wait ||
+                        (fill_wait_->hash != operation.hash && call.now < fill_wait_->last_deadline);
+  const std::optional<TimePoint> deadline =
+      fill_client_.record_miss(operation.hash, call.now, context_.policy->get_config().miss_wait, may_wait);
+  if (!access.would_miss(operation)) {  // The store has not seen this miss.
+    context_.tenant.pending_fills.finish_fill(operation.hash);
+    return false;
+  }
+  if (!deadline) return false;
+  const TimePoint last_deadline = fill_wait_ && !extends_wait ? fill_wait_->last_deadline : *deadline;
+  fill_wait_ = {.hash = operation.hash,
+                .deadline = std::min(*deadline, last_deadline),
+                .last_deadline = last_deadline,
+                .has_been_extended = extends_wait || (fill_wait_ && fill_wait_->has_been_extended)};
+  if (!extends_wait) context_.get_counters().miss_waits.add(1);
+  return true;
+}
+
+size_t Session::execute_plain_gets(Call& call, CacheAccess& access, size_t index) {
+  RequestBatch& batch = context_.batch;
+  const std::span<OperationResult> results = batch.get_results();
+  size_t count = 0;
+  do {
+    const std::span<const Operation> operations = batch.get_operations().subspan(index);
+    count = access.execute_plain_gets(
+        operations, results,
+        std::min(call.get_remaining_bytes(), call.limits.output_bytes - call.output.size()));
+    encode_replies(
+        {batch.get_requests().subspan(index, count), operations.first(count), results.first(count)},
+        call.unix_now, call.output);
+    index += count;
+    if (count > 0) call.check_deadline();
+  } while (count == results.size() && index < batch.size() && call.has_budget());
+  return index;
+}
+
+// Decodes beyond the group, so that one round trip covers a whole multi-get or pipeline.
+void Session::start_remote_reads(Call& call, CacheAccess& access, std::string_view undecoded_input,
+                                 size_t first_index) {
+  RequestBatch& batch = context_.batch;
+  size_t prepared_count = batch.size();
+  size_t byte_count = batch.get_operations()[first_index].read_size_bound;
+  size_t end_index = first_index + 1;
+  for (; end_index < RequestBatch::kCapacity; ++end_index) {
+    if (end_index == prepared_count) {
+      const size_t max_batch_size = std::min(prepared_count + kGroupSize, RequestBatch::kCapacity);
+      undecoded_input.remove_prefix(decode_requests(decoder_, undecoded_input, batch, max_batch_size));
+      if (batch.size() == prepared_count) break;
+      access.prepare_operations(batch.get_operations().subspan(std::exchange(prepared_count, batch.size())));
+    }
+    const size_t size_bound = batch.get_operations()[end_index].read_size_bound;
+    if (byte_count + size_bound > get_round_bytes(call)) break;
+    byte_count += size_bound;
+  }
+  if (!reserve_remote_round(call, byte_count)) return;
+  awaited_item_bytes_ = batch.get_operations()[first_index].read_size_bound;
+  access.start_remote_reads(batch.get_operations().subspan(first_index, end_index - first_index), byte_count,
+                            context_.page_reader, on_remote_complete_);
+  call.progress.work_bytes += get_remote_bytes();
+}
+
+bool Session::reserve_remote_round(Call& call, size_t byte_count) {
+  const bool is_reserved = channel_.reserve_remote_bytes(byte_count, awaited_item_bytes_ > 0);
+  deferred_round_bytes_ = is_reserved ? SIZE_MAX : byte_count;
+  if (is_reserved) return true;
+  drop_remote_items();
+  call.progress.state = State::kDeferred;
+  return false;
+}
+
+bool Session::execute_control_request(Call& call, const Request& request, const Operation& operation) {
+  if (request.type == RequestType::kAuthenticate) return authenticate_client(call, request, operation);
+  std::vector<Statistic> statistics;
+  const StatisticsOutcome outcome =
+      collect_statistics(request.text, context_.tenant, context_.policy->get_config(), statistics);
+  encode_statistics(request, outcome, statistics, call.output);
+  return true;
+}
+
+bool Session::authenticate_client(Call& call, const Request& request, const Operation& credentials) {
+  const CredentialDigest digest = compute_credential_digest(credentials.key, credentials.value);
+  const bool is_accepted = context_.policy->accepts_credential(digest);
+  const bool is_known_user = std::ranges::count(context_.policy->get_config().credentials, credentials.key,
+                                                &Credential::username) > 0;
+  // Each set of a client that has no credentials is an attempt, so those for unknown users must not count.
+  const TimePoint retry_time =
+      is_known_user ? context_.tenant.authentication_throttle.admit_attempt(
+                          {channel_.get_peer_address(), credentials.key, digest, is_accepted}, call.now)
+                    : call.now;
+  const auto previous_wait = std::exchange(call.previous_authentication_wait, std::nullopt);
+  if (retry_time > call.now) {
+    const TimePoint start_time = previous_wait ? previous_wait->start_time : call.now;
+    authentication_wait_ = {start_time, retry_time};
+    call.progress.state =
+        call.now - start_time < kMaxAuthenticationWait ? State::kAwaitsFill : State::kClosed;
+    return false;
+  }
+  context_.get_counters().authentication_commands.add(1);
+  if (is_accepted) {
+    credential_ = digest;
+  } else {
+    context_.get_counters().authentication_failures.add(1);
+    ++failed_authentication_count_;
+    // An unknown user name may be a mistyped password.
+    log_event(LogLevel::kWarning, "authentication_failed", "{} user={:?}", describe_client(),
+              is_known_user ? credentials.key : "(unknown)");
+  }
+  encode_reply(request, {}, {.status = is_accepted ? Status::kOk : Status::kNotStored}, 0, call.output);
+  return true;
+}
+
+std::string Session::describe_client() const {
+  return fmt::format("tenant={:?} client={}", context_.policy->get_config().name,
+                     format_ip_address(channel_.get_peer_address()));
+}
+
+}  // namespace memtide

@@ -1,0 +1,104 @@
+#include "frontend/session/tenant_context.h"
+
+#include <sys/epoll.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <utility>
+
+namespace memtide {
+
+TenantContext::TenantContext(std::shared_ptr<Cache> tenant_cache, uint32_t worker_count,
+                             uint32_t bytes_per_page)
+    : cache(std::move(tenant_cache)),
+      page_bytes(bytes_per_page),
+      worker_counters(worker_count),
+      close_set(epoll_create1(EPOLL_CLOEXEC)) {}
+
+TenantContext::~TenantContext() { close(close_set); }
+
+bool TenantContext::needs_round() {
+  const uint64_t sequence = accept_sequence;
+  epoll_event event{};
+  return pauses->get_pause_count() != recovered_pause_count || sequence % 2 != 0 ||
+         epoll_wait(close_set, &event, 1, 0) != 0 || accept_sequence != sequence;
+}
+
+uint64_t TenantContext::request_round() {
+  const uint64_t round = started_round + 1;
+  for (uint64_t previous = requested_round;
+       previous < round && !requested_round.compare_exchange_weak(previous, round);) {
+  }
+  if (!is_round_running.exchange(true)) start_round();
+  return round;
+}
+
+void TenantContext::finish_round(uint64_t round) {
+  completed_round = round;
+  is_round_running = false;
+  if (requested_round > round && !is_round_running.exchange(true)) start_round();
+}
+
+uint64_t TenantContext::get_buffered_bytes() const {
+  uint64_t total_bytes = 0;
+  for (const WorkerCounters& counters : worker_counters) {
+    total_bytes += counters.buffered_bytes.get_value();
+  }
+  return total_bytes;
+}
+
+ConnectionCounters TenantContext::get_connection_counters() const {
+  ConnectionCounters total{.buffered_bytes = get_buffered_bytes(),
+                           .accepted_connections = accepted_connections.get_value(),
+                           .rejected_connections = rejected_connections.get_value(),
+                           .denied_connections = denied_connections.get_value()};
+  for (const WorkerCounters& counters : worker_counters) {
+    total.open_connections += counters.open_connections.load(std::memory_order_relaxed);
+    total.evicted_connections += counters.evicted_connections.get_value();
+    total.idle_connections += counters.idle_connections.get_value();
+    total.miss_waits += counters.miss_waits.get_value();
+    total.abandoned_writes += counters.abandoned_writes.get_value();
+    total.yields += counters.yields.get_value();
+    total.oversized_stores += counters.oversized_stores.get_value();
+    total.authentication_commands += counters.authentication_commands.get_value();
+    total.authentication_failures += counters.authentication_failures.get_value();
+    total.bytes_read += counters.bytes_read.get_value();
+    total.bytes_written += counters.bytes_written.get_value();
+  }
+  return total;
+}
+
+LatencyByTier TenantContext::get_latency() const {
+  LatencyByTier total;
+  for (const WorkerCounters& counters : worker_counters) {
+    total.local += counters.local_latency.get_counts();
+    total.remote += counters.remote_latency.get_counts();
+  }
+  return total;
+}
+
+void TenantContext::reset_client_counters() {
+  const std::scoped_lock lock(baseline_mutex_);
+  baseline_ = {cache->get_counters(), get_connection_counters()};
+}
+
+TenantCounters TenantContext::get_client_counters() const {
+  const std::scoped_lock lock(baseline_mutex_);
+  TenantCounters counters{cache->get_counters(), get_connection_counters()};
+  for (size_t index = 0; index < counters.cache.values.size(); ++index) {
+    counters.cache.values[index] -= baseline_.cache.values[index];
+  }
+  for (const auto member :
+       {&ConnectionCounters::accepted_connections, &ConnectionCounters::rejected_connections,
+        &ConnectionCounters::denied_connections, &ConnectionCounters::evicted_connections,
+        &ConnectionCounters::idle_connections, &ConnectionCounters::miss_waits,
+        &ConnectionCounters::abandoned_writes, &ConnectionCounters::authentication_commands,
+        &ConnectionCounters::authentication_failures, &ConnectionCounters::bytes_read,
+        &ConnectionCounters::bytes_written, &ConnectionCounters::yields,
+        &ConnectionCounters::oversized_stores}) {
+    counters.connections.*member -= baseline_.connections.*member;
+  }
+  return counters;
+}
+
+}  // namespace memtide
