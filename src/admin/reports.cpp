@@ -183,14 +183,14 @@ Result<std::string> format_ledger(const LedgerSnapshot& ledger) {
   const auto format_owned = [](const OwnedExtent& extent) {
     return fmt::format(
         R"({{"first_page":{},"page_count":{},"epoch":{},"owner_node":{},"owner_incarnation":"{}","owner_tenant":{}}})",
-        extent.first_page, extent.page_count, extent.epoch, serialize_json(extent.owner_node),
+        extent.first_page, extent.page_count, extent.generation, serialize_json(extent.owner_node),
         format_incarnation(extent.owner_incarnation), serialize_json(extent.owner_tenant));
   };
   const auto format_borrowed = [&](const BorrowedExtent& extent) {
     return fmt::format(
         R"({{"first_page":{},"page_count":{},"epoch":{},"lender_node":{},"lender_incarnation":"{}",)"
         R"("owner_incarnation":"{}","tenant":{}}})",
-        extent.first_page, extent.page_count, extent.epoch, serialize_json(extent.lender_node),
+        extent.first_page, extent.page_count, extent.generation, serialize_json(extent.lender_node),
         format_incarnation(extent.lender_incarnation), format_incarnation(ledger.incarnation),
         serialize_json(extent.tenant));
   };

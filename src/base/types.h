@@ -36,7 +36,8 @@ constexpr uint32_t get_max_tenant_pages(uint32_t page_bytes) {
 using PageIndex = uint32_t;
 
 // Increases on every change of a page's owner. Never repeats for a page within an incarnation.
-using Epoch = uint64_t;
+// The ledger in the admin API calls it `epoch`.
+using LeaseGeneration = uint64_t;
 
 // Random nonzero identity of one run of a server process.
 using Incarnation = uint64_t;

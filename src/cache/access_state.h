@@ -10,7 +10,7 @@
 
 #include "base/arithmetic.h"
 #include "cache/command/operation.h"
-#include "cache/copy_lease.h"
+#include "cache/copy_lock.h"
 #include "cache/log/chain.h"
 #include "cache/remote/remote_items.h"
 
@@ -18,17 +18,17 @@ namespace memtide {
 
 // A value that is written to the log piece by piece, before its operation: see CacheAccess::append_value. If
 // it stalls until its chunks are evicted, the operation is refused.
-class ValueUpload {
+class PartialValue {
  public:
   // A shorter value must be passed as Operation::value, since arithmetic reads no chain.
   static constexpr uint32_t kMinValueBytes = 512;
 
-  ValueUpload() = default;
-  explicit ValueUpload(uint32_t total_bytes) : total_bytes_(total_bytes) {}
+  PartialValue() = default;
+  explicit PartialValue(uint32_t total_bytes) : total_bytes_(total_bytes) {}
 
   uint32_t get_missing_bytes() const { return total_bytes_ - get_written_bytes(); }
-  // For OperationOptions::uploaded_value, once no byte is missing. After the operation has completed, the
-  // upload can only be destroyed or replaced.
+  // For OperationOptions::streamed_value, once no byte is missing. After the operation has completed, the
+  // partial value can only be destroyed or replaced.
   ValueView get_value() const { return {.chain = chain_.get(), .chain_bytes = total_bytes_}; }
 
  private:
@@ -46,8 +46,8 @@ class ValueUpload {
 class AccessState {
  public:
   AccessState() : AccessState([] {}) {}
-  // `on_copy_lease` is called on any thread. See awaits_copy_lease.
-  explicit AccessState(std::function<void()> on_copy_lease) : copy_lease_(std::move(on_copy_lease)) {}
+  // `on_copy_lock` is called on any thread. See awaits_copy_lock.
+  explicit AccessState(std::function<void()> on_copy_lock) : copy_lock_(std::move(on_copy_lock)) {}
 
   // Call at the end of each batch. Cheap if the batch did not wait.
   void clear() {
@@ -58,14 +58,14 @@ class AccessState {
   void finish_operation() {
     remote_items_.reset_round_count();
     copy_.reset();
-    copy_lease_.release();
+    copy_lock_.release();
     evicted_copy_count_ = 0;
     wait_start_.reset();
   }
-  // After Status::kWouldBlock: true if `on_copy_lease` ends the wait, and Cache::add_waiter does not.
-  bool awaits_copy_lease() const { return copy_lease_.is_waiting(); }
-  // Lets other connections go first. The next attempt requests the lease again.
-  void release_copy_lease() { copy_lease_.release(); }
+  // After Status::kWouldBlock: true if `on_copy_lock` ends the wait, and Cache::add_waiter does not.
+  bool awaits_copy_lock() const { return copy_lock_.is_waiting(); }
+  // Lets other connections go first. The next attempt requests the lock again.
+  void release_copy_lock() { copy_lock_.release(); }
   // Frees the buffers of remote reads, which are then repeated if needed.
   void discard_remote_reads() { remote_items_.clear(); }
   // See RemoteItems::renew_wait.
@@ -79,7 +79,7 @@ class AccessState {
 
   // The chain that an operation makes of its value and of the item's, as far as space has allowed.
   struct ValueCopy {
-    ValueUpload upload;
+    PartialValue partial_value;
     ChainReference source_chain;  // The item's value that it was started from.
     std::string source_bytes;
     uint32_t source_offset = 0;   // In the copy, of the item's value.
@@ -89,15 +89,15 @@ class AccessState {
   // How much of the item's `chain` the copy has.
   uint32_t count_copied_source_bytes(const Chain& chain) const {
     if (!copy_ || copy_->source_chain != &chain) return 0;
-    return subtract_saturating(copy_->upload.get_written_bytes(), copy_->source_offset);
+    return subtract_saturating(copy_->partial_value.get_written_bytes(), copy_->source_offset);
   }
   uint32_t count_copied_operand_bytes() const {
-    return copy_ ? subtract_saturating(copy_->upload.get_written_bytes(), copy_->operand_offset) : 0;
+    return copy_ ? subtract_saturating(copy_->partial_value.get_written_bytes(), copy_->operand_offset) : 0;
   }
 
   RemoteItems remote_items_;
   std::optional<ValueCopy> copy_;
-  CopyLease copy_lease_;
+  CopyLock copy_lock_;
   uint32_t evicted_copy_count_ = 0;
   std::optional<Duration> wait_start_;  // By SpaceManager::get_wait_clock.
 };

@@ -14,7 +14,7 @@
 #include "base/clock.h"
 #include "base/types.h"
 #include "base/waiter_list.h"
-#include "cache/copy_lease.h"
+#include "cache/copy_lock.h"
 #include "cache/store/cache_options.h"
 #include "memory/page_arena.h"
 #include "memory/page_io.h"
@@ -98,7 +98,7 @@ class Cache {
   friend class CacheAccess;
 
   const std::shared_ptr<WaiterList> waiters_ = std::make_shared<WaiterList>();
-  CopyLeases copy_leases_;
+  CopyLocks copy_locks_;
   // A reply waits for a lender. It looks again each second, since its lease or its connection may have ended.
   std::atomic<bool> has_lender_waiter_{false};
   UnixSeconds lender_check_time_ = 0;

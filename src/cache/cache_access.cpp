@@ -134,7 +134,7 @@ void CacheAccess::flush_items(ClientExpiry delay) {
 
 CacheAccess::Lookup CacheAccess::search_buckets(const Operation& operation, bool is_locked, Item& item) {
   Lookup result;
-  for (Candidates candidates = store_.index.find(operation.hash); candidates.find_next();) {
+  for (Candidates candidates = store_.index.find_candidates(operation.hash); candidates.find_next();) {
     Lookup lookup{.slot = &candidates.get_slot(), .entry = candidates.get_entry()};
     if (const char* segment = store_.log.get_address(lookup.entry.segment)) {
       const Record record(segment + store_.geometry.get_offset(lookup.entry));
@@ -163,7 +163,8 @@ CacheAccess::Lookup CacheAccess::search_buckets(const Operation& operation, bool
 bool CacheAccess::is_certain_miss(const Operation& operation) const {
   const ShardLock& lock = store_.index.get_lock(operation.hash);
   const uint32_t version = lock.get_version();
-  return version % 2 == 0 && !store_.index.find(operation.hash).find_next() && lock.get_version() == version;
+  return version % 2 == 0 && !store_.index.find_candidates(operation.hash).find_next() &&
+         lock.get_version() == version;
 }
 
 inline CacheAccess::Lookup CacheAccess::find_item_unlocked(const Operation& operation, Item& item) {
@@ -321,9 +322,9 @@ bool CacheAccess::would_miss(const Operation& operation) {
     result.status = Status::kNeedsRemoteRead;
     std::unique_lock guard(store_.index.get_lock(operation.hash));
     Lookup lookup = find_item(operation, /*is_locked=*/true, result.item);
-    if (needs_copy_lease(operation, lookup)) {  // Before any remote read, which a waiter could not use.
+    if (needs_copy_lock(operation, lookup)) {  // Before any remote read, which a waiter could not use.
       guard.unlock();
-      if (try_acquire_copy_lease(operation)) continue;
+      if (try_acquire_copy_lock(operation)) continue;
       result = {.status = Status::kWouldBlock};
       return;
     }

@@ -9,7 +9,7 @@
 //       return;  // `resume` makes a new CacheAccess and continues with this operation.
 //     }
 //     if (result.status == Status::kWouldBlock) return cache.add_waiter(resume);
-//     (or wait for the state's callback: see AccessState::awaits_copy_lease)
+//     (or wait for the state's callback: see AccessState::awaits_copy_lock)
 //   state.clear();
 //
 // No method waits. A CacheAccess delays the reuse of pages, so it must not exist across a wait or a system
@@ -106,11 +106,12 @@ class CacheAccess {
 
   // Appends up to `byte_count` of the missing bytes to the value of the prepared storage `operation`, and
   // returns their number. Fewer than `byte_count` means kWouldBlock. `fill` writes each piece, under no lock.
-  // If it returns false, or chain ids are exhausted, the result is nothing and the upload is unusable. Each
-  // call adds at least one chunk, so callers pass kilobytes at a time.
-  std::optional<size_t> append_value(ValueUpload& upload, const Operation& operation, size_t byte_count,
-                                     absl::FunctionRef<bool(std::span<char>)> fill);
-  std::optional<size_t> append_value(ValueUpload& upload, const Operation& operation, std::string_view bytes);
+  // If it returns false, or chain ids are exhausted, the result is nothing and the partial value is unusable.
+  // Each call adds at least one chunk, so callers pass kilobytes at a time.
+  std::optional<size_t> append_value(PartialValue& partial_value, const Operation& operation,
+                                     size_t byte_count, absl::FunctionRef<bool(std::span<char>)> fill);
+  std::optional<size_t> append_value(PartialValue& partial_value, const Operation& operation,
+                                     std::string_view bytes);
 
   // Removes all items, now if `delay` is 0, and otherwise at that time.
   void flush_items(ClientExpiry delay);
@@ -150,7 +151,7 @@ class CacheAccess {
     kNeedsIndexSlot,
     kNeedsCopy,  // See copy_value.
     kNeedsWait,  // The operation starts again after the next step of maintenance.
-    kNeedsRead,  // Of a part of the upload.
+    kNeedsRead,  // Of a part of the partial value.
     kNotAdmitted,
   };
 
@@ -215,7 +216,7 @@ class CacheAccess {
   // True if `segment` is remote, and its lender can be asked for a read.
   bool can_read(const Segment* segment, bool is_required) const;
   void add_chunk_reads(Chain& chain, uint32_t offset, size_t max_bytes, bool is_required);
-  void add_upload_reads(const Operation& operation);
+  void add_partial_value_reads(const Operation& operation);
   // For a reply that has begun. Returns kWouldBlock, or kNeedsRemoteRead if the lender has just recovered.
   Status wait_for_lender(Lender& lender);
   // Keeps the effect of an operation whose item is unavailable, and which stores nothing. Requires the
@@ -235,16 +236,16 @@ class CacheAccess {
   // What the write's copy needs next, if it is incomplete.
   WriteStatus examine_copy(Write& write);
   void set_expiry(Chain& chain, UnixSeconds expiry) const;
-  // Ends a write whose uploaded value is no longer readable, and changes its decision.
-  WriteStatus finish_lost_upload(Write& write);
-  bool needs_copy_lease(const Operation& operation, const Lookup& lookup) const;
+  // Ends a write whose streamed value is no longer readable, and changes its decision.
+  WriteStatus finish_lost_partial_value(Write& write);
+  bool needs_copy_lock(const Operation& operation, const Lookup& lookup) const;
   bool has_copy_of(const Operation& operation, const Decision& decision) const;
-  bool try_acquire_copy_lease(const Operation& operation);
+  bool try_acquire_copy_lock(const Operation& operation);
   // Continues the state's ValueCopy of the decision's value. Returns kOk, kWouldBlock, kOutOfMemory, or
   // kNotFound if the next part is not at hand.
   Status copy_value(const Operation& operation, const Decision& decision);
   Status copy_part(const Operation& operation, const ValueView& part, uint32_t part_offset);
-  bool start_upload(ValueUpload& upload, const Operation& operation);
+  bool start_partial_value(PartialValue& partial_value, const Operation& operation);
 
   // cache_access_write.cpp. All but the last four require the shard's lock.
   WriteStatus write_item(Write& write);

@@ -105,38 +105,39 @@ CacheAccess::ValuePieces CacheAccess::read_value(Chain& chain, uint32_t offset,
   return {lookup.state == Lookup::State::kUnavailable ? wait_for_lender(*lookup.lender) : Status::kNotFound};
 }
 
-bool CacheAccess::start_upload(ValueUpload& upload, const Operation& operation) {
-  upload.chain_ = store_.chains.create_chain(operation.key, operation.hash);
-  if (!upload.chain_) return false;
-  store_.unindexed_chain_ids.add_id(upload.chain_->id);
+bool CacheAccess::start_partial_value(PartialValue& partial_value, const Operation& operation) {
+  partial_value.chain_ = store_.chains.create_chain(operation.key, operation.hash);
+  if (!partial_value.chain_) return false;
+  store_.unindexed_chain_ids.add_id(partial_value.chain_->id);
   const std::scoped_lock guard(store_.index.get_lock(operation.hash));
-  upload.chain_->update_bytes =
-      is_concatenation(operation) || operation.opcode == Opcode::kReplace ? upload.total_bytes_ : 0;
-  Candidates candidates = store_.index.find(operation.hash);
+  partial_value.chain_->update_bytes =
+      is_concatenation(operation) || operation.opcode == Opcode::kReplace ? partial_value.total_bytes_ : 0;
+  Candidates candidates = store_.index.find_candidates(operation.hash);
   const IndexEntry entry =
       classify_write(operation, candidates.find_next() ? candidates.get_entry() : IndexEntry{});
   // With an early deadline, the cleaner would meet the first chunks of such a value before its last is
   // written.
   const uint64_t tenant_bytes = uint64_t{store_.options.size_pages} * store_.geometry.page_bytes;
-  if (upload.total_bytes_ > tenant_bytes / eviction::kEpochsPerTurnover) return true;
-  upload.lifetime_offset_ = static_cast<int>(
-      store_.get_deadline(time_, entry, kRecordKeyOffset + operation.key.size() + upload.total_bytes_,
+  if (partial_value.total_bytes_ > tenant_bytes / eviction::kEpochsPerTurnover) return true;
+  partial_value.lifetime_offset_ = static_cast<int>(
+      store_.get_deadline(time_, entry, kRecordKeyOffset + operation.key.size() + partial_value.total_bytes_,
                           operation.hash) -
       time_.epoch);
   return true;
 }
 
-std::optional<size_t> CacheAccess::append_value(ValueUpload& upload, const Operation& operation,
+std::optional<size_t> CacheAccess::append_value(PartialValue& partial_value, const Operation& operation,
                                                 size_t byte_count,
                                                 absl::FunctionRef<bool(std::span<char>)> fill) {
-  if (!upload.chain_ && !start_upload(upload, operation)) return std::nullopt;
-  Chain& chain = *upload.chain_;
-  const Placement placement = time_.place_write(time_.epoch + upload.lifetime_offset_, worker_index_);
+  if (!partial_value.chain_ && !start_partial_value(partial_value, operation)) return std::nullopt;
+  Chain& chain = *partial_value.chain_;
+  const Placement placement = time_.place_write(time_.epoch + partial_value.lifetime_offset_, worker_index_);
   const UnixSeconds expiry = resolve_expiry(operation.expiry, unix_now_);
   SpaceManager& space_manager = *cache_.space_;
-  // While the write waits, the state keeps its sum, since the caller discards an upload that has no byte.
+  // While the write waits, the state keeps its sum, since the caller discards a partial value that has no
+  // byte.
   if (const auto wait_start = std::exchange(state_.wait_start_, std::nullopt))
-    upload.space_wait_ = space_manager.get_wait_clock() - *wait_start;
+    partial_value.space_wait_ = space_manager.get_wait_clock() - *wait_start;
   size_t written_bytes = 0;
   while (written_bytes < byte_count) {
     const uint32_t max_bytes =
@@ -144,9 +145,9 @@ std::optional<size_t> CacheAccess::append_value(ValueUpload& upload, const Opera
     const uint32_t min_bytes = std::min(max_bytes, store_.geometry.min_chunk_bytes);
     const Reservation space = store_.log.try_reserve(placement, min_bytes, max_bytes);
     if (!space) {
-      if (space_manager.open_segment(placement, min_bytes, upload.space_wait_)) continue;
-      state_.wait_start_ = space_manager.get_wait_clock() - upload.space_wait_;
-      space_manager.request_wakeup(upload.space_wait_);
+      if (space_manager.open_segment(placement, min_bytes, partial_value.space_wait_)) continue;
+      state_.wait_start_ = space_manager.get_wait_clock() - partial_value.space_wait_;
+      space_manager.request_wakeup(partial_value.space_wait_);
       break;
     }
     const Chunk chunk{space.segment->sequence, space.segment->id, space.offset, chain.value_bytes,
@@ -172,29 +173,29 @@ std::optional<size_t> CacheAccess::append_value(ValueUpload& upload, const Opera
   return written_bytes;
 }
 
-std::optional<size_t> CacheAccess::append_value(ValueUpload& upload, const Operation& operation,
+std::optional<size_t> CacheAccess::append_value(PartialValue& partial_value, const Operation& operation,
                                                 std::string_view bytes) {
-  return append_value(upload, operation, bytes.size(), [&bytes](std::span<char> destination) {
+  return append_value(partial_value, operation, bytes.size(), [&bytes](std::span<char> destination) {
     bytes.remove_prefix(bytes.copy(destination.data(), destination.size()));
     return true;
   });
 }
 
-// The value is the item's own chain, the client's upload, or a copy that copy_value has completed.
+// The value is the item's own chain, the client's partial value, or a copy that copy_value has completed.
 CacheAccess::WriteStatus CacheAccess::write_chain(Write& write, IndexSlot& slot, IndexEntry entry) {
   Item& item = write.decision.result.item;
   const ValueView source = item.get_value();
   CompressionSummary compression;
   if (item.is_compressed)
     compression = source.chain != nullptr ? source.chain->compression : summarize_frame(item.value);
-  const Chain* upload = write.operation.get_value().chain;
-  // The chunks of an upload stay readable after a flush, so that a copy can store it.
+  const Chain* partial_value = write.operation.get_value().chain;
+  // The chunks of a partial value stay readable after a flush, so that a copy can store it.
   const bool is_copy = item.chain == nullptr || write.decision.value_suffix.size() > 0 ||
-                       write.is_promotion || (item.chain == upload && store_.is_lost(*upload));
+                       write.is_promotion || (item.chain == partial_value && store_.is_lost(*partial_value));
   if (is_copy) {
     if (!has_copy_of(write.operation, write.decision)) state_.copy_.reset();
-    if (!state_.copy_ || state_.copy_->upload.get_missing_bytes() > 0) return examine_copy(write);
-    item.set_value(state_.copy_->upload.get_value());
+    if (!state_.copy_ || state_.copy_->partial_value.get_missing_bytes() > 0) return examine_copy(write);
+    item.set_value(state_.copy_->partial_value.get_value());
     item.is_compressed = compression.is_compressed();
   }
   if (!admit_mutation(write.operation)) return WriteStatus::kNotAdmitted;
@@ -208,7 +209,7 @@ CacheAccess::WriteStatus CacheAccess::write_chain(Write& write, IndexSlot& slot,
     if (write.is_promotion) return WriteStatus::kNotAdmitted;
     state_.copy_.reset();
     return is_copy && chain.is_evicted && ++state_.evicted_copy_count_ == kMaxEvictedCopyCount
-               ? finish_lost_upload(write)
+               ? finish_lost_partial_value(write)
                : WriteStatus::kRepeat;
   }
   if (!std::exchange(chain.was_indexed, true)) chain.read_time = 0;
@@ -238,30 +239,32 @@ CacheAccess::WriteStatus CacheAccess::examine_copy(Write& write) {
   if (const Lookup& lookup = write.lookup; lookup.is_found() && is_concatenation(write.operation)) {
     lookup.slot->try_update_entry(lookup.entry, apply_update(lookup.entry));
   }
-  Chain* upload = write.operation.get_value().chain;
+  Chain* partial_value = write.operation.get_value().chain;
   const uint32_t offset = state_.count_copied_operand_bytes();
-  if (upload == nullptr || offset >= upload->value_bytes) return WriteStatus::kNeedsCopy;
-  if (upload->is_evicted) return finish_lost_upload(write);
-  upload->read_time = unix_now_;
-  const Chunk& chunk = *upload->find_chunk(offset);
-  if (!find_piece(*upload, chunk, offset).empty()) return WriteStatus::kNeedsCopy;
+  if (partial_value == nullptr || offset >= partial_value->value_bytes) return WriteStatus::kNeedsCopy;
+  if (partial_value->is_evicted) return finish_lost_partial_value(write);
+  partial_value->read_time = unix_now_;
+  const Chunk& chunk = *partial_value->find_chunk(offset);
+  if (!find_piece(*partial_value, chunk, offset).empty()) return WriteStatus::kNeedsCopy;
   Lookup lookup;
   const Segment* segment = store_.log.find_remote_segment(chunk.get_segment());
   if (segment != nullptr)
-    examine_unread_part(*segment, remote_items_.find_chunk(*upload, chunk), /*is_required=*/true, lookup);
-  return lookup.state == Lookup::State::kNeedsRead ? WriteStatus::kNeedsRead : finish_lost_upload(write);
+    examine_unread_part(*segment, remote_items_.find_chunk(*partial_value, chunk), /*is_required=*/true,
+                        lookup);
+  return lookup.state == Lookup::State::kNeedsRead ? WriteStatus::kNeedsRead
+                                                   : finish_lost_partial_value(write);
 }
 
 // The reply is an ordinary refusal, since an error would make clients fail over.
-CacheAccess::WriteStatus CacheAccess::finish_lost_upload(Write& write) {
+CacheAccess::WriteStatus CacheAccess::finish_lost_partial_value(Write& write) {
   const Operation& operation = write.operation;
   Decision& decision = write.decision;
-  const Chain* upload = operation.get_value().chain;
+  const Chain* partial_value = operation.get_value().chain;
   const auto is_flushed = [&](const Chunk& chunk) {
     return chunk.sequence < store_.log.get_first_live_sequence();
   };
-  if (!needs_current_item(operation) && upload != nullptr &&
-      std::ranges::any_of(upload->chunks, is_flushed)) {
+  if (!needs_current_item(operation) && partial_value != nullptr &&
+      std::ranges::any_of(partial_value->chunks, is_flushed)) {
     // The set began before the flush, so it takes effect before it, and leaves a later value in place.
     assign_cas_token(write);
     decision.action = Decision::Action::kKeep;
@@ -279,15 +282,15 @@ CacheAccess::WriteStatus CacheAccess::finish_lost_upload(Write& write) {
   return WriteStatus::kDone;
 }
 
-bool CacheAccess::needs_copy_lease(const Operation& operation, const Lookup& lookup) const {
-  if (!is_concatenation(operation) || state_.copy_lease_.is_held()) return false;
-  return state_.copy_lease_.is_waiting() ||
+bool CacheAccess::needs_copy_lock(const Operation& operation, const Lookup& lookup) const {
+  if (!is_concatenation(operation) || state_.copy_lock_.is_held()) return false;
+  return state_.copy_lock_.is_waiting() ||
          ((lookup.is_found() || lookup.state == Lookup::State::kNeedsRead) && lookup.slot != nullptr &&
           lookup.entry.is_chain());
 }
 
-bool CacheAccess::try_acquire_copy_lease(const Operation& operation) {
-  if (state_.copy_lease_.try_acquire(cache_.copy_leases_, operation.hash)) return true;
+bool CacheAccess::try_acquire_copy_lock(const Operation& operation) {
+  if (state_.copy_lock_.try_acquire(cache_.copy_locks_, operation.hash)) return true;
   state_.copy_.reset();  // The holder replaces its source.
   return false;
 }
@@ -298,7 +301,8 @@ bool CacheAccess::has_copy_of(const Operation& operation, const Decision& decisi
   const AccessState::ValueCopy& copy = *state_.copy_;
   const ValueView source = get_source(operation, decision);
   return copy.source_chain == source.chain && copy.source_bytes == source.bytes &&
-         copy.upload.total_bytes_ == decision.result.item.get_value_bytes() + decision.value_suffix.size();
+         copy.partial_value.total_bytes_ ==
+             decision.result.item.get_value_bytes() + decision.value_suffix.size();
 }
 
 Status CacheAccess::copy_value(const Operation& operation, const Decision& decision) {
@@ -308,7 +312,7 @@ Status CacheAccess::copy_value(const Operation& operation, const Decision& decis
     const auto total_bytes = static_cast<uint32_t>(first.size() + decision.value_suffix.size());
     const auto first_bytes = static_cast<uint32_t>(first.size());
     state_.copy_ = {
-        ValueUpload(total_bytes), source.chain, std::string(source.bytes),
+        PartialValue(total_bytes), source.chain, std::string(source.bytes),
         operation.opcode == Opcode::kPrepend ? first_bytes : 0,
         operation.opcode == Opcode::kAppend && decision.value_suffix.size() > 0 ? first_bytes : 0};
   }
@@ -318,9 +322,9 @@ Status CacheAccess::copy_value(const Operation& operation, const Decision& decis
 
 // `part` starts at `part_offset` of the copy.
 Status CacheAccess::copy_part(const Operation& operation, const ValueView& part, uint32_t part_offset) {
-  ValueUpload& upload = state_.copy_->upload;
-  while (upload.get_written_bytes() < part_offset + part.size()) {
-    const uint32_t offset = upload.get_written_bytes() - part_offset;
+  PartialValue& partial_value = state_.copy_->partial_value;
+  while (partial_value.get_written_bytes() < part_offset + part.size()) {
+    const uint32_t offset = partial_value.get_written_bytes() - part_offset;
     std::string_view piece = part.chain == nullptr ? part.bytes.substr(offset) : std::string_view();
     if (part.chain != nullptr) {
       const std::scoped_lock guard(store_.index.get_lock(operation.hash));
@@ -328,7 +332,7 @@ Status CacheAccess::copy_part(const Operation& operation, const ValueView& part,
       if (piece.empty()) return Status::kNotFound;
     }
     remote_items_.reset_round_count();
-    const std::optional<size_t> byte_count = append_value(upload, operation, piece);
+    const std::optional<size_t> byte_count = append_value(partial_value, operation, piece);
     if (!byte_count) return Status::kOutOfMemory;
     if (*byte_count < piece.size()) return Status::kWouldBlock;
   }

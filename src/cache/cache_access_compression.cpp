@@ -36,7 +36,7 @@ void CacheAccess::execute_store(const Operation& operation, OperationResult& res
   if (!stored) return execute_command(operation, result);
 
   OperationOptions options = operation.options != nullptr ? *operation.options : OperationOptions{};
-  options.uploaded_value = {.bytes = *stored, .is_compressed = true};
+  options.streamed_value = {.bytes = *stored, .is_compressed = true};
   Operation compressed = operation;
   compressed.options = &options;
   execute_command(compressed, result);

@@ -49,7 +49,8 @@ void CacheAccess::prepare_operations(std::span<Operation> operations) {
       operation.likely_slot = nullptr;
       operation.read_size_bound = 0;
       if (operation.opcode == Opcode::kNone) continue;
-      records[record_count] = locate_record(operation, index.find(operation.hash, buckets[position]));
+      records[record_count] =
+          locate_record(operation, index.find_candidates(operation.hash, buckets[position]));
       record_count += records[record_count].first != nullptr ? 1 : 0;
     }
     for (const RecordRange& record : std::span(records).first(record_count)) {

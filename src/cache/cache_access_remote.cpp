@@ -28,14 +28,14 @@ void CacheAccess::start_remote_reads(std::span<const Operation> operations, size
   const Chain* kept_chain = thread_.chains.empty() ? nullptr : thread_.chains.back().get();
   if (kept_chain != nullptr && streams_chain(operations.front(), *kept_chain)) kept_chain = nullptr;
   remote_items_.start_round(kept_chain, now_);
-  add_upload_reads(operations.front());
+  add_partial_value_reads(operations.front());
   for (const Operation& operation : operations) {
     const bool is_first = &operation == operations.data();
     if (!is_first && remote_items_.get_round_bytes() + operation.read_size_bound > max_bytes) break;
     if (!reads_remote_record(operation)) continue;
     const bool is_required = waits_for_unavailable_item(operation);
     remote_items_.set_required(is_required);
-    for (Candidates candidates = store_.index.find(operation.hash); candidates.find_next();) {
+    for (Candidates candidates = store_.index.find_candidates(operation.hash); candidates.find_next();) {
       const IndexEntry entry = candidates.get_entry();
       if (!entry.is_chain()) {
         if (store_.log.get_address(entry.segment) != nullptr) continue;
@@ -53,17 +53,17 @@ void CacheAccess::start_remote_reads(std::span<const Operation> operations, size
       }
     }
   }
-  reader.read(remote_items_.allocate_destinations(), std::move(on_complete));
+  reader.start_reads(remote_items_.allocate_destinations(), std::move(on_complete));
 }
 
-// Only an upload that is copied is read.
-void CacheAccess::add_upload_reads(const Operation& operation) {
-  Chain* upload = operation.get_value().chain;
-  if (upload == nullptr) return;
+// Only a partial value that is copied is read.
+void CacheAccess::add_partial_value_reads(const Operation& operation) {
+  Chain* partial_value = operation.get_value().chain;
+  if (partial_value == nullptr) return;
   const std::scoped_lock guard(store_.index.get_lock(operation.hash));
-  if (!is_concatenation(operation) && !store_.is_lost(*upload)) return;
+  if (!is_concatenation(operation) && !store_.is_lost(*partial_value)) return;
   remote_items_.set_required(true);
-  add_chunk_reads(*upload, state_.count_copied_operand_bytes(),
+  add_chunk_reads(*partial_value, state_.count_copied_operand_bytes(),
                   remote_items_.get_round_bytes() + kMaxCopyRoundBytes, /*is_required=*/true);
 }
 
@@ -75,7 +75,7 @@ void CacheAccess::start_value_read(Chain& chain, uint32_t offset, size_t max_byt
     const std::scoped_lock guard(store_.index.get_lock(chain.hash));
     add_chunk_reads(chain, offset, max_bytes, /*is_required=*/true);
   }
-  reader.read(remote_items_.allocate_destinations(), std::move(on_complete));
+  reader.start_reads(remote_items_.allocate_destinations(), std::move(on_complete));
 }
 
 bool CacheAccess::can_read(const Segment* segment, bool is_required) const {
@@ -175,7 +175,7 @@ bool CacheAccess::try_defer_update(const Operation& operation, const Lookup& loo
   if (operation.opcode == Opcode::kDelete) admit_mutation(operation);
   if (update->cas == 0) update->cas = take_cas_token(operation.hash);
   // Any of the unread records may be the key's.
-  for (Candidates candidates = store_.index.find(operation.hash); candidates.find_next();) {
+  for (Candidates candidates = store_.index.find_candidates(operation.hash); candidates.find_next();) {
     const IndexEntry entry = candidates.get_entry();
     if (entry.is_chain() || store_.log.get_address(entry.segment) != nullptr) continue;
     if (!store_.deferred_updates.try_add_update(store_.log.get_segment(entry.segment),

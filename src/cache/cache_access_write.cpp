@@ -143,7 +143,7 @@ void CacheAccess::remove_entries(const Operation& operation, const Lookup& looku
   if (lookup.slot != nullptr) {
     remove_entry(*lookup.slot);
   } else if (lookup.state != Lookup::State::kAbsent) {
-    for (Candidates candidates = store_.index.find(operation.hash); candidates.find_next();) {
+    for (Candidates candidates = store_.index.find_candidates(operation.hash); candidates.find_next();) {
       const IndexEntry entry = candidates.get_entry();
       if (!entry.is_chain() && store_.log.get_address(entry.segment) == nullptr)
         remove_entry(candidates.get_slot());

@@ -25,7 +25,7 @@ struct LeaseKey {
   ServerIdentity lender;
   ServerIdentity borrower;
   std::string tenant;
-  Epoch epoch = 0;
+  LeaseGeneration generation = 0;
 
   auto operator<=>(const LeaseKey&) const = default;
 };
@@ -91,7 +91,7 @@ class Auditor {
 
  private:
   static std::string describe_borrower(const LeaseKey& key) {
-    return fmt::format(R"(tenant "{}" of {} in epoch {})", key.tenant, key.borrower.node, key.epoch);
+    return fmt::format(R"(tenant "{}" of {} in epoch {})", key.tenant, key.borrower.node, key.generation);
   }
 
   void add_extents(const ServerIdentity& server, const json& ledger) {

@@ -26,11 +26,11 @@ std::vector<PageIndex> Ledger::grow_pool(uint32_t page_count, OwnerId owner) {
   pages_.resize(std::max<size_t>(pages_.size(), total_page_count_ + page_count));
   std::vector<PageIndex> added;
   added.reserve(page_count);
-  ++last_epoch_;
+  ++last_generation_;
   for (PageIndex page = 0; added.size() < page_count; ++page) {
     if (pages_[page].owner == kNoOwner) {
       pages_[page].owner = owner;
-      pages_[page].epoch = last_epoch_;
+      pages_[page].generation = last_generation_;
       added.push_back(page);
     }
   }
@@ -40,10 +40,12 @@ std::vector<PageIndex> Ledger::grow_pool(uint32_t page_count, OwnerId owner) {
 }
 
 Result<> Ledger::shrink_pool(std::span<const PageIndex> pages, OwnerId owner) {
-  return reassign_pages(pages, owner, kNoOwner).map([&](Epoch) { total_page_count_ -= pages.size(); });
+  return reassign_pages(pages, owner, kNoOwner).map([&](LeaseGeneration) {
+    total_page_count_ -= pages.size();
+  });
 }
 
-Result<Epoch> Ledger::transfer_pages(std::span<const PageIndex> pages, OwnerId from, OwnerId to) {
+Result<LeaseGeneration> Ledger::transfer_pages(std::span<const PageIndex> pages, OwnerId from, OwnerId to) {
   Owner& receiver = owners_.at(to);
   if (receiver.is_remote) {
     const auto is_blocked = [&](PageIndex page) { return get_owner(page) == from && is_quarantined(page); };
@@ -54,14 +56,14 @@ Result<Epoch> Ledger::transfer_pages(std::span<const PageIndex> pages, OwnerId f
       return make_error("owners {} and {} are both remote", from, to);
     }
   }
-  auto epoch = reassign_pages(pages, from, to);
-  if (epoch) {
+  auto generation = reassign_pages(pages, from, to);
+  if (generation) {
     receiver.page_count += pages.size();
   }
-  return epoch;
+  return generation;
 }
 
-Result<Epoch> Ledger::reassign_pages(std::span<const PageIndex> pages, OwnerId from, OwnerId to) {
+Result<LeaseGeneration> Ledger::reassign_pages(std::span<const PageIndex> pages, OwnerId from, OwnerId to) {
   if (from == to) {
     return make_error("owner {} is both the source and the destination", from);
   }
@@ -79,12 +81,12 @@ Result<Epoch> Ledger::reassign_pages(std::span<const PageIndex> pages, OwnerId f
     }
     pages_[pages[index]].owner = to;
   }
-  ++last_epoch_;
+  ++last_generation_;
   for (const PageIndex page : pages) {
-    pages_[page].epoch = last_epoch_;
+    pages_[page].generation = last_generation_;
   }
   owners_.at(from).page_count -= pages.size();
-  return last_epoch_;
+  return last_generation_;
 }
 
 void Ledger::set_quarantined(std::span<const PageIndex> pages, bool is_quarantined) {
@@ -117,13 +119,13 @@ std::vector<Ledger::Extent> Ledger::get_extents() const {
       continue;
     }
     const bool continues_extent = index > 0 && pages_[index - 1].owner == page.owner &&
-                                  (!is_remote || extents.back().epoch == page.epoch);
+                                  (!is_remote || extents.back().generation == page.generation);
     if (!continues_extent) {
       extents.push_back({.first_page = index, .owner = page.owner});
       is_remote = owners_.at(extents.back().owner).is_remote;
     }
     ++extents.back().page_count;
-    extents.back().epoch = std::max(extents.back().epoch, page.epoch);
+    extents.back().generation = std::max(extents.back().generation, page.generation);
   }
   return extents;
 }

@@ -1,6 +1,6 @@
 // The sole authority on who owns each page of this server.
 //
-// Invariants: each page of the pool has exactly one owner. Every change of owner gives the page an epoch
+// Invariants: each page of the pool has exactly one owner. Every change of owner gives the page a generation
 // that no page has had before. No transfer takes an owner below its floor, and no quarantined page goes
 // to a remote owner. Operations cost time in proportion to the pages that they name.
 //
@@ -24,12 +24,12 @@ inline constexpr OwnerId kNoOwner = 0;
 
 class Ledger {
  public:
-  // Consecutive pages with one owner. Those of a remote owner also share their epoch.
+  // Consecutive pages with one owner. Those of a remote owner also share their generation.
   struct Extent {
     PageIndex first_page = 0;
     uint32_t page_count = 0;
     OwnerId owner = kNoOwner;
-    Epoch epoch = 0;  // The highest in the extent.
+    LeaseGeneration generation = 0;  // The highest in the extent.
   };
 
   // The pool starts empty. Page indexes stay below `max_page_count`.
@@ -47,8 +47,8 @@ class Ledger {
   std::vector<PageIndex> grow_pool(uint32_t page_count, OwnerId owner);
   // Removes pages from the pool, under the conditions of transfer_pages.
   Result<> shrink_pool(std::span<const PageIndex> pages, OwnerId owner);
-  // Moves all of `pages` or none, and returns their new epoch.
-  Result<Epoch> transfer_pages(std::span<const PageIndex> pages, OwnerId from, OwnerId to);
+  // Moves all of `pages` or none, and returns their new generation.
+  Result<LeaseGeneration> transfer_pages(std::span<const PageIndex> pages, OwnerId from, OwnerId to);
 
   // A page is quarantined while a former borrower may still record it as its own.
   void set_quarantined(std::span<const PageIndex> pages, bool is_quarantined);
@@ -56,7 +56,7 @@ class Ledger {
 
   // kNoOwner for an index outside the pool.
   OwnerId get_owner(PageIndex page) const { return page < pages_.size() ? pages_[page].owner : kNoOwner; }
-  Epoch get_epoch(PageIndex page) const { return pages_[page].epoch; }
+  LeaseGeneration get_epoch(PageIndex page) const { return pages_[page].generation; }
   uint32_t get_page_count(OwnerId owner) const { return owners_.at(owner).page_count; }
   uint32_t get_floor(OwnerId owner) const { return owners_.at(owner).floor_pages; }
   // The pages above the floor: the most that a transfer can take.
@@ -70,7 +70,7 @@ class Ledger {
 
  private:
   struct Page {
-    Epoch epoch = 0;
+    LeaseGeneration generation = 0;
     OwnerId owner : 63 = kNoOwner;
     bool is_quarantined : 1 = false;
   };
@@ -82,11 +82,11 @@ class Ledger {
 
   OwnerId add_owner(bool is_remote);
   // The common part of a transfer and a removal, for which `to` is kNoOwner.
-  Result<Epoch> reassign_pages(std::span<const PageIndex> pages, OwnerId from, OwnerId to);
+  Result<LeaseGeneration> reassign_pages(std::span<const PageIndex> pages, OwnerId from, OwnerId to);
 
   uint32_t max_page_count_;
   uint32_t total_page_count_ = 0;
-  Epoch last_epoch_ = 0;
+  LeaseGeneration last_generation_ = 0;
   OwnerId last_owner_ = kNoOwner;
   std::vector<Page> pages_;
   absl::flat_hash_map<OwnerId, Owner> owners_;

@@ -47,7 +47,7 @@ class Lender : public std::enable_shared_from_this<Lender> {
   }
   // Transfers wait for the link or for a silent lender, and not for a CPU. A writer that waited for them
   // would be held to the link's pace.
-  bool is_lagging(TimePoint now) const {
+  bool is_link_limited(TimePoint now) const {
     return is_suspect() || now < lag_end_time_.load(std::memory_order_relaxed);
   }
   // Transfers have recently waited for `max_bandwidth`. Most do so also far below that rate, so it is no lag.
@@ -57,7 +57,7 @@ class Lender : public std::enable_shared_from_this<Lender> {
     return bandwidth_delay_bytes_.load(std::memory_order_relaxed);
   }
   // Start no transfer that can wait: item reads fill the link, or it is congested and has a transfer already.
-  bool is_backlogged(TimePoint now) const {
+  bool should_defer_transfers(TimePoint now) const {
     return now < full_end_time_.load(std::memory_order_relaxed) ||
            (transfer_count_.load(std::memory_order_relaxed) > 0 && is_congested(now));
   }
@@ -86,7 +86,7 @@ class Lender : public std::enable_shared_from_this<Lender> {
   LatencyHistogram& get_read_latency() { return read_latency_; }
   OutageWait& get_outage_wait() { return outage_wait_; }
   void set_congested_until(TimePoint time) { congestion_end_time_.store(time, std::memory_order_relaxed); }
-  void set_lagging_until(TimePoint time) { lag_end_time_.store(time, std::memory_order_relaxed); }
+  void set_link_limited_until(TimePoint time) { lag_end_time_.store(time, std::memory_order_relaxed); }
   void set_throttled_until(TimePoint time) { throttle_end_time_.store(time, std::memory_order_relaxed); }
   void set_bandwidth_delay_bytes(uint64_t byte_count) {
     bandwidth_delay_bytes_.store(byte_count, std::memory_order_relaxed);
@@ -115,14 +115,14 @@ class Lender : public std::enable_shared_from_this<Lender> {
 struct RemotePage {
   std::shared_ptr<Lender> lender;
   PageIndex page = 0;
-  Epoch epoch = 0;
+  LeaseGeneration generation = 0;
 };
 
 // One read of part of a page.
 struct PageRead {
-  Lender* lender = nullptr;  // Valid only during PageReader::read.
+  Lender* lender = nullptr;  // Valid only during PageReader::start_reads.
   PageIndex page = 0;
-  Epoch epoch = 0;
+  LeaseGeneration generation = 0;
   uint32_t offset = 0;
   uint32_t length = 0;
   char* destination = nullptr;
@@ -146,7 +146,7 @@ class PageReader {
   // returned and within a bounded time. The caller keeps `reads` and the destinations valid until then.
   // A read also fails if it is shed or misses its deadline, so a failure does not mean that the bytes are
   // lost.
-  virtual void read(std::span<PageRead> reads, std::function<void()> on_complete) = 0;
+  virtual void start_reads(std::span<PageRead> reads, std::function<void()> on_complete) = 0;
 };
 
 using PageImage = std::shared_ptr<const char[]>;  // NOLINT(modernize-avoid-c-arrays)

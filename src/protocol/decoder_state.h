@@ -19,7 +19,7 @@ struct DecoderState {
   bool offers_authentication = false;    // SASL commands exist.
   // The first bytes of the first request's value, which the caller has removed from the input. That request
   // is decoded, with an empty value, only when this is the whole value. The decoder then resets it.
-  uint32_t uploaded_bytes = 0;
+  uint32_t streamed_bytes = 0;
 
   WireProtocol protocol = WireProtocol::kUnknown;  // The connection's first byte decides.
   bool is_closed = false;                          // After quit or an unrecoverable error.
@@ -71,14 +71,14 @@ struct DecodeContext {
   // the value that is in `input`, or nothing if the command cannot be decoded yet.
   std::optional<std::string_view> require_value(size_t value_offset, uint32_t value_bytes,
                                                 size_t terminator_bytes) {
-    const uint32_t byte_count = value_bytes - state.uploaded_bytes;
+    const uint32_t byte_count = value_bytes - state.streamed_bytes;
     if (!require_bytes(value_offset + byte_count + terminator_bytes) ||
-        (state.uploaded_bytes > 0 && byte_count > 0)) {
+        (state.streamed_bytes > 0 && byte_count > 0)) {
       state.value_offset = static_cast<uint32_t>(value_offset);
       state.value_bytes = value_bytes;
       return std::nullopt;
     }
-    state.uploaded_bytes = 0;
+    state.streamed_bytes = 0;
     return input.substr(value_offset, byte_count);
   }
 };

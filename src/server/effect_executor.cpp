@@ -9,7 +9,7 @@ namespace memtide {
 PagesByLender group_by_lender(std::span<const RemotePage> pages) {
   PagesByLender pages_by_lender;
   for (const RemotePage& page : pages)
-    pages_by_lender[page.lender->get_incarnation()].push_back({page.page, page.epoch});
+    pages_by_lender[page.lender->get_incarnation()].push_back({page.page, page.generation});
   return pages_by_lender;
 }
 
@@ -96,7 +96,7 @@ void EffectExecutor::apply_effect(const effect::AddRemotePages& effect) {
   std::vector<RemotePage> pages;
   pages.reserve(page_count);
   for (const LeasedPage& page : std::span(effect.pages).first(page_count))
-    pages.push_back({lender, page.page, page.epoch});
+    pages.push_back({lender, page.page, page.generation});
   cache.add_remote_pages(pages);
   if (const auto excess = std::span(effect.pages).subspan(page_count); !excess.empty())
     observer_.on_remote_pages_released(effect.tenant, effect.lender, {excess.begin(), excess.end()});
@@ -126,16 +126,16 @@ void EffectExecutor::apply_effect(const effect::RemoveLender& effect) {
 }
 
 void EffectExecutor::apply_effect(const effect::MeasureTransferRate& effect) {
-  measure_transfer_rate(transport_.get_page_transfer(),
-                        {lenders_.at(effect.lender), effect.page.page, effect.page.epoch}, effect.byte_count,
-                        [observer = &observer_, lender = effect.lender](double bytes_per_second) {
-                          observer->on_transfer_rate(lender, bytes_per_second);
-                        });
+  measure_transfer_rate(
+      transport_.get_page_transfer(), {lenders_.at(effect.lender), effect.page.page, effect.page.generation},
+      effect.byte_count, [observer = &observer_, lender = effect.lender](double bytes_per_second) {
+        observer->on_transfer_rate(lender, bytes_per_second);
+      });
 }
 
 void EffectExecutor::apply_effect(const effect::ExposePages& effect) {
   for (const PageIndex page : effect.pages)
-    transport_.get_fence().grant_page({effect.borrower, page, effect.epoch});
+    transport_.get_fence().grant_page({effect.borrower, page, effect.generation});
 }
 
 void EffectExecutor::apply_effect(const effect::FencePages& effect) {

@@ -38,7 +38,7 @@ Duration store_over_slow_link(CacheHarness& harness, uint32_t index, size_t valu
 }
 
 void set_lagging(CacheHarness& harness) {
-  for (const Incarnation lender : {1, 2}) harness.get_lender(lender).set_lagging_until(TimePoint::max());
+  for (const Incarnation lender : {1, 2}) harness.get_lender(lender).set_link_limited_until(TimePoint::max());
 }
 
 TEST(LaggingLenderTest, AWriterWaitsForASlowLinkAndLosesNothingThatFits) {
@@ -123,11 +123,11 @@ Duration run_writers(
 }
 
 TEST(LaggingLenderTest, NoWriteLosesEverySlotToOthers) {
-  for (const bool is_lagging : {false, true}) {
+  for (const bool is_link_limited : {false, true}) {
     for (const size_t value_bytes : {900, 6000}) {
       CacheHarness harness({.local_pages = 64});
       harness.lease_pages(1, 512);
-      if (is_lagging) set_lagging(harness);
+      if (is_link_limited) set_lagging(harness);
       EXPECT_LE(run_writers(harness, 4, value_bytes, milliseconds(2000)), milliseconds(150)) << value_bytes;
       EXPECT_EQ(harness.get_counter(Counter::kEvictedItems), 0) << value_bytes;
     }
@@ -229,7 +229,7 @@ TEST(LaggingLenderTest, AShortFaultEvictsNothingForWritersThatHaveWaitedForEachO
     run_writers(harness, 32, 6000, milliseconds(2000), [&] {
       const bool has_fault = harness.get_time().time_since_epoch() / milliseconds(150) == 8;
       lender.set_suspect(has_fault && is_suspect);
-      lender.set_lagging_until(has_fault ? TimePoint::max() : TimePoint::min());
+      lender.set_link_limited_until(has_fault ? TimePoint::max() : TimePoint::min());
     });
     EXPECT_EQ(harness.get_counter(Counter::kEvictedItems), 0) << is_suspect;
   }
@@ -254,7 +254,7 @@ TEST(LaggingLenderTest, AnUploadThatHasNotBegunKeepsItsPriority) {
     Operation operation{.opcode = Opcode::kSet, .key = "upload"};
     CacheAccess access(harness.get_cache(), 0, state, harness.get_time(), harness.get_unix_time());
     access.prepare_operations({&operation, 1});
-    ValueUpload upload(6000);
+    PartialValue upload(6000);
     return access.append_value(upload, operation, std::string(6000, 'v')).value() > 0;
   };
   while (harness.get_time() < TimePoint(milliseconds(200))) {
@@ -282,9 +282,9 @@ TEST(LaggingLenderTest, NoRemoteItemIsEvictedWhileFreeSlotsAreBehindABusyLink) {
 }
 
 TEST(LaggingLenderTest, ATenantThatWasFullWaitsForItsNewPages) {
-  for (const bool is_lagging : {false, true}) {
+  for (const bool is_link_limited : {false, true}) {
     CacheHarness harness({.local_pages = 64, .remote_pages = 64});
-    if (is_lagging) set_lagging(harness);
+    if (is_link_limited) set_lagging(harness);
     const auto refill_range = [&](uint32_t first, uint32_t count) {
       TestClient client(harness);
       for (uint32_t index = first; index < first + count; ++index) {
@@ -299,7 +299,7 @@ TEST(LaggingLenderTest, ATenantThatWasFullWaitsForItsNewPages) {
     harness.finish_maintenance();
     const uint64_t evicted_count = harness.get_counter(Counter::kEvictedItems);
     refill_range(3500, 2000);
-    EXPECT_EQ(harness.get_counter(Counter::kEvictedItems), evicted_count) << is_lagging;
+    EXPECT_EQ(harness.get_counter(Counter::kEvictedItems), evicted_count) << is_link_limited;
   }
 }
 
@@ -504,7 +504,7 @@ TEST(LaggingLenderTest, TheLossOfOneLenderSparesTheLargeValuesAtAnother) {
 TEST(LaggingLenderTest, AnotherLenderStillTakesEveryItem) {
   for (const bool is_suspect : {false, true}) {
     CacheHarness harness({.local_pages = 64, .remote_pages = 512});
-    harness.get_lender(1).set_lagging_until(TimePoint::max());
+    harness.get_lender(1).set_link_limited_until(TimePoint::max());
     harness.get_lender(1).set_suspect(is_suspect);
     TestClient client(harness);
     const std::string value(1000, 'v');

@@ -37,7 +37,7 @@ class SlowClient {
   }
 
   Status finish_upload(Opcode opcode) {
-    const OperationOptions options{.uploaded_value = upload_->get_value()};
+    const OperationOptions options{.streamed_value = upload_->get_value()};
     return TestClient(harness_)
         .execute_operation({.opcode = opcode, .key = key_, .options = &options})
         .status;
@@ -88,7 +88,7 @@ class SlowClient {
   const std::string key_;
   const Opcode upload_opcode_;
   AccessState state_;
-  std::optional<ValueUpload> upload_;
+  std::optional<PartialValue> upload_;
   ChainReference chain_;
 };
 
@@ -276,9 +276,9 @@ TEST(LargeValueTest, AnAppendThatWaitsForAnotherReadsNothingAndIsWokenInItsTurn)
   for (int index = 0; index < 4; ++index) {
     AccessState& state = states.emplace_back([&, index] { woken_indexes.push_back(index); });
     EXPECT_EQ(try_append(state), index == 0 ? Status::kNeedsRemoteRead : Status::kWouldBlock);
-    EXPECT_EQ(state.awaits_copy_lease(), index > 0);
+    EXPECT_EQ(state.awaits_copy_lock(), index > 0);
   }
-  states[1].release_copy_lease();
+  states[1].release_copy_lock();
   EXPECT_TRUE(woken_indexes.empty());
   states.pop_front();
   EXPECT_EQ(woken_indexes, std::vector{2});

@@ -143,7 +143,7 @@ TEST_F(LentPageWaitTest, WaitEndsWhenNoPageIsExpected) {
 // Returns how long the usage has shown slow uploads by the first eviction, or by the end of the writes. The
 // network ends one transfer in each `interval`.
 Duration measure_slow_upload_notice(CacheHarness& harness, milliseconds interval) {
-  for (const Incarnation lender : {1, 2}) harness.get_lender(lender).set_lagging_until(TimePoint::max());
+  for (const Incarnation lender : {1, 2}) harness.get_lender(lender).set_link_limited_until(TimePoint::max());
   TestClient client(harness);
   Duration notice{};
   for (uint32_t index = 0; index < 3000 && harness.get_counter(Counter::kEvictedItems) == 0; ++index) {

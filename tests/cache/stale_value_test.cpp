@@ -205,7 +205,7 @@ TEST_F(StaleValueTest, ItemsMissWithoutWaitingWhileTheirLenderIsUnusable) {
 TEST_F(StaleValueTest, PendingRequestsShareOneWaitAndLaterOnesGetTheirOwn) {
   // Fails each read as after an outage.
   struct DelayedReader final : PageReader {
-    void read(std::span<PageRead> reads, std::function<void()> /*on_complete*/) override {
+    void start_reads(std::span<PageRead> reads, std::function<void()> /*on_complete*/) override {
       max_wait = reads.front().max_wait;
       reads.front().was_delayed = true;
       reads.front().wait_time = wait_time;

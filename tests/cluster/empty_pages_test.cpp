@@ -68,7 +68,7 @@ TEST_F(EmptyPagesTest, AreOutdatedByAGrant) {
 
 TEST_F(EmptyPagesTest, MayBeRepeatedOrUnknown) {
   report_empty_pages(
-      {old_pages_[0], old_pages_[0], {.page = 1000, .epoch = 1}, {.page = old_pages_[1].page}});
+      {old_pages_[0], old_pages_[0], {.page = 1000, .generation = 1}, {.page = old_pages_[1].page}});
   recall_at_once(4);
   EXPECT_EQ(count_held_old_pages(), 4);
   EXPECT_EQ(list_held_pages().size(), 11);

@@ -211,7 +211,7 @@ TEST_F(LeaseTest, NoticeLetsTheBorrowerReplaceItsPagesFirst) {
   borrow_pages(1, 0, 20);
   EXPECT_EQ(recall_pages(1, 12, 4s), 12);
   run_for(1s);
-  EXPECT_EQ(policies[1]->get_market().get_borrowed_leases().at(0).noticed_pages, 12);
+  EXPECT_EQ(policies[1]->get_market().get_borrowed_leases().at(0).pending_recall_pages, 12);
   EXPECT_EQ(policies[0]->get_market().get_tenants().at(0).incoming_pages, 12);
   borrow_pages(1, 2, 5);
   EXPECT_EQ(get_status(0).lent_pages, 15);
@@ -518,7 +518,7 @@ TEST_F(LeaseTest, MalformedAndIncompatibleMessagesAreErrors) {
   wire::Extents& extents = *message.mutable_heartbeat()->add_returns();
   extents.add_first_pages(0);
   extents.add_page_counts(1U << 31);
-  extents.add_epochs(1);
+  extents.add_generations(1);
   run_step(0, [&](Tracker& tracker, TimePoint now) {
     EXPECT_THAT(tracker.on_control_message("\xff\xff", now).error(), HasSubstr("malformed"));
     EXPECT_THAT(tracker.on_control_message(message.SerializeAsString(), now).error(), HasSubstr("extent"));

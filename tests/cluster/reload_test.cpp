@@ -95,7 +95,7 @@ TEST_F(ReloadTest, MaxRemoteLimitsRequestsAndHeldPages) {
   EXPECT_EQ(borrow_pages(1, 0, 20), 12);
   reload_server(1, [](auto& settings) { settings.tenants[0].max_remote_pages = 3; });
   run_for(4900ms);
-  EXPECT_EQ(policies[1]->get_market().get_tenants().at(0).noticed_pages, 9);
+  EXPECT_EQ(policies[1]->get_market().get_tenants().at(0).pending_recall_pages, 9);
   run_for(110ms);
   EXPECT_EQ(get_status(0).lent_pages, 3);
 }

@@ -20,10 +20,10 @@ class SlowLenderTest : public ScriptedFleetTest {
     });
     run_for(10ms);
   }
-  uint32_t count_noticed_pages(size_t borrower) {
+  uint32_t count_pending_recall_pages(size_t borrower) {
     uint32_t page_count = 0;
     for (const BorrowedLease& lease : policies[borrower]->get_market().get_borrowed_leases())
-      page_count += lease.noticed_pages;
+      page_count += lease.pending_recall_pages;
     return page_count;
   }
   bool has_offer(size_t borrower, size_t lender) {
@@ -36,7 +36,7 @@ TEST_F(SlowLenderTest, SmallLeaseStaysUntilItIsReplacedAndTheLenderIsAvoidedForA
   borrow_pages(1, 0, 5);
   ASSERT_TRUE(has_offer(1, 0));
   report_event(1, 0, LenderEvent::kSlow);
-  EXPECT_EQ(count_noticed_pages(1), 5);
+  EXPECT_EQ(count_pending_recall_pages(1), 5);
   run_for(6s);
   EXPECT_EQ(get_status(0).lent_pages, 5);
   borrow_pages(1, 3, 5);
@@ -94,9 +94,9 @@ TEST_F(SlowLenderTest, LargeLeaseIsVacatedOnlyAsItIsReplaced) {
   borrow_pages(1, 3, 12);
   run_for(20s);
   EXPECT_EQ(get_cache(1).get_remote_page_count(), 30);
-  EXPECT_EQ(count_noticed_pages(1), 18);
+  EXPECT_EQ(count_pending_recall_pages(1), 18);
   run_for(11s);
-  EXPECT_EQ(count_noticed_pages(1), 0);
+  EXPECT_EQ(count_pending_recall_pages(1), 0);
   expect_exact_ownership();
 }
 
@@ -114,14 +114,14 @@ TEST_F(SlowLenderTest, LargeLeaseStaysIfNoOtherServerHasIdlePages) {
     run_step(server, [](Tracker& tracker, TimePoint now) { tracker.start_drain({}, now); });
   run_for(10s);
   report_event(1, 0, LenderEvent::kSlow);
-  EXPECT_EQ(count_noticed_pages(1), 0);
+  EXPECT_EQ(count_pending_recall_pages(1), 0);
   EXPECT_EQ(borrow_pages(1, 0, 5), 5);
 }
 
 TEST_F(SlowLenderTest, BorrowerDoesNotAvoidAllOfItsLenders) {
   for (const size_t lender : {0, 2, 3}) borrow_pages(1, lender, 8);
   for (const size_t lender : {0, 2, 3}) report_event(1, lender, LenderEvent::kSlow);
-  EXPECT_EQ(count_noticed_pages(1), 8);
+  EXPECT_EQ(count_pending_recall_pages(1), 8);
 }
 
 TEST_F(SlowLenderTest, LenderSuspendsLendingAfterReportsFromTwoBorrowers) {
@@ -147,7 +147,7 @@ TEST_F(SlowLenderTest, CongestedLenderLosesFewOfItsManyBorrowersAndResumesSoon) 
   size_t leaving_count = 0;
   for (size_t borrower = 1; borrower < kServerCount; ++borrower) {
     report_event(borrower, 0, LenderEvent::kSlow);
-    leaving_count += count_noticed_pages(borrower);
+    leaving_count += count_pending_recall_pages(borrower);
   }
   EXPECT_GT(leaving_count, 0);
   EXPECT_LT(leaving_count, 20);
@@ -160,10 +160,10 @@ TEST_F(SlowLenderTest, UnreachableLenderKeepsItsPagesIfItRecoversWithinTheTerm) 
   borrow_pages(1, 0, 8);
   report_event(1, 0, LenderEvent::kUnreachable);
   run_for(4500ms);
-  EXPECT_EQ(count_noticed_pages(1), 8);
+  EXPECT_EQ(count_pending_recall_pages(1), 8);
   report_event(1, 0, LenderEvent::kReachable);
   run_for(10s);
-  EXPECT_EQ(count_noticed_pages(1), 0);
+  EXPECT_EQ(count_pending_recall_pages(1), 0);
   EXPECT_EQ(get_cache(1).get_remote_page_count(), 8);
 }
 
@@ -175,7 +175,7 @@ TEST_F(SlowLenderTest, PagesOfAnUnreachableLenderAreReplacedAndNotVacated) {
       run_action(1, [&](Market& market) { return market.return_pages(kFirst, get_incarnation(0), 8, {}); }),
       3);
   run_for(6s);
-  EXPECT_EQ(count_noticed_pages(1), 0);
+  EXPECT_EQ(count_pending_recall_pages(1), 0);
   EXPECT_EQ(policies[1]->get_market().get_tenants().at(0).remote_pages, 5);
   report_event(1, 0, LenderEvent::kReachable);
   run_for(10s);
@@ -244,7 +244,7 @@ TEST_F(SlowLenderTest, CongestedLenderKeepsItsPagesAndGetsNoMoreForAMoment) {
   report_event(1, 0, LenderEvent::kCongested);
   EXPECT_FALSE(has_offer(1, 0));
   EXPECT_EQ(borrow_pages(1, 0, 8), 0);
-  EXPECT_EQ(count_noticed_pages(1), 0);
+  EXPECT_EQ(count_pending_recall_pages(1), 0);
   run_for(3s);
   EXPECT_EQ(get_status(0).lent_pages, 16);
   EXPECT_EQ(borrow_pages(1, 0, 8), 8);

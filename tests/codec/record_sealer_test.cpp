@@ -22,14 +22,15 @@ class RecordSealerTest : public testing::Test {
  protected:
   std::string seal_record(const std::string& record, uint64_t sequence = kSequence) const {
     std::string sealed(record.size() + kSealTagBytes, '\0');
-    sealer_.seal(key_, sequence, kOffset, record, sealed.data());
+    sealer_.encrypt_record(key_, sequence, kOffset, record, sealed.data());
     return sealed;
   }
 
   std::optional<std::string> open_record(const std::string& sealed, const SealingKey& key,
                                          uint64_t sequence = kSequence, uint32_t offset = kOffset) const {
     std::string buffer(sealed.size(), '\0');
-    const auto record = sealer_.open(key, sequence, offset, sealed, {1, get_record_bytes}, buffer.data());
+    const auto record =
+        sealer_.decrypt_record(key, sequence, offset, sealed, {1, get_record_bytes}, buffer.data());
     if (record) return std::string(record->begin(), record->end());
     EXPECT_EQ(buffer, std::string(sealed.size(), '\0')) << "unverified plaintext remains";
     return std::nullopt;
@@ -75,14 +76,16 @@ TEST_F(RecordSealerTest, OpensAnImageInPlaceUpToTheFirstDamagedRecord) {
   const std::string prefix = make_record(30) + gap + make_record(0) + gap;
   const std::string image = prefix + make_record(200) + gap;
   std::string sealed = image;
-  sealer_.seal_image(key_, kSequence, sealed, {1, get_record_bytes}, sealed.data());
+  sealer_.encrypt_image(key_, kSequence, sealed, {1, get_record_bytes}, sealed.data());
   EXPECT_EQ(open_record(sealed.substr(prefix.size()), key_, kSequence, prefix.size()), make_record(200));
 
   std::string opened = sealed;
-  EXPECT_EQ(sealer_.open_image(key_, kSequence, opened, {1, get_record_bytes}, opened.data()), image.size());
+  EXPECT_EQ(sealer_.decrypt_image(key_, kSequence, opened, {1, get_record_bytes}, opened.data()),
+            image.size());
   EXPECT_EQ(opened.substr(prefix.size(), 201), make_record(200));
   sealed.back() ^= 1;
-  EXPECT_EQ(sealer_.open_image(key_, kSequence, sealed, {1, get_record_bytes}, opened.data()), prefix.size());
+  EXPECT_EQ(sealer_.decrypt_image(key_, kSequence, sealed, {1, get_record_bytes}, opened.data()),
+            prefix.size());
 }
 
 TEST_F(RecordSealerTest, ThreadsMayShareAContextSlot) {

@@ -19,7 +19,7 @@ void check_input(std::span<const char> input) {
   const RecordSealer sealer;
   const std::vector<char> record(get_record_bytes(input.data()), input[0]);
   std::vector<char> sealed(record.size() + kSealTagBytes);
-  sealer.seal(key, ++sequence, 0, record, sealed.data());
+  sealer.encrypt_record(key, ++sequence, 0, record, sealed.data());
 
   std::vector<char> reply(input.begin() + 1, input.end());
   for (size_t index = 0; index < std::min(reply.size(), sealed.size()); ++index)
@@ -27,7 +27,7 @@ void check_input(std::span<const char> input) {
   const bool is_intact =
       reply.size() >= sealed.size() && std::equal(sealed.begin(), sealed.end(), reply.begin());
   std::vector<char> buffer(reply.size());
-  const auto opened = sealer.open(key, sequence, 0, reply, {1, get_record_bytes}, buffer.data());
+  const auto opened = sealer.decrypt_record(key, sequence, 0, reply, {1, get_record_bytes}, buffer.data());
   if (opened.has_value() != is_intact || (opened && !std::ranges::equal(*opened, record))) std::abort();
 }
 

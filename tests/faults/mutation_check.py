@@ -26,7 +26,7 @@ class Mutation:
 
 MUTATIONS = [
     Mutation("fence", "src/transport/page/page_fence.cpp",
-             "entry.borrower == capability.borrower && entry.epoch == capability.epoch &&", "",
+             "entry.borrower == capability.borrower && entry.generation == capability.generation &&", "",
              ["transport_test"]),
     Mutation("revocation of a recalled page", "src/transport/page/page_fence.cpp",
              "stripe.entries.erase(page);", "",
@@ -36,7 +36,7 @@ MUTATIONS = [
              ["cache_test", "test_faults.py::test_corrupted_pages_become_misses"]),
     Mutation("compare-and-swap", "src/cache/space/segment_cleaner.cpp",
              "  // The source is checked after the copy has its space",
-             "  if (auto found = store_.index.find(pending.hash); !slot && found.find_next()) slot = &found.get_slot();"
+             "  if (auto found = store_.index.find_candidates(pending.hash); !slot && found.find_next()) slot = &found.get_slot();"
              "  //",
              ["cache_test"]),
     Mutation("position check of a moved chunk", "src/cache/space/segment_cleaner.cpp",

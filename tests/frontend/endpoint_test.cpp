@@ -33,9 +33,9 @@ class GatedReader final : public PageReader {
   GatedReader(boost::asio::io_context& context, FakeNetwork& network, ReadGate& gate)
       : context_(context), network_(network), gate_(gate) {}
 
-  void read(std::span<PageRead> reads, std::function<void()> on_complete) override {
+  void start_reads(std::span<PageRead> reads, std::function<void()> on_complete) override {
     auto reader = std::make_shared<FakeReader>(network_);
-    reader->read(reads, {});
+    reader->start_reads(reads, {});
     poll_gate(++gate_.started_count, [reader, on_complete = std::move(on_complete)] {
       reader->deliver_reads();
       on_complete();

@@ -15,7 +15,6 @@ std::string send_appends_across_stalls(bool drains_input) {
   demote_all_items(harness);
   std::string replies;
   for (const std::string key : {"a", "b"}) {
-    client.record_arrival();
     client.append_input("append " + key + " 0 0 1\r\n2\r\n");
     client.delay_next_read(std::chrono::milliseconds(120));
     for (const size_t count = client.get_round_trip_count(); client.get_round_trip_count() == count;) {
@@ -25,7 +24,6 @@ std::string send_appends_across_stalls(bool drains_input) {
   }
   harness.get_lender(1).set_suspect(true);
   while (drains_input && !client.needs_input()) replies += client.run_turn();
-  client.record_arrival();
   return replies + client.send_request("append c 0 0 1\r\n2\r\n");
 }
 

@@ -86,9 +86,9 @@ size_t SessionClient::receive_bytes(std::span<char> destination) {
   return byte_count;
 }
 
-void SessionClient::read(std::span<PageRead> reads, std::function<void()> on_complete) {
+void SessionClient::start_reads(std::span<PageRead> reads, std::function<void()> on_complete) {
   ++round_trip_count_;
-  reader_.read(reads, std::move(on_complete));
+  reader_.start_reads(reads, std::move(on_complete));
   if (const auto delay = std::exchange(read_delay_, std::nullopt)) {
     reads.front().was_delayed = has_read_timed_out_;
     harness_.advance_time(*delay);

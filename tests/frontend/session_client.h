@@ -56,13 +56,8 @@ class SessionClient : private PageReader, private ClientChannel {
   void update_config(const TenantConfig& config) { context_.policy = std::make_shared<AccessPolicy>(config); }
   bool has_revoked_credential() const { return session_.has_revoked_credential(); }
   void drop_remote_items() { session_.drop_remote_items(); }
-  // The following requests have arrived now, and wait in the socket.
-  void record_arrival() { session_.record_input({.poll = context_.tenant.arrivals.get_next_poll()}, {}); }
-  void record_arrival(const Arrival& arrival) { session_.record_input(arrival, {}); }
-  PollNumber get_next_poll() const { return context_.tenant.arrivals.get_next_poll(); }
-  ArrivalMonitor& get_arrival_monitor() const { return context_.tenant.arrivals; }
   PendingFills& get_pending_fills() const { return context_.tenant.pending_fills; }
-  void close_connection() { peer_state_ = PeerState::kClosed; }
+  void close_connection() { has_peer_closed_ = true; }
   bool is_awaiting_fill() const { return state_ == Session::State::kAwaitsFill; }
   TimePoint get_fill_deadline() const { return session_.get_fill_deadline(); }
   bool is_woken() const { return is_woken_; }
@@ -76,7 +71,7 @@ class SessionClient : private PageReader, private ClientChannel {
   size_t get_peak_output_bytes() const { return peak_output_bytes_; }
 
  private:
-  void read(std::span<PageRead> reads, std::function<void()> on_complete) override;
+  void start_reads(std::span<PageRead> reads, std::function<void()> on_complete) override;
   size_t send_replies(ReplyBuffer& replies, size_t repeatable_bytes) override;
   size_t count_readable_bytes(size_t max_bytes) override {
     return receives_values_ ? std::min(unread_request_.size(), max_bytes) : 0;
@@ -86,10 +81,7 @@ class SessionClient : private PageReader, private ClientChannel {
     requested_share_bytes_ = byte_count;
     return !std::exchange(defers_read_, false);
   }
-  PeerState get_peer_state() const override { return peer_state_; }
-  bool confirm_open() override { return true; }
-  WriterId get_writer_id() const override { return writer_id_; }
-  PollNumber get_input_end_poll() const override { return kNoPoll; }
+  bool has_peer_closed() const override { return has_peer_closed_; }
   IpAddress get_peer_address() const override { return {}; }
 
   CacheHarness& harness_;
@@ -106,9 +98,7 @@ class SessionClient : private PageReader, private ClientChannel {
   bool defers_read_ = false;
   size_t requested_share_bytes_ = 0;
   bool receives_values_ = false;
-  static inline std::atomic<uint32_t> next_descriptor{0};
-  const WriterId writer_id_{next_descriptor++, 0};
-  PeerState peer_state_ = PeerState::kOpen;
+  bool has_peer_closed_ = false;
   bool is_woken_ = false;
   ByteBuffer input_;
   std::string_view unread_request_;

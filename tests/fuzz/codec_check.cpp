@@ -87,13 +87,13 @@ std::string serve_stream(std::string_view stream, bool is_protected, size_t chun
       input.erase(input.begin(), input.begin() + consumed_bytes);
       if (ends_upload) upload.clear();
       moved_bytes = state.value_bytes == 0 ? 0
-                                           : std::min<size_t>(state.value_bytes - state.uploaded_bytes,
+                                           : std::min<size_t>(state.value_bytes - state.streamed_bytes,
                                                               input.size() - state.value_offset);
       if (moved_bytes > 0) {
         const auto value = input.begin() + state.value_offset;
         upload.append(value, value + moved_bytes);
         input.erase(value, value + moved_bytes);
-        state.uploaded_bytes += moved_bytes;
+        state.streamed_bytes += moved_bytes;
       }
     } while (batch.size() == batch_size || moved_bytes > 0);
   }

@@ -19,7 +19,7 @@ size_t count_requesters(uint32_t member_count, Duration age, uint32_t size_pages
   size_t requester_count = 0;
   for (uint64_t seed = 0; seed < member_count; ++seed) {
     std::vector<Offer> offers{{.lender = 7, .supply = {kIdlePages, kIdlePages}, .time = kNow - age}};
-    thin_offers(offers, member_count, {seed, size_pages, was_refused}, kNow);
+    sample_offers(offers, member_count, {seed, size_pages, was_refused}, kNow);
     requester_count += offers.size();
   }
   return requester_count;

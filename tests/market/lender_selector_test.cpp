@@ -84,9 +84,9 @@ TEST_F(LenderSelectorTest, RefusalDoesNotInheritTheBackoffOfTimeouts) {
 }
 
 TEST_F(LenderSelectorTest, AvoidsALenderThatIsRecallingOrHoldsTooMuch) {
-  leases_[0].noticed_pages = 1;
+  leases_[0].pending_recall_pages = 1;
   EXPECT_EQ(choose_lender(), 1000);
-  leases_[0].noticed_pages = 0;
+  leases_[0].pending_recall_pages = 0;
   leases_[0].page_count = 2000;
   offers_.push_back({.lender = 1001, .supply = kIdleSupply});
   int concentrated_count = 0;
@@ -104,7 +104,7 @@ TEST_F(LenderSelectorTest, AddsNoLenderBeyondTheLimit) {
 }
 
 TEST_F(LenderSelectorTest, ReplacesADrainingLenderAtTheLimit) {
-  leases_ = {{.tenant = kTenant, .lender = 1, .noticed_pages = 10}};
+  leases_ = {{.tenant = kTenant, .lender = 1, .pending_recall_pages = 10}};
   for (Incarnation lender = 2; lender <= kMaxLendersPerTenant; ++lender)
     leases_.push_back({kTenant, lender, 10});
   EXPECT_EQ(choose_lender(), 1000);
@@ -112,12 +112,12 @@ TEST_F(LenderSelectorTest, ReplacesADrainingLenderAtTheLimit) {
 
 // Expected to fail: N133.
 TEST_F(LenderSelectorTest, SmallOffersLeaveALenderForALargeOneThatGossipShowsLater) {
-  leases_ = {{.tenant = kTenant, .lender = 1, .noticed_pages = 100}};
+  leases_ = {{.tenant = kTenant, .lender = 1, .pending_recall_pages = 100}};
   for (Incarnation lender = 2; lender < 2 * kMaxLendersPerTenant; ++lender) {
     offers_ = {{.lender = lender, .supply = {.idle_pages = 1, .lendable_pages = 1}}};
     if (choose_lender() != lender) continue;
     leases_.push_back({kTenant, lender, 1});
-    --leases_[0].noticed_pages;
+    --leases_[0].pending_recall_pages;
   }
   offers_ = {{.lender = 1000, .supply = kIdleSupply}};
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(choose_lender(), 1000), "choose_lender");

@@ -78,7 +78,7 @@ TEST_F(RemoteTierAccountTest, TierStaysOpenWhileAllOfItsPagesAreUnderNotice) {
   set_remote_pages(20, 0);
   report_.usage.live_bytes = 48 * kMiB;
   run_for(2s, 0);
-  state_.noticed_pages = std::exchange(state_.remote_pages, 0);
+  state_.pending_recall_pages = std::exchange(state_.remote_pages, 0);
   run_for(kReportInterval, 0);
   EXPECT_EQ(account_.get_opening_pages(), 0);
   EXPECT_GT(account_.get_remote_bid().hits_per_second, 0);

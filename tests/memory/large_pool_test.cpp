@@ -23,7 +23,7 @@ using namespace std::chrono_literals;
 constexpr uint64_t kPoolBytes = 256 * kGiB;
 constexpr uint32_t kDefaultPageBytes = kMiB;
 constexpr uint32_t kDefaultPoolPages = kPoolBytes / kDefaultPageBytes;
-constexpr Epoch kMaxEpoch = UINT64_MAX;
+constexpr LeaseGeneration kMaxEpoch = UINT64_MAX;
 
 // The parameter is the page size.
 class LargePoolTest : public testing::TestWithParam<uint32_t> {
@@ -42,22 +42,22 @@ class LargePoolTest : public testing::TestWithParam<uint32_t> {
           {first_page, lease_pages, borrower, ledger.transfer_pages(lease, tenant, borrower).value()});
     }
     const auto get_fields = [](const Ledger::Extent& extent) {
-      return std::tuple(extent.first_page, extent.page_count, extent.owner, extent.epoch);
+      return std::tuple(extent.first_page, extent.page_count, extent.owner, extent.generation);
     };
     EXPECT_TRUE(std::ranges::equal(ledger.get_extents(), leases, {}, get_fields, get_fields));
     EXPECT_EQ(ledger.get_page_count(tenant), 0);
     EXPECT_EQ(ledger.get_page_count(leases.back().owner), lease_pages);
 
     EXPECT_GT(ledger.transfer_pages({&last_page_, 1}, leases.back().owner, tenant).value(),
-              leases.back().epoch);
+              leases.back().generation);
     EXPECT_EQ(ledger.get_owner(last_page_), tenant);
   }
 
-  // The session with the longest encoding: the pool's last pages, each with a 64-bit epoch of its own.
+  // The session with the longest encoding: the pool's last pages, each with a 64-bit generation of its own.
   std::vector<LeasedPage> make_fragmented_session() const {
     std::vector<LeasedPage> pages;
     for (PageIndex page = page_count_ - std::min(page_count_, kMaxSessionPages); page < page_count_; ++page) {
-      pages.push_back({.page = page, .epoch = kMaxEpoch - page});
+      pages.push_back({.page = page, .generation = kMaxEpoch - page});
     }
     return pages;
   }
@@ -84,7 +84,7 @@ Result<wire::Control> transmit_control_message(wire::Control message) {
 }
 
 bool has_pages(const wire::Extents& extents, const std::vector<LeasedPage>& expected) {
-  const auto get_fields = [](const LeasedPage& page) { return std::pair(page.page, page.epoch); };
+  const auto get_fields = [](const LeasedPage& page) { return std::pair(page.page, page.generation); };
   return std::ranges::equal(decode_extents(extents), expected, {}, get_fields, get_fields);
 }
 
@@ -153,7 +153,7 @@ TEST_P(LargePoolTest, APageRequestReachesTheLastPage) {
   std::string requests(get_frame_bytes(PageOperation{kMaxEpoch, 1, last_page_, 0, 4}));
   requests += "data";
   requests += get_frame_bytes(PageOperation{kMaxEpoch, 0, last_page_, 0, 4});
-  requests += get_frame_bytes(PageOperation{UINT32_MAX, 0, last_page_, 0, 1});  // A truncated epoch.
+  requests += get_frame_bytes(PageOperation{UINT32_MAX, 0, last_page_, 0, 1});  // A truncated generation.
   std::span<const char> input = requests;
   std::string replies(32, '?');
   replies.resize(PageRequestProcessor(fence, kBorrower).process_requests(input, replies).value_or(0));
@@ -236,7 +236,7 @@ TEST_F(LargeLenderTest, ABorrowerAtTheSessionLimitIsRefusedAndAnotherIsServed) {
 TEST(LedgerDocumentTest, FitsOneResponseWithAnExtentForEachDefaultPageAndTheLongestNames) {
   const OwnedExtent extent{.first_page = kDefaultPoolPages - 1,
                            .page_count = 1,
-                           .epoch = kMaxEpoch,
+                           .generation = kMaxEpoch,
                            .owner_node = std::string(kMaxNameBytes, 'n'),
                            .owner_incarnation = UINT64_MAX,
                            .owner_tenant = std::string(kMaxNameBytes, 't')};

@@ -45,12 +45,12 @@ TEST_F(LedgerTest, OwnerBelowRaisedFloorGivesNothing) {
 
 TEST_F(LedgerTest, InvalidTransferChangesNothing) {
   ASSERT_TRUE(ledger.transfer_pages(Pages{9}, tenant, other_tenant));
-  const Epoch epoch = ledger.get_epoch(0);
+  const LeaseGeneration generation = ledger.get_epoch(0);
   for (const Pages& pages : {Pages{0, 9}, Pages{0, 1, 0}, Pages{0, 10}, Pages{0, 1U << 30}}) {
     EXPECT_FALSE(ledger.transfer_pages(pages, tenant, borrower));
     EXPECT_EQ(ledger.find_pages(tenant).size(), 9);
     EXPECT_EQ(ledger.get_page_count(borrower), 0);
-    EXPECT_EQ(ledger.get_epoch(0), epoch);
+    EXPECT_EQ(ledger.get_epoch(0), generation);
   }
 }
 
@@ -72,8 +72,8 @@ TEST_F(LedgerTest, PageNeverMovesDirectlyBetweenBorrowers) {
 }
 
 TEST_F(LedgerTest, ExtentsSplitAtOwnersGapsAndRemoteEpochs) {
-  const Epoch first = ledger.transfer_pages(Pages{3, 2}, tenant, borrower).value();
-  const Epoch second = ledger.transfer_pages(Pages{4}, tenant, borrower).value();
+  const LeaseGeneration first = ledger.transfer_pages(Pages{3, 2}, tenant, borrower).value();
+  const LeaseGeneration second = ledger.transfer_pages(Pages{4}, tenant, borrower).value();
   ASSERT_TRUE(ledger.shrink_pool(Pages{7}, tenant));
   EXPECT_THAT(ledger.get_extents(), ElementsAre(FieldsAre(0, 2, tenant, 1), FieldsAre(2, 2, borrower, first),
                                                 FieldsAre(4, 1, borrower, second), FieldsAre(5, 2, tenant, 1),
@@ -83,7 +83,7 @@ TEST_F(LedgerTest, ExtentsSplitAtOwnersGapsAndRemoteEpochs) {
 TEST_F(LedgerTest, RandomOperationsKeepOneOwnerAndNeverRepeatAnEpoch) {
   sim::Random random(1);
   const std::vector<OwnerId> owners = {tenant, other_tenant, borrower};
-  std::map<PageIndex, Epoch> epochs;
+  std::map<PageIndex, LeaseGeneration> generations;
   for (int step = 0; step < 20000; ++step) {
     const OwnerId from = random.draw_element(owners);
     Pages pages = ledger.find_pages(from);
@@ -96,7 +96,7 @@ TEST_F(LedgerTest, RandomOperationsKeepOneOwnerAndNeverRepeatAnEpoch) {
       continue;
     }
     for (const PageIndex page : pages) {
-      ASSERT_GT(ledger.get_epoch(page), std::exchange(epochs[page], ledger.get_epoch(page)));
+      ASSERT_GT(ledger.get_epoch(page), std::exchange(generations[page], ledger.get_epoch(page)));
     }
     uint32_t page_count = 0;
     for (const OwnerId owner : owners) {

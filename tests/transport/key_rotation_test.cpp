@@ -12,7 +12,7 @@ class KeyRotationTest : public testing::Test {
     // No read may fail because the machine is busy.
     borrower_.get_transport().get_page_io_settings().read_timeout = std::chrono::seconds(10);
     page_.lender->set_lease_deadline(TimePoint::max());
-    lender_.get_transport().get_fence().grant_page({1, page_.page, page_.epoch});
+    lender_.get_transport().get_fence().grant_page({1, page_.page, page_.generation});
     ASSERT_TRUE(borrower_.write_page(page_, "first"));
     ASSERT_EQ(borrower_.read_item(page_, 0, 5), "first");
   }

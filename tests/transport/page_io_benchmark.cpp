@@ -57,11 +57,11 @@ class ReadLoop {
     for (size_t index = 0; index < reads_.size(); ++index) {
       const RemotePage& page = fleet_.pages[random_() % fleet_.pages.size()];
       const auto offset = static_cast<uint32_t>(random_() % (kPageBytes - kItemBytes));
-      reads_[index] = {page.lender.get(),          page.page, page.epoch, offset, kItemBytes,
+      reads_[index] = {page.lender.get(),          page.page, page.generation, offset, kItemBytes,
                        &items_[index * kItemBytes]};
     }
     start_time_ = Clock::now();
-    fleet_.borrower.get_reader().read(reads_, [this, batch_count, &finished] {
+    fleet_.borrower.get_reader().start_reads(reads_, [this, batch_count, &finished] {
       latencies.push_back(Clock::now() - start_time_);
       if (!std::ranges::all_of(reads_, &PageRead::has_succeeded)) throw std::runtime_error("a read failed");
       read_batches(batch_count - 1, finished);

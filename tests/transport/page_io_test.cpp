@@ -65,7 +65,8 @@ class PageIoTest : public testing::Test {
 
   // Of the 5 bytes that a test has written to `page_`.
   PageRead make_required_read() {
-    return {lender_.handle.get(), page_.page, page_.epoch, 0, 5, bytes_.data(), false, /*is_required=*/true};
+    return {lender_.handle.get(), page_.page, page_.generation,    0, 5,
+            bytes_.data(),        false,      /*is_required=*/true};
   }
 
   // From the lender, as for its renewals.
@@ -119,7 +120,7 @@ TEST_F(PageIoTest, OneBatchSpansLendersAndExceedsTheSocketBuffers) {
   for (size_t index = 0; index < results.size(); ++index) {
     const RemotePage& page = pages[index % 2];
     results[index].resize(1 + (random() % 3000));
-    reads.push_back({page.lender.get(), page.page, page.epoch,
+    reads.push_back({page.lender.get(), page.page, page.generation,
                      static_cast<uint32_t>(random() % (kPageBytes / 2)),
                      static_cast<uint32_t>(results[index].size()), results[index].data()});
   }
@@ -157,7 +158,7 @@ TEST_F(PageIoTest, ResetMakesOnlyThatLenderSuspectAndARestartDoesNotClearIt) {
   EXPECT_TRUE(wait_until([&] { return lender_.handle->has_crashed(); }));
 
   TestPeer restarted({.incarnation = 4, .page_bytes = kPageBytes, .port = port});
-  restarted.get_transport().get_fence().grant_page({kBorrower, page_.page, page_.epoch});
+  restarted.get_transport().get_fence().grant_page({kBorrower, page_.page, page_.generation});
   EXPECT_FALSE(borrower_.write_page(page_, "bytes"));
   EXPECT_TRUE(lender_.handle->is_suspect());
 }
@@ -260,10 +261,10 @@ TEST_F(PageIoTest, PausedBorrowerDoesNotBlameTheLender) {
   ASSERT_TRUE(borrower_.read_item(page_, 0, 5));
   get_settings().read_timeout = milliseconds(10);
   std::string bytes(100, '?');
-  PageRead read{lender_.handle.get(), page_.page, page_.epoch, 0, 100, bytes.data()};
+  PageRead read{lender_.handle.get(), page_.page, page_.generation, 0, 100, bytes.data()};
   std::promise<void> done;
   boost::asio::post(borrower_.get_worker_loop(), [&] {
-    borrower_.get_reader().read({&read, 1}, [&] { done.set_value(); });
+    borrower_.get_reader().start_reads({&read, 1}, [&] { done.set_value(); });
     boost::asio::post(borrower_.get_worker_loop(), [&] {
       wait_until([&] { return lender_.peer->get_transport().get_page_server_counters().read_count == 2; });
       std::this_thread::sleep_for(milliseconds(200));

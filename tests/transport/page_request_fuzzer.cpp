@@ -10,7 +10,7 @@ namespace memtide {
 namespace {
 
 constexpr uint32_t kPageCount = 3;
-constexpr PageCapability kLease{.borrower = 1, .page = 1, .epoch = 0};
+constexpr PageCapability kLease{.borrower = 1, .page = 1, .generation = 0};
 constexpr char kSecretByte = 0x5a;  // Removed from the input.
 
 void fuzz_page_requests(FuzzedDataProvider& input) {

@@ -11,20 +11,21 @@ namespace {
 
 constexpr Incarnation kBorrower = 9;
 constexpr PageIndex kPage = 3;
-constexpr Epoch kEpoch = 5;
+constexpr LeaseGeneration kGeneration = 5;
 const std::string kHoldTime(sizeof(HoldTime), '\0');
 // The replies to a write.
 const std::string kOk = kHoldTime + kPageStatusOk;
 const std::string kFenced = kHoldTime + kPageStatusFenced;
 
-std::string encode_read(uint32_t offset, uint32_t length, Epoch epoch = kEpoch, PageIndex page = kPage) {
-  return std::string(get_frame_bytes(PageOperation{epoch, 0, page, offset, length}));
+std::string encode_read(uint32_t offset, uint32_t length, LeaseGeneration generation = kGeneration,
+                        PageIndex page = kPage) {
+  return std::string(get_frame_bytes(PageOperation{generation, 0, page, offset, length}));
 }
 
-std::string encode_write(uint64_t sequence, const std::string& bytes, Epoch epoch = kEpoch,
-                         uint32_t offset = 0) {
+std::string encode_write(uint64_t sequence, const std::string& bytes,
+                         LeaseGeneration generation = kGeneration, uint32_t offset = 0) {
   return std::string(get_frame_bytes(
-             PageOperation{epoch, sequence, kPage, offset, static_cast<uint32_t>(bytes.size())})) +
+             PageOperation{generation, sequence, kPage, offset, static_cast<uint32_t>(bytes.size())})) +
          bytes;
 }
 
@@ -48,7 +49,7 @@ std::optional<std::string> process_input(PageRequestProcessor& processor, std::s
 
 class PageRequestProcessorTest : public testing::Test {
  protected:
-  PageRequestProcessorTest() { fence_.grant_page({kBorrower, kPage, kEpoch}); }
+  PageRequestProcessorTest() { fence_.grant_page({kBorrower, kPage, kGeneration}); }
 
   PageArena arena_{kMinPageBytes, 8};
   PageFence fence_{arena_};
@@ -75,15 +76,15 @@ TEST_F(PageRequestProcessorTest, BorrowerReadsOnlyWhatItWroteUnderThisLease) {
   EXPECT_EQ(process_input(connection_, encode_read(0, 4)), make_fenced_reply(4));
   EXPECT_EQ(process_input(connection_, encode_write(1, "abc") + encode_read(0, 4)),
             kOk + make_fenced_reply(4));
-  fence_.grant_page({kBorrower, kPage, kEpoch + 1});
-  EXPECT_EQ(process_input(connection_, encode_read(0, 3, kEpoch + 1)), make_fenced_reply(3));
+  fence_.grant_page({kBorrower, kPage, kGeneration + 1});
+  EXPECT_EQ(process_input(connection_, encode_read(0, 3, kGeneration + 1)), make_fenced_reply(3));
 }
 
 TEST_F(PageRequestProcessorTest, AnotherEpochPeerOrPageIsFenced) {
   ASSERT_EQ(process_input(connection_, encode_write(1, "abc")), kOk);
-  EXPECT_EQ(process_input(connection_, encode_read(0, 3, kEpoch - 1)), make_fenced_reply(3));
-  EXPECT_EQ(process_input(connection_, encode_read(0, 3, kEpoch, UINT32_MAX)), make_fenced_reply(3));
-  EXPECT_EQ(process_input(connection_, encode_write(2, "xyz", kEpoch + 1)), kFenced);
+  EXPECT_EQ(process_input(connection_, encode_read(0, 3, kGeneration - 1)), make_fenced_reply(3));
+  EXPECT_EQ(process_input(connection_, encode_read(0, 3, kGeneration, UINT32_MAX)), make_fenced_reply(3));
+  EXPECT_EQ(process_input(connection_, encode_write(2, "xyz", kGeneration + 1)), kFenced);
   PageRequestProcessor other_borrower(fence_, kBorrower + 1);
   EXPECT_EQ(process_input(other_borrower, encode_read(0, 3) + encode_write(3, "xyz")),
             make_fenced_reply(3) + kFenced);
@@ -127,11 +128,11 @@ TEST_F(PageRequestProcessorTest, DelayedWriteNeverOverwritesALaterOne) {
 }
 
 TEST_F(PageRequestProcessorTest, WriteAffectsOnlyItsOwnRange) {
-  ASSERT_EQ(process_input(connection_, encode_write(1, "abc") + encode_write(2, "ghi", kEpoch, 6)),
+  ASSERT_EQ(process_input(connection_, encode_write(1, "abc") + encode_write(2, "ghi", kGeneration, 6)),
             kOk + kOk);
   EXPECT_EQ(process_input(connection_, encode_read(0, 9)), make_fenced_reply(9));
   PageRequestProcessor writer(fence_, kBorrower);
-  const std::string write = encode_write(3, "CDEF", kEpoch, 2);
+  const std::string write = encode_write(3, "CDEF", kGeneration, 2);
   EXPECT_EQ(process_input(writer, write.substr(0, write.size() - 1)), "");
   EXPECT_EQ(process_input(connection_, encode_read(0, 2) + encode_read(6, 3) + encode_read(0, 3)),
             make_reply("ab") + make_reply("ghi") + make_fenced_reply(3));
@@ -141,7 +142,7 @@ TEST_F(PageRequestProcessorTest, WriteAffectsOnlyItsOwnRange) {
 
 TEST_F(PageRequestProcessorTest, SeparateRangesOfAPageAreBounded) {
   for (uint32_t index = 1; index < 100; ++index)
-    process_input(connection_, encode_write(index, "x", kEpoch, 2 * index));
+    process_input(connection_, encode_write(index, "x", kGeneration, 2 * index));
   EXPECT_GT(connection_.take_counters().fenced_count, 90);
 }
 
@@ -158,17 +159,17 @@ TEST_F(PageRequestProcessorTest, RequestBeyondAPageIsAProtocolError) {
 }
 
 TEST_F(PageRequestProcessorTest, NoCopyOutlastsRevocation) {
-  std::atomic<Epoch> epoch = kEpoch;
+  std::atomic<LeaseGeneration> generation = kGeneration;
   std::atomic<uint64_t> write_count = 0;
   const std::jthread borrower([&](const std::stop_token& stop) {
     const std::string image(kMinPageBytes, 'b');
     for (uint64_t sequence = 1; !stop.stop_requested(); ++sequence) {
-      if (process_input(connection_, encode_write(sequence, image, epoch)) == kOk) ++write_count;
+      if (process_input(connection_, encode_write(sequence, image, generation)) == kOk) ++write_count;
     }
   });
   const std::string own_bytes(kMinPageBytes, 'o');
   for (int round = 0; round < 500; ++round) {
-    fence_.grant_page({kBorrower, kPage, ++epoch});
+    fence_.grant_page({kBorrower, kPage, ++generation});
     for (const uint64_t previous = write_count; write_count == previous;) std::this_thread::yield();
     fence_.revoke_page(kPage);
     std::ranges::copy(own_bytes, arena_.get_page(kPage));

@@ -68,13 +68,13 @@ std::vector<LenderEvent> TestPeer::get_lender_events() const {
 void TestPeer::read_items(std::span<PageRead> reads) {
   const auto done = std::make_shared<std::promise<void>>();
   boost::asio::post(get_worker_loop(),
-                    [this, reads, done] { reader_->read(reads, [done] { done->set_value(); }); });
+                    [this, reads, done] { reader_->start_reads(reads, [done] { done->set_value(); }); });
   done->get_future().get();
 }
 
 std::optional<std::string> TestPeer::read_item(const RemotePage& page, uint32_t offset, uint32_t length) {
   std::string bytes(length, '?');
-  PageRead read{page.lender.get(), page.page, page.epoch, offset, length, bytes.data()};
+  PageRead read{page.lender.get(), page.page, page.generation, offset, length, bytes.data()};
   read_items({&read, 1});
   return read.has_succeeded ? std::optional(bytes) : std::nullopt;
 }

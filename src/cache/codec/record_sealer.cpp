@@ -95,17 +95,19 @@ SealingKey::~SealingKey() {
 
 RecordSealer::RecordSealer() : slot_number_(allocate_slot_number()) {}
 
-void RecordSealer::seal(const SealingKey& key, uint64_t sequence, uint32_t offset,
-                        std::span<const char> plaintext, char* destination) const {
+void RecordSealer::encrypt_record(const SealingKey& key, uint64_t sequence, uint32_t offset,
+                                  std::span<const char> plaintext, char* destination) const {
   SealingKey::ContextLease cipher(key, slot_number_);
   cipher.start_record(sequence, offset, SealingKey::ContextLease::Direction::kEncrypt);
   cipher.transform_bytes(plaintext, destination);
   cipher.write_tag(destination + plaintext.size());
 }
 
-std::optional<std::span<const char>> RecordSealer::open(const SealingKey& key, uint64_t sequence,
-                                                        uint32_t offset, std::span<const char> bytes,
-                                                        RecordFraming framing, char* destination) const {
+std::optional<std::span<const char>> RecordSealer::decrypt_record(const SealingKey& key, uint64_t sequence,
+                                                                  uint32_t offset,
+                                                                  std::span<const char> bytes,
+                                                                  RecordFraming framing,
+                                                                  char* destination) const {
   if (bytes.size() < size_t{framing.header_bytes} + kSealTagBytes) return std::nullopt;
   SealingKey::ContextLease cipher(key, slot_number_);
   cipher.start_record(sequence, offset, SealingKey::ContextLease::Direction::kDecrypt);
@@ -123,20 +125,20 @@ std::optional<std::span<const char>> RecordSealer::open(const SealingKey& key, u
   return std::nullopt;
 }
 
-void RecordSealer::seal_image(const SealingKey& key, uint64_t sequence, std::span<const char> image,
-                              RecordFraming framing, char* destination) const {
+void RecordSealer::encrypt_image(const SealingKey& key, uint64_t sequence, std::span<const char> image,
+                                 RecordFraming framing, char* destination) const {
   for (size_t offset = 0; offset < image.size();) {
     const size_t record_bytes = framing.get_record_bytes(image.data() + offset);
-    seal(key, sequence, offset, image.subspan(offset, record_bytes), destination + offset);
+    encrypt_record(key, sequence, offset, image.subspan(offset, record_bytes), destination + offset);
     offset += record_bytes + kSealTagBytes;
   }
 }
 
-size_t RecordSealer::open_image(const SealingKey& key, uint64_t sequence, std::span<const char> image,
-                                RecordFraming framing, char* destination) const {
+size_t RecordSealer::decrypt_image(const SealingKey& key, uint64_t sequence, std::span<const char> image,
+                                   RecordFraming framing, char* destination) const {
   size_t offset = 0;
   while (const auto record =
-             open(key, sequence, offset, image.subspan(offset), framing, destination + offset))
+             decrypt_record(key, sequence, offset, image.subspan(offset), framing, destination + offset))
     offset += record->size() + kSealTagBytes;
   return offset;
 }

@@ -58,26 +58,26 @@ class RecordSealer {
   RecordSealer();
 
   // Writes plaintext.size() + kSealTagBytes bytes. `destination` is plaintext.data() or does not overlap it.
-  void seal(const SealingKey& key, uint64_t sequence, uint32_t offset, std::span<const char> plaintext,
-            char* destination) const;
+  void encrypt_record(const SealingKey& key, uint64_t sequence, uint32_t offset,
+                      std::span<const char> plaintext, char* destination) const;
 
   // Verifies and decrypts the record at the start of the untrusted `bytes`, which may extend beyond it.
   // Returns the plaintext, or nothing if the record is incomplete or not the one sealed at this position.
   // `destination` has room for bytes.size() bytes, and is bytes.data() or does not overlap it. After a
   // failure it holds no unverified plaintext.
-  std::optional<std::span<const char>> open(const SealingKey& key, uint64_t sequence, uint32_t offset,
-                                            std::span<const char> bytes, RecordFraming framing,
-                                            char* destination) const;
+  std::optional<std::span<const char>> decrypt_record(const SealingKey& key, uint64_t sequence,
+                                                      uint32_t offset, std::span<const char> bytes,
+                                                      RecordFraming framing, char* destination) const;
 
   // Seals a segment from offset 0. In `image`, each record is followed by a gap for its tag. `destination`
-  // receives image.size() bytes, as for seal.
-  void seal_image(const SealingKey& key, uint64_t sequence, std::span<const char> image,
-                  RecordFraming framing, char* destination) const;
+  // receives image.size() bytes, as for encrypt_record.
+  void encrypt_image(const SealingKey& key, uint64_t sequence, std::span<const char> image,
+                     RecordFraming framing, char* destination) const;
 
-  // The inverse of seal_image, with `destination` as for open. Returns the length of the verified prefix: a
-  // damaged record also hides the start of the next one.
-  size_t open_image(const SealingKey& key, uint64_t sequence, std::span<const char> image,
-                    RecordFraming framing, char* destination) const;
+  // The inverse of encrypt_image, with `destination` as for decrypt_record. Returns the length of the
+  // verified prefix: a damaged record also hides the start of the next one.
+  size_t decrypt_image(const SealingKey& key, uint64_t sequence, std::span<const char> image,
+                       RecordFraming framing, char* destination) const;
 
  private:
   const uint32_t slot_number_;

@@ -55,7 +55,7 @@ struct OperationOptions {
   std::optional<int64_t> recache_below_ttl;       // R
   uint64_t delta = 1;                             // D
   uint64_t initial_number = 0;                    // J
-  ValueView uploaded_value;                       // ValueUpload::get_value, in place of Operation::value.
+  ValueView streamed_value;                       // PartialValue::get_value, in place of Operation::value.
   bool invalidates = false;                       // I: mark stale instead of deleting or refusing
   bool removes_value_only = false;                // x
   bool competes_for_recache = false;              // Set by mg: the caller can be told that it won.
@@ -81,7 +81,7 @@ struct Operation {
   uint32_t read_size_bound = 0;  // Of the item that the operation would have read at that time, or 0.
 
   ValueView get_value() const {
-    return options != nullptr && options->uploaded_value.size() > 0 ? options->uploaded_value
+    return options != nullptr && options->streamed_value.size() > 0 ? options->streamed_value
                                                                     : ValueView{value};
   }
 };

@@ -184,12 +184,12 @@ void ShadowTable::decay_histograms(double evidence_share) {
 void ShadowTable::raise_sampling_rate() {
   const size_t largest_count = std::ranges::max(entry_counts_);
   const double growth = get_level_weight(1);
-  const bool has_room =
+  const bool is_below_entry_limit =
       static_cast<double>(count_entries()) * growth < static_cast<double>(get_max_entry_count());
   for (int size_bin = 0; size_bin < kSizeBinCount; ++size_bin) {
     const SampleLevel level = sampler_.get_level(size_bin);
-    if (level > 0 &&
-        (has_room || entry_counts_[size_bin] * growth * growth < static_cast<double>(largest_count))) {
+    if (level > 0 && (is_below_entry_limit ||
+                      entry_counts_[size_bin] * growth * growth < static_cast<double>(largest_count))) {
       sampler_.set_level(size_bin, level - 1);
     }
   }

@@ -53,7 +53,7 @@ Index::Index(IndexGeometry geometry, char* base, std::span<const uint32_t> block
 
 IndexSlot* Index::find_slot(uint64_t hash, IndexEntry entry) const {
   entry.tagged_offset |= get_tag(hash) >> 16;
-  for (Candidates candidates = find(hash); candidates.find_next();) {
+  for (Candidates candidates = find_candidates(hash); candidates.find_next();) {
     if (candidates.get_entry().has_address_of(entry)) return &candidates.get_slot();
   }
   return nullptr;

@@ -6,8 +6,8 @@
 // miss. A resize migrates one shard at a time and needs about two spare blocks, whatever the table's size.
 // A shard whose entries do not fit the new table gets more buckets than the others.
 //
-// Readers take no lock, and run in a read section (see ReadEpochs). Writers hold the shard's lock. A writer
-// can move an entry past a reader, so a reader confirms a miss with the shard's version.
+// Readers take no lock, and run in a read section (see ReclamationEpochs). Writers hold the shard's lock. A
+// writer can move an entry past a reader, so a reader confirms a miss with the shard's version.
 #pragma once
 
 #include <absl/functional/function_ref.h>
@@ -79,8 +79,10 @@ class Index {
     return buckets;
   }
 
-  [[gnu::always_inline]] Candidates find(uint64_t hash) const { return find(hash, get_buckets(hash)); }
-  [[gnu::always_inline]] Candidates find(uint64_t hash, BucketPair buckets) const {
+  [[gnu::always_inline]] Candidates find_candidates(uint64_t hash) const {
+    return find_candidates(hash, get_buckets(hash));
+  }
+  [[gnu::always_inline]] Candidates find_candidates(uint64_t hash, BucketPair buckets) const {
     return {buckets, get_tag(hash), offset_mask_};
   }
 

@@ -25,7 +25,7 @@ constexpr uint32_t kAppendPrefetchDistance = 2 * kKiB;
 
 }  // namespace
 
-Log::Log(const Geometry& geometry, const PageArena& arena, ReadEpochs& epochs,
+Log::Log(const Geometry& geometry, const PageArena& arena, ReclamationEpochs& epochs,
          std::span<const PageIndex> pages, uint32_t worker_count)
     : geometry_(geometry),
       base_(arena.get_page(0)),
@@ -124,7 +124,7 @@ bool Log::open_segment(const Placement& placement, uint32_t min_bytes) {
   const bool is_client = placement.kind == SegmentKind::kClient;
   const bool has_slot = (is_client ? get_client_slot_count() : allocator_.get_free_count()) > 0;
   Segment* segment = has_slot ? allocate_segment() : nullptr;
-  if (is_client) has_starved_writer_ = segment == nullptr;
+  if (is_client) has_failed_allocation_ = segment == nullptr;
   HeadSet& set = get_head_set(placement);
   // Only a sealed overflow segment can be uploaded, which frees its slot.
   if (head != nullptr && (segment != nullptr || placement.kind == SegmentKind::kOverflow))
@@ -182,7 +182,7 @@ void Log::close_head(Segment& segment) {
   for (HeadSet& set : head_sets_) close_head(set, segment);
 }
 
-void Log::seal_segment(Segment& segment) {
+void Log::close_segment(Segment& segment) {
   const std::scoped_lock lock(mutex_);
   close_head(segment);
 }
@@ -209,7 +209,7 @@ LogStatus Log::get_status() const {
           .overflow_head_count = head_sets_[kOverflowHeadSet].head_count,
           .client_segment_count = client_segment_count_,
           .client_credit = client_credit_,
-          .has_starved_writer = has_starved_writer_,
+          .has_failed_allocation = has_failed_allocation_,
           .has_deferred_work = !deferred_.empty()};
 }
 

@@ -18,7 +18,7 @@
 #include <vector>
 
 #include "base/mapped_region.h"
-#include "cache/log/read_epochs.h"
+#include "cache/log/reclamation_epochs.h"
 #include "cache/log/segment.h"
 #include "cache/log/slot_allocator.h"
 #include "cache/log/stable_table.h"
@@ -52,9 +52,9 @@ struct LogStatus {
   uint32_t reclaiming_slot_count = 0;  // Free after a grace period.
   uint32_t head_limit = 0;             // Of each kind.
   uint32_t overflow_head_count = 0;
-  uint64_t client_segment_count = 0;  // Cumulative.
-  uint32_t client_credit = 0;         // See withhold_slots.
-  bool has_starved_writer = false;    // The latest attempt to open a client segment failed.
+  uint64_t client_segment_count = 0;   // Cumulative.
+  uint32_t client_credit = 0;          // See withhold_slots.
+  bool has_failed_allocation = false;  // The latest attempt to open a client segment failed.
   bool has_deferred_work = false;
 };
 
@@ -71,8 +71,8 @@ class Log {
     std::vector<Segment*> dropped;
   };
 
-  Log(const Geometry& geometry, const PageArena& arena, ReadEpochs& epochs, std::span<const PageIndex> pages,
-      uint32_t worker_count);
+  Log(const Geometry& geometry, const PageArena& arena, ReclamationEpochs& epochs,
+      std::span<const PageIndex> pages, uint32_t worker_count);
 
   // Ids from kFirstSegmentId up to this one have been used.
   SegmentId get_end_id() const { return kFirstSegmentId + segments_.size(); }
@@ -116,7 +116,7 @@ class Log {
                                    uint32_t max_bytes);
   // Gives the head of `placement` space for `min_bytes`. Returns false if no slot is free.
   bool open_segment(const Placement& placement, uint32_t min_bytes);
-  void seal_segment(Segment& segment);
+  void close_segment(Segment& segment);
 
   // Keeps the value's dictionary referenced until `segment` is reclaimed. Call it before the index refers to
   // the value there, in the read section in which the dictionary was active or the value's source was live.
@@ -188,7 +188,7 @@ class Log {
   const Geometry geometry_;
   char* const base_;
   const int segment_shift_;
-  ReadEpochs& epochs_;
+  ReclamationEpochs& epochs_;
   StableTable<Segment> segments_{kMaxSegmentCount};
   MappedRegion slot_numbers_{sizeof(uint32_t) << kSegmentIdBits};
   std::vector<HeadSet> head_sets_;  // For survivors, for overflow, and then the clients'.
@@ -204,7 +204,7 @@ class Log {
   uint32_t reclaiming_slot_count_ = 0;
   uint32_t withheld_slot_count_ = 0;
   uint32_t client_credit_ = 0;
-  bool has_starved_writer_ = false;
+  bool has_failed_allocation_ = false;
   std::vector<Segment*> free_segments_;
   std::deque<Deferred> deferred_;
   Changes changes_;

@@ -41,7 +41,7 @@ void RemoteItems::add_read(const Geometry& geometry, const Segment& segment, uin
   reads_.push_back({.sequence = segment.sequence, .offset = offset, .byte_count = byte_count});
   page_reads_.push_back({.lender = segment.remote_page.lender.get(),
                          .page = segment.remote_page.page,
-                         .epoch = segment.remote_page.epoch,
+                         .generation = segment.remote_page.generation,
                          .offset = geometry.get_page_offset(segment.remote_slot) + offset,
                          .length = byte_count,
                          .is_required = is_required_,
@@ -92,8 +92,8 @@ RemoteItems::Outcome RemoteItems::open_read(const RecordSealer& sealer, const Se
   if (!page_read.has_succeeded)
     return read.outcome.emplace(page_read.was_fenced ? Outcome::kFenced : Outcome::kFailed);
   const bool is_verified = sealer
-                               .open(key, read.sequence, read.offset, {read.bytes, read.byte_count},
-                                     {kRecordHeaderBytes, Record::decode_size}, read.bytes)
+                               .decrypt_record(key, read.sequence, read.offset, {read.bytes, read.byte_count},
+                                               {kRecordHeaderBytes, Record::decode_size}, read.bytes)
                                .has_value();
   return read.outcome.emplace(is_verified ? Outcome::kVerified : Outcome::kDamaged);
 }

@@ -32,7 +32,7 @@ void RemoteTier::add_remote_pages(std::span<const RemotePage> pages) {
                               .first->second;
     lender.lender = page.lender;
     drop_page(lender, page.page, Cause::kRecalled);  // From an earlier lease.
-    lender.epochs[page.page] = page.epoch;
+    lender.generations[page.page] = page.generation;
     lender.slots.add_page(page.page);
     update_release(lender);
   }
@@ -43,7 +43,8 @@ void RemoteTier::release_remote_pages(Incarnation lender, uint32_t page_count) {
   const auto found = lenders_.find(lender);
   if (found == lenders_.end()) return;
   LenderPages& pages = found->second;
-  pages.release_count = std::min<uint64_t>(uint64_t{pages.release_count} + page_count, pages.epochs.size());
+  pages.release_count =
+      std::min<uint64_t>(uint64_t{pages.release_count} + page_count, pages.generations.size());
   update_release(pages);
 }
 
@@ -69,7 +70,7 @@ void RemoteTier::drop_remote_pages(Incarnation lender, std::span<const PageIndex
 
 // A segment that is still being uploaded stays local, and is uploaded again.
 bool RemoteTier::drop_page(LenderPages& lender, PageIndex page, Cause cause) {
-  if (lender.epochs.erase(page) == 0) return false;
+  if (lender.generations.erase(page) == 0) return false;
   for (const SlotOwner owner : lender.slots.get_owners(page)) {
     if (owner < kFirstSegmentId) continue;
     log_.drop_segment(log_.get_segment(owner), cause);
@@ -110,7 +111,7 @@ void RemoteTier::update_release(LenderPages& lender, uint32_t reserve_count) {
         lender.slots.get_free_count() < reserve_count + geometry_.slots_per_page)
       break;
     lender.slots.remove_page(*page);
-    pages.push_back({lender.lender, *page, lender.epochs.extract(*page).mapped()});
+    pages.push_back({lender.lender, *page, lender.generations.extract(*page).mapped()});
   }
   const auto& draining_pages = lender.slots.get_draining_pages();
   while (draining_pages.size() > lender.release_count)
@@ -123,7 +124,7 @@ void RemoteTier::update_release(LenderPages& lender, uint32_t reserve_count) {
 // Chooses the pages with the fewest segments, and of those the ones that are evicted soonest.
 void RemoteTier::drain_pages(LenderPages& lender, uint32_t page_count) const {
   std::vector<std::tuple<int64_t, EvictionEpoch, PageIndex>> ranks;
-  for (const auto& [page, epoch] : lender.epochs) {
+  for (const auto& [page, generation] : lender.generations) {
     if (lender.slots.get_draining_pages().contains(page)) continue;
     EvictionEpoch deadline_sum = 0;
     for (const SlotOwner owner : lender.slots.get_owners(page)) {
@@ -166,7 +167,7 @@ std::vector<RemotePage> RemoteTier::list_empty_pages(uint32_t max_count_per_lend
   std::vector<RemotePage> pages;
   for (const auto& [incarnation, lender] : lenders_) {
     for (const PageIndex page : lender.slots.list_empty_pages(max_count_per_lender))
-      pages.push_back({lender.lender, page, lender.epochs.at(page)});
+      pages.push_back({lender.lender, page, lender.generations.at(page)});
   }
   return pages;
 }
@@ -176,7 +177,7 @@ RemoteStatus RemoteTier::get_status(TimePoint now) const {
   RemoteStatus status = counts_;
   bool has_prompt_slot = false;
   for (const auto& [incarnation, lender] : lenders_) {
-    status.page_count += lender.epochs.size();
+    status.page_count += lender.generations.size();
     status.upload_count += lender.upload_count;
     if (!lender.lender->is_usable(now)) {
       status.suspect_upload_count += lender.upload_count;
@@ -184,21 +185,22 @@ RemoteStatus RemoteTier::get_status(TimePoint now) const {
       status.suspect_lender_count += lender.slots.get_free_count() > 0 ? 1 : 0;
       continue;
     }
-    const bool is_lagging = lender.lender->is_lagging(now);
-    status.is_lagging |= is_lagging;
+    const bool is_link_limited = lender.lender->is_link_limited(now);
+    status.is_link_limited |= is_link_limited;
     if (lender.lender->is_throttled(now)) {
       status.is_throttled = true;
       status.bandwidth_delay_count = std::max<uint64_t>(
           status.bandwidth_delay_count, lender.lender->get_bandwidth_delay_bytes() / geometry_.segment_bytes);
     }
-    has_prompt_slot |= !is_lagging && lender.slots.get_free_count() > 0;
-    status.usable_slot_count += (lender.epochs.size() - lender.release_count) * geometry_.slots_per_page;
+    has_prompt_slot |= !is_link_limited && lender.slots.get_free_count() > 0;
+    status.usable_slot_count += (lender.generations.size() - lender.release_count) * geometry_.slots_per_page;
     status.releasing_slot_count +=
         (lender.release_count * geometry_.slots_per_page) - lender.slots.get_draining_count();
     status.free_slot_count += lender.slots.get_free_count();
-    if (lender.lender->is_backlogged(now)) status.backlogged_slot_count += lender.slots.get_free_count();
+    if (lender.lender->should_defer_transfers(now))
+      status.backlogged_slot_count += lender.slots.get_free_count();
   }
-  status.is_lagging &= !has_prompt_slot;
+  status.is_link_limited &= !has_prompt_slot;
   return status;
 }
 

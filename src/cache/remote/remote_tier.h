@@ -46,7 +46,7 @@ struct RemoteStatus {
   // The segments that a throttled lender needs in flight to use `max_bandwidth`. The most of any lender.
   uint32_t bandwidth_delay_count = 0;
   // A lender lags, and no other has a free slot.
-  bool is_lagging = false;
+  bool is_link_limited = false;
   bool is_throttled = false;  // See Lender::is_throttled. The limit is shared by all lenders.
 };
 
@@ -104,7 +104,7 @@ class RemoteTier {
 
     std::shared_ptr<Lender> lender;
     SlotAllocator slots;
-    absl::flat_hash_map<PageIndex, Epoch> epochs;
+    absl::flat_hash_map<PageIndex, LeaseGeneration> generations;
     uint32_t release_count = 0;  // This many pages are draining.
     uint32_t upload_count = 0;
     uint32_t superseded_count = 0;  // Further uploads in flight; see PendingUpload.
@@ -148,7 +148,7 @@ class RemoteTier {
     std::unique_ptr<char[]> bytes;
   };
 
-  std::span<const char> seal_segment(Segment& segment);
+  std::span<const char> encrypt_segment(Segment& segment);
   void repeat_stalled_uploads(TimePoint now);
 
   // These require the mutex.

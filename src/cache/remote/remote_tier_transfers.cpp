@@ -55,7 +55,7 @@ void RemoteTier::rotate_key() {
 }
 
 // A retry seals the same bytes at the same positions, so it reuses no nonce for another plaintext.
-std::span<const char> RemoteTier::seal_segment(Segment& segment) {
+std::span<const char> RemoteTier::encrypt_segment(Segment& segment) {
   const uint32_t byte_count = segment.get_used_bytes();
   if (sealed_image_.bytes == nullptr || sealed_image_.sequence != segment.sequence) {
     if (key_ == nullptr) key_ = std::make_shared<SealingKey>();
@@ -63,28 +63,28 @@ std::span<const char> RemoteTier::seal_segment(Segment& segment) {
     sealed_image_ = {segment.sequence, std::make_unique_for_overwrite<char[]>(byte_count)};
     const std::span<const char> image(log_.get_slot_address(segment.slot), byte_count);
     if (!segment.record_expiries) segment.record_expiries = RecordExpiries::scan_image(image, expiry_budget_);
-    sealer_.seal_image(*key_, segment.sequence, image, {kRecordHeaderBytes, Record::decode_size},
-                       sealed_image_.bytes.get());
+    sealer_.encrypt_image(*key_, segment.sequence, image, {kRecordHeaderBytes, Record::decode_size},
+                          sealed_image_.bytes.get());
   }
   return {sealed_image_.bytes.get(), byte_count};
 }
 
 RemoteTier::LenderPages* RemoteTier::find_upload_target(const Segment& segment, TimePoint now) {
   std::erase_if(lenders_, [](const auto& entry) {
-    return entry.second.epochs.empty() && entry.second.get_pending_count() == 0;
+    return entry.second.generations.empty() && entry.second.get_pending_count() == 0;
   });
   LenderPages* target = nullptr;
   const auto get_rank = [&](const LenderPages& lender) {
     const uint32_t used_count =
-        (lender.epochs.size() * geometry_.slots_per_page) - lender.slots.get_free_count();
+        (lender.generations.size() * geometry_.slots_per_page) - lender.slots.get_free_count();
     const bool continues_run = segment.has_chunk && lender.lender->get_incarnation() == chunk_lender_ &&
                                chunk_run_count_ < std::max(kMinChunkRunCount, used_count / kChunkRunDivisor);
-    return std::tuple(lender.lender->is_lagging(now), lender.lender->is_congested(now), !continues_run,
+    return std::tuple(lender.lender->is_link_limited(now), lender.lender->is_congested(now), !continues_run,
                       lender.get_pending_count(), used_count);
   };
   for (auto& [incarnation, lender] : lenders_) {
-    if (lender.slots.get_free_count() == 0 || !lender.is_usable(now) || lender.lender->is_backlogged(now) ||
-        lender.is_stalled(now))
+    if (lender.slots.get_free_count() == 0 || !lender.is_usable(now) ||
+        lender.lender->should_defer_transfers(now) || lender.is_stalled(now))
       continue;
     if (target == nullptr || get_rank(lender) < get_rank(*target)) target = &lender;
   }
@@ -98,7 +98,7 @@ bool RemoteTier::start_upload(Segment& segment, TimePoint now) {
   const SlotIndex slot = lender->slots.allocate_slot(kPendingSlot).value();
   const PageIndex page = geometry_.get_page(slot);
   const Transfer upload{.handle = make_handle(segment),
-                        .page = {lender->lender, page, lender->epochs.at(page)},
+                        .page = {lender->lender, page, lender->generations.at(page)},
                         .slot = slot,
                         .upload_id = ++last_upload_id_,
                         .is_upload = true};
@@ -113,7 +113,7 @@ bool RemoteTier::start_upload(Segment& segment, TimePoint now) {
 
   segment.maintenance.is_claimed = true;
   const bool has_started =
-      transfer_.try_write(upload.page, geometry_.get_page_offset(slot), seal_segment(segment),
+      transfer_.try_write(upload.page, geometry_.get_page_offset(slot), encrypt_segment(segment),
                           [completions = completions_, finished = upload](bool has_succeeded) mutable {
                             finished.has_succeeded = has_succeeded;
                             completions->add_transfer(std::move(finished));
@@ -161,8 +161,9 @@ Segment* RemoteTier::finish_upload(const Transfer& upload) {
       stored != nullptr && stored->state == SegmentState::kLocal && segment == nullptr) {
     stored->maintenance.is_claimed = false;
   }
-  const auto epoch = lender.epochs.find(upload.page.page);
-  const bool has_slot = epoch != lender.epochs.end() && epoch->second == upload.page.epoch;
+  const auto generation = lender.generations.find(upload.page.page);
+  const bool has_slot =
+      generation != lender.generations.end() && generation->second == upload.page.generation;
   const bool has_succeeded = has_slot && segment != nullptr && upload.has_succeeded;
   // After a failure, the segment's newest other upload takes over.
   bool has_successor = false;
@@ -249,8 +250,8 @@ std::optional<SegmentImage> RemoteTier::take_image() {
                          .bytes = std::make_unique_for_overwrite<char[]>(byte_count),
                          .evicts = transfer.evicts};
       image.byte_count =
-          sealer_.open_image(*segment->sealing_key, segment->sequence, {transfer.image.get(), byte_count},
-                             {kRecordHeaderBytes, Record::decode_size}, image.bytes.get());
+          sealer_.decrypt_image(*segment->sealing_key, segment->sequence, {transfer.image.get(), byte_count},
+                                {kRecordHeaderBytes, Record::decode_size}, image.bytes.get());
       if (image.byte_count == byte_count ||
           ++segment->maintenance.damaged_read_count >= kMaxDamagedReadCount) {
         return image;

@@ -36,7 +36,7 @@ MaintenanceStatus PageReleaser::run_step(const SpaceStatus& status, std::optiona
     return MaintenanceStatus::kWorking;
   }
   if (!is_active_) return MaintenanceStatus::kIdle;
-  const bool is_writers_turn = status.log.has_starved_writer && status.log.client_credit > 0;
+  const bool is_writers_turn = status.log.has_failed_allocation && status.log.client_credit > 0;
   const uint32_t retained_slot_count = Log::kSpareSlotCount + (is_writers_turn ? 1 : 0);
   if (std::vector<PageIndex> pages = store_.log.take_empty_pages(max_page_count, retained_slot_count);
       !pages.empty()) {
@@ -69,7 +69,7 @@ MaintenanceStatus PageReleaser::vacate_slot(SlotIndex slot, SlotOwner owner, uin
   if (!segment.maintenance.is_listed) return MaintenanceStatus::kPolling;
   // Its upload or cleaning will end. An upload sends a copy, so it does not need this slot.
   if (segment.maintenance.is_claimed && !moves_upload) return MaintenanceStatus::kIdle;
-  log.seal_segment(segment);
+  log.close_segment(segment);
   if (!log.is_complete(segment)) return MaintenanceStatus::kPolling;
   return log.move_segment(segment, retained_slot_count) ? MaintenanceStatus::kWorking
                                                         : MaintenanceStatus::kIdle;

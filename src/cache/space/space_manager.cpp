@@ -160,7 +160,7 @@ void SpaceManager::update_writer_wait(SpaceStatus& status) {
       remote.suspect_lender_count > 0 && status.now < suspicion_time_ + kMaxWriterWait;
   if (remote.releasing_slot_count + status.release_count > 0) release_time_ = status.now;
   const bool is_throttled = remote.is_throttled && status.now >= release_time_ + kReleaseRecoveryDuration;
-  const bool is_delayed = remote.is_lagging || is_throttled || has_new_suspect;
+  const bool is_delayed = remote.is_link_limited || is_throttled || has_new_suspect;
   if (!is_delayed) lag_wait_ = std::max(Duration(), lag_wait_ - elapsed);
   if (!status.is_writer_waiting) return;
   if (is_delayed) lag_wait_ = std::min(lag_wait_ + std::min(elapsed, kMaxCountedStepGap), 2 * kMaxWriterWait);
@@ -170,7 +170,7 @@ void SpaceManager::update_writer_wait(SpaceStatus& status) {
   has_wait_timed_out_ |= writer_wait_ >= kMaxWriterWait;
   status.longest_write_wait = writer_priority_.get_longest_wait();
   const bool has_late_write = std::min(status.longest_write_wait, lag_wait_) >= kMaxWriterWait;
-  if (has_wait_timed_out_ || (remote.is_lagging && (is_full || has_late_write)) ||
+  if (has_wait_timed_out_ || (remote.is_link_limited && (is_full || has_late_write)) ||
       (is_throttled && has_late_write))
     status.can_demote = false;
   status.awaits_suspect_lender = has_new_suspect && !has_wait_timed_out_ && !has_late_write && !is_full;
@@ -183,7 +183,7 @@ MaintenanceStatus SpaceManager::limit_owner_wait(SpaceStatus& status) {
   const RemoteStatus& remote = status.remote;
   const bool is_stalled =
       remote.free_slot_count > 0 && remote_tier_.count_stalled_slots(status.now) >= remote.free_slot_count;
-  if (remote.is_lagging || is_stalled ||
+  if (remote.is_link_limited || is_stalled ||
       *wait >= (remote.is_throttled ? kMaxThrottledOwnerWait : kMaxOwnerWait))
     status.can_demote = false;
   return MaintenanceStatus::kPolling;  // Nothing requests maintenance when a lender starts to lag.

@@ -56,7 +56,7 @@ class SpaceManager {
  private:
   using Group = SegmentOrder::Group;
 
-  // How long cleaning has freed almost nothing. See record_yield.
+  // How long cleaning has freed almost nothing. See record_reclaimed_bytes.
   struct Stall {
     double count = 0;
     double eviction_count = 0;  // Likewise, but a write counts as waiting only after kMaxCopyWait.
@@ -81,7 +81,7 @@ class SpaceManager {
   // space_manager_cleaning.cpp: what is cleaned next.
   MaintenanceStatus run_cleaning(const SpaceStatus& status);
   MaintenanceStatus run_cleaner(const SpaceStatus& status);
-  void record_yield(const SpaceStatus& status, const Segment& segment);
+  void record_reclaimed_bytes(const SpaceStatus& status, const Segment& segment);
   MaintenanceStatus inspect_segments(const SpaceStatus& status);
   // Returns nothing if the segment needs no further work.
   std::optional<MaintenanceStatus> inspect_segment(const SpaceStatus& status, Segment& segment);

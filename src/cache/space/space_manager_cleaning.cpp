@@ -117,7 +117,7 @@ MaintenanceStatus SpaceManager::run_cleaner(const SpaceStatus& status) {
     if (cleaner_->is_flushed() || (is_live && progress == SegmentCleaner::Progress::kAbandoned)) {
       drop_segment(*segment);
     } else if (is_live && cleaner_->get_goal() != CleaningGoal::kExpire) {
-      record_yield(status, *segment);
+      record_reclaimed_bytes(status, *segment);
       order_.remove_segment(*segment);
       if (cleaner_->is_remote()) {
         remote_tier_.remove_segment(*segment, /*is_clean=*/true,
@@ -133,7 +133,7 @@ MaintenanceStatus SpaceManager::run_cleaner(const SpaceStatus& status) {
 
 // Segments whose items have all been read free nothing, and can follow each other for a whole pass. That pass
 // counts as one stall, unless a writer is waiting for it.
-void SpaceManager::record_yield(const SpaceStatus& status, const Segment& segment) {
+void SpaceManager::record_reclaimed_bytes(const SpaceStatus& status, const Segment& segment) {
   if (cleaner_->get_goal() == CleaningGoal::kCompact) return;
   Stall& stall = cleaner_->is_remote() ? remote_stall_ : local_stall_;
   if (cleaner_->get_retained_bytes() < (1 - kMinYieldShare) * store_.geometry.segment_bytes) {
@@ -272,7 +272,7 @@ MaintenanceStatus SpaceManager::free_local_slot(const SpaceStatus& status) {
 }
 
 MaintenanceStatus SpaceManager::start_cleaning(Segment& segment, CleaningPlan plan) {
-  store_.log.seal_segment(segment);
+  store_.log.close_segment(segment);
   if (!store_.log.is_complete(segment)) return MaintenanceStatus::kPolling;
   segment.maintenance.is_claimed = true;
   cleaner_.emplace(store_, pinned_chains_, segment, plan);
@@ -469,7 +469,7 @@ bool SpaceManager::frees_slot(const Segment& segment) const {
 // One lender's queue must not hold all of the tenant's transfers.
 bool SpaceManager::is_readable(const Segment& segment, TimePoint now) const {
   const Lender& lender = *segment.remote_page.lender;
-  return is_cleanable(segment) && lender.is_usable(now) && !lender.is_backlogged(now);
+  return is_cleanable(segment) && lender.is_usable(now) && !lender.should_defer_transfers(now);
 }
 
 }  // namespace memtide

@@ -101,7 +101,7 @@ class ItemStore {
 
   const CacheOptions options;
   const Geometry geometry;
-  ReadEpochs epochs;
+  ReclamationEpochs epochs;
   Log log;
   Index index;
   ChainTable chains;

@@ -14,7 +14,7 @@ namespace memtide {
 
 struct LeasedPage {
   PageIndex page = 0;
-  Epoch epoch = 0;
+  LeaseGeneration generation = 0;
 };
 
 using PagesByLender = std::map<Incarnation, std::vector<LeasedPage>>;
@@ -111,10 +111,10 @@ struct MeasureTransferRate {
   uint32_t byte_count = 0;
 };
 
-// The page server accepts operations on `pages` from `borrower` with `epoch`. They count as unwritten.
+// The page server accepts operations on `pages` from `borrower` with `generation`. They count as unwritten.
 struct ExposePages {
   Incarnation borrower = 0;
-  Epoch epoch = 0;
+  LeaseGeneration generation = 0;
   std::vector<PageIndex> pages;
 };
 // The page server refuses all operations on `pages`. Complete when no copy to or from them is running.

@@ -25,17 +25,17 @@ inline constexpr Duration kMaxPreemptionNotice = std::chrono::seconds(1);
 // A local tenant.
 struct TenantState {
   TenantId id = kNoTenant;
-  TenantSettings settings;               // `floor_pages` is at least kMinTenantPages.
-  uint32_t local_pages = 0;              // Without those that it is vacating or that are under notice.
-  uint32_t incoming_pages = 0;           // Local pages on their way from a transfer or a recall with notice.
-  uint32_t arriving_pages = 0;           // Those of `incoming_pages` that their donor is vacating already.
-  uint32_t overdue_pages = 0;            // Those of `incoming_pages` whose borrower is silent or late.
-  uint32_t remote_pages = 0;             // Without those that it is vacating or that are under notice.
-  uint32_t noticed_pages = 0;            // Remote and local pages under notice.
-  uint32_t noticed_local_pages = 0;      // Included in `noticed_pages`.
-  uint32_t leaving_pages = 0;            // Those of `noticed_pages` whose lender is only slow or unreachable.
-  uint32_t unreplaced_pages = 0;         // Remote pages that it is vacating without a replacement.
-  uint32_t requested_pages = 0;          // In requests that have no outcome yet.
+  TenantSettings settings;            // `floor_pages` is at least kMinTenantPages.
+  uint32_t local_pages = 0;           // Without those that it is vacating or that are under notice.
+  uint32_t incoming_pages = 0;        // Local pages on their way from a transfer or a recall with notice.
+  uint32_t arriving_pages = 0;        // Those of `incoming_pages` that their donor is vacating already.
+  uint32_t overdue_pages = 0;         // Those of `incoming_pages` whose borrower is silent or late.
+  uint32_t remote_pages = 0;          // Without those that it is vacating or that are under notice.
+  uint32_t pending_recall_pages = 0;  // Remote and local pages under notice.
+  uint32_t pending_recall_local_pages = 0;  // Included in `pending_recall_pages`.
+  uint32_t leaving_pages = 0;     // Those of `pending_recall_pages` whose lender is only slow or unreachable.
+  uint32_t unreplaced_pages = 0;  // Remote pages that it is vacating without a replacement.
+  uint32_t requested_pages = 0;   // In requests that have no outcome yet.
   uint32_t overdue_requested_pages = 0;  // Those of `requested_pages` whose lender is silent.
   bool has_overdue_request =
       false;                    // Its lender is silent, so it counts as requested only under a reservation.
@@ -52,8 +52,8 @@ struct LeaseId {
 
 struct LentLease {
   LeaseId id;
-  uint32_t page_count = 0;     // Without those under notice.
-  uint32_t noticed_pages = 0;  // Recalled with notice, and not yet back.
+  uint32_t page_count = 0;            // Without those under notice.
+  uint32_t pending_recall_pages = 0;  // Recalled with notice, and not yet back.
   TimePoint last_grant_time;
   std::string bid;         // From the latest request or heartbeat.
   bool is_silent = false;  // The borrower has not answered a notice.
@@ -67,7 +67,7 @@ struct BorrowedLease {
   // The lender recalls these. The mechanism vacates one for each page that another lender grants, and the
   // rest just in time for the end of the notice. The pages at a slow or unreachable lender count as noticed
   // too, and have no deadline.
-  uint32_t noticed_pages = 0;
+  uint32_t pending_recall_pages = 0;
   TimePoint last_grant_time;
   Supply lender_supply;  // From the latest renewal.
 };
@@ -146,7 +146,7 @@ class Market : public MarketView {
                                               Duration notice, const TradeReason& reason) = 0;
   // Vacates local pages of `donor` that are under notice now. Those of a reload's notice go to `receiver`,
   // unless that is kNoTenant.
-  virtual uint32_t release_noticed_pages(TenantId donor, uint32_t page_count, TenantId receiver) = 0;
+  virtual uint32_t release_pending_recall_pages(TenantId donor, uint32_t page_count, TenantId receiver) = 0;
   // The donors of the next `page_count` of the receiver's `arriving_pages` stop waiting for a slow network.
   virtual void expedite_transfers(TenantId receiver, uint32_t page_count) = 0;
   // While enabled, the tenant's writers wait briefly for further local pages instead of evicting.

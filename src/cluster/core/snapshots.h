@@ -79,7 +79,7 @@ struct StatusSnapshot {
 struct OwnedExtent {
   PageIndex first_page = 0;
   uint32_t page_count = 0;
-  Epoch epoch = 0;  // For a local owner, the highest epoch in the extent.
+  LeaseGeneration generation = 0;  // For a local owner, the highest generation in the extent.
   std::string owner_node;
   Incarnation owner_incarnation = 0;
   std::string owner_tenant;
@@ -91,7 +91,7 @@ struct BorrowedExtent {
   Incarnation lender_incarnation = 0;
   PageIndex first_page = 0;
   uint32_t page_count = 0;
-  Epoch epoch = 0;
+  LeaseGeneration generation = 0;
 };
 
 struct LedgerSnapshot {

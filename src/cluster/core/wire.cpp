@@ -28,7 +28,7 @@ Result<Message> parse_message(std::string_view bytes, size_t max_bytes) {
 // Subtracts the page count from `page_budget`, which bounds the work that one message can cause.
 bool are_extents_valid(const wire::Extents& extents, int64_t& page_budget) {
   if (extents.page_counts_size() != extents.first_pages_size() ||
-      extents.epochs_size() != extents.first_pages_size()) {
+      extents.generations_size() != extents.first_pages_size()) {
     return false;
   }
   for (int index = 0; index < extents.first_pages_size(); ++index) {
@@ -119,10 +119,10 @@ wire::Extents encode_extents(TenantId tenant, std::vector<LeasedPage> pages) {
     do {
       ++end;
     } while (end < pages.size() && pages[end].page == pages[end - 1].page + 1 &&
-             pages[end].epoch == pages[first].epoch);
+             pages[end].generation == pages[first].generation);
     extents.add_first_pages(pages[first].page);
     extents.add_page_counts(end - first);
-    extents.add_epochs(pages[first].epoch);
+    extents.add_generations(pages[first].generation);
   }
   return extents;
 }
@@ -131,7 +131,8 @@ std::vector<LeasedPage> decode_extents(const wire::Extents& extents) {
   std::vector<LeasedPage> pages;
   for (int index = 0; index < extents.first_pages_size(); ++index) {
     for (uint32_t offset = 0; offset < extents.page_counts(index); ++offset) {
-      pages.push_back({.page = extents.first_pages(index) + offset, .epoch = extents.epochs(index)});
+      pages.push_back(
+          {.page = extents.first_pages(index) + offset, .generation = extents.generations(index)});
     }
   }
   return pages;
@@ -163,7 +164,7 @@ uint32_t to_wire_milliseconds(Duration duration) {
 }
 
 uint64_t hash_leased_page(TenantId tenant, const LeasedPage& page) {
-  return hash_integer(page.epoch, hash_integer(page.page, tenant));
+  return hash_integer(page.generation, hash_integer(page.page, tenant));
 }
 
 }  // namespace memtide

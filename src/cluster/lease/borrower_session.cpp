@@ -153,7 +153,7 @@ void BorrowerSession::apply_grant(const wire::Grant& grant) {
   std::vector<LeasedPage> accepted;
   std::vector<LeasedPage> refused;
   for (const LeasedPage& page : decode_extents(grant.pages())) {
-    if (accepted.size() < allowance && holdings_[tenant].pages.emplace(page.page, page.epoch).second) {
+    if (accepted.size() < allowance && holdings_[tenant].pages.emplace(page.page, page.generation).second) {
       digest_ += hash_leased_page(tenant, page);
       accepted.push_back(page);
     } else {
@@ -179,7 +179,7 @@ void BorrowerSession::apply_grant(const wire::Grant& grant) {
       .tenant = tenant,
       .lender = lender_.incarnation,
       .pages = std::move(accepted),
-      .replacement_count = std::min(page_count, callbacks_.count_noticed_pages(tenant))});
+      .replacement_count = std::min(page_count, callbacks_.count_pending_recall_pages(tenant))});
   callbacks_.report_gain(tenant, page_count);
 }
 
@@ -251,9 +251,9 @@ void BorrowerSession::measure_transfer_rate() {
     }
     const uint64_t byte_count = std::min(
         kMaxMeasuredBytes, uint64_t{count_due_pages()} * context_.node.page_bytes / kDueBytesPerMeasuredByte);
-    const auto& [page, epoch] = *holding.pages.begin();
+    const auto& [page, generation] = *holding.pages.begin();
     context_.emit_effect(effect::MeasureTransferRate{.lender = lender_.incarnation,
-                                                     .page = {page, epoch},
+                                                     .page = {page, generation},
                                                      .byte_count = static_cast<uint32_t>(byte_count)});
     last_measurement_time_ = context_.now;
     measurement_time_ = context_.now + std::max(kMinMeasurementInterval, remaining / kMeasurementsPerNotice);
@@ -477,14 +477,14 @@ uint32_t BorrowerSession::limit_pages(TenantId tenant, uint32_t excess_pages, Ti
   return excess_pages;
 }
 
-uint32_t BorrowerSession::replace_noticed_pages(TenantId tenant, uint32_t page_count) {
+uint32_t BorrowerSession::replace_pending_recall_pages(TenantId tenant, uint32_t page_count) {
   const auto entry = holdings_.find(tenant);
   if (entry == holdings_.end() || page_count == 0) {
     return 0;
   }
   Holding& holding = entry->second;
   return release_optional_pages(
-      tenant, std::min(page_count, holding.get_noticed_page_count()),
+      tenant, std::min(page_count, holding.get_pending_recall_page_count()),
       {.text = is_leaving() ? "slow lender, and replaced" : "recalled with notice, and replaced"});
 }
 

@@ -23,7 +23,7 @@ struct BorrowerCallbacks {
   // How many more remote pages the tenant may hold.
   std::function<uint32_t(TenantId tenant)> get_page_allowance;
   // The tenant's remote pages that are under notice, or being vacated without a replacement.
-  std::function<uint32_t(TenantId tenant)> count_noticed_pages;
+  std::function<uint32_t(TenantId tenant)> count_pending_recall_pages;
   std::function<void(TenantId tenant, uint32_t page_count)> report_gain;
   // Of dropped pages that the tenant was not vacating.
   std::function<void(TenantId tenant, uint32_t page_count)> report_loss;
@@ -58,7 +58,7 @@ class BorrowerSession {
   // the lender's latest notice allows. Returns the count.
   uint32_t cancel_release(TenantId tenant, uint32_t max_page_count);
   // Vacates up to `page_count` of the pages under notice, since the tenant has gained others.
-  uint32_t replace_noticed_pages(TenantId tenant, uint32_t page_count);
+  uint32_t replace_pending_recall_pages(TenantId tenant, uint32_t page_count);
   // Counts up to `page_count` of the pages that the cache is already vacating as replaced. Returns the count.
   uint32_t replace_releasing_pages(TenantId tenant, uint32_t page_count);
   // The inverse, since the tenant has lost `page_count` other pages. Returns the count.
@@ -114,7 +114,7 @@ class BorrowerSession {
   void measure_transfer_rate();
   void retransmit_requests(TimePoint answered_send_time);
   void update_holdings();
-  // Removes those of `pages` that the tenant holds with the same epoch, and returns them.
+  // Removes those of `pages` that the tenant holds with the same generation, and returns them.
   std::vector<LeasedPage> remove_pages(TenantId tenant, std::span<const LeasedPage> pages);
   std::vector<LeasedPage> drop_pages(TenantId tenant, std::span<const LeasedPage> pages, Cause cause,
                                      const std::string& reason);

@@ -20,12 +20,12 @@ Borrowing::Borrowing(TrackerContext& context, const LocalPool& pool, BorrowerCal
   callbacks_.get_page_allowance = [this](TenantId tenant) {
     return subtract_saturating(get_page_limit(tenant), count_pages(tenant).limited);
   };
-  callbacks_.count_noticed_pages = [this](TenantId tenant) {
+  callbacks_.count_pending_recall_pages = [this](TenantId tenant) {
     const PageCounts counts = count_pages(tenant);
     return counts.noticed + counts.unreplaced;
   };
   callbacks_.report_gain = [this](TenantId tenant, uint32_t page_count) {
-    replace_noticed_pages(tenant, page_count);
+    replace_pending_recall_pages(tenant, page_count);
   };
   callbacks_.report_loss = [this](TenantId tenant, uint32_t page_count) {
     for (auto& [lender, session] : sessions_) {
@@ -192,7 +192,7 @@ uint32_t Borrowing::release_pages(TenantId tenant, Incarnation lender, uint32_t 
   return entry == sessions_.end() ? 0 : entry->second.release_optional_pages(tenant, page_count, reason);
 }
 
-void Borrowing::replace_noticed_pages(TenantId tenant, uint32_t page_count) {
+void Borrowing::replace_pending_recall_pages(TenantId tenant, uint32_t page_count) {
   for (auto& [lender, session] : sessions_) {
     page_count -= session.replace_releasing_pages(tenant, page_count);
   }
@@ -200,7 +200,7 @@ void Borrowing::replace_noticed_pages(TenantId tenant, uint32_t page_count) {
   for (const bool is_leaving : {false, true}) {
     for (auto& [lender, session] : sessions_) {
       if (session.is_leaving() == is_leaving) {
-        page_count -= session.replace_noticed_pages(tenant, page_count);
+        page_count -= session.replace_pending_recall_pages(tenant, page_count);
       }
     }
   }
@@ -248,7 +248,7 @@ Borrowing::PageCounts Borrowing::count_pages(TenantId tenant) const {
   for (const auto& [lender, session] : sessions_) {
     if (const auto holding = session.get_holdings().find(tenant); holding != session.get_holdings().end()) {
       counts.limited += holding->second.get_limited_page_count();
-      counts.noticed += holding->second.get_noticed_page_count();
+      counts.noticed += holding->second.get_pending_recall_page_count();
       counts.unreplaced += holding->second.unreplaced_pages;
       counts.retained += holding->second.get_retained_page_count();
     }

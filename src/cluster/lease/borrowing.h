@@ -39,7 +39,7 @@ class Borrowing {
   uint32_t release_pages(TenantId tenant, Incarnation lender, uint32_t page_count, const TradeReason& reason);
   // The tenant gains `page_count` pages, so it vacates as many of those that are under notice, less those
   // that it is already vacating without a replacement.
-  void replace_noticed_pages(TenantId tenant, uint32_t page_count);
+  void replace_pending_recall_pages(TenantId tenant, uint32_t page_count);
   void set_empty_pages(TenantId tenant, PagesByLender pages);
   void remove_tenant(TenantId tenant);
   // Puts the pages that the current settings no longer allow under notice, and cancels the releases that

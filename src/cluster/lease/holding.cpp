@@ -22,8 +22,8 @@ constexpr double kMinRateMargin = 1.25;
 std::vector<LeasedPage> Holding::list_pages() const {
   std::vector<LeasedPage> listed;
   listed.reserve(pages.size());
-  for (const auto& [page, epoch] : pages) {
-    listed.push_back({.page = page, .epoch = epoch});
+  for (const auto& [page, generation] : pages) {
+    listed.push_back({.page = page, .generation = generation});
   }
   return listed;
 }
@@ -31,7 +31,7 @@ std::vector<LeasedPage> Holding::list_pages() const {
 std::vector<LeasedPage> Holding::remove_pages(std::span<const LeasedPage> candidates) {
   std::vector<LeasedPage> removed;
   for (const LeasedPage& page : candidates) {
-    if (const auto held = pages.find(page.page); held != pages.end() && held->second == page.epoch) {
+    if (const auto held = pages.find(page.page); held != pages.end() && held->second == page.generation) {
       pages.erase(held);
       removed.push_back(page);
     }

@@ -19,7 +19,7 @@ struct Holding {
   };
 
   std::vector<LeasedPage> list_pages() const;
-  // Removes those of `candidates` that it holds with the same epoch, and returns them.
+  // Removes those of `candidates` that it holds with the same generation, and returns them.
   std::vector<LeasedPage> remove_pages(std::span<const LeasedPage> candidates);
 
   // Without the pages that the cache is vacating, or that have been replaced.
@@ -27,7 +27,7 @@ struct Holding {
   // Retained pages that are vacated even without a replacement.
   uint32_t get_due_page_count() const;
   // Retained pages that the tenant should replace: the due ones, or all if it leaves the lender.
-  uint32_t get_noticed_page_count() const {
+  uint32_t get_pending_recall_page_count() const {
     return is_leaving ? get_retained_page_count() : get_due_page_count();
   }
   // The pages that count against max_remote. Those under notice do not, so they can be replaced.
@@ -43,7 +43,7 @@ struct Holding {
   uint32_t expire_notice_steps(TimePoint now);
   TimePoint get_next_deadline() const;
 
-  absl::btree_map<PageIndex, Epoch> pages;
+  absl::btree_map<PageIndex, LeaseGeneration> pages;
   std::vector<LeasedPage> empty_pages;  // As of the cache's latest report since the last grant.
   uint32_t releasing_pages = 0;
   uint32_t unreplaced_pages = 0;  // Those of `releasing_pages` that have no replacement.

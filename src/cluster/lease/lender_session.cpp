@@ -30,13 +30,13 @@ std::vector<LeasedPage> select_recalled_pages(const LenderSession::Lease& lease,
   absl::btree_set<PageIndex> selected;
   const std::vector<LeasedPage> empty_pages = decode_extents(lease.empty_pages);
   for (auto page = empty_pages.rbegin(); page != empty_pages.rend() && pages.size() < page_count; ++page) {
-    if (lease.pages.contains({page->epoch, page->page}) && selected.insert(page->page).second) {
+    if (lease.pages.contains({page->generation, page->page}) && selected.insert(page->page).second) {
       pages.push_back(*page);
     }
   }
   for (auto entry = lease.pages.rbegin(); entry != lease.pages.rend() && pages.size() < page_count; ++entry) {
     if (!selected.contains(entry->second)) {
-      pages.push_back({.page = entry->second, .epoch = entry->first});
+      pages.push_back({.page = entry->second, .generation = entry->first});
     }
   }
   return pages;
@@ -44,7 +44,7 @@ std::vector<LeasedPage> select_recalled_pages(const LenderSession::Lease& lease,
 
 }  // namespace
 
-uint32_t LenderSession::Lease::get_noticed_page_count() const {
+uint32_t LenderSession::Lease::get_pending_recall_page_count() const {
   return std::accumulate(notices.begin(), notices.end(), 0U,
                          [](uint32_t sum, const Notice& notice) { return sum + notice.page_count; });
 }
@@ -129,7 +129,7 @@ void LenderSession::record_empty_pages(const wire::Heartbeat& heartbeat) {
     // A borrower that is still getting pages is about to fill the listed ones.
     const auto lease = leases_.find(extents.tenant());
     if (lease != leases_.end() && !lease->second.pages.empty() &&
-        lease->second.pages.rbegin()->first <= acknowledged_epoch_) {
+        lease->second.pages.rbegin()->first <= acknowledged_generation_) {
       lease->second.empty_pages = extents;
     }
   }
@@ -138,7 +138,7 @@ void LenderSession::record_empty_pages(const wire::Heartbeat& heartbeat) {
 void LenderSession::acknowledge_changes(uint64_t sequence) {
   while (last_sequence_ - changes_.size() < sequence) {
     pool_.get_ledger().set_quarantined(changes_.front().quarantined_pages, false);
-    acknowledged_epoch_ = std::max(acknowledged_epoch_, changes_.front().granted_epoch);
+    acknowledged_generation_ = std::max(acknowledged_generation_, changes_.front().granted_generation);
     changes_.pop_front();
   }
   sent_sequence_ = std::max(sent_sequence_, sequence);
@@ -158,7 +158,7 @@ void LenderSession::accept_returns(TenantId tenant, std::vector<LeasedPage> page
   Lease& lease = entry->second;
   // A page that was recalled meanwhile, or whose grant the borrower cannot have seen, is not returned.
   std::erase_if(pages, [&](const LeasedPage& page) {
-    return page.epoch > acknowledged_epoch_ || lease.pages.erase({page.epoch, page.page}) == 0;
+    return page.generation > acknowledged_generation_ || lease.pages.erase({page.generation, page.page}) == 0;
   });
   if (pages.empty()) {
     return;
@@ -171,13 +171,13 @@ void LenderSession::accept_returns(TenantId tenant, std::vector<LeasedPage> page
 
 void LenderSession::reconcile_inventory(const wire::Heartbeat& heartbeat, std::vector<PageBatch>& batches) {
   ++context_.counters.reconciliations;
-  absl::btree_set<std::tuple<TenantId, Epoch, PageIndex>> confirmed;
+  absl::btree_set<std::tuple<TenantId, LeaseGeneration, PageIndex>> confirmed;
   for (const wire::Extents& extents : heartbeat.inventory()) {
     const auto lease = leases_.find(extents.tenant());
     std::vector<LeasedPage> unknown;
     for (const LeasedPage& page : decode_extents(extents)) {
-      if (lease != leases_.end() && lease->second.pages.contains({page.epoch, page.page})) {
-        confirmed.emplace(extents.tenant(), page.epoch, page.page);
+      if (lease != leases_.end() && lease->second.pages.contains({page.generation, page.page})) {
+        confirmed.emplace(extents.tenant(), page.generation, page.page);
       } else {
         unknown.push_back(page);
       }
@@ -188,9 +188,9 @@ void LenderSession::reconcile_inventory(const wire::Heartbeat& heartbeat, std::v
   }
   for (const auto& [tenant, lease] : leases_) {
     std::vector<LeasedPage> missing;
-    for (const auto& [epoch, page] : lease.pages) {
-      if (!confirmed.contains({tenant, epoch, page})) {
-        missing.push_back({.page = page, .epoch = epoch});
+    for (const auto& [generation, page] : lease.pages) {
+      if (!confirmed.contains({tenant, generation, page})) {
+        missing.push_back({.page = page, .generation = generation});
       }
     }
     accept_returns(tenant, std::move(missing), batches);
@@ -205,7 +205,7 @@ std::vector<PageBatch> LenderSession::remove_pages(TenantId tenant, Lease& lease
   std::vector<PageIndex> indexes;
   indexes.reserve(pages.size());
   for (const LeasedPage& page : pages) {
-    lease.pages.erase({page.epoch, page.page});
+    lease.pages.erase({page.generation, page.page});
     digest_ -= hash_leased_page(tenant, page);
     indexes.push_back(page.page);
   }
@@ -243,20 +243,22 @@ void LenderSession::grant_pages(const wire::Request& request, std::vector<PageIn
   lease.bid = request.bid();
   lease.empty_pages.Clear();
   lease.last_grant_time = context_.now;
-  const Epoch epoch = pool_.get_ledger().transfer_pages(pages, pool_.get_escrow(), lease.owner).value();
+  const LeaseGeneration generation =
+      pool_.get_ledger().transfer_pages(pages, pool_.get_escrow(), lease.owner).value();
   PendingChange& pending = append_change();
   std::vector<LeasedPage> leased;
   for (const PageIndex page : pages) {
-    lease.pages.emplace(epoch, page);
-    leased.push_back({.page = page, .epoch = epoch});
+    lease.pages.emplace(generation, page);
+    leased.push_back({.page = page, .generation = generation});
     pending.digest_delta += hash_leased_page(request.tenant(), leased.back());
   }
   digest_ += pending.digest_delta;
-  pending.granted_epoch = epoch;
+  pending.granted_generation = generation;
   pending.change.mutable_grant()->set_request_id(request.id());
   *pending.change.mutable_grant()->mutable_pages() = encode_extents(request.tenant(), std::move(leased));
   context_.counters.granted_pages += pages.size();
-  context_.emit_effect(effect::ExposePages{.borrower = borrower_, .epoch = epoch, .pages = std::move(pages)});
+  context_.emit_effect(
+      effect::ExposePages{.borrower = borrower_, .generation = generation, .pages = std::move(pages)});
 }
 
 void LenderSession::finish_request(uint64_t request_id, std::string quote) {
@@ -309,11 +311,11 @@ uint32_t LenderSession::add_notice(TenantId tenant, Notice notice) {
   for (Notice& later : lease.notices) {
     if (later.deadline > notice.deadline && later.destination == PageDestination{}) {
       later.page_count -= std::min(later.page_count,
-                                   subtract_saturating(notice.page_count, lease.get_unnoticed_page_count()));
+                                   subtract_saturating(notice.page_count, lease.get_unrecalled_page_count()));
     }
   }
   std::erase_if(lease.notices, [](const Notice& other) { return other.page_count == 0; });
-  notice.page_count = std::min(notice.page_count, lease.get_unnoticed_page_count());
+  notice.page_count = std::min(notice.page_count, lease.get_unrecalled_page_count());
   if (notice.page_count == 0) {
     return 0;
   }
@@ -343,9 +345,9 @@ uint32_t LenderSession::cancel_overdue_notices(TenantId receiver) {
   };
   uint32_t page_count = 0;
   for (auto& [tenant, lease] : leases_) {
-    const uint32_t noticed_pages = lease.get_noticed_page_count();
+    const uint32_t pending_recall_pages = lease.get_pending_recall_page_count();
     if (std::erase_if(lease.notices, is_canceled) > 0) {
-      page_count += noticed_pages - lease.get_noticed_page_count();
+      page_count += pending_recall_pages - lease.get_pending_recall_page_count();
       is_silent_ = true;
       announce_notices(tenant, lease);
     }

@@ -32,13 +32,13 @@ class LenderSession {
     TimePoint start_time;
   };
   struct Lease {
-    uint32_t get_noticed_page_count() const;
+    uint32_t get_pending_recall_page_count() const;
     TimePoint get_notice_expiry() const;
-    uint32_t get_unnoticed_page_count() const { return pages.size() - get_noticed_page_count(); }
+    uint32_t get_unrecalled_page_count() const { return pages.size() - get_pending_recall_page_count(); }
 
     std::string tenant_name;
     OwnerId owner = kNoOwner;
-    absl::btree_set<std::pair<Epoch, PageIndex>> pages;
+    absl::btree_set<std::pair<LeaseGeneration, PageIndex>> pages;
     wire::Extents empty_pages;    // From the latest heartbeat, unless a later grant has outdated them.
     std::vector<Notice> notices;  // By deadline. They never add up to more than `pages`.
     TimePoint last_grant_time;
@@ -99,7 +99,7 @@ class LenderSession {
   struct PendingChange {
     wire::Change change;
     uint64_t digest_delta = 0;
-    Epoch granted_epoch = 0;
+    LeaseGeneration granted_generation = 0;
     std::vector<PageIndex> quarantined_pages;
   };
 
@@ -138,7 +138,7 @@ class LenderSession {
   std::deque<PendingChange> changes_;  // The last has last_sequence_.
   uint64_t last_sequence_ = 0;
   uint64_t sent_sequence_ = 0;
-  Epoch acknowledged_epoch_ = 0;  // The borrower has applied each grant up to this epoch.
+  LeaseGeneration acknowledged_generation_ = 0;  // The borrower has applied each grant up to this generation.
   bool is_renewal_due_ = false;
   bool needs_inventory_ = false;
   bool is_silent_ = false;

@@ -352,7 +352,7 @@ void Lending::restore_drain_notices() {
   }
   for (const auto& [borrower, session] : sessions_) {
     for (const auto& [tenant, lease] : session.get_leases()) {
-      if (const uint32_t page_count = lease.get_unnoticed_page_count(); page_count > 0) {
+      if (const uint32_t page_count = lease.get_unrecalled_page_count(); page_count > 0) {
         recall_pages({.borrower = borrower, .tenant = tenant}, page_count, {}, deadline - context_.now,
                      {.text = is_stopping_ ? "shutdown" : "drain"});
       }
@@ -388,7 +388,7 @@ bool Lending::can_lend() const {
          !is_stopping_ && !is_shut_down_ && pool_.get_required_page_count() == 0;
 }
 
-uint32_t Lending::get_noticed_page_count(TimePoint deadline) const {
+uint32_t Lending::get_pending_recall_page_count(TimePoint deadline) const {
   uint32_t page_count = 0;
   for (const auto& [borrower, session] : sessions_) {
     for (const auto& [tenant, lease] : session.get_leases()) {

@@ -48,7 +48,7 @@ class Lending {
   uint32_t get_drain_initial_page_count() const { return drain_initial_page_count_; }
   uint32_t get_lent_page_count() const;
   // Of the notices that end by `deadline`.
-  uint32_t get_noticed_page_count(TimePoint deadline) const;
+  uint32_t get_pending_recall_page_count(TimePoint deadline) const;
   const std::map<Incarnation, LenderSession>& get_sessions() const { return sessions_; }
 
  private:

@@ -161,25 +161,25 @@ uint32_t LocalPool::add_notice(TenantId donor, uint32_t page_count, PageDestinat
     tenant.notices.insert(
         std::ranges::upper_bound(tenant.notices, release_time, {}, &LocalTenant::Notice::release_time),
         {.page_count = page_count, .destination = destination, .release_time = release_time});
-    tenant.noticed_pages += page_count;
+    tenant.pending_recall_pages += page_count;
     context_.is_plan_due = true;
   }
   return page_count;
 }
 
-uint32_t LocalPool::release_noticed_pages(TenantId donor, uint32_t page_count, TenantId receiver) {
+uint32_t LocalPool::release_pending_recall_pages(TenantId donor, uint32_t page_count, TenantId receiver) {
   const auto entry = tenants_.find(donor);
   if (entry == tenants_.end()) {
     return 0;
   }
   LocalTenant& tenant = entry->second;
-  page_count = std::min(page_count, tenant.noticed_pages);
+  page_count = std::min(page_count, tenant.pending_recall_pages);
   for (uint32_t remaining_pages = page_count; remaining_pages > 0;) {
     LocalTenant::Notice& notice = tenant.notices.front();
     const uint32_t count = std::min(remaining_pages, notice.page_count);
     remaining_pages -= count;
     notice.page_count -= count;
-    tenant.noticed_pages -= count;
+    tenant.pending_recall_pages -= count;
     release_pages(
         donor, count,
         notice.destination == PageDestination{} ? PageDestination{.tenant = receiver} : notice.destination);
@@ -219,7 +219,7 @@ void LocalPool::cancel_reload_notices() {
   for (auto& [id, tenant] : tenants_) {
     std::erase_if(tenant.notices, [&](const LocalTenant::Notice& notice) {
       const bool is_canceled = notice.destination == PageDestination{};
-      tenant.noticed_pages -= is_canceled ? notice.page_count : 0;
+      tenant.pending_recall_pages -= is_canceled ? notice.page_count : 0;
       return is_canceled;
     });
   }
@@ -228,7 +228,7 @@ void LocalPool::cancel_reload_notices() {
 void LocalPool::enforce_notices() {
   for (const auto& [id, tenant] : tenants_) {
     while (!tenant.notices.empty() && context_.now >= tenant.notices.front().release_time) {
-      release_noticed_pages(id, tenant.notices.front().page_count, kNoTenant);
+      release_pending_recall_pages(id, tenant.notices.front().page_count, kNoTenant);
     }
   }
 }
@@ -263,8 +263,9 @@ std::vector<PageBatch> LocalPool::accept_released_pages(TenantId donor, std::spa
     if (release.page_count == 0) {
       tenant.releases.pop_front();
     }
-    if (const auto epoch = ledger_.transfer_pages(batch.pages, tenant.owner, escrow_); !epoch) {
-      context_.log_warning(fmt::format("tenant '{}' vacated pages: {}", tenant.settings.name, epoch.error()));
+    if (const auto generation = ledger_.transfer_pages(batch.pages, tenant.owner, escrow_); !generation) {
+      context_.log_warning(
+          fmt::format("tenant '{}' vacated pages: {}", tenant.settings.name, generation.error()));
       continue;
     }
     if (!retained.empty()) {
@@ -342,7 +343,7 @@ uint32_t LocalPool::get_required_page_count() const {
 uint32_t LocalPool::get_shortfall() const {
   uint32_t expected_pages = ledger_.get_page_count(escrow_);
   for (const auto& [id, tenant] : tenants_) {
-    expected_pages += tenant.releasing_pages + tenant.noticed_pages;
+    expected_pages += tenant.releasing_pages + tenant.pending_recall_pages;
   }
   for (const auto& [id, tenant] : stopping_tenants_) {
     expected_pages += ledger_.get_page_count(tenant.owner);
@@ -382,12 +383,12 @@ std::string LocalPool::get_tenant_name(TenantId tenant) const {
 
 uint32_t LocalPool::get_retained_page_count(const LocalTenant& tenant) const {
   return subtract_saturating(ledger_.get_page_count(tenant.owner),
-                             tenant.releasing_pages + tenant.noticed_pages);
+                             tenant.releasing_pages + tenant.pending_recall_pages);
 }
 
 uint32_t LocalPool::get_spare_page_count(const LocalTenant& tenant) const {
   return subtract_saturating(ledger_.get_spare_page_count(tenant.owner),
-                             tenant.releasing_pages + tenant.noticed_pages);
+                             tenant.releasing_pages + tenant.pending_recall_pages);
 }
 
 }  // namespace memtide

@@ -44,11 +44,11 @@ struct LocalTenant {
   TenantSettings settings;            // Enforced.
   TenantSettings published_settings;  // Follows `settings` once the pages have moved.
   OwnerId owner = kNoOwner;
-  std::deque<Release> releases;  // What the cache has been told to vacate, in order.
-  uint32_t releasing_pages = 0;  // Their sum.
-  std::deque<Notice> notices;    // Pages that it may replace before it vacates them. By release_time.
-  uint32_t noticed_pages = 0;    // Their sum.
-  uint32_t shrunk_pages = 0;     // By how much the latest reload has lowered its size.
+  std::deque<Release> releases;       // What the cache has been told to vacate, in order.
+  uint32_t releasing_pages = 0;       // Their sum.
+  std::deque<Notice> notices;         // Pages that it may replace before it vacates them. By release_time.
+  uint32_t pending_recall_pages = 0;  // Their sum.
+  uint32_t shrunk_pages = 0;          // By how much the latest reload has lowered its size.
   uint32_t reserved_pages = 0;
   TimePoint reservation_end;
   bool awaits_lent_pages = false;  // What the cache has been told.
@@ -66,11 +66,11 @@ class LocalPool {
 
   // Tells the cache of `donor` to vacate up to `page_count` pages above its floor. Returns the count.
   uint32_t release_pages(TenantId donor, uint32_t page_count, PageDestination destination);
-  // Like release_pages, but the cache is told only after `notice`, or by release_noticed_pages.
+  // Like release_pages, but the cache is told only after `notice`, or by release_pending_recall_pages.
   uint32_t add_notice(TenantId donor, uint32_t page_count, PageDestination destination, Duration notice);
   // Ends the notice of up to `page_count` pages of `donor`, earliest first. Returns the count.
   // The pages of a reload's notice go to `receiver`, unless that is kNoTenant.
-  uint32_t release_noticed_pages(TenantId donor, uint32_t page_count, TenantId receiver);
+  uint32_t release_pending_recall_pages(TenantId donor, uint32_t page_count, TenantId receiver);
   // Cancels the notices that have no destination.
   // See Market::expedite_transfers.
   void expedite_releases(TenantId receiver, uint32_t page_count);

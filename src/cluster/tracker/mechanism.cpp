@@ -62,11 +62,10 @@ void Mechanism::reclaim_required_pages() {
     lending.recall_any_pages(kUnlimitedPages, choose_reload_notice(lent_pages), {.text = "reload"});
   }
   uint32_t shortfall = pool.get_shortfall();
-  shortfall =
-      shortfall > 0
-          ? subtract_saturating(shortfall,
-                                lending.get_noticed_page_count(context.now + context.get_max_reload_notice()))
-          : 0;
+  shortfall = shortfall > 0
+                  ? subtract_saturating(shortfall, lending.get_pending_recall_page_count(
+                                                       context.now + context.get_max_reload_notice()))
+                  : 0;
   if (shortfall == 0) {
     return;
   }
@@ -102,8 +101,8 @@ std::vector<TenantState> Mechanism::get_tenants() const {
     states.push_back({.id = id,
                       .settings = tenant.settings,
                       .local_pages = pool.get_retained_page_count(tenant),
-                      .noticed_pages = tenant.noticed_pages,
-                      .noticed_local_pages = tenant.noticed_pages,
+                      .pending_recall_pages = tenant.pending_recall_pages,
+                      .pending_recall_local_pages = tenant.pending_recall_pages,
                       .reserved_pages = context.now < tenant.reservation_end ? tenant.reserved_pages : 0});
     states.back().settings.floor_pages = std::max(tenant.settings.floor_pages, kMinTenantPages);
   }
@@ -135,11 +134,11 @@ std::vector<TenantState> Mechanism::get_tenants() const {
   for (const auto& [lender, session] : borrowing.get_sessions()) {
     for (const auto& [tenant, holding] : session.get_holdings()) {
       add_pages(tenant, &TenantState::remote_pages,
-                holding.get_retained_page_count() - holding.get_noticed_page_count());
-      add_pages(tenant, &TenantState::noticed_pages, holding.get_noticed_page_count());
+                holding.get_retained_page_count() - holding.get_pending_recall_page_count());
+      add_pages(tenant, &TenantState::pending_recall_pages, holding.get_pending_recall_page_count());
       add_pages(tenant, &TenantState::unreplaced_pages, holding.unreplaced_pages);
       add_pages(tenant, &TenantState::leaving_pages,
-                holding.get_noticed_page_count() - holding.get_due_page_count());
+                holding.get_pending_recall_page_count() - holding.get_due_page_count());
     }
     for (const auto& [tenant, request] : session.get_requests()) {
       const auto state = std::ranges::find(states, tenant, &TenantState::id);
@@ -164,8 +163,8 @@ std::vector<LentLease> Mechanism::get_lent_leases() const {
     for (const auto& [tenant, lease] : session.get_leases()) {
       if (!lease.pages.empty()) {
         leases.push_back({.id = {.borrower = borrower, .tenant = tenant},
-                          .page_count = lease.get_unnoticed_page_count(),
-                          .noticed_pages = lease.get_noticed_page_count(),
+                          .page_count = lease.get_unrecalled_page_count(),
+                          .pending_recall_pages = lease.get_pending_recall_page_count(),
                           .last_grant_time = lease.last_grant_time,
                           .bid = lease.bid,
                           .is_silent = session.is_silent()});
@@ -182,8 +181,8 @@ std::vector<BorrowedLease> Mechanism::get_borrowed_leases() const {
       leases.push_back(
           {.tenant = tenant,
            .lender = lender,
-           .page_count = holding.get_retained_page_count() - holding.get_noticed_page_count(),
-           .noticed_pages = holding.get_noticed_page_count(),
+           .page_count = holding.get_retained_page_count() - holding.get_pending_recall_page_count(),
+           .pending_recall_pages = holding.get_pending_recall_page_count(),
            .last_grant_time = holding.last_grant_time,
            .lender_supply = borrowing.is_avoided(lender) ? Supply{} : session.get_lender_supply()});
     }
@@ -213,8 +212,8 @@ uint32_t Mechanism::transfer_pages(TenantId donor, TenantId receiver, uint32_t p
   return transfer_pages_with_notice(donor, receiver, page_count, Duration::zero(), reason);
 }
 
-uint32_t Mechanism::release_noticed_pages(TenantId donor, uint32_t page_count, TenantId receiver) {
-  return pool.release_noticed_pages(donor, page_count, receiver);
+uint32_t Mechanism::release_pending_recall_pages(TenantId donor, uint32_t page_count, TenantId receiver) {
+  return pool.release_pending_recall_pages(donor, page_count, receiver);
 }
 
 uint32_t Mechanism::transfer_pages_with_notice(TenantId donor, TenantId receiver, uint32_t page_count,

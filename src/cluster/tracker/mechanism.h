@@ -29,7 +29,7 @@ struct Mechanism : Market {
                           const TradeReason& reason) override;
   uint32_t transfer_pages_with_notice(TenantId donor, TenantId receiver, uint32_t page_count, Duration notice,
                                       const TradeReason& reason) override;
-  uint32_t release_noticed_pages(TenantId donor, uint32_t page_count, TenantId receiver) override;
+  uint32_t release_pending_recall_pages(TenantId donor, uint32_t page_count, TenantId receiver) override;
   void expedite_transfers(TenantId receiver, uint32_t page_count) override {
     pool.expedite_releases(receiver, page_count);
   }

@@ -32,7 +32,7 @@ std::vector<OwnedExtent> list_owned_extents(const Mechanism& mechanism) {
     OwnedExtent& owned = extents.emplace_back(owners.at(extent.owner));
     owned.first_page = extent.first_page;
     owned.page_count = extent.page_count;
-    owned.epoch = extent.epoch;
+    owned.generation = extent.generation;
   }
   return extents;
 }
@@ -40,13 +40,14 @@ std::vector<OwnedExtent> list_owned_extents(const Mechanism& mechanism) {
 void append_borrowed_extents(const NodeIdentity& lender, const std::string& tenant_name,
                              const Holding& holding, std::vector<BorrowedExtent>& extents) {
   BorrowedExtent* extent = nullptr;
-  for (const auto& [page, epoch] : holding.pages) {
-    if (extent == nullptr || extent->first_page + extent->page_count != page || extent->epoch != epoch) {
+  for (const auto& [page, generation] : holding.pages) {
+    if (extent == nullptr || extent->first_page + extent->page_count != page ||
+        extent->generation != generation) {
       extent = &extents.emplace_back(BorrowedExtent{.tenant = tenant_name,
                                                     .lender_node = lender.name,
                                                     .lender_incarnation = lender.incarnation,
                                                     .first_page = page,
-                                                    .epoch = epoch});
+                                                    .generation = generation});
     }
     ++extent->page_count;
   }

@@ -50,7 +50,7 @@ struct Tracker::Parts : Mechanism {
 
   bool has_recalled_pages() const {
     return std::ranges::any_of(get_tenants(), [](const TenantState& tenant) {
-      return tenant.noticed_pages > tenant.noticed_local_pages + tenant.leaving_pages;
+      return tenant.pending_recall_pages > tenant.pending_recall_local_pages + tenant.leaving_pages;
     });
   }
 

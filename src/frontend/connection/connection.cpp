@@ -44,12 +44,12 @@ void Connection::record_events(uint32_t events) {
   has_close_event_ |= (events & (EPOLLRDHUP | EPOLLHUP | EPOLLERR)) != 0;
   is_readable_ |= (events & EPOLLIN) != 0 || has_close_event_;
   is_writable_ |= (events & (EPOLLOUT | EPOLLHUP | EPOLLERR)) != 0;
-  lift_unsent_limit();
+  disable_unsent_limit_if_blocked();
 }
 
 // A client that sends a whole pipeline before it reads would otherwise wait for the server, and the server
 // for it.
-void Connection::lift_unsent_limit() {
+void Connection::disable_unsent_limit_if_blocked() {
   if (is_writable_ || !has_unsent_limit_ || count_readable_bytes(kMinBlockingBytes) < kMinBlockingBytes)
     return;
   has_unsent_limit_ = false;
@@ -95,14 +95,14 @@ void Connection::run_turn(TimePoint now, size_t work_bytes, size_t free_bytes) {
       awaits_client && !session_.has_registered_writes() ? TimePoint::max() : std::min(delay_start_, now);
   done_bytes += count_transferred_bytes() - initial_bytes;
   const bool is_idle = state_ == Session::State::kNeedsInput && is_writable_ && !is_readable_ &&
-                       !session_.has_upload() && !has_long_line();
+                       !session_.has_partial_value() && !has_long_line();
   jobs_.add_work(done_bytes);
   if (is_idle) jobs_.finish_job();
   if (is_idle && !std::exchange(has_unsent_limit_, true)) socket_->set_unsent_limit(true);
-  lift_unsent_limit();
+  disable_unsent_limit_if_blocked();
   if (!is_writable_) {  // Other clients' appends must not wait for this one to read.
-    if (session_.awaits_copy_lease()) resume();
-    session_.release_copy_lease();
+    if (session_.awaits_copy_lock()) resume();
+    session_.release_copy_lock();
   }
   update_remote_share(free_bytes);
   if (has_failed_ || (state_ == Session::State::kClosed && !has_short_write_)) close();
@@ -119,16 +119,17 @@ size_t Connection::process_input(TimePoint now, const Session::Limits& limits) {
     ByteBuffer* input = &input_;
     if (state_ == Session::State::kNeedsInput) {
       // The session receives most of a large value by itself.
-      const bool reads_little = expects_large_value_ || session_.has_upload();
-      input = receive_input(reads_little ? kMinReadBytes : std::min(limits.input_bytes, limits.work_bytes));
+      const bool uses_minimum_read = expects_large_value_ || session_.has_partial_value();
+      input =
+          receive_input(uses_minimum_read ? kMinReadBytes : std::min(limits.input_bytes, limits.work_bytes));
       if (input == nullptr) break;
     }
     const Session::Progress progress =
         session_.process_requests(*input, worker_.output, now, get_unix_time(), limits);
     state_ = progress.state;
     hidden_bytes += progress.work_bytes;
-    if (progress.upload_bytes > 0 || progress.request_count > 0) {
-      expects_large_value_ = progress.upload_bytes > kMaxReadBytes / 2;
+    if (progress.streamed_value_bytes > 0 || progress.request_count > 0) {
+      expects_large_value_ = progress.streamed_value_bytes > kMaxReadBytes / 2;
     }
     retain_input(*input);
   } while (may_read_again && state_ == Session::State::kNeedsInput && is_readable_ && is_writable_ &&

@@ -111,7 +111,7 @@ class Connection final : private ClientChannel {
   // Returns the buffer that has the input, or null if nothing has arrived.
   ByteBuffer* receive_input(size_t max_bytes);
   void retain_input(ByteBuffer& input);
-  void lift_unsent_limit();
+  void disable_unsent_limit_if_blocked();
   size_t count_readable_bytes(size_t max_bytes) override;
   size_t receive_bytes(std::span<char> destination) override;
   // Returns the number of bytes that it has added to the input.

@@ -163,7 +163,7 @@ void ConnectionGroup::run_connection(Entry& entry, TimePoint now, size_t work_by
   account_buffers(entry);
   if (entry.budgeted_bytes <= Connection::kSmallBufferBytes &&
       (connection.is_replying() || !connection.has_long_line()))
-    release_line_turn(entry);
+    release_long_line_lock(entry);
   schedule_connection(entry);
 }
 
@@ -191,7 +191,7 @@ bool ConnectionGroup::may_extend_line(Entry& entry) {
   return true;
 }
 
-void ConnectionGroup::release_line_turn(Entry& entry) {
+void ConnectionGroup::release_long_line_lock(Entry& entry) {
   if (line_owner_ != &entry) return;
   line_owner_ = line_waiters_.empty() ? nullptr : &line_waiters_.front();
   if (line_owner_ == nullptr) return;
@@ -219,7 +219,7 @@ void ConnectionGroup::close_connection(Entry& entry) {
   entry.connection.close();
   if (entry.is_delayed) delayed_entries_.erase(&entry);
   entry.fill_timer->cancel();
-  release_line_turn(entry);
+  release_long_line_lock(entry);
   const bool is_destroyed = !entry.connection.is_suspended();
   account_buffers(entry, is_destroyed);
   if (is_destroyed) entries_.erase(entry.position);

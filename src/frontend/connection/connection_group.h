@@ -75,7 +75,7 @@ class ConnectionGroup : public QueueHook, public std::enable_shared_from_this<Co
   bool is_tenant_full() const;
   // Returns false if `entry` has to wait for that.
   bool may_extend_line(Entry& entry);
-  void release_line_turn(Entry& entry);
+  void release_long_line_lock(Entry& entry);
   // Records the connection's buffers, or none if it is about to be destroyed.
   void account_buffers(Entry& entry, bool is_destroyed = false);
   // Of `max_buffered`.

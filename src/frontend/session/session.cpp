@@ -76,7 +76,7 @@ bool Session::has_revoked_credential() const {
   const AccessPolicy& policy = *context_.policy;
   if (!policy.requires_authentication()) return false;
   if (credential_) return !policy.accepts_credential(*credential_);
-  return !decoder_.requires_authentication && (has_upload() || decoder_.key_list.remaining_bytes > 0);
+  return !decoder_.requires_authentication && (has_partial_value() || decoder_.key_list.remaining_bytes > 0);
 }
 
 CacheAccess Session::access_cache(const Call& call) {
@@ -84,13 +84,14 @@ CacheAccess Session::access_cache(const Call& call) {
 }
 
 void Session::process_group(Call& call) {
-  if (!has_upload()) {  // The command of an upload is decoded repeatedly, and a reload must not change it.
+  if (!has_partial_value()) {  // The command of a partial value is decoded repeatedly, and a reload must not
+                               // change it.
     decoder_.max_value_bytes = context_.tenant.cache->get_max_value_bytes();
     decoder_.offers_authentication = context_.policy->requires_authentication();
     decoder_.requires_authentication = decoder_.offers_authentication && !credential_;
   }
   // Authentication changes how the next request is decoded.
-  const size_t group_size = decoder_.requires_authentication || has_upload() ? 1 : kGroupSize;
+  const size_t group_size = decoder_.requires_authentication || has_partial_value() ? 1 : kGroupSize;
   const DecoderState initial_decoder = decoder_;
   ByteBuffer& input = call.input;
   RequestBatch& batch = context_.batch;
@@ -98,9 +99,9 @@ void Session::process_group(Call& call) {
   const size_t decoded_bytes = decode_requests(decoder_, input.get_bytes(), batch, group_size);
   const std::span<Operation> operations = batch.get_operations();
   const std::span<const Request> requests = batch.get_requests();
-  if (initial_decoder.uploaded_bytes > 0 && !operations.empty()) {
-    attach_upload(operations.front());
-    call.progress.upload_bytes = initial_decoder.uploaded_bytes;
+  if (initial_decoder.streamed_bytes > 0 && !operations.empty()) {
+    attach_partial_value(operations.front());
+    call.progress.streamed_value_bytes = initial_decoder.streamed_bytes;
   }
 
   State& state = call.progress.state;
@@ -121,7 +122,7 @@ void Session::process_group(Call& call) {
   call.progress.request_count += index;
   call.progress.unexecuted_count = operations.size() - index;
   call.progress.work_bytes += index * kRequestWorkBytes;
-  if (initial_decoder.uploaded_bytes > 0 && index > 0) upload_ = {};
+  if (initial_decoder.streamed_bytes > 0 && index > 0) partial_value_ = {};
 
   if (failed_authentication_count_ >= kMaxFailedAuthentications) [[unlikely]] {
     state = State::kClosed;
@@ -137,8 +138,9 @@ void Session::process_group(Call& call) {
   if (download_ || state != State::kYielded) return;
   if (decoder_.is_closed) {
     state = State::kClosed;
-  } else if (wants_upload(call.limits)) {
-    if (operations.empty() && decoded_bytes == 0) continue_upload(call);  // Otherwise in the next group.
+  } else if (should_stream_value(call.limits)) {
+    if (operations.empty() && decoded_bytes == 0)
+      continue_partial_value(call);  // Otherwise in the next group.
   } else if (index < group_size || input.empty()) {
     state = State::kNeedsInput;
   }
@@ -178,7 +180,7 @@ size_t Session::execute_operations(Call& call, std::string_view undecoded_input)
     }
     if (result.status == Status::kNeedsRemoteRead || result.status == Status::kWouldBlock) {
       state = result.status == Status::kWouldBlock ? State::kBlocked : State::kAwaitsRemote;
-      if (access_state_.awaits_copy_lease()) state = State::kAwaitsFill;
+      if (access_state_.awaits_copy_lock()) state = State::kAwaitsFill;
       break;
     }
     if (result.status == Status::kOk && operation.opcode >= Opcode::kSet &&

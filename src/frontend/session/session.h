@@ -64,7 +64,7 @@ class Session final {
     kDeferred,      // The same, because the channel has refused remote reads.
     kAwaitsRemote,  // Call nothing but the const methods until `on_remote_complete` has been called.
     kBlocked,       // The cache cannot execute the next request yet. See Cache::add_waiter.
-    kAwaitsFill,    // Call again after `on_fill`, or at get_fill_deadline(). See PendingFills, CopyLease
+    kAwaitsFill,    // Call again after `on_fill`, or at get_fill_deadline(). See PendingFills, CopyLock
                     // and AuthenticationThrottle.
     kAwaitsWrite,   // The next write follows another connection's. See PendingWrites.
     kClosed,        // The output is the last.
@@ -83,9 +83,9 @@ class Session final {
   struct Progress {
     State state = State::kNeedsInput;
     size_t request_count = 0;
-    size_t unexecuted_count = 0;  // Requests that have been decoded, and remain in the input.
-    size_t work_bytes = 0;        // Work that the input and the output do not show, in copied bytes.
-    size_t upload_bytes = 0;      // The length of a value that has moved to the log, or is doing so.
+    size_t unexecuted_count = 0;      // Requests that have been decoded, and remain in the input.
+    size_t work_bytes = 0;            // Work that the input and the output do not show, in copied bytes.
+    size_t streamed_value_bytes = 0;  // The length of a value that has moved to the log, or is doing so.
   };
 
   struct Callbacks {
@@ -115,14 +115,14 @@ class Session final {
   bool has_registered_writes() const { return !write_queue_.empty(); }
   TimePoint get_fill_deadline() const {
     if (authentication_wait_) return authentication_wait_->retry_time;
-    return awaits_copy_lease() ? TimePoint::max() : fill_wait_->deadline;
+    return awaits_copy_lock() ? TimePoint::max() : fill_wait_->deadline;
   }
-  bool awaits_copy_lease() const { return access_state_.awaits_copy_lease(); }
-  // Call when the client delays the next call. Allowed in any state. It ends a wait for the lease.
-  void release_copy_lease() { access_state_.release_copy_lease(); }
+  bool awaits_copy_lock() const { return access_state_.awaits_copy_lock(); }
+  // Call when the client delays the next call. Allowed in any state. It ends a wait for the lock.
+  void release_copy_lock() { access_state_.release_copy_lock(); }
   // At the start of the input.
   const DecoderState& get_decoder() const { return decoder_; }
-  bool has_upload() const { return decoder_.uploaded_bytes > 0; }
+  bool has_partial_value() const { return decoder_.streamed_bytes > 0; }
   // The bytes that the incomplete request lacks, or 0 if that is not known.
   size_t get_missing_bytes() const { return decoder_.missing_bytes; }
   size_t get_frame_bytes() const { return download_ ? download_->frame.size() : 0; }
@@ -237,10 +237,10 @@ class Session final {
   bool execute_flush(Call& call, CacheAccess& access, size_t index);
 
   // session_values.cpp
-  bool wants_upload(const Limits& limits) const;
+  bool should_stream_value(const Limits& limits) const;
   // Moves what has arrived of the incomplete request's value to the log.
-  void continue_upload(Call& call);
-  void attach_upload(Operation& operation);
+  void continue_partial_value(Call& call);
+  void attach_partial_value(Operation& operation);
   // Makes a download of the output's last reply, if that has a CacheAccess::LargeFrame that may not be
   // copied.
   void start_compressed_download(Call& call, const CacheAccess& access);
@@ -265,7 +265,7 @@ class Session final {
   Scan scan_;
   PendingWrites::Queue write_queue_;
   TimePoint arrival_time_;
-  ValueUpload upload_;  // While has_upload().
+  PartialValue partial_value_;  // While has_partial_value().
   std::optional<Download> download_;
   PendingFills::Client fill_client_;
   std::optional<FillWait> fill_wait_;

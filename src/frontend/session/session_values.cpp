@@ -8,38 +8,38 @@
 namespace memtide {
 namespace {
 
-// Each piece of an upload costs a chunk's metadata, so shorter ones wait in the input.
-constexpr size_t kMinUploadPieceBytes = 16 * kKiB;
+// Each piece of a partial value costs a chunk's metadata, so shorter ones wait in the input.
+constexpr size_t kMinValuePieceBytes = 16 * kKiB;
 constexpr size_t kMinDownloadPieceBytes = 16 * kKiB;
 // A shorter value shares its send with the next replies, and so is copied if the socket does not take it.
 constexpr size_t kMaxBatchedValueBytes = 64 * kKiB;
 
 }  // namespace
 
-bool Session::wants_upload(const Limits& limits) const {
-  if (decoder_.value_bytes < ValueUpload::kMinValueBytes) return false;
-  if (has_upload()) return decoder_.uploaded_bytes < decoder_.value_bytes;
+bool Session::should_stream_value(const Limits& limits) const {
+  if (decoder_.value_bytes < PartialValue::kMinValueBytes) return false;
+  if (has_partial_value()) return decoder_.streamed_bytes < decoder_.value_bytes;
   return decoder_.value_bytes >
          std::min<size_t>(context_.tenant.cache->get_max_record_bytes(), limits.input_bytes);
 }
 
-void Session::continue_upload(Call& call) {
-  call.progress.upload_bytes = decoder_.value_bytes;
-  const size_t missing_bytes = decoder_.value_bytes - decoder_.uploaded_bytes;
+void Session::continue_partial_value(Call& call) {
+  call.progress.streamed_value_bytes = decoder_.value_bytes;
+  const size_t missing_bytes = decoder_.value_bytes - decoder_.streamed_bytes;
   std::string_view buffered = call.input.get_bytes().substr(decoder_.value_offset, missing_bytes);
   const size_t buffered_bytes = buffered.size();
   const size_t byte_count = buffered_bytes + channel_.count_readable_bytes(std::min(
                                                  missing_bytes - buffered_bytes, call.limits.work_bytes));
-  if (byte_count < std::min({missing_bytes, kMinUploadPieceBytes, call.limits.input_bytes})) {
+  if (byte_count < std::min({missing_bytes, kMinValuePieceBytes, call.limits.input_bytes})) {
     call.progress.state = State::kNeedsInput;
     return;
   }
-  if (!has_upload()) upload_ = ValueUpload(decoder_.value_bytes);
+  if (!has_partial_value()) partial_value_ = PartialValue(decoder_.value_bytes);
   Operation& operation = context_.batch.get_staged_operation();
   CacheAccess access = access_cache(call);
   access.prepare_operations({&operation, 1});
   const std::optional<size_t> appended_bytes =
-      access.append_value(upload_, operation, byte_count, [&](std::span<char> destination) {
+      access.append_value(partial_value_, operation, byte_count, [&](std::span<char> destination) {
         const size_t copied_bytes = buffered.copy(destination.data(), destination.size());
         buffered.remove_prefix(copied_bytes);
         destination = destination.subspan(copied_bytes);
@@ -51,8 +51,8 @@ void Session::continue_upload(Call& call) {
   }
   call.input.erase(decoder_.value_offset, buffered_bytes - buffered.size());
   call.transferred_bytes += *appended_bytes;
-  decoder_.uploaded_bytes += *appended_bytes;
-  if (!has_upload()) upload_ = {};
+  decoder_.streamed_bytes += *appended_bytes;
+  if (!has_partial_value()) partial_value_ = {};
   if (*appended_bytes < byte_count) {
     call.progress.state = State::kBlocked;
   } else if (byte_count < missing_bytes) {
@@ -60,10 +60,10 @@ void Session::continue_upload(Call& call) {
   }
 }
 
-void Session::attach_upload(Operation& operation) {
+void Session::attach_partial_value(Operation& operation) {
   OperationOptions& options = context_.batch.add_options();
   if (operation.options != nullptr) options = *operation.options;
-  options.uploaded_value = upload_.get_value();
+  options.streamed_value = partial_value_.get_value();
   operation.options = &options;
 }
 

@@ -30,9 +30,9 @@ void Session::withdraw_writes() {
 }
 
 void Session::register_writes(std::string_view input, size_t new_bytes, bool is_unordered) {
-  if (scan_.request_index <= executed_count_ || has_upload()) {
+  if (scan_.request_index <= executed_count_ || has_partial_value()) {
     scan_.decoder = decoder_;
-    if (!has_upload()) scan_.decoder.max_value_bytes = context_.tenant.cache->get_max_value_bytes();
+    if (!has_partial_value()) scan_.decoder.max_value_bytes = context_.tenant.cache->get_max_value_bytes();
     scan_.request_index = executed_count_;
   } else {
     input.remove_prefix(subtract_saturating(input.size(), scan_.undecoded_bytes + new_bytes));
@@ -45,13 +45,14 @@ void Session::register_writes(std::string_view input, size_t new_bytes, bool is_
   };
   RequestBatch& batch = context_.batch;
   // The decoder does not pass a value that is partly in the log, so the scan skips the rest of it.
-  if (DecoderState& decoder = scan_.decoder; has_upload() && decoder.uploaded_bytes < decoder.value_bytes) {
+  if (DecoderState& decoder = scan_.decoder;
+      has_partial_value() && decoder.streamed_bytes < decoder.value_bytes) {
     batch.clear();
     decode_requests(decoder, input, batch, 1);
     add_write(batch.get_staged_operation());
     ++scan_.request_index;
     input.remove_prefix(decoder.value_offset);
-    decoder.discard_bytes = decoder.value_bytes - std::exchange(decoder.uploaded_bytes, 0) +
+    decoder.discard_bytes = decoder.value_bytes - std::exchange(decoder.streamed_bytes, 0) +
                             (decoder.protocol == WireProtocol::kText ? 2 : 0);
   }
   do {
@@ -87,7 +88,7 @@ OperationResult Session::execute_operation(Call& call, CacheAccess& access, size
   if (admission == Admission::kExecute) [[likely]]
     return access.execute_operation(operation);
   if (admission == Admission::kWait) {
-    release_copy_lease();
+    release_copy_lock();
     return {.status = Status::kNotAdmitted};
   }
   if (operation.opcode < Opcode::kSet || operation.opcode == Opcode::kDelete ||

@@ -39,7 +39,8 @@ bool LenderLoad::is_overloaded(uint32_t idle_pages, uint32_t member_count, TimeP
          idle_pages < kMinRequestRounds * requested_pages;
 }
 
-void thin_offers(std::vector<Offer>& offers, uint32_t member_count, const OfferBuyer& buyer, TimePoint now) {
+void sample_offers(std::vector<Offer>& offers, uint32_t member_count, const OfferBuyer& buyer,
+                   TimePoint now) {
   if (member_count < kMinHerdingMemberCount) return;
   uint64_t idle_pages = 0;
   for (const Offer& offer : offers) idle_pages += offer.supply.idle_pages;

@@ -38,7 +38,7 @@ struct OfferBuyer {
 
 // While buyers compete, erases a random part of the offers that have had time to spread, so that each is
 // pursued by as many servers as it can supply. The choice changes once a second.
-void thin_offers(std::vector<Offer>& offers, uint32_t member_count, const OfferBuyer& buyer, TimePoint now);
+void sample_offers(std::vector<Offer>& offers, uint32_t member_count, const OfferBuyer& buyer, TimePoint now);
 // Erases the new lenders that are not among `thinned_offers`. If that would erase all idle ones, they stay
 // for a buyer that `needs_idle_offers`, or that would take a remaining lender's live pages.
 void thin_candidates(std::vector<LenderCandidate>& candidates, std::span<const Offer> thinned_offers,

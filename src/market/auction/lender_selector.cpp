@@ -46,7 +46,7 @@ std::vector<LenderCandidate> LenderSelector::list_candidates(TenantId tenant,
     if (lease.tenant != tenant) continue;
     current_lenders.push_back(lease.lender);
     lender_count += lease.page_count > 0 ? 1 : 0;
-    if (lease.noticed_pages == 0) add_candidate(lease.lender, lease.lender_supply, lease.page_count);
+    if (lease.pending_recall_pages == 0) add_candidate(lease.lender, lease.lender_supply, lease.page_count);
   }
   const auto is_new = [&](Incarnation lender) {
     return std::ranges::find(current_lenders, lender) == current_lenders.end();

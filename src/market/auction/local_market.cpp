@@ -141,10 +141,10 @@ void LocalMarket::expedite_recalls(Market& market, const TenantAccount& owner) {
 
 void LocalMarket::end_notices(Market& market, TenantId tenant, uint32_t page_count) {
   for (const auto& [id, holder] : accounts_) {
-    if (id != tenant) page_count -= market.release_noticed_pages(id, page_count, tenant);
+    if (id != tenant) page_count -= market.release_pending_recall_pages(id, page_count, tenant);
   }
   for (const LentLease& lease : market.get_lent_leases()) {
-    if (const uint32_t count = std::min(page_count, lease.noticed_pages); count > 0) {
+    if (const uint32_t count = std::min(page_count, lease.pending_recall_pages); count > 0) {
       page_count -= market.recall_pages(lease.id, count, tenant, Duration::zero(),
                                         {"owner cannot wait for the notice"});
     }
@@ -167,7 +167,7 @@ uint32_t LocalMarket::buy_pages(Market& market, const TenantAccount& buyer, uint
 bool LocalMarket::can_buy_live_pages(const MarketView& view, const TenantAccount& buyer) {
   std::vector<Seller> sellers = list_sellers(view, buyer.get_state().id);
   run_auction({&buyer.get_valuation().bids, buyer.get_position(),
-               buyer.get_demand_pages(buyer.get_state().noticed_pages), buyer.get_demand_seconds()},
+               buyer.get_demand_pages(buyer.get_state().pending_recall_pages), buyer.get_demand_seconds()},
               sellers);
   return !find_highest_sold_price(sellers).is_idle();
 }
@@ -288,11 +288,13 @@ uint32_t LocalMarket::settle_sales(Market& market, std::span<const Seller> selle
     }
     const TenantAccount& holder = accounts_.at(seller.tenant);
     const uint32_t idle_pages = subtract_saturating(seller.held_pages, holder.get_valued_pages());
-    const uint32_t noticed_pages = can_move && holder.get_remote_allowance_pages() > 0
-                                       ? subtract_saturating(seller.sold_pages, idle_pages)
-                                       : 0;
-    moved_pages += market.transfer_pages(seller.tenant, buyer, seller.sold_pages - noticed_pages, reason);
-    moved_pages += market.transfer_pages_with_notice(seller.tenant, buyer, noticed_pages, notice, reason);
+    const uint32_t pending_recall_pages = can_move && holder.get_remote_allowance_pages() > 0
+                                              ? subtract_saturating(seller.sold_pages, idle_pages)
+                                              : 0;
+    moved_pages +=
+        market.transfer_pages(seller.tenant, buyer, seller.sold_pages - pending_recall_pages, reason);
+    moved_pages +=
+        market.transfer_pages_with_notice(seller.tenant, buyer, pending_recall_pages, notice, reason);
   }
   supply_end_time_ = {};
   update_accounts(market);

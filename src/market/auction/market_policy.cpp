@@ -21,14 +21,14 @@ constexpr uint32_t kMaxReturnPages = 128;
 constexpr Duration kCompetitionDuration = std::chrono::seconds(4);
 
 // Returns at once the pages under notice that the tenant does not need meanwhile, and their count.
-uint32_t return_noticed_pages(Market& market, const TenantAccount& account,
-                              std::span<const BorrowedLease> leases) {
+uint32_t return_pending_recall_pages(Market& market, const TenantAccount& account,
+                                     std::span<const BorrowedLease> leases) {
   const TenantId tenant = account.get_state().id;
   const uint32_t page_count = account.get_returnable_pages();
-  uint32_t returned_pages = market.release_noticed_pages(tenant, page_count, kNoTenant);
+  uint32_t returned_pages = market.release_pending_recall_pages(tenant, page_count, kNoTenant);
   for (const BorrowedLease& lease : leases) {
     const uint32_t count =
-        lease.tenant == tenant ? std::min(page_count - returned_pages, lease.noticed_pages) : 0;
+        lease.tenant == tenant ? std::min(page_count - returned_pages, lease.pending_recall_pages) : 0;
     if (count > 0)
       returned_pages += market.return_pages(tenant, lease.lender, count, {"recalled, and not needed"});
   }
@@ -118,7 +118,7 @@ TimePoint UtilityMarketPolicy::plan_trades(Market& market) {
   const std::vector<BorrowedLease> leases = market.get_borrowed_leases();
   if (market.get_mode() == TradingMode::kOff) {
     for (const auto& [id, account] : local_market_.get_accounts()) {
-      return_noticed_pages(market, account, leases);
+      return_pending_recall_pages(market, account, leases);
       local_market_.expedite_recalls(market, account);
     }
     return now + kLeadTime;
@@ -161,20 +161,21 @@ void UtilityMarketPolicy::acquire_pages(Market& market, const TenantAccount& acc
   const TimePoint now = market.get_time();
   const TenantState& state = account.get_state();
   Buyer& buyer = buyers_[state.id];
-  const uint32_t noticed_pages = state.noticed_pages - return_noticed_pages(market, account, leases);
+  const uint32_t pending_recall_pages =
+      state.pending_recall_pages - return_pending_recall_pages(market, account, leases);
   // A lender cannot tell which of a silent borrower's pages are empty, so idle pages go before all of them.
   uint32_t canceled_pages = 0;
   if (state.overdue_pages > 0 && can_buy_idle_pages(market, account)) {
     canceled_pages = market.cancel_overdue_recalls(state.id);
     local_market_.update_accounts(market);
   }
-  uint32_t demand_pages = std::max(canceled_pages, account.get_demand_pages(noticed_pages));
+  uint32_t demand_pages = std::max(canceled_pages, account.get_demand_pages(pending_recall_pages));
   if (demand_pages == 0) return;
   // A tenant that found no pages tries again when it has written another batch.
   const double growth_bytes = account.get_fill().get_total_growth_bytes();
   const double retry_bytes = kBatchSizeShare * state.settings.size_pages * market.get_node().page_bytes;
   const bool is_due =
-      growth_bytes >= buyer.growth_bytes + retry_bytes || noticed_pages > 0 || canceled_pages > 0 ||
+      growth_bytes >= buyer.growth_bytes + retry_bytes || pending_recall_pages > 0 || canceled_pages > 0 ||
       account.get_protected_demand_pages() > 0 ||
       (state.reserved_pages > account.get_position() && now >= buyer.attempt_time + kLeadTime);
   // Meanwhile it keeps looking for idle pages, since a batch may be much more than its lead.
@@ -210,7 +211,7 @@ void UtilityMarketPolicy::replace_releasing_pages(Market& market, const TenantAc
   if (state.unreplaced_pages == 0) return;
   local_market_.update_accounts(market);
   const uint32_t page_count = std::min(
-      state.unreplaced_pages, account.get_demand_pages(state.noticed_pages + state.unreplaced_pages));
+      state.unreplaced_pages, account.get_demand_pages(state.pending_recall_pages + state.unreplaced_pages));
   if (page_count == 0) return;
   const std::vector<Offer> offers = list_offers(market);
   cover_demand(market, account, page_count,
@@ -265,11 +266,12 @@ std::vector<LenderCandidate> UtilityMarketPolicy::list_lenders(const MarketView&
   if (options_.thins_offers) {
     const uint64_t seed = hash_integer(state.id, view.get_node().incarnation);
     const std::optional<TimePoint> refusal_time = buyers_[state.id].refusal_time;
-    thin_offers(offers, view.get_member_count(), {seed, state.settings.size_pages, refusal_time.has_value()},
-                view.get_time());
+    sample_offers(offers, view.get_member_count(),
+                  {seed, state.settings.size_pages, refusal_time.has_value()}, view.get_time());
     thin_candidates(candidates, offers, [&] {
       const bool has_competitors = refusal_time && view.get_time() < *refusal_time + kCompetitionDuration;
-      return !has_competitors || state.noticed_pages > 0 || local_market_.can_buy_live_pages(view, account);
+      return !has_competitors || state.pending_recall_pages > 0 ||
+             local_market_.can_buy_live_pages(view, account);
     });
   }
   return candidates;

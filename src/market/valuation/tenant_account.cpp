@@ -59,7 +59,7 @@ void TenantAccount::apply_state(const TenantState& state, uint32_t page_bytes, c
     evaluated_curve_.reset();
   }
   is_valuation_outdated_ |= !evaluated_curve_ || state.reserved_pages != state_.reserved_pages;
-  if (state.noticed_pages > state_.noticed_pages) has_evicted_under_notice_ = false;
+  if (state.pending_recall_pages > state_.pending_recall_pages) has_evicted_under_notice_ = false;
   state_ = state;
   page_bytes_ = page_bytes;
   if (!report_.curve || !std::exchange(is_valuation_outdated_, false)) return;
@@ -83,11 +83,12 @@ TenantPrices TenantAccount::get_prices() const {
           curve_valuation_.protected_write_pages};
 }
 
-uint32_t TenantAccount::get_demand_pages(uint32_t noticed_pages) const {
-  const uint32_t replaced_pages = std::min(get_valued_pages(), get_held_pages() + noticed_pages);
+uint32_t TenantAccount::get_demand_pages(uint32_t pending_recall_pages) const {
+  const uint32_t replaced_pages = std::min(get_valued_pages(), get_held_pages() + pending_recall_pages);
   uint32_t target_pages = std::max(replaced_pages, state_.reserved_pages);
   // Each request asks for at least a third of the lead.
-  const uint32_t filled_pages = std::min(needed_pages_, get_held_pages() + noticed_pages) + get_lead_pages();
+  const uint32_t filled_pages =
+      std::min(needed_pages_, get_held_pages() + pending_recall_pages) + get_lead_pages();
   if (fill_.is_growing() && filled_pages >= get_position() + (get_lead_pages() / 3))
     target_pages = std::max(target_pages, filled_pages);
   return subtract_saturating(std::min(target_pages, valuation_.bids.get_end_page()), get_position());
@@ -145,11 +146,11 @@ uint32_t TenantAccount::get_other_usable_pages() const {
   if (is_limited_by_uploads()) {
     const uint32_t occupied_pages =
         subtract_saturating(report_.usage.local_pages, report_.usage.free_local_pages);
-    return subtract_saturating(needed_pages_, occupied_pages) + state_.noticed_local_pages;
+    return subtract_saturating(needed_pages_, occupied_pages) + state_.pending_recall_local_pages;
   }
   // A lender that answers can still take long, if it must first recall the requested pages.
   const bool has_delayed_writer = report_time_ - writer_wait_start_time_ >= kMaxRequestWait;
-  return state_.remote_pages + state_.noticed_pages +
+  return state_.remote_pages + state_.pending_recall_pages +
          (has_delayed_writer ? 0 : state_.requested_pages - state_.overdue_requested_pages);
 }
 
@@ -171,7 +172,7 @@ uint32_t TenantAccount::get_returnable_pages() const {
   // A reservation keeps cold items too.
   const uint32_t item_pages = std::max(needed_pages_, std::min(get_used_pages(), state_.reserved_pages));
   // Some free local slots cannot restore a remote tier's reserve, so the cache would evict for it.
-  const float tier_pages = item_pages > state_.local_pages + state_.noticed_local_pages
+  const float tier_pages = item_pages > state_.local_pages + state_.pending_recall_local_pages
                                ? report_.usage.remote_overhead_pages - report_.usage.local_overhead_pages
                                : 0;
   const uint32_t margin_pages =
@@ -180,7 +181,7 @@ uint32_t TenantAccount::get_returnable_pages() const {
   const uint32_t missing_pages = subtract_saturating(retained_pages, get_held_pages());
   // Evictions lower `needed_pages_`, and a return of the difference would cause further evictions.
   if (has_evicted_under_notice_ && needed_pages_ >= get_used_pages() && missing_pages > 0) return 0;
-  return subtract_saturating(state_.noticed_pages, missing_pages);
+  return subtract_saturating(state_.pending_recall_pages, missing_pages);
 }
 
 Price TenantAccount::get_remote_bid() const {
@@ -188,8 +189,9 @@ Price TenantAccount::get_remote_bid() const {
 }
 
 uint32_t TenantAccount::get_opening_pages() const {
-  const uint32_t noticed_remote_pages = state_.noticed_pages - state_.noticed_local_pages;
-  const bool opens_tier = state_.remote_pages + noticed_remote_pages + state_.requested_pages == 0 &&
+  const uint32_t pending_recall_remote_pages =
+      state_.pending_recall_pages - state_.pending_recall_local_pages;
+  const bool opens_tier = state_.remote_pages + pending_recall_remote_pages + state_.requested_pages == 0 &&
                           get_position() >= state_.reserved_pages;
   return opens_tier ? get_tier_overhead_pages() : 0;
 }

@@ -34,8 +34,8 @@ class TenantAccount {
   uint32_t get_valued_pages() const { return valuation_.asks.count_pages_above(kColdPrice); }
   TenantPrices get_prices() const;
 
-  // Pages to acquire now to stay ahead of the fill, replace `noticed_pages` and meet a reservation.
-  uint32_t get_demand_pages(uint32_t noticed_pages) const;
+  // Pages to acquire now to stay ahead of the fill, replace `pending_recall_pages` and meet a reservation.
+  uint32_t get_demand_pages(uint32_t pending_recall_pages) const;
   // The pages of its size that its protected items and their growth need, and that are not on their way.
   uint32_t get_protected_demand_pages() const;
   // True if its protected items exceed its local pages, and its uploads do not keep up with its writes.
@@ -98,7 +98,7 @@ class TenantAccount {
   // Both decay over twice kLeadTime.
   double recent_growth_bytes_ = 0;
   double recent_evicted_bytes_ = 0;
-  bool has_evicted_under_notice_ = false;  // Since `state_.noticed_pages` last rose.
+  bool has_evicted_under_notice_ = false;  // Since `state_.pending_recall_pages` last rose.
 
   std::shared_ptr<const MissCurve> evaluated_curve_;
   Valuation curve_valuation_;  // Of evaluated_curve_.

@@ -60,11 +60,11 @@ DelaySample LinkController::measure_delay(const RoundTrip& round_trip) {
 void LinkController::apply_sample(const DelaySample& sample) {
   const TimePoint now = sample.arrival_time;
   const bool has_transfers = now - last_chunk_time_ < kCongestionDuration && now >= pacer_.get_resume_time();
-  const ReadGate::Verdict verdict = gate_.record_sample(sample, has_transfers);
-  if (verdict.stops_transfers) {
+  const ReadGate::SheddingDecision decision = gate_.record_sample(sample, has_transfers);
+  if (decision.stops_transfers) {
     pacer_.stop_transfers(now);
     lender_.set_full_until(pacer_.get_resume_time());
-  } else if (const auto& change = verdict.path_change) {
+  } else if (const auto& change = decision.path_change) {
     base_round_trip_.set_value(base_round_trip_.get_value() + change->added_delay, now);
     // Other borrowers on this path may need longer to find the change, and transfers would hide it from them.
     pacer_.stop_transfers(now + change->detection_time);
@@ -90,7 +90,7 @@ void LinkController::record_progress(Duration silence, TimePoint now) {
   ++progress_count_;
 }
 
-void LinkController::record_lag(TimePoint now) { lender_.set_lagging_until(now + kLagDuration); }
+void LinkController::record_lag(TimePoint now) { lender_.set_link_limited_until(now + kLagDuration); }
 
 void LinkController::record_outage(Duration duration, TimePoint now) {
   const std::scoped_lock lock(mutex_);
@@ -132,7 +132,7 @@ Duration LinkController::get_read_deadline() const {
   return std::min(std::max(2 * silence, get_time_scale() / kMinDeadlineDivisor), timeout);
 }
 
-Duration LinkController::get_usual_silence() const {
+Duration LinkController::get_probe_timeout() const {
   const std::scoped_lock lock(mutex_);
   return (get_time_scale() / kUsualSilenceDivisor) + (2 * base_round_trip_.get_value());
 }

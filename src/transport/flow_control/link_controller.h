@@ -63,7 +63,7 @@ class LinkController {
   // `read_timeout`, and all of it while little is known.
   Duration get_read_deadline() const;
   // A shorter silence is neither a lost segment nor an outage.
-  Duration get_usual_silence() const;
+  Duration get_probe_timeout() const;
   // Without a queue, and with the injected latency.
   Duration get_base_round_trip() const;
   TransferAllowance get_transfer_allowance(size_t unanswered_bytes) const;

@@ -12,7 +12,8 @@ constexpr int kDeepDelay = 8;
 constexpr int kDeepInterval = 40;
 constexpr int kStartInterval = 200;
 constexpr int kIncreaseInterval = 20;
-constexpr int kUselessDelay = 40;  // Beyond it, reads do not wait to see whether stopping transfers suffices.
+constexpr int kImmediateSheddingDelay =
+    40;  // Beyond it, reads do not wait to see whether stopping transfers suffices.
 constexpr int kMaxClosedDuration = 400;
 constexpr int kReturnInterval = 400;
 // One borrower's shedding can seem ineffective for a moment while that of many regulates the queue.
@@ -28,7 +29,7 @@ constexpr Duration kGateLifetime = std::chrono::seconds(60);
 
 }  // namespace
 
-ReadGate::Verdict ReadGate::record_sample(const DelaySample& sample, bool has_transfers) {
+ReadGate::SheddingDecision ReadGate::record_sample(const DelaySample& sample, bool has_transfers) {
   const bool is_late = sample.queueing_delay > kLateDelay * sample.delay_target;
   if (!is_late) {
     longer_path_ = {};
@@ -71,7 +72,7 @@ void ReadGate::handle_standing_queue(const DelaySample& sample, bool has_transfe
     gain_ = gain > 0 ? std::min(2 * gain, kMaxGain) : 1;
     gain_time_ = now;
     if (gain_ >= 1) longer_path_.record_drain();
-  } else if (!has_transfers || sample.queueing_delay > kUselessDelay * sample.delay_target) {
+  } else if (!has_transfers || sample.queueing_delay > kImmediateSheddingDelay * sample.delay_target) {
     close_gate(sample, sample.queueing_delay);
     drain_start_time_ = now;
     drain_end_time_ = opening_time_;

@@ -13,13 +13,13 @@ namespace memtide {
 
 class ReadGate {
  public:
-  struct Verdict {
+  struct SheddingDecision {
     bool stops_transfers = false;
     std::optional<LongerPathDetector::Change> path_change;  // The gate is then off.
   };
 
   // `has_transfers` is false if they have stopped already.
-  Verdict record_sample(const DelaySample& sample, bool has_transfers);
+  SheddingDecision record_sample(const DelaySample& sample, bool has_transfers);
 
   // Reads are shed before this time.
   TimePoint get_opening_time() const { return opening_time_; }

@@ -24,7 +24,7 @@ ByteRange make_range(uint32_t offset, size_t length) { return {offset, offset + 
 
 struct PageFence::Entry {
   Incarnation borrower = 0;
-  Epoch epoch = 0;
+  LeaseGeneration generation = 0;
   uint64_t write_sequence = 0;
   boost::icl::interval_set<uint64_t, std::less, ByteRange> readable_ranges;
 };
@@ -47,13 +47,13 @@ bool PageFence::access_entry(const PageCapability& capability, Action action) co
   const auto found = stripe.entries.find(capability.page);
   if (found == stripe.entries.end()) return false;
   Entry& entry = found->second;
-  return entry.borrower == capability.borrower && entry.epoch == capability.epoch && action(entry);
+  return entry.borrower == capability.borrower && entry.generation == capability.generation && action(entry);
 }
 
 void PageFence::grant_page(const PageCapability& capability) {
   Stripe& stripe = get_stripe(capability.page);
   const std::scoped_lock lock(stripe.mutex);
-  stripe.entries[capability.page] = {.borrower = capability.borrower, .epoch = capability.epoch};
+  stripe.entries[capability.page] = {.borrower = capability.borrower, .generation = capability.generation};
 }
 
 void PageFence::revoke_page(PageIndex page) {

@@ -19,7 +19,7 @@ namespace memtide {
 struct PageCapability {
   Incarnation borrower = 0;
   PageIndex page = 0;
-  Epoch epoch = 0;
+  LeaseGeneration generation = 0;
 };
 
 class PageFence {

@@ -12,7 +12,7 @@
 namespace memtide {
 
 struct PageOperation {
-  Wire64 epoch;
+  Wire64 generation;
   // 0 for a read. For a write, a number that increases over all writes of the borrower's incarnation.
   Wire64 write_sequence;
   Wire32 page;

@@ -35,7 +35,7 @@ class PageRequestProcessor {
 
  private:
   bool has_request() const { return header_bytes_ == sizeof(request_); }
-  PageCapability get_capability() const { return {borrower_, request_.page, request_.epoch}; }
+  PageCapability get_capability() const { return {borrower_, request_.page, request_.generation}; }
 
   void read_header(std::span<const char>& input);
   bool begin_request();

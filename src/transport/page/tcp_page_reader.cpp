@@ -49,7 +49,7 @@ class TcpPageReader::Link final : public PageConnection {
       return false;
     }
     if (get_unanswered_requests().empty()) restart_silence(now);
-    add_request({.epoch = read.epoch,
+    add_request({.generation = read.generation,
                  .write_sequence = 0,
                  .page = read.page,
                  .offset = read.offset,
@@ -154,7 +154,7 @@ class TcpPageReader::Link final : public PageConnection {
   // Returns the time until the next step.
   Duration handle_silence(TimePoint now) {
     LinkController& controller = get_controller();
-    if (const Duration excess = silence_ - controller.get_usual_silence(); excess >= Duration::zero()) {
+    if (const Duration excess = silence_ - controller.get_probe_timeout(); excess >= Duration::zero()) {
       if (probe_count_ == kMaxProbesPerSilence || probe_credit_ < kFlushesPerProbe) {
         controller.record_outage(std::min(excess, reader_.get_check_interval()), now);
       } else {
@@ -242,7 +242,7 @@ TcpPageReader::TcpPageReader(asio::io_context& context, LenderMonitor& monitor,
       latency_injector_(context, settings),
       check_timer_(context) {}
 
-void TcpPageReader::read(std::span<PageRead> reads, std::function<void()> on_complete) {
+void TcpPageReader::start_reads(std::span<PageRead> reads, std::function<void()> on_complete) {
   if (reads.empty()) {
     asio::post(context_, std::move(on_complete));
     return;

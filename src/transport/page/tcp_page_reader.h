@@ -30,7 +30,7 @@ class TcpPageReader final : public PageReader {
  public:
   TcpPageReader(asio::io_context& context, LenderMonitor& monitor, const PageIoSettings& settings);
 
-  void read(std::span<PageRead> reads, std::function<void()> on_complete) override;
+  void start_reads(std::span<PageRead> reads, std::function<void()> on_complete) override;
 
  private:
   class Link;

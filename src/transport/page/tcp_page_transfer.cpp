@@ -112,7 +112,7 @@ class TcpPageTransfer::Link final : public PageConnection {
     if (get_unanswered_requests().empty()) tick_count_ = 0;
     char* const bytes = transfer.buffer.get() + transfer.requested_bytes;
     // A connection carries its writes in sequence, so the fence refuses only those of an abandoned one.
-    add_request({.epoch = transfer.page.epoch,
+    add_request({.generation = transfer.page.generation,
                  .write_sequence = transfer.is_write ? ++owner_.last_write_sequence_ : 0,
                  .page = transfer.page.page,
                  .offset = transfer.offset + transfer.requested_bytes,

@@ -46,8 +46,8 @@ void CacheHarness::lease_pages(Incarnation lender, uint32_t page_count) {
   {
     const std::scoped_lock lock(mutex_);
     for (PageIndex page = 0; pages.size() < page_count; ++page) {
-      if (!leased_pages_[lender - 1].try_emplace(page, next_epoch_).second) continue;
-      pages.push_back({lenders_[lender - 1], page, next_epoch_++});
+      if (!leased_pages_[lender - 1].try_emplace(page, next_generation_).second) continue;
+      pages.push_back({lenders_[lender - 1], page, next_generation_++});
     }
   }
   cache_->add_remote_pages(pages);
@@ -58,7 +58,7 @@ void CacheHarness::recall_pages(Incarnation lender, uint32_t page_count, Cause c
   std::vector<PageIndex> pages;
   {
     const std::scoped_lock lock(mutex_);
-    std::map<PageIndex, Epoch>& leased = leased_pages_[lender - 1];
+    std::map<PageIndex, LeaseGeneration>& leased = leased_pages_[lender - 1];
     while (pages.size() < page_count && !leased.empty())
       pages.push_back(leased.extract(leased.begin()).key());
   }

@@ -72,8 +72,8 @@ class CacheHarness {
   std::mutex tracker_mutex_;  // Keeps leases and recalls in order.
   mutable std::mutex mutex_;
   std::vector<PageIndex> released_local_pages_;
-  std::vector<std::map<PageIndex, Epoch>> leased_pages_;
-  Epoch next_epoch_ = 1;
+  std::vector<std::map<PageIndex, LeaseGeneration>> leased_pages_;
+  LeaseGeneration next_generation_ = 1;
   std::unique_ptr<Cache> cache_;
 };
 

@@ -75,7 +75,7 @@ bool FakeNetwork::read(Incarnation lender, PageIndex page, uint32_t offset, std:
   return true;
 }
 
-void FakeReader::read(std::span<PageRead> reads, std::function<void()> /*on_complete*/) {
+void FakeReader::start_reads(std::span<PageRead> reads, std::function<void()> /*on_complete*/) {
   reads_ = reads;
   lenders_.clear();
   for (const PageRead& read : reads) lenders_.push_back(read.lender->get_incarnation());

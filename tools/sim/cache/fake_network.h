@@ -61,7 +61,7 @@ class FakeReader final : public PageReader {
  public:
   explicit FakeReader(FakeNetwork& network) : network_(network) {}
 
-  void read(std::span<PageRead> reads, std::function<void()> on_complete) override;
+  void start_reads(std::span<PageRead> reads, std::function<void()> on_complete) override;
   void deliver_reads();
   uint64_t get_read_bytes() const { return read_bytes_; }
 

@@ -8,8 +8,8 @@
 namespace memtide::sim {
 namespace {
 
-// Lender, page, epoch, borrower and tenant.
-using LeaseSet = std::set<std::tuple<Incarnation, PageIndex, Epoch, Incarnation, std::string>>;
+// Lender, page, generation, borrower and tenant.
+using LeaseSet = std::set<std::tuple<Incarnation, PageIndex, LeaseGeneration, Incarnation, std::string>>;
 
 // The extents cover the pool once, and the fence table and the caches can access only their own pages.
 void check_ledger(const ServerProcess& process, const LedgerSnapshot& ledger) {
@@ -26,7 +26,7 @@ void check_ledger(const ServerProcess& process, const LedgerSnapshot& ledger) {
           extent.owner_incarnation == ledger.incarnation
               ? use.borrower == 0 && (use.tenant == kNoTenant ||
                                       process.get_tenants().at(use.tenant).name == extent.owner_tenant)
-              : use.borrower == extent.owner_incarnation && use.epoch == extent.epoch;
+              : use.borrower == extent.owner_incarnation && use.generation == extent.generation;
       require_condition(use.is_populated && is_consistent,
                         "{}: page {} of {}/{} is accessible to tenant {} and borrower {:x}", ledger.node,
                         page, extent.owner_node, extent.owner_tenant, use.tenant, use.borrower);
@@ -47,12 +47,13 @@ void check_caches(const ServerProcess& process, const LedgerSnapshot& ledger) {
       }
       for (const LeasedPage& page : remote.pages) {
         const auto covers_page = [&](const BorrowedExtent& extent) {
-          return extent.epoch == page.epoch && page.page - extent.first_page < extent.page_count &&
+          return extent.generation == page.generation && page.page - extent.first_page < extent.page_count &&
                  extent.lender_incarnation == lender && extent.tenant == tenant.name;
         };
-        require_condition(std::ranges::any_of(ledger.borrowed, covers_page),
-                          "{}: tenant '{}' uses page {} with epoch {}, which its tracker does not record",
-                          ledger.node, tenant.name, page.page, page.epoch);
+        require_condition(
+            std::ranges::any_of(ledger.borrowed, covers_page),
+            "{}: tenant '{}' uses page {} with generation {}, which its tracker does not record", ledger.node,
+            tenant.name, page.page, page.generation);
       }
     }
   }
@@ -88,20 +89,20 @@ void collect_leases(const ServerProcess& process, LeaseSet& lent, LeaseSet& borr
   for (const OwnedExtent& extent : ledger.extents) {
     for (uint32_t offset = 0; extent.owner_incarnation != ledger.incarnation && offset < extent.page_count;
          ++offset) {
-      lent.emplace(ledger.incarnation, extent.first_page + offset, extent.epoch, extent.owner_incarnation,
-                   extent.owner_tenant);
+      lent.emplace(ledger.incarnation, extent.first_page + offset, extent.generation,
+                   extent.owner_incarnation, extent.owner_tenant);
     }
   }
   for (const BorrowedExtent& extent : ledger.borrowed) {
     for (uint32_t offset = 0; offset < extent.page_count; ++offset) {
-      borrowed.emplace(extent.lender_incarnation, extent.first_page + offset, extent.epoch,
+      borrowed.emplace(extent.lender_incarnation, extent.first_page + offset, extent.generation,
                        ledger.incarnation, extent.tenant);
     }
   }
   for (const auto& [id, tenant] : process.get_tenants()) {
     for (const auto& [lender, remote] : tenant.cache.get_remote_pages()) {
       for (const LeasedPage& page : remote.pages) {
-        cached.emplace(lender, page.page, page.epoch, ledger.incarnation, tenant.name);
+        cached.emplace(lender, page.page, page.generation, ledger.incarnation, tenant.name);
       }
     }
   }
@@ -152,7 +153,7 @@ void PromiseChecker::check_claims(const Fleet& fleet, size_t lender) const {
   const LedgerSnapshot& ledger = records_[lender].ledger;
   struct Claim {
     Incarnation borrower = 0;
-    Epoch epoch = 0;
+    LeaseGeneration generation = 0;
     const std::string* tenant = nullptr;
     bool is_borrower_record = false;
   };
@@ -162,16 +163,17 @@ void PromiseChecker::check_claims(const Fleet& fleet, size_t lender) const {
     for (PageIndex page = first_page; page < first_page + page_count; ++page) {
       const Claim other = std::exchange(claims[page], claim);
       const bool is_same_lease = !other.is_borrower_record && other.borrower == claim.borrower &&
-                                 other.epoch == claim.epoch && *other.tenant == *claim.tenant;
-      require_condition(other.borrower == 0 || is_same_lease,
-                        "promise 2: page {} of {} is leased to {:x} with epoch {} and to {:x} with epoch {}",
-                        page, ledger.node, other.borrower, other.epoch, claim.borrower, claim.epoch);
+                                 other.generation == claim.generation && *other.tenant == *claim.tenant;
+      require_condition(
+          other.borrower == 0 || is_same_lease,
+          "promise 2: page {} of {} is leased to {:x} with generation {} and to {:x} with generation {}",
+          page, ledger.node, other.borrower, other.generation, claim.borrower, claim.generation);
     }
   };
   for (const OwnedExtent& extent : ledger.extents) {
     if (extent.owner_incarnation != ledger.incarnation) {
       add_claims(extent.first_page, extent.page_count,
-                 {extent.owner_incarnation, extent.epoch, &extent.owner_tenant, false});
+                 {extent.owner_incarnation, extent.generation, &extent.owner_tenant, false});
     }
   }
   for (size_t borrower = 0; borrower < records_.size(); ++borrower) {
@@ -182,7 +184,7 @@ void PromiseChecker::check_claims(const Fleet& fleet, size_t lender) const {
     for (const BorrowedExtent& extent : records_[borrower].ledger.borrowed) {
       if (extent.lender_incarnation == ledger.incarnation) {
         add_claims(extent.first_page, extent.page_count,
-                   {process->get_node().incarnation, extent.epoch, &extent.tenant, true});
+                   {process->get_node().incarnation, extent.generation, &extent.tenant, true});
       }
     }
   }

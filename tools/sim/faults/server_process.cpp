@@ -236,10 +236,10 @@ void ServerProcess::apply_effect(const effect::RemoveLender& effect) {
 void ServerProcess::apply_effect(const effect::ExposePages& effect) {
   for (const PageIndex page : effect.pages) {
     PageUse& use = get_unused_page(page);
-    require_condition(effect.epoch > use.epoch, "{}: page {} gets epoch {} after {}", node_.name, page,
-                      effect.epoch, use.epoch);
+    require_condition(effect.generation > use.generation, "{}: page {} gets generation {} after {}",
+                      node_.name, page, effect.generation, use.generation);
     use.borrower = effect.borrower;
-    use.epoch = effect.epoch;
+    use.generation = effect.generation;
   }
 }
 

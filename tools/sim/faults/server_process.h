@@ -47,7 +47,7 @@ class ServerProcess : public std::enable_shared_from_this<ServerProcess> {
     bool is_populated = false;
     TenantId tenant = kNoTenant;
     Incarnation borrower = 0;
-    Epoch epoch = 0;  // Of the latest exposure.
+    LeaseGeneration generation = 0;  // Of the latest exposure.
   };
 
   ServerProcess(Environment environment, const TrackerOptions& options, std::unique_ptr<MarketPolicy> policy);

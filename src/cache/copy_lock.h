@@ -2,7 +2,7 @@
 // requests. Only one of several concurrent copies could be stored, and the others would evict items for their
 // space.
 //
-// A lease has no timeout, since a copy can take any time. A holder that waits for its client must release it.
+// A lock has no timeout, since a copy can take any time. A holder that waits for its client must release it.
 #pragma once
 
 #include <cstdint>
@@ -13,28 +13,28 @@
 
 namespace memtide {
 
-class CopyLease;
+class CopyLock;
 
-// The requests of one cache, by key hash. The first request of each key holds its lease.
-class CopyLeases {
-  friend class CopyLease;
-  using Requests = std::multimap<uint64_t, const CopyLease*>;
+// The requests of one cache, by key hash. The first request of each key holds its lock.
+class CopyLocks {
+  friend class CopyLock;
+  using Requests = std::multimap<uint64_t, const CopyLock*>;
 
   std::mutex mutex_;
   Requests requests_;
 };
 
-// One connection's request. Not thread-safe, but those of several threads can share a CopyLeases.
-class CopyLease {
+// One connection's request. Not thread-safe, but those of several threads can share a CopyLocks.
+class CopyLock {
  public:
-  // `on_granted` ends a wait. It is called on any thread, and must not use a lease.
-  explicit CopyLease(std::function<void()> on_granted) : on_granted_(std::move(on_granted)) {}
-  ~CopyLease() { release(); }
-  CopyLease(const CopyLease&) = delete;
-  CopyLease& operator=(const CopyLease&) = delete;
+  // `on_granted` ends a wait. It is called on any thread, and must not use a lock.
+  explicit CopyLock(std::function<void()> on_granted) : on_granted_(std::move(on_granted)) {}
+  ~CopyLock() { release(); }
+  CopyLock(const CopyLock&) = delete;
+  CopyLock& operator=(const CopyLock&) = delete;
 
   // Returns false if the request has to wait. Until `release`, further calls must have the same arguments.
-  bool try_acquire(CopyLeases& leases, uint64_t hash) {
+  bool try_acquire(CopyLocks& leases, uint64_t hash) {
     const std::scoped_lock lock(leases.mutex_);
     if (std::exchange(leases_, &leases) == nullptr) request_ = leases.requests_.emplace(hash, this);
     is_held_ = leases.requests_.lower_bound(hash) == request_;
@@ -44,7 +44,7 @@ class CopyLease {
   // Also ends a wait.
   void release() {
     if (leases_ == nullptr) return;
-    CopyLeases& leases = *std::exchange(leases_, nullptr);
+    CopyLocks& leases = *std::exchange(leases_, nullptr);
     is_held_ = false;
     const std::scoped_lock lock(leases.mutex_);
     const uint64_t hash = request_->first;
@@ -59,8 +59,8 @@ class CopyLease {
 
  private:
   const std::function<void()> on_granted_;
-  CopyLeases* leases_ = nullptr;  // From the request until its release.
-  CopyLeases::Requests::iterator request_;
+  CopyLocks* leases_ = nullptr;  // From the request until its release.
+  CopyLocks::Requests::iterator request_;
   bool is_held_ = false;
 };
 

@@ -10,7 +10,7 @@ namespace {
 
 using namespace std::chrono_literals;
 
-TEST(NoticedPagesTest, AReservationKeepsThoseWithColdItemsAndReturnsEmptyOnes) {
+TEST(PendingRecallPagesTest, AReservationKeepsThoseWithColdItemsAndReturnsEmptyOnes) {
   CurveEstimator estimator(64 * kMiB);
   const CacheUsage usage{.local_pages = 64,
                          .remote_pages = 100,
@@ -21,13 +21,13 @@ TEST(NoticedPagesTest, AReservationKeepsThoseWithColdItemsAndReturnsEmptyOnes) {
   TenantAccount account;
   account.apply_report(make_tenant_report(estimator, {}, usage, 2000, std::chrono::seconds(1), {}), {});
   account.apply_state(
-      {.settings = {.size_pages = 64}, .local_pages = 64, .noticed_pages = 100, .reserved_pages = 164}, kMiB,
-      {}, {});
+      {.settings = {.size_pages = 64}, .local_pages = 64, .pending_recall_pages = 100, .reserved_pages = 164},
+      kMiB, {}, {});
   EXPECT_LE(account.get_returnable_pages(), 64);
   EXPECT_GT(account.get_returnable_pages(), 50);
 }
 
-TEST(NoticedPagesTest, ALargeRemoteTierKeepsAMarginOfItsOverhead) {
+TEST(PendingRecallPagesTest, ALargeRemoteTierKeepsAMarginOfItsOverhead) {
   const auto count_returnable_pages = [](float remote_overhead_pages) {
     CurveEstimator estimator(4096 * kMiB);
     const CacheUsage usage{.local_pages = 4096,
@@ -41,7 +41,7 @@ TEST(NoticedPagesTest, ALargeRemoteTierKeepsAMarginOfItsOverhead) {
     account.apply_report(make_tenant_report(estimator, {}, usage, 20'000, 1s, {}), {});
     account.apply_state({.settings = {.size_pages = 4096},
                          .local_pages = 4096,
-                         .noticed_pages = 2000,
+                         .pending_recall_pages = 2000,
                          .reserved_pages = 6096},
                         kMiB, {}, {});
     return account.get_returnable_pages();
@@ -50,16 +50,16 @@ TEST(NoticedPagesTest, ALargeRemoteTierKeepsAMarginOfItsOverhead) {
   EXPECT_EQ(count_returnable_pages(20), 977);
 }
 
-TEST(NoticedPagesTest, EvictionsUnderNoticeMakeNoFurtherPagesReturnable) {
+TEST(PendingRecallPagesTest, EvictionsUnderNoticeMakeNoFurtherPagesReturnable) {
   CurveEstimator estimator(64 * kMiB);
   TenantAccount account;
   TimePoint now;
   CacheCounters counters;
-  TenantState state{.settings = {.size_pages = 64}, .local_pages = 64, .noticed_pages = 100};
+  TenantState state{.settings = {.size_pages = 64}, .local_pages = 64, .pending_recall_pages = 100};
   // Reports `item_pages` of unread items, and returns the count of returnable pages.
   const auto report_usage = [&](uint32_t item_pages) {
     now += 10ms;
-    const uint32_t remote_pages = state.remote_pages + state.noticed_pages;
+    const uint32_t remote_pages = state.remote_pages + state.pending_recall_pages;
     const CacheUsage usage{.local_pages = 64,
                            .remote_pages = remote_pages,
                            .free_remote_pages = 64 + remote_pages - item_pages,
@@ -73,23 +73,23 @@ TEST(NoticedPagesTest, EvictionsUnderNoticeMakeNoFurtherPagesReturnable) {
   const uint32_t free_pages = report_usage(140);
   ASSERT_GT(free_pages, 0);
   ASSERT_LT(free_pages, 24);
-  state.noticed_pages -= free_pages;
+  state.pending_recall_pages -= free_pages;
   ASSERT_EQ(report_usage(140), 0);
   // Deletions free pages.
   ASSERT_EQ(report_usage(135), 5);
-  state.noticed_pages -= 5;
+  state.pending_recall_pages -= 5;
 
   counters[Counter::kEvictedBytes] += 5 * kMiB;
   EXPECT_EQ(report_usage(130), 0);
   EXPECT_EQ(report_usage(130), 0);
   // A new notice takes free pages at once.
-  state.noticed_pages += 10;
+  state.pending_recall_pages += 10;
   EXPECT_EQ(report_usage(130), 15);
   counters[Counter::kEvictedBytes] += 5 * kMiB;
   EXPECT_EQ(report_usage(125), 0);
   // The replacement has arrived.
-  state.remote_pages = state.noticed_pages - 20;
-  state.noticed_pages = 20;
+  state.remote_pages = state.pending_recall_pages - 20;
+  state.pending_recall_pages = 20;
   EXPECT_EQ(report_usage(125), 20);
 }
 

@@ -12,9 +12,9 @@
 
 namespace memtide {
 
-class ReadEpochs {
+class ReclamationEpochs {
  public:
-  explicit ReadEpochs(uint32_t worker_count) : workers_(worker_count) {}
+  explicit ReclamationEpochs(uint32_t worker_count) : workers_(worker_count) {}
 
   void enter_section(uint32_t worker_index) { workers_[worker_index].epoch.store(epoch_.load()); }
   void leave_section(uint32_t worker_index) {
