@@ -3,6 +3,9 @@
 
 #include <cstdint>
 
+#include "base/clock.h"
+#include "base/request_state.h"
+
 namespace memtide {
 
 // Cumulative, except for the first two members.
@@ -22,6 +25,9 @@ struct ConnectionCounters {
   uint64_t authentication_failures = 0;
   uint64_t bytes_read = 0;
   uint64_t bytes_written = 0;
+  uint64_t remote_read_bytes = 0;  // Requested from lenders.
+  Duration worker_cpu_time{};
+  RequestStateSeconds state_seconds{};
 };
 
 }  // namespace memtide

@@ -17,8 +17,6 @@ constexpr size_t kMaxReadBytes = 128 * kKiB;
 constexpr size_t kMinReadBytes = 4 * kKiB;
 // The system calls of a turn, in copied bytes.
 constexpr size_t kTurnWorkBytes = 16 * kKiB;
-// A turn ends with the first request that finishes after this time.
-constexpr Duration kMaxTurnTime = std::chrono::microseconds(100);
 // A socket with fewer unread bytes has an open receive window, so its client is not held back.
 constexpr size_t kMinBlockingBytes = 16 * kKiB;
 // The most that a client's kernel is taken to hold back.
@@ -38,11 +36,13 @@ Connection::Connection(std::unique_ptr<ClientSocket> socket, const SessionContex
       context_(context),
       worker_(worker),
       session_(context, *this, std::move(callbacks)),
-      remote_share_(remote_window, std::move(on_runnable)) {}
+      remote_share_(remote_window, std::move(on_runnable)),
+      request_timer_(context.get_counters().request_states) {}
 
 void Connection::record_events(uint32_t events) {
   has_close_event_ |= (events & (EPOLLRDHUP | EPOLLHUP | EPOLLERR)) != 0;
   is_readable_ |= (events & EPOLLIN) != 0 || has_close_event_;
+  if ((events & EPOLLIN) != 0) arrivals_.record_readable(worker_.poll_time);
   is_writable_ |= (events & (EPOLLOUT | EPOLLHUP | EPOLLERR)) != 0;
   disable_unsent_limit_if_blocked();
 }
@@ -59,6 +59,17 @@ void Connection::disable_unsent_limit_if_blocked() {
 bool Connection::is_runnable() const {
   if (is_closed() || is_suspended() || remote_share_.is_waiting() || !is_writable_) return false;
   return is_readable_ || has_short_write_ || state_ != Session::State::kNeedsInput;
+}
+
+RequestState Connection::get_request_state() const {
+  if (is_runnable()) return RequestState::kWorkerQueue;
+  if (is_blocked()) return RequestState::kCacheSlot;
+  if (is_awaiting_remote()) return RequestState::kRemoteRead;
+  if (state_ == Session::State::kAwaitsWrite || session_.awaits_copy_lock())
+    return RequestState::kPendingWrite;
+  if (state_ == Session::State::kAwaitsFill) return RequestState::kFill;
+  if (remote_share_.is_waiting()) return RequestState::kRemoteWindow;
+  return is_replying() || !input_.empty() ? RequestState::kClientSocket : RequestState::kIdle;
 }
 
 // Unread bytes count, so that a line which must wait for its turn leaves them in the kernel.
@@ -82,7 +93,7 @@ void Connection::run_turn(TimePoint now, size_t work_bytes, size_t free_bytes) {
     done_bytes += process_input(now, {.work_bytes = work_bytes,
                                       .output_bytes = is_scarce ? kSmallBufferBytes : work_bytes,
                                       .input_bytes = is_scarce ? kMinReadBytes : kMaxReadBytes,
-                                      .deadline = now + kMaxTurnTime});
+                                      .deadline = now + worker_.slice_length});
     if (is_awaiting_remote()) {  // One send then takes the replies before and after the remote read.
       retain_replies(worker_.output, 0, worker_.output.size());
     } else {
@@ -132,6 +143,8 @@ size_t Connection::process_input(TimePoint now, const Session::Limits& limits) {
       expects_large_value_ = progress.streamed_value_bytes > kMaxReadBytes / 2;
     }
     retain_input(*input);
+    if (arrivals_.keep_last_bytes(state_ == Session::State::kNeedsInput ? 0 : input_.size()))
+      session_.record_input(arrivals_.get_oldest_time());
   } while (may_read_again && state_ == Session::State::kNeedsInput && is_readable_ && is_writable_ &&
            !has_failed_ && worker_.output.size() < limits.output_bytes &&
            (limits.input_bytes == kMaxReadBytes || !has_long_line()) &&
@@ -210,9 +223,13 @@ size_t Connection::receive_bytes(std::span<char> destination) {
   has_ended_ |= result == 0 || (result < 0 && errno != EAGAIN);
   const size_t received_bytes = std::max<ssize_t>(result, 0);
   const TimePoint now = Clock::now();
+  const TimePoint kernel_time =
+      wall_time ? std::min(TimePoint(*wall_time - worker_.wall_clock_offset), now) : now;
+  arrivals_.record_read(received_bytes, kernel_time, received_bytes < destination.size());
   if (received_bytes > 0) {
     last_receive_time_ = now;
-    session_.record_input(wall_time ? std::min(TimePoint(*wall_time - worker_.wall_clock_offset), now) : now);
+    request_timer_.record_arrival(kernel_time);
+    session_.record_input(arrivals_.get_oldest_time());
   }
   // The end of the stream follows the readable bytes without another event.
   is_readable_ = received_bytes == destination.size() || (has_close_event_ && received_bytes > 0);

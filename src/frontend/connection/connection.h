@@ -17,7 +17,9 @@
 #include <vector>
 
 #include "frontend/connection/client_socket.h"
+#include "frontend/scheduling/arrival_tracker.h"
 #include "frontend/scheduling/remote_window.h"
+#include "frontend/scheduling/request_timer.h"
 #include "frontend/session/session.h"
 
 namespace memtide {
@@ -28,6 +30,8 @@ struct WorkerState {
   ReplyBuffer output;
   std::vector<iovec> parts;  // Of one sendmsg.
   Duration wall_clock_offset{};
+  TimePoint poll_time;      // When the worker received the events that it is delivering.
+  Duration slice_length{};  // A turn ends with the first request that finishes after this time.
 };
 
 class Connection final : private ClientChannel {
@@ -48,6 +52,9 @@ class Connection final : private ClientChannel {
   // Does about `work_bytes` of work. `free_bytes` is the memory that buffers may
   // still take. Without any, the connection reads little, and writes only if the socket has space.
   void run_turn(TimePoint now, size_t work_bytes, size_t free_bytes);
+  // What the connection does between turns, unless its group holds it back.
+  RequestState get_request_state() const;
+  RequestTimer& get_request_timer() { return request_timer_; }
   // See turn_queue.h.
   size_t get_queue_level() const { return jobs_.get_level(); }
 
@@ -139,6 +146,8 @@ class Connection final : private ClientChannel {
   bool expects_large_value_ = false;  // The previous one was large, so the next read is short.
   size_t readable_bytes_ = 0;         // The socket has at least this many.
   JobTracker jobs_;
+  RequestTimer request_timer_;
+  ArrivalTracker arrivals_;
   TimePoint last_activity_time_ = Clock::now();
   TimePoint delay_start_ = TimePoint::max();
   TimePoint last_receive_time_;

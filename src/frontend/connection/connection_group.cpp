@@ -26,8 +26,8 @@ constexpr size_t kMaxKeptRequestBytes = kKiB;
 constexpr Duration kDelayCheckInterval = std::chrono::milliseconds(2);
 constexpr Duration kMinRegisteredDelay = std::chrono::milliseconds(5);
 
-// The time of each level after which the worker polls its sockets and turns to other tenants.
-constexpr Duration kLevelTimeSlice = std::chrono::microseconds(100);
+// After this time a level starts no further turn, even in a longer slice.
+constexpr Duration kMaxLevelTime = std::chrono::microseconds(250);
 // The connections of a level share this work in each pass over them, within the bounds of a turn.
 constexpr size_t kWorkBytesPerPass = 16 * kMiB;
 constexpr size_t kMinTurnBytes = 32 * kKiB;
@@ -44,8 +44,10 @@ ConnectionGroup::Entry::Entry(ConnectionGroup& owner, std::unique_ptr<ClientSock
 
 ConnectionGroup::ConnectionGroup(Worker& worker, TenantContext& tenant,
                                  std::shared_ptr<const AccessPolicy> policy)
-    : worker_(worker),
-      context_{tenant, std::move(policy), worker.get_index(), worker.get_page_reader(), worker.get_batch()},
+    : Task(tenant.worker_counters[worker.get_index()].cpu_nanoseconds),
+      worker_(worker),
+      page_reader_(worker.get_page_reader(), tenant.worker_counters[worker.get_index()].remote_read_bytes),
+      context_{tenant, std::move(policy), worker.get_index(), page_reader_, worker.get_batch()},
       remote_window_(tenant.large_reads,
                      [this] {
                        worker_.post_task([lifetime = weak_from_this()] {
@@ -66,16 +68,15 @@ void ConnectionGroup::add_connection(std::unique_ptr<ClientSocket> socket) {
 
 void ConnectionGroup::handle_events(Entry& entry, uint32_t events) {
   entry.connection.record_events(events);
-  schedule_connection(entry);
+  schedule_connection(entry, worker_.get_state().poll_time);
 }
 
-bool ConnectionGroup::run_connections() {
-  TimePoint now = Clock::now();
+bool ConnectionGroup::run_connections(TimePoint& now) {
   if (!runnable_entries_.empty()) {
     while (runnable_entries_.get_size(next_level_ % kLevelCount) == 0) ++next_level_;
     const size_t level = next_level_++ % kLevelCount;
-    for (const TimePoint end = now + kLevelTimeSlice; now < end && runnable_entries_.get_size(level) > 0;
-         now = Clock::now()) {
+    const TimePoint end = now + std::min(worker_.get_state().slice_length, kMaxLevelTime);
+    while (now < end && runnable_entries_.get_size(level) > 0) {
       const size_t work_bytes = std::clamp(kWorkBytesPerPass / runnable_entries_.get_size(level),
                                            kMinTurnBytes, Session::Limits().work_bytes);
       run_connection(runnable_entries_.pop_element(level), now, work_bytes);
@@ -104,7 +105,9 @@ void ConnectionGroup::close_connections(std::function<void()> on_closed) {
   }
 }
 
-void ConnectionGroup::schedule_connection(Entry& entry) {
+void ConnectionGroup::schedule_connection(Entry& entry, TimePoint now) {
+  entry.connection.get_request_timer().enter_state(
+      entry.QueueHook::is_linked() ? RequestState::kBufferMemory : entry.connection.get_request_state(), now);
   if (!entry.TurnHook::is_linked() && !entry.QueueHook::is_linked() && entry.connection.is_runnable()) {
     runnable_entries_.push_element(entry, entry.connection.get_queue_level());
     worker_.schedule_group(*this);
@@ -140,11 +143,13 @@ void ConnectionGroup::end_fill_wait(const Entry& entry) {
   });
 }
 
-void ConnectionGroup::run_connection(Entry& entry, TimePoint now, size_t work_bytes) {
+void ConnectionGroup::run_connection(Entry& entry, TimePoint& now, size_t work_bytes) {
   Connection& connection = entry.connection;
-  if (connection.has_long_line() && !may_extend_line(entry)) return;
+  if (connection.has_long_line() && !may_extend_line(entry)) return schedule_connection(entry, now);
   entries_.splice(entries_.end(), entries_, entry.position);
+  connection.get_request_timer().enter_state(RequestState::kExecuting, now);
   connection.run_turn(now, work_bytes, subtract_saturating(get_share_bytes() / 4, budgeted_bytes_));
+  now = Clock::now();
   if (connection.is_awaiting_remote()) {
     worker_.record_suspension();
   } else if (connection.is_awaiting_deadline()) {
@@ -164,7 +169,7 @@ void ConnectionGroup::run_connection(Entry& entry, TimePoint now, size_t work_by
   if (entry.budgeted_bytes <= Connection::kSmallBufferBytes &&
       (connection.is_replying() || !connection.has_long_line()))
     release_long_line_lock(entry);
-  schedule_connection(entry);
+  schedule_connection(entry, now);
 }
 
 uint64_t ConnectionGroup::get_buffer_limit() const {
@@ -217,6 +222,7 @@ void ConnectionGroup::close_connection(Entry& entry) {
   runnable_entries_.remove_element(entry);
   entry.QueueHook::unlink();
   entry.connection.close();
+  entry.connection.get_request_timer().enter_state(RequestState::kIdle, Clock::now());
   if (entry.is_delayed) delayed_entries_.erase(&entry);
   entry.fill_timer->cancel();
   release_long_line_lock(entry);

@@ -19,13 +19,15 @@
 
 #include "base/listening_socket.h"
 #include "frontend/connection/connection.h"
+#include "frontend/scheduling/counting_page_reader.h"
+#include "frontend/scheduling/scheduler.h"
 #include "frontend/scheduling/turn_queue.h"
 
 namespace memtide {
 
 class Worker;
 
-class ConnectionGroup : public QueueHook, public std::enable_shared_from_this<ConnectionGroup> {
+class ConnectionGroup : public Scheduler::Task, public std::enable_shared_from_this<ConnectionGroup> {
  public:
   // A connection with its scheduling state. The worker's epoll events point to it. The QueueHook is for
   // line_waiters_.
@@ -45,13 +47,12 @@ class ConnectionGroup : public QueueHook, public std::enable_shared_from_this<Co
 
   ConnectionGroup(Worker& worker, TenantContext& tenant, std::shared_ptr<const AccessPolicy> policy);
 
-  TimePoint virtual_time;
-
   void add_connection(std::unique_ptr<ClientSocket> socket);
   void handle_events(Entry& entry, uint32_t events);
 
-  // Runs connections for a bounded time. Returns true if some are still runnable.
-  bool run_connections();
+  // Runs connections for about WorkerState::slice_length, and advances `now`. Returns true if some are still
+  // runnable.
+  bool run_connections(TimePoint& now);
 
   // Registers the writes of the connections that their clients have closed, and then calls `on_complete`.
   void run_round(bool has_paused, bool is_long_pause, std::function<void()> on_complete);
@@ -64,12 +65,13 @@ class ConnectionGroup : public QueueHook, public std::enable_shared_from_this<Co
   void close_connections(std::function<void()> on_closed);
 
  private:
-  void schedule_connection(Entry& entry);
+  // Also records the RequestState of `entry` from `now` on, so it follows each change of that.
+  void schedule_connection(Entry& entry, TimePoint now = Clock::now());
   void resume_connection(Entry& entry);
   void park_connection(Entry& entry);
   // Any thread may call this.
   void end_fill_wait(const Entry& entry);
-  void run_connection(Entry& entry, TimePoint now, size_t work_bytes);
+  void run_connection(Entry& entry, TimePoint& now, size_t work_bytes);
   uint64_t get_buffer_limit() const;
   bool has_space_for_lines() const;
   bool is_tenant_full() const;
@@ -91,6 +93,7 @@ class ConnectionGroup : public QueueHook, public std::enable_shared_from_this<Co
   void arm_timer();
 
   Worker& worker_;
+  CountingPageReader page_reader_;
   SessionContext context_;
   RemoteWindow remote_window_;
   std::list<Entry> entries_;  // In the order of their last turns.

@@ -5,12 +5,13 @@
 #include <sys/eventfd.h>
 #include <unistd.h>
 
-#include <algorithm>
 #include <array>
 #include <cerrno>
 #include <chrono>
 #include <system_error>
 #include <utility>
+
+#include "base/cpu_time.h"
 
 namespace memtide {
 namespace {
@@ -49,27 +50,26 @@ bool Worker::watch_socket(int descriptor, ConnectionGroup::Entry& entry) {
 }
 
 void Worker::schedule_group(ConnectionGroup& group) {
-  if (!group.is_linked()) {
-    group.virtual_time = std::max(group.virtual_time, virtual_time_);
-    runnable_groups_.push_back(group);
-  }
+  scheduler_.wake_task(group);
   post_service();
 }
 
 void Worker::serve_clients() {
   is_service_pending_ = true;
-  const TimePoint deadline = Clock::now() + kServiceInterval;
+  TimePoint now = Clock::now();
+  const TimePoint deadline = now + kServiceInterval;
   state_.wall_clock_offset = measure_wall_clock_offset();
   bool is_active = true;
   for (bool may_continue = true; may_continue;) {
-    const bool may_block = runnable_groups_.empty() && suspended_count_ == 0;
+    const bool may_block = !scheduler_.has_runnable_task() && suspended_count_ == 0;
     may_continue = poll_sockets(may_block ? static_cast<int>(kServiceInterval.count()) : 0);
-    is_active = !runnable_groups_.empty();
-    run_round();
-    may_continue = may_continue && is_active && suspended_count_ == 0 && Clock::now() < deadline;
+    is_active = scheduler_.has_runnable_task();
+    now = is_active ? run_slice() : state_.poll_time;
+    may_continue = may_continue && is_active && suspended_count_ == 0 && now < deadline;
   }
+  account_cpu_time(now);
   is_service_pending_ = false;
-  if (!runnable_groups_.empty() || (is_active && suspended_count_ == 0)) {
+  if (scheduler_.has_runnable_task() || (is_active && suspended_count_ == 0)) {
     post_service();
   } else {
     wait_for_sockets();
@@ -83,6 +83,7 @@ bool Worker::poll_sockets(int timeout_milliseconds) {
   for (int event_count = kMaxEventsPerPoll; event_count == kMaxEventsPerPoll;) {
     event_count = epoll_wait(epoll_set_.native_handle(), events.data(), kMaxEventsPerPoll,
                              std::exchange(timeout_milliseconds, 0));
+    state_.poll_time = Clock::now();
     for (int index = 0; index < event_count; ++index) {
       if (auto* entry = static_cast<ConnectionGroup::Entry*>(events[index].data.ptr)) {
         entry->group.handle_events(*entry, events[index].events);
@@ -98,15 +99,20 @@ bool Worker::poll_sockets(int timeout_milliseconds) {
 
 void Worker::interrupt_poll() const { eventfd_write(interrupt_descriptor_, 1); }
 
-void Worker::run_round() {
-  if (runnable_groups_.empty()) return;
-  ConnectionGroup& group = *std::ranges::min_element(runnable_groups_, {}, &ConnectionGroup::virtual_time);
-  group.unlink();
-  virtual_time_ = group.virtual_time;
-  const TimePoint start_time = Clock::now();
-  const bool is_runnable = group.run_connections();
-  group.virtual_time += Clock::now() - start_time;
-  if (is_runnable) schedule_group(group);
+TimePoint Worker::run_slice() {
+  TimePoint now = state_.poll_time;
+  const Scheduler::Slice slice = scheduler_.start_slice(now);
+  state_.slice_length = slice.length;
+  if (static_cast<ConnectionGroup&>(slice.task).run_connections(now)) scheduler_.wake_task(slice.task);
+  scheduler_.finish_slice(slice, now);
+  return now;
+}
+
+void Worker::account_cpu_time(TimePoint now) {
+  if (now < next_cpu_reading_time_) return;
+  next_cpu_reading_time_ = now + kServiceInterval;
+  const Duration cpu_time = get_cpu_time(CLOCK_THREAD_CPUTIME_ID);
+  scheduler_.distribute_cpu_time(cpu_time - std::exchange(distributed_cpu_time_, cpu_time));
 }
 
 void Worker::post_service() {

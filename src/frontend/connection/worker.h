@@ -1,6 +1,6 @@
 // One worker thread. Its io_context runs timers, the PageReader and posted tasks. Client sockets are in an
 // epoll set of their own, nested in the io_context, because Asio's sockets cost an extra system call per
-// request and a read buffer per connection. Tenants with runnable connections take turns.
+// request and a read buffer per connection. A Scheduler selects the next tenant.
 //
 // A wakeup through both sets costs a third more than a direct one. So a worker with recent requests, and
 // no connection that depends on the io_context, blocks in its own set, and visits the io_context every few
@@ -48,7 +48,7 @@ class Worker {
   void collect_events() { poll_sockets(0); }
   void schedule_group(ConnectionGroup& group);
 
-  // While connections await a handler of the io_context, the worker returns to it after every round.
+  // While connections await a handler of the io_context, the worker returns to it after every slice.
   void record_suspension() { ++suspended_count_; }
   void record_resumption() { --suspended_count_; }
 
@@ -57,7 +57,9 @@ class Worker {
   // Returns false if post_task interrupted the poll.
   bool poll_sockets(int timeout_milliseconds);
   void interrupt_poll() const;
-  void run_round();
+  // Returns the time at its end.
+  TimePoint run_slice();
+  void account_cpu_time(TimePoint now);
   void post_service();
   void wait_for_sockets();
 
@@ -68,8 +70,9 @@ class Worker {
   std::unique_ptr<PageReader> page_reader_;
   RequestBatch batch_;
   WorkerState state_;
-  IntrusiveQueue<ConnectionGroup> runnable_groups_;
-  TimePoint virtual_time_;
+  Scheduler scheduler_;
+  Duration distributed_cpu_time_{};
+  TimePoint next_cpu_reading_time_;
   size_t suspended_count_ = 0;
   bool is_service_pending_ = false;  // serve_clients is posted or running.
   bool is_waiting_ = false;

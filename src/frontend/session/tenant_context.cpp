@@ -64,6 +64,10 @@ ConnectionCounters TenantContext::get_connection_counters() const {
     total.authentication_failures += counters.authentication_failures.get_value();
     total.bytes_read += counters.bytes_read.get_value();
     total.bytes_written += counters.bytes_written.get_value();
+    total.remote_read_bytes += counters.remote_read_bytes.get_value();
+    total.worker_cpu_time += Duration(counters.cpu_nanoseconds.get_value());
+    std::ranges::transform(total.state_seconds, counters.request_states.get_seconds(Clock::now()),
+                           total.state_seconds.begin(), std::plus());
   }
   return total;
 }

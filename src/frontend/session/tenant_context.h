@@ -18,6 +18,7 @@
 #include "frontend/scheduling/large_read_budget.h"
 #include "frontend/scheduling/pending_fills.h"
 #include "frontend/scheduling/pending_writes.h"
+#include "frontend/scheduling/request_timer.h"
 #include "frontend/session/connection_list.h"
 #include "frontend/session/hot_key_sampler.h"
 
@@ -38,6 +39,9 @@ struct alignas(kCacheLineBytes) WorkerCounters {
   SingleWriterCounter<uint64_t> authentication_failures;
   SingleWriterCounter<uint64_t> bytes_read;
   SingleWriterCounter<uint64_t> bytes_written;
+  SingleWriterCounter<uint64_t> remote_read_bytes;
+  SingleWriterCounter<Duration::rep> cpu_nanoseconds;
+  RequestStateCounters request_states;
   LatencyHistogram local_latency;
   LatencyHistogram remote_latency;
 };
