@@ -22,6 +22,9 @@ struct CacheSnapshot {
   CacheUsage usage;
   ConnectionCounters connections;
   LatencyByTier latency;
+  Duration maintenance_cpu_time{};
+  uint64_t peer_sent_bytes = 0;      // Pages that were written to lenders.
+  uint64_t peer_received_bytes = 0;  // Items and pages that were read from lenders.
 };
 
 // A counter that /metrics exports as memtide_<name>_total.
@@ -37,6 +40,7 @@ struct ServerSnapshot {
   std::vector<NamedCounter> counters;           // Of the transport and the server.
   bool last_reload_failed = false;
   std::map<std::string, LatencyCounts> lender_latencies;  // Of item reads, by the name of a present lender.
+  Duration process_cpu_time{};
 };
 
 struct CurveSample {

@@ -126,6 +126,8 @@ void add_server_metrics(MetricSet& metrics, const ServerSnapshot& snapshot) {
   metrics.add_gauge("draining", "1 while the server is drained.", status.is_draining ? 1 : 0);
   metrics.add_gauge("last_reload_failed", "1 if the latest reload was rejected.",
                     snapshot.last_reload_failed ? 1 : 0);
+  metrics.add_counter("process_cpu_seconds", "CPU time of all threads, in user and kernel mode.",
+                      to_seconds(snapshot.process_cpu_time));
   for (const auto& [lender, latency] : snapshot.lender_latencies) {
     metrics.add_histogram("lender_read_duration", "Round trips of item reads, estimated from a sample.",
                           latency, {{"lender", lender}});
@@ -189,8 +191,8 @@ void add_cache_metrics(MetricSet& metrics, const std::string& tenant, const Cach
   for (const auto& [tier, latency] :
        {std::pair("local", cache.latency.local), {"remote", cache.latency.remote}}) {
     metrics.add_histogram("tenant_request_duration",
-                          "From a request's arrival until its reply is ready to be sent.", latency,
-                          {{"tenant", tenant}, {"tier", tier}});
+                          "From a request's arrival in the socket until its reply is ready to be sent.",
+                          latency, {{"tenant", tenant}, {"tier", tier}});
   }
   const auto make_labels = [&](Cause cause) {
     return Labels{{"tenant", tenant}, {"cause", std::string(to_string(cause))}};
@@ -207,6 +209,31 @@ void add_cache_metrics(MetricSet& metrics, const std::string& tenant, const Cach
     metrics.add_counter(counter.name, counter.help, cache.counters[counter.source], labels);
 }
 
+void add_resource_metrics(MetricSet& metrics, const std::string& tenant, const CacheSnapshot& cache) {
+  const ConnectionCounters& connections = cache.connections;
+  for (size_t state = 0; state < kRequestStateNames.size(); ++state) {
+    metrics.add_counter(
+        "tenant_request_state_seconds",
+        "Time in which a connection's oldest request executed or waited, over all connections.",
+        connections.state_seconds[state],
+        {{"tenant", tenant}, {"state", std::string(kRequestStateNames[state])}});
+  }
+  for (const auto& [thread, cpu_time] :
+       {std::pair("worker", connections.worker_cpu_time), {"maintenance", cache.maintenance_cpu_time}}) {
+    metrics.add_counter("tenant_cpu_seconds", "CPU time, in user and kernel mode.", to_seconds(cpu_time),
+                        {{"tenant", tenant}, {"thread", thread}});
+  }
+  const auto add_network_bytes = [&](const char* link, const char* direction, uint64_t byte_count) {
+    metrics.add_counter("tenant_network_bytes",
+                        "Bytes exchanged with clients and with lenders, without headers.", byte_count,
+                        {{"tenant", tenant}, {"link", link}, {"direction", direction}});
+  };
+  add_network_bytes("client", "sent", connections.bytes_written);
+  add_network_bytes("client", "received", connections.bytes_read);
+  add_network_bytes("peer", "sent", cache.peer_sent_bytes);
+  add_network_bytes("peer", "received", cache.peer_received_bytes);
+}
+
 }  // namespace
 
 std::string format_metrics(const ServerSnapshot& snapshot, const Config& config, const History& history) {
@@ -218,7 +245,10 @@ std::string format_metrics(const ServerSnapshot& snapshot, const Config& config,
     add_tenant_metrics(metrics, tenant, snapshot.tracker.node.page_bytes,
                        history.get_latest_sample(tenant.settings.name));
   }
-  for (const auto& [tenant, cache] : snapshot.caches) add_cache_metrics(metrics, tenant, cache);
+  for (const auto& [tenant, cache] : snapshot.caches) {
+    add_cache_metrics(metrics, tenant, cache);
+    add_resource_metrics(metrics, tenant, cache);
+  }
   return metrics.serialize_families();
 }
 

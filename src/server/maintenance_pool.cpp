@@ -1,8 +1,9 @@
 #include "server/maintenance_pool.h"
 
 #include <algorithm>
+#include <utility>
 
-#include "base/clock.h"
+#include "base/cpu_time.h"
 #include "base/cpu_yielder.h"
 #include "base/log.h"
 
@@ -61,6 +62,7 @@ void MaintenancePool::start_thread() {
 
 void MaintenancePool::run_jobs() {
   CpuYielder yielder;
+  Duration charged_cpu_time{};
   std::unique_lock lock(mutex_);
   while (true) {
     while (!is_stopping_ && queue_.empty()) {
@@ -81,6 +83,8 @@ void MaintenancePool::run_jobs() {
       if (!job->is_urgent_()) yielder.yield_if_due(now);
       has_more_work = job->run_step_();
     }
+    const Duration cpu_time = get_cpu_time(CLOCK_THREAD_CPUTIME_ID);
+    job->cpu_nanoseconds_.add((cpu_time - std::exchange(charged_cpu_time, cpu_time)).count());
 
     lock.lock();
     if (has_more_work && !queue_.empty() && running_count_ == threads_.size()) try_add_thread();

@@ -13,6 +13,9 @@
 #include <thread>
 #include <vector>
 
+#include "base/clock.h"
+#include "base/single_writer_counter.h"
+
 namespace memtide {
 
 class MaintenancePool {
@@ -26,11 +29,14 @@ class MaintenancePool {
         std::function<bool()> run_step, std::function<bool()> is_urgent = [] { return false; })
         : run_step_(std::move(run_step)), is_urgent_(std::move(is_urgent)) {}
 
+    Duration get_cpu_time() const { return Duration(cpu_nanoseconds_.get_value()); }
+
    private:
     friend class MaintenancePool;
 
     const std::function<bool()> run_step_;
     const std::function<bool()> is_urgent_;
+    SingleWriterCounter<Duration::rep> cpu_nanoseconds_;
     std::atomic<bool> is_requested_{false};  // A slice that has not started yet is due.
     bool is_running_ = false;                // These two are under the pool's mutex.
     bool is_canceled_ = false;

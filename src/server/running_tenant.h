@@ -49,6 +49,8 @@ class RunningTenant {
   void set_sockets(const ListeningSockets& sockets);
   ConnectionCounters get_connection_counters() const;
   LatencyByTier get_latency() const { return endpoint_ ? endpoint_->get_latency() : LatencyByTier(); }
+  Duration get_maintenance_cpu_time() const { return job_->get_cpu_time(); }
+  const ObservedPageTransfer& get_transfer() const { return transfer_; }
 
   void request_maintenance() { resources_.maintenance.request_run(job_); }
 

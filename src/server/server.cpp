@@ -3,6 +3,7 @@
 #include <boost/asio/packaged_task.hpp>
 #include <boost/asio/post.hpp>
 #include <boost/asio/thread_pool.hpp>
+#include "base/cpu_time.h"
 #include "base/log.h"
 #include "base/stoppable_call.h"
 #include "config/resource_limits.h"
@@ -29,6 +30,17 @@ std::vector<NamedCounter> get_transport_counters(const PeerTransport& transport)
       {"overdue_reads", "Remote reads that failed because the lender was silent past the deadline.",
        failed.overdue_read_count},
   };
+}
+
+CacheSnapshot make_cache_snapshot(const RunningTenant& tenant, TimePoint now) {
+  const ConnectionCounters connections = tenant.get_connection_counters();
+  return {.counters = tenant.get_cache().get_counters(),
+          .usage = tenant.get_cache().get_usage(now),
+          .connections = connections,
+          .latency = tenant.get_latency(),
+          .maintenance_cpu_time = tenant.get_maintenance_cpu_time(),
+          .peer_sent_bytes = tenant.get_transfer().get_written_bytes(),
+          .peer_received_bytes = tenant.get_transfer().get_read_bytes() + connections.remote_read_bytes};
 }
 
 void log_rejected_reload(const std::string& error) {
@@ -213,12 +225,10 @@ ServerSnapshot Server::get_snapshot() {
   return control_->run_task([this](const Context& context) {
     ServerSnapshot snapshot{.tracker = context.tracker.get_status(context.now),
                             .counters = get_transport_counters(context.transport),
-                            .last_reload_failed = last_reload_failed_};
-    for (const auto& [id, tenant] : context.tenants.get_tenants()) {
-      const Cache& cache = tenant->get_cache();
-      snapshot.caches[tenant->get_name()] = {cache.get_counters(), cache.get_usage(context.now),
-                                             tenant->get_connection_counters(), tenant->get_latency()};
-    }
+                            .last_reload_failed = last_reload_failed_,
+                            .process_cpu_time = get_cpu_time(CLOCK_PROCESS_CPUTIME_ID)};
+    for (const auto& [id, tenant] : context.tenants.get_tenants())
+      snapshot.caches[tenant->get_name()] = make_cache_snapshot(*tenant, context.now);
     for (const LeaseSnapshot& lease : snapshot.tracker.borrowed) {
       if (Lender* lender = context.executor.find_lender(lease.peer_incarnation))
         snapshot.lender_latencies[lease.peer_node] = lender->get_read_latency().get_counts();
