@@ -45,7 +45,7 @@ Worker::~Worker() {
 }
 
 bool Worker::watch_socket(int descriptor, ConnectionGroup::Entry& entry) {
-  epoll_event event{.events = EPOLLIN | EPOLLOUT | EPOLLRDHUP | EPOLLET, .data = {.ptr = &entry}};
+  epoll_event event{.events = EPOLLIN | EPOLLPRI | EPOLLOUT | EPOLLRDHUP | EPOLLET, .data = {.ptr = &entry}};
   return epoll_ctl(epoll_set_.native_handle(), EPOLL_CTL_ADD, descriptor, &event) == 0;
 }
 
