@@ -37,7 +37,7 @@ TEST_F(TlsStreamTest, EitherKeyOfTheServerCarriesDataInAnyPieces) {
   EXPECT_EQ(server_.get_cluster_key(), "common");
   const std::string payload(100'000, 'x');
   for (const size_t piece_bytes : {1, 1000, 16'406, 200'000}) {
-    const std::string records(client_.encrypt("header", payload));
+    const std::string records(client_.encrypt("header", payload).value());
     EXPECT_THAT(records, testing::Not(HasSubstr("xxxxxxxx")));
     std::string received;
     for (size_t offset = 0; offset < records.size(); offset += piece_bytes)
@@ -76,9 +76,10 @@ TEST_F(TlsStreamTest, ClientHelloMayArriveByteByByte) {
 
 TEST_F(TlsStreamTest, RepeatedRecordFails) {
   ASSERT_THAT(run_handshake(client_), testing::IsEmpty());
-  const std::string record(client_.encrypt("message"));
+  const std::string record(client_.encrypt("message").value());
   EXPECT_EQ(server_.decrypt(record).value(), "message");
   EXPECT_FALSE(server_.decrypt(record));
+  EXPECT_FALSE(server_.encrypt("reply"));
 }
 
 TEST(HandshakeTest, RefusesAnotherVersionPageSizeOrIncarnation) {

@@ -167,8 +167,8 @@ asio::awaitable<bool> LenderMonitor::probe_lender(std::shared_ptr<Lender> lender
 
   // An empty read, which needs no lease. A lender that is slower than the read timeout stays suspect.
   const PageOperation request{};
-  const std::string_view record = session->tls->encrypt(get_frame_bytes(request));
-  if (send_available(*socket, record) != record.size()) co_return false;
+  const Result<std::string_view> record = session->tls->encrypt(get_frame_bytes(request));
+  if (!record || send_available(*socket, *record) != record->size()) co_return false;
   const auto timer = std::make_shared<asio::steady_timer>(context_);
   socket->async_wait(TcpSocket::wait_read, [timer](const ErrorCode&) { timer->cancel(); });
   co_await wait_for_timer(*timer, settings_.get_read_timeout());

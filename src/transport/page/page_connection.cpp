@@ -89,7 +89,9 @@ void PageConnection::add_request(const PageOperation& operation, char* destinati
 void PageConnection::flush_requests(std::string_view payload) {
   std::string_view records;
   if (is_open()) {
-    records = tls_->encrypt(unsent_frames_, payload);
+    const Result<std::string_view> encrypted = tls_->encrypt(unsent_frames_, payload);
+    if (!encrypted) return close(encrypted.error());
+    records = *encrypted;
     unsent_frames_.clear();
   }
   const TimePoint now = Clock::now();

@@ -74,7 +74,9 @@ asio::awaitable<void> PageServer::serve_connection(std::shared_ptr<TcpSocket> sh
       has_more_replies = *reply_bytes == replies.size();
       if (*reply_bytes > 0) {
         add_counters(processor.take_counters());
-        const std::span<const char> records = session.tls->encrypt({replies.data(), *reply_bytes});
+        const Result<std::string_view> encrypted = session.tls->encrypt({replies.data(), *reply_bytes});
+        if (!encrypted) co_return;
+        const std::span<const char> records = *encrypted;
         const std::optional<size_t> sent_bytes = send_available(socket, records);
         if (!sent_bytes) co_return;
         if (const std::span<const char> unsent = records.subspan(*sent_bytes); !unsent.empty()) {

@@ -177,7 +177,8 @@ bool TcpPageTransfer::try_write(const RemotePage& page, uint32_t offset, std::sp
   TransferBuffer buffer = buffers_->try_acquire(page.lender->get_incarnation(),
                                                 TransferBufferPool::Direction::kWrite, image.size());
   if (!buffer) return false;
-  std::ranges::copy(image, buffer.get());
+  // GCC 12 compiles std::ranges::copy from a const source to a byte loop.
+  std::copy_n(image.data(), image.size(), buffer.get());
   // The buffer is released first, so that the callback can start another transfer.
   auto report = [on_complete = std::move(on_complete)](TransferBuffer sent) {
     const bool has_succeeded = sent != nullptr;

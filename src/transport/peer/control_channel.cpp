@@ -91,8 +91,14 @@ asio::awaitable<void> ControlChannel::send_queued_messages(std::shared_ptr<Link>
     std::string frames;
     for (const std::string& message : std::exchange(link->queue, {})) append_control_frame(message, frames);
     std::string records;
-    for (size_t offset = 0; offset < frames.size(); offset += kMaxEncryptBytes)
-      records += session.tls->encrypt(std::string_view(frames).substr(offset, kMaxEncryptBytes));
+    for (size_t offset = 0; offset < frames.size(); offset += kMaxEncryptBytes) {
+      const auto encrypted = session.tls->encrypt(std::string_view(frames).substr(offset, kMaxEncryptBytes));
+      if (!encrypted) {
+        link->unsent_bytes = 0;
+        co_return;
+      }
+      records += *encrypted;
+    }
     const size_t message_bytes = link->unsent_bytes;
     const auto [error, sent_bytes] = co_await asio::async_write(*link->socket, asio::buffer(records), kAwait);
     link->unsent_bytes -= message_bytes;

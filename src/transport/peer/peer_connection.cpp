@@ -35,7 +35,11 @@ class HandshakeExchange {
 
   asio::awaitable<bool> send_frame(std::string frame) {
     if (has_failed()) co_return false;
-    output_ += tls_.encrypt(frame);
+    if (const Result<std::string_view> records = tls_.encrypt(frame)) {
+      output_ += *records;
+    } else {
+      tls_error_ = records.error();
+    }
     co_await send_output();
     co_return !has_failed();
   }

@@ -168,21 +168,22 @@ Result<std::string_view> TlsStream::decrypt(std::string_view ciphertext) {
   return make_error("TLS: {}", reason != nullptr ? reason : "the peer has closed the connection");
 }
 
-std::string_view TlsStream::encrypt(std::string_view plaintext, std::string_view payload) {
+Result<std::string_view> TlsStream::encrypt(std::string_view plaintext, std::string_view payload) {
   static thread_local std::string ciphertext;
   ciphertext.clear();
   output_ = &ciphertext;
+  bool has_succeeded = true;
   for (const std::string_view part : {plaintext, payload}) {
-    if (part.empty()) continue;
+    if (part.empty() || !has_succeeded) continue;
     record_count_ += 1 + (part.size() / kMaxRecordBytes);
     if (record_count_ > kMaxRecordsPerKey && SSL_key_update(connection_, SSL_KEY_UPDATE_NOT_REQUESTED) == 1)
       record_count_ = 0;
-    // It fails only after an error of decrypt, which ends the connection.
     size_t byte_count = 0;
-    SSL_write_ex(connection_, part.data(), part.size(), &byte_count);
+    has_succeeded = SSL_write_ex(connection_, part.data(), part.size(), &byte_count) == 1;
   }
   output_ = &handshake_output_;
-  return ciphertext;
+  if (!has_succeeded) return make_error("TLS: cannot encrypt a record");
+  return std::string_view(ciphertext);
 }
 
 }  // namespace memtide

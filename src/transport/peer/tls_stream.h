@@ -32,8 +32,9 @@ class TlsStream {
   Result<std::string_view> decrypt(std::string_view ciphertext);
   // What the handshake, or an alert, needs sent after a call of decrypt.
   std::string take_handshake_output() { return std::exchange(handshake_output_, {}); }
-  // Requires is_established(). Encrypts `plaintext` and then `payload`.
-  std::string_view encrypt(std::string_view plaintext, std::string_view payload = {});
+  // Requires is_established(). Encrypts `plaintext` and then `payload`. After an error the connection must be
+  // closed.
+  Result<std::string_view> encrypt(std::string_view plaintext, std::string_view payload = {});
 
   bool is_established() const;
   // The key that the handshake has proved.

@@ -128,9 +128,9 @@ std::string Proxy::TlsSocket::receive_some() {
 
 bool Proxy::TlsSocket::send_all(std::string_view plaintext) {
   std::unique_lock guard(mutex_);
-  const std::string_view records = tls_.encrypt(plaintext);
+  const Result<std::string_view> records = tls_.encrypt(plaintext);
   guard.unlock();
-  return socket_.send_all(records);
+  return records && socket_.send_all(*records);
 }
 
 void Proxy::serve_connection(Socket client_socket, int server_index) {
