@@ -1,12 +1,16 @@
 #!/bin/bash
 # Usage: install-packages.sh LIST...
 # Installs the packages in debian-packages/LIST.txt that this machine lacks, as root or through sudo.
+# LIST-ARCHITECTURE.txt has those that exist for one architecture only.
 # Their system services are neither started nor left enabled, since only their programs are needed.
 set -euo pipefail
 
+list_directory=$(dirname "$0")/debian-packages
 packages=()
 for list in "$@"; do
-  mapfile -t -O "${#packages[@]}" packages < "$(dirname "$0")/debian-packages/$list.txt"
+  mapfile -t -O "${#packages[@]}" packages < "$list_directory/$list.txt"
+  architecture_list=$list_directory/$list-$(uname -m).txt
+  if [[ -e $architecture_list ]]; then mapfile -t -O "${#packages[@]}" packages < "$architecture_list"; fi
 done
 
 if ! command -v dpkg-query > /dev/null; then

@@ -1,5 +1,5 @@
 memtide_add_test(cache_codec
-  SOURCES dictionary_trainer_test.cpp record_sealer_test.cpp value_compressor_test.cpp value_frame_test.cpp
+  SOURCES aes_gcm_test.cpp dictionary_trainer_test.cpp record_sealer_test.cpp value_compressor_test.cpp value_frame_test.cpp
   DEPENDS memtide_cache_codec)
 # It limits the address space, which a sanitizer needs for itself.
 if(NOT MEMTIDE_SANITIZERS)

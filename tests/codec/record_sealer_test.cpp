@@ -88,7 +88,7 @@ TEST_F(RecordSealerTest, OpensAnImageInPlaceUpToTheFirstDamagedRecord) {
             prefix.size());
 }
 
-TEST_F(RecordSealerTest, ThreadsMayShareAContextSlot) {
+TEST_F(RecordSealerTest, ThreadsMayShareASealer) {
   const std::string record = make_record(100);
   std::vector<std::jthread> threads(4);
   for (std::jthread& thread : threads) {

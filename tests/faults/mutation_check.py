@@ -32,8 +32,11 @@ MUTATIONS = [
              "stripe.entries.erase(page);", "",
              ["transport_test", "test_faults.py::test_delayed_writes_miss_recalled_pages"]),
     Mutation("authentication tag", "src/cache/codec/record_sealer.cpp",
-             "cipher.verify_tag(bytes.data() + record_bytes)", "true",
+             "is_complete && is_authentic", "is_complete && (is_authentic || is_complete)",
              ["cache_test", "test_faults.py::test_corrupted_pages_become_misses"]),
+    Mutation("sequence in the nonce", "src/cache/codec/record_sealer.cpp",
+             "  AesGcm::Nonce nonce{};", "  sequence = 0;\n  AesGcm::Nonce nonce{};",
+             ["cache_codec_test", "test_nonce_reuse.py"]),
     Mutation("compare-and-swap", "src/cache/space/segment_cleaner.cpp",
              "  // The source is checked after the copy has its space",
              "  if (auto found = store_.index.find_candidates(pending.hash); !slot && found.find_next()) slot = &found.get_slot();"

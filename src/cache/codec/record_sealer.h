@@ -9,45 +9,35 @@
 #pragma once
 
 #include <absl/functional/function_ref.h>
-#include <openssl/types.h>
 
-#include <array>
-#include <atomic>
 #include <cstdint>
+#include <memory>
 #include <optional>
 #include <span>
 
 #include "base/types.h"
+#include "cache/codec/aes_gcm.h"
 
 namespace memtide {
 
-inline constexpr uint32_t kSealTagBytes = 16;
+inline constexpr uint32_t kSealTagBytes = AesGcm::kTagBytes;
 
-// A random key. Each segment holds a shared_ptr to the key that it was sealed under. The key owns all of its
-// key schedules, so that its destruction wipes every copy. Thread-safe.
+// A random key. Each segment holds a shared_ptr to the key that it was sealed under. Its destruction wipes
+// every copy. Thread-safe.
 class SealingKey {
  public:
   SealingKey();
-  ~SealingKey();
-  SealingKey(const SealingKey&) = delete;
-  SealingKey& operator=(const SealingKey&) = delete;
 
  private:
   friend class RecordSealer;
-  class ContextLease;
 
-  struct alignas(kCacheLineBytes) ContextSlot {
-    std::atomic<EVP_CIPHER_CTX*> context{nullptr};  // Null while leased, and before the first use.
-  };
-
-  std::array<unsigned char, 32> bytes_{};
-  mutable std::array<ContextSlot, 32> slots_;
+  std::unique_ptr<const AesGcm> cipher_;
 };
 
 // How the length of a record follows from its start.
 struct RecordFraming {
   uint32_t header_bytes = 0;  // No record is shorter.
-  // Returns the record's length without the tag. While opening, `header` is not yet verified: any bytes
+  // Returns the record's length without the tag. While decrypting, `header` is not yet verified: any bytes
   // must be safe, and any result is.
   absl::FunctionRef<size_t(const char* header)> get_record_bytes;
 };
@@ -80,7 +70,7 @@ class RecordSealer {
                        RecordFraming framing, char* destination) const;
 
  private:
-  const uint32_t slot_number_;
+  const uint32_t thread_number_;
 };
 
 }  // namespace memtide

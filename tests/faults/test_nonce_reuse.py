@@ -1,0 +1,37 @@
+"""No key and nonce encrypt two plaintexts, under racing clients, flushes and repeated uploads."""
+
+import re
+import time
+from pathlib import Path
+
+import pytest
+
+from faults.racing_fleet import RacingFleet
+from support.processes import BINARY_DIRECTORY, is_sanitizer_build, wait_until
+
+pytestmark = [
+    pytest.mark.skipif(is_sanitizer_build(), reason="a sanitizer's runtime must be the first library"),
+    pytest.mark.skipif("aes" not in re.findall(r"\w+", Path("/proc/cpuinfo").read_text().partition("flags")[2]),
+                       reason="the recorder intercepts libipsec-mb, which requires AES-NI"),
+]
+
+
+def test_no_nonce_is_used_for_two_plaintexts(tmp_path):
+    with RacingFleet(tmp_path, lease_term_seconds=1) as fleet:
+        for borrower in fleet.borrowers:
+            borrower.command_prefix = ["env", f"LD_PRELOAD={BINARY_DIRECTORY / 'libnonce_recorder.so'}"]
+        fleet.start()
+        with fleet.start_clients(preload=True, clients=3, flush_interval="6s") as history:
+            for lender, pause_seconds in zip(fleet.lenders, (0.02, 0.3, 2.3)):
+                history.wait_for_count("server_memtide_remote_hits", 2000)
+                with fleet.pause_server(lender):
+                    time.sleep(pause_seconds)
+            wait_until(lambda: history.get_window().counts["flushes"] > 0, "a flush")
+            history.wait_for_count("server_memtide_remote_hits", 2000)
+        encryption_count = 0
+        for borrower in fleet.borrowers:
+            borrower.stop()
+            counts = re.search(r"encryptions=(\d+) nonce_reuses=(\d+)", borrower.read_log())
+            assert counts is not None and int(counts[2]) == 0
+            encryption_count += int(counts[1])
+        assert encryption_count > 2000
