@@ -96,9 +96,11 @@ void add_shard(json& total, const RunningServer& server, const json& shard) {
         total.value(name + "_bytes", uint64_t{0}) + shard.value(name + "_pages", uint64_t{0}) * page_bytes;
   }
   for (const char* key : {"gets_per_second", "misses_per_second", "evictions_per_second",
-                          "misses_avoided_per_second", "capacity_misses_per_second", "misses_avoided"})
+                          "misses_avoided_per_second", "capacity_misses_per_second", "misses_avoided",
+                          "cpu_seconds_per_second", "client_bytes_per_second", "peer_bytes_per_second"})
     total[key] = total.value(key, 0.0) + shard.value(key, 0.0);
-  for (const char* key : {"misses_per_second_by_cause", "removals_per_second_by_cause"}) {
+  for (const char* key : {"misses_per_second_by_cause", "removals_per_second_by_cause",
+                          "request_seconds_per_second_by_state"}) {
     json& rates = *total.emplace(key, json::object()).first;
     for (const auto& [cause, rate] : shard.value(key, std::map<std::string, double>()))
       rates[cause] = rates.value(cause, 0.0) + rate;
@@ -112,6 +114,7 @@ void add_shard(json& total, const RunningServer& server, const json& shard) {
                                    .get_compression_ratio();
   total["p99_seconds"] =
       std::max(total["p99_seconds"], shard.value("p99_seconds", json()));  // Null is least.
+  total["largest_wait"] = describe_largest_wait(total["request_seconds_per_second_by_state"]);
   const double gets = total["gets_per_second"];
   total["hit_ratio"] = gets > 0 ? json(1 - total["misses_per_second"].get<double>() / gets) : json();
 }

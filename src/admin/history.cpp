@@ -141,6 +141,19 @@ RecentActivity History::get_recent_activity(const std::string& tenant) const {
                          activity.counters.values.begin(), subtract_saturating<uint64_t>);
   for (const auto tier : {&LatencyByTier::local, &LatencyByTier::remote})
     activity.latency += (recent.back().latency.*tier).get_increase(recent.front().latency.*tier);
+  std::ranges::transform(recent.back().connections.state_seconds, recent.front().connections.state_seconds,
+                         activity.state_seconds.begin(), std::minus());
+  const auto get_increase = [&window = recent](auto get_value) {
+    return subtract_saturating(get_value(window.back()), get_value(window.front()));
+  };
+  activity.cpu_time = get_increase([](const CacheSnapshot& cache) {
+    return cache.connections.worker_cpu_time + cache.maintenance_cpu_time;
+  });
+  activity.client_bytes = get_increase([](const CacheSnapshot& cache) {
+    return cache.connections.bytes_read + cache.connections.bytes_written;
+  });
+  activity.peer_bytes = get_increase(
+      [](const CacheSnapshot& cache) { return cache.peer_sent_bytes + cache.peer_received_bytes; });
   return activity;
 }
 

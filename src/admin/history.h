@@ -57,13 +57,16 @@ struct TenantRates {
 
 // The increase of a tenant's counters over the window of History::get_recent_rates.
 struct RecentActivity {
-  double get_rate(Counter counter) const {
-    return seconds > 0 ? static_cast<double>(counters[counter]) / seconds : 0;
-  }
+  double to_rate(double increase) const { return seconds > 0 ? increase / seconds : 0; }
+  double get_rate(Counter counter) const { return to_rate(static_cast<double>(counters[counter])); }
 
   double seconds = 0;
   CacheCounters counters;
   LatencyCounts latency;  // Of both tiers.
+  RequestStateSeconds state_seconds{};
+  Duration cpu_time{};        // Of workers and maintenance.
+  uint64_t client_bytes = 0;  // These two count both directions.
+  uint64_t peer_bytes = 0;
 };
 
 TenantRates compute_rates(const TenantSample& first, const TenantSample& last);

@@ -54,6 +54,16 @@ json describe_causes(const RecentActivity& activity, std::span<const Cause> caus
   return rates;
 }
 
+// Omits the states whose rate is 0.
+json describe_request_states(const RecentActivity& activity) {
+  json rates = json::object();
+  for (size_t state = 0; state < kRequestStateNames.size(); ++state) {
+    if (const double rate = round_estimate(activity.to_rate(activity.state_seconds[state])); rate > 0)
+      rates[std::string(kRequestStateNames[state])] = rate;
+  }
+  return rates;
+}
+
 json describe_tenant(const TenantSnapshot& tenant, const ServerSnapshot& snapshot, const History& history) {
   const auto cache = snapshot.caches.find(tenant.settings.name);
   const CacheUsage usage = cache != snapshot.caches.end() ? cache->second.usage : CacheUsage{};
@@ -61,36 +71,43 @@ json describe_tenant(const TenantSnapshot& tenant, const ServerSnapshot& snapsho
   const TenantRates rates = history.get_recent_rates(tenant.settings.name);
   const RecentActivity activity = history.get_recent_activity(tenant.settings.name);
   const TenantSample latest = history.get_latest_sample(tenant.settings.name);
-  return {{"name", tenant.settings.name},
-          {"weight", tenant.settings.weight},
-          {"size_pages", tenant.settings.size_pages},
-          {"floor_pages", tenant.settings.floor_pages},
-          {"max_remote_pages", tenant.settings.max_remote_pages},
-          {"local_pages", tenant.local_pages},
-          {"remote_pages", tenant.remote_pages},
-          {"lent_pages", count_lent_pages(tenant)},
-          {"borrowed_pages", count_borrowed_pages(tenant)},
-          {"reserved_pages", tenant.reserved_pages},
-          {"reserved_seconds", round_estimate(to_seconds(tenant.reservation_remaining))},
-          {"free_pages", usage.free_local_pages + usage.free_remote_pages},
-          {"idle_pages", tenant.prices.idle_pages},
-          {"evicted_items", counters[get_removal_counter(Cause::kEvicted)]},
-          {"recalled_items", counters[get_removal_counter(Cause::kRecalled)]},
-          {"live_bytes", usage.live_bytes},
-          {"compression_ratio", round_estimate(usage.get_compression_ratio())},
-          {"compression_saved_bytes", usage.compression_saved_bytes},
-          {"marginal_utility", tenant.prices.gain},
-          {"marginal_loss", tenant.prices.loss},
-          {"hit_ratio", rates.gets > 0 ? json(round_estimate(1 - rates.misses / rates.gets)) : json()},
-          {"gets_per_second", round_estimate(rates.gets)},
-          {"misses_per_second", round_estimate(rates.misses)},
-          {"misses_per_second_by_cause", describe_causes(activity, kMissCauses, get_miss_counter)},
-          {"removals_per_second_by_cause", describe_causes(activity, kRemovalCauses, get_removal_counter)},
-          {"p99_seconds", describe_p99(activity.latency)},
-          {"evictions_per_second", round_estimate(rates.evictions)},
-          {"misses_avoided_per_second", round_estimate(rates.misses_avoided)},
-          {"capacity_misses_per_second", round_estimate(rates.capacity_misses)},
-          {"misses_avoided", std::llround(latest.misses_avoided - latest.misses_added)}};
+  const json state_rates = describe_request_states(activity);
+  return {
+      {"name", tenant.settings.name},
+      {"weight", tenant.settings.weight},
+      {"size_pages", tenant.settings.size_pages},
+      {"floor_pages", tenant.settings.floor_pages},
+      {"max_remote_pages", tenant.settings.max_remote_pages},
+      {"local_pages", tenant.local_pages},
+      {"remote_pages", tenant.remote_pages},
+      {"lent_pages", count_lent_pages(tenant)},
+      {"borrowed_pages", count_borrowed_pages(tenant)},
+      {"reserved_pages", tenant.reserved_pages},
+      {"reserved_seconds", round_estimate(to_seconds(tenant.reservation_remaining))},
+      {"free_pages", usage.free_local_pages + usage.free_remote_pages},
+      {"idle_pages", tenant.prices.idle_pages},
+      {"evicted_items", counters[get_removal_counter(Cause::kEvicted)]},
+      {"recalled_items", counters[get_removal_counter(Cause::kRecalled)]},
+      {"live_bytes", usage.live_bytes},
+      {"compression_ratio", round_estimate(usage.get_compression_ratio())},
+      {"compression_saved_bytes", usage.compression_saved_bytes},
+      {"marginal_utility", tenant.prices.gain},
+      {"marginal_loss", tenant.prices.loss},
+      {"hit_ratio", rates.gets > 0 ? json(round_estimate(1 - rates.misses / rates.gets)) : json()},
+      {"gets_per_second", round_estimate(rates.gets)},
+      {"misses_per_second", round_estimate(rates.misses)},
+      {"misses_per_second_by_cause", describe_causes(activity, kMissCauses, get_miss_counter)},
+      {"removals_per_second_by_cause", describe_causes(activity, kRemovalCauses, get_removal_counter)},
+      {"p99_seconds", describe_p99(activity.latency)},
+      {"request_seconds_per_second_by_state", state_rates},
+      {"largest_wait", describe_largest_wait(state_rates)},
+      {"cpu_seconds_per_second", round_estimate(activity.to_rate(to_seconds(activity.cpu_time)))},
+      {"client_bytes_per_second", std::round(activity.to_rate(static_cast<double>(activity.client_bytes)))},
+      {"peer_bytes_per_second", std::round(activity.to_rate(static_cast<double>(activity.peer_bytes)))},
+      {"evictions_per_second", round_estimate(rates.evictions)},
+      {"misses_avoided_per_second", round_estimate(rates.misses_avoided)},
+      {"capacity_misses_per_second", round_estimate(rates.capacity_misses)},
+      {"misses_avoided", std::llround(latest.misses_avoided - latest.misses_added)}};
 }
 
 json describe_lease(const LeaseSnapshot& lease) {
@@ -129,6 +146,17 @@ uint32_t count_lent_pages(const TenantSnapshot& tenant) {
 
 uint32_t count_borrowed_pages(const TenantSnapshot& tenant) {
   return subtract_saturating(tenant.local_pages, tenant.settings.size_pages) + tenant.remote_pages;
+}
+
+json describe_largest_wait(const json& rates_by_state) {
+  std::map<std::string, double> rates = rates_by_state;
+  double total_rate = 0;
+  for (const auto& [state, rate] : rates) total_rate += rate;
+  rates.erase(std::string(kRequestStateNames[static_cast<size_t>(RequestState::kExecuting)]));
+  if (rates.empty()) return {};
+  const auto& [state, rate] =
+      *std::ranges::max_element(rates, {}, [](const auto& entry) { return entry.second; });
+  return {{"state", state}, {"share", round_estimate(rate / total_rate)}};
 }
 
 std::string format_status(const ServerSnapshot& snapshot, const Config& config, const History& history) {

@@ -23,6 +23,10 @@ std::string serialize_json(const nlohmann::json& document, int indent = -1);
 uint32_t count_lent_pages(const TenantSnapshot& tenant);
 uint32_t count_borrowed_pages(const TenantSnapshot& tenant);
 
+// The wait with the most time in a tenant's `request_seconds_per_second_by_state`, and its share of all
+// states. Null if no request has waited.
+nlohmann::json describe_largest_wait(const nlohmann::json& rates_by_state);
+
 std::string format_status(const ServerSnapshot& snapshot, const Config& config, const History& history);
 // Fails for more than kMaxLedgerExtents extents, owned and borrowed together.
 Result<std::string> format_ledger(const LedgerSnapshot& ledger);

@@ -114,6 +114,11 @@ std::string format_miss_cause(const json& tenant) {
   return rates.empty() ? "-" : fmt::format("{} {:.0f}%", largest->first, 100 * largest->second / total_rate);
 }
 
+std::string format_wait(const json& wait) {
+  return wait.is_null() ? "-"
+                        : fmt::format("{} {:.0f}%", wait.value("state", ""), 100 * wait.value("share", 0.0));
+}
+
 TextRow format_tenant_cells(const json& tenant) {
   const json& nodes = tenant.at("nodes");
   TextRow cells = {tenant.at("name"),
@@ -124,6 +129,7 @@ TextRow format_tenant_cells(const json& tenant) {
   cells.push_back(format_count(tenant.at("misses_per_second")));
   cells.push_back(format_miss_cause(tenant));
   cells.push_back(format_latency(tenant.at("p99_seconds")));
+  cells.push_back(format_wait(tenant.at("largest_wait")));
   for (const char* key : {"marginal_utility", "misses_avoided_per_second"})
     cells.push_back(format_count(tenant.at(key)));
   const double reserved_bytes = tenant.at("reserved_bytes");
@@ -184,8 +190,9 @@ std::string format_fleet_view(const FleetStatus& fleet, const ViewOptions& optio
   const size_t server_row_count = std::min(server_rows.size(), line_budget / 3);
   const TextRow server_titles = {"SERVER", "ZONE",     "TRADING", "POOL", "IDLE",
                                  "LENT",   "BORROWED", "GETS/S",  "HIT",  "AVOIDED/S"};
-  const TextRow tenant_titles = {"TENANT", "SERVER",   "SIZE",  "FLOOR", "LOCAL",   "LENT",      "BORROWED",
-                                 "HIT",    "MISSES/S", "CAUSE", "P99",   "UTILITY", "AVOIDED/S", "RESERVED"};
+  const TextRow tenant_titles = {"TENANT", "SERVER",   "SIZE",    "FLOOR",     "LOCAL",
+                                 "LENT",   "BORROWED", "HIT",     "MISSES/S",  "CAUSE",
+                                 "P99",    "WAIT",     "UTILITY", "AVOIDED/S", "RESERVED"};
   return format_summary(fleet) + describe_slowest_lender(fleet) + faults +
          format_table(server_titles, 3, server_rows, server_row_count) +
          format_table(tenant_titles, 2, tenant_rows, line_budget - server_row_count);

@@ -44,8 +44,13 @@ export function buildFleet({servers, tenants, unreachable, stopped, problems}) {
     problems,
     servers: servers.map(buildServerRow),
     leases: servers.flatMap(buildLeaseRows),
-    tenants: tenants.map((tenant) =>
-      ({...tenant, key: tenant.name, servers: describeServers(tenant), held_bytes: tenant.local_bytes + tenant.remote_bytes})),
+    tenants: tenants.map((tenant) => ({
+      ...tenant,
+      key: tenant.name,
+      servers: describeServers(tenant),
+      held_bytes: tenant.local_bytes + tenant.remote_bytes,
+      wait_seconds_per_second: tenant.request_seconds_per_second_by_state[tenant.largest_wait?.state] ?? 0,
+    })),
   };
 }
 

@@ -20,6 +20,11 @@ export function formatPercent(ratio) {
   return ratio === null ? NO_VALUE : `${(100 * ratio).toFixed(1)}%`;
 }
 
+export function formatLatency(seconds) {
+  if (seconds === null) return NO_VALUE;
+  return seconds < 1 ? `${Number((1000 * seconds).toPrecision(2))} ms` : `${seconds.toFixed(1)} s`;
+}
+
 export function formatDuration(seconds) {
   if (seconds < 120) return `${Math.round(seconds)} s`;
   return seconds < 7200 ? `${Math.round(seconds / 60)} min` : `${(seconds / 3600).toFixed(1)} h`;

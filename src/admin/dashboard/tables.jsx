@@ -1,7 +1,7 @@
 // The columns of the dashboard's four tables.
 
 import {h} from 'preact';
-import {NO_VALUE, formatClockTime, formatCount, formatDuration, formatPercent, formatSize} from './format.js';
+import {NO_VALUE, formatClockTime, formatCount, formatDuration, formatLatency, formatPercent, formatSize} from './format.js';
 import {Table} from './table.jsx';
 
 // A tenant that only scans has many misses, and none of them for lack of memory.
@@ -33,6 +33,10 @@ export function TenantTable(props) {
     {title: 'Avoided/s', key: 'misses_avoided_per_second', format: formatCount,
       help: 'Estimated misses avoided by trading; negative where lending costs hits'},
     {title: 'Gets/s', key: 'gets_per_second', format: formatCount},
+    {title: 'p99', key: 'p99_seconds', format: formatLatency, help: 'Of requests in the slowest shard, from their arrival in the socket'},
+    {title: 'Largest wait', key: 'wait_seconds_per_second', format: formatCount,
+      help: 'What requests waited for longest, and its share of their time; sorts by the time waited',
+      render: ({largest_wait: wait}) => (wait ? `${wait.state} ${Math.round(100 * wait.share)}%` : NO_VALUE)},
     {title: 'Local, remote, lent', key: 'held_bytes', isOptional: true, render: (tenant) => <MemoryBar tenant={tenant} maxBytes={maxBytes} />},
     {title: 'Size', key: 'size_bytes', format: formatSize},
     {title: 'Floor', key: 'floor_bytes', format: formatSize},
