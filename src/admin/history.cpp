@@ -144,7 +144,7 @@ RecentActivity History::get_recent_activity(const std::string& tenant) const {
   std::ranges::transform(recent.back().connections.state_seconds, recent.front().connections.state_seconds,
                          activity.state_seconds.begin(), std::minus());
   const auto get_increase = [&window = recent](auto get_value) {
-    return subtract_saturating(get_value(window.back()), get_value(window.front()));
+    return get_value(window.back()) - std::min(get_value(window.back()), get_value(window.front()));
   };
   activity.cpu_time = get_increase([](const CacheSnapshot& cache) {
     return cache.connections.worker_cpu_time + cache.maintenance_cpu_time;
