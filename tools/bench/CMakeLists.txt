@@ -1,3 +1,4 @@
+add_subdirectory(fleet)
 add_subdirectory(latency)
 add_subdirectory(load)
 add_subdirectory(optimum)
@@ -6,5 +7,5 @@ add_subdirectory(systems)
 add_subdirectory(throughput)
 
 add_executable(memtide-bench
-  density_command.cpp latency_command.cpp main.cpp throughput_commands.cpp workload_commands.cpp)
-target_link_libraries(memtide-bench PRIVATE memtide_bench_latency memtide_bench_throughput CLI11::CLI11)
+  density_command.cpp fleet_commands.cpp latency_command.cpp main.cpp throughput_commands.cpp workload_commands.cpp)
+target_link_libraries(memtide-bench PRIVATE memtide_bench_fleet memtide_bench_latency memtide_bench_throughput CLI11::CLI11)

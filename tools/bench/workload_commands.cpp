@@ -7,6 +7,7 @@
 #include "base/parsed_option.h"
 #include "config/value_parsers.h"
 #include "tools/bench/commands.h"
+#include "tools/bench/fleet/fleet_report.h"
 #include "tools/bench/report/plot.h"
 #include "tools/bench/report/summary.h"
 #include "tools/bench/report/tables.h"
@@ -130,6 +131,9 @@ Result<bool> report_results(const Arguments& arguments) {
   for (const RunResult& run : runs) {
     if (const Result<> published = publish_results(run, arguments); !published)
       return tl::unexpected(published.error());
+    const Result<std::string> fleet_report = load_fleet_report(run, arguments.paths);
+    if (!fleet_report) return tl::unexpected(fleet_report.error());
+    fmt::print("{}", *fleet_report);
   }
   return finish_suite(runs);
 }
@@ -257,7 +261,7 @@ void add_workload_commands(CLI::App& app, CommandTable& commands) {
                     *arguments);
   CLI::App& report = add_command("report", "Merge result files, then print and plot them",
                                  [arguments] { return report_results(*arguments); });
-  report.add_option("results", arguments->paths, "JSON files from run or drive")->required();
+  report.add_option("results", arguments->paths, "JSON files from run, drive or machine")->required();
   add_output_options(report, *arguments, /*has_plot=*/true);
 }
 

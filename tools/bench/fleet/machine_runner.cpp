@@ -1,0 +1,188 @@
+#include "tools/bench/fleet/machine_runner.h"
+
+#include <algorithm>
+#include <condition_variable>
+#include <csignal>
+
+#include "base/file.h"
+#include "http/client.h"
+#include "tools/bench/fleet/machine_probes.h"
+#include "tools/bench/fleet/main_job.h"
+#include "tools/bench/fleet/round_trip_probe.h"
+#include "tools/bench/systems/comparison.h"
+#include "tools/bench/systems/probes.h"
+#include "tools/bench/systems/server_group.h"
+
+namespace memtide::bench {
+namespace {
+
+constexpr auto kJoinPollInterval = std::chrono::milliseconds(100);
+constexpr auto kAuditPollInterval = std::chrono::seconds(1);
+constexpr auto kAuditTimeout = std::chrono::seconds(150);
+// Server 0 counts as stopped after this many failed polls in a row.
+constexpr int kMaxFailedPolls = 3;
+constexpr uint32_t kMaxProbedPeers = 8;
+
+double get_unix_seconds() { return to_seconds(std::chrono::system_clock::now().time_since_epoch()); }
+
+// Returns false if `stop_token` ended the sleep.
+bool sleep_until(TimePoint deadline, const std::stop_token& stop_token) {
+  std::mutex mutex;
+  std::unique_lock lock(mutex);
+  return !std::condition_variable_any().wait_until(lock, stop_token, deadline,
+                                                   [&] { return stop_token.stop_requested(); });
+}
+
+class MachineRunner {
+ public:
+  MachineRunner(const Workload& workload, const MachineOptions& options, Deployment deployment)
+      : workload_(workload),
+        options_(options),
+        deployment_(std::move(deployment)),
+        admin_address_(deployment_.admin_addresses[options.server_index]),
+        start_(Clock::now() + to_duration(options.start_unix_seconds - get_unix_seconds())) {
+    samples_.server_index = options.server_index;
+  }
+
+  Result<MachineResult> run_workload(const LoadOptions& load) {
+    const auto config_path =
+        options_.fleet_directory / admin_address_.host / fmt::format("server-{}.toml", options_.server_index);
+    const Result<Config> config = load_config(config_path);
+    if (!config) return tl::unexpected(config.error());
+    is_trading_ = config->trading.mode == TradingMode::kFleet;
+    const std::string system_name(to_string(config->trading.mode));
+    const std::string base_path = options_.output_directory /
+                                  fmt::format("{}-{}-{}", workload_.name, system_name, options_.server_index);
+    // The probes use the UDP port with the number of the admin port, which is free.
+    const auto probe =
+        RoundTripProbe::start(config->node.admin_listen, list_probed_peers(), workload_.phases, start_);
+    if (!probe) return tl::unexpected(probe.error());
+    if (auto started = start_server(config_path, base_path + ".log"); !started) {
+      return tl::unexpected(started.error());
+    }
+
+    std::this_thread::sleep_until(start_ - options_.prefill_time);
+    std::jthread sampler([this](const std::stop_token& stop_token) { sample_phases(stop_token); });
+    Result<SystemResult> system =
+        drive_deployment(workload_, deployment_, system_name, load, options_.start_unix_seconds);
+    if (!system) return tl::unexpected(system.error());
+    sampler.join();
+    samples_.peak_resident_bytes = measure_peak_resident_bytes(server_.get_pid());
+    if (is_trading_ && options_.server_index == 0) {
+      system->audit = audit_fleet(options_.executable, admin_address_, base_path + "-audit.log");
+    } else if (is_trading_) {
+      wait_for_audit();
+    }
+    samples_.round_trips = (*probe)->finish_probing();
+
+    MachineResult result{make_run_result(workload_), std::move(samples_)};
+    result.run.systems.push_back(std::move(*system));
+    return save_machine_result(result, base_path + ".json").map([&] { return std::move(result); });
+  }
+
+ private:
+  // Returns other servers at even distances. Without trading they need not run.
+  std::vector<HostPort> list_probed_peers() const {
+    const uint32_t other_count = workload_.server_count - 1;
+    const uint32_t peer_count = is_trading_ ? std::min(kMaxProbedPeers, other_count) : 0;
+    std::vector<HostPort> peers;
+    peers.reserve(peer_count);
+    for (uint32_t index = 0; index < peer_count; ++index) {
+      const uint32_t distance = 1 + index * other_count / peer_count;
+      peers.push_back(
+          deployment_.admin_addresses[(options_.server_index + distance) % workload_.server_count]);
+    }
+    return peers;
+  }
+
+  // Returns once the server has joined the fleet, or when the prefill is due.
+  Result<> start_server(const std::filesystem::path& config_path, const std::filesystem::path& log_path) {
+    samples_.start_unix_seconds = get_unix_seconds();
+    Result<ChildProcess> server = write_file(log_path, "").and_then([&] {
+      return ChildProcess::start(
+          {find_memtide_program(options_.executable), "serve", "--config", config_path}, log_path);
+    });
+    if (!server) return tl::unexpected(server.error());
+    server_ = std::move(*server);
+    while (Clock::now() < start_) {
+      if (const std::optional<int> exit_code = server_.wait_for_exit(Clock::now() + kJoinPollInterval)) {
+        return make_error("the server exited with code {}; see {}", *exit_code, log_path.string());
+      }
+      const double member_count = fetch_metrics(admin_address_)["members"];
+      if (member_count >= workload_.server_count) samples_.join_unix_seconds = get_unix_seconds();
+      const bool is_prefill_due = Clock::now() >= start_ - options_.prefill_time;
+      if (member_count >= (is_trading_ && !is_prefill_due ? workload_.server_count : 1)) return {};
+    }
+    return make_error("the server did not answer on {} before --start-at", to_string(admin_address_));
+  }
+
+  void sample_phases(const std::stop_token& stop_token) {
+    const bool is_victim = is_in_lost_rack(options_.server_index, workload_.server_count);
+    for (const Phase& phase : workload_.phases) {
+      if (!sample_boundary(phase.start_seconds, stop_token)) return;
+      if (is_victim && phase.name == kRackLossPhase) {
+        server_.send_signal(SIGSTOP);
+        samples_.was_paused = true;
+      }
+    }
+    sample_boundary(workload_.get_duration_seconds(), stop_token);
+  }
+
+  // Also resumes a paused server. Returns false after a stop request.
+  bool sample_boundary(double seconds, const std::stop_token& stop_token) {
+    if (!sleep_until(start_ + to_duration(seconds), stop_token)) return false;
+    server_.send_signal(SIGCONT);
+    Sample sample = sample_cpu_times(server_.get_pid());
+    sample.merge(fetch_metrics(admin_address_));
+    // A value that could not be read keeps its last one, so that its increase counts in the next phase.
+    if (!samples_.boundaries.empty()) sample.merge(Sample(samples_.boundaries.back()));
+    samples_.boundaries.push_back(std::move(sample));
+    return true;
+  }
+
+  void wait_for_audit() const {
+    const TimePoint deadline = Clock::now() + kAuditTimeout;
+    for (int failure_count = 0; failure_count < kMaxFailedPolls && Clock::now() < deadline;) {
+      std::this_thread::sleep_for(kAuditPollInterval);
+      const bool has_answered =
+          fetch_one({deployment_.admin_addresses.front(), {.target = "/healthz"}}).has_value();
+      failure_count = has_answered ? 0 : failure_count + 1;
+    }
+  }
+
+  const Workload& workload_;
+  const MachineOptions& options_;
+  Deployment deployment_;
+  HostPort admin_address_;
+  TimePoint start_;
+  bool is_trading_ = false;
+  ChildProcess server_;
+  MachineSamples samples_;
+};
+
+}  // namespace
+
+Result<MachineResult> run_machine(const Workload& workload, const MachineOptions& options) {
+  if (options.server_index >= workload.server_count) {
+    return make_error("--index is {}, but the workload has {} servers", options.server_index,
+                      workload.server_count);
+  }
+  if (options.start_unix_seconds < get_unix_seconds()) return make_error("--start-at has passed");
+  for (size_t index = 0; index < workload.tenants.size(); ++index) {
+    if (workload.tenants[index].server_index != index % workload.server_count) {
+      return make_error("tenant {} has the key `servers`, but the tenants must take the servers in turn",
+                        workload.tenants[index].name);
+    }
+  }
+  const auto endpoints_path = options.fleet_directory / "endpoints.json";
+  Result<Deployment> deployment = load_deployment(workload, endpoints_path);
+  if (!deployment) return tl::unexpected(deployment.error());
+  if (deployment->admin_addresses.empty())
+    return make_error("{} has no key `admin`", endpoints_path.string());
+  LoadOptions load = options.load;
+  load.share_index = options.server_index;
+  load.share_count = workload.server_count;
+  return MachineRunner(workload, options, std::move(*deployment)).run_workload(load);
+}
+
+}  // namespace memtide::bench
