@@ -172,7 +172,7 @@ size_t Session::execute_operations(Call& call, std::string_view undecoded_input)
       if (requests[index].type != RequestType::kFlush) break;
       if (!execute_flush(call, access, index)) result.status = Status::kNotAdmitted;
     } else {
-      result = execute_operation(call, access, index);
+      result = execute_operation(access, index);
     }
     if (result.status == Status::kNotAdmitted) [[unlikely]] {
       state = State::kAwaitsWrite;

@@ -231,7 +231,7 @@ class Session final {
 
   // session_writes.cpp
   // Returns kNotAdmitted if the operation has to wait in kAwaitsWrite.
-  OperationResult execute_operation(Call& call, CacheAccess& access, size_t index);
+  OperationResult execute_operation(CacheAccess& access, size_t index);
   OperationResult refuse_write(CacheAccess& access, const Operation& operation);
   // Returns false if the flush has to wait in kAwaitsWrite.
   bool execute_flush(Call& call, CacheAccess& access, size_t index);

@@ -77,7 +77,7 @@ bool Session::awaits_round() {
   return awaited_round_ != 0;
 }
 
-OperationResult Session::execute_operation(Call& call, CacheAccess& access, size_t index) {
+OperationResult Session::execute_operation(CacheAccess& access, size_t index) {
   const Operation& operation = context_.batch.get_operations()[index];
   if (!is_write(operation)) return access.execute_operation(operation);
   using Admission = PendingWrites::Admission;
