@@ -1,7 +1,6 @@
 # Third-party libraries. All come from Debian packages.
 
 find_package(Threads REQUIRED)
-find_package(PkgConfig REQUIRED)
 find_package(absl REQUIRED)
 find_package(Boost 1.81 REQUIRED)
 find_package(CLI11 REQUIRED)
@@ -13,7 +12,8 @@ find_package(Protobuf REQUIRED)
 find_package(spdlog REQUIRED)
 find_package(tl-expected REQUIRED)
 find_package(tomlplusplus REQUIRED)
-pkg_check_modules(zstd REQUIRED IMPORTED_TARGET libzstd)
+# zstd allows its experimental API, which the codec needs to bound its memory, only with static linking.
+find_package(zstd REQUIRED)
 
 if(MEMTIDE_BUILD_TESTS)
   find_package(GTest REQUIRED)
