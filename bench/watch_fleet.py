@@ -2,16 +2,13 @@
 
 import argparse
 import json
-import os
 import subprocess
 import sys
 import time
 import urllib.request
-from collections import Counter, defaultdict
+from collections import Counter
 from collections.abc import Iterator
-from contextlib import suppress
 from http.client import HTTPException
-from pathlib import Path
 from typing import Any
 
 from faults.ledger_checks import LedgerChecker
@@ -54,41 +51,14 @@ def generate_ledger_checks(arguments: argparse.Namespace) -> Iterator[Record]:
         yield {"snapshot_count": checker.snapshot_count, "violations": violations}
 
 
-def read_cpu_seconds(pid: int) -> Iterator[tuple[str, float]]:
-    """Yields each thread's name and CPU time, and as "process" the total, which includes threads that have ended."""
-    user_ticks, system_ticks = Path(f"/proc/{pid}/stat").read_text().rpartition(")")[2].split()[11:13]
-    yield "process", (int(user_ticks) + int(system_ticks)) / os.sysconf("SC_CLK_TCK")
-    for task in Path(f"/proc/{pid}/task").iterdir():
-        with suppress(FileNotFoundError, ProcessLookupError):  # The thread has ended.
-            name = (task / "comm").read_text().rstrip("-0123456789\n")
-            yield name, int((task / "schedstat").read_text().split()[0]) / 1e9
-
-
-def generate_metrics(arguments: argparse.Namespace) -> Iterator[Record]:
-    """Sums each metric over the servers and their tenants, and CPU seconds by thread name over --pids."""
-    while True:
-        totals: dict[str, float] = defaultdict(float)
-        for document in fetch_documents(arguments.addresses, "/metrics"):
-            for line in document.decode().splitlines():
-                if line.startswith("memtide_"):
-                    totals[line.split()[0].partition("{")[0].removeprefix("memtide_")] += float(line.split()[-1])
-        cpu_seconds: dict[str, float] = defaultdict(float)
-        for pid in arguments.pids:
-            for name, seconds in read_cpu_seconds(pid):
-                cpu_seconds[name] += seconds
-        machine_ticks = [int(ticks) for ticks in Path("/proc/stat").read_text().split()[1:9]]
-        yield {"metrics": totals, "cpu_seconds": cpu_seconds, "machine_ticks": machine_ticks}
-
-
 def main() -> int:
-    generators = {"audit": generate_audits, "ledgers": generate_ledger_checks, "metrics": generate_metrics}
+    generators = {"audit": generate_audits, "ledgers": generate_ledger_checks}
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("kind", choices=generators)
     parser.add_argument("addresses", nargs="+", metavar="HOST:PORT", help="admin addresses")
     parser.add_argument("--start-at", type=float, default=time.time(), help="Unix time [now]")
     parser.add_argument("--duration", type=float, required=True, help="seconds after --start-at")
     parser.add_argument("--interval", type=float, default=1, help="seconds between records [1]")
-    parser.add_argument("--pids", type=int, nargs="*", default=[], help="servers on this machine")
     arguments = parser.parse_args()
     if arguments.interval <= 0:
         parser.error(f"--interval must be positive, not {arguments.interval}")

@@ -56,7 +56,7 @@ Figure make_round_trip(double quantile) {
 }
 
 // The increase of the values with `prefix`, over that of those with `divisor_prefix`.
-Figure make_ratio(std::string prefix, std::string divisor_prefix, double factor) {
+Figure make_ratio(const std::string& prefix, const std::string& divisor_prefix, double factor) {
   return [=](const MachineGroup& group, size_t phase_index) {
     return factor * divide(sum_increases(group, phase_index, prefix),
                            sum_increases(group, phase_index, divisor_prefix));
@@ -64,8 +64,8 @@ Figure make_ratio(std::string prefix, std::string divisor_prefix, double factor)
 }
 
 // For each machine and second. Of CPU seconds, that is cores.
-Figure make_rate(std::string prefix, double factor = 1) {
-  return make_ratio(std::move(prefix), "elapsed", factor);
+Figure make_rate(const std::string& prefix, double factor = 1) {
+  return make_ratio(prefix, "elapsed", factor);
 }
 
 Figure make_cpu_percent(const std::string& state) { return make_ratio("cpu." + state, "cpu.", 100); }
@@ -74,7 +74,7 @@ Figure make_remote_read_milliseconds() {
   return make_ratio("lender_read_duration_seconds_sum", "lender_read_duration_seconds_count", 1000);
 }
 
-Figure make_final_gibibytes(std::string name) {
+Figure make_final_gibibytes(const std::string& name) {
   return [=](const MachineGroup& group, size_t phase_index) {
     return sum_final_values(group, phase_index, name) / kGiB;
   };

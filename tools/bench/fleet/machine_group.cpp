@@ -70,8 +70,9 @@ double sum_final_values(const MachineGroup& group, size_t phase_index, std::stri
 }
 
 MachineGroup sort_by_p99(MachineGroup group, size_t phase_index) {
-  std::ranges::stable_sort(group, {}, [&](const MachineResult* machine) {
-    return machine->get_system().get_latencies[phase_index].cache.get_quantile(0.99);
+  std::ranges::sort(group, {}, [&](const MachineResult* machine) {
+    return std::pair(machine->get_system().get_latencies[phase_index].cache.get_quantile(0.99),
+                     machine->samples.server_index);
   });
   return group;
 }
