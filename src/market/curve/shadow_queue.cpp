@@ -18,7 +18,6 @@ constexpr double kMergedGenerationShare = std::numbers::ln2 / kBucketsPerOctave 
 constexpr double kKeyShareOfTenantSize = 0.25;
 // A sweep of a full table leaves this share of the key limit.
 constexpr double kKeyShareAfterSweep = 0.875;
-constexpr size_t kMinEventsPerSweep = 256;
 constexpr size_t kMinKeysForMeanSize = 32;
 // A store counts as a write once this share of the key limit in unfilled misses has followed its key's miss.
 constexpr double kOpenMissKeyShare = 1.0 / 32;
@@ -35,8 +34,7 @@ ShadowQueue::ShadowQueue(uint64_t tenant_bytes, size_t key_limit, size_t events_
     : tenant_bytes_(static_cast<double>(tenant_bytes)),
       key_limit_(key_limit),
       events_per_second_budget_(events_per_second_budget),
-      generations_{{0, 0}},
-      events_until_sweep_(kMinEventsPerSweep) {}
+      generations_{{0, 0}} {}
 
 void ShadowQueue::apply_event(const KeyEvent& event, UnixSeconds now, ReuseCounts& counts) {
   using enum KeyEvent::Kind;

@@ -58,6 +58,8 @@ class ShadowQueue {
   size_t get_memory_bytes() const;
 
  private:
+  static constexpr size_t kMinEventsPerSweep = 256;
+
   // A pair of halves instead of uint64_t, whose alignment would add 4 bytes to each slot.
   using Key = std::pair<uint32_t, uint32_t>;
   struct Entry {
@@ -116,7 +118,7 @@ class ShadowQueue {
   TimePoint untracked_write_time_ = TimePoint::min();
   uint32_t pause_generation_ = 0;
   double items_per_tenant_size_ = 0;
-  size_t events_until_sweep_;
+  size_t events_until_sweep_ = kMinEventsPerSweep;
 };
 
 }  // namespace memtide

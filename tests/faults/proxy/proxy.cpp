@@ -148,9 +148,9 @@ void Proxy::serve_connection(Socket client_socket, int server_index) {
     links_.wait_until_unblocked({server_index, links_.find_server(hello.client.incarnation)});
     return;
   }
-  const std::shared_ptr<Connection> connection(new Connection{std::move(client), std::move(server),
-                                                              hello.client.incarnation, server_index,
-                                                              hello.channel != Channel::kControl});
+  const auto connection =
+      std::make_shared<Connection>(std::move(client), std::move(server), hello.client.incarnation,
+                                   server_index, hello.channel != Channel::kControl);
   {
     const std::scoped_lock guard(mutex_);
     std::erase_if(connections_, [](const std::weak_ptr<Connection>& entry) { return entry.expired(); });
