@@ -5,15 +5,16 @@
 #   make test      all tests
 #   make fuzz      a short seeded run of each fuzzer
 #   make package   build/memtide_VERSION_ARCH.deb
-#   make lint      formatting and static analysis
+#   make lint      formatting and static analysis; LINT_PATHS="src/cache tests/base" limits clang-tidy to those
 #   make format    reformats the C++ code
 #   make clean     removes the build directory
 
 BUILD_DIRECTORY ?= build
 CMAKE_OPTIONS ?=
 JOBS ?= $(shell packaging/count-jobs.sh)
-# Each pytest worker runs a fleet of its own.
-PYTEST_WORKERS ?= $(shell echo $$(($(JOBS) / 8)))
+LINT_PATHS ?= src/ tools/ tests/
+# Each pytest worker runs a fleet of its own, which uses about half a core on average.
+PYTEST_WORKERS ?= $(shell echo $$(($(JOBS) / 2 + 1)))
 # Debian's Python modules are installed for this interpreter.
 PYTHON := /usr/bin/python3
 
@@ -43,12 +44,12 @@ build-tests:
 	$(CONFIGURE) -DMEMTIDE_BUILD_TESTS=ON
 	$(BUILD) -- -k 0
 
-# Runs both suites even if the first one fails.
+# Runs both suites even if the first one fails. Unlike the default, loadgroup hands out the tests one at a time.
 run-tests:
 	ctest --test-dir $(BUILD_DIRECTORY) --parallel $(JOBS) --output-on-failure --no-tests=error --progress; \
 	ctest_status=$$?; \
 	MEMTIDE_BINARY_DIRECTORY=$(abspath $(BUILD_DIRECTORY))/bin $(PYTHON) -m pytest -n $(PYTEST_WORKERS) \
-	&& exit $$ctest_status
+	  --dist=loadgroup --durations=10 && exit $$ctest_status
 
 fuzz:
 	@$(INSTALL_PACKAGES) build test sanitizers
@@ -74,12 +75,13 @@ lint-scripts:
 	shellcheck .ci/run bench/*.sh packaging/*.sh packaging/debian/post* packaging/debian/pre*
 
 # clang-tidy reads the flags and the generated headers of a build with the tests and the fuzzers.
+# Version 22 skips the declarations in system headers, on which version 19 spends most of its time.
 lint-cpp:
 	@$(INSTALL_PACKAGES) build test lint sanitizers
 	cmake -S . -B $(BUILD_DIRECTORY)/lint -G Ninja --log-level=WARNING -DCMAKE_CXX_COMPILER=clang++-19 \
-	  -DMEMTIDE_BUILD_FUZZERS=ON
+	  -DMEMTIDE_BUILD_FUZZERS=ON -DCMAKE_OPTIMIZE_DEPENDENCIES=ON
 	ninja -C $(BUILD_DIRECTORY)/lint -t targets all | grep -o '^[^/].*\.pb\.h' | xargs ninja -C $(BUILD_DIRECTORY)/lint
-	run-clang-tidy-19 -p $(BUILD_DIRECTORY)/lint -j $(JOBS) -quiet '\.cpp$$'
+	run-clang-tidy-22 -p $(BUILD_DIRECTORY)/lint -j $(JOBS) -quiet $(foreach path,$(LINT_PATHS),'/$(path).*(?<=\.cpp)$$')
 
 format:
 	@$(INSTALL_PACKAGES) lint

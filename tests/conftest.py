@@ -6,9 +6,16 @@ from support.fleet import Fleet
 from support.namespace import is_in_namespace, run_in_namespace
 from support.remote_tenant import RemoteTenant
 
+# The longest tests start first, so that no worker is still busy long after the others.
+SLOW_DIRECTORIES = {"faults", "sim"}
+
 
 def pytest_configure(config):
     config.addinivalue_line("markers", "own_network: see support/namespace.py")
+
+
+def pytest_collection_modifyitems(items):
+    items.sort(key=lambda item: item.path.parent.name not in SLOW_DIRECTORIES)
 
 
 @pytest.hookimpl(tryfirst=True)
