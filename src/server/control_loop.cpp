@@ -12,51 +12,22 @@
 namespace memtide {
 namespace {
 
-// Of Cache::run_maintenance.
-constexpr Duration kMaintenanceInterval = std::chrono::seconds(1);
 // A peer that does not get the last messages reclaims its pages after the lease term instead.
 constexpr Duration kShutdownTimeout = std::chrono::seconds(1);
 constexpr Duration kShutdownPollInterval = std::chrono::milliseconds(20);
-// For each lease. It bounds the size of a heartbeat.
-constexpr uint32_t kMaxReportedEmptyPages = 1024;
 
 uint32_t get_max_page_count(const Config& config) {
   return config.to_pages(get_max_pool_bytes(config, read_memory_limits()));
 }
 
-// The size of the maintenance pool, and of the page server's.
-uint32_t get_background_thread_count(const Config& config) { return (config.node.worker_threads + 1) / 2; }
-
 TrackerOptions make_tracker_options(const Config& config, Incarnation incarnation) {
-  return {.node = {.incarnation = incarnation,
-                   .name = config.node.name,
-                   .peer_address = to_string(config.node.peer_advertise),
-                   .admin_address = to_string(config.node.admin_advertise),
-                   .zone = config.node.zone,
-                   .page_bytes = config.node.page_bytes},
+  return {.node = make_node_identity(config.node, incarnation),
           .max_page_count = get_max_page_count(config),
           .random_seed = generate_secret(),
           .lease_term = config.trading.lease_term,
           .worker_count = config.node.worker_threads,
           // The rest is for clients, this server's own use, and the peers that only ask.
           .max_borrower_connections = raise_descriptor_limit() / 3};
-}
-
-TrackerSettings make_tracker_settings(const Config& config) {
-  TrackerSettings settings{.mode = config.trading.mode,
-                           .max_bandwidth = config.trading.max_bandwidth.value_or(0)};
-  for (const HostPort& seed : config.node.seeds) settings.seeds.push_back(to_string(seed));
-  for (const TenantConfig& tenant : config.tenants) {
-    settings.tenants.push_back({.name = tenant.name,
-                                .size_pages = config.to_pages(tenant.size_bytes),
-                                .floor_pages = config.to_pages(tenant.floor_bytes),
-                                .max_remote_pages = tenant.max_remote_bytes
-                                                        ? config.to_pages(*tenant.max_remote_bytes)
-                                                        : kUnlimitedPages,
-                                .weight = tenant.weight,
-                                .idle_age = config.trading.idle_age});
-  }
-  return settings;
 }
 
 }  // namespace
@@ -68,9 +39,10 @@ ControlLoop::ControlLoop(std::shared_ptr<const Config> config)
       arena_(config_->node.page_bytes, get_max_page_count(*config_)),
       tracker_(make_tracker_options(*config_, incarnation_), make_market_policy(generate_secret()),
                start_time_),
+      control_plane_(tracker_, *this, start_time_),
       maintenance_(get_background_thread_count(*config_)),
       timer_(loop_.get_context()),
-      next_maintenance_time_(start_time_) {}
+      populator_(arena_) {}
 
 Result<std::unique_ptr<ControlLoop>> ControlLoop::start(const std::shared_ptr<const Config>& config,
                                                         const SavedState& state) {
@@ -128,10 +100,9 @@ void ControlLoop::run_and_wait(const std::function<void()>& step) {
   boost::asio::post(loop_.get_context(), boost::asio::use_future(step)).get();
 }
 
-template <typename Step>
-void ControlLoop::post_step(Step step) {
-  boost::asio::post(loop_.get_context(), [this, step = std::move(step)] {
-    step(Clock::now());
+void ControlLoop::post_task(std::function<void()> task) {
+  boost::asio::post(loop_.get_context(), [this, task = std::move(task)] {
+    task();
     finish_step();
   });
 }
@@ -171,8 +142,6 @@ Result<> ControlLoop::open_components(const SavedState& state) {
   tenants_ = std::make_unique<TenantSet>(TenantResources{arena_, transport_->get_page_transfer(), *frontend_,
                                                          maintenance_, node.worker_threads, start_time_,
                                                          metadata_budget_});
-  executor_ =
-      std::make_unique<EffectExecutor>(arena_, *transport_, *tenants_, static_cast<TenantObserver&>(*this));
   return check_config(*config_).map([&] {
     apply_config(config_, sockets_);
     if (restore_state(state, tracker_, node.cluster_keys, Clock::now())) deferred_state_ = state;
@@ -208,63 +177,17 @@ void ControlLoop::finish_peer_message(const Result<>& outcome) {
   finish_step();
 }
 
-void ControlLoop::run_due_work() {
-  const TimePoint now = Clock::now();
-  if (now >= next_maintenance_time_) {
-    next_maintenance_time_ = now + kMaintenanceInterval - ((now - start_time_) % kMaintenanceInterval);
-    for (const auto& [id, tenant] : tenants_->get_tenants()) tenant->request_maintenance();
-  }
-  for (const auto& [id, tenant] : tenants_->get_tenants()) {
-    if (now < tenant->get_next_report_time()) continue;
-    tracker_.on_tenant_report(id, tenant->make_report(config_->trading.idle_age, now), now);
-    tracker_.set_empty_remote_pages(
-        id, group_by_lender(tenant->get_cache().list_empty_remote_pages(kMaxReportedEmptyPages)));
-  }
-  if (now >= tracker_.get_next_tick()) tracker_.run_tick(now);
-}
-
 void ControlLoop::finish_step() {
-  for (Effect& effect : tracker_.take_effects()) executor_->execute_effect(effect);
-  TimePoint wake_time = std::min(next_maintenance_time_, tracker_.get_next_tick());
-  for (const auto& [id, tenant] : tenants_->get_tenants())
-    wake_time = std::min(wake_time, tenant->get_next_report_time());
+  control_plane_.execute_effects();
+  const TimePoint wake_time = control_plane_.get_wake_time();
   if (wake_time >= wake_time_) return;
   wake_time_ = wake_time;
   timer_.expires_at(wake_time);
   timer_.async_wait([this](const boost::system::error_code& error) {
     if (error) return;
     wake_time_ = TimePoint::max();
-    run_due_work();
+    control_plane_.run_due_work(config_->trading.idle_age, Clock::now());
     finish_step();
-  });
-}
-
-void ControlLoop::on_memory_pressure(TenantId tenant) {
-  post_step([this, tenant](TimePoint) {
-    if (RunningTenant* running = tenants_->find_tenant(tenant)) running->expedite_report();
-  });
-}
-
-void ControlLoop::on_local_pages_released(TenantId tenant, std::vector<PageIndex> pages) {
-  post_step([this, tenant, pages = std::move(pages)](TimePoint now) {
-    tracker_.on_local_pages_released(tenant, pages, now);
-  });
-}
-
-void ControlLoop::on_remote_pages_released(TenantId tenant, Incarnation lender,
-                                           std::vector<LeasedPage> pages) {
-  post_step([this, tenant, lender, pages = std::move(pages)](TimePoint now) {
-    tracker_.on_remote_pages_released(tenant, lender, pages, now);
-  });
-}
-
-void ControlLoop::on_tenant_stopped(TenantId tenant) {
-  post_step([this, tenant](TimePoint now) { tracker_.on_tenant_stopped(tenant, now); });
-}
-
-void ControlLoop::on_transfer_rate(Incarnation lender, double bytes_per_second) {
-  post_step([this, lender, bytes_per_second](TimePoint now) {
-    tracker_.on_transfer_rate(lender, bytes_per_second, now);
   });
 }
 

@@ -13,20 +13,23 @@
 
 #include "cluster/tracker/tracker.h"
 #include "config/config.h"
-#include "server/effect_executor.h"
+#include "server/arena_populator.h"
+#include "server/control/control_plane.h"
 #include "server/saved_state.h"
+#include "server/tenant_set.h"
 #include "transport/peer/event_loop.h"
+#include "transport/peer_transport.h"
 
 namespace memtide {
 
-class ControlLoop final : private TenantObserver {
+class ControlLoop final : private ControlPlane::Host {
  public:
   // What a task may use on the control thread.
   struct Context {
     Tracker& tracker;
     const TenantSet& tenants;
     const PeerTransport& transport;
-    const EffectExecutor& executor;
+    const ControlPlane& control_plane;
     TimePoint now;
   };
 
@@ -34,7 +37,7 @@ class ControlLoop final : private TenantObserver {
   static Result<std::unique_ptr<ControlLoop>> start(const std::shared_ptr<const Config>& config,
                                                     const SavedState& state);
   // Returns all leases, waits up to 1 s for those messages to be sent, and stops every thread.
-  ~ControlLoop() override;
+  ~ControlLoop();
   ControlLoop(const ControlLoop&) = delete;
   ControlLoop& operator=(const ControlLoop&) = delete;
 
@@ -55,7 +58,7 @@ class ControlLoop final : private TenantObserver {
   template <typename Task>
   auto run_task(Task task) {
     std::packaged_task<std::invoke_result_t<Task, const Context&>()> packaged(
-        [&] { return task(Context{tracker_, *tenants_, *transport_, *executor_, Clock::now()}); });
+        [&] { return task(Context{tracker_, *tenants_, *transport_, control_plane_, Clock::now()}); });
     run_and_wait([&] {
       packaged();
       finish_step();
@@ -66,8 +69,6 @@ class ControlLoop final : private TenantObserver {
  private:
   explicit ControlLoop(std::shared_ptr<const Config> config);
   void run_and_wait(const std::function<void()>& step);
-  template <typename Step>
-  void post_step(Step step);
 
   // These run on the control thread.
   Result<> open_components(const SavedState& state);
@@ -75,15 +76,31 @@ class ControlLoop final : private TenantObserver {
   // Requires that `config` has passed check_config.
   void apply_config(std::shared_ptr<const Config> config, const TenantSockets& sockets);
   void finish_peer_message(const Result<>& outcome);
-  void run_due_work();
   // Carries out the effects, and sets the timer.
   void finish_step();
 
-  void on_memory_pressure(TenantId tenant) override;
-  void on_local_pages_released(TenantId tenant, std::vector<PageIndex> pages) override;
-  void on_remote_pages_released(TenantId tenant, Incarnation lender, std::vector<LeasedPage> pages) override;
-  void on_tenant_stopped(TenantId tenant) override;
-  void on_transfer_rate(Incarnation lender, double bytes_per_second) override;
+  TimePoint get_time() const override { return Clock::now(); }
+  void post_task(std::function<void()> task) override;
+  void send_message(const std::string& address, std::string bytes) override {
+    transport_->send_message(address, std::move(bytes));
+  }
+  void send_datagram(const std::string& address, std::string bytes) override {
+    transport_->send_datagram(address, std::move(bytes));
+  }
+  void populate_pages(PageIndex first_page, uint32_t page_count) override {
+    populator_.populate_pages(first_page, page_count);
+  }
+  void discard_pages(PageIndex first_page, uint32_t page_count) override {
+    populator_.discard_pages(first_page, page_count);
+  }
+  PageFence& get_fence() override { return transport_->get_fence(); }
+  PageTransfer& get_page_transfer() override { return transport_->get_page_transfer(); }
+  ManagedCache& start_tenant(const effect::StartTenant& start, CacheCallbacks callbacks) override {
+    return tenants_->start_tenant(start, std::move(callbacks)).get_managed_cache();
+  }
+  void stop_tenant(TenantId tenant, std::function<void()> on_stopped) override {
+    tenants_->stop_tenant(tenant, std::move(on_stopped));
+  }
 
   // In the order of their dependencies.
   std::shared_ptr<const Config> config_;
@@ -93,16 +110,16 @@ class ControlLoop final : private TenantObserver {
   const std::shared_ptr<MetadataBudget> metadata_budget_ = std::make_shared<MetadataBudget>();
   EventLoop loop_{"control"};
   Tracker tracker_;
+  ControlPlane control_plane_;
   std::unique_ptr<PeerTransport> transport_;
   std::unique_ptr<Frontend> frontend_;
   MaintenancePool maintenance_;
   TenantSockets sockets_;  // Not used on the control thread after the start.
   std::unique_ptr<TenantSet> tenants_;
-  std::unique_ptr<EffectExecutor> executor_;
 
   boost::asio::steady_timer timer_;
+  ArenaPopulator populator_;
   TimePoint wake_time_ = TimePoint::max();
-  TimePoint next_maintenance_time_;
   std::optional<SavedState> deferred_state_;  // See try_restore_deferred_members.
   bool is_serving_ = false;
 };

@@ -230,7 +230,7 @@ ServerSnapshot Server::get_snapshot() {
     for (const auto& [id, tenant] : context.tenants.get_tenants())
       snapshot.caches[tenant->get_name()] = make_cache_snapshot(*tenant, context.now);
     for (const LeaseSnapshot& lease : snapshot.tracker.borrowed) {
-      if (Lender* lender = context.executor.find_lender(lease.peer_incarnation))
+      if (Lender* lender = context.control_plane.find_lender(lease.peer_incarnation))
         snapshot.lender_latencies[lease.peer_node] = lender->get_read_latency().get_counts();
     }
     return snapshot;

@@ -28,8 +28,9 @@ TenantSet::~TenantSet() {
   if (stop_thread_) stop_thread_->join();
 }
 
-void TenantSet::start_tenant(const effect::StartTenant& start, CacheCallbacks callbacks) {
-  tenants_.emplace(start.tenant, std::make_unique<RunningTenant>(resources_, start, std::move(callbacks)));
+RunningTenant& TenantSet::start_tenant(const effect::StartTenant& start, CacheCallbacks callbacks) {
+  auto tenant = std::make_unique<RunningTenant>(resources_, start, std::move(callbacks));
+  return *tenants_.emplace(start.tenant, std::move(tenant)).first->second;
 }
 
 void TenantSet::stop_tenant(TenantId tenant, std::function<void()> on_stopped) {

@@ -22,7 +22,7 @@ class TenantSet {
   TenantSet(const TenantSet&) = delete;
   TenantSet& operator=(const TenantSet&) = delete;
 
-  void start_tenant(const effect::StartTenant& start, CacheCallbacks callbacks);
+  RunningTenant& start_tenant(const effect::StartTenant& start, CacheCallbacks callbacks);
   // Calls `on_stopped`, on another thread, when nothing uses the tenant's pages any more. Requires
   // that prepare_change has accepted a configuration without it.
   void stop_tenant(TenantId tenant, std::function<void()> on_stopped);

@@ -1,4 +1,4 @@
-#include "server/burst_detector.h"
+#include "server/control/burst_detector.h"
 
 #include <gtest/gtest.h>
 

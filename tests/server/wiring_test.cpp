@@ -1,34 +1,16 @@
-// The paths from the market and the estimator to the caches. The server's tracker, executor and tenants run
+// The paths from the market and the estimator to the caches. The server's tracker and control plane run
 // on a fake clock, with the test in the roles of control loop, maintenance thread and worker.
 #include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
-#include <algorithm>
-#include <atomic>
-#include <boost/asio/io_context.hpp>
 #include <chrono>
-#include <future>
+#include <map>
 #include <random>
-#include <span>
 
 #include "cluster/tracker/tracker.h"
 #include "market/auction/market_policy.h"
-#include "server/effect_executor.h"
+#include "server/control/control_plane.h"
 #include "tests/cache/numbered_items.h"
-
-namespace {
-
-std::atomic<uint64_t> secret_seed = 1;
-
-}  // namespace
-
-// The linker substitutes this for getentropy, so that a tenant's hash function is the same in each run.
-extern "C" int fill_with_seed(void* buffer, size_t byte_count) asm("__wrap_getentropy");
-extern "C" int fill_with_seed(void* buffer, size_t byte_count) {
-  std::mt19937_64 engine(secret_seed);
-  std::ranges::generate(std::span(static_cast<uint8_t*>(buffer), byte_count), engine);
-  return 0;
-}
 
 namespace memtide {
 namespace {
@@ -40,45 +22,29 @@ constexpr uint32_t kMaxPageCount = 1024;
 constexpr TenantId kShop = 1;
 constexpr TenantId kNeighbor = 2;
 
-// Occupies the only thread of `pool`, so that no other job runs before the destructor.
-class MaintenanceBlocker {
- public:
-  explicit MaintenanceBlocker(MaintenancePool& pool) {
-    pool.request_run(std::make_shared<MaintenancePool::Job>([end = end_.get_future().share()] {
-      end.wait();
-      return false;
-    }));
-  }
-  ~MaintenanceBlocker() { end_.set_value(); }
-  MaintenanceBlocker(const MaintenanceBlocker&) = delete;
-  MaintenanceBlocker& operator=(const MaintenanceBlocker&) = delete;
+uint64_t make_secret(uint64_t seed) {
+  std::mt19937_64 engine(seed);
+  uint64_t secret = 0;
+  for (int shift = 0; shift < 64; shift += 8) secret |= (engine() & 0xFF) << shift;
+  return secret;
+}
 
- private:
-  std::promise<void> end_;
-};
-
-class WiringTest : public testing::Test, private TenantObserver {
+class WiringTest : public testing::Test, private ControlPlane::Host {
  protected:
-  WiringTest() { secret_seed = 1; }
-
   void start_tenants(std::vector<TenantSettings> tenants) {
     ASSERT_TRUE(tracker_.apply_settings({.tenants = std::move(tenants)}, now_));
-    execute_effects();
+    control_plane_.execute_effects();
   }
 
-  Cache& get_cache(TenantId tenant) const { return tenants_.find_tenant(tenant)->get_cache(); }
+  Cache& get_cache(TenantId tenant) const { return *tenants_.at(tenant).get_cache(); }
   CacheUsage get_usage(TenantId tenant) const { return get_cache(tenant).get_usage(now_); }
 
   // Runs maintenance, and then the control loop, at the end of `duration`.
   void advance_time(milliseconds duration) {
     now_ += duration;
-    for (const auto& [id, tenant] : tenants_.get_tenants()) {
-      run_maintenance(id);
-      if (now_ >= tenant->get_next_report_time())
-        tracker_.on_tenant_report(id, tenant->make_report(kDefaultIdleAge, now_), now_);
-    }
-    if (now_ >= tracker_.get_next_tick()) tracker_.run_tick(now_);
-    execute_effects();
+    for (const auto& [id, tenant] : tenants_) run_maintenance(id);
+    control_plane_.run_due_work(kDefaultIdleAge, now_);
+    control_plane_.execute_effects();
   }
 
   // Time passes only while the operation is blocked.
@@ -132,9 +98,11 @@ class WiringTest : public testing::Test, private TenantObserver {
     for (PageIndex page = 0; page < page_count; ++page) addition.pages.push_back({page, 1});
     std::vector<Effect> effects{effect::SetLeaseDeadline{.lender = 2, .deadline = TimePoint::max()},
                                 addition};
-    for (Effect& effect : effects) executor_.execute_effect(effect);
+    for (Effect& effect : effects) control_plane_.execute_effect(effect);
     ASSERT_EQ(get_usage(tenant).remote_pages, page_count);
   }
+
+  uint64_t secret_seed_ = 1;  // Selects the hash function of the tenants.
 
  private:
   UnixSeconds get_unix_seconds() const {
@@ -145,37 +113,31 @@ class WiringTest : public testing::Test, private TenantObserver {
       if (get_cache(tenant).run_maintenance(now_, get_unix_seconds()) != MaintenanceStatus::kWorking) return;
     }
   }
-  void execute_effects() {
-    for (Effect& effect : tracker_.take_effects()) executor_.execute_effect(effect);
-  }
 
-  void on_memory_pressure(TenantId tenant) override {
-    if (RunningTenant* running = tenants_.find_tenant(tenant)) running->expedite_report();
+  TimePoint get_time() const override { return now_; }
+  void post_task(std::function<void()> task) override { task(); }
+  void send_message(const std::string& /*address*/, std::string /*bytes*/) override {}
+  void send_datagram(const std::string& /*address*/, std::string /*bytes*/) override {}
+  void populate_pages(PageIndex /*first_page*/, uint32_t /*page_count*/) override {}
+  void discard_pages(PageIndex /*first_page*/, uint32_t /*page_count*/) override {}
+  PageFence& get_fence() override { return fence_; }
+  PageTransfer& get_page_transfer() override { return network_; }
+  ManagedCache& start_tenant(const effect::StartTenant& start, CacheCallbacks callbacks) override {
+    const CacheOptions options{.secret = make_secret(secret_seed_), .callbacks = std::move(callbacks)};
+    return tenants_.try_emplace(start.tenant, start, options, arena_, network_, TimePoint()).first->second;
   }
-  void on_local_pages_released(TenantId tenant, std::vector<PageIndex> pages) override {
-    tracker_.on_local_pages_released(tenant, pages, now_);
-  }
-  void on_remote_pages_released(TenantId, Incarnation, std::vector<LeasedPage>) override {}
-  void on_tenant_stopped(TenantId) override {}
-  void on_transfer_rate(Incarnation, double) override {}
+  void stop_tenant(TenantId /*tenant*/, std::function<void()> /*on_stopped*/) override {}
 
   TimePoint now_;
   PageArena arena_{kPageBytes, kMaxPageCount};
   FakeNetwork network_{1};
-  boost::asio::io_context control_context_;
-  const std::unique_ptr<PeerTransport> transport_ =
-      PeerTransport::open(control_context_, arena_, {.listen = {"127.0.0.1", 0}, .incarnation = 1}).value();
-  Frontend frontend_{NodeConfig{.worker_threads = 1},
-                     [this](boost::asio::io_context&) { return std::make_unique<FakeReader>(network_); }};
-  MaintenancePool maintenance_{1};
-  const MaintenanceBlocker blocker_{maintenance_};
-  const std::shared_ptr<MetadataBudget> metadata_budget_ = std::make_shared<MetadataBudget>();
-  TenantSet tenants_{{arena_, network_, frontend_, maintenance_, 1, now_, metadata_budget_}};
-  EffectExecutor executor_{arena_, *transport_, tenants_, *this};
+  PageFence fence_{arena_};
   Tracker tracker_{
       {.node = {.incarnation = 1, .name = "home", .page_bytes = kPageBytes}, .max_page_count = kMaxPageCount},
       make_market_policy(1),
       now_};
+  ControlPlane control_plane_{tracker_, *this, now_};
+  std::map<TenantId, ManagedCache> tenants_;
 };
 
 // A catalog that exceeds the tenant shares it with carts, which expire after 4 s. A tenth of them is read.
@@ -229,7 +191,7 @@ TEST_F(LoopWiringTest, CartsLiveAsLongAsUnderLruAndTheLoopStillHits) {
 
 // Expected to fail (n111): with some hash functions a few carts go in the last steps of LRU's lifetime.
 TEST_F(LoopWiringTest, CartsLiveUntilTheEndOfLrusLifetime) {
-  secret_seed = 6;
+  secret_seed_ = 6;
   const uint32_t lost_count = count_lost_carts(77);
   if (lost_count == 0) GTEST_SKIP() << "secret_seed no longer shows the bug, which depends on the hashes";
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(lost_count, 0), "lost_count");

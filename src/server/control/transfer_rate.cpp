@@ -1,4 +1,4 @@
-#include "server/transfer_rate.h"
+#include "server/control/transfer_rate.h"
 
 #include <memory>
 #include <utility>
@@ -10,10 +10,11 @@ namespace {
 struct Measurement {
   void finish_transfer() {
     if (--unfinished_count == 0 && byte_count > 0 && !has_outage)
-      on_complete(byte_count / to_seconds(Clock::now() - start_time));
+      on_complete(byte_count / to_seconds(get_time() - start_time));
   }
 
-  const TimePoint start_time = Clock::now();
+  TimePoint start_time;
+  std::function<TimePoint()> get_time;
   std::function<void(double)> on_complete;
   std::atomic<bool> has_outage{false};
   std::atomic<uint32_t> byte_count{0};
@@ -23,8 +24,10 @@ struct Measurement {
 }  // namespace
 
 void measure_transfer_rate(PageTransfer& transfer, const RemotePage& page, uint32_t byte_count,
-                           std::function<void(double)> on_complete) {
+                           std::function<TimePoint()> get_time, std::function<void(double)> on_complete) {
   const auto measurement = std::make_shared<Measurement>();
+  measurement->start_time = get_time();
+  measurement->get_time = std::move(get_time);
   measurement->on_complete = std::move(on_complete);
   const auto finish_read = [measurement, lender = page.lender](const PageImage& image) {
     if (!image && lender->is_suspect()) measurement->has_outage = true;

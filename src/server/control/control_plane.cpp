@@ -1,0 +1,223 @@
+#include "server/control/control_plane.h"
+
+#include "base/arithmetic.h"
+#include "base/log.h"
+#include "server/control/transfer_rate.h"
+
+namespace memtide {
+namespace {
+
+// Of Cache::run_maintenance.
+constexpr Duration kMaintenanceInterval = std::chrono::seconds(1);
+// For each lease. It bounds the size of a heartbeat.
+constexpr uint32_t kMaxReportedEmptyPages = 1024;
+
+PagesByLender group_by_lender(std::span<const RemotePage> pages) {
+  PagesByLender pages_by_lender;
+  for (const RemotePage& page : pages)
+    pages_by_lender[page.lender->get_incarnation()].push_back({page.page, page.generation});
+  return pages_by_lender;
+}
+
+}  // namespace
+
+NodeIdentity make_node_identity(const NodeConfig& node, Incarnation incarnation) {
+  return {.incarnation = incarnation,
+          .name = node.name,
+          .peer_address = to_string(node.peer_advertise),
+          .admin_address = to_string(node.admin_advertise),
+          .zone = node.zone,
+          .page_bytes = node.page_bytes};
+}
+
+TrackerSettings make_tracker_settings(const Config& config) {
+  TrackerSettings settings{.mode = config.trading.mode,
+                           .max_bandwidth = config.trading.max_bandwidth.value_or(0)};
+  for (const HostPort& seed : config.node.seeds) settings.seeds.push_back(to_string(seed));
+  for (const TenantConfig& tenant : config.tenants) {
+    settings.tenants.push_back({.name = tenant.name,
+                                .size_pages = config.to_pages(tenant.size_bytes),
+                                .floor_pages = config.to_pages(tenant.floor_bytes),
+                                .max_remote_pages = tenant.max_remote_bytes
+                                                        ? config.to_pages(*tenant.max_remote_bytes)
+                                                        : kUnlimitedPages,
+                                .weight = tenant.weight,
+                                .idle_age = config.trading.idle_age});
+  }
+  return settings;
+}
+
+void ControlPlane::run_due_work(Duration idle_age, TimePoint now) {
+  if (now >= next_maintenance_time_) {
+    next_maintenance_time_ =
+        now + kMaintenanceInterval - ((now - next_maintenance_time_) % kMaintenanceInterval);
+    for (const auto& [id, tenant] : tenants_) tenant->request_maintenance();
+  }
+  for (const auto& [id, tenant] : tenants_) {
+    if (now < tenant->get_next_report_time()) continue;
+    tracker_.on_tenant_report(id, tenant->make_report(idle_age, now), now);
+    tracker_.set_empty_remote_pages(
+        id, group_by_lender(tenant->get_cache()->list_empty_remote_pages(kMaxReportedEmptyPages)));
+  }
+  if (now >= tracker_.get_next_tick()) tracker_.run_tick(now);
+}
+
+TimePoint ControlPlane::get_wake_time() const {
+  TimePoint wake_time = std::min(next_maintenance_time_, tracker_.get_next_tick());
+  for (const auto& [id, tenant] : tenants_) wake_time = std::min(wake_time, tenant->get_next_report_time());
+  return wake_time;
+}
+
+void ControlPlane::execute_effects() {
+  for (Effect& effect : tracker_.take_effects()) execute_effect(effect);
+}
+
+void ControlPlane::execute_effect(Effect& effect) {
+  std::visit([this](auto& alternative) { this->apply_effect(alternative); }, effect);
+}
+
+Lender* ControlPlane::find_lender(Incarnation lender) const {
+  const auto found = lenders_.find(lender);
+  return found == lenders_.end() ? nullptr : found->second.get();
+}
+
+Cache& ControlPlane::get_changing_cache(TenantId tenant) {
+  ManagedCache& managed = *tenants_.at(tenant);
+  managed.expedite_report();
+  return *managed.get_cache();
+}
+
+void ControlPlane::return_remote_pages(TenantId tenant, Incarnation lender, std::vector<LeasedPage> pages) {
+  host_.post_task([this, tenant, lender, pages = std::move(pages)] {
+    tracker_.on_remote_pages_released(tenant, lender, pages, host_.get_time());
+  });
+}
+
+void ControlPlane::apply_effect(effect::SendControl& effect) {
+  host_.send_message(effect.address, std::move(effect.bytes));
+}
+
+void ControlPlane::apply_effect(effect::SendGossip& effect) {
+  host_.send_datagram(effect.address, std::move(effect.bytes));
+}
+
+void ControlPlane::apply_effect(const effect::PopulatePages& effect) {
+  host_.populate_pages(effect.first_page, effect.page_count);
+}
+
+void ControlPlane::apply_effect(const effect::DiscardPages& effect) {
+  host_.discard_pages(effect.first_page, effect.page_count);
+}
+
+void ControlPlane::apply_effect(const effect::StartTenant& effect) {
+  const TenantId tenant = effect.tenant;
+  CacheCallbacks callbacks;
+  callbacks.report_memory_pressure = [this, tenant] {
+    host_.post_task([this, tenant] {
+      if (const auto found = tenants_.find(tenant); found != tenants_.end()) found->second->expedite_report();
+    });
+  };
+  callbacks.return_local_pages = [this, tenant](std::vector<PageIndex> pages) {
+    host_.post_task([this, tenant, released = std::move(pages)] {
+      tracker_.on_local_pages_released(tenant, released, host_.get_time());
+    });
+  };
+  callbacks.return_remote_pages = [this, tenant](const std::vector<RemotePage>& pages) {
+    for (auto& [lender, leased] : group_by_lender(pages))
+      return_remote_pages(tenant, lender, std::move(leased));
+  };
+  tenants_[tenant] = &host_.start_tenant(effect, std::move(callbacks));
+  log_event(LogLevel::kInfo, "tenant_started", "tenant={:?} size_pages={}", effect.settings.name,
+            effect.settings.size_pages);
+}
+
+void ControlPlane::apply_effect(const effect::StopTenant& effect) {
+  log_event(LogLevel::kInfo, "tenant_stopping", "tenant={:?}", tenants_.at(effect.tenant)->get_name());
+  tenants_.erase(effect.tenant);
+  host_.stop_tenant(effect.tenant, [this, tenant = effect.tenant] {
+    host_.post_task([this, tenant] { tracker_.on_tenant_stopped(tenant, host_.get_time()); });
+  });
+}
+
+void ControlPlane::apply_effect(const effect::AddLocalPages& effect) {
+  get_changing_cache(effect.tenant).add_local_pages(effect.pages);
+}
+
+void ControlPlane::apply_effect(const effect::ReleaseLocalPages& effect) {
+  get_changing_cache(effect.tenant).release_local_pages(effect.page_count);
+}
+
+void ControlPlane::apply_effect(const effect::ExpediteLocalPages& effect) {
+  tenants_.at(effect.tenant)->get_cache()->expedite_local_release(effect.page_count);
+}
+
+void ControlPlane::apply_effect(const effect::SetAwaitsLentPages& effect) {
+  tenants_.at(effect.tenant)->get_cache()->set_awaits_lent_pages(effect.is_enabled);
+}
+
+void ControlPlane::apply_effect(const effect::AddRemotePages& effect) {
+  const std::shared_ptr<Lender>& lender = lenders_.at(effect.lender);
+  Cache& cache = get_changing_cache(effect.tenant);
+  // Since this tenant's request, others may have taken the metadata budget.
+  const uint64_t max_page_count =
+      uint64_t{effect.replacement_count} +
+      subtract_saturating(cache.get_metadata_page_limit(), cache.get_usage(host_.get_time()).remote_pages);
+  const size_t page_count = std::min<uint64_t>(effect.pages.size(), max_page_count);
+  std::vector<RemotePage> pages;
+  pages.reserve(page_count);
+  for (const LeasedPage& page : std::span(effect.pages).first(page_count))
+    pages.push_back({lender, page.page, page.generation});
+  cache.add_remote_pages(pages);
+  if (const auto excess = std::span(effect.pages).subspan(page_count); !excess.empty())
+    return_remote_pages(effect.tenant, effect.lender, {excess.begin(), excess.end()});
+}
+
+void ControlPlane::apply_effect(const effect::ReleaseRemotePages& effect) {
+  get_changing_cache(effect.tenant).release_remote_pages(effect.lender, effect.page_count);
+}
+
+void ControlPlane::apply_effect(const effect::CancelRemoteRelease& effect) {
+  get_changing_cache(effect.tenant).cancel_remote_release(effect.lender, effect.page_count);
+}
+
+void ControlPlane::apply_effect(const effect::DropRemotePages& effect) {
+  get_changing_cache(effect.tenant).drop_remote_pages(effect.lender, effect.pages, effect.cause);
+}
+
+void ControlPlane::apply_effect(const effect::SetLeaseDeadline& effect) {
+  std::shared_ptr<Lender>& lender = lenders_[effect.lender];
+  if (!lender) lender = std::make_shared<Lender>(effect.lender, effect.address);
+  lender->set_lease_deadline(effect.deadline);
+}
+
+void ControlPlane::apply_effect(const effect::RemoveLender& effect) {
+  if (const auto removed = lenders_.extract(effect.lender))
+    removed.mapped()->set_lease_deadline(TimePoint::min());
+}
+
+void ControlPlane::apply_effect(const effect::MeasureTransferRate& effect) {
+  measure_transfer_rate(
+      host_.get_page_transfer(), {lenders_.at(effect.lender), effect.page.page, effect.page.generation},
+      effect.byte_count, [this] { return host_.get_time(); },
+      [this, lender = effect.lender](double bytes_per_second) {
+        host_.post_task([this, lender, bytes_per_second] {
+          tracker_.on_transfer_rate(lender, bytes_per_second, host_.get_time());
+        });
+      });
+}
+
+void ControlPlane::apply_effect(const effect::ExposePages& effect) {
+  for (const PageIndex page : effect.pages)
+    host_.get_fence().grant_page({effect.borrower, page, effect.generation});
+}
+
+void ControlPlane::apply_effect(const effect::FencePages& effect) {
+  for (const PageIndex page : effect.pages) host_.get_fence().revoke_page(page);
+}
+
+void ControlPlane::apply_effect(const effect::Log& effect) {
+  log_event(effect.is_warning ? LogLevel::kWarning : LogLevel::kInfo,
+            effect.is_warning ? "tracker_warning" : "tracker", "message={:?}", effect.text);
+}
+
+}  // namespace memtide

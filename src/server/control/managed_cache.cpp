@@ -1,0 +1,88 @@
+#include "server/control/managed_cache.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "base/log.h"
+#include "config/resource_limits.h"
+#include "market/valuation/protected_items.h"
+
+namespace memtide {
+namespace {
+
+constexpr Duration kMinReportInterval = std::chrono::milliseconds(5);
+constexpr Duration kActiveReportInterval = std::chrono::milliseconds(100);
+constexpr Duration kIdleReportInterval = std::chrono::seconds(1);
+
+}  // namespace
+
+ManagedCache::ManagedCache(const effect::StartTenant& start, CacheOptions options, const PageArena& arena,
+                           PageTransfer& transfer, TimePoint start_time)
+    : name_(start.settings.name),
+      page_bytes_(arena.get_page_bytes()),
+      start_time_(start_time),
+      estimator_(uint64_t{start.settings.size_pages} * page_bytes_),
+      on_maintenance_request_(std::move(options.callbacks.request_maintenance)),
+      on_pressure_(std::move(options.callbacks.report_memory_pressure)),
+      transfer_(transfer, [this] {
+        needs_transfer_retry_ = true;
+        report_pressure();
+      }) {
+  options.size_pages = start.settings.size_pages;
+  options.callbacks.request_maintenance = [this] {
+    request_maintenance();
+    if (burst_detector_.record_request()) report_pressure();
+  };
+  options.callbacks.report_memory_pressure = [this] { report_pressure(); };
+  cache_ = std::make_shared<Cache>(options, start.pages, arena, transfer_, estimator_);
+}
+
+void ManagedCache::apply_config(const TenantConfig& config) {
+  estimator_.set_tenant_bytes(config.size_bytes);
+  cache_->set_max_value_bytes(config.max_value_bytes);
+  cache_->set_compression_enabled(config.compresses_values);
+  cache_->set_max_training_bytes(get_training_bytes(config));
+  cache_->set_metadata_allowance_bytes((config.size_bytes / 100) + (config.max_buffered_bytes / 4));
+}
+
+void ManagedCache::report_pressure() {
+  if (!has_reported_pressure_.exchange(true)) on_pressure_();
+}
+
+void ManagedCache::expedite_report() {
+  next_report_time_ = std::min(next_report_time_, last_report_time_ + kMinReportInterval);
+}
+
+TenantReport ManagedCache::make_report(Duration idle_age, TimePoint now) {
+  has_reported_pressure_ = false;
+  if (needs_transfer_retry_.exchange(false)) request_maintenance();
+  TenantReport report = make_tenant_report(estimator_, cache_->get_counters(), cache_->get_usage(now),
+                                           cache_->get_page_limit(), idle_age, now);
+  if (report.usage.remote_pages > 0 && report.usage.remote_pages >= cache_->get_metadata_page_limit() &&
+      !std::exchange(has_logged_metadata_limit_, true)) {
+    log_event(LogLevel::kWarning, "borrowing_limited", "tenant={:?} remote_pages={} action={:?}", name_,
+              report.usage.remote_pages,
+              "raise the memory limit, which has no room for the metadata of more");
+  }
+  const uint64_t held_bytes = uint64_t{report.usage.local_pages + report.usage.remote_pages} * page_bytes_;
+  // One large write that has been deleted or evicted must not end the protection of the others.
+  MissCurve uniform_curve = *report.curve;
+  uniform_curve.unread_write_bytes = uniform_curve.uniform_unread_write_bytes;
+  const bool keeps_protected_items = can_keep_protected_items(
+      uniform_curve.unread_write_bytes > 0 ? uniform_curve : *report.curve, idle_age, held_bytes);
+  cache_->set_keeps_unread_writes(keeps_protected_items);
+  // The market buys no pages for a tenant with cold items, so those must go first.
+  cache_->set_lru_order(keeps_protected_items &&
+                        report.curve->active_bytes <= static_cast<double>(held_bytes));
+  burst_detector_.start_interval();
+  const bool is_active = report.counters.values != reported_counters_.values;
+  // Due times are aligned, so that all tenants of a server report in one wake-up.
+  const Duration interval = is_active ? kActiveReportInterval : kIdleReportInterval;
+  next_report_time_ = now + interval - ((now - start_time_) % interval);
+  last_report_time_ = now;
+  reported_counters_ = report.counters;
+  curve_ = report.curve;
+  return report;
+}
+
+}  // namespace memtide

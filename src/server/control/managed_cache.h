@@ -1,0 +1,65 @@
+// One tenant's cache with its estimator, and the schedule of its reports to the tracker. It has no threads
+// and reads no clock. Used on the control thread.
+#pragma once
+
+#include <atomic>
+#include <functional>
+#include <memory>
+#include <string>
+
+#include "cache/cache.h"
+#include "cluster/core/effects.h"
+#include "config/config.h"
+#include "market/curve/tenant_report.h"
+#include "server/control/burst_detector.h"
+#include "server/control/observed_page_transfer.h"
+
+namespace memtide {
+
+class ManagedCache {
+ public:
+  // Supplies `options.size_pages` itself. Calls `options.callbacks.report_memory_pressure` at most once
+  // between two reports. Reports are aligned to the server's `start_time`. The references outlive the cache.
+  ManagedCache(const effect::StartTenant& start, CacheOptions options, const PageArena& arena,
+               PageTransfer& transfer, TimePoint start_time);
+  ManagedCache(const ManagedCache&) = delete;
+  ManagedCache& operator=(const ManagedCache&) = delete;
+
+  const std::string& get_name() const { return name_; }
+  const std::shared_ptr<Cache>& get_cache() const { return cache_; }
+  const ObservedPageTransfer& get_transfer() const { return transfer_; }
+
+  void apply_config(const TenantConfig& config);
+  void request_maintenance() const { on_maintenance_request_(); }
+
+  TimePoint get_next_report_time() const { return next_report_time_; }
+  // Makes the next report due as soon as the minimum interval allows.
+  void expedite_report();
+  TenantReport make_report(Duration idle_age, TimePoint now);
+  // As of the last report. Null before the first one.
+  const MissCurve* get_curve() const { return curve_.get(); }
+
+ private:
+  // Thread-safe.
+  void report_pressure();
+
+  const std::string name_;
+  const uint32_t page_bytes_;
+  const TimePoint start_time_;
+  CurveEstimator estimator_;
+  const std::function<void()> on_maintenance_request_;
+  const std::function<void()> on_pressure_;
+  std::atomic<bool> has_reported_pressure_{false};
+  BurstDetector burst_detector_;
+  std::atomic<bool> needs_transfer_retry_{false};  // The retry comes with the next report.
+  ObservedPageTransfer transfer_;
+  std::shared_ptr<Cache> cache_;
+
+  bool has_logged_metadata_limit_ = false;
+  TimePoint last_report_time_;
+  TimePoint next_report_time_;
+  CacheCounters reported_counters_;
+  std::shared_ptr<const MissCurve> curve_;
+};
+
+}  // namespace memtide
