@@ -11,6 +11,7 @@ int main(int argc, char** argv) {
   memtide::sim::scale::add_workload_command(app);
   memtide::sim::add_curve_command(app);
   memtide::sim::add_search_command(app);
+  memtide::sim::add_run_command(app);
   CLI11_PARSE(app, argc, argv);
   return 0;
 }

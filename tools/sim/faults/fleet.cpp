@@ -3,15 +3,6 @@
 #include "tools/sim/faults/violation.h"
 
 namespace memtide::sim {
-namespace {
-
-void require_success(const Result<>& result) {
-  if (!result) {
-    throw Violation(result.error());
-  }
-}
-
-}  // namespace
 
 std::string get_server_address(size_t server) { return fmt::format("cache-{:03}:7400", server); }
 

@@ -6,6 +6,8 @@
 #include <stdexcept>
 #include <utility>
 
+#include "base/result.h"
+
 namespace memtide::sim {
 
 class Violation : public std::runtime_error {
@@ -18,6 +20,10 @@ void require_condition(bool condition, fmt::format_string<Args...> format, Args&
   if (!condition) {
     throw Violation(fmt::format(format, std::forward<Args>(args)...));
   }
+}
+
+inline void require_success(const Result<>& result) {
+  if (!result) throw Violation(result.error());
 }
 
 }  // namespace memtide::sim

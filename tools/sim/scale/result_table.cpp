@@ -44,6 +44,16 @@ void print_table(const nlohmann::ordered_json& rows) {
   fmt::print("{}", format_text_table(table));
 }
 
+void print_rows(const nlohmann::ordered_json& rows) {
+  std::vector<TextRow> table(1);
+  for (const auto& [name, first_value] : rows.front().items()) table.front().push_back(name);
+  for (const nlohmann::ordered_json& row : rows) {
+    TextRow& line = table.emplace_back();
+    for (const nlohmann::ordered_json& value : row) line.push_back(format_cell(value));
+  }
+  fmt::print("{}", format_text_table(table));
+}
+
 std::function<void(double)> make_progress_printer(double end_seconds) {
   if (isatty(STDERR_FILENO) == 0) return [](double) {};
   return [end_seconds](double seconds) {

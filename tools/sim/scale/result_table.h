@@ -12,6 +12,8 @@ nlohmann::ordered_json summarize_trading(const FleetModel& model, const RunResul
 
 // Prints one column for each of `rows`. Each is an object with the same keys.
 void print_table(const nlohmann::ordered_json& rows);
+// The same with one line for each of `rows`.
+void print_rows(const nlohmann::ordered_json& rows);
 
 // Returns a FleetOptions::report_progress that writes to a terminal's standard error.
 std::function<void(double)> make_progress_printer(double end_seconds);
