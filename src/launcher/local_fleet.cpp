@@ -100,9 +100,12 @@ Result<> LocalFleet::write_config(size_t index) const {
 }
 
 Result<> LocalFleet::start_process(size_t index) {
-  return ChildProcess::start({options_.executable, "serve", "--config", get_config_path(index)},
-                             get_log_path(index))
-      .map([&](ChildProcess process) { processes_[index] = std::move(process); });
+  std::vector<std::string> arguments;
+  if (!options_.command_prefixes.empty()) arguments = options_.command_prefixes[index];
+  arguments.insert(arguments.end(), {options_.executable, "serve", "--config", get_config_path(index)});
+  return ChildProcess::start(arguments, get_log_path(index)).map([&](ChildProcess process) {
+    processes_[index] = std::move(process);
+  });
 }
 
 Result<> LocalFleet::start_all_processes() {

@@ -25,6 +25,8 @@ struct LocalFleetOptions {
   std::filesystem::path directory;
   // Each listen address with port 0 gets a free port, and empty seeds become the first three servers.
   std::vector<Config> servers;
+  // Empty, or for each server the arguments that precede its command line, such as those of `nsenter`.
+  std::vector<std::vector<std::string>> command_prefixes;
   // For all servers to answer /healthz.
   Duration start_timeout = std::chrono::seconds(120);
 };

@@ -43,6 +43,26 @@ TEST(ItemFormatTest, DetectsSwappedBlocksOfALargeValue) {
   EXPECT_EQ(format.verify_value(value, 3, 10'000).status, ValueStatus::kCorrupt);
 }
 
+TEST(ItemFormatTest, JsonValuesCompressAndAreVerified) {
+  const Workload workload =
+      make_single_tenant_workload("rate = 1\nkeys = 9\nvalues = 'json'\nvalue_size = '20000B'");
+  const Tenant& tenant = workload.tenants[0];
+  const ItemFormat format(0, kMinKeyBytes, 1);
+  std::string value;
+  format.append_value(value, tenant, 3, 7);
+  ASSERT_EQ(value.size(), 20'000);
+  std::string compressed(ZSTD_compressBound(value.size()), '\0');
+  EXPECT_THAT(ZSTD_compress(compressed.data(), compressed.size(), value.data(), value.size(), 3),
+              testing::AllOf(testing::Gt(4000), testing::Lt(8000)));
+  EXPECT_EQ(format.verify_value(value, tenant, 3).status, ValueStatus::kIntact);
+  EXPECT_EQ(format.verify_value(value, tenant, 3).version, 7);
+  EXPECT_EQ(format.verify_value(value, tenant, 4).status, ValueStatus::kForeign);
+  std::string next_value;
+  format.append_value(next_value, tenant, 3, 8);
+  value.replace(10'000, 10'000, next_value, 10'000);
+  EXPECT_EQ(format.verify_value(value, tenant, 3).status, ValueStatus::kCorrupt);
+}
+
 TEST(CorpusTest, SkipsEmptyAndRepeatedRecords) {
   EXPECT_THAT(parse_bytes("\2\0\0\0xy\0\0\0\0\1\0\0\0z\2\0\0\0xy"s).value(), testing::ElementsAre("xy", "z"));
 }

@@ -101,6 +101,36 @@ TEST(WorkloadTest, ValueSizesFollowTheLogNormalDistribution) {
   EXPECT_NEAR(sizes[16'827], 2718, 150);  // One standard deviation above the median.
 }
 
+TEST(WorkloadTest, ReadsTheLinkAndThePauses) {
+  using namespace std::chrono_literals;
+  const std::string text =
+      "link = { round_trip = '2ms', jitter = '500 us', rate = '800Mbit/s', queue = '20ms' }\n"
+      "pause = { servers = [0, '2-3'], share = 0.3, duration = '3ms' }\n" +
+      kGroupWorkload;
+  const Workload workload = parse_workload(text, "test.toml", {.slowdown = 2}).value();
+  EXPECT_THAT(workload.link, testing::Optional(testing::FieldsAre(2ms, 500us, 50'000'000, 20ms)));
+  EXPECT_THAT(workload.pauses,
+              testing::Optional(testing::FieldsAre(testing::ElementsAre(0, 2, 3), 0.3, 3ms)));
+}
+
+TEST(WorkloadTest, ErrorsInTheLinkAndThePausesNameTheCause) {
+  const std::vector<std::array<std::string, 2>> cases = {
+      {"link = { delay = '2ms' }", R"(test.toml:1: unknown key "delay" in [link])"},
+      {"link = { rate = '0' }", "test.toml:1: rate: "},
+      {"link = { rate = 500 }", "test.toml:1: rate: "},
+      {"link = { jitter = '2s' }", "test.toml:1: jitter: 2s is out of range"},
+      {"pause = { servers = 0, share = 0.3 }", R"(lacks the required key "duration")"},
+      {"pause = { servers = 0, share = 30, duration = '3ms' }", "test.toml:1: share: 30 is out of range"},
+      {"pause = { servers = 4, share = 0.3, duration = '3ms' }", R"("4" is not a server index)"},
+      {"pause = { servers = [], share = 0.3, duration = '3ms' }", "test.toml:1: servers lists no server"}};
+  for (const auto& [line, expected] : cases) {
+    EXPECT_THAT(get_error(fmt::format("{}\n{}", line, kGroupWorkload)), HasSubstr(expected));
+  }
+  EXPECT_THAT(
+      get_error("link = {}\n" + absl::StrReplaceAll(kGroupWorkload, {{"servers = 4", "servers = 251"}})),
+      HasSubstr("test.toml:1: a workload with a link has at most 250 servers"));
+}
+
 TEST(WorkloadTest, ErrorsNameTheLineAndTheCause) {
   const std::vector<std::array<std::string, 3>> cases = {
       {"count = 5", "cuont = 5", R"(test.toml:6: unknown key "cuont")"},

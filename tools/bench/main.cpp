@@ -11,6 +11,7 @@ int main(int argc, char** argv) {
   memtide::bench::CommandTable commands;
   memtide::bench::add_workload_commands(app, commands);
   memtide::bench::add_fleet_commands(app, commands);
+  memtide::bench::add_matrix_command(app, commands);
   memtide::bench::add_throughput_commands(app, commands);
   memtide::bench::add_density_command(app, commands);
   memtide::bench::add_latency_command(app, commands);

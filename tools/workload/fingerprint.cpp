@@ -13,6 +13,9 @@ uint64_t compute_fingerprint(const Workload& workload, const TraceMap& traces) {
   };
   for (const Phase& phase : workload.phases) add_values(phase.name, phase.end_seconds, phase.is_measured);
   if (workload.database) add_values(workload.database->latency.count(), workload.database->concurrency);
+  if (const auto& pauses = workload.pauses) {
+    add_values(fmt::join(pauses->server_indexes, ","), pauses->time_share, pauses->mean_duration.count());
+  }
   for (const auto& [path, trace] : traces) {
     for (const Request& request : trace->requests) {
       hash = hash_integer(request.key, hash + static_cast<int>(request.operation));
@@ -25,6 +28,7 @@ uint64_t compute_fingerprint(const Workload& workload, const TraceMap& traces) {
                tenant.key_bytes);
     for (const Source& source : tenant.sources) {
       add_values(source.ttl_seconds, source.fills_misses);
+      if (!source.text.empty()) add_values(source.text.size());
       for (const uint32_t size : *source.value_sizes) hash = hash_integer(size, hash);
       for (const Traffic& traffic : source.traffic) {
         add_values(traffic.requests_per_second, static_cast<int>(traffic.pattern), traffic.key_set,

@@ -29,7 +29,7 @@ std::array<char, kKeyIdDigits> format_key_id(KeyId key) {
 // Calls visit(offset, bytes) for each block of the value's body. A block is a fixed random block, XORed with
 // a word that no other block has, which is several times faster than a random number for each word.
 template <typename Visitor>
-void generate_body(uint64_t key_hash, uint32_t version, size_t value_bytes, const Visitor& visit) {
+void generate_random_body(uint64_t key_hash, uint32_t version, size_t value_bytes, const Visitor& visit) {
   static const Block kRandomBlock = [] {
     Block block{};
     std::ranges::generate(block, RandomEngine(block.size()));
@@ -43,6 +43,28 @@ void generate_body(uint64_t key_hash, uint32_t version, size_t value_bytes, cons
       for (size_t lane = 0; lane < 4; ++lane) block[word + lane] = kRandomBlock[word + lane] ^ mask;
     }
     visit(offset, std::string_view(reinterpret_cast<const char*>(block.data()), byte_count));
+  }
+}
+
+// Like generate_random_body. Each block is a slice of `text` that starts at a line.
+template <typename Visitor>
+void generate_text_body(uint64_t key_hash, uint32_t version, size_t value_bytes, std::string_view text,
+                        const Visitor& visit) {
+  constexpr size_t kSliceBytes = 4 * kKiB;  // Longer than a line.
+  for (size_t offset = sizeof(ValueHeader); offset < value_bytes; offset += kSliceBytes) {
+    const size_t position =
+        hash_integer(uint64_t{version} << 32 | offset, key_hash) % (text.size() - (2 * kSliceBytes));
+    visit(offset, text.substr(text.find('\n', position) + 1, std::min(kSliceBytes, value_bytes - offset)));
+  }
+}
+
+template <typename Visitor>
+void generate_body(uint64_t key_hash, uint32_t version, size_t value_bytes, std::string_view text,
+                   const Visitor& visit) {
+  if (text.empty()) {
+    generate_random_body(key_hash, version, value_bytes, visit);
+  } else {
+    generate_text_body(key_hash, version, value_bytes, text, visit);
   }
 }
 
@@ -73,15 +95,17 @@ bool ItemFormat::matches_key(std::string_view text, KeyId key) const {
          text.starts_with(key_prefix_);
 }
 
-void ItemFormat::append_value(std::string& output, KeyId key, uint32_t version, uint32_t value_bytes) const {
+void ItemFormat::append_value(std::string& output, KeyId key, uint32_t version, uint32_t value_bytes,
+                              std::string_view text) const {
   const uint64_t key_hash = hash_integer(key, tenant_secret_);
   const ValueHeader header{mask_version(version, key_hash), static_cast<uint32_t>(key_hash)};
   output.append(reinterpret_cast<const char*>(&header), sizeof(header));
-  generate_body(key_hash, version, value_bytes,
+  generate_body(key_hash, version, value_bytes, text,
                 [&](size_t, std::string_view block) { output.append(block); });
 }
 
-ValueCheck ItemFormat::verify_value(std::string_view value, KeyId key, uint32_t value_bytes) const {
+ValueCheck ItemFormat::verify_value(std::string_view value, KeyId key, uint32_t value_bytes,
+                                    std::string_view text) const {
   if (value.size() < sizeof(ValueHeader)) return {ValueStatus::kCorrupt};
   const uint64_t key_hash = hash_integer(key, tenant_secret_);
   const ValueHeader header = read_header(value);
@@ -89,7 +113,7 @@ ValueCheck ItemFormat::verify_value(std::string_view value, KeyId key, uint32_t 
   if (value.size() != value_bytes) return {ValueStatus::kCorrupt};
   const uint32_t version = mask_version(header.masked_version, key_hash);
   bool is_equal = true;
-  generate_body(key_hash, version, value_bytes, [&](size_t offset, std::string_view block) {
+  generate_body(key_hash, version, value_bytes, text, [&](size_t offset, std::string_view block) {
     is_equal &= value.substr(offset).starts_with(block);
   });
   return {is_equal ? ValueStatus::kIntact : ValueStatus::kCorrupt, version};
@@ -99,13 +123,13 @@ void ItemFormat::append_value(std::string& output, const Tenant& tenant, KeyId k
   if (const Source& source = get_source(tenant, key); source.corpus) {
     output += source.corpus->at(key - source.first_key);
   } else {
-    append_value(output, key, version, get_value_bytes(tenant, key));
+    append_value(output, key, version, get_value_bytes(tenant, key), source.text);
   }
 }
 
 ValueCheck ItemFormat::verify_value(std::string_view value, const Tenant& tenant, KeyId key) const {
   const Source& source = get_source(tenant, key);
-  if (!source.corpus) return verify_value(value, key, get_value_bytes(tenant, key));
+  if (!source.corpus) return verify_value(value, key, get_value_bytes(tenant, key), source.text);
   return {value == source.corpus->at(key - source.first_key) ? ValueStatus::kIntact : ValueStatus::kCorrupt};
 }
 

@@ -1,7 +1,8 @@
 // Self-describing keys and values, so that a reply can be verified without storing what was sent.
 //
 // A value is its version (4 bytes), a fingerprint of its tenant and key (4 bytes), and a pseudorandom body
-// that depends on all three. No compressor or dictionary can shrink it. Thread-safe.
+// that depends on all three. No compressor or dictionary can shrink it, unless the body is taken from a text.
+// Thread-safe.
 #pragma once
 
 #include <cstdint>
@@ -31,10 +32,12 @@ class ItemFormat {
   void append_key(std::string& output, KeyId key) const;
   bool matches_key(std::string_view text, KeyId key) const;
 
-  // `value_bytes` is between kMinValueBytes and kMaxValueBytes.
-  void append_value(std::string& output, KeyId key, uint32_t version, uint32_t value_bytes) const;
+  // `value_bytes` is between kMinValueBytes and kMaxValueBytes. `text` is empty, or as in Source.
+  void append_value(std::string& output, KeyId key, uint32_t version, uint32_t value_bytes,
+                    std::string_view text = {}) const;
   // kIntact means that append_value produced `value` for this tenant and `key`.
-  ValueCheck verify_value(std::string_view value, KeyId key, uint32_t value_bytes) const;
+  ValueCheck verify_value(std::string_view value, KeyId key, uint32_t value_bytes,
+                          std::string_view text = {}) const;
 
   // These use the size or the corpus's record that `tenant` has for `key`.
   void append_value(std::string& output, const Tenant& tenant, KeyId key, uint32_t version) const;

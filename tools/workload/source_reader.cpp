@@ -4,6 +4,7 @@
 #include <boost/math/special_functions/erf.hpp>
 #include <numbers>
 
+#include "tools/workload/generated_text.h"
 #include "tools/workload/request_stream.h"
 #include "tools/workload/workload_parsers.h"
 
@@ -102,8 +103,8 @@ void record_surge_phase(Tenant& tenant, uint32_t phase_index) {
 }  // namespace
 
 std::vector<std::string_view> add_source_keys(std::vector<std::string_view> keys) {
-  keys.insert(keys.end(),
-              {"value_size", "value_sigma", "max_value_size", "ttl", "on_miss", "trace", "corpus", "phase"});
+  keys.insert(keys.end(), {"value_size", "value_sigma", "max_value_size", "values", "ttl", "on_miss", "trace",
+                           "corpus", "phase"});
   return add_traffic_keys(std::move(keys));
 }
 
@@ -138,6 +139,9 @@ Source SourceReader::read_items(TableReader& reader) {
   auto max_bytes = std::max<uint32_t>(kDefaultMaxValueBytes, std::ranges::max(medians));
   reader.read_value("max_value_size", max_bytes, make_size_parser(kMinValueBytes, kMaxValueBytes));
   source.value_sizes = std::make_shared<std::vector<uint32_t>>(make_value_sizes(medians, sigma, max_bytes));
+  bool is_json = false;
+  reader.read_value("values", is_json, make_choice_parser<bool>({"random", "json"}));
+  if (is_json) source.text = get_generated_text();
   Duration ttl{};
   reader.read_value("ttl", ttl, restrict_range(parse_duration, "1s", "1d"));
   source.ttl_seconds = static_cast<uint32_t>(std::ceil(to_seconds(ttl) * options_.slowdown));
@@ -162,6 +166,8 @@ void SourceReader::read_corpus(TableReader& reader, const Tenant& tenant, Source
   if (reader.has_key("value_size") || reader.has_key("value_sigma") || reader.has_key("max_value_size")) {
     reader.report_error("corpus",
                         "a corpus sets the value sizes; remove value_size, value_sigma and max_value_size");
+  } else if (reader.has_key("values")) {
+    reader.report_error("values", "give corpus or values, not both");
   } else if (std::ranges::count(tenant.sources, source.corpus, &Source::corpus) != 0) {
     reader.report_error("corpus",
                         "two sources of a tenant have this corpus, so a record would have two keys");

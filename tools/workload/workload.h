@@ -64,6 +64,7 @@ struct Source {
   bool fills_misses = true;  // A set follows each miss.
   // Equally likely sizes. Each key keeps the one that its hash selects.
   std::shared_ptr<const std::vector<uint32_t>> value_sizes;
+  std::string_view text;  // If not empty, the bodies of values are slices of it, and so compressible.
   std::shared_ptr<const Trace> trace;
   // If set, the key `first_key + index` has the record `index` as its value, and value_sizes has all their
   // sizes.
@@ -107,6 +108,21 @@ struct Database {
   uint32_t concurrency = 1;  // Further reads wait in a queue.
 };
 
+// Each server's emulated link to its peers. Clients do not use it.
+struct Link {
+  Duration round_trip{};
+  Duration mean_jitter{};                                     // Of an exponential extra round-trip time.
+  uint64_t bytes_per_second = 1'250'000'000;                  // In each direction.
+  Duration max_queue_delay = std::chrono::milliseconds(100);  // A packet that would wait longer is dropped.
+};
+
+// Servers whose hosts are descheduled at random times, independently of each other.
+struct HostPauses {
+  std::vector<uint32_t> server_indexes;
+  double time_share = 0;  // Above 0 and below 1.
+  Duration mean_duration{};
+};
+
 struct Workload {
   std::string name;
   std::string description;
@@ -120,6 +136,8 @@ struct Workload {
   Duration idle_age = kDefaultIdleAge;
   bool is_concurrent = false;
   std::optional<Database> database;  // Without one, a miss is filled at once.
+  std::optional<Link> link;          // Without one, the servers use loopback.
+  std::optional<HostPauses> pauses;
   std::vector<Phase> phases;
   std::vector<Tenant> tenants;
 

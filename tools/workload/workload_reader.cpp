@@ -23,7 +23,8 @@ constexpr uint64_t kMaxWorkloadBytes = 4 * kMiB;
 constexpr size_t kMaxTenants = 20'000;
 constexpr size_t kMaxPhases = 64;
 constexpr size_t kMaxSources = 64;
-constexpr double kMaxTenantSeconds = 1e7;  // Bounds the memory of the time series.
+constexpr uint32_t kMaxLinkedServers = 250;  // Their addresses are in one /24 network.
+constexpr double kMaxTenantSeconds = 1e7;    // Bounds the memory of the time series.
 
 class WorkloadReader {
  public:
@@ -35,10 +36,10 @@ class WorkloadReader {
   }
 
   Result<Workload> read_workload() {
-    TableReader root(
-        file_, file_.get_root(), "the top level",
-        {"description", "purpose", "seed", "servers", "page_size", "worker_threads", "compression",
-         "injected_latency", "idle_age", "execution", "measure_from", "database", "phase", "tenant"});
+    TableReader root(file_, file_.get_root(), "the top level",
+                     {"description", "purpose", "seed", "servers", "page_size", "worker_threads",
+                      "compression", "injected_latency", "idle_age", "execution", "measure_from", "database",
+                      "link", "pause", "phase", "tenant"});
     root.require_keys({"servers", "phase", "tenant"});
     root.read_value("description", workload_.description, parse_text);
     root.read_value("purpose", workload_.purpose, parse_text);
@@ -55,6 +56,8 @@ class WorkloadReader {
     root.read_value("execution", workload_.is_concurrent,
                     make_choice_parser<bool>({"sequential", "concurrent"}));
     if (root.has_key("database")) read_database(root);
+    if (root.has_key("link")) read_link(root);
+    if (root.has_key("pause")) read_pauses(root);
     read_phases(root);
     for (const toml::table* table : root.get_tables("tenant")) {
       if (!file_.get_error()) read_group(*table);
@@ -78,6 +81,31 @@ class WorkloadReader {
     reader.read_value("latency", database.latency, restrict_range(parse_duration, "1us", "1s"));
     reader.read_value("concurrency", database.concurrency, make_count_parser("1", "1000000"));
     database.latency = to_duration(to_seconds(database.latency) * options_.slowdown);
+  }
+
+  void read_link(TableReader& root) {
+    TableReader reader(file_, root.get_table("link"), "[link]", {"round_trip", "jitter", "rate", "queue"});
+    Link& link = workload_.link.emplace();
+    reader.read_value("round_trip", link.round_trip, restrict_range(parse_duration, "0", "1s"));
+    reader.read_value("jitter", link.mean_jitter, restrict_range(parse_duration, "0", "1s"));
+    reader.read_value("rate", link.bytes_per_second, restrict_range(parse_rate, "1Mbit/s", "100Gbit/s"));
+    reader.read_value("queue", link.max_queue_delay, restrict_range(parse_duration, "1ms", "10s"));
+    link.bytes_per_second =
+        static_cast<uint64_t>(static_cast<double>(link.bytes_per_second) / options_.slowdown);
+    if (workload_.server_count > kMaxLinkedServers) {
+      root.report_error("link", "a workload with a link has at most {} servers, but servers is {}",
+                        kMaxLinkedServers, workload_.server_count);
+    }
+  }
+
+  void read_pauses(TableReader& root) {
+    TableReader reader(file_, root.get_table("pause"), "[pause]", {"servers", "share", "duration"});
+    reader.require_keys({"servers", "share", "duration"});
+    HostPauses& pauses = workload_.pauses.emplace();
+    pauses.server_indexes = list_servers(reader, kMaxTenants);
+    if (pauses.server_indexes.empty()) reader.report_error("servers", "servers lists no server");
+    reader.read_value("share", pauses.time_share, make_real_parser("0.001", "0.9"));
+    reader.read_value("duration", pauses.mean_duration, restrict_range(parse_duration, "1ms", "10s"));
   }
 
   void read_phases(TableReader& root) {
@@ -173,8 +201,8 @@ class WorkloadReader {
     }
   }
 
-  // Returns up to `count` servers. Without a `servers` key, groups get all servers round-robin.
-  std::vector<uint32_t> read_servers(TableReader& reader, uint32_t count) {
+  // Returns the first `count` of the servers that the key `servers` lists.
+  std::vector<uint32_t> list_servers(TableReader& reader, uint32_t count) const {
     std::vector<std::pair<uint32_t, uint32_t>> ranges;
     reader.read_list("servers", ranges, [this](const std::string& text) {
       return parse_server_range(text, workload_.server_count);
@@ -184,8 +212,14 @@ class WorkloadReader {
       for (uint32_t server = first; server <= last && servers.size() < count; ++server)
         servers.push_back(server);
     }
-    while (ranges.empty() && servers.size() < count)
-      servers.push_back(next_server_++ % workload_.server_count);
+    return servers;
+  }
+
+  // Returns up to `count` servers. Without a `servers` key, groups get all servers round-robin.
+  std::vector<uint32_t> read_servers(TableReader& reader, uint32_t count) {
+    std::vector<uint32_t> servers = list_servers(reader, count);
+    if (!servers.empty()) return servers;
+    while (servers.size() < count) servers.push_back(next_server_++ % workload_.server_count);
     return servers;
   }
 

@@ -19,9 +19,10 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Counters, gets, misses, coalesced_misses, unf
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(TenantResult, index, name, group, role, phases, database_reads,
                                    memory_bytes, remote_bytes, first_added_page_seconds,
                                    first_remote_page_seconds, stored_items, evicted_items)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(SystemResult, name, tenants, get_latencies, max_send_delay_seconds,
-                                   first_error, configured_bytes, peak_resident_bytes, peak_private_bytes,
-                                   cpu_seconds, audit)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(SystemResult, name, tenants, get_latencies,
+                                                max_send_delay_seconds, first_error, configured_bytes,
+                                                peak_resident_bytes, peak_private_bytes, cpu_seconds,
+                                                peer_bytes, audit)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(RunResult, workload, purpose, fingerprint, server_count, tenant_count,
                                    interval_seconds, phases, systems)
 

@@ -85,6 +85,7 @@ struct SystemResult {
   uint64_t peak_resident_bytes = 0;  // Sum of RSS over its processes.
   uint64_t peak_private_bytes = 0;   // Sum of anonymous RSS, which excludes shared code.
   double cpu_seconds = 0;
+  uint64_t peer_bytes = 0;  // That emulated links delivered during the phases.
   std::string audit;  // kExactAudit, the output of a failed `memtide audit`, or empty if there was none.
 };
 

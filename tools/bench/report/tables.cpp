@@ -75,15 +75,15 @@ std::string format_resource_table(const RunResult& run) {
   const auto format_mebibytes = [](uint64_t bytes) {
     return bytes == 0 ? "-" : fmt::format("{} MiB", bytes / kMiB);
   };
-  std::vector<TextRow> rows = {{"system", "configured", "RSS", "private RSS", "CPU", "first page",
-                                "first remote", "evicted", "donor misses", "audit"}};
+  std::vector<TextRow> rows = {{"system", "configured", "RSS", "private RSS", "CPU", "peer bytes",
+                                "first page", "first remote", "evicted", "donor misses", "audit"}};
   for (const SystemResult& system : run.systems) {
     if (system.get_latencies.empty()) continue;
     const Summary summary = summarize_system(run, system);
     rows.push_back({system.name, format_mebibytes(system.configured_bytes),
                     format_mebibytes(system.peak_resident_bytes), format_mebibytes(system.peak_private_bytes),
                     system.cpu_seconds > 0 ? fmt::format("{:.1f} s", system.cpu_seconds) : "-",
-                    format_seconds(summary.first_added_page_seconds),
+                    format_mebibytes(system.peer_bytes), format_seconds(summary.first_added_page_seconds),
                     format_seconds(summary.first_remote_page_seconds), format_percent(summary.evicted_share),
                     format_points(summary.donor_miss_ratio_rise), format_audit(system)});
   }

@@ -6,7 +6,9 @@
 #include <future>
 
 #include "base/units.h"
+#include "tools/bench/link/process_pauser.h"
 #include "tools/bench/optimum/optimum.h"
+#include "tools/bench/systems/emulated_network.h"
 #include "tools/bench/systems/monitor.h"
 #include "tools/bench/systems/server_group.h"
 
@@ -21,13 +23,35 @@ constexpr int kLoggedProgressSeconds = 5;
 // A system that is prefilled and ready for the phases.
 struct RunningSystem {
   std::string name;
-  std::unique_ptr<ServerGroup> servers;  // Null for given endpoints.
+  std::unique_ptr<EmulatedNetwork> network;  // Null unless memtide runs a workload with a link.
+  std::unique_ptr<ServerGroup> servers;      // Null for given endpoints.
+  PauseSchedules pause_schedules;            // For each process of `servers`, or empty.
   Deployment deployment;
   uint64_t configured_bytes = 0;
   std::unique_ptr<LoadGenerator> generator;
 };
 
 bool is_memtide_system(const std::string& system_name) { return parse_trading_mode(system_name).has_value(); }
+
+SystemResult run_system_phases(const Workload& workload, const RunningSystem& system,
+                               const LoadOptions& options, TimePoint start) {
+  const std::vector<pid_t> pids = system.servers ? system.servers->list_pids() : std::vector<pid_t>();
+  std::vector<std::jthread> pausers;
+  for (size_t index = 0; index < system.pause_schedules.size(); ++index) {
+    if (const auto& schedule = system.pause_schedules[index]) {
+      pausers.push_back(start_process_pauser(pids[index], *schedule));
+    }
+  }
+  const auto get_peer_bytes = [&] { return system.network ? system.network->get_peer_bytes() : 0; };
+  const uint64_t initial_peer_bytes = get_peer_bytes();
+  Monitor monitor(workload, system.deployment, options.list_tenant_indexes(workload), pids, start);
+  SystemResult result = system.generator->run_phases(start);
+  result.peer_bytes = get_peer_bytes() - initial_peer_bytes;
+  monitor.finish_sampling(result);
+  result.name = system.name;
+  result.configured_bytes = system.configured_bytes;
+  return result;
+}
 
 // Prints each system's database reads per second until all `results` are ready.
 void show_progress(const Workload& workload, const std::vector<RunningSystem>& systems, TimePoint start,
@@ -57,21 +81,15 @@ void show_progress(const Workload& workload, const std::vector<RunningSystem>& s
 
 std::vector<SystemResult> run_workload_phases(const Workload& workload,
                                               const std::vector<RunningSystem>& systems,
-                                              const LoadOptions& options, TimePoint start) {
+                                              const LoadOptions& options, TimePoint start,
+                                              bool prints_progress) {
   std::vector<std::future<SystemResult>> futures;
   futures.reserve(systems.size());
   for (const RunningSystem& system : systems) {
-    futures.push_back(std::async(std::launch::async, [&] {
-      Monitor monitor(workload, system.deployment, options.list_tenant_indexes(workload),
-                      system.servers ? system.servers->list_pids() : std::vector<pid_t>(), start);
-      SystemResult result = system.generator->run_phases(start);
-      monitor.finish_sampling(result);
-      result.name = system.name;
-      result.configured_bytes = system.configured_bytes;
-      return result;
-    }));
+    futures.push_back(
+        std::async(std::launch::async, [&] { return run_system_phases(workload, system, options, start); }));
   }
-  show_progress(workload, systems, start, futures);
+  if (prints_progress) show_progress(workload, systems, start, futures);
   std::vector<SystemResult> results;
   results.reserve(futures.size());
   for (auto& future : futures) results.push_back(future.get());
@@ -105,7 +123,7 @@ class Comparison {
 
  private:
   Result<> start_system(const std::string& name) {
-    fmt::print(stderr, "Starting and prefilling {}\n", name);
+    if (options_.prints_progress) fmt::print(stderr, "Starting and prefilling {}\n", name);
     RunningSystem system{.name = name,
                          .servers = std::make_unique<ServerGroup>(options_.log_directory / name)};
     const Result<TradingMode> mode = parse_trading_mode(name);
@@ -122,9 +140,22 @@ class Comparison {
 
   Result<> start_memtide(RunningSystem& system, TradingMode mode) const {
     system.configured_bytes = workload_.get_total_bytes();
-    return system.servers->start_memtide(options_.executable, make_server_configs(workload_, mode))
-        .map([&](const std::vector<Config>& configs) {
-          system.deployment = make_deployment(workload_, configs);
+    system.pause_schedules = make_pause_schedules(workload_, Clock::now());
+    std::vector<Config> configs = make_server_configs(workload_, mode);
+    // All servers stop at once, so a drain would only wait for its timeout.
+    for (Config& config : configs) config.node.shutdown_timeout = {};
+    std::vector<std::vector<std::string>> command_prefixes;
+    if (workload_.link) {
+      auto network = EmulatedNetwork::create(*workload_.link, system.pause_schedules,
+                                             static_cast<size_t>(mode), system.servers->get_directory());
+      if (!network) return tl::unexpected(network.error());
+      system.network = std::move(*network);
+      system.network->configure_servers(configs);
+      command_prefixes = system.network->list_command_prefixes();
+    }
+    return system.servers->start_memtide(options_.executable, std::move(configs), std::move(command_prefixes))
+        .map([&](const std::vector<Config>& started_configs) {
+          system.deployment = make_deployment(workload_, started_configs);
         });
   }
 
@@ -145,6 +176,11 @@ class Comparison {
         pool.max_value_bytes = std::max(pool.max_value_bytes, server.max_value_bytes);
       }
       servers = {pool};
+    } else if (workload_.pauses) {
+      const PauseSchedules schedules = make_pause_schedules(workload_, Clock::now());
+      for (const Tenant& tenant : workload_.tenants) {
+        system.pause_schedules.push_back(schedules[tenant.server_index]);
+      }
     }
     if (auto matched = match_memtide_memory(servers); !matched) return matched;
     for (const MemcachedOptions& server : servers) system.configured_bytes += server.memory_mib * kMiB;
@@ -178,8 +214,8 @@ class Comparison {
   }
 
   void run_started_systems() {
-    std::vector<SystemResult> results =
-        run_workload_phases(workload_, running_systems_, options_.load, Clock::now() + kStartDelay);
+    std::vector<SystemResult> results = run_workload_phases(
+        workload_, running_systems_, options_.load, Clock::now() + kStartDelay, options_.prints_progress);
     for (size_t index = 0; index < results.size(); ++index) {
       const RunningSystem& system = running_systems_[index];
       if (is_memtide_system(system.name)) record_memtide_memory(results[index].peak_private_bytes);
@@ -228,7 +264,12 @@ class Comparison {
 }  // namespace
 
 Result<RunResult> compare_systems(const Workload& workload, const ComparisonOptions& options) {
-  return Comparison(workload, options).run_systems();
+  const auto run_comparison = [&] {
+    const Result<> entered = workload.link ? enter_client_namespace(options.log_directory) : Result<>();
+    return entered.and_then([&] { return Comparison(workload, options).run_systems(); });
+  };
+  // On a thread of its own, so that the caller stays in its network namespace.
+  return std::async(std::launch::async, run_comparison).get();
 }
 
 Result<SystemResult> drive_deployment(const Workload& workload, const Deployment& deployment,
@@ -246,7 +287,9 @@ Result<SystemResult> drive_deployment(const Workload& workload, const Deployment
   }
   std::vector<RunningSystem> systems;
   systems.push_back({.name = system_name, .deployment = deployment, .generator = std::move(*generator)});
-  return std::move(run_workload_phases(workload, systems, options, Clock::now() + delay).front());
+  return std::move(
+      run_workload_phases(workload, systems, options, Clock::now() + delay, /*prints_progress=*/true)
+          .front());
 }
 
 }  // namespace memtide::bench

@@ -23,9 +23,9 @@ struct ComparisonOptions {
   // If set, results of static, pooled and optimum are stored here and reused for the same workload.
   std::filesystem::path cache_directory;
   LoadOptions load;
+  bool prints_progress = true;  // To stderr.
 };
 
-// Prints progress to stderr.
 Result<RunResult> compare_systems(const Workload& workload, const ComparisonOptions& options);
 
 // Prefills, waits until `start_unix_seconds` if it is set, and runs the phases. Prints progress to stderr.

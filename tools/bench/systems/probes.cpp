@@ -16,18 +16,24 @@ namespace {
 
 constexpr auto kProbeTimeout = std::chrono::seconds(1);
 
+// Returns the lines of /proc/PID/status that are sizes, in bytes.
+std::map<std::string, uint64_t> read_memory_sizes(pid_t pid) {
+  std::map<std::string, uint64_t> sizes;
+  std::ifstream status(fmt::format("/proc/{}/status", pid));
+  for (std::string name, text; std::getline(status, name, ':') && std::getline(status, text);) {
+    if (text.ends_with(" kB")) sizes[name] = std::stoull(text) * kKiB;
+  }
+  return sizes;
+}
+
 }  // namespace
 
 ProcessUsage measure_processes(std::span<const pid_t> pids) {
-  static const auto kPageBytes = static_cast<uint64_t>(sysconf(_SC_PAGESIZE));
   ProcessUsage usage;
   for (const pid_t pid : pids) {
-    uint64_t total_pages = 0;
-    uint64_t resident_pages = 0;
-    uint64_t file_pages = 0;
-    std::ifstream(fmt::format("/proc/{}/statm", pid)) >> total_pages >> resident_pages >> file_pages;
-    usage.resident_bytes += resident_pages * kPageBytes;
-    usage.private_bytes += (resident_pages - file_pages) * kPageBytes;
+    auto sizes = read_memory_sizes(pid);
+    usage.resident_bytes += sizes["VmRSS"];
+    usage.private_bytes += sizes["RssAnon"] + sizes["RssShmem"];
     clockid_t clock_id{};
     if (timespec time{}; clock_getcpuclockid(pid, &clock_id) == 0 && clock_gettime(clock_id, &time) == 0) {
       usage.cpu_seconds += static_cast<double>(time.tv_sec) + static_cast<double>(time.tv_nsec) * 1e-9;
@@ -36,14 +42,7 @@ ProcessUsage measure_processes(std::span<const pid_t> pids) {
   return usage;
 }
 
-uint64_t measure_peak_resident_bytes(pid_t pid) {
-  std::ifstream status(fmt::format("/proc/{}/status", pid));
-  for (std::string word; status >> word && word != "VmHWM:";) {
-  }
-  uint64_t peak_kib = 0;
-  status >> peak_kib;
-  return peak_kib * kKiB;
-}
+uint64_t measure_peak_resident_bytes(pid_t pid) { return read_memory_sizes(pid)["VmHWM"]; }
 
 Result<ServerStats> fetch_stats(const HostPort& address) {
   boost::asio::ip::tcp::iostream stream;

@@ -16,7 +16,7 @@ namespace memtide::bench {
 
 struct ProcessUsage {
   uint64_t resident_bytes = 0;
-  uint64_t private_bytes = 0;  // Anonymous resident memory.
+  uint64_t private_bytes = 0;  // Resident memory that is anonymous or in a memfd.
   double cpu_seconds = 0;
 };
 

@@ -54,14 +54,18 @@ std::string audit_fleet(const std::filesystem::path& executable, const HostPort&
   return audit ? std::string(kExactAudit) : audit.error();
 }
 
-Result<std::vector<Config>> ServerGroup::start_memtide(const std::filesystem::path& executable,
-                                                       std::vector<Config> configs) {
+Result<std::vector<Config>> ServerGroup::start_memtide(
+    const std::filesystem::path& executable, std::vector<Config> configs,
+    std::vector<std::vector<std::string>> command_prefixes) {
   for (const Config& config : configs) {
     if (auto truncated = write_file(directory_ / (config.node.name + ".log"), ""); !truncated) {
       return tl::unexpected(truncated.error());
     }
   }
-  auto fleet = LocalFleet::start({.executable = executable, .directory = directory_, .servers = configs});
+  auto fleet = LocalFleet::start({.executable = executable,
+                                  .directory = directory_,
+                                  .servers = configs,
+                                  .command_prefixes = std::move(command_prefixes)});
   if (!fleet) return tl::unexpected(fleet.error());
   fleet_ = std::move(*fleet);
   for (size_t index = 0; index < configs.size(); ++index) configs[index] = fleet_->get_config(index);

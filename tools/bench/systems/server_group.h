@@ -1,4 +1,4 @@
-// The server processes of one system under test, on loopback. Not thread-safe. The processes die with the
+// The server processes of one system under test. Not thread-safe. The processes die with the
 // thread that started them.
 #pragma once
 
@@ -37,8 +37,10 @@ class ServerGroup {
   explicit ServerGroup(std::filesystem::path directory) : directory_(std::move(directory)) {}
 
   // Returns `configs` with their ports, once all servers that trade have joined. Call it at most once.
+  // `command_prefixes` is that of LocalFleetOptions.
   Result<std::vector<Config>> start_memtide(const std::filesystem::path& executable,
-                                            std::vector<Config> configs);
+                                            std::vector<Config> configs,
+                                            std::vector<std::vector<std::string>> command_prefixes = {});
   // Returns the addresses once all servers answer.
   Result<std::vector<HostPort>> start_memcached(const std::vector<MemcachedOptions>& servers);
   // Like start_memcached, for any programs that take `-p PORT` and answer `stats`.
