@@ -12,7 +12,7 @@
 BUILD_DIRECTORY ?= build
 CMAKE_OPTIONS ?=
 JOBS ?= $(shell packaging/count-jobs.sh)
-LINT_PATHS ?= src/ tools/ tests/
+LINT_PATHS ?= src tools tests
 # Each pytest worker runs a fleet of its own, which uses about half a core on average.
 PYTEST_WORKERS ?= $(shell echo $$(($(JOBS) / 2 + 1)))
 # Debian's Python modules are installed for this interpreter.
@@ -22,6 +22,7 @@ INSTALL_PACKAGES := packaging/install-packages.sh
 CONFIGURE := cmake -S . -B $(BUILD_DIRECTORY) -G Ninja --log-level=WARNING $(CMAKE_OPTIONS)
 BUILD := cmake --build $(BUILD_DIRECTORY) --parallel $(JOBS)
 CPP_FILES = $(shell find src tools tests -name '*.h' -o -name '*.cpp')
+LINT_FILES = $(filter $(addsuffix %,$(LINT_PATHS)),$(filter %.cpp,$(CPP_FILES)))
 
 .PHONY: all demo test build-tests run-tests fuzz package lint lint-format lint-scripts lint-cpp format clean
 .NOTPARALLEL:
@@ -81,7 +82,8 @@ lint-cpp:
 	cmake -S . -B $(BUILD_DIRECTORY)/lint -G Ninja --log-level=WARNING -DCMAKE_CXX_COMPILER=clang++-19 \
 	  -DMEMTIDE_BUILD_FUZZERS=ON -DCMAKE_OPTIMIZE_DEPENDENCIES=ON
 	ninja -C $(BUILD_DIRECTORY)/lint -t targets all | grep -o '^[^/].*\.pb\.h' | xargs ninja -C $(BUILD_DIRECTORY)/lint
-	run-clang-tidy-22 -p $(BUILD_DIRECTORY)/lint -j $(JOBS) -quiet $(foreach path,$(LINT_PATHS),'/$(path).*(?<=\.cpp)$$')
+	@printf '%s\n' $(LINT_FILES) \
+	  | xargs -P $(JOBS) -n 1 clang-tidy-22 -p $(BUILD_DIRECTORY)/lint --quiet --experimental-custom-checks
 
 format:
 	@$(INSTALL_PACKAGES) lint
