@@ -13,11 +13,15 @@ constexpr uint64_t kChunkBytes = 2 * kMiB;
 
 }  // namespace
 
-void ArenaPopulator::populate_pages(PageIndex first_page, uint32_t page_count) {
+void ArenaPopulator::add_pages(PageIndex first_page, uint32_t page_count) {
   const std::scoped_lock lock(mutex_);
   mark_pages(first_page, page_count, /*is_pending=*/true);
   next_page_ = std::min(next_page_, first_page);
-  if (is_running_) return;
+}
+
+void ArenaPopulator::start_population() {
+  const std::scoped_lock lock(mutex_);
+  if (is_running_ || next_page_ >= pending_pages_.size()) return;
   try {
     thread_ = std::jthread([this](const std::stop_token& stop) { populate_pending_pages(stop); });
     is_running_ = true;

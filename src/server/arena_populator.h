@@ -14,7 +14,10 @@ class ArenaPopulator {
  public:
   explicit ArenaPopulator(const PageArena& arena) : arena_(arena) {}
 
-  void populate_pages(PageIndex first_page, uint32_t page_count);
+  void add_pages(PageIndex first_page, uint32_t page_count);
+  // Populates the added pages. Each growth of the heap then waits for one chunk of them, so call it after the
+  // tenants' metadata has been allocated.
+  void start_population();
   // Returns the pages' memory to the kernel before it returns.
   void discard_pages(PageIndex first_page, uint32_t page_count);
 

@@ -88,7 +88,8 @@ class ControlLoop final : private ControlPlane::Host {
     transport_->send_datagram(address, std::move(bytes));
   }
   void populate_pages(PageIndex first_page, uint32_t page_count) override {
-    populator_.populate_pages(first_page, page_count);
+    populator_.add_pages(first_page, page_count);
+    post_task([this] { populator_.start_population(); });
   }
   void discard_pages(PageIndex first_page, uint32_t page_count) override {
     populator_.discard_pages(first_page, page_count);
