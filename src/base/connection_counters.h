@@ -8,10 +8,11 @@
 
 namespace memtide {
 
-// Cumulative, except for the first two members.
+// Cumulative, except for the first three members.
 struct ConnectionCounters {
   uint64_t open_connections = 0;
   uint64_t buffered_bytes = 0;
+  uint64_t pending_writes = 0;  // Delayed writes that other connections' writes of their keys wait for.
   uint64_t accepted_connections = 0;
   uint64_t rejected_connections = 0;  // Over max_connections, or over the tenant's share of descriptors.
   uint64_t denied_connections = 0;    // Not in the allow list.

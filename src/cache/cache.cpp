@@ -70,6 +70,8 @@ MaintenanceStatus Cache::run_maintenance(TimePoint now, UnixSeconds unix_now) {
 
 void Cache::add_waiter(std::function<void()> callback) { waiters_->add_waiter(std::move(callback)); }
 
+uint64_t Cache::hash_key(std::string_view key) const { return store_->hash_key(key); }
+
 void Cache::wake_waiters() { waiters_->notify_waiters(); }
 
 bool Cache::has_stalled_writer() const { return space_->has_waiting_writer(); }

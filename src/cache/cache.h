@@ -9,6 +9,7 @@
 #include <functional>
 #include <memory>
 #include <span>
+#include <string_view>
 
 #include "base/cache_statistics.h"
 #include "base/clock.h"
@@ -91,6 +92,8 @@ class Cache {
   void set_keeps_unread_writes(bool is_enabled);
   // While true, all items are evicted in the order of their last use.
   void set_lru_order(bool is_enabled);
+  // As CacheAccess::prepare_operations does.
+  uint64_t hash_key(std::string_view key) const;
   CacheUsage get_usage(TimePoint now) const;
   CacheCounters get_counters() const;
 

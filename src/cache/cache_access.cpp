@@ -306,6 +306,15 @@ bool CacheAccess::would_miss(const Operation& operation) {
   return lookup.state != Lookup::State::kNeedsRead;
 }
 
+TimePoint CacheAccess::find_write_time(const Operation& operation) {
+  static_assert(AccessTimes::kMaxLead <= kMaxWriteTimeError);
+  Item item;
+  const Lookup lookup =
+      find_item_unlocked({.opcode = Opcode::kGet, .key = operation.key, .hash = operation.hash}, item);
+  if (!lookup.is_found()) return TimePoint::min();
+  return store_.access_times.get_write_time(item.cas, now_).value_or(TimePoint::min());
+}
+
 [[gnu::noinline]] void CacheAccess::execute_command(const Operation& operation, OperationResult& result) {
   result.status = Status::kNeedsRemoteRead;
   if (!is_mutation(operation)) {  // Most gets with options change nothing, and so need no lock.
@@ -389,10 +398,11 @@ void CacheAccess::finish_command(const Operation& operation, const Lookup& looku
   result.was_accessed = lookup.is_found() && was_read(lookup.entry);
   const OperationOptions* options = operation.options;
   if (options != nullptr && options->reports_idle_time && lookup.is_found()) {
-    result.idle_seconds = store_.access_times.get_idle_seconds(operation.hash, result.item.cas, unix_now_);
+    result.idle_seconds =
+        store_.access_times.get_idle_seconds(operation.hash, result.item.cas, now_, unix_now_);
   }
   if (options != nullptr && options->new_cas && is_write)
-    store_.access_times.record_write(operation.hash, unix_now_);
+    store_.access_times.record_write(operation.hash, now_, unix_now_);
 
   if ((opcode == Opcode::kGet || opcode == Opcode::kTouch) &&
       (options == nullptr || !options->skips_access_update)) {

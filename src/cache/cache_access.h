@@ -48,6 +48,8 @@ class AccessClient {
 
 class CacheAccess {
  public:
+  static constexpr Duration kMaxWriteTimeError = std::chrono::milliseconds(10);
+
   struct ValuePieces {
     // kOk with at least one piece, kNeedsRemoteRead (see start_value_read), kWouldBlock, or kNotFound if the
     // rest of the value is lost.
@@ -79,6 +81,10 @@ class CacheAccess {
   // True if the prepared get would miss or return kPendingMarker, without a remote read first. For a get
   // that may create the item, the marker is a hit. It counts as no access.
   bool would_miss(const Operation& operation);
+  // When the item of the prepared operation's key got its CAS token, or up to kMaxWriteTimeError later.
+  // TimePoint::min() if the item is absent or remote, or if a client has chosen the token. It counts as no
+  // access.
+  TimePoint find_write_time(const Operation& operation);
 
   // Does what execute_operation would for the leading `operations` that are plain gets with a local record or
   // a certain miss, in a faster loop. Returns their number, which can be 0. It stops once `results` is full

@@ -102,8 +102,7 @@ CacheAccess::WriteStatus CacheAccess::write_record(Write& write, IndexSlot& slot
 }
 
 uint64_t CacheAccess::take_cas_token(uint64_t hash) {
-  return store_.index.get_lock(hash).take_cas_token(
-      store_.access_times.make_cas_token(worker_index_, unix_now_));
+  return store_.index.get_lock(hash).take_cas_token(store_.access_times.make_cas_token(worker_index_, now_));
 }
 
 void CacheAccess::assign_cas_token(const Write& write) {

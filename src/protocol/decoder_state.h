@@ -13,6 +13,13 @@ enum class WireProtocol : uint8_t { kUnknown, kText, kBinary };
 
 // A plain value: restoring a copy and decoding the same bytes again yields the same requests.
 struct DecoderState {
+  // Skips the rest of the incomplete request's value. The next input starts at `value_offset`.
+  void discard_streamed_value() {
+    discard_bytes = value_bytes - streamed_bytes + (protocol == WireProtocol::kText ? 2 : 0);
+    streamed_bytes = 0;
+    scanned_bytes = 0;
+  }
+
   // Set by the caller.
   uint32_t max_value_bytes = 0;
   bool requires_authentication = false;  // Only requests that authenticate are decoded.

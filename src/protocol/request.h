@@ -82,6 +82,7 @@ class RequestBatch {
     }
     return {*std::construct_at(&requests_[size_]), *std::construct_at(&operations_[size_])};
   }
+  const Request& get_staged_request() const { return requests_[size_]; }
   Operation& get_staged_operation() { return operations_[size_]; }
   void commit_request() { ++size_; }
   // For requests that are not frequent. The arguments are copies, since they can be the staged slot.

@@ -143,6 +143,7 @@ TEST_P(DifferentialTest, RepliesAgreeWithMemcached) {
     ASSERT_NO_FATAL_FAILURE(compare_replies(Dialect::kText, items, reference_items))
         << "before round " << round;
     if (is_remote) demote_all_items(harness_);
+    harness_.advance_time(std::chrono::milliseconds(2));  // CAS tokens follow the clock.
 
     const std::string commands =
         generator.generate_commands(dialect, kCommandsPerRound, parse_cas_tokens(items));

@@ -3,15 +3,11 @@
 #include <gmock/gmock.h>
 #include <sys/resource.h>
 
-#include <boost/asio/io_context.hpp>
-#include <boost/asio/post.hpp>
-#include <boost/asio/steady_timer.hpp>
 #include <deque>
 #include <future>
 #include <thread>
 
-#include "frontend/frontend.h"
-#include "tests/frontend/session_client.h"
+#include "tests/frontend/endpoint_fixture.h"
 #include "tests/frontend/tcp_client.h"
 #include "tests/support/wait_until.h"
 
@@ -20,140 +16,6 @@ namespace {
 
 using std::chrono::milliseconds;
 using testing::HasSubstr;
-
-struct ReadGate {
-  std::atomic<bool> is_open{true};
-  std::atomic<int> started_count{0};
-  std::atomic<int> max_completed_count{INT32_MAX};
-};
-
-// Completes reads only while the gate is open.
-class GatedReader final : public PageReader {
- public:
-  GatedReader(boost::asio::io_context& context, FakeNetwork& network, ReadGate& gate)
-      : context_(context), network_(network), gate_(gate) {}
-
-  void start_reads(std::span<PageRead> reads, std::function<void()> on_complete) override {
-    auto reader = std::make_shared<FakeReader>(network_);
-    reader->start_reads(reads, {});
-    poll_gate(++gate_.started_count, [reader, on_complete = std::move(on_complete)] {
-      reader->deliver_reads();
-      on_complete();
-    });
-  }
-
- private:
-  void poll_gate(int read_number, std::function<void()> on_open) {
-    auto timer = std::make_shared<boost::asio::steady_timer>(context_, milliseconds(1));
-    timer->async_wait(
-        [this, timer, read_number, on_open = std::move(on_open)](const boost::system::error_code&) {
-          if (gate_.is_open && read_number <= gate_.max_completed_count) {
-            on_open();
-          } else {
-            poll_gate(read_number, on_open);
-          }
-        });
-  }
-
-  boost::asio::io_context& context_;
-  FakeNetwork& network_;
-  ReadGate& gate_;
-};
-
-uint16_t listen_on_free_port(TenantEndpoint& endpoint) {
-  const ListeningSockets sockets = open_listening_sockets({"127.0.0.1", 0}).value();
-  endpoint.set_sockets(sockets);
-  return sockets.front()->get_address().port();
-}
-
-// Each takes 21 bytes, and has no reply.
-std::string make_quiet_gets(int count) {
-  std::string requests;
-  for (int index = 0; index < count; ++index) requests += "mg absent q Oopaque\r\n";
-  return requests;
-}
-
-// Two tenants on one worker.
-class EndpointTest : public testing::Test {
- protected:
-  void store_remote_item() {
-    TestClient(harness_).set("remote", "r");
-    demote_all_items(harness_);
-  }
-
-  // Returns a request for `count` copies of a 500 KB value of the second tenant.
-  std::string make_large_retrieval(int count) {
-    TestClient(large_harness_).set("k", std::string(500'000, 'v'));
-    std::string request = "get";
-    for (int index = 0; index < count; ++index) request += " k";
-    return request + "\r\n";
-  }
-
-  // After a stall, an overtaken write is followed by `part_count` parts of 15 KB, and then by the close.
-  void expect_lookahead_finds_close(size_t part_count) {
-    constexpr size_t kPartBytes = 15'000;
-    gate_.is_open = false;
-    const TcpClient current(port_);
-    const TcpClient late(port_);
-    late.send_bytes("mg remote u\r\n");
-    ASSERT_TRUE(wait_until([&] { return gate_.started_count == 1; }));
-    ASSERT_TRUE(
-        late.send_bytes(fmt::format("ms k 3 q\r\nold\r\n{}ms oversized 750000\r\n", make_quiet_gets(2000))));
-    std::this_thread::sleep_for(milliseconds(50));
-    EXPECT_EQ(current.send_request("ms k 3\r\nnew\r\n"), "HD\r\n");
-    const TimePoint stall_end = Clock::now();
-    const uint64_t initial_bytes = endpoint_->get_counters().bytes_read;
-    gate_.is_open = true;
-    // The parts stand for bytes that the receive window holds back until the server reads.
-    ASSERT_TRUE(wait_until([&] { return endpoint_->get_counters().bytes_read > initial_bytes; }));
-    for (size_t index = 0; index < part_count; ++index) {
-      std::this_thread::sleep_for(milliseconds(3));
-      ASSERT_TRUE(late.send_bytes(std::string(kPartBytes, 'v')));
-    }
-    std::this_thread::sleep_for(milliseconds(50));
-    late.shut_down_sending();
-    late.receive_until_closed();
-    if (Clock::now() - stall_end >= std::chrono::seconds(1))
-      GTEST_SKIP() << "The lookahead's 1 s has passed.";
-    EXPECT_EQ(current.send_request("mg k v\r\nmn\r\n", "MN\r\n"), "EN\r\nMN\r\n");
-  }
-
-  // Fills the write history of the first tenant, if a request is pending and `max_buffered` is 4 MiB.
-  void fill_write_history(int batch_count = 150) const {
-    const TcpClient writer(port_);
-    for (int batch = 0; batch < batch_count; ++batch) {
-      std::string deletes;
-      for (int index = 0; index < 1000; ++index)
-        deletes += fmt::format("delete {}:{} noreply\r\n", batch, index);
-      ASSERT_EQ(writer.send_request(deletes + "mn\r\n"), "MN\r\n");
-    }
-  }
-
-  TenantConfig config_{.name = "carts"};
-  CacheHarness harness_{kTieredCache};
-  CacheHarness large_harness_{{.page_bytes = kMiB, .local_pages = 32}};
-  // Serves the writers that wait for space.
-  std::jthread maintenance_thread_{[this](const std::stop_token& stop) {
-    while (!stop.stop_requested()) {
-      if (large_harness_.get_cache().has_stalled_writer()) {
-        large_harness_.serve_blocked_client();
-      } else {
-        std::this_thread::sleep_for(milliseconds(1));
-      }
-    }
-  }};
-  ReadGate gate_;
-  std::atomic<boost::asio::io_context*> worker_context_{nullptr};
-  Frontend frontend_{NodeConfig{}, [this](boost::asio::io_context& context) {
-                       worker_context_ = &context;
-                       return std::make_unique<GatedReader>(context, harness_.get_network(), gate_);
-                     }};
-  std::unique_ptr<TenantEndpoint> endpoint_ = frontend_.open_endpoint(config_, share_cache(harness_));
-  std::unique_ptr<TenantEndpoint> large_endpoint_ =
-      frontend_.open_endpoint(config_, share_cache(large_harness_));
-  const uint16_t port_ = listen_on_free_port(*endpoint_);
-  const uint16_t large_port_ = listen_on_free_port(*large_endpoint_);
-};
 
 TEST_F(EndpointTest, DestructionEndsTheWaitOfAParkedConnection) {
   const TcpClient client(port_);
@@ -187,6 +49,17 @@ TEST_F(EndpointTest, AnswersEverythingSentBeforeAHalfClose) {
   client.shut_down_sending();
   EXPECT_EQ(client.receive_until_closed(), "VA 1\r\nr\r\nMN\r\n");
   EXPECT_EQ(endpoint_->get_counters().open_connections, 0);
+}
+
+TEST_F(EndpointTest, AnswersTheRequestsAfterUrgentData) {
+  const TcpClient client(port_);
+  EXPECT_EQ(client.send_request("mn\r\n"), "MN\r\n");
+  run_on_worker([&] {
+    client.send_bytes("mn\r\n");
+    client.send_urgent_byte();
+    client.send_bytes("mg absent\r\n");
+  });
+  EXPECT_EQ(client.receive_until("EN\r\n"), "MN\r\nEN\r\n");
 }
 
 TEST_F(EndpointTest, LongPipelineOfMixedSizesKeepsItsOrder) {
@@ -230,252 +103,6 @@ TEST_F(EndpointTest, RemoteReadDelaysNoOtherConnection) {
   EXPECT_EQ(TcpClient(port_).send_request("ms local 1\r\nl\r\n"), "HD\r\n");
   gate_.is_open = true;
   EXPECT_EQ(suspended.receive_until("l\r\n"), "MN\r\nVA 1\r\nr\r\nVA 1\r\nl\r\n");
-}
-
-// The abandoned requests wait behind a remote read. The longer tails hold the close back in the client's
-// kernel.
-TEST_F(EndpointTest, AbandonedWriteNeverOverwritesANewerOne) {
-  store_remote_item();
-  const TcpClient current(port_);
-  for (const int tail_count : {0, 1, 3000, 20'000}) {
-    std::string requests = "delete k noreply\r\nset k 0 0 3 noreply\r\nold\r\n";
-    for (int index = 0; index < tail_count; ++index) requests += "mg absent q Oopaque\r\n";
-    requests += "set last 0 0 3 noreply\r\nold\r\n";
-    gate_.is_open = false;
-    const int started_count = gate_.started_count;
-    const TcpClient late(port_);
-    late.send_bytes("mg remote u\r\n");
-    ASSERT_TRUE(wait_until([&] { return gate_.started_count > started_count; }));
-    ASSERT_TRUE(late.send_bytes(requests));
-    EXPECT_EQ(current.send_request("ms k 3 q\r\nnew\r\nms last 3\r\nnew\r\n"), "HD\r\n");
-    late.shut_down_sending();
-    gate_.is_open = true;
-    late.receive_until_closed();
-    EXPECT_EQ(current.send_request("mg k v\r\nmg last v\r\nmn\r\n", "MN\r\n"), "EN\r\nEN\r\nMN\r\n")
-        << tail_count;
-  }
-}
-
-// The abandoned backlog waits behind a remote read. Its last part comes later than the longest backlog delay,
-// 20 ms, as after a lost packet. The overtaken write is in the first part, or in the last.
-TEST_F(EndpointTest, DelayedRestOfAStalledBacklogOverwritesNoNewerWrite) {
-  store_remote_item();
-  const TcpClient current(port_);
-  const std::string write = "ms k 3 q\r\nold\r\n";
-  const std::string backlog = make_quiet_gets(2000);
-  for (const auto& [first_part, last_part] : {std::pair(write + backlog + "mg abs", std::string("ent q\r\n")),
-                                              std::pair(backlog + "mg abs", "ent q\r\n" + write)}) {
-    gate_.is_open = false;
-    const int started_count = gate_.started_count;
-    const TcpClient late(port_);
-    late.send_bytes("mg remote u\r\n");
-    ASSERT_TRUE(wait_until([&] { return gate_.started_count > started_count; }));
-    ASSERT_TRUE(late.send_bytes(first_part));
-    std::this_thread::sleep_for(milliseconds(50));
-    EXPECT_EQ(current.send_request("ms k 3\r\nnew\r\n"), "HD\r\n");
-    gate_.is_open = true;
-    std::this_thread::sleep_for(milliseconds(60));
-    late.send_bytes(last_part);
-    late.shut_down_sending();
-    late.receive_until_closed();
-    EXPECT_EQ(current.send_request("mg k v\r\nmn\r\n", "MN\r\n"), "EN\r\nMN\r\n") << last_part;
-  }
-}
-
-TEST_F(EndpointTest, StalledBacklogWhoseRestNeverComesIsStored) {
-  store_remote_item();
-  const std::string requests = "ms k 3\r\nown\r\nmg k v\r\nmn\r\n" + make_quiet_gets(2000);
-  gate_.is_open = false;
-  const TcpClient late(port_);
-  late.send_bytes("mg remote\r\n");
-  ASSERT_TRUE(wait_until([&] { return gate_.started_count == 1; }));
-  ASSERT_TRUE(late.send_bytes(requests + "mg abs"));
-  std::this_thread::sleep_for(milliseconds(50));
-  EXPECT_EQ(TcpClient(port_).send_request("ms k 5\r\nother\r\n"), "HD\r\n");
-  gate_.is_open = true;
-  EXPECT_EQ(late.receive_until("MN\r\n"), "HD\r\nHD\r\nVA 3\r\nown\r\nMN\r\n");
-}
-
-// The last write is not in doubt once the socket has stayed empty for the longest backlog delay, 20 ms.
-TEST_F(EndpointTest, BacklogDatesNoWriteThatFollowsItLater) {
-  const TcpClient closing(large_port_);
-  const TcpClient other(large_port_);
-  closing.send_bytes("ms page 40000 q\r\n" + std::string(40'000, 'v') + "\r\n");
-  ASSERT_TRUE(wait_until([&] { return other.send_request("mg page\r\n") == "HD\r\n"; }));
-  std::this_thread::sleep_for(milliseconds(25));
-  EXPECT_EQ(other.send_request("ms k 3\r\nold\r\n"), "HD\r\n");
-  closing.send_bytes("ms k 3 q\r\nnew\r\n");
-  closing.shut_down_sending();
-  EXPECT_EQ(closing.receive_until_closed(), "");
-  EXPECT_EQ(other.send_request("mg k v\r\nmn\r\n", "MN\r\n"), "VA 3\r\nnew\r\nMN\r\n");
-}
-
-class ConsecutiveConnectionTest : public EndpointTest {
- protected:
-  // The first connection sends `early_requests` before its accept, and `late_requests` after the second has
-  // sent a set of "k". Both close, and run in their order. Returns the reply to a get of "k".
-  std::string run_connections(const std::string& early_requests, const std::string& late_requests) {
-    store_remote_item();
-    gate_.max_completed_count = 0;
-    const ListeningSockets sockets = open_listening_sockets({"127.0.0.1", 0}).value();
-    const uint16_t port = sockets.front()->get_address().port();
-    const TcpClient first(port);
-    first.send_bytes("mg remote u\r\n" + early_requests);
-    endpoint_->set_sockets(sockets);
-    EXPECT_TRUE(wait_until([&] { return gate_.started_count == 1; }));
-    const TcpClient reader(port);
-    EXPECT_EQ(reader.send_request("mn\r\n"), "MN\r\n");
-    const TcpClient second(port);
-    second.send_bytes("mg remote u\r\nset k 0 0 1 noreply\r\n2\r\n");
-    second.shut_down_sending();
-    EXPECT_TRUE(wait_until([&] { return gate_.started_count == 2; }));
-    first.send_bytes(late_requests);
-    first.shut_down_sending();
-    for (const TcpClient* client : {&first, &second}) {
-      ++gate_.max_completed_count;
-      EXPECT_EQ(client->receive_until_closed(), "HD\r\n");
-    }
-    return reader.send_request("mg k v\r\nmn\r\n", "MN\r\n");
-  }
-};
-
-TEST_F(ConsecutiveConnectionTest, WriteThatPrecedesItsAcceptOvertakesNoLaterOne) {
-  EXPECT_EQ(run_connections("set k 0 0 1 noreply\r\n1\r\n", ""), "VA 1\r\n2\r\nMN\r\n");
-}
-
-TEST_F(ConsecutiveConnectionTest, WriteThatEndsAfterItsAcceptOvertakes) {
-  EXPECT_EQ(run_connections("set k 0 0 1 noreply\r\n", "3\r\n"), "EN\r\nMN\r\n");
-}
-
-// No write follows the backlog, so only a timer can find the socket empty after it.
-TEST_F(EndpointTest, BacklogOfAQuietTenantDatesNoLaterWrite) {
-  store_remote_item();
-  gate_.is_open = false;
-  const TcpClient closing(port_);
-  const TcpClient other(port_);
-  closing.send_bytes("mg remote\r\n");
-  ASSERT_TRUE(wait_until([&] { return gate_.started_count == 1; }));
-  ASSERT_TRUE(closing.send_bytes(make_quiet_gets(2000) + "mn\r\n"));
-  EXPECT_EQ(other.send_request("ms k 3\r\nold\r\n"), "HD\r\n");
-  gate_.is_open = true;
-  EXPECT_EQ(closing.receive_until("MN\r\n"), "HD\r\nMN\r\n");
-  for (int count = 0; count < 5; ++count) {  // The worker runs its timers between these.
-    std::this_thread::sleep_for(milliseconds(25));
-    EXPECT_EQ(other.send_request("mn\r\n"), "MN\r\n");
-  }
-  closing.send_bytes("ms k 3 q\r\nnew\r\n");
-  closing.shut_down_sending();
-  EXPECT_EQ(closing.receive_until_closed(), "");
-  EXPECT_EQ(other.send_request("mg k v\r\nmn\r\n", "MN\r\n"), "VA 3\r\nnew\r\nMN\r\n");
-}
-
-// The write of `first` finds the client open. It closes behind another backlog during the second remote read.
-TEST_F(EndpointTest, LookaheadForOneWriteVouchesForNoLaterOne) {
-  store_remote_item();
-  gate_.max_completed_count = 0;
-  const TcpClient current(port_);
-  const TcpClient late(port_);
-  late.send_bytes("mg remote u\r\n");
-  ASSERT_TRUE(wait_until([&] { return gate_.started_count == 1; }));
-  ASSERT_TRUE(
-      late.send_bytes("ms first 1 q\r\n1\r\nmg remote u\r\nms k 3 q\r\nold\r\n" + make_quiet_gets(2000)));
-  EXPECT_EQ(current.send_request("ms first 1\r\n2\r\n"), "HD\r\n");
-  gate_.max_completed_count = 1;
-  ASSERT_TRUE(wait_until([&] { return gate_.started_count == 2; }));
-  ASSERT_TRUE(late.send_bytes(make_quiet_gets(20'000)));
-  late.shut_down_sending();
-  EXPECT_EQ(current.send_request("ms k 3\r\nnew\r\n"), "HD\r\n");
-  gate_.max_completed_count = INT32_MAX;
-  late.receive_until_closed();
-  EXPECT_EQ(current.send_request("mg k v\r\nmn\r\n", "MN\r\n"), "EN\r\nMN\r\n");
-}
-
-TEST_F(EndpointTest, RunningPipelineDatesNoWriteThatFollowsIt) {
-  store_remote_item();
-  std::string pipeline = "mg remote\r\n";
-  for (int index = 0; index < 12; ++index) pipeline += "mg absent q\r\n";
-  gate_.is_open = false;
-  const TcpClient closing(port_);
-  const TcpClient other(port_);
-  closing.send_bytes(pipeline);
-  ASSERT_TRUE(wait_until([&] { return gate_.started_count == 1; }));
-  EXPECT_EQ(other.send_request("ms k 3\r\nold\r\n"), "HD\r\n");
-  closing.send_bytes("ms k 3 q\r\nnew\r\n");
-  closing.shut_down_sending();
-  gate_.is_open = true;
-  EXPECT_EQ(closing.receive_until_closed(), "HD\r\n");
-  EXPECT_EQ(other.send_request("mg k v\r\nmn\r\n", "MN\r\n"), "VA 3\r\nnew\r\nMN\r\n");
-}
-
-TEST_F(EndpointTest, LookaheadAfterAStallFollowsASteadySender) {
-  store_remote_item();
-  expect_lookahead_finds_close(50);
-}
-
-TEST_F(EndpointTest, FullWriteHistoryDoesNotShortenTheLookahead) {
-  config_.max_buffered_bytes = 4 * kMiB;
-  endpoint_->update_config(config_);
-  // These 1.4 MB exceed three quarters of what the history leaves, but not half of `max_buffered`.
-  std::string line = "get";
-  for (int index = 0; index < 750; ++index) line += " product:12345678901";
-  std::deque<TcpClient> stalled;
-  for (int index = 0; index < 95; ++index) stalled.emplace_back(port_).send_bytes(line);
-  fill_write_history();
-  store_remote_item();
-  expect_lookahead_finds_close(1);
-}
-
-TEST_F(EndpointTest, FullWriteHistoryClosesNoConnectionWithinHalfOfMaxBuffered) {
-  config_.max_buffered_bytes = 4 * kMiB;
-  endpoint_->update_config(config_);
-  std::string line = "get";
-  for (int index = 0; index < 750; ++index) line += " product:12345678901";
-  std::deque<TcpClient> stalled;
-  for (int index = 0; index < 122; ++index) stalled.emplace_back(port_).send_bytes(line);
-  fill_write_history(300);
-  std::this_thread::sleep_for(milliseconds(1500));
-  EXPECT_EQ(endpoint_->get_counters().evicted_connections, 0);
-}
-
-TEST_F(EndpointTest, LookaheadBuffersNothingOnceTheCloseHasArrived) {
-  store_remote_item();
-  gate_.max_completed_count = 0;
-  const TcpClient current(port_);
-  const TcpClient late(port_);
-  late.send_bytes("mg remote u\r\n");
-  ASSERT_TRUE(wait_until([&] { return gate_.started_count == 1; }));
-  const std::string backlog = "ms k 3 q\r\nold\r\nmg remote u\r\n" + make_quiet_gets(2000) + "mg abs";
-  ASSERT_TRUE(late.send_bytes(backlog));
-  std::this_thread::sleep_for(milliseconds(50));
-  EXPECT_EQ(current.send_request("ms k 3\r\nnew\r\n"), "HD\r\n");
-  const uint64_t expected_bytes = endpoint_->get_counters().bytes_read + backlog.size();
-  gate_.max_completed_count = 1;
-  EXPECT_TRUE(wait_until([&] { return endpoint_->get_counters().bytes_read == expected_bytes; }));
-  std::atomic<bool> has_sent_rest{false};
-  boost::asio::post(*worker_context_.load(), [&] {  // The worker reads nothing between these calls.
-    late.send_bytes("ent q\r\n");
-    late.shut_down_sending();
-    std::this_thread::sleep_for(milliseconds(50));
-    has_sent_rest = true;
-  });
-  EXPECT_TRUE(wait_until([&] { return has_sent_rest && gate_.started_count == 2; }));
-  EXPECT_EQ(endpoint_->get_counters().bytes_read, expected_bytes);
-  gate_.max_completed_count = INT32_MAX;
-  late.receive_until_closed();
-}
-
-TEST_F(EndpointTest, OpenConnectionStoresItsBacklogOverNewerWrites) {
-  store_remote_item();
-  std::string requests = "ms k 3 q\r\nown\r\n";
-  for (int index = 0; index < 20'000; ++index) requests += "mg absent q Oopaque\r\n";
-  gate_.is_open = false;
-  const TcpClient late(port_);
-  late.send_bytes("mg remote\r\n");
-  ASSERT_TRUE(wait_until([&] { return gate_.started_count == 1; }));
-  ASSERT_TRUE(late.send_bytes(requests + "mg k v\r\nmn\r\n"));
-  EXPECT_EQ(TcpClient(port_).send_request("ms k 5\r\nother\r\n"), "HD\r\n");
-  gate_.is_open = true;
-  EXPECT_EQ(late.receive_until("MN\r\n"), "HD\r\nVA 3\r\nown\r\nMN\r\n");
 }
 
 TEST_F(EndpointTest, RepliesWaitForAtMostOneRemoteRead) {
@@ -716,20 +343,6 @@ TEST_F(EndpointTest, StalledShortLinesStayWithinTheBound) {
     return counters.evicted_connections > 0 && counters.buffered_bytes <= config_.max_buffered_bytes;
   }));
   EXPECT_EQ(idle.send_request("mn\r\n"), "MN\r\n");
-}
-
-// An incomplete request makes the history keep every key. The stalled lines alone would fit.
-TEST_F(EndpointTest, WriteHistoryCountsAgainstTheBufferBound) {
-  config_.max_buffered_bytes = 4 * kMiB;
-  endpoint_->update_config(config_);
-  std::string line = "get";
-  for (int index = 0; index < 750; ++index) line += " product:12345678901";
-  std::deque<TcpClient> stalled;
-  for (int index = 0; index < 150; ++index) stalled.emplace_back(port_).send_bytes(line);
-  ASSERT_TRUE(wait_until([&] { return endpoint_->get_counters().bytes_read == 150 * line.size(); }));
-  ASSERT_LT(endpoint_->get_counters().buffered_bytes, config_.max_buffered_bytes);
-  fill_write_history();
-  EXPECT_TRUE(wait_until([&] { return endpoint_->get_counters().buffered_bytes < 2 * kMiB; }));
 }
 
 TEST_F(EndpointTest, IdleTimeoutSparesActiveAndSuspendedConnections) {

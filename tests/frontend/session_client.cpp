@@ -47,10 +47,12 @@ std::string SessionClient::send_request(std::string_view request, size_t chunk_b
   std::string replies;
   for (unread_request_ = request; !unread_request_.empty() && !is_closed();) {
     input_.append(unread_request_.substr(0, chunk_bytes));
+    record_read();
     unread_request_.remove_prefix(std::min(chunk_bytes, unread_request_.size()));
     do {
       replies += run_turn();
-    } while (!needs_input() && !is_closed() && !is_awaiting_fill() && !waits_for_lender());
+    } while (!needs_input() && !is_closed() && !is_awaiting_fill() && !is_awaiting_write() &&
+             !waits_for_lender());
     peak_input_bytes_ = std::max(peak_input_bytes_, input_.size());
   }
   return replies;

@@ -35,7 +35,7 @@ class SessionClient : private PageReader, private ClientChannel {
 
   // Delivers `request` in chunks of `chunk_bytes`, and returns the replies. With `receives_values`, the
   // session can receive the rest of each value by itself. Returns early if a mutation waits for a suspect
-  // lender, or a get for a fill.
+  // lender, a write for another one, or a get for a fill.
   std::string send_request(std::string_view request, size_t chunk_bytes = SIZE_MAX,
                            bool receives_values = false);
   // Calls the session once, and returns its replies.
@@ -57,6 +57,16 @@ class SessionClient : private PageReader, private ClientChannel {
   bool has_revoked_credential() const { return session_.has_revoked_credential(); }
   void drop_remote_items() { session_.drop_remote_items(); }
   PendingFills& get_pending_fills() const { return context_.tenant.pending_fills; }
+  // Registers all writes of the input, as the connection does when it is delayed or in a round.
+  void register_writes(const WriteSequencer::Registration& registration) {
+    while (session_.register_writes(input_.get_bytes(), registration)) {
+    }
+  }
+  void withdraw_writes() { session_.withdraw_writes(); }
+  // The input has just grown.
+  void record_read() { session_.record_read(harness_.get_time()); }
+  TenantContext& get_tenant() const { return context_.tenant; }
+  bool is_awaiting_write() const { return state_ == Session::State::kAwaitsWrite; }
   void close_connection() { has_peer_closed_ = true; }
   bool is_awaiting_fill() const { return state_ == Session::State::kAwaitsFill; }
   TimePoint get_fill_deadline() const { return session_.get_fill_deadline(); }

@@ -1,11 +1,15 @@
 #include "tests/frontend/tcp_client.h"
 
 #include <arpa/inet.h>
+#include <linux/sockios.h>
+#include <sys/ioctl.h>
 #include <sys/socket.h>
 
 #include <array>
 #include <cerrno>
 #include <stdexcept>
+
+#include "tests/support/wait_until.h"
 
 namespace memtide {
 
@@ -22,6 +26,15 @@ bool TcpClient::connect_to_port(uint16_t port) const {
 }
 
 void TcpClient::shut_down_sending() const { shutdown(socket_.get_descriptor(), SHUT_WR); }
+
+void TcpClient::send_urgent_byte() const { send(socket_.get_descriptor(), "!", 1, MSG_OOB); }
+
+bool TcpClient::wait_until_acknowledged() const {
+  return wait_until([this] {
+    int byte_count = 0;
+    return ioctl(socket_.get_descriptor(), SIOCOUTQ, &byte_count) == 0 && byte_count == 0;
+  });
+}
 
 bool TcpClient::wait_until_readable() const {
   char byte = 0;

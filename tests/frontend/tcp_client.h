@@ -19,7 +19,10 @@ class TcpClient {
   bool connect_to_port(uint16_t port) const;
   // Returns false if the connection has failed.
   bool send_bytes(std::string_view bytes) const { return socket_.send_all(bytes); }
+  void send_urgent_byte() const;
   void shut_down_sending() const;
+  // Returns true once the server's kernel has everything that has been sent, including a close.
+  bool wait_until_acknowledged() const;
   // Waits for a byte without consuming it. Returns false after a timeout or the end of the stream.
   bool wait_until_readable() const;
   // Reads until the bytes end with `suffix`, or until the stream ends. Throws on a timeout.

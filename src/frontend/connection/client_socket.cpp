@@ -1,7 +1,7 @@
 #include "frontend/connection/client_socket.h"
 
+#include <linux/tcp.h>  // The C library's tcp_info lacks tcpi_min_rtt.
 #include <netinet/in.h>
-#include <netinet/tcp.h>
 #include <poll.h>
 #include <sys/ioctl.h>
 
@@ -66,21 +66,18 @@ size_t ClientSocket::count_readable_bytes() const {
   return ioctl(descriptor_, FIONREAD, &byte_count) == 0 ? byte_count : 0;
 }
 
-bool ClientSocket::has_peer_closed() const {
-  pollfd request{.fd = descriptor_, .events = POLLRDHUP};
-  return poll(&request, 1, 0) > 0;
-}
-
 void ClientSocket::acknowledge_input() const {
   const int is_enabled = 1;
   setsockopt(descriptor_, IPPROTO_TCP, TCP_QUICKACK, &is_enabled, sizeof(is_enabled));
 }
 
-Duration ClientSocket::get_idle_time() const {
+ClientSocket::Timing ClientSocket::get_timing() const {
   tcp_info info{};
   socklen_t info_bytes = sizeof(info);
   getsockopt(descriptor_, IPPROTO_TCP, TCP_INFO, &info, &info_bytes);
-  return std::chrono::milliseconds(std::min(info.tcpi_last_data_recv, info.tcpi_last_data_sent));
+  return {.time_since_receive = std::chrono::milliseconds(info.tcpi_last_data_recv),
+          .time_since_send = std::chrono::milliseconds(info.tcpi_last_data_sent),
+          .min_round_trip_time = std::chrono::microseconds(info.tcpi_min_rtt)};
 }
 
 ssize_t ClientSocket::send_parts(std::span<iovec> parts) const {

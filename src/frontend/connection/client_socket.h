@@ -13,6 +13,7 @@
 
 #include "base/address.h"
 #include "base/clock.h"
+#include "base/types.h"
 #include "frontend/session/connection_list.h"
 
 namespace memtide {
@@ -23,10 +24,14 @@ Duration measure_wall_clock_offset();
 // Owns the descriptor, and counts itself in the tenant's and the process's open connections.
 class ClientSocket {
  public:
-  ClientSocket(int descriptor, const IpAddress& address, ConnectionList& list,
+  // A socket with fewer unread bytes has an open receive window, so its client is not held back.
+  static constexpr size_t kMinBlockingBytes = 16 * kKiB;
+
+  ClientSocket(int descriptor, const IpAddress& address, uint64_t accept_index, ConnectionList& list,
                std::atomic<uint32_t>& tenant_count, std::atomic<uint32_t>& process_count)
       : descriptor_(descriptor),
         address_(address),
+        accept_index_(accept_index),
         list_(list),
         tenant_count_(tenant_count),
         process_count_(process_count) {
@@ -48,10 +53,12 @@ class ClientSocket {
 
   int get_descriptor() const { return descriptor_; }
   const IpAddress& get_address() const { return address_; }
+  // Counts the tenant's connections.
+  uint64_t get_accept_index() const { return accept_index_; }
 
   struct Receipt {
     ssize_t byte_count = 0;  // As recv returns it.
-    // When the last of the bytes arrived, for statistics only. The kernel merges packets that wait in the
+    // When the last of the bytes arrived. The kernel merges packets that wait in the
     // socket, so this can be the time of a later one. It is missing under kernel memory pressure.
     std::optional<Duration> wall_time;
   };
@@ -60,12 +67,16 @@ class ClientSocket {
   // Copies unread bytes to `buffer` and returns them. They stay in the socket.
   std::string_view peek_bytes(std::span<char> buffer) const;
   size_t count_readable_bytes() const;
-  // True if the end of the stream or a reset has arrived, even behind unread bytes.
-  bool has_peer_closed() const;
   // Sends a delayed acknowledgment now, which the client's kernel may be waiting for.
   void acknowledge_input() const;
-  // Since the kernel last received or transmitted data. A client that reads lets it transmit more.
-  Duration get_idle_time() const;
+
+  struct Timing {
+    Duration time_since_receive{};  // Of data, by the kernel.
+    Duration time_since_send{};     // A client that reads lets the kernel transmit more.
+    Duration min_round_trip_time{};
+  };
+
+  Timing get_timing() const;
 
   // Returns what sendmsg does.
   ssize_t send_parts(std::span<iovec> parts) const;
@@ -77,6 +88,7 @@ class ClientSocket {
  private:
   const int descriptor_;
   const IpAddress address_;
+  const uint64_t accept_index_;
   ConnectionList& list_;
   std::atomic<uint32_t>& tenant_count_;
   std::atomic<uint32_t>& process_count_;

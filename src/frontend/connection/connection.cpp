@@ -17,58 +17,69 @@ constexpr size_t kMaxReadBytes = 128 * kKiB;
 constexpr size_t kMinReadBytes = 4 * kKiB;
 // The system calls of a turn, in copied bytes.
 constexpr size_t kTurnWorkBytes = 16 * kKiB;
-// A socket with fewer unread bytes has an open receive window, so its client is not held back.
-constexpr size_t kMinBlockingBytes = 16 * kKiB;
 // The most that a client's kernel is taken to hold back.
 constexpr size_t kMaxReadAheadBytes = 8 * kMiB;
-// Bytes that a window has held back arrive within this time of the read that opens it.
-constexpr Duration kHeldBytesDelay = std::chrono::milliseconds(3);
-// The time for which a registered write may wait for the rest of its value.
-constexpr Duration kRegisteredValueTimeout = std::chrono::seconds(1);
-constexpr Duration kWriteRetryInterval = std::chrono::microseconds(300);
+// Unread bytes can wait for this long after the connection has emptied its socket.
+constexpr Duration kMaxBacklogGap = std::chrono::milliseconds(20);
 
 }  // namespace
 
-Connection::Connection(std::unique_ptr<ClientSocket> socket, const SessionContext& context,
-                       WorkerState& worker, RemoteWindow& remote_window, Session::Callbacks callbacks,
-                       std::function<void()> on_runnable)
+Connection::Connection(std::unique_ptr<ClientSocket> socket, const ConnectionContext& context,
+                       std::function<void()> on_remote_complete, std::function<void()> on_runnable)
     : socket_(std::move(socket)),
-      context_(context),
-      worker_(worker),
-      session_(context, *this, std::move(callbacks)),
-      remote_share_(remote_window, std::move(on_runnable)),
-      request_timer_(context.get_counters().request_states) {}
+      context_(context.session),
+      worker_(context.worker),
+      on_runnable_(std::move(on_runnable)),
+      waiter_(context.waits,
+              [this] {
+                if (!awaits_wakeup() || is_closed()) return;
+                resume();
+                on_runnable_();
+              }),
+      session_(context_, *this, {std::move(on_remote_complete), waiter_.get_callback()}),
+      read_ahead_(*this, session_, context.closes, context.waits,
+                  [this] {
+                    if (is_closed()) return;
+                    read_ahead_.update(Clock::now());
+                    on_runnable_();
+                  }),
+      remote_share_(context.remote_window, on_runnable_),
+      request_timer_(context_.get_counters().request_states) {}
 
-void Connection::record_events(uint32_t events) {
+void Connection::record_events(uint32_t events, TimePoint now) {
+  has_urgent_data_ |= (events & EPOLLPRI) != 0;
   has_close_event_ |= (events & (EPOLLRDHUP | EPOLLHUP | EPOLLERR)) != 0;
   is_readable_ |= (events & EPOLLIN) != 0 || has_close_event_;
-  if ((events & EPOLLIN) != 0) arrivals_.record_readable(worker_.poll_time);
+  if ((events & EPOLLIN) != 0) arrivals_.record_readable(now);
   is_writable_ |= (events & (EPOLLOUT | EPOLLHUP | EPOLLERR)) != 0;
   disable_unsent_limit_if_blocked();
+  if (!can_execute()) read_ahead_.update(now);
 }
 
 // A client that sends a whole pipeline before it reads would otherwise wait for the server, and the server
 // for it.
 void Connection::disable_unsent_limit_if_blocked() {
+  constexpr size_t kMinBlockingBytes = ClientSocket::kMinBlockingBytes;
   if (is_writable_ || !has_unsent_limit_ || count_readable_bytes(kMinBlockingBytes) < kMinBlockingBytes)
     return;
   has_unsent_limit_ = false;
   socket_->set_unsent_limit(false);
 }
 
-bool Connection::is_runnable() const {
-  if (is_closed() || is_suspended() || remote_share_.is_waiting() || !is_writable_) return false;
+bool Connection::can_execute() const {
+  if (is_closed() || is_delayed() || !is_writable_ || read_ahead_.is_in_round()) return false;
   return is_readable_ || has_short_write_ || state_ != Session::State::kNeedsInput;
 }
 
 RequestState Connection::get_request_state() const {
-  if (is_runnable()) return RequestState::kWorkerQueue;
+  if (can_execute()) return RequestState::kWorkerQueue;
   if (is_blocked()) return RequestState::kCacheSlot;
   if (is_awaiting_remote()) return RequestState::kRemoteRead;
   if (state_ == Session::State::kAwaitsWrite || session_.awaits_copy_lock())
     return RequestState::kPendingWrite;
   if (state_ == Session::State::kAwaitsFill) return RequestState::kFill;
   if (remote_share_.is_waiting()) return RequestState::kRemoteWindow;
+  if (read_ahead_.is_in_round()) return RequestState::kPendingWrite;
   return is_replying() || !input_.empty() ? RequestState::kClientSocket : RequestState::kIdle;
 }
 
@@ -100,10 +111,6 @@ void Connection::run_turn(TimePoint now, size_t work_bytes, size_t free_bytes) {
       send_replies(worker_.output, 0);
     }
   }
-  const bool awaits_client = !is_writable_ || (state_ == Session::State::kNeedsInput && !is_readable_);
-  if (!is_writable_ && !has_peer_closed()) session_.withdraw_writes();
-  delay_start_ =
-      awaits_client && !session_.has_registered_writes() ? TimePoint::max() : std::min(delay_start_, now);
   done_bytes += count_transferred_bytes() - initial_bytes;
   const bool is_idle = state_ == Session::State::kNeedsInput && is_writable_ && !is_readable_ &&
                        !session_.has_partial_value() && !has_long_line();
@@ -116,7 +123,19 @@ void Connection::run_turn(TimePoint now, size_t work_bytes, size_t free_bytes) {
     session_.release_copy_lock();
   }
   update_remote_share(free_bytes);
-  if (has_failed_ || (state_ == Session::State::kClosed && !has_short_write_)) close();
+  if (has_failed_ || (state_ == Session::State::kClosed && !has_short_write_)) return close();
+  if (state_ == Session::State::kAwaitsFill) waiter_.set_deadline(session_.get_fill_deadline());
+  if (is_drained()) read_ahead_.record_idle();
+  read_ahead_.update(now);
+}
+
+void Connection::run_read_ahead_step(TimePoint now) {
+  read_ahead_.run_step(now);
+  jobs_.add_work(kTurnWorkBytes);
+}
+
+bool Connection::may_have_backlog(TimePoint now) const {
+  return is_writable_ && !is_drained() && (!needs_input() || now - last_activity_time_ < kMaxBacklogGap);
 }
 
 // Receives and executes requests until the socket is exhausted or the turn has done enough. Returns the work
@@ -163,6 +182,8 @@ uint64_t Connection::count_transferred_bytes() const {
 void Connection::close() {
   socket_.reset();
   session_.withdraw_writes();
+  read_ahead_.stop();
+  waiter_.cancel_deadline();
   input_.release();
   output_.release();
   if (!is_awaiting_remote()) remote_share_.release_bytes();
@@ -173,7 +194,9 @@ void Connection::close() {
 bool Connection::is_inactive_for(Duration duration, TimePoint now) {
   if (now - last_activity_time_ < duration) return false;
   const bool is_ready = is_writable_ ? socket_->count_readable_bytes() > 0 : socket_->is_writable();
-  last_activity_time_ = is_ready ? now : std::max(last_activity_time_, now - socket_->get_idle_time());
+  const ClientSocket::Timing timing = is_ready ? ClientSocket::Timing() : socket_->get_timing();
+  last_activity_time_ =
+      std::max(last_activity_time_, now - std::min(timing.time_since_receive, timing.time_since_send));
   return now - last_activity_time_ >= duration;
 }
 
@@ -227,62 +250,46 @@ size_t Connection::receive_bytes(std::span<char> destination) {
       wall_time ? std::min(TimePoint(*wall_time - worker_.wall_clock_offset), now) : now;
   arrivals_.record_read(received_bytes, kernel_time, received_bytes < destination.size());
   if (received_bytes > 0) {
-    last_receive_time_ = now;
+    read_ahead_.record_read(received_bytes, kernel_time, now);
+    session_.record_read(kernel_time);
     request_timer_.record_arrival(kernel_time);
     session_.record_input(arrivals_.get_oldest_time());
   }
   // The end of the stream follows the readable bytes without another event.
-  is_readable_ = received_bytes == destination.size() || (has_close_event_ && received_bytes > 0);
+  is_readable_ =
+      received_bytes == destination.size() || ((has_close_event_ || has_urgent_data_) && received_bytes > 0);
   readable_bytes_ = subtract_saturating(readable_bytes_, received_bytes);
   context_.get_counters().bytes_read.add(received_bytes);
   return received_bytes;
 }
 
-size_t Connection::read_ahead() {
-  const size_t initial_bytes = input_.size();
-  const size_t max_tenant_bytes = context_.policy->get_config().max_buffered_bytes / 2;
-  while (is_readable_ && input_.size() < kMaxReadAheadBytes &&
-         context_.tenant.get_buffered_bytes() + (input_.size() - initial_bytes) < max_tenant_bytes) {
-    char* tail = worker_.input.reserve_tail(kMaxReadBytes);
-    const size_t received_bytes = receive_bytes({tail, kMaxReadBytes});
-    if (received_bytes > 0) input_.append({tail, received_bytes});
+ReadAhead::Source::Status Connection::get_status() const {
+  return {.is_delayed = is_delayed(),
+          .needs_input = needs_input(),
+          .has_blocked_replies = !is_writable_,
+          .has_unread_bytes = is_readable_,
+          .has_peer_closed = has_peer_closed(),
+          .arrival_time =
+              arrivals_.has_waiting_bytes() ? std::optional(arrivals_.get_oldest_time()) : std::nullopt};
+}
+
+// Without memory, it reads as little as a turn does.
+size_t Connection::extend_input() {
+  if (!is_readable_ || input_.size() >= kMaxReadAheadBytes || state_ == Session::State::kClosed) return 0;
+  const bool has_memory =
+      session_.is_authenticated() && context_.tenant.get_buffered_bytes() + input_.size() <
+                                         context_.policy->get_config().max_buffered_bytes / 2;
+  const size_t max_bytes = has_memory ? kMaxReadBytes : subtract_saturating(kMinReadBytes, input_.size());
+  if (max_bytes == 0) return 0;
+  char* tail = worker_.input.reserve_tail(max_bytes);
+  const size_t received_bytes = receive_bytes({tail, max_bytes});
+  if (received_bytes > 0) {
+    input_.append({tail, received_bytes});
+    socket_->acknowledge_input();
   }
-  const size_t new_bytes = input_.size() - initial_bytes;
-  if (new_bytes > 0) socket_->acknowledge_input();
-  if (state_ == Session::State::kNeedsInput && (new_bytes > 0 || has_ended_))
+  if (state_ == Session::State::kNeedsInput && (received_bytes > 0 || has_ended_))
     state_ = Session::State::kYielded;
-  unscanned_bytes_ += new_bytes;
-  return new_bytes;
-}
-
-void Connection::register_writes(TimePoint now, bool is_unordered) {
-  if ((!is_writable_ || is_waiting_for_client_input()) &&
-      now - last_receive_time_ > kRegisteredValueTimeout) {
-    session_.withdraw_writes();
-    delay_start_ = TimePoint::max();
-    return;
-  }
-  if (!is_writable_ || session_.awaits_round()) return;
-  read_ahead();
-  if (!session_.awaits_round()) register_received_writes(is_unordered);
-}
-
-void Connection::register_received_writes(bool is_unordered) {
-  if (has_peer_closed()) read_ahead();
-  delay_start_ = std::min(delay_start_, Clock::now());
-  session_.register_writes(input_.get_bytes(), std::exchange(unscanned_bytes_, 0), is_unordered);
-}
-
-bool Connection::search_for_close(TimePoint now, bool is_first_call) {
-  if (is_first_call) search_end_ = now + kHeldBytesDelay;
-  if (read_ahead() >= kSmallBufferBytes) search_end_ = now + kHeldBytesDelay;
-  return has_peer_closed() || now >= search_end_;
-}
-
-TimePoint Connection::get_deadline() {
-  if (is_closed()) return {};
-  return state_ == Session::State::kAwaitsFill ? session_.get_fill_deadline()
-                                               : Clock::now() + kWriteRetryInterval;
+  return received_bytes;
 }
 
 // Sends output_ and then `replies`, as far as the socket takes them.

@@ -17,6 +17,8 @@
 #include <vector>
 
 #include "frontend/connection/client_socket.h"
+#include "frontend/connection/read_ahead.h"
+#include "frontend/connection/waiter.h"
 #include "frontend/scheduling/arrival_tracker.h"
 #include "frontend/scheduling/remote_window.h"
 #include "frontend/scheduling/request_timer.h"
@@ -34,21 +36,34 @@ struct WorkerState {
   Duration slice_length{};  // A turn ends with the first request that finishes after this time.
 };
 
-class Connection final : private ClientChannel {
+// What the connections of one tenant on one worker share.
+struct ConnectionContext {
+  const SessionContext& session;
+  WorkerState& worker;
+  RemoteWindow& remote_window;
+  WaitQueue& waits;
+  CloseMonitor& closes;
+};
+
+class Connection final : private ClientChannel, private ReadAhead::Source {
  public:
   // A turn that is short of memory leaves about this much in the connection's buffers at most.
   static constexpr size_t kSmallBufferBytes = 16 * kKiB;
 
   // After `on_remote_complete` the owner calls resume, or destroys the connection. `on_runnable` reports that
   // is_runnable has become true by itself.
-  Connection(std::unique_ptr<ClientSocket> socket, const SessionContext& context, WorkerState& worker,
-             RemoteWindow& remote_window, Session::Callbacks callbacks, std::function<void()> on_runnable);
+  Connection(std::unique_ptr<ClientSocket> socket, const ConnectionContext& context,
+             std::function<void()> on_remote_complete, std::function<void()> on_runnable);
 
   // Records the epoll `events` of the socket.
-  void record_events(uint32_t events);
+  void record_events(uint32_t events, TimePoint now);
 
   // True if run_turn can make progress.
-  bool is_runnable() const;
+  bool is_runnable() const { return has_read_ahead_step() || can_execute(); }
+  // True if the next turn is one of ReadAhead. It executes nothing, and is allowed during any wait.
+  bool has_read_ahead_step() const { return read_ahead_.has_step() && !can_execute(); }
+  void run_read_ahead_step(TimePoint now);
+  // Requires !has_read_ahead_step().
   // Does about `work_bytes` of work. `free_bytes` is the memory that buffers may
   // still take. Without any, the connection reads little, and writes only if the socket has space.
   void run_turn(TimePoint now, size_t work_bytes, size_t free_bytes);
@@ -61,25 +76,19 @@ class Connection final : private ClientChannel {
   bool is_awaiting_remote() const { return state_ == Session::State::kAwaitsRemote; }
   // After a turn that ends so, the caller obtains a callback from Cache::add_waiter, which leads to resume.
   bool is_blocked() const { return state_ == Session::State::kBlocked; }
-  // After a turn that ends so, the caller calls resume after `on_fill`, or at the deadline.
-  bool is_awaiting_deadline() const {
-    return state_ == Session::State::kAwaitsFill || state_ == Session::State::kAwaitsWrite;
-  }
-  TimePoint get_deadline();
-  // When the connection last began to have requests that wait for the server, or TimePoint::max().
-  TimePoint get_delay_start() const { return delay_start_; }
-  // Reads ahead, and registers the writes in the input. See PendingWrites.
-  void register_writes(TimePoint now, bool is_unordered);
-  // Reads ahead after a pause. Returns true once the client's kernel is taken to hold back nothing more.
-  bool search_for_close(TimePoint now, bool is_first_call);
-  bool has_peer_closed() const override { return has_ended_ || has_close_event_; }
-  void register_received_writes(bool is_unordered);
-  bool has_input() const { return is_readable_ || !input_.empty(); }
-  bool has_registered_writes() const { return session_.has_registered_writes(); }
-  bool is_suspended() const { return is_awaiting_remote() || is_blocked() || is_awaiting_deadline(); }
+  bool awaits_callback() const { return is_awaiting_remote() || is_blocked(); }
   void resume() { state_ = Session::State::kYielded; }
 
-  // Closes the socket. The object must live on while is_suspended().
+  void join_round(std::shared_ptr<const CloseMonitor::Round> round, TimePoint now) {
+    read_ahead_.join_round(std::move(round), now);
+  }
+  bool has_peer_closed() const override { return has_ended_ || has_close_event_; }
+  // True if the connection has executed everything that has arrived.
+  bool is_drained() const { return needs_input() && input_.empty(); }
+  // True if the client's kernel may hold requests back, because the server has not read earlier ones.
+  bool may_have_backlog(TimePoint now) const;
+
+  // Closes the socket. The object must live on while awaits_callback().
   void close();
   bool is_closed() const { return socket_ == nullptr; }
   // Requires an open connection.
@@ -100,9 +109,7 @@ class Connection final : private ClientChannel {
   // True if the next turn would extend a long retrieval line, which cannot be executed in parts.
   bool has_long_line();
   // True if only the client can end the connection's wait.
-  bool is_waiting_for_client() const {
-    return !is_runnable() && !is_suspended() && !remote_share_.is_waiting();
-  }
+  bool is_waiting_for_client() const { return !is_runnable() && !is_delayed() && !read_ahead_.is_in_round(); }
   bool is_replying() const { return !is_writable_; }
   // Requires is_waiting_for_client(). True if the client has neither sent nor read for `duration`.
   bool is_inactive_for(Duration duration, TimePoint now);
@@ -112,7 +119,13 @@ class Connection final : private ClientChannel {
   }
 
  private:
-  bool is_waiting_for_client_input() const { return state_ == Session::State::kNeedsInput && !is_readable_; }
+  bool needs_input() const { return state_ == Session::State::kNeedsInput && !is_readable_; }
+  bool awaits_wakeup() const {
+    return state_ == Session::State::kAwaitsFill || state_ == Session::State::kAwaitsWrite;
+  }
+  // True if the connection waits for the server, but not for a turn.
+  bool is_delayed() const { return awaits_callback() || awaits_wakeup() || remote_share_.is_waiting(); }
+  bool can_execute() const;
   size_t process_input(TimePoint now, const Session::Limits& limits);
   uint64_t count_transferred_bytes() const;
   // Returns the buffer that has the input, or null if nothing has arrived.
@@ -121,8 +134,11 @@ class Connection final : private ClientChannel {
   void disable_unsent_limit_if_blocked();
   size_t count_readable_bytes(size_t max_bytes) override;
   size_t receive_bytes(std::span<char> destination) override;
-  // Returns the number of bytes that it has added to the input.
-  size_t read_ahead();
+  bool awaits_round() override { return read_ahead_.awaits_round(waiter_); }
+  Status get_status() const override;
+  const ClientSocket& get_socket() const override { return *socket_; }
+  size_t extend_input() override;
+  std::string_view get_input() const override { return input_.get_bytes(); }
   IpAddress get_peer_address() const override { return socket_->get_address(); }
   size_t send_replies(ReplyBuffer& replies, size_t repeatable_bytes) override;
   bool has_unsent_replies() const override { return has_short_write_; }
@@ -133,7 +149,10 @@ class Connection final : private ClientChannel {
   std::unique_ptr<ClientSocket> socket_;
   const SessionContext& context_;
   WorkerState& worker_;
+  const std::function<void()> on_runnable_;
+  Waiter waiter_;  // Ends kAwaitsFill and kAwaitsWrite.
   Session session_;
+  ReadAhead read_ahead_;
   RemoteWindow::Share remote_share_;
   Session::State state_ = Session::State::kNeedsInput;
   bool is_readable_ = false;
@@ -141,18 +160,15 @@ class Connection final : private ClientChannel {
   bool has_short_write_ = false;  // output_ is the rest of one, and not replies held for a remote read.
   bool has_unsent_limit_ = true;  // See ClientSocket::set_unsent_limit.
   bool has_close_event_ = false;
-  bool has_ended_ = false;            // The end of the stream has been read.
-  bool has_failed_ = false;           // The turn ends by closing the socket.
+  bool has_urgent_data_ = false;  // A read stops at its mark, so a short one does not show an empty socket.
+  bool has_ended_ = false;        // The end of the stream has been read.
+  bool has_failed_ = false;       // The turn ends by closing the socket.
   bool expects_large_value_ = false;  // The previous one was large, so the next read is short.
   size_t readable_bytes_ = 0;         // The socket has at least this many.
   JobTracker jobs_;
   RequestTimer request_timer_;
   ArrivalTracker arrivals_;
   TimePoint last_activity_time_ = Clock::now();
-  TimePoint delay_start_ = TimePoint::max();
-  TimePoint last_receive_time_;
-  TimePoint search_end_;
-  size_t unscanned_bytes_ = 0;
   ByteBuffer input_;
   ByteBuffer output_;
 };

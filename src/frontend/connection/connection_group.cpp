@@ -1,7 +1,5 @@
 #include "frontend/connection/connection_group.h"
 
-#include <sys/epoll.h>
-
 #include <algorithm>
 #include <chrono>
 #include <utility>
@@ -23,8 +21,6 @@ constexpr Duration kFullCheckInterval =
 // lines are bounded by their turns.
 constexpr Duration kIncompleteRequestTimeout = std::chrono::milliseconds(250);
 constexpr size_t kMaxKeptRequestBytes = kKiB;
-constexpr Duration kDelayCheckInterval = std::chrono::milliseconds(2);
-constexpr Duration kMinRegisteredDelay = std::chrono::milliseconds(5);
 
 // After this time a level starts no further turn, even in a longer slice.
 constexpr Duration kMaxLevelTime = std::chrono::microseconds(250);
@@ -36,13 +32,13 @@ constexpr size_t kMinTurnBytes = 32 * kKiB;
 
 ConnectionGroup::Entry::Entry(ConnectionGroup& owner, std::unique_ptr<ClientSocket> socket)
     : group(owner),
-      fill_timer(std::make_shared<boost::asio::steady_timer>(owner.worker_.get_io_context())),
-      connection(std::move(socket), owner.context_, owner.worker_.get_state(), owner.remote_window_,
-                 {.on_remote_complete = [this] { group.resume_connection(*this); },
-                  .on_fill = [this] { group.end_fill_wait(*this); }},
-                 [this] { group.schedule_connection(*this); }) {}
+      connection(
+          std::move(socket),
+          {owner.context_, owner.worker_.get_state(), owner.remote_window_, *owner.waits_, owner.closes_},
+          [this] { group.resume_connection(*this); }, [this] { group.schedule_connection(*this); }),
+      descriptor(connection.get_descriptor()) {}
 
-ConnectionGroup::ConnectionGroup(Worker& worker, TenantContext& tenant,
+ConnectionGroup::ConnectionGroup(Worker& worker, TenantContext& tenant, CloseMonitor& closes,
                                  std::shared_ptr<const AccessPolicy> policy)
     : Task(tenant.worker_counters[worker.get_index()].cpu_nanoseconds),
       worker_(worker),
@@ -54,21 +50,23 @@ ConnectionGroup::ConnectionGroup(Worker& worker, TenantContext& tenant,
                          if (const auto group = lifetime.lock()) group->remote_window_.grant_waiting_shares();
                        });
                      }),
-      timer_(worker.get_io_context()),
-      recovery_timer_(worker.get_io_context()),
-      delay_timer_(worker.get_io_context()) {}
+      waits_(std::make_shared<WaitQueue>(worker)),
+      closes_(closes),
+      timer_(worker.get_io_context()) {}
 
 void ConnectionGroup::add_connection(std::unique_ptr<ClientSocket> socket) {
-  const int descriptor = socket->get_descriptor();
   Entry& entry = entries_.emplace_back(*this, std::move(socket));
   entry.position = std::prev(entries_.end());
-  if (!worker_.watch_socket(descriptor, entry)) close_connection(entry);
+  open_entries_[entry.descriptor] = &entry;
+  if (!worker_.watch_socket(entry.descriptor, entry)) close_connection(entry);
   arm_timer();
 }
 
 void ConnectionGroup::handle_events(Entry& entry, uint32_t events) {
-  entry.connection.record_events(events);
-  schedule_connection(entry, worker_.get_state().poll_time);
+  const TimePoint now = worker_.get_state().poll_time;
+  entry.connection.record_events(events, now);
+  if (!entry.activity_hook.is_linked()) active_entries_.push_back(entry);
+  schedule_connection(entry, now);
 }
 
 bool ConnectionGroup::run_connections(TimePoint& now) {
@@ -108,15 +106,15 @@ void ConnectionGroup::close_connections(std::function<void()> on_closed) {
 void ConnectionGroup::schedule_connection(Entry& entry, TimePoint now) {
   entry.connection.get_request_timer().enter_state(
       entry.QueueHook::is_linked() ? RequestState::kBufferMemory : entry.connection.get_request_state(), now);
-  if (!entry.TurnHook::is_linked() && !entry.QueueHook::is_linked() && entry.connection.is_runnable()) {
+  if (!entry.TurnHook::is_linked() && (entry.QueueHook::is_linked() ? entry.connection.has_read_ahead_step()
+                                                                    : entry.connection.is_runnable())) {
     runnable_entries_.push_element(entry, entry.connection.get_queue_level());
     worker_.schedule_group(*this);
   }
 }
 
 void ConnectionGroup::resume_connection(Entry& entry) {
-  if (entry.connection.is_awaiting_remote() || entry.connection.is_awaiting_deadline())
-    worker_.record_resumption();
+  if (entry.connection.is_awaiting_remote()) worker_.record_resumption();
   entry.connection.resume();
   if (!entry.connection.is_closed()) {
     schedule_connection(entry);
@@ -137,14 +135,16 @@ void ConnectionGroup::park_connection(Entry& entry) {
   });
 }
 
-void ConnectionGroup::end_fill_wait(const Entry& entry) {
-  worker_.post_task([lifetime = std::weak_ptr(entry.fill_timer)] {
-    if (const auto timer = lifetime.lock()) timer->cancel();
-  });
-}
-
 void ConnectionGroup::run_connection(Entry& entry, TimePoint& now, size_t work_bytes) {
   Connection& connection = entry.connection;
+  if (connection.has_read_ahead_step()) {
+    connection.run_read_ahead_step(now);
+    now = Clock::now();
+    account_buffers(entry);
+    return schedule_connection(entry, now);
+  }
+  // A step may have been cancelled since the entry was scheduled.
+  if (!connection.is_runnable() || entry.QueueHook::is_linked()) return;
   if (connection.has_long_line() && !may_extend_line(entry)) return schedule_connection(entry, now);
   entries_.splice(entries_.end(), entries_, entry.position);
   connection.get_request_timer().enter_state(RequestState::kExecuting, now);
@@ -152,19 +152,11 @@ void ConnectionGroup::run_connection(Entry& entry, TimePoint& now, size_t work_b
   now = Clock::now();
   if (connection.is_awaiting_remote()) {
     worker_.record_suspension();
-  } else if (connection.is_awaiting_deadline()) {
-    worker_.record_suspension();
-    entry.fill_timer->expires_at(connection.get_deadline());
-    entry.fill_timer->async_wait(
-        [this, &entry](const boost::system::error_code&) { resume_connection(entry); });
   } else if (connection.is_blocked()) {
     park_connection(entry);
   }
   if (connection.is_closed()) return close_connection(entry);
-  if (connection.get_delay_start() != TimePoint::max() && !std::exchange(entry.is_delayed, true)) {
-    delayed_entries_.insert(&entry);
-    await_delayed_connections();
-  }
+  if (connection.is_drained()) entry.activity_hook.unlink();
   account_buffers(entry);
   if (entry.budgeted_bytes <= Connection::kSmallBufferBytes &&
       (connection.is_replying() || !connection.has_long_line()))
@@ -181,9 +173,7 @@ bool ConnectionGroup::has_space_for_lines() const {
 }
 
 bool ConnectionGroup::is_tenant_full() const {
-  // Lookaheads may take half of max_buffered, also beside a full write history.
-  return context_.tenant.get_buffered_bytes() >
-         std::max(get_buffer_limit(), context_.policy->get_config().max_buffered_bytes / 2);
+  return context_.tenant.get_buffered_bytes() > get_buffer_limit();
 }
 
 bool ConnectionGroup::may_extend_line(Entry& entry) {
@@ -221,12 +211,14 @@ size_t ConnectionGroup::get_share_bytes() const {
 void ConnectionGroup::close_connection(Entry& entry) {
   runnable_entries_.remove_element(entry);
   entry.QueueHook::unlink();
+  entry.activity_hook.unlink();
+  // A connection that awaits a callback comes here again, when another may have its descriptor.
+  if (const auto position = open_entries_.find(entry.descriptor);
+      position != open_entries_.end() && position->second == &entry)
+    open_entries_.erase(position);
   entry.connection.close();
-  entry.connection.get_request_timer().enter_state(RequestState::kIdle, Clock::now());
-  if (entry.is_delayed) delayed_entries_.erase(&entry);
-  entry.fill_timer->cancel();
   release_long_line_lock(entry);
-  const bool is_destroyed = !entry.connection.is_suspended();
+  const bool is_destroyed = !entry.connection.awaits_callback();
   account_buffers(entry, is_destroyed);
   if (is_destroyed) entries_.erase(entry.position);
 }
@@ -281,58 +273,23 @@ void ConnectionGroup::close_inactive_connections() {
   });
 }
 
-void ConnectionGroup::await_delayed_connections() {
-  if (delayed_entries_.empty() || std::exchange(is_delay_timer_armed_, true)) return;
-  delay_timer_.expires_after(kDelayCheckInterval);
-  delay_timer_.async_wait([this, lifetime = weak_from_this()](const boost::system::error_code& error) {
-    if (error || lifetime.expired()) return;
-    is_delay_timer_armed_ = false;
-    const TimePoint now = Clock::now();
-    std::erase_if(delayed_entries_, [&](Entry* entry) {
-      const TimePoint delay_start = entry->connection.get_delay_start();
-      entry->is_delayed = delay_start != TimePoint::max();
-      if (entry->is_delayed && !entry->connection.is_runnable() && now - delay_start >= kMinRegisteredDelay) {
-        entry->connection.register_writes(now, false);
-        account_buffers(*entry);
-        schedule_connection(*entry);
-      }
-      return !entry->is_delayed;
-    });
-    await_delayed_connections();
-  });
-}
-
-void ConnectionGroup::run_round(bool has_paused, bool is_long_pause, std::function<void()> on_complete) {
-  continue_round(has_paused, is_long_pause, true, std::move(on_complete));
-}
-
-void ConnectionGroup::continue_round(bool has_paused, bool is_long_pause, bool is_first_call,
-                                     std::function<void()> on_complete) {
+void ConnectionGroup::join_round(const std::shared_ptr<const CloseMonitor::Round>& round,
+                                 std::span<const int> closed_descriptors) {
   worker_.collect_events();
   const TimePoint now = Clock::now();
-  bool is_complete = true;
-  for (Entry& entry : entries_) {
-    Connection& connection = entry.connection;
-    if (connection.is_closed() || !entry.is_in_close_set) continue;
-    if (is_first_call) entry.is_searched = has_paused && connection.has_input();
-    if (entry.is_searched) is_complete &= connection.search_for_close(now, is_first_call);
-    if (connection.has_peer_closed()) {
-      connection.register_received_writes(is_long_pause);
-      epoll_ctl(context_.tenant.close_set, EPOLL_CTL_DEL, connection.get_descriptor(), nullptr);
-      entry.is_in_close_set = false;
-      if (!std::exchange(entry.is_delayed, true)) delayed_entries_.insert(&entry);
-      await_delayed_connections();
-    } else if (!entry.is_searched) {
-      continue;
-    }
-    account_buffers(entry);
-    schedule_connection(entry);
+  const auto add_participant = [&](Entry& entry) {
+    entry.connection.join_round(round, now);
+    schedule_connection(entry, now);
+  };
+  for (const int descriptor : closed_descriptors) {
+    // The connection may have ended since, and another may have its descriptor.
+    const auto position = open_entries_.find(descriptor);
+    if (position != open_entries_.end() && position->second->connection.has_peer_closed())
+      add_participant(*position->second);
   }
-  if (is_complete) return on_complete();
-  recovery_timer_.expires_after(std::chrono::milliseconds(1));
-  recovery_timer_.async_wait([=, this, lifetime = weak_from_this()](const boost::system::error_code& error) {
-    if (!error && !lifetime.expired()) continue_round(has_paused, is_long_pause, false, on_complete);
-  });
+  if (!round->follows_pause) return;
+  active_entries_.remove_if([&](const Entry& entry) { return !entry.connection.may_have_backlog(now); });
+  for (Entry& entry : active_entries_) add_participant(entry);
 }
 
 void ConnectionGroup::arm_timer() {

@@ -10,11 +10,13 @@
 // Used only on the worker's thread.
 #pragma once
 
+#include <absl/container/flat_hash_map.h>
+
 #include <boost/asio/steady_timer.hpp>
 #include <functional>
 #include <list>
 #include <memory>
-#include <set>
+#include <span>
 #include <vector>
 
 #include "base/listening_socket.h"
@@ -29,23 +31,25 @@ class Worker;
 
 class ConnectionGroup : public Scheduler::Task, public std::enable_shared_from_this<ConnectionGroup> {
  public:
+  using ActivityHook =
+      boost::intrusive::list_member_hook<boost::intrusive::link_mode<boost::intrusive::auto_unlink>>;
+
   // A connection with its scheduling state. The worker's epoll events point to it. The QueueHook is for
   // line_waiters_.
   struct Entry : TurnHook, QueueHook {
     Entry(ConnectionGroup& owner, std::unique_ptr<ClientSocket> socket);
 
     ConnectionGroup& group;
-    const std::shared_ptr<boost::asio::steady_timer> fill_timer;
     Connection connection;
     std::list<Entry>::iterator position;
     size_t buffered_bytes = 0;  // As the sums include them.
     size_t budgeted_bytes = 0;
-    bool is_in_close_set = true;
-    bool is_delayed = false;
-    bool is_searched = false;  // For its close, after a pause.
+    const int descriptor;
+    ActivityHook activity_hook;
   };
 
-  ConnectionGroup(Worker& worker, TenantContext& tenant, std::shared_ptr<const AccessPolicy> policy);
+  ConnectionGroup(Worker& worker, TenantContext& tenant, CloseMonitor& closes,
+                  std::shared_ptr<const AccessPolicy> policy);
 
   void add_connection(std::unique_ptr<ClientSocket> socket);
   void handle_events(Entry& entry, uint32_t events);
@@ -54,14 +58,15 @@ class ConnectionGroup : public Scheduler::Task, public std::enable_shared_from_t
   // runnable.
   bool run_connections(TimePoint& now);
 
-  // Registers the writes of the connections that their clients have closed, and then calls `on_complete`.
-  void run_round(bool has_paused, bool is_long_pause, std::function<void()> on_complete);
+  // The connections with `closed_descriptors` join `round`. After a pause, so do all that may have a backlog.
+  void join_round(const std::shared_ptr<const CloseMonitor::Round>& round,
+                  std::span<const int> closed_descriptors);
 
   // Closes the connections that `policy` excludes.
   void update_policy(std::shared_ptr<const AccessPolicy> policy);
   // Closes the connections to addresses that `sockets` do not serve.
   void close_unserved_connections(const ListeningSockets& sockets);
-  // Closes all connections. `on_closed` is called once none is suspended.
+  // Closes all connections. `on_closed` is called once none awaits a callback.
   void close_connections(std::function<void()> on_closed);
 
  private:
@@ -69,8 +74,6 @@ class ConnectionGroup : public Scheduler::Task, public std::enable_shared_from_t
   void schedule_connection(Entry& entry, TimePoint now = Clock::now());
   void resume_connection(Entry& entry);
   void park_connection(Entry& entry);
-  // Any thread may call this.
-  void end_fill_wait(const Entry& entry);
   void run_connection(Entry& entry, TimePoint& now, size_t work_bytes);
   uint64_t get_buffer_limit() const;
   bool has_space_for_lines() const;
@@ -82,21 +85,25 @@ class ConnectionGroup : public Scheduler::Task, public std::enable_shared_from_t
   void account_buffers(Entry& entry, bool is_destroyed = false);
   // Of `max_buffered`.
   size_t get_share_bytes() const;
-  // Destroys `entry` unless it is suspended.
+  // Destroys `entry` unless it awaits a callback.
   void close_connection(Entry& entry);
   void close_connections_if(const std::function<bool(Entry&)>& predicate);
   bool should_evict(Entry& entry, bool are_lines_waiting, TimePoint now) const;
   void close_inactive_connections();
-  void continue_round(bool has_paused, bool is_long_pause, bool is_first_call,
-                      std::function<void()> on_complete);
-  void await_delayed_connections();
   void arm_timer();
 
   Worker& worker_;
   CountingPageReader page_reader_;
   SessionContext context_;
   RemoteWindow remote_window_;
-  std::list<Entry> entries_;  // In the order of their last turns.
+  const std::shared_ptr<WaitQueue> waits_;
+  CloseMonitor& closes_;
+  std::list<Entry> entries_;                       // In the order of their last turns.
+  absl::flat_hash_map<int, Entry*> open_entries_;  // By descriptor.
+  // Includes all that may have a backlog, so that a round visits no idle connection.
+  boost::intrusive::list<Entry, boost::intrusive::member_hook<Entry, ActivityHook, &Entry::activity_hook>,
+                         boost::intrusive::constant_time_size<false>>
+      active_entries_;
   TurnQueue<Entry> runnable_entries_;
   std::vector<Entry*> parked_entries_;  // Blocked by the cache.
   IntrusiveQueue<Entry> line_waiters_;
@@ -105,10 +112,6 @@ class ConnectionGroup : public Scheduler::Task, public std::enable_shared_from_t
   size_t next_level_ = 0;
   boost::asio::steady_timer timer_;
   std::optional<Duration> timer_interval_;  // While the timer is armed.
-  boost::asio::steady_timer recovery_timer_;
-  boost::asio::steady_timer delay_timer_;
-  bool is_delay_timer_armed_ = false;
-  std::set<Entry*> delayed_entries_;
   std::function<void()> on_closed_;
 };
 

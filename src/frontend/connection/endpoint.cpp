@@ -1,7 +1,6 @@
 #include "frontend/connection/endpoint.h"
 
 #include <netinet/tcp.h>
-#include <sys/epoll.h>
 #include <sys/socket.h>
 #include <unistd.h>
 
@@ -56,24 +55,29 @@ std::shared_ptr<const AccessPolicy> make_policy(TenantConfig config, const Endpo
 
 }  // namespace
 
+void EndpointResources::schedule_tick() {
+  tick_timer.expires_after(PauseDetector::kTickInterval);
+  tick_timer.async_wait([this](const boost::system::error_code& error) {
+    if (!error && pauses.record_tick(Clock::now())) schedule_tick();
+  });
+}
+
 Endpoint::Endpoint(EndpointResources& resources, const TenantConfig& config, std::shared_ptr<Cache> cache)
     : resources_(resources),
       tenant_(std::move(cache), static_cast<uint32_t>(resources.workers.size()), resources.page_bytes),
+      closes_(resources.pauses,
+              [this] { asio::post(resources_.acceptor_context, [this] { start_round(); }); }),
       policy_(make_policy(config, resources)) {
   set_memory_limits(config);
-  tenant_.pauses = &resources.pauses;
-  tenant_.recovered_pause_count = resources.pauses.get_pause_count();
-  tenant_.start_round = [this] { asio::post(resources_.acceptor_context, [this] { start_round(); }); };
   for (const auto& worker : resources.workers) {
-    groups_.push_back(std::make_shared<ConnectionGroup>(*worker, tenant_, policy_));
+    groups_.push_back(std::make_shared<ConnectionGroup>(*worker, tenant_, closes_, policy_));
   }
 }
 
 Endpoint::~Endpoint() {
-  run_and_wait(resources_.acceptor_context, [this] {
-    acceptors_.clear();
-    tenant_.is_round_running = true;
-  });
+  // Tasks run in order, so the last round has reached each worker before its connections are closed.
+  closes_.stop_rounds();
+  run_and_wait(resources_.acceptor_context, [this] { acceptors_.clear(); });
   for (size_t index = 0; index < groups_.size(); ++index) {
     Worker& worker = *resources_.workers[index];
     std::promise<void> closed;
@@ -91,11 +95,7 @@ void Endpoint::set_memory_limits(const TenantConfig& config) {
 void Endpoint::update_config(const TenantConfig& config) {
   run_and_wait(resources_.acceptor_context, [&] {
     set_memory_limits(config);
-    {  // The connections that the previous policy has admitted are then queued for their workers.
-      auto policy = make_policy(config, resources_);
-      const std::scoped_lock lock(policy_mutex_);
-      policy_ = std::move(policy);
-    }
+    policy_ = make_policy(config, resources_);
     for (size_t index = 0; index < groups_.size(); ++index) {
       run_and_wait(*resources_.workers[index], [&] { groups_[index]->update_policy(policy_); });
     }
@@ -104,7 +104,7 @@ void Endpoint::update_config(const TenantConfig& config) {
 
 void Endpoint::release_addresses(const ListeningSockets& next) {
   run_and_wait(resources_.acceptor_context, [&] {
-    acceptors_.remove_if([&](Acceptor& acceptor) {
+    remove_acceptors_if([&](Acceptor& acceptor) {
       if (std::ranges::count(next, acceptor.get_socket()) > 0) return false;
       if (overlaps_any(next, acceptor.get_socket()->get_address())) acceptor.accept_queued_connections();
       return true;
@@ -116,57 +116,66 @@ void Endpoint::release_addresses(const ListeningSockets& next) {
 
 void Endpoint::set_sockets(const ListeningSockets& sockets) {
   run_and_wait(resources_.acceptor_context, [&] {
-    acceptors_.clear();
+    remove_acceptors_if([](const Acceptor&) { return true; });
     for (const auto& socket : sockets) {
-      ClientSocket::configure_listener(socket->get_descriptor());
-      epoll_event listener_event{.events = EPOLLIN};
-      epoll_ctl(tenant_.close_set, EPOLL_CTL_ADD, socket->get_descriptor(), &listener_event);
+      const int descriptor = socket->get_descriptor();
+      ClientSocket::configure_listener(descriptor);
+      closes_.watch_listener(descriptor);
       acceptors_.emplace_back(resources_.acceptor_context, socket,
-                              [this, listener = socket->get_descriptor()] {
-                                sockaddr_storage storage{};
-                                auto* peer = reinterpret_cast<sockaddr*>(&storage);
-                                socklen_t peer_bytes = sizeof(storage);
-                                ++tenant_.accept_sequence;
-                                const int descriptor = accept4(listener, peer, &peer_bytes, SOCK_CLOEXEC);
-                                const int error = descriptor < 0 && errno != ECONNABORTED ? errno : 0;
-                                if (descriptor >= 0) admit_connection(descriptor, get_ip_address(*peer));
-                                ++tenant_.accept_sequence;
-                                return boost::system::error_code(error, boost::system::system_category());
-                              });
+                              [this, descriptor] { return accept_connection(descriptor); });
     }
   });
 }
 
+void Endpoint::remove_acceptors_if(const std::function<bool(Acceptor&)>& predicate) {
+  acceptors_.remove_if([&](Acceptor& acceptor) {
+    if (!predicate(acceptor)) return false;
+    closes_.unwatch_socket(acceptor.get_socket()->get_descriptor());
+    return true;
+  });
+}
+
 void Endpoint::start_round() {
-  const uint64_t round = ++tenant_.started_round;
-  const uint64_t pause_count = resources_.pauses.get_pause_count();
-  const bool has_paused = pause_count != tenant_.recovered_pause_count;
-  const bool is_long_pause = resources_.pauses.get_last_long_pause() > tenant_.recovered_pause_count;
+  const auto round = closes_.start_round(tenant_.pending_writes.take_sequence(), Clock::now());
   for (Acceptor& acceptor : acceptors_) acceptor.accept_queued_connections();
-  const auto remaining_count = std::make_shared<std::atomic<size_t>>(groups_.size());
+  std::vector<std::vector<int>> closed_descriptors(groups_.size());
+  for (const CloseMonitor::Socket& socket : closes_.list_closed_sockets())
+    closed_descriptors[socket.worker_index].push_back(socket.descriptor);
   for (size_t index = 0; index < groups_.size(); ++index) {
-    resources_.workers[index]->post_task([=, this] {
-      groups_[index]->run_round(has_paused, is_long_pause, [=, this] {
-        if (--*remaining_count > 0) return;
-        tenant_.recovered_pause_count = pause_count;
-        tenant_.finish_round(round);
-      });
-    });
+    const bool has_participant = round->follows_pause ? tenant_.worker_counters[index].open_connections > 0
+                                                      : !closed_descriptors[index].empty();
+    if (!has_participant) continue;
+    resources_.workers[index]->post_task(
+        [group = groups_[index].get(), round, descriptors = std::move(closed_descriptors[index])] {
+          group->join_round(round, descriptors);
+        });
   }
 }
 
+boost::system::error_code Endpoint::accept_connection(int listening_descriptor) {
+  sockaddr_storage storage{};
+  auto* peer = reinterpret_cast<sockaddr*>(&storage);
+  socklen_t peer_bytes = sizeof(storage);
+  closes_.start_accept();
+  const int descriptor = accept4(listening_descriptor, peer, &peer_bytes, SOCK_CLOEXEC);
+  const int error = descriptor < 0 && errno != ECONNABORTED ? errno : 0;
+  if (descriptor >= 0) admit_connection(descriptor, get_ip_address(*peer));
+  closes_.finish_accept();
+  return {error, boost::system::system_category()};
+}
+
 void Endpoint::admit_connection(int descriptor, const IpAddress& address) {
-  const std::scoped_lock lock(policy_mutex_);
   if (!policy_->allows_address(address)) {
     tenant_.denied_connections.add(1);
     refuse_connection(descriptor, "CLIENT_ERROR address is not in the allow list\r\n");
     return;
   }
-  const uint64_t tenant_count = tenant_.get_connection_counters().open_connections;
+  const uint64_t tenant_count = tenant_.count_open_connections();
   const uint64_t free_count =
       subtract_saturating<uint32_t>(resources_.descriptor_budget, resources_.open_connections);
+  const uint32_t index = select_worker();
   if (tenant_count >= policy_->get_config().max_connections ||
-      tenant_count >= kHeldPerFreeDescriptor * free_count) {
+      tenant_count >= kHeldPerFreeDescriptor * free_count || !closes_.watch_connection({index, descriptor})) {
     tenant_.rejected_connections.add(1);
     refuse_connection(descriptor, "ERROR Too many open connections\r\n");
     return;
@@ -176,18 +185,15 @@ void Endpoint::admit_connection(int descriptor, const IpAddress& address) {
   setsockopt(descriptor, IPPROTO_TCP, TCP_NODELAY, &is_enabled, sizeof(is_enabled));
   setsockopt(descriptor, SOL_SOCKET, SO_KEEPALIVE, &is_enabled, sizeof(is_enabled));
   tenant_.accepted_connections.add(1);
-  epoll_event event{.events = EPOLLRDHUP};
-  epoll_ctl(tenant_.close_set, EPOLL_CTL_ADD, descriptor, &event);
-  const size_t index = select_worker();
-  auto client = std::make_unique<ClientSocket>(descriptor, address, tenant_.connections,
-                                               tenant_.worker_counters[index].open_connections,
-                                               resources_.open_connections);
+  auto client = std::make_unique<ClientSocket>(
+      descriptor, address, tenant_.accepted_connections.get_value(), tenant_.connections,
+      tenant_.worker_counters[index].open_connections, resources_.open_connections);
   resources_.workers[index]->post_task([group = groups_[index].get(), client = std::move(client)]() mutable {
     group->add_connection(std::move(client));
   });
 }
 
-size_t Endpoint::select_worker() {
+uint32_t Endpoint::select_worker() {
   const std::vector<WorkerCounters>& counters = tenant_.worker_counters;
   const size_t first_index = resources_.next_worker_index;
   size_t best_index = first_index;
@@ -198,7 +204,7 @@ size_t Endpoint::select_worker() {
     }
   }
   resources_.next_worker_index = (best_index + 1) % counters.size();
-  return best_index;
+  return static_cast<uint32_t>(best_index);
 }
 
 }  // namespace memtide

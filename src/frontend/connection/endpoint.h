@@ -1,12 +1,12 @@
-// The implementation of TenantEndpoint. It admits or refuses the connections that the tenant's ArrivalMonitor
-// accepts, and gives each to the worker that has the fewest of this tenant's.
+// The implementation of TenantEndpoint. It admits or refuses the tenant's connections, gives each to the
+// worker that has the fewest of them, and starts the rounds of the CloseMonitor.
 #pragma once
 
 #include <atomic>
 #include <boost/asio/io_context.hpp>
+#include <functional>
 #include <list>
 #include <memory>
-#include <mutex>
 #include <vector>
 
 #include "frontend/connection/worker.h"
@@ -16,10 +16,13 @@ namespace memtide {
 
 // What the endpoints of a Frontend share.
 struct EndpointResources {
+  // Runs on the acceptor thread.
+  void schedule_tick();
+
   boost::asio::io_context acceptor_context{1};
   std::vector<std::unique_ptr<Worker>> workers;
-  PauseDetector pauses;
   boost::asio::steady_timer tick_timer{acceptor_context};
+  PauseDetector pauses{[this] { boost::asio::post(acceptor_context, [this] { schedule_tick(); }); }};
   uint32_t page_bytes = 0;
   std::atomic<uint32_t> descriptor_budget{0};  // For the client connections of all tenants.
   std::atomic<uint32_t> open_connections{0};
@@ -43,13 +46,15 @@ class Endpoint final : public TenantEndpoint {
   void set_memory_limits(const TenantConfig& config);
   // These run on the acceptor thread.
   void start_round();
+  boost::system::error_code accept_connection(int listening_descriptor);
+  void remove_acceptors_if(const std::function<bool(Acceptor&)>& predicate);
   void admit_connection(int descriptor, const IpAddress& address);
-  size_t select_worker();
+  uint32_t select_worker();
 
   EndpointResources& resources_;
   TenantContext tenant_;
+  CloseMonitor closes_;
   std::vector<std::shared_ptr<ConnectionGroup>> groups_;  // One per worker, and used on its thread.
-  std::mutex policy_mutex_;
   std::shared_ptr<const AccessPolicy> policy_;
   std::list<Acceptor> acceptors_;
 };

@@ -45,7 +45,10 @@ class Worker {
 
   // Reports the events of `descriptor` to `entry` until it is closed. Returns false on failure.
   bool watch_socket(int descriptor, ConnectionGroup::Entry& entry);
-  void collect_events() { poll_sockets(0); }
+  // Delivers the pending events now. Posted tasks still interrupt the next poll.
+  void collect_events() {
+    if (!poll_sockets(0)) interrupt_poll();
+  }
   void schedule_group(ConnectionGroup& group);
 
   // While connections await a handler of the io_context, the worker returns to it after every slice.

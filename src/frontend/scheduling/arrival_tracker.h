@@ -1,4 +1,4 @@
-// Dates a connection's oldest unexecuted input, for latency statistics.
+// Dates a connection's oldest unexecuted input.
 //
 // The kernel's timestamp of a read is that of its newest byte, and the kernel merges queued segments. So a
 // read is dated by the first sign of its oldest byte instead: the socket's event, or the previous read that
@@ -41,6 +41,7 @@ class ArrivalTracker {
     return has_changed;
   }
 
+  bool has_waiting_bytes() const { return !reads_.empty(); }
   // Requires bytes that wait for the server.
   TimePoint get_oldest_time() const { return reads_.front().time; }
 

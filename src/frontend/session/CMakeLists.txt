@@ -1,5 +1,6 @@
 memtide_add_library(frontend_session
-  SOURCES connection_list.cpp hot_key_sampler.cpp session.cpp session_values.cpp session_writes.cpp
-          statistics.cpp tenant_context.cpp
-  DEPENDS memtide_frontend_access memtide_frontend_scheduling memtide_protocol absl::flat_hash_set)
+  SOURCES connection_list.cpp hot_key_sampler.cpp session.cpp session_values.cpp
+          statistics.cpp tenant_context.cpp write_sequencer.cpp
+  DEPENDS memtide_frontend_access memtide_frontend_ordering memtide_frontend_scheduling memtide_protocol
+          absl::flat_hash_set)
 target_compile_definitions(memtide_frontend_session PRIVATE MEMTIDE_VERSION="${PROJECT_VERSION}")

@@ -10,6 +10,8 @@
 namespace memtide {
 namespace {
 
+using Verdict = WriteSequencer::Verdict;
+
 // Requests whose memory accesses are prefetched together.
 constexpr size_t kGroupSize = 64;
 // Each takes about as long as copying this much.
@@ -26,6 +28,7 @@ Session::Session(const SessionContext& context, ClientChannel& channel, Callback
       channel_(channel),
       on_remote_complete_(std::move(callbacks.on_remote_complete)),
       access_state_(callbacks.on_fill),
+      sequencer_(context.tenant, callbacks.on_fill),
       fill_client_(context.tenant.pending_fills, std::move(callbacks.on_fill)) {}
 
 Session::Progress Session::process_requests(ByteBuffer& input, ReplyBuffer& output, TimePoint now,
@@ -33,11 +36,14 @@ Session::Progress Session::process_requests(ByteBuffer& input, ReplyBuffer& outp
   Call call{input, output, now, unix_now, limits};
   call.previous_authentication_wait = std::exchange(authentication_wait_, std::nullopt);
   if (fill_wait_) fill_wait_->has_new_filler = fill_client_.end_wait() && !fill_wait_->has_been_extended;
+  sequencer_.end_wait();
+  const size_t input_bytes = input.size();
   do {
     process_group(call);
     call.check_deadline();
   } while (call.progress.state == State::kYielded && call.has_budget() && !download_);
-  context_.tenant.pending_writes.remove_writes(write_queue_, executed_count_);
+  sequencer_.finish_call(input_bytes - input.size(),
+                         call.progress.state == State::kNeedsInput && input.empty());
   record_latency(call.progress);
   if (call.progress.state == State::kYielded) context_.get_counters().yields.add(1);
   if (decoder_.oversized_store_count > 0)
@@ -83,13 +89,26 @@ CacheAccess Session::access_cache(const Call& call) {
   return {*context_.tenant.cache, context_.worker_index, access_state_, call.now, call.unix_now};
 }
 
+// The command of a partial value is decoded repeatedly, and a reload must not change it.
+void Session::configure_decoder(DecoderState& decoder) const {
+  if (has_partial_value()) return;
+  decoder.max_value_bytes = context_.tenant.cache->get_max_value_bytes();
+  decoder.offers_authentication = context_.policy->requires_authentication();
+  decoder.requires_authentication = !is_authenticated();
+}
+
+bool Session::register_writes(std::string_view input, WriteSequencer::Registration registration) {
+  if (!is_authenticated()) return false;
+  if (registration.rank.sequence == 0)
+    registration.rank.sequence = context_.tenant.pending_writes.take_sequence();
+  DecoderState decoder = decoder_;
+  configure_decoder(decoder);
+  return sequencer_.register_writes(input, decoder, context_.batch, registration,
+                                    context_.policy->get_config().max_buffered_bytes / 4);
+}
+
 void Session::process_group(Call& call) {
-  if (!has_partial_value()) {  // The command of a partial value is decoded repeatedly, and a reload must not
-                               // change it.
-    decoder_.max_value_bytes = context_.tenant.cache->get_max_value_bytes();
-    decoder_.offers_authentication = context_.policy->requires_authentication();
-    decoder_.requires_authentication = decoder_.offers_authentication && !credential_;
-  }
+  configure_decoder(decoder_);
   // Authentication changes how the next request is decoded.
   const size_t group_size = decoder_.requires_authentication || has_partial_value() ? 1 : kGroupSize;
   const DecoderState initial_decoder = decoder_;
@@ -118,7 +137,7 @@ void Session::process_group(Call& call) {
         channel_.has_peer_closed() && channel_.count_readable_bytes(1) == 0)
       state = State::kClosed;
   }
-  executed_count_ += index;
+  sequencer_.record_requests(index, call.now);
   call.progress.request_count += index;
   call.progress.unexecuted_count = operations.size() - index;
   call.progress.work_bytes += index * kRequestWorkBytes;
@@ -167,29 +186,23 @@ size_t Session::execute_operations(Call& call, std::string_view undecoded_input)
       if (index == operations.size() || !call.has_budget()) break;
     }
     const Operation& operation = operations[index];
-    OperationResult result{.status = Status::kOk};
-    if (requests[index].is_control()) [[unlikely]] {
-      if (requests[index].type != RequestType::kFlush) break;
-      if (!execute_flush(call, access, index)) result.status = Status::kNotAdmitted;
-    } else {
-      result = execute_operation(access, index);
-    }
-    if (result.status == Status::kNotAdmitted) [[unlikely]] {
+    if (requests[index].is_control() && requests[index].type != RequestType::kFlush) [[unlikely]]
+      break;
+    const Verdict verdict =
+        admit_request(access, index, undecoded_input.empty() && index + 1 == operations.size());
+    if (verdict == Verdict::kWait) [[unlikely]] {
       state = State::kAwaitsWrite;
+      release_copy_lock();  // The awaited write may need it.
       break;
     }
+    const OperationResult result =
+        verdict == Verdict::kExecute ? execute_request(call, access, index) : refuse_write(access, operation);
     if (result.status == Status::kNeedsRemoteRead || result.status == Status::kWouldBlock) {
       state = result.status == Status::kWouldBlock ? State::kBlocked : State::kAwaitsRemote;
       if (access_state_.awaits_copy_lock()) state = State::kAwaitsFill;
       break;
     }
-    if (result.status == Status::kOk && operation.opcode >= Opcode::kSet &&
-        operation.opcode != Opcode::kDelete) {
-      record_store(operation, has_miss_wait);
-    } else if (has_miss_wait && operation.options != nullptr && operation.options->expected_cas &&
-               operation.opcode == Opcode::kSet) {
-      fill_client_.record_failed_cas(operation.hash);
-    }
+    record_result(operation, result.status, has_miss_wait);
     // A short request, such as touch or append, can copy a whole item.
     if (operation.opcode != Opcode::kGet && operation.opcode != Opcode::kSet) {
       call.progress.work_bytes += result.item.get_value_bytes();
@@ -211,8 +224,56 @@ size_t Session::execute_operations(Call& call, std::string_view undecoded_input)
   return index;
 }
 
+Verdict Session::admit_request(CacheAccess& access, size_t index, bool is_last) {
+  const Request& request = context_.batch.get_requests()[index];
+  const Operation& operation = context_.batch.get_operations()[index];
+  if (request.type == RequestType::kFlush && operation.expiry == 0) [[unlikely]]
+    return channel_.awaits_round() || !sequencer_.admit_flush() ? Verdict::kWait : Verdict::kExecute;
+  if (!is_ordered_write(operation)) return Verdict::kExecute;
+  const Verdict verdict = channel_.awaits_round() ? Verdict::kWait : sequencer_.admit_write(operation, index);
+  if (!sequencer_.has_late_request() || verdict != Verdict::kExecute) [[likely]]
+    return verdict;
+  const bool is_only_request = index == 0 && is_last && channel_.count_readable_bytes(1) == 0;
+  return is_only_request && sequencer_.is_superseded(access, request, operation) ? Verdict::kInvalidate
+                                                                                 : verdict;
+}
+
+OperationResult Session::execute_request(Call& call, CacheAccess& access, size_t index) {
+  const Operation& operation = context_.batch.get_operations()[index];
+  RecentDeletes& deletes = context_.tenant.recent_deletes;
+  if (context_.batch.get_requests()[index].type != RequestType::kFlush) [[likely]] {
+    if (operation.opcode == Opcode::kDelete) deletes.record_delete(operation.hash, call.now);
+    return access.execute_operation(operation);
+  }
+  if (operation.expiry == 0) deletes.record_flush(call.now);
+  access.flush_items(operation.expiry);
+  call.flush_delay = operation.expiry;
+  call.progress.work_bytes += call.limits.work_bytes;  // Its cost grows with the tenant's pages.
+  return {.status = Status::kOk};
+}
+
+// An add that is refused cannot replace a newer value, and so leaves the key as it is.
+OperationResult Session::refuse_write(CacheAccess& access, const Operation& operation) {
+  context_.get_counters().abandoned_writes.add(1);
+  access_state_.finish_operation();
+  if (operation.opcode != Opcode::kAdd) {
+    Operation removal{
+        .opcode = Opcode::kDelete, .is_result_ignored = true, .is_invalidation = true, .key = operation.key};
+    access.prepare_operations({&removal, 1});
+    access.execute_operation(removal);
+  }
+  return {.status = operation.opcode <= Opcode::kPrepend ? Status::kNotStored : Status::kNotFound};
+}
+
 // A reload that turns `miss_wait` off leaves waiters, for which the cheaper check suffices.
-void Session::record_store(const Operation& operation, bool has_miss_wait) {
+void Session::record_result(const Operation& operation, Status status, bool has_miss_wait) {
+  if (operation.opcode < Opcode::kSet || operation.opcode == Opcode::kDelete) return;
+  if (status != Status::kOk) {
+    if (has_miss_wait && operation.opcode == Opcode::kSet && operation.options != nullptr &&
+        operation.options->expected_cas)
+      fill_client_.record_failed_cas(operation.hash);
+    return;
+  }
   PendingFills& fills = context_.tenant.pending_fills;
   if (has_miss_wait && operation.opcode == Opcode::kAdd) {
     if (operation.value == kPendingMarker) return fills.record_marker(operation.hash);
@@ -235,6 +296,11 @@ bool Session::waits_for_fill(const Call& call, CacheAccess& access, const Reques
     return false;
   }
   if (!deadline) return false;
+  if (!sequencer_
+           .start_miss_wait()) {  // The filler's write may be among those that wait for this connection.
+    fill_client_.end_wait();
+    return false;
+  }
   const TimePoint last_deadline = fill_wait_ && !extends_wait ? fill_wait_->last_deadline : *deadline;
   fill_wait_ = {.hash = operation.hash,
                 .deadline = std::min(*deadline, last_deadline),

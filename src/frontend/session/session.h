@@ -20,6 +20,7 @@
 #include "cache/cache_access.h"
 #include "frontend/access/access_policy.h"
 #include "frontend/session/tenant_context.h"
+#include "frontend/session/write_sequencer.h"
 #include "protocol/codec.h"
 
 namespace memtide {
@@ -49,6 +50,9 @@ class ClientChannel {
   // Asks for the memory of a round of remote reads. After false, the session is called again later. With
   // `repeats_request`, the previous round was for the same request, and its memory is still needed.
   virtual bool reserve_remote_bytes(size_t byte_count, bool repeats_request) = 0;
+  // True if the writes in the input have to wait for a round of the CloseMonitor. `on_fill` or its equivalent
+  // follows.
+  virtual bool awaits_round() { return false; }
   virtual bool has_peer_closed() const = 0;
   virtual IpAddress get_peer_address() const = 0;
 
@@ -66,7 +70,7 @@ class Session final {
     kBlocked,       // The cache cannot execute the next request yet. See Cache::add_waiter.
     kAwaitsFill,    // Call again after `on_fill`, or at get_fill_deadline(). See PendingFills, CopyLock
                     // and AuthenticationThrottle.
-    kAwaitsWrite,   // The next write follows another connection's. See PendingWrites.
+    kAwaitsWrite,   // Call again after `on_fill`. The next write may follow another connection's.
     kClosed,        // The output is the last.
   };
 
@@ -95,24 +99,23 @@ class Session final {
 
   // `context` and `channel` outlive the session.
   Session(const SessionContext& context, ClientChannel& channel, Callbacks callbacks);
-  ~Session();
 
   // Consumes requests from `input` and appends their replies to `output`. Replies that refer to a value go to
   // the channel before the call returns, with everything before them.
   Progress process_requests(ByteBuffer& input, ReplyBuffer& output, TimePoint now, UnixSeconds unix_now,
                             const Limits& limits);
 
-  // `time` is for latency statistics.
-  void record_input(TimePoint time) {
-    arrival_time_ = time;
-    has_unchecked_input_ = true;
+  // `time` is that of the oldest unexecuted input, for latency statistics.
+  void record_input(TimePoint time) { arrival_time_ = time; }
+  // The last byte of a read has arrived at `arrival_time`.
+  void record_read(TimePoint arrival_time) {
+    sequencer_.record_read(arrival_time, channel_.has_peer_closed());
   }
-  // True while the input has to wait for a round. See TenantContext::needs_round.
-  bool awaits_round();
-  // Adds the writes in `input`, which has grown by `new_bytes`, to the tenant's PendingWrites.
-  void register_writes(std::string_view input, size_t new_bytes, bool is_unordered);
-  void withdraw_writes();
-  bool has_registered_writes() const { return !write_queue_.empty(); }
+  // These three are allowed in any state. See WriteSequencer. A rank without a sequence gets the next one.
+  bool register_writes(std::string_view input, WriteSequencer::Registration registration);
+  void withdraw_writes() { sequencer_.withdraw_writes(); }
+  bool has_registered_writes() const { return sequencer_.has_registered_writes(); }
+  bool is_authenticated() const { return credential_ || !context_.policy->requires_authentication(); }
   TimePoint get_fill_deadline() const {
     if (authentication_wait_) return authentication_wait_->retry_time;
     return awaits_copy_lock() ? TimePoint::max() : fill_wait_->deadline;
@@ -166,13 +169,6 @@ class Session final {
     TimePoint retry_time;
   };
 
-  struct Scan {
-    DecoderState decoder;
-    size_t undecoded_bytes = 0;  // At the end of the input.
-    uint64_t request_index = 0;
-    uint64_t registered_end = 0;
-  };
-
   // The arguments and the progress of one process_requests.
   struct Call {
     size_t get_remaining_bytes() const {
@@ -201,6 +197,7 @@ class Session final {
 
   // session.cpp
   CacheAccess access_cache(const Call& call);
+  void configure_decoder(DecoderState& decoder) const;
   void process_group(Call& call);
   // Of the batch's first `request_count` requests.
   void sample_keys(size_t request_count, TimePoint now);
@@ -208,7 +205,12 @@ class Session final {
   // Executes the batch up to a request that has to wait, or that needs execute_control_request. Returns the
   // number of executed requests.
   size_t execute_operations(Call& call, std::string_view undecoded_input);
-  void record_store(const Operation& operation, bool has_miss_wait);
+  // For the request at `index`. With `is_last`, the input has no later one.
+  WriteSequencer::Verdict admit_request(CacheAccess& access, size_t index, bool is_last);
+  OperationResult execute_request(Call& call, CacheAccess& access, size_t index);
+  OperationResult refuse_write(CacheAccess& access, const Operation& operation);
+  // Tells PendingFills of a store.
+  void record_result(const Operation& operation, Status status, bool has_miss_wait);
   // Returns true if the get has to wait for another client's fill.
   bool waits_for_fill(const Call& call, CacheAccess& access, const Request& request,
                       const Operation& operation);
@@ -228,13 +230,6 @@ class Session final {
   bool authenticate_client(Call& call, const Request& request, const Operation& credentials);
   // The fields of a log line that name the tenant and the client.
   std::string describe_client() const;
-
-  // session_writes.cpp
-  // Returns kNotAdmitted if the operation has to wait in kAwaitsWrite.
-  OperationResult execute_operation(CacheAccess& access, size_t index);
-  OperationResult refuse_write(CacheAccess& access, const Operation& operation);
-  // Returns false if the flush has to wait in kAwaitsWrite.
-  bool execute_flush(Call& call, CacheAccess& access, size_t index);
 
   // session_values.cpp
   bool should_stream_value(const Limits& limits) const;
@@ -259,11 +254,7 @@ class Session final {
   size_t deferred_round_bytes_ = SIZE_MAX;  // The share that the channel will grant.
   size_t awaited_item_bytes_ = 0;           // Of the next request, once its remote reads have started.
   bool has_awaited_remote_ = false;         // For the current input.
-  uint64_t executed_count_ = 0;
-  bool has_unchecked_input_ = false;
-  uint64_t awaited_round_ = 0;
-  Scan scan_;
-  PendingWrites::Queue write_queue_;
+  WriteSequencer sequencer_;
   TimePoint arrival_time_;
   PartialValue partial_value_;  // While has_partial_value().
   std::optional<Download> download_;

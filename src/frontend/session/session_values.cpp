@@ -50,6 +50,7 @@ void Session::continue_partial_value(Call& call) {
     return;
   }
   call.input.erase(decoder_.value_offset, buffered_bytes - buffered.size());
+  sequencer_.restart_scan();
   call.transferred_bytes += *appended_bytes;
   decoder_.streamed_bytes += *appended_bytes;
   if (!has_partial_value()) partial_value_ = {};

@@ -1,8 +1,5 @@
 #include "frontend/session/tenant_context.h"
 
-#include <sys/epoll.h>
-#include <unistd.h>
-
 #include <algorithm>
 #include <utility>
 
@@ -10,50 +7,31 @@ namespace memtide {
 
 TenantContext::TenantContext(std::shared_ptr<Cache> tenant_cache, uint32_t worker_count,
                              uint32_t bytes_per_page)
-    : cache(std::move(tenant_cache)),
-      page_bytes(bytes_per_page),
-      worker_counters(worker_count),
-      close_set(epoll_create1(EPOLL_CLOEXEC)) {}
-
-TenantContext::~TenantContext() { close(close_set); }
-
-bool TenantContext::needs_round() {
-  const uint64_t sequence = accept_sequence;
-  epoll_event event{};
-  return pauses->get_pause_count() != recovered_pause_count || sequence % 2 != 0 ||
-         epoll_wait(close_set, &event, 1, 0) != 0 || accept_sequence != sequence;
-}
-
-uint64_t TenantContext::request_round() {
-  const uint64_t round = started_round + 1;
-  for (uint64_t previous = requested_round;
-       previous < round && !requested_round.compare_exchange_weak(previous, round);) {
-  }
-  if (!is_round_running.exchange(true)) start_round();
-  return round;
-}
-
-void TenantContext::finish_round(uint64_t round) {
-  completed_round = round;
-  is_round_running = false;
-  if (requested_round > round && !is_round_running.exchange(true)) start_round();
-}
+    : cache(std::move(tenant_cache)), page_bytes(bytes_per_page), worker_counters(worker_count) {}
 
 uint64_t TenantContext::get_buffered_bytes() const {
-  uint64_t total_bytes = 0;
+  uint64_t total_bytes = pending_writes.get_byte_count();
   for (const WorkerCounters& counters : worker_counters) {
     total_bytes += counters.buffered_bytes.get_value();
   }
   return total_bytes;
 }
 
+uint64_t TenantContext::count_open_connections() const {
+  uint64_t connection_count = 0;
+  for (const WorkerCounters& counters : worker_counters)
+    connection_count += counters.open_connections.load(std::memory_order_relaxed);
+  return connection_count;
+}
+
 ConnectionCounters TenantContext::get_connection_counters() const {
-  ConnectionCounters total{.buffered_bytes = get_buffered_bytes(),
+  ConnectionCounters total{.open_connections = count_open_connections(),
+                           .buffered_bytes = get_buffered_bytes(),
+                           .pending_writes = pending_writes.size(),
                            .accepted_connections = accepted_connections.get_value(),
                            .rejected_connections = rejected_connections.get_value(),
                            .denied_connections = denied_connections.get_value()};
   for (const WorkerCounters& counters : worker_counters) {
-    total.open_connections += counters.open_connections.load(std::memory_order_relaxed);
     total.evicted_connections += counters.evicted_connections.get_value();
     total.idle_connections += counters.idle_connections.get_value();
     total.miss_waits += counters.miss_waits.get_value();

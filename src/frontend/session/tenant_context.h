@@ -1,10 +1,9 @@
-// What all workers share about one tenant: its cache, its pending fills, its recent writes and its connection
+// What all workers share about one tenant: its cache, its pending fills and writes, and its connection
 // counters. Thread-safe.
 #pragma once
 
 #include <atomic>
 #include <cstdint>
-#include <functional>
 #include <memory>
 #include <mutex>
 #include <vector>
@@ -15,9 +14,10 @@
 #include "base/single_writer_counter.h"
 #include "cache/cache.h"
 #include "frontend/access/authentication_throttle.h"
+#include "frontend/ordering/pending_writes.h"
+#include "frontend/ordering/recent_deletes.h"
 #include "frontend/scheduling/large_read_budget.h"
 #include "frontend/scheduling/pending_fills.h"
-#include "frontend/scheduling/pending_writes.h"
 #include "frontend/scheduling/request_timer.h"
 #include "frontend/session/connection_list.h"
 #include "frontend/session/hot_key_sampler.h"
@@ -55,14 +55,9 @@ class TenantContext {
  public:
   TenantContext(std::shared_ptr<Cache> tenant_cache, uint32_t worker_count, uint32_t bytes_per_page);
 
+  // What `max_buffered` bounds.
   uint64_t get_buffered_bytes() const;
-  ~TenantContext();
-  // True if the process has paused, or a connection's close has arrived, and no round has handled that yet.
-  // A round registers the writes of the closed connections of all workers.
-  bool needs_round();
-  // Returns the number of a round that starts after this call.
-  uint64_t request_round();
-  void finish_round(uint64_t round);
+  uint64_t count_open_connections() const;
   ConnectionCounters get_connection_counters() const;
   LatencyByTier get_latency() const;
 
@@ -80,15 +75,7 @@ class TenantContext {
   AuthenticationThrottle authentication_throttle;
   ConnectionList connections;
   PendingWrites pending_writes;
-  PauseDetector* pauses = nullptr;
-  std::function<void()> start_round;
-  std::atomic<uint64_t> recovered_pause_count{0};
-  const int close_set;                       // An epoll set that reports only closes and queued connections.
-  std::atomic<uint64_t> accept_sequence{0};  // Odd while an accepted socket may be missing from `close_set`.
-  std::atomic<uint64_t> started_round{0};
-  std::atomic<uint64_t> requested_round{0};
-  std::atomic<uint64_t> completed_round{0};
-  std::atomic<bool> is_round_running{false};
+  RecentDeletes recent_deletes;
   SingleWriterCounter<uint64_t> accepted_connections;
   SingleWriterCounter<uint64_t> rejected_connections;
   SingleWriterCounter<uint64_t> denied_connections;

@@ -1,0 +1,73 @@
+// How a connection waits: until any thread wakes it, or until a deadline. The waiters of one tenant on one
+// worker share a timer, and one posted task for all wakeups that are pending.
+//
+// Only Waiter::wake is thread-safe. Everything else runs on the worker's thread.
+#pragma once
+
+#include <boost/asio/steady_timer.hpp>
+#include <boost/intrusive/list.hpp>
+#include <boost/intrusive/set.hpp>
+#include <functional>
+#include <memory>
+#include <mutex>
+
+#include "base/clock.h"
+
+namespace memtide {
+
+class WaitQueue;
+class Worker;
+
+class Waiter : public boost::intrusive::list_base_hook<>, public boost::intrusive::set_base_hook<> {
+ public:
+  // `on_ready` may destroy the waiter. It can be late for a wait that has ended otherwise.
+  Waiter(WaitQueue& queue, std::function<void()> on_ready);
+  // Cancels a pending wakeup and the deadline. Requires that no thread can still call `wake`.
+  ~Waiter();
+  Waiter(const Waiter&) = delete;
+  Waiter& operator=(const Waiter&) = delete;
+
+  // Leads to `on_ready`, which also cancels the deadline.
+  void wake();
+  // Calls `wake`. It lives as long as the waiter.
+  const std::function<void()>& get_callback() const { return callback_; }
+
+  // Replaces the previous deadline. TimePoint::max() is none.
+  void set_deadline(TimePoint deadline);
+  void cancel_deadline() {
+    if (deadline_ != TimePoint::max()) set_deadline(TimePoint::max());
+  }
+
+  friend bool operator<(const Waiter& left, const Waiter& right) { return left.deadline_ < right.deadline_; }
+
+ private:
+  friend class WaitQueue;
+
+  WaitQueue& queue_;
+  const std::function<void()> on_ready_;
+  const std::function<void()> callback_{[this] { wake(); }};
+  TimePoint deadline_ = TimePoint::max();
+};
+
+// Outlives its waiters. Must be owned by a shared_ptr.
+class WaitQueue : public std::enable_shared_from_this<WaitQueue> {
+ public:
+  explicit WaitQueue(Worker& worker);
+
+ private:
+  friend class Waiter;
+
+  void run_woken_waiters();
+  void run_expired_waiters();
+  void arm_timer();
+
+  Worker& worker_;
+  boost::intrusive::multiset<Waiter> timed_waiters_;
+  boost::asio::steady_timer timer_;
+  TimePoint timer_expiry_ = TimePoint::max();  // It stays armed for a cancelled deadline, which is cheaper.
+  std::mutex mutex_;
+  boost::intrusive::list<Waiter> woken_waiters_;
+  bool is_task_posted_ = false;
+};
+
+}  // namespace memtide

@@ -1,0 +1,97 @@
+// Tells one tenant's writers whether a client has closed a connection whose writes are not in PendingWrites.
+// A writer may be the retry of one of those, and so first waits for a round: the acceptor empties the
+// listeners' queues, and each closed connection registers its writes. A full receive window can hold a close
+// back, so after a pause all connections with input take part. Concurrent writers share a round.
+//
+// The check is one epoll_wait on a set that reports only closes and queued connections. It takes no lock
+// while that is empty.
+//
+// Thread-safe.
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <atomic>
+#include <cstdint>
+#include <functional>
+#include <memory>
+#include <mutex>
+#include <vector>
+
+#include "base/clock.h"
+#include "frontend/ordering/pause_detector.h"
+
+namespace memtide {
+
+class CloseMonitor {
+ public:
+  struct Socket {
+    uint32_t worker_index = 0;
+    int descriptor = 0;
+  };
+
+  // Each participant holds a reference until it has registered its writes. The last one ends the round.
+  struct Round {
+    uint64_t number = 0;
+    uint64_t sequence = 0;  // For PendingWrites::Rank.
+    TimePoint start_time;   // The round covers the closes that have arrived before.
+    bool follows_pause = false;
+    bool follows_long_pause = false;
+  };
+
+  // Runs on any thread, and must not use the monitor.
+  using Callback = std::function<void()>;
+
+  // `on_request` must lead to one call of start_round. Throws std::system_error without a free descriptor.
+  CloseMonitor(PauseDetector& pauses, Callback on_request);
+  // Requires that no round has a reference.
+  ~CloseMonitor();
+  CloseMonitor(const CloseMonitor&) = delete;
+  CloseMonitor& operator=(const CloseMonitor&) = delete;
+
+  // No further `on_request` is called, and waits for later rounds do not end.
+  void stop_rounds();
+
+  void watch_listener(int descriptor);
+  // Closing the descriptor unwatches it. Returns false if the kernel refuses.
+  bool watch_connection(Socket socket);
+  void unwatch_socket(int descriptor);
+  // Between these, a connection may have left its listener's queue without being watched. One thread at a
+  // time calls them.
+  void start_accept() { ++accept_sequence_; }
+  void finish_accept() { ++accept_sequence_; }
+
+  // See PauseDetector::record_read.
+  void record_read(TimePoint now) { pauses_.record_read(now); }
+  // For the input that the connection `own_descriptor` has read. Its own close does not count.
+  bool needs_round(int own_descriptor) const;
+  // Returns the number of a round that starts after this call.
+  uint64_t request_round();
+  // Returns false if that round has ended. Otherwise `callback` is called then, and must live until that or
+  // until cancel_wait.
+  bool await_round(uint64_t number, const Callback& callback);
+  void cancel_wait(const Callback& callback);
+
+  // The caller then empties the listeners' queues, and passes the round to list_closed_sockets().
+  std::shared_ptr<const Round> start_round(uint64_t sequence, TimePoint now);
+  std::vector<Socket> list_closed_sockets() const;
+
+ private:
+  void finish_round(TimePoint pause_time);
+  // Requires the mutex.
+  void dispatch_request();
+
+  PauseDetector& pauses_;
+  const int epoll_descriptor_;
+  std::atomic<TimePoint> handled_pause_time_;
+  std::atomic<uint64_t> accept_sequence_{0};  // Odd during an accept.
+  alignas(kCacheLineBytes) std::mutex mutex_;
+  Callback on_request_;
+  uint64_t requested_number_ = 0;
+  uint64_t started_number_ = 0;
+  uint64_t finished_number_ = 0;
+  bool is_round_active_ = false;  // From `on_request` to the round's end.
+  absl::flat_hash_map<const Callback*, uint64_t> awaited_numbers_;
+};
+
+}  // namespace memtide

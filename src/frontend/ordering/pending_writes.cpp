@@ -1,0 +1,152 @@
+#include "frontend/ordering/pending_writes.h"
+
+#include <algorithm>
+#include <iterator>
+
+namespace memtide {
+
+void PendingWrites::add_entry(const Batch& batch, const Write& write) {
+  const Registration& registration = batch.registration;
+  auto& entries = entries_[write.hash];
+  auto* entry = std::ranges::lower_bound(entries, registration.rank, {},
+                                         [](const Entry& other) { return other.batch->registration.rank; });
+  if (entry == entries.end() || entry->batch != &batch) entry = entries.insert(entry, Entry{.batch = &batch});
+  entry->last_request_index = write.request_index;
+  entry->has_replacement |= write.is_replacement;
+  if (!registration.is_unordered) return;
+  for (Entry& other : entries) {
+    const Registration& other_registration = other.batch->registration;
+    if (&other != entry && other_registration.is_unordered &&
+        other_registration.rank.sequence == registration.rank.sequence &&
+        (other.has_replacement || entry->has_replacement))
+      std::max(&other, entry)->has_conflict = true;
+  }
+}
+
+void PendingWrites::remove_first_write(Queue& queue) {
+  const auto [hash, request_index] = queue.writes.front();
+  const auto position = entries_.find(hash);
+  auto& entries = position->second;
+  const auto* entry = std::ranges::find(entries, &queue.batches.front(), &Entry::batch);
+  if (entry->last_request_index == request_index) entries.erase(entry);
+  if (entries.empty()) entries_.erase(position);
+  if (queue.batches.front().last_request_index == request_index) queue.batches.pop_front();
+  queue.writes.pop_front();
+}
+
+PendingWrites::Client::~Client() {
+  end_wait();
+  remove_writes(UINT64_MAX);
+}
+
+void PendingWrites::Client::add_writes(std::span<const Write> writes, Registration registration) {
+  if (writes.empty() && !(has_writes() && registration.has_peer_closed)) return;
+  const std::scoped_lock lock(table_.mutex_);
+  if (!has_writes()) {
+    queue_ = std::make_unique<Queue>();
+    queue_->client = this;
+    table_.queues_.insert(queue_.get());
+    if (awaited_queue_ !=
+        nullptr) {  // The request that waits gets a rank, which may precede the awaited one.
+      remove_waiter();
+      on_wake_();
+    }
+  }
+  queue_->has_peer_closed = registration.has_peer_closed;
+  if (writes.empty()) return;
+  std::deque<Batch>& batches = queue_->batches;
+  if (batches.empty() || batches.back().registration.rank < registration.rank)
+    batches.push_back({queue_.get(), registration});
+  batches.back().last_request_index = writes.back().request_index;
+  for (const Write& write : writes) {
+    table_.add_entry(batches.back(), write);
+    queue_->writes.emplace_back(write.hash, write.request_index);
+  }
+  table_.write_count_ += writes.size();
+}
+
+void PendingWrites::Client::remove_writes(uint64_t end_request_index) {
+  const auto has_removable_write = [&] {
+    return !queue_->writes.empty() && queue_->writes.front().second < end_request_index;
+  };
+  if (!has_writes() || !has_removable_write()) return;
+  const std::scoped_lock lock(table_.mutex_);
+  const size_t initial_count = queue_->writes.size();
+  while (has_removable_write()) table_.remove_first_write(*queue_);
+  table_.write_count_ -= initial_count - queue_->writes.size();
+  while (!queue_->waiters.empty() && queue_->waiters.begin()->first < end_request_index) {
+    Client& waiter = *queue_->waiters.begin()->second;
+    waiter.remove_waiter();
+    waiter.on_wake_();
+  }
+  if (!queue_->writes.empty()) return;
+  table_.queues_.erase(queue_.get());
+  queue_.reset();
+  if (table_.empty()) table_.entries_.rehash(0);  // Frees the memory.
+}
+
+PendingWrites::Admission PendingWrites::Client::admit_write(uint64_t hash, uint64_t request_index,
+                                                            TimePoint arrival_time) {
+  const std::scoped_lock lock(table_.mutex_);
+  const auto position = table_.entries_.find(hash);
+  if (position == table_.entries_.end()) return Admission::kExecute;
+  const Entry* blocker = nullptr;  // The last one, so that a queue of waiters is woken one at a time.
+  bool has_conflict = false;
+  for (const Entry& entry : position->second) {
+    const Batch& batch = *entry.batch;
+    if (batch.queue != queue_.get()) {
+      if (batch.queue->has_peer_closed || arrival_time >= batch.registration.arrival_time + kMinRetryDelay)
+        blocker = &entry;
+    } else if (entry.last_request_index >= request_index) {
+      has_conflict = entry.has_conflict;
+      break;
+    }
+  }
+  if (blocker == nullptr) return has_conflict ? Admission::kConflict : Admission::kExecute;
+  wait_for_write(*blocker->batch->queue, blocker->last_request_index);
+  return Admission::kWait;
+}
+
+bool PendingWrites::Client::admit_flush() {
+  const std::scoped_lock lock(table_.mutex_);
+  if (flush_sequence_ == 0) flush_sequence_ = table_.take_sequence();
+  Rank rank{.sequence = flush_sequence_};
+  if (has_writes()) rank = std::min(rank, queue_->batches.front().registration.rank);
+  for (Queue* queue : table_.queues_) {
+    const auto end = std::ranges::lower_bound(queue->batches, rank, {},
+                                              [](const Batch& batch) { return batch.registration.rank; });
+    if (end == queue->batches.begin()) continue;
+    wait_for_write(*queue, std::prev(end)->last_request_index);
+    return false;
+  }
+  flush_sequence_ = 0;
+  return true;
+}
+
+bool PendingWrites::Client::start_miss_wait() {
+  has_started_wait_ = true;
+  const std::scoped_lock lock(table_.mutex_);
+  is_in_miss_wait_ = !has_writes() || queue_->waiters.empty();
+  return is_in_miss_wait_;
+}
+
+void PendingWrites::Client::end_wait() {
+  if (!std::exchange(has_started_wait_, false)) return;
+  const std::scoped_lock lock(table_.mutex_);
+  is_in_miss_wait_ = false;
+  remove_waiter();
+}
+
+void PendingWrites::Client::wait_for_write(Queue& queue, uint64_t request_index) {
+  remove_waiter();
+  has_started_wait_ = true;
+  awaited_queue_ = &queue;
+  waiter_position_ = queue.waiters.emplace(request_index, this);
+  if (std::exchange(queue.client->is_in_miss_wait_, false)) queue.client->on_wake_();
+}
+
+void PendingWrites::Client::remove_waiter() {
+  if (awaited_queue_ != nullptr) std::exchange(awaited_queue_, nullptr)->waiters.erase(waiter_position_);
+}
+
+}  // namespace memtide

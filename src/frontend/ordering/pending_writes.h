@@ -1,0 +1,154 @@
+// The writes that one tenant's connections have received and that the server has delayed. A write of the same
+// key on another connection may be the retry of one of them, and so waits for it. The table is normally
+// empty. See journal/pending-writes.md.
+//
+// Writes are ordered by their Rank, which never decreases within a connection. So the first one can always
+// run, and waits cannot deadlock.
+//
+// Thread-safe.
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+#include <absl/container/flat_hash_set.h>
+#include <absl/container/inlined_vector.h>
+
+#include <atomic>
+#include <compare>
+#include <cstdint>
+#include <deque>
+#include <functional>
+#include <map>
+#include <memory>
+#include <mutex>
+#include <span>
+#include <utility>
+
+#include "base/clock.h"
+#include "base/types.h"
+
+namespace memtide {
+
+class PendingWrites {
+ public:
+  // No client is taken to time out sooner. Writes of open connections that arrive within this time of each
+  // other run in parallel, so a queue of waiting writes drains instead of serializing the workers.
+  static constexpr Duration kMinRetryDelay = std::chrono::milliseconds(5);
+  // An upper estimate of the memory of a write whose key has no other.
+  static constexpr size_t kBytesPerWrite = 96;
+
+  struct Write {
+    uint64_t hash = 0;
+    uint64_t request_index = 0;   // Counts the requests of its connection.
+    bool is_replacement = false;  // Its result does not depend on the key's value.
+  };
+
+  struct Rank {
+    auto operator<=>(const Rank&) const = default;
+
+    uint64_t sequence = 0;  // From take_sequence. The other members order the connections of one round.
+    TimePoint arrival_time = TimePoint::min();  // The minimum for a closed connection.
+    uint64_t accept_index = 0;
+  };
+
+  struct Registration {
+    Rank rank;
+    TimePoint arrival_time;  // Of the connection's oldest unexecuted request.
+    bool has_peer_closed = false;
+    bool is_unordered = false;  // Against other unordered writes with the same sequence, the rank is a guess.
+  };
+
+  enum class Admission : uint8_t {
+    kExecute,
+    kWait,      // Until `on_wake`.
+    kConflict,  // An unordered write of the key has preceded this one, and either is a replacement.
+  };
+
+  class Client;
+
+  bool empty() const { return write_count_ == 0; }
+  size_t size() const { return write_count_; }
+  size_t get_byte_count() const { return write_count_ * kBytesPerWrite; }
+  uint64_t take_sequence() { return next_sequence_++; }
+
+ private:
+  struct Queue;
+  using Waiters = std::multimap<uint64_t, Client*>;  // By the request index that they wait for.
+
+  // Consecutive writes of one connection that have the same rank.
+  struct Batch {
+    Queue* queue = nullptr;
+    Registration registration;
+    uint64_t last_request_index = 0;
+  };
+
+  // The writes of one key in one batch.
+  struct Entry {
+    const Batch* batch;
+    uint64_t last_request_index : 62;
+    bool has_replacement : 1;
+    bool has_conflict : 1;
+  };
+
+  // The writes of one connection.
+  struct Queue {
+    Client* client = nullptr;
+    bool has_peer_closed = false;
+    std::deque<Batch> batches;
+    std::deque<std::pair<uint64_t, uint64_t>> writes;  // Hashes and request indices.
+    Waiters waiters;
+  };
+
+  // These require the mutex.
+  void add_entry(const Batch& batch, const Write& write);
+  void remove_first_write(Queue& queue);
+
+  alignas(kCacheLineBytes) std::atomic<size_t> write_count_{0};
+  alignas(kCacheLineBytes) std::mutex mutex_;
+  std::atomic<uint64_t> next_sequence_{1};
+  absl::flat_hash_map<uint64_t, absl::InlinedVector<Entry, 1>> entries_;  // Each key's are sorted by rank.
+  absl::flat_hash_set<Queue*> queues_;
+};
+
+// One connection. One thread uses it at a time.
+class PendingWrites::Client {
+ public:
+  // `on_wake` ends a wait. It runs on any thread, and must not use the table.
+  Client(PendingWrites& table, std::function<void()> on_wake) : table_(table), on_wake_(std::move(on_wake)) {}
+  ~Client();
+  Client(const Client&) = delete;
+  Client& operator=(const Client&) = delete;
+
+  bool has_writes() const { return queue_ != nullptr; }
+  // `writes` follow the connection's registered ones, and no unexecuted write lies between. Without any, the
+  // call still records a close.
+  void add_writes(std::span<const Write> writes, Registration registration);
+  // Removes those before `end_request_index`, and wakes their waiters.
+  void remove_writes(uint64_t end_request_index);
+
+  // For the connection's next request. `arrival_time` is that of its newest input.
+  Admission admit_write(uint64_t hash, uint64_t request_index, TimePoint arrival_time);
+  // A flush follows all writes that were registered before its first call. After false, wait for `on_wake`.
+  bool admit_flush();
+  // For a get that waits for a fill. Returns false if another connection waits for this one. Otherwise the
+  // first that does causes `on_wake`.
+  bool start_miss_wait();
+  // Call before the next attempt of a request.
+  void end_wait();
+
+ private:
+  // These require the table's mutex.
+  void wait_for_write(Queue& queue, uint64_t request_index);
+  void remove_waiter();
+
+  PendingWrites& table_;
+  const std::function<void()> on_wake_;
+  bool has_started_wait_ = false;
+  uint64_t flush_sequence_ = 0;  // Of a flush that waits, or 0.
+  // These change under the table's mutex.
+  std::unique_ptr<Queue> queue_;
+  Queue* awaited_queue_ = nullptr;
+  Waiters::iterator waiter_position_;
+  bool is_in_miss_wait_ = false;
+};
+
+}  // namespace memtide

@@ -1,0 +1,187 @@
+// The classes of frontend/ordering by themselves.
+#include "frontend/ordering/pending_writes.h"
+
+#include <gtest/gtest.h>
+#include <sys/socket.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <array>
+#include <deque>
+#include <random>
+
+#include "frontend/ordering/close_monitor.h"
+
+namespace memtide {
+namespace {
+
+using std::chrono::milliseconds;
+using Admission = PendingWrites::Admission;
+
+constexpr TimePoint kStartTime{std::chrono::hours(1)};
+
+TEST(PendingWritesTest, WritesThatArriveTogetherOnOpenConnectionsDoNotWait) {
+  PendingWrites table;
+  PendingWrites::Client first(table, [] {});
+  PendingWrites::Client second(table, [] {});
+  first.add_writes({{{.hash = 7}}}, {.rank = {table.take_sequence()}, .arrival_time = kStartTime});
+  EXPECT_EQ(second.admit_write(7, 0, kStartTime + milliseconds(4)), Admission::kExecute);
+  EXPECT_EQ(second.admit_write(7, 0, kStartTime + milliseconds(5)), Admission::kWait);
+  first.add_writes({}, {.has_peer_closed = true});
+  EXPECT_EQ(second.admit_write(7, 0, kStartTime), Admission::kWait);
+}
+
+// A connection of the next test. Hash 0 stands for a flush.
+struct ModelConnection {
+  explicit ModelConnection(PendingWrites& table) : client(table, [this] { is_waiting = false; }) {}
+
+  void register_writes(size_t count, const PendingWrites::Rank& rank) {
+    std::vector<PendingWrites::Write> writes;
+    registered_end = std::max(registered_end, executed_count);
+    for (; count > 0 && registered_end < hashes.size(); --count, ++registered_end) {
+      if (hashes[registered_end] != 0) writes.push_back({hashes[registered_end], registered_end});
+    }
+    client.add_writes(writes, {.rank = rank, .has_peer_closed = true});
+  }
+
+  bool is_runnable() const { return !is_waiting && executed_count < hashes.size(); }
+
+  void run_request() {
+    client.end_wait();
+    const uint64_t hash = hashes[executed_count];
+    is_waiting =
+        hash == 0 ? !client.admit_flush() : client.admit_write(hash, executed_count, {}) == Admission::kWait;
+    if (!is_waiting) client.remove_writes(++executed_count);
+  }
+
+  std::vector<uint64_t> hashes;
+  size_t executed_count = 0;
+  size_t registered_end = 0;
+  bool is_waiting = false;
+  PendingWrites::Client client;
+};
+
+// A round's sequence can be older than a connection's earlier registrations.
+TEST(PendingWritesTest, RandomRegistrationsNeverDeadlockOrLoseAWakeup) {
+  for (uint64_t seed = 0; seed < 300; ++seed) {
+    std::mt19937_64 random(seed);
+    PendingWrites table;
+    std::deque<ModelConnection> connections;
+    for (int index = 0; index < 5; ++index)
+      std::generate_n(std::back_inserter(connections.emplace_back(table).hashes), 40,
+                      [&] { return random() % 6; });
+    uint64_t round_sequence = table.take_sequence();
+    while (std::ranges::any_of(connections, &ModelConnection::is_runnable)) {
+      const size_t index = random() % connections.size();
+      ModelConnection& connection = connections[index];
+      if (random() % 20 == 0) round_sequence = table.take_sequence();
+      if (random() % 3 == 0) {
+        connection.register_writes(
+            random() % 5,
+            {.sequence = random() % 2 == 0 ? round_sequence : table.take_sequence(), .accept_index = index});
+      } else if (connection.is_runnable()) {
+        connection.run_request();
+      }
+    }
+    ASSERT_TRUE(std::ranges::none_of(connections, &ModelConnection::is_waiting)) << "seed " << seed;
+    ASSERT_TRUE(table.empty());
+  }
+}
+
+TEST(PauseDetectorTest, TicksAndReadsBothShowThatTheProcessRuns) {
+  PauseDetector detector([] {});
+  detector.record_read(kStartTime);
+  detector.record_tick(kStartTime + milliseconds(9));
+  detector.record_read(kStartTime + milliseconds(18));
+  detector.record_tick(kStartTime + milliseconds(27));
+  EXPECT_EQ(detector.get_pause_time(), kStartTime);
+  detector.record_read(kStartTime + milliseconds(37));
+  EXPECT_EQ(detector.get_pause_time(), kStartTime + milliseconds(37));
+  EXPECT_EQ(detector.get_long_pause_time(), kStartTime);
+  detector.record_tick(kStartTime + milliseconds(87));
+  EXPECT_EQ(detector.get_long_pause_time(), kStartTime + milliseconds(87));
+}
+
+TEST(PauseDetectorTest, TimerStopsOnAnIdleServerAndTheNextReadFindsAPause) {
+  int start_count = 0;
+  PauseDetector detector([&] { ++start_count; });
+  TimePoint now = kStartTime;
+  detector.record_read(now);
+  while (detector.record_tick(now += PauseDetector::kTickInterval))
+    ASSERT_LT(now, kStartTime + std::chrono::seconds(2));
+  EXPECT_EQ(start_count, 1);
+  detector.record_read(now += std::chrono::minutes(1));
+  EXPECT_EQ(start_count, 2);
+  EXPECT_EQ(detector.get_pause_time(), now);
+}
+
+class CloseMonitorTest : public testing::Test {
+ protected:
+  ~CloseMonitorTest() override { std::ranges::for_each(descriptors_, close); }
+
+  // Returns the server's descriptor.
+  int add_connection(bool has_peer_closed) {
+    std::array<int, 2> pair{};
+    EXPECT_EQ(socketpair(AF_UNIX, SOCK_STREAM, 0, pair.data()), 0);
+    descriptors_.insert(descriptors_.end(), pair.begin(), pair.end());
+    EXPECT_TRUE(monitor_.watch_connection({3, pair[0]}));
+    EXPECT_EQ(write(pair[1], "x", 1), 1);
+    if (has_peer_closed) shutdown(pair[1], SHUT_WR);
+    return pair[0];
+  }
+
+  std::vector<int> descriptors_;
+  int request_count_ = 0;
+  PauseDetector pauses_{[] {}};
+  CloseMonitor monitor_{pauses_, [this] { ++request_count_; }};
+};
+
+TEST_F(CloseMonitorTest, OnlyAnotherConnectionsCloseOrAnAcceptNeedsARound) {
+  const int open_descriptor = add_connection(false);
+  EXPECT_FALSE(monitor_.needs_round(open_descriptor));
+  const int closed_descriptor = add_connection(true);
+  EXPECT_FALSE(monitor_.needs_round(closed_descriptor));
+  EXPECT_TRUE(monitor_.needs_round(open_descriptor));
+  monitor_.unwatch_socket(closed_descriptor);
+  monitor_.start_accept();
+  EXPECT_TRUE(monitor_.needs_round(open_descriptor));
+  monitor_.finish_accept();
+  EXPECT_FALSE(monitor_.needs_round(open_descriptor));
+}
+
+TEST_F(CloseMonitorTest, ListsAllClosedSocketsAndNoOpenOne) {
+  for (int index = 0; index < 200; ++index) add_connection(index % 2 == 0);
+  EXPECT_EQ(monitor_.list_closed_sockets().size(), 100);
+}
+
+TEST_F(CloseMonitorTest, RequestsShareARoundThatHasNotStarted) {
+  int wake_count = 0;
+  const CloseMonitor::Callback callback = [&] { ++wake_count; };
+  const uint64_t first_number = monitor_.request_round();
+  EXPECT_EQ(monitor_.request_round(), first_number);
+  auto round = monitor_.start_round(1, kStartTime);
+  const uint64_t second_number = monitor_.request_round();
+  EXPECT_TRUE(monitor_.await_round(second_number, callback));
+  EXPECT_EQ(request_count_, 1);
+  round.reset();
+  EXPECT_FALSE(monitor_.await_round(first_number, callback));
+  EXPECT_EQ(std::pair(request_count_, wake_count), std::pair(2, 0));
+  monitor_.start_round(2, kStartTime);
+  EXPECT_EQ(std::pair(request_count_, wake_count), std::pair(2, 1));
+}
+
+TEST_F(CloseMonitorTest, PauseDuringARoundNeedsAnother) {
+  pauses_.record_read(kStartTime);
+  auto round = monitor_.start_round(1, kStartTime);
+  EXPECT_TRUE(round->follows_long_pause);
+  pauses_.record_read(kStartTime + milliseconds(20));
+  round.reset();
+  EXPECT_TRUE(monitor_.needs_round(-1));
+  round = monitor_.start_round(2, kStartTime);
+  EXPECT_EQ(std::pair(round->follows_pause, round->follows_long_pause), std::pair(true, false));
+  round.reset();
+  EXPECT_FALSE(monitor_.needs_round(-1));
+}
+
+}  // namespace
+}  // namespace memtide
