@@ -5,6 +5,7 @@ add_subdirectory(faults)
 add_subdirectory(fleet_search)
 add_subdirectory(scale)
 add_subdirectory(search)
+add_subdirectory(wait_search)
 
 add_executable(memtide-sim
   main.cpp
@@ -13,6 +14,7 @@ add_executable(memtide-sim
   faults/faults_command.cpp
   fleet_search/fleet_search_command.cpp
   scale/market_command.cpp scale/result_table.cpp scale/workload_command.cpp
-  search/search_command.cpp)
+  search/search_command.cpp
+  wait_search/wait_search_command.cpp)
 target_link_libraries(memtide-sim PRIVATE memtide_sim memtide_sim_curve memtide_sim_scale memtide_sim_search
-  memtide_sim_end_to_end memtide_sim_fleet_search CLI11::CLI11 nlohmann_json::nlohmann_json)
+  memtide_sim_fleet_search memtide_sim_wait_search CLI11::CLI11 nlohmann_json::nlohmann_json)

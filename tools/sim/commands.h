@@ -20,6 +20,7 @@ void add_curve_command(CLI::App& app);
 // The cache beside an exact LRU, on generated or given workloads.
 void add_search_command(CLI::App& app);
 void add_fleet_search_command(CLI::App& search_command);
+void add_wait_search_command(CLI::App& search_command);
 // A memtide-bench workload on simulated servers with production caches, sessions and trackers.
 void add_run_command(CLI::App& app);
 

@@ -12,6 +12,12 @@ constexpr Duration kClientDelay = std::chrono::microseconds(50);
 
 }  // namespace
 
+bench::Counters TenantOutcome::sum_phases() const {
+  bench::Counters total;
+  for (const bench::Counters& phase : phases) total += phase;
+  return total;
+}
+
 ClientModel::ClientModel(EventQueue& events, const bench::Workload& workload, const bench::Tenant& tenant,
                          ServerModel& server, Duration timeout)
     : events_(events),
@@ -52,8 +58,10 @@ void ClientModel::record_end_of_phases() {
               .usage = cache_.get_usage(events_.get_time())};
   for (const bench::PhaseLatencies& latencies : get_latencies_)
     outcome_.get_latencies.push_back(latencies.cache);
-  for (const Connection& connection : connections_)
+  for (const Connection& connection : connections_) {
     outcome_.blocked_time += connection.server_side->get_blocked_time();
+    outcome_.remote_time += connection.server_side->get_remote_time();
+  }
 }
 
 // It counts as one more phase.

@@ -13,14 +13,17 @@
 namespace memtide::sim {
 
 struct TenantOutcome {
+  bench::Counters sum_phases() const;
+
   std::string name;
   std::vector<bench::Counters> phases;
   std::vector<bench::LatencyHistogram> get_latencies;  // For each phase, from the gets' scheduled times.
   uint64_t wrong_values = 0;                           // Also of the prefill and the audit.
 
-  // These four are as of the end of the phases.
+  // These five are as of the end of the phases.
   Duration longest_stall{};  // For which a connection had requests and got no reply.
   Duration blocked_time{};   // Summed over the connections. See ConnectionModel::get_blocked_time.
+  Duration remote_time{};    // Likewise.
   CacheCounters counters;
   CacheUsage usage;
 

@@ -33,13 +33,16 @@ void ConnectionModel::schedule_turn() {
 
 Duration ConnectionModel::run_turn() {
   is_turn_scheduled_ = false;
+  const TimePoint now = machine_.get_time();
+  const Duration wait_time = now - std::exchange(turn_time_, now);
+  if (state_ == Session::State::kBlocked) blocked_time_ += wait_time;
+  if (state_ == Session::State::kAwaitsRemote) remote_time_ += wait_time;
   if (state_ == Session::State::kNeedsInput) {
     const size_t byte_count = count_readable_bytes(kMaxReadBytes);
     char* const tail = input_.reserve_tail(byte_count);
     input_.commit_tail(tail + receive_bytes({tail, byte_count}));
   }
   ReplyBuffer output;
-  const TimePoint now = machine_.get_time();
   const Session::Progress progress = session_.process_requests(input_, output, now, to_unix_time(now), {});
   send_replies(output, 0);
   state_ = progress.state;
@@ -55,10 +58,7 @@ Duration ConnectionModel::run_turn() {
 void ConnectionModel::await_next_turn() {
   require_condition(state_ != Session::State::kClosed, "the session has closed its connection");
   if (state_ == Session::State::kBlocked) {
-    context_.tenant.cache->add_waiter([this, start_time = machine_.get_time()] {
-      blocked_time_ += machine_.get_time() - start_time;
-      schedule_turn();
-    });
+    context_.tenant.cache->add_waiter([this] { schedule_turn(); });
   } else if (state_ == Session::State::kYielded || state_ == Session::State::kNeedsInput) {
     if (state_ == Session::State::kYielded || !socket_.empty()) schedule_turn();
   } else if (state_ != Session::State::kAwaitsRemote) {

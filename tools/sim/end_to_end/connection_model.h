@@ -29,6 +29,8 @@ class ConnectionModel final : private ClientChannel {
   void add_input(std::string_view bytes);
   // The total time for which the cache has blocked a request of this connection, as for a free slot.
   Duration get_blocked_time() const { return blocked_time_; }
+  // Likewise, for which it has waited for remote reads.
+  Duration get_remote_time() const { return remote_time_; }
 
  private:
   void schedule_turn();
@@ -55,7 +57,9 @@ class ConnectionModel final : private ClientChannel {
   ByteBuffer input_;
   std::string replies_;
   size_t turn_bytes_ = 0;  // Received and sent in the current turn.
+  TimePoint turn_time_;
   Duration blocked_time_{};
+  Duration remote_time_{};
 };
 
 }  // namespace memtide::sim

@@ -58,6 +58,7 @@ Json describe_tenant(const TenantOutcome& tenant) {
           {"remote_pages", tenant.usage.remote_pages},
           {"longest_stall_ms", to_milliseconds(tenant.longest_stall)},
           {"blocked_ms", to_milliseconds(tenant.blocked_time)},
+          {"remote_ms", to_milliseconds(tenant.remote_time)},
           {"evicted", tenant.counters[Counter::kEvictedItems]},
           {"recalled", tenant.counters[get_removal_counter(Cause::kRecalled)]},
           {"lender_lost", tenant.counters[get_removal_counter(Cause::kLenderLost)]},

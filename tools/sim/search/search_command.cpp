@@ -200,6 +200,7 @@ void add_search_command(CLI::App& app) {
   command.add_flag("--check", options->checks_bounds,
                    "Exit with 1 if over 1% exceed the first bound, or any exceeds the second");
   add_fleet_search_command(command);
+  add_wait_search_command(command);
   command.callback([options, &command] {
     if (command.get_subcommands().empty()) run_search_command(*options);
   });
