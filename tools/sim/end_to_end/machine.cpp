@@ -1,74 +1,45 @@
 #include "tools/sim/end_to_end/machine.h"
 
-#include <cmath>
+#include <utility>
 
 namespace memtide::sim {
-namespace {
 
-// The packets of this period share their jitter.
-constexpr Duration kJitterPeriod = std::chrono::milliseconds(1);
+Machine::Machine(EventQueue& events, NetworkModel& network, size_t index,
+                 std::optional<bench::PauseSchedule> pauses)
+    : events_(events), network_(network), index_(index), pauses_(pauses) {
+  schedule_pause();
+}
 
-}  // namespace
+void Machine::schedule_after(Duration delay, std::function<void()> action) {
+  events_.schedule_after(delay,
+                         [this, deferred = std::move(action)]() mutable { run_action(std::move(deferred)); });
+}
 
-void ActionGate::close_for(Duration duration) {
-  ++closure_count_;
+void Machine::send_bytes(Machine& destination, size_t byte_count, Receiver receiver) {
+  network_.send_bytes(index_, destination.index_, byte_count,
+                      [&destination, deferred = std::move(receiver)]() mutable {
+                        destination.run_action(std::bind_front(std::move(deferred), destination.get_time()));
+                      });
+}
+
+void Machine::stop_process(Duration duration) {
+  ++stop_count_;
   events_.schedule_after(duration, [this] {
-    if (--closure_count_ > 0) return;
+    if (--stop_count_ > 0) return;
     for (const std::function<void()>& action : std::exchange(deferred_actions_, {})) action();
   });
 }
 
-void ActionGate::run_action(std::function<void()> action) {
-  if (closure_count_ == 0) return action();
+void Machine::run_action(std::function<void()> action) {
+  if (stop_count_ == 0) return action();
   deferred_actions_.push_back(std::move(action));
 }
 
-void Machine::schedule_after(Duration delay, std::function<void()> action) {
-  events_.schedule_after(
-      delay, [this, deferred = std::move(action)]() mutable { process_.run_action(std::move(deferred)); });
-}
-
-void Machine::send_bytes(Machine& destination, size_t byte_count, Receiver receiver) {
-  const TimePoint now = get_time();
-  const Duration serialization_time = Duration(std::chrono::seconds(byte_count)) / link_.bytes_per_second;
-  send_end_time_ = std::max(send_end_time_, now) + serialization_time;
-  Path& path = paths_[&destination];
-  if (now >= path.jitter_end_time) {
-    path.jitter_end_time = now + kJitterPeriod;
-    path.jitter = draw_exponential(link_.jitter / 2);
-  }
-  path.last_arrival_time =
-      std::max(path.last_arrival_time, send_end_time_ + (link_.round_trip / 2) + path.jitter);
-  events_.schedule_after(path.last_arrival_time - now,
-                         [&destination, serialization_time, deferred = std::move(receiver)]() mutable {
-                           destination.receive_bytes(serialization_time, std::move(deferred));
-                         });
-}
-
-// The bytes have already taken `serialization_time` at their sender, so they wait only for those of others.
-void Machine::receive_bytes(Duration serialization_time, Receiver receiver) {
-  receive_end_time_ = std::max(receive_end_time_ + serialization_time, get_time());
-  auto deliver = [this, deferred = std::move(receiver)]() mutable {
-    process_.run_action(std::bind_front(std::move(deferred), get_time()));
-  };
-  events_.schedule_after(receive_end_time_ - get_time(), [this, deferred = std::move(deliver)]() mutable {
-    kernel_.run_action(std::move(deferred));
-  });
-}
-
-void Machine::start_pauses(double share, Duration mean_duration) {
-  const Duration running_time =
-      draw_exponential(to_duration(to_seconds(mean_duration) * (1 - share) / share));
-  events_.schedule_after(running_time, [this, share, mean_duration] {
-    const Duration duration = draw_exponential(mean_duration);
-    kernel_.close_for(duration);
-    process_.close_for(duration);
-    events_.schedule_after(duration, [this, share, mean_duration] { start_pauses(share, mean_duration); });
-  });
-}
-
-Duration Machine::draw_exponential(Duration mean) {
-  return to_duration(-std::log1p(-random_.draw_fraction()) * to_seconds(mean));
+void Machine::schedule_pause() {
+  if (!pauses_) return;
+  const bench::PauseInterval pause = pauses_->find_next_pause(get_time());
+  events_.schedule_after(pause.start - get_time(), [this, pause] { stop_process(pause.end - get_time()); });
+  events_.schedule_after(pause.end - get_time(), [this] { schedule_pause(); });
 }
 
 void ThreadModel::post_task(Task task) {

@@ -7,6 +7,7 @@
 #include "base/log.h"
 #include "base/parsed_option.h"
 #include "base/units.h"
+#include "config/value_parsers.h"
 #include "tools/sim/commands.h"
 #include "tools/sim/end_to_end/simulation.h"
 #include "tools/sim/faults/violation.h"
@@ -21,6 +22,9 @@ struct CommandOptions {
   std::filesystem::path path;
   bench::WorkloadOptions workload;
   SimulationOptions simulation;
+  std::optional<Duration> round_trip;
+  std::optional<Duration> mean_jitter;
+  std::optional<uint64_t> link_bytes_per_second;
   std::string watched_tenant;
   bool prints_json = false;
 };
@@ -102,7 +106,11 @@ void print_result(const bench::Workload& workload, const SimulationResult& resul
 
 void run_command(CommandOptions options) {
   set_log_level("error");
-  const bench::Workload workload = unwrap_result(bench::load_workload(options.path, options.workload));
+  bench::Workload workload = unwrap_result(bench::load_workload(options.path, options.workload));
+  const bench::Link link = workload.link.value_or(kDefaultLink);
+  workload.link = {options.round_trip.value_or(link.round_trip),
+                   options.mean_jitter.value_or(link.mean_jitter),
+                   options.link_bytes_per_second.value_or(link.bytes_per_second)};
   options.simulation.seed = options.workload.seed.value_or(options.simulation.seed);
   for (const Fault& fault : options.simulation.faults) {
     if (fault.server >= workload.server_count)
@@ -138,23 +146,8 @@ void add_fault_option(CLI::App& command, const std::string& name, Fault::Kind ki
 }
 
 void add_model_options(CLI::App& command, SimulationOptions& options) {
-  const auto parse_link_rate = [](const std::string& text) {
-    return parse_rate(text).and_then([](uint64_t rate) -> Result<uint64_t> {
-      if (rate == 0) return make_error("the rate must be above 0");
-      return rate;
-    });
-  };
   add_parsed_option(command, "--mode", "MODE", options.mode, parse_trading_mode,
                     "fleet (default), local or off");
-  add_parsed_option(command, "--round-trip", "DURATION", options.link.round_trip, parse_duration,
-                    "Between servers. 200us by default");
-  add_parsed_option(command, "--jitter", "DURATION", options.link.jitter, parse_duration,
-                    "Mean of an exponential extra round-trip time");
-  add_parsed_option(command, "--link-bandwidth", "RATE", options.link.bytes_per_second, parse_link_rate,
-                    "Of each server, in each direction. 10Gbit/s by default");
-  command
-      .add_option("--pause-share", options.pause_share, "Of the time, for each machine with a surging tenant")
-      ->check(CLI::Range(0.0, 0.9));
   command.add_option("--cpu-slowdown", options.cpu.slowdown, "Multiplies all CPU times")
       ->check(CLI::Range(0.01, 1000.0));
   add_parsed_option(command, "--timeout", "DURATION", options.timeout, parse_duration,
@@ -162,6 +155,16 @@ void add_model_options(CLI::App& command, SimulationOptions& options) {
   add_fault_option(command, "--stop", Fault::Kind::kStop, options.faults, "Stops a server's process");
   add_fault_option(command, "--drain", Fault::Kind::kDrain, options.faults,
                    "Drains a server, with DURATION as its notice");
+}
+
+void add_link_options(CLI::App& command, CommandOptions& options) {
+  const auto parse_delay = restrict_range(parse_duration, "0", "1s");
+  add_parsed_option(command, "--round-trip", "DURATION", options.round_trip, parse_delay,
+                    "Replaces that of the workload's link, which is 200us if it has none");
+  add_parsed_option(command, "--jitter", "DURATION", options.mean_jitter, parse_delay,
+                    "Replaces that of the link");
+  add_parsed_option(command, "--link-bandwidth", "RATE", options.link_bytes_per_second,
+                    restrict_range(parse_rate, "1Mbit/s", "100Gbit/s"), "Replaces the link's rate");
 }
 
 }  // namespace
@@ -172,7 +175,8 @@ void add_run_command(CLI::App& app) {
       "run", "Run a memtide-bench workload on production caches, sessions and trackers, in virtual time");
   command.add_option("workload", options->path, "Workload file")->required();
   command.add_option("--trace-directory", options->workload.trace_directory, "Base of relative trace paths");
-  command.add_option("--seed", options->workload.seed, "Of the workload, the servers and the network");
+  command.add_option("--seed", options->workload.seed, "Of the workload and the servers");
+  add_link_options(command, *options);
   add_model_options(command, options->simulation);
   command.add_option("--watch", options->watched_tenant, "Prints this tenant's counters every 250 ms")
       ->type_name("TENANT");

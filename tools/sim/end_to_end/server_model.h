@@ -13,14 +13,14 @@
 #include "tools/sim/end_to_end/connection_model.h"
 #include "tools/sim/end_to_end/reader_model.h"
 #include "tools/sim/end_to_end/transfer_model.h"
+#include "tools/sim/faults/random.h"
 
 namespace memtide::sim {
 
 class ServerModel final : private ControlPlane::Host {
  public:
   struct Environment {
-    EventQueue& events;
-    LinkModel link;
+    Machine& machine;
     CpuModel cpu;
     // By peer address.
     std::function<ServerModel&(const std::string& address)> find_server;
@@ -77,7 +77,7 @@ class ServerModel final : private ControlPlane::Host {
   Random random_;
   const Incarnation incarnation_;
   const TimePoint start_time_;
-  Machine machine_;
+  Machine& machine_;
   PageArena arena_;
   PageFence fence_;
   Tracker tracker_;

@@ -1,7 +1,6 @@
 #include "tools/sim/end_to_end/simulation.h"
 
 #include <map>
-#include <set>
 
 #include "tools/bench/systems/deployment.h"
 #include "tools/sim/faults/violation.h"
@@ -17,10 +16,19 @@ constexpr Duration kUptime = 1000s;
 constexpr Duration kSettleTime = 3s;
 constexpr Duration kMaxStall = 60s;
 
+bench::Link get_link(const bench::Workload& workload) {
+  bench::Link link = workload.link.value_or(kDefaultLink);
+  link.round_trip += workload.injected_latency;
+  return link;
+}
+
 class Simulation {
  public:
   Simulation(const bench::Workload& workload, const SimulationOptions& options)
-      : workload_(workload), options_(options) {
+      : workload_(workload),
+        options_(options),
+        pauses_(bench::make_pause_schedules(workload, TimePoint(kUptime))),
+        network_(events_, get_link(workload), pauses_) {
     events_.run_for(kUptime);
     start_servers();
     for (const bench::Tenant& tenant : workload.tenants)
@@ -52,28 +60,24 @@ class Simulation {
  private:
   void start_servers() {
     Random random(options_.seed);
-    ServerModel::Environment environment{
-        events_, options_.link, options_.cpu,
-        [this](const std::string& address) -> ServerModel& { return *servers_by_address_.at(address); }};
-    environment.link.round_trip += workload_.injected_latency;
+    const auto find_server = [this](const std::string& address) -> ServerModel& {
+      return *servers_by_address_.at(address);
+    };
     const std::vector<Config> configs = bench::make_server_configs(workload_, options_.mode);
     for (Config config : configs) {
       const HostPort address = config.node.peer_advertise = {config.node.name, 7400};
       config.node.admin_advertise = {config.node.name, kDefaultAdminPort};
       config.node.seeds = {{configs.front().node.name, address.port}};
+      Machine& machine =
+          machines_.emplace_back(events_, network_, machines_.size(), pauses_[machines_.size()]);
       servers_by_address_[to_string(address)] =
-          &servers_.emplace_back(environment, std::move(config), random.draw_bits());
+          &servers_.emplace_back(ServerModel::Environment{machine, options_.cpu, find_server},
+                                 std::move(config), random.draw_bits());
     }
   }
 
   // Returns the end of the last one.
   TimePoint schedule_faults() {
-    std::set<uint32_t> pausing_servers;
-    for (const bench::Tenant& tenant : workload_.tenants) {
-      if (options_.pause_share > 0 && tenant.role == bench::Role::kSurging &&
-          pausing_servers.insert(tenant.server_index).second)
-        servers_[tenant.server_index].get_machine().start_pauses(options_.pause_share, options_.mean_pause);
-    }
     TimePoint end_time = events_.get_time();
     for (const Fault& fault : options_.faults) {
       events_.schedule_after(fault.start, [this, fault] { inject_fault(fault); });
@@ -109,6 +113,9 @@ class Simulation {
   const bench::Workload& workload_;
   const SimulationOptions& options_;
   EventQueue events_;
+  const bench::PauseSchedules pauses_;
+  NetworkModel network_;
+  std::deque<Machine> machines_;
   std::deque<ServerModel> servers_;
   std::map<std::string, ServerModel*> servers_by_address_;
   std::deque<ClientModel> clients_;

@@ -13,6 +13,9 @@
 
 namespace memtide::sim {
 
+// For a workload that has none.
+inline constexpr bench::Link kDefaultLink{.round_trip = std::chrono::microseconds(200)};
+
 struct Fault {
   enum class Kind : uint8_t {
     kStop,   // SIGSTOP, and SIGCONT after `duration`.
@@ -26,13 +29,9 @@ struct Fault {
 };
 
 struct SimulationOptions {
-  uint64_t seed = 1;  // Of the servers and the network. The workload has its own.
+  uint64_t seed = 1;  // Of the servers. The workload has its own.
   TradingMode mode = TradingMode::kFleet;
-  LinkModel link;  // The workload's `injected_latency` is added to its round trip.
   CpuModel cpu;
-  // Of each machine with a surging tenant. See Machine::start_pauses.
-  double pause_share = 0;
-  Duration mean_pause = std::chrono::milliseconds(2);
   Duration timeout = std::chrono::seconds(2);  // A request fails if its client cannot send it for this long.
   std::vector<Fault> faults;
   // Called every kIntervalSeconds during the phases, with the time since their start.

@@ -85,12 +85,14 @@ class ScenarioGenerator {
 
   void draw_network() {
     SimulationOptions& options = scenario_.options;
-    options.link = {.round_trip = draw_one_of<Duration>({200us, 200us, 1ms, 3ms, 10ms}),
-                    .jitter = draw_one_of<Duration>({0ms, 0ms, 1ms, 2ms}),
-                    .bytes_per_second = static_cast<uint64_t>(
-                        std::max(2.5e6, draw_logarithmic(0.3, 30) * bytes_per_second_))};
+    const int round_trip_microseconds = draw_one_of({200, 200, 1000, 3000, 10'000});
+    const int jitter_milliseconds = draw_one_of({0, 0, 1, 2});
+    append_text("link = {{ round_trip = \"{}us\", jitter = \"{}ms\", rate = \"{:.0f}B/s\" }}\n",
+                round_trip_microseconds, jitter_milliseconds,
+                std::max(2.5e6, draw_logarithmic(0.3, 30) * bytes_per_second_));
+    if (const auto share = draw_one_of<double>({0, 0, 0.1, 0.3}); share > 0)
+      append_text("pause = {{ servers = 0, share = {}, duration = \"2ms\" }}\n", share);
     options.cpu.slowdown = draw_one_of<double>({1, 1, 4, 10});
-    options.pause_share = draw_one_of<double>({0, 0, 0.1, 0.3});
     if (!random_.draw_boolean(0.3)) return;
     options.faults.push_back(
         {.kind = draw_one_of({Fault::Kind::kStop, Fault::Kind::kStop, Fault::Kind::kDrain}),
@@ -112,9 +114,8 @@ class ScenarioGenerator {
 
   void add_carts() {
     scenario_.kind = "carts";
-    append_source(
-        count_items(size_bytes_) * random_.draw_integer(2, 4), get_request_rate(),
-        "alpha = 0.6\non_miss = \"nothing\"\nphase.first = { loads = 1 }\nphase.second = { writes = 0.5 }");
+    append_source(count_items(size_bytes_) * random_.draw_integer(2, 4), 2 * get_request_rate(),
+                  "alpha = 0.6\non_miss = \"nothing\"\nwrites = 0.5");
   }
 
   void add_sessions() {
@@ -166,11 +167,8 @@ class ScenarioGenerator {
 WaitScenario generate_wait_scenario(uint64_t seed) { return ScenarioGenerator(seed).generate_scenario(); }
 
 std::string format_run_options(const SimulationOptions& options) {
-  std::string text = fmt::format(
-      "--seed {} --round-trip {}us --jitter {}us --link-bandwidth {}B/s --pause-share {} --cpu-slowdown {} "
-      "--timeout {}s",
-      options.seed, options.link.round_trip / 1us, options.link.jitter / 1us, options.link.bytes_per_second,
-      options.pause_share, options.cpu.slowdown, options.timeout / 1s);
+  std::string text = fmt::format("--seed {} --cpu-slowdown {} --timeout {}s", options.seed,
+                                 options.cpu.slowdown, options.timeout / 1s);
   for (const Fault& fault : options.faults) {
     text += fmt::format(" --{} {} {}ms {}ms", fault.kind == Fault::Kind::kStop ? "stop" : "drain",
                         fault.server, fault.start / 1ms, fault.duration / 1ms);
