@@ -102,7 +102,8 @@ class ScenarioGenerator {
   }
 
   void append_cache_aside_source() {
-    append_source(count_items(size_bytes_) * random_.draw_integer(2, 12), 2 * get_request_rate(),
+    const uint64_t key_count = count_items(size_bytes_) * random_.draw_integer(2, 12);
+    append_source(key_count, 2 * get_request_rate(),
                   fmt::format("alpha = 0.8\nwrites = {}\nphase.second = {{ key_set = \"second\" }}",
                               draw_one_of<double>({0, 0.01, 0.2})));
   }
