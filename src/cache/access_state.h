@@ -64,6 +64,8 @@ class AccessState {
   }
   // After Status::kWouldBlock: true if `on_copy_lock` ends the wait, and Cache::add_waiter does not.
   bool awaits_copy_lock() const { return copy_lock_.is_waiting(); }
+  // After Status::kWouldBlock: true if the operation waits for space in the log or the index.
+  bool awaits_slot() const { return wait_start_.has_value() && !awaits_copy_lock(); }
   // Lets other connections go first. The next attempt requests the lock again.
   void release_copy_lock() { copy_lock_.release(); }
   // Frees the buffers of remote reads, which are then repeated if needed.
@@ -99,7 +101,8 @@ class AccessState {
   std::optional<ValueCopy> copy_;
   CopyLock copy_lock_;
   uint32_t evicted_copy_count_ = 0;
-  std::optional<Duration> wait_start_;  // By SpaceManager::get_wait_clock.
+  std::optional<Duration> wait_start_;  // By SlotWaitQueue::get_clock.
+  uint64_t loaded_bytes_ = 0;           // Written since the last retrieval.
 };
 
 }  // namespace memtide

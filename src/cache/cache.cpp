@@ -33,7 +33,9 @@ void Cache::expedite_local_release(uint32_t page_count) {
   store_->options.callbacks.request_maintenance();
 }
 
-void Cache::set_awaits_lent_pages(bool is_enabled) { space_->set_awaits_lent_pages(is_enabled); }
+void Cache::set_awaits_lent_pages(bool is_enabled) {
+  space_->get_wait_queue().set_awaits_lent_pages(is_enabled);
+}
 
 void Cache::add_remote_pages(std::span<const RemotePage> pages) {
   space_->get_remote_tier().add_remote_pages(pages);
@@ -74,7 +76,7 @@ uint64_t Cache::hash_key(std::string_view key) const { return store_->hash_key(k
 
 void Cache::wake_waiters() { waiters_->notify_waiters(); }
 
-bool Cache::has_stalled_writer() const { return space_->has_waiting_writer(); }
+bool Cache::has_stalled_writer() const { return space_->get_wait_queue().has_parked_writer(); }
 
 uint32_t Cache::get_page_limit() const { return space_->get_page_limit(); }
 

@@ -10,6 +10,7 @@
 #include <utility>
 
 #include "cache/command/unavailable_item.h"
+#include "cache/space/space_manager.h"
 #include "cache/store/item_store.h"
 #include "market/curve/curve_estimator.h"
 
@@ -85,8 +86,10 @@ OperationResult CacheAccess::execute_operation(const Operation& operation) {
   } else if (!try_plain_get(operation, result)) {
     execute_command(operation, result);
   }
+  if (operation.opcode <= Opcode::kTouch) state_.loaded_bytes_ = 0;
   if (result.status != Status::kNeedsRemoteRead && result.status != Status::kWouldBlock &&
       result.status != Status::kNotAdmitted) {
+    if (state_.wait_start_) cache_.space_->get_wait_queue().end_turn(*state_.wait_start_);
     state_.finish_operation();
   }
   return result;
@@ -100,7 +103,9 @@ size_t CacheAccess::execute_plain_gets(std::span<const Operation> operations,
     if (!try_plain_get(operations[count], results[count])) break;
     byte_count += operations[count].key.size() + results[count].item.value.size();
   }
-  if (count > 0) state_.finish_operation();
+  if (count == 0) return 0;
+  state_.loaded_bytes_ = 0;
+  state_.finish_operation();
   return count;
 }
 
@@ -243,7 +248,9 @@ void CacheAccess::record_update(const Operation& operation, const Lookup& lookup
 void CacheAccess::record_write(const Operation& operation, const Lookup& lookup, const Decision& decision) {
   const Item& item = decision.result.item;
   if (!decision.is_in_place) thread_.add_count(Counter::kStoredItems);
-  thread_.add_count(Counter::kStoredBytes, Record::get_encoded_size(item, item.get_value_bytes()));
+  const size_t record_bytes = Record::get_encoded_size(item, item.get_value_bytes());
+  thread_.add_count(Counter::kStoredBytes, record_bytes);
+  state_.loaded_bytes_ += record_bytes;
   // As with hits, the policy needs one of a hot key's equal writes in an epoch.
   const bool is_repeated = lookup.is_found() && item.expiry == 0 && !lookup.entry.is_chain() &&
                            written_entry_.size_class == lookup.entry.size_class &&

@@ -29,6 +29,7 @@
 #include "cache/command/commands.h"
 #include "cache/command/operation.h"
 #include "cache/store/eviction_clock.h"
+#include "cache/store/writer_kind.h"
 #include "market/curve/key_event.h"
 
 namespace memtide {
@@ -253,7 +254,7 @@ class CacheAccess {
   Status copy_part(const Operation& operation, const ValueView& part, uint32_t part_offset);
   bool start_partial_value(PartialValue& partial_value, const Operation& operation);
 
-  // cache_access_write.cpp. All but the last four require the shard's lock.
+  // cache_access_write.cpp. All but the last five require the shard's lock.
   WriteStatus write_item(Write& write);
   WriteStatus write_record(Write& write, IndexSlot& slot, IndexEntry entry);
   IndexSlot* find_slot(const Write& write);
@@ -265,6 +266,7 @@ class CacheAccess {
   void commit_entry(const Write& write, IndexSlot& slot, IndexEntry entry);
   // `cause` applies unless the item has expired or is lost.
   void remove_entries(const Operation& operation, const Lookup& lookup, Cause cause);
+  WriterKind classify_writer(const Operation& operation) const;
   // Gets what a write lacks. Returns kOk if the operation can be repeated at once.
   Status prepare_retry(Write& write, WriteStatus status);
   // Removes the key, and returns kOutOfMemory.

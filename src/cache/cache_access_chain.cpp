@@ -133,11 +133,13 @@ std::optional<size_t> CacheAccess::append_value(PartialValue& partial_value, con
   Chain& chain = *partial_value.chain_;
   const Placement placement = time_.place_write(time_.epoch + partial_value.lifetime_offset_, worker_index_);
   const UnixSeconds expiry = resolve_expiry(operation.expiry, unix_now_);
-  SpaceManager& space_manager = *cache_.space_;
+  SlotWaitQueue& wait_queue = cache_.space_->get_wait_queue();
   // While the write waits, the state keeps its sum, since the caller discards a partial value that has no
   // byte.
-  if (const auto wait_start = std::exchange(state_.wait_start_, std::nullopt))
-    partial_value.space_wait_ = space_manager.get_wait_clock() - *wait_start;
+  const Duration wait_clock = wait_queue.get_clock();
+  const std::optional<Duration> previous_start = std::exchange(state_.wait_start_, std::nullopt);
+  const Duration start = previous_start.value_or(wait_clock - partial_value.space_wait_);
+  partial_value.space_wait_ = wait_clock - start;
   size_t written_bytes = 0;
   while (written_bytes < byte_count) {
     const uint32_t max_bytes =
@@ -145,9 +147,10 @@ std::optional<size_t> CacheAccess::append_value(PartialValue& partial_value, con
     const uint32_t min_bytes = std::min(max_bytes, store_.geometry.min_chunk_bytes);
     const Reservation space = store_.log.try_reserve(placement, min_bytes, max_bytes);
     if (!space) {
-      if (space_manager.open_segment(placement, min_bytes, partial_value.space_wait_)) continue;
-      state_.wait_start_ = space_manager.get_wait_clock() - partial_value.space_wait_;
-      space_manager.request_wakeup(partial_value.space_wait_);
+      const WriterKind kind = classify_writer(operation);
+      if (wait_queue.try_open_segment(placement, min_bytes, kind, start)) continue;
+      state_.wait_start_ = start;
+      wait_queue.add_writer(kind, start);
       break;
     }
     const Chunk chunk{space.segment->sequence, space.segment->id, space.offset, chain.value_bytes,
@@ -170,6 +173,7 @@ std::optional<size_t> CacheAccess::append_value(PartialValue& partial_value, con
     chain.read_time = unix_now_;  // So that its borrowed chunks outlast a flush.
     written_bytes += chunk.value_bytes;
   }
+  if (previous_start && !state_.wait_start_) wait_queue.end_turn(start);
   return written_bytes;
 }
 

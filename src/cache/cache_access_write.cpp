@@ -150,17 +150,21 @@ void CacheAccess::remove_entries(const Operation& operation, const Lookup& looku
   }
 }
 
+WriterKind CacheAccess::classify_writer(const Operation& operation) const {
+  if (operation.opcode <= Opcode::kAdd && store_.recent_misses.has_key(operation.hash))
+    return WriterKind::kFill;
+  return state_.loaded_bytes_ >= store_.geometry.segment_bytes ? WriterKind::kLoader : WriterKind::kOther;
+}
+
 Status CacheAccess::prepare_retry(Write& write, WriteStatus status) {
+  SlotWaitQueue& wait_queue = cache_.space_->get_wait_queue();
+  // A promotion is optional, so it leaves the loaders' margin too.
+  const WriterKind kind = write.is_promotion ? WriterKind::kLoader : classify_writer(write.operation);
+  const Duration start = state_.wait_start_.value_or(wait_queue.get_clock());
   switch (status) {
-    case WriteStatus::kNeedsSegment: {
-      const Duration wait_clock = cache_.space_->get_wait_clock();
-      const Duration wait = wait_clock - state_.wait_start_.value_or(wait_clock);
-      if (cache_.space_->open_segment(write.placement, write.record_bytes, wait)) return Status::kOk;
-      if (write.is_promotion) break;
-      state_.wait_start_ = wait_clock - wait;
-      cache_.space_->request_wakeup(wait);
-      return Status::kWouldBlock;
-    }
+    case WriteStatus::kNeedsSegment:
+      if (wait_queue.try_open_segment(write.placement, write.record_bytes, kind, start)) return Status::kOk;
+      break;
     case WriteStatus::kNeedsIndexSlot:
       write.may_evict_entry = !cache_.space_->request_index_growth();
       if (write.may_evict_entry) return Status::kOk;
@@ -183,7 +187,8 @@ Status CacheAccess::prepare_retry(Write& write, WriteStatus status) {
       return Status::kOk;
   }
   if (write.is_promotion) return Status::kWouldBlock;  // It gives up instead of waiting.
-  cache_.space_->request_wakeup();
+  state_.wait_start_ = start;
+  wait_queue.add_writer(kind, start);
   return Status::kWouldBlock;
 }
 

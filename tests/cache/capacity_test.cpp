@@ -418,7 +418,7 @@ TEST(CapacityTest, ABorrowerEvictsOldUnreadItemsBeforeNewUnreadOnes) {
     evicted_count += was_stored[index] ? 1 : 0;
     was_stored[index] = true;
   }
-  EXPECT_LT(evicted_count, 100);
+  EXPECT_LT(evicted_count, was_stored.size() / 100);
 }
 
 TEST(CapacityTest, ReleasesLocalPagesAtAnyStepOfAnIndexResize) {

@@ -39,7 +39,9 @@ class Model {
         (operation.opcode == Opcode::kAdd ? reply.status == Status::kNotStored
                                           : reply.status == Status::kOk && needs_current_item(operation) &&
                                                 operation.opcode != Opcode::kDelete);
-    if (was_seen) {
+    // An add is also refused if other workers keep evicting the first chunks of its value.
+    const bool may_be_refused = operation.opcode == Opcode::kAdd && operation.value.size() > 4 * kKiB;
+    if (was_seen && !may_be_refused) {
       ASSERT_TRUE(is_present);
     }
     const bool is_retrieval = operation.opcode == Opcode::kTouch && !operation.options->is_touch_only;

@@ -44,7 +44,7 @@ class OwnerWaitTest : public testing::Test {
 TEST_F(OwnerWaitTest, SilentLenderDelaysOnlyThePagesThatAreNotExpedited) {
   run_for(milliseconds(300), kNever);
   const size_t released_count = harness_.get_released_local_count();
-  ASSERT_LT(released_count, 8);
+  ASSERT_LE(released_count, 8);  // The free slots of the reserve.
   ASSERT_EQ(harness_.get_counter(Counter::kEvictedItems), 0);
   harness_.get_cache().expedite_local_release(8);
   run_for(milliseconds(10), kNever);

@@ -24,7 +24,8 @@ class StaleValueTest : public testing::Test {
   }
 
   bool is_remote(std::string_view key) {
-    Operation operation{.opcode = Opcode::kGet, .key = key};
+    const OperationOptions options{.skips_access_update = true};
+    Operation operation{.opcode = Opcode::kGet, .key = key, .options = &options};
     TestClient probe(harness_);
     probe.start_batch({&operation, 1});
     return !probe.resume_batch();
@@ -33,6 +34,8 @@ class StaleValueTest : public testing::Test {
   void store_remote(std::string_view key, std::string_view value) {
     client_.set(key, value);
     write_filler(20);
+    // A segment that is still open stays local for further laps.
+    for (int lap = 0; lap < 4 && !is_remote(key); ++lap) write_filler(10);
     ASSERT_TRUE(is_remote(key));
   }
 

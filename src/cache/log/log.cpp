@@ -117,12 +117,13 @@ Reservation Log::try_reserve_anywhere(SegmentKind kind, EvictionEpoch deadline, 
   return closest != nullptr ? try_reserve(*closest, min_bytes, max_bytes) : Reservation{};
 }
 
-bool Log::open_segment(const Placement& placement, uint32_t min_bytes) {
+bool Log::open_segment(const Placement& placement, uint32_t min_bytes, uint32_t retained_slot_count) {
   const std::scoped_lock lock(mutex_);
   Segment* head = find_head(placement);
   if (head != nullptr && head->write_offset <= geometry_.segment_bytes - min_bytes) return true;
   const bool is_client = placement.kind == SegmentKind::kClient;
-  const bool has_slot = (is_client ? get_client_slot_count() : allocator_.get_free_count()) > 0;
+  const bool has_slot =
+      (is_client ? get_client_slot_count() : allocator_.get_free_count()) > retained_slot_count;
   Segment* segment = has_slot ? allocate_segment() : nullptr;
   if (is_client) has_failed_allocation_ = segment == nullptr;
   HeadSet& set = get_head_set(placement);

@@ -114,8 +114,9 @@ class Log {
   // The same in any head of `kind` that is not a client's, preferring those close to `deadline`.
   Reservation try_reserve_anywhere(SegmentKind kind, EvictionEpoch deadline, uint32_t min_bytes,
                                    uint32_t max_bytes);
-  // Gives the head of `placement` space for `min_bytes`. Returns false if no slot is free.
-  bool open_segment(const Placement& placement, uint32_t min_bytes);
+  // Gives the head of `placement` space for `min_bytes`. Returns false if no more than `retained_slot_count`
+  // slots are free for its kind.
+  bool open_segment(const Placement& placement, uint32_t min_bytes, uint32_t retained_slot_count = 0);
   void close_segment(Segment& segment);
 
   // Keeps the value's dictionary referenced until `segment` is reclaimed. Call it before the index refers to

@@ -182,7 +182,6 @@ RemoteStatus RemoteTier::get_status(TimePoint now) const {
     if (!lender.lender->is_usable(now)) {
       status.suspect_upload_count += lender.upload_count;
       status.suspect_slot_count += lender.slots.get_free_count();
-      status.suspect_lender_count += lender.slots.get_free_count() > 0 ? 1 : 0;
       continue;
     }
     const bool is_link_limited = lender.lender->is_link_limited(now);

@@ -42,7 +42,6 @@ struct RemoteStatus {
   uint64_t transfer_count = 0;         // Cumulative, of those that have succeeded.
   uint32_t suspect_upload_count = 0;   // Of upload_count, those at a lender that is not usable.
   uint32_t suspect_slot_count = 0;     // Free, at such a lender.
-  uint32_t suspect_lender_count = 0;   // Those with such a slot.
   // The segments that a throttled lender needs in flight to use `max_bandwidth`. The most of any lender.
   uint32_t bandwidth_delay_count = 0;
   // A lender lags, and no other has a free slot.

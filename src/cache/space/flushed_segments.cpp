@@ -21,7 +21,8 @@ bool FlushedSegments::check_space(const SpaceStatus& status) {
   const bool has_remote_space =
       status.remote_surplus > int64_t{status.remote_reserve_count} + status.max_staged_count;
   // New items can pass through the other local slots.
-  const uint32_t local_factor = has_remote_space && status.can_demote ? PinnedChains::kActiveChainFactor : 1;
+  const uint32_t local_factor =
+      has_remote_space && status.can_await_uploads() ? PinnedChains::kActiveChainFactor : 1;
   if (local_surplus < 0) local_.max_count = local_factor * get_share(status.local_count);
   if (local_surplus <= int64_t{status.log.head_limit} && !has_remote_space)
     remote_.max_count = get_share(status.remote.page_count * store_.geometry.slots_per_page);

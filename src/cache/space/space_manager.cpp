@@ -28,17 +28,13 @@ constexpr double kMinOverflowShare = 1.0 / 16;
 // Memory pressure is reported this many pages before eviction starts.
 constexpr uint32_t kPressureFreePages = 8;
 
-// A tenant counts as full for this long after it has started to evict a segment.
-constexpr Duration kTurnoverDuration = std::chrono::seconds(1);
-// After a release of pages, the uploads get this long to restore the local reserve.
-constexpr Duration kReleaseRecoveryDuration = std::chrono::seconds(1);
+// Under overload, the cleaner copies no more bytes than it frees.
+constexpr double kMaxRequiredYield = 1.0 / 2;
+
 // How long an owner that needs its pages waits for uploads. They wait briefly for max_bandwidth also far
 // below that rate.
 constexpr Duration kMaxOwnerWait = kMaxWriterWait / 2;
 constexpr Duration kMaxThrottledOwnerWait = std::chrono::milliseconds(10);
-// The refills of a full tenant wait for at most one in this many seconds, beyond a first kMaxRefillWait.
-constexpr int kRefillWaitDivisor = 8;
-constexpr Duration kMaxRefillWait = std::chrono::milliseconds(50);
 
 // The index is local and covers both tiers. That sets `min_local_pages`, and can lower `max_remote_pages`.
 void apply_index_limits(CacheUsage& usage) {
@@ -59,30 +55,12 @@ void apply_index_limits(CacheUsage& usage) {
 
 SpaceManager::SpaceManager(ItemStore& store, PageTransfer& transfer, WaiterList& waiters)
     : store_(store),
-      waiters_(waiters),
+      wait_queue_(store, waiters),
       remote_tier_(store.geometry, store.options.size_pages, store.log, transfer,
                    store.options.callbacks.request_maintenance, store.options.callbacks.return_remote_pages),
       releaser_(store),
       index_maintainer_(store),
       dictionary_maintainer_(store, order_) {}
-
-void SpaceManager::request_wakeup() {
-  waiters_.begin_wait();
-  has_waiting_writer_ = true;
-  store_.options.callbacks.request_maintenance();
-}
-
-void SpaceManager::request_wakeup(Duration previous_wait) {
-  writer_priority_.add_waiter(previous_wait);
-  request_wakeup();
-}
-
-bool SpaceManager::open_segment(const Placement& placement, uint32_t min_bytes, Duration previous_wait) {
-  const bool has_space =
-      writer_priority_.try_take_turn(previous_wait) && store_.log.open_segment(placement, min_bytes);
-  store_.options.callbacks.request_maintenance();
-  return has_space;
-}
 
 MaintenanceStatus SpaceManager::run_step(TimePoint now, UnixSeconds unix_now) {
   store_.apply_due_flush(unix_now);
@@ -100,7 +78,8 @@ MaintenanceStatus SpaceManager::run_step(TimePoint now, UnixSeconds unix_now) {
   result = std::max(
       result, releaser_.run_step(status, cleaner_ ? std::optional(cleaner_->get_handle().id) : std::nullopt));
   if (result == MaintenanceStatus::kWorking) status = get_status(now, unix_now);
-  result = std::max(result, wake_writers(status));
+  const WaitDecision decision = wait_queue_.decide_wait(status, is_full(status));
+  result = std::max(result, wait_queue_.wake_writers(status));
 
   const auto is_uploadable = [&](const Segment& segment) {
     return segment.is_sealed() && is_cleanable(segment);
@@ -108,98 +87,37 @@ MaintenanceStatus SpaceManager::run_step(TimePoint now, UnixSeconds unix_now) {
   Segment* staged = order_.find_earliest(Group::kOverflow, is_uploadable);
   const bool has_started_upload = staged != nullptr && remote_tier_.start_upload(*staged, now);
   if (has_started_upload) status = get_status(now, unix_now);
-  update_writer_wait(status);
+  status.wait = decision;
+  status.is_writer_waiting = wait_queue_.has_blocked_writer(status.log);
+  // An owner that is out of space would evict items within its size, so those of this tenant go first.
+  if (const std::optional<Duration> wait = releaser_.update_owner_wait(status); wait && status.can_demote) {
+    const RemoteStatus& remote = status.remote;
+    const bool is_stalled =
+        remote.free_slot_count > 0 && remote_tier_.count_stalled_slots(now) >= remote.free_slot_count;
+    status.wait.bypasses_network |= remote.is_link_limited || is_stalled ||
+                                    *wait >= (remote.is_throttled ? kMaxThrottledOwnerWait : kMaxOwnerWait);
+    result = std::max(result, MaintenanceStatus::kPolling);  // Nothing reports that a lender starts to lag.
+  }
+  has_writer_waited_ |= status.can_demote && status.wait.bypasses_network;
   unindexed_chains_.track_progress(status);
-  owner_wait_.record_page_count(status.log.page_count + status.remote.page_count);
-  if (slow_upload_detector_.record_write_wait(status, lag_wait_))
-    store_.options.callbacks.report_memory_pressure();
-  result = std::max(result, limit_owner_wait(status));
   status.pending_block_count = index_maintainer_.count_pending_blocks();
 
   if (update_clock(status) || has_started_upload) result = MaintenanceStatus::kWorking;
   status.time = store_.clock.get_time();
-  result = std::max({result, run_cleaning(status), dictionary_maintainer_.run_step(status),
+  const MaintenanceStatus cleaning_status = run_cleaning(status);
+  has_cleaner_idled_ |= cleaning_status != MaintenanceStatus::kWorking && !has_started_upload &&
+                        status.log.reclaiming_slot_count == 0;
+  result = std::max({result, cleaning_status, dictionary_maintainer_.run_step(status),
                      recency_maintainer_.run_step(status, eviction_time_)});
   const bool has_deferred_work =
       result == MaintenanceStatus::kIdle && store_.log.get_status().has_deferred_work;
   return has_deferred_work ? MaintenanceStatus::kPolling : result;
 }
 
-// A writer that finds no space after all waits again.
-MaintenanceStatus SpaceManager::wake_writers(const SpaceStatus& status) {
-  if (writer_priority_.update_turn(status.now))
-    return has_waiting_writer_ ? MaintenanceStatus::kPolling : MaintenanceStatus::kIdle;
-  if (status.log.client_slot_count > 0 && has_waiting_writer_.exchange(false)) {
-    writer_priority_.start_turn(status.now);
-    waiters_.notify_waiters();
-  }
-  return MaintenanceStatus::kIdle;
-}
-
-// A write waits for a lagging lender for at most kMaxWriterWait, over all the slots that it needs or loses to
-// others. Otherwise it waits for other writers, which is no reason to evict. Once no writer has got a slot
-// for that long, none waits until a transfer has succeeded. A full tenant evicts in any case, so its writers
-// do not wait for a lender that lags. A suspicion can end at once, so they also wait during its first
-// kMaxWriterWait. `max_bandwidth` counts only against the bound of one write, and not while pages are being
-// released: their items use all of it, however little is written.
-void SpaceManager::update_writer_wait(SpaceStatus& status) {
-  const RemoteStatus& remote = status.remote;
-  const Duration elapsed = status.now - std::exchange(step_time_, status.now);
-  const bool uses_network =
-      remote.upload_count + remote.read_back_count + remote.backlogged_slot_count + status.staged_count > 0;
-  if (remote.transfer_count != std::exchange(transfer_count_, remote.transfer_count) || !uses_network) {
-    has_wait_timed_out_ = false;
-  }
-  if (remote.suspect_lender_count > std::exchange(suspect_lender_count_, remote.suspect_lender_count))
-    suspicion_time_ = status.now;
-  // More free slots than its own read-backs can have made are new pages.
-  const bool is_full = status.now < remote_eviction_time_ + kTurnoverDuration &&
-                       remote.free_slot_count <= status.remote_reserve_count + (2 * status.max_staged_count);
-  if (has_exceeded_refill_wait(status, is_full, elapsed)) status.can_demote = false;
-  const bool has_new_suspect =
-      remote.suspect_lender_count > 0 && status.now < suspicion_time_ + kMaxWriterWait;
-  if (remote.releasing_slot_count + status.release_count > 0) release_time_ = status.now;
-  const bool is_throttled = remote.is_throttled && status.now >= release_time_ + kReleaseRecoveryDuration;
-  const bool is_delayed = remote.is_link_limited || is_throttled || has_new_suspect;
-  if (!is_delayed) lag_wait_ = std::max(Duration(), lag_wait_ - elapsed);
-  if (!status.is_writer_waiting) return;
-  if (is_delayed) lag_wait_ = std::min(lag_wait_ + std::min(elapsed, kMaxCountedStepGap), 2 * kMaxWriterWait);
-  writer_wait_ += std::min(elapsed, kMaxCountedStepGap);
-  writer_priority_.advance_clock(std::min(elapsed, kMaxCountedStepGap));
-  status.writer_wait = writer_wait_;
-  has_wait_timed_out_ |= writer_wait_ >= kMaxWriterWait;
-  status.longest_write_wait = writer_priority_.get_longest_wait();
-  const bool has_late_write = std::min(status.longest_write_wait, lag_wait_) >= kMaxWriterWait;
-  if (has_wait_timed_out_ || (remote.is_link_limited && (is_full || has_late_write)) ||
-      (is_throttled && has_late_write))
-    status.can_demote = false;
-  status.awaits_suspect_lender = has_new_suspect && !has_wait_timed_out_ && !has_late_write && !is_full;
-}
-
-// An owner that is out of space would evict items within its size, so those of this tenant go first.
-MaintenanceStatus SpaceManager::limit_owner_wait(SpaceStatus& status) {
-  const std::optional<Duration> wait = releaser_.update_owner_wait(status);
-  if (!wait || !status.can_demote) return MaintenanceStatus::kIdle;
-  const RemoteStatus& remote = status.remote;
-  const bool is_stalled =
-      remote.free_slot_count > 0 && remote_tier_.count_stalled_slots(status.now) >= remote.free_slot_count;
-  if (remote.is_link_limited || is_stalled ||
-      *wait >= (remote.is_throttled ? kMaxThrottledOwnerWait : kMaxOwnerWait))
-    status.can_demote = false;
-  return MaintenanceStatus::kPolling;  // Nothing requests maintenance when a lender starts to lag.
-}
-
-// Misses cause refills at their own rate. If those had to keep the pace of the transfers, the gets behind
-// them would queue without a bound. Writes without misses can be slowed, and keep the order of eviction.
-bool SpaceManager::has_exceeded_refill_wait(const SpaceStatus& status, bool is_full, Duration elapsed) {
-  refill_wait_ = std::max(Duration(), refill_wait_ - (elapsed / kRefillWaitDivisor));
-  if (is_full && status.is_writer_waiting) {
-    const uint64_t miss_count = store_.get_counter(Counter::kGetMisses);
-    if (miss_count != std::exchange(miss_count_, miss_count)) miss_time_ = status.now;
-    if (status.now < miss_time_ + kTurnoverDuration)
-      refill_wait_ = std::min(refill_wait_ + elapsed, 2 * kMaxRefillWait);
-  }
-  return is_full && refill_wait_ > kMaxRefillWait;
+// More free slots than its own read-backs can have made are new pages.
+bool SpaceManager::is_full(const SpaceStatus& status) const {
+  return status.now < remote_eviction_time_ + kTurnoverDuration &&
+         status.remote.free_slot_count <= status.remote_reserve_count + (2 * status.max_staged_count);
 }
 
 void SpaceManager::apply_changes(TimePoint now) {
@@ -248,22 +166,41 @@ SpaceStatus SpaceManager::get_status(TimePoint now, UnixSeconds unix_now) const 
   status.can_demote = remote.usable_slot_count > 0;
   const double pressure = write_pressure_;
   const double max_share = status.can_demote ? kMaxStagedShare : kMaxReserveShare;
-  const uint32_t local_reserve_count = get_reserve(status.local_count, max_share, pressure);
-  status.reserve_count =
-      Log::kSpareSlotCount + local_reserve_count + dictionary_maintainer_.get_slot_count(status.local_count);
+  status.writer_reserve_count = get_reserve(status.local_count, max_share, pressure);
   status.optional_reserve_count = subtract_saturating(
-      local_reserve_count, get_reserve(status.local_count, max_share, get_local_pressure(status)));
+      status.writer_reserve_count, get_reserve(status.local_count, max_share, get_local_pressure(status)));
   status.remote_reserve_count = get_reserve(remote.usable_slot_count, kMaxReserveShare, pressure);
+  status.reserve_count = Log::kSpareSlotCount + status.writer_reserve_count +
+                         dictionary_maintainer_.get_slot_count(status.local_count);
   status.max_staged_count = std::max(1U, limit_pipeline(log.page_count * slots_per_page * kMaxStagedShare));
   status.capacity_count =
       status.local_count + (remote.page_count * slots_per_page) - status.reserve_count - (log.head_limit / 2);
+  if (status.can_demote) {
+    status.early_demotion_count =
+        std::min(count_unused_slots(status) / 2,
+                 get_reserve(status.local_count, max_share, 1) - status.writer_reserve_count);
+  }
   status.local_surplus =
       int64_t{log.free_slot_count} + log.draining_slot_count - status.reserve_count - status.release_count;
   status.staged_count = staged_count_;
   status.remote_surplus = int64_t{remote.free_slot_count} - remote.backlogged_slot_count -
                           subtract_saturating(status.staged_count, remote.upload_count);
-  status.is_writer_waiting = has_waiting_writer_ && log.client_slot_count == 0;
+  status.is_writer_waiting = wait_queue_.has_blocked_writer(log);
   return status;
+}
+
+// The slots of both tiers, beyond their reserves, that are free or that compaction is certain to free.
+uint32_t SpaceManager::count_unused_slots(const SpaceStatus& status) const {
+  const RemoteStatus& remote = status.remote;
+  const uint32_t slot_count = status.local_count + remote.usable_slot_count;
+  const auto live_count =
+      static_cast<uint32_t>(static_cast<double>(store_.get_live_bytes()) / store_.geometry.segment_bytes /
+                            (1 - CacheUsage::kMaxGarbageShare));
+  return subtract_saturating(
+      std::max(subtract_saturating(status.log.free_slot_count + remote.free_slot_count, status.release_count),
+               subtract_saturating(slot_count,
+                                   live_count + store_.index.get_block_count() + status.log.head_limit)),
+      status.reserve_count + status.remote_reserve_count + remote.releasing_slot_count);
 }
 
 void SpaceManager::update_pressure(const SpaceStatus& status) {
@@ -272,14 +209,15 @@ void SpaceManager::update_pressure(const SpaceStatus& status) {
   const uint64_t count = status.log.client_segment_count;
   if (count == client_segment_count_) return;
   client_segment_time_ = status.now;
-  writer_wait_ = {};
   const auto segment_count = static_cast<double>(count - std::exchange(client_segment_count_, count));
   const double decay = std::exp(-segment_count / kPressureSegmentCount);
   const uint64_t evicted_bytes = store_.get_counter(Counter::kEvictedBytes);
   const double share = static_cast<double>(evicted_bytes - std::exchange(evicted_bytes_, evicted_bytes)) /
                        (segment_count * store_.geometry.segment_bytes);
   eviction_share_ = std::min(1.0, std::lerp(share, eviction_share_.load(), decay));
-  write_pressure_ = (write_pressure_ * decay) + (std::exchange(has_writer_waited_, false) ? 1 - decay : 0);
+  write_pressure_ = std::lerp(has_writer_waited_ ? 1 : 0, write_pressure_.load(), decay);
+  cleaner_pressure_ = std::lerp(has_writer_waited_ && !has_cleaner_idled_ ? 1 : 0, cleaner_pressure_, decay);
+  has_writer_waited_ = has_cleaner_idled_ = false;
   if (count >= reported_segment_count_ + slots_per_page &&
       status.local_surplus < int64_t{kPressureFreePages} * slots_per_page) {
     reported_segment_count_ = count;
@@ -294,16 +232,27 @@ double SpaceManager::get_local_pressure(const SpaceStatus& status) const {
   return write_pressure_ * std::clamp((eviction_share_ / kMinOverflowShare) - 1, 0.0, 1.0);
 }
 
+// The cleaner's budget: the share of a segment that each cleaning should free. Remote cleaning is limited by
+// the link as well as the CPU. The garbage that this tolerates costs fewer items than are evicted in any
+// case, so their refills cannot sustain it.
+double SpaceManager::get_min_yield(bool is_remote) const {
+  if (eviction_share_ < kMinOverflowShare) return 0;
+  return (is_remote ? write_pressure_.load() : cleaner_pressure_) *
+         std::min<double>(eviction_share_, kMaxRequiredYield);
+}
+
 // Returns true if an epoch has passed.
 bool SpaceManager::update_clock(const SpaceStatus& status) {
   const uint64_t capacity_bytes = uint64_t{status.capacity_count} * store_.geometry.segment_bytes;
-  EvictionEpoch cutoff = status.time.epoch;
-  for (const Group group : {Group::kClient, Group::kSurvivor, Group::kOverflow, Group::kRemote}) {
+  const auto get_cutoff = [&](Group group) {
     const Segment* segment =
         order_.find_earliest(group, [&](const Segment& other) { return store_.log.is_live(other); });
-    if (segment != nullptr) cutoff = std::min(cutoff, segment->deadline.load());
-  }
-  store_.clock.set_cutoff(cutoff);
+    return segment != nullptr ? std::min(status.time.epoch, segment->deadline.load()) : status.time.epoch;
+  };
+  const EvictionEpoch local_deadline = std::min(get_cutoff(Group::kClient), get_cutoff(Group::kSurvivor));
+  const EvictionEpoch cutoff =
+      std::min({local_deadline, get_cutoff(Group::kOverflow), get_cutoff(Group::kRemote)});
+  store_.clock.set_cutoffs(cutoff, std::clamp(evicted_local_deadline_, cutoff, local_deadline));
   const uint64_t index_bytes = uint64_t{store_.index.get_block_count()} * store_.geometry.segment_bytes;
   if (!store_.clock.record_progress(store_.get_counter(Counter::kEvictedBytes), store_.get_live_bytes(),
                                     subtract_saturating(capacity_bytes, index_bytes))) {
@@ -376,7 +325,7 @@ CacheUsage SpaceManager::get_usage(TimePoint now) const {
   usage.dictionary_bytes = store_.compressor.get_dictionaries().get_memory_bytes();
   usage.dictionary_count = store_.compressor.get_dictionaries().get_dictionary_count();
   usage.has_waiting_writer = status.is_writer_waiting;
-  usage.has_slow_uploads = slow_upload_detector_.has_slow_uploads(now);
+  usage.has_slow_uploads = wait_queue_.has_slow_uploads(now);
   apply_index_limits(usage);
   return usage;
 }

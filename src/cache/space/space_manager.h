@@ -16,15 +16,13 @@
 #include "cache/space/dictionary_maintainer.h"
 #include "cache/space/flushed_segments.h"
 #include "cache/space/index_maintainer.h"
-#include "cache/space/owner_wait.h"
 #include "cache/space/page_releaser.h"
 #include "cache/space/recency_maintainer.h"
 #include "cache/space/segment_cleaner.h"
 #include "cache/space/segment_order.h"
 #include "cache/space/segment_search.h"
-#include "cache/space/slow_upload_detector.h"
+#include "cache/space/slot_wait_queue.h"
 #include "cache/space/unindexed_chains.h"
-#include "cache/space/writer_priority.h"
 #include "cache/store/item_store.h"
 
 namespace memtide {
@@ -38,15 +36,7 @@ class SpaceManager {
   RemoteTier& get_remote_tier() { return remote_tier_; }
   void release_local_pages(uint32_t page_count) { releaser_.request_release(page_count); }
   void expedite_local_release(uint32_t page_count) { releaser_.expedite_release(page_count); }
-  void set_awaits_lent_pages(bool is_enabled) { owner_wait_.set_enabled(is_enabled); }
-  // For a writer that is about to wait for a step of maintenance.
-  void request_wakeup();
-  // For one that is about to wait for a slot, and has waited for `previous_wait` already.
-  void request_wakeup(Duration previous_wait);
-  // Opens a client segment for such a writer. Returns false if it has to wait.
-  bool open_segment(const Placement& placement, uint32_t min_bytes, Duration previous_wait);
-  Duration get_wait_clock() const { return writer_priority_.get_clock(); }
-  bool has_waiting_writer() const { return has_waiting_writer_; }
+  SlotWaitQueue& get_wait_queue() { return wait_queue_; }
   // For a writer whose shard is full. Returns false if it should evict an entry.
   bool request_index_growth() { return index_maintainer_.request_growth(); }
 
@@ -56,26 +46,26 @@ class SpaceManager {
  private:
   using Group = SegmentOrder::Group;
 
-  // How long cleaning has freed almost nothing. See record_reclaimed_bytes.
+  // How little the cleaning of a tier has freed. See record_reclaimed_bytes.
   struct Stall {
     double count = 0;
     double eviction_count = 0;  // Likewise, but a write counts as waiting only after kMaxCopyWait.
     EvictionEpoch earliest_deadline = INT64_MAX;  // Of the items that were kept meanwhile.
+    double copy_debt = 0;  // In segments: what evictions have copied beyond get_min_yield.
   };
 
   static constexpr SegmentId kNoInspection = 0;
 
   // space_manager.cpp: the state of the space.
   SpaceStatus get_status(TimePoint now, UnixSeconds unix_now) const;
-  MaintenanceStatus wake_writers(const SpaceStatus& status);
-  void update_writer_wait(SpaceStatus& status);
-  MaintenanceStatus limit_owner_wait(SpaceStatus& status);
-  bool has_exceeded_refill_wait(const SpaceStatus& status, bool is_full, Duration elapsed);
+  bool is_full(const SpaceStatus& status) const;
+  uint32_t count_unused_slots(const SpaceStatus& status) const;
   void apply_changes(TimePoint now);
   bool update_clock(const SpaceStatus& status);
   void advance_epoch(const SpaceStatus& status);
   void update_pressure(const SpaceStatus& status);
   double get_local_pressure(const SpaceStatus& status) const;
+  double get_min_yield(bool is_remote) const;
   void drop_segment(Segment& segment);
 
   // space_manager_cleaning.cpp: what is cleaned next.
@@ -91,7 +81,6 @@ class SpaceManager {
   static bool can_read_back(const SpaceStatus& status);
   bool free_remote_slot(const SpaceStatus& status);
   static bool defers_eviction(const SpaceStatus& status);
-  bool try_await_lent_pages(const SpaceStatus& status);
   // Returns true if it has made garbage, which is then cleaned instead of an eviction.
   bool discard_unindexed_chains(const SpaceStatus& status);
   bool start_evacuation(const SpaceStatus& status);
@@ -107,7 +96,7 @@ class SpaceManager {
   bool is_readable(const Segment& segment, TimePoint now) const;
 
   ItemStore& store_;
-  WaiterList& waiters_;
+  SlotWaitQueue wait_queue_;
   RemoteTier remote_tier_;
   PageReleaser releaser_;
   IndexMaintainer index_maintainer_;
@@ -119,19 +108,18 @@ class SpaceManager {
   PinnedChains pinned_chains_;
   UnindexedChains unindexed_chains_{store_, pinned_chains_};
   FlushedSegments flushed_segments_{store_};
-  OwnerWait owner_wait_;
-  SlowUploadDetector slow_upload_detector_;
   std::optional<SegmentCleaner> cleaner_;
 
-  std::atomic<bool> has_waiting_writer_{false};
   std::atomic<uint32_t> staged_count_{0};
   // From 0 to 1: the recent share of client segments for which a writer had to wait. It trades memory for
   // throughput, through a larger reserve and less compaction.
   std::atomic<double> write_pressure_{0};
+  double cleaner_pressure_ = 0;  // Likewise, but only if the cleaner was never idle meanwhile.
   // From 0 to 1: the recently evicted bytes for each byte of client segments.
   std::atomic<double> eviction_share_{0};
   uint64_t evicted_bytes_ = 0;                        // At the last update of eviction_share_.
   bool has_writer_waited_ = false;                    // Since the last client segment.
+  bool has_cleaner_idled_ = false;                    // Likewise.
   uint64_t client_segment_count_ = 0;                 // At the last update of write_pressure_.
   TimePoint client_segment_time_ = TimePoint::min();  // When that count last rose.
   uint64_t reported_segment_count_ = 0;
@@ -140,25 +128,10 @@ class SpaceManager {
   Stall local_stall_;
   Stall remote_stall_;
 
-  // See update_writer_wait.
-  Duration writer_wait_{};  // Since the last client segment.
-  Duration lag_wait_{};     // The writers' recent wait during lag or suspicion. It falls while there is none.
-  WriterPriority writer_priority_;
-  bool has_wait_timed_out_ = false;
-  TimePoint step_time_;
-  uint32_t suspect_lender_count_ = 0;
-  TimePoint suspicion_time_ = TimePoint::min();  // When that count last rose.
-  TimePoint release_time_ = TimePoint::min();    // When pages of either tier were last being released.
-
   // When the cleaner last started to evict.
   TimePoint eviction_time_ = TimePoint::min();
   TimePoint remote_eviction_time_ = TimePoint::min();
-  uint64_t transfer_count_ = 0;
-
-  // See has_exceeded_refill_wait.
-  Duration refill_wait_{};
-  uint64_t miss_count_ = 0;
-  TimePoint miss_time_ = TimePoint::min();
+  EvictionEpoch evicted_local_deadline_ = 0;  // Of the last segment that it evicted without the remote tier.
 
   // Every segment is inspected once a second, and after a flush.
   SegmentId next_inspected_id_ = kFirstSegmentId;

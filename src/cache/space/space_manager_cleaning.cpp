@@ -10,7 +10,7 @@ namespace memtide {
 namespace {
 
 // A segment with a share of garbage is compacted before any live item is evicted. The share rises to twice
-// its minimum with the write pressure, and bounds the bytes that are copied for each one that is freed.
+// its minimum with the write pressure, and further with get_min_yield.
 constexpr double kMinLocalGarbageShare = CacheUsage::kMaxGarbageShare / 4;
 constexpr double kMinRemoteGarbageShare = CacheUsage::kMaxGarbageShare / 2;
 // A cleaning that frees less of its segment has freed almost nothing.
@@ -28,6 +28,9 @@ constexpr Duration kMaxIndexShrinkWait = std::chrono::seconds(1);
 constexpr double kCleaningsPerStall = 4;
 // A write waits this long for the copying of recently used items, before stalls let the cleaner evict them.
 constexpr Duration kMaxCopyWait = kMaxWriterWait / 4;
+
+// With this Stall::copy_debt, only the items of the current epoch survive an eviction.
+constexpr double kMaxCopyDebt = 16;
 
 // Under max_bandwidth, an evacuation fills only one in this many slots of the transfer pipeline beyond the
 // bandwidth-delay product, for this long after clients have filled a segment.
@@ -67,9 +70,12 @@ MaintenanceStatus SpaceManager::run_cleaning(const SpaceStatus& status) {
   if (has_started_read) return MaintenanceStatus::kWorking;
   // The survivors of a remote segment need local slots too. A waiting writer goes first, unless it needs the
   // leased slot.
-  const bool is_writers_turn = status.is_writer_waiting && (status.remote_surplus > 0 || !status.can_demote);
+  const bool has_waiting_writer = status.is_writer_waiting || status.wait.slot_wait >= kMaxCopyWait;
+  const bool is_writers_turn = status.wait.bypasses_network ||
+                               (has_waiting_writer && (status.remote_surplus > 0 || !status.can_demote));
   // No eviction restores the spare slots while it is deferred.
-  const uint32_t required_count = Log::kSpareSlotCount * (defers_eviction(status) ? 2 : 1);
+  const uint32_t required_count = (Log::kSpareSlotCount * (defers_eviction(status) ? 2 : 1)) +
+                                  (count_uploads(status) > 0 ? status.wait.margin_count : 0);
   if (!cleaner_ && status.log.free_slot_count >= required_count && !is_writers_turn) {
     if (std::optional<SegmentImage> image = remote_tier_.take_image()) {
       Segment& segment = store_.log.get_segment(image->handle.id);
@@ -83,7 +89,8 @@ MaintenanceStatus SpaceManager::run_cleaning(const SpaceStatus& status) {
   if (cleaner_) return run_cleaner(status);
   // Inspection finds expired items, which go before live ones, but it frees no slot at once. Only it
   // frees flushed segments, and the live ones may have no slot to give.
-  const bool frees_first = status.is_writer_waiting && !has_flushed_segments_;
+  const bool frees_first =
+      (status.is_writer_waiting || status.wait.bypasses_network) && !has_flushed_segments_;
   const MaintenanceStatus result = frees_first ? free_local_slot(status) : inspect_segments(status);
   if (result == MaintenanceStatus::kWorking) return result;
   return std::max(result, frees_first ? inspect_segments(status) : free_local_slot(status));
@@ -96,12 +103,12 @@ MaintenanceStatus SpaceManager::run_cleaner(const SpaceStatus& status) {
       (cleaner_->is_remote() ? status.remote.usable_slot_count : 0);
   pinned_chains_.max_byte_count =
       static_cast<uint64_t>(PinnedChains::kMaxShare * pinnable_count) * store_.geometry.segment_bytes;
-  const bool is_uploading = status.can_demote && count_uploads(status) > 0;
+  const bool is_uploading = status.can_await_uploads() && count_uploads(status) > 0;
   const SegmentCleaner::Progress progress = cleaner_->run_step({
       .now = status.unix_now,
       // A remote item that survives has nowhere else to go, even while the network lags.
-      .can_demote = cleaner_->is_remote() ? status.remote.usable_slot_count > 0 : status.can_demote,
-      .has_local_space = status.local_surplus > int64_t{status.log.head_limit},
+      .can_demote = cleaner_->is_remote() ? status.remote.usable_slot_count > 0 : status.can_await_uploads(),
+      .has_local_space = status.local_surplus > int64_t{status.log.head_limit} + status.early_demotion_count,
       .can_wait = status.log.reclaiming_slot_count + status.pending_block_count > 0 || is_uploading,
       .is_writer_waiting = status.is_writer_waiting,
   });
@@ -136,14 +143,20 @@ MaintenanceStatus SpaceManager::run_cleaner(const SpaceStatus& status) {
 void SpaceManager::record_reclaimed_bytes(const SpaceStatus& status, const Segment& segment) {
   if (cleaner_->get_goal() == CleaningGoal::kCompact) return;
   Stall& stall = cleaner_->is_remote() ? remote_stall_ : local_stall_;
-  if (cleaner_->get_retained_bytes() < (1 - kMinYieldShare) * store_.geometry.segment_bytes) {
-    stall = {};
+  const double yield =
+      1 - (static_cast<double>(cleaner_->get_retained_bytes()) / store_.geometry.segment_bytes);
+  if (const double min_yield = get_min_yield(cleaner_->is_remote());
+      cleaner_->get_goal() == CleaningGoal::kEvict)
+    stall.copy_debt =
+        min_yield > kMinYieldShare ? std::clamp(stall.copy_debt + min_yield - yield, 0.0, kMaxCopyDebt) : 0;
+  if (yield > kMinYieldShare) {
+    stall = {.copy_debt = stall.copy_debt};
     return;
   }
   stall.earliest_deadline = std::min(stall.earliest_deadline, cleaner_->get_earliest_deadline());
   const double pass_count = std::max<double>(status.capacity_count, 1);
   stall.count += 1 / (status.is_writer_waiting ? kCleaningsPerStall : pass_count);
-  stall.eviction_count += 1 / (status.longest_write_wait >= kMaxCopyWait ? kCleaningsPerStall : pass_count);
+  stall.eviction_count += 1 / (status.wait.longest_wait >= kMaxCopyWait ? kCleaningsPerStall : pass_count);
   // Nothing is older, so only time can make an item due.
   if (cleaner_->get_goal() == CleaningGoal::kEvict && segment.deadline >= status.time.epoch)
     advance_epoch(status);
@@ -156,11 +169,14 @@ CleaningPlan SpaceManager::plan_eviction(const SpaceStatus& status, const Segmen
   const EvictionEpoch deadline = segment.deadline;
   EvictionEpoch max_deadline = deadline + get_stall_margin(status.time, stall.eviction_count - 1);
   // The items of this epoch go last.
-  if (status.longest_write_wait < kMaxCopyWait)
+  if (status.wait.longest_wait < kMaxCopyWait)
     max_deadline = std::max(deadline, std::min(max_deadline, status.time.epoch - 1));
   const EvictionEpoch earliest_deadline = std::clamp(stall.earliest_deadline, deadline, max_deadline);
   const int64_t excess = std::max<int64_t>(get_stall_margin({}, stall.eviction_count - 1) - 1, 0);
-  return {CleaningGoal::kEvict, std::min(max_deadline, earliest_deadline + excess)};
+  const auto debt_margin = static_cast<int64_t>(static_cast<double>(status.time.epoch - 1 - deadline) *
+                                                stall.copy_debt / kMaxCopyDebt);
+  return {CleaningGoal::kEvict,
+          std::max({deadline, deadline + debt_margin, std::min(max_deadline, earliest_deadline + excess)})};
 }
 
 MaintenanceStatus SpaceManager::inspect_segments(const SpaceStatus& status) {
@@ -238,9 +254,12 @@ bool SpaceManager::start_idle_read_back(const SpaceStatus& status) {
 
 MaintenanceStatus SpaceManager::free_local_slot(const SpaceStatus& status) {
   const RemoteStatus& remote = status.remote;
-  const int64_t uploading_count = status.can_demote ? count_uploads(status) : 0;
+  const int64_t uploading_count = status.can_await_uploads() ? count_uploads(status) : 0;
   const int64_t missing_count = -status.local_surplus - status.log.reclaiming_slot_count - uploading_count;
-  if (missing_count <= 0) return uploading_count > 0 ? wait_for_network(status) : MaintenanceStatus::kIdle;
+  // Fills cannot wait for uploads, so their slots are freed early.
+  const bool demotes = status.can_await_uploads() && status.remote_surplus > 0;
+  if (missing_count + (demotes ? status.early_demotion_count : 0) <= 0)
+    return uploading_count > 0 ? wait_for_network(status) : MaintenanceStatus::kIdle;
   if (status.log.free_slot_count < Log::kSpareSlotCount &&
       status.log.reclaiming_slot_count + uploading_count > 0) {
     return wait_for_network(status);
@@ -249,25 +268,25 @@ MaintenanceStatus SpaceManager::free_local_slot(const SpaceStatus& status) {
     const bool needs_scan = segment->expiry_scan_time <= status.unix_now;
     return start_cleaning(*segment, {needs_scan ? CleaningGoal::kExpire : CleaningGoal::kCompact});
   }
-  if (status.can_demote && status.remote_surplus > 0) {
+  if (demotes) {
     if (status.staged_count >= status.max_staged_count) return wait_for_network(status);
     if (Segment* segment = find_demotion_victim()) {
       return start_cleaning(*segment,
                             {local_stall_.count < 1 ? CleaningGoal::kDemote : CleaningGoal::kDemoteAll});
     }
-  } else if (status.can_demote &&
+  } else if (status.can_await_uploads() &&
              (remote.upload_count > 0 || (remote.backlogged_slot_count > 0 && status.release_count == 0) ||
               (remote.read_back_count > 0 && status.log.free_slot_count >= Log::kSpareSlotCount))) {
     return wait_for_network(status);  // Free slots, garbage and older items in leased pages go first.
   }
   if (missing_count <= status.optional_reserve_count) return MaintenanceStatus::kIdle;
-  if (defers_eviction(status))
-    return status.awaits_suspect_lender ? MaintenanceStatus::kPolling : MaintenanceStatus::kIdle;
-  if (try_await_lent_pages(status)) return MaintenanceStatus::kPolling;
+  if (defers_eviction(status)) return wait_for_network(status);
+  if (wait_queue_.try_await_lent_pages(status)) return MaintenanceStatus::kPolling;
   if (discard_unindexed_chains(status)) return MaintenanceStatus::kWorking;
   Segment* segment = find_local_victim(local_stall_);
   if (segment == nullptr) return MaintenanceStatus::kIdle;
   eviction_time_ = status.now;
+  if (!status.can_await_uploads()) evicted_local_deadline_ = segment->deadline;
   return start_cleaning(*segment, plan_eviction(status, *segment, local_stall_));
 }
 
@@ -287,21 +306,25 @@ bool SpaceManager::can_read_back(const SpaceStatus& status) {
 // Leased slots are freed ahead of need, so that uploads do not wait for read-backs.
 bool SpaceManager::free_remote_slot(const SpaceStatus& status) {
   const RemoteStatus& remote = status.remote;
-  if (remote.usable_slot_count == 0 || status.local_surplus > int64_t{status.log.head_limit} ||
-      status.remote_surplus + remote.read_back_count >= status.remote_reserve_count) {
-    return false;
-  }
+  const auto is_short = [&](int64_t extra_count) {
+    return status.local_surplus <= status.log.head_limit + extra_count &&
+           status.remote_surplus + remote.read_back_count < status.remote_reserve_count + extra_count;
+  };
+  if (remote.usable_slot_count == 0 || !is_short(status.early_demotion_count)) return false;
   if (Segment* segment = find_remote_garbage(status)) {
     return remote_tier_.start_read_back(*segment, /*evicts=*/false, status.now);
   }
+  if (!is_short(0)) return false;
   // A writer waits for the free slots behind a busy link.
-  if (status.can_demote && status.remote_surplus + remote.read_back_count + remote.backlogged_slot_count >=
-                               status.remote_reserve_count) {
+  if (status.can_await_uploads() &&
+      status.remote_surplus + remote.read_back_count + remote.backlogged_slot_count >=
+          status.remote_reserve_count) {
     return false;
   }
   Segment* segment = find_remote_victim(status);
   if (segment == nullptr || SegmentOrder::choose_earlier(segment, find_local_victim({})) != segment ||
-      defers_eviction(status) || find_local_garbage(status) != nullptr || try_await_lent_pages(status)) {
+      defers_eviction(status) || find_local_garbage(status) != nullptr ||
+      wait_queue_.try_await_lent_pages(status)) {
     return false;
   }
   if (discard_unindexed_chains(status)) return true;
@@ -313,19 +336,11 @@ bool SpaceManager::defers_eviction(const SpaceStatus& status) {
   const int64_t missing_count =
       status.remote.releasing_slot_count - status.local_surplus - std::max<int64_t>(status.remote_surplus, 0);
   if (status.pending_block_count > 0 && status.pending_block_count >= missing_count &&
-      status.writer_wait < kMaxIndexShrinkWait) {
+      status.wait.slot_wait < kMaxIndexShrinkWait) {
     return true;
   }
   // While free slots are delayed, items are evicted for a writer or a page's owner, but not for a reserve.
-  return status.get_delayed_slot_count() > 0 && (!status.is_writer_waiting || status.awaits_suspect_lender) &&
-         status.release_count == 0;
-}
-
-// The market recalls pages, or ends the wait, only when it gets a report.
-bool SpaceManager::try_await_lent_pages(const SpaceStatus& status) {
-  if (!owner_wait_.try_defer_eviction(status)) return false;
-  store_.options.callbacks.report_memory_pressure();
-  return true;
+  return status.get_delayed_slot_count() > 0 && !status.wait.bypasses_network && status.release_count == 0;
 }
 
 bool SpaceManager::discard_unindexed_chains(const SpaceStatus& status) {
@@ -391,19 +406,21 @@ double SpaceManager::get_garbage_share(const Segment& segment, UnixSeconds now) 
 
 // Also returns a segment that is due for its expiry scan, unless a writer has waited long for such scans.
 Segment* SpaceManager::find_local_garbage(const SpaceStatus& status) {
-  const double min_share = kMinLocalGarbageShare * (1 + get_local_pressure(status));
+  const double min_share =
+      std::max(kMinLocalGarbageShare * (1 + get_local_pressure(status)), get_min_yield(/*is_remote=*/false));
   return local_search_.find_segment([&](const Segment& segment) {
     if (!segment.maintenance.is_listed || segment.state != SegmentState::kLocal || !segment.is_sealed())
       return 0.0;
     const double share = get_garbage_share(segment, status.unix_now);
     const bool needs_scan =
-        segment.expiry_scan_time <= status.unix_now && status.writer_wait < kMaxWriterWait;
+        segment.expiry_scan_time <= status.unix_now && status.wait.slot_wait < kMaxWriterWait;
     return (share >= min_share || needs_scan) && frees_slot(segment) ? std::max(share, min_share) : 0;
   });
 }
 
 Segment* SpaceManager::find_remote_garbage(const SpaceStatus& status) {
-  const double min_share = kMinRemoteGarbageShare * (1 + write_pressure_);
+  const double min_share =
+      std::max(kMinRemoteGarbageShare * (1 + write_pressure_), get_min_yield(/*is_remote=*/true));
   return remote_search_.find_segment([&](const Segment& segment) {
     if (!segment.maintenance.is_listed || segment.state != SegmentState::kRemote) return 0.0;
     const double share = get_garbage_share(segment, status.unix_now);

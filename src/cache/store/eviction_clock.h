@@ -2,7 +2,8 @@
 //
 // An epoch passes whenever a fixed share of the tenant's capacity has been evicted or newly filled, and
 // otherwise as the RecencyMaintainer decides. The cutoff is the earliest deadline of any segment, and the
-// horizon is the age at which an item is evicted now.
+// horizon is the age at which an item is evicted now. The local tier has a later cutoff of its own while it
+// evicts what its link cannot take.
 //
 // Thread-safe. Only the maintenance thread advances it.
 #pragma once
@@ -38,26 +39,30 @@ struct EvictionTime {
   // examined at least once in a horizon. Open segments waste space, so a deadline gets its own only if it
   // differs from theirs by half of its remaining time.
   Placement place_write(EvictionEpoch deadline, uint32_t worker_index) const {
-    deadline = std::min(std::max(deadline, cutoff + 1), epoch);
-    return {SegmentKind::kClient, worker_index, deadline, (deadline - cutoff) / 2};
+    deadline = std::min(std::max(deadline, local_cutoff + 1), epoch);
+    return {SegmentKind::kClient, worker_index, deadline, (deadline - local_cutoff) / 2};
   }
   Placement place_survivor(EvictionEpoch deadline, SegmentKind kind) const {
-    deadline = std::clamp(deadline, cutoff, epoch);
-    return {kind, 0, deadline, 1 + ((deadline - cutoff) / 2)};
+    const EvictionEpoch tier_cutoff = kind == SegmentKind::kOverflow ? cutoff : local_cutoff;
+    deadline = std::clamp(deadline, tier_cutoff, epoch);
+    return {kind, 0, deadline, 1 + ((deadline - tier_cutoff) / 2)};
   }
 
   EvictionEpoch epoch = 0;
-  EvictionEpoch cutoff = 0;  // At most `epoch`.
+  EvictionEpoch cutoff = 0;        // At most `epoch`.
+  EvictionEpoch local_cutoff = 0;  // Likewise.
 };
 
 class EvictionClock {
  public:
   EvictionTime get_time() const {
     const EvictionEpoch cutoff = cutoff_.load(std::memory_order_acquire);
-    return {epoch_.load(std::memory_order_relaxed), cutoff};
+    const EvictionEpoch local_cutoff = local_cutoff_.load(std::memory_order_acquire);
+    return {epoch_.load(std::memory_order_relaxed), cutoff, local_cutoff};
   }
 
-  void set_cutoff(EvictionEpoch cutoff) {
+  void set_cutoffs(EvictionEpoch cutoff, EvictionEpoch local_cutoff) {
+    if (local_cutoff != local_cutoff_) local_cutoff_ = local_cutoff;
     if (cutoff != cutoff_) cutoff_ = cutoff;
   }
   void advance_epoch() { ++epoch_; }
@@ -72,6 +77,7 @@ class EvictionClock {
 
   std::atomic<EvictionEpoch> epoch_{kFirstEpoch};
   std::atomic<EvictionEpoch> cutoff_{kFirstEpoch};
+  std::atomic<EvictionEpoch> local_cutoff_{kFirstEpoch};
 
   alignas(kCacheLineBytes) uint64_t evicted_byte_count_ = 0;  // Cumulative.
   double peak_live_bytes_ = 0;

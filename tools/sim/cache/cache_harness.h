@@ -41,7 +41,10 @@ class CacheHarness {
 
   TimePoint get_time() const { return TimePoint(std::chrono::milliseconds(milliseconds_)); }
   UnixSeconds get_unix_time() const { return 1'800'000'000 + (milliseconds_ / 1000); }
-  void advance_time(std::chrono::milliseconds duration) { milliseconds_ += duration.count(); }
+  void advance_time(std::chrono::milliseconds duration) {
+    milliseconds_ += duration.count();
+    network_.set_time(get_time());
+  }
 
   // Leases the lowest unleased pages, so that page numbers are reused.
   void lease_pages(Incarnation lender, uint32_t page_count);

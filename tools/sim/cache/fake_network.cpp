@@ -9,6 +9,16 @@ void FakeNetwork::set_faults(const Faults& faults) {
   faults_ = faults;
 }
 
+void FakeNetwork::set_link(const Link& link) {
+  const std::scoped_lock lock(mutex_);
+  link_ = link;
+}
+
+void FakeNetwork::set_time(TimePoint now) {
+  const std::scoped_lock lock(mutex_);
+  now_ = std::max(now_, now);
+}
+
 bool FakeNetwork::draw_boolean(double rate) { return rate > 0 && std::bernoulli_distribution(rate)(random_); }
 
 bool FakeNetwork::enqueue_operation(const RemotePage& page, size_t byte_count,
@@ -16,7 +26,9 @@ bool FakeNetwork::enqueue_operation(const RemotePage& page, size_t byte_count,
   const std::scoped_lock lock(mutex_);
   if (draw_boolean(faults_.refusal_rate)) return false;
   transferred_bytes_ += byte_count;
-  transfers_.emplace_back(page.lender->get_incarnation(), std::move(transfer));
+  const std::chrono::duration<double> send_time(static_cast<double>(byte_count) / link_.bytes_per_second);
+  link_idle_time_ = std::max(link_idle_time_, now_) + std::chrono::round<Duration>(send_time);
+  transfers_.push_back({page.lender->get_incarnation(), link_idle_time_ + link_.delay, std::move(transfer)});
   return true;
 }
 
@@ -47,10 +59,11 @@ bool FakeNetwork::try_read(const RemotePage& page, uint32_t offset, uint32_t len
 
 bool FakeNetwork::deliver_transfer() {
   std::unique_lock lock(mutex_);
-  const auto next = std::ranges::find_if(
-      transfers_, [&](const auto& entry) { return entry.first != faults_.silent_lender; });
+  const auto next = std::ranges::find_if(transfers_, [&](const Transfer& entry) {
+    return entry.lender != faults_.silent_lender && entry.completion_time <= now_;
+  });
   if (next == transfers_.end() || faults_.is_silent) return false;
-  const std::function<void()> transfer = std::move(next->second);
+  const std::function<void()> transfer = std::move(next->complete);
   transfers_.erase(next);
   lock.unlock();
   transfer();

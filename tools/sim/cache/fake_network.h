@@ -6,6 +6,7 @@
 #include <atomic>
 #include <deque>
 #include <functional>
+#include <limits>
 #include <map>
 #include <mutex>
 #include <random>
@@ -27,16 +28,25 @@ class FakeNetwork final : public PageTransfer {
     Incarnation silent_lender = 0;  // Likewise, for one lender.
   };
 
+  // Transfers to all lenders and from them share it, in the order of their start. Item reads do not use it.
+  struct Link {
+    double bytes_per_second = std::numeric_limits<double>::infinity();
+    Duration delay{};  // From a transfer's last byte to its completion.
+  };
+
   explicit FakeNetwork(uint64_t seed) : random_(seed) {}
 
   void set_faults(const Faults& faults);
+  // Applies to the transfers that start later.
+  void set_link(const Link& link);
+  void set_time(TimePoint now);
 
   bool try_write(const RemotePage& page, uint32_t offset, std::span<const char> image,
                  std::function<void(bool)> on_complete) override;
   bool try_read(const RemotePage& page, uint32_t offset, uint32_t length,
                 std::function<void(std::shared_ptr<const char[]>)> on_complete) override;
 
-  // Completes the oldest transfer. Returns false if there is none.
+  // Completes the oldest transfer that has crossed the link. Returns false if there is none.
   bool deliver_transfer();
   bool has_transfer() const;
   uint64_t get_transferred_bytes() const { return transferred_bytes_; }
@@ -45,14 +55,23 @@ class FakeNetwork final : public PageTransfer {
   bool read(Incarnation lender, PageIndex page, uint32_t offset, std::span<char> destination);
 
  private:
+  struct Transfer {
+    Incarnation lender = 0;
+    TimePoint completion_time;
+    std::function<void()> complete;
+  };
+
   bool draw_boolean(double rate);
   bool enqueue_operation(const RemotePage& page, size_t byte_count, std::function<void()> transfer);
 
   mutable std::recursive_mutex mutex_;
   std::mt19937_64 random_;
   Faults faults_;
+  Link link_;
+  TimePoint now_;
+  TimePoint link_idle_time_;
   std::map<std::pair<Incarnation, PageIndex>, std::string> pages_;
-  std::deque<std::pair<Incarnation, std::function<void()>>> transfers_;
+  std::deque<Transfer> transfers_;
   std::atomic<uint64_t> transferred_bytes_ = 0;
 };
 

@@ -1,0 +1,207 @@
+#include "cache/space/slot_wait_queue.h"
+
+#include <algorithm>
+#include <utility>
+
+namespace memtide {
+namespace {
+
+// The time within which a runnable thread is expected to run. A write has priority over those that have
+// waited this much less, and keeps it for this long once it has been woken. A longer gap between steps is a
+// pause of this process, which is no fault of the network.
+constexpr Duration kSchedulingDelay = std::chrono::milliseconds(10);
+// Of rule 5.
+constexpr int kWaitShareDivisor = 200;
+// The loaders' margin grows by one slot in this many client segments, since they wait for that slot too.
+constexpr double kSegmentsPerMarginSlot = 4;
+// A wait that is close to its timeout shows slow uploads, so that the market can fetch local pages in time.
+constexpr Duration kSlowUploadWait = kMaxWriterWait * 3 / 4;
+
+// Otherwise writers wait for a CPU or for each other, which is no reason to evict. The items of pages that
+// are being released use all of `max_bandwidth`, however little is written.
+bool is_link_limit(const SpaceStatus& status) {
+  const RemoteStatus& remote = status.remote;
+  return remote.is_link_limited || remote.suspect_slot_count > 0 ||
+         (remote.is_throttled && remote.releasing_slot_count + status.release_count == 0);
+}
+
+}  // namespace
+
+bool SlotWaitQueue::try_open_segment(const Placement& placement, uint32_t min_bytes, WriterKind kind,
+                                     Duration start) {
+  std::unique_lock lock(mutex_);
+  Lane& lane = get_lane(kind);
+  // Workers wake in no useful order, so without priority the same connections would lose every slot.
+  const bool has_turn = start - kSchedulingDelay <= std::min(lane.parked_start, lane.woken_start);
+  if (has_turn) lane.woken_start = kNoWait;
+  const bool has_space =
+      has_turn && store_.log.open_segment(placement, min_bytes, count_retained_slots(lane));
+  lane.has_opened_segment |= has_space;
+  lock.unlock();
+  store_.options.callbacks.request_maintenance();
+  return has_space;
+}
+
+void SlotWaitQueue::add_writer(WriterKind kind, Duration start) {
+  waiters_.begin_wait();
+  std::unique_lock lock(mutex_);
+  Lane& lane = get_lane(kind);
+  lane.parked_start = std::min(lane.parked_start, start);
+  has_parked_writer_ = true;
+  lock.unlock();
+  store_.options.callbacks.request_maintenance();
+}
+
+void SlotWaitQueue::end_turn(Duration start) {
+  std::unique_lock lock(mutex_);
+  for (Lane& lane : lanes_) {
+    if (lane.woken_start == start) lane.woken_start = kNoWait;
+    if (lane.parked_start == start) lane.parked_start = get_clock();  // Others may be parked too.
+  }
+  lock.unlock();
+  store_.options.callbacks.request_maintenance();
+}
+
+uint32_t SlotWaitQueue::count_retained_slots(const Lane& lane) const {
+  const bool is_loader = &lane == &lanes_[static_cast<size_t>(WriterKind::kLoader)];
+  return is_loader && awaits_network_ ? static_cast<uint32_t>(margin_count_) : 0;
+}
+
+bool SlotWaitQueue::is_blocked(const Lane& lane, const LogStatus& log) const {
+  return lane.parked_start != kNoWait && log.client_slot_count <= count_retained_slots(lane);
+}
+
+bool SlotWaitQueue::has_blocked_writer(const LogStatus& log) const {
+  if (!has_parked_writer_) return false;
+  const std::scoped_lock lock(mutex_);
+  return std::ranges::any_of(lanes_, [&](const Lane& lane) { return is_blocked(lane, log); });
+}
+
+// A writer that finds no space after all waits again.
+MaintenanceStatus SlotWaitQueue::wake_writers(const SpaceStatus& status) {
+  std::unique_lock lock(mutex_);
+  bool has_ready_lane = false;
+  bool awaits_turn = false;
+  for (Lane& lane : lanes_) {
+    if (status.now >= turn_end_time_) lane.woken_start = kNoWait;
+    if (lane.parked_start == kNoWait || is_blocked(lane, status.log)) continue;
+    (lane.woken_start == kNoWait ? has_ready_lane : awaits_turn) = true;
+  }
+  if (!has_ready_lane) return awaits_turn ? MaintenanceStatus::kPolling : MaintenanceStatus::kIdle;
+  for (Lane& lane : lanes_) {
+    if (get_wait(lane) > kSchedulingDelay) {
+      lane.woken_start = std::min(lane.woken_start, lane.parked_start);
+      turn_end_time_ = status.now + kSchedulingDelay;
+    }
+    lane.parked_start = kNoWait;
+  }
+  has_parked_writer_ = false;
+  lock.unlock();
+  waiters_.notify_waiters();
+  return MaintenanceStatus::kIdle;
+}
+
+WaitDecision SlotWaitQueue::decide_wait(const SpaceStatus& status, bool is_full) {
+  std::unique_lock lock(mutex_);
+  advance_clocks(status);
+  record_progress(status);
+  // A full tenant evicts in any case, so its writers wait at most for its CPU.
+  const bool has_leased_space =
+      !(is_full && is_link_limit(status)) && (status.can_demote || status.get_delayed_slot_count() > 0);
+  awaits_network_ = has_leased_space && !has_timed_out_;
+  WaitDecision decision;
+  for (const WriterKind kind : {WriterKind::kFill, WriterKind::kLoader, WriterKind::kOther}) {
+    Lane& lane = get_lane(kind);
+    lane.was_blocked = is_blocked(lane, status.log);
+    if (lane.was_blocked) decision.longest_wait = std::max(decision.longest_wait, get_wait(lane));
+    if (std::min(lane.parked_start, lane.woken_start) != kNoWait) decision.slot_wait = slot_wait_;
+    decision.bypasses_network |= needs_eviction(kind, status);
+  }
+  decision.margin_count = count_retained_slots(get_lane(WriterKind::kLoader));
+  lock.unlock();
+  const Duration network_wait = std::max({std::min(decision.longest_wait, link_wait_), decision.slot_wait,
+                                          status.is_writer_waiting ? transfer_wait_ : Duration()});
+  if (status.remote.page_count > 0 &&
+      (network_wait >= kSlowUploadWait || (decision.bypasses_network && has_leased_space && !is_full))) {
+    slow_upload_end_time_ = status.now + kTurnoverDuration;
+    store_.options.callbacks.report_memory_pressure();
+  }
+  return decision;
+}
+
+// The time since the previous step belongs to the state that this step found.
+void SlotWaitQueue::advance_clocks(const SpaceStatus& status) {
+  const Duration elapsed = status.now - std::exchange(step_time_, status.now);
+  const Duration counted = std::min(elapsed, kSchedulingDelay);
+  const Duration wait = std::ranges::any_of(lanes_, &Lane::was_blocked) ? counted : Duration();
+  clock_ = get_clock() + wait;
+  slot_wait_ += wait;
+  transfer_wait_ += wait;
+  if (std::exchange(awaited_page_, false)) page_wait_ += counted;
+
+  link_wait_ =
+      std::clamp(link_wait_ + (is_link_limit(status) ? wait : -elapsed), Duration(), 2 * kMaxWriterWait);
+
+  // An exhausted allowance becomes a debt, which is repaid only while the uploads keep up. Each brief wait
+  // that it would allow meanwhile would use up the free slots.
+  const Lane& lane = get_lane(WriterKind::kOther);
+  if (lane.was_blocked && awaits_network_ && wait_allowance_ > Duration()) {
+    wait_allowance_ = wait_allowance_ > counted ? wait_allowance_ - counted : -kSchedulingDelay;
+  } else if (!lane.has_opened_segment) {
+    wait_allowance_ = std::min(wait_allowance_ + (elapsed / kWaitShareDivisor), kMaxWriterWait);
+  }
+}
+
+void SlotWaitQueue::record_progress(const SpaceStatus& status) {
+  const RemoteStatus& remote = status.remote;
+  const uint64_t segment_count =
+      status.log.client_segment_count - std::exchange(client_segment_count_, status.log.client_segment_count);
+  if (segment_count > 0) slot_wait_ = {};
+  // The release of a page takes the free slots in any case.
+  const int64_t early_count =
+      std::clamp<int64_t>(status.local_surplus + status.staged_count, 0, status.early_demotion_count);
+  const auto reserve_count =
+      static_cast<double>(status.release_count > 0 ? 0 : status.writer_reserve_count + early_count);
+  margin_count_ =
+      std::min(std::max(margin_count_ + (static_cast<double>(segment_count) / kSegmentsPerMarginSlot),
+                        status.log.client_slot_count - 1.0),
+               reserve_count / 2);
+  // A loader's timeout would cost more items than a smaller margin does.
+  if (get_wait(get_lane(WriterKind::kLoader)) >= kMaxWriterWait / 2)
+    margin_count_ = std::clamp(status.log.client_slot_count - 1.0, 0.0, margin_count_);
+  const bool uses_network =
+      remote.upload_count + remote.read_back_count + status.get_delayed_slot_count() + status.staged_count >
+      0;
+  if (remote.transfer_count != std::exchange(transfer_count_, remote.transfer_count) || !uses_network) {
+    has_timed_out_ = false;
+    transfer_wait_ = {};
+  }
+  has_timed_out_ |= std::max(slot_wait_, transfer_wait_) >= kMaxWriterWait;
+  // Only a further page resets the timeout, so pages that never arrive delay the writers once.
+  const uint32_t page_count = status.log.page_count + remote.page_count;
+  if (page_count > std::exchange(page_count_, page_count)) page_wait_ = {};
+}
+
+// For writes that may not wait, eviction starts ahead of need, once they have taken half of the margin.
+bool SlotWaitQueue::needs_eviction(WriterKind kind, const SpaceStatus& status) {
+  Lane& lane = get_lane(kind);
+  const auto margin_count = static_cast<uint32_t>(margin_count_);
+  const bool is_short = status.log.client_slot_count + status.log.reclaiming_slot_count < margin_count / 2;
+  lane.has_opened_segment &= is_short && !has_timed_out_;
+  bool may_wait = awaits_network_ && kind != WriterKind::kFill;
+  if (kind == WriterKind::kLoader) may_wait &= std::min(get_wait(lane), link_wait_) < kMaxWriterWait;
+  if (kind == WriterKind::kOther) may_wait &= wait_allowance_ > Duration();
+  return !may_wait && (lane.was_blocked || lane.has_opened_segment);
+}
+
+// The market recalls pages, or ends the wait, only when it gets a report.
+bool SlotWaitQueue::try_await_lent_pages(const SpaceStatus& status) {
+  if (!awaits_lent_pages_ || status.release_count > 0 ||
+      std::max(page_wait_, status.wait.longest_wait) >= kMaxWriterWait)
+    return false;
+  awaited_page_ = true;
+  store_.options.callbacks.report_memory_pressure();
+  return true;
+}
+
+}  // namespace memtide

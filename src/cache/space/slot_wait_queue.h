@@ -1,0 +1,100 @@
+// Decides which writes wait for a free slot, in which order, and when items are evicted to end a wait.
+//
+// A writer that outruns its link must wait or evict, and the requests behind it wait too. The first of these
+// rules that applies wins:
+// 1. While lent pages will return, every write waits for them, until none has arrived for kMaxWriterWait.
+// 2. A write waits for the network only while leased slots are free or compactable, and for at most
+//    kMaxWriterWait. After that long without a slot or a transfer, none waits until a transfer has succeeded.
+// 3. A fill never waits for the network.
+// 4. A loader gets backpressure. It leaves half of the reserve to the other writes.
+// 5. Those together wait for at most 1/200 of the time, with a burst of kMaxWriterWait.
+//
+// It keeps only the earliest start of a wait for each WriterKind, so an abandoned write needs no call.
+// Thread-safe, except that only the maintenance thread calls the methods so marked.
+#pragma once
+
+#include <array>
+#include <atomic>
+#include <mutex>
+
+#include "base/waiter_list.h"
+#include "cache/space/space_status.h"
+#include "cache/store/item_store.h"
+#include "cache/store/writer_kind.h"
+
+namespace memtide {
+
+class SlotWaitQueue {
+ public:
+  SlotWaitQueue(ItemStore& store, WaiterList& waiters) : store_(store), waiters_(waiters) {}
+
+  // Advances only while a writer waits for a slot and this process runs.
+  Duration get_clock() const { return clock_; }
+  // In these, `start` is that clock minus the sum of the write's waits so far.
+  // Gives the client head of `placement` space for `min_bytes`. Returns false if the write has to wait.
+  bool try_open_segment(const Placement& placement, uint32_t min_bytes, WriterKind kind, Duration start);
+  // For a write that is about to wait in `waiters`, for a slot or for a step of maintenance.
+  void add_writer(WriterKind kind, Duration start);
+  // For a write that has waited, and now has its space.
+  void end_turn(Duration start);
+
+  bool has_parked_writer() const { return has_parked_writer_; }
+  // True if a parked writer may take none of the free slots.
+  bool has_blocked_writer(const LogStatus& log) const;
+  // True if leased pages take items too slowly for the writers.
+  bool has_slow_uploads(TimePoint now) const { return now < slow_upload_end_time_.load(); }
+  void set_awaits_lent_pages(bool is_enabled) { awaits_lent_pages_ = is_enabled; }
+
+  // Maintenance, as are all further methods. Wakes the writers if one of them can take a slot.
+  MaintenanceStatus wake_writers(const SpaceStatus& status);
+  // Applies rules 2 to 5. `is_full` means that the leased pages evict too.
+  WaitDecision decide_wait(const SpaceStatus& status, bool is_full);
+  // Applies rule 1. Call it instead of starting an eviction. Returns false if that must start now.
+  bool try_await_lent_pages(const SpaceStatus& status);
+
+ private:
+  static constexpr Duration kNoWait = Duration::max();
+
+  // The writes of one WriterKind.
+  struct Lane {
+    Duration parked_start = kNoWait;  // The earliest start of a wait.
+    Duration woken_start = kNoWait;   // Likewise, of a woken write that has priority until turn_end_time_.
+    bool was_blocked = false;         // In the previous step.
+    bool has_opened_segment = false;  // Since enough slots were last free.
+  };
+
+  // These require the mutex.
+  Lane& get_lane(WriterKind kind) { return lanes_[static_cast<size_t>(kind)]; }
+  Duration get_wait(const Lane& lane) const { return get_clock() - std::min(lane.parked_start, get_clock()); }
+  uint32_t count_retained_slots(const Lane& lane) const;
+  bool is_blocked(const Lane& lane, const LogStatus& log) const;
+  void record_progress(const SpaceStatus& status);
+  void advance_clocks(const SpaceStatus& status);
+  bool needs_eviction(WriterKind kind, const SpaceStatus& status);
+
+  ItemStore& store_;
+  WaiterList& waiters_;
+  std::atomic<Duration> clock_{};
+  std::atomic<bool> has_parked_writer_{false};
+  std::atomic<bool> awaits_lent_pages_{false};
+  std::atomic<TimePoint> slow_upload_end_time_{TimePoint::min()};
+
+  mutable std::mutex mutex_;
+  std::array<Lane, 3> lanes_;
+  double margin_count_ = 0;      // The free slots that loaders leave while `awaits_network_`.
+  bool awaits_network_ = false;  // Rule 2 allows a wait for the network.
+  bool has_timed_out_ = false;   // Of rule 2.
+  Duration slot_wait_{};         // Since the last client segment.
+  Duration transfer_wait_{};     // Since the last transfer that has succeeded.
+  Duration link_wait_{};         // The recent wait while the link was the limit. It falls at other times.
+  Duration wait_allowance_ = kMaxWriterWait;  // Of rule 5.
+  Duration page_wait_{};                      // Of rule 1, since page_count_ last rose.
+  bool awaited_page_ = false;                 // In the previous step.
+  TimePoint step_time_;
+  TimePoint turn_end_time_;
+  uint32_t page_count_ = 0;
+  uint64_t client_segment_count_ = 0;
+  uint64_t transfer_count_ = 0;
+};
+
+}  // namespace memtide
