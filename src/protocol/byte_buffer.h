@@ -46,9 +46,17 @@ class ByteBuffer {
   void release() { *this = ByteBuffer(); }
 
  private:
+  struct StorageDeleter {
+    void operator()(char* storage) const;
+
+    size_t byte_count;  // Value-initialized by an empty unique_ptr.
+  };
+  using Storage = std::unique_ptr<char[], StorageDeleter>;
+
+  static Storage allocate_storage(size_t byte_count);
   void ensure_capacity(size_t byte_count);
 
-  std::unique_ptr<char[]> storage_;
+  Storage storage_;
   size_t capacity_ = 0;
   size_t begin_ = 0;
   size_t end_ = 0;
