@@ -1,4 +1,4 @@
-"""A write whose connection has closed never overwrites a newer one, and is otherwise stored."""
+"""A retry follows the abandoned write of its key, and plain use of short connections deletes no key."""
 
 import os
 import random
@@ -8,6 +8,7 @@ import time
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
+from pathlib import Path
 
 import pytest
 
@@ -18,6 +19,7 @@ from support.remote_tenant import RemoteTenant
 from support.text_connection import TextConnection, format_store
 
 TRIAL_COUNT = 60
+CLIENT_TIMEOUT_SECONDS = 0.02
 
 
 @pytest.fixture
@@ -74,7 +76,7 @@ def test_write_behind_a_remote_read_does_not_overwrite_a_newer_one(remote_tenant
     remote_tenant.lender.send_signal(signal.SIGCONT)
 
     wait_for_closes(current)
-    assert {key: current.get_value(key) for key in keys if current.get_value(key) not in (None, newer_value)} == {}
+    assert {key: current.get_value(key) for key in keys if current.get_value(key) != newer_value} == {}
 
 
 def start_borrower(fleet: Fleet) -> tuple[RemoteTenant, Iterator[bytes]]:
@@ -109,12 +111,11 @@ def test_writes_that_nagle_holds_back_do_not_overwrite_their_retries(fleet):
         assert [waiting.read_line() for _ in keys] == [b"STORED"] * len(keys)
         waiting.close()
         tenant.lender.send_signal(signal.SIGCONT)
-        return all(current.get_value(key) != b"old" for key in keys)
+        return all(current.get_value(key) == b"new" for key in keys)
 
     assert any(has_no_old_value(trial) for trial in range(5))
 
 
-@pytest.mark.xfail(reason="n148: requests in one socket share the date of the first", raises=AssertionError)
 def test_write_that_joins_requests_behind_a_lender_wait_keeps_its_value(fleet):
     tenant, borrowed_keys = start_borrower(fleet)
     current = TextConnection(tenant.endpoint)
@@ -164,7 +165,7 @@ def test_write_to_a_paused_server_does_not_overwrite_its_retry(server, closes_be
     for retry in retries:
         assert (retry.read_line(), retry.read_line()) == (b"MN", b"STORED")
     wait_for_closes(reader, 1 + len(retries))
-    assert [key for key in keys if reader.get_value(key) == b"old"] == []
+    assert [key for key in keys if reader.get_value(key) != b"new"] == []
 
 
 @pytest.mark.parametrize("is_paused", [False, True])
@@ -241,7 +242,7 @@ def test_one_of_racing_half_closed_adds_is_stored(server):
 @pytest.mark.parametrize("old_value, tail", [
     (b"old", b"quit\r\n"), (b"old" * 100_000, b""), (b"old", format_store(b"other", b"v" * 300_000, b" noreply"))],
     ids=["quit", "large", "close_behind_the_window"])
-def test_later_bytes_do_not_date_an_abandoned_write(server, old_value, tail):
+def test_retry_follows_a_write_with_later_bytes(server, old_value, tail):
     endpoint = server.get_endpoint("shop")
     retry = TextConnection(endpoint)
     for _ in range(10):
@@ -250,18 +251,19 @@ def test_later_bytes_do_not_date_an_abandoned_write(server, old_value, tail):
         server.pause()
         retry.send_bytes(b"mn\r\n")  # The server then finds this connection first.
         client.send_bytes(format_store(b"key", old_value, b" noreply"))
+        time.sleep(CLIENT_TIMEOUT_SECONDS)
         retry.send_bytes(format_store(b"key", b"new"))
         client.send_bytes(tail)
         client.close()
         server.send_signal(signal.SIGCONT)
         assert (retry.read_line(), retry.read_line()) == (b"MN", b"STORED")
         wait_for_closes(retry)
-        assert retry.get_value(b"key") in (None, b"new")
+        assert retry.get_value(b"key") == b"new"
 
 
 @pytest.mark.parametrize("key_count, value_bytes, suffix", [(10, 30_000, b""), (30, 100, b" noreply")],
                          ids=["receive_window", "congestion_window"])
-def test_pipeline_that_a_window_holds_back_keeps_its_date(request, server, key_count, value_bytes, suffix):
+def test_retry_follows_a_pipeline_that_a_window_holds_back(request, server, key_count, value_bytes, suffix):
     if request.node.callspec.id == "congestion_window":  # Its rule covers only bytes that arrive without a delay.
         request.getfixturevalue("shared_cpu")
     endpoint = server.get_endpoint("shop")
@@ -275,12 +277,13 @@ def test_pipeline_that_a_window_holds_back_keeps_its_date(request, server, key_c
         retry.send_bytes(b"mn\r\n")
         for key in keys:
             client.send_bytes(format_store(key, b"o" * value_bytes, suffix))
+        time.sleep(CLIENT_TIMEOUT_SECONDS)
         client.close()
         retry.send_bytes(b"".join(format_store(key, b"new") for key in keys))
         server.send_signal(signal.SIGCONT)
         assert [retry.read_line() for _ in range(key_count + 1)] == [b"MN"] + [b"STORED"] * key_count
         wait_for_closes(retry)
-        assert [key for key in keys if retry.get_value(key) not in (None, b"new")] == []
+        assert [key for key in keys if retry.get_value(key) != b"new"] == []
 
 
 @pytest.mark.xfail(reason="n40: the close arrives after the write has been answered",
@@ -299,7 +302,47 @@ def test_write_whose_close_the_network_delays_does_not_overwrite_a_newer_one(ser
     assert retry.get_value(b"key") in (None, b"new")
 
 
-@pytest.mark.xfail(reason="n122: writes that wait at the same time cannot be ordered", raises=AssertionError)
+def half_close_after_idle_time(server, request: bytes) -> tuple[bytes, bytes | None]:
+    """`request` arrives with its close, after another client's set of "key". Returns its reply and the key's value."""
+    endpoint = server.get_endpoint("shop")
+    other, idle = TextConnection(endpoint), TextConnection(endpoint)
+    assert idle.send_request(b"mn\r\n") == b"MN"
+    time.sleep(0.06)
+    assert other.send_request(format_store(b"key", b"other")) == b"STORED"
+    server.pause()  # So that the request and the close arrive together.
+    idle.send_bytes(request)
+    idle.socket.shutdown(socket.SHUT_WR)
+    server.send_signal(signal.SIGCONT)
+    return idle.read_line(), other.get_value(b"key")
+
+
+def test_set_that_the_network_delays_past_its_retry_restores_no_value(server):
+    assert half_close_after_idle_time(server, format_store(b"key", b"old")) == (b"NOT_STORED", None)
+
+
+@pytest.mark.xfail(reason="the same bytes arrive from a client whose set the network has delayed",
+                   raises=AssertionError, strict=True)
+def test_lone_set_before_a_half_close_of_an_idle_connection_is_stored(server):
+    assert half_close_after_idle_time(server, format_store(b"key", b"new")) == (b"STORED", b"new")
+
+
+def test_invalidating_cas_before_a_half_close_keeps_its_key(server):
+    assert half_close_after_idle_time(server, b"ms key 5 C1 I\r\nstale\r\n") == (b"HD", b"stale")
+
+
+def test_back_to_back_writes_on_consecutive_connections_delete_no_key(server):
+    endpoint = server.get_endpoint("shop")
+    reader = TextConnection(endpoint)
+    keys = [b"key%d" % index for index in range(300)]
+    for key in keys:
+        for value in (b"first", b"second"):
+            client = TextConnection(endpoint)
+            client.send_bytes(format_store(key, value, b" noreply"))
+            client.close()
+    wait_until(lambda: reader.get_statistic("cmd_set") == 2 * len(keys), "the sets")
+    assert [key for key in keys if reader.get_value(key) is None] == []
+
+
 def test_writes_on_consecutive_connections_keep_the_last_value(server):
     endpoint = server.get_endpoint("shop")
     reader = TextConnection(endpoint)
@@ -314,20 +357,89 @@ def test_writes_on_consecutive_connections_keep_the_last_value(server):
     assert reader.get_value(b"key") == b"second"
 
 
-@pytest.mark.xfail(reason="n134: a close before the reply looks like a timeout", raises=AssertionError)
-def test_buffered_write_before_a_close_is_stored(server):
+@pytest.mark.parametrize("other_key_count", [0, 600_000])
+def test_buffered_write_before_a_close_is_stored(server, other_key_count):
+    """As php-memcached does with OPT_BUFFER_WRITES."""
     endpoint = server.get_endpoint("shop")
     other = TextConnection(endpoint)
-    for key in (b"cart%d" % trial for trial in range(10)):  # About 1 trial in 80 does not show the bug.
+    other_stores = b"".join(format_store(b"other%d" % index, b"v", b" noreply") for index in range(other_key_count))
+    for key in (b"cart%d" % trial for trial in range(1 if other_key_count else 10)):
         buffering = TextConnection(endpoint)
         assert buffering.get_value(key) is None
-        assert other.send_request(format_store(key, b"first")) == b"STORED"
+        time.sleep(0.06)
+        assert other.send_request(other_stores + format_store(key, b"first")) == b"STORED"
         server.pause()  # So that the write and the close arrive together.
         buffering.send_bytes(format_store(key, b"second") + b"quit\r\n")
         buffering.socket.shutdown(socket.SHUT_WR)
         server.send_signal(signal.SIGCONT)
         wait_for_closes(other)
         assert other.get_value(key) == b"second"
+
+
+def test_write_after_a_large_pipeline_and_another_write_is_stored(server):
+    endpoint = server.get_endpoint("shop")
+    other = TextConnection(endpoint)
+    for key in (b"key%d" % index for index in range(TRIAL_COUNT)):
+        client = TextConnection(endpoint)
+        client.send_bytes(format_store(b"page", b"v" * 4000) * 10)
+        assert [client.read_line() for _ in range(10)] == [b"STORED"] * 10
+        assert other.send_request(format_store(key, b"first")) == b"STORED"
+        client.send_bytes(format_store(key, b"second", b" noreply"))
+        client.close()
+        wait_for_closes(other)
+        assert other.get_value(key) == b"second"
+
+
+def test_concurrent_loads_of_the_same_keys_delete_none(server):
+    endpoint = server.get_endpoint("shop")
+    key_count = 20_000
+    request = b"".join(format_store(b"key%d" % index, b"v" * 100, b" noreply") for index in range(key_count))
+    with ThreadPoolExecutor(2) as executor:
+        assert list(executor.map(send_and_half_close, [endpoint] * 2, [request] * 2)) == [b""] * 2
+    reader = TextConnection(endpoint)
+    assert (reader.get_statistic("total_items"), reader.get_statistic("curr_items")) == (2 * key_count, key_count)
+
+
+def test_second_load_that_repeats_keys_stores_all(server):
+    endpoint = server.get_endpoint("shop")
+    key_count = 150_000
+    stores = [format_store(b"key%d" % index, b"v") for index in range(key_count)]
+    for requests in (stores, stores + stores[:100]):
+        client = TextConnection(endpoint)
+        with ThreadPoolExecutor(1) as executor:
+            replies = executor.submit(lambda connection: list(iter(connection.read_line, b"")), client)
+            client.send_bytes(b"".join(requests))
+            client.socket.shutdown(socket.SHUT_WR)
+            assert replies.result() == [b"STORED"] * len(requests)
+    assert TextConnection(endpoint).get_statistic("curr_items") == key_count
+
+
+def count_acceptor_wakeups(server) -> int:
+    statuses = [path.read_text() for path in Path(f"/proc/{server.process.pid}/task").glob("*/status")]
+    status = next(status for status in statuses if status.startswith("Name:\tacceptor\n"))
+    return int(status.split("\nvoluntary_ctxt_switches:")[1].split()[0])
+
+
+def test_idle_server_runs_no_pause_timer_and_still_orders_a_retry(server):
+    endpoint = server.get_endpoint("shop")
+    retry, client = TextConnection(endpoint), TextConnection(endpoint)
+    assert retry.send_request(format_store(b"key", b"first")) == b"STORED"
+
+    def is_timer_stopped() -> bool:
+        wakeup_count = count_acceptor_wakeups(server)
+        time.sleep(0.3)
+        return count_acceptor_wakeups(server) == wakeup_count
+
+    wait_until(is_timer_stopped, "an acceptor thread without wakeups")
+    server.pause()
+    client.send_bytes(format_store(b"key", b"old" * 100_000))
+    time.sleep(CLIENT_TIMEOUT_SECONDS)
+    client.close()
+    retry.send_bytes(format_store(b"key", b"new"))
+    server.send_signal(signal.SIGCONT)
+    assert retry.read_line() == b"STORED"
+    wait_for_closes(retry)
+    assert retry.get_value(b"key") == b"new"
 
 
 def test_write_after_a_delayed_flush_is_stored(server):

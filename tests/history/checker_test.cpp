@@ -265,6 +265,32 @@ TEST(KeyChecker, OnlyAHalfClosedSetMayBeRefused) {
   }
 }
 
+TEST(KeyChecker, PromptHalfClosedWriteMayNotBeRefused) {
+  for (const Command command : {kSet, kReplace, kAppend}) {
+    const Operation refused{.command = command,
+                            .reply = kAbsent,
+                            .is_half_closed = true,
+                            .forbids_loss = true,
+                            .argument = kSecond,
+                            .previous_batch_at = TimePoint(std::chrono::seconds(10))};
+    EXPECT_FALSE(start_with(kFirst).add_overlapping(10, 10, refused).is_linearizable());
+    EXPECT_TRUE(start_with(kFirst).add_overlapping(10, 11, refused).is_linearizable());
+    // Only a set is refused because its connection has been idle.
+    EXPECT_EQ(start_with(kFirst).add_overlapping(11, 11, refused).is_linearizable(), command == kSet);
+  }
+}
+
+TEST(KeyChecker, HalfClosedCasThatInvalidatesMayNotDeleteItsKey) {
+  EXPECT_FALSE(start_with(kFirst)
+                   .add_next({.command = kCas,
+                              .reply = kAbsent,
+                              .is_half_closed = true,
+                              .forbids_loss = true,
+                              .invalidates = true,
+                              .argument = kSecond})
+                   .is_linearizable());
+}
+
 TEST(KeyChecker, AnOutageExplainsTheRefusalOfALargeSetOnly) {
   for (const bool is_large : {false, true}) {
     const History history = start_with(kFirst).add_next({.command = kSet,

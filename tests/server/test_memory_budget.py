@@ -70,9 +70,7 @@ def test_concurrent_compression_stays_within_a_small_budget(fleet):
     assert server.get_resident_bytes("VmHWM") <= get_budget_bytes(16, 4)
 
 
-@pytest.mark.xfail(reason="n105: the write history grows regardless of the buffers", raises=AssertionError,
-                   strict=False)
-def test_write_history_after_stalled_lines_stays_within_the_budget(fleet):
+def test_writes_beside_stalled_lines_stay_within_the_budget(fleet):
     server = fleet.add_server("a", make_tenant("shop", "64MiB"), node={"worker_threads": 4})
     fleet.start()
     for key_count in (2_600_000, 20_000, 0):

@@ -86,6 +86,7 @@ bool Client::open_connection() {
   }
   stream_.emplace(std::move(*socket));
   connection_id_ = allocate_connection_id();
+  previous_batch_at_.reset();
   return true;
 }
 
@@ -95,9 +96,11 @@ bool Client::run_batch(std::span<Request> batch, TimePoint scheduled_at,
   for (Request& request : batch) {
     fill_key_and_value(request);
     request.operation.is_half_closed = half_closes;
+    request.operation.previous_batch_at = previous_batch_at_.value_or(Clock::now());
     record_invocation(request);
   }
   const TimePoint sent_at = Clock::now();
+  previous_batch_at_ = sent_at;
   stream_->set_timeout(options_.reply_timeout);
   bool is_usable =
       stream_->send_bytes(protocol_.encode_batch(batch)) && (!half_closes || stream_->shut_down_sending());

@@ -40,6 +40,7 @@ class Client final : private ReplyRecorder {
   Workload workload_;
   std::optional<ReplyStream> stream_;
   uint32_t connection_id_ = 0;
+  std::optional<TimePoint> previous_batch_at_;             // Of `stream_`.
   Duration usual_latency_ = std::chrono::milliseconds(1);  // Of a batch.
 };
 

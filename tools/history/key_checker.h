@@ -6,9 +6,9 @@
 // only when a completion requires it. Not thread-safe.
 //
 // An unanswered operation takes effect once or not at all. An abandoned one moreover cannot follow a write
-// that was invoked after its connection had closed and that supersedes it: the server must invalidate the key
-// instead, which is an eviction. If its client retried before it closed, it can follow the retry, but not
-// once an operation has been linearized that was invoked after the close.
+// that was invoked after its connection had closed and that supersedes it. If its client retried before it
+// closed, it can follow the retry, but not once an operation has been linearized that was invoked after the
+// close.
 #pragma once
 
 #include <cstdint>

@@ -224,17 +224,23 @@ Transitions apply_reply(const ItemState& state, const Operation& operation) {
   return transitions;
 }
 
-// The server may refuse a half-closed connection's write as overtaken.
+// True if the server may take the write for one that has timed out: it has waited for 50 ms, or is a set on
+// a connection that has been idle for so long. The bound allows for the kernel's coarse clock.
+bool may_seem_abandoned(const Operation& operation) {
+  const TimePoint start_time =
+      operation.command == Command::kSet ? operation.previous_batch_at : operation.invoked_at;
+  return operation.is_half_closed && operation.completed_at - start_time >= std::chrono::milliseconds(40);
+}
+
 std::optional<Transition> apply_refusal(const ItemState& state, const Operation& operation) {
   const Command command = operation.command;
   // A borrower that cannot demote may evict the first part of a large value before the last has arrived.
   const bool may_lose_value = command == Command::kSet && operation.is_large && operation.allows_outage;
-  if (!operation.is_half_closed && !may_lose_value) return std::nullopt;
+  if (!may_seem_abandoned(operation) && !may_lose_value) return std::nullopt;
   const Reply refusal = command == Command::kAdd ? Reply::kExists : Reply::kAbsent;
   if (operation.reply != refusal && operation.reply != Reply::kSuppressed) return std::nullopt;
   if (command == Command::kAdd) return Transition{state};
-  const bool invalidates = (is_storage(command) && command != Command::kCas) || is_arithmetic(command) ||
-                           command == Command::kInvalidate || operation.invalidates;
+  const bool invalidates = (is_storage(command) && command != Command::kCas) || is_arithmetic(command);
   return invalidates ? std::optional(Transition{}) : std::nullopt;
 }
 

@@ -82,7 +82,8 @@ struct Operation {
   Value argument;  // The value to write. For incr and decr, `digest` is the delta.
   // The value or number in the reply. For cas, the value that came with `cas_token`.
   Value observed;
-  uint64_t cas_token = 0;  // Returned by gets and gats, or sent by cas.
+  uint64_t cas_token = 0;       // Returned by gets and gats, or sent by cas.
+  TimePoint previous_batch_at;  // When the connection's previous batch was sent, or else this one.
   TimePoint invoked_at;
   TimePoint completed_at;
   // If the client retried before it closed: a time at which the server's kernel had the request.
