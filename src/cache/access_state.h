@@ -13,6 +13,7 @@
 #include "cache/copy_lock.h"
 #include "cache/log/chain.h"
 #include "cache/remote/remote_items.h"
+#include "cache/store/writer_kind.h"
 
 namespace memtide {
 
@@ -102,7 +103,7 @@ class AccessState {
   CopyLock copy_lock_;
   uint32_t evicted_copy_count_ = 0;
   std::optional<Duration> wait_start_;  // By SlotWaitQueue::get_clock.
-  uint64_t loaded_bytes_ = 0;           // Written since the last retrieval.
+  WriteRun write_run_;
 };
 
 }  // namespace memtide

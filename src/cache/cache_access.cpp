@@ -86,7 +86,7 @@ OperationResult CacheAccess::execute_operation(const Operation& operation) {
   } else if (!try_plain_get(operation, result)) {
     execute_command(operation, result);
   }
-  if (operation.opcode <= Opcode::kTouch) state_.loaded_bytes_ = 0;
+  if (operation.opcode <= Opcode::kTouch) state_.write_run_ = {.retrieval_time = now_};
   if (result.status != Status::kNeedsRemoteRead && result.status != Status::kWouldBlock &&
       result.status != Status::kNotAdmitted) {
     if (state_.wait_start_) cache_.space_->get_wait_queue().end_turn(*state_.wait_start_);
@@ -104,7 +104,7 @@ size_t CacheAccess::execute_plain_gets(std::span<const Operation> operations,
     byte_count += operations[count].key.size() + results[count].item.value.size();
   }
   if (count == 0) return 0;
-  state_.loaded_bytes_ = 0;
+  state_.write_run_ = {.retrieval_time = now_};
   state_.finish_operation();
   return count;
 }
@@ -250,7 +250,7 @@ void CacheAccess::record_write(const Operation& operation, const Lookup& lookup,
   if (!decision.is_in_place) thread_.add_count(Counter::kStoredItems);
   const size_t record_bytes = Record::get_encoded_size(item, item.get_value_bytes());
   thread_.add_count(Counter::kStoredBytes, record_bytes);
-  state_.loaded_bytes_ += record_bytes;
+  state_.write_run_.byte_count += record_bytes;
   // As with hits, the policy needs one of a hot key's equal writes in an epoch.
   const bool is_repeated = lookup.is_found() && item.expiry == 0 && !lookup.entry.is_chain() &&
                            written_entry_.size_class == lookup.entry.size_class &&

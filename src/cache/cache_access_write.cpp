@@ -153,7 +153,8 @@ void CacheAccess::remove_entries(const Operation& operation, const Lookup& looku
 WriterKind CacheAccess::classify_writer(const Operation& operation) const {
   if (operation.opcode <= Opcode::kAdd && store_.recent_misses.has_key(operation.hash))
     return WriterKind::kFill;
-  return state_.loaded_bytes_ >= store_.geometry.segment_bytes ? WriterKind::kLoader : WriterKind::kOther;
+  return state_.write_run_.is_load(store_.geometry.segment_bytes, now_) ? WriterKind::kLoader
+                                                                        : WriterKind::kOther;
 }
 
 Status CacheAccess::prepare_retry(Write& write, WriteStatus status) {

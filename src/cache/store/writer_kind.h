@@ -3,12 +3,29 @@
 
 #include <cstdint>
 
+#include "base/clock.h"
+
 namespace memtide {
 
 enum class WriterKind : uint8_t {
   kFill,    // Stores a key that has recently missed, on any connection, so the database has its value.
-  kLoader,  // Its connection has written a segment's bytes since its last retrieval.
+  kLoader,  // Its connection only writes, so no retrieval waits behind it.
   kOther,
+};
+
+// The writes of one connection since its last retrieval.
+struct WriteRun {
+  // A few large values or one batch fill a segment, so a connection that has just retrieved needs more.
+  static constexpr Duration kRetrievalWindow = std::chrono::seconds(1);
+  static constexpr uint64_t kSegmentsAfterRetrieval = 16;
+
+  bool is_load(uint32_t segment_bytes, TimePoint now) const {
+    return byte_count >=
+           segment_bytes * (now < retrieval_time + kRetrievalWindow ? kSegmentsAfterRetrieval : 1);
+  }
+
+  uint64_t byte_count = 0;
+  TimePoint retrieval_time = TimePoint::min();
 };
 
 }  // namespace memtide
