@@ -3,6 +3,8 @@
 
 #include <gtest/gtest.h>
 
+#include <array>
+#include <cmath>
 #include <deque>
 #include <map>
 
@@ -22,16 +24,24 @@ Duration to_duration(double seconds) {
   return std::chrono::round<Duration>(std::chrono::duration<double>(seconds));
 }
 
+// kIndependent is exponential, and reorders requests. With the others a request also waits for those before
+// it, as in TCP, and each direction draws a delay once per millisecond.
+enum class Jitter : uint8_t { kIndependent, kExponential, kUniform, kHeavyTailed };
+
 struct Traffic {
   double read_load = 0;  // As a share of the link.
   bool has_transfers = false;
   Duration mean_jitter{};     // In the network.
   Duration mean_hold_time{};  // At the lender.
   Duration added_delay{};     // Of the path.
+  Jitter jitter = Jitter::kIndependent;
+  double pause_share = 0;  // Of the time, in which the host that forwards all packets does not run.
+  Duration mean_pause = 2ms;
 };
 
 struct Outcome {
   Duration get_p99() {
+    if (read_delays.empty()) return Duration::max();
     const auto quantile = read_delays.begin() + (std::ssize(read_delays) * 99 / 100);
     std::ranges::nth_element(read_delays, quantile);
     return *quantile;
@@ -50,11 +60,12 @@ struct Outcome {
 class SharedLink {
  public:
   explicit SharedLink(size_t borrower_count, double bytes_per_second = kLinkBytesPerSecond,
-                      double burst_bytes = 0)
+                      double burst_bytes = 0, Traffic path = {})
       : bytes_per_second_(bytes_per_second), burst_duration_(to_duration(burst_bytes / bytes_per_second)) {
     while (borrowers_.size() < borrower_count) borrowers_.emplace_back(*this);
     // The base round trips are learned on an idle link.
-    run_traffic({.read_load = 0.1}, static_cast<int>(borrower_count) * 20ms);
+    path.read_load = 0.1;
+    run_traffic(path, static_cast<int>(borrower_count) * 20ms);
   }
 
   Outcome run_traffic(const Traffic& traffic, Duration duration) {
@@ -96,14 +107,48 @@ class SharedLink {
     return to_duration(bench::sample_exponential(random_, to_seconds(mean)));
   }
 
+  struct Direction {
+    Duration jitter{};
+    TimePoint draw_time;
+    TimePoint delivery_time;
+  };
+
+  Duration draw_jitter(Duration mean) {
+    const double draw = bench::sample_exponential(random_, 1);
+    if (traffic_.jitter == Jitter::kUniform) return to_duration(2 * std::exp(-draw) * to_seconds(mean));
+    // Pareto, with a shape of 3.
+    if (traffic_.jitter == Jitter::kHeavyTailed)
+      return to_duration(2 * std::expm1(draw / 3) * to_seconds(mean));
+    return to_duration(draw * to_seconds(mean));
+  }
+
+  TimePoint add_jitter(TimePoint time) {
+    if (traffic_.jitter == Jitter::kIndependent) return time + draw_delay(traffic_.mean_jitter);
+    for (Direction& direction : directions_) {
+      if (time >= direction.draw_time + 1ms)
+        direction = {draw_jitter(traffic_.mean_jitter / 2), time, direction.delivery_time};
+      time = direction.delivery_time = std::max(direction.delivery_time, time + direction.jitter);
+    }
+    return time;
+  }
+
+  TimePoint skip_pause(TimePoint time) {
+    if (traffic_.pause_share == 0) return time;
+    while (pause_end_time_ <= time) {
+      pause_start_time_ =
+          pause_end_time_ +
+          draw_delay(to_duration(to_seconds(traffic_.mean_pause) * (1 / traffic_.pause_share - 1)));
+      pause_end_time_ = pause_start_time_ + draw_delay(traffic_.mean_pause);
+    }
+    return time >= pause_start_time_ ? pause_end_time_ : time;
+  }
+
   RoundTrip send_bytes(size_t byte_count) {
     free_time_ = std::max(free_time_, now_ - burst_duration_) +
                  to_duration(static_cast<double>(byte_count) / bytes_per_second_);
     const Duration hold_time = draw_delay(traffic_.mean_hold_time);
-    return {now_,
-            std::max(free_time_, now_) + kBaseRoundTrip + traffic_.added_delay +
-                draw_delay(traffic_.mean_jitter) + hold_time,
-            hold_time};
+    const TimePoint time = add_jitter(std::max(free_time_, now_) + kBaseRoundTrip + traffic_.added_delay);
+    return {now_, skip_pause(time) + hold_time, hold_time};
   }
 
   void send_read(Borrower& borrower) {
@@ -135,7 +180,7 @@ class SharedLink {
       borrower.unanswered_bytes += allowance.chunk_bytes;
       outcome_.transfer_load += static_cast<double>(allowance.chunk_bytes);
       events_.emplace(round_trip.arrival_time, [this, &borrower, round_trip, allowance] {
-        borrower.controller.record_chunk(round_trip, allowance.chunk_bytes, borrower.unanswered_bytes);
+        borrower.controller.record_chunk(round_trip, borrower.unanswered_bytes);
         borrower.unanswered_bytes -= allowance.chunk_bytes;
         send_chunks(borrower);
       });
@@ -150,6 +195,9 @@ class SharedLink {
   std::multimap<TimePoint, std::function<void()>> events_;
   TimePoint now_ = kStart;
   TimePoint free_time_;
+  std::array<Direction, 2> directions_;
+  TimePoint pause_start_time_;
+  TimePoint pause_end_time_ = kStart;
   Traffic traffic_;
   Outcome outcome_;
 };
@@ -193,7 +241,54 @@ TEST_P(SharedLinkTest, BusyLenderIsNoFullLink) {
 TEST_P(SharedLinkTest, JitterIsNoFullLink) {
   const Outcome outcome = measure_steady_state({.read_load = 0.3, .has_transfers = true, .mean_jitter = 2ms});
   EXPECT_LT(outcome.shed_share, 0.005);
-  EXPECT_GT(outcome.transfer_load, 0.1);
+  EXPECT_GT(outcome.transfer_load, 0.5);
+}
+
+TEST_P(SharedLinkTest, TransfersUseALinkWithJitterOrPausesAndKeepItsQueueShort) {
+  for (const Traffic& path :
+       {Traffic{.mean_jitter = 2ms, .jitter = Jitter::kExponential},
+        Traffic{.mean_jitter = 5ms, .jitter = Jitter::kExponential},
+        Traffic{.mean_jitter = 2ms, .jitter = Jitter::kUniform},
+        Traffic{.mean_jitter = 2ms, .jitter = Jitter::kHeavyTailed},
+        Traffic{.jitter = Jitter::kExponential, .pause_share = 0.3},
+        Traffic{.mean_jitter = 2ms, .jitter = Jitter::kExponential, .pause_share = 0.3}}) {
+    SCOPED_TRACE(testing::Message() << "jitter " << static_cast<int>(path.jitter) << " of "
+                                    << path.mean_jitter.count() << " ns, pause share " << path.pause_share);
+    Traffic traffic = path;
+    traffic.added_delay = 2ms;
+    traffic.read_load = 0.1;
+    SharedLink link(GetParam(), kLinkBytesPerSecond, 0, traffic);
+    const Duration idle_p99 = link.run_traffic(traffic, 10s).get_p99();
+    traffic.has_transfers = true;
+    link.run_traffic(traffic, 5s);
+    Outcome outcome = link.run_traffic(traffic, 5s);
+    EXPECT_GT(outcome.transfer_load, 0.7);
+    EXPECT_LT(outcome.get_p99(), 3 * idle_p99);
+    EXPECT_LT(outcome.shed_share, 0.005);
+  }
+}
+
+TEST_P(SharedLinkTest, FullLinkWithJitterShedsReadsOnlyUntilTheOverloadEnds) {
+  Traffic traffic{.mean_jitter = 2ms, .added_delay = 2ms, .jitter = Jitter::kExponential};
+  SharedLink link(GetParam(), kLinkBytesPerSecond, 0, traffic);
+  traffic.has_transfers = true;
+  traffic.read_load = 1.5;
+  link.run_traffic(traffic, 10s);
+  Outcome outcome = link.run_traffic(traffic, 5s);
+  EXPECT_LT(outcome.get_p99(), 25ms);
+  EXPECT_GT(outcome.read_load, 0.8);
+
+  traffic.read_load = 0.3;
+  link.run_traffic(traffic, 15s);
+  outcome = link.run_traffic(traffic, 5s);
+  EXPECT_LT(outcome.shed_share, 0.005);
+  EXPECT_GT(outcome.transfer_load, 0.5);
+}
+
+TEST_P(SharedLinkTest, ThreeTimesTheLinksRateKeepsTheQueueShort) {
+  Outcome outcome = measure_steady_state({.read_load = 3, .has_transfers = true});
+  EXPECT_LT(outcome.get_p99(), GetParam() <= 64 ? 10ms : 20ms);
+  EXPECT_GT(outcome.read_load, 0.7);
 }
 
 TEST_P(SharedLinkTest, SlightOverloadIsNoLongerPath) {
@@ -230,7 +325,7 @@ TEST_P(SharedLinkTest, PathThatGetsLongerAfterAnOverloadEndsTheShedding) {
   EXPECT_LT(measure_steady_state({.read_load = 0.3, .added_delay = 5ms}).shed_share, 0.001);
 }
 
-INSTANTIATE_TEST_SUITE_P(BorrowerCounts, SharedLinkTest, testing::Values(1, 8, 64, 400));
+INSTANTIATE_TEST_SUITE_P(BorrowerCounts, SharedLinkTest, testing::Values(1, 8, 32, 64, 400));
 
 TEST(SlowLinkTest, TransfersUseALinkOf8To32Megabits) {
   for (const double bytes_per_second : {1e6, 2e6, 4e6}) {

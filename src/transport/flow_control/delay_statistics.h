@@ -64,29 +64,57 @@ class BaseRoundTrip {
   RecentExtremum<std::less<>> quartiles_;
 };
 
+// The part of a round trip that jitter and pauses explain. A queue that is being fed stays or grows, whereas
+// these delays fall again by themselves. So it measures the mean fall from one round trip to the next.
+class JitterEstimator {
+ public:
+  void record_sample(TimePoint send_time, Duration round_trip, Duration delay_target) {
+    // Requests that are in flight together meet the same delay.
+    if (send_time < next_send_time_) return;
+    next_send_time_ = send_time + round_trip;
+    const Duration fall = std::exchange(round_trip_, round_trip) - round_trip;
+    const Duration max_fall = kMaxFallFactor * (delay_target + mean_fall_);
+    mean_fall_ += (std::clamp(fall, Duration::zero(), max_fall) - mean_fall_) / kSampleCount;
+  }
+
+  // About one standard deviation.
+  Duration get_value() const { return 2 * mean_fall_; }
+
+ private:
+  static constexpr int kSampleCount = 32;
+  // Keeps one long pause from hiding a queue.
+  static constexpr int kMaxFallFactor = 4;
+
+  TimePoint next_send_time_;
+  Duration round_trip_{};
+  Duration mean_fall_{};
+};
+
 // One answered request.
 struct DelaySample {
   TimePoint send_time;
   TimePoint arrival_time;
-  Duration queueing_delay{};  // Its time in the network beyond the base round trip.
-  Duration delay_target{};    // The queueing delay that page transfers may cause.
+  Duration base_round_trip{};
+  Duration queueing_delay{};  // Its time in the network beyond the base round trip and the jitter.
+  Duration jitter{};
+  Duration delay_target{};  // The queueing delay that page transfers may cause.
 };
 
-// Tells a standing queue from jitter and bursts, which delay some requests but not all. The time must pass on
-// both sides: the requests of one batch leave together, and those that one hiccup held up return together.
+// Tells a standing queue from the remaining jitter and from bursts, which delay some requests but not all.
+// The time must pass on both sides: the requests of one batch leave together, and those that one hiccup held
+// up return together.
 class StandingQueueDetector {
  public:
   // Returns true if all samples of the last `interval`, and at least kMinSampleCount, have exceeded
-  // `max_delay`. Both are in delay targets.
-  bool record_sample(const DelaySample& sample, int max_delay, int interval) {
-    if (sample.queueing_delay <= max_delay * sample.delay_target) {
+  // `max_delay`.
+  bool record_sample(const DelaySample& sample, Duration max_delay, Duration interval) {
+    if (sample.queueing_delay <= max_delay) {
       late_count_ = 0;
     } else if (late_count_++ == 0) {
       first_ = sample;
     }
-    return late_count_ >= kMinSampleCount &&
-           std::min(sample.send_time - first_.send_time, sample.arrival_time - first_.arrival_time) >=
-               interval * sample.delay_target;
+    return late_count_ >= kMinSampleCount && std::min(sample.send_time - first_.send_time,
+                                                      sample.arrival_time - first_.arrival_time) >= interval;
   }
 
   // Of the late ones.
@@ -97,33 +125,6 @@ class StandingQueueDetector {
 
   size_t late_count_ = 0;
   DelaySample first_;
-};
-
-// Tells the time that a link needs for a window of chunks from jitter, which differs from chunk to chunk.
-class ConstantDelayDetector {
- public:
-  // After each kSampleCount consecutive late samples whose delays are within a factor of 2, returns the
-  // least.
-  std::optional<Duration> record_sample(const DelaySample& sample) {
-    const Duration delay = sample.queueing_delay;
-    min_delay_ = std::min(min_delay_, delay);
-    max_delay_ = std::max(max_delay_, delay);
-    if (sample_count_ == 0 || max_delay_ > 2 * min_delay_) {
-      min_delay_ = max_delay_ = delay;
-      sample_count_ = 0;
-    }
-    sample_count_ = delay > sample.delay_target ? sample_count_ + 1 : 0;
-    if (sample_count_ < kSampleCount) return std::nullopt;
-    sample_count_ = 0;
-    return min_delay_;
-  }
-
- private:
-  static constexpr size_t kSampleCount = 8;
-
-  size_t sample_count_ = 0;
-  Duration min_delay_{};
-  Duration max_delay_{};
 };
 
 }  // namespace memtide

@@ -14,8 +14,6 @@ constexpr int kMinDeadlineDivisor = 6;    // 8.3 ms
 
 // Fewer samples say nothing about a silence that one read in thousands meets.
 constexpr uint64_t kMinProgressCount = 1000;
-// In delay targets. Shorter gaps between chunks also occur while this borrower has the link to itself.
-constexpr int kCongestedGap = 2;
 // How long a lender counts as congested after the latest sign of it.
 constexpr Duration kCongestionDuration = std::chrono::milliseconds(500);
 // Spans the longest gap between chunks.
@@ -29,16 +27,15 @@ constexpr int kSlowOutageTimeouts = 10;
 void LinkController::record_read(const RoundTrip& round_trip) {
   const std::scoped_lock lock(mutex_);
   const DelaySample sample = measure_delay(round_trip);
-  pacer_.record_sample(sample);
+  pacer_.record_sample(sample, 0);
   apply_sample(sample);
 }
 
-void LinkController::record_chunk(const RoundTrip& round_trip, size_t chunk_bytes, size_t unanswered_bytes) {
+void LinkController::record_chunk(const RoundTrip& round_trip, size_t unanswered_bytes) {
   const std::scoped_lock lock(mutex_);
   const DelaySample sample = measure_delay(round_trip);
   last_chunk_time_ = sample.send_time;
-  pacer_.record_chunk(sample, chunk_bytes, unanswered_bytes);
-  if (sample.queueing_delay > sample.delay_target && pacer_.has_min_window()) record_lag(sample.arrival_time);
+  pacer_.record_sample(sample, unanswered_bytes);
   apply_sample(sample);
 }
 
@@ -51,10 +48,14 @@ DelaySample LinkController::measure_delay(const RoundTrip& round_trip) {
   if (round_trip.get_network_time() > Duration::zero())
     base_round_trip_.record_sample(round_trip.get_network_time(), round_trip.arrival_time);
   const Duration base = base_round_trip_.get_value();
+  const Duration delay_target = (get_time_scale() / kDelayTargetDivisor) + (base / 2);
+  jitter_.record_sample(round_trip.send_time, round_trip.get_network_time(), delay_target);
   return {.send_time = round_trip.send_time,
           .arrival_time = round_trip.arrival_time,
-          .queueing_delay = round_trip.get_network_time() - base,
-          .delay_target = (get_time_scale() / kDelayTargetDivisor) + (base / 2)};
+          .base_round_trip = base,
+          .queueing_delay = round_trip.get_network_time() - base - jitter_.get_value(),
+          .jitter = jitter_.get_value(),
+          .delay_target = delay_target};
 }
 
 void LinkController::apply_sample(const DelaySample& sample) {
@@ -73,8 +74,8 @@ void LinkController::apply_sample(const DelaySample& sample) {
     opening_time_ = opening_time;
     add_outage(opening_time - now, opening_time);
   }
-  if (pacer_.get_gap() > Duration::zero()) record_lag(now);
-  if (pacer_.get_gap() < kCongestedGap * sample.delay_target) return;
+  if (pacer_.is_link_limited()) record_lag(now);
+  if (!pacer_.is_congested()) return;
   lender_.set_congested_until(now + kCongestionDuration);
   if (now >= next_congestion_event_time_) {
     next_congestion_event_time_ = now + kCongestionDuration;

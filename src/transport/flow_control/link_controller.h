@@ -50,7 +50,7 @@ class LinkController {
   // A connection with unanswered reads has received bytes after `silence`.
   void record_progress(Duration silence, TimePoint now);
   // `unanswered_bytes` includes the chunk.
-  void record_chunk(const RoundTrip& round_trip, size_t chunk_bytes, size_t unanswered_bytes);
+  void record_chunk(const RoundTrip& round_trip, size_t unanswered_bytes);
   // The lender has served no reads during the last `duration`, while this server was running.
   void record_outage(Duration duration, TimePoint now);
   // A suspicion has ended after `duration` of this server's running time. One alone makes no lender slow.
@@ -81,6 +81,7 @@ class LinkController {
 
   mutable std::mutex mutex_;
   BaseRoundTrip base_round_trip_;
+  JitterEstimator jitter_;
   TransferPacer pacer_;
   ReadGate gate_;
   TimePoint last_chunk_time_;

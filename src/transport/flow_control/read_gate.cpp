@@ -12,20 +12,24 @@ constexpr int kDeepDelay = 8;
 constexpr int kDeepInterval = 40;
 constexpr int kStartInterval = 200;
 constexpr int kIncreaseInterval = 20;
-constexpr int kImmediateSheddingDelay =
-    40;  // Beyond it, reads do not wait to see whether stopping transfers suffices.
+// Beyond it, reads do not wait to see whether stopping transfers suffices.
+constexpr int kImmediateSheddingDelay = 40;
 constexpr int kMaxClosedDuration = 400;
 constexpr int kReturnInterval = 400;
 // One borrower's shedding can seem ineffective for a moment while that of many regulates the queue.
 constexpr int kSuccessInterval = 4000;
 
-constexpr double kMinGain = 1.0 / 64;
+// In base round trips. The pacers of all borrowers on the link react to a queue within this time.
+constexpr int kMinRoundTripCount = 45;
+
+// Shedding must prove that it is needed: unless the queue stands again, the gain decays to this and the gate
+// turns off.
+constexpr double kMinGain = 1.0 / 512;
+// One borrower holds an overload with about this gain, since its replies are back to back.
+constexpr double kTransferStopGain = 1.0 / 64;
 constexpr double kHeavyGain = 16;
 constexpr double kMaxGain = 64;
 constexpr double kGainHalfLifeSeconds = 1;
-// At kMinGain the gate sheds next to nothing, unless replies are back to back. That is how one borrower holds
-// an overload without any standing queue, so the gate stays on for long.
-constexpr Duration kGateLifetime = std::chrono::seconds(60);
 
 }  // namespace
 
@@ -48,17 +52,20 @@ ReadGate::SheddingDecision ReadGate::record_sample(const DelaySample& sample, bo
   }
 
   const bool expects_queue = get_gain(sample.arrival_time) > 0 || follows_drain(sample);
+  const Duration target = sample.delay_target;
+  const Duration late_interval = std::max((expects_queue ? kIncreaseInterval : kStartInterval) * target,
+                                          kMinRoundTripCount * sample.base_round_trip);
   const bool has_standing_queue =
       sample.send_time >= change_time_ &&
-      (late_queue_.record_sample(sample, kLateDelay, expects_queue ? kIncreaseInterval : kStartInterval) ||
-       deep_queue_.record_sample(sample, kDeepDelay, kDeepInterval));
+      (late_queue_.record_sample(sample, kLateDelay * target, late_interval) ||
+       deep_queue_.record_sample(sample, kDeepDelay * target, kDeepInterval * target));
   if (has_standing_queue) handle_standing_queue(sample, has_transfers);
 
-  const double gain = is_late ? get_gain(sample.arrival_time) : 0;
-  if (gain > 0)
-    close_gate(sample,
-               std::chrono::duration_cast<Duration>(gain * (sample.queueing_delay - sample.delay_target)));
-  return {.stops_transfers = has_standing_queue || gain > kMinGain};
+  // Shedding also makes the delay fall, which passes for jitter. So jitter only keeps the gain from rising.
+  const Duration delay = sample.queueing_delay + sample.jitter;
+  const double gain = delay > kLateDelay * target ? get_gain(sample.arrival_time) : 0;
+  if (gain > 0) close_gate(sample, std::chrono::duration_cast<Duration>(gain * (delay - target)));
+  return {.stops_transfers = has_standing_queue || gain > kTransferStopGain};
 }
 
 void ReadGate::handle_standing_queue(const DelaySample& sample, bool has_transfers) {
@@ -69,7 +76,7 @@ void ReadGate::handle_standing_queue(const DelaySample& sample, bool has_transfe
     gain_ = 0;
     drain_end_time_ = TimePoint::min();
   } else if (gain > 0 || follows_drain(sample)) {
-    gain_ = gain > 0 ? std::min(2 * gain, kMaxGain) : 1;
+    gain_ = gain > 0 ? std::clamp(2 * gain, 2 * kTransferStopGain, kMaxGain) : 1;
     gain_time_ = now;
     if (gain_ >= 1) longer_path_.record_drain();
   } else if (!has_transfers || sample.queueing_delay > kImmediateSheddingDelay * sample.delay_target) {
@@ -93,8 +100,9 @@ void ReadGate::close_gate(const DelaySample& sample, Duration duration) {
 }
 
 double ReadGate::get_gain(TimePoint now) const {
-  if (gain_ == 0 || now - gain_time_ > kGateLifetime) return 0;
-  return std::max(gain_ * std::exp2(-to_seconds(now - gain_time_) / kGainHalfLifeSeconds), kMinGain);
+  if (gain_ == 0) return 0;
+  const double gain = gain_ * std::exp2(-to_seconds(now - gain_time_) / kGainHalfLifeSeconds);
+  return gain < kMinGain ? 0 : gain;
 }
 
 }  // namespace memtide

@@ -4,7 +4,7 @@
 // that queue needs to drain. A delay that is the same afterwards is that of a longer path, and one that stays
 // away was a stall. Only if the queue grows or returns does the gate turn on: each late reply then closes it
 // for a multiple of that reply's delay. The multiple doubles whenever the queue stands again, as it does when
-// many borrowers share the link, and otherwise decays. Not thread-safe.
+// many borrowers share the link, and otherwise decays until the gate is off. Not thread-safe.
 #pragma once
 
 #include "transport/flow_control/longer_path_detector.h"

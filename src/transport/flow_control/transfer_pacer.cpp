@@ -3,74 +3,60 @@
 namespace memtide {
 namespace {
 
-constexpr size_t kMaxWindowBytes = 2 * kMiB;
-constexpr size_t kChunksPerWindow = 4;
-// Takes 1 ms on a link of 16 Mbit/s.
-constexpr size_t kMinWindowBytes = 2 * kKiB;
-// In delay targets.
-constexpr int kStandingInterval = 4;
-constexpr int kMinGapDivisor = 4;
-constexpr Duration kMaxGap = std::chrono::milliseconds(200);
-// The window grows by this share in each round trip, and the gap shrinks by it with each timely sample.
-constexpr int kIncreaseDivisor = 8;
+constexpr double kMaxWindowBytes = 4 * kMiB;
+constexpr double kChunksPerWindow = 8;
+// A smaller chunk costs more CPU, so it is used only if the window is smaller too.
+constexpr double kEfficientChunkBytes = 8 * kKiB;
+// The window changes at most once in a round trip.
+constexpr double kIncreaseFactor = 1.0625;
+constexpr double kDecreaseFactor = 0.6;
+// In round trips.
+constexpr int kStandingInterval = 3;
+// Between two of the smallest chunks.
+constexpr Duration kMaxGap = std::chrono::milliseconds(50);
+constexpr Duration kStopDuration = std::chrono::milliseconds(200);
 
 }  // namespace
 
-void TransferPacer::record_sample(const DelaySample& sample) {
-  const Duration min_gap = sample.delay_target / kMinGapDivisor;
-  if (detector_.record_sample(sample, 1, kStandingInterval)) {
-    if (!try_begin_decrease(sample)) return;
-    if (has_min_window()) gap_ = std::min(std::max(2 * gap_, min_gap), kMaxGap);
-    window_bytes_ = std::max(window_bytes_ / 2, std::min(window_bytes_, kBaseWindowBytes));
+void TransferPacer::record_sample(const DelaySample& sample, size_t unanswered_bytes) {
+  target_round_trip_ = sample.base_round_trip + sample.delay_target;
+  if (sample.send_time < change_time_) return;
+  const Duration round_trip = sample.arrival_time - sample.send_time;
+  if (detector_.record_sample(sample, sample.delay_target, kStandingInterval * round_trip)) {
+    set_window(window_bytes_ * kDecreaseFactor, sample.arrival_time);
   } else if (sample.queueing_delay <= sample.delay_target && sample.arrival_time >= resume_time_) {
-    gap_ = gap_ < min_gap / 2 ? Duration::zero() : gap_ - (gap_ / kIncreaseDivisor);
-  }
-}
-
-void TransferPacer::record_chunk(const DelaySample& sample, size_t chunk_bytes, size_t unanswered_bytes) {
-  record_sample(sample);
-  if (const std::optional<Duration> delay = constant_delay_.record_sample(sample);
-      delay && has_min_window()) {
-    const double factor = to_seconds(sample.delay_target) / to_seconds(*delay);
-    const size_t used_bytes = std::min(unanswered_bytes, window_bytes_);
-    window_bytes_ = std::max(static_cast<size_t>(factor * static_cast<double>(used_bytes)), kMinWindowBytes);
-  }
-  if (sample.queueing_delay <= sample.delay_target) {
-    // A token bucket's burst must not restore the base window of a slow link at once.
-    const int increase_divisor = kIncreaseDivisor * (window_bytes_ < kBaseWindowBytes ? 2 : 1);
     // A window that is not in use has not been tested.
-    if (gap_ == Duration::zero() && 2 * unanswered_bytes > window_bytes_)
-      window_bytes_ = std::min(window_bytes_ + (chunk_bytes / increase_divisor), kMaxWindowBytes);
-  } else if (window_bytes_ > kBaseWindowBytes && try_begin_decrease(sample)) {
-    const double factor = std::max(to_seconds(sample.delay_target) / to_seconds(sample.queueing_delay), 0.5);
-    window_bytes_ =
-        std::max(static_cast<size_t>(factor * static_cast<double>(window_bytes_)), kBaseWindowBytes);
+    const double max_bytes = std::max(kInitialWindowBytes, 2 * static_cast<double>(unanswered_bytes));
+    // A token bucket passes a burst with the base round trip, which must not inflate the window.
+    if (window_bytes_ < max_bytes && sample.arrival_time >= change_time_ + target_round_trip_)
+      set_window(window_bytes_ * kIncreaseFactor, sample.arrival_time);
   }
 }
 
 void TransferPacer::stop_transfers(TimePoint now) {
-  resume_time_ = now + kMaxGap;
-  window_bytes_ = std::min(window_bytes_, kBaseWindowBytes);
-  gap_ = kMaxGap;
+  resume_time_ = now + kStopDuration;
+  window_bytes_ = get_min_window_bytes();
 }
 
 size_t TransferPacer::get_chunk_bytes(size_t unanswered_bytes) const {
-  const size_t chunk_bytes = get_chunk_size();
-  return unanswered_bytes + chunk_bytes <= window_bytes_ ? chunk_bytes : 0;
+  if (static_cast<double>(unanswered_bytes) >= window_bytes_) return 0;
+  return static_cast<size_t>(std::max(window_bytes_ / kChunksPerWindow,
+                                      std::clamp(window_bytes_, kMinChunkBytes, kEfficientChunkBytes)));
 }
 
 Duration TransferPacer::get_chunk_gap() const {
-  return gap_ * std::min(get_chunk_size(), kBaseChunkBytes) / kBaseChunkBytes;
+  if (!is_congested()) return {};
+  return std::chrono::duration_cast<Duration>(target_round_trip_ * (kMinChunkBytes / window_bytes_));
 }
 
-size_t TransferPacer::get_chunk_size() const {
-  return std::max(window_bytes_ / kChunksPerWindow, std::min(window_bytes_, kBaseChunkBytes));
+double TransferPacer::get_min_window_bytes() const {
+  return kMinChunkBytes * std::min(to_seconds(target_round_trip_) / to_seconds(kMaxGap), 0.5);
 }
 
-bool TransferPacer::try_begin_decrease(const DelaySample& sample) {
-  if (sample.send_time < decrease_time_) return false;
-  decrease_time_ = sample.arrival_time;
-  return true;
+void TransferPacer::set_window(double byte_count, TimePoint now) {
+  window_bytes_ = std::clamp(byte_count, get_min_window_bytes(), kMaxWindowBytes);
+  change_time_ = now;
+  detector_ = {};
 }
 
 }  // namespace memtide

@@ -1,10 +1,9 @@
-// Paces the page transfers of one link to the delay target. They move in chunks, so item reads pass between
-// them.
+// Paces the page transfers of one link with a window of unanswered bytes. They move in chunks, so item reads
+// pass between them.
 //
-// A window of unanswered bytes bounds this borrower's own bursts, and shrinks after any late chunk. Hundreds
-// of the smallest windows still overfill a link, so a standing queue also puts a gap between chunks. Jitter
-// therefore costs at most the window. On a slow link the base window is a queue by itself, so a constant
-// delay shrinks it further. Not thread-safe.
+// The window shrinks when a queue stands, and otherwise grows. A late chunk alone changes nothing, so jitter
+// and pauses cost no bandwidth. Hundreds of borrowers overfill a link with one chunk each, so a window below
+// the smallest chunk becomes a gap between chunks. Not thread-safe.
 #pragma once
 
 #include "base/types.h"
@@ -14,38 +13,34 @@ namespace memtide {
 
 class TransferPacer {
  public:
-  // Of a read or a chunk.
-  void record_sample(const DelaySample& sample);
-  // `unanswered_bytes` includes the chunk.
-  void record_chunk(const DelaySample& sample, size_t chunk_bytes, size_t unanswered_bytes);
+  // `unanswered_bytes` is 0 for an item read, and for a chunk includes it.
+  void record_sample(const DelaySample& sample, size_t unanswered_bytes);
   // For a moment from `now` on, leaves only a trickle, which lets transfers finish in a bounded time.
   void stop_transfers(TimePoint now);
   TimePoint get_resume_time() const { return resume_time_; }
 
   // The size of the next chunk, or 0 if the window is full.
   size_t get_chunk_bytes(size_t unanswered_bytes) const;
-  // True if one late chunk no longer shrinks the window.
-  bool has_min_window() const { return window_bytes_ <= kBaseWindowBytes; }
-  // The least time for each kBaseChunkBytes.
-  Duration get_gap() const { return gap_; }
   // The least time between two chunks.
   Duration get_chunk_gap() const;
+  // Standing queues have reduced the window below its initial size.
+  bool is_link_limited() const { return window_bytes_ < kInitialWindowBytes; }
+  // They have reduced it to a fraction of one chunk, which happens only on a shared or very slow link.
+  bool is_congested() const { return window_bytes_ < kMinChunkBytes; }
 
  private:
-  static constexpr size_t kBaseWindowBytes = 32 * kKiB;
-  static constexpr size_t kBaseChunkBytes = 8 * kKiB;
+  static constexpr double kInitialWindowBytes = 32 * kKiB;
+  // Takes 1 ms on a link of 16 Mbit/s.
+  static constexpr double kMinChunkBytes = 2 * kKiB;
 
-  // Whether or not the window has space for it.
-  size_t get_chunk_size() const;
-  // At most once per round trip.
-  bool try_begin_decrease(const DelaySample& sample);
+  double get_min_window_bytes() const;
+  void set_window(double byte_count, TimePoint now);
 
-  size_t window_bytes_ = kBaseWindowBytes;
-  Duration gap_{};
-  TimePoint decrease_time_;
+  double window_bytes_ = kInitialWindowBytes;
+  Duration target_round_trip_ = std::chrono::milliseconds(1);  // The base plus the delay target.
+  TimePoint change_time_;  // Only requests that left later show the effect of the latest change.
   TimePoint resume_time_;
   StandingQueueDetector detector_;
-  ConstantDelayDetector constant_delay_;
 };
 
 }  // namespace memtide

@@ -147,8 +147,7 @@ class TcpPageTransfer::Link final : public PageConnection {
   void record_arrival(TimePoint /*time*/, const std::optional<RoundTrip>& round_trip) override {
     tick_count_ = 0;
     if (!round_trip) return;
-    const size_t byte_count = std::exchange(answered_bytes_, 0);
-    get_controller().record_chunk(*round_trip, byte_count, unanswered_bytes_ + byte_count);
+    get_controller().record_chunk(*round_trip, unanswered_bytes_ + std::exchange(answered_bytes_, 0));
   }
 
   void handle_close() override { owner_.links_.erase(&get_lender()); }

@@ -75,7 +75,7 @@ class TransferModel::Queue {
 
   void finish_chunk(uint32_t length, const PageLink::Reply& reply) {
     progress_time_ = machine_.get_time();
-    link_.get_controller().record_chunk(reply.round_trip, length, unanswered_bytes_);
+    link_.get_controller().record_chunk(reply.round_trip, unanswered_bytes_);
     unanswered_bytes_ -= length;
     Transfer& transfer = transfers_.front();
     if (!reply.has_succeeded) transfer.buffer.reset();
