@@ -2,7 +2,7 @@
 
 ## Ordering a write whose client has left
 
-This mechanism has been replaced: see bug-w2-abandoned-write-order.md.
+This mechanism has been replaced: see bug-w2-abandoned-write-order.md, and then pending-writes.md.
 
 Problem: a client times out, closes its connection and writes again on another one. The first write was still waiting
 behind a remote read, or in the socket of a paused server, and then overwrote the second. `noreply` followed by a close,

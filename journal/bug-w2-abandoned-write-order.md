@@ -1,5 +1,7 @@
 # W2: an abandoned write overwrote a newer one, and the mechanism that replaced the timestamps
 
+Release 0.4.0 replaces this mechanism: see pending-writes.md.
+
 Found by an independent tester (a model). With the home server paused, A sent `set k old`, B `set k new`, and A `quit`. Then `get k`
 gave `old`. A step of the wall clock did the same. W6, R1, W7, L1, L13 and L14 are other faces of the same mechanism.
 
