@@ -75,7 +75,9 @@ one of them, or delete the key in both. In the twins, B's write is the newer and
 | The network delays B's `noreply` write, pipeline, first request, or `set` and `quit`, until after A's reply | B sends the same after A's reply: pymemcache's default, a loader, `nc`, php-memcached with buffered writes (bug-n134-*) |
 | B's close arrives a round trip after its delayed write (bug-n40-*) | B stays open and awaits its reply, until the write has run |
 | The rest of a backlog comes after the wait for it has ended | B makes those requests only then |
-| A's delayed flush becomes due while B's write waits | B sends its write just after that time, behind a request that waits. It is no retry, and the write is unanswered, so either order is linearizable. |
+
+A `flush_all` with a delay no longer removes a write that was waiting when it became due. A server could tell that case, so it has no such proof.
+But the flush is no retry, and the write is unanswered until after it, so storing it is linearizable.
 
 Two shapes remain in which the key is deleted, because a timeout causes them and client libraries do not. Both need a client that closes, without `quit`,
 while it awaits a reply. The twin of the first is a script that half-closes a used connection after a lone `set`. The README lists it.
@@ -89,7 +91,7 @@ The network rule also misses a newer item that is remote, evicted or has a clien
 | `AbandonedWriteTest.*`, `WriteBehindALenderTest.*`: a miss after an overtaken write | `AbandonedWriteTest.*`, `ClosedConnectionsTest.*`: the newer value. The expected failures n141, n148, n179 and n188 are ordinary cases. |
 | `DelayedWriteTest.*`: every closed store that asks for a reply | The lone `set`. All other shapes must be stored. |
 | `WriteHistoryTest`, `RetiredWritesTest`, `AgingFilterTest`, `InputArrivalTest`, `StallRecoveryTest` | Deleted with their classes. New: `PendingWritesTest`, `PauseDetectorTest`, `CloseMonitorTest`. |
-| `EndpointTest`'s 14 cases of abandoned writes, backlogs, lookaheads and the history, and `ConsecutiveConnectionTest` | `ReadAheadTest.*`, without sleeps. The half of `DelayedRestOf*` whose write arrives after the retry's reply, and `LookaheadAfterAStallFollowsASteadySender`'s late close, need no close any more or are given up above. |
+| `EndpointTest`'s 13 cases of abandoned writes, backlogs, lookaheads and the history, and `ConsecutiveConnectionTest` | `ReadAheadTest.*`, without sleeps. The half of `DelayedRestOf*` whose write arrives after the retry's reply, and `LookaheadAfterAStallFollowsASteadySender`'s late close, need no close any more or are given up above. |
 | `test_later_bytes_do_not_date_*`, `test_pipeline_that_a_window_holds_back_*`: a retry without any delay, then a miss or the newer value | `test_retry_follows_*`: a timeout of 20 ms, then the newer value |
 | Three other tests of `test_abandoned_writes.py` accepted a miss | They require the newer value |
 | Expected failures n105, n122, n134, n148 | They pass |
