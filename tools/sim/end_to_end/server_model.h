@@ -31,13 +31,12 @@ class ServerModel final : private ControlPlane::Host {
   ~ServerModel();
 
   Machine& get_machine() { return machine_; }
-  const Tracker& get_tracker() const { return tracker_; }
+  StatusSnapshot get_status() const { return tracker_.get_status(get_time()); }
   const Cache& get_cache(const std::string& tenant_name);
   // The result lives as long as the server.
   ConnectionModel& open_connection(const std::string& tenant_name, ConnectionModel::ReplyHandler on_replies);
   // Runs `task` on the control thread.
   void post_tracker_task(std::function<void(Tracker& tracker, TimePoint now)> task);
-  uint64_t get_control_message_count() const { return control_message_count_; }
 
  private:
   struct Tenant;
@@ -56,7 +55,6 @@ class ServerModel final : private ControlPlane::Host {
   TimePoint get_time() const override { return machine_.get_time(); }
   void post_task(std::function<void()> task) override;
   void send_message(const std::string& address, std::string bytes) override {
-    ++control_message_count_;
     send_to_peer(address, std::move(bytes), /*is_gossip=*/false);
   }
   void send_datagram(const std::string& address, std::string bytes) override {
@@ -92,7 +90,6 @@ class ServerModel final : private ControlPlane::Host {
   std::list<ConnectionModel> connections_;
 
   TimePoint wake_time_ = TimePoint::max();
-  uint64_t control_message_count_ = 0;
 };
 
 }  // namespace memtide::sim

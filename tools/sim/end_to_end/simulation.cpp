@@ -48,8 +48,7 @@ class Simulation {
                              Duration::zero()));
     SimulationResult result{.duration = events_.get_time() - start_time};
     for (ClientModel& client : clients_) client.record_end_of_phases();
-    for (const ServerModel& server : servers_)
-      result.servers.push_back(server.get_tracker().get_status(events_.get_time()));
+    for (const ServerModel& server : servers_) result.servers.push_back(server.get_status());
 
     events_.run_for(std::max(fault_end_time - events_.get_time(), Duration::zero()) + kSettleTime);
     run_clients(&ClientModel::start_audit, [] {});
