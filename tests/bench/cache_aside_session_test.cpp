@@ -157,6 +157,15 @@ TEST_F(CacheAsideSessionTest, DetectsAValueThatSurvivesADeleteOrARefusedSet) {
   EXPECT_EQ(get_counters().failed_mutations, 1);
 }
 
+TEST_F(CacheAsideSessionTest, NotStoredIsAFailedSetThatRemovesTheValue) {
+  store_key(1);
+  exchange_messages({{1, Operation::kSet}}, "NOT_STORED\r\n");
+  EXPECT_EQ(get_counters().failed_mutations, 1);
+  EXPECT_EQ(get_counters().get_wrong_values(), 0);
+  read_value(1, make_value(1, 1));
+  EXPECT_EQ(get_counters().stale_values, 1);
+}
+
 TEST_F(CacheAsideSessionTest, DetectsTheLatestSetAfterItsDelete) {
   store_key(1);
   exchange_messages({{1, Operation::kDelete}}, "DELETED\r\n");

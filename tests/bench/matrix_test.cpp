@@ -35,7 +35,7 @@ TEST(MatrixTest, RegressionExceedsTheRangeAndTheMargin) {
 
 TEST(MatrixTest, FirstFailedGetIsARegression) {
   const MatrixRow row{.cells = {{"old", true, {{.failed_gets = 0}}}, {"new", true, {{.failed_gets = 1}}}}};
-  EXPECT_THAT(find_regressions(row), ElementsAre("new: failed 1, against 0"));
+  EXPECT_THAT(find_regressions(row), ElementsAre("new: failed gets 1, against 0"));
 }
 
 TEST(MatrixTest, TableHasMediansAndHidesNoWrongValue) {

@@ -90,7 +90,10 @@ bool CacheAsideSession::process_reply(const TextReply& reply, TimePoint now) {
 
   const bool is_applied = operation == Operation::kSet ? reply.line == "STORED"
                                                        : reply.line == "DELETED" || reply.line == "NOT_FOUND";
-  if (!is_applied && !is_server_error(reply)) return false;
+  // memtide answers NOT_STORED if it has evicted the first pieces of a value that it was still receiving.
+  const bool is_refused =
+      is_server_error(reply) || (operation == Operation::kSet && reply.line == "NOT_STORED");
+  if (!is_applied && !is_refused) return false;
   if (!is_applied) count_failure(operation, pending.schedule, now);
   // A refused set must remove the previous value.
   if (is_applied || operation == Operation::kSet) {

@@ -21,12 +21,13 @@ struct Figure {
   double noise_offset;
 };
 
-constexpr std::array<Figure, 8> kFigures = {{
+constexpr std::array<Figure, 9> kFigures = {{
     {&MatrixSample::database_reads, "database_reads", "reads", 0, 1.03, 100},
     {&MatrixSample::p99_ms, "p99_ms", "p99 ms", 2, 1.5, 0.5},
     {&MatrixSample::p999_ms, "p999_ms", "p99.9 ms", 1, 2, 5},
     {&MatrixSample::donor_p99_ms, "donor_p99_ms", "donor p99", 2, 1.5, 0.5},
-    {&MatrixSample::failed_gets, "failed_gets", "failed", 0, 1.1, 0},
+    {&MatrixSample::failed_gets, "failed_gets", "failed gets", 0, 1.1, 0},
+    {&MatrixSample::failed_mutations, "failed_mutations", "failed writes", 0, 1.1, 0},
     {&MatrixSample::cpu_seconds, "cpu_seconds", "CPU s", 1, 1.1, 0.2},
     {&MatrixSample::resident_mib, "resident_mib", "RSS MiB", 0, 1.05, 4},
     {&MatrixSample::peer_mib, "peer_mib", "peer MiB", 0, 1.2, 10},
@@ -105,6 +106,7 @@ MatrixSample make_matrix_sample(const RunResult& run, const SystemResult& system
                       .p999_ms = get_quantile_ms(latencies.cache, 0.999),
                       .donor_p99_ms = get_quantile_ms(latencies.donors, 0.99),
                       .failed_gets = static_cast<double>(summary.measured.failed_gets),
+                      .failed_mutations = static_cast<double>(summary.measured.failed_mutations),
                       .cpu_seconds = system.cpu_seconds,
                       .resident_mib = static_cast<double>(system.peak_resident_bytes) / kMiB,
                       .wrong_values = summary.wrong_values,

@@ -16,6 +16,7 @@ struct MatrixSample {
   std::optional<double> p999_ms;
   std::optional<double> donor_p99_ms;
   std::optional<double> failed_gets;
+  std::optional<double> failed_mutations;
   std::optional<double> cpu_seconds;
   std::optional<double> resident_mib;
   std::optional<double> peer_mib;
