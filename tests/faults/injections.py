@@ -10,7 +10,7 @@ from support.processes import wait_until
 
 Injection = Callable[[FaultFleet, Server], AbstractContextManager[None]]
 
-HITS_PER_TIMEOUT = 50_000
+HITS_PER_TIMEOUT = 500_000
 
 
 @contextmanager

@@ -49,7 +49,7 @@ def write_large_values(fleet: SmallTenantFleet) -> AbstractContextManager[object
     return fleet.run_clients(keys=2000, clients=3, large_value_bytes=fleet.page_bytes - APPEND_BYTES)
 
 
-def abandon_large_requests(fleet: SmallTenantFleet) -> AbstractContextManager[None]:
+def abandon_large_requests(fleet: SmallTenantFleet) -> AbstractContextManager[list[float]]:
     return run_unsteady_clients(fleet.endpoints * 4, fleet.page_bytes - APPEND_BYTES)
 
 

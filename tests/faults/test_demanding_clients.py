@@ -5,6 +5,8 @@ A healthy client runs meanwhile. Its latency is for `faults.demanding_clients` t
 
 import resource
 
+import pytest
+
 from faults import demanding_clients
 from faults.demanding_clients import MIB, start_memtide
 from support.processes import is_sanitizer_build
@@ -22,14 +24,17 @@ def test_stalled_writers(fleet):
     target = start_memtide(fleet, total_mib=64, max_buffered="4MiB")
     demanding_clients.run_stalled_writers(target, client_count=100, seconds=1.5)
     assert_no_failure(target, 16)
-    # The 90 MB do not fit. Each set is either stored or refused, and the server counts the same.
+    # The 90 MB do not fit. The server counts each refused set. OnlyTheUploadsThatDoNotFitAreRefused has a tighter
+    # bound, since here one segment has pieces of many values.
     client = TextConnection(target.endpoint)
-    assert client.get_statistic("store_no_memory") == target.outcome.miss_count < 100
+    assert client.get_statistic("store_no_memory") == target.outcome.miss_count <= 50
 
 
-def test_stalled_writers_whose_values_fit_are_all_stored(fleet):
-    target = start_memtide(fleet, total_mib=64, max_buffered="4MiB")
-    demanding_clients.run_stalled_writers(target, client_count=7, seconds=0.5)
+@pytest.mark.parametrize("total_mib, client_count, seconds", [(64, 7, 0.5), (384, 100, 1.5)])
+def test_stalled_writers_whose_values_fit_are_all_stored(fleet, total_mib, client_count, seconds):
+    """The values fit the quarter of the tenant that stalled sets keep."""
+    target = start_memtide(fleet, total_mib=total_mib, max_buffered="4MiB")
+    demanding_clients.run_stalled_writers(target, client_count, seconds)
     assert_no_failure(target, 16)
     assert target.outcome.miss_count == 0
 

@@ -20,12 +20,13 @@ MAX_PIECE_DELAY_SECONDS = 0.01
 class UnsteadyClient:
     """The only writer of its key, so a hit must have the value of its latest complete set."""
 
-    def __init__(self, endpoint: str, max_value_bytes: int, seed: int) -> None:
+    def __init__(self, endpoint: str, max_value_bytes: int, seed: int, refusal_seconds: list[float]) -> None:
         self._address = split_address(endpoint)
         self._max_value_bytes = max_value_bytes
         self._generator = random.Random(seed)
         self._key = f"unsteady-{seed}"
         self._value: bytes | None = None
+        self._refusal_seconds = refusal_seconds
 
     def run_until(self, is_stopping: threading.Event) -> None:
         actions = [self._complete_set, self._abandon_set, self._send_bad_terminator, self._abandon_get]
@@ -51,16 +52,20 @@ class UnsteadyClient:
             time.sleep(self._generator.uniform(0, MAX_PIECE_DELAY_SECONDS))
             connection.sendall(data[start:end])
 
-    def _expect_reply(self, connection: socket.socket, request: bytes, *expected_replies: bytes) -> None:
+    def _expect_reply(self, connection: socket.socket, request: bytes, *expected_replies: bytes) -> bytes:
         self._send_in_pieces(connection, request)
         with connection.makefile("rb") as replies:
             reply = replies.readline()
         assert reply in expected_replies, f"a set of {len(request)} bytes was answered with {reply!r}"
+        return reply
 
     def _complete_set(self, connection: socket.socket) -> None:
         request, self._value = self._make_set()
+        start_time = time.monotonic()
         # It is refused, and removes the old value, if its first pieces have been evicted.
-        self._expect_reply(connection, request + b"\r\n", b"STORED\r\n", b"NOT_STORED\r\n")
+        if self._expect_reply(connection, request + b"\r\n", b"STORED\r\n", b"NOT_STORED\r\n") != b"STORED\r\n":
+            self._value = None
+            self._refusal_seconds.append(time.monotonic() - start_time)
 
     def _send_bad_terminator(self, connection: socket.socket) -> None:
         self._expect_reply(connection, self._make_set()[0] + b"xx", b"CLIENT_ERROR bad data chunk\r\n")
@@ -78,14 +83,19 @@ class UnsteadyClient:
 
 
 @contextmanager
-def run_unsteady_clients(endpoints: list[str], max_value_bytes: int) -> Iterator[None]:
-    """Runs one client for each element of `endpoints`. On exit it raises the first client's failure."""
+def run_unsteady_clients(endpoints: list[str], max_value_bytes: int) -> Iterator[list[float]]:
+    """Runs one client for each element of `endpoints`. On exit it raises the first client's failure.
+
+    Yields a list that gets the duration of each refused set.
+    """
+    refusal_seconds: list[float] = []
     is_stopping = threading.Event()
     with ThreadPoolExecutor(len(endpoints)) as executor:
-        futures = [executor.submit(UnsteadyClient(endpoint, max_value_bytes, seed).run_until, is_stopping)
+        clients = [UnsteadyClient(endpoint, max_value_bytes, seed, refusal_seconds)
                    for seed, endpoint in enumerate(endpoints)]
+        futures = [executor.submit(client.run_until, is_stopping) for client in clients]
         try:
-            yield
+            yield refusal_seconds
         finally:
             is_stopping.set()
     for future in futures:
