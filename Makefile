@@ -24,7 +24,7 @@ BUILD := cmake --build $(BUILD_DIRECTORY) --parallel $(JOBS)
 CPP_FILES = $(shell find src tools tests -name '*.h' -o -name '*.cpp')
 LINT_FILES = $(filter $(addsuffix %,$(LINT_PATHS)),$(filter %.cpp,$(CPP_FILES)))
 
-.PHONY: all demo test build-tests run-tests fuzz package lint lint-format lint-scripts lint-cpp format clean
+.PHONY: all demo test build-tests run-tests build-fuzzers fuzz package lint lint-format lint-scripts lint-cpp format clean
 .NOTPARALLEL:
 
 all:
@@ -52,11 +52,13 @@ run-tests:
 	MEMTIDE_BINARY_DIRECTORY=$(abspath $(BUILD_DIRECTORY))/bin $(PYTHON) -m pytest -n $(PYTEST_WORKERS) \
 	  --dist=loadgroup --durations=10 && exit $$ctest_status
 
-fuzz:
+build-fuzzers:
 	@$(INSTALL_PACKAGES) build test sanitizers
 	cmake -S . -B $(BUILD_DIRECTORY)/fuzz -G Ninja --log-level=WARNING $(CMAKE_OPTIONS) \
 	  -DCMAKE_CXX_COMPILER=clang++-19 -DMEMTIDE_SANITIZERS=address,undefined -DMEMTIDE_BUILD_FUZZERS=ON
 	cmake --build $(BUILD_DIRECTORY)/fuzz --parallel $(JOBS) --target fuzzers
+
+fuzz: build-fuzzers
 	ctest --test-dir $(BUILD_DIRECTORY)/fuzz --parallel $(JOBS) --output-on-failure --no-tests=error -L fuzz
 
 package: all
