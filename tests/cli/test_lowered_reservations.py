@@ -56,7 +56,7 @@ def test_failed_reservation_lowers_no_shard_whose_surplus_is_partly_in_use(fleet
 
 
 @pytest.mark.xfail(reason="N190: a short reservation expires while the command waits to lower a shard",
-                   raises=AssertionError)
+                   raises=AssertionError, strict=True)
 def test_short_reservation_gets_the_pages_that_a_lowered_shard_releases(fleet):
     first, _ = start_shards(fleet)
     result = first.run_command("reserve", "sale", "40MiB", "--for", "3s", "--wait", expected_code=None)
@@ -64,7 +64,7 @@ def test_short_reservation_gets_the_pages_that_a_lowered_shard_releases(fleet):
 
 
 @pytest.mark.xfail(reason="N191: a shard is lowered although the shard with the shortfall cannot use its pages",
-                   raises=AssertionError)
+                   raises=AssertionError, strict=True)
 def test_failed_reservation_lowers_no_shard_of_another_zone(fleet):
     first = fleet.add_server("first", make_tenant("sale", "8MiB", floor="7MiB"))
     fleet.add_server("donor", make_tenant("archive", "32MiB", floor="8MiB"))
@@ -78,7 +78,8 @@ def test_failed_reservation_lowers_no_shard_of_another_zone(fleet):
     assert "were lowered" not in result.stderr, result.stderr
 
 
-@pytest.mark.xfail(reason="N190: the command changes the shards in two phases, 10 s apart", raises=AssertionError)
+@pytest.mark.xfail(reason="N190: the command changes the shards in two phases, 10 s apart", raises=AssertionError,
+                   strict=True)
 @pytest.mark.parametrize("action, max_reserved_pages", [("terminate", 40), ("cancel", 0)])
 def test_interrupted_reservation_leaves_no_excess(fleet, action, max_reserved_pages):
     first, second = start_shards(fleet)

@@ -99,7 +99,8 @@ def test_firewall_that_rejects_a_live_lender_is_no_crash(tenant, protocols, verd
     wait_for_items(client, KEYS)
 
 
-@pytest.mark.xfail(reason="n98: a crash behind a rejecting firewall is not confirmed", raises=AssertionError)
+@pytest.mark.xfail(reason="n98: a crash behind a rejecting firewall is not confirmed", raises=AssertionError,
+                   strict=True)
 @pytest.mark.own_network
 def test_keys_are_free_after_a_crash_that_follows_a_reset(tenant):
     client = TextConnection(tenant.endpoint)

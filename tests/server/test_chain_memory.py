@@ -12,7 +12,8 @@ MIB = 1 << 20
 
 
 @pytest.mark.skipif(is_sanitizer_build(), reason="measures memory")
-@pytest.mark.xfail(reason="B2: the key and the chunk list of each chain are outside the pool", raises=AssertionError)
+@pytest.mark.xfail(reason="B2: the key and the chunk list of each chain are outside the pool", raises=AssertionError,
+                   strict=True)
 def test_borrowed_chains_fit_the_memory_budget(fleet):
     home = fleet.add_server("home", make_tenant("shop", "8MiB", max_buffered="4MiB", compression="off"),
                             node={"worker_threads": 1}, trading={"read_timeout": "10s"})

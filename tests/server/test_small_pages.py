@@ -43,7 +43,8 @@ def test_unread_ledger_responses_fit_the_memory_budget(fleet):
     wait_until(lambda: server.send_request("/v1/ledger")[0] == 200, "a ledger after the clients have closed")
 
 
-@pytest.mark.xfail(reason="N56: a page has about 600 bytes of metadata", raises=AssertionError)
+@pytest.mark.xfail(reason="N56: a page has about 600 bytes of metadata", raises=AssertionError,
+                   strict=True)
 def test_metadata_of_small_pages_is_within_two_percent_of_the_pool(fleet):
     resident_bytes = []
     for size_mib in (32, 288):

@@ -33,6 +33,8 @@ def run_in_namespace(test_id: str, temporary_directory: Path) -> None:
                             text=True)
     if result.returncode != 0:
         pytest.fail(result.stdout, pytrace=False)
+    if "1 skipped" in result.stdout:
+        pytest.skip("skipped in its namespace")
     if "1 xfailed" in result.stdout:
         pytest.xfail("failed as expected in its namespace")
 

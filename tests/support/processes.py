@@ -1,5 +1,6 @@
 """Runs the project's programs, and waits for conditions."""
 
+import functools
 import os
 import re
 import subprocess
@@ -32,6 +33,7 @@ def get_memory_bytes(process_id: int, field: str) -> int:
     return next(int(line.split()[1]) for line in lines if line.startswith(f"{field}:")) * 1024
 
 
+@functools.cache
 def is_sanitizer_build() -> bool:
     """Returns whether `memtide` was built with AddressSanitizer or ThreadSanitizer."""
     return re.search(rb"__[at]san_init", MEMTIDE.read_bytes()) is not None
@@ -51,8 +53,14 @@ def run_memtide(*arguments: object, expected_code: int | None = 0) -> subprocess
     return result
 
 
-def wait_until(predicate: Callable[[], T | None], description: str = "the condition", timeout: float = 60) -> T:
-    """Returns the first true result of `predicate`, or fails after `timeout` seconds."""
+def wait_until(predicate: Callable[[], T | None], description: str = "the condition",
+               timeout: float | None = None) -> T:
+    """Returns the first true result of `predicate`, or fails after `timeout` seconds.
+
+    The default is 60 s, and 180 s with a sanitizer, which makes the servers 5 to 20 times slower.
+    """
+    if timeout is None:
+        timeout = 180 if is_sanitizer_build() else 60
     deadline = time.monotonic() + timeout
     while not (result := predicate()):
         assert time.monotonic() < deadline, f"timed out after {timeout} s waiting for {description}"
