@@ -18,6 +18,7 @@ struct ConnectionCounters {
   uint64_t denied_connections = 0;    // Not in the allow list.
   uint64_t evicted_connections = 0;   // Closed because of max_buffered_bytes.
   uint64_t idle_connections = 0;      // Closed because of idle_timeout.
+  uint64_t moved_connections = 0;     // To another worker.
   uint64_t miss_waits = 0;            // Gets that waited for another client to store their key.
   uint64_t abandoned_writes = 0;      // Writes of closed connections that invalidated their key.
   uint64_t yields = 0;                // Turns that ended at their work limit.

@@ -10,6 +10,7 @@
 #include <optional>
 #include <span>
 #include <string_view>
+#include <utility>
 
 #include "base/address.h"
 #include "base/clock.h"
@@ -33,15 +34,15 @@ class ClientSocket {
         address_(address),
         accept_index_(accept_index),
         list_(list),
-        tenant_count_(tenant_count),
+        tenant_count_(&tenant_count),
         process_count_(process_count) {
     list_.add_socket(descriptor_);
-    ++tenant_count_;
+    ++*tenant_count_;
     ++process_count_;
   }
   ~ClientSocket() {
     list_.remove_socket(descriptor_);
-    --tenant_count_;
+    --*tenant_count_;
     --process_count_;
     close(descriptor_);
   }
@@ -50,6 +51,11 @@ class ClientSocket {
 
   // Sets the options that accepted sockets inherit, and that must hold before the accept.
   static void configure_listener(int listening_descriptor);
+
+  void set_tenant_count(std::atomic<uint32_t>& tenant_count) {
+    --*std::exchange(tenant_count_, &tenant_count);
+    ++tenant_count;
+  }
 
   int get_descriptor() const { return descriptor_; }
   const IpAddress& get_address() const { return address_; }
@@ -90,7 +96,7 @@ class ClientSocket {
   const IpAddress address_;
   const uint64_t accept_index_;
   ConnectionList& list_;
-  std::atomic<uint32_t>& tenant_count_;
+  std::atomic<uint32_t>* tenant_count_;
   std::atomic<uint32_t>& process_count_;
 };
 

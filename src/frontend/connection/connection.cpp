@@ -27,8 +27,8 @@ constexpr Duration kMaxBacklogGap = std::chrono::milliseconds(20);
 Connection::Connection(std::unique_ptr<ClientSocket> socket, const ConnectionContext& context,
                        std::function<void()> on_remote_complete, std::function<void()> on_runnable)
     : socket_(std::move(socket)),
-      context_(context.session),
-      worker_(context.worker),
+      context_(&context.session),
+      worker_(&context.worker),
       on_runnable_(std::move(on_runnable)),
       waiter_(context.waits,
               [this] {
@@ -36,7 +36,7 @@ Connection::Connection(std::unique_ptr<ClientSocket> socket, const ConnectionCon
                 resume();
                 on_runnable_();
               }),
-      session_(context_, *this, {std::move(on_remote_complete), waiter_.get_callback()}),
+      session_(*context_, *this, {std::move(on_remote_complete), waiter_.get_callback()}),
       read_ahead_(*this, session_, context.closes, context.waits,
                   [this] {
                     if (is_closed()) return;
@@ -44,7 +44,7 @@ Connection::Connection(std::unique_ptr<ClientSocket> socket, const ConnectionCon
                     on_runnable_();
                   }),
       remote_share_(context.remote_window, on_runnable_),
-      request_timer_(context_.get_counters().request_states) {}
+      request_timer_(context_->get_counters().request_states) {}
 
 void Connection::record_events(uint32_t events, TimePoint now) {
   has_urgent_data_ |= (events & EPOLLPRI) != 0;
@@ -97,18 +97,18 @@ void Connection::run_turn(TimePoint now, size_t work_bytes, size_t free_bytes) {
   last_activity_time_ = now;
   const uint64_t initial_bytes = count_transferred_bytes();
   size_t done_bytes = kTurnWorkBytes;
-  if (has_short_write_) send_replies(worker_.output, 0);
+  if (has_short_write_) send_replies(worker_->output, 0);
   if (free_bytes == 0 && is_writable_) is_writable_ = socket_->is_writable();
   if (is_writable_ && !has_failed_ && state_ != Session::State::kClosed) {
     const bool is_scarce = free_bytes == 0;
     done_bytes += process_input(now, {.work_bytes = work_bytes,
                                       .output_bytes = is_scarce ? kSmallBufferBytes : work_bytes,
                                       .input_bytes = is_scarce ? kMinReadBytes : kMaxReadBytes,
-                                      .deadline = now + worker_.slice_length});
+                                      .deadline = now + worker_->slice_length});
     if (is_awaiting_remote()) {  // One send then takes the replies before and after the remote read.
-      retain_replies(worker_.output, 0, worker_.output.size());
+      retain_replies(worker_->output, 0, worker_->output.size());
     } else {
-      send_replies(worker_.output, 0);
+      send_replies(worker_->output, 0);
     }
   }
   done_bytes += count_transferred_bytes() - initial_bytes;
@@ -155,7 +155,7 @@ size_t Connection::process_input(TimePoint now, const Session::Limits& limits) {
       if (input == nullptr) break;
     }
     const Session::Progress progress =
-        session_.process_requests(*input, worker_.output, now, get_unix_time(), limits);
+        session_.process_requests(*input, worker_->output, now, get_unix_time(), limits);
     state_ = progress.state;
     hidden_bytes += progress.work_bytes;
     if (progress.streamed_value_bytes > 0 || progress.request_count > 0) {
@@ -165,9 +165,9 @@ size_t Connection::process_input(TimePoint now, const Session::Limits& limits) {
     if (arrivals_.keep_last_bytes(state_ == Session::State::kNeedsInput ? 0 : input_.size()))
       session_.record_input(arrivals_.get_oldest_time());
   } while (may_read_again && state_ == Session::State::kNeedsInput && is_readable_ && is_writable_ &&
-           !has_failed_ && worker_.output.size() < limits.output_bytes &&
+           !has_failed_ && worker_->output.size() < limits.output_bytes &&
            (limits.input_bytes == kMaxReadBytes || !has_long_line()) &&
-           count_transferred_bytes() - initial_bytes + hidden_bytes + worker_.output.size() <
+           count_transferred_bytes() - initial_bytes + hidden_bytes + worker_->output.size() <
                limits.work_bytes);
   if (has_ended_ && state_ == Session::State::kNeedsInput) state_ = Session::State::kClosed;
   return hidden_bytes;
@@ -175,8 +175,24 @@ size_t Connection::process_input(TimePoint now, const Session::Limits& limits) {
 
 // By all connections of the group.
 uint64_t Connection::count_transferred_bytes() const {
-  const WorkerCounters& counters = context_.get_counters();
+  const WorkerCounters& counters = context_->get_counters();
   return counters.bytes_read.get_value() + counters.bytes_written.get_value();
+}
+
+bool Connection::is_movable() const {
+  return state_ == Session::State::kNeedsInput && can_execute() && !has_short_write_ && !has_peer_closed() &&
+         !session_.has_partial_value() && !session_.has_registered_writes();
+}
+
+void Connection::set_context(const ConnectionContext& context, TimePoint now) {
+  context_ = &context.session;
+  worker_ = &context.worker;
+  session_.set_context(context.session);
+  waiter_.set_queue(context.waits);
+  read_ahead_.set_queue(context.waits);
+  remote_share_.set_window(context.remote_window);
+  request_timer_.set_counters(context_->get_counters().request_states, now);
+  socket_->set_tenant_count(context_->get_counters().open_connections);
 }
 
 void Connection::close() {
@@ -202,13 +218,13 @@ bool Connection::is_inactive_for(Duration duration, TimePoint now) {
 
 bool Connection::is_excluded() const {
   return !is_closed() &&
-         (!context_.policy->allows_address(socket_->get_address()) || session_.has_revoked_credential());
+         (!context_->policy->allows_address(socket_->get_address()) || session_.has_revoked_credential());
 }
 
 // A short leftover joins the new bytes in the worker's buffer. A long one stays, so that each of its bytes is
 // copied a bounded number of times.
 ByteBuffer* Connection::receive_input(size_t max_bytes) {
-  ByteBuffer& shared = worker_.input;
+  ByteBuffer& shared = worker_->input;
   const bool moves_input = input_.size() <= kSmallBufferBytes;
   if (moves_input && !input_.empty()) shared.append(input_.get_bytes());
   char* tail = shared.reserve_tail(max_bytes);
@@ -247,7 +263,7 @@ size_t Connection::receive_bytes(std::span<char> destination) {
   const size_t received_bytes = std::max<ssize_t>(result, 0);
   const TimePoint now = Clock::now();
   const TimePoint kernel_time =
-      wall_time ? std::min(TimePoint(*wall_time - worker_.wall_clock_offset), now) : now;
+      wall_time ? std::min(TimePoint(*wall_time - worker_->wall_clock_offset), now) : now;
   arrivals_.record_read(received_bytes, kernel_time, received_bytes < destination.size());
   if (received_bytes > 0) {
     read_ahead_.record_read(received_bytes, kernel_time, now);
@@ -259,7 +275,7 @@ size_t Connection::receive_bytes(std::span<char> destination) {
   is_readable_ =
       received_bytes == destination.size() || ((has_close_event_ || has_urgent_data_) && received_bytes > 0);
   readable_bytes_ = subtract_saturating(readable_bytes_, received_bytes);
-  context_.get_counters().bytes_read.add(received_bytes);
+  context_->get_counters().bytes_read.add(received_bytes);
   return received_bytes;
 }
 
@@ -277,11 +293,11 @@ ReadAhead::Source::Status Connection::get_status() const {
 size_t Connection::extend_input() {
   if (!is_readable_ || input_.size() >= kMaxReadAheadBytes || state_ == Session::State::kClosed) return 0;
   const bool has_memory =
-      session_.is_authenticated() && context_.tenant.get_buffered_bytes() + input_.size() <
-                                         context_.policy->get_config().max_buffered_bytes / 2;
+      session_.is_authenticated() && context_->tenant.get_buffered_bytes() + input_.size() <
+                                         context_->policy->get_config().max_buffered_bytes / 2;
   const size_t max_bytes = has_memory ? kMaxReadBytes : subtract_saturating(kMinReadBytes, input_.size());
   if (max_bytes == 0) return 0;
-  char* tail = worker_.input.reserve_tail(max_bytes);
+  char* tail = worker_->input.reserve_tail(max_bytes);
   const size_t received_bytes = receive_bytes({tail, max_bytes});
   if (received_bytes > 0) {
     input_.append({tail, received_bytes});
@@ -294,7 +310,7 @@ size_t Connection::extend_input() {
 
 // Sends output_ and then `replies`, as far as the socket takes them.
 size_t Connection::send_replies(ReplyBuffer& replies, size_t repeatable_bytes) {
-  std::vector<iovec>& parts = worker_.parts;
+  std::vector<iovec>& parts = worker_->parts;
   parts.clear();
   const auto add_part = [&](std::string_view part) {
     if (!part.empty()) parts.push_back({const_cast<char*>(part.data()), part.size()});
@@ -307,7 +323,7 @@ size_t Connection::send_replies(ReplyBuffer& replies, size_t repeatable_bytes) {
     const ssize_t result = socket_->send_parts(parts);
     has_failed_ |= result < 0 && errno != EAGAIN;
     sent_bytes = std::max<ssize_t>(result, 0);
-    context_.get_counters().bytes_written.add(sent_bytes);
+    context_->get_counters().bytes_written.add(sent_bytes);
   }
   is_writable_ = sent_bytes == output_.size() + replies.size();
   const size_t sent_output_bytes = std::min(sent_bytes, output_.size());

@@ -88,6 +88,11 @@ class Connection final : private ClientChannel, private ReadAhead::Source {
   // True if the client's kernel may hold requests back, because the server has not read earlier ones.
   bool may_have_backlog(TimePoint now) const;
 
+  // True if the connection has no complete request, and holds nothing of its worker's.
+  bool is_movable() const;
+  // Requires is_movable(). Call it on the present worker, and everything else on that of `context`.
+  void set_context(const ConnectionContext& context, TimePoint now);
+
   // Closes the socket. The object must live on while awaits_callback().
   void close();
   bool is_closed() const { return socket_ == nullptr; }
@@ -147,8 +152,8 @@ class Connection final : private ClientChannel, private ReadAhead::Source {
   void update_remote_share(size_t free_bytes);
 
   std::unique_ptr<ClientSocket> socket_;
-  const SessionContext& context_;
-  WorkerState& worker_;
+  const SessionContext* context_;
+  WorkerState* worker_;
   const std::function<void()> on_runnable_;
   Waiter waiter_;  // Ends kAwaitsFill and kAwaitsWrite.
   Session session_;

@@ -31,15 +31,14 @@ constexpr size_t kMinTurnBytes = 32 * kKiB;
 }  // namespace
 
 ConnectionGroup::Entry::Entry(ConnectionGroup& owner, std::unique_ptr<ClientSocket> socket)
-    : group(owner),
+    : group(&owner),
       connection(
-          std::move(socket),
-          {owner.context_, owner.worker_.get_state(), owner.remote_window_, *owner.waits_, owner.closes_},
-          [this] { group.resume_connection(*this); }, [this] { group.schedule_connection(*this); }),
+          std::move(socket), owner.get_connection_context(), [this] { group->resume_connection(*this); },
+          [this] { group->schedule_connection(*this); }),
       descriptor(connection.get_descriptor()) {}
 
 ConnectionGroup::ConnectionGroup(Worker& worker, TenantContext& tenant, CloseMonitor& closes,
-                                 std::shared_ptr<const AccessPolicy> policy)
+                                 ConnectionMover& mover, std::shared_ptr<const AccessPolicy> policy)
     : Task(tenant.worker_counters[worker.get_index()].cpu_nanoseconds),
       worker_(worker),
       page_reader_(worker.get_page_reader(), tenant.worker_counters[worker.get_index()].remote_read_bytes),
@@ -52,14 +51,52 @@ ConnectionGroup::ConnectionGroup(Worker& worker, TenantContext& tenant, CloseMon
                      }),
       waits_(std::make_shared<WaitQueue>(worker)),
       closes_(closes),
+      mover_(mover),
       timer_(worker.get_io_context()) {}
 
 void ConnectionGroup::add_connection(std::unique_ptr<ClientSocket> socket) {
-  Entry& entry = entries_.emplace_back(*this, std::move(socket));
+  std::list<Entry> added;
+  added.emplace_back(*this, std::move(socket));
+  attach_connection(added);
+}
+
+ConnectionContext ConnectionGroup::get_connection_context() {
+  return {context_, worker_.get_state(), remote_window_, *waits_, closes_};
+}
+
+// The socket reports its state again, which schedules the connection.
+void ConnectionGroup::attach_connection(std::list<Entry>& source) {
+  Entry& entry = source.front();
+  entries_.splice(entries_.end(), source);
   entry.position = std::prev(entries_.end());
   open_entries_[entry.descriptor] = &entry;
+  account_buffers(entry);
   if (!worker_.watch_socket(entry.descriptor, entry)) close_connection(entry);
   arm_timer();
+}
+
+bool ConnectionGroup::try_move_connection(Entry& entry, TimePoint now) {
+  // A new connection has just been assigned by load.
+  const double load = entry.load.get_last_value();
+  if (load == 0 || load >= worker_.get_movable_load() || !entry.connection.is_movable() ||
+      &entry == line_owner_)
+    return false;
+  const bool has_moved = mover_.try_move(worker_.get_index(), load, now, [&](ConnectionGroup& target) {
+    worker_.unwatch_socket(entry.descriptor);
+    entry.activity_hook.unlink();
+    open_entries_.erase(entry.descriptor);
+    account_buffers(entry, /*is_leaving=*/true);
+    context_.get_counters().moved_connections.add(1);
+    entry.group = &target;
+    entry.connection.set_context(target.get_connection_context(), now);
+    closes_.update_connection({target.worker_.get_index(), entry.descriptor});
+    std::list<Entry> moved;
+    moved.splice(moved.end(), entries_, entry.position);
+    target.worker_.post_task(
+        [&target, moved = std::move(moved)]() mutable { target.attach_connection(moved); });
+  });
+  worker_.update_movable_load(now);
+  return has_moved;
 }
 
 void ConnectionGroup::handle_events(Entry& entry, uint32_t events) {
@@ -145,11 +182,16 @@ void ConnectionGroup::run_connection(Entry& entry, TimePoint& now, size_t work_b
   }
   // A step may have been cancelled since the entry was scheduled.
   if (!connection.is_runnable() || entry.QueueHook::is_linked()) return;
+  if (try_move_connection(entry, now)) return;
   if (connection.has_long_line() && !may_extend_line(entry)) return schedule_connection(entry, now);
   entries_.splice(entries_.end(), entries_, entry.position);
   connection.get_request_timer().enter_state(RequestState::kExecuting, now);
-  connection.run_turn(now, work_bytes, subtract_saturating(get_share_bytes() / 4, budgeted_bytes_));
-  now = Clock::now();
+  const size_t free_bytes = subtract_saturating(get_share_bytes() / 4, budgeted_bytes_);
+  connection.run_turn(now, work_bytes, free_bytes);
+  const TimePoint start_time = std::exchange(now, Clock::now());
+  entry.load.add_run_time(now - start_time, now);
+  worker_.get_load_sample().add_turn(now - start_time);
+  worker_.get_load_sample().needs_all_workers |= free_bytes == 0 || connection.awaits_callback();
   if (connection.is_awaiting_remote()) {
     worker_.record_suspension();
   } else if (connection.is_blocked()) {
@@ -194,12 +236,12 @@ void ConnectionGroup::release_long_line_lock(Entry& entry) {
   schedule_connection(*line_owner_);
 }
 
-void ConnectionGroup::account_buffers(Entry& entry, bool is_destroyed) {
-  const size_t buffered_bytes = is_destroyed ? 0 : entry.connection.get_buffered_bytes();
+void ConnectionGroup::account_buffers(Entry& entry, bool is_leaving) {
+  const size_t buffered_bytes = is_leaving ? 0 : entry.connection.get_buffered_bytes();
   if (buffered_bytes == 0 && entry.buffered_bytes == 0) return;
   context_.get_counters().buffered_bytes.add(buffered_bytes -
                                              std::exchange(entry.buffered_bytes, buffered_bytes));
-  const size_t budgeted_bytes = is_destroyed ? 0 : entry.connection.get_budgeted_bytes();
+  const size_t budgeted_bytes = is_leaving ? 0 : entry.connection.get_budgeted_bytes();
   budgeted_bytes_ += budgeted_bytes - std::exchange(entry.budgeted_bytes, budgeted_bytes);
   arm_timer();
 }

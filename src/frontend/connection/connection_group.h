@@ -21,6 +21,7 @@
 
 #include "base/listening_socket.h"
 #include "frontend/connection/connection.h"
+#include "frontend/connection/connection_mover.h"
 #include "frontend/scheduling/counting_page_reader.h"
 #include "frontend/scheduling/scheduler.h"
 #include "frontend/scheduling/turn_queue.h"
@@ -39,16 +40,17 @@ class ConnectionGroup : public Scheduler::Task, public std::enable_shared_from_t
   struct Entry : TurnHook, QueueHook {
     Entry(ConnectionGroup& owner, std::unique_ptr<ClientSocket> socket);
 
-    ConnectionGroup& group;
+    ConnectionGroup* group;
     Connection connection;
     std::list<Entry>::iterator position;
     size_t buffered_bytes = 0;  // As the sums include them.
     size_t budgeted_bytes = 0;
     const int descriptor;
     ActivityHook activity_hook;
+    DecayingLoad load;
   };
 
-  ConnectionGroup(Worker& worker, TenantContext& tenant, CloseMonitor& closes,
+  ConnectionGroup(Worker& worker, TenantContext& tenant, CloseMonitor& closes, ConnectionMover& mover,
                   std::shared_ptr<const AccessPolicy> policy);
 
   void add_connection(std::unique_ptr<ClientSocket> socket);
@@ -70,6 +72,11 @@ class ConnectionGroup : public Scheduler::Task, public std::enable_shared_from_t
   void close_connections(std::function<void()> on_closed);
 
  private:
+  ConnectionContext get_connection_context();
+  // Adds the only element of `source`.
+  void attach_connection(std::list<Entry>& source);
+  // Returns true if `entry`, which was about to run, now belongs to another worker.
+  bool try_move_connection(Entry& entry, TimePoint now);
   // Also records the RequestState of `entry` from `now` on, so it follows each change of that.
   void schedule_connection(Entry& entry, TimePoint now = Clock::now());
   void resume_connection(Entry& entry);
@@ -81,8 +88,8 @@ class ConnectionGroup : public Scheduler::Task, public std::enable_shared_from_t
   // Returns false if `entry` has to wait for that.
   bool may_extend_line(Entry& entry);
   void release_long_line_lock(Entry& entry);
-  // Records the connection's buffers, or none if it is about to be destroyed.
-  void account_buffers(Entry& entry, bool is_destroyed = false);
+  // Records the connection's buffers, or none if it is about to be destroyed or moved.
+  void account_buffers(Entry& entry, bool is_leaving = false);
   // Of `max_buffered`.
   size_t get_share_bytes() const;
   // Destroys `entry` unless it awaits a callback.
@@ -98,6 +105,7 @@ class ConnectionGroup : public Scheduler::Task, public std::enable_shared_from_t
   RemoteWindow remote_window_;
   const std::shared_ptr<WaitQueue> waits_;
   CloseMonitor& closes_;
+  ConnectionMover& mover_;
   std::list<Entry> entries_;                       // In the order of their last turns.
   absl::flat_hash_map<int, Entry*> open_entries_;  // By descriptor.
   // Includes all that may have a backlog, so that a round visits no idle connection.

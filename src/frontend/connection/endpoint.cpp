@@ -70,11 +70,12 @@ Endpoint::Endpoint(EndpointResources& resources, const TenantConfig& config, std
       policy_(make_policy(config, resources)) {
   set_memory_limits(config);
   for (const auto& worker : resources.workers) {
-    groups_.push_back(std::make_shared<ConnectionGroup>(*worker, tenant_, closes_, policy_));
+    groups_.push_back(std::make_shared<ConnectionGroup>(*worker, tenant_, closes_, mover_, policy_));
   }
 }
 
 Endpoint::~Endpoint() {
+  const ConnectionMover::Pause pause = mover_.pause_moves();
   // Tasks run in order, so the last round has reached each worker before its connections are closed.
   closes_.stop_rounds();
   run_and_wait(resources_.acceptor_context, [this] { acceptors_.clear(); });
@@ -93,6 +94,7 @@ void Endpoint::set_memory_limits(const TenantConfig& config) {
 }
 
 void Endpoint::update_config(const TenantConfig& config) {
+  const ConnectionMover::Pause pause = mover_.pause_moves();
   run_and_wait(resources_.acceptor_context, [&] {
     set_memory_limits(config);
     policy_ = make_policy(config, resources_);
@@ -103,6 +105,7 @@ void Endpoint::update_config(const TenantConfig& config) {
 }
 
 void Endpoint::release_addresses(const ListeningSockets& next) {
+  const ConnectionMover::Pause pause = mover_.pause_moves();
   run_and_wait(resources_.acceptor_context, [&] {
     remove_acceptors_if([&](Acceptor& acceptor) {
       if (std::ranges::count(next, acceptor.get_socket()) > 0) return false;
@@ -136,6 +139,8 @@ void Endpoint::remove_acceptors_if(const std::function<bool(Acceptor&)>& predica
 }
 
 void Endpoint::start_round() {
+  // A connection that has joined the round stays on its worker by itself.
+  const ConnectionMover::Pause pause = mover_.pause_moves();
   const auto round = closes_.start_round(tenant_.pending_writes.take_sequence(), Clock::now());
   for (Acceptor& acceptor : acceptors_) acceptor.accept_queued_connections();
   std::vector<std::vector<int>> closed_descriptors(groups_.size());
@@ -146,7 +151,7 @@ void Endpoint::start_round() {
                                                       : !closed_descriptors[index].empty();
     if (!has_participant) continue;
     resources_.workers[index]->post_task(
-        [group = groups_[index].get(), round, descriptors = std::move(closed_descriptors[index])] {
+        [group = groups_[index].get(), round, pause, descriptors = std::move(closed_descriptors[index])] {
           group->join_round(round, descriptors);
         });
   }
@@ -173,7 +178,7 @@ void Endpoint::admit_connection(int descriptor, const IpAddress& address) {
   const uint64_t tenant_count = tenant_.count_open_connections();
   const uint64_t free_count =
       subtract_saturating<uint32_t>(resources_.descriptor_budget, resources_.open_connections);
-  const uint32_t index = select_worker();
+  const uint32_t index = resources_.balancer.select_worker(Clock::now());
   if (tenant_count >= policy_->get_config().max_connections ||
       tenant_count >= kHeldPerFreeDescriptor * free_count || !closes_.watch_connection({index, descriptor})) {
     tenant_.rejected_connections.add(1);
@@ -191,20 +196,6 @@ void Endpoint::admit_connection(int descriptor, const IpAddress& address) {
   resources_.workers[index]->post_task([group = groups_[index].get(), client = std::move(client)]() mutable {
     group->add_connection(std::move(client));
   });
-}
-
-uint32_t Endpoint::select_worker() {
-  const std::vector<WorkerCounters>& counters = tenant_.worker_counters;
-  const size_t first_index = resources_.next_worker_index;
-  size_t best_index = first_index;
-  for (size_t offset = 1; offset < counters.size(); ++offset) {
-    const size_t index = (first_index + offset) % counters.size();
-    if (counters[index].open_connections < counters[best_index].open_connections) {
-      best_index = index;
-    }
-  }
-  resources_.next_worker_index = (best_index + 1) % counters.size();
-  return static_cast<uint32_t>(best_index);
 }
 
 }  // namespace memtide

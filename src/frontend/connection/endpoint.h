@@ -1,5 +1,5 @@
 // The implementation of TenantEndpoint. It admits or refuses the tenant's connections, gives each to the
-// worker that has the fewest of them, and starts the rounds of the CloseMonitor.
+// worker that the LoadBalancer selects, and starts the rounds of the CloseMonitor.
 #pragma once
 
 #include <atomic>
@@ -9,24 +9,26 @@
 #include <memory>
 #include <vector>
 
+#include "frontend/connection/tenant_endpoint.h"
 #include "frontend/connection/worker.h"
-#include "frontend/frontend.h"
 
 namespace memtide {
 
 // What the endpoints of a Frontend share.
 struct EndpointResources {
+  explicit EndpointResources(uint32_t worker_count) : balancer(worker_count, Clock::now()) {}
+
   // Runs on the acceptor thread.
   void schedule_tick();
 
   boost::asio::io_context acceptor_context{1};
+  LoadBalancer balancer;
   std::vector<std::unique_ptr<Worker>> workers;
   boost::asio::steady_timer tick_timer{acceptor_context};
   PauseDetector pauses{[this] { boost::asio::post(acceptor_context, [this] { schedule_tick(); }); }};
   uint32_t page_bytes = 0;
   std::atomic<uint32_t> descriptor_budget{0};  // For the client connections of all tenants.
   std::atomic<uint32_t> open_connections{0};
-  std::atomic<size_t> next_worker_index{0};  // Breaks ties between workers.
 };
 
 class Endpoint final : public TenantEndpoint {
@@ -49,12 +51,12 @@ class Endpoint final : public TenantEndpoint {
   boost::system::error_code accept_connection(int listening_descriptor);
   void remove_acceptors_if(const std::function<bool(Acceptor&)>& predicate);
   void admit_connection(int descriptor, const IpAddress& address);
-  uint32_t select_worker();
 
   EndpointResources& resources_;
   TenantContext tenant_;
   CloseMonitor closes_;
   std::vector<std::shared_ptr<ConnectionGroup>> groups_;  // One per worker, and used on its thread.
+  ConnectionMover mover_{resources_.balancer, groups_};
   std::shared_ptr<const AccessPolicy> policy_;
   std::list<Acceptor> acceptors_;
 };

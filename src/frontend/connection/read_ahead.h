@@ -69,6 +69,11 @@ class ReadAhead {
   void run_step(TimePoint now);
   // Leaves the round, and cancels all waits.
   void stop();
+  // Continues on another worker. Requires that the connection is in no round, and waits for none.
+  void set_queue(WaitQueue& waits) {
+    stop();
+    waiter_.set_queue(waits);
+  }
 
  private:
   struct Participation {

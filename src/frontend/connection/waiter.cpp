@@ -7,33 +7,38 @@
 namespace memtide {
 
 Waiter::Waiter(WaitQueue& queue, std::function<void()> on_ready)
-    : queue_(queue), on_ready_(std::move(on_ready)) {}
+    : queue_(&queue), on_ready_(std::move(on_ready)) {}
 
-Waiter::~Waiter() {
+void Waiter::set_queue(WaitQueue& queue) {
+  leave_queue();
+  queue_ = &queue;
+}
+
+void Waiter::leave_queue() {
   cancel_deadline();
-  const std::scoped_lock lock(queue_.mutex_);
-  if (list_base_hook::is_linked()) queue_.woken_waiters_.erase(queue_.woken_waiters_.iterator_to(*this));
+  const std::scoped_lock lock(queue_->mutex_);
+  if (list_base_hook::is_linked()) queue_->woken_waiters_.erase(queue_->woken_waiters_.iterator_to(*this));
 }
 
 void Waiter::wake() {
-  const std::scoped_lock lock(queue_.mutex_);
-  if (!list_base_hook::is_linked()) queue_.woken_waiters_.push_back(*this);
-  if (std::exchange(queue_.is_task_posted_, true)) return;
-  queue_.worker_.post_task([lifetime = queue_.weak_from_this()] {
+  const std::scoped_lock lock(queue_->mutex_);
+  if (!list_base_hook::is_linked()) queue_->woken_waiters_.push_back(*this);
+  if (std::exchange(queue_->is_task_posted_, true)) return;
+  queue_->worker_.post_task([lifetime = queue_->weak_from_this()] {
     if (const auto queue = lifetime.lock()) queue->run_woken_waiters();
   });
 }
 
 void Waiter::set_deadline(TimePoint deadline) {
   if (deadline_ != TimePoint::max()) {
-    queue_.timed_waiters_.erase(queue_.timed_waiters_.iterator_to(*this));
-    queue_.worker_.record_resumption();
+    queue_->timed_waiters_.erase(queue_->timed_waiters_.iterator_to(*this));
+    queue_->worker_.record_resumption();
   }
   deadline_ = deadline;
   if (deadline_ == TimePoint::max()) return;
-  queue_.timed_waiters_.insert(*this);
-  queue_.worker_.record_suspension();
-  queue_.arm_timer();
+  queue_->timed_waiters_.insert(*this);
+  queue_->worker_.record_suspension();
+  queue_->arm_timer();
 }
 
 WaitQueue::WaitQueue(Worker& worker) : worker_(worker), timer_(worker.get_io_context()) {}

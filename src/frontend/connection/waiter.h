@@ -23,9 +23,12 @@ class Waiter : public boost::intrusive::list_base_hook<>, public boost::intrusiv
   // `on_ready` may destroy the waiter. It can be late for a wait that has ended otherwise.
   Waiter(WaitQueue& queue, std::function<void()> on_ready);
   // Cancels a pending wakeup and the deadline. Requires that no thread can still call `wake`.
-  ~Waiter();
+  ~Waiter() { leave_queue(); }
   Waiter(const Waiter&) = delete;
   Waiter& operator=(const Waiter&) = delete;
+
+  // Cancels and requires what the destructor does.
+  void set_queue(WaitQueue& queue);
 
   // Leads to `on_ready`, which also cancels the deadline.
   void wake();
@@ -43,7 +46,9 @@ class Waiter : public boost::intrusive::list_base_hook<>, public boost::intrusiv
  private:
   friend class WaitQueue;
 
-  WaitQueue& queue_;
+  void leave_queue();
+
+  WaitQueue* queue_;
   const std::function<void()> on_ready_;
   const std::function<void()> callback_{[this] { wake(); }};
   TimePoint deadline_ = TimePoint::max();

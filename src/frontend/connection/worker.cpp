@@ -22,8 +22,9 @@ constexpr std::chrono::milliseconds kServiceInterval{5};
 
 }  // namespace
 
-Worker::Worker(uint32_t index, const PageReaderFactory& make_page_reader)
+Worker::Worker(uint32_t index, LoadBalancer& balancer, const PageReaderFactory& make_page_reader)
     : index_(index),
+      balancer_(balancer),
       epoll_set_(io_context_, epoll_create1(EPOLL_CLOEXEC)),
       interrupt_descriptor_(eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK)),
       page_reader_(make_page_reader(io_context_)) {
@@ -49,6 +50,10 @@ bool Worker::watch_socket(int descriptor, ConnectionGroup::Entry& entry) {
   return epoll_ctl(epoll_set_.native_handle(), EPOLL_CTL_ADD, descriptor, &event) == 0;
 }
 
+void Worker::unwatch_socket(int descriptor) {
+  epoll_ctl(epoll_set_.native_handle(), EPOLL_CTL_DEL, descriptor, nullptr);
+}
+
 void Worker::schedule_group(ConnectionGroup& group) {
   scheduler_.wake_task(group);
   post_service();
@@ -67,7 +72,7 @@ void Worker::serve_clients() {
     now = is_active ? run_slice() : state_.poll_time;
     may_continue = may_continue && is_active && suspended_count_ == 0 && now < deadline;
   }
-  account_cpu_time(now);
+  report_usage(now);
   is_service_pending_ = false;
   if (scheduler_.has_runnable_task() || (is_active && suspended_count_ == 0)) {
     post_service();
@@ -86,7 +91,7 @@ bool Worker::poll_sockets(int timeout_milliseconds) {
     state_.poll_time = Clock::now();
     for (int index = 0; index < event_count; ++index) {
       if (auto* entry = static_cast<ConnectionGroup::Entry*>(events[index].data.ptr)) {
-        entry->group.handle_events(*entry, events[index].events);
+        entry->group->handle_events(*entry, events[index].events);
       } else {
         eventfd_t interrupt_count = 0;
         eventfd_read(interrupt_descriptor_, &interrupt_count);
@@ -108,11 +113,13 @@ TimePoint Worker::run_slice() {
   return now;
 }
 
-void Worker::account_cpu_time(TimePoint now) {
-  if (now < next_cpu_reading_time_) return;
-  next_cpu_reading_time_ = now + kServiceInterval;
+void Worker::report_usage(TimePoint now) {
+  if (now < next_report_time_) return;
+  next_report_time_ = now + kServiceInterval;
   const Duration cpu_time = get_cpu_time(CLOCK_THREAD_CPUTIME_ID);
   scheduler_.distribute_cpu_time(cpu_time - std::exchange(distributed_cpu_time_, cpu_time));
+  balancer_.record_sample(index_, std::exchange(load_sample_, {}), now);
+  update_movable_load(now);
 }
 
 void Worker::post_service() {

@@ -18,13 +18,13 @@
 #include <utility>
 
 #include "frontend/connection/connection_group.h"
-#include "frontend/frontend.h"
+#include "frontend/connection/tenant_endpoint.h"
 
 namespace memtide {
 
 class Worker {
  public:
-  Worker(uint32_t index, const PageReaderFactory& make_page_reader);
+  Worker(uint32_t index, LoadBalancer& balancer, const PageReaderFactory& make_page_reader);
   // Stops the thread. Requires that the worker has no ConnectionGroup.
   ~Worker();
   Worker(const Worker&) = delete;
@@ -43,13 +43,19 @@ class Worker {
     interrupt_poll();
   }
 
-  // Reports the events of `descriptor` to `entry` until it is closed. Returns false on failure.
+  // Reports the events of `descriptor` to `entry` until it is closed or unwatched. Returns false on failure.
   bool watch_socket(int descriptor, ConnectionGroup::Entry& entry);
   // Delivers the pending events now. Posted tasks still interrupt the next poll.
+  void unwatch_socket(int descriptor);
   void collect_events() {
     if (!poll_sockets(0)) interrupt_poll();
   }
   void schedule_group(ConnectionGroup& group);
+
+  LoadSample& get_load_sample() { return load_sample_; }
+  // A recent result of LoadBalancer::get_movable_load, so that a turn takes no lock.
+  double get_movable_load() const { return movable_load_; }
+  void update_movable_load(TimePoint now) { movable_load_ = balancer_.get_movable_load(index_, now); }
 
   // While connections await a handler of the io_context, the worker returns to it after every slice.
   void record_suspension() { ++suspended_count_; }
@@ -62,11 +68,12 @@ class Worker {
   void interrupt_poll() const;
   // Returns the time at its end.
   TimePoint run_slice();
-  void account_cpu_time(TimePoint now);
+  void report_usage(TimePoint now);
   void post_service();
   void wait_for_sockets();
 
   const uint32_t index_;
+  LoadBalancer& balancer_;
   boost::asio::io_context io_context_{1};
   boost::asio::posix::stream_descriptor epoll_set_;
   const int interrupt_descriptor_;  // An eventfd in epoll_set_.
@@ -74,8 +81,10 @@ class Worker {
   RequestBatch batch_;
   WorkerState state_;
   Scheduler scheduler_;
+  LoadSample load_sample_;
+  double movable_load_ = 0;
   Duration distributed_cpu_time_{};
-  TimePoint next_cpu_reading_time_;
+  TimePoint next_report_time_;
   size_t suspended_count_ = 0;
   bool is_service_pending_ = false;  // serve_clients is posted or running.
   bool is_waiting_ = false;

@@ -16,9 +16,9 @@ namespace {
 
 constexpr uint32_t kListenerIndex = UINT32_MAX;  // In place of a worker's.
 
-bool add_socket(int epoll_descriptor, CloseMonitor::Socket socket, uint32_t events) {
+bool set_socket(int epoll_descriptor, int operation, CloseMonitor::Socket socket, uint32_t events) {
   epoll_event event{.events = events, .data = {.u64 = std::bit_cast<uint64_t>(socket)}};
-  return epoll_ctl(epoll_descriptor, EPOLL_CTL_ADD, socket.descriptor, &event) == 0;
+  return epoll_ctl(epoll_descriptor, operation, socket.descriptor, &event) == 0;
 }
 
 CloseMonitor::Socket get_socket(const epoll_event& event) {
@@ -44,11 +44,15 @@ void CloseMonitor::stop_rounds() {
 }
 
 void CloseMonitor::watch_listener(int descriptor) {
-  add_socket(epoll_descriptor_, {kListenerIndex, descriptor}, EPOLLIN);
+  set_socket(epoll_descriptor_, EPOLL_CTL_ADD, {kListenerIndex, descriptor}, EPOLLIN);
 }
 
 bool CloseMonitor::watch_connection(Socket socket) {
-  return add_socket(epoll_descriptor_, socket, EPOLLRDHUP);
+  return set_socket(epoll_descriptor_, EPOLL_CTL_ADD, socket, EPOLLRDHUP);
+}
+
+void CloseMonitor::update_connection(Socket socket) {
+  set_socket(epoll_descriptor_, EPOLL_CTL_MOD, socket, EPOLLRDHUP);
 }
 
 void CloseMonitor::unwatch_socket(int descriptor) {

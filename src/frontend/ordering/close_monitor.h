@@ -55,6 +55,8 @@ class CloseMonitor {
   void watch_listener(int descriptor);
   // Closing the descriptor unwatches it. Returns false if the kernel refuses.
   bool watch_connection(Socket socket);
+  // For a watched connection that has another worker now.
+  void update_connection(Socket socket);
   void unwatch_socket(int descriptor);
   // Between these, a connection may have left its listener's queue without being watched. One thread at a
   // time calls them.

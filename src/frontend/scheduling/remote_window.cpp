@@ -17,8 +17,8 @@ bool RemoteWindow::Share::try_acquire_bytes(size_t level, size_t byte_count) {
   level_ = static_cast<uint8_t>(level);
   byte_count_ = byte_count;
   uses_budget_ = byte_count > kWindowBytes;
-  Level& state = window_.levels_[level];
-  if (state.waiters.empty() && window_.try_hold_bytes(state, *this)) return true;
+  Level& state = window_->levels_[level];
+  if (state.waiters.empty() && window_->try_hold_bytes(state, *this)) return true;
   state.waiters.push_back(*this);
   return false;
 }
@@ -26,21 +26,21 @@ bool RemoteWindow::Share::try_acquire_bytes(size_t level, size_t byte_count) {
 void RemoteWindow::Share::shrink_to(size_t byte_count) {
   has_unused_grant_ = false;
   if (byte_count >= byte_count_) return;
-  Level& level = window_.levels_[level_];
+  Level& level = window_->levels_[level_];
   const size_t released_bytes = std::exchange(byte_count_, byte_count) - byte_count;
   level.held_bytes -= released_bytes;
   if (released_bytes >= kMinTrimmedBytes) malloc_trim(0);
-  if (uses_budget_) window_.budget_.release_bytes(released_bytes);
-  window_.grant_shares(level);
+  if (uses_budget_) window_->budget_.release_bytes(released_bytes);
+  window_->grant_shares(level);
 }
 
 void RemoteWindow::Share::release_bytes() {
   if (!is_waiting()) return shrink_to(0);
-  Level& level = window_.levels_[level_];
-  if (uses_budget_ && &level.waiters.front() == this) window_.budget_.cancel_wait(level.budget_waiter);
+  Level& level = window_->levels_[level_];
+  if (uses_budget_ && &level.waiters.front() == this) window_->budget_.cancel_wait(level.budget_waiter);
   unlink();
   byte_count_ = 0;
-  window_.grant_shares(level);
+  window_->grant_shares(level);
 }
 
 bool RemoteWindow::try_hold_bytes(Level& level, const Share& share) {

@@ -34,7 +34,7 @@ class RemoteWindow {
    public:
     // `on_granted` ends a wait. It must not use the window.
     Share(RemoteWindow& window, std::function<void()> on_granted)
-        : window_(window), on_granted_(std::move(on_granted)) {}
+        : window_(&window), on_granted_(std::move(on_granted)) {}
     ~Share() { release_bytes(); }
     Share(const Share&) = delete;
     Share& operator=(const Share&) = delete;
@@ -45,6 +45,10 @@ class RemoteWindow {
     void shrink_to(size_t byte_count);
     // Also ends a wait.
     void release_bytes();
+    void set_window(RemoteWindow& window) {
+      release_bytes();
+      window_ = &window;
+    }
 
     bool is_waiting() const { return is_linked(); }
     bool is_held() const { return byte_count_ > 0 && !is_waiting(); }
@@ -52,7 +56,7 @@ class RemoteWindow {
    private:
     friend class RemoteWindow;
 
-    RemoteWindow& window_;
+    RemoteWindow* window_;
     std::function<void()> on_granted_;
     size_t byte_count_ = 0;
     uint8_t level_ = 0;

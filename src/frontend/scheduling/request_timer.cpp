@@ -57,7 +57,7 @@ RequestTimer::~RequestTimer() {
 void RequestTimer::enter_state(RequestState state, TimePoint now) {
   if (state == state_) return;
   now = std::max(now, start_time_);
-  counters_.record_transition(state_, start_time_, state, now);
+  counters_->record_transition(state_, start_time_, state, now);
   if (state_ == RequestState::kIdle) {
     idle_start_time_ = start_time_;
     idle_end_time_ = now;
@@ -69,7 +69,7 @@ void RequestTimer::enter_state(RequestState state, TimePoint now) {
 void RequestTimer::record_arrival(TimePoint arrival_time) {
   arrival_time = std::max(arrival_time, idle_start_time_);
   if (arrival_time >= idle_end_time_) return;
-  add_to_counter(counters_.states_[static_cast<size_t>(RequestState::kWorkerQueue)].finished_seconds,
+  add_to_counter(counters_->states_[static_cast<size_t>(RequestState::kWorkerQueue)].finished_seconds,
                  to_seconds(std::exchange(idle_end_time_, arrival_time) - arrival_time));
 }
 

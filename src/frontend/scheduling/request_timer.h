@@ -39,18 +39,23 @@ class RequestStateCounters {
 // Of one connection. Not thread-safe.
 class RequestTimer {
  public:
-  explicit RequestTimer(RequestStateCounters& counters) : counters_(counters) {}
+  explicit RequestTimer(RequestStateCounters& counters) : counters_(&counters) {}
   ~RequestTimer();
   RequestTimer(const RequestTimer&) = delete;
   RequestTimer& operator=(const RequestTimer&) = delete;
 
   void enter_state(RequestState state, TimePoint now);
+  // Continues on another worker, where the time from `now` counts as in its socket.
+  void set_counters(RequestStateCounters& counters, TimePoint now) {
+    enter_state(RequestState::kIdle, now);
+    counters_ = &counters;
+  }
   // The kernel received input at `arrival_time`. If the connection counted as idle after that, because the
   // worker had not polled yet, that time is added to kWorkerQueue.
   void record_arrival(TimePoint arrival_time);
 
  private:
-  RequestStateCounters& counters_;
+  RequestStateCounters* counters_;
   RequestState state_ = RequestState::kIdle;
   TimePoint start_time_;
   TimePoint idle_start_time_;  // These two bound the latest idle period.

@@ -24,7 +24,7 @@ constexpr Duration kMaxAuthenticationWait = std::chrono::seconds(2);
 }  // namespace
 
 Session::Session(const SessionContext& context, ClientChannel& channel, Callbacks callbacks)
-    : context_(context),
+    : context_(&context),
       channel_(channel),
       on_remote_complete_(std::move(callbacks.on_remote_complete)),
       access_state_(callbacks.on_fill),
@@ -45,9 +45,9 @@ Session::Progress Session::process_requests(ByteBuffer& input, ReplyBuffer& outp
   sequencer_.finish_call(input_bytes - input.size(),
                          call.progress.state == State::kNeedsInput && input.empty());
   record_latency(call.progress);
-  if (call.progress.state == State::kYielded) context_.get_counters().yields.add(1);
+  if (call.progress.state == State::kYielded) context_->get_counters().yields.add(1);
   if (decoder_.oversized_store_count > 0)
-    context_.get_counters().oversized_stores.add(std::exchange(decoder_.oversized_store_count, 0));
+    context_->get_counters().oversized_stores.add(std::exchange(decoder_.oversized_store_count, 0));
   if (call.flush_delay) {  // Here, since a CacheAccess must not wait for the log.
     log_event(LogLevel::kWarning, "flush_all", "{} delay={}", describe_client(), *call.flush_delay);
   }
@@ -64,7 +64,7 @@ Session::Progress Session::process_requests(ByteBuffer& input, ReplyBuffer& outp
 // The requests of one call share a clock reading.
 void Session::record_latency(const Progress& progress) {
   if (progress.request_count > 0) {
-    WorkerCounters& counters = context_.get_counters();
+    WorkerCounters& counters = context_->get_counters();
     (has_awaited_remote_ ? counters.remote_latency : counters.local_latency)
         .record_latency(Clock::now() - arrival_time_, progress.request_count);
   }
@@ -73,38 +73,38 @@ void Session::record_latency(const Progress& progress) {
 }
 
 void Session::sample_keys(size_t request_count, TimePoint now) {
-  for (const Operation& operation : context_.batch.get_operations().first(request_count)) {
-    if (operation.opcode != Opcode::kNone) context_.tenant.hot_keys.record_request(operation.key, now);
+  for (const Operation& operation : context_->batch.get_operations().first(request_count)) {
+    if (operation.opcode != Opcode::kNone) context_->tenant.hot_keys.record_request(operation.key, now);
   }
 }
 
 bool Session::has_revoked_credential() const {
-  const AccessPolicy& policy = *context_.policy;
+  const AccessPolicy& policy = *context_->policy;
   if (!policy.requires_authentication()) return false;
   if (credential_) return !policy.accepts_credential(*credential_);
   return !decoder_.requires_authentication && (has_partial_value() || decoder_.key_list.remaining_bytes > 0);
 }
 
 CacheAccess Session::access_cache(const Call& call) {
-  return {*context_.tenant.cache, context_.worker_index, access_state_, call.now, call.unix_now};
+  return {*context_->tenant.cache, context_->worker_index, access_state_, call.now, call.unix_now};
 }
 
 // The command of a partial value is decoded repeatedly, and a reload must not change it.
 void Session::configure_decoder(DecoderState& decoder) const {
   if (has_partial_value()) return;
-  decoder.max_value_bytes = context_.tenant.cache->get_max_value_bytes();
-  decoder.offers_authentication = context_.policy->requires_authentication();
+  decoder.max_value_bytes = context_->tenant.cache->get_max_value_bytes();
+  decoder.offers_authentication = context_->policy->requires_authentication();
   decoder.requires_authentication = !is_authenticated();
 }
 
 bool Session::register_writes(std::string_view input, WriteSequencer::Registration registration) {
   if (!is_authenticated()) return false;
   if (registration.rank.sequence == 0)
-    registration.rank.sequence = context_.tenant.pending_writes.take_sequence();
+    registration.rank.sequence = context_->tenant.pending_writes.take_sequence();
   DecoderState decoder = decoder_;
   configure_decoder(decoder);
-  return sequencer_.register_writes(input, decoder, context_.batch, registration,
-                                    context_.policy->get_config().max_buffered_bytes / 4);
+  return sequencer_.register_writes(input, decoder, context_->batch, registration,
+                                    context_->policy->get_config().max_buffered_bytes / 4);
 }
 
 void Session::process_group(Call& call) {
@@ -113,7 +113,7 @@ void Session::process_group(Call& call) {
   const size_t group_size = decoder_.requires_authentication || has_partial_value() ? 1 : kGroupSize;
   const DecoderState initial_decoder = decoder_;
   ByteBuffer& input = call.input;
-  RequestBatch& batch = context_.batch;
+  RequestBatch& batch = context_->batch;
   batch.clear();
   const size_t decoded_bytes = decode_requests(decoder_, input.get_bytes(), batch, group_size);
   const std::span<Operation> operations = batch.get_operations();
@@ -125,7 +125,7 @@ void Session::process_group(Call& call) {
 
   State& state = call.progress.state;
   size_t index = execute_operations(call, input.get_bytes().substr(decoded_bytes));
-  if (context_.tenant.hot_keys.is_active()) [[unlikely]]
+  if (context_->tenant.hot_keys.is_active()) [[unlikely]]
     sample_keys(index, call.now);
   // These take locks and can block, which is not allowed during a CacheAccess.
   if (state == State::kYielded && !download_ && index < operations.size() && requests[index].is_control() &&
@@ -166,13 +166,13 @@ void Session::process_group(Call& call) {
 }
 
 size_t Session::execute_operations(Call& call, std::string_view undecoded_input) {
-  const std::span<Operation> operations = context_.batch.get_operations();
-  const std::span<const Request> requests = context_.batch.get_requests();
+  const std::span<Operation> operations = context_->batch.get_operations();
+  const std::span<const Request> requests = context_->batch.get_requests();
   if (operations.empty() && !download_) return 0;
   CacheAccess access = access_cache(call);
   access.prepare_operations(operations);
   State& state = call.progress.state;
-  const bool has_miss_wait = context_.policy->get_config().miss_wait > Duration::zero();
+  const bool has_miss_wait = context_->policy->get_config().miss_wait > Duration::zero();
   size_t index = 0;
   while ((!download_ || queue_download(call, access)) && index < operations.size() && call.has_budget()) {
     download_.reset();
@@ -225,8 +225,8 @@ size_t Session::execute_operations(Call& call, std::string_view undecoded_input)
 }
 
 Verdict Session::admit_request(CacheAccess& access, size_t index, bool is_last) {
-  const Request& request = context_.batch.get_requests()[index];
-  const Operation& operation = context_.batch.get_operations()[index];
+  const Request& request = context_->batch.get_requests()[index];
+  const Operation& operation = context_->batch.get_operations()[index];
   if (request.type == RequestType::kFlush && operation.expiry == 0) [[unlikely]]
     return channel_.awaits_round() || !sequencer_.admit_flush() ? Verdict::kWait : Verdict::kExecute;
   if (!is_ordered_write(operation)) return Verdict::kExecute;
@@ -239,9 +239,9 @@ Verdict Session::admit_request(CacheAccess& access, size_t index, bool is_last) 
 }
 
 OperationResult Session::execute_request(Call& call, CacheAccess& access, size_t index) {
-  const Operation& operation = context_.batch.get_operations()[index];
-  RecentDeletes& deletes = context_.tenant.recent_deletes;
-  if (context_.batch.get_requests()[index].type != RequestType::kFlush) [[likely]] {
+  const Operation& operation = context_->batch.get_operations()[index];
+  RecentDeletes& deletes = context_->tenant.recent_deletes;
+  if (context_->batch.get_requests()[index].type != RequestType::kFlush) [[likely]] {
     if (operation.opcode == Opcode::kDelete) deletes.record_delete(operation.hash, call.now);
     return access.execute_operation(operation);
   }
@@ -254,7 +254,7 @@ OperationResult Session::execute_request(Call& call, CacheAccess& access, size_t
 
 // An add that is refused cannot replace a newer value, and so leaves the key as it is.
 OperationResult Session::refuse_write(CacheAccess& access, const Operation& operation) {
-  context_.get_counters().abandoned_writes.add(1);
+  context_->get_counters().abandoned_writes.add(1);
   access_state_.finish_operation();
   if (operation.opcode != Opcode::kAdd) {
     Operation removal{
@@ -274,7 +274,7 @@ void Session::record_result(const Operation& operation, Status status, bool has_
       fill_client_.record_failed_cas(operation.hash);
     return;
   }
-  PendingFills& fills = context_.tenant.pending_fills;
+  PendingFills& fills = context_->tenant.pending_fills;
   if (has_miss_wait && operation.opcode == Opcode::kAdd) {
     if (operation.value == kPendingMarker) return fills.record_marker(operation.hash);
     fill_client_.record_add(operation.hash);
@@ -290,9 +290,9 @@ bool Session::waits_for_fill(const Call& call, CacheAccess& access, const Reques
   const bool may_wait = !fill_wait_ || extends_wait ||
                         (fill_wait_->hash != operation.hash && call.now < fill_wait_->last_deadline);
   const std::optional<TimePoint> deadline =
-      fill_client_.record_miss(operation.hash, call.now, context_.policy->get_config().miss_wait, may_wait);
+      fill_client_.record_miss(operation.hash, call.now, context_->policy->get_config().miss_wait, may_wait);
   if (!access.would_miss(operation)) {  // The store has not seen this miss.
-    context_.tenant.pending_fills.finish_fill(operation.hash);
+    context_->tenant.pending_fills.finish_fill(operation.hash);
     return false;
   }
   if (!deadline) return false;
@@ -306,12 +306,12 @@ bool Session::waits_for_fill(const Call& call, CacheAccess& access, const Reques
                 .deadline = std::min(*deadline, last_deadline),
                 .last_deadline = last_deadline,
                 .has_been_extended = extends_wait || (fill_wait_ && fill_wait_->has_been_extended)};
-  if (!extends_wait) context_.get_counters().miss_waits.add(1);
+  if (!extends_wait) context_->get_counters().miss_waits.add(1);
   return true;
 }
 
 size_t Session::execute_plain_gets(Call& call, CacheAccess& access, size_t index) {
-  RequestBatch& batch = context_.batch;
+  RequestBatch& batch = context_->batch;
   const std::span<OperationResult> results = batch.get_results();
   size_t count = 0;
   do {
@@ -331,7 +331,7 @@ size_t Session::execute_plain_gets(Call& call, CacheAccess& access, size_t index
 // Decodes beyond the group, so that one round trip covers a whole multi-get or pipeline.
 void Session::start_remote_reads(Call& call, CacheAccess& access, std::string_view undecoded_input,
                                  size_t first_index) {
-  RequestBatch& batch = context_.batch;
+  RequestBatch& batch = context_->batch;
   size_t prepared_count = batch.size();
   size_t byte_count = batch.get_operations()[first_index].read_size_bound;
   size_t end_index = first_index + 1;
@@ -349,7 +349,7 @@ void Session::start_remote_reads(Call& call, CacheAccess& access, std::string_vi
   if (!reserve_remote_round(call, byte_count)) return;
   awaited_item_bytes_ = batch.get_operations()[first_index].read_size_bound;
   access.start_remote_reads(batch.get_operations().subspan(first_index, end_index - first_index), byte_count,
-                            context_.page_reader, on_remote_complete_);
+                            context_->page_reader, on_remote_complete_);
   call.progress.work_bytes += get_remote_bytes();
 }
 
@@ -366,19 +366,19 @@ bool Session::execute_control_request(Call& call, const Request& request, const 
   if (request.type == RequestType::kAuthenticate) return authenticate_client(call, request, operation);
   std::vector<Statistic> statistics;
   const StatisticsOutcome outcome =
-      collect_statistics(request.text, context_.tenant, context_.policy->get_config(), statistics);
+      collect_statistics(request.text, context_->tenant, context_->policy->get_config(), statistics);
   encode_statistics(request, outcome, statistics, call.output);
   return true;
 }
 
 bool Session::authenticate_client(Call& call, const Request& request, const Operation& credentials) {
   const CredentialDigest digest = compute_credential_digest(credentials.key, credentials.value);
-  const bool is_accepted = context_.policy->accepts_credential(digest);
-  const bool is_known_user = std::ranges::count(context_.policy->get_config().credentials, credentials.key,
+  const bool is_accepted = context_->policy->accepts_credential(digest);
+  const bool is_known_user = std::ranges::count(context_->policy->get_config().credentials, credentials.key,
                                                 &Credential::username) > 0;
   // Each set of a client that has no credentials is an attempt, so those for unknown users must not count.
   const TimePoint retry_time =
-      is_known_user ? context_.tenant.authentication_throttle.admit_attempt(
+      is_known_user ? context_->tenant.authentication_throttle.admit_attempt(
                           {channel_.get_peer_address(), credentials.key, digest, is_accepted}, call.now)
                     : call.now;
   const auto previous_wait = std::exchange(call.previous_authentication_wait, std::nullopt);
@@ -389,11 +389,11 @@ bool Session::authenticate_client(Call& call, const Request& request, const Oper
         call.now - start_time < kMaxAuthenticationWait ? State::kAwaitsFill : State::kClosed;
     return false;
   }
-  context_.get_counters().authentication_commands.add(1);
+  context_->get_counters().authentication_commands.add(1);
   if (is_accepted) {
     credential_ = digest;
   } else {
-    context_.get_counters().authentication_failures.add(1);
+    context_->get_counters().authentication_failures.add(1);
     ++failed_authentication_count_;
     // An unknown user name may be a mistyped password.
     log_event(LogLevel::kWarning, "authentication_failed", "{} user={:?}", describe_client(),
@@ -404,7 +404,7 @@ bool Session::authenticate_client(Call& call, const Request& request, const Oper
 }
 
 std::string Session::describe_client() const {
-  return fmt::format("tenant={:?} client={}", context_.policy->get_config().name,
+  return fmt::format("tenant={:?} client={}", context_->policy->get_config().name,
                      format_ip_address(channel_.get_peer_address()));
 }
 

@@ -115,7 +115,7 @@ class Session final {
   bool register_writes(std::string_view input, WriteSequencer::Registration registration);
   void withdraw_writes() { sequencer_.withdraw_writes(); }
   bool has_registered_writes() const { return sequencer_.has_registered_writes(); }
-  bool is_authenticated() const { return credential_ || !context_.policy->requires_authentication(); }
+  bool is_authenticated() const { return credential_ || !context_->policy->requires_authentication(); }
   TimePoint get_fill_deadline() const {
     if (authentication_wait_) return authentication_wait_->retry_time;
     return awaits_copy_lock() ? TimePoint::max() : fill_wait_->deadline;
@@ -125,6 +125,8 @@ class Session final {
   void release_copy_lock() { access_state_.release_copy_lock(); }
   // At the start of the input.
   const DecoderState& get_decoder() const { return decoder_; }
+  // Continues on another worker. Requires State::kNeedsInput, and no partial value.
+  void set_context(const SessionContext& context) { context_ = &context; }
   bool has_partial_value() const { return decoder_.streamed_bytes > 0; }
   // The bytes that the incomplete request lacks, or 0 if that is not known.
   size_t get_missing_bytes() const { return decoder_.missing_bytes; }
@@ -246,7 +248,7 @@ class Session final {
   void send_referenced_values(Call& call);
   void start_value_read(Call& call, CacheAccess& access);
 
-  const SessionContext& context_;
+  const SessionContext* context_;
   ClientChannel& channel_;
   std::function<void()> on_remote_complete_;
   DecoderState decoder_;

@@ -20,7 +20,7 @@ bool Session::should_stream_value(const Limits& limits) const {
   if (decoder_.value_bytes < PartialValue::kMinValueBytes) return false;
   if (has_partial_value()) return decoder_.streamed_bytes < decoder_.value_bytes;
   return decoder_.value_bytes >
-         std::min<size_t>(context_.tenant.cache->get_max_record_bytes(), limits.input_bytes);
+         std::min<size_t>(context_->tenant.cache->get_max_record_bytes(), limits.input_bytes);
 }
 
 void Session::continue_partial_value(Call& call) {
@@ -35,7 +35,7 @@ void Session::continue_partial_value(Call& call) {
     return;
   }
   if (!has_partial_value()) partial_value_ = PartialValue(decoder_.value_bytes);
-  Operation& operation = context_.batch.get_staged_operation();
+  Operation& operation = context_->batch.get_staged_operation();
   CacheAccess access = access_cache(call);
   access.prepare_operations({&operation, 1});
   const std::optional<size_t> appended_bytes =
@@ -62,7 +62,7 @@ void Session::continue_partial_value(Call& call) {
 }
 
 void Session::attach_partial_value(Operation& operation) {
-  OperationOptions& options = context_.batch.add_options();
+  OperationOptions& options = context_->batch.add_options();
   if (operation.options != nullptr) options = *operation.options;
   options.streamed_value = partial_value_.get_value();
   operation.options = &options;
@@ -113,7 +113,7 @@ bool Session::queue_download(Call& call, CacheAccess& access) {
       // A reply that has begun cannot become a miss.
       const State state = status == Status::kNotFound ? State::kClosed : State::kBlocked;
       call.progress.state = status == Status::kNeedsRemoteRead ? State::kAwaitsRemote : state;
-      if (status == Status::kNotFound) context_.get_counters().evicted_connections.add(1);
+      if (status == Status::kNotFound) context_->get_counters().evicted_connections.add(1);
       return false;
     }
     for (const std::string_view piece : std::span(pieces).first(count)) {
@@ -151,7 +151,7 @@ void Session::start_value_read(Call& call, CacheAccess& access) {
   if (!reserve_remote_round(call, byte_count)) return;
   // The limit counts the chunks' headers too, and a frame needs all its chunks in one round.
   access.start_value_read(*download.chain, download.is_compressed ? 0 : download.offset,
-                          download.is_compressed ? SIZE_MAX : byte_count, context_.page_reader,
+                          download.is_compressed ? SIZE_MAX : byte_count, context_->page_reader,
                           on_remote_complete_);
   call.progress.work_bytes += get_remote_bytes();
 }

@@ -34,6 +34,7 @@ ConnectionCounters TenantContext::get_connection_counters() const {
   for (const WorkerCounters& counters : worker_counters) {
     total.evicted_connections += counters.evicted_connections.get_value();
     total.idle_connections += counters.idle_connections.get_value();
+    total.moved_connections += counters.moved_connections.get_value();
     total.miss_waits += counters.miss_waits.get_value();
     total.abandoned_writes += counters.abandoned_writes.get_value();
     total.yields += counters.yields.get_value();

@@ -31,6 +31,7 @@ struct alignas(kCacheLineBytes) WorkerCounters {
   SingleWriterCounter<uint64_t> buffered_bytes;  // Decreases by unsigned wraparound.
   SingleWriterCounter<uint64_t> evicted_connections;
   SingleWriterCounter<uint64_t> idle_connections;
+  SingleWriterCounter<uint64_t> moved_connections;
   SingleWriterCounter<uint64_t> miss_waits;
   SingleWriterCounter<uint64_t> abandoned_writes;
   SingleWriterCounter<uint64_t> yields;
