@@ -21,15 +21,14 @@ constexpr uint32_t kMaxPipelineBytes = 4 * kMiB;
 
 // The write pressure is an average over this many client segments.
 constexpr double kPressureSegmentCount = 32;
+// The utilization is an average over this time.
+constexpr double kUtilizationSeconds = 0.1;
 // The write pressure costs a tenant less than this share of its items, so refills of those cannot sustain a
 // higher eviction_share_.
 constexpr double kMinOverflowShare = 1.0 / 16;
 
 // Memory pressure is reported this many pages before eviction starts.
 constexpr uint32_t kPressureFreePages = 8;
-
-// Under overload, the cleaner copies no more bytes than it frees.
-constexpr double kMaxRequiredYield = 1.0 / 2;
 
 // How long an owner that needs its pages waits for uploads. They wait briefly for max_bandwidth also far
 // below that rate.
@@ -105,8 +104,7 @@ MaintenanceStatus SpaceManager::run_step(TimePoint now, UnixSeconds unix_now) {
   if (update_clock(status) || has_started_upload) result = MaintenanceStatus::kWorking;
   status.time = store_.clock.get_time();
   const MaintenanceStatus cleaning_status = run_cleaning(status);
-  has_cleaner_idled_ |= cleaning_status != MaintenanceStatus::kWorking && !has_started_upload &&
-                        status.log.reclaiming_slot_count == 0;
+  was_busy_ = cleaning_status == MaintenanceStatus::kWorking || has_started_upload;
   result = std::max({result, cleaning_status, dictionary_maintainer_.run_step(status),
                      recency_maintainer_.run_step(status, eviction_time_)});
   const bool has_deferred_work =
@@ -205,6 +203,9 @@ uint32_t SpaceManager::count_unused_slots(const SpaceStatus& status) const {
 
 void SpaceManager::update_pressure(const SpaceStatus& status) {
   const uint32_t slots_per_page = store_.geometry.slots_per_page;
+  const double elapsed_seconds = to_seconds(status.now - std::exchange(step_time_, status.now));
+  utilization_ =
+      std::lerp(was_busy_ ? 1 : 0, utilization_.load(), std::exp(-elapsed_seconds / kUtilizationSeconds));
   has_writer_waited_ |= status.is_writer_waiting;
   const uint64_t count = status.log.client_segment_count;
   if (count == client_segment_count_) return;
@@ -214,10 +215,11 @@ void SpaceManager::update_pressure(const SpaceStatus& status) {
   const uint64_t evicted_bytes = store_.get_counter(Counter::kEvictedBytes);
   const double share = static_cast<double>(evicted_bytes - std::exchange(evicted_bytes_, evicted_bytes)) /
                        (segment_count * store_.geometry.segment_bytes);
-  eviction_share_ = std::min(1.0, std::lerp(share, eviction_share_.load(), decay));
+  // Over one turnover of the local slots, since compactions and evictions alternate in long runs.
+  eviction_share_ =
+      std::min(1.0, std::lerp(share, eviction_share_.load(), std::exp(-segment_count / status.local_count)));
   write_pressure_ = std::lerp(has_writer_waited_ ? 1 : 0, write_pressure_.load(), decay);
-  cleaner_pressure_ = std::lerp(has_writer_waited_ && !has_cleaner_idled_ ? 1 : 0, cleaner_pressure_, decay);
-  has_writer_waited_ = has_cleaner_idled_ = false;
+  has_writer_waited_ = false;
   if (count >= reported_segment_count_ + slots_per_page &&
       status.local_surplus < int64_t{kPressureFreePages} * slots_per_page) {
     reported_segment_count_ = count;
@@ -237,13 +239,20 @@ double SpaceManager::get_local_pressure(const SpaceStatus& status) const {
 // case, so their refills cannot sustain it.
 double SpaceManager::get_min_yield(bool is_remote) const {
   if (eviction_share_ < kMinOverflowShare) return 0;
-  return (is_remote ? write_pressure_.load() : cleaner_pressure_) *
+  return (is_remote ? write_pressure_.load() : get_cpu_pressure()) *
          std::min<double>(eviction_share_, kMaxRequiredYield);
+}
+
+// While the tenant evicts what its link cannot take, free leased slots make no item live longer.
+uint32_t SpaceManager::count_unfillable_slots(const SpaceStatus& status) const {
+  return status.now < eviction_time_ + kTurnoverDuration ? status.remote.free_slot_count : 0;
 }
 
 // Returns true if an epoch has passed.
 bool SpaceManager::update_clock(const SpaceStatus& status) {
-  const uint64_t capacity_bytes = uint64_t{status.capacity_count} * store_.geometry.segment_bytes;
+  const uint64_t capacity_bytes =
+      uint64_t{subtract_saturating(status.capacity_count, count_unfillable_slots(status))} *
+      store_.geometry.segment_bytes;
   const auto get_cutoff = [&](Group group) {
     const Segment* segment =
         order_.find_earliest(group, [&](const Segment& other) { return store_.log.is_live(other); });
@@ -269,7 +278,8 @@ void SpaceManager::advance_epoch(const SpaceStatus& status) {
   const uint64_t entry_count = store_.get_entry_count();
   const uint64_t tag_count =
       entry_count * order_.get_count(Group::kRemote) / std::max(1U, status.capacity_count);
-  const uint64_t free_count = std::max<int64_t>(0, status.local_surplus + status.remote_surplus);
+  const uint64_t free_count =
+      std::max<int64_t>(0, status.local_surplus + status.remote_surplus - count_unfillable_slots(status));
   const uint64_t capacity_bytes =
       subtract_saturating(store_.get_live_bytes() + (entry_count * kIndexBytesPerEntry),
                           tag_count * kSealTagBytes) +

@@ -55,16 +55,20 @@ class SpaceManager {
   };
 
   static constexpr SegmentId kNoInspection = 0;
+  // Under overload, the cleaner copies no more bytes than it frees.
+  static constexpr double kMaxRequiredYield = 1.0 / 2;
 
   // space_manager.cpp: the state of the space.
   SpaceStatus get_status(TimePoint now, UnixSeconds unix_now) const;
   bool is_full(const SpaceStatus& status) const;
   uint32_t count_unused_slots(const SpaceStatus& status) const;
   void apply_changes(TimePoint now);
+  uint32_t count_unfillable_slots(const SpaceStatus& status) const;
   bool update_clock(const SpaceStatus& status);
   void advance_epoch(const SpaceStatus& status);
   void update_pressure(const SpaceStatus& status);
   double get_local_pressure(const SpaceStatus& status) const;
+  double get_cpu_pressure() const { return utilization_ * utilization_; }
   double get_min_yield(bool is_remote) const;
   void drop_segment(Segment& segment);
 
@@ -114,12 +118,14 @@ class SpaceManager {
   // From 0 to 1: the recent share of client segments for which a writer had to wait. It trades memory for
   // throughput, through a larger reserve and less compaction.
   std::atomic<double> write_pressure_{0};
-  double cleaner_pressure_ = 0;  // Likewise, but only if the cleaner was never idle meanwhile.
+  // From 0 to 1: the recent share of the time in which the cleaner had work.
+  std::atomic<double> utilization_{0};
+  bool was_busy_ = false;  // In the previous step.
+  TimePoint step_time_;
   // From 0 to 1: the recently evicted bytes for each byte of client segments.
   std::atomic<double> eviction_share_{0};
   uint64_t evicted_bytes_ = 0;                        // At the last update of eviction_share_.
   bool has_writer_waited_ = false;                    // Since the last client segment.
-  bool has_cleaner_idled_ = false;                    // Likewise.
   uint64_t client_segment_count_ = 0;                 // At the last update of write_pressure_.
   TimePoint client_segment_time_ = TimePoint::min();  // When that count last rose.
   uint64_t reported_segment_count_ = 0;

@@ -406,8 +406,11 @@ double SpaceManager::get_garbage_share(const Segment& segment, UnixSeconds now) 
 
 // Also returns a segment that is due for its expiry scan, unless a writer has waited long for such scans.
 Segment* SpaceManager::find_local_garbage(const SpaceStatus& status) {
+  // Demotion loses no item, so a busy cleaner prefers it to a compaction that frees little.
+  const bool can_demote_now = status.can_await_uploads() && status.remote_surplus > 0;
   const double min_share =
-      std::max(kMinLocalGarbageShare * (1 + get_local_pressure(status)), get_min_yield(/*is_remote=*/false));
+      std::max(kMinLocalGarbageShare * (1 + get_local_pressure(status)),
+               can_demote_now ? get_cpu_pressure() * kMaxRequiredYield : get_min_yield(/*is_remote=*/false));
   return local_search_.find_segment([&](const Segment& segment) {
     if (!segment.maintenance.is_listed || segment.state != SegmentState::kLocal || !segment.is_sealed())
       return 0.0;
