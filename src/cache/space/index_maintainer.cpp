@@ -125,7 +125,9 @@ MaintenanceStatus IndexMaintainer::run_resize_step(const SpaceStatus& status) {
     store_.account_removal(entry, state);
   };
   // A shrinking table returns the spare slot that it takes.
-  const uint32_t retained_count = Log::kSpareSlotCount - (count_pending_blocks() > 0 ? 1 : 0);
+  uint32_t retained_count = Log::kSpareSlotCount - 1;
+  if (count_pending_blocks() == 0)
+    retained_count += 1 + (is_growth_requested_ ? 0 : status.wait.margin_count);
   MaintenanceStatus result = MaintenanceStatus::kIdle;
   for (uint32_t count = index.get_shards_per_step(); count > 0 && index.is_resizing(); --count) {
     while (index.needs_block()) {

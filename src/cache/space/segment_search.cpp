@@ -6,9 +6,9 @@
 namespace memtide {
 namespace {
 
-// A result stands for one call for each this many segments. After an empty one, at most that share of the
+// A result stands for one cleaning for each this many segments. After an empty one, at most that share of the
 // tier is therefore evicted before new garbage is seen.
-constexpr size_t kSegmentsPerCall = 256;
+constexpr size_t kSegmentsPerCleaning = 256;
 
 }  // namespace
 
@@ -16,10 +16,7 @@ Segment* SegmentSearch::find_segment(absl::FunctionRef<double(const Segment&)> g
   for (; !candidates_.empty(); candidates_.pop_back()) {
     if (get_score(*candidates_.back().second) > 0) return candidates_.back().second;
   }
-  if (skipped_call_count_ > 0) {
-    --skipped_call_count_;
-    return nullptr;
-  }
+  if (skipped_cleaning_count_ > 0) return nullptr;
   size_t segment_count = 0;
   for (const SegmentOrder::Group group : groups_) {
     segment_count += order_.get_count(group);
@@ -27,12 +24,12 @@ Segment* SegmentSearch::find_segment(absl::FunctionRef<double(const Segment&)> g
       if (const double score = get_score(*segment); score > 0) candidates_.emplace_back(score, segment);
     }
   }
-  const size_t call_count = segment_count / kSegmentsPerCall;
+  const size_t cleaning_count = segment_count / kSegmentsPerCleaning;
   if (candidates_.empty()) {
-    skipped_call_count_ = call_count;
+    skipped_cleaning_count_ = cleaning_count;
     return nullptr;
   }
-  const size_t count = std::min(candidates_.size(), call_count + 1);
+  const size_t count = std::min(candidates_.size(), cleaning_count + 1);
   std::ranges::partial_sort(candidates_, candidates_.begin() + static_cast<ptrdiff_t>(count), std::greater(),
                             &std::pair<double, Segment*>::first);
   candidates_.resize(count);
@@ -42,7 +39,7 @@ Segment* SegmentSearch::find_segment(absl::FunctionRef<double(const Segment&)> g
 
 void SegmentSearch::discard_result() {
   candidates_.clear();
-  skipped_call_count_ = 0;
+  skipped_cleaning_count_ = 0;
 }
 
 }  // namespace memtide

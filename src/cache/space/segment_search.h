@@ -21,13 +21,14 @@ class SegmentSearch {
   // the groups since the last call.
   Segment* find_segment(absl::FunctionRef<double(const Segment&)> get_score);
   // Makes the next call visit all segments.
+  void record_cleaning() { skipped_cleaning_count_ -= skipped_cleaning_count_ > 0 ? 1 : 0; }
   void discard_result();
 
  private:
   const SegmentOrder& order_;
   const std::vector<SegmentOrder::Group> groups_;
   std::vector<std::pair<double, Segment*>> candidates_;  // The best is last.
-  size_t skipped_call_count_ = 0;                        // The calls for which an empty result still stands.
+  size_t skipped_cleaning_count_ = 0;                    // The calls for which an empty result still stands.
 };
 
 }  // namespace memtide

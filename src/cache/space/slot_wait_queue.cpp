@@ -37,6 +37,7 @@ bool SlotWaitQueue::try_open_segment(const Placement& placement, uint32_t min_by
   const bool has_space =
       has_turn && store_.log.open_segment(placement, min_bytes, count_retained_slots(lane));
   lane.has_opened_segment |= has_space;
+  if (has_space && kind == WriterKind::kLoader) has_loader_credit_ = false;
   lock.unlock();
   store_.options.callbacks.request_maintenance();
   return has_space;
@@ -64,7 +65,7 @@ void SlotWaitQueue::end_turn(Duration start) {
 
 uint32_t SlotWaitQueue::count_retained_slots(const Lane& lane) const {
   const bool is_loader = &lane == &lanes_[static_cast<size_t>(WriterKind::kLoader)];
-  return is_loader && awaits_network_ ? static_cast<uint32_t>(margin_count_) : 0;
+  return is_loader && awaits_network_ && !has_loader_credit_ ? static_cast<uint32_t>(margin_count_) : 0;
 }
 
 bool SlotWaitQueue::is_blocked(const Lane& lane, const LogStatus& log) const {
@@ -104,7 +105,9 @@ MaintenanceStatus SlotWaitQueue::wake_writers(const SpaceStatus& status) {
 WaitDecision SlotWaitQueue::decide_wait(const SpaceStatus& status, bool is_full) {
   std::unique_lock lock(mutex_);
   advance_clocks(status);
-  record_progress(status);
+  const uint64_t segment_count =
+      status.log.client_segment_count - std::exchange(client_segment_count_, status.log.client_segment_count);
+  record_progress(status, segment_count);
   // A full tenant evicts in any case, so its writers wait at most for its CPU.
   const bool has_leased_space =
       !(is_full && is_link_limit(status)) && (status.can_demote || status.get_delayed_slot_count() > 0);
@@ -117,7 +120,11 @@ WaitDecision SlotWaitQueue::decide_wait(const SpaceStatus& status, bool is_full)
     if (std::min(lane.parked_start, lane.woken_start) != kNoWait) decision.slot_wait = slot_wait_;
     decision.bypasses_network |= needs_eviction(kind, status);
   }
-  decision.margin_count = count_retained_slots(get_lane(WriterKind::kLoader));
+  // The other writes alone outrun the link, so a loader gets as many slots as are evicted for them.
+  has_loader_credit_ |=
+      decision.bypasses_network && segment_count > 0 && get_lane(WriterKind::kLoader).was_blocked;
+  if (awaits_network_ && status.remote.upload_count > 0)
+    decision.margin_count = static_cast<uint32_t>(margin_count_);
   lock.unlock();
   const Duration network_wait = std::max({std::min(decision.longest_wait, link_wait_), decision.slot_wait,
                                           status.is_writer_waiting ? transfer_wait_ : Duration()});
@@ -152,10 +159,8 @@ void SlotWaitQueue::advance_clocks(const SpaceStatus& status) {
   }
 }
 
-void SlotWaitQueue::record_progress(const SpaceStatus& status) {
+void SlotWaitQueue::record_progress(const SpaceStatus& status, uint64_t segment_count) {
   const RemoteStatus& remote = status.remote;
-  const uint64_t segment_count =
-      status.log.client_segment_count - std::exchange(client_segment_count_, status.log.client_segment_count);
   if (segment_count > 0) slot_wait_ = {};
   // The release of a page takes the free slots in any case.
   const int64_t early_count =

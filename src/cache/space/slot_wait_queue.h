@@ -68,7 +68,7 @@ class SlotWaitQueue {
   Duration get_wait(const Lane& lane) const { return get_clock() - std::min(lane.parked_start, get_clock()); }
   uint32_t count_retained_slots(const Lane& lane) const;
   bool is_blocked(const Lane& lane, const LogStatus& log) const;
-  void record_progress(const SpaceStatus& status);
+  void record_progress(const SpaceStatus& status, uint64_t segment_count);
   void advance_clocks(const SpaceStatus& status);
   bool needs_eviction(WriterKind kind, const SpaceStatus& status);
 
@@ -81,12 +81,13 @@ class SlotWaitQueue {
 
   mutable std::mutex mutex_;
   std::array<Lane, 3> lanes_;
-  double margin_count_ = 0;      // The free slots that loaders leave while `awaits_network_`.
-  bool awaits_network_ = false;  // Rule 2 allows a wait for the network.
-  bool has_timed_out_ = false;   // Of rule 2.
-  Duration slot_wait_{};         // Since the last client segment.
-  Duration transfer_wait_{};     // Since the last transfer that has succeeded.
-  Duration link_wait_{};         // The recent wait while the link was the limit. It falls at other times.
+  double margin_count_ = 0;         // The free slots that loaders leave while `awaits_network_`.
+  bool awaits_network_ = false;     // Rule 2 allows a wait for the network.
+  bool has_loader_credit_ = false;  // The next loader takes a slot of the margin.
+  bool has_timed_out_ = false;      // Of rule 2.
+  Duration slot_wait_{};            // Since the last client segment.
+  Duration transfer_wait_{};        // Since the last transfer that has succeeded.
+  Duration link_wait_{};            // The recent wait while the link was the limit. It falls at other times.
   Duration wait_allowance_ = kMaxWriterWait;  // Of rule 5.
   Duration page_wait_{};                      // Of rule 1, since page_count_ last rose.
   bool awaited_page_ = false;                 // In the previous step.

@@ -72,29 +72,23 @@ MaintenanceStatus SpaceManager::run_step(TimePoint now, UnixSeconds unix_now) {
   SpaceStatus status = get_status(now, unix_now);
   if (status.remote.releasing_slot_count == 0) order_.reset_remote_cursor();
   update_pressure(status);
+  status.wait = wait_decision_;
   MaintenanceStatus result =
       index_maintainer_.run_step(status, /*is_evicting=*/now < eviction_time_ + kTurnoverDuration);
   result = std::max(
       result, releaser_.run_step(status, cleaner_ ? std::optional(cleaner_->get_handle().id) : std::nullopt));
   if (result == MaintenanceStatus::kWorking) status = get_status(now, unix_now);
-  const WaitDecision decision = wait_queue_.decide_wait(status, is_full(status));
+  wait_decision_ = wait_queue_.decide_wait(status, is_full(status));
   result = std::max(result, wait_queue_.wake_writers(status));
 
-  const auto is_uploadable = [&](const Segment& segment) {
-    return segment.is_sealed() && is_cleanable(segment);
-  };
-  Segment* staged = order_.find_earliest(Group::kOverflow, is_uploadable);
+  Segment* staged = order_.find_earliest(
+      Group::kOverflow, [&](const Segment& segment) { return segment.is_sealed() && is_cleanable(segment); });
   const bool has_started_upload = staged != nullptr && remote_tier_.start_upload(*staged, now);
   if (has_started_upload) status = get_status(now, unix_now);
-  status.wait = decision;
+  status.wait = wait_decision_;
   status.is_writer_waiting = wait_queue_.has_blocked_writer(status.log);
-  // An owner that is out of space would evict items within its size, so those of this tenant go first.
   if (const std::optional<Duration> wait = releaser_.update_owner_wait(status); wait && status.can_demote) {
-    const RemoteStatus& remote = status.remote;
-    const bool is_stalled =
-        remote.free_slot_count > 0 && remote_tier_.count_stalled_slots(now) >= remote.free_slot_count;
-    status.wait.bypasses_network |= remote.is_link_limited || is_stalled ||
-                                    *wait >= (remote.is_throttled ? kMaxThrottledOwnerWait : kMaxOwnerWait);
+    status.wait.bypasses_network |= is_release_overdue(status, *wait);
     result = std::max(result, MaintenanceStatus::kPolling);  // Nothing reports that a lender starts to lag.
   }
   has_writer_waited_ |= status.can_demote && status.wait.bypasses_network;
@@ -110,6 +104,14 @@ MaintenanceStatus SpaceManager::run_step(TimePoint now, UnixSeconds unix_now) {
   const bool has_deferred_work =
       result == MaintenanceStatus::kIdle && store_.log.get_status().has_deferred_work;
   return has_deferred_work ? MaintenanceStatus::kPolling : result;
+}
+
+// An owner that is out of space would evict items within its size, so those of this tenant go first.
+bool SpaceManager::is_release_overdue(const SpaceStatus& status, Duration wait) const {
+  const RemoteStatus& remote = status.remote;
+  return remote.is_link_limited || wait >= (remote.is_throttled ? kMaxThrottledOwnerWait : kMaxOwnerWait) ||
+         (remote.free_slot_count > 0 &&
+          remote_tier_.count_stalled_slots(status.now) >= remote.free_slot_count);
 }
 
 // More free slots than its own read-backs can have made are new pages.

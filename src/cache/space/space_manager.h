@@ -60,6 +60,7 @@ class SpaceManager {
 
   // space_manager.cpp: the state of the space.
   SpaceStatus get_status(TimePoint now, UnixSeconds unix_now) const;
+  bool is_release_overdue(const SpaceStatus& status, Duration wait) const;
   bool is_full(const SpaceStatus& status) const;
   uint32_t count_unused_slots(const SpaceStatus& status) const;
   void apply_changes(TimePoint now);
@@ -101,6 +102,7 @@ class SpaceManager {
 
   ItemStore& store_;
   SlotWaitQueue wait_queue_;
+  WaitDecision wait_decision_;  // Of the latest step.
   RemoteTier remote_tier_;
   PageReleaser releaser_;
   IndexMaintainer index_maintainer_;

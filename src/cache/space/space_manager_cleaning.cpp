@@ -9,8 +9,8 @@
 namespace memtide {
 namespace {
 
-// A segment with a share of garbage is compacted before any live item is evicted. The share rises to twice
-// its minimum with the write pressure, and further with get_min_yield.
+// A segment with a share of garbage is compacted before any live item is evicted. The share rises with the
+// load, and bounds the bytes that are copied for each one that is freed.
 constexpr double kMinLocalGarbageShare = CacheUsage::kMaxGarbageShare / 4;
 constexpr double kMinRemoteGarbageShare = CacheUsage::kMaxGarbageShare / 2;
 // A cleaning that frees less of its segment has freed almost nothing.
@@ -74,8 +74,8 @@ MaintenanceStatus SpaceManager::run_cleaning(const SpaceStatus& status) {
   const bool is_writers_turn = status.wait.bypasses_network ||
                                (has_waiting_writer && (status.remote_surplus > 0 || !status.can_demote));
   // No eviction restores the spare slots while it is deferred.
-  const uint32_t required_count = (Log::kSpareSlotCount * (defers_eviction(status) ? 2 : 1)) +
-                                  (count_uploads(status) > 0 ? status.wait.margin_count : 0);
+  const uint32_t required_count =
+      (Log::kSpareSlotCount * (defers_eviction(status) ? 2 : 1)) + status.wait.margin_count;
   if (!cleaner_ && status.log.free_slot_count >= required_count && !is_writers_turn) {
     if (std::optional<SegmentImage> image = remote_tier_.take_image()) {
       Segment& segment = store_.log.get_segment(image->handle.id);
@@ -135,6 +135,8 @@ MaintenanceStatus SpaceManager::run_cleaner(const SpaceStatus& status) {
     }
   }
   cleaner_.reset();
+  local_search_.record_cleaning();
+  remote_search_.record_cleaning();
   return MaintenanceStatus::kWorking;
 }
 
@@ -409,7 +411,7 @@ Segment* SpaceManager::find_local_garbage(const SpaceStatus& status) {
   // Demotion loses no item, so a busy cleaner prefers it to a compaction that frees little.
   const bool can_demote_now = status.can_await_uploads() && status.remote_surplus > 0;
   const double min_share =
-      std::max(kMinLocalGarbageShare * (1 + get_local_pressure(status)),
+      std::max(kMinLocalGarbageShare,
                can_demote_now ? get_cpu_pressure() * kMaxRequiredYield : get_min_yield(/*is_remote=*/false));
   return local_search_.find_segment([&](const Segment& segment) {
     if (!segment.maintenance.is_listed || segment.state != SegmentState::kLocal || !segment.is_sealed())

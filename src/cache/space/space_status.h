@@ -18,8 +18,9 @@ inline constexpr Duration kTurnoverDuration = std::chrono::seconds(1);
 // See SlotWaitQueue.
 struct WaitDecision {
   bool bypasses_network = false;  // The next local slot is freed without a transfer, by eviction if need be.
-  uint32_t margin_count = 0;      // The free slots that loaders and read-backs leave to the other writes.
-  Duration slot_wait{};           // Since any writer got a slot, if one is waiting.
+  uint32_t margin_count =
+      0;                    // The free slots that maintenance leaves to the writers, while uploads free more.
+  Duration slot_wait{};     // Since any writer got a slot, if one is waiting.
   Duration longest_wait{};  // Of one waiting write, over all the slots that it needs or loses to others.
 };
 

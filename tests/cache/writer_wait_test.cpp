@@ -1,0 +1,293 @@
+// Which writes wait, and which items are lost, when writers outrun the link or the cleaner.
+#include <gtest/gtest.h>
+
+#include <cmath>
+#include <deque>
+#include <functional>
+#include <random>
+
+#include "tests/cache/numbered_items.h"
+
+namespace memtide {
+namespace {
+
+using std::chrono::milliseconds;
+using std::chrono::seconds;
+
+constexpr size_t kValueBytes = 900;
+constexpr double kLinkBytesPerSecond = 1e6;  // About one item in each millisecond.
+
+// An open-loop client, whose requests queue behind a blocked one. Remote reads take no time.
+class Connection {
+ public:
+  Connection(CacheHarness& harness, uint32_t first_index)
+      : harness_(harness), reader_(harness.get_network()), first_index_(first_index) {}
+
+  void queue_get(uint32_t index) { requests_.push_back({Opcode::kGet, index, harness_.get_time()}); }
+  void queue_set(uint32_t index) { requests_.push_back({Opcode::kSet, index, harness_.get_time()}); }
+  uint32_t take_new_index() { return first_index_ + item_count_++; }
+  void queue_fill() {
+    const uint32_t index = take_new_index();
+    queue_get(index);
+    queue_set(index);
+  }
+  // An unread write of a new key, on a connection that also retrieves.
+  void queue_cart() {
+    queue_get(UINT32_MAX);
+    queue_set(take_new_index());
+  }
+
+  // Returns true if a request has completed.
+  bool try_execute_request() {
+    if (requests_.empty() || is_parked_) return false;
+    const std::string key = make_key(requests_.front().index);
+    const std::string value = make_value(requests_.front().index, value_bytes);
+    Operation operation{.opcode = requests_.front().opcode, .key = key, .value = value};
+    for (Status status = Status::kNeedsRemoteRead; status == Status::kNeedsRemoteRead;
+         reader_.deliver_reads()) {
+      CacheAccess access(harness_.get_cache(), 0, state_, harness_.get_time(), harness_.get_unix_time());
+      access.prepare_operations({&operation, 1});
+      status = access.execute_operation(operation).status;
+      if (status == Status::kWouldBlock) {
+        is_parked_ = true;
+        harness_.get_cache().add_waiter([this] { is_parked_ = false; });
+        return false;
+      }
+      if (status == Status::kNeedsRemoteRead)
+        access.start_remote_reads({&operation, 1}, kMiB, reader_, [] {});
+    }
+    state_.clear();
+    max_latency = std::max(max_latency, harness_.get_time() - requests_.front().start_time);
+    requests_.pop_front();
+    return true;
+  }
+  bool has_request() const { return !requests_.empty(); }
+  uint32_t count_lost_items() {
+    TestClient client(harness_);
+    return item_count_ - count_hits(client, first_index_, item_count_, value_bytes);
+  }
+
+  size_t value_bytes = kValueBytes;
+  Duration max_latency{};
+  Duration blocked_time{};
+
+ private:
+  struct Request {
+    Opcode opcode = Opcode::kGet;
+    uint32_t index = 0;
+    TimePoint start_time;
+  };
+
+  CacheHarness& harness_;
+  FakeReader reader_;
+  AccessState state_;
+  const uint32_t first_index_;
+  uint32_t item_count_ = 0;
+  bool is_parked_ = false;
+  std::deque<Request> requests_;
+};
+
+// About 2,000 items fit the local pages, and 27,000 the leased ones.
+class WriterWaitTest : public testing::Test {
+ protected:
+  WriterWaitTest() {
+    harness_.get_network().set_link({.bytes_per_second = kLinkBytesPerSecond, .delay = milliseconds(2)});
+    for (const Incarnation lender : {1, 2})
+      harness_.get_lender(lender).set_link_limited_until(TimePoint::max());
+  }
+
+  // Calls `queue_requests` with the number of each millisecond, and then runs until all have completed.
+  void run_for(milliseconds duration, const std::function<void(int64_t)>& queue_requests) {
+    for (int64_t tick = 0; tick < duration.count() || first_.has_request() || second_.has_request(); ++tick) {
+      ASSERT_LT(tick, 60'000);
+      if (tick < duration.count()) queue_requests(tick);
+      for (bool has_progress = true; has_progress;) {
+        has_progress = harness_.get_network().deliver_transfer();
+        for (Connection* connection : {&first_, &second_}) has_progress |= connection->try_execute_request();
+        has_progress |= harness_.get_cache().run_maintenance(harness_.get_time(), harness_.get_unix_time()) ==
+                        MaintenanceStatus::kWorking;
+        for (Connection* connection : {&first_, &second_}) has_progress |= connection->try_execute_request();
+      }
+      for (Connection* connection : {&first_, &second_})
+        connection->blocked_time += milliseconds(connection->has_request() ? 1 : 0);
+      harness_.advance_time(milliseconds(1));
+    }
+  }
+
+  CacheHarness harness_{{.page_bytes = 64 * kKiB, .local_pages = 32, .remote_pages = 400, .spare_pages = 64}};
+  Connection first_{harness_, 0};
+  Connection second_{harness_, 1'000'000};
+};
+
+TEST_F(WriterWaitTest, FillsNeverWaitAndStillSaturateTheLink) {
+  run_for(seconds(5), [&](int64_t) {
+    for (int count = 0; count < 3; ++count) first_.queue_fill();
+  });
+  EXPECT_EQ(first_.max_latency, Duration());
+  // The link has carried about 4,500 of the 15,000 items.
+  EXPECT_LT(first_.count_lost_items(), 15'000 - 1800 - 4200);
+}
+
+TEST_F(WriterWaitTest, AFillOfAnotherConnectionsMissNeverWaits) {
+  run_for(seconds(3), [&](int64_t) {
+    for (int count = 0; count < 3; ++count) {
+      const uint32_t index = first_.take_new_index();
+      first_.queue_get(index);
+      second_.queue_set(index);
+    }
+  });
+  EXPECT_EQ(second_.max_latency, Duration());
+}
+
+TEST_F(WriterWaitTest, BurstsOfFillsBelowTheRateOfTheLinkLoseNothing) {
+  run_for(seconds(10), [&](int64_t tick) {
+    for (int count = 0; count < 100 && tick % 200 == 0; ++count) first_.queue_fill();
+  });
+  EXPECT_EQ(first_.max_latency, Duration());
+  EXPECT_EQ(first_.count_lost_items(), 0);
+}
+
+TEST_F(WriterWaitTest, ALoaderLosesNothingAndDelaysNoOtherConnection) {
+  for (int count = 0; count < 10'000; ++count) first_.queue_set(first_.take_new_index());
+  run_for(seconds(10), [&](int64_t tick) {
+    if (tick % 8 == 0) second_.queue_fill();
+    if (tick % 8 == 4) second_.queue_cart();
+  });
+  EXPECT_GT(first_.blocked_time, seconds(7));
+  EXPECT_EQ(second_.max_latency, Duration());
+  EXPECT_EQ(first_.count_lost_items() + second_.count_lost_items(), 0);
+}
+
+TEST_F(WriterWaitTest, ALoadThatFollowsARetrievalLosesNothing) {
+  first_.queue_get(UINT32_MAX);
+  for (int count = 0; count < 6000; ++count) first_.queue_set(first_.take_new_index());
+  run_for({}, [](int64_t) {});
+  EXPECT_EQ(first_.count_lost_items(), 0);
+}
+
+TEST_F(WriterWaitTest, FillsThatSaturateTheLinkDoNotStarveALoader) {
+  run_for(seconds(5), [&](int64_t tick) {
+    for (int count = 0; count < 3; ++count) first_.queue_fill();
+    if (tick % 4 == 0) second_.queue_set(second_.take_new_index());
+  });
+  EXPECT_EQ(first_.max_latency, Duration());
+  EXPECT_LE(second_.max_latency, milliseconds(200));
+}
+
+TEST_F(WriterWaitTest, OtherWritesWaitForABoundedShareOfTheTime) {
+  run_for(seconds(10), [&](int64_t) {
+    for (int count = 0; count < 3; ++count) first_.queue_cart();
+  });
+  EXPECT_LE(first_.blocked_time, milliseconds(200 + (10'000 / 200)));
+}
+
+TEST_F(WriterWaitTest, LargeValuesBetweenRetrievalsWaitForABoundedShareOfTheTime) {
+  first_.value_bytes = 20'000;
+  run_for(seconds(10), [&](int64_t tick) {
+    if (tick % 20 != 0) return;
+    first_.queue_cart();
+    for (int count = 0; count < 2; ++count) first_.queue_set(first_.take_new_index());
+  });
+  EXPECT_LE(first_.blocked_time, milliseconds(200 + (10'000 / 200)));
+}
+
+// Each burst exceeds the free slots by about 120 ms of the link.
+TEST_F(WriterWaitTest, RareBurstsOfOtherWritesLoseNothing) {
+  run_for(seconds(4), [&](int64_t tick) {
+    if (tick % 2 == 0) first_.queue_cart();
+  });
+  for (int burst = 0; burst < 3; ++burst) {
+    harness_.advance_time(seconds(40));
+    const Duration blocked_time = first_.blocked_time;
+    run_for(seconds(1), [&](int64_t tick) {
+      for (int count = 0; count < 400 && tick == 0; ++count) first_.queue_cart();
+    });
+    EXPECT_GT(first_.blocked_time - blocked_time, milliseconds(70));
+  }
+  EXPECT_EQ(first_.count_lost_items(), 0);
+}
+
+TEST_F(WriterWaitTest, TheFillsOfAnOwnerWaitForItsLentPages) {
+  harness_.get_cache().set_awaits_lent_pages(true);
+  run_for(seconds(1), [&](int64_t tick) {
+    for (int count = 0; count < 4000 && tick == 0; ++count) first_.queue_fill();
+    if (tick == 150) harness_.restore_local_pages();
+  });
+  EXPECT_EQ(first_.count_lost_items(), 0);
+}
+
+TEST_F(WriterWaitTest, TheWritersOfAFullTenantDoNotWaitForMaxBandwidth) {
+  for (const Incarnation lender : {1, 2}) {
+    harness_.recall_pages(lender, 190);
+    harness_.get_lender(lender).set_link_limited_until(TimePoint::min());
+    harness_.get_lender(lender).set_throttled_until(TimePoint::max());
+  }
+  const auto queue_sets = [&](int64_t) {
+    for (int count = 0; count < 3; ++count) first_.queue_set(first_.take_new_index());
+  };
+  run_for(seconds(3), queue_sets);
+  first_.max_latency = {};
+  run_for(seconds(3), queue_sets);
+  EXPECT_EQ(first_.max_latency, Duration());
+  // They keep what a cache of the local size would.
+  TestClient client(harness_);
+  EXPECT_EQ(count_hits(client, 17'000, 1000, kValueBytes), 1000);
+}
+
+// Returns a key below `key_count`, of which the lowest are the most frequent.
+uint32_t draw_skewed_index(std::mt19937& random, uint32_t key_count) {
+  return static_cast<uint32_t>(key_count * std::pow(std::uniform_real_distribution()(random), 4));
+}
+
+double get_copy_ratio(const CacheHarness& harness) {
+  return static_cast<double>(harness.get_counter(Counter::kRelocatedBytes)) /
+         static_cast<double>(harness.get_counter(Counter::kStoredBytes));
+}
+
+// The leased pages hold far older items than those that the local tier evicts.
+TEST_F(WriterWaitTest, LocalEvictionDoesNotCopyTheSameSurvivorsAgain) {
+  std::mt19937 random(1);
+  TestClient client(harness_);
+  run_for(seconds(5), [&](int64_t) {
+    for (int count = 0; count < 20; ++count) {
+      const uint32_t index = draw_skewed_index(random, 60'000);
+      if (count_hits(client, index, 1, kValueBytes) == 0) first_.queue_set(index);
+    }
+  });
+  EXPECT_LT(get_copy_ratio(harness_), 3);
+}
+
+// Overwrites skewed keys. Maintenance runs only while the writer is blocked, and each step takes 1 ms.
+void overwrite_with_busy_cleaner(CacheHarness& harness, uint32_t key_count) {
+  Connection connection(harness, 0);
+  std::mt19937 random(1);
+  for (uint32_t count = 0; count < 20'000; ++count) {
+    connection.queue_set(count < 1800 ? count : draw_skewed_index(random, key_count));
+    while (!connection.try_execute_request()) {
+      harness.serve_blocked_client();
+      harness.advance_time(milliseconds(1));
+    }
+  }
+}
+
+TEST(CleanerBudgetTest, ABusyCleanerEvictsNothingThatFits) {
+  CacheHarness harness({.page_bytes = 64 * kKiB, .local_pages = 32});
+  overwrite_with_busy_cleaner(harness, 1800);
+  EXPECT_EQ(harness.get_counter(Counter::kEvictedItems), 0);
+}
+
+TEST(CleanerBudgetTest, ABusyCleanerOfAnEvictingTenantCopiesLittle) {
+  CacheHarness harness({.page_bytes = 64 * kKiB, .local_pages = 32});
+  overwrite_with_busy_cleaner(harness, 20'000);
+  EXPECT_LT(get_copy_ratio(harness), 1);
+}
+
+TEST(CleanerBudgetTest, ABusyCleanerDemotesInsteadOfCompacting) {
+  CacheHarness harness({.page_bytes = 64 * kKiB, .local_pages = 32, .remote_pages = 400});
+  overwrite_with_busy_cleaner(harness, 20'000);
+  EXPECT_LT(get_copy_ratio(harness), 1);
+  EXPECT_EQ(harness.get_counter(Counter::kEvictedItems), 0);
+}
+
+}  // namespace
+}  // namespace memtide
