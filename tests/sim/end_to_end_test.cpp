@@ -187,6 +187,16 @@ TEST_P(EndToEndTest, ALenderThatStaysStoppedTakesOnlyItsOwnItems) {
   EXPECT_GT(sessions.lost_items, 0);
   EXPECT_LE(sessions.lost_items, affected_page_count_ * kItemsPerPage);
   EXPECT_EQ(sessions.counters[Counter::kEvictedItems], 0);
+  EXPECT_EQ(sessions.usage.item_count, sessions.audited_items - sessions.lost_items);
+}
+
+TEST_P(EndToEndTest, ALoaderWaitsOnlyOnceWhenAllLendersStop) {
+  SimulationOptions options;
+  for (const uint32_t server : {1, 2, 3}) options.faults.push_back({Fault::Kind::kStop, server, 1s, 3s});
+  const TenantOutcome catalog = run_workload("bulk_load", kDefaultLink, options).get_tenant("catalog");
+  expect_no_stall(catalog);
+  EXPECT_GT(catalog.counters[Counter::kEvictedItems], 0);
+  EXPECT_LT(to_milliseconds(catalog.blocked_time), to_milliseconds(2 * kMaxWait));
 }
 
 TEST_P(EndToEndTest, ADrainMovesEveryItem) {
