@@ -93,12 +93,17 @@ void print_result(const bench::Workload& workload, const SimulationResult& resul
     if (index > 0 && workload.tenants[index - 1].group == group) continue;
     for (Json& row : describe_phases(workload, result, group)) phases.push_back(std::move(row));
   }
+  uint64_t request_count = 0;
+  uint64_t refusal_count = 0;
+  for (const StatusSnapshot& server : result.servers) {
+    request_count += server.counters.requests_received;
+    refusal_count += server.counters.requests_refused;
+  }
   if (prints_json) {
-    const Json document{{"seconds", to_seconds(result.duration)}, {"phases", phases}, {"tenants", tenants}};
+    const Json document{{"seconds", to_seconds(result.duration)}, {"lease_requests", request_count}, {"refused_requests", refusal_count}, {"phases", phases}, {"tenants", tenants}};
     return fmt::print("{}\n", document.dump(2));
   }
-  fmt::print("Simulated: {} on {} servers, {:.2f} s\n", workload.name, workload.server_count,
-             to_seconds(result.duration));
+  fmt::print("Simulated: {} on {} servers, {:.2f} s, {} lease requests, {} of them refused\n", workload.name, workload.server_count, to_seconds(result.duration), request_count, refusal_count);
   scale::print_rows(phases);
   fmt::print("\n");
   scale::print_rows(tenants);
