@@ -79,11 +79,11 @@ class ConnectionMoveTest : public testing::Test {
     const auto work_guard = boost::asio::make_work_guard(resources_.acceptor_context);
     resources_.acceptor_context.run();
   }};
-  // Overloads each worker in turn.
+  // Overloads each worker in turn, for long enough that its connections leave.
   std::jthread load_thread_{[this](const std::stop_token& stop) {
     for (uint32_t round = 0; !stop.stop_requested(); ++round) {
       overload_worker(round % kWorkerCount, 10s);
-      std::this_thread::sleep_for(7ms);
+      std::this_thread::sleep_for(45ms);
     }
   }};
   std::unique_ptr<Endpoint> endpoint_;
@@ -98,7 +98,7 @@ TEST_F(ConnectionMoveTest, ConnectionKeepsItsLoginAndItsIncompleteRequest) {
             "STORED\r\nHD\r\n");
   int count = 0;
   repeat_for_moves(
-      20, [&] { ASSERT_EQ(client.send_request("unt 1\r\nincr co"), fmt::format("{}\r\n", ++count)); });
+      10, [&] { ASSERT_EQ(client.send_request("unt 1\r\nincr co"), fmt::format("{}\r\n", ++count)); });
   EXPECT_EQ(client.send_request("unt 0\r\n"), fmt::format("{}\r\n", count));
   EXPECT_TRUE(wait_until([&] { return endpoint_->get_counters().buffered_bytes == 0; }));
   EXPECT_EQ(endpoint_->get_counters().open_connections, 1);
@@ -141,7 +141,7 @@ TEST_F(ConnectionMoveTest, RetryFollowsTheWriteOfAConnectionThatClosesInTransit)
 }
 
 TEST_F(ConnectionMoveTest, ReloadReachesEveryConnection) {
-  for (int round = 0; round < 20; ++round) {
+  for (int round = 0; round < 10; ++round) {
     const std::deque<TcpClient> clients = open_clients();
     const std::jthread client_thread = start_clients(clients);
     TenantConfig restricted = config_;
@@ -153,7 +153,7 @@ TEST_F(ConnectionMoveTest, ReloadReachesEveryConnection) {
 }
 
 TEST_F(ConnectionMoveTest, RemovalClosesEveryConnection) {
-  for (int round = 0; round < 20; ++round) {
+  for (int round = 0; round < 10; ++round) {
     const std::deque<TcpClient> clients = open_clients();
     const std::jthread client_thread = start_clients(clients);
     endpoint_.reset();

@@ -20,13 +20,13 @@ class LoadBalancerTest : public testing::Test {
   struct Connection {
     uint32_t worker_index = 0;
     double utilization = 0;  // Of a worker that had nothing else to do.
-    DecayingLoad load;
+    LoadBalancer::Client client;
   };
 
   void add_connections(size_t count, double total_utilization, std::optional<uint32_t> worker_index = {}) {
     for (size_t index = 0; index < count; ++index) {
       connections_.push_back({worker_index ? *worker_index : balancer_.select_worker(now_),
-                              total_utilization / static_cast<double>(count)});
+                              total_utilization / static_cast<double>(count), balancer_.make_client()});
     }
   }
 
@@ -50,13 +50,12 @@ class LoadBalancerTest : public testing::Test {
       std::array<Duration, kWorkerCount> run_times{};
       for (Connection& connection : connections_) {
         const double share = connection.utilization / std::max(utilizations[connection.worker_index], 1.0);
-        connection.load.add_run_time(to_duration(share * to_seconds(kReportInterval)), now_);
+        connection.client.load.add_run_time(to_duration(share * to_seconds(kReportInterval)), now_);
         run_times[connection.worker_index] += to_duration(share * to_seconds(kReportInterval));
       }
       for (uint32_t index = 0; index < kWorkerCount; ++index) report_run_time(index, run_times[index]);
       for (Connection& connection : connections_) {
-        const auto target =
-            balancer_.select_target(connection.worker_index, connection.load.get_last_value(), now_);
+        const auto target = balancer_.select_target(connection.worker_index, connection.client, now_);
         connection.worker_index = target.value_or(connection.worker_index);
         move_count += target ? 1 : 0;
       }
@@ -89,7 +88,7 @@ TEST_F(LoadBalancerTest, ConnectionThatFillsAWorkerStaysAndItsNeighborsLeave) {
   add_connections(10, 0.1, 2);
   run_for(100ms);
   EXPECT_DOUBLE_EQ(get_utilizations()[connections_[0].worker_index], 1);
-  run_for(2s);
+  run_for(3s);
   EXPECT_DOUBLE_EQ(get_utilizations()[connections_[0].worker_index], 1);
   EXPECT_EQ(run_for(10s), 0);
 }
@@ -142,6 +141,18 @@ TEST_F(LoadBalancerTest, FirstRequestsAfterIdlenessDoNotPack) {
   now_ += 1h;
   add_connections(64, 0.1);
   EXPECT_EQ(run_for(500ms), 0);
+}
+
+TEST_F(LoadBalancerTest, WorkerThatReportsLateAttractsNoConnections) {
+  add_connections(64, 4);
+  run_for(100ms);
+  for (int round = 1; round <= 100; ++round) {
+    now_ += kReportInterval;
+    report_run_time(0, kReportInterval);
+    for (const Connection& connection : connections_) ASSERT_FALSE(balancer_.may_move(0, connection.client));
+    for (uint32_t index = 1; index < kWorkerCount && round % 4 == 0; ++index)
+      report_run_time(index, 4 * kReportInterval);
+  }
 }
 
 TEST_F(LoadBalancerTest, PreemptedTurnDoesNotEndThePacking) {

@@ -35,7 +35,8 @@ ConnectionGroup::Entry::Entry(ConnectionGroup& owner, std::unique_ptr<ClientSock
       connection(
           std::move(socket), owner.get_connection_context(), [this] { group->resume_connection(*this); },
           [this] { group->schedule_connection(*this); }),
-      descriptor(connection.get_descriptor()) {}
+      descriptor(connection.get_descriptor()),
+      balancer_client(owner.worker_.get_balancer().make_client()) {}
 
 ConnectionGroup::ConnectionGroup(Worker& worker, TenantContext& tenant, CloseMonitor& closes,
                                  ConnectionMover& mover, std::shared_ptr<const AccessPolicy> policy)
@@ -76,12 +77,10 @@ void ConnectionGroup::attach_connection(std::list<Entry>& source) {
 }
 
 bool ConnectionGroup::try_move_connection(Entry& entry, TimePoint now) {
-  // A new connection has just been assigned by load.
-  const double load = entry.load.get_last_value();
-  if (load == 0 || load >= worker_.get_movable_load() || !entry.connection.is_movable() ||
-      &entry == line_owner_)
+  if (!worker_.get_balancer().may_move(worker_.get_index(), entry.balancer_client) ||
+      !entry.connection.is_movable() || &entry == line_owner_)
     return false;
-  const bool has_moved = mover_.try_move(worker_.get_index(), load, now, [&](ConnectionGroup& target) {
+  return mover_.try_move(worker_.get_index(), entry.balancer_client, now, [&](ConnectionGroup& target) {
     worker_.unwatch_socket(entry.descriptor);
     entry.activity_hook.unlink();
     open_entries_.erase(entry.descriptor);
@@ -95,8 +94,6 @@ bool ConnectionGroup::try_move_connection(Entry& entry, TimePoint now) {
     target.worker_.post_task(
         [&target, moved = std::move(moved)]() mutable { target.attach_connection(moved); });
   });
-  worker_.update_movable_load(now);
-  return has_moved;
 }
 
 void ConnectionGroup::handle_events(Entry& entry, uint32_t events) {
@@ -189,7 +186,7 @@ void ConnectionGroup::run_connection(Entry& entry, TimePoint& now, size_t work_b
   const size_t free_bytes = subtract_saturating(get_share_bytes() / 4, budgeted_bytes_);
   connection.run_turn(now, work_bytes, free_bytes);
   const TimePoint start_time = std::exchange(now, Clock::now());
-  entry.load.add_run_time(now - start_time, now);
+  entry.balancer_client.load.add_run_time(now - start_time, now);
   worker_.get_load_sample().add_turn(now - start_time);
   worker_.get_load_sample().needs_all_workers |= free_bytes == 0 || connection.awaits_callback();
   if (connection.is_awaiting_remote()) {

@@ -47,7 +47,7 @@ class ConnectionGroup : public Scheduler::Task, public std::enable_shared_from_t
     size_t budgeted_bytes = 0;
     const int descriptor;
     ActivityHook activity_hook;
-    DecayingLoad load;
+    LoadBalancer::Client balancer_client;
   };
 
   ConnectionGroup(Worker& worker, TenantContext& tenant, CloseMonitor& closes, ConnectionMover& mover,

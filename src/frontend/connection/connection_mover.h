@@ -28,7 +28,7 @@ class ConnectionMover {
   [[nodiscard]] Pause pause_moves();
 
   // Returns true after calling `send_connection`, which must post the connection to the group's worker.
-  bool try_move(uint32_t worker_index, double connection_load, TimePoint now,
+  bool try_move(uint32_t worker_index, LoadBalancer::Client& client, TimePoint now,
                 const std::function<void(ConnectionGroup&)>& send_connection);
 
  private:

@@ -19,6 +19,8 @@ namespace {
 constexpr int kMaxEventsPerPoll = 256;
 // The longest wait in the worker's own epoll set, and the time after which it visits the io_context.
 constexpr std::chrono::milliseconds kServiceInterval{5};
+// A burst shows in these after 1 or 2 ms, and in the average load only after 10 ms.
+constexpr size_t kMinBacklogSlices = 8;
 
 }  // namespace
 
@@ -72,7 +74,7 @@ void Worker::serve_clients() {
     now = is_active ? run_slice() : state_.poll_time;
     may_continue = may_continue && is_active && suspended_count_ == 0 && now < deadline;
   }
-  report_usage(now);
+  if (now >= next_report_time_) report_usage(now);
   is_service_pending_ = false;
   if (scheduler_.has_runnable_task() || (is_active && suspended_count_ == 0)) {
     post_service();
@@ -110,16 +112,17 @@ TimePoint Worker::run_slice() {
   state_.slice_length = slice.length;
   if (static_cast<ConnectionGroup&>(slice.task).run_connections(now)) scheduler_.wake_task(slice.task);
   scheduler_.finish_slice(slice, now);
+  backlog_slice_count_ = scheduler_.has_runnable_task() ? backlog_slice_count_ + 1 : 0;
+  load_sample_.needs_all_workers |= backlog_slice_count_ >= kMinBacklogSlices;
+  if (backlog_slice_count_ == kMinBacklogSlices) report_usage(now);
   return now;
 }
 
 void Worker::report_usage(TimePoint now) {
-  if (now < next_report_time_) return;
   next_report_time_ = now + kServiceInterval;
   const Duration cpu_time = get_cpu_time(CLOCK_THREAD_CPUTIME_ID);
   scheduler_.distribute_cpu_time(cpu_time - std::exchange(distributed_cpu_time_, cpu_time));
   balancer_.record_sample(index_, std::exchange(load_sample_, {}), now);
-  update_movable_load(now);
 }
 
 void Worker::post_service() {

@@ -53,9 +53,7 @@ class Worker {
   void schedule_group(ConnectionGroup& group);
 
   LoadSample& get_load_sample() { return load_sample_; }
-  // A recent result of LoadBalancer::get_movable_load, so that a turn takes no lock.
-  double get_movable_load() const { return movable_load_; }
-  void update_movable_load(TimePoint now) { movable_load_ = balancer_.get_movable_load(index_, now); }
+  const LoadBalancer& get_balancer() const { return balancer_; }
 
   // While connections await a handler of the io_context, the worker returns to it after every slice.
   void record_suspension() { ++suspended_count_; }
@@ -82,7 +80,7 @@ class Worker {
   WorkerState state_;
   Scheduler scheduler_;
   LoadSample load_sample_;
-  double movable_load_ = 0;
+  size_t backlog_slice_count_ = 0;  // Consecutive ones that have left runnable connections.
   Duration distributed_cpu_time_{};
   TimePoint next_report_time_;
   size_t suspended_count_ = 0;
