@@ -45,6 +45,8 @@ connections, the second won in all, and in 848 on memcached (one run).
 - **Registration takes turns** of 512 requests or one read. The scheduler then charges it to its tenant, and 8 MiB of backlog delays no neighbor.
 - **The pause timer** ticks every 4 ms, and stops 1 s after the last read. The idle interval then counts as a pause, which costs one round.
   Reads count as ticks, so a starved acceptor thread causes no false pause. Kernel timestamps cannot replace the timer: a later packet overwrites them.
+- **The search for a close ends after the age of the connection's input,** within 40 ms and 1 s. It goes on while 16 KiB arrive within 8 round trips,
+  which a steady sender also does. At 10 MB/s, it would otherwise stop the tenant's writes for 0.8 s after each pause (computed).
 - **Only a client that awaited a reply can have timed out.** So a long pause invalidates nothing for `noreply` writes or after `quit`, and nothing for
   writes that have waited under 50 ms.
 - **CAS tokens date items.** They encoded the second of the write, which cannot tell a retry 0.3 s after a reply from a write before it. They now follow

@@ -13,6 +13,7 @@ using std::chrono::milliseconds;
 constexpr int kHeldBytesRoundTrips = 8;
 constexpr Duration kMinHeldBytesDelay = milliseconds(1);
 constexpr Duration kMaxHeldBytesDelay = milliseconds(20);
+constexpr Duration kMinSearchTimeout = milliseconds(40);
 // The longest that other clients' writes wait for this client to send or to read.
 constexpr Duration kMaxClientWait = std::chrono::seconds(1);
 
@@ -132,8 +133,11 @@ bool ReadAhead::continue_search(TimePoint now) {
       !search.search_end && is_older_than(status.arrival_time, PendingWrites::kMinRetryDelay, now);
   if (is_first_wait || backlog_bytes_ >= ClientSocket::kMinBlockingBytes) {
     backlog_bytes_ = 0;
-    search.search_end =
-        std::min(last_read_time_ + search.held_bytes_delay, search.round->start_time + kMaxClientWait);
+    // A steady sender looks like a backlog that never ends, so the search at most doubles the pause.
+    const TimePoint start_time = search.round->start_time;
+    const Duration input_age = start_time - status.arrival_time.value_or(start_time);
+    search.search_end = std::min(last_read_time_ + search.held_bytes_delay,
+                                 start_time + std::clamp(input_age, kMinSearchTimeout, kMaxClientWait));
   }
   if (!search.search_end || now >= *search.search_end) return false;
   has_step_ = false;
