@@ -33,9 +33,9 @@ void ByteBuffer::StorageDeleter::operator()(char* storage) const {
 }
 
 void ByteBuffer::erase(size_t offset, size_t byte_count) {
-  char* gap = storage_.get() + begin_ + offset;
-  std::memmove(gap, gap + byte_count, size() - offset - byte_count);
-  end_ -= byte_count;
+  char* prefix = storage_.get() + begin_;
+  std::memmove(prefix + byte_count, prefix, offset);
+  begin_ += byte_count;
 }
 
 void ByteBuffer::ensure_capacity(size_t byte_count) {

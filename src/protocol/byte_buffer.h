@@ -39,7 +39,7 @@ class ByteBuffer {
       clear();
     }
   }
-  // Removes `byte_count` bytes at `offset`.
+  // Removes `byte_count` bytes at `offset`, by moving those before them.
   void erase(size_t offset, size_t byte_count);
   void clear() { begin_ = end_ = 0; }
   // Clears the buffer and frees its storage.
