@@ -105,19 +105,25 @@ TEST_F(EndpointTest, RemoteReadDelaysNoOtherConnection) {
   EXPECT_EQ(suspended.receive_until("l\r\n"), "MN\r\nVA 1\r\nr\r\nVA 1\r\nl\r\n");
 }
 
+// The second request is in the socket when the first read completes, or has been read ahead.
 TEST_F(EndpointTest, RepliesWaitForAtMostOneRemoteRead) {
+  TestClient(harness_).set("second", "s");
   store_remote_item();
-  gate_.is_open = false;
-  const TcpClient client(port_);
-  client.send_bytes("mg remote v\r\n");
-  ASSERT_TRUE(wait_until([&] { return gate_.started_count == 1; }));
-  client.send_bytes("mg remote k\r\n");
-  EXPECT_EQ(TcpClient(port_).send_request("mn\r\n"), "MN\r\n");  // The worker has seen the second request.
-  gate_.max_completed_count = 1;
-  gate_.is_open = true;
-  EXPECT_EQ(client.receive_until("r\r\n"), "VA 1\r\nr\r\n");
-  gate_.max_completed_count = 2;
-  EXPECT_EQ(client.receive_until("\r\n"), "HD kremote\r\n");
+  for (const bool is_read_ahead : {false, true}) {
+    const int started_count = gate_.started_count;
+    gate_.max_completed_count = started_count;
+    const TcpClient client(port_);
+    client.send_bytes("mg remote v u\r\n");
+    ASSERT_TRUE(wait_until([&] { return gate_.started_count > started_count; }));
+    const uint64_t read_bytes = endpoint_->get_counters().bytes_read;
+    client.send_bytes("mg second k u\r\n");
+    EXPECT_TRUE(
+        wait_until([&] { return !is_read_ahead || endpoint_->get_counters().bytes_read > read_bytes; }));
+    ++gate_.max_completed_count;
+    EXPECT_EQ(client.receive_until("r\r\n"), "VA 1\r\nr\r\n");
+    ++gate_.max_completed_count;
+    EXPECT_EQ(client.receive_until("\r\n"), "HD ksecond\r\n");
+  }
 }
 
 TEST_F(EndpointTest, RemovalWaitsForPendingRemoteReads) {

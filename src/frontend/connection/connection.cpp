@@ -101,11 +101,13 @@ void Connection::run_turn(TimePoint now, size_t work_bytes, size_t free_bytes) {
   if (free_bytes == 0 && is_writable_) is_writable_ = socket_->is_writable();
   if (is_writable_ && !has_failed_ && state_ != Session::State::kClosed) {
     const bool is_scarce = free_bytes == 0;
+    const bool is_new_batch = state_ == Session::State::kNeedsInput;
     done_bytes += process_input(now, {.work_bytes = work_bytes,
                                       .output_bytes = is_scarce ? kSmallBufferBytes : work_bytes,
                                       .input_bytes = is_scarce ? kMinReadBytes : kMaxReadBytes,
                                       .deadline = now + worker_->slice_length});
-    if (is_awaiting_remote()) {  // One send then takes the replies before and after the remote read.
+    // One send then takes the replies before and after the remote read. None waits for a second one.
+    if (is_awaiting_remote() && is_new_batch) {
       retain_replies(worker_->output, 0, worker_->output.size());
     } else {
       send_replies(worker_->output, 0);
@@ -125,6 +127,7 @@ void Connection::run_turn(TimePoint now, size_t work_bytes, size_t free_bytes) {
   update_remote_share(free_bytes);
   if (has_failed_ || (state_ == Session::State::kClosed && !has_short_write_)) return close();
   if (state_ == Session::State::kAwaitsFill) waiter_.set_deadline(session_.get_fill_deadline());
+  if (is_blocked()) context_->tenant.cache->add_waiter(waiter_.make_weak_callback());
   if (is_drained()) read_ahead_.record_idle();
   read_ahead_.update(now);
 }

@@ -74,9 +74,7 @@ class Connection final : private ClientChannel, private ReadAhead::Source {
   size_t get_queue_level() const { return jobs_.get_level(); }
 
   bool is_awaiting_remote() const { return state_ == Session::State::kAwaitsRemote; }
-  // After a turn that ends so, the caller obtains a callback from Cache::add_waiter, which leads to resume.
   bool is_blocked() const { return state_ == Session::State::kBlocked; }
-  bool awaits_callback() const { return is_awaiting_remote() || is_blocked(); }
   void resume() { state_ = Session::State::kYielded; }
 
   void join_round(std::shared_ptr<const CloseMonitor::Round> round, TimePoint now) {
@@ -93,7 +91,7 @@ class Connection final : private ClientChannel, private ReadAhead::Source {
   // Requires is_movable(). Call it on the present worker, and everything else on that of `context`.
   void set_context(const ConnectionContext& context, TimePoint now);
 
-  // Closes the socket. The object must live on while awaits_callback().
+  // Closes the socket. The object must live on while is_awaiting_remote().
   void close();
   bool is_closed() const { return socket_ == nullptr; }
   // Requires an open connection.
@@ -126,10 +124,10 @@ class Connection final : private ClientChannel, private ReadAhead::Source {
  private:
   bool needs_input() const { return state_ == Session::State::kNeedsInput && !is_readable_; }
   bool awaits_wakeup() const {
-    return state_ == Session::State::kAwaitsFill || state_ == Session::State::kAwaitsWrite;
+    return is_blocked() || state_ == Session::State::kAwaitsFill || state_ == Session::State::kAwaitsWrite;
   }
   // True if the connection waits for the server, but not for a turn.
-  bool is_delayed() const { return awaits_callback() || awaits_wakeup() || remote_share_.is_waiting(); }
+  bool is_delayed() const { return is_awaiting_remote() || awaits_wakeup() || remote_share_.is_waiting(); }
   bool can_execute() const;
   size_t process_input(TimePoint now, const Session::Limits& limits);
   uint64_t count_transferred_bytes() const;
@@ -155,7 +153,7 @@ class Connection final : private ClientChannel, private ReadAhead::Source {
   const SessionContext* context_;
   WorkerState* worker_;
   const std::function<void()> on_runnable_;
-  Waiter waiter_;  // Ends kAwaitsFill and kAwaitsWrite.
+  Waiter waiter_;  // Ends awaits_wakeup().
   Session session_;
   ReadAhead read_ahead_;
   RemoteWindow::Share remote_share_;

@@ -148,7 +148,7 @@ void ConnectionGroup::schedule_connection(Entry& entry, TimePoint now) {
 }
 
 void ConnectionGroup::resume_connection(Entry& entry) {
-  if (entry.connection.is_awaiting_remote()) worker_.record_resumption();
+  worker_.record_resumption();
   entry.connection.resume();
   if (!entry.connection.is_closed()) {
     schedule_connection(entry);
@@ -156,17 +156,6 @@ void ConnectionGroup::resume_connection(Entry& entry) {
   }
   close_connection(entry);
   if (entries_.empty() && on_closed_) std::exchange(on_closed_, nullptr)();
-}
-
-// One callback of the cache serves all of the group's parked connections.
-void ConnectionGroup::park_connection(Entry& entry) {
-  parked_entries_.push_back(&entry);
-  if (parked_entries_.size() > 1) return;
-  context_.tenant.cache->add_waiter([this] {
-    worker_.post_task([this] {
-      for (Entry* parked : std::exchange(parked_entries_, {})) resume_connection(*parked);
-    });
-  });
 }
 
 void ConnectionGroup::run_connection(Entry& entry, TimePoint& now, size_t work_bytes) {
@@ -188,12 +177,9 @@ void ConnectionGroup::run_connection(Entry& entry, TimePoint& now, size_t work_b
   const TimePoint start_time = std::exchange(now, Clock::now());
   entry.balancer_client.load.add_run_time(now - start_time, now);
   worker_.get_load_sample().add_turn(now - start_time);
-  worker_.get_load_sample().needs_all_workers |= free_bytes == 0 || connection.awaits_callback();
-  if (connection.is_awaiting_remote()) {
-    worker_.record_suspension();
-  } else if (connection.is_blocked()) {
-    park_connection(entry);
-  }
+  worker_.get_load_sample().needs_all_workers |=
+      free_bytes == 0 || connection.is_awaiting_remote() || connection.is_blocked();
+  if (connection.is_awaiting_remote()) worker_.record_suspension();
   if (connection.is_closed()) return close_connection(entry);
   if (connection.is_drained()) entry.activity_hook.unlink();
   account_buffers(entry);
@@ -251,13 +237,13 @@ void ConnectionGroup::close_connection(Entry& entry) {
   runnable_entries_.remove_element(entry);
   entry.QueueHook::unlink();
   entry.activity_hook.unlink();
-  // A connection that awaits a callback comes here again, when another may have its descriptor.
+  // A connection that awaits a remote read comes here again, when another may have its descriptor.
   if (const auto position = open_entries_.find(entry.descriptor);
       position != open_entries_.end() && position->second == &entry)
     open_entries_.erase(position);
   entry.connection.close();
   release_long_line_lock(entry);
-  const bool is_destroyed = !entry.connection.awaits_callback();
+  const bool is_destroyed = !entry.connection.is_awaiting_remote();
   account_buffers(entry, is_destroyed);
   if (is_destroyed) entries_.erase(entry.position);
 }

@@ -17,7 +17,6 @@
 #include <list>
 #include <memory>
 #include <span>
-#include <vector>
 
 #include "base/listening_socket.h"
 #include "frontend/connection/connection.h"
@@ -68,7 +67,7 @@ class ConnectionGroup : public Scheduler::Task, public std::enable_shared_from_t
   void update_policy(std::shared_ptr<const AccessPolicy> policy);
   // Closes the connections to addresses that `sockets` do not serve.
   void close_unserved_connections(const ListeningSockets& sockets);
-  // Closes all connections. `on_closed` is called once none awaits a callback.
+  // Closes all connections. `on_closed` is called once none awaits a remote read.
   void close_connections(std::function<void()> on_closed);
 
  private:
@@ -80,7 +79,6 @@ class ConnectionGroup : public Scheduler::Task, public std::enable_shared_from_t
   // Also records the RequestState of `entry` from `now` on, so it follows each change of that.
   void schedule_connection(Entry& entry, TimePoint now = Clock::now());
   void resume_connection(Entry& entry);
-  void park_connection(Entry& entry);
   void run_connection(Entry& entry, TimePoint& now, size_t work_bytes);
   uint64_t get_buffer_limit() const;
   bool has_space_for_lines() const;
@@ -92,7 +90,7 @@ class ConnectionGroup : public Scheduler::Task, public std::enable_shared_from_t
   void account_buffers(Entry& entry, bool is_leaving = false);
   // Of `max_buffered`.
   size_t get_share_bytes() const;
-  // Destroys `entry` unless it awaits a callback.
+  // Destroys `entry` unless it awaits a remote read.
   void close_connection(Entry& entry);
   void close_connections_if(const std::function<bool(Entry&)>& predicate);
   bool should_evict(Entry& entry, bool are_lines_waiting, TimePoint now) const;
@@ -113,7 +111,6 @@ class ConnectionGroup : public Scheduler::Task, public std::enable_shared_from_t
                          boost::intrusive::constant_time_size<false>>
       active_entries_;
   TurnQueue<Entry> runnable_entries_;
-  std::vector<Entry*> parked_entries_;  // Blocked by the cache.
   IntrusiveQueue<Entry> line_waiters_;
   Entry* line_owner_ = nullptr;  // May extend its long line although memory is scarce.
   size_t budgeted_bytes_ = 0;

@@ -83,7 +83,6 @@ Endpoint::~Endpoint() {
     Worker& worker = *resources_.workers[index];
     std::promise<void> closed;
     run_and_wait(worker, [&] { groups_[index]->close_connections([&closed] { closed.set_value(); }); });
-    tenant_.cache->wake_waiters();  // At a shutdown, nothing else ends the wait of a parked connection.
     closed.get_future().wait();
     run_and_wait(worker, [&] { groups_[index].reset(); });
   }

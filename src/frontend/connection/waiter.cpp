@@ -15,6 +15,10 @@ void Waiter::set_queue(WaitQueue& queue) {
 }
 
 void Waiter::leave_queue() {
+  if (const std::shared_ptr<Link> link = std::exchange(link_, nullptr)) {
+    const std::scoped_lock lock(link->mutex);
+    link->waiter = nullptr;
+  }
   cancel_deadline();
   const std::scoped_lock lock(queue_->mutex_);
   if (list_base_hook::is_linked()) queue_->woken_waiters_.erase(queue_->woken_waiters_.iterator_to(*this));
@@ -27,6 +31,17 @@ void Waiter::wake() {
   queue_->worker_.post_task([lifetime = queue_->weak_from_this()] {
     if (const auto queue = lifetime.lock()) queue->run_woken_waiters();
   });
+}
+
+std::function<void()> Waiter::make_weak_callback() {
+  if (link_ == nullptr) {
+    link_ = std::make_shared<Link>();
+    link_->waiter = this;
+  }
+  return [link = link_] {
+    const std::scoped_lock lock(link->mutex);
+    if (link->waiter != nullptr) link->waiter->wake();
+  };
 }
 
 void Waiter::set_deadline(TimePoint deadline) {

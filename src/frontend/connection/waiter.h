@@ -1,7 +1,7 @@
 // How a connection waits: until any thread wakes it, or until a deadline. The waiters of one tenant on one
 // worker share a timer, and one posted task for all wakeups that are pending.
 //
-// Only Waiter::wake is thread-safe. Everything else runs on the worker's thread.
+// Only Waiter::wake and its callbacks are thread-safe. Everything else runs on the worker's thread.
 #pragma once
 
 #include <boost/asio/steady_timer.hpp>
@@ -34,6 +34,8 @@ class Waiter : public boost::intrusive::list_base_hook<>, public boost::intrusiv
   void wake();
   // Calls `wake`. It lives as long as the waiter.
   const std::function<void()>& get_callback() const { return callback_; }
+  // Returns one for a resource that cannot cancel it. It does nothing after the destructor or set_queue.
+  std::function<void()> make_weak_callback();
 
   // Replaces the previous deadline. TimePoint::max() is none.
   void set_deadline(TimePoint deadline);
@@ -46,11 +48,17 @@ class Waiter : public boost::intrusive::list_base_hook<>, public boost::intrusiv
  private:
   friend class WaitQueue;
 
+  struct Link {
+    std::mutex mutex;
+    Waiter* waiter = nullptr;
+  };
+
   void leave_queue();
 
   WaitQueue* queue_;
   const std::function<void()> on_ready_;
   const std::function<void()> callback_{[this] { wake(); }};
+  std::shared_ptr<Link> link_;  // For weak callbacks.
   TimePoint deadline_ = TimePoint::max();
 };
 

@@ -43,19 +43,19 @@ void CloseMonitor::stop_rounds() {
   on_request_ = [] {};
 }
 
-void CloseMonitor::watch_listener(int descriptor) {
+void CloseMonitor::watch_listener(int descriptor) const {
   set_socket(epoll_descriptor_, EPOLL_CTL_ADD, {kListenerIndex, descriptor}, EPOLLIN);
 }
 
-bool CloseMonitor::watch_connection(Socket socket) {
+bool CloseMonitor::watch_connection(Socket socket) const {
   return set_socket(epoll_descriptor_, EPOLL_CTL_ADD, socket, EPOLLRDHUP);
 }
 
-void CloseMonitor::update_connection(Socket socket) {
+void CloseMonitor::update_connection(Socket socket) const {
   set_socket(epoll_descriptor_, EPOLL_CTL_MOD, socket, EPOLLRDHUP);
 }
 
-void CloseMonitor::unwatch_socket(int descriptor) {
+void CloseMonitor::unwatch_socket(int descriptor) const {
   epoll_ctl(epoll_descriptor_, EPOLL_CTL_DEL, descriptor, nullptr);
 }
 

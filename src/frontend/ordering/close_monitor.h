@@ -52,12 +52,12 @@ class CloseMonitor {
   // No further `on_request` is called, and waits for later rounds do not end.
   void stop_rounds();
 
-  void watch_listener(int descriptor);
+  void watch_listener(int descriptor) const;
   // Closing the descriptor unwatches it. Returns false if the kernel refuses.
-  bool watch_connection(Socket socket);
+  bool watch_connection(Socket socket) const;
   // For a watched connection that has another worker now.
-  void update_connection(Socket socket);
-  void unwatch_socket(int descriptor);
+  void update_connection(Socket socket) const;
+  void unwatch_socket(int descriptor) const;
   // Between these, a connection may have left its listener's queue without being watched. One thread at a
   // time calls them.
   void start_accept() { ++accept_sequence_; }

@@ -27,9 +27,9 @@ Session::Session(const SessionContext& context, ClientChannel& channel, Callback
     : context_(&context),
       channel_(channel),
       on_remote_complete_(std::move(callbacks.on_remote_complete)),
-      access_state_(callbacks.on_fill),
-      sequencer_(context.tenant, callbacks.on_fill),
-      fill_client_(context.tenant.pending_fills, std::move(callbacks.on_fill)) {}
+      access_state_(callbacks.on_wake),
+      sequencer_(context.tenant, callbacks.on_wake),
+      fill_client_(context.tenant.pending_fills, std::move(callbacks.on_wake)) {}
 
 Session::Progress Session::process_requests(ByteBuffer& input, ReplyBuffer& output, TimePoint now,
                                             UnixSeconds unix_now, const Limits& limits) {

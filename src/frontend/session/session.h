@@ -50,7 +50,7 @@ class ClientChannel {
   // Asks for the memory of a round of remote reads. After false, the session is called again later. With
   // `repeats_request`, the previous round was for the same request, and its memory is still needed.
   virtual bool reserve_remote_bytes(size_t byte_count, bool repeats_request) = 0;
-  // True if the writes in the input have to wait for a round of the CloseMonitor. `on_fill` or its equivalent
+  // True if the writes in the input have to wait for a round of the CloseMonitor. `on_wake` or its equivalent
   // follows.
   virtual bool awaits_round() { return false; }
   virtual bool has_peer_closed() const = 0;
@@ -68,9 +68,9 @@ class Session final {
     kDeferred,      // The same, because the channel has refused remote reads.
     kAwaitsRemote,  // Call nothing but the const methods until `on_remote_complete` has been called.
     kBlocked,       // The cache cannot execute the next request yet. See Cache::add_waiter.
-    kAwaitsFill,    // Call again after `on_fill`, or at get_fill_deadline(). See PendingFills, CopyLock
+    kAwaitsFill,    // Call again after `on_wake`, or at get_fill_deadline(). See PendingFills, CopyLock
                     // and AuthenticationThrottle.
-    kAwaitsWrite,   // Call again after `on_fill`. The next write may follow another connection's.
+    kAwaitsWrite,   // Call again after `on_wake`. The next write may follow another connection's.
     kClosed,        // The output is the last.
   };
 
@@ -94,7 +94,7 @@ class Session final {
 
   struct Callbacks {
     std::function<void()> on_remote_complete;
-    std::function<void()> on_fill;  // Called on any thread, also shortly after the wait has timed out.
+    std::function<void()> on_wake;  // Called on any thread, also shortly after the wait has timed out.
   };
 
   // `context` and `channel` outlive the session.

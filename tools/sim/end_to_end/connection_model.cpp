@@ -20,7 +20,7 @@ ConnectionModel::ConnectionModel(SessionContext context, Machine& machine, Threa
       worker_(worker),
       cpu_(cpu),
       on_replies_(std::move(on_replies)),
-      session_(context_, *this, {.on_remote_complete = [this] { schedule_turn(); }, .on_fill = [] {}}) {}
+      session_(context_, *this, {.on_remote_complete = [this] { schedule_turn(); }, .on_wake = [] {}}) {}
 
 void ConnectionModel::add_input(std::string_view bytes) {
   socket_.append(bytes);
