@@ -120,7 +120,7 @@ void add_matrix_command(CLI::App& app, CommandTable& commands) {
                   "Systems that run beside the builds [off,static]")
       ->delimiter(',')
       ->allow_extra_args(false)
-      ->check(CLI::IsMember({"off", "local", "static", "pooled", "none"}));
+      ->check(CLI::IsMember({"off", "local", "static", "pooled", "optimum", "none"}));
   command.add_option("--repeats", options.repeat_count, "Alternating runs of each system")
       ->check(CLI::Range(1, 100))
       ->capture_default_str();

@@ -107,10 +107,12 @@ MatrixSample make_matrix_sample(const RunResult& run, const SystemResult& system
                       .donor_p99_ms = get_quantile_ms(latencies.donors, 0.99),
                       .failed_gets = static_cast<double>(summary.measured.failed_gets),
                       .failed_mutations = static_cast<double>(summary.measured.failed_mutations),
-                      .cpu_seconds = system.cpu_seconds,
-                      .resident_mib = static_cast<double>(system.peak_resident_bytes) / kMiB,
                       .wrong_values = summary.wrong_values,
                       .audit = system.audit};
+  if (system.name != kOptimumSystem) {
+    sample.cpu_seconds = system.cpu_seconds;
+    sample.resident_mib = static_cast<double>(system.peak_resident_bytes) / kMiB;
+  }
   if (system.peer_bytes != 0) sample.peer_mib = static_cast<double>(system.peer_bytes) / kMiB;
   return sample;
 }

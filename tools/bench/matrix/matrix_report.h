@@ -26,7 +26,7 @@ struct MatrixSample {
 
 struct MatrixCell {
   std::string system_name;
-  bool is_build = false;              // False for trading off and memcached.
+  bool is_build = false;              // False for a reference system, such as memcached.
   std::vector<MatrixSample> samples;  // One for each repeat that completed.
 };
 

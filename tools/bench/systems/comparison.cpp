@@ -108,7 +108,7 @@ class Comparison {
       if (!is_concurrent || name == kOptimumSystem) run_started_systems();
       if (load_cached_result(name)) continue;
       if (name == kOptimumSystem) {
-        fmt::print(stderr, "Computing the optimum\n");
+        if (options_.prints_progress) fmt::print(stderr, "Computing the optimum\n");
         add_result(compute_optimum(workload_, std::max(std::thread::hardware_concurrency(), 1U)));
       } else if (const Result<> started = start_system(name); !started) {
         return make_error("{}: {}", name, started.error());
