@@ -1,4 +1,4 @@
-#include "cache/codec/aes_gcm.h"
+#include "crypto/aes_gcm.h"
 
 #include <gtest/gtest.h>
 

@@ -29,8 +29,7 @@ SealingKey::SealingKey() {
   AesGcm::Key key{};
   if (RAND_priv_bytes(key.data(), static_cast<int>(key.size())) != 1)
     throw std::runtime_error("OpenSSL: RAND_priv_bytes failed");
-  cipher_ = make_ipsec_mb_aes_gcm(key);
-  if (cipher_ == nullptr) cipher_ = make_openssl_aes_gcm(key);
+  cipher_ = make_aes_gcm(key);
   OPENSSL_cleanse(key.data(), key.size());
 }
 

@@ -16,7 +16,7 @@
 #include <span>
 
 #include "base/types.h"
-#include "cache/codec/aes_gcm.h"
+#include "crypto/aes_gcm.h"
 
 namespace memtide {
 

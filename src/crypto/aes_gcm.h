@@ -44,4 +44,10 @@ std::unique_ptr<AesGcm> make_openssl_aes_gcm(const AesGcm::Key& key);
 // requires and the default processor model of some hypervisors lacks.
 std::unique_ptr<AesGcm> make_ipsec_mb_aes_gcm(const AesGcm::Key& key);
 
+// The faster of the two that runs on this processor.
+inline std::unique_ptr<AesGcm> make_aes_gcm(const AesGcm::Key& key) {
+  std::unique_ptr<AesGcm> cipher = make_ipsec_mb_aes_gcm(key);
+  return cipher != nullptr ? std::move(cipher) : make_openssl_aes_gcm(key);
+}
+
 }  // namespace memtide

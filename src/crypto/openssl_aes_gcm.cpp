@@ -6,7 +6,7 @@
 #include <stdexcept>
 
 #include "base/types.h"
-#include "cache/codec/aes_gcm.h"
+#include "crypto/aes_gcm.h"
 
 namespace memtide {
 namespace {

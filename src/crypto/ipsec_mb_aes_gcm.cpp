@@ -1,4 +1,4 @@
-#include "cache/codec/aes_gcm.h"
+#include "crypto/aes_gcm.h"
 
 #ifdef __x86_64__
 
