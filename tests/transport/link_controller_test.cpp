@@ -1,6 +1,7 @@
 // LinkControllers of borrowers that share one simulated link, in virtual time.
 #include "transport/flow_control/link_controller.h"
 
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include <array>
@@ -67,6 +68,8 @@ class SharedLink {
     path.read_load = 0.1;
     run_traffic(path, static_cast<int>(borrower_count) * 20ms);
   }
+
+  PageIoSettings& get_settings() { return settings_; }
 
   Outcome run_traffic(const Traffic& traffic, Duration duration) {
     traffic_ = traffic;
@@ -326,6 +329,23 @@ TEST_P(SharedLinkTest, PathThatGetsLongerAfterAnOverloadEndsTheShedding) {
 }
 
 INSTANTIATE_TEST_SUITE_P(BorrowerCounts, SharedLinkTest, testing::Values(1, 8, 32, 64, 400));
+
+TEST(LongReadTimeoutTest, TransfersFillALinkWithinASecond) {
+  Traffic traffic{.read_load = 0.01, .added_delay = 2ms};
+  SharedLink link(1, kLinkBytesPerSecond, 0, traffic);
+  link.get_settings().read_timeout = 20s;
+  traffic.has_transfers = true;
+  EXPECT_GT(link.run_traffic(traffic, 1s).transfer_load, 0.7);
+}
+
+// Known issue: jitter of 60 times the base round trip passes for a queue until the base has expired.
+TEST(SuddenJitterTest, ShedsFewReads) {
+  SharedLink link(1);
+  const Traffic traffic{
+      .read_load = 0.1, .has_transfers = true, .mean_jitter = 6ms, .jitter = Jitter::kExponential};
+  const double shed_share = link.run_traffic(traffic, 20s).shed_share;
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(shed_share, 0.005), "shed_share");
+}
 
 TEST(SlowLinkTest, TransfersUseALinkOf8To32Megabits) {
   for (const double bytes_per_second : {1e6, 2e6, 4e6}) {

@@ -12,6 +12,8 @@ constexpr double kIncreaseFactor = 1.0625;
 constexpr double kDecreaseFactor = 0.6;
 // In round trips.
 constexpr int kStandingInterval = 3;
+// The window grows no slower under the high delay target of a long read timeout.
+constexpr Duration kMaxIncreaseDelay = std::chrono::milliseconds(1);
 // Between two of the smallest chunks.
 constexpr Duration kMaxGap = std::chrono::milliseconds(50);
 constexpr Duration kStopDuration = std::chrono::milliseconds(200);
@@ -28,7 +30,8 @@ void TransferPacer::record_sample(const DelaySample& sample, size_t unanswered_b
     // A window that is not in use has not been tested.
     const double max_bytes = std::max(kInitialWindowBytes, 2 * static_cast<double>(unanswered_bytes));
     // A token bucket passes a burst with the base round trip, which must not inflate the window.
-    if (window_bytes_ < max_bytes && sample.arrival_time >= change_time_ + target_round_trip_)
+    const Duration interval = std::min(target_round_trip_, (2 * sample.base_round_trip) + kMaxIncreaseDelay);
+    if (window_bytes_ < max_bytes && sample.arrival_time >= change_time_ + interval)
       set_window(window_bytes_ * kIncreaseFactor, sample.arrival_time);
   }
 }
