@@ -2,6 +2,7 @@ memtide_add_test(transport
   SOURCES
     address_resolver_test.cpp
     authentication_test.cpp
+    batch_codec_test.cpp
     key_rotation_test.cpp
     lender_monitor_test.cpp
     link_controller_test.cpp
@@ -16,6 +17,7 @@ memtide_add_test(transport
 target_compile_definitions(transport_test PRIVATE MEMTIDE_SANITIZERS="${MEMTIDE_SANITIZERS}")
 
 memtide_add_fuzzer(handshake SOURCES handshake_fuzzer.cpp DEPENDS memtide_transport)
+memtide_add_fuzzer(batch SOURCES batch_fuzzer.cpp DEPENDS memtide_transport)
 memtide_add_fuzzer(datagram SOURCES datagram_fuzzer.cpp DEPENDS memtide_transport)
 memtide_add_fuzzer(page_request SOURCES page_request_fuzzer.cpp DEPENDS memtide_transport)
 

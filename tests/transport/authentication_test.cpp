@@ -37,7 +37,7 @@ TEST_F(TlsStreamTest, EitherKeyOfTheServerCarriesDataInAnyPieces) {
   EXPECT_EQ(server_.get_cluster_key(), "common");
   const std::string payload(100'000, 'x');
   for (const size_t piece_bytes : {1, 1000, 16'406, 200'000}) {
-    const std::string records(client_.encrypt("header", payload).value());
+    const std::string records(client_.encrypt("header" + payload).value());
     EXPECT_THAT(records, testing::Not(HasSubstr("xxxxxxxx")));
     std::string received;
     for (size_t offset = 0; offset < records.size(); offset += piece_bytes)

@@ -19,7 +19,6 @@ namespace {
 
 constexpr Incarnation kBorrower = 1;
 constexpr uint32_t kPageBytes = kMiB;
-constexpr uint32_t kItemBytes = 192;
 
 // One borrower with all pages of its lenders written.
 struct Fleet {
@@ -46,8 +45,12 @@ struct Fleet {
 // Models one client connection: it reads a batch of random items, and the next when that completes.
 class ReadLoop {
  public:
-  ReadLoop(Fleet& fleet, size_t batch_size, uint32_t seed)
-      : fleet_(fleet), reads_(batch_size), items_(batch_size * kItemBytes), random_(seed) {}
+  ReadLoop(Fleet& fleet, size_t batch_size, uint32_t item_bytes, uint32_t seed)
+      : fleet_(fleet),
+        item_bytes_(item_bytes),
+        reads_(batch_size),
+        items_(batch_size * item_bytes),
+        random_(seed) {}
 
   void read_batches(int batch_count, std::latch& finished) {
     if (batch_count == 0) {
@@ -56,9 +59,9 @@ class ReadLoop {
     }
     for (size_t index = 0; index < reads_.size(); ++index) {
       const RemotePage& page = fleet_.pages[random_() % fleet_.pages.size()];
-      const auto offset = static_cast<uint32_t>(random_() % (kPageBytes - kItemBytes));
-      reads_[index] = {page.lender.get(),          page.page, page.generation, offset, kItemBytes,
-                       &items_[index * kItemBytes]};
+      const auto offset = static_cast<uint32_t>(random_() % (kPageBytes - item_bytes_));
+      reads_[index] = {page.lender.get(),           page.page, page.generation, offset, item_bytes_,
+                       &items_[index * item_bytes_]};
     }
     start_time_ = Clock::now();
     fleet_.borrower.get_reader().start_reads(reads_, [this, batch_count, &finished] {
@@ -72,6 +75,7 @@ class ReadLoop {
 
  private:
   Fleet& fleet_;
+  uint32_t item_bytes_;
   std::vector<PageRead> reads_;
   std::vector<char> items_;
   std::minstd_rand random_;
@@ -84,7 +88,8 @@ void measure_item_reads(benchmark::State& state) {
   fleet.borrower.get_transport().get_page_io_settings().injected_latency =
       std::chrono::microseconds(state.range(3));
   std::list<ReadLoop> loops;
-  while (std::ssize(loops) < state.range(1)) loops.emplace_back(fleet, state.range(2), loops.size() + 1);
+  while (std::ssize(loops) < state.range(1))
+    loops.emplace_back(fleet, state.range(2), state.range(4), loops.size() + 1);
   while (state.KeepRunningBatch(kBatchesPerIteration * state.range(1) * state.range(2))) {
     std::latch finished(std::ssize(loops));
     boost::asio::post(fleet.borrower.get_worker_loop(), [&] {
@@ -114,13 +119,10 @@ void measure_page_writes(benchmark::State& state) {
 }
 
 BENCHMARK(measure_item_reads)
-    ->ArgNames({"lenders", "connections", "batch", "injected_us"})
-    ->Args({1, 1, 1, 0})
-    ->Args({1, 1, 1, 50})
-    ->Args({1, 1, 1, 500})
-    ->Args({8, 1, 16, 0})
-    ->Args({8, 8, 16, 0})
-    ->Args({8, 64, 16, 0})
+    ->ArgNames({"lenders", "connections", "batch", "injected_us", "bytes"})
+    ->ArgsProduct({{1}, {1}, {1}, {0}, {300, 2000, 16'000, 200'000}})
+    ->ArgsProduct({{1}, {1}, {1}, {50, 500}, {300}})
+    ->ArgsProduct({{8}, {1, 8, 64}, {16}, {0}, {300}})
     ->MeasureProcessCPUTime()
     ->UseRealTime();
 BENCHMARK(measure_page_writes)->ArgName("lenders")->Arg(1)->Arg(8)->MeasureProcessCPUTime()->UseRealTime();

@@ -6,46 +6,89 @@
 #include <atomic>
 #include <thread>
 
+#include "tests/transport/page_stream.h"
+
 namespace memtide {
 namespace {
 
 constexpr Incarnation kBorrower = 9;
 constexpr PageIndex kPage = 3;
 constexpr LeaseGeneration kGeneration = 5;
-const std::string kHoldTime(sizeof(HoldTime), '\0');
-// The replies to a write.
-const std::string kOk = kHoldTime + kPageStatusOk;
-const std::string kFenced = kHoldTime + kPageStatusFenced;
+// A reply is written as its payload and a mark of its status.
+const std::string kOk = "+";
+const std::string kFenced = "-";
 
-std::string encode_read(uint32_t offset, uint32_t length, LeaseGeneration generation = kGeneration,
-                        PageIndex page = kPage) {
-  return std::string(get_frame_bytes(PageOperation{generation, 0, page, offset, length}));
+std::string make_fenced_reply(size_t length) { return std::string(length, '\0') + kFenced; }
+std::string make_reply(const std::string& bytes) { return bytes + kOk; }
+
+struct Request {
+  PageOperation operation;
+  std::string payload;
+};
+
+Request make_read(uint32_t offset, uint32_t length, LeaseGeneration generation = kGeneration,
+                  PageIndex page = kPage) {
+  return {{generation, 0, page, offset, length}, {}};
 }
 
-std::string encode_write(uint64_t sequence, const std::string& bytes,
-                         LeaseGeneration generation = kGeneration, uint32_t offset = 0) {
-  return std::string(get_frame_bytes(
-             PageOperation{generation, sequence, kPage, offset, static_cast<uint32_t>(bytes.size())})) +
-         bytes;
+Request make_write(uint64_t sequence, const std::string& bytes, LeaseGeneration generation = kGeneration,
+                   uint32_t offset = 0) {
+  return {{generation, sequence, kPage, offset, static_cast<uint32_t>(bytes.size())}, bytes};
 }
 
-std::string make_fenced_reply(size_t length) {
-  return kHoldTime + std::string(length, '\0') + kPageStatusFenced;
-}
-std::string make_reply(const std::string& bytes) { return kHoldTime + bytes + kPageStatusOk; }
+class Connection {
+ public:
+  Connection(PageFence& fence, Incarnation borrower) : processor(fence, borrower, kRequestKey, kReplyKey) {}
 
-std::optional<std::string> process_input(PageRequestProcessor& processor, std::string_view requests,
-                                         size_t buffer_bytes = 4096) {
-  std::span<const char> input = requests;
-  std::string replies;
-  std::string buffer(buffer_bytes, '?');
-  while (true) {
-    const std::optional<size_t> byte_count = processor.process_requests(input, buffer);
-    if (!byte_count) return std::nullopt;
-    replies.append(buffer, 0, *byte_count);
-    if (*byte_count < buffer.size()) return replies;
+  std::string encode_batch(const std::vector<Request>& requests) {
+    std::string entries;
+    std::string payloads;
+    for (const Request& request : requests) {
+      entries += get_frame_bytes(request.operation);
+      payloads += request.payload;
+    }
+    std::string header;
+    encoder_.append_header(entries, header);
+    return header + payloads;
   }
-}
+
+  // Returns the replies of one batch.
+  std::optional<std::string> process_once(std::span<const char>& input, size_t payload_bytes,
+                                          Duration hold_time = {}) {
+    std::string buffer(PageRequestProcessor::kMaxHeaderBytes + payload_bytes, '?');
+    const Result<std::span<const char>> batch = processor.process_requests(input, buffer, hold_time);
+    std::vector<ReceivedEntry<PageReply>> replies;
+    if (!batch || !read_entries(reader_, *batch, replies)) return std::nullopt;
+    std::string text;
+    for (const auto& [reply, payload] : replies) {
+      text += payload;
+      if (reply.status != PageStatus::kPartial) text += reply.status == PageStatus::kOk ? kOk : kFenced;
+      hold_microseconds = reply.hold_time;
+    }
+    return text;
+  }
+
+  std::optional<std::string> process_bytes(std::string_view bytes, size_t payload_bytes = 4096) {
+    std::span<const char> input = bytes;
+    for (std::string replies;;) {
+      const std::optional<std::string> batch = process_once(input, payload_bytes);
+      if (!batch) return std::nullopt;
+      if (batch->empty()) return replies;
+      replies += *batch;
+    }
+  }
+
+  std::optional<std::string> execute_batch(const std::vector<Request>& requests) {
+    return process_bytes(encode_batch(requests));
+  }
+
+  PageRequestProcessor processor;
+  uint32_t hold_microseconds = 0;  // Of the latest reply.
+
+ private:
+  BatchHeaderEncoder encoder_{kRequestKey};
+  BatchReader<PageReply> reader_{kReplyKey};
+};
 
 class PageRequestProcessorTest : public testing::Test {
  protected:
@@ -53,19 +96,19 @@ class PageRequestProcessorTest : public testing::Test {
 
   PageArena arena_{kMinPageBytes, 8};
   PageFence fence_{arena_};
-  PageRequestProcessor connection_{fence_, kBorrower};
+  Connection connection_{fence_, kBorrower};
 };
 
 TEST_F(PageRequestProcessorTest, RepliesDoNotDependOnHowBytesAreSplit) {
   const std::string expected = kOk + make_reply("world") + kOk + make_reply("hello");
   uint64_t sequence = 0;
   for (size_t chunk_bytes = 1; chunk_bytes < 100; ++chunk_bytes) {
-    const std::string requests =
-        encode_write(++sequence, "hello world") + encode_read(6, 5) + encode_read(0, 0) + encode_read(0, 5);
+    const std::string requests = connection_.encode_batch(
+        {make_write(++sequence, "hello world"), make_read(6, 5), make_read(0, 0), make_read(0, 5)});
     std::string replies;
     for (size_t offset = 0; offset < requests.size(); offset += chunk_bytes) {
       replies +=
-          process_input(connection_, requests.substr(offset, chunk_bytes), 1 + (chunk_bytes % 7)).value();
+          connection_.process_bytes(requests.substr(offset, chunk_bytes), 1 + (chunk_bytes % 7)).value();
     }
     EXPECT_EQ(replies, expected) << chunk_bytes;
   }
@@ -73,89 +116,122 @@ TEST_F(PageRequestProcessorTest, RepliesDoNotDependOnHowBytesAreSplit) {
 
 TEST_F(PageRequestProcessorTest, BorrowerReadsOnlyWhatItWroteUnderThisLease) {
   std::fill_n(arena_.get_page(kPage), kMinPageBytes, 's');
-  EXPECT_EQ(process_input(connection_, encode_read(0, 4)), make_fenced_reply(4));
-  EXPECT_EQ(process_input(connection_, encode_write(1, "abc") + encode_read(0, 4)),
-            kOk + make_fenced_reply(4));
+  EXPECT_EQ(connection_.execute_batch({make_read(0, 4)}), make_fenced_reply(4));
+  EXPECT_EQ(connection_.execute_batch({make_write(1, "abc"), make_read(0, 4)}), kOk + make_fenced_reply(4));
   fence_.grant_page({kBorrower, kPage, kGeneration + 1});
-  EXPECT_EQ(process_input(connection_, encode_read(0, 3, kGeneration + 1)), make_fenced_reply(3));
+  EXPECT_EQ(connection_.execute_batch({make_read(0, 3, kGeneration + 1)}), make_fenced_reply(3));
 }
 
 TEST_F(PageRequestProcessorTest, AnotherEpochPeerOrPageIsFenced) {
-  ASSERT_EQ(process_input(connection_, encode_write(1, "abc")), kOk);
-  EXPECT_EQ(process_input(connection_, encode_read(0, 3, kGeneration - 1)), make_fenced_reply(3));
-  EXPECT_EQ(process_input(connection_, encode_read(0, 3, kGeneration, UINT32_MAX)), make_fenced_reply(3));
-  EXPECT_EQ(process_input(connection_, encode_write(2, "xyz", kGeneration + 1)), kFenced);
-  PageRequestProcessor other_borrower(fence_, kBorrower + 1);
-  EXPECT_EQ(process_input(other_borrower, encode_read(0, 3) + encode_write(3, "xyz")),
+  ASSERT_EQ(connection_.execute_batch({make_write(1, "abc")}), kOk);
+  EXPECT_EQ(connection_.execute_batch({make_read(0, 3, kGeneration - 1)}), make_fenced_reply(3));
+  EXPECT_EQ(connection_.execute_batch({make_read(0, 3, kGeneration, UINT32_MAX)}), make_fenced_reply(3));
+  EXPECT_EQ(connection_.execute_batch({make_write(2, "xyz", kGeneration + 1)}), kFenced);
+  Connection other_borrower(fence_, kBorrower + 1);
+  EXPECT_EQ(other_borrower.execute_batch({make_read(0, 3), make_write(3, "xyz")}),
             make_fenced_reply(3) + kFenced);
-  EXPECT_EQ(process_input(connection_, encode_read(0, 3)), make_reply("abc"));
-  EXPECT_EQ(connection_.take_counters().fenced_count, 3);
+  EXPECT_EQ(connection_.execute_batch({make_read(0, 3)}), make_reply("abc"));
+  EXPECT_EQ(connection_.processor.take_counters().fenced_count, 3);
 }
 
 TEST_F(PageRequestProcessorTest, PeerWithoutIncarnationCannotUseAnUnlentPage) {
   fence_.revoke_page(kPage);
-  PageRequestProcessor anonymous(fence_, 0);
-  EXPECT_EQ(process_input(anonymous, encode_write(1, "abc", 0)), kFenced);
+  Connection anonymous(fence_, 0);
+  EXPECT_EQ(anonymous.execute_batch({make_write(1, "abc", 0)}), kFenced);
 }
 
 TEST_F(PageRequestProcessorTest, RevocationFailsAHalfDoneWrite) {
-  const std::string write = encode_write(1, "aaaabbbb");
-  EXPECT_EQ(process_input(connection_, write.substr(0, write.size() - 4)), "");
+  const std::string write = connection_.encode_batch({make_write(1, "aaaabbbb")});
+  EXPECT_EQ(connection_.process_bytes(write.substr(0, write.size() - 4)), "");
   fence_.revoke_page(kPage);
   std::fill_n(arena_.get_page(kPage), 8, 'n');
-  EXPECT_EQ(process_input(connection_, "bbbb"), kFenced);
+  EXPECT_EQ(connection_.process_bytes("bbbb"), kFenced);
   EXPECT_EQ(std::string_view(arena_.get_page(kPage), 8), "nnnnnnnn");
 }
 
 TEST_F(PageRequestProcessorTest, RevocationWithholdsTheRestOfAHalfDoneRead) {
-  ASSERT_EQ(process_input(connection_, encode_write(1, "aaaabbbb")), kOk);
-  const std::string read = encode_read(0, 8);
+  ASSERT_EQ(connection_.execute_batch({make_write(1, "aaaabbbb")}), kOk);
+  const std::string read = connection_.encode_batch({make_read(0, 8)});
   std::span<const char> input = read;
-  std::string first_half(kHoldTime.size() + 4, '?');
-  ASSERT_EQ(connection_.process_requests(input, first_half), first_half.size());
+  ASSERT_EQ(connection_.process_once(input, 4), "aaaa");
   fence_.revoke_page(kPage);
-  EXPECT_EQ(process_input(connection_, ""), make_fenced_reply(4).substr(kHoldTime.size()));
+  EXPECT_EQ(connection_.process_bytes(""), make_fenced_reply(4));
 }
 
 TEST_F(PageRequestProcessorTest, DelayedWriteNeverOverwritesALaterOne) {
-  PageRequestProcessor abandoned(fence_, kBorrower);
-  const std::string half_done = encode_write(1, "oldold");
-  EXPECT_EQ(process_input(abandoned, half_done.substr(0, half_done.size() - 3)), "");
-  EXPECT_EQ(process_input(connection_, encode_read(0, 3)), make_fenced_reply(3));
-  EXPECT_EQ(process_input(connection_, encode_write(3, "newnew")), kOk);
-  EXPECT_EQ(process_input(abandoned, "old" + encode_write(2, "oldold")), kFenced + kFenced);
-  EXPECT_EQ(process_input(connection_, encode_read(0, 6)), make_reply("newnew"));
+  Connection abandoned(fence_, kBorrower);
+  const std::string half_done = abandoned.encode_batch({make_write(1, "oldold")});
+  EXPECT_EQ(abandoned.process_bytes(half_done.substr(0, half_done.size() - 3)), "");
+  EXPECT_EQ(connection_.execute_batch({make_read(0, 3)}), make_fenced_reply(3));
+  EXPECT_EQ(connection_.execute_batch({make_write(3, "newnew")}), kOk);
+  EXPECT_EQ(abandoned.process_bytes("old" + abandoned.encode_batch({make_write(2, "oldold")})),
+            kFenced + kFenced);
+  EXPECT_EQ(connection_.execute_batch({make_read(0, 6)}), make_reply("newnew"));
 }
 
 TEST_F(PageRequestProcessorTest, WriteAffectsOnlyItsOwnRange) {
-  ASSERT_EQ(process_input(connection_, encode_write(1, "abc") + encode_write(2, "ghi", kGeneration, 6)),
+  ASSERT_EQ(connection_.execute_batch({make_write(1, "abc"), make_write(2, "ghi", kGeneration, 6)}),
             kOk + kOk);
-  EXPECT_EQ(process_input(connection_, encode_read(0, 9)), make_fenced_reply(9));
-  PageRequestProcessor writer(fence_, kBorrower);
-  const std::string write = encode_write(3, "CDEF", kGeneration, 2);
-  EXPECT_EQ(process_input(writer, write.substr(0, write.size() - 1)), "");
-  EXPECT_EQ(process_input(connection_, encode_read(0, 2) + encode_read(6, 3) + encode_read(0, 3)),
+  EXPECT_EQ(connection_.execute_batch({make_read(0, 9)}), make_fenced_reply(9));
+  Connection writer(fence_, kBorrower);
+  const std::string write = writer.encode_batch({make_write(3, "CDEF", kGeneration, 2)});
+  EXPECT_EQ(writer.process_bytes(write.substr(0, write.size() - 1)), "");
+  EXPECT_EQ(connection_.execute_batch({make_read(0, 2), make_read(6, 3), make_read(0, 3)}),
             make_reply("ab") + make_reply("ghi") + make_fenced_reply(3));
-  EXPECT_EQ(process_input(writer, "F"), kOk);
-  EXPECT_EQ(process_input(connection_, encode_read(0, 9)), make_reply("abCDEFghi"));
+  EXPECT_EQ(writer.process_bytes("F"), kOk);
+  EXPECT_EQ(connection_.execute_batch({make_read(0, 9)}), make_reply("abCDEFghi"));
 }
 
 TEST_F(PageRequestProcessorTest, SeparateRangesOfAPageAreBounded) {
   for (uint32_t index = 1; index < 100; ++index)
-    process_input(connection_, encode_write(index, "x", kGeneration, 2 * index));
-  EXPECT_GT(connection_.take_counters().fenced_count, 90);
+    connection_.execute_batch({make_write(index, "x", kGeneration, 2 * index)});
+  EXPECT_GT(connection_.processor.take_counters().fenced_count, 90);
 }
 
 TEST_F(PageRequestProcessorTest, ReplyStatesTheHoldTime) {
-  const std::string read = encode_read(0, 0);
+  const std::string read = connection_.encode_batch({make_read(0, 0)});
   std::span<const char> input = read;
-  std::string reply(kOk.size(), '?');
-  ASSERT_EQ(connection_.process_requests(input, reply, std::chrono::milliseconds(70)), reply.size());
-  EXPECT_EQ(load_frame<HoldTime>(reply), 70'000);
+  ASSERT_EQ(connection_.process_once(input, 1, std::chrono::milliseconds(70)), kOk);
+  EXPECT_EQ(connection_.hold_microseconds, 70'000);
 }
 
 TEST_F(PageRequestProcessorTest, RequestBeyondAPageIsAProtocolError) {
-  EXPECT_EQ(process_input(connection_, encode_read(UINT32_MAX, 2)), std::nullopt);
+  EXPECT_EQ(connection_.execute_batch({make_read(UINT32_MAX, 2)}), std::nullopt);
+}
+
+TEST_F(PageRequestProcessorTest, PayloadThatIsReceivedInThePageIsReadableOnlyOnceItIsWhole) {
+  std::fill_n(arena_.get_page(kPage), kMinPageBytes, 's');
+  const std::string write = connection_.encode_batch({make_write(1, "abcdef")});
+  EXPECT_EQ(connection_.process_bytes(write.substr(0, write.size() - 5)), "");
+  const auto receive_bytes = [&](std::string_view bytes) {
+    return connection_.processor.try_receive_payload(
+        100, [&](std::span<char> page) { return bytes.copy(page.data(), page.size()); });
+  };
+  EXPECT_TRUE(receive_bytes("bc"));
+  EXPECT_EQ(connection_.process_bytes(""), "");
+  EXPECT_EQ(Connection(fence_, kBorrower).execute_batch({make_read(0, 3)}), make_fenced_reply(3));
+  EXPECT_TRUE(receive_bytes("def and more"));
+  EXPECT_EQ(connection_.execute_batch({make_read(0, 6)}), kOk + make_reply("abcdef"));
+  EXPECT_EQ(arena_.get_page(kPage)[6], 's');
+}
+
+TEST_F(PageRequestProcessorTest, RevokedPageReceivesNoPayload) {
+  const std::string write = connection_.encode_batch({make_write(1, "abcdef")});
+  EXPECT_EQ(connection_.process_bytes(write.substr(0, write.size() - 5)), "");
+  fence_.revoke_page(kPage);
+  EXPECT_FALSE(connection_.processor.try_receive_payload(100, [](std::span<char>) {
+    ADD_FAILURE() << "the receiver got a revoked page";
+    return size_t{0};
+  }));
+  EXPECT_EQ(connection_.process_bytes("bcdef"), kFenced);
+}
+
+TEST_F(PageRequestProcessorTest, ReplayedWriteChangesNothing) {
+  const std::string write = connection_.encode_batch({make_write(1, "old")});
+  ASSERT_EQ(connection_.process_bytes(write), kOk);
+  ASSERT_EQ(connection_.execute_batch({make_write(2, "new")}), kOk);
+  EXPECT_EQ(connection_.process_bytes(write), std::nullopt);
+  EXPECT_EQ(Connection(fence_, kBorrower).execute_batch({make_read(0, 3)}), make_reply("new"));
 }
 
 TEST_F(PageRequestProcessorTest, NoCopyOutlastsRevocation) {
@@ -164,7 +240,7 @@ TEST_F(PageRequestProcessorTest, NoCopyOutlastsRevocation) {
   const std::jthread borrower([&](const std::stop_token& stop) {
     const std::string image(kMinPageBytes, 'b');
     for (uint64_t sequence = 1; !stop.stop_requested(); ++sequence) {
-      if (process_input(connection_, encode_write(sequence, image, generation)) == kOk) ++write_count;
+      if (connection_.execute_batch({make_write(sequence, image, generation)}) == kOk) ++write_count;
     }
   });
   const std::string own_bytes(kMinPageBytes, 'o');

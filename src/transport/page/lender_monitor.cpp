@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "base/log.h"
+#include "transport/page/batch_codec.h"
 #include "transport/page/page_frames.h"
 
 namespace memtide {
@@ -26,6 +27,14 @@ constexpr size_t kMaxRedundantProbeCount = 4;
 constexpr int kUnreachableTimeouts = 10;  // How long a lender is suspect before it is unreachable.
 
 bool has_connected(const std::shared_ptr<TcpSocket>& socket) { return is_connected(*socket); }
+
+bool receive_probe_reply(TcpSocket& socket, const PeerSession& session) {
+  std::array<char, get_batch_header_bytes(sizeof(PageReply))> bytes{};
+  std::span<const char> input(bytes.data(), receive_available(socket, bytes).value_or(0));
+  const Result<std::string_view> entries =
+      BatchHeaderDecoder(session.tls->export_receiving_key()).take_header(input);
+  return entries && !entries->empty();
+}
 
 }  // namespace
 
@@ -166,15 +175,15 @@ asio::awaitable<bool> LenderMonitor::probe_lender(std::shared_ptr<Lender> lender
   if (!session) co_return false;
 
   // An empty read, which needs no lease. A lender that is slower than the read timeout stays suspect.
-  const PageOperation request{};
-  const Result<std::string_view> record = session->tls->encrypt(get_frame_bytes(request));
-  if (!record || send_available(*socket, *record) != record->size()) co_return false;
+  std::string request;
+  BatchHeaderEncoder(session->tls->export_sending_key())
+      .append_header(get_frame_bytes(PageOperation{}), request);
+  if (send_available(*socket, request) != request.size()) co_return false;
   const auto timer = std::make_shared<asio::steady_timer>(context_);
   socket->async_wait(TcpSocket::wait_read, [timer](const ErrorCode&) { timer->cancel(); });
   co_await wait_for_timer(*timer, settings_.get_read_timeout());
   // Also after the timeout, since the reply may have arrived while this thread was not running.
-  char byte = 0;
-  if (receive_available(*socket, {&byte, 1}) == 1) co_return true;
+  if (receive_probe_reply(*socket, *session)) co_return true;
   if (!socket->is_open()) co_return false;  // Another probe has succeeded.
   // It accepts connections, so it is slow rather than down.
   lender->set_silent(false);

@@ -2,15 +2,16 @@
 
 #include <algorithm>
 
+#include "transport/page/page_receiver.h"
+
 namespace memtide {
 namespace {
 
-// Moves as much of `bytes` as belongs to a field of `field_bytes`, of which `offset` have arrived before.
-size_t take_field(std::span<const char>& bytes, char* field, size_t field_bytes, size_t offset) {
-  const size_t byte_count = std::min(field_bytes - offset, bytes.size());
-  if (field != nullptr) std::copy_n(bytes.data(), byte_count, field + offset);
-  bytes = bytes.subspan(byte_count);
-  return byte_count;
+constexpr size_t kMaxRequestBytesPerBatch =
+    kMaxBatchEntryBytes / sizeof(PageOperation) * sizeof(PageOperation);
+
+uint32_t get_reply_bytes(const PageOperation& operation) {
+  return operation.length - operation.get_payload_bytes();
 }
 
 }  // namespace
@@ -48,7 +49,7 @@ void PageConnection::start_connect() {
 void PageConnection::check_keys() {
   if (!has_key_change_ || !is_open()) return;
   const ClusterKeys& keys = monitor_.get_connector().get_keys();
-  const bool is_key_valid = keys.contains_key(tls_->get_cluster_key());
+  const bool is_key_valid = keys.contains_key(session_->cluster_key);
   if (is_key_valid && keys.get_primary_key() == primary_key_) {
     has_key_change_ = false;
   } else if (requests_.empty()) {
@@ -68,7 +69,7 @@ asio::awaitable<void> PageConnection::connect_socket(std::shared_ptr<PageConnect
   if (is_closed()) co_return;
   if (session) {
     state_ = State::kOpen;
-    tls_ = session->tls;
+    session_ = std::make_unique<Session>(*session->tls);
     enable_arrival_times(*socket_);
     wait_for_replies();
     unflushed_count_ = requests_.size();
@@ -81,42 +82,39 @@ asio::awaitable<void> PageConnection::connect_socket(std::shared_ptr<PageConnect
 }
 
 void PageConnection::add_request(const PageOperation& operation, char* destination, uint64_t tag) {
-  unsent_frames_ += get_frame_bytes(operation);
+  unsent_entries_ += get_frame_bytes(operation);
   requests_.push_back({operation, destination, tag, TimePoint::max()});
   ++unflushed_count_;
 }
 
 void PageConnection::flush_requests(std::string_view payload) {
-  std::string_view records;
-  if (is_open()) {
-    const Result<std::string_view> encrypted = tls_->encrypt(unsent_frames_, payload);
-    if (!encrypted) return close(encrypted.error());
-    records = *encrypted;
-    unsent_frames_.clear();
-  }
   const TimePoint now = Clock::now();
   for (auto request = requests_.rbegin(); unflushed_count_ > 0; --unflushed_count_)
     (request++)->send_time = now;
-  if (unsent_records_.empty()) {
-    send_records(records);
-  } else {
-    unsent_records_ += records;
+  if (!is_open() || unsent_entries_.empty()) return;
+  Output& output = output_.emplace_back(Output{.payload = payload});
+  for (size_t offset = 0; offset < unsent_entries_.size(); offset += kMaxRequestBytesPerBatch) {
+    session_->encoder.append_header(
+        std::string_view(unsent_entries_).substr(offset, kMaxRequestBytesPerBatch), output.headers);
   }
+  unsent_entries_.clear();
+  if (output_.size() == 1) send_output();
 }
 
-void PageConnection::send_records(std::string_view records) {
-  if (!is_open() || records.empty()) return;
-  const std::optional<size_t> sent_bytes = send_available(*socket_, records);
-  if (!sent_bytes) {
-    close("connection reset");
+void PageConnection::send_output() {
+  for (; !output_.empty(); output_.pop_front()) {
+    Output& output = output_.front();
+    const std::optional<size_t> sent_bytes = send_available(*socket_, output.headers, output.payload);
+    if (!sent_bytes) return close("connection reset");
+    output.payload.remove_prefix(*sent_bytes - std::min(*sent_bytes, output.headers.size()));
+    output.headers.erase(0, *sent_bytes);
+    if (output.headers.empty() && output.payload.empty()) continue;
+    socket_->async_wait(TcpSocket::wait_write, [self = shared_from_this()](const ErrorCode&) {
+      self->send_output();
+      self->finish_event();
+    });
     return;
   }
-  unsent_records_ = records.substr(*sent_bytes);
-  if (unsent_records_.empty()) return;
-  socket_->async_wait(TcpSocket::wait_write, [self = shared_from_this()](const ErrorCode&) {
-    self->send_records(std::exchange(self->unsent_records_, {}));
-    self->finish_event();
-  });
 }
 
 void PageConnection::wait_for_replies() {
@@ -129,47 +127,86 @@ void PageConnection::wait_for_replies() {
 }
 
 bool PageConnection::receive_replies() {
-  if (!is_open()) return false;
+  size_t total_bytes = 0;
   TimePoint arrival_time;
-  const std::optional<std::string_view> bytes = receive_plaintext(*socket_, *tls_, &arrival_time);
-  if (bytes && bytes->empty()) return false;
   std::optional<RoundTrip> round_trip;
-  if (!bytes || !parse_replies(*bytes, arrival_time, round_trip)) {
-    close(bytes ? "reply without a request" : "connection reset");
-    return false;
+  for (int count = 0; count < kMaxReceivesPerTurn && is_open(); ++count) {
+    if (!receive_once(total_bytes, arrival_time, round_trip)) break;
   }
+  if (!is_open() || total_bytes == 0) return false;
   // If much has waited long for this thread, the delay is that of a closed receive window and not of the
   // link.
-  if (round_trip && bytes->size() > kMaxReceiveBytes / 2 &&
-      Clock::now() - arrival_time > round_trip->get_network_time() / 4)
+  if (round_trip && total_bytes > kMaxReceiveBytes / 2 &&
+      Clock::now() - round_trip->arrival_time > round_trip->get_network_time() / 4)
     round_trip->hold_time += round_trip->get_network_time();
   record_arrival(arrival_time, round_trip);
   return true;
 }
 
-// The arrival time is that of the last byte, so it overstates the round trips of the earlier replies.
-bool PageConnection::parse_replies(std::span<const char> bytes, TimePoint arrival_time,
-                                   std::optional<RoundTrip>& shortest) {
-  while (!bytes.empty()) {
-    if (requests_.size() == unflushed_count_) return false;
-    const Request& request = requests_.front();
-    if (received_bytes_ < sizeof(HoldTime)) {
-      received_bytes_ +=
-          take_field(bytes, reinterpret_cast<char*>(&hold_time_), sizeof(HoldTime), received_bytes_);
-      if (received_bytes_ < sizeof(HoldTime)) break;
-      const RoundTrip round_trip{request.send_time, arrival_time,
-                                 std::chrono::microseconds(hold_time_.value())};
-      if (!shortest || round_trip.get_network_time() < shortest->get_network_time()) shortest = round_trip;
-    }
-    const size_t length = request.operation.is_write() ? 0 : request.operation.length.value();
-    received_bytes_ += take_field(bytes, request.destination, length, received_bytes_ - sizeof(HoldTime));
-    if (bytes.empty()) break;
-    finish_request(request, bytes.front() == kPageStatusOk);
-    bytes = bytes.subspan(1);
-    requests_.pop_front();
-    received_bytes_ = 0;
+bool PageConnection::receive_once(size_t& total_bytes, TimePoint& arrival_time,
+                                  std::optional<RoundTrip>& shortest) {
+  const bool expects_long_payload = !requests_.empty() && requests_.front().destination != nullptr &&
+                                    get_reply_bytes(requests_.front().operation) >= kMinDirectPayloadBytes;
+  const std::optional<ReceivedBytes> received =
+      receive_page_bytes(*socket_, get_payload_destination(), expects_long_payload);
+  if (!received) {
+    close("connection reset");
+    return false;
   }
-  return true;
+  if (received->get_total_bytes() == 0) return false;
+  total_bytes += received->get_total_bytes();
+  arrival_time = received->arrival_time;
+  session_->reader.skip_payload(received->direct_bytes);
+  if (const Result<> parsed = parse_replies(received->buffered, arrival_time, shortest); !parsed)
+    close(parsed.error());
+  return received->has_more;
+}
+
+std::span<char> PageConnection::get_payload_destination() const {
+  const size_t missing_bytes = session_->reader.get_missing_bytes();
+  if (missing_bytes == 0 || requests_.front().destination == nullptr) return {};
+  return {requests_.front().destination + (announced_bytes_ - missing_bytes), missing_bytes};
+}
+
+Result<> PageConnection::parse_replies(std::span<const char> bytes, TimePoint arrival_time,
+                                       std::optional<RoundTrip>& shortest) {
+  BatchReader<PageReply>& reader = session_->reader;
+  while (true) {
+    if (!reply_status_) {
+      const Result<std::optional<PageReply>> entry = reader.take_entry(bytes);
+      if (!entry) return tl::unexpected(entry.error());
+      const std::optional<PageReply>& reply = *entry;
+      if (!reply) return {};
+      if (Result<> begun = begin_reply(*reply, arrival_time, shortest); !begun) return begun;
+    }
+    const std::span<char> destination = get_payload_destination();
+    const std::span<const char> payload = reader.take_payload(bytes);
+    std::copy_n(payload.data(), std::min(payload.size(), destination.size()), destination.data());
+    if (reader.get_missing_bytes() > 0) return {};
+    const std::optional<PageStatus> status = std::exchange(reply_status_, std::nullopt);
+    if (status == PageStatus::kPartial) continue;
+    finish_request(requests_.front(), status == PageStatus::kOk);
+    requests_.pop_front();
+    announced_bytes_ = 0;
+  }
+}
+
+// The arrival time is that of the last byte, so it overstates the round trips of the earlier replies.
+Result<> PageConnection::begin_reply(const PageReply& reply, TimePoint arrival_time,
+                                     std::optional<RoundTrip>& shortest) {
+  if (requests_.size() == unflushed_count_) return make_error("reply without a request");
+  const Request& request = requests_.front();
+  const RoundTrip round_trip{request.send_time, arrival_time,
+                             std::chrono::microseconds(reply.hold_time.value())};
+  if (announced_bytes_ == 0 && (!shortest || round_trip.get_network_time() < shortest->get_network_time()))
+    shortest = round_trip;
+  announced_bytes_ += reply.length;
+  const size_t expected_bytes = get_reply_bytes(request.operation);
+  if (reply.status == PageStatus::kPartial ? announced_bytes_ >= expected_bytes
+                                           : announced_bytes_ != expected_bytes)
+    return make_error("replies of {} bytes to a request for {}", announced_bytes_, expected_bytes);
+  reply_status_ = reply.status;
+  return {};
 }
 
 void PageConnection::close(std::string_view cause) {
@@ -183,7 +220,8 @@ void PageConnection::close(std::string_view cause) {
 void PageConnection::discard_requests() {
   for (const Request& request : requests_) finish_request(request, false);
   requests_.clear();
-  unsent_frames_.clear();
+  unsent_entries_.clear();
+  output_.clear();
   unflushed_count_ = 0;
 }
 

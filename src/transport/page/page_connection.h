@@ -6,8 +6,10 @@
 
 #include <deque>
 #include <memory>
+#include <optional>
 #include <string>
 
+#include "transport/page/batch_codec.h"
 #include "transport/page/lender_monitor.h"
 #include "transport/page/page_frames.h"
 
@@ -21,7 +23,8 @@ class PageConnection : public std::enable_shared_from_this<PageConnection> {
 
   // Starts to connect. Requests wait for that.
   void open(Channel channel);
-  // Sends the requests that have been added. On an open connection, the last may be a write of `payload`.
+  // Sends the requests that have been added. On an open connection, the last may be a write of `payload`,
+  // which stays valid until that request has finished.
   void flush_requests(std::string_view payload = {});
 
  protected:
@@ -35,7 +38,7 @@ class PageConnection : public std::enable_shared_from_this<PageConnection> {
   PageConnection(asio::io_context& context, LenderMonitor& monitor, std::shared_ptr<Lender> lender);
 
   void add_request(const PageOperation& operation, char* destination, uint64_t tag);
-  // Receives without waiting. Returns true if more may have arrived.
+  // Receives without waiting. Returns true if bytes have arrived and the connection is still open.
   bool receive_replies();
   // Fails all requests. An empty `cause` means that the lender is not at fault.
   void close(std::string_view cause);
@@ -58,14 +61,38 @@ class PageConnection : public std::enable_shared_from_this<PageConnection> {
  private:
   enum class State : uint8_t { kConnecting, kOpen, kClosed };
 
+  // What a successful handshake yields.
+  struct Session {
+    explicit Session(const TlsStream& tls)
+        : cluster_key(tls.get_cluster_key()),
+          encoder(tls.export_sending_key()),
+          reader(tls.export_receiving_key()) {}
+
+    std::string cluster_key;
+    BatchHeaderEncoder encoder;
+    BatchReader<PageReply> reader;
+  };
+
+  // Bytes that the socket has not accepted yet.
+  struct Output {
+    std::string headers;
+    std::string_view payload;
+  };
+
   asio::awaitable<void> connect_socket(std::shared_ptr<PageConnection> self);
   void start_connect();
   // Reconnects under a new primary key once no request is unanswered, so that the lender can remove the old
   // one.
   void check_keys();
-  void send_records(std::string_view records);
+  void send_output();
   void wait_for_replies();
-  bool parse_replies(std::span<const char> bytes, TimePoint arrival_time, std::optional<RoundTrip>& shortest);
+  // Where the missing payload of the current reply belongs. Empty if there is none, or nobody needs it.
+  std::span<char> get_payload_destination() const;
+  // Returns true if more may have arrived.
+  bool receive_once(size_t& total_bytes, TimePoint& arrival_time, std::optional<RoundTrip>& shortest);
+  Result<> parse_replies(std::span<const char> bytes, TimePoint arrival_time,
+                         std::optional<RoundTrip>& shortest);
+  Result<> begin_reply(const PageReply& reply, TimePoint arrival_time, std::optional<RoundTrip>& shortest);
   void discard_requests();
 
   LenderMonitor& monitor_;
@@ -77,14 +104,14 @@ class PageConnection : public std::enable_shared_from_this<PageConnection> {
   std::shared_ptr<const ClusterKeys::Observer> key_observer_;
   std::string primary_key_;  // When the connection was started.
   bool has_key_change_ = false;
-  std::shared_ptr<TlsStream> tls_;  // Once open.
-  std::string unsent_frames_;
-  std::string unsent_records_;  // Not empty while the socket is full.
+  std::unique_ptr<Session> session_;  // Once open.
+  std::string unsent_entries_;
+  std::deque<Output> output_;  // Not empty while the socket is full.
   std::deque<Request> requests_;
   size_t unflushed_count_ = 0;  // At the end of `requests_`.
-  // Of the first request's reply.
-  size_t received_bytes_ = 0;
-  HoldTime hold_time_ = 0;
+  // Of the first request.
+  std::optional<PageStatus> reply_status_;  // While the payload of a reply is arriving.
+  size_t announced_bytes_ = 0;              // By its replies so far.
 };
 
 }  // namespace memtide

@@ -76,9 +76,17 @@ bool PageFence::begin_write(const PageCapability& capability, uint64_t sequence,
 
 bool PageFence::write_bytes(const PageCapability& capability, uint64_t sequence, uint32_t offset,
                             std::span<const char> bytes) {
+  return receive_bytes(capability, sequence, offset, bytes.size(), [&](std::span<char> destination) {
+    std::memcpy(destination.data(), bytes.data(), bytes.size());
+    return bytes.size();
+  });
+}
+
+bool PageFence::receive_bytes(const PageCapability& capability, uint64_t sequence, uint32_t offset,
+                              size_t length, Receiver receive) {
   return access_entry(capability, [&](const Entry& entry) {
-    if (sequence != entry.write_sequence || offset + bytes.size() > get_page_bytes()) return false;
-    std::memcpy(arena_.get_page(capability.page) + offset, bytes.data(), bytes.size());
+    if (sequence != entry.write_sequence || offset + length > get_page_bytes()) return false;
+    receive({arena_.get_page(capability.page) + offset, length});
     return true;
   });
 }

@@ -1,11 +1,13 @@
 // The lender's access table: for each page, who may read and write it. It is the only way from the
 // network into the arena.
 //
-// Every copy into or out of a page runs under that page's lock, and no lock is held across I/O. So when
+// Every copy into or out of a page runs under that page's lock, and no lock is held across a wait. So when
 // revoke_page returns, no copy is in progress and none starts.
 //
 // Thread-safe. Pages beyond the arena are never granted, so their operations fail.
 #pragma once
+
+#include <absl/functional/function_ref.h>
 
 #include <span>
 #include <vector>
@@ -24,6 +26,9 @@ struct PageCapability {
 
 class PageFence {
  public:
+  // Stores bytes at the start of `destination` without waiting, and returns their count.
+  using Receiver = absl::FunctionRef<size_t(std::span<char> destination)>;
+
   explicit PageFence(const PageArena& arena);
   ~PageFence();
   PageFence(const PageFence&) = delete;
@@ -41,6 +46,9 @@ class PageFence {
   bool begin_write(const PageCapability& capability, uint64_t sequence, uint32_t offset, uint32_t length);
   bool write_bytes(const PageCapability& capability, uint64_t sequence, uint32_t offset,
                    std::span<const char> bytes);
+  // As write_bytes, but `receive` copies up to `length` bytes. It is called only if the result is true.
+  bool receive_bytes(const PageCapability& capability, uint64_t sequence, uint32_t offset, size_t length,
+                     Receiver receive);
   // Requires that the whole range has been written.
   bool finish_write(const PageCapability& capability, uint64_t sequence, uint32_t offset, uint32_t length);
 

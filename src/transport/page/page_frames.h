@@ -1,10 +1,11 @@
-// The page protocol. Replies come in request order.
+// The page protocol. After the handshake, each direction is a stream of batches (see batch_codec.h) of these
+// entries. Replies come in request order.
 //
-//   read    PageOperation                    ->  HoldTime, `length` bytes, PageStatus
-//   write   PageOperation, `length` bytes    ->  HoldTime, PageStatus
+//   read    PageOperation                    ->  PageReply and payload, once or more
+//   write   PageOperation, `length` bytes    ->  PageReply
 //
-// The status comes last, so that the lender can stream a long read without pinning the page. Bytes that
-// the fence withholds are sent as zeros.
+// A long read is answered in parts, so that the lender pins no page. Bytes that the fence withholds are sent
+// as zeros, so a read without a lease measures the link. Every other payload byte belongs to a sealed record.
 #pragma once
 
 #include "transport/peer/wire.h"
@@ -20,12 +21,19 @@ struct PageOperation {
   Wire32 length;
 
   bool is_write() const { return write_sequence != 0; }
+  uint32_t get_payload_bytes() const { return is_write() ? length.value() : 0; }
 };
 
-// The microseconds from the request's arrival at the lender's machine to the start of the reply.
-using HoldTime = Wire32;
+// The status of a read's last part covers all parts.
+enum class PageStatus : uint8_t { kFenced, kOk, kPartial };
 
-inline constexpr char kPageStatusOk = 1;
-inline constexpr char kPageStatusFenced = 0;
+struct PageReply {
+  // The microseconds from the request's arrival at the lender's machine to the start of this reply.
+  Wire32 hold_time;
+  Wire32 length;
+  PageStatus status;
+
+  uint32_t get_payload_bytes() const { return length; }
+};
 
 }  // namespace memtide

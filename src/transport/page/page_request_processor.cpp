@@ -10,73 +10,86 @@ constexpr size_t kPrefetchDepth = 12;
 
 }  // namespace
 
-std::optional<size_t> PageRequestProcessor::process_requests(std::span<const char>& input,
-                                                             std::span<char> output, Duration hold_time) {
-  const size_t output_capacity = output.size();
-  while (!output.empty()) {
-    if (!has_request()) {
-      if (input.empty()) break;
-      if (header_bytes_ == 0) prefetch_reads(input);
-      read_header(input);
-      if (!has_request()) break;
-      if (!begin_request()) return std::nullopt;
+Result<std::span<const char>> PageRequestProcessor::process_requests(std::span<const char>& input,
+                                                                     std::span<char> buffer,
+                                                                     Duration hold_time) {
+  const auto hold_microseconds =
+      static_cast<uint32_t>(std::min<int64_t>(hold_time / std::chrono::microseconds(1), UINT32_MAX));
+  std::span<char> output = buffer.subspan(kMaxHeaderBytes);
+  reply_entries_.clear();
+  while (!output.empty() && reply_entries_.size() + sizeof(PageReply) <= kMaxBatchEntryBytes) {
+    if (!has_request_) {
+      const Result<bool> has_begun = begin_request(input);
+      if (!has_begun) return tl::unexpected(has_begun.error());
+      if (!*has_begun) break;
     }
-    if (!request_.is_write()) write_hold_time(hold_time, output);
-    transfer_bytes(input, output);
-    if (transferred_bytes_ < request_.length) break;
-    write_hold_time(hold_time, output);
-    if (output.empty()) break;
-    output.front() = finish_request();
-    output = output.subspan(1);
+    size_t payload_bytes = 0;
+    if (request_.is_write()) {
+      continue_write(input);
+      if (transferred_bytes_ < request_.length) break;
+    } else {
+      payload_bytes = continue_read(output);
+      output = output.subspan(payload_bytes);
+    }
+    reply_entries_ += get_frame_bytes(
+        PageReply{.hold_time = hold_microseconds,
+                  .length = static_cast<uint32_t>(payload_bytes),
+                  .status = transferred_bytes_ < request_.length ? PageStatus::kPartial : finish_request()});
   }
-  return output_capacity - output.size();
+  if (reply_entries_.empty()) return std::span<const char>();
+  char* const header = &buffer[kMaxHeaderBytes - get_batch_header_bytes(reply_entries_.size())];
+  encoder_.write_header(reply_entries_, header);
+  return std::span<const char>(header, output.data());
 }
 
-void PageRequestProcessor::read_header(std::span<const char>& input) {
-  const size_t byte_count = std::min(sizeof(request_) - header_bytes_, input.size());
-  std::memcpy(reinterpret_cast<char*>(&request_) + header_bytes_, input.data(), byte_count);
-  header_bytes_ += byte_count;
-  input = input.subspan(byte_count);
-}
-
-bool PageRequestProcessor::begin_request() {
-  if (uint64_t{request_.offset} + request_.length > fence_.get_page_bytes()) return false;
+Result<bool> PageRequestProcessor::begin_request(std::span<const char>& input) {
+  const Result<std::optional<PageOperation>> entry = reader_.take_entry(input);
+  if (!entry) return tl::unexpected(entry.error());
+  const std::optional<PageOperation>& request = *entry;
+  if (!request) return false;
+  request_ = *request;
+  if (uint64_t{request_.offset} + request_.length > fence_.get_page_bytes())
+    return make_error("a request's offset and length do not fit a page");
+  prefetch_reads();
+  has_request_ = true;
   transferred_bytes_ = 0;
-  hold_time_bytes_ = 0;
   is_permitted_ = !request_.is_write() || fence_.begin_write(get_capability(), request_.write_sequence,
                                                              request_.offset, request_.length);
   return true;
 }
 
-void PageRequestProcessor::transfer_bytes(std::span<const char>& input, std::span<char>& output) {
-  const uint32_t offset = request_.offset + transferred_bytes_;
-  const size_t byte_count = std::min<size_t>(request_.length - transferred_bytes_,
-                                             request_.is_write() ? input.size() : output.size());
-  if (byte_count == 0) return;
-  if (request_.is_write()) {
-    is_permitted_ = is_permitted_ && fence_.write_bytes(get_capability(), request_.write_sequence, offset,
-                                                        input.first(byte_count));
-    input = input.subspan(byte_count);
-  } else {
-    is_permitted_ = is_permitted_ && fence_.read_bytes(get_capability(), offset, output.first(byte_count));
-    if (!is_permitted_) std::memset(output.data(), 0, byte_count);
-    output = output.subspan(byte_count);
-  }
+void PageRequestProcessor::continue_write(std::span<const char>& input) {
+  const std::span<const char> bytes = reader_.take_payload(input);
+  if (bytes.empty()) return;
+  is_permitted_ = is_permitted_ &&
+                  fence_.write_bytes(get_capability(), request_.write_sequence, get_next_offset(), bytes);
+  transferred_bytes_ += static_cast<uint32_t>(bytes.size());
+}
+
+bool PageRequestProcessor::try_receive_payload(size_t max_bytes, PageFence::Receiver receive) {
+  size_t byte_count = 0;
+  is_permitted_ =
+      is_permitted_ &&
+      fence_.receive_bytes(get_capability(), request_.write_sequence, get_next_offset(),
+                           std::min(max_bytes, get_missing_bytes()),
+                           [&](std::span<char> destination) { return byte_count = receive(destination); });
+  reader_.skip_payload(byte_count);
   transferred_bytes_ += static_cast<uint32_t>(byte_count);
+  return is_permitted_;
 }
 
-// Writes what is missing of it, as far as `output` has space.
-void PageRequestProcessor::write_hold_time(Duration hold_time, std::span<char>& output) {
-  if (hold_time_bytes_ == 0)
-    hold_time_ =
-        static_cast<uint32_t>(std::min<int64_t>(hold_time / std::chrono::microseconds(1), UINT32_MAX));
-  const size_t byte_count = get_frame_bytes(hold_time_).copy(output.data(), output.size(), hold_time_bytes_);
-  hold_time_bytes_ += byte_count;
-  output = output.subspan(byte_count);
+size_t PageRequestProcessor::continue_read(std::span<char> output) {
+  const size_t byte_count = std::min<size_t>(request_.length - transferred_bytes_, output.size());
+  if (byte_count == 0) return 0;
+  is_permitted_ =
+      is_permitted_ && fence_.read_bytes(get_capability(), get_next_offset(), output.first(byte_count));
+  if (!is_permitted_) std::memset(output.data(), 0, byte_count);
+  transferred_bytes_ += static_cast<uint32_t>(byte_count);
+  return byte_count;
 }
 
-char PageRequestProcessor::finish_request() {
-  header_bytes_ = 0;
+PageStatus PageRequestProcessor::finish_request() {
+  has_request_ = false;
   if (request_.is_write()) {
     is_permitted_ = is_permitted_ && fence_.finish_write(get_capability(), request_.write_sequence,
                                                          request_.offset, request_.length);
@@ -87,18 +100,21 @@ char PageRequestProcessor::finish_request() {
     counters_.read_bytes += request_.length;
   }
   if (!is_permitted_) ++counters_.fenced_count;
-  return is_permitted_ ? kPageStatusOk : kPageStatusFenced;
+  return is_permitted_ ? PageStatus::kOk : PageStatus::kFenced;
 }
 
-// `input` starts with the request that is about to become the current one.
-void PageRequestProcessor::prefetch_reads(std::span<const char> input) {
-  const size_t request_count = std::min(input.size() / sizeof(PageOperation), kPrefetchDepth);
-  for (; prefetched_count_ < request_count; ++prefetched_count_) {
-    const auto request = load_frame<PageOperation>(input.subspan(prefetched_count_ * sizeof(PageOperation)));
-    if (request.is_write()) break;
-    fence_.prefetch_read(request.page, request.offset, request.length);
+void PageRequestProcessor::prefetch_reads() {
+  if (prefetched_count_ > 0) {
+    --prefetched_count_;
+  } else if (!request_.is_write()) {
+    fence_.prefetch_read(request_.page, request_.offset, request_.length);
   }
-  if (prefetched_count_ > 0) --prefetched_count_;
+  const std::string_view entries = reader_.get_later_entries();
+  const size_t request_count = std::min(entries.size() / sizeof(PageOperation), kPrefetchDepth);
+  for (; prefetched_count_ < request_count; ++prefetched_count_) {
+    const auto request = load_frame<PageOperation>(entries.substr(prefetched_count_ * sizeof(PageOperation)));
+    if (!request.is_write()) fence_.prefetch_read(request.page, request.offset, request.length);
+  }
 }
 
 }  // namespace memtide

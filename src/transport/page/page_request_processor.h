@@ -4,9 +4,11 @@
 
 #include <optional>
 #include <span>
+#include <string>
 #include <utility>
 
 #include "base/clock.h"
+#include "transport/page/batch_codec.h"
 #include "transport/page/page_fence.h"
 #include "transport/page/page_frames.h"
 
@@ -22,35 +24,50 @@ struct PageServerCounters {
 
 class PageRequestProcessor {
  public:
-  PageRequestProcessor(PageFence& fence, Incarnation borrower) : fence_(fence), borrower_(borrower) {}
+  // A reply buffer has more bytes than this. The rest takes the payloads.
+  static constexpr size_t kMaxHeaderBytes = get_batch_header_bytes(kMaxBatchEntryBytes);
 
-  // Consumes `input` until it is empty or `output` is full, and returns the number of reply bytes. Requests
-  // may be split anywhere. Returns nullopt for a request that no page could satisfy; the connection must
-  // then be closed. `hold_time` is how long `input` has been on this machine.
-  std::optional<size_t> process_requests(std::span<const char>& input, std::span<char> output,
-                                         Duration hold_time = {});
+  PageRequestProcessor(PageFence& fence, Incarnation borrower, const AesGcm::Key& request_key,
+                       const AesGcm::Key& reply_key)
+      : fence_(fence), borrower_(borrower), reader_(request_key), encoder_(reply_key) {}
+
+  // Consumes `input` until it is empty or a batch of replies is full, and returns that batch, which is in
+  // `buffer`. It is empty if no reply is due. Requests may be split anywhere. After an error the connection
+  // must be closed. `hold_time` is how long `input` has been on this machine.
+  Result<std::span<const char>> process_requests(std::span<const char>& input, std::span<char> buffer,
+                                                 Duration hold_time = {});
+
+  // Of the current or the previous request.
+  size_t get_latest_payload_bytes() const { return request_.get_payload_bytes(); }
+  // The payload bytes that the current write still needs.
+  size_t get_missing_bytes() const { return reader_.get_missing_bytes(); }
+  // Lets `receive` store the next `max_bytes` of them in the page itself, which saves a copy. Returns false,
+  // and does not call it, if the write is fenced. process_requests then discards the payload.
+  bool try_receive_payload(size_t max_bytes, PageFence::Receiver receive);
 
   // Returns the counts since the previous call.
   PageServerCounters take_counters() { return std::exchange(counters_, {}); }
 
  private:
-  bool has_request() const { return header_bytes_ == sizeof(request_); }
   PageCapability get_capability() const { return {borrower_, request_.page, request_.generation}; }
+  uint32_t get_next_offset() const { return request_.offset + transferred_bytes_; }
 
-  void read_header(std::span<const char>& input);
-  bool begin_request();
-  void transfer_bytes(std::span<const char>& input, std::span<char>& output);
-  void write_hold_time(Duration hold_time, std::span<char>& output);
-  char finish_request();
-  void prefetch_reads(std::span<const char> input);
+  // Returns false if `input` has no further request.
+  Result<bool> begin_request(std::span<const char>& input);
+  void continue_write(std::span<const char>& input);
+  // Returns the number of bytes written to `output`.
+  size_t continue_read(std::span<char> output);
+  PageStatus finish_request();
+  void prefetch_reads();
 
   PageFence& fence_;
   const Incarnation borrower_;
+  BatchReader<PageOperation> reader_;
+  BatchHeaderEncoder encoder_;
+  std::string reply_entries_;
   PageOperation request_{};
-  size_t header_bytes_ = 0;
+  bool has_request_ = false;
   uint32_t transferred_bytes_ = 0;
-  HoldTime hold_time_ = 0;
-  size_t hold_time_bytes_ = 0;  // Written to the output.
   bool is_permitted_ = false;
   size_t prefetched_count_ = 0;  // Of the requests after the current one.
   PageServerCounters counters_;

@@ -1,11 +1,27 @@
 #include "transport/page/page_server.h"
 
 #include "base/log.h"
+#include "transport/page/page_receiver.h"
 
 namespace memtide {
 namespace {
 
-constexpr size_t kReplyBufferBytes = 128 * kKiB;
+constexpr size_t kReplyBufferBytes = PageRequestProcessor::kMaxHeaderBytes + (256 * kKiB);
+// Bounds the time for which a receive holds the lock of its page.
+constexpr size_t kMaxDirectBytes = 256 * kKiB;
+
+std::optional<ReceivedBytes> receive_requests(TcpSocket& socket, PageRequestProcessor& processor) {
+  // Consecutive chunks have similar sizes.
+  const bool expects_long_payload = processor.get_latest_payload_bytes() >= kMinDirectPayloadBytes;
+  std::optional<ReceivedBytes> received;
+  const auto receive_payload = [&](std::span<char> destination) {
+    received = receive_page_bytes(socket, destination, expects_long_payload);
+    return received ? received->direct_bytes : 0;
+  };
+  if (processor.get_missing_bytes() > 0 && processor.try_receive_payload(kMaxDirectBytes, receive_payload))
+    return received;
+  return receive_page_bytes(socket, {}, processor.get_missing_bytes() == 0 && expects_long_payload);
+}
 
 }  // namespace
 
@@ -52,40 +68,39 @@ asio::awaitable<void> PageServer::serve_connection(std::shared_ptr<TcpSocket> sh
   TcpSocket& socket = *shared_socket;
   enable_arrival_times(socket);
   // Shared by the thread's connections, so an idle one holds no buffer. Not valid across a suspension.
-  static thread_local std::vector<char> replies(kReplyBufferBytes);
-  PageRequestProcessor processor(fence_, session.peer_incarnation);
-  while (true) {
-    const auto [wait_error] = co_await socket.async_wait(TcpSocket::wait_read, kAwait);
-    TimePoint arrival_time;
-    const std::optional<std::string_view> requests =
-        wait_error ? std::nullopt : receive_plaintext(socket, *session.tls, &arrival_time);
-    if (!requests) co_return;
+  static thread_local std::vector<char> buffer(kReplyBufferBytes);
+  PageRequestProcessor processor(fence_, session.peer_incarnation, session.tls->export_receiving_key(),
+                                 session.tls->export_sending_key());
+  for (int receive_count = kMaxReceivesPerTurn;;) {
+    if (receive_count == kMaxReceivesPerTurn) {
+      const auto [wait_error] = co_await socket.async_wait(TcpSocket::wait_read, kAwait);
+      if (wait_error) co_return;
+      receive_count = 0;
+    }
+    const std::optional<ReceivedBytes> received = receive_requests(socket, processor);
+    if (!received) co_return;
+    receive_count = received->has_more ? receive_count + 1 : kMaxReceivesPerTurn;
 
-    std::span<const char> input = *requests;
+    std::span<const char> input = received->buffered;
     std::vector<char> saved_input;
-    for (bool has_more_replies = true; has_more_replies || !input.empty();) {
-      const std::optional<size_t> reply_bytes =
-          processor.process_requests(input, replies, Clock::now() - arrival_time);
-      if (!reply_bytes) {
+    while (received->get_total_bytes() > 0) {
+      const Result<std::span<const char>> replies =
+          processor.process_requests(input, buffer, Clock::now() - received->arrival_time);
+      if (!replies) {
         log_event(LogLevel::kWarning, "page_connection_failed", "peer={:?} error={:?}",
-                  format_remote_endpoint(socket), "a request's offset and length do not fit a page");
+                  format_remote_endpoint(socket), replies.error());
         co_return;
       }
-      has_more_replies = *reply_bytes == replies.size();
-      if (*reply_bytes > 0) {
-        add_counters(processor.take_counters());
-        const Result<std::string_view> encrypted = session.tls->encrypt({replies.data(), *reply_bytes});
-        if (!encrypted) co_return;
-        const std::span<const char> records = *encrypted;
-        const std::optional<size_t> sent_bytes = send_available(socket, records);
-        if (!sent_bytes) co_return;
-        if (const std::span<const char> unsent = records.subspan(*sent_bytes); !unsent.empty()) {
-          const std::vector<char> saved_records(unsent.begin(), unsent.end());
-          input = saved_input = std::vector<char>(input.begin(), input.end());
-          const auto [error, byte_count] =
-              co_await asio::async_write(socket, asio::buffer(saved_records), kAwait);
-          if (error) co_return;
-        }
+      if (replies->empty()) break;
+      add_counters(processor.take_counters());
+      const std::optional<size_t> sent_bytes = send_available(socket, *replies);
+      if (!sent_bytes) co_return;
+      if (const std::span<const char> unsent = replies->subspan(*sent_bytes); !unsent.empty()) {
+        const std::vector<char> saved_replies(unsent.begin(), unsent.end());
+        input = saved_input = std::vector<char>(input.begin(), input.end());
+        const auto [error, byte_count] =
+            co_await asio::async_write(socket, asio::buffer(saved_replies), kAwait);
+        if (error) co_return;
       }
     }
   }

@@ -13,4 +13,4 @@ memtide_add_library(peer
     peer_listener.cpp
     redundant_connect.cpp
     tls_stream.cpp
-  DEPENDS memtide_base absl::flat_hash_map Boost::headers OpenSSL::SSL)
+  DEPENDS memtide_base memtide_crypto absl::flat_hash_map Boost::headers OpenSSL::SSL)

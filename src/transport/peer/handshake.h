@@ -4,6 +4,7 @@
 //   server -> client   Welcome   versions, page size, incarnation
 //
 // Both sides then apply check_compatible to the two. Their layouts are the same in every protocol version.
+// A control connection stays inside TLS. The other channels continue with batches (page/batch_codec.h).
 #pragma once
 
 #include "base/result.h"

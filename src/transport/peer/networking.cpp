@@ -101,20 +101,26 @@ void enable_arrival_times(TcpSocket& socket) {
   setsockopt(socket.native_handle(), SOL_SOCKET, SO_TIMESTAMPNS, &is_enabled, sizeof(is_enabled));
 }
 
-std::optional<size_t> receive_available(TcpSocket& socket, std::span<char> buffer, TimePoint* arrival_time) {
-  iovec part{buffer.data(), buffer.size()};
+std::optional<size_t> receive_available(TcpSocket& socket, std::span<char> buffer, TimePoint* arrival_time,
+                                        std::span<char> second_buffer) {
+  std::array parts{iovec{buffer.data(), buffer.size()}, iovec{second_buffer.data(), second_buffer.size()}};
   alignas(cmsghdr) std::array<char, CMSG_SPACE(sizeof(timespec))> control{};
-  msghdr message{
-      .msg_iov = &part, .msg_iovlen = 1, .msg_control = control.data(), .msg_controllen = control.size()};
+  msghdr message{.msg_iov = parts.data(),
+                 .msg_iovlen = parts.size(),
+                 .msg_control = control.data(),
+                 .msg_controllen = control.size()};
   const std::optional<size_t> byte_count =
       to_transferred_bytes(recvmsg(socket.native_handle(), &message, MSG_DONTWAIT));
   if (arrival_time != nullptr && byte_count > 0) *arrival_time = get_arrival_time(message);
   return byte_count;
 }
 
-std::optional<size_t> send_available(TcpSocket& socket, std::span<const char> bytes) {
-  return to_transferred_bytes(
-      send(socket.native_handle(), bytes.data(), bytes.size(), MSG_DONTWAIT | MSG_NOSIGNAL));
+std::optional<size_t> send_available(TcpSocket& socket, std::span<const char> bytes,
+                                     std::span<const char> later_bytes) {
+  std::array parts{iovec{const_cast<char*>(bytes.data()), bytes.size()},
+                   iovec{const_cast<char*>(later_bytes.data()), later_bytes.size()}};
+  const msghdr message{.msg_iov = parts.data(), .msg_iovlen = parts.size()};
+  return to_transferred_bytes(sendmsg(socket.native_handle(), &message, MSG_DONTWAIT | MSG_NOSIGNAL));
 }
 
 std::string format_remote_endpoint(const TcpSocket& socket) {

@@ -61,11 +61,14 @@ void enable_arrival_times(TcpSocket& socket);
 
 // Receives without waiting. Returns 0 if nothing has arrived, and nullopt if the connection has ended. Sets
 // `arrival_time` to that of the last byte, or to the current time if the kernel has no record of it.
+// `second_buffer` takes what exceeds `buffer`.
 std::optional<size_t> receive_available(TcpSocket& socket, std::span<char> buffer,
-                                        TimePoint* arrival_time = nullptr);
+                                        TimePoint* arrival_time = nullptr,
+                                        std::span<char> second_buffer = {});
 // Sends without waiting. Returns the number of bytes sent, or nullopt if the
 // connection has ended.
-std::optional<size_t> send_available(TcpSocket& socket, std::span<const char> bytes);
+std::optional<size_t> send_available(TcpSocket& socket, std::span<const char> bytes,
+                                     std::span<const char> later_bytes = {});
 
 template <typename Endpoint>
 std::string format_endpoint(const Endpoint& endpoint) {

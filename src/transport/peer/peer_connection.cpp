@@ -174,10 +174,9 @@ asio::awaitable<std::optional<PeerSession>> PeerConnector::accept_peer(
   co_return PeerSession{hello->channel, hello->client.incarnation, tls};
 }
 
-std::optional<std::string_view> receive_plaintext(TcpSocket& socket, TlsStream& tls,
-                                                  TimePoint* arrival_time) {
+std::optional<std::string_view> receive_plaintext(TcpSocket& socket, TlsStream& tls) {
   static thread_local std::vector<char> ciphertext(kMaxReceiveBytes);
-  const std::optional<size_t> byte_count = receive_available(socket, ciphertext, arrival_time);
+  const std::optional<size_t> byte_count = receive_available(socket, ciphertext);
   if (!byte_count) return std::nullopt;
   if (*byte_count == 0) return std::string_view();
   const Result<std::string_view> plaintext = tls.decrypt({ciphertext.data(), *byte_count});

@@ -13,7 +13,7 @@ namespace memtide {
 
 // Bounds connecting and the handshake. A new attempt then starts without TCP's backoff.
 inline constexpr Duration kConnectTimeout = std::chrono::seconds(2);
-// The most that one call of receive_plaintext takes from the socket.
+// The most that one call takes from a socket into a buffer of the thread.
 inline constexpr size_t kMaxReceiveBytes = 128 * kKiB;
 
 // The result of a successful handshake.
@@ -50,7 +50,6 @@ class PeerConnector {
 };
 
 // Like receive_available, but returns what TlsStream::decrypt does. Logs a record that fails verification.
-std::optional<std::string_view> receive_plaintext(TcpSocket& socket, TlsStream& tls,
-                                                  TimePoint* arrival_time = nullptr);
+std::optional<std::string_view> receive_plaintext(TcpSocket& socket, TlsStream& tls);
 
 }  // namespace memtide

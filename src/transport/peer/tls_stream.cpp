@@ -168,22 +168,31 @@ Result<std::string_view> TlsStream::decrypt(std::string_view ciphertext) {
   return make_error("TLS: {}", reason != nullptr ? reason : "the peer has closed the connection");
 }
 
-Result<std::string_view> TlsStream::encrypt(std::string_view plaintext, std::string_view payload) {
+Result<std::string_view> TlsStream::encrypt(std::string_view plaintext) {
   static thread_local std::string ciphertext;
   ciphertext.clear();
   output_ = &ciphertext;
-  bool has_succeeded = true;
-  for (const std::string_view part : {plaintext, payload}) {
-    if (part.empty() || !has_succeeded) continue;
-    record_count_ += 1 + (part.size() / kMaxRecordBytes);
-    if (record_count_ > kMaxRecordsPerKey && SSL_key_update(connection_, SSL_KEY_UPDATE_NOT_REQUESTED) == 1)
-      record_count_ = 0;
-    size_t byte_count = 0;
-    has_succeeded = SSL_write_ex(connection_, part.data(), part.size(), &byte_count) == 1;
-  }
+  record_count_ += 1 + (plaintext.size() / kMaxRecordBytes);
+  if (record_count_ > kMaxRecordsPerKey && SSL_key_update(connection_, SSL_KEY_UPDATE_NOT_REQUESTED) == 1)
+    record_count_ = 0;
+  size_t byte_count = 0;
+  const bool has_succeeded = SSL_write_ex(connection_, plaintext.data(), plaintext.size(), &byte_count) == 1;
   output_ = &handshake_output_;
   if (!has_succeeded) return make_error("TLS: cannot encrypt a record");
   return std::string_view(ciphertext);
+}
+
+AesGcm::Key TlsStream::export_sending_key() const { return export_key(SSL_is_server(connection_) == 1); }
+
+AesGcm::Key TlsStream::export_receiving_key() const { return export_key(SSL_is_server(connection_) == 0); }
+
+AesGcm::Key TlsStream::export_key(bool is_from_server) const {
+  const std::string_view label = is_from_server ? "EXPORTER-memtide-server" : "EXPORTER-memtide-client";
+  AesGcm::Key key{};
+  require_success(SSL_export_keying_material(connection_, key.data(), key.size(), label.data(), label.size(),
+                                             nullptr, 0, 0) == 1,
+                  "export a key");
+  return key;
 }
 
 }  // namespace memtide

@@ -12,6 +12,7 @@
 #include <utility>
 
 #include "base/result.h"
+#include "crypto/aes_gcm.h"
 #include "transport/peer/cluster_keys.h"
 
 namespace memtide {
@@ -32,9 +33,11 @@ class TlsStream {
   Result<std::string_view> decrypt(std::string_view ciphertext);
   // What the handshake, or an alert, needs sent after a call of decrypt.
   std::string take_handshake_output() { return std::exchange(handshake_output_, {}); }
-  // Requires is_established(). Encrypts `plaintext` and then `payload`. After an error the connection must be
-  // closed.
-  Result<std::string_view> encrypt(std::string_view plaintext, std::string_view payload = {});
+  // These require is_established(). After an error the connection must be closed.
+  Result<std::string_view> encrypt(std::string_view plaintext);
+  // For a protocol that leaves TLS after the handshake. The peer's receiving key is this side's sending key.
+  AesGcm::Key export_sending_key() const;
+  AesGcm::Key export_receiving_key() const;
 
   bool is_established() const;
   // The key that the handshake has proved.
@@ -46,6 +49,7 @@ class TlsStream {
   struct Callbacks;
 
   void create_connection();
+  AesGcm::Key export_key(bool is_from_server) const;
   Result<std::string_view> receive_client_hello(std::string_view ciphertext);
 
   SSL* connection_ = nullptr;  // On the accepting side, null until the first record is complete.

@@ -19,8 +19,8 @@ inline constexpr uint32_t kPeerMagic = 0x6469746d;  // "mtid"
 
 // The versions of the peer protocol that a build speaks. Two peers use the highest one that both have.
 struct VersionRange {
-  uint16_t min = 3;
-  uint16_t max = 3;
+  uint16_t min = 4;
+  uint16_t max = 4;
 };
 
 // Why a server refuses a datagram. Values are on the wire.

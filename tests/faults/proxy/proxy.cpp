@@ -8,13 +8,14 @@
 #include <thread>
 
 #include "tools/history/value_codec.h"
+#include "transport/page/batch_codec.h"
+#include "transport/page/page_frames.h"
 #include "transport/peer/handshake.h"
 
 namespace memtide::fault_proxy {
 namespace {
 
 constexpr size_t kBufferBytes = 256 * kKiB;
-constexpr size_t kMaxHandshakeBytes = 256;
 
 sockaddr_in make_loopback_address(uint16_t port) {
   return {.sin_family = AF_INET, .sin_port = htons(port), .sin_addr = {htonl(INADDR_LOOPBACK)}};
@@ -39,19 +40,13 @@ void prepare_reset(const Socket& socket) {
   shutdown(socket.get_descriptor(), SHUT_RD);
 }
 
-// Flips bits in page contents and not in frames, which have zeros and small status bytes where ciphertext
-// rarely has. Returns the count of flipped bits.
+// Flips a bit in each 64 bytes with `probability`. Returns the count of flipped bits.
 uint64_t corrupt_values(std::span<char> bytes, double probability, std::minstd_rand& random) {
   constexpr size_t kWindowBytes = 64;
-  constexpr uint8_t kMaxStatusByte = 8;
   uint64_t count = 0;
-  for (; bytes.size() >= kWindowBytes; bytes = bytes.subspan(kWindowBytes)) {
-    const std::span<char> window = bytes.first(kWindowBytes);
-    char& byte = window[(kWindowBytes / 2) - 4 + (random() % 8)];
-    if (!std::bernoulli_distribution(probability)(random) || std::ranges::count(window, 0) > 0 ||
-        static_cast<uint8_t>(byte) <= kMaxStatusByte) {
-      continue;
-    }
+  for (; probability > 0 && bytes.size() >= kWindowBytes; bytes = bytes.subspan(kWindowBytes)) {
+    if (!std::bernoulli_distribution(probability)(random)) continue;
+    char& byte = bytes[random() % kWindowBytes];
     byte = static_cast<char>(byte ^ (1 << (random() % 8)));
     ++count;
   }
@@ -160,25 +155,62 @@ void Proxy::serve_connection(Socket client_socket, int server_index) {
   forward_stream(*connection, /*is_toward_server=*/true, first_frame);
 }
 
+std::optional<LinkFault> Proxy::wait_for_link(const Connection& connection, bool is_toward_server,
+                                              std::string_view buffer) {
+  Link link{links_.find_server(connection.client_incarnation), connection.server_index};
+  if (!is_toward_server) std::swap(link.source, link.destination);
+  const LinkFault fault = links_.wait_until_unblocked(link);
+  if (connection.is_reset) return std::nullopt;
+  std::this_thread::sleep_for(fault.delay);
+  if (buffer.find(history::kChunkMarker) != std::string::npos) ++cleartext_count_;
+  return fault;
+}
+
 // `buffer` has been received already.
 void Proxy::forward_stream(Connection& connection, bool is_toward_server, std::string buffer) {
   TlsSocket& input = is_toward_server ? *connection.client : *connection.server;
   TlsSocket& output = is_toward_server ? *connection.server : *connection.client;
-  std::minstd_rand random(static_cast<uint32_t>(connection.client_incarnation));
-  for (size_t forwarded_bytes = 0;; buffer.clear()) {
+  for (;; buffer.clear()) {
     if (buffer.empty()) buffer = input.receive_some();
-    Link link{links_.find_server(connection.client_incarnation), connection.server_index};
-    if (!is_toward_server) std::swap(link.source, link.destination);
-    const LinkFault fault = links_.wait_until_unblocked(link);
-    if (connection.is_reset) return;
-    std::this_thread::sleep_for(fault.delay);
-    if (buffer.find(history::kChunkMarker) != std::string::npos) ++cleartext_count_;
-    if (fault.corruption_probability > 0 && connection.carries_pages &&
-        forwarded_bytes > kMaxHandshakeBytes) {
-      corrupted_value_count_ += corrupt_values(buffer, fault.corruption_probability, random);
-    }
+    if (!wait_for_link(connection, is_toward_server, buffer)) return;
     if (buffer.empty() || !output.send_all(buffer)) break;
-    forwarded_bytes += buffer.size();
+    if (!connection.carries_pages) continue;
+    // That was the Hello or the Welcome.
+    return is_toward_server ? forward_batches<PageOperation>(connection, true)
+                            : forward_batches<PageReply>(connection, false);
+  }
+  shutdown(output.get_socket().get_descriptor(), SHUT_RDWR);
+}
+
+// Each entry leaves in a batch of its own. Only payloads are corrupted.
+template <typename Entry>
+void Proxy::forward_batches(Connection& connection, bool is_toward_server) {
+  TlsSocket& input = is_toward_server ? *connection.client : *connection.server;
+  TlsSocket& output = is_toward_server ? *connection.server : *connection.client;
+  BatchReader<Entry> reader(input.export_key(&TlsStream::export_receiving_key));
+  BatchHeaderEncoder encoder(output.export_key(&TlsStream::export_sending_key));
+  std::minstd_rand random(static_cast<uint32_t>(connection.client_incarnation));
+  std::vector<char> buffer(kBufferBytes);
+  for (bool is_open = true; is_open;) {
+    std::span<const char> bytes(buffer.data(), input.get_socket().receive_some(buffer));
+    const std::optional<LinkFault> fault =
+        wait_for_link(connection, is_toward_server, {bytes.data(), bytes.size()});
+    if (!fault) return;
+    is_open = !bytes.empty();
+    std::string batches;
+    while (is_open) {
+      const std::span<const char> payload = reader.take_payload(bytes);
+      batches.append(payload.begin(), payload.end());
+      corrupted_value_count_ +=
+          corrupt_values(std::span(batches).last(payload.size()), fault->corruption_probability, random);
+      if (reader.get_missing_bytes() > 0) break;
+      const Result<std::optional<Entry>> result = reader.take_entry(bytes);
+      is_open = result.has_value();
+      const std::optional<Entry> entry = result.value_or(std::nullopt);
+      if (!entry) break;
+      encoder.append_header(get_frame_bytes(*entry), batches);
+    }
+    is_open = is_open && output.get_socket().send_all(batches);
   }
   shutdown(output.get_socket().get_descriptor(), SHUT_RDWR);
 }

@@ -1,0 +1,28 @@
+#include "transport/page/page_receiver.h"
+
+#include <vector>
+
+#include "transport/peer/peer_connection.h"
+
+namespace memtide {
+namespace {
+
+constexpr size_t kShortBufferBytes = 4 * kKiB;
+
+}  // namespace
+
+std::optional<ReceivedBytes> receive_page_bytes(TcpSocket& socket, std::span<char> destination,
+                                                bool expects_long_payload) {
+  static thread_local std::vector<char> storage(kMaxReceiveBytes);
+  const std::span<char> buffer(storage.data(), expects_long_payload ? kShortBufferBytes : storage.size());
+  ReceivedBytes received;
+  const std::optional<size_t> byte_count =
+      receive_available(socket, destination, &received.arrival_time, buffer);
+  if (!byte_count) return std::nullopt;
+  received.direct_bytes = std::min(*byte_count, destination.size());
+  received.buffered = buffer.first(*byte_count - received.direct_bytes);
+  received.has_more = received.buffered.size() == buffer.size();
+  return received;
+}
+
+}  // namespace memtide
