@@ -258,13 +258,17 @@ TEST_F(WriterWaitTest, LocalEvictionDoesNotCopyTheSameSurvivorsAgain) {
 }
 
 // Overwrites skewed keys. Maintenance runs only while the writer is blocked, and each step takes 1 ms.
-void overwrite_with_busy_cleaner(CacheHarness& harness, uint32_t key_count) {
+void overwrite_with_busy_cleaner(CacheHarness& harness, uint32_t key_count, int gets_per_set = 0) {
   Connection connection(harness, 0);
   std::mt19937 random(1);
   for (uint32_t count = 0; count < 20'000; ++count) {
-    connection.queue_set(count < 1800 ? count : draw_skewed_index(random, key_count));
-    while (!connection.try_execute_request()) {
-      harness.serve_blocked_client();
+    connection.queue_set(count < 1800 || gets_per_set > 0 ? count : draw_skewed_index(random, key_count));
+    for (int get = 0; get < gets_per_set; ++get)
+      connection.queue_get(count - std::min<uint32_t>(count, random() % 4000));
+    while (connection.has_request()) {
+      if (connection.try_execute_request()) continue;
+      harness.run_maintenance_step();
+      harness.get_network().deliver_transfer();
       harness.advance_time(milliseconds(1));
     }
   }
@@ -276,10 +280,22 @@ TEST(CleanerBudgetTest, ABusyCleanerEvictsNothingThatFits) {
   EXPECT_EQ(harness.get_counter(Counter::kEvictedItems), 0);
 }
 
+TEST(CleanerBudgetTest, ABusyCleanerEvictsNothingThatFitsBothTiers) {
+  CacheHarness harness({.page_bytes = 64 * kKiB, .local_pages = 32, .remote_pages = 8});
+  overwrite_with_busy_cleaner(harness, 2300);
+  EXPECT_EQ(harness.get_counter(Counter::kEvictedItems), 0);
+}
+
 TEST(CleanerBudgetTest, ABusyCleanerOfAnEvictingTenantCopiesLittle) {
   CacheHarness harness({.page_bytes = 64 * kKiB, .local_pages = 32});
   overwrite_with_busy_cleaner(harness, 20'000);
   EXPECT_LT(get_copy_ratio(harness), 1);
+}
+
+TEST(CleanerBudgetTest, ABusyCleanerOfAnEvictingTenantDropsSurvivors) {
+  CacheHarness harness({.page_bytes = 64 * kKiB, .local_pages = 32});
+  overwrite_with_busy_cleaner(harness, 0, /*gets_per_set=*/20);
+  EXPECT_LT(get_copy_ratio(harness), 2);
 }
 
 TEST(CleanerBudgetTest, ABusyCleanerDemotesInsteadOfCompacting) {

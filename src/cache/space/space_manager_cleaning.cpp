@@ -409,7 +409,9 @@ double SpaceManager::get_garbage_share(const Segment& segment, UnixSeconds now) 
 // Also returns a segment that is due for its expiry scan, unless a writer has waited long for such scans.
 Segment* SpaceManager::find_local_garbage(const SpaceStatus& status) {
   // Demotion loses no item, so a busy cleaner prefers it to a compaction that frees little.
-  const bool can_demote_now = status.can_await_uploads() && status.remote_surplus > 0;
+  const bool can_demote_now =
+      status.can_await_uploads() &&
+      status.remote_surplus - status.remote.releasing_slot_count >= status.remote_reserve_count;
   const double min_share =
       std::max(kMinLocalGarbageShare,
                can_demote_now ? get_cpu_pressure() * kMaxRequiredYield : get_min_yield(/*is_remote=*/false));
