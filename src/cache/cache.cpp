@@ -74,8 +74,6 @@ void Cache::add_waiter(std::function<void()> callback) { waiters_->add_waiter(st
 
 uint64_t Cache::hash_key(std::string_view key) const { return store_->hash_key(key); }
 
-void Cache::wake_waiters() { waiters_->notify_waiters(); }
-
 bool Cache::has_stalled_writer() const { return space_->get_wait_queue().has_parked_writer(); }
 
 uint32_t Cache::get_page_limit() const { return space_->get_page_limit(); }

@@ -66,8 +66,6 @@ class Cache {
   // Call after Status::kWouldBlock. `callback` is called once, on any thread and possibly at once, when a
   // retry may succeed or must fail.
   void add_waiter(std::function<void()> callback);
-  // Calls all callbacks of add_waiter now.
-  void wake_waiters();
   // True while a write waits for run_maintenance to free space.
   bool has_stalled_writer() const;
 

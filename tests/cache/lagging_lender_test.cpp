@@ -12,10 +12,11 @@ namespace {
 
 using std::chrono::milliseconds;
 
-// Runs maintenance only while the set is blocked. The network then ends one transfer in each `interval`.
-// Returns the set's duration.
+// Runs maintenance only while the set is blocked, with a link of `bytes_per_second`. Returns the set's
+// duration.
 Duration store_over_slow_link(CacheHarness& harness, AccessState& state, uint32_t index, size_t value_bytes,
-                              milliseconds interval) {
+                              double bytes_per_second) {
+  harness.get_network().set_link({.bytes_per_second = bytes_per_second});
   constexpr int kMaxStepCount = 100'000;
   const std::string key = make_key(index);
   const std::string value = make_value(index, value_bytes);
@@ -27,10 +28,7 @@ Duration store_over_slow_link(CacheHarness& harness, AccessState& state, uint32_
       access.prepare_operations({&operation, 1});
       if (access.execute_operation(operation).status == Status::kOk) return harness.get_time() - start_time;
     }
-    if (harness.run_maintenance_step() || !harness.get_cache().has_stalled_writer()) continue;
-    harness.advance_time(milliseconds(1));
-    if (harness.get_time().time_since_epoch() % interval == Duration())
-      harness.get_network().deliver_transfer();
+    harness.serve_blocked_client();
   }
   ADD_FAILURE() << "set " << index << " is still blocked after " << kMaxStepCount << " steps";
   return Duration::max();
@@ -45,7 +43,7 @@ TEST(LaggingLenderTest, AWriterWaitsForASlowLinkAndLosesNothingThatFits) {
   CacheHarness harness({.local_pages = 64, .remote_pages = 256});
   set_lagging(harness);
   for (uint32_t index = 0; index < 3000; ++index)
-    ASSERT_LE(store_over_slow_link(harness, connection, index, 900, milliseconds(25)), milliseconds(200));
+    ASSERT_LE(store_over_slow_link(harness, connection, index, 900, 164'000), milliseconds(200));
   TestClient client(harness);
   EXPECT_EQ(count_hits(client, 0, 3000, 900), 3000);
 }
@@ -57,7 +55,7 @@ TEST(LaggingLenderTest, NoWriterOfAFullTenantWaitsForATransfer) {
   store_range(client, 0, 3000, 900);
   set_lagging(harness);
   for (uint32_t index = 3000; index < 6000; ++index)
-    ASSERT_EQ(store_over_slow_link(harness, connection, index, 900, milliseconds(60)), Duration());
+    ASSERT_EQ(store_over_slow_link(harness, connection, index, 900, 68'000), Duration());
 }
 
 TEST(LaggingLenderTest, TheRefillsOfAFullTenantAreNotHeldToThePaceOfTheTransfers) {
@@ -68,7 +66,7 @@ TEST(LaggingLenderTest, TheRefillsOfAFullTenantAreNotHeldToThePaceOfTheTransfers
   Duration total_wait{};
   for (uint32_t index = 3000; index < 6000; ++index) {
     ASSERT_EQ(count_hits(client, index, 1, 900), 0);
-    total_wait += store_over_slow_link(harness, connection, index, 900, milliseconds(5));
+    total_wait += store_over_slow_link(harness, connection, index, 900, 819'000);
   }
   EXPECT_LT(total_wait, milliseconds(200));
 }
@@ -78,7 +76,7 @@ TEST(LaggingLenderTest, TheWaitsForTheSlotsOfOneValueAddUp) {
   CacheHarness harness({.page_bytes = 64 * kKiB, .local_pages = 32, .remote_pages = 256});
   set_lagging(harness);
   for (uint32_t index = 0; index < 30; ++index)
-    ASSERT_LE(store_over_slow_link(harness, connection, index, 200'000, milliseconds(40)), milliseconds(210));
+    ASSERT_LE(store_over_slow_link(harness, connection, index, 200'000, 205'000), milliseconds(210));
 }
 
 // A connection that stores new keys, one at a time.
@@ -101,8 +99,8 @@ struct Writer {
   AccessState state;
 };
 
-// The writers always retry in the same order, so the first one could take every slot. The network ends one
-// transfer in each 10 ms. Returns the longest wait of a set, finished or not.
+// The writers always retry in the same order, so the first one could take every slot. The link carries a
+// segment in 10 ms. Returns the longest wait of a set, finished or not.
 Duration run_writers(
     CacheHarness& harness, uint32_t writer_count, size_t value_bytes, milliseconds duration,
     const std::function<void()>& before_step = [] {}) {
@@ -114,6 +112,7 @@ Duration run_writers(
       while (!writer.try_store(harness)) harness.serve_blocked_client();
     }
   }
+  harness.get_network().set_link({.bytes_per_second = 410'000});
   Duration longest_wait{};
   for (const TimePoint end_time = harness.get_time() + duration; harness.get_time() < end_time;) {
     before_step();
@@ -122,10 +121,7 @@ Duration run_writers(
       longest_wait = std::max(longest_wait, harness.get_time() - writer.start_time);
       while (writer.try_store(harness)) has_stored = true;
     }
-    if (harness.run_maintenance_step() || has_stored || !harness.get_cache().has_stalled_writer()) continue;
-    harness.advance_time(milliseconds(1));
-    if (harness.get_time().time_since_epoch() % milliseconds(10) == Duration())
-      harness.get_network().deliver_transfer();
+    if (!has_stored) harness.serve_blocked_client();
   }
   return longest_wait;
 }
@@ -167,7 +163,7 @@ TEST(LaggingLenderTest, AWaitForMaxBandwidthEvictsNothingWhilePagesAreReleased) 
   for (const Incarnation lender : {1, 2}) harness.get_lender(lender).set_throttled_until(TimePoint::max());
   harness.get_cache().release_remote_pages(1, 256);
   for (uint32_t index = 4000; index < 4020; ++index)
-    store_over_slow_link(harness, connection, index, 60'000, milliseconds(10));
+    store_over_slow_link(harness, connection, index, 60'000, 410'000);
   EXPECT_GT(harness.get_time(), TimePoint(milliseconds(1000)));
   EXPECT_EQ(harness.get_counter(Counter::kEvictedItems), 0);
 }
@@ -240,7 +236,7 @@ TEST(LaggingLenderTest, AnAbandonedWriteBlocksNoOther) {
   harness.lease_pages(1, 512);
   EXPECT_GT(run_writers(harness, 32, 6000, milliseconds(1000)), milliseconds(200));
   for (uint32_t index = 100'000'000; index < 100'000'100; ++index)
-    ASSERT_LE(store_over_slow_link(harness, connection, index, 900, milliseconds(1)), milliseconds(50));
+    ASSERT_LE(store_over_slow_link(harness, connection, index, 900, 4e6), milliseconds(50));
   EXPECT_EQ(harness.get_counter(Counter::kEvictedItems), 0);
 }
 
@@ -248,6 +244,7 @@ TEST(LaggingLenderTest, AnAbandonedWriteBlocksNoOther) {
 TEST(LaggingLenderTest, AnUploadThatHasNotBegunKeepsItsPriority) {
   CacheHarness harness({.local_pages = 64});
   harness.lease_pages(1, 512);
+  harness.get_network().set_link({.bytes_per_second = 410'000});
   Writer other{.value = std::string(6000, 'v')};
   AccessState state;
   const auto try_begin_upload = [&] {
@@ -261,10 +258,7 @@ TEST(LaggingLenderTest, AnUploadThatHasNotBegunKeepsItsPriority) {
     while (other.try_store(harness)) {
     }
     if (harness.get_time() > TimePoint() && try_begin_upload()) return;
-    if (harness.run_maintenance_step() || !harness.get_cache().has_stalled_writer()) continue;
-    harness.advance_time(milliseconds(1));
-    if (harness.get_time().time_since_epoch() % milliseconds(10) == Duration())
-      harness.get_network().deliver_transfer();
+    harness.serve_blocked_client();
   }
   ADD_FAILURE() << "the upload got no slot in 200 ms";
 }
@@ -290,14 +284,17 @@ TEST(LaggingLenderTest, ATenantThatWasFullWaitsForItsNewPages) {
       TestClient client(harness);
       for (uint32_t index = first; index < first + count; ++index) {
         ASSERT_EQ(count_hits(client, index + 1'000'000, 1, 900), 0);
-        store_over_slow_link(harness, connection, index, 900, milliseconds(5));
+        store_over_slow_link(harness, connection, index, 900, 819'000);
       }
     };
     TestClient client(harness);
     store_range(client, 0, 3000, 900);
     refill_range(3000, 500);
     harness.lease_pages(1, 256);
-    harness.finish_maintenance();
+    while (harness.get_network().has_transfer()) {  // Read-backs that have started still evict.
+      harness.advance_time(milliseconds(1));
+      harness.finish_maintenance();
+    }
     const uint64_t evicted_count = harness.get_counter(Counter::kEvictedItems);
     refill_range(3500, 2000);
     EXPECT_EQ(harness.get_counter(Counter::kEvictedItems), evicted_count) << is_link_limited;
@@ -313,7 +310,7 @@ TEST(LaggingLenderTest, TransfersThatFreeNoLocalSlotDoNotExtendAWait) {
   harness.lease_pages(2, 200);
   harness.get_cache().release_remote_pages(1, 100);
   for (uint32_t index = 7000; index < 9000; ++index)
-    ASSERT_LE(store_over_slow_link(harness, connection, index, 900, milliseconds(40)), milliseconds(200));
+    ASSERT_LE(store_over_slow_link(harness, connection, index, 900, 205'000), milliseconds(200));
 }
 
 TEST(LaggingLenderTest, StalledReadersBlockNoWriterWhenLeasedPagesCannotBeUsed) {
@@ -325,7 +322,7 @@ TEST(LaggingLenderTest, StalledReadersBlockNoWriterWhenLeasedPagesCannotBeUsed) 
     for (const Incarnation lender : {1, 2}) harness.get_lender(lender).set_suspect(is_suspect);
     std::deque<ChainReference> replies;
     for (uint32_t index = 1000; index < 1060; ++index) {
-      ASSERT_LE(store_over_slow_link(harness, connection, index, 50'000, milliseconds(1)), milliseconds(200));
+      ASSERT_LE(store_over_slow_link(harness, connection, index, 50'000, 8e6), milliseconds(200));
       const std::string key = make_key(index);
       Operation operation{.opcode = Opcode::kTouch, .key = key};
       const OperationOptions options{.new_expiry = 0, .is_touch_only = true};
@@ -338,8 +335,7 @@ TEST(LaggingLenderTest, StalledReadersBlockNoWriterWhenLeasedPagesCannotBeUsed) 
     for (const Incarnation lender : {1, 2})
       harness.get_cache().release_remote_pages(lender, is_suspect ? 0 : 256);
     for (uint32_t index = 2000; index < 12'000; ++index)
-      ASSERT_LE(store_over_slow_link(harness, connection, index, 900, milliseconds(1)), milliseconds(200))
-          << is_suspect;
+      ASSERT_LE(store_over_slow_link(harness, connection, index, 900, 8e6), milliseconds(200)) << is_suspect;
   }
 }
 
@@ -472,14 +468,14 @@ TEST(LaggingLenderTest, ALongSilenceCostsOneWaitAndWhatALocalCacheWouldEvict) {
   constexpr uint32_t kItemCount = 6000;
   CacheHarness local_harness({.page_bytes = 64 * kKiB, .local_pages = 32});
   for (uint32_t index = 0; index < kItemCount; ++index)
-    store_over_slow_link(local_harness, connection, index, 900, milliseconds(1));
+    store_over_slow_link(local_harness, connection, index, 900, 8e6);
   for (const bool is_suspect : {false, true}) {
     CacheHarness harness({.page_bytes = 64 * kKiB, .local_pages = 32});
     harness.lease_pages(1, 100);
     harness.get_network().set_faults({.is_silent = true});
     harness.get_lender(1).set_suspect(is_suspect);
     for (uint32_t index = 0; index < kItemCount; ++index)
-      store_over_slow_link(harness, connection, index, 900, milliseconds(1));
+      store_over_slow_link(harness, connection, index, 900, 8e6);
     EXPECT_LE(harness.get_time(), TimePoint(milliseconds(201)));
     const uint64_t evicted_count = harness.get_counter(Counter::kEvictedItems);
     // Items that wait for their upload have a tag.
@@ -489,7 +485,7 @@ TEST(LaggingLenderTest, ALongSilenceCostsOneWaitAndWhatALocalCacheWouldEvict) {
     harness.get_lender(1).set_suspect(false);
     harness.finish_maintenance();
     for (uint32_t index = kItemCount; index < kItemCount + 3000; ++index)
-      store_over_slow_link(harness, connection, index, 900, milliseconds(1));
+      store_over_slow_link(harness, connection, index, 900, 8e6);
     TestClient client(harness);
     EXPECT_EQ(count_hits(client, 0, kItemCount + 3000, 900), kItemCount + 3000 - evicted_count) << is_suspect;
   }
