@@ -36,10 +36,14 @@ Two proxy connections with 10,000 sets/s each of shared keys have a p95 of 0.30 
 Seven patterns of plain use with pymemcache, php-memcached and loaders lose no key. Of 1,000 pairs of sets on consecutive
 connections, the second won in all, and in 848 on memcached (one run).
 
+With and without registration during delays (three alternating runs, medians): the matrix row `overload` had a p99 of 77 against 149 ms, 4% more database reads
+and 19 MiB more RSS, and `values_200kb` 3.1 against 2.6 ms. Single runs of `overload` differed by more in both directions.
+
 ## Decisions
 
 - **Ranks instead of appends.** Workers register their closed connections concurrently, so appending gave the order of their wakeups. A round now
-  reserves one sequence number, and its connections are sorted by accept order within it. None of them writes before the round has ended.
+  reserves one sequence number, and its connections are sorted within it: closed ones first, by the arrival of their oldest input, then by accept order.
+  None of them writes before the round has ended. Accept order alone puts a retry on an older connection first.
 - **Writes that arrive within 5 ms of each other do not wait**, unless the earlier one's connection has closed. A waiting connection registers its own writes.
   So without this rule, one delay among busy writers of hot keys could serialize them for good. This is reasoning: the variant without the rule was not measured.
 - **Registration takes turns** of 512 requests or one read. The scheduler then charges it to its tenant, and 8 MiB of backlog delays no neighbor.
@@ -59,6 +63,8 @@ connections, the second won in all, and in 848 on memcached (one run).
 
 - **A deadlock.** An unregistered write waited for an entry, and a round then gave it a lower rank than that entry. It slept on, and the other waited for it.
   Racing half-closed `add` commands hung. `RandomRegistrationsNeverDeadlockOrLoseAWakeup` found it with its sixth seed. A first registration now wakes its connection.
+- **Read-ahead held replies back.** Replies waited for the next remote read so that one send took both, which relied on an input that runs empty.
+  They now wait for at most one.
 - **Read-ahead broke the memory budget.** After one buffer of 8 MiB, malloc raised its thresholds and kept freed memory for each worker: a peak of 206 to 225 MiB
   where 0.3.0 had 112 to 114. Buffers from 2 MiB on are now mapped.
 - **The flaky `DelayedRestOfAStalledBacklogOverwritesNoNewerWrite` of 0.3.0** failed 6 times in 240 with six copies on one CPU. I first suspected the kernel's timestamp
@@ -72,7 +78,7 @@ one of them, or delete the key in both. In the twins, B's write is the newer and
 
 | Abandoned case: A's write is the newer | Twin in plain use |
 | --- | --- |
-| Both connections have closed when the server wakes up. B sent first, timed out, and retried on A, which it had opened earlier. | A writes and closes, and then B does |
+| Both connections have closed when the server wakes up. B sent first, timed out, retried on A, closed A, and only then closed B. The kernel dates each write by its close. | A writes and closes, and then B does |
 | The retry on A runs before B's close arrives, while B's write is unread for a few milliseconds | Two open clients race. Only a write that has waited shows a timeout to be possible, and the server takes 5 ms as the least. Kernel timestamps could order single requests, but not those with later bytes behind them. |
 | The network delays B's `noreply` write, pipeline, first request, or `set` and `quit`, until after A's reply | B sends the same after A's reply: pymemcache's default, a loader, `nc`, php-memcached with buffered writes (bug-n134-*) |
 | B's close arrives a round trip after its delayed write (bug-n40-*) | B stays open and awaits its reply, until the write has run |

@@ -121,7 +121,6 @@ def test_write_that_joins_requests_behind_a_lender_wait_keeps_its_value(fleet):
     current = TextConnection(tenant.endpoint)
 
     def keeps_later_value() -> bool:
-        """False also if a slow server has not read the touch before the next requests arrive."""
         wait_until(lambda: current.get_value(next(borrowed_keys)) is not None, "a hit")
         waiting = TextConnection(tenant.endpoint)
         tenant.lender.pause()
@@ -135,7 +134,7 @@ def test_write_that_joins_requests_behind_a_lender_wait_keeps_its_value(fleet):
         tenant.lender.send_signal(signal.SIGCONT)
         return current.get_value(b"key") == b"second"
 
-    assert any(keeps_later_value() for _ in range(8))
+    assert all(keeps_later_value() for _ in range(3))
 
 
 @pytest.mark.parametrize("closes_before_retry", [True, False])

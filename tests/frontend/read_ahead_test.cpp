@@ -127,6 +127,19 @@ TEST_F(ReadAheadTest, WritesOfConsecutiveConnectionsKeepTheLastValue) {
   EXPECT_EQ(get_value(current_, "k"), "199");
 }
 
+TEST_F(ReadAheadTest, ClosedRetryOnAnOlderConnectionFollowsAClosedWrite) {
+  for (const TcpClient* client : {&current_, &late_}) ASSERT_EQ(client->send_request("mn\r\n"), "MN\r\n");
+  run_on_worker([&] {
+    for (const auto& [client, value] : {std::pair(&late_, "old"), std::pair(&current_, "new")}) {
+      client->send_bytes(fmt::format("ms k 3 q\r\n{}\r\n", value));
+      client->shut_down_sending();
+      client->wait_until_acknowledged();
+    }
+  });
+  for (const TcpClient* client : {&current_, &late_}) client->receive_until_closed();
+  EXPECT_EQ(get_value(TcpClient(port_), "k"), "new");
+}
+
 TEST_F(ReadAheadTest, WriteThatFollowsAnotherClientsIsStoredDespiteTheClose) {
   suspend_client(late_);
   ASSERT_TRUE(late_.send_bytes(make_quiet_gets(2000)));

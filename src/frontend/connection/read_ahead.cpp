@@ -105,12 +105,14 @@ void ReadAhead::continue_round(TimePoint now) {
     // An open connection may still be abandoned. But its newer input may retry a write that the round lacks.
     if (status.has_peer_closed || (is_older_than(status.arrival_time, PendingWrites::kMinRetryDelay, now) &&
                                    last_arrival_time_ < round.start_time && !status.has_blocked_replies)) {
-      registration = {{.rank = {round.sequence, status.has_peer_closed ? TimePoint::min() : arrival_time,
-                                source_.get_socket().get_accept_index()},
-                       .arrival_time = arrival_time,
-                       .has_peer_closed = status.has_peer_closed,
-                       .is_unordered = status.has_peer_closed && round.follows_long_pause},
-                      participation_->is_overdue};
+      // Without the kernel's timestamps, arrival times are those of the reads, and the accept order decides.
+      registration = {
+          {.rank = {round.sequence, !status.has_peer_closed, std::min(arrival_time, round.start_time),
+                    source_.get_socket().get_accept_index()},
+           .arrival_time = arrival_time,
+           .has_peer_closed = status.has_peer_closed,
+           .is_unordered = status.has_peer_closed && round.follows_long_pause},
+          participation_->is_overdue};
       // No write runs before those of a lower rank are in the table.
       awaited_round_ = round.number;
       has_unchecked_input_ = false;

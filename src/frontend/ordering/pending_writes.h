@@ -46,7 +46,8 @@ class PendingWrites {
     auto operator<=>(const Rank&) const = default;
 
     uint64_t sequence = 0;  // From take_sequence. The other members order the connections of one round.
-    TimePoint arrival_time = TimePoint::min();  // The minimum for a closed connection.
+    bool is_open = false;
+    TimePoint arrival_time = TimePoint::min();
     uint64_t accept_index = 0;
   };
 
