@@ -408,13 +408,22 @@ double SpaceManager::get_garbage_share(const Segment& segment, UnixSeconds now) 
 
 // Also returns a segment that is due for its expiry scan, unless a writer has waited long for such scans.
 Segment* SpaceManager::find_local_garbage(const SpaceStatus& status) {
-  // Demotion loses no item, so a busy cleaner prefers it to a compaction that frees little.
   const bool can_demote_now =
       status.can_await_uploads() &&
       status.remote_surplus - status.remote.releasing_slot_count >= status.remote_reserve_count;
+  // Demotion loses no item. Without it, a cache of the local size would be evicting.
+  const bool has_alternative =
+      can_demote_now || (status.wait.bypasses_network &&
+                         store_.get_live_bytes() / store_.geometry.segment_bytes > status.local_count);
+  const bool has_idle_link = can_demote_now && status.staged_count < status.max_staged_count / 4;
+  const double pressure =
+      has_idle_link && status.log.client_slot_count <
+                           (status.early_demotion_count / 2) + (status.is_writer_waiting ? 1 : 0)
+          ? 1
+          : get_cpu_pressure();
   const double min_share =
       std::max(kMinLocalGarbageShare,
-               can_demote_now ? get_cpu_pressure() * kMaxRequiredYield : get_min_yield(/*is_remote=*/false));
+               has_alternative ? pressure * kMaxRequiredYield : get_min_yield(/*is_remote=*/false));
   return local_search_.find_segment([&](const Segment& segment) {
     if (!segment.maintenance.is_listed || segment.state != SegmentState::kLocal || !segment.is_sealed())
       return 0.0;
