@@ -1,12 +1,13 @@
 """Fixtures for all tests. MEMTIDE_BINARY_DIRECTORY selects the build; the default is build/bin."""
 
+import zlib
+
 import pytest
 
 from support.fleet import Fleet
 from support.namespace import is_in_namespace, run_in_namespace
 from support.remote_tenant import RemoteTenant
 
-# The longest tests start first, so that no worker is still busy long after the others.
 SLOW_DIRECTORIES = {"faults", "sim"}
 
 
@@ -15,7 +16,11 @@ def pytest_configure(config):
 
 
 def pytest_collection_modifyitems(items):
-    items.sort(key=lambda item: item.path.parent.name not in SLOW_DIRECTORIES)
+    """Mixes the slow tests, which need several cores each, with the first 60% of the others, which mostly sleep."""
+    def get_position(item):
+        return zlib.crc32(item.nodeid.encode()) * (0.6 if item.path.parent.name in SLOW_DIRECTORIES else 1)
+
+    items.sort(key=get_position)
 
 
 @pytest.hookimpl(tryfirst=True)
