@@ -1,13 +1,17 @@
 """A retry follows the abandoned write of its key, and plain use of short connections deletes no key."""
 
+import fcntl
+import itertools
 import os
 import random
+import select
 import signal
 import socket
+import sys
 import time
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import suppress
+from contextlib import closing, contextmanager, suppress
 from pathlib import Path
 
 import pytest
@@ -19,6 +23,7 @@ from support.remote_tenant import RemoteTenant
 from support.text_connection import TextConnection, format_store
 
 TRIAL_COUNT = 60
+SIOCOUTQNSD = 0x894B  # The ioctl that counts a socket's unsent bytes.
 CLIENT_TIMEOUT_SECONDS = 0.02
 
 
@@ -88,32 +93,63 @@ def start_borrower(fleet: Fleet) -> tuple[RemoteTenant, Iterator[bytes]]:
     return tenant, iter(items)
 
 
+@contextmanager
+def delay_nagle_client(tenant: RemoteTenant, borrowed_keys: Iterator[bytes]) -> Iterator[TextConnection]:
+    """Yields a connection that uses Nagle's algorithm, and whose unacknowledged touch waits for a paused lender."""
+    with closing(TextConnection(tenant.endpoint)) as connection:
+        wait_until(lambda: connection.get_value(next(borrowed_keys)) is not None, "a hit")
+        connection.socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 0)
+        for _ in range(20):  # The server's kernel then delays its acknowledgements.
+            assert connection.send_request(b"mn\r\n") == b"MN"
+        tenant.lender.pause()
+        connection.send_bytes(b"touch %s 0 noreply\r\n" % next(borrowed_keys))
+        yield connection
+        tenant.lender.send_signal(signal.SIGCONT)
+
+
 def test_writes_that_nagle_holds_back_do_not_overwrite_their_retries(fleet):
     tenant, borrowed_keys = start_borrower(fleet)
     current = TextConnection(tenant.endpoint)
+    trial_indexes = itertools.count()
 
-    def has_no_old_value(trial: int) -> bool:
-        """False also if a slow machine ends the wait before the retries, or starts it after them."""
-        wait_until(lambda: current.get_value(next(borrowed_keys)) is not None, "a hit")
-        waiting = TextConnection(tenant.endpoint)
-        waiting.socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 0)
-        for _ in range(20):  # The server's kernel then delays its acknowledgements.
-            assert waiting.send_request(b"mn\r\n") == b"MN"
-        tenant.lender.pause()
-        waiting.send_bytes(b"touch %s 0 noreply\r\n" % next(borrowed_keys))
+    def retry_writes() -> bool:
+        """Returns whether all writes were pending. A slow machine can execute them before they are seen."""
+        trial = next(trial_indexes)
         keys = [b"key%d-%d" % (trial, index) for index in range(20)]
-        for key in keys:
-            if key != keys[-1]:  # The last set is then sent while bytes are unacknowledged.
-                time.sleep(0.005)
-            waiting.send_bytes(format_store(key, b"old"))
-        for key in reversed(keys):
-            assert current.send_request(format_store(key, b"new")) == b"STORED"
-        assert [waiting.read_line() for _ in keys] == [b"STORED"] * len(keys)
-        waiting.close()
-        tenant.lender.send_signal(signal.SIGCONT)
-        return all(current.get_value(key) == b"new" for key in keys)
+        with delay_nagle_client(tenant, borrowed_keys) as waiting:
+            for key in keys:
+                if key != keys[-1]:  # The last set is then sent while bytes are unacknowledged.
+                    time.sleep(0.005)
+                waiting.send_bytes(format_store(key, b"old"))
+            are_pending = False
+            while not are_pending and not select.select([waiting.socket], [], [], 0.001)[0]:
+                are_pending = current.get_statistic("memtide_pending_writes") == len(keys)
+            if are_pending:
+                for key in reversed(keys):
+                    assert current.send_request(format_store(key, b"new")) == b"STORED"
+            assert [waiting.read_line() for _ in keys] == [b"STORED"] * len(keys)
+        assert [current.get_value(key) for key in keys] == [b"new" if are_pending else b"old"] * len(keys)
+        return are_pending
 
-    assert any(has_no_old_value(trial) for trial in range(5))
+    for _ in range(5):
+        wait_until(retry_writes, "a trial with pending writes")
+
+
+def test_delayed_connection_gets_the_write_that_nagle_holds_back(fleet):
+    """The kernel alone acknowledges the touch after at least 40 ms. Load only adds time, so one fast trial suffices."""
+    tenant, borrowed_keys = start_borrower(fleet)
+
+    def is_write_released_early() -> bool:
+        with delay_nagle_client(tenant, borrowed_keys) as waiting:
+            start_time = time.monotonic()
+            waiting.send_bytes(format_store(b"key", b"old"))
+            time.sleep(0.02)
+            unsent_bytes = int.from_bytes(fcntl.ioctl(waiting.socket, SIOCOUTQNSD, bytes(4)), sys.byteorder)
+            elapsed_seconds = time.monotonic() - start_time
+            assert waiting.read_line() == b"STORED"
+        return unsent_bytes == 0 and elapsed_seconds < 0.025
+
+    assert any(is_write_released_early() for _ in range(100))
 
 
 def test_write_that_joins_requests_behind_a_lender_wait_keeps_its_value(fleet):

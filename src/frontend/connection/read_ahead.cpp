@@ -78,6 +78,8 @@ void ReadAhead::run_step(TimePoint now) {
   // The round registers the closed connections first, of whose writes these may be the retries.
   has_step_ = !awaits_round(waiter_);
   if (!has_step_) return;
+  // No reply acknowledges the delayed request, so Nagle's algorithm would hold the next ones back for 40 ms.
+  source_.get_socket().acknowledge_input();
   const Source::Status status = source_.get_status();
   WriteSequencer::Registration registration;
   registration.arrival_time = status.arrival_time.value_or(last_arrival_time_);
