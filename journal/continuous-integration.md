@@ -1,19 +1,72 @@
 # Continuous integration
 
-`.ci/run` builds four times (release, ASan with UBSan, TSan, fuzzers) and runs clang-tidy on every file. All times below
-are from a busy 32-core VM at a load average of 60 to 140, so they are upper bounds.
+`.ci/run` builds four times (release, ASan with UBSan, TSan, fuzzers), runs clang-tidy on every file, and runs the tests of three builds.
+For 0.3.0 that took 30 minutes on 32 cores. Each build had a fifth of the cores, every test waited for clang-tidy, and pytest had 3 workers for each build.
 
-| Step | Time |
+## Where the time goes
+
+Measured in CPU seconds, on a shared 32-core VM at a load average of 20 to 90. The tree had 415 to 440 source files.
+
+| Step | Build | CTest | pytest |
+| --- | --- | --- | --- |
+| Release | 1,800 | 230 | 950; the tests' durations add up to 1,800 s |
+| ASan and UBSan, with the fuzzers' coverage counters | 2,200 | 1,870 | 2,870 |
+| TSan | 1,730 | Not measured in full | About 90 for each test of a racing fleet, which takes 18 s on 6 free cores |
+| Fuzzers | 1,020 | 130 | |
+| clang-tidy 22 | 1,190 | | |
+
+So a run is bound by CPU time, and the tests need as much as the compilers. A process test uses half a core on average in the release build. A racing fleet uses up to five with TSan.
+The largest compiler process had 649 MiB, which set the allowance of 1 GiB for each job.
+
+## Options
+
+| Option | Gain by itself | Verdict |
+| --- | --- | --- |
+| clang-tidy 22, which skips the declarations in system headers | Three files took 15.5 s instead of 58 | Taken |
+| Compilers with `SCHED_IDLE`, each build with all jobs, and the tests beside them | No core is idle while a build remains, and the tests preempt the compilers | Taken. Ninja 1.11 has no jobserver, so the kernel is the job pool. |
+| One pytest worker for two cores, and no batches | 17 workers instead of 3 on 32 cores, and 2 instead of 1 on 2 cores | Taken |
+| The fault tests first | Avoids a long tail, but 17 racing fleets would need 80 cores with TSan | Replaced: they are mixed with the first 60% of the others, in a fixed order |
+| No TSan for seven long suites with one thread | Single tests of `CapacityTest` took up to 68 s under load | Taken. Six of them pass with a `pthread_create` that ends the process. `DifferentialTest` starts memcached, so only its source was checked. |
+| Fuzzers share the ASan build | Saves 1,020 s. But the counters slow two simulator tests by 31% and 57%, which extrapolates to 1,100 to 1,700 s for both suites. | Tried and undone: the added time is on the critical path, and in tests with timeouts |
+| One precompiled header for the sanitizer builds | 2.5 to 1.4 s and 3.7 to 3.3 s for two files; about 500 to 1,500 s in all, extrapolated | Not taken. It shortens only steps that run in the tests' idle time. |
+| A unity build for each target | Not measured | Not needed for clang-tidy any more. Equal names in anonymous namespaces would break only CI's builds. |
+
+### What the new clang-tidy finds
+
+Version 22 has every check that was enabled in 19. Both ran on a file with planted faults, where 19 made 69 findings of 60 checks, and on two files of GoogleTest, where it made 1,190.
+Version 22 made all but seven of these:
+
+- `bugprone-string-constructor` overlooks constructors with an allocator. A custom check in `.clang-tidy` restores swapped, negative and zero lengths, and g++ rejects a length beyond
+  a literal. A literal length above 8 MiB is no longer reported.
+- `bugprone-forward-declaration-namespace` does not compare an unused forward declaration with the classes in system headers.
+- Two findings moved from a system header to the project's redeclaration, and three in GoogleTest's macros and `sizeof` expressions are gone.
+
+## Tolerance of load
+
+0.3.0's process tests passed with 10 workers at a load average of 90 on 20 cores, and under ASan at 60 to 95. So no real-time bound was removed, and `ObservedClock` stays.
+Two timeouts were too near: `test_promises_hold[surge_tenant]` took 82 s under ASan, so `wait_until` now allows 180 s with a sanitizer, and still 60 s without.
+CMake allows a test program only 5 s to list its tests, and now 120 s.
+
+With the new rules for waiting writers, 3 of 16 fault tests timed out under TSan and load, even with 180 s. That was no fault of the tests. The writers' allowance for network waits was also charged for waits
+for a CPU, so a starved borrower evicted its items. Its remote share of hits was 0.25 to 0.68, against 0.85 in 0.3.0 with ASan on one core, and the tests wait for 0.5.
+
+## Tests that 0.3.0 had weakened
+
+| Test | Now |
 | --- | --- |
-| `make package` on a fresh Debian 12, through sudo, on 8 cores | 224 s; 784 CPU seconds; the largest process had 649 MiB |
-| clang-tidy on 238 files, 10 jobs | About 12 minutes |
-| CTest and pytest: release, ASan | pytest took 140 s and 228 s, with 2 workers each |
+| `HITS_PER_TIMEOUT` | 500,000 again |
+| `NOT_STORED` in `unsteady_clients.py` | The old value must be gone. The test fails if a set that took under 500 ms is refused while no page is lost; a slower one counts as stalled. With no refusal allowed, 20 of 20 runs passed. |
+| `test_stalled_writers` | At most 50 of 100 sets may be refused, instead of 99; 17 to 27 were in 20 runs. The same 100 clients must all be stored in a tenant that has space for them. |
+| Nagle's algorithm, which passed on one clean trial in five | Two tests, see below |
 
-The compiler's peak memory set the allowance of 1 GiB for each job.
+0.3.0 dated all requests behind a wait by the first, and had 60 clean trials of 60. Pending writes date each by its arrival, and order it after 10 ms. With them, 32% of the trials were clean,
+because the last set was retried within 1 ms of its sending. That is a race by the documented rule, so the guarantee is weaker there. The test now retries once the
+server reports all 20 writes as pending, and every trial must be clean.
 
-clang-tidy is the most expensive step, because version 19 runs every check over the system headers as well. Its profile
-is flat: no check took more than 4%. Eight of the slowest ones that find little are off. The builds finish before any test
-starts, since a server that is starved of CPU time misses its timeouts.
+This also showed a bug: the server did not acknowledge a delayed request, so the client's kernel held its next write for 40 to 44 ms. The second test requires that write to be sent within 20 ms in one of 100 trials.
+Load can only fail a trial, and without the fix the kernel's timer fails all: 0 of 40 passed, against 19 of 20 with it.
+
+Expected failures are strict if their cause is structural: the memory of chains and of small pages, the crash behind a firewall, and four cases of lowered reservations. The others depend on timing.
 
 ## What only a second environment found
 
