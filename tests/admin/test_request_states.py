@@ -64,7 +64,8 @@ def test_a_slow_lender_shows_as_remote_reads_and_peer_bytes(remote_tenant):
 
 
 def test_cpu_time_and_client_bytes_go_to_the_tenant_that_causes_them(fleet):
-    server = fleet.add_server("a", make_tenant("shop", "8MiB"), make_tenant("other", "8MiB"), node={"worker_threads": 1})
+    server = fleet.add_server("a", make_tenant("shop", "8MiB"), make_tenant("other", "8MiB"),
+                              node={"worker_threads": 1})
     fleet.start()
     connection = TextConnection(server.get_endpoint("shop"))
     request = b"get " + b" ".join(b"key%d" % index for index in range(5000)) + b"\r\n"
