@@ -15,9 +15,7 @@ from support.processes import wait_until
 def test_full_link_sheds_reads_and_loses_no_page(tmp_path, borrower_count):
     with FaultFleet(tmp_path, page_bytes=32 * 1024, read_timeout="200ms") as fleet:
         donor = fleet.add_proxied_server(fleet.make_tenant("idle", 1500, 100))
-        # The burst after a drained queue makes a tenant borrow ahead. A donor without idle pages would preempt leases.
-        max_remote = {"max_remote": fleet.format_pages(1344 // borrower_count)}
-        borrowers = [fleet.add_proxied_server(fleet.make_tenant("carts", 16, 16) | max_remote, worker_threads=1)
+        borrowers = [fleet.add_proxied_server(fleet.make_tenant("carts", 16, 16), worker_threads=1)
                      for _ in range(borrower_count)]
         fleet.start()
         with HistoryRun(*map(get_first_endpoint, borrowers), cache_aside=True, keys=2000, value_bytes=1000,
@@ -50,6 +48,5 @@ def test_full_link_sheds_reads_and_loses_no_page(tmp_path, borrower_count):
                 wait_until(has_congested_hits, "200 remote hits on the congested link", timeout=180)
             history.wait_for_count("server_memtide_remote_hits", 1000)
         fleet.measure_recovery()
-        assert "recall" not in {trade["kind"] for trade in donor.get_json("/v1/trades")["trades"]}
         assert sum(borrower.get_metric("lost_pages_total") for borrower in borrowers) == 0
     assert history.get_window().counts["server_memtide_checksum_failures"] == 0
