@@ -14,14 +14,15 @@ constexpr size_t kShortBufferBytes = 4 * kKiB;
 std::optional<ReceivedBytes> receive_page_bytes(TcpSocket& socket, std::span<char> destination,
                                                 bool expects_long_payload) {
   static thread_local std::vector<char> storage(kMaxReceiveBytes);
-  const std::span<char> buffer(storage.data(), expects_long_payload ? kShortBufferBytes : storage.size());
+  const std::span<char> second_buffer(storage.data(),
+                                      expects_long_payload ? kShortBufferBytes : storage.size());
   ReceivedBytes received;
   const std::optional<size_t> byte_count =
-      receive_available(socket, destination, &received.arrival_time, buffer);
+      receive_available(socket, destination, &received.arrival_time, second_buffer);
   if (!byte_count) return std::nullopt;
   received.direct_bytes = std::min(*byte_count, destination.size());
-  received.buffered = buffer.first(*byte_count - received.direct_bytes);
-  received.has_more = received.buffered.size() == buffer.size();
+  received.buffered = second_buffer.first(*byte_count - received.direct_bytes);
+  received.has_more = received.buffered.size() == second_buffer.size();
   return received;
 }
 
