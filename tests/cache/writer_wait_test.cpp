@@ -92,8 +92,6 @@ class WriterWaitTest : public testing::Test {
  protected:
   WriterWaitTest() {
     harness_.get_network().set_link({.bytes_per_second = kLinkBytesPerSecond, .delay = milliseconds(2)});
-    for (const Incarnation lender : {1, 2})
-      harness_.get_lender(lender).set_link_limited_until(TimePoint::max());
   }
 
   // Calls `queue_requests` with the number of each millisecond, and then runs until all have completed.
@@ -219,7 +217,6 @@ TEST_F(WriterWaitTest, TheFillsOfAnOwnerWaitForItsLentPages) {
 TEST_F(WriterWaitTest, TheWritersOfAFullTenantDoNotWaitForMaxBandwidth) {
   for (const Incarnation lender : {1, 2}) {
     harness_.recall_pages(lender, 190);
-    harness_.get_lender(lender).set_link_limited_until(TimePoint::min());
     harness_.get_lender(lender).set_throttled_until(TimePoint::max());
   }
   const auto queue_sets = [&](int64_t) {
@@ -257,7 +254,17 @@ TEST_F(WriterWaitTest, LocalEvictionDoesNotCopyTheSameSurvivorsAgain) {
   EXPECT_LT(get_copy_ratio(harness_), 3);
 }
 
-// Overwrites skewed keys. Maintenance runs only while the writer is blocked, and each step takes 1 ms.
+// Maintenance runs only while the writer is blocked, and each step takes 1 ms.
+void run_with_busy_cleaner(CacheHarness& harness, Connection& connection) {
+  while (connection.has_request()) {
+    if (connection.try_execute_request()) continue;
+    harness.run_maintenance_step();
+    harness.get_network().deliver_transfer();
+    harness.advance_time(milliseconds(1));
+  }
+}
+
+// Overwrites skewed keys. With `gets_per_set`, it stores new keys and reads recent ones instead.
 void overwrite_with_busy_cleaner(CacheHarness& harness, uint32_t key_count, int gets_per_set = 0) {
   Connection connection(harness, 0);
   std::mt19937 random(1);
@@ -265,12 +272,7 @@ void overwrite_with_busy_cleaner(CacheHarness& harness, uint32_t key_count, int 
     connection.queue_set(count < 1800 || gets_per_set > 0 ? count : draw_skewed_index(random, key_count));
     for (int get = 0; get < gets_per_set; ++get)
       connection.queue_get(count - std::min<uint32_t>(count, random() % 4000));
-    while (connection.has_request()) {
-      if (connection.try_execute_request()) continue;
-      harness.run_maintenance_step();
-      harness.get_network().deliver_transfer();
-      harness.advance_time(milliseconds(1));
-    }
+    run_with_busy_cleaner(harness, connection);
   }
 }
 
@@ -296,6 +298,14 @@ TEST(CleanerBudgetTest, ABusyCleanerOfAnEvictingTenantDropsSurvivors) {
   CacheHarness harness({.page_bytes = 64 * kKiB, .local_pages = 32});
   overwrite_with_busy_cleaner(harness, 0, /*gets_per_set=*/20);
   EXPECT_LT(get_copy_ratio(harness), 2);
+}
+
+TEST(CleanerBudgetTest, AWaitForDemotionOverAnIdleLinkEvictsNothing) {
+  CacheHarness harness({.page_bytes = 64 * kKiB, .local_pages = 32, .remote_pages = 400});
+  Connection connection(harness, 0);
+  for (int count = 0; count < 8000; ++count) connection.queue_cart();
+  run_with_busy_cleaner(harness, connection);
+  EXPECT_EQ(connection.count_lost_items(), 0);
 }
 
 TEST(CleanerBudgetTest, ABusyCleanerDemotesInsteadOfCompacting) {

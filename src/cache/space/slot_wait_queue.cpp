@@ -152,7 +152,10 @@ void SlotWaitQueue::advance_clocks(const SpaceStatus& status) {
   // An exhausted allowance becomes a debt, which is repaid only while the uploads keep up. Each brief wait
   // that it would allow meanwhile would use up the free slots.
   const Lane& lane = get_lane(WriterKind::kOther);
-  if (lane.was_blocked && awaits_network_ && wait_allowance_ > Duration()) {
+  // With leased slots and few segments to upload, the writer waits for the cleaner.
+  const bool awaits_transfer = is_link_limit(status) || status.remote_surplus <= 0 ||
+                               2 * status.staged_count >= status.max_staged_count;
+  if (lane.was_blocked && awaits_network_ && awaits_transfer && wait_allowance_ > Duration()) {
     wait_allowance_ = wait_allowance_ > counted ? wait_allowance_ - counted : -kSchedulingDelay;
   } else if (!lane.has_opened_segment) {
     wait_allowance_ = std::min(wait_allowance_ + (elapsed / kWaitShareDivisor), kMaxWriterWait);
