@@ -12,7 +12,7 @@
 #include "http/client.h"
 #include "memory/ledger.h"
 #include "tests/cluster/scripted_fleet.h"
-#include "transport/page/page_request_processor.h"
+#include "tests/transport/processor_connection.h"
 #include "transport/peer/control_frames.h"
 
 namespace memtide {
@@ -23,7 +23,7 @@ using namespace std::chrono_literals;
 constexpr uint64_t kPoolBytes = 256 * kGiB;
 constexpr uint32_t kDefaultPageBytes = kMiB;
 constexpr uint32_t kDefaultPoolPages = kPoolBytes / kDefaultPageBytes;
-constexpr LeaseGeneration kMaxEpoch = UINT64_MAX;
+constexpr LeaseGeneration kMaxGeneration = UINT64_MAX;
 
 // The parameter is the page size.
 class LargePoolTest : public testing::TestWithParam<uint32_t> {
@@ -57,7 +57,7 @@ class LargePoolTest : public testing::TestWithParam<uint32_t> {
   std::vector<LeasedPage> make_fragmented_session() const {
     std::vector<LeasedPage> pages;
     for (PageIndex page = page_count_ - std::min(page_count_, kMaxSessionPages); page < page_count_; ++page) {
-      pages.push_back({.page = page, .generation = kMaxEpoch - page});
+      pages.push_back({.page = page, .generation = kMaxGeneration - page});
     }
     return pages;
   }
@@ -149,16 +149,15 @@ TEST_P(LargePoolTest, APageRequestReachesTheLastPage) {
   constexpr Incarnation kBorrower = 9;
   const PageArena arena(page_bytes_, page_count_);
   PageFence fence(arena);
-  fence.grant_page({kBorrower, last_page_, kMaxEpoch});
-  std::string requests(get_frame_bytes(PageOperation{kMaxEpoch, 1, last_page_, 0, 4}));
-  requests += "data";
-  requests += get_frame_bytes(PageOperation{kMaxEpoch, 0, last_page_, 0, 4});
-  requests += get_frame_bytes(PageOperation{UINT32_MAX, 0, last_page_, 0, 1});  // A truncated generation.
-  std::span<const char> input = requests;
-  std::string replies(32, '?');
-  replies.resize(PageRequestProcessor(fence, kBorrower).process_requests(input, replies).value_or(0));
-  EXPECT_EQ(replies, fmt::format("{3}{0}{3}data{0}{3}{1}{2}", kPageStatusOk, '\0', kPageStatusFenced,
-                                 get_frame_bytes(HoldTime(0))));
+  fence.grant_page({kBorrower, last_page_, kMaxGeneration});
+  const std::optional<std::string> replies =
+      page_test::Connection(fence, kBorrower)
+          .execute_batch({
+              {{kMaxGeneration, 1, last_page_, 0, 4}, "data"},
+              {{kMaxGeneration, 0, last_page_, 0, 4}, ""},
+              {{UINT32_MAX, 0, last_page_, 0, 1}, ""},  // A truncated generation.
+          });
+  EXPECT_EQ(replies, page_test::kOk + page_test::make_reply("data") + page_test::make_fenced_reply(1));
   EXPECT_EQ(std::string_view(arena.get_page(0) + kPoolBytes - page_bytes_, 4), "data");
 }
 
@@ -236,7 +235,7 @@ TEST_F(LargeLenderTest, ABorrowerAtTheSessionLimitIsRefusedAndAnotherIsServed) {
 TEST(LedgerDocumentTest, FitsOneResponseWithAnExtentForEachDefaultPageAndTheLongestNames) {
   const OwnedExtent extent{.first_page = kDefaultPoolPages - 1,
                            .page_count = 1,
-                           .generation = kMaxEpoch,
+                           .generation = kMaxGeneration,
                            .owner_node = std::string(kMaxNameBytes, 'n'),
                            .owner_incarnation = UINT64_MAX,
                            .owner_tenant = std::string(kMaxNameBytes, 't')};

@@ -6,25 +6,14 @@
 #include <atomic>
 #include <thread>
 
-#include "tests/transport/page_stream.h"
+#include "tests/transport/processor_connection.h"
 
-namespace memtide {
+namespace memtide::page_test {
 namespace {
 
 constexpr Incarnation kBorrower = 9;
 constexpr PageIndex kPage = 3;
 constexpr LeaseGeneration kGeneration = 5;
-// A reply is written as its payload and a mark of its status.
-const std::string kOk = "+";
-const std::string kFenced = "-";
-
-std::string make_fenced_reply(size_t length) { return std::string(length, '\0') + kFenced; }
-std::string make_reply(const std::string& bytes) { return bytes + kOk; }
-
-struct Request {
-  PageOperation operation;
-  std::string payload;
-};
 
 Request make_read(uint32_t offset, uint32_t length, LeaseGeneration generation = kGeneration,
                   PageIndex page = kPage) {
@@ -35,60 +24,6 @@ Request make_write(uint64_t sequence, const std::string& bytes, LeaseGeneration 
                    uint32_t offset = 0) {
   return {{generation, sequence, kPage, offset, static_cast<uint32_t>(bytes.size())}, bytes};
 }
-
-class Connection {
- public:
-  Connection(PageFence& fence, Incarnation borrower) : processor(fence, borrower, kRequestKey, kReplyKey) {}
-
-  std::string encode_batch(const std::vector<Request>& requests) {
-    std::string entries;
-    std::string payloads;
-    for (const Request& request : requests) {
-      entries += get_frame_bytes(request.operation);
-      payloads += request.payload;
-    }
-    std::string header;
-    encoder_.append_header(entries, header);
-    return header + payloads;
-  }
-
-  // Returns the replies of one batch.
-  std::optional<std::string> process_once(std::span<const char>& input, size_t payload_bytes,
-                                          Duration hold_time = {}) {
-    std::string buffer(PageRequestProcessor::kMaxHeaderBytes + payload_bytes, '?');
-    const Result<std::span<const char>> batch = processor.process_requests(input, buffer, hold_time);
-    std::vector<ReceivedEntry<PageReply>> replies;
-    if (!batch || !read_entries(reader_, *batch, replies)) return std::nullopt;
-    std::string text;
-    for (const auto& [reply, payload] : replies) {
-      text += payload;
-      if (reply.status != PageStatus::kPartial) text += reply.status == PageStatus::kOk ? kOk : kFenced;
-      hold_microseconds = reply.hold_time;
-    }
-    return text;
-  }
-
-  std::optional<std::string> process_bytes(std::string_view bytes, size_t payload_bytes = 4096) {
-    std::span<const char> input = bytes;
-    for (std::string replies;;) {
-      const std::optional<std::string> batch = process_once(input, payload_bytes);
-      if (!batch) return std::nullopt;
-      if (batch->empty()) return replies;
-      replies += *batch;
-    }
-  }
-
-  std::optional<std::string> execute_batch(const std::vector<Request>& requests) {
-    return process_bytes(encode_batch(requests));
-  }
-
-  PageRequestProcessor processor;
-  uint32_t hold_microseconds = 0;  // Of the latest reply.
-
- private:
-  BatchHeaderEncoder encoder_{kRequestKey};
-  BatchReader<PageReply> reader_{kReplyKey};
-};
 
 class PageRequestProcessorTest : public testing::Test {
  protected:
@@ -254,4 +189,4 @@ TEST_F(PageRequestProcessorTest, NoCopyOutlastsRevocation) {
 }
 
 }  // namespace
-}  // namespace memtide
+}  // namespace memtide::page_test
