@@ -100,10 +100,15 @@ void print_result(const bench::Workload& workload, const SimulationResult& resul
     refusal_count += server.counters.requests_refused;
   }
   if (prints_json) {
-    const Json document{{"seconds", to_seconds(result.duration)}, {"lease_requests", request_count}, {"refused_requests", refusal_count}, {"phases", phases}, {"tenants", tenants}};
+    const Json document{{"seconds", to_seconds(result.duration)},
+                        {"lease_requests", request_count},
+                        {"refused_requests", refusal_count},
+                        {"phases", phases},
+                        {"tenants", tenants}};
     return fmt::print("{}\n", document.dump(2));
   }
-  fmt::print("Simulated: {} on {} servers, {:.2f} s, {} lease requests, {} of them refused\n", workload.name, workload.server_count, to_seconds(result.duration), request_count, refusal_count);
+  fmt::print("Simulated: {} on {} servers, {:.2f} s, {} lease requests, {} of them refused\n", workload.name,
+             workload.server_count, to_seconds(result.duration), request_count, refusal_count);
   scale::print_rows(phases);
   fmt::print("\n");
   scale::print_rows(tenants);
