@@ -31,7 +31,7 @@ void CacheAccess::start_remote_reads(std::span<const Operation> operations, size
   add_partial_value_reads(operations.front());
   for (const Operation& operation : operations) {
     const bool is_first = &operation == operations.data();
-    if (!is_first && remote_items_.get_round_bytes() + operation.read_size_bound > max_bytes) break;
+    if (!is_first && remote_items_.get_round_bytes() + operation.get_remote_size_bound() > max_bytes) break;
     if (!reads_remote_record(operation)) continue;
     const bool is_required = waits_for_unavailable_item(operation);
     remote_items_.set_required(is_required);

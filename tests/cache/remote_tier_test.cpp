@@ -137,6 +137,30 @@ TEST(RemoteTierTest, MovesRemoteItemsHomeWhenLocalPagesAreFree) {
   EXPECT_EQ(count_hits(client, 0, 7000, 200), 7000);
 }
 
+TEST(RemoteTierTest, LocalItemsTakeNoSpaceInARoundOfReads) {
+  CacheHarness harness({.local_pages = 16, .remote_pages = 64});
+  TestClient client(harness);
+  store_range(client, 0, 5000, 20);
+  store_range(client, 5000, 500, 900);
+  const std::array keys{make_key(0), make_key(5499), make_key(1)};
+  std::vector<Operation> operations;
+  for (const std::string& key : keys) operations.push_back({.opcode = Opcode::kGet, .key = key});
+  FakeReader reader(harness.get_network());
+  AccessState state;
+  {
+    CacheAccess access(harness.get_cache(), 0, state, harness.get_time(), harness.get_unix_time());
+    access.prepare_operations(operations);
+    ASSERT_EQ(access.execute_operation(operations.front()).status, Status::kNeedsRemoteRead);
+    access.start_remote_reads(operations, /*max_bytes=*/500, reader, [] {});
+  }
+  reader.deliver_reads();
+  CacheAccess access(harness.get_cache(), 0, state, harness.get_time(), harness.get_unix_time());
+  access.prepare_operations(operations);
+  for (const Operation& operation : operations)
+    EXPECT_EQ(access.execute_operation(operation).status, Status::kOk);
+  EXPECT_EQ(harness.get_counter(Counter::kRemoteHits), 2);
+}
+
 TEST(RemoteTierTest, EvictsInsteadOfBlockingWhenTheNetworkIsSilent) {
   CacheHarness harness({.local_pages = 16, .remote_pages = 64});
   harness.get_network().set_faults({.is_silent = true});

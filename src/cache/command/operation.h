@@ -66,6 +66,8 @@ struct OperationOptions {
 };
 
 struct Operation {
+  // Of a prepared operation. A local record counts as 0.
+  uint32_t get_remote_size_bound() const { return likely_slot == nullptr ? read_size_bound : 0; }
   Opcode opcode = Opcode::kNone;
   bool is_result_ignored = false;  // noreply: a delete then does not wait for a silent lender.
   bool is_invalidation =

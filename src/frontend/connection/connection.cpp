@@ -12,8 +12,9 @@
 namespace memtide {
 namespace {
 
-// Also bounds the requests that share a round trip to lenders.
 constexpr size_t kMaxReadBytes = 128 * kKiB;
+// The requests of one read share a round trip to lenders, and must include all that arrived during the last.
+constexpr size_t kMaxReadBytesAfterRemoteRead = kMiB;
 constexpr size_t kMinReadBytes = 4 * kKiB;
 // The system calls of a turn, in copied bytes.
 constexpr size_t kTurnWorkBytes = 16 * kKiB;
@@ -102,10 +103,16 @@ void Connection::run_turn(TimePoint now, size_t work_bytes, size_t free_bytes) {
   if (is_writable_ && !has_failed_ && state_ != Session::State::kClosed) {
     const bool is_scarce = free_bytes == 0;
     const bool is_new_batch = state_ == Session::State::kNeedsInput;
-    done_bytes += process_input(now, {.work_bytes = work_bytes,
-                                      .output_bytes = is_scarce ? kSmallBufferBytes : work_bytes,
-                                      .input_bytes = is_scarce ? kMinReadBytes : kMaxReadBytes,
-                                      .deadline = now + worker_->slice_length});
+    const size_t read_bytes = has_read_remotely_
+                                  ? std::clamp(free_bytes / 4, kMaxReadBytes, kMaxReadBytesAfterRemoteRead)
+                                  : kMaxReadBytes;
+    done_bytes += process_input(now, is_scarce ? kMinReadBytes : std::min(read_bytes, work_bytes),
+                                {.work_bytes = work_bytes,
+                                 .output_bytes = is_scarce ? kSmallBufferBytes : work_bytes,
+                                 .input_bytes = is_scarce ? kMinReadBytes : kMaxReadBytes,
+                                 .deadline = now + worker_->slice_length});
+    has_read_remotely_ =
+        is_awaiting_remote() || state_ == Session::State::kDeferred || (has_read_remotely_ && !is_new_batch);
     // One send then takes the replies before and after the remote read. None waits for a second one.
     if (is_awaiting_remote() && is_new_batch) {
       retain_replies(worker_->output, 0, worker_->output.size());
@@ -143,7 +150,7 @@ bool Connection::may_have_backlog(TimePoint now) const {
 
 // Receives and executes requests until the socket is exhausted or the turn has done enough. Returns the work
 // that the socket's byte counts do not show.
-size_t Connection::process_input(TimePoint now, const Session::Limits& limits) {
+size_t Connection::process_input(TimePoint now, size_t read_bytes, const Session::Limits& limits) {
   // Replies that have waited for a remote read are sent before the next requests can start another.
   const bool may_read_again = state_ == Session::State::kNeedsInput;
   const uint64_t initial_bytes = count_transferred_bytes();
@@ -153,8 +160,7 @@ size_t Connection::process_input(TimePoint now, const Session::Limits& limits) {
     if (state_ == Session::State::kNeedsInput) {
       // The session receives most of a large value by itself.
       const bool uses_minimum_read = expects_large_value_ || session_.has_partial_value();
-      input =
-          receive_input(uses_minimum_read ? kMinReadBytes : std::min(limits.input_bytes, limits.work_bytes));
+      input = receive_input(uses_minimum_read ? kMinReadBytes : read_bytes);
       if (input == nullptr) break;
     }
     const Session::Progress progress =

@@ -129,7 +129,7 @@ class Connection final : private ClientChannel, private ReadAhead::Source {
   // True if the connection waits for the server, but not for a turn.
   bool is_delayed() const { return is_awaiting_remote() || awaits_wakeup() || remote_share_.is_waiting(); }
   bool can_execute() const;
-  size_t process_input(TimePoint now, const Session::Limits& limits);
+  size_t process_input(TimePoint now, size_t read_bytes, const Session::Limits& limits);
   uint64_t count_transferred_bytes() const;
   // Returns the buffer that has the input, or null if nothing has arrived.
   ByteBuffer* receive_input(size_t max_bytes);
@@ -163,9 +163,10 @@ class Connection final : private ClientChannel, private ReadAhead::Source {
   bool has_short_write_ = false;  // output_ is the rest of one, and not replies held for a remote read.
   bool has_unsent_limit_ = true;  // See ClientSocket::set_unsent_limit.
   bool has_close_event_ = false;
-  bool has_urgent_data_ = false;  // A read stops at its mark, so a short one does not show an empty socket.
-  bool has_ended_ = false;        // The end of the stream has been read.
-  bool has_failed_ = false;       // The turn ends by closing the socket.
+  bool has_urgent_data_ = false;    // A read stops at its mark, so a short one does not show an empty socket.
+  bool has_ended_ = false;          // The end of the stream has been read.
+  bool has_failed_ = false;         // The turn ends by closing the socket.
+  bool has_read_remotely_ = false;  // For the previous input, so the next read is long.
   bool expects_large_value_ = false;  // The previous one was large, so the next read is short.
   size_t readable_bytes_ = 0;         // The socket has at least this many.
   JobTracker jobs_;

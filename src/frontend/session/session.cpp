@@ -342,7 +342,7 @@ void Session::start_remote_reads(Call& call, CacheAccess& access, std::string_vi
       if (batch.size() == prepared_count) break;
       access.prepare_operations(batch.get_operations().subspan(std::exchange(prepared_count, batch.size())));
     }
-    const size_t size_bound = batch.get_operations()[end_index].read_size_bound;
+    const size_t size_bound = batch.get_operations()[end_index].get_remote_size_bound();
     if (byte_count + size_bound > get_round_bytes(call)) break;
     byte_count += size_bound;
   }

@@ -7,7 +7,8 @@
 namespace memtide::sim {
 namespace {
 
-constexpr size_t kMaxReadBytes = 128 * kKiB;
+// As in a Connection whose previous input needed a remote read.
+constexpr size_t kMaxReadBytes = kMiB;
 // A wait for another connection is polled.
 constexpr Duration kRetryInterval = std::chrono::microseconds(300);
 
