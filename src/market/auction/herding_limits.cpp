@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <cmath>
 
+#include "base/arithmetic.h"
 #include "base/hash.h"
 #include "market/valuation/pacing.h"
 
@@ -19,6 +20,13 @@ constexpr uint64_t kMinRequestRounds = 4;
 constexpr uint32_t kMinHerdingMemberCount = 64;
 // Idle pages are scarce if a server's offers together have fewer than this multiple of the buyer's size.
 constexpr uint64_t kScarceIdleSizes = 8;
+// A grant offsets this many refusals. Fewer in a row also occur while idle pages are plentiful.
+constexpr uint32_t kRefusalsPerGrant = 3;
+constexpr uint32_t kMaxRefusalScore = 4 * kRefusalsPerGrant;
+// By then most offers from before a refusal have been replaced.
+constexpr Duration kRefusalLifetime = 16 * kLeadTime;
+// Refusals say nothing about an offer of more than this multiple of the refused ones.
+constexpr uint64_t kStaleSizeFactor = 2;
 
 }  // namespace
 
@@ -37,6 +45,45 @@ bool LenderLoad::is_overloaded(uint32_t idle_pages, uint32_t member_count, TimeP
   }
   return member_count >= kMinHerdingMemberCount && requester_count > kMaxRequesterCount &&
          idle_pages < kMinRequestRounds * requested_pages;
+}
+
+void RefusalHistory::record_request(TenantId tenant, const LenderCandidate& candidate) {
+  if (candidate.idle_pages > 0) offered_pages_[{tenant, candidate.lender}] = candidate.idle_pages;
+}
+
+void RefusalHistory::record_outcome(const RequestOutcome& outcome, TimePoint now) {
+  const auto request = offered_pages_.extract({outcome.tenant, outcome.lender});
+  if (request.empty() || outcome.has_timed_out) return;
+  if (outcome.granted_pages > 0) {
+    score_ = subtract_saturating(score_, kRefusalsPerGrant);
+    return;
+  }
+  if (score_ == 0 || now >= refusal_time_ + kRefusalLifetime) score_ = max_refused_pages_ = 0;
+  score_ = std::min(score_ + 1, kMaxRefusalScore);
+  max_refused_pages_ = std::max(max_refused_pages_, request.mapped());
+  refusal_time_ = now;
+}
+
+bool RefusalHistory::has_many_refusals(uint32_t member_count, TimePoint now) const {
+  return member_count >= kMinHerdingMemberCount && score_ >= kRefusalsPerGrant &&
+         now < refusal_time_ + kRefusalLifetime;
+}
+
+void RefusalHistory::remove_stale_offers(std::vector<Offer>& offers) const {
+  std::erase_if(offers, [&](const Offer& offer) {
+    return resembles_refused_offer(offer.supply.idle_pages) && offer.time <= refusal_time_;
+  });
+}
+
+void RefusalHistory::apply_backoff(std::vector<LenderCandidate>& candidates, TimePoint now) const {
+  if (now >= refusal_time_ + (kLeadTime * score_ / kRefusalsPerGrant)) return;
+  std::erase_if(candidates, [&](const LenderCandidate& candidate) {
+    return resembles_refused_offer(candidate.idle_pages);
+  });
+}
+
+bool RefusalHistory::resembles_refused_offer(uint32_t idle_pages) const {
+  return idle_pages > 0 && idle_pages <= kStaleSizeFactor * max_refused_pages_;
 }
 
 void sample_offers(std::vector<Offer>& offers, uint32_t member_count, const OfferBuyer& buyer,

@@ -1,4 +1,4 @@
-// Gossip tells every server about the same last offers. These two rules keep the requests at one lender from
+// Gossip tells every server about the same last offers. These rules keep the requests at one lender from
 // growing with the fleet. Not thread-safe.
 #pragma once
 
@@ -28,6 +28,31 @@ class LenderLoad {
   };
 
   std::map<LeaseId, Request> requests_;  // The last one of each recent requester.
+};
+
+// An offer of idle pages circulates for seconds after they are gone, and once idle memory has run out nearly
+// all offers are such. So while most of its requests for idle pages are refused, a server believes only the
+// offers that are newer than the last refusal, or much larger than the refused ones. A lender that still has
+// idle pages states them again in each round of gossip.
+class RefusalHistory {
+ public:
+  // Ignores a candidate without idle pages.
+  void record_request(TenantId tenant, const LenderCandidate& candidate);
+  void record_outcome(const RequestOutcome& outcome, TimePoint now);
+  bool has_many_refusals(uint32_t member_count, TimePoint now) const;
+  // These two require has_many_refusals.
+  void remove_stale_offers(std::vector<Offer>& offers) const;
+  // After a refusal, erases the idle candidates of a similar size for up to 2 s. Current lenders are
+  // included.
+  void apply_backoff(std::vector<LenderCandidate>& candidates, TimePoint now) const;
+
+ private:
+  bool resembles_refused_offer(uint32_t idle_pages) const;
+
+  std::map<std::pair<TenantId, Incarnation>, uint32_t> offered_pages_;  // Of the open requests.
+  uint32_t score_ = 0;              // The refusals that later grants have not offset.
+  uint32_t max_refused_pages_ = 0;  // Since `score_` was 0.
+  TimePoint refusal_time_;
 };
 
 struct OfferBuyer {

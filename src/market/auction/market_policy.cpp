@@ -58,6 +58,7 @@ class UtilityMarketPolicy final : public MarketPolicy {
   void on_request_outcome(const RequestOutcome& outcome, TimePoint now) override {
     Buyer& buyer = buyers_[outcome.tenant];
     buyer.selector.record_outcome(outcome, now, random_);
+    refusals_.record_outcome(outcome, now);
     buyer.has_failed = outcome.granted_pages == 0;
     buyer.refusal_time = buyer.has_failed ? std::optional(now) : std::nullopt;
   }
@@ -108,6 +109,7 @@ class UtilityMarketPolicy final : public MarketPolicy {
   std::mt19937_64 random_;
   LocalMarket local_market_;
   std::map<TenantId, Buyer> buyers_;
+  RefusalHistory refusals_;
 };
 
 TimePoint UtilityMarketPolicy::plan_trades(Market& market) {
@@ -256,6 +258,11 @@ std::vector<LenderCandidate> UtilityMarketPolicy::list_lenders(const MarketView&
                                                                std::vector<Offer> offers) {
   if (view.get_mode() != TradingMode::kFleet || account.get_remote_allowance_pages() == 0) return {};
   const TenantState& state = account.get_state();
+  // Any chance of a page is worth a request for items that no database has, or for a reservation.
+  const bool limits_requests = options_.tracks_refusals && account.is_filled_after_misses() &&
+                               state.reserved_pages == 0 &&
+                               refusals_.has_many_refusals(view.get_member_count(), view.get_time());
+  if (limits_requests) refusals_.remove_stale_offers(offers);
   std::vector<LenderCandidate> candidates = buyers_[state.id].selector.list_candidates(
       state.id, leases, offers, account.get_demand_seconds(), view.get_time());
   std::erase_if(candidates, [&, bid = account.get_remote_bid()](const LenderCandidate& candidate) {
@@ -263,6 +270,7 @@ std::vector<LenderCandidate> UtilityMarketPolicy::list_lenders(const MarketView&
     return candidate.price >= bid ||
            (candidate.price.is_idle() && candidate.idle_pages <= account.get_opening_pages());
   });
+  if (limits_requests) refusals_.apply_backoff(candidates, view.get_time());
   if (options_.thins_offers) {
     const uint64_t seed = hash_integer(state.id, view.get_node().incarnation);
     const std::optional<TimePoint> refusal_time = buyers_[state.id].refusal_time;
@@ -270,7 +278,7 @@ std::vector<LenderCandidate> UtilityMarketPolicy::list_lenders(const MarketView&
                   {seed, state.settings.size_pages, refusal_time.has_value()}, view.get_time());
     thin_candidates(candidates, offers, [&] {
       const bool has_competitors = refusal_time && view.get_time() < *refusal_time + kCompetitionDuration;
-      return !has_competitors || state.pending_recall_pages > 0 ||
+      return !has_competitors || (state.pending_recall_pages > 0 && !limits_requests) ||
              local_market_.can_buy_live_pages(view, account);
     });
   }
@@ -313,6 +321,7 @@ void UtilityMarketPolicy::request_remote_pages(Market& market, const TenantAccou
                               random_);
       return;
     }
+    refusals_.record_request(account.get_state().id, *candidate);
     page_count -= accepted_pages;
     local_market_.update_accounts(market);
   }

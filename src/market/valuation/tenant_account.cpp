@@ -118,6 +118,10 @@ uint32_t TenantAccount::get_awaited_pages() const {
   return std::min(state_.arriving_pages, subtract_saturating(required_pages, state_.local_pages));
 }
 
+bool TenantAccount::is_filled_after_misses() const {
+  return 2 * report_.counters.count_misses() > report_.counters[Counter::kStoredItems];
+}
+
 // It also holds before a fill starts, since a burst can take the free pages between two reports.
 bool TenantAccount::should_await_lent_pages() const {
   const uint32_t used_pages = get_used_pages();

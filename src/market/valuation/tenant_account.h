@@ -50,6 +50,8 @@ class TenantAccount {
   // True if it has no cold items to evict, and will get pages of its size without notice once it is full, or
   // has bought pages for unread writes.
   bool should_await_lent_pages() const;
+  // True if it has had a miss for over half of the items that it has stored, as a cache of a database has.
+  bool is_filled_after_misses() const;
   // How long it can wait for more pages.
   Duration get_affordable_notice() const;
   // Those of the pages under notice that hold no valued items. After an eviction under notice, a tenant
