@@ -11,16 +11,16 @@ constexpr size_t kShortBufferBytes = 4 * kKiB;
 
 }  // namespace
 
-std::optional<ReceivedBytes> receive_page_bytes(TcpSocket& socket, std::span<char> destination,
+std::optional<ReceivedBytes> receive_page_bytes(TcpSocket& socket, std::span<char> buffer,
                                                 bool expects_long_payload) {
   static thread_local std::vector<char> storage(kMaxReceiveBytes);
   const std::span<char> second_buffer(storage.data(),
                                       expects_long_payload ? kShortBufferBytes : storage.size());
   ReceivedBytes received;
   const std::optional<size_t> byte_count =
-      receive_available(socket, destination, &received.arrival_time, second_buffer);
+      receive_available(socket, buffer, &received.arrival_time, second_buffer);
   if (!byte_count) return std::nullopt;
-  received.direct_bytes = std::min(*byte_count, destination.size());
+  received.direct_bytes = std::min(*byte_count, buffer.size());
   received.buffered = second_buffer.first(*byte_count - received.direct_bytes);
   received.has_more = received.buffered.size() == second_buffer.size();
   return received;

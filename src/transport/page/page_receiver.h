@@ -1,5 +1,5 @@
 // Receives on a page connection. Headers and short payloads arrive in a buffer of the thread, and the rest of
-// a long payload at its destination, which saves a copy.
+// a long payload at its buffer, which saves a copy.
 #pragma once
 
 #include <optional>
@@ -24,9 +24,9 @@ struct ReceivedBytes {
   size_t get_total_bytes() const { return direct_bytes + buffered.size(); }
 };
 
-// Does not wait. Fills `destination` first, which may be empty. If `expects_long_payload`, it buffers little
+// Does not wait. Fills `buffer` first, which may be empty. If `expects_long_payload`, it buffers little
 // more than a header. Returns nullopt if the connection has ended.
-std::optional<ReceivedBytes> receive_page_bytes(TcpSocket& socket, std::span<char> destination,
+std::optional<ReceivedBytes> receive_page_bytes(TcpSocket& socket, std::span<char> buffer,
                                                 bool expects_long_payload);
 
 }  // namespace memtide
