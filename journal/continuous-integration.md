@@ -43,8 +43,8 @@ Version 22 made all but seven of these:
 
 ## Tolerance of load
 
-0.3.0's process tests passed with 10 workers at a load average of 90 on 20 cores, and under ASan at 60 to 95. So no real-time bound was removed, and `ObservedClock` stays.
-Two timeouts were too near: `test_promises_hold[surge_tenant]` took 82 s under ASan, so `wait_until` now allows 180 s with a sanitizer, and still 60 s without.
+The process tests passed with 10 workers at a load average of 90 on 20 cores, and those of 0.3.0 under ASan at 60 to 95. So no real-time bound was removed, and `ObservedClock` stays.
+Two timeouts were too near: `test_promises_hold[surge_tenant]` took 82 s under ASan, so the default timeouts of waits, sockets and replies are three times as long with a sanitizer, and unchanged without.
 CMake allows a test program only 5 s to list its tests, and now 120 s.
 
 With the new rules for waiting writers, 3 of 16 fault tests timed out under TSan and load, even with 180 s. That was no fault of the tests. The writers' allowance for network waits was also charged for waits

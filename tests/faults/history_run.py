@@ -9,7 +9,7 @@ from collections import Counter
 from dataclasses import dataclass, field
 from typing import Any
 
-from support.processes import BINARY_DIRECTORY, start_process, wait_until
+from support.processes import BINARY_DIRECTORY, scale_timeout, start_process, wait_until
 
 
 @dataclass
@@ -47,7 +47,8 @@ class HistoryRun:
     def __init__(self, *endpoints: str, **options: object) -> None:
         """`options` are those of memtide-history, with underscores. True stands for a flag."""
         arguments = list(endpoints)
-        for name, value in ({"duration": "2h", "report_interval": "100ms"} | options).items():
+        defaults = {"duration": "2h", "report_interval": "100ms", "reply_timeout": f"{scale_timeout(30)}s"}
+        for name, value in (defaults | options).items():
             arguments += ["--" + name.replace("_", "-")] + ([] if value is True else [str(value)])
         self._process = start_process(BINARY_DIRECTORY / "memtide-history", *arguments,
                                       stdout=subprocess.PIPE, text=True)

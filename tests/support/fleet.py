@@ -18,14 +18,14 @@ from typing import Any
 import tomli_w
 from pymemcache.client.base import Client
 
-from support.processes import (MEMTIDE, assert_no_sanitizer_report, get_memory_bytes, run_memtide, start_process,
-                               wait_until)
+from support.processes import (MEMTIDE, assert_no_sanitizer_report, get_memory_bytes, run_memtide, scale_timeout,
+                               start_process, wait_until)
 
 Table = dict[str, Any]
 
 HOST = "127.0.0.1"
 SEED_COUNT = 3
-TIMEOUT_SECONDS = 60
+TIMEOUT_SECONDS = scale_timeout(60)
 
 
 def make_tenant(name: str, size: str, **keys: Any) -> Table:

@@ -36,7 +36,12 @@ def get_memory_bytes(process_id: int, field: str) -> int:
 @functools.cache
 def is_sanitizer_build() -> bool:
     """Returns whether `memtide` was built with AddressSanitizer or ThreadSanitizer."""
-    return re.search(rb"__[at]san_init", MEMTIDE.read_bytes()) is not None
+    return MEMTIDE.exists() and re.search(rb"__[at]san_init", MEMTIDE.read_bytes()) is not None
+
+
+def scale_timeout(seconds: int) -> int:
+    """A sanitizer makes the servers 5 to 20 times slower. The other build still has to meet `seconds`."""
+    return 3 * seconds if is_sanitizer_build() else seconds
 
 
 def assert_no_sanitizer_report(output: str) -> None:
@@ -55,12 +60,9 @@ def run_memtide(*arguments: object, expected_code: int | None = 0) -> subprocess
 
 def wait_until(predicate: Callable[[], T | None], description: str = "the condition",
                timeout: float | None = None) -> T:
-    """Returns the first true result of `predicate`, or fails after `timeout` seconds.
-
-    The default is 60 s, and 180 s with a sanitizer, which makes the servers 5 to 20 times slower.
-    """
+    """Returns the first true result of `predicate`, or fails after `timeout` seconds, by default scale_timeout(60)."""
     if timeout is None:
-        timeout = 180 if is_sanitizer_build() else 60
+        timeout = scale_timeout(60)
     deadline = time.monotonic() + timeout
     while not (result := predicate()):
         assert time.monotonic() < deadline, f"timed out after {timeout} s waiting for {description}"
