@@ -1,5 +1,5 @@
 // Receives on a page connection. Headers and short payloads arrive in a buffer of the thread, and the rest of
-// a long payload at its buffer, which saves a copy.
+// a long payload at its destination, which saves a copy.
 #pragma once
 
 #include <optional>
