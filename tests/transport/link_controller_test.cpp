@@ -70,6 +70,7 @@ class SharedLink {
   }
 
   PageIoSettings& get_settings() { return settings_; }
+  void set_rate(double bytes_per_second) { bytes_per_second_ = bytes_per_second; }
 
   Outcome run_traffic(const Traffic& traffic, Duration duration) {
     traffic_ = traffic;
@@ -190,7 +191,7 @@ class SharedLink {
     }
   }
 
-  const double bytes_per_second_;
+  double bytes_per_second_;
   const Duration burst_duration_;
   PageIoSettings settings_;
   RandomEngine random_{kItemBytes};
@@ -357,6 +358,27 @@ TEST(SlowLinkTest, TransfersUseALinkOf8To32Megabits) {
       EXPECT_LT(outcome.shed_share, 0.005) << bytes_per_second << " B/s, burst " << burst_bytes;
     }
   }
+}
+
+// A loader that waits 200 ms for an upload evicts items.
+TEST(SlowLinkTest, TransfersContinueAfterTheirOwnWindowHasCausedADeepQueue) {
+  for (const double rate_divisor : {10, 20}) {
+    SharedLink link(1);
+    const Traffic traffic{.read_load = 0.05, .has_transfers = true};
+    link.run_traffic(traffic, 1s);
+    link.set_rate(kLinkBytesPerSecond / rate_divisor);
+    Outcome outcome = link.run_traffic(traffic, 1s);
+    EXPECT_GT(outcome.transfer_load, 0.6) << rate_divisor;
+    EXPECT_LT(link.run_traffic(traffic, 1s).get_p99(), 10ms) << rate_divisor;
+  }
+}
+
+// Known issue: the queue of a small window passes for a full link, which stops the transfers.
+TEST(SlowLinkTest, TransfersContinueAfterTheirFirstWindow) {
+  SharedLink link(1, 2e6);
+  link.run_traffic({.read_load = 0.1}, 5s);
+  const double transfer_load = link.run_traffic({.read_load = 0.05, .has_transfers = true}, 1s).transfer_load;
+  EXPECT_NONFATAL_FAILURE(EXPECT_GT(transfer_load, 0.6), "transfer_load");
 }
 
 class LinkControllerTest : public testing::Test {

@@ -62,7 +62,9 @@ void LinkController::apply_sample(const DelaySample& sample) {
   const TimePoint now = sample.arrival_time;
   const bool has_transfers = now - last_chunk_time_ < kCongestionDuration && now >= pacer_.get_resume_time();
   const ReadGate::SheddingDecision decision = gate_.record_sample(sample, has_transfers);
-  if (decision.stops_transfers) {
+  if (decision.stops_transfers && has_transfers && pacer_.has_large_window()) {
+    pacer_.drain_queue(sample);  // It can be this window's own queue.
+  } else if (decision.stops_transfers) {
     pacer_.stop_transfers(now);
     lender_.set_full_until(pacer_.get_resume_time());
   } else if (const auto& change = decision.path_change) {

@@ -36,6 +36,13 @@ void TransferPacer::record_sample(const DelaySample& sample, size_t unanswered_b
   }
 }
 
+void TransferPacer::drain_queue(const DelaySample& sample) {
+  resume_time_ = sample.arrival_time + kStopDuration;
+  set_window(window_bytes_ * to_seconds(target_round_trip_) /
+                 to_seconds(std::max(target_round_trip_, sample.base_round_trip + sample.queueing_delay)),
+             sample.arrival_time);
+}
+
 void TransferPacer::stop_transfers(TimePoint now) {
   resume_time_ = now + kStopDuration;
   window_bytes_ = get_min_window_bytes();

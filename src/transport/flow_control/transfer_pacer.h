@@ -15,6 +15,9 @@ class TransferPacer {
  public:
   // `unanswered_bytes` is 0 for an item read, and for a chunk includes it.
   void record_sample(const DelaySample& sample, size_t unanswered_bytes);
+  // Shrinks the window to what would end the queue of `sample` if it held only these transfers. The window
+  // does not grow until get_resume_time().
+  void drain_queue(const DelaySample& sample);
   // For a moment from `now` on, leaves only a trickle, which lets transfers finish in a bounded time.
   void stop_transfers(TimePoint now);
   TimePoint get_resume_time() const { return resume_time_; }
@@ -23,6 +26,8 @@ class TransferPacer {
   size_t get_chunk_bytes(size_t unanswered_bytes) const;
   // The least time between two chunks.
   Duration get_chunk_gap() const;
+  // The window has grown so far that it can fill a queue alone.
+  bool has_large_window() const { return window_bytes_ > 2 * kInitialWindowBytes; }
   // Standing queues have reduced the window below its initial size.
   bool is_link_limited() const { return window_bytes_ < kInitialWindowBytes; }
   // They have reduced it to a fraction of one chunk, which happens only on a shared or very slow link.
