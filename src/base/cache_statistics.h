@@ -103,7 +103,7 @@ struct CacheUsage {
   uint64_t dictionary_bytes = 0;         // Included in the overhead pages.
   uint32_t dictionary_count = 0;
   bool has_waiting_writer = false;  // For a free slot.
-  bool has_slow_uploads = false;    // See SlowUploadDetector.
+  bool has_slow_uploads = false;    // See SlotWaitQueue.
 };
 
 }  // namespace memtide

@@ -245,16 +245,9 @@ double SpaceManager::get_min_yield(bool is_remote) const {
          std::min<double>(eviction_share_, kMaxRequiredYield);
 }
 
-// While the tenant evicts what its link cannot take, free leased slots make no item live longer.
-uint32_t SpaceManager::count_unfillable_slots(const SpaceStatus& status) const {
-  return status.now < eviction_time_ + kTurnoverDuration ? status.remote.free_slot_count : 0;
-}
-
 // Returns true if an epoch has passed.
 bool SpaceManager::update_clock(const SpaceStatus& status) {
-  const uint64_t capacity_bytes =
-      uint64_t{subtract_saturating(status.capacity_count, count_unfillable_slots(status))} *
-      store_.geometry.segment_bytes;
+  const uint64_t capacity_bytes = uint64_t{status.capacity_count} * store_.geometry.segment_bytes;
   const auto get_cutoff = [&](Group group) {
     const Segment* segment =
         order_.find_earliest(group, [&](const Segment& other) { return store_.log.is_live(other); });
@@ -280,8 +273,7 @@ void SpaceManager::advance_epoch(const SpaceStatus& status) {
   const uint64_t entry_count = store_.get_entry_count();
   const uint64_t tag_count =
       entry_count * order_.get_count(Group::kRemote) / std::max(1U, status.capacity_count);
-  const uint64_t free_count =
-      std::max<int64_t>(0, status.local_surplus + status.remote_surplus - count_unfillable_slots(status));
+  const uint64_t free_count = std::max<int64_t>(0, status.local_surplus + status.remote_surplus);
   const uint64_t capacity_bytes =
       subtract_saturating(store_.get_live_bytes() + (entry_count * kIndexBytesPerEntry),
                           tag_count * kSealTagBytes) +

@@ -64,7 +64,6 @@ class SpaceManager {
   bool is_full(const SpaceStatus& status) const;
   uint32_t count_unused_slots(const SpaceStatus& status) const;
   void apply_changes(TimePoint now);
-  uint32_t count_unfillable_slots(const SpaceStatus& status) const;
   bool update_clock(const SpaceStatus& status);
   void advance_epoch(const SpaceStatus& status);
   void update_pressure(const SpaceStatus& status);
