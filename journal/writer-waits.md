@@ -53,10 +53,14 @@ No get failed in it. The reads are of both waves, and about 900,000 without trad
 
 A load of 300 MB over 200 Mbit/s, on four connections, lost nothing. Gets with fills on a fifth had a p99 of 0.8 ms meanwhile.
 
-Writes no longer wait for slots in these runs. What remains is the connections' wait for remote reads:
+On 10 Gbit/s, before the last two changes of the carts' table, `carts_100` had a p99 of 7.9 ms (1.2 without trading) and no wait for a slot. `carts_300` had 125 ms (1.5),
+from the burst of the allowance. Neither failed a get. On the overloaded host, where the p99 without trading was 93 ms, `carts_300` failed 84,000 gets, which waited mostly for remote reads.
+
+Writes no longer wait for slots in the surges. What remains is the connections' wait for remote reads:
 
 - Replies were held across consecutive rounds of remote reads, which made the first row's p99 39 to 89 ms.
 - A round took 128 KiB of input. With 1 MiB, the simulated p99 at a round trip of 10 ms and 8 ms of jitter falls from 1,191 to 114 ms.
+  The last row was repeated while the host was overloaded: 2,064 ms and 103,000 failed gets with 128 KiB, and 306, 415 and 981 ms without a failed get with 1 MiB.
 - Read-backs of a full tier and item reads together fill the link, so a read takes 13 ms instead of 8. One read-back at a time for each tenant
   gave 118 ms in the last row, for 4% more reads. It is not in the code, since it would limit a lone tenant on any long link.
 
@@ -67,7 +71,8 @@ Writes no longer wait for slots in these runs. What remains is the connections' 
 - **Any connection that has written a segment is a loader.** Three large sets between two gets were enough, and blocked it for half of the time.
 - **No write of a full tenant waits.** A loader on a fast link then evicted its newest items before the oldest remote ones.
 - **Every wait uses up the allowance.** A borrower that was short of CPU evicted beside an idle link, and kept no remote tier. Charging only while
-  `Lender::is_link_limited` fails too, since that is false on a saturated link without loss. Alternating demotions and evictions gained nothing.
+  `Lender::is_link_limited` fails too, since that is false on a saturated link without loss.
+- **Evictions always go first.** Fills that took all of the CPU then left the link idle for seconds. Every fifth cleaning now demotes while it is idle.
 - **A fixed margin for loaders.** Restoring it took a loader's whole timeout. It now grows slowly, and shrinks after half of that timeout.
 - **Buying pages for garbage** when the cleaner is busy, and **not counting free leased slots as capacity** while the tenant evicts: no gain beyond the noise.
 

@@ -308,6 +308,14 @@ TEST(CleanerBudgetTest, AWaitForDemotionOverAnIdleLinkEvictsNothing) {
   EXPECT_EQ(connection.count_lost_items(), 0);
 }
 
+TEST(CleanerBudgetTest, FillsThatOutrunTheCleanerStillUseTheLink) {
+  CacheHarness harness({.page_bytes = 64 * kKiB, .local_pages = 32, .remote_pages = 400});
+  Connection connection(harness, 0);
+  for (int count = 0; count < 20'000; ++count) connection.queue_fill();
+  run_with_busy_cleaner(harness, connection);
+  EXPECT_LT(connection.count_lost_items(), 16'000);  // 18,000 exceed the local pages.
+}
+
 TEST(CleanerBudgetTest, ABusyCleanerDemotesInsteadOfCompacting) {
   CacheHarness harness({.page_bytes = 64 * kKiB, .local_pages = 32, .remote_pages = 400});
   overwrite_with_busy_cleaner(harness, 20'000);

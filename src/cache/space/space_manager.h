@@ -138,6 +138,7 @@ class SpaceManager {
   // When the cleaner last started to evict.
   TimePoint eviction_time_ = TimePoint::min();
   TimePoint remote_eviction_time_ = TimePoint::min();
+  uint64_t eviction_run_count_ = 0;           // Local evictions since the last demotion.
   EvictionEpoch evicted_local_deadline_ = 0;  // Of the last segment that it evicted without the remote tier.
 
   // Every segment is inspected once a second, and after a flush.

@@ -29,6 +29,8 @@ constexpr double kCleaningsPerStall = 4;
 // A write waits this long for the copying of recently used items, before stalls let the cleaner evict them.
 constexpr Duration kMaxCopyWait = kMaxWriterWait / 4;
 
+// Evictions that take all of the CPU must not leave the link idle.
+constexpr uint64_t kEvictionsPerDemotion = 4;
 // With this Stall::copy_debt, only the items of the current epoch survive an eviction.
 constexpr double kMaxCopyDebt = 16;
 
@@ -48,6 +50,8 @@ int64_t count_uploads(const SpaceStatus& status) {
 uint32_t count_pending_moves(const SpaceStatus& status) {
   return status.remote.read_back_count + (status.remote.free_slot_count > 0 ? status.staged_count : 0);
 }
+
+bool has_idle_link(const SpaceStatus& status) { return status.staged_count < status.max_staged_count / 4; }
 
 // The end of a transfer requests maintenance. Only a waiting writer needs the timeout too.
 MaintenanceStatus wait_for_network(const SpaceStatus& status) {
@@ -107,7 +111,10 @@ MaintenanceStatus SpaceManager::run_cleaner(const SpaceStatus& status) {
   const SegmentCleaner::Progress progress = cleaner_->run_step({
       .now = status.unix_now,
       // A remote item that survives has nowhere else to go, even while the network lags.
-      .can_demote = cleaner_->is_remote() ? status.remote.usable_slot_count > 0 : status.can_await_uploads(),
+      .can_demote = cleaner_->is_remote()
+                        ? status.remote.usable_slot_count > 0
+                        : status.can_await_uploads() ||
+                              (status.can_demote && cleaner_->get_goal() >= CleaningGoal::kDemote),
       .has_local_space = status.local_surplus > int64_t{status.log.head_limit} + status.early_demotion_count,
       .can_wait = status.log.reclaiming_slot_count + status.pending_block_count > 0 || is_uploading,
       .is_writer_waiting = status.is_writer_waiting,
@@ -270,7 +277,9 @@ MaintenanceStatus SpaceManager::free_local_slot(const SpaceStatus& status) {
     const bool needs_scan = segment->expiry_scan_time <= status.unix_now;
     return start_cleaning(*segment, {needs_scan ? CleaningGoal::kExpire : CleaningGoal::kCompact});
   }
-  if (demotes) {
+  if (demotes ||
+      (eviction_run_count_ >= kEvictionsPerDemotion && status.remote_surplus > 0 && has_idle_link(status))) {
+    eviction_run_count_ = 0;
     if (status.staged_count >= status.max_staged_count) return wait_for_network(status);
     if (Segment* segment = find_demotion_victim()) {
       return start_cleaning(*segment,
@@ -288,6 +297,7 @@ MaintenanceStatus SpaceManager::free_local_slot(const SpaceStatus& status) {
   Segment* segment = find_local_victim(local_stall_);
   if (segment == nullptr) return MaintenanceStatus::kIdle;
   eviction_time_ = status.now;
+  ++eviction_run_count_;
   if (!status.can_await_uploads()) evicted_local_deadline_ = segment->deadline;
   return start_cleaning(*segment, plan_eviction(status, *segment, local_stall_));
 }
@@ -415,12 +425,11 @@ Segment* SpaceManager::find_local_garbage(const SpaceStatus& status) {
   const bool has_alternative =
       can_demote_now || (status.wait.bypasses_network &&
                          store_.get_live_bytes() / store_.geometry.segment_bytes > status.local_count);
-  const bool has_idle_link = can_demote_now && status.staged_count < status.max_staged_count / 4;
-  const double pressure =
-      has_idle_link && status.log.client_slot_count <
-                           (status.early_demotion_count / 2) + (status.is_writer_waiting ? 1 : 0)
-          ? 1
-          : get_cpu_pressure();
+  const double pressure = can_demote_now && has_idle_link(status) &&
+                                  status.log.client_slot_count <
+                                      (status.early_demotion_count / 2) + (status.is_writer_waiting ? 1 : 0)
+                              ? 1
+                              : get_cpu_pressure();
   const double min_share =
       std::max(kMinLocalGarbageShare,
                has_alternative ? pressure * kMaxRequiredYield : get_min_yield(/*is_remote=*/false));
