@@ -144,6 +144,7 @@ TEST(RemoteTierTest, LocalItemsTakeNoSpaceInARoundOfReads) {
   store_range(client, 5000, 500, 900);
   const std::array keys{make_key(0), make_key(5499), make_key(1)};
   std::vector<Operation> operations;
+  operations.reserve(keys.size());
   for (const std::string& key : keys) operations.push_back({.opcode = Opcode::kGet, .key = key});
   FakeReader reader(harness.get_network());
   AccessState state;
