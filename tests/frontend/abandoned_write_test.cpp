@@ -1,5 +1,6 @@
 // The order of an abandoned write and its retry, in virtual time. read_ahead_test.cpp shows that connections
 // register their writes as these tests do.
+#include <deque>
 #include <map>
 
 #include "tests/frontend/session_client.h"
@@ -186,11 +187,29 @@ TEST_F(AbandonedWriteTest, ClientWithoutCredentialsRegistersNothing) {
 }
 
 TEST_F(AbandonedWriteTest, TableTakesAboutAQuarterOfMaxBuffered) {
-  late_.update_config({.max_buffered_bytes = 4 * kMiB});
   std::string requests;
-  for (int index = 0; index < 50'000; ++index) requests += "ms " + std::to_string(index) + " 0 q\r\n\r\n";
-  delay_requests(late_, requests);
+  for (int index = 0; index < 20'000; ++index) requests += "ms " + std::to_string(index) + " 0 q\r\n\r\n";
+  std::deque<SessionClient> loaders;
+  for (int index = 0; index < 100; ++index) {
+    loaders.emplace_back(&current_).update_config({.max_buffered_bytes = 4 * kMiB});
+    delay_requests(loaders.back(), requests);
+  }
   EXPECT_NEAR(current_.get_tenant().get_buffered_bytes(), kMiB, 64 * kKiB);
+}
+
+TEST_F(AbandonedWriteTest, BacklogsLeaveSpaceInTheTableForOtherClients) {
+  std::string requests;
+  for (int index = 0; index < 20'000; ++index) requests += "ms " + std::to_string(index) + " 0 q\r\n\r\n";
+  late_.update_config({.max_buffered_bytes = 4 * kMiB});
+  std::deque<SessionClient> loaders;
+  for (int index = 0; index < 20; ++index) {
+    loaders.emplace_back(&current_).update_config({.max_buffered_bytes = 4 * kMiB});
+    delay_requests(loaders.back(), requests);
+  }
+  delay_requests(late_, "ms k 1\r\n1\r\n");
+  EXPECT_EQ(current_.send_request("ms k 1\r\n2\r\n"), "");
+  EXPECT_EQ(finish_requests(late_), "HD\r\n");
+  EXPECT_EQ(current_.send_request("mg k v\r\n"), "HD\r\nVA 1\r\n2\r\n");
 }
 
 // Two closed connections that a round registers together. `current_` has been accepted first.

@@ -120,6 +120,7 @@ class PendingWrites::Client {
   Client& operator=(const Client&) = delete;
 
   bool has_writes() const { return queue_ != nullptr; }
+  size_t get_write_count() const { return has_writes() ? queue_->writes.size() : 0; }
   // `writes` follow the connection's registered ones, and no unexecuted write lies between. Without any, the
   // call still records a close.
   void add_writes(std::span<const Write> writes, Registration registration);

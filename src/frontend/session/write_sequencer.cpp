@@ -8,6 +8,9 @@ namespace {
 
 // Bounds the time of one register_writes, and of the table's lock, to about 100 microseconds.
 constexpr size_t kScanRequestCount = 512;
+// The last quarter of the table is for connections with fewer writes in it, which scan this many requests in
+// a call. Otherwise one backlog would leave the writes of all other clients unordered.
+constexpr size_t kReservedWriteCount = 64;
 
 bool is_replacement(const Operation& operation) {
   return operation.opcode == Opcode::kSet || operation.opcode == Opcode::kReplace ||
@@ -45,7 +48,9 @@ void WriteSequencer::finish_call(size_t consumed_bytes, bool is_idle) {
 
 bool WriteSequencer::register_writes(std::string_view input, const DecoderState& decoder, RequestBatch& batch,
                                      const Registration& registration, size_t max_table_bytes) {
-  if (tenant_.pending_writes.get_byte_count() >= max_table_bytes) {
+  const size_t table_bytes = tenant_.pending_writes.get_byte_count();
+  const bool uses_reserve = table_bytes >= max_table_bytes / 4 * 3;
+  if (table_bytes >= max_table_bytes || (uses_reserve && client_.get_write_count() >= kReservedWriteCount)) {
     client_.add_writes({}, registration);
     return false;
   }
@@ -59,10 +64,11 @@ bool WriteSequencer::register_writes(std::string_view input, const DecoderState&
     registered_end_ = scan.request_index + 1;
   };
   batch.clear();
-  scan.offset += decode_requests(scan.decoder, input.substr(scan.offset), batch, kScanRequestCount);
+  const size_t request_count = uses_reserve ? kReservedWriteCount : kScanRequestCount;
+  scan.offset += decode_requests(scan.decoder, input.substr(scan.offset), batch, request_count);
   for (size_t index = 0; index < batch.size(); ++index, ++scan.request_index)
     add_request(batch.get_requests()[index], batch.get_operations()[index]);
-  bool has_more = batch.size() == kScanRequestCount;
+  bool has_more = batch.size() == request_count;
   if (!has_more && scan.decoder.value_bytes > 0 && scan.offset < input.size()) {
     add_request(batch.get_staged_request(), batch.get_staged_operation());
     // The decoder does not pass a value that is partly in the log, so the scan discards the rest of it.

@@ -54,8 +54,9 @@ class WriteSequencer {
   // Call when bytes have left the middle of the input.
   void restart_scan() { scan_.reset(); }
 
-  // Registers the next few writes of `input`, at whose start `decoder` is, unless the table has
-  // `max_table_bytes`. Overwrites `batch`. Returns true if a further call may find more.
+  // Registers the next few writes of `input`, at whose start `decoder` is, unless they exceed the
+  // connection's share of `max_table_bytes`. Overwrites `batch`. Returns true if a further call may find
+  // more.
   bool register_writes(std::string_view input, const DecoderState& decoder, RequestBatch& batch,
                        const Registration& registration, size_t max_table_bytes);
   void withdraw_writes();
