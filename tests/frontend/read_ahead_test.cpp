@@ -2,7 +2,9 @@
 // waits for the server's state, and none depends on how long a step takes.
 #include <fmt/core.h>
 
+#include <algorithm>
 #include <deque>
+#include <ranges>
 
 #include "tests/frontend/endpoint_fixture.h"
 #include "tests/frontend/tcp_client.h"
@@ -189,6 +191,33 @@ TEST_F(ReadAheadTest, BacklogTakesAtMostHalfOfMaxBuffered) {
   }
   gate_.is_open = true;
   EXPECT_EQ(late_.receive_until("MN\r\n"), "HD\r\nMN\r\n");
+}
+
+// Each touch takes a turn, and a backlog takes 8 steps to register. Load only adds turns, so one trial
+// suffices.
+TEST_F(ReadAheadTest, RoundWaitsForNoPassOverBusyConnections) {
+  constexpr size_t kClientCount = 300;
+  TestClient(large_harness_).set("k", std::string(500'000, 'v'));
+  const TcpClient writer(large_port_);
+  const auto count_touches_during_write = [&] {
+    const std::string replies = writer.send_request("stats\r\nms other 0\r\n\r\nstats\r\nmn\r\n", "MN\r\n");
+    constexpr std::string_view kName = "cmd_touch ";
+    return std::stoul(replies.substr(replies.rfind(kName) + kName.size())) -
+           std::stoul(replies.substr(replies.find(kName) + kName.size()));
+  };
+  std::string backlog;
+  for (int index = 0; index < 3600; ++index) backlog += "touch k 0 noreply\n";
+  std::deque<TcpClient> clients;
+  for (size_t index = 0; index < kClientCount; ++index) clients.emplace_back(large_port_);
+  ASSERT_EQ(count_touches_during_write(), 0);
+  for (const TcpClient& client : clients) client.send_bytes(backlog);
+  ASSERT_TRUE(wait_until(
+      [&] { return large_harness_.get_cache().get_counters()[Counter::kTouchHits] > 20 * kClientCount; }));
+  EXPECT_TRUE(std::ranges::any_of(clients | std::views::take(30), [&](const TcpClient& client) {
+    client.shut_down_sending();
+    client.wait_until_acknowledged();
+    return count_touches_during_write() < kClientCount;
+  }));
 }
 
 TEST_F(ReadAheadTest, TenantCanBeRemovedWhileWritesWaitForRounds) {

@@ -80,6 +80,7 @@ class Connection final : private ClientChannel, private ReadAhead::Source {
   void join_round(std::shared_ptr<const CloseMonitor::Round> round, TimePoint now) {
     read_ahead_.join_round(std::move(round), now);
   }
+  bool is_in_round() const { return read_ahead_.is_in_round(); }
   bool has_peer_closed() const override { return has_ended_ || has_close_event_; }
   // True if the connection has executed everything that has arrived.
   bool is_drained() const { return needs_input() && input_.empty(); }

@@ -104,17 +104,25 @@ void ConnectionGroup::handle_events(Entry& entry, uint32_t events) {
 }
 
 bool ConnectionGroup::run_connections(TimePoint& now) {
-  if (!runnable_entries_.empty()) {
-    while (runnable_entries_.get_size(next_level_ % kLevelCount) == 0) ++next_level_;
+  const TimePoint start_time = now;
+  const Duration level_time = std::min(worker_.get_state().slice_length, kMaxLevelTime);
+  for (size_t count = 0; count < kLevelCount; ++count) {
     const size_t level = next_level_++ % kLevelCount;
-    const TimePoint end = now + std::min(worker_.get_state().slice_length, kMaxLevelTime);
-    while (now < end && runnable_entries_.get_size(level) > 0) {
-      const size_t work_bytes = std::clamp(kWorkBytesPerPass / runnable_entries_.get_size(level),
-                                           kMinTurnBytes, Session::Limits().work_bytes);
-      run_connection(runnable_entries_.pop_element(level), now, work_bytes);
-    }
+    if (runnable_entries_.get_size(level) == 0) continue;
+    run_level(level, now, level_time);
+    break;
   }
+  run_level(kRoundLevel, now, std::max(level_time, now - start_time));
   return !runnable_entries_.empty();
+}
+
+void ConnectionGroup::run_level(size_t level, TimePoint& now, Duration duration) {
+  const TimePoint end = now + duration;
+  while (now < end && runnable_entries_.get_size(level) > 0) {
+    const size_t work_bytes = std::clamp(kWorkBytesPerPass / runnable_entries_.get_size(level), kMinTurnBytes,
+                                         Session::Limits().work_bytes);
+    run_connection(runnable_entries_.pop_element(level), now, work_bytes);
+  }
 }
 
 void ConnectionGroup::update_policy(std::shared_ptr<const AccessPolicy> policy) {
@@ -142,7 +150,8 @@ void ConnectionGroup::schedule_connection(Entry& entry, TimePoint now) {
       entry.QueueHook::is_linked() ? RequestState::kBufferMemory : entry.connection.get_request_state(), now);
   if (!entry.TurnHook::is_linked() && (entry.QueueHook::is_linked() ? entry.connection.has_read_ahead_step()
                                                                     : entry.connection.is_runnable())) {
-    runnable_entries_.push_element(entry, entry.connection.get_queue_level());
+    runnable_entries_.push_element(
+        entry, entry.connection.is_in_round() ? kRoundLevel : entry.connection.get_queue_level());
     worker_.schedule_group(*this);
   }
 }
@@ -304,6 +313,7 @@ void ConnectionGroup::join_round(const std::shared_ptr<const CloseMonitor::Round
   const TimePoint now = Clock::now();
   const auto add_participant = [&](Entry& entry) {
     entry.connection.join_round(round, now);
+    runnable_entries_.remove_element(entry);
     schedule_connection(entry, now);
   };
   for (const int descriptor : closed_descriptors) {

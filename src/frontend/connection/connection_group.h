@@ -55,8 +55,8 @@ class ConnectionGroup : public Scheduler::Task, public std::enable_shared_from_t
   void add_connection(std::unique_ptr<ClientSocket> socket);
   void handle_events(Entry& entry, uint32_t events);
 
-  // Runs connections for about WorkerState::slice_length, and advances `now`. Returns true if some are still
-  // runnable.
+  // Runs connections for about WorkerState::slice_length, or twice that in a round, and advances `now`.
+  // Returns true if some are still runnable.
   bool run_connections(TimePoint& now);
 
   // The connections with `closed_descriptors` join `round`. After a pause, so do all that may have a backlog.
@@ -79,6 +79,8 @@ class ConnectionGroup : public Scheduler::Task, public std::enable_shared_from_t
   // Also records the RequestState of `entry` from `now` on, so it follows each change of that.
   void schedule_connection(Entry& entry, TimePoint now = Clock::now());
   void resume_connection(Entry& entry);
+  // Starts turns of `level` for `duration`, and advances `now`.
+  void run_level(size_t level, TimePoint& now, Duration duration);
   void run_connection(Entry& entry, TimePoint& now, size_t work_bytes);
   uint64_t get_buffer_limit() const;
   bool has_space_for_lines() const;

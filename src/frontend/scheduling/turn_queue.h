@@ -22,6 +22,9 @@ namespace memtide {
 // Work is measured in copied bytes. Each size of job ends at one of these, and the last one is unbounded.
 inline constexpr std::array kJobSizeEndBytes = {64 * kKiB, 512 * kKiB, 4 * kMiB};
 inline constexpr size_t kLevelCount = 2 * (kJobSizeEndBytes.size() + 1);
+// A further level, for the participants of a CloseMonitor::Round. All writers wait for them, so it gets as
+// much time as the other levels together.
+inline constexpr size_t kRoundLevel = kLevelCount;
 
 // The jobs of one connection.
 class JobTracker {
@@ -80,7 +83,7 @@ class TurnQueue {
       Element,
       boost::intrusive::base_hook<boost::intrusive::list_base_hook<boost::intrusive::tag<TurnHook>>>>;
 
-  std::array<Level, kLevelCount> levels_;
+  std::array<Level, kRoundLevel + 1> levels_;
 };
 
 }  // namespace memtide
