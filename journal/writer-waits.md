@@ -60,7 +60,7 @@ Writes no longer wait for slots in the surges. What remains is the connections' 
 
 - Replies were held across consecutive rounds of remote reads, which made the first row's p99 39 to 89 ms.
 - A round took 128 KiB of input. With 1 MiB, the simulated p99 at a round trip of 10 ms and 8 ms of jitter falls from 1,191 to 114 ms.
-  The last row was repeated while the host was overloaded: 2,064 ms and 103,000 failed gets with 128 KiB, and 306, 415 and 981 ms without a failed get with 1 MiB.
+  The last row was repeated while the host was overloaded: 2,064 ms and 103,000 failed gets with 128 KiB, and 306, 348, 415 and 981 ms without a failed get with 1 MiB.
 - Read-backs of a full tier and item reads together fill the link, so a read takes 13 ms instead of 8. One read-back at a time for each tenant
   gave 118 ms in the last row, for 4% more reads. It is not in the code, since it would limit a lone tenant on any long link.
 
@@ -69,7 +69,8 @@ Writes no longer wait for slots in the surges. What remains is the connections' 
 - **A reserve that grows only with waits.** Fills never wait, so it stayed at one slot, and a value of two segments evicted beside an idle link.
   A borrower now demotes early while its slots are plentiful, counting those that compaction will free.
 - **Any connection that has written a segment is a loader.** Three large sets between two gets were enough, and blocked it for half of the time.
-- **No write of a full tenant waits.** A loader on a fast link then evicted its newest items before the oldest remote ones.
+- **No write of a full tenant waits.** On an idle link, its loaders and large values then evicted its newest items before the oldest remote ones:
+  sessions missed three times as often as under LRU. Its writes now follow the other rules unless the link is the limit.
 - **Every wait uses up the allowance.** A borrower that was short of CPU evicted beside an idle link, and kept no remote tier. Charging only while
   `Lender::is_link_limited` fails too, since that is false on a saturated link without loss.
 - **Evictions always go first.** Fills that took all of the CPU then left the link idle for seconds. Every fifth cleaning now demotes while it is idle.
@@ -80,7 +81,7 @@ Writes no longer wait for slots in the surges. What remains is the connections' 
 
 - A write can wait 200 ms for a silent lender's item, and then 200 ms for a slot.
 - A burst that exhausts the allowance costs its requests up to 200 ms, once.
-- The rules took more code than the timers that they replace: `src/cache/space` grew by about 150 lines.
+- The rules took more code than the timers that they replace: `src/cache/space` grew by about 160 lines.
 
 ## Replaced tests
 

@@ -117,7 +117,7 @@ MUTATIONS = [
              "awaits_network_ && kind != WriterKind::kFill", "awaits_network_",
              ["end_to_end_test"]),
     Mutation("limit of the share of time that writers wait", "src/cache/space/slot_wait_queue.cpp",
-             "may_wait &= wait_allowance_ > Duration() && !is_full;", "may_wait &= true;",
+             "may_wait &= wait_allowance_ > Duration();", "may_wait &= true;",
              ["end_to_end_test"]),
     Mutation("backpressure on loaders", "src/cache/space/slot_wait_queue.cpp",
              "std::min(get_wait(lane), link_wait_) < kMaxWriterWait;", "false;",

@@ -108,7 +108,7 @@ WaitDecision SlotWaitQueue::decide_wait(const SpaceStatus& status, bool is_full)
   const uint64_t segment_count =
       status.log.client_segment_count - std::exchange(client_segment_count_, status.log.client_segment_count);
   record_progress(status, segment_count);
-  // A full tenant evicts in any case, so only its loaders wait, and only for its CPU.
+  // A full tenant evicts in any case, so its writers wait only for a link with spare bandwidth.
   const bool has_leased_space =
       !(is_full && is_link_limit(status)) && (status.can_demote || status.get_delayed_slot_count() > 0);
   awaits_network_ = has_leased_space && !has_timed_out_;
@@ -118,7 +118,7 @@ WaitDecision SlotWaitQueue::decide_wait(const SpaceStatus& status, bool is_full)
     lane.was_blocked = is_blocked(lane, status.log);
     if (lane.was_blocked) decision.longest_wait = std::max(decision.longest_wait, get_wait(lane));
     if (std::min(lane.parked_start, lane.woken_start) != kNoWait) decision.slot_wait = slot_wait_;
-    decision.bypasses_network |= needs_eviction(kind, status, is_full);
+    decision.bypasses_network |= needs_eviction(kind, status);
   }
   // The other writes alone outrun the link, so a loader gets as many slots as are evicted for them.
   has_loader_credit_ |=
@@ -191,14 +191,14 @@ void SlotWaitQueue::record_progress(const SpaceStatus& status, uint64_t segment_
 }
 
 // For writes that may not wait, eviction starts ahead of need, once they have taken half of the margin.
-bool SlotWaitQueue::needs_eviction(WriterKind kind, const SpaceStatus& status, bool is_full) {
+bool SlotWaitQueue::needs_eviction(WriterKind kind, const SpaceStatus& status) {
   Lane& lane = get_lane(kind);
   const auto margin_count = static_cast<uint32_t>(margin_count_);
   const bool is_short = status.log.client_slot_count + status.log.reclaiming_slot_count < margin_count / 2;
   lane.has_opened_segment &= is_short && !has_timed_out_;
   bool may_wait = awaits_network_ && kind != WriterKind::kFill;
   if (kind == WriterKind::kLoader) may_wait &= std::min(get_wait(lane), link_wait_) < kMaxWriterWait;
-  if (kind == WriterKind::kOther) may_wait &= wait_allowance_ > Duration() && !is_full;
+  if (kind == WriterKind::kOther) may_wait &= wait_allowance_ > Duration();
   return !may_wait && (lane.was_blocked || lane.has_opened_segment);
 }
 

@@ -70,7 +70,7 @@ class SlotWaitQueue {
   bool is_blocked(const Lane& lane, const LogStatus& log) const;
   void record_progress(const SpaceStatus& status, uint64_t segment_count);
   void advance_clocks(const SpaceStatus& status);
-  bool needs_eviction(WriterKind kind, const SpaceStatus& status, bool is_full);
+  bool needs_eviction(WriterKind kind, const SpaceStatus& status);
 
   ItemStore& store_;
   WaiterList& waiters_;
