@@ -252,6 +252,8 @@ TEST_F(ClosedConnectionsTest, WriteThatMayHaveTimedOutInALongPauseRestoresNoValu
                                           {"add k 0 0 1\r\n2\r\n", "NOT_STORED\r\nVA 1\r\n1\r\n"}}) {
     EXPECT_EQ(run_round("ms k 1\r\n1\r\n", request, true), replies);
   }
+  EXPECT_EQ(run_round("ms k 1\r\n1\r\n", "ms k 30000\r\n" + std::string(30'000, 'v') + "\r\nmn\r\n", true),
+            "NS\r\nMN\r\nEN\r\n");
   EXPECT_EQ(run_round("md k\r\n", "add k 0 0 1\r\n2\r\n", true), "NOT_STORED\r\nEN\r\n");
 }
 

@@ -31,6 +31,28 @@ TEST(PendingWritesTest, WritesThatArriveTogetherOnOpenConnectionsDoNotWait) {
   EXPECT_EQ(second.admit_write(7, 0, kStartTime), Admission::kWait);
 }
 
+// A search through all writes of the key would take quadratic time, and new writers would refill the queue.
+TEST(PendingWritesTest, WritersOfAHotKeyAdvanceInAWindowAndWakeOnce) {
+  constexpr size_t kClientCount = 1000;
+  PendingWrites table;
+  std::deque<PendingWrites::Client> clients;
+  std::vector<size_t> runnable_indexes;
+  for (size_t index = 0; index < kClientCount; ++index) {
+    clients.emplace_back(table, [&, index] { runnable_indexes.push_back(index); })
+        .add_writes({{{.hash = 7}}}, {.rank = {table.take_sequence()}, .arrival_time = kStartTime});
+    if (clients.back().admit_write(7, 0, kStartTime) == Admission::kExecute)
+      runnable_indexes.push_back(index);
+  }
+  EXPECT_EQ(runnable_indexes.size(), PendingWrites::kMaxParallelWrites);
+  for (size_t count = 0; count < kClientCount; ++count) {
+    PendingWrites::Client& client = clients[runnable_indexes.at(count)];
+    client.end_wait();
+    ASSERT_EQ(client.admit_write(7, 0, kStartTime), Admission::kExecute);
+    client.remove_writes(1);
+  }
+  EXPECT_TRUE(table.empty());
+}
+
 // A connection of the next test. Hash 0 stands for a flush.
 struct ModelConnection {
   explicit ModelConnection(PendingWrites& table) : client(table, [this] { is_waiting = false; }) {}

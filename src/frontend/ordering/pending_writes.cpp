@@ -2,14 +2,14 @@
 
 #include <algorithm>
 #include <iterator>
+#include <ranges>
 
 namespace memtide {
 
 void PendingWrites::add_entry(const Batch& batch, const Write& write) {
   const Registration& registration = batch.registration;
   auto& entries = entries_[write.hash];
-  auto* entry = std::ranges::lower_bound(entries, registration.rank, {},
-                                         [](const Entry& other) { return other.batch->registration.rank; });
+  auto* entry = std::ranges::lower_bound(entries, registration.rank, {}, &Entry::get_rank);
   if (entry == entries.end() || entry->batch != &batch) entry = entries.insert(entry, Entry{.batch = &batch});
   entry->last_request_index = write.request_index;
   entry->has_replacement |= write.is_replacement;
@@ -90,21 +90,28 @@ PendingWrites::Admission PendingWrites::Client::admit_write(uint64_t hash, uint6
   const std::scoped_lock lock(table_.mutex_);
   const auto position = table_.entries_.find(hash);
   if (position == table_.entries_.end()) return Admission::kExecute;
-  const Entry* blocker = nullptr;  // The last one, so that a queue of waiters is woken one at a time.
-  bool has_conflict = false;
-  for (const Entry& entry : position->second) {
+  const std::span<const Entry> entries = position->second;
+  const size_t own_index = find_own_entry(entries, request_index);
+  // The last blocker, so that a queue of waiters is woken one at a time.
+  size_t parallel_count = 0;
+  for (const Entry& entry : entries.first(own_index) | std::views::reverse) {
     const Batch& batch = *entry.batch;
-    if (batch.queue != queue_.get()) {
-      if (batch.queue->has_peer_closed || arrival_time >= batch.registration.arrival_time + kMinRetryDelay)
-        blocker = &entry;
-    } else if (entry.last_request_index >= request_index) {
-      has_conflict = entry.has_conflict;
-      break;
+    if (batch.queue == queue_.get()) continue;
+    if (batch.queue->has_peer_closed || arrival_time >= batch.registration.arrival_time + kMinRetryDelay ||
+        ++parallel_count == kMaxParallelWrites) {
+      wait_for_write(*batch.queue, entry.last_request_index);
+      return Admission::kWait;
     }
   }
-  if (blocker == nullptr) return has_conflict ? Admission::kConflict : Admission::kExecute;
-  wait_for_write(*blocker->batch->queue, blocker->last_request_index);
-  return Admission::kWait;
+  return own_index < entries.size() && entries[own_index].has_conflict ? Admission::kConflict
+                                                                       : Admission::kExecute;
+}
+
+size_t PendingWrites::Client::find_own_entry(std::span<const Entry> entries, uint64_t request_index) const {
+  if (!has_writes()) return entries.size();
+  const auto batch = std::ranges::lower_bound(queue_->batches, request_index, {}, &Batch::last_request_index);
+  if (batch == queue_->batches.end()) return entries.size();
+  return std::ranges::lower_bound(entries, batch->registration.rank, {}, &Entry::get_rank) - entries.begin();
 }
 
 bool PendingWrites::Client::admit_flush() {

@@ -33,6 +33,8 @@ class PendingWrites {
   // No client is taken to time out sooner. Writes of open connections that arrive within this time of each
   // other run in parallel, so a queue of waiting writes drains instead of serializing the workers.
   static constexpr Duration kMinRetryDelay = std::chrono::milliseconds(5);
+  // Of one key's registered writes. It bounds the search for a blocker, which holds the mutex.
+  static constexpr size_t kMaxParallelWrites = 32;
   // An upper estimate of the memory of a write whose key has no other.
   static constexpr size_t kBytesPerWrite = 96;
 
@@ -84,6 +86,8 @@ class PendingWrites {
 
   // The writes of one key in one batch.
   struct Entry {
+    const Rank& get_rank() const { return batch->registration.rank; }
+
     const Batch* batch;
     uint64_t last_request_index : 62;
     bool has_replacement : 1;
@@ -139,6 +143,8 @@ class PendingWrites::Client {
 
  private:
   // These require the table's mutex.
+  // Returns the number of a key's `entries` that precede the write: all, unless it is registered.
+  size_t find_own_entry(std::span<const Entry> entries, uint64_t request_index) const;
   void wait_for_write(Queue& queue, uint64_t request_index);
   void remove_waiter();
 
