@@ -193,6 +193,31 @@ TEST_F(ReadAheadTest, BacklogTakesAtMostHalfOfMaxBuffered) {
   EXPECT_EQ(late_.receive_until("MN\r\n"), "HD\r\nMN\r\n");
 }
 
+TEST_F(ReadAheadTest, WithoutMemoryALargeValueStaysInTheKernel) {
+  config_.max_buffered_bytes = 4 * kMiB;
+  endpoint_->update_config(config_);
+  suspend_client(late_);
+  const std::jthread sender([&] { late_.send_bytes(make_quiet_gets(150'000) + "mn\r\n"); });
+  EXPECT_TRUE(wait_until([&] { return endpoint_->get_counters().buffered_bytes > kMiB; }));
+  config_.max_buffered_bytes = 2 * kMiB;  // The backlog now takes more than half.
+  endpoint_->update_config(config_);
+  const TcpClient uploader(port_);
+  const TcpClient writer(port_);
+  suspend_client(uploader);
+  suspend_client(writer);
+  const uint64_t initial_bytes = endpoint_->get_counters().buffered_bytes;
+  uploader.send_bytes("ms large 10000\r\n" + std::string(10'000, 'v') + "\r\nmn\r\n");
+  EXPECT_TRUE(wait_for_pending_writes(1));
+  for (int count = 0; count < 100; ++count) EXPECT_EQ(current_.send_request("mn\r\n"), "MN\r\n");
+  EXPECT_LT(endpoint_->get_counters().buffered_bytes, initial_bytes + (3 * kKiB));
+  writer.send_bytes("ms small 3000\r\n" + std::string(3000, 'v') + "\r\nmd k\r\nmn\r\n");
+  EXPECT_TRUE(wait_for_pending_writes(3));
+  gate_.is_open = true;
+  EXPECT_EQ(uploader.receive_until("MN\r\n"), "HD\r\nHD\r\nMN\r\n");
+  EXPECT_EQ(writer.receive_until("MN\r\n"), "HD\r\nHD\r\nNF\r\nMN\r\n");
+  EXPECT_EQ(late_.receive_until("MN\r\n"), "HD\r\nMN\r\n");
+}
+
 // Each touch takes a turn, and a backlog takes 8 steps to register. Load only adds turns, so one trial
 // suffices.
 TEST_F(ReadAheadTest, RoundWaitsForNoPassOverBusyConnections) {

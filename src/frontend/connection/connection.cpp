@@ -16,6 +16,8 @@ constexpr size_t kMaxReadBytes = 128 * kKiB;
 // The requests of one read share a round trip to lenders, and must include all that arrived during the last.
 constexpr size_t kMaxReadBytesAfterRemoteRead = kMiB;
 constexpr size_t kMinReadBytes = 4 * kKiB;
+// Enough for a storage command with the longest key.
+constexpr size_t kCommandReadBytes = 384;
 // The system calls of a turn, in copied bytes.
 constexpr size_t kTurnWorkBytes = 16 * kKiB;
 // The most that a client's kernel is taken to hold back.
@@ -46,6 +48,10 @@ Connection::Connection(std::unique_ptr<ClientSocket> socket, const ConnectionCon
                   }),
       remote_share_(context.remote_window, on_runnable_),
       request_timer_(context_->get_counters().request_states) {}
+
+size_t Connection::get_buffer_budget(size_t limit_bytes, size_t connection_count) {
+  return limit_bytes - std::min(connection_count * sizeof(Connection), limit_bytes / 2);
+}
 
 void Connection::record_events(uint32_t events, TimePoint now) {
   has_urgent_data_ |= (events & EPOLLPRI) != 0;
@@ -158,9 +164,8 @@ size_t Connection::process_input(TimePoint now, size_t read_bytes, const Session
   do {
     ByteBuffer* input = &input_;
     if (state_ == Session::State::kNeedsInput) {
-      // The session receives most of a large value by itself.
-      const bool uses_minimum_read = expects_large_value_ || session_.has_partial_value();
-      input = receive_input(uses_minimum_read ? kMinReadBytes : read_bytes);
+      input =
+          receive_input(choose_read_bytes(read_bytes, limits, count_transferred_bytes() == initial_bytes));
       if (input == nullptr) break;
     }
     const Session::Progress progress =
@@ -180,6 +185,15 @@ size_t Connection::process_input(TimePoint now, size_t read_bytes, const Session
                limits.work_bytes);
   if (has_ended_ && state_ == Session::State::kNeedsInput) state_ = Session::State::kClosed;
   return hidden_bytes;
+}
+
+// The session receives most of a large value by itself. While memory is scarce, a turn starts with the
+// command alone, so that a value which has to wait for cache space stays in the kernel.
+size_t Connection::choose_read_bytes(size_t max_bytes, const Session::Limits& limits,
+                                     bool is_first_read) const {
+  const bool is_scarce = limits.input_bytes < kMaxReadBytes;
+  if (is_scarce && is_first_read && !has_read_remotely_) return kCommandReadBytes;
+  return expects_large_value_ || session_.has_partial_value() ? kMinReadBytes : max_bytes;
 }
 
 // By all connections of the group.
@@ -298,13 +312,21 @@ ReadAhead::Source::Status Connection::get_status() const {
               arrivals_.has_waiting_bytes() ? std::optional(arrivals_.get_oldest_time()) : std::nullopt};
 }
 
-// Without memory, it reads as little as a turn does.
+// Without memory, it reads as little as a turn does, and nothing if that cannot reach a further request.
+size_t Connection::choose_read_ahead_bytes() {
+  const TenantContext& tenant = context_->tenant;
+  const size_t limit_bytes = get_buffer_budget(context_->policy->get_config().max_buffered_bytes / 2,
+                                               tenant.count_open_connections());
+  if (session_.is_authenticated() && tenant.get_buffered_bytes() + input_.size() < limit_bytes)
+    return kMaxReadBytes;
+  if (input_.empty()) return kCommandReadBytes;
+  const size_t max_bytes = subtract_saturating(kMinReadBytes, input_.size());
+  return max_bytes > 0 && session_.count_missing_bytes(input_.get_bytes()) <= max_bytes ? max_bytes : 0;
+}
+
 size_t Connection::extend_input() {
   if (!is_readable_ || input_.size() >= kMaxReadAheadBytes || state_ == Session::State::kClosed) return 0;
-  const bool has_memory =
-      session_.is_authenticated() && context_->tenant.get_buffered_bytes() + input_.size() <
-                                         context_->policy->get_config().max_buffered_bytes / 2;
-  const size_t max_bytes = has_memory ? kMaxReadBytes : subtract_saturating(kMinReadBytes, input_.size());
+  const size_t max_bytes = choose_read_ahead_bytes();
   if (max_bytes == 0) return 0;
   char* tail = worker_->input.reserve_tail(max_bytes);
   const size_t received_bytes = receive_bytes({tail, max_bytes});

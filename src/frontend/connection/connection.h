@@ -55,6 +55,10 @@ class Connection final : private ClientChannel, private ReadAhead::Source {
   Connection(std::unique_ptr<ClientSocket> socket, const ConnectionContext& context,
              std::function<void()> on_remote_complete, std::function<void()> on_runnable);
 
+  // The part of `limit_bytes` that is left for buffers. The connections themselves take at most half, so that
+  // idle ones never make memory scarce.
+  static size_t get_buffer_budget(size_t limit_bytes, size_t connection_count);
+
   // Records the epoll `events` of the socket.
   void record_events(uint32_t events, TimePoint now);
 
@@ -131,6 +135,7 @@ class Connection final : private ClientChannel, private ReadAhead::Source {
   bool is_delayed() const { return is_awaiting_remote() || awaits_wakeup() || remote_share_.is_waiting(); }
   bool can_execute() const;
   size_t process_input(TimePoint now, size_t read_bytes, const Session::Limits& limits);
+  size_t choose_read_bytes(size_t max_bytes, const Session::Limits& limits, bool is_first_read) const;
   uint64_t count_transferred_bytes() const;
   // Returns the buffer that has the input, or null if nothing has arrived.
   ByteBuffer* receive_input(size_t max_bytes);
@@ -141,6 +146,7 @@ class Connection final : private ClientChannel, private ReadAhead::Source {
   bool awaits_round() override { return read_ahead_.awaits_round(waiter_); }
   Status get_status() const override;
   const ClientSocket& get_socket() const override { return *socket_; }
+  size_t choose_read_ahead_bytes();
   size_t extend_input() override;
   std::string_view get_input() const override { return input_.get_bytes(); }
   IpAddress get_peer_address() const override { return socket_->get_address(); }

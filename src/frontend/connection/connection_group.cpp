@@ -181,7 +181,8 @@ void ConnectionGroup::run_connection(Entry& entry, TimePoint& now, size_t work_b
   if (connection.has_long_line() && !may_extend_line(entry)) return schedule_connection(entry, now);
   entries_.splice(entries_.end(), entries_, entry.position);
   connection.get_request_timer().enter_state(RequestState::kExecuting, now);
-  const size_t free_bytes = subtract_saturating(get_share_bytes() / 4, budgeted_bytes_);
+  const size_t free_bytes = subtract_saturating(
+      Connection::get_buffer_budget(get_share_bytes() / 4, entries_.size()), budgeted_bytes_);
   connection.run_turn(now, work_bytes, free_bytes);
   const TimePoint start_time = std::exchange(now, Clock::now());
   entry.balancer_client.load.add_run_time(now - start_time, now);

@@ -107,6 +107,16 @@ bool Session::register_writes(std::string_view input, WriteSequencer::Registrati
                                     context_->policy->get_config().max_buffered_bytes / 4);
 }
 
+size_t Session::count_missing_bytes(std::string_view input) const {
+  DecoderState decoder = decoder_;
+  configure_decoder(decoder);
+  RequestBatch& batch = context_->batch;
+  batch.clear();
+  decode_requests(decoder, input, batch, kGroupSize);
+  batch.clear();
+  return decoder.missing_bytes;
+}
+
 void Session::process_group(Call& call) {
   configure_decoder(decoder_);
   // Authentication changes how the next request is decoded.

@@ -130,6 +130,8 @@ class Session final {
   bool has_partial_value() const { return decoder_.streamed_bytes > 0; }
   // The bytes that the incomplete request lacks, or 0 if that is not known.
   size_t get_missing_bytes() const { return decoder_.missing_bytes; }
+  // The same for the last request of `input`, which may not have been decoded. Allowed in any state.
+  size_t count_missing_bytes(std::string_view input) const;
   size_t get_frame_bytes() const { return download_ ? download_->frame.size() : 0; }
   size_t get_remote_bytes() const { return access_state_.get_byte_count(); }
   // Also counts the rest of a value that takes several round trips.
