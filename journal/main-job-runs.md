@@ -8,3 +8,209 @@ developed on an emulated link, which has neither real hosts' steal time nor tunn
 1. On 4 machines, the smallest fleet on which the collapse repeats: do the fixes end it on real links, and what is the largest wait then?
 2. On 100 machines, where each borrower has dozens of lenders of unequal speed and five of them pause together: does any get of a
    running server fail, and are the database reads at most 0.80 of those without trading on the same machines? The limit is 0.53.
+
+The instruments are `memtide-bench main-job`, `machine` and `report`; [docs/scale.md](../docs/scale.md) explains the method and the rows.
+The workload has the fingerprint of the one that 813c450 ran, which a test pins. All figures are measured on real processes, and each run
+was made once, on freshly started virtual machines. Their tunnels use the machines' own cores, and their processors differ by up to a factor of 2.
+
+## 4 machines, c63923c
+
+It has the wait rules, the cutoff of each tier and the new pacer. The collapse is gone: no get of a running server failed, no value was
+wrong, and the audit was exact. There was no control run. The reads, 2.62 million, are 0.61 of a hundredth of those of 400 machines without
+trading (extrapolated).
+
+| | spike | steady | rack_loss | healed | second_wave | donor_surge | triple_load |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| Gets of surging machines: p50 / p99 | 0.36 / 8.78 | 1.85 / 17.0 | 1.59 / 14.8 | 1.65 / 18.6 | 1.69 / 25.4 | 2.13 / 14.3 | 15.3 / 63.4 |
+| Their remote reads: mean | 1.55 | 1.81 | 1.49 | 1.46 | 1.97 | 1.64 | 3.24 |
+| Their bare round trip: p50 / p99 | 1.46 / 7.93 | 1.46 / 5.44 | 1.49 / 5.83 | 1.36 / 6.09 | 1.52 / 7.67 | 1.29 / 4.92 | 1.72 / 10.9 |
+| % executing | 6.61 | 3.81 | 4.34 | 4.18 | 5.18 | 4.38 | 4.26 |
+| % free_slot | 0 | 0.00 | 0 | 0 | 0.04 | 0.01 | 1.14 |
+| % remote_read | 78.1 | 85.6 | 82.4 | 83.2 | 72.5 | 77.6 | 59.7 |
+| % worker_queue | 15.3 | 10.6 | 13.2 | 12.6 | 22.3 | 18.0 | 34.7 |
+| CPU idle / stolen / waiting for disk, % | 60.3 / 2.74 / 0.01 | 49.2 / 6.18 / 0 | 46.2 / 7.98 / 0.01 | 45.8 / 7.38 / 0.01 | 35.7 / 11.4 / 0.01 | 38.8 / 3.46 / 0 | 17.2 / 6.05 / 0.01 |
+
+A remote read took as long as a bare round trip. In a profile of `triple_load`, the searches for garbage (`find_remote_garbage`,
+`find_local_garbage` and their callees) were 6.5% of the surging machine, or two thirds of its maintenance thread.
+
+Wrong guess: that 4 machines would show every failure of 100, as they did for 813c450. With 3 lenders and 6% of steal, a round of remote
+reads is short. With 75 lenders and 12% of steal, it is not.
+
+## 100 machines, 9977665
+
+The reads met their bound, but gets failed on 12 of the 25 surging machines in `triple_load`. All 20 connections of each were busy all the
+time, two thirds of it in remote reads, while 17% of the CPU time was idle. A connection has one round of remote reads in flight, which
+waits for the slowest of its lenders, and the bare round trip's p99 was 35 ms. A round covered at most 128 KiB of input. With 2,000 fills a
+second on a connection, that is 28 ms of its traffic, so the backlog in the socket grew until the client's timeout.
+
+100 of 100 machines have results; 25 surged, and 5 were paused.
+Database reads relative to trading off: 0.667. The limit: 0.526.
+Failed gets of running servers: 2205571. Wrong values: 0 in 479276440 gets. Audit: exact.
+
+| Tenants of running servers | spike | steady | rack_loss | healed | second_wave | donor_surge | triple_load | All |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| Seconds | 45 | 20 | 20 | 20 | 45 | 25 | 25 | 200 |
+| Gets | 87.3M | 38.8M | 38.8M | 38.8M | 87.2M | 53M | 115M | 459M |
+| Database reads | 8.13M | 1.88M | 1.58M | 1.18M | 21.4M | 9.41M | 27.6M | 71.2M |
+| Of these, on surging machines | 8.07M | 1.86M | 1.57M | 1.17M | 21.4M | 8.38M | 27.5M | 70M |
+| Of these, failed gets | 0 | 0 | 0 | 0 | 0 | 0 | 2.21M | 2.21M |
+| Database reads with trading off | 13.2M | 5.79M | 5.72M | 5.64M | 26.2M | 13.9M | 36.3M | 107M |
+| Of these, failed gets | 0 | 0 | 0 | 0 | 0 | 0 | 0 | 0 |
+| The limit: the optimum, with no fault | 8.1M | 1.78M | 1.19M | 811k | 20.7M | 7.47M | 16.1M | 56.2M |
+| Not counted: failed gets of paused servers | 0 | 0 | 760k | 0 | 0 | 0 | 0 | 760k |
+
+| Latency, ms | spike | steady | rack_loss | healed | second_wave | donor_surge | triple_load |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| Gets of surging machines: p50 / p99 | 2.33 / 66.6 | 5.96 / 93.3 | 5.57 / 70.3 | 5.83 / 80.7 | 4.16 / 74.4 | 10.6 / 106 | 145 / 2064 |
+| With trading off | 0.25 / 12.2 | 0.25 / 15.6 | 0.24 / 17.6 | 0.23 / 16.6 | 0.23 / 13.8 | 0.26 / 11.4 | 0.31 / 18.1 |
+| p99 of half / 90% / the last of them | 27.5 / 102 / 136 | 43.5 / 153 / 208 | 41.4 / 99.6 / 166 | 43.5 / 114 / 145 | 45.6 / 108 / 133 | 63.4 / 149 / 182 | 1896 / 2097 / 2131 |
+| Their remote reads: mean | 4.24 | 5.67 | 4.67 | 3.77 | 4.13 | 6.38 | 7.73 |
+| Their bare round trip: p50 / p99 | 3.38 / 32.8 | 3.96 / 36.2 | 3.57 / 30.1 | 3.44 / 29.1 | 3.24 / 32.8 | 4.39 / 38.3 | 5.83 / 35.1 |
+| Gets of other machines: p50 / p99 | 0.31 / 15.9 | 0.38 / 13.0 | 0.32 / 10.1 | 0.32 / 10.4 | 0.34 / 14.8 | 0.35 / 13.5 | 0.36 / 13.2 |
+
+| Busy connections of the fastest 90% of surging machines | spike | steady | rack_loss | healed | second_wave | donor_surge | triple_load |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| Mean count on a machine | 10.4 | 16.4 | 16.2 | 16.6 | 14.0 | 18.2 | 20.3 |
+| % executing | 4.77 | 2.81 | 2.91 | 2.81 | 3.85 | 2.70 | 4.48 |
+| % free_slot | 0.00 | 0.00 | 0.04 | 0.01 | 0.11 | 0.05 | 1.10 |
+| % pending_write | 0.06 | 0.19 | 0.05 | 0.08 | 0.07 | 0.11 | 0.37 |
+| % remote_read | 78.9 | 87.6 | 87.0 | 87.4 | 81.0 | 86.5 | 65.9 |
+| % remote_window | 0 | 0.00 | 0 | 0.00 | 0 | 0 | 0.10 |
+| % worker_queue | 16.3 | 9.36 | 9.96 | 9.71 | 15.0 | 10.6 | 28.0 |
+
+| Surging machines, mean | spike | steady | rack_loss | healed | second_wave | donor_surge | triple_load |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| CPU idle / stolen / waiting for disk, % | 40.3 / 19.9 / 0.00 | 34.7 / 21.2 / 0.00 | 35.0 / 19.0 / 0.00 | 35.7 / 16.2 / 0.00 | 33.8 / 11.8 / 0.00 | 29.9 / 16.1 / 0.00 | 17.3 / 11.7 / 0.00 |
+| Cores of the server / the load / the rest | 0.73 / 0.47 / 0.35 | 0.78 / 0.40 / 0.53 | 0.80 / 0.39 / 0.62 | 0.82 / 0.38 / 0.70 | 0.97 / 0.42 / 0.78 | 0.97 / 0.37 / 0.82 | 1.35 / 0.42 / 1.05 |
+| Cores running / runnable: acceptor | 0.01 / 0.03 | 0.01 / 0.05 | 0.01 / 0.05 | 0.01 / 0.05 | 0.01 / 0.05 | 0.01 / 0.07 | 0.01 / 0.09 |
+| Cores running / runnable: control | 0.03 / 0.03 | 0.05 / 0.06 | 0.06 / 0.07 | 0.08 / 0.08 | 0.09 / 0.09 | 0.10 / 0.12 | 0.14 / 0.24 |
+| Cores running / runnable: maintenance | 0.05 / 0.07 | 0.06 / 0.11 | 0.07 / 0.13 | 0.06 / 0.11 | 0.18 / 0.22 | 0.17 / 0.26 | 0.31 / 0.50 |
+| Cores running / runnable: page-transfers | 0.03 / 0.05 | 0.04 / 0.10 | 0.05 / 0.12 | 0.04 / 0.11 | 0.10 / 0.23 | 0.09 / 0.28 | 0.12 / 0.43 |
+| Cores running / runnable: worker | 0.60 / 0.36 | 0.61 / 0.52 | 0.61 / 0.58 | 0.63 / 0.61 | 0.59 / 0.70 | 0.60 / 0.78 | 0.77 / 0.97 |
+| Tenants' peer traffic sent / received, MB/s | 13.7 / 10.9 | 15.8 / 27.1 | 17.9 / 34.2 | 14.4 / 31.8 | 49.5 / 56.9 | 35.3 / 54.3 | 55.8 / 107 |
+| Borrowers' reads / writes, MB/s | 0.00 / 0.00 | 0 / 0 | 0.01 / 0.14 | 0.10 / 0.03 | 0.23 / 0.23 | 0.27 / 0.18 | 0.41 / 0.17 |
+
+| Other machines, mean | spike | steady | rack_loss | healed | second_wave | donor_surge | triple_load |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| CPU idle / stolen / waiting for disk, % | 62.9 / 15.4 / 0.01 | 53.7 / 18.4 / 0.01 | 57.8 / 11.7 / 0.01 | 56.5 / 10.9 / 0.01 | 53.0 / 13.8 / 0.01 | 48.3 / 14.1 / 0.01 | 44.7 / 11.6 / 0.01 |
+| Cores of the server / the load / the rest | 0.13 / 0.08 / 0.22 | 0.16 / 0.08 / 0.31 | 0.16 / 0.07 / 0.37 | 0.17 / 0.07 / 0.40 | 0.17 / 0.07 / 0.42 | 0.20 / 0.08 / 0.46 | 0.22 / 0.08 / 0.57 |
+| Cores running / runnable: acceptor | 0.01 / 0.03 | 0.01 / 0.03 | 0.01 / 0.03 | 0.01 / 0.03 | 0.01 / 0.04 | 0.01 / 0.04 | 0.01 / 0.05 |
+| Cores running / runnable: control | 0.02 / 0.01 | 0.02 / 0.01 | 0.02 / 0.02 | 0.03 / 0.02 | 0.03 / 0.02 | 0.03 / 0.02 | 0.03 / 0.03 |
+| Cores running / runnable: page-reads | 0.03 / 0.04 | 0.06 / 0.06 | 0.06 / 0.07 | 0.07 / 0.08 | 0.05 / 0.08 | 0.07 / 0.11 | 0.09 / 0.15 |
+| Cores running / runnable: page-transfers | 0.01 / 0.01 | 0.01 / 0.02 | 0.01 / 0.03 | 0.01 / 0.02 | 0.03 / 0.06 | 0.03 / 0.07 | 0.04 / 0.10 |
+| Cores running / runnable: worker | 0.06 / 0.06 | 0.06 / 0.07 | 0.05 / 0.06 | 0.05 / 0.06 | 0.05 / 0.08 | 0.06 / 0.10 | 0.06 / 0.11 |
+| Tenants' peer traffic sent / received, MB/s | 0 / 0 | 0 / 0 | 0 / 0 | 0 / 0 | 0 / 0 | 0 / 0 | 0 / 0 |
+| Borrowers' reads / writes, MB/s | 3.73 / 4.66 | 8.79 / 5.11 | 12.1 / 6.34 | 10.8 / 4.00 | 18.9 / 16.5 | 17.9 / 11.8 | 35.0 / 18.5 |
+
+| The slowest 10% of surging machines / the others | spike | steady | rack_loss | healed | second_wave | donor_surge | triple_load |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| p99, ms | 131 / 34.1 | 195 / 66.6 | 131 / 57.1 | 133 / 56.1 | 125 / 60.3 | 166 / 80.7 | 2131 / 2064 |
+| A slower machine: CPU stolen, % | 44.6 / 16.2 | 43.2 / 18.2 | 42.5 / 15.5 | 36.9 / 13.2 | 31.4 / 9.02 | 35.0 / 13.4 | 20.7 / 10.5 |
+| A slower machine: load's CPU for a get, us | 7.47 / 8.86 | 6.59 / 7.53 | 6.35 / 7.26 | 6.28 / 7.11 | 6.94 / 7.82 | 6.41 / 6.88 | 2.37 / 2.81 |
+| CPU idle, % | 24.7 / 42.7 | 19.6 / 36.8 | 23.7 / 36.6 | 24.9 / 37.3 | 25.1 / 35.1 | 22.5 / 30.9 | 18.3 / 17.2 |
+| More work: thousand gets/s | 54.2 / 54.2 | 54.0 / 54.4 | 54.2 / 54.3 | 54.1 / 54.3 | 54.3 / 54.2 | 54.2 / 54.3 | 153 / 153 |
+| More work: thousand remote hits/s | 4.25 / 4.37 | 7.90 / 8.96 | 9.37 / 9.40 | 10.0 / 10.4 | 4.46 / 5.62 | 7.02 / 8.99 | 19.8 / 24.2 |
+| A fault: lost probes, % | 0 / 0 | 0 / 0 | 0 / 0 | 0 / 0 | 0 / 0 | 0 / 0 | 0 / 0 |
+| Waiting for others: remote read, ms | 12.2 / 3.31 | 12.8 / 4.88 | 10.1 / 3.86 | 13.0 / 3.36 | 8.32 / 3.69 | 13.7 / 5.65 | 11.1 / 7.41 |
+| Largest wait | remote_read / remote_read | remote_read / remote_read | remote_read / remote_read | remote_read / remote_read | remote_read / remote_read | remote_read / remote_read | remote_read / remote_read |
+
+| Memory of the fleet | spike | steady | rack_loss | healed | second_wave | donor_surge | triple_load |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| Borrowed / idle at the end, GiB | 13.5 / 8.46 | 18.1 / 0 | 18.2 / 1.83 | 20.9 / 0.19 | 23.9 / 0 | 22.6 / 0 | 22.0 / 0 |
+| Lease requests refused, % | 0.61 | 15.7 | 61.3 | 55.3 | 69.9 | 81.8 | 84.0 |
+| Hits that were remote, % on surging machines | 9.26 | 17.5 | 18.4 | 19.9 | 15.6 | 21.4 | 22.2 |
+| % of misses: evicted | 0.10 | 0.27 | 8.69 | 16.5 | 3.10 | 21.7 | 52.6 |
+| % of misses: lender_lost | 0 | 0 | 5.52 | 7.46 | 0.00 | 0 | 0 |
+| % of misses: recalled | 0.00 | 0.10 | 0.92 | 1.06 | 0.03 | 1.32 | 1.97 |
+| % of misses: unavailable | 0.20 | 4.74 | 9.00 | 6.11 | 0.34 | 2.01 | 1.73 |
+| % of misses: unknown | 99.7 | 94.9 | 75.9 | 68.9 | 96.5 | 74.9 | 43.7 |
+
+| Machines | Half / 90% / the last |
+| --- | --- |
+| Joined, s after the last server's start | 1.19 / 1.37 / 1.46 |
+| First remote page, s into the surge | 6.50 / 6.50 / 6.75 |
+| Half of its peak of remote memory, s into the surge | 41.5 / 51.8 / 72.0 |
+| Peak RSS of the server, MiB | 936 / 1089 / 1095 |
+
+## 100 machines, 90b8c03
+
+After a remote read, a connection now reads up to 1 MiB, and local items no longer count against a round. In `triple_load`, p50 fell from 145
+to 63 ms, but gets still failed on 10 of the 25 machines. These are other machines than before, so the two runs do not isolate that change.
+
+Wrong guess: that the size of a round was the only limit. The next is the client's: it keeps 2,048 requests of a tenant pending, about 54 ms of
+traffic, and queues the others itself. A connection falls behind once a round, with its wait for a worker, takes longer than that. The two
+workers ran on 0.79 core and waited for 0.98, while the tunnel and the kernel took 1.05 cores for 185 MB/s. Three machines whose host
+stole 14% to 54% of the CPU time had 2.7 of the 3.1 million failed gets. That is no excuse: without trading, the worst of them lost 49% and failed no get.
+
+This commit also ignores stale offers after many refusals. The refused share of lease requests was 58% to 79% from `rack_loss` on, against 55% to 84%, and the control
+thread took 0.07 to 0.11 core, against 0.06 to 0.14. The fleet borrowed less from `second_wave` on: 19 to 21 GiB, against 22 to 24. The hosts
+also stole more in this run, so the cause is unknown.
+
+100 of 100 machines have results; 25 surged, and 5 were paused.
+Database reads relative to trading off: 0.689. The limit: 0.526.
+Failed gets of running servers: 3112255. Wrong values: 0 in 479276440 gets. Audit: exact.
+
+| Tenants of running servers | spike | steady | rack_loss | healed | second_wave | donor_surge | triple_load | All |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| Seconds | 45 | 20 | 20 | 20 | 45 | 25 | 25 | 200 |
+| Gets | 87.3M | 38.8M | 38.8M | 38.8M | 87.2M | 53M | 115M | 459M |
+| Database reads | 8.13M | 1.85M | 1.72M | 1.66M | 21.8M | 9.78M | 28.7M | 73.6M |
+| Of these, on surging machines | 8.07M | 1.84M | 1.71M | 1.64M | 21.8M | 8.75M | 28.6M | 72.3M |
+| Of these, failed gets | 0 | 0 | 0 | 0 | 0 | 0 | 3.11M | 3.11M |
+| Database reads with trading off | 13.2M | 5.79M | 5.72M | 5.64M | 26.2M | 13.9M | 36.3M | 107M |
+| Of these, failed gets | 0 | 0 | 0 | 0 | 0 | 0 | 0 | 0 |
+| The limit: the optimum, with no fault | 8.1M | 1.78M | 1.19M | 811k | 20.7M | 7.47M | 16.1M | 56.2M |
+| Not counted: failed gets of paused servers | 0 | 0 | 759k | 0 | 0 | 0 | 0 | 759k |
+
+| Latency, ms | spike | steady | rack_loss | healed | second_wave | donor_surge | triple_load |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| Gets of surging machines: p50 / p99 | 2.20 / 80.7 | 4.16 / 108 | 7.27 / 141 | 9.04 / 170 | 5.31 / 182 | 6.36 / 141 | 63.4 / 2097 |
+| With trading off | 0.27 / 11.7 | 0.25 / 9.83 | 0.25 / 13.8 | 0.25 / 12.7 | 0.24 / 12.5 | 0.25 / 11.7 | 0.31 / 18.6 |
+| p99 of half / 90% / the last of them | 19.7 / 145 / 208 | 24.4 / 91.2 / 241 | 47.7 / 174 / 373 | 55.1 / 241 / 474 | 47.7 / 203 / 432 | 40.4 / 199 / 390 | 1426 / 2131 / 2248 |
+| Their remote reads: mean | 4.27 | 4.45 | 6.90 | 7.67 | 4.88 | 4.89 | 7.08 |
+| Their bare round trip: p50 / p99 | 2.98 / 31.7 | 2.92 / 34.1 | 4.26 / 42.5 | 4.52 / 41.4 | 3.96 / 42.5 | 3.38 / 38.3 | 5.18 / 37.2 |
+| Gets of other machines: p50 / p99 | 0.33 / 14.3 | 0.37 / 15.3 | 0.40 / 16.1 | 0.41 / 15.3 | 0.43 / 18.6 | 0.43 / 19.1 | 0.48 / 19.7 |
+
+| Busy connections of the fastest 90% of surging machines | spike | steady | rack_loss | healed | second_wave | donor_surge | triple_load |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| Mean count on a machine | 10.4 | 15.1 | 16.9 | 17.5 | 14.5 | 16.7 | 20.3 |
+| % executing | 5.06 | 3.47 | 3.02 | 2.87 | 3.99 | 3.36 | 4.83 |
+| % free_slot | 0.00 | 0.00 | 0.11 | 0.09 | 0.23 | 0.06 | 1.44 |
+| % pending_write | 0.12 | 0.03 | 0.26 | 0.16 | 0.17 | 0.02 | 0.43 |
+| % remote_read | 77.6 | 85.1 | 85.5 | 85.7 | 78.7 | 82.9 | 61.2 |
+| % worker_queue | 17.2 | 11.4 | 11.1 | 11.2 | 17.0 | 13.7 | 32.1 |
+
+| Surging machines, mean | spike | steady | rack_loss | healed | second_wave | donor_surge | triple_load |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| CPU idle / stolen / waiting for disk, % | 41.1 / 16.9 / 0.00 | 36.6 / 15.0 / 0.00 | 31.9 / 21.4 / 0.00 | 30.4 / 22.8 / 0.00 | 29.3 / 16.7 / 0.00 | 31.0 / 11.8 / 0.00 | 15.6 / 11.3 / 0.00 |
+| Cores of the server / the load / the rest | 0.77 / 0.49 / 0.36 | 0.83 / 0.43 / 0.60 | 0.85 / 0.40 / 0.57 | 0.86 / 0.39 / 0.58 | 1.01 / 0.43 / 0.68 | 0.99 / 0.41 / 0.85 | 1.37 / 0.47 / 1.05 |
+| Cores running / runnable: acceptor | 0.01 / 0.03 | 0.01 / 0.04 | 0.01 / 0.06 | 0.01 / 0.06 | 0.01 / 0.06 | 0.01 / 0.06 | 0.01 / 0.08 |
+| Cores running / runnable: control | 0.03 / 0.03 | 0.05 / 0.05 | 0.07 / 0.09 | 0.07 / 0.10 | 0.08 / 0.11 | 0.07 / 0.09 | 0.11 / 0.22 |
+| Cores running / runnable: maintenance | 0.06 / 0.08 | 0.06 / 0.10 | 0.09 / 0.16 | 0.09 / 0.18 | 0.21 / 0.26 | 0.18 / 0.25 | 0.34 / 0.49 |
+| Cores running / runnable: page-transfers | 0.03 / 0.06 | 0.04 / 0.08 | 0.05 / 0.15 | 0.06 / 0.17 | 0.10 / 0.26 | 0.09 / 0.25 | 0.12 / 0.45 |
+| Cores running / runnable: worker | 0.64 / 0.38 | 0.68 / 0.53 | 0.63 / 0.61 | 0.63 / 0.65 | 0.61 / 0.74 | 0.64 / 0.77 | 0.79 / 0.98 |
+| Tenants' peer traffic sent / received, MB/s | 13.8 / 10.9 | 14.0 / 25.3 | 16.1 / 32.5 | 15.8 / 34.5 | 45.2 / 53.2 | 41.5 / 59.8 | 68.5 / 116 |
+| Borrowers' reads / writes, MB/s | 0 / 0 | 0 / 0 | 0.01 / 0.03 | 0.03 / 0.05 | 0.12 / 0.12 | 0.18 / 0.14 | 0.27 / 0.17 |
+
+| The slowest 10% of surging machines / the others | spike | steady | rack_loss | healed | second_wave | donor_surge | triple_load |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| p99, ms | 187 / 43.5 | 203 / 40.4 | 273 / 93.3 | 407 / 89.1 | 390 / 72.4 | 281 / 68.2 | 2181 / 2030 |
+| A slower machine: CPU stolen, % | 38.6 / 13.9 | 48.6 / 10.2 | 49.4 / 17.5 | 49.1 / 19.2 | 48.1 / 12.4 | 43.0 / 7.50 | 28.3 / 8.92 |
+| A slower machine: load's CPU for a get, us | 7.81 / 9.23 | 6.49 / 8.21 | 6.41 / 7.52 | 6.31 / 7.34 | 6.65 / 8.18 | 6.52 / 7.77 | 2.56 / 3.15 |
+| CPU idle, % | 24.9 / 43.3 | 17.0 / 39.3 | 15.4 / 34.2 | 15.9 / 32.4 | 13.3 / 31.5 | 15.2 / 33.2 | 12.1 / 16.0 |
+| More work: thousand gets/s | 54.3 / 54.2 | 54.4 / 54.3 | 54.3 / 54.3 | 54.5 / 54.3 | 54.2 / 54.2 | 54.1 / 54.3 | 154 / 153 |
+| More work: thousand remote hits/s | 4.29 / 4.36 | 7.97 / 9.01 | 8.49 / 9.17 | 8.43 / 9.25 | 3.07 / 5.32 | 5.98 / 8.21 | 15.1 / 23.1 |
+| A fault: lost probes, % | 0 / 0 | 0 / 0 | 0 / 0 | 0 / 0 | 0 / 0 | 0 / 0 | 0 / 0 |
+| Waiting for others: remote read, ms | 10.6 / 3.62 | 16.8 / 2.79 | 15.7 / 5.56 | 16.9 / 6.07 | 23.3 / 4.15 | 20.7 / 3.93 | 10.4 / 6.85 |
+| Largest wait | remote_read / remote_read | remote_read / remote_read | remote_read / remote_read | remote_read / remote_read | remote_read / remote_read | remote_read / remote_read | remote_read / remote_read |
+
+| Memory of the fleet | spike | steady | rack_loss | healed | second_wave | donor_surge | triple_load |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| Borrowed / idle at the end, GiB | 14.4 / 7.15 | 18.4 / 1.78 | 18.4 / 1.57 | 21.0 / 0 | 21.4 / 0.00 | 20.2 / 0.18 | 19.4 / 0 |
+| Lease requests refused, % | 0.35 | 3.49 | 57.7 | 59.1 | 69.2 | 70.9 | 79.1 |
+| Hits that were remote, % on surging machines | 9.25 | 17.5 | 17.9 | 17.9 | 14.5 | 19.7 | 21.1 |
+| % of misses: evicted | 0.04 | 0.10 | 6.08 | 22.6 | 4.47 | 26.6 | 54.6 |
+| % of misses: lender_lost | 0 | 0 | 7.81 | 7.82 | 0.01 | 0 | 0 |
+| % of misses: recalled | 0 | 0.14 | 0.96 | 1.38 | 0.07 | 0.67 | 1.08 |
+| % of misses: unavailable | 0.26 | 3.65 | 16.0 | 18.6 | 0.43 | 0.51 | 0.88 |
+| % of misses: unknown | 99.7 | 96.1 | 69.2 | 49.6 | 95.0 | 72.2 | 43.4 |

@@ -1,6 +1,6 @@
 # Runs on many machines
 
-The results are in docs/scale.md. No run found a wrong value, a page leased twice or a broken floor. The first round, on
+The results are in scale-0.1.0.md. No run found a wrong value, a page leased twice or a broken floor. The first round, on
 8 and 50 machines, found the latency problem that slow-lenders.md solves. The second added 400 machines, a real surge of
 the donor in place of `memtide recall`, and `off` and `local` under the same faults.
 

@@ -6,7 +6,7 @@ On 8 and 50 machines, borrowers' p99 was 54 to 104 ms against 5 to 17 ms without
 again after one probe, and I took that for the cause. It was two other things: a lost segment waited for TCP's 200 ms
 timeout, and nothing ever moved a borrower off a lender that stalls.
 
-The figures are from `faults.slow_lender` on two cores of a busy machine, one run each unless docs/scale.md has a range.
+The figures are from `faults.slow_lender` on two cores of a busy machine, one run each unless scale-0.1.0.md has a range.
 "Late" is the window from 5 s to 15 s after the fault begins.
 
 ## Packet loss

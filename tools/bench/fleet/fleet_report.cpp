@@ -102,12 +102,6 @@ double get_thousand_gets_per_second(const MachineGroup& group, size_t phase_inde
                 sum_increases(group, phase_index, "elapsed"));
 }
 
-// The load generator does the same work on each machine, so this compares their processors.
-double get_load_microseconds_per_get(const MachineGroup& group, size_t phase_index) {
-  return 1e6 * divide(sum_increases(group, phase_index, "load"),
-                      static_cast<double>(sum_counters(group, phase_index).gets));
-}
-
 std::string find_largest_wait(const MachineGroup& group, size_t phase_index) {
   Sample waits = get_increases(group, phase_index, kStatePrefix);
   waits.erase("executing");
@@ -326,7 +320,6 @@ class FleetReport {
     add_header("The slowest 10% of surging machines / the others");
     add_comparison("p99, ms", make_get_latency(0.99));
     add_comparison("A slower machine: CPU stolen, %", make_cpu_percent("steal"));
-    add_comparison("A slower machine: load's CPU for a get, us", get_load_microseconds_per_get);
     add_comparison("CPU idle, %", make_cpu_percent("idle"));
     add_comparison("More work: thousand gets/s", get_thousand_gets_per_second);
     add_comparison("More work: thousand remote hits/s", make_rate("tenant_remote_hits_total", 1e-3));
