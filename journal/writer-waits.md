@@ -37,7 +37,8 @@ Simulated carts (`carts_100` and `carts_300` of the matrix, with CPU times multi
 | The evicted share is an average over one turnover, not 32 segments | 1.6 | 9.6 to 15 | 85 to 118 |
 | No compaction of little garbage while the free slots run out | 1.6, with 1,000 | 7.1 | 21 |
 
-With spare CPU and link, `memtide-sim search` on 27 workloads misses 0.898 of LRU, and 0.905 at 813c450.
+With spare CPU and link, `memtide-sim search` on 27 workloads misses 0.898 of LRU, and 0.905 at 813c450. On real processes the demo reads its
+database 30,503 and 30,431 times, and 30,420 and 30,437 at 813c450. A third run failed 32,000 gets while the host was overloaded.
 
 ## Real processes
 
@@ -61,6 +62,7 @@ Writes no longer wait for slots in the surges. What remains is the connections' 
 - Replies were held across consecutive rounds of remote reads, which made the first row's p99 39 to 89 ms.
 - A round took 128 KiB of input. With 1 MiB, the simulated p99 at a round trip of 10 ms and 8 ms of jitter falls from 1,191 to 114 ms.
   The last row was repeated while the host was overloaded: 2,064 ms and 103,000 failed gets with 128 KiB, and 306, 348, 415 and 981 ms without a failed get with 1 MiB.
+  Two runs of the final code there had 2,030 ms and 230,000 failed gets, and 1593 ms and 0 failed gets. It has not been measured on a quiet host.
 - Read-backs of a full tier and item reads together fill the link, so a read takes 13 ms instead of 8. One read-back at a time for each tenant
   gave 118 ms in the last row, for 4% more reads. It is not in the code, since it would limit a lone tenant on any long link.
 
