@@ -282,6 +282,47 @@ TEST(CleanerBudgetTest, ABusyCleanerEvictsNothingThatFits) {
   EXPECT_EQ(harness.get_counter(Counter::kEvictedItems), 0);
 }
 
+void overflow_with_busy_cleaner(CacheHarness& harness) {
+  Connection connection(harness, 1'000'000);
+  for (int count = 0; count < 10'000; ++count) connection.queue_set(connection.take_new_index());
+  run_with_busy_cleaner(harness, connection);
+}
+
+TEST(CleanerBudgetTest, AnOverflowBeforeAFlushCostsNoItemThatFits) {
+  CacheHarness harness({.page_bytes = 64 * kKiB, .local_pages = 32});
+  overflow_with_busy_cleaner(harness);
+  AccessState state;
+  CacheAccess(harness.get_cache(), 0, state, harness.get_time(), harness.get_unix_time()).flush_items(0);
+  const uint64_t evicted_count = harness.get_counter(Counter::kEvictedItems);
+  overwrite_with_busy_cleaner(harness, 1800);
+  EXPECT_EQ(harness.get_counter(Counter::kEvictedItems), evicted_count);
+}
+
+// The deletes leave garbage in every segment, and no free slot.
+TEST(CleanerBudgetTest, AnOverflowBeforeAnIdleTimeCostsNoItemThatFits) {
+  CacheHarness harness({.page_bytes = 64 * kKiB, .local_pages = 32});
+  overflow_with_busy_cleaner(harness);
+  harness.finish_maintenance();
+  TestClient client(harness);
+  std::vector<uint32_t> indexes;
+  for (uint32_t index = 1'000'000; index < 1'010'000; ++index) {
+    const std::string key = make_key(index);
+    if (index % 10 == 0) {
+      client.execute_operation({.opcode = Opcode::kDelete, .key = key});
+    } else if (count_hits(client, index, 1, kValueBytes) == 1) {
+      indexes.push_back(index);
+    }
+  }
+  harness.advance_time(seconds(2));
+  harness.finish_maintenance();
+  const uint64_t evicted_count = harness.get_counter(Counter::kEvictedItems);
+  Connection connection(harness, 0);
+  std::mt19937 random(1);
+  for (int count = 0; count < 10'000; ++count) connection.queue_set(indexes[random() % indexes.size()]);
+  run_with_busy_cleaner(harness, connection);
+  EXPECT_EQ(harness.get_counter(Counter::kEvictedItems), evicted_count);
+}
+
 TEST(CleanerBudgetTest, ABusyCleanerEvictsNothingThatFitsBothTiers) {
   CacheHarness harness({.page_bytes = 64 * kKiB, .local_pages = 32, .remote_pages = 8});
   overwrite_with_busy_cleaner(harness, 2300);

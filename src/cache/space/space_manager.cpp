@@ -23,6 +23,7 @@ constexpr uint32_t kMaxPipelineBytes = 4 * kMiB;
 constexpr double kPressureSegmentCount = 32;
 // The utilization is an average over this time.
 constexpr double kUtilizationSeconds = 0.1;
+constexpr double kIdleUtilization = 1.0 / 16;
 // The write pressure costs a tenant less than this share of its items, so refills of those cannot sustain a
 // higher eviction_share_.
 constexpr double kMinOverflowShare = 1.0 / 16;
@@ -203,12 +204,20 @@ uint32_t SpaceManager::count_unused_slots(const SpaceStatus& status) const {
       status.reserve_count + status.remote_reserve_count + remote.releasing_slot_count);
 }
 
+// Writes alone would lower eviction_share_ only after the cleaner's budget had evicted items that fit.
+bool SpaceManager::has_overflow_ended(const SpaceStatus& status) const {
+  return static_cast<double>(status.local_surplus - status.early_demotion_count) >
+             kMinOverflowShare * status.local_count ||
+         (status.now >= eviction_time_ + kTurnoverDuration && utilization_ < kIdleUtilization);
+}
+
 void SpaceManager::update_pressure(const SpaceStatus& status) {
   const uint32_t slots_per_page = store_.geometry.slots_per_page;
   const double elapsed_seconds = to_seconds(status.now - std::exchange(step_time_, status.now));
   utilization_ =
       std::lerp(was_busy_ ? 1 : 0, utilization_.load(), std::exp(-elapsed_seconds / kUtilizationSeconds));
   has_writer_waited_ |= status.is_writer_waiting;
+  if (has_overflow_ended(status)) eviction_share_ = 0;
   const uint64_t count = status.log.client_segment_count;
   if (count == client_segment_count_) return;
   client_segment_time_ = status.now;

@@ -66,6 +66,7 @@ class SpaceManager {
   void apply_changes(TimePoint now);
   bool update_clock(const SpaceStatus& status);
   void advance_epoch(const SpaceStatus& status);
+  bool has_overflow_ended(const SpaceStatus& status) const;
   void update_pressure(const SpaceStatus& status);
   double get_local_pressure(const SpaceStatus& status) const;
   double get_cpu_pressure() const { return utilization_ * utilization_; }
