@@ -404,11 +404,12 @@ TEST(CapacityTest, AShrinkingTenantEvictsOldUnreadItemsBeforeLargerNewOnes) {
   }
 }
 
-TEST(CapacityTest, ABorrowerEvictsOldUnreadItemsBeforeNewUnreadOnes) {
+// Old unread items compete with new ones that fit. Returns how many of the new ones are evicted.
+uint32_t count_evicted_new_items(uint32_t seed) {
   CacheHarness harness({.page_bytes = 64 * kKiB, .local_pages = 120, .remote_pages = 28});
   TestClient client(harness);
   store_range(client, 100'000, 10'000, 220);  // 40 pages.
-  std::mt19937 random(1);
+  std::mt19937 random(seed);
   std::vector<bool> was_stored(32'000);
   uint32_t evicted_count = 0;
   for (int step = 0; step < 150'000; ++step) {
@@ -418,7 +419,15 @@ TEST(CapacityTest, ABorrowerEvictsOldUnreadItemsBeforeNewUnreadOnes) {
     evicted_count += was_stored[index] ? 1 : 0;
     was_stored[index] = true;
   }
-  EXPECT_LT(evicted_count, was_stored.size() / 100);
+  return evicted_count;
+}
+
+// One seed's count varies from 50 to 370.
+TEST(CapacityTest, ABorrowerEvictsOldUnreadItemsBeforeNewUnreadOnes) {
+  constexpr uint32_t kSeedCount = 8;
+  uint32_t evicted_count = 0;
+  for (uint32_t seed = 1; seed <= kSeedCount; ++seed) evicted_count += count_evicted_new_items(seed);
+  EXPECT_LT(evicted_count / kSeedCount, 250);
 }
 
 TEST(CapacityTest, ReleasesLocalPagesAtAnyStepOfAnIndexResize) {

@@ -23,6 +23,8 @@ constexpr uint32_t kLocalPages = 24;
 // Checks each reply, in the order of execution, against the latest acknowledged value.
 class Model {
  public:
+  explicit Model(bool has_other_workers = false) : has_other_workers_(has_other_workers) {}
+
   void check_result(const Operation& operation, const Reply& reply, UnixSeconds now) {
     const std::string key(operation.key);
     SCOPED_TRACE(fmt::format("opcode {} on {}", static_cast<int>(operation.opcode), key));
@@ -40,7 +42,8 @@ class Model {
                                           : reply.status == Status::kOk && needs_current_item(operation) &&
                                                 operation.opcode != Opcode::kDelete);
     // An add is also refused if other workers keep evicting the first chunks of its value.
-    const bool may_be_refused = operation.opcode == Opcode::kAdd && operation.value.size() > 4 * kKiB;
+    const bool may_be_refused =
+        has_other_workers_ && operation.opcode == Opcode::kAdd && operation.value.size() > 4 * kKiB;
     if (was_seen && !may_be_refused) {
       ASSERT_TRUE(is_present);
     }
@@ -82,6 +85,7 @@ class Model {
   }
 
   std::map<std::string, Reply> items_;
+  const bool has_other_workers_;
   uint64_t hit_count_ = 0;
   uint64_t truncated_hit_count_ = 0;
 };
@@ -250,7 +254,7 @@ uint64_t run_workers(CacheHarness& harness, uint32_t worker_count, uint64_t seed
     }
   });
   run_in_parallel(worker_count, worker_count, [&](uint32_t worker) {
-    Model model;
+    Model model(/*has_other_workers=*/true);
     RandomClient client(harness, model, worker, (seed * worker_count) + worker);
     for (int step = 0; step < step_count && !testing::Test::HasFailure(); ++step) {
       // A wait for space lasts as long as another thread is descheduled, so it does not use up steps.

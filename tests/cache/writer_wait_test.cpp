@@ -228,7 +228,7 @@ TEST_F(WriterWaitTest, TheWritersOfAFullTenantDoNotWaitForMaxBandwidth) {
   EXPECT_EQ(first_.max_latency, Duration());
   // They keep what a cache of the local size would.
   TestClient client(harness_);
-  EXPECT_EQ(count_hits(client, 17'000, 1000, kValueBytes), 1000);
+  EXPECT_EQ(count_hits(client, 16'400, 1600, kValueBytes), 1600);
 }
 
 // Returns a key below `key_count`, of which the lowest are the most frequent.
