@@ -77,6 +77,7 @@ Result<FleetStatus> fetch_fleet_status(const HostPort& entry_address, const Http
           .push_back({member, status.error()});
     } else if (incarnations.insert(status->at("incarnation")).second) {
       fleet.servers.push_back({member.node, std::move(*status)});
+      if (!member.is_member()) fleet.split_addresses.insert(member.node.peer_address);
     }
   }
   return fleet;

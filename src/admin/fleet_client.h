@@ -3,6 +3,7 @@
 #pragma once
 
 #include <nlohmann/json.hpp>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -28,6 +29,8 @@ struct FleetStatus {
   std::vector<RunningServer> servers;
   std::vector<AbsentServer> unreachable;  // Includes the dead ones.
   std::vector<AbsentServer> stopped;
+  // The peer addresses of those `servers` that gossip does not reach, as with another peer protocol.
+  std::set<std::string> split_addresses;
 };
 
 // A request that only `node` accepts. Servers on different machines may advertise the same loopback address.

@@ -97,7 +97,7 @@ DrainForecast forecast_drain(const FleetStatus& fleet, const json& lender) {
   std::map<std::string, uint64_t> idle_pages;
   for (const auto& [node, status] : fleet.servers) {
     if (status.at("incarnation") != lender.at("incarnation") && status.at("zone") == lender.at("zone") &&
-        status.at("page_bytes") == page_bytes) {
+        status.at("page_bytes") == page_bytes && !fleet.split_addresses.contains(node.peer_address)) {
       idle_pages[node.name] += count_idle_pages(status, lender);
     }
   }

@@ -54,6 +54,11 @@ TEST_F(FleetCapacityTest, DrainCountsOnlyTheIdlePagesWithinTheBorrowersReach) {
   }
 }
 
+TEST_F(FleetCapacityTest, DrainDoesNotCountAServerThatGossipDoesNotReach) {
+  fleet_.split_addresses.insert("spare");
+  EXPECT_EQ(forecast_drain(fleet_, get_status(1)).idle_bytes, 0);
+}
+
 TEST_F(FleetCapacityTest, DrainDoesNotCountEmptyPagesThatTheirTenantKeeps) {
   get_status(2)["tenants"][0]["idle_pages"] = 24;
   EXPECT_EQ(forecast_drain(fleet_, get_status(1)).idle_bytes, 24 * kMiB);

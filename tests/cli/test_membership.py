@@ -238,6 +238,20 @@ def test_blocked_udp_is_a_split_and_no_violation(fleet):
 
 
 @pytest.mark.own_network
+def test_drain_does_not_count_on_the_other_half_of_a_split_fleet(fleet, remote_tenant):
+    remote_tenant.store_remote_items()
+    spare = fleet.add_server("spare", make_tenant("archive", "128MiB", floor="8MiB"))
+    fleet.start()
+    port = split_address(spare.peer_address)[1]
+    with drop_packets(f"udp sport {port}", f"udp dport {port}"):
+        wait_for_member_count([remote_tenant.server, remote_tenant.lender], 2)
+        result = remote_tenant.lender.run_command("drain", "--no-wait", expected_code=1)
+        assert "the drain would lose items" in result.stderr
+    fleet.wait_until_exact()
+    remote_tenant.lender.run_command("drain", "--no-wait")
+
+
+@pytest.mark.own_network
 def test_both_halves_of_a_split_fleet_are_incomplete(fleet):
     servers = start_servers(fleet, "abcd")
     ports = ["{%s}" % ", ".join(str(split_address(server.peer_address)[1]) for server in half)
