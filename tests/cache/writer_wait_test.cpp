@@ -1,4 +1,5 @@
 // Which writes wait, and which items are lost, when writers outrun the link or the cleaner.
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include <cmath>
@@ -203,6 +204,19 @@ TEST_F(WriterWaitTest, RareBurstsOfOtherWritesLoseNothing) {
     EXPECT_GT(first_.blocked_time - blocked_time, milliseconds(70));
   }
   EXPECT_EQ(first_.count_lost_items(), 0);
+}
+
+// Known issue: a new cart whose get has missed passes for a fill. The test above has the same burst.
+TEST_F(WriterWaitTest, ABurstOfCartsThatFollowTheirMissesLosesNothing) {
+  run_for(seconds(4), [&](int64_t tick) {
+    if (tick % 2 == 0) first_.queue_fill();
+  });
+  ASSERT_EQ(harness_.get_counter(Counter::kEvictedItems), 0);
+  run_for(seconds(1), [&](int64_t tick) {
+    for (int count = 0; count < 400 && tick == 0; ++count) first_.queue_fill();
+  });
+  const uint32_t lost_count = first_.count_lost_items();
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(lost_count, 0), "lost_count");
 }
 
 TEST_F(WriterWaitTest, TheFillsOfAnOwnerWaitForItsLentPages) {

@@ -1,0 +1,54 @@
+# Check of the wait rules, the pacer and the page batches
+
+An independent check of 0.4.0's core against its promises, with 813c450 as the control. Figures are measured on real processes on an
+overloaded host, unless they name a unit test.
+
+## What held
+
+| Promise | Load and faults | Result |
+| --- | --- | --- |
+| No wrong or old value, no loss within a floor, exact ledgers | Five campaigns of 90 s with random faults, 14 million recorded operations; one under TSan and one under ASan | No violation and no report |
+| The same in mid-upload | 128 kills, pauses, resets, recalls and drains of lenders under a saturating load, in the three builds | No violation, and an exact audit |
+| A key rotation loses nothing | Four rotations during a load of 150 MiB into a reservation | No loss |
+| An owner keeps what fits its size | Fills, loads and carts of 2 to 900 KB on up to 64 connections, at 200 Mbit/s or under `max_bandwidth` | No loss |
+| A loader keeps what fits | 300 Mbit/s, with 64 connections, a connection for each batch, fills beside it, or pauses of 150 ms | No loss, but see below |
+| Files of 0.3.0 open | A rolling upgrade of five servers | The reservation and the usage history stayed |
+
+## Bugs
+
+**Uploads stopped themselves.** One loader of 500 KB values at 100 Mbit/s lost about 40% of its items in 10 of 41 runs. The window had grown to 114 KB, a queue of 9 ms. The read gate reports
+such a queue after 20 ms, and the pacer only after three round trips. So the window fell to 22 bytes for about a second, although no item was being read, and the loader timed out.
+A large window now first shrinks to what the link carries. Of 14 further runs none lost 40%. Two lost up to 9% after a stall of the host, as five did at 813c450.
+
+| Shrink first if the window exceeds | Tests of `link_controller_test.cpp` that then fail |
+| --- | --- |
+| 2 KiB | 400 borrowers shed 1.4% to 3% of their reads with jitter or on a longer path, and a link of 8 Mbit/s carries half as much |
+| 32 KiB | That link again, and the delay of 400 borrowers on a longer path |
+| 48 or **64 KiB** | None |
+
+Smaller windows still stop themselves, which is a known issue on links of about 20 Mbit/s.
+
+**An old overflow evicted items that fit.** The share of evicted bytes fell only with further writes. In a unit test a tenant overflowed, was flushed or idle, and then
+overwrote keys that fitted: a busy cleaner evicted 180 and 362 of them. The share now restarts when 1/16 of the slots are free, or after a second without an eviction while the cleaner is idle.
+Real processes did not show it, since their cleaner was not busy enough.
+
+**A drain counted upgraded servers.** It asks every server that it has ever known, also one with another peer protocol. So the drain of the last lender of 0.3.0
+passed its check, and lost 22,722 of 30,690 items. It is now refused. The upgrade steps install the package first, so that the new command makes the check.
+
+**Open: a new cart passes for a fill,** if its get has missed first, as with PHP sessions. A tenant of 16 MiB with a reservation took 30 MB/s of such writes. It lost 0.3% of them without a fault,
+and 12% while one of two lenders paused for 150 ms in every 850. Carts without a miss lost 8% in those pauses, once the allowance was used up. 813c450 lost none. This follows
+from the rules, and the server cannot tell the two kinds of writes apart.
+
+## Replaced tests
+
+| Test | Verdict |
+| --- | --- |
+| `lagging_lender_test.cpp` | As strict. Each rate is one segment in the former interval, and no bound changed. The writers are loaders, and the refills no fills, by the replaced rule. |
+| `TheWritersOfAFullTenantDoNotWaitForMaxBandwidth` | The rule is replaced, but it checked only half of the local size. It now checks 80%. |
+| `ABorrowerEvictsOldUnreadItemsBeforeNewUnreadOnes` | Loosened from 100 to 320. At 813c450 only 5 of 24 seeds meet 100. Their mean is 167 there and 193 now, with a standard error of 22 for the difference. It now bounds the mean of 8 seeds by 250. |
+| `ModelTest` | Loosened: every variant accepted a refused `add` of an absent key. Restored, except where other workers can evict its chunks. |
+| `SilentLenderDelaysOnlyThePagesThatAreNotExpedited`, `StaleValueTest::store_remote` | Only the premise changed |
+| `page_request_processor_test.cpp` and its fuzzer, `link_controller_test.cpp`, the fault proxy, the mutations | As strict or stricter |
+| `test_full_link_sheds_reads_and_loses_no_page` | A harder load. The removed assertion was its premise. |
+| `test_demanding_clients.py`, `test_small_tenants.py`, `injections.py` | Stricter |
+| `HistoryRun` | Its reply timeout is three times as long under a sanitizer. The release build keeps 30 s. |
