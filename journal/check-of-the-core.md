@@ -16,7 +16,7 @@ overloaded host, unless they name a unit test.
 
 ## Bugs
 
-**Uploads stopped themselves.** One loader of 500 KB values at 100 Mbit/s lost about 40% of its items in 10 of 41 runs. The window had grown to 114 KB, a queue of 9 ms. The read gate reports
+**Uploads stopped themselves.** One loader of 500 KB values at 100 Mbit/s lost about 40% of its items in 10 of 40 runs. The window had grown to 114 KB, a queue of 9 ms. The read gate reports
 such a queue after 20 ms, and the pacer only after three round trips. So the window fell to 22 bytes for about a second, although no item was being read, and the loader timed out.
 A large window now first shrinks to what the link carries. Of 14 further runs none lost 40%. Two lost up to 9% after a stall of the host, as five did at 813c450.
 
