@@ -45,7 +45,7 @@ and 19 MiB more RSS, and `values_200kb` 3.1 against 2.6 ms. Single runs of `over
   reserves one sequence number, and its connections are sorted within it: closed ones first, by the arrival of their oldest input, then by accept order.
   None of them writes before the round has ended. Accept order alone puts a retry on an older connection first.
 - **Writes that arrive within 5 ms of each other do not wait**, unless the earlier one's connection has closed. A waiting connection registers its own writes.
-  So without this rule, one delay among busy writers of hot keys could serialize them for good. This is reasoning: the variant without the rule was not measured.
+  So without this rule, one delay among busy writers of hot keys could serialize them for good. This is reasoning: the variant without the rule was not measured, and pending-writes-check.md shows a queue that lasts in spite of it.
 - **Registration takes turns** of 512 requests or one read. The scheduler then charges it to its tenant, and 8 MiB of backlog delays no neighbor.
 - **The pause timer** ticks every 4 ms, and stops 1 s after the last read. The idle interval then counts as a pause, which costs one round.
   Reads count as ticks, so a starved acceptor thread causes no false pause. Kernel timestamps cannot replace the timer: a later packet overwrites them.

@@ -321,6 +321,23 @@ def test_retry_follows_a_pipeline_that_a_window_holds_back(request, server, key_
         assert [key for key in keys if retry.get_value(key) != b"new"] == []
 
 
+@pytest.mark.xfail(reason="the kernel dates a connection's input by its last packet",
+                   raises=AssertionError, strict=True)
+def test_closed_write_follows_an_earlier_one_of_an_open_connection_in_a_pause(server):
+    endpoint = server.get_endpoint("shop")
+    earlier, later = TextConnection(endpoint), TextConnection(endpoint)
+    server.pause()
+    earlier.send_bytes(format_store(b"key", b"old"))
+    time.sleep(CLIENT_TIMEOUT_SECONDS)
+    later.send_bytes(format_store(b"key", b"new", b" noreply"))
+    later.close()
+    time.sleep(CLIENT_TIMEOUT_SECONDS)
+    server.send_signal(signal.SIGCONT)
+    earlier.read_line()
+    wait_for_closes(earlier)
+    assert earlier.get_value(b"key") == b"new"
+
+
 @pytest.mark.xfail(reason="n40: the close arrives after the write has been answered",
                    raises=AssertionError, strict=True)
 def test_write_whose_close_the_network_delays_does_not_overwrite_a_newer_one(server):

@@ -1,5 +1,7 @@
 // The order of an abandoned write and its retry, in virtual time. read_ahead_test.cpp shows that connections
 // register their writes as these tests do.
+#include <gtest/gtest-spi.h>
+
 #include <deque>
 #include <map>
 
@@ -108,6 +110,15 @@ TEST_F(AbandonedWriteTest, RetryFollowsTheLastWriteOfALongPipeline) {
   std::string requests;
   for (int index = 0; index < 5000; ++index) requests += "ms k 1 q\r\n1\r\nmd a q\r\n";
   EXPECT_EQ(run_retry(requests, "ms k 1\r\n2\r\n"), "HD\r\nVA 1\r\n2\r\n");
+}
+
+// Expected to fail: the wait has no limit while the server delays the loader.
+TEST_F(AbandonedWriteTest, SetWaitsAtMostASecondForTheBacklogOfAnOpenLoader) {
+  delay_requests(late_, "ms other 1 q\r\n1\r\nms k 1 q\r\n1\r\n", false);
+  std::string replies = current_.send_request("ms k 1\r\n2\r\n");
+  harness_.advance_time(std::chrono::seconds(1));
+  replies += finish_requests(current_);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(replies, "HD\r\n"), "replies");
 }
 
 TEST_F(AbandonedWriteTest, RetryFollowsAValueThatArrivesInParts) {

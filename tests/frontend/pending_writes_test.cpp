@@ -1,6 +1,7 @@
 // The classes of frontend/ordering by themselves.
 #include "frontend/ordering/pending_writes.h"
 
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 #include <sys/socket.h>
 #include <unistd.h>
@@ -51,6 +52,27 @@ TEST(PendingWritesTest, WritersOfAHotKeyAdvanceInAWindowAndWakeOnce) {
     client.remove_writes(1);
   }
   EXPECT_TRUE(table.empty());
+}
+
+// Expected to fail: each client writes again after its reply, waits 20 ms for the others, and so is
+// registered.
+TEST(PendingWritesTest, QueueOfAHotKeyDrainsWhileItsClientsKeepWriting) {
+  constexpr size_t kClientCount = 1000;
+  PendingWrites table;
+  std::deque<PendingWrites::Client> clients;
+  for (size_t index = 0; index < kClientCount; ++index) {
+    clients.emplace_back(table, [] {})
+        .add_writes({{{.hash = 7}}}, {.rank = {table.take_sequence()}, .arrival_time = kStartTime});
+  }
+  TimePoint now = kStartTime + milliseconds(20);
+  for (size_t count = 0; count < 5 * kClientCount; ++count, now += std::chrono::microseconds(20)) {
+    PendingWrites::Client& client = clients[count % kClientCount];
+    client.end_wait();
+    client.remove_writes(1);
+    if (client.admit_write(7, 0, now) == Admission::kWait)
+      client.add_writes({{{.hash = 7}}}, {.rank = {table.take_sequence()}, .arrival_time = now});
+  }
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(table.empty()), "empty");
 }
 
 // A connection of the next test. Hash 0 stands for a flush.

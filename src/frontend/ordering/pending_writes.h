@@ -31,10 +31,10 @@ namespace memtide {
 class PendingWrites {
  public:
   // No client is taken to time out sooner. Writes of open connections that arrive within this time of each
-  // other run in parallel, so a queue of waiting writes drains instead of serializing the workers.
+  // other run in parallel, so a queue of waiting writes does not serialize the workers.
   static constexpr Duration kMinRetryDelay = std::chrono::milliseconds(5);
   // Of one key's registered writes. It bounds the search for a blocker, which holds the mutex.
-  static constexpr size_t kMaxParallelWrites = 32;
+  static constexpr size_t kMaxParallelWrites = 256;
   // An upper estimate of the memory of a write whose key has no other.
   static constexpr size_t kBytesPerWrite = 96;
 
