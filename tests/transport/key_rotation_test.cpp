@@ -56,5 +56,18 @@ TEST_F(KeyRotationTest, RotationFailsNoOperationAndDropsNoMessage) {
   EXPECT_EQ(borrower_.get_transport().get_borrower_counters().suspicion_count, 0);
 }
 
+// The lender's control loop performs its handshakes.
+TEST_F(KeyRotationTest, ReadsDoNotWaitForTheHandshake) {
+  std::promise<void> resumption;
+  boost::asio::post(lender_.get_control_loop(), [resumed = resumption.get_future()] { resumed.wait(); });
+  borrower_.get_transport().replace_cluster_keys({"new", "old"});
+  for (int count = 0; count < 3; ++count) EXPECT_EQ(borrower_.read_item(page_, 0, 5), "first");
+  // This resets the old socket, so the next read is repeated on the new one.
+  lender_.get_transport().replace_cluster_keys({"new"});
+  resumption.set_value();
+  EXPECT_EQ(borrower_.read_item(page_, 0, 5), "first");
+  EXPECT_EQ(borrower_.get_transport().get_borrower_counters().suspicion_count, 0);
+}
+
 }  // namespace
 }  // namespace memtide

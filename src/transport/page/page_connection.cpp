@@ -40,6 +40,7 @@ void PageConnection::open(Channel channel) {
 }
 
 void PageConnection::start_connect() {
+  next_socket_ = std::make_shared<TcpSocket>(socket_->get_executor());
   // Posted, since a connection that fails at once calls back.
   asio::post(socket_->get_executor(), [self = shared_from_this()] {
     spawn_task(self->socket_->get_executor(), self->connect_socket(self));
@@ -48,32 +49,59 @@ void PageConnection::start_connect() {
 
 void PageConnection::check_keys() {
   if (!has_key_change_ || !is_open()) return;
+  if (next_session_ && requests_.empty()) switch_socket();
   const ClusterKeys& keys = monitor_.get_connector().get_keys();
   const bool is_key_valid = keys.contains_key(session_->cluster_key);
-  if (is_key_valid && keys.get_primary_key() == primary_key_) {
+  if (!next_socket_ && is_key_valid && keys.get_primary_key() == session_->primary_key) {
     has_key_change_ = false;
-  } else if (requests_.empty()) {
-    has_key_change_ = false;
-    state_ = State::kConnecting;
-    abort_socket(*socket_);
-    start_connect();
+  } else if (channel_ == Channel::kItemReads || requests_.empty()) {
+    if (!next_socket_) start_connect();
+    if (channel_ != Channel::kItemReads || !is_key_valid) abandon_socket();
   } else if (!is_key_valid) {
     close({});
   }
 }
 
+// The lender may have removed the old key before the switch.
+void PageConnection::handle_reset() {
+  if (next_socket_) {
+    abandon_socket();
+  } else {
+    close("connection reset");
+  }
+}
+
+void PageConnection::abandon_socket() {
+  state_ = State::kConnecting;
+  abort_socket(*socket_);
+  output_.clear();
+  reply_status_.reset();
+  announced_bytes_ = 0;
+  unsent_entries_.clear();
+  for (const Request& request : requests_) unsent_entries_ += get_frame_bytes(request.operation);
+  if (next_session_) switch_socket();
+}
+
+void PageConnection::switch_socket() {
+  abort_socket(*socket_);
+  socket_ = std::move(next_socket_);
+  session_ = std::move(next_session_);
+  enable_arrival_times(*socket_);
+  state_ = State::kOpen;
+  ++socket_count_;
+  wait_for_replies();
+  unflushed_count_ = requests_.size();
+  flush_requests();
+}
+
 asio::awaitable<void> PageConnection::connect_socket(std::shared_ptr<PageConnection> /*self*/) {
-  primary_key_ = monitor_.get_connector().get_keys().get_primary_key();
+  const std::string primary_key = monitor_.get_connector().get_keys().get_primary_key();
   const std::optional<PeerSession> session = co_await monitor_.get_connector().connect_peer(
-      socket_, lender_->get_address(), channel_, lender_->get_incarnation(), kMaxOutageWait);
+      next_socket_, lender_->get_address(), channel_, lender_->get_incarnation(), kMaxOutageWait);
   if (is_closed()) co_return;
   if (session) {
-    state_ = State::kOpen;
-    session_ = std::make_unique<Session>(*session->tls);
-    enable_arrival_times(*socket_);
-    wait_for_replies();
-    unflushed_count_ = requests_.size();
-    flush_requests();
+    next_session_ = std::make_unique<Session>(*session->tls, primary_key);
+    if (!is_open()) switch_socket();
     check_keys();
   } else {
     close("cannot connect");
@@ -105,7 +133,7 @@ void PageConnection::send_output() {
   for (; !output_.empty(); output_.pop_front()) {
     Output& output = output_.front();
     const std::optional<size_t> sent_bytes = send_available(*socket_, output.headers, output.payload);
-    if (!sent_bytes) return close("connection reset");
+    if (!sent_bytes) return handle_reset();
     output.payload.remove_prefix(*sent_bytes - std::min(*sent_bytes, output.headers.size()));
     output.headers.erase(0, *sent_bytes);
     if (output.headers.empty() && output.payload.empty()) continue;
@@ -118,12 +146,13 @@ void PageConnection::send_output() {
 }
 
 void PageConnection::wait_for_replies() {
-  socket_->async_wait(TcpSocket::wait_read, [self = shared_from_this()](const ErrorCode&) {
-    self->receive_replies();
-    self->check_keys();
-    if (self->is_open()) self->wait_for_replies();
-    self->finish_event();
-  });
+  socket_->async_wait(TcpSocket::wait_read,
+                      [self = shared_from_this(), socket_count = socket_count_](const ErrorCode&) {
+                        self->receive_replies();
+                        self->check_keys();
+                        if (self->is_open() && self->socket_count_ == socket_count) self->wait_for_replies();
+                        self->finish_event();
+                      });
 }
 
 bool PageConnection::receive_replies() {
@@ -150,7 +179,7 @@ bool PageConnection::receive_once(size_t& total_bytes, TimePoint& arrival_time,
   const std::optional<ReceivedBytes> received =
       receive_page_bytes(*socket_, get_payload_destination(), expects_long_payload);
   if (!received) {
-    close("connection reset");
+    handle_reset();
     return false;
   }
   if (received->get_total_bytes() == 0) return false;
@@ -213,6 +242,7 @@ void PageConnection::close(std::string_view cause) {
   if (std::exchange(state_, State::kClosed) == State::kClosed) return;
   if (!cause.empty()) monitor_.report_failure(lender_, cause);
   abort_socket(*socket_);
+  if (next_socket_) abort_socket(*next_socket_);
   discard_requests();
   handle_close();
 }

@@ -8,6 +8,7 @@
 #include <memory>
 #include <optional>
 #include <string>
+#include <utility>
 
 #include "transport/page/batch_codec.h"
 #include "transport/page/lender_monitor.h"
@@ -63,12 +64,14 @@ class PageConnection : public std::enable_shared_from_this<PageConnection> {
 
   // What a successful handshake yields.
   struct Session {
-    explicit Session(const TlsStream& tls)
+    Session(const TlsStream& tls, std::string initial_primary_key)
         : cluster_key(tls.get_cluster_key()),
+          primary_key(std::move(initial_primary_key)),
           encoder(tls.export_sending_key()),
           reader(tls.export_receiving_key()) {}
 
     std::string cluster_key;
+    std::string primary_key;  // When the handshake was started.
     BatchHeaderEncoder encoder;
     BatchReader<PageReply> reader;
   };
@@ -81,9 +84,14 @@ class PageConnection : public std::enable_shared_from_this<PageConnection> {
 
   asio::awaitable<void> connect_socket(std::shared_ptr<PageConnection> self);
   void start_connect();
-  // Reconnects under a new primary key once no request is unanswered, so that the lender can remove the old
-  // one.
+  // Reconnects under a new primary key, so that the lender can remove the old one. The switch waits until no
+  // request is unanswered. Item reads also use the old socket during the handshake, which can outlast their
+  // deadline.
   void check_keys();
+  void handle_reset();
+  // Requires `next_socket_`, on which it repeats the unanswered requests. These must be reads.
+  void abandon_socket();
+  void switch_socket();
   void send_output();
   void wait_for_replies();
   // Where the missing payload of the current reply belongs. Empty if there is none, or nobody needs it.
@@ -98,13 +106,15 @@ class PageConnection : public std::enable_shared_from_this<PageConnection> {
   LenderMonitor& monitor_;
   const std::shared_ptr<Lender> lender_;
   const std::shared_ptr<LinkController> controller_;
-  const std::shared_ptr<TcpSocket> socket_;
+  std::shared_ptr<TcpSocket> socket_;
   Channel channel_ = Channel::kItemReads;
   State state_ = State::kConnecting;
   std::shared_ptr<const ClusterKeys::Observer> key_observer_;
-  std::string primary_key_;  // When the connection was started.
   bool has_key_change_ = false;
-  std::unique_ptr<Session> session_;  // Once open.
+  uint32_t socket_count_ = 0;               // Calls of switch_socket. Each starts its own wait for replies.
+  std::unique_ptr<Session> session_;        // Once open.
+  std::shared_ptr<TcpSocket> next_socket_;  // From start_connect to switch_socket.
+  std::unique_ptr<Session> next_session_;   // Once its handshake has succeeded.
   std::string unsent_entries_;
   std::deque<Output> output_;  // Not empty while the socket is full.
   std::deque<Request> requests_;
