@@ -58,7 +58,7 @@ The constants were chosen on this model, whose runs with 400 borrowers are chaot
 
 - **Back-to-back batches.** In `link_100mbit` each client connection starts many reads at once. A trace shows the delay rising from 0 to 80 ms and falling to 0 with each batch,
   separately in each worker's socket. No queue stands, and the backlog is in the clients' sockets. The transport sees the same from one client's large multi-gets, which must not be shed. Only
-  the age of a request tells them apart. `full-borrower` sheds nothing either; I did not trace it.
+  the front end can tell them apart (overloaded-connections.md). `full-borrower` sheds nothing either; I did not trace it.
 - **Sudden jitter** of 6 ms on a path of 0.1 ms raises the minimum delay too, and looks like a queue to both detectors. Up to 98% of the reads are shed (813c450: 100%). By the code, that ends
   when the base expires, within 60 s. On a path of 2 ms the same jitter sheds under 1%, but 32 borrowers then transfer at only 8% of the link.
 - A link that opens behind a queue takes that queue for its base.

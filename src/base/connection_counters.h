@@ -20,6 +20,7 @@ struct ConnectionCounters {
   uint64_t idle_connections = 0;      // Closed because of idle_timeout.
   uint64_t moved_connections = 0;     // To another worker.
   uint64_t miss_waits = 0;            // Gets that waited for another client to store their key.
+  uint64_t shed_gets = 0;             // Misses of remote items on overloaded connections.
   uint64_t abandoned_writes = 0;      // Writes of closed connections that invalidated their key.
   uint64_t yields = 0;                // Turns that ended at their work limit.
   uint64_t oversized_stores = 0;      // Refused for max_value_size.

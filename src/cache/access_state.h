@@ -71,6 +71,9 @@ class AccessState {
   void release_copy_lock() { copy_lock_.release(); }
   // Frees the buffers of remote reads, which are then repeated if needed.
   void discard_remote_reads() { remote_items_.clear(); }
+  // While set, only required reads start. Other operations find the remote items that they lack unavailable.
+  void set_shedding(bool is_shedding) { is_shedding_ = is_shedding; }
+  bool is_shedding() const { return is_shedding_; }
   // See RemoteItems::renew_wait.
   bool has_waited_for_lender() const { return remote_items_.has_waited(); }
   Duration get_lender_wait_time() const { return remote_items_.get_wait_time(); }
@@ -102,6 +105,7 @@ class AccessState {
   std::optional<ValueCopy> copy_;
   CopyLock copy_lock_;
   uint32_t evicted_copy_count_ = 0;
+  bool is_shedding_ = false;
   std::optional<Duration> wait_start_;  // By SlotWaitQueue::get_clock.
   WriteRun write_run_;
 };

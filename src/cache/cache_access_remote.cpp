@@ -80,6 +80,7 @@ void CacheAccess::start_value_read(Chain& chain, uint32_t offset, size_t max_byt
 
 bool CacheAccess::can_read(const Segment* segment, bool is_required) const {
   if (segment == nullptr || segment->state != SegmentState::kRemote) return false;
+  if (!is_required && state_.is_shedding()) return false;
   const Lender& lender = *segment->remote_page.lender;
   return lender.holds_pages(now_) &&
          (!lender.is_suspect() || (is_required && !lender.is_silent() && remote_items_.can_wait()));

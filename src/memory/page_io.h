@@ -147,6 +147,8 @@ class PageReader {
   // A read also fails if it is shed or misses its deadline, so a failure does not mean that the bytes are
   // lost.
   virtual void start_reads(std::span<PageRead> reads, std::function<void()> on_complete) = 0;
+  // The present `read_timeout`, or the maximum if reads have none.
+  virtual Duration get_read_timeout() const { return Duration::max(); }
 };
 
 using PageImage = std::shared_ptr<const char[]>;  // NOLINT(modernize-avoid-c-arrays)

@@ -17,6 +17,7 @@ struct ReadGate {
   std::atomic<bool> is_open{true};
   std::atomic<int> started_count{0};
   std::atomic<int> max_completed_count{INT32_MAX};
+  std::atomic<Duration> read_timeout{Duration::max()};  // Fails no read.
 };
 
 // Completes reads only while the gate is open.
@@ -33,6 +34,7 @@ class GatedReader final : public PageReader {
       on_complete();
     });
   }
+  Duration get_read_timeout() const override { return gate_.read_timeout; }
 
  private:
   void poll_gate(int read_number, std::function<void()> on_open) {

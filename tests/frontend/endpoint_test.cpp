@@ -105,6 +105,28 @@ TEST_F(EndpointTest, RemoteReadDelaysNoOtherConnection) {
   EXPECT_EQ(suspended.receive_until("l\r\n"), "MN\r\nVA 1\r\nr\r\nVA 1\r\nl\r\n");
 }
 
+TEST_F(EndpointTest, GetsThatAccumulateBehindARemoteReadAreShed) {
+  TestClient(harness_).set("second", "s");
+  store_remote_item();
+  gate_.is_open = false;
+  gate_.read_timeout = milliseconds(2);
+  const TcpClient client(port_);
+  client.send_bytes("mg remote v\r\n");
+  ASSERT_TRUE(wait_until([&] { return gate_.started_count == 1; }));
+  uint64_t get_count = 0;
+  for (std::string gets = "mg second v q\r\n"; get_count < 1000; gets += gets) {
+    std::this_thread::sleep_for(gate_.read_timeout.load());
+    const uint64_t read_bytes = endpoint_->get_counters().bytes_read;
+    client.send_bytes(gets);
+    get_count += std::ranges::count(gets, '\n');
+    ASSERT_TRUE(wait_until([&] { return endpoint_->get_counters().bytes_read == read_bytes + gets.size(); }));
+  }
+  gate_.is_open = true;
+  ASSERT_TRUE(wait_until([&] { return endpoint_->get_counters().shed_gets == get_count; }));
+  EXPECT_EQ(client.send_request("mn\r\n", "MN\r\n"), "VA 1\r\nr\r\nMN\r\n");
+  EXPECT_EQ(TcpClient(port_).send_request("mg second v\r\n", "s\r\n"), "VA 1\r\ns\r\n");
+}
+
 // The second request is in the socket when the first read completes, or has been read ahead.
 TEST_F(EndpointTest, RepliesWaitForAtMostOneRemoteRead) {
   TestClient(harness_).set("second", "s");

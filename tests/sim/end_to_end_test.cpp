@@ -129,6 +129,17 @@ TEST_P(EndToEndTest, CartsThatOutrunTheLinkDelayNoGets) {
   EXPECT_LT(carts.lost_items, baseline.lost_items);
 }
 
+// Remote hits would need about 300 Mbit/s.
+TEST_P(EndToEndTest, RemoteHitsThatOutrunTheLinkAreShed) {
+  const bench::Link link{.round_trip = 200us, .bytes_per_second = 100 * kMegabit};
+  const TenantOutcome pages = run_workload("large_hits", link).get_tenant("pages");
+  const TenantOutcome baseline =
+      run_workload("large_hits", link, {.mode = TradingMode::kOff}).get_tenant("pages");
+  EXPECT_EQ(pages.sum_phases().failed_gets, 0);
+  EXPECT_LT(get_p99_milliseconds(pages), 500);
+  EXPECT_LT(pages.sum_phases().get_database_reads(), baseline.sum_phases().get_database_reads());
+}
+
 TEST_P(EndToEndTest, CartsWithinTheLinksRateAreAllKept) {
   const TenantOutcome carts = run_workload("carts", kDefaultLink).get_tenant("carts");
   expect_no_stall(carts);

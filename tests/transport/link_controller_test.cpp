@@ -421,19 +421,6 @@ TEST_F(LinkControllerTest, OneLargeBatchIsNoFullLink) {
   }
 }
 
-// Known issue: the queue drains between the batches, so it never stands although the link is never idle.
-TEST_F(LinkControllerTest, BackToBackBatchesAreAFullLink) {
-  for (int count = 0; count < 100; ++count) controller_.record_read({now_, now_ + kBaseRoundTrip});
-  bool has_shed_reads = false;
-  for (int batch = 0; batch < 100; ++batch, now_ += 80ms) {
-    for (Duration delay = 400us; delay <= 80ms; delay += 400us) {
-      controller_.record_read({now_, now_ + delay});
-      has_shed_reads |= !controller_.admits_reads(now_ + delay);
-    }
-  }
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(has_shed_reads), "has_shed_reads");
-}
-
 TEST_F(LinkControllerTest, LenderIsSlowIfLongSuspicionsRepeat) {
   for (int count = 0; count < 10; ++count) controller_.record_suspicion(3s, now_ += 100s);
   EXPECT_TRUE(events_.empty());

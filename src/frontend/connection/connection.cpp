@@ -57,7 +57,11 @@ void Connection::record_events(uint32_t events, TimePoint now) {
   has_urgent_data_ |= (events & EPOLLPRI) != 0;
   has_close_event_ |= (events & (EPOLLRDHUP | EPOLLHUP | EPOLLERR)) != 0;
   is_readable_ |= (events & EPOLLIN) != 0 || has_close_event_;
-  if ((events & EPOLLIN) != 0) arrivals_.record_readable(now);
+  if ((events & EPOLLIN) != 0) {
+    arrivals_.record_readable(now);
+    if ((is_awaiting_remote() || remote_share_.is_waiting()) && session_.needs_backlog_sample(now))
+      session_.record_backlog(input_.get_bytes(), now);
+  }
   is_writable_ |= (events & (EPOLLOUT | EPOLLHUP | EPOLLERR)) != 0;
   disable_unsent_limit_if_blocked();
   if (!can_execute()) read_ahead_.update(now);

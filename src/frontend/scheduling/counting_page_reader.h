@@ -18,6 +18,7 @@ class CountingPageReader final : public PageReader {
     for (const PageRead& read : reads) byte_count_.add(read.length);
     reader_.start_reads(reads, std::move(on_complete));
   }
+  Duration get_read_timeout() const override { return reader_.get_read_timeout(); }
 
  private:
   PageReader& reader_;

@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "base/log.h"
+#include "cache/command/unavailable_item.h"
 #include "frontend/session/statistics.h"
 
 namespace memtide {
@@ -17,6 +18,8 @@ constexpr size_t kGroupSize = 64;
 // Each takes about as long as copying this much.
 constexpr size_t kRequestWorkBytes = 128;
 constexpr size_t kControlRequestWorkBytes = 16 * kKiB;
+// Bounds the time that a sample of the backlog takes.
+constexpr size_t kMaxBacklogRequests = 32 * 1024;
 constexpr uint8_t kMaxFailedAuthentications = 8;  // Of one connection.
 // A throttled connection is then closed, so that no queue of attempts outlasts a flood of them.
 constexpr Duration kMaxAuthenticationWait = std::chrono::seconds(2);
@@ -37,11 +40,16 @@ Session::Progress Session::process_requests(ByteBuffer& input, ReplyBuffer& outp
   call.previous_authentication_wait = std::exchange(authentication_wait_, std::nullopt);
   if (fill_wait_) fill_wait_->has_new_filler = fill_client_.end_wait() && !fill_wait_->has_been_extended;
   sequencer_.end_wait();
+  const BacklogMonitor::QueueState queue = get_queue_state(now);
+  access_state_.set_shedding(backlog_monitor_.check_shedding(queue, awaited_item_bytes_ > 0));
+  const Duration lender_wait_time = access_state_.get_lender_wait_time();
   const size_t input_bytes = input.size();
   do {
     process_group(call);
     call.check_deadline();
   } while (call.progress.state == State::kYielded && call.has_budget() && !download_);
+  if (access_state_.get_lender_wait_time() - lender_wait_time >= queue.read_timeout)
+    backlog_monitor_.record_outage();
   sequencer_.finish_call(input_bytes - input.size(),
                          call.progress.state == State::kNeedsInput && input.empty());
   record_latency(call.progress);
@@ -59,6 +67,19 @@ Session::Progress Session::process_requests(ByteBuffer& input, ReplyBuffer& outp
     if (fill_wait_ && input.empty() && channel_.count_readable_bytes(1) == 0) fill_wait_.reset();
   }
   return call.progress;
+}
+
+void Session::record_backlog(std::string_view input, TimePoint now) {
+  DecoderState decoder = decoder_;
+  RequestBatch& batch = context_->batch;
+  size_t get_count = 0;
+  for (size_t request_count = 0; request_count < kMaxBacklogRequests; request_count += kGroupSize) {
+    batch.clear();
+    input.remove_prefix(decode_requests(decoder, input, batch, kGroupSize));
+    get_count += std::ranges::count(batch.get_operations(), Opcode::kGet, &Operation::opcode);
+    if (batch.size() < kGroupSize) break;
+  }
+  backlog_monitor_.record_backlog(get_queue_state(now), get_count);
 }
 
 // The requests of one call share a clock reading.
@@ -213,6 +234,8 @@ size_t Session::execute_operations(Call& call, std::string_view undecoded_input)
       break;
     }
     record_result(operation, result.status, has_miss_wait);
+    if (result.was_unavailable && access_state_.is_shedding() && !waits_for_unavailable_item(operation))
+      context_->get_counters().shed_gets.add(1);
     // A short request, such as touch or append, can copy a whole item.
     if (operation.opcode != Opcode::kGet && operation.opcode != Opcode::kSet) {
       call.progress.work_bytes += result.item.get_value_bytes();
@@ -341,6 +364,12 @@ size_t Session::execute_plain_gets(Call& call, CacheAccess& access, size_t index
 // Decodes beyond the group, so that one round trip covers a whole multi-get or pipeline.
 void Session::start_remote_reads(Call& call, CacheAccess& access, std::string_view undecoded_input,
                                  size_t first_index) {
+  // Whether a request is shed depends on its own arrival time, which only the first of a call has.
+  if (backlog_monitor_.is_overloaded(call.now) && call.progress.request_count + first_index > 0) {
+    call.progress.state = State::kYielded;
+    call.progress.work_bytes += call.get_remaining_bytes();
+    return;
+  }
   RequestBatch& batch = context_->batch;
   size_t prepared_count = batch.size();
   size_t byte_count = batch.get_operations()[first_index].read_size_bound;

@@ -19,6 +19,7 @@
 #include "base/arithmetic.h"
 #include "cache/cache_access.h"
 #include "frontend/access/access_policy.h"
+#include "frontend/scheduling/backlog_monitor.h"
 #include "frontend/session/tenant_context.h"
 #include "frontend/session/write_sequencer.h"
 #include "protocol/codec.h"
@@ -105,8 +106,14 @@ class Session final {
   Progress process_requests(ByteBuffer& input, ReplyBuffer& output, TimePoint now, UnixSeconds unix_now,
                             const Limits& limits);
 
-  // `time` is that of the oldest unexecuted input, for latency statistics.
+  // `time` is that of the oldest unexecuted input.
   void record_input(TimePoint time) { arrival_time_ = time; }
+  // Call when more input arrives in State::kAwaitsRemote or kDeferred. After true, call record_backlog with
+  // the unexecuted input. See BacklogMonitor.
+  bool needs_backlog_sample(TimePoint now) const {
+    return backlog_monitor_.is_sample_due(get_queue_state(now));
+  }
+  void record_backlog(std::string_view input, TimePoint now);
   // The last byte of a read has arrived at `arrival_time`.
   void record_read(TimePoint arrival_time) {
     sequencer_.record_read(arrival_time, channel_.has_peer_closed());
@@ -202,6 +209,9 @@ class Session final {
   // session.cpp
   CacheAccess access_cache(const Call& call);
   void configure_decoder(DecoderState& decoder) const;
+  BacklogMonitor::QueueState get_queue_state(TimePoint now) const {
+    return {now, arrival_time_, context_->page_reader.get_read_timeout()};
+  }
   void process_group(Call& call);
   // Of the batch's first `request_count` requests.
   void sample_keys(size_t request_count, TimePoint now);
@@ -260,6 +270,7 @@ class Session final {
   bool has_awaited_remote_ = false;         // For the current input.
   WriteSequencer sequencer_;
   TimePoint arrival_time_;
+  BacklogMonitor backlog_monitor_;
   PartialValue partial_value_;  // While has_partial_value().
   std::optional<Download> download_;
   PendingFills::Client fill_client_;

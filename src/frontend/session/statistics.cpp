@@ -55,6 +55,7 @@ class StatisticsCollector {
     add_statistic("memtide_evicted_connections", counters_.connections.evicted_connections);
     add_statistic("idle_kicks", counters_.connections.idle_connections);
     add_statistic("memtide_miss_waits", counters_.connections.miss_waits);
+    add_statistic("memtide_shed_gets", counters_.connections.shed_gets);
     add_statistic("memtide_pending_writes", counters_.connections.pending_writes);
     add_statistic("memtide_abandoned_writes", counters_.connections.abandoned_writes);
   }

@@ -36,6 +36,7 @@ ConnectionCounters TenantContext::get_connection_counters() const {
     total.idle_connections += counters.idle_connections.get_value();
     total.moved_connections += counters.moved_connections.get_value();
     total.miss_waits += counters.miss_waits.get_value();
+    total.shed_gets += counters.shed_gets.get_value();
     total.abandoned_writes += counters.abandoned_writes.get_value();
     total.yields += counters.yields.get_value();
     total.oversized_stores += counters.oversized_stores.get_value();
@@ -75,9 +76,9 @@ TenantCounters TenantContext::get_client_counters() const {
        {&ConnectionCounters::accepted_connections, &ConnectionCounters::rejected_connections,
         &ConnectionCounters::denied_connections, &ConnectionCounters::evicted_connections,
         &ConnectionCounters::idle_connections, &ConnectionCounters::miss_waits,
-        &ConnectionCounters::abandoned_writes, &ConnectionCounters::authentication_commands,
-        &ConnectionCounters::authentication_failures, &ConnectionCounters::bytes_read,
-        &ConnectionCounters::bytes_written, &ConnectionCounters::yields,
+        &ConnectionCounters::shed_gets, &ConnectionCounters::abandoned_writes,
+        &ConnectionCounters::authentication_commands, &ConnectionCounters::authentication_failures,
+        &ConnectionCounters::bytes_read, &ConnectionCounters::bytes_written, &ConnectionCounters::yields,
         &ConnectionCounters::oversized_stores}) {
     counters.connections.*member -= baseline_.connections.*member;
   }

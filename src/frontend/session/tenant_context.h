@@ -33,6 +33,7 @@ struct alignas(kCacheLineBytes) WorkerCounters {
   SingleWriterCounter<uint64_t> idle_connections;
   SingleWriterCounter<uint64_t> moved_connections;
   SingleWriterCounter<uint64_t> miss_waits;
+  SingleWriterCounter<uint64_t> shed_gets;
   SingleWriterCounter<uint64_t> abandoned_writes;
   SingleWriterCounter<uint64_t> yields;
   SingleWriterCounter<uint64_t> oversized_stores;

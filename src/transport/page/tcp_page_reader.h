@@ -31,6 +31,7 @@ class TcpPageReader final : public PageReader {
   TcpPageReader(asio::io_context& context, LenderMonitor& monitor, const PageIoSettings& settings);
 
   void start_reads(std::span<PageRead> reads, std::function<void()> on_complete) override;
+  Duration get_read_timeout() const override { return settings_.get_read_timeout(); }
 
  private:
   class Link;

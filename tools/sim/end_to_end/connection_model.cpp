@@ -25,6 +25,10 @@ ConnectionModel::ConnectionModel(SessionContext context, Machine& machine, Threa
 
 void ConnectionModel::add_input(std::string_view bytes) {
   socket_.append(bytes);
+  // Each piece is dated as if the connection had read it ahead.
+  arrivals_.record_read(bytes.size(), machine_.get_time(), /*is_socket_empty=*/true);
+  if (state_ == Session::State::kAwaitsRemote && session_.needs_backlog_sample(machine_.get_time()))
+    session_.record_backlog(std::string(input_.get_bytes()).append(socket_.get_bytes()), machine_.get_time());
   if (state_ == Session::State::kNeedsInput) schedule_turn();
 }
 
@@ -43,10 +47,13 @@ Duration ConnectionModel::run_turn() {
     char* const tail = input_.reserve_tail(byte_count);
     input_.commit_tail(tail + receive_bytes({tail, byte_count}));
   }
+  if (arrivals_.has_waiting_bytes()) session_.record_input(arrivals_.get_oldest_time());
   ReplyBuffer output;
   const Session::Progress progress = session_.process_requests(input_, output, now, to_unix_time(now), {});
   send_replies(output, 0);
   state_ = progress.state;
+  if (arrivals_.keep_last_bytes(socket_.size() + (state_ == Session::State::kNeedsInput ? 0 : input_.size())))
+    session_.record_input(arrivals_.get_oldest_time());
   const Duration cpu_time =
       cpu_.get_turn_time(progress.request_count, std::exchange(turn_bytes_, 0) + progress.work_bytes);
   // As in Connection, one send takes the replies before and after a remote read.

@@ -5,6 +5,7 @@
 #include <functional>
 #include <string>
 
+#include "frontend/scheduling/arrival_tracker.h"
 #include "frontend/session/session.h"
 #include "tools/sim/end_to_end/cpu_model.h"
 #include "tools/sim/end_to_end/machine.h"
@@ -53,6 +54,7 @@ class ConnectionModel final : private ClientChannel {
   Session session_;
   Session::State state_ = Session::State::kNeedsInput;
   bool is_turn_scheduled_ = false;
+  ArrivalTracker arrivals_;
   ByteBuffer socket_;
   ByteBuffer input_;
   std::string replies_;

@@ -16,6 +16,7 @@ class ReaderModel final : public PageReader {
   ~ReaderModel() override;
 
   void start_reads(std::span<PageRead> reads, std::function<void()> on_complete) override;
+  Duration get_read_timeout() const override { return settings_.get_read_timeout(); }
 
  private:
   class Queue;

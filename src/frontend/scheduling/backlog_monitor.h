@@ -1,0 +1,58 @@
+// Decides when a connection's gets miss instead of reading from lenders, because its client sends them faster
+// than the link returns them. The link's ReadGate cannot see this: the queue is in the client's socket.
+//
+// A long queue alone proves nothing. A multi-get, a pipeline of bounded depth and a pause each cause one, and
+// their gets should hit. So a connection is overloaded only once its backlog has kept growing while it waited
+// for lenders. It then sheds its input whenever the oldest request has queued for `read_timeout`, until that
+// becomes rare. See journal/overloaded-connections.md.
+//
+// Reads no clock. Not thread-safe.
+#pragma once
+
+#include <cstddef>
+
+#include "base/clock.h"
+
+namespace memtide {
+
+class BacklogMonitor {
+ public:
+  struct QueueState {
+    bool is_late() const { return now - arrival_time >= read_timeout; }
+
+    TimePoint now;
+    TimePoint arrival_time;  // Of the oldest unexecuted request.
+    Duration read_timeout{};
+  };
+
+  // Input has arrived while the connection waits for lenders. If this is true, call record_backlog.
+  bool is_sample_due(const QueueState& queue) const {
+    return queue.is_late() && queue.now >= next_sample_time_;
+  }
+  // `get_count` is that of the unexecuted gets. In bytes, one large set would hide their growth.
+  void record_backlog(const QueueState& queue, size_t get_count);
+  // A lender's silence explains the growth so far. Only growth beyond the present peak counts.
+  void record_outage() { growth_count_ = 0; }
+
+  // The connection continues with its oldest request. Returns true if the gets of its input are shed. With
+  // `has_started_reads`, that request completes them first, and may still reveal an outage.
+  bool check_shedding(const QueueState& queue, bool has_started_reads);
+  bool is_overloaded(TimePoint now) const {
+    return growth_count_ >= kOverloadGrowthCount || now < overload_end_time_;
+  }
+
+ private:
+  // More would miss clients that limit their unanswered requests, and fewer would shed a pipeline that takes
+  // a while to send.
+  static constexpr int kOverloadGrowthCount = 6;
+
+  // These three describe the time since the connection last had a timely request.
+  size_t peak_get_count_ = 0;
+  int growth_count_ = 0;
+  TimePoint next_sample_time_ = TimePoint::min();
+
+  TimePoint overload_end_time_ = TimePoint::min();
+  TimePoint shedding_time_ = TimePoint::min();  // The latest.
+};
+
+}  // namespace memtide
