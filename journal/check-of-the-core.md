@@ -9,6 +9,7 @@ overloaded host, unless they name a unit test.
 | --- | --- | --- |
 | No wrong or old value, no loss within a floor, exact ledgers | Five campaigns of 90 s with random faults, 14 million recorded operations; one under TSan and one under ASan | No violation and no report |
 | The same in mid-upload | 128 kills, pauses, resets, recalls and drains of lenders under a saturating load, in the three builds | No violation, and an exact audit |
+| Damaged bytes become misses | The fault proxy flipped 6 million bits of uploads and replies, also during drains and under ASan | No violation |
 | A key rotation loses nothing | Four rotations during a load of 150 MiB into a reservation | No loss |
 | An owner keeps what fits its size | Fills, loads and carts of 2 to 900 KB on up to 64 connections, at 200 Mbit/s or under `max_bandwidth` | No loss |
 | A loader keeps what fits | 300 Mbit/s, with 64 connections, a connection for each batch, fills beside it, or pauses of 150 ms | No loss, but see below |
@@ -36,7 +37,7 @@ Real processes did not show it, since their cleaner was not busy enough.
 passed its check, and lost 22,722 of 30,690 items. It is now refused. The upgrade steps install the package first, so that the new command makes the check.
 
 **Open: a new cart passes for a fill,** if its get has missed first, as with PHP sessions. A tenant of 16 MiB with a reservation took 30 MB/s of such writes. It lost 0.3% of them without a fault,
-and 12% while one of two lenders paused for 150 ms in every 850. Carts without a miss lost 8% in those pauses, once the allowance was used up. 813c450 lost none. This follows
+and 12% while its lender paused for 150 ms in every 850. Carts without a miss lost 8% in those pauses, once the allowance was used up. A load that opens a connection for each 20 KB is no loader, and lost 21% at 100 Mbit/s. 813c450 lost none. This follows
 from the rules, and the server cannot tell the two kinds of writes apart.
 
 ## Replaced tests
@@ -51,4 +52,5 @@ from the rules, and the server cannot tell the two kinds of writes apart.
 | `page_request_processor_test.cpp` and its fuzzer, `link_controller_test.cpp`, the fault proxy, the mutations | As strict or stricter |
 | `test_full_link_sheds_reads_and_loses_no_page` | A harder load. The removed assertion was its premise. |
 | `test_demanding_clients.py`, `test_small_tenants.py`, `injections.py` | Stricter |
+| `AnUpdateWhoseSourceIsFlushedAfterItsLookupFindsNoItem` | Unchanged. It was the last user of `AccessClient`, and now has a hook of its own. Racing threads detected its mutation in none of 60 runs. |
 | `HistoryRun` | Its reply timeout is three times as long under a sanitizer. The release build keeps 30 s. |

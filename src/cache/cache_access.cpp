@@ -52,13 +52,12 @@ bool was_read(IndexEntry entry) { return entry.item_class >= eviction::kReadAtOn
 
 // NOLINTNEXTLINE(*-member-init): replaced_count_ bounds the use of replaced_entries_.
 CacheAccess::CacheAccess(Cache& cache, uint32_t worker_index, AccessState& state, TimePoint now,
-                         UnixSeconds unix_now, AccessClient* client)
+                         UnixSeconds unix_now)
     : cache_(cache),
       store_(*cache.store_),
       thread_(store_.get_worker_state(worker_index)),
       state_(state),
       remote_items_(state.remote_items_),
-      client_(client),
       worker_index_(worker_index),
       now_(now),
       unix_now_(unix_now),
@@ -87,8 +86,7 @@ OperationResult CacheAccess::execute_operation(const Operation& operation) {
     execute_command(operation, result);
   }
   if (operation.opcode <= Opcode::kTouch) state_.write_run_ = {.retrieval_time = now_};
-  if (result.status != Status::kNeedsRemoteRead && result.status != Status::kWouldBlock &&
-      result.status != Status::kNotAdmitted) {
+  if (result.status != Status::kNeedsRemoteRead && result.status != Status::kWouldBlock) {
     if (state_.wait_start_) cache_.space_->get_wait_queue().end_turn(*state_.wait_start_);
     state_.finish_operation();
   }
@@ -360,10 +358,6 @@ TimePoint CacheAccess::find_write_time(const Operation& operation) {
     if (decision.action != Decision::Action::kWrite) {
       // A value that this operation has reported as absent must not return later.
       if (decision.action == Decision::Action::kRemove || (!lookup.is_found() && !is_unavailable)) {
-        // Only these two are meant to leave no older value also where they find none.
-        if (decision.action == Decision::Action::kRemove || operation.opcode == Opcode::kDelete ||
-            operation.opcode == Opcode::kReplace)
-          admit_mutation(operation);
         remove_entries(operation, lookup, Cause::kDeleted);
       }
       guard.unlock();

@@ -36,17 +36,6 @@ namespace memtide {
 
 struct ThreadState;
 
-class AccessClient {
- public:
-  // Called under the key's spin lock, possibly more than once, for a mutation that changes or removes the
-  // item, and for a delete or a replace that finds none. If it returns false, the operation writes no item. A
-  // write asks after it has reserved its space, so that a flush either precedes the call or drops the item.
-  virtual bool admit_mutation(uint64_t hash) = 0;
-
- protected:
-  ~AccessClient() = default;
-};
-
 class CacheAccess {
  public:
   static constexpr Duration kMaxWriteTimeError = std::chrono::milliseconds(10);
@@ -65,11 +54,14 @@ class CacheAccess {
   };
 
   // `state` belongs to the connection.
-  CacheAccess(Cache& cache, uint32_t worker_index, AccessState& state, TimePoint now, UnixSeconds unix_now,
-              AccessClient* client = nullptr);
+  CacheAccess(Cache& cache, uint32_t worker_index, AccessState& state, TimePoint now, UnixSeconds unix_now);
   ~CacheAccess();
   CacheAccess(const CacheAccess&) = delete;
   CacheAccess& operator=(const CacheAccess&) = delete;
+
+  // For tests of a race that threads hardly ever meet. `hook` must outlive this object. It is called under
+  // the key's lock, after a record has reserved its space and before its source is checked.
+  void set_reservation_hook(const std::function<void()>* hook) { reservation_hook_ = hook; }
 
   // Sets each operation's hash and prefetches its index buckets and item. Best with 16 to 64 operations.
   void prepare_operations(std::span<Operation> operations);
@@ -159,7 +151,6 @@ class CacheAccess {
     kNeedsCopy,  // See copy_value.
     kNeedsWait,  // The operation starts again after the next step of maintenance.
     kNeedsRead,  // Of a part of the partial value.
-    kNotAdmitted,
   };
 
   // One attempt to store an item.
@@ -271,9 +262,6 @@ class CacheAccess {
   Status prepare_retry(Write& write, WriteStatus status);
   // Removes the key, and returns kOutOfMemory.
   Status fail_write(const Operation& operation);
-  bool admit_mutation(const Operation& operation) {
-    return client_ == nullptr || !is_mutation(operation) || client_->admit_mutation(operation.hash);
-  }
   // Must precede the end of the read section.
   void account_replaced_entries();
 
@@ -282,7 +270,7 @@ class CacheAccess {
   ThreadState& thread_;
   AccessState& state_;
   RemoteItems& remote_items_;
-  AccessClient* const client_;
+  const std::function<void()>* reservation_hook_ = nullptr;
   const uint32_t worker_index_;
   uint64_t layout_version_ = 0;  // Of the index when the operations were prepared.
   const TimePoint now_;

@@ -202,7 +202,6 @@ CacheAccess::WriteStatus CacheAccess::write_chain(Write& write, IndexSlot& slot,
     item.set_value(state_.copy_->partial_value.get_value());
     item.is_compressed = compression.is_compressed();
   }
-  if (!admit_mutation(write.operation)) return WriteStatus::kNotAdmitted;
   assign_cas_token(write);
   Chain& chain = *item.chain;
   // The reply is decompressed from the lookup's bytes, which for a record are not a copy of a chain.
@@ -210,7 +209,7 @@ CacheAccess::WriteStatus CacheAccess::write_chain(Write& write, IndexSlot& slot,
   thread_.chains.emplace_back(&chain);
   if (has_flushed_dictionary(write.operation)) return WriteStatus::kNeedsWait;
   if (store_.is_lost(chain)) {
-    if (write.is_promotion) return WriteStatus::kNotAdmitted;
+    if (write.is_promotion) return WriteStatus::kNeedsWait;  // It then gives up.
     state_.copy_.reset();
     return is_copy && chain.is_evicted && ++state_.evicted_copy_count_ == kMaxEvictedCopyCount
                ? finish_lost_partial_value(write)
@@ -275,10 +274,8 @@ CacheAccess::WriteStatus CacheAccess::finish_lost_partial_value(Write& write) {
     return WriteStatus::kDone;
   }
   const bool keeps_item = operation.opcode == Opcode::kAdd || compares_cas_token(operation);
-  if (!keeps_item) {  // The outdated value must not survive.
-    if (!admit_mutation(operation)) return WriteStatus::kNotAdmitted;
-    remove_entries(operation, write.lookup, Cause::kEvicted);
-  }
+  // The outdated value must not survive.
+  if (!keeps_item) remove_entries(operation, write.lookup, Cause::kEvicted);
   thread_.add_count(Counter::kOutOfMemoryStores);
   decision.action = Decision::Action::kKeep;
   decision.counter = Counter::kStoreFailures;

@@ -173,7 +173,6 @@ bool CacheAccess::try_defer_update(const Operation& operation, const Lookup& loo
     set_expiry(store_.get_chain(lookup.entry), update->expiry.value());
     return true;
   }
-  if (operation.opcode == Opcode::kDelete) admit_mutation(operation);
   if (update->cas == 0) update->cas = take_cas_token(operation.hash);
   // Any of the unread records may be the key's.
   for (Candidates candidates = store_.index.find_candidates(operation.hash); candidates.find_next();) {

@@ -82,12 +82,11 @@ CacheAccess::WriteStatus CacheAccess::write_record(Write& write, IndexSlot& slot
   item.value = {space.address + record_bytes - value_bytes, value_bytes};
   thread_.live_bytes.add(record_bytes);
 
-  const bool is_admitted = admit_mutation(operation);
+  if (reservation_hook_ != nullptr) (*reservation_hook_)();
   // The source is checked after the reservation: see Log::flush_segments.
-  if (!is_admitted ||
-      (write.lookup.is_found() && needs_current_item(operation) && store_.is_lost(write.lookup.entry))) {
+  if (write.lookup.is_found() && needs_current_item(operation) && store_.is_lost(write.lookup.entry)) {
     ItemStore::account_garbage(*space.segment, record_bytes, thread_);
-    return is_admitted ? WriteStatus::kRepeat : WriteStatus::kNotAdmitted;
+    return WriteStatus::kRepeat;
   }
   if (item.is_compressed) {
     if (has_flushed_dictionary(operation)) {
@@ -182,8 +181,6 @@ Status CacheAccess::prepare_retry(Write& write, WriteStatus status) {
       return Status::kNeedsRemoteRead;
     case WriteStatus::kNeedsWait:
       break;
-    case WriteStatus::kNotAdmitted:
-      return Status::kNotAdmitted;
     default:
       return Status::kOk;
   }

@@ -89,32 +89,24 @@ TEST(UpdateTest, ChangesInPlaceStoreNoNewItem) {
   EXPECT_EQ(harness.get_counter(get_removal_counter(Cause::kReplaced)), 1);
 }
 
-// Flushes the cache at the first call, which follows the operation's lookup and precedes its commit.
-struct FlushingClient final : AccessClient {
-  bool admit_mutation(uint64_t /*hash*/) override {
-    if (call_count++ == 0) access->flush_items(0);
-    return true;
-  }
-
-  CacheAccess* access = nullptr;
-  int call_count = 0;
-};
-
 TEST(UpdateTest, AnUpdateWhoseSourceIsFlushedAfterItsLookupFindsNoItem) {
   for (const Opcode opcode : {Opcode::kAppend, Opcode::kIncrement, Opcode::kReplace}) {
     CacheHarness harness({});
     TestClient(harness).set("key", "1");
-    FlushingClient client;
+    int call_count = 0;
     {
       AccessState state;
-      CacheAccess access(harness.get_cache(), 0, state, harness.get_time(), harness.get_unix_time(), &client);
-      client.access = &access;
+      CacheAccess access(harness.get_cache(), 0, state, harness.get_time(), harness.get_unix_time());
+      const std::function<void()> flush_once = [&] {
+        if (call_count++ == 0) access.flush_items(0);
+      };
+      access.set_reservation_hook(&flush_once);
       Operation update{.opcode = opcode, .key = "key", .value = "2"};
       access.prepare_operations({&update, 1});
       EXPECT_EQ(access.execute_operation(update).status,
                 opcode == Opcode::kIncrement ? Status::kNotFound : Status::kNotStored);
     }
-    EXPECT_GT(client.call_count, 0);
+    EXPECT_GT(call_count, 0);
     EXPECT_EQ(TestClient(harness).get("key"), std::nullopt);
   }
 }

@@ -118,7 +118,6 @@ enum class Status : uint8_t {
   kNotANumber,
   kTooLarge,         // The key's previous value has been removed, except for add, append and prepend.
   kOutOfMemory,      // The key's previous value has been removed.
-  kNotAdmitted,      // AccessClient::admit_mutation refused, and nothing was stored.
   kWouldBlock,       // Nothing has changed. Execute the operation again after Cache::add_waiter's callback.
   kNeedsRemoteRead,  // Nothing has changed. See CacheAccess::start_remote_reads.
 };
