@@ -15,7 +15,7 @@ machine with a load average above 100. Each is one run unless stated.
 
 | Bug | Before | After | Fix |
 | --- | --- | --- | --- |
-| Once loaders had filled the table, no other client's write was registered. A lone abandoned `set` then replaced its retry. | 165 reads of old values in 25 s, under TSan with `max_buffered` of 4 and 16 MiB in turn | 0 with a constant 4 MiB. 25 and 63 with the same reloads: lowering it can leave the table over its limit until that drains. | The last quarter of the table is for connections with under 64 writes in it. |
+| Once loaders had filled the table, no other client's write was registered. A lone abandoned `set` then replaced its retry. | 11 reads of old values in 35 s with `max_buffered` of 4 MiB. 165 in 25 s under TSan, with reloads between 4 and 16 MiB. | 0, also under TSan and ASan. 25 and 63 with those reloads, which can leave the table over its limit until it drains. | The last quarter of the table is for connections with under 64 writes in it. |
 | Each step of a round waited for a pass over the tenant's deep pipelines, and every write waited for the round. | Slowest set beside 32 pipelines and a closing loader: 637 ms (813c450: 7) | 34 ms | The participants have a level of their own, with half of the time. |
 | Each write of a hot key searched the key's whole queue under the mutex, so a pause started a collapse that did not end. | 8,000 connections: 4,000 to 13,000 batches/s (813c450: 60,000 to 93,000), two runs | 13,000 to 28,000. With a window of 32, 13,000 to 23,000. | A binary search for the write's own entry, and a window of 256 before it. |
 
@@ -26,6 +26,8 @@ machine with a load average above 100. Each is one run unless stated.
   Not registering such waiters would end it, but would lose the order of a retry's retry.
 - **A write waits for a loader's backlog** that has its key: 1.4 s beside four loaders at 100 Mbit/s, against 5 ms. A `set` could instead run at once and cancel the earlier one,
   if no other request for that key precedes it in the backlog.
+- **Beyond its share of the table, a pipeline is registered 64 writes at a time,** each time at the end of its keys' queues. With six keys that other clients flooded,
+  500 sets took under 2 s, as before, but over 20 s under TSan.
 - **A round after a pause reads every backlog,** up to half of `max_buffered`. Beside 32 deep pipelines, writes waited 99 ms (140 before the second fix, 4 at 813c450).
   A limit on its time would make the order of writes depend on the load.
 - **In a pause, a later write of a closed connection precedes an earlier one of an open connection,** as in 4 of 5 trials at 813c450. The opposite order
