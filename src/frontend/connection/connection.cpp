@@ -316,16 +316,17 @@ ReadAhead::Source::Status Connection::get_status() const {
               arrivals_.has_waiting_bytes() ? std::optional(arrivals_.get_oldest_time()) : std::nullopt};
 }
 
-// Without memory, it reads as little as a turn does, and nothing if that cannot reach a further request.
+// Without memory, it reads one command at a time up to kMinReadBytes, and stops at a value that exceeds that.
 size_t Connection::choose_read_ahead_bytes() {
   const TenantContext& tenant = context_->tenant;
   const size_t limit_bytes = get_buffer_budget(context_->policy->get_config().max_buffered_bytes / 2,
                                                tenant.count_open_connections());
   if (session_.is_authenticated() && tenant.get_buffered_bytes() + input_.size() < limit_bytes)
     return kMaxReadBytes;
-  if (input_.empty()) return kCommandReadBytes;
   const size_t max_bytes = subtract_saturating(kMinReadBytes, input_.size());
-  return max_bytes > 0 && session_.count_missing_bytes(input_.get_bytes()) <= max_bytes ? max_bytes : 0;
+  if (max_bytes == 0) return 0;
+  const size_t missing_bytes = session_.count_missing_bytes(input_.get_bytes());
+  return missing_bytes <= max_bytes ? std::min(missing_bytes + kCommandReadBytes, max_bytes) : 0;
 }
 
 size_t Connection::extend_input() {
