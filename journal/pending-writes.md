@@ -105,3 +105,9 @@ The network rule also misses a newer item that is remote, evicted or has a clien
 | Expected failures n105, n122, n134, n148 | They pass |
 | The history checker accepted the refusal of any half-closed write | Only after a delay of 50 ms, and never with a CAS token |
 | `DifferentialTest` ran on a clock that stood still | It advances 2 ms a round, since CAS tokens follow the clock |
+
+## A second pause during the search
+
+The search for a held-back close ended 40 ms after the start of its round, also if the worker had hardly run since. The retry then ran first, and the
+old values won. Under ThreadSanitizer, with 2 CPUs and 8 busy loops, `test_retry_follows_a_pipeline_that_a_window_holds_back[receive_window]` failed 3 of 18 runs.
+Intervals between the search's steps now extend its timeout, up to 1 s: 0 of 54.

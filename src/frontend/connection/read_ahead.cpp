@@ -129,6 +129,10 @@ void ReadAhead::continue_round(TimePoint now) {
 
 bool ReadAhead::continue_search(TimePoint now) {
   Participation& search = *participation_;
+  // A longer interval between steps is a further pause, in which the client's window has stayed closed.
+  const Duration interval = now - search.step_time.value_or(search.round->start_time);
+  search.step_time = now;
+  search.paused_duration += std::max(interval - search.held_bytes_delay, Duration::zero());
   const size_t byte_count = source_.extend_input();
   const Source::Status status = source_.get_status();
   if (status.has_unread_bytes) return byte_count > 0;
@@ -140,8 +144,9 @@ bool ReadAhead::continue_search(TimePoint now) {
     // A steady sender looks like a backlog that never ends, so the search at most doubles the pause.
     const TimePoint start_time = search.round->start_time;
     const Duration input_age = start_time - status.arrival_time.value_or(start_time);
-    search.search_end = std::min(last_read_time_ + search.held_bytes_delay,
-                                 start_time + std::clamp(input_age, kMinSearchTimeout, kMaxClientWait));
+    const Duration timeout = std::max(input_age, kMinSearchTimeout) + search.paused_duration;
+    search.search_end =
+        std::min(last_read_time_ + search.held_bytes_delay, start_time + std::min(timeout, kMaxClientWait));
   }
   if (!search.search_end || now >= *search.search_end) return false;
   has_step_ = false;

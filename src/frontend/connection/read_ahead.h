@@ -80,6 +80,8 @@ class ReadAhead {
     std::shared_ptr<const CloseMonitor::Round> round;
     bool is_overdue = false;
     Duration held_bytes_delay{};
+    std::optional<TimePoint> step_time;   // Of the latest continue_search.
+    Duration paused_duration{};           // Since the round has started.
     std::optional<TimePoint> search_end;  // Of the wait for bytes that the client's kernel has held back.
     std::optional<WriteSequencer::Registration> registration;  // Once the reads have ended.
   };
