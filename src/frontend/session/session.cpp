@@ -11,7 +11,7 @@
 namespace memtide {
 namespace {
 
-using Verdict = WriteSequencer::Verdict;
+using WriteDecision = WriteSequencer::WriteDecision;
 
 // Requests whose memory accesses are prefetched together.
 constexpr size_t kGroupSize = 64;
@@ -219,15 +219,15 @@ size_t Session::execute_operations(Call& call, std::string_view undecoded_input)
     const Operation& operation = operations[index];
     if (requests[index].is_control() && requests[index].type != RequestType::kFlush) [[unlikely]]
       break;
-    const Verdict verdict =
+    const WriteDecision decision =
         admit_request(access, index, undecoded_input.empty() && index + 1 == operations.size());
-    if (verdict == Verdict::kWait) [[unlikely]] {
+    if (decision == WriteDecision::kWait) [[unlikely]] {
       state = State::kAwaitsWrite;
       release_copy_lock();  // The awaited write may need it.
       break;
     }
-    const OperationResult result =
-        verdict == Verdict::kExecute ? execute_request(call, access, index) : refuse_write(access, operation);
+    const OperationResult result = decision == WriteDecision::kExecute ? execute_request(call, access, index)
+                                                                       : refuse_write(access, operation);
     if (result.status == Status::kNeedsRemoteRead || result.status == Status::kWouldBlock) {
       state = result.status == Status::kWouldBlock ? State::kBlocked : State::kAwaitsRemote;
       if (access_state_.awaits_copy_lock()) state = State::kAwaitsFill;
@@ -257,18 +257,20 @@ size_t Session::execute_operations(Call& call, std::string_view undecoded_input)
   return index;
 }
 
-Verdict Session::admit_request(CacheAccess& access, size_t index, bool is_last) {
+WriteDecision Session::admit_request(CacheAccess& access, size_t index, bool is_last) {
   const Request& request = context_->batch.get_requests()[index];
   const Operation& operation = context_->batch.get_operations()[index];
   if (request.type == RequestType::kFlush && operation.expiry == 0) [[unlikely]]
-    return channel_.awaits_round() || !sequencer_.admit_flush() ? Verdict::kWait : Verdict::kExecute;
-  if (!is_ordered_write(operation)) return Verdict::kExecute;
-  const Verdict verdict = channel_.awaits_round() ? Verdict::kWait : sequencer_.admit_write(operation, index);
-  if (!sequencer_.has_late_request() || verdict != Verdict::kExecute) [[likely]]
-    return verdict;
+    return channel_.awaits_round() || !sequencer_.admit_flush() ? WriteDecision::kWait
+                                                                : WriteDecision::kExecute;
+  if (!is_ordered_write(operation)) return WriteDecision::kExecute;
+  const WriteDecision decision =
+      channel_.awaits_round() ? WriteDecision::kWait : sequencer_.admit_write(operation, index);
+  if (!sequencer_.has_late_request() || decision != WriteDecision::kExecute) [[likely]]
+    return decision;
   const bool is_only_request = index == 0 && is_last && channel_.count_readable_bytes(1) == 0;
-  return is_only_request && sequencer_.is_superseded(access, request, operation) ? Verdict::kInvalidate
-                                                                                 : verdict;
+  return is_only_request && sequencer_.is_superseded(access, request, operation) ? WriteDecision::kInvalidate
+                                                                                 : decision;
 }
 
 OperationResult Session::execute_request(Call& call, CacheAccess& access, size_t index) {

@@ -220,7 +220,7 @@ class Session final {
   // number of executed requests.
   size_t execute_operations(Call& call, std::string_view undecoded_input);
   // For the request at `index`. With `is_last`, the input has no later one.
-  WriteSequencer::Verdict admit_request(CacheAccess& access, size_t index, bool is_last);
+  WriteSequencer::WriteDecision admit_request(CacheAccess& access, size_t index, bool is_last);
   OperationResult execute_request(Call& call, CacheAccess& access, size_t index);
   OperationResult refuse_write(CacheAccess& access, const Operation& operation);
   // Tells PendingFills of a store.

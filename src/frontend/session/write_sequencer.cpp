@@ -92,13 +92,13 @@ void WriteSequencer::withdraw_writes() {
   restart_scan();
 }
 
-WriteSequencer::Verdict WriteSequencer::admit_among_writes(const Operation& operation, size_t offset) {
+WriteSequencer::WriteDecision WriteSequencer::admit_among_writes(const Operation& operation, size_t offset) {
   using Admission = PendingWrites::Admission;
   const Admission admission = client_.admit_write(operation.hash, executed_count_ + offset, arrival_time_);
-  if (admission == Admission::kWait) return Verdict::kWait;
+  if (admission == Admission::kWait) return WriteDecision::kWait;
   return admission == Admission::kConflict && may_be_abandoned_ && may_restore_value(operation)
-             ? Verdict::kInvalidate
-             : Verdict::kExecute;
+             ? WriteDecision::kInvalidate
+             : WriteDecision::kExecute;
 }
 
 bool WriteSequencer::is_superseded(CacheAccess& access, const Request& request,

@@ -34,7 +34,7 @@ class WriteSequencer {
   // A write that has been delayed for less is never invalidated.
   static constexpr Duration kMinAbandonedDelay = std::chrono::milliseconds(50);
 
-  enum class Verdict : uint8_t { kExecute, kWait, kInvalidate };
+  enum class WriteDecision : uint8_t { kExecute, kWait, kInvalidate };
 
   struct Registration : PendingWrites::Registration {
     bool is_overdue = false;  // The writes have waited for kMinAbandonedDelay.
@@ -63,8 +63,8 @@ class WriteSequencer {
   bool has_registered_writes() const { return client_.has_writes(); }
 
   // For the prepared write that follows `offset` executed requests which record_requests has not counted.
-  Verdict admit_write(const Operation& operation, size_t offset) {
-    return tenant_.pending_writes.empty() ? Verdict::kExecute : admit_among_writes(operation, offset);
+  WriteDecision admit_write(const Operation& operation, size_t offset) {
+    return tenant_.pending_writes.empty() ? WriteDecision::kExecute : admit_among_writes(operation, offset);
   }
   // True if the next request has arrived with the close on an idle connection.
   bool has_late_request() const { return has_late_request_; }
@@ -83,7 +83,7 @@ class WriteSequencer {
     uint64_t request_index = 0;
   };
 
-  Verdict admit_among_writes(const Operation& operation, size_t offset);
+  WriteDecision admit_among_writes(const Operation& operation, size_t offset);
 
   TenantContext& tenant_;
   PendingWrites::Client client_;
