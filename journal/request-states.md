@@ -41,6 +41,6 @@ long, it showed 420 to 1,049 ms, against 1,005 to 1,049 now. The new dating is p
 
 ## Limits
 
-- The histogram's last bound is 1.05 s, and the clients' p99 was 3.1 s.
+- The histogram's last bound was 1.05 s, and the clients' p99 was 3.1 s. It now extends to 16.8 s.
 - Time in the client's kernel or in its pool is invisible.
 - Page transfers, the service of borrowers and dictionary training are charged to no tenant.

@@ -1,4 +1,4 @@
-// Latencies in buckets whose upper bounds double from 16 us to about 1 s. The last bucket has no bound.
+// Latencies in buckets whose upper bounds double from 16 us to about 17 s. The last bucket has no bound.
 #pragma once
 
 #include <algorithm>
@@ -14,7 +14,7 @@ namespace memtide {
 
 // A snapshot.
 struct LatencyCounts {
-  static constexpr size_t kBucketCount = 18;
+  static constexpr size_t kBucketCount = 22;
   static constexpr Duration kFirstBound = std::chrono::microseconds(16);
 
   static Duration get_upper_bound(size_t bucket) { return kFirstBound * (int64_t{1} << bucket); }

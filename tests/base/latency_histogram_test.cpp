@@ -9,9 +9,9 @@ using namespace std::chrono_literals;
 
 TEST(LatencyHistogramTest, ABucketIncludesItsUpperBound) {
   LatencyHistogram histogram;
-  for (const Duration latency : std::initializer_list<Duration>{-1s, 0s, 16us, 16001ns, 32us, 1s, 2s, 24h})
+  for (const Duration latency : std::initializer_list<Duration>{-1s, 0s, 16us, 16001ns, 32us, 16s, 17s, 24h})
     histogram.record_latency(latency, 1);
-  const LatencyCounts expected{.buckets = {3, 2, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 1, 2}};
+  const LatencyCounts expected{.buckets = {3, 2, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 1, 2}};
   EXPECT_EQ(histogram.get_counts().buckets, expected.buckets);
 }
 
