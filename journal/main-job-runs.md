@@ -1,5 +1,8 @@
 # The main job after the collapse of 813c450
 
+On 100 machines, 6124d3b reads 0.64 of what trading off reads, where 813c450 read 0.96 on 400, and the limit is 0.53. No value was wrong, and the audit was exact.
+The aim of no failed get is **missed**: 2.3 million timed out, all in `triple_load`. [The last section](#100-machines-6124d3b) has its table.
+
 ## The questions
 
 [The run of 813c450](main-job-813c450.md) collapsed on real links, although every benchmark on loopback passed. The fixes were
@@ -214,3 +217,115 @@ Failed gets of running servers: 3112255. Wrong values: 0 in 479276440 gets. Audi
 | % of misses: recalled | 0 | 0.14 | 0.96 | 1.38 | 0.07 | 0.67 | 1.08 |
 | % of misses: unavailable | 0.26 | 3.65 | 16.0 | 18.6 | 0.43 | 0.51 | 0.88 |
 | % of misses: unknown | 99.7 | 96.1 | 69.2 | 49.6 | 95.0 | 72.2 | 43.4 |
+
+## 100 machines, 6124d3b
+
+It adds the [shedding of a growing backlog](overloaded-connections.md), and several changes of the cleaner. These hosts stole much less than those of the
+two runs before, 4% to 9% against 11% to 23%, so the better figures cannot be credited to the code. The reads met their bound of 0.80, and the aim of 0.65.
+Gets failed on 6 of the 25 surging machines, again only in `triple_load`.
+
+The job's duration is fixed, since its load is open-loop. So the limit counts database reads, and half, 90% and the last refer to the machines' p99 and to their milestones.
+
+100 of 100 machines have results; 25 surged, and 5 were paused.
+Database reads relative to trading off: 0.641. The limit: 0.526.
+Failed gets of running servers: 2275517. Wrong values: 0 in 479276440 gets. Audit: exact.
+
+| Tenants of running servers | spike | steady | rack_loss | healed | second_wave | donor_surge | triple_load | All |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| Seconds | 45 | 20 | 20 | 20 | 45 | 25 | 25 | 200 |
+| Gets | 87.3M | 38.8M | 38.8M | 38.8M | 87.2M | 53M | 115M | 459M |
+| Database reads | 8.14M | 1.88M | 1.46M | 988k | 21.1M | 8.7M | 26.1M | 68.4M |
+| Of these, on surging machines | 8.08M | 1.86M | 1.45M | 976k | 21.1M | 7.67M | 26.1M | 67.2M |
+| Of these, failed gets | 0 | 0 | 0 | 0 | 0 | 0 | 2.28M | 2.28M |
+| Database reads with trading off | 13.2M | 5.79M | 5.72M | 5.64M | 26.2M | 13.9M | 36.3M | 107M |
+| Of these, failed gets | 0 | 0 | 0 | 0 | 0 | 0 | 0 | 0 |
+| The limit: the optimum, with no fault | 8.1M | 1.78M | 1.19M | 811k | 20.7M | 7.47M | 16.1M | 56.2M |
+| Not counted: failed gets of paused servers | 0 | 0 | 759k | 0 | 0 | 0 | 0 | 759k |
+
+| Latency, ms | spike | steady | rack_loss | healed | second_wave | donor_surge | triple_load |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| Gets of surging machines: p50 / p99 | 1.59 / 37.2 | 3.44 / 104 | 3.64 / 34.1 | 3.83 / 29.1 | 4.03 / 54.0 | 6.36 / 66.6 | 61.3 / 2097 |
+| With trading off | 0.26 / 3.96 | 0.26 / 3.11 | 0.26 / 2.39 | 0.25 / 5.83 | 0.26 / 6.75 | 0.26 / 10.1 | 0.34 / 10.1 |
+| p99 of half / 90% / the last of them | 10.1 / 44.6 / 491 | 12.5 / 57.1 / 289 | 18.6 / 48.8 / 91.2 | 15.6 / 35.1 / 108 | 27.5 / 62.4 / 195 | 26.0 / 53.0 / 161 | 1191 / 2131 / 2181 |
+| Their remote reads: mean | 3.03 | 3.37 | 2.79 | 2.82 | 3.72 | 4.00 | 7.89 |
+| Their bare round trip: p50 / p99 | 2.33 / 17.6 | 2.39 / 35.1 | 2.39 / 15.3 | 2.33 / 13.0 | 2.72 / 20.2 | 2.98 / 21.8 | 5.70 / 30.1 |
+| Gets of other machines: p50 / p99 | 0.27 / 2.79 | 0.29 / 2.79 | 0.32 / 3.51 | 0.32 / 4.39 | 0.32 / 3.70 | 0.34 / 4.10 | 0.37 / 6.88 |
+
+| Busy connections of the fastest 90% of surging machines | spike | steady | rack_loss | healed | second_wave | donor_surge | triple_load |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| Mean count on a machine | 9.23 | 14.3 | 14.8 | 15.5 | 14.0 | 17.6 | 20.3 |
+| % executing | 6.40 | 4.26 | 4.12 | 3.84 | 4.87 | 3.56 | 4.89 |
+| % free_slot | 0.00 | 0.00 | 0.00 | 0.00 | 0.08 | 0.05 | 1.93 |
+| % pending_write | 0.00 | 0.01 | 0.01 | 0.00 | 0.01 | 0.00 | 1.22 |
+| % remote_read | 75.3 | 81.9 | 81.5 | 82.7 | 72.5 | 78.4 | 55.6 |
+| % worker_queue | 18.3 | 13.8 | 14.3 | 13.5 | 22.5 | 18.0 | 36.4 |
+
+| Surging machines, mean | spike | steady | rack_loss | healed | second_wave | donor_surge | triple_load |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| CPU idle / stolen / waiting for disk, % | 45.5 / 6.74 / 0.00 | 37.2 / 8.08 / 0.01 | 37.2 / 5.88 / 0.00 | 38.3 / 3.84 / 0.00 | 29.6 / 4.61 / 0.00 | 28.1 / 4.05 / 0.00 | 13.2 / 8.63 / 0 |
+| Cores of the server / the load / the rest | 0.84 / 0.56 / 0.45 | 0.88 / 0.49 / 0.73 | 0.88 / 0.48 / 0.84 | 0.87 / 0.47 / 0.90 | 1.08 / 0.49 / 1.03 | 1.05 / 0.45 / 1.18 | 1.40 / 0.49 / 1.22 |
+| Cores running / runnable: acceptor | 0.01 / 0.02 | 0.01 / 0.04 | 0.01 / 0.03 | 0.01 / 0.03 | 0.01 / 0.05 | 0.01 / 0.06 | 0.01 / 0.09 |
+| Cores running / runnable: control | 0.02 / 0.02 | 0.03 / 0.03 | 0.03 / 0.03 | 0.03 / 0.03 | 0.05 / 0.07 | 0.04 / 0.07 | 0.11 / 0.25 |
+| Cores running / runnable: maintenance | 0.05 / 0.05 | 0.05 / 0.07 | 0.05 / 0.07 | 0.04 / 0.05 | 0.22 / 0.26 | 0.19 / 0.28 | 0.36 / 0.51 |
+| Cores running / runnable: page-transfers | 0.02 / 0.03 | 0.02 / 0.05 | 0.02 / 0.05 | 0.02 / 0.03 | 0.10 / 0.27 | 0.09 / 0.29 | 0.12 / 0.46 |
+| Cores running / runnable: worker | 0.73 / 0.38 | 0.77 / 0.56 | 0.77 / 0.60 | 0.77 / 0.61 | 0.70 / 0.83 | 0.72 / 0.90 | 0.80 / 1.01 |
+| Tenants' peer traffic sent / received, MB/s | 12.4 / 9.66 | 9.51 / 20.3 | 10.5 / 25.0 | 5.74 / 24.4 | 53.2 / 60.9 | 43.0 / 66.8 | 63.5 / 120 |
+| Borrowers' reads / writes, MB/s | 0 / 0 | 0 / 0 | 0 / 0 | 0 / 0 | 0 / 0 | 0.01 / 0.03 | 0.10 / 0.08 |
+
+| Other machines, mean | spike | steady | rack_loss | healed | second_wave | donor_surge | triple_load |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| CPU idle / stolen / waiting for disk, % | 75.7 / 2.30 / 0.01 | 66.9 / 2.95 / 0.01 | 61.7 / 3.83 / 0.01 | 59.0 / 4.83 / 0.01 | 59.1 / 3.50 / 0.01 | 52.0 / 3.27 / 0.00 | 49.1 / 4.14 / 0.01 |
+| Cores of the server / the load / the rest | 0.12 / 0.07 / 0.24 | 0.14 / 0.07 / 0.37 | 0.15 / 0.07 / 0.44 | 0.16 / 0.07 / 0.47 | 0.16 / 0.07 / 0.50 | 0.20 / 0.09 / 0.59 | 0.21 / 0.08 / 0.63 |
+| Cores running / runnable: acceptor | 0.01 / 0.01 | 0.01 / 0.01 | 0.01 / 0.01 | 0.01 / 0.02 | 0.01 / 0.02 | 0.01 / 0.02 | 0.01 / 0.03 |
+| Cores running / runnable: control | 0.01 / 0.00 | 0.01 / 0.01 | 0.01 / 0.01 | 0.01 / 0.01 | 0.02 / 0.01 | 0.01 / 0.01 | 0.02 / 0.02 |
+| Cores running / runnable: page-reads | 0.03 / 0.03 | 0.06 / 0.05 | 0.07 / 0.06 | 0.08 / 0.07 | 0.06 / 0.06 | 0.08 / 0.10 | 0.08 / 0.12 |
+| Cores running / runnable: page-transfers | 0.00 / 0.01 | 0.00 / 0.01 | 0.01 / 0.01 | 0.00 / 0.01 | 0.03 / 0.04 | 0.03 / 0.05 | 0.04 / 0.08 |
+| Cores running / runnable: worker | 0.05 / 0.03 | 0.05 / 0.04 | 0.05 / 0.04 | 0.05 / 0.05 | 0.05 / 0.05 | 0.07 / 0.09 | 0.06 / 0.10 |
+| Tenants' peer traffic sent / received, MB/s | 0 / 0 | 0 / 0 | 0 / 0 | 0 / 0 | 0 / 0 | 0 / 0 | 0 / 0 |
+| Borrowers' reads / writes, MB/s | 3.18 / 4.12 | 6.70 / 3.11 | 8.93 / 3.74 | 8.58 / 1.79 | 20.5 / 17.7 | 22.5 / 14.3 | 40.0 / 21.2 |
+
+| The slowest 10% of surging machines / the others | spike | steady | rack_loss | healed | second_wave | donor_surge | triple_load |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| p99, ms | 266 / 15.3 | 233 / 18.1 | 70.3 / 21.2 | 74.4 / 18.1 | 133 / 30.7 | 129 / 31.2 | 2181 / 2030 |
+| A slower machine: CPU stolen, % | 25.7 / 4.13 | 33.8 / 4.48 | 16.3 / 4.44 | 10.5 / 2.92 | 17.3 / 2.87 | 12.6 / 2.88 | 10.7 / 8.35 |
+| CPU idle, % | 30.2 / 47.7 | 20.7 / 39.5 | 29.2 / 38.3 | 34.7 / 38.8 | 20.0 / 30.9 | 21.3 / 29.0 | 10.9 / 13.5 |
+| More work: thousand gets/s | 54.3 / 54.2 | 54.3 / 54.3 | 54.3 / 54.3 | 54.2 / 54.3 | 54.2 / 54.2 | 54.2 / 54.3 | 153 / 153 |
+| More work: thousand remote hits/s | 4.12 / 4.37 | 7.23 / 9.04 | 9.76 / 9.75 | 10.3 / 10.8 | 4.65 / 5.96 | 8.78 / 9.95 | 16.7 / 27.9 |
+| A fault: lost probes, % | 0 / 0 | 0 / 0 | 0 / 0 | 0 / 0 | 0 / 0 | 0 / 0 | 0 / 0 |
+| Waiting for others: remote read, ms | 7.18 / 2.53 | 11.1 / 2.47 | 5.51 / 2.62 | 4.29 / 2.63 | 7.19 / 3.31 | 7.40 / 3.61 | 9.30 / 7.78 |
+| Largest wait | remote_read / remote_read | remote_read / remote_read | remote_read / remote_read | remote_read / remote_read | remote_read / remote_read | remote_read / remote_read | worker_queue / remote_read |
+
+| Memory of the fleet | spike | steady | rack_loss | healed | second_wave | donor_surge | triple_load |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| Borrowed / idle at the end, GiB | 13.9 / 11.7 | 18.9 / 6.93 | 18.6 / 5.08 | 21.1 / 2.66 | 25.1 / 0 | 23.0 / 0.00 | 22.3 / 0 |
+| Lease requests refused, % | 0.36 | 0.72 | 0.90 | 2.56 | 48.6 | 67.1 | 81.5 |
+| Hits that were remote, % on surging machines | 9.23 | 17.4 | 19.0 | 20.6 | 16.3 | 23.4 | 24.3 |
+| % of misses: evicted | 0.04 | 0.40 | 0.57 | 0.33 | 1.70 | 18.7 | 52.3 |
+| % of misses: lender_lost | 0 | 0 | 9.41 | 13.4 | 0.01 | 0 | 0 |
+| % of misses: recalled | 0.00 | 0.13 | 0.10 | 0.08 | 0.00 | 0.53 | 1.65 |
+| % of misses: unavailable | 0.40 | 4.54 | 8.41 | 3.74 | 0.14 | 0.19 | 0.16 |
+| % of misses: unknown | 99.6 | 94.9 | 81.5 | 82.5 | 98.1 | 80.6 | 45.9 |
+
+| Machines | Half / 90% / the last |
+| --- | --- |
+| Joined, s after the last server's start | 2.56 / 2.69 / 2.82 |
+| First remote page, s into the surge | 6.25 / 6.50 / 6.50 |
+| Half of its peak of remote memory, s into the surge | 45.2 / 50.2 / 54.2 |
+| Peak RSS of the server, MiB | 934 / 1089 / 1097 |
+
+### What stands in the way
+
+- **Failed gets: CPU on the surging machines.** In `triple_load`, their two workers ran on 0.80 core and waited for 1.01, so they hardly slept. Only 13% of the machine
+  was idle. The server took about as much CPU as without trading (1.40 cores against 1.3), but the tunnel and the kernel took 1.22 cores for 184 MB/s.
+  Remote hits are only about 57 MB/s of that (27,000 a second of 2.1 KB); the rest is uploads and the cleaner's read-backs. On the four machines with the most failed
+  gets, the wait for a worker was about as large as that for lenders, or larger. Steal explains only one of them: the other three lost 7% to 8%, like the rest. The worst was also the slowest in the control run.
+- **Shedding does not prevent it.** The client keeps at most 2,048 requests of a tenant pending, so its backlog in the server's sockets stops growing, and looks like a healthy pipeline.
+  This is inferred: no metric counts the gets that the backlog rule sheds. The client was not changed to make the rule apply.
+- **Reads: `triple_load` has 10.0 of the 12.2 million above the limit,** and only 2.3 million of them are failed gets. 813c450 had a gap of that size on loopback too
+  (0.93 million for 4 servers, against 0.65), so most of it lies in the division of memory or in the eviction order, and not in the network. Which of them is not measured.
+- **Latency: the network's tail.** A remote read takes 0.4 to 1.0 ms longer than the median bare round trip, until the workers saturate. A batch waits for its slowest lender, and
+  the gets' p99 is two to three times that of the round trip.
+
+Next: let uploads and read-backs yield while the workers are saturated, and evict remote segments without reading them. Then find the reads above the limit on 4 servers over loopback, where they also occur.
+
+The four runs took 107 core-hours, with their control runs.
