@@ -1,0 +1,174 @@
+# The regression matrix of 0.4.0, against 813c450
+
+Measured on real processes, on a VM with 32 AMD EPYC cores: five rows at a time, on 6 CPUs each. Cells are medians of three
+alternating runs. No run had a wrong value or a failed audit. [regression-matrix.md](regression-matrix.md) has the method and its limits.
+
+```sh
+memtide-bench matrix --build old=OLD/build/bin --build new=build/bin --repeats 3
+```
+
+Latencies are in ms, CPU in seconds, and RSS and peer bytes in MiB. `off` is the new build without trading. `static` is memcached 1.6.18, whose RSS is low because it never
+touches the memory of the nearly empty lenders.
+
+## All rows, at c5591d3
+
+The VM's host was busy during `roomy`, `one_connection`, `pool`, `pausing_host` and `overload`, as memcached's latencies show.
+
+| Row | System | Reads | p99 | p99.9 | Donor p99 | Failed gets | Failed writes | CPU | RSS | Peer bytes |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| `roomy` | 813c450 | 102,296 | 3.51 | 10.6 | 0.71 | 0 | 0 | 14.3 | 911 | 567 |
+|  | c5591d3 | 102,296 | 2.02 | 6.1 | 0.66 | 0 | 0 | 12.6 | 914 | 590 |
+|  | off | 233,493 | 0.61 | 1.0 | 0.97 | 0 | 0 | 8.0 | 899 | 0 |
+|  | static | 258,655 | 1.52 | 3.7 | 0.88 | 0 | 0 | 7.2 | 104 | - |
+| `full` | 813c450 | 133,100 | 3.11 | 6.9 | 0.71 | 0 | 0 | 20.3 | 387 | 1,359 |
+|  | c5591d3 | 137,880 | 2.65 | 3.8 | 0.55 | 0 | 0 | 16.2 | 392 | 1,503 |
+|  | off | 226,170 | 0.55 | 2.7 | 0.79 | 0 | 0 | 8.3 | 370 | 0 |
+|  | static | 254,793 | 0.55 | 1.7 | 0.68 | 0 | 0 | 7.5 | 96 | - |
+| `one_connection` | 813c450 | 39,215 | 2.59 | 7.1 | 0.66 | 0 | 0 | 9.3 | 384 | 419 |
+|  | c5591d3 | 39,749 | 3.51 | 8.1 | 0.66 | 0 | 0 | 8.2 | 389 | 542 |
+|  | off | 78,937 | 0.45 | 3.5 | 0.45 | 0 | 0 | 6.3 | 370 | 0 |
+|  | static | 84,991 | 2.20 | 10.9 | 0.73 | 0 | 0 | 6.3 | 95 | - |
+| `pool` | 813c450 | 38,817 | 1.36 | 2.3 | 0.73 | 0 | 0 | 16.8 | 383 | 481 |
+|  | c5591d3 | 39,039 | 1.33 | 2.1 | 0.60 | 0 | 0 | 14.9 | 387 | 489 |
+|  | off | 78,662 | 0.71 | 2.3 | 0.47 | 0 | 0 | 10.1 | 370 | 0 |
+|  | static | 84,994 | 3.64 | 8.2 | 1.43 | 0 | 0 | 9.0 | 95 | - |
+| `values_200b` | 813c450 | 287,010 | 2.46 | 10.6 | 0.71 | 0 | 0 | 18.5 | 383 | 450 |
+|  | c5591d3 | 286,381 | 2.05 | 5.0 | 0.60 | 0 | 0 | 15.3 | 388 | 394 |
+|  | off | 581,938 | 0.61 | 2.8 | 0.93 | 0 | 0 | 9.5 | 370 | 0 |
+|  | static | 627,618 | 0.58 | 1.9 | 0.94 | 0 | 0 | 11.2 | 96 | - |
+| `values_200kb` | 813c450 | 2,744 | 10.88 | 31.7 | 1.16 | 0 | 0 | 15.1 | 387 | 2,759 |
+|  | c5591d3 | 2,743 | 3.83 | 11.4 | 1.02 | 0 | 0 | 10.7 | 393 | 3,269 |
+|  | off | 5,092 | 0.70 | 1.9 | 0.38 | 0 | 0 | 4.1 | 370 | 0 |
+|  | static | 5,792 | 0.55 | 0.9 | 0.36 | 0 | 0 | 1.7 | 96 | - |
+| `json_2kb` | 813c450 | 66,188 | 3.18 | 6.6 | 1.75 | 0 | 0 | 25.8 | 254 | 137 |
+|  | c5591d3 | 66,215 | 2.59 | 5.4 | 1.29 | 0 | 0 | 23.9 | 260 | 144 |
+|  | off | 106,250 | 1.13 | 1.7 | 1.98 | 0 | 0 | 21.4 | 246 | 0 |
+|  | static | 151,708 | 0.76 | 1.4 | 0.41 | 0 | 0 | 4.8 | 65 | - |
+| `json_100kb` | 813c450 | 2,138 | 4.16 | 16.4 | 1.23 | 0 | 0 | 8.9 | 233 | 477 |
+|  | c5591d3 | 2,141 | 3.24 | 7.5 | 1.01 | 0 | 0 | 7.7 | 239 | 486 |
+|  | off | 3,118 | 2.52 | 6.5 | 0.99 | 0 | 0 | 7.5 | 220 | 0 |
+|  | static | 4,772 | 0.33 | 0.5 | 0.24 | 0 | 0 | 1.4 | 64 | - |
+| `carts_100` | 813c450 | 233,289 | 19.14 | 28.6 | 0.93 | 0 | 0 | 26.7 | 586 | 2,081 |
+|  | c5591d3 | 247,524 | 10.09 | 29.1 | 0.73 | 0 | 0 | 20.8 | 592 | 1,835 |
+|  | off | 335,210 | 0.83 | 2.1 | 0.68 | 0 | 0 | 12.2 | 563 | 0 |
+|  | static | 366,180 | 0.61 | 1.7 | 0.65 | 0 | 0 | 9.5 | 101 | - |
+| `carts_300` | 813c450 | 306,685 | 2516.58 | 2650.8 | 1.10 | 169,335 | 168,505 | 33.5 | 599 | 4,553 |
+|  | c5591d3 | 253,208 | 356.52 | 381.7 | 1.13 | 0 | 0 | 25.2 | 624 | 3,608 |
+|  | off | 298,870 | 8.78 | 70.3 | 1.06 | 0 | 0 | 14.1 | 571 | 0 |
+|  | static | 322,609 | 0.78 | 3.0 | 0.93 | 0 | 0 | 9.1 | 105 | - |
+| `link_jitter` | 813c450 | 438,117 | 3187.67 | 3590.3 | 0.78 | 280,414 | 2,850 | 15.0 | 787 | 393 |
+|  | c5591d3 | 289,889 | 21.23 | 27.5 | 0.94 | 0 | 0 | 15.4 | 787 | 886 |
+|  | off | 340,942 | 0.88 | 1.9 | 0.78 | 0 | 0 | 9.6 | 760 | 0 |
+|  | static | 348,124 | 0.89 | 1.6 | 0.63 | 0 | 0 | 9.3 | 221 | - |
+| `link_jitter_single` | 813c450 | 436,819 | 2315.26 | 2583.7 | 0.68 | 278,565 | 2,863 | 12.7 | 785 | 375 |
+|  | c5591d3 | 289,696 | 22.28 | 30.1 | 1.04 | 0 | 0 | 11.1 | 788 | 877 |
+|  | off | 340,701 | 0.47 | 1.3 | 0.45 | 0 | 0 | 5.2 | 759 | 0 |
+|  | static | 348,192 | 0.48 | 1.6 | 0.44 | 0 | 0 | 5.1 | 220 | - |
+| `link_500mbit` | 813c450 | 311,660 | 2315.26 | 2583.7 | 0.81 | 25,340 | 260 | 19.5 | 789 | 594 |
+|  | c5591d3 | 302,794 | 5.57 | 12.2 | 0.83 | 0 | 0 | 20.5 | 786 | 618 |
+|  | off | 340,855 | 0.89 | 2.3 | 0.78 | 0 | 0 | 9.9 | 760 | 0 |
+|  | static | 348,166 | 0.88 | 1.8 | 0.63 | 0 | 0 | 9.1 | 221 | - |
+| `link_100mbit` | 813c450 | 133,776 | 4898.95 | 5167.4 | 0.57 | 119,149 | 0 | 7.8 | 342 | 78 |
+|  | c5591d3 | 60,483 | 2315.26 | 2449.5 | 0.70 | 0 | 0 | 8.2 | 350 | 169 |
+|  | off | 101,676 | 0.47 | 1.3 | 0.42 | 0 | 0 | 8.9 | 321 | 0 |
+|  | static | 98,471 | 0.41 | 0.6 | 0.36 | 0 | 0 | 6.7 | 44 | - |
+| `pausing_host` | 813c450 | 1,737,875 | 3321.89 | 4060.1 | 1.33 | 1,606,892 | 16,004 | 14.0 | 788 | 380 |
+|  | c5591d3 | 750,384 | 186.65 | 228.6 | 2.72 | 0 | 0 | 23.8 | 803 | 1,715 |
+|  | off | 955,639 | 17.04 | 32.8 | 2.08 | 0 | 0 | 18.7 | 762 | 0 |
+|  | static | 985,144 | 14.02 | 23.3 | 2.05 | 0 | 0 | 24.0 | 225 | - |
+| `neighbor` | 813c450 | 99,413 | 232.78 | 323.0 | 1.13 | 0 | 0 | 19.2 | 417 | 1,757 |
+|  | c5591d3 | 91,541 | 6.23 | 9.0 | 0.76 | 0 | 0 | 16.4 | 419 | 3,609 |
+|  | off | 144,198 | 2.05 | 3.6 | 0.78 | 0 | 0 | 7.1 | 390 | 0 |
+|  | static | 160,708 | 1.88 | 2.9 | 0.55 | 0 | 0 | 4.3 | 118 | - |
+| `overload` | 813c450 | 151,675 | 2382.36 | 2852.1 | 2.46 | 52,365 | 1,059 | 39.1 | 399 | 4,642 |
+|  | c5591d3 | 147,762 | 186.65 | 249.6 | 1.88 | 0 | 0 | 32.4 | 416 | 5,194 |
+|  | off | 314,666 | 2.20 | 7.5 | 1.10 | 0 | 0 | 25.2 | 375 | 0 |
+|  | static | 307,916 | 2.13 | 5.6 | 2.79 | 0 | 0 | 21.1 | 106 | - |
+
+## Five rows, after connections began to shed gets
+
+The host was busy during all of these.
+
+| Row | System | Reads | p99 | p99.9 | Donor p99 | Failed gets | Failed writes | CPU | RSS | Peer bytes |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| `carts_100` | 813c450 | 234,240 | 499.12 | 545.3 | 2.20 | 0 | 0 | 26.2 | 588 | 2,033 |
+|  | c3b3cfd | 234,872 | 23.33 | 44.6 | 1.65 | 0 | 0 | 21.7 | 593 | 2,277 |
+| `carts_300` | 813c450 | 323,464 | 2650.80 | 2919.2 | 1.98 | 207,394 | 207,166 | 31.7 | 599 | 3,843 |
+|  | c3b3cfd | 265,306 | 253.76 | 297.8 | 1.88 | 0 | 0 | 26.1 | 617 | 2,714 |
+| `link_100mbit` | 813c450 | 134,855 | 5167.38 | 5704.3 | 1.69 | 121,066 | 0 | 8.2 | 342 | 79 |
+|  | c3b3cfd | 75,208 | 128.97 | 178.3 | 0.94 | 0 | 0 | 11.1 | 343 | 146 |
+| `pausing_host` | 813c450 | 1,751,760 | 3791.65 | 4898.9 | 1.62 | 1,619,360 | 16,240 | 14.4 | 787 | 330 |
+|  | c3b3cfd | 751,786 | 153.09 | 199.2 | 2.92 | 0 | 0 | 24.5 | 803 | 1,644 |
+| `overload` | 813c450 | 202,158 | 2650.80 | 2919.2 | 3.44 | 130,571 | 2,699 | 38.0 | 397 | 4,208 |
+|  | c3b3cfd | 174,798 | 373.29 | 440.4 | 7.41 | 0 | 0 | 33.6 | 441 | 4,606 |
+
+## What got worse
+
+These are the figures in which every run was worse than every run of 813c450, by more than the margin for noise, in either table.
+
+| Row | Figure | New | 813c450 | Reason |
+| --- | --- | --- | --- | --- |
+| `carts_100` | Reads, at c5591d3 | 242,581 to 249,458 | 233,120 to 233,294 | Probably writes that evict where they used to wait: two runs on a loaded machine evicted 3% and 6% of the stored carts, and one on a quiet machine none. The rise was 3% at 4cd345b and 0.3% at c3b3cfd. |
+| `overload` | RSS, at c3b3cfd | 406 to 442 | 396 to 399 | Not examined. A connection now reads up to 1 MiB for a remote round trip. |
+| `link_jitter`, `link_jitter_single` | Peer bytes | 863 to 894 | 340 to 408 | The pacer now uses a link that has jitter, and 280,000 more gets are served |
+| `pausing_host` | Peer bytes; CPU | 1,643 to 1,721; 23.6 to 24.8 | 128 to 414; 11.5 to 14.8 | The same: 813c450 failed 1.6 million gets |
+| `link_100mbit` | Peer bytes; CPU at c3b3cfd | 127 to 171; 10.3 to 12.5 | 59 to 87; 7.5 to 8.4 | 120,000 more gets are served, and remote hits fill the link |
+| `neighbor` | Peer bytes | 3,591 to 3,675 | 1,646 to 2,148 | Probably uploads that now keep up with the fills: 8% fewer reads, at a p99 of 6 ms instead of 233. Not broken down. |
+
+The reads of `full` rose by 2% at 4cd345b and 4% at c5591d3, within the range of the runs.
+
+## What still misses its target
+
+The waits are from `memtide_tenant_request_state_seconds_total`, in single runs at 8acb56b or 3ef746a.
+
+| Row | Result | Where the time goes |
+| --- | --- | --- |
+| `carts_100`, `carts_300` | No failed get, but a p99 of 10 and 357 ms at c5591d3. The target, twice that of `off` plus 1 ms, is 2.7 and 19 ms. | 83% and 74% of the connections' busy time is `remote_read`, and 0% and 4% is `free_slot`. On loopback the p99 was 2.2 and 16 ms. |
+| `pausing_host` | No failed get, but a p99 of 153 to 187 ms, against 17 without trading | Not measured |
+| `link_100mbit` | A p99 of 129 ms with shedding | Remote hits fill the link, and the backlog is in the clients' sockets. At 4cd345b, 15,594 gets failed. |
+| `overload` | A p99 of 187 to 373 ms | `remote_read` and `remote_window`. At 4cd345b, 29,949 gets failed. |
+
+The script that first reproduced the collapse limits p99 to three times the sum of that without trading and that of a bare round trip. At c5591d3 no get
+failed in any of its settings. These are its second wave, in one run each and three of the last:
+
+| Setting | p99, ms | Limit |
+| --- | --- | --- |
+| 2 ms of round trip, 2 ms of jitter, 1,200 Mbit/s | 16.1 | 29.4 |
+| The same with one connection | 17.0 | 27.9 |
+| 500 Mbit/s, no jitter, 2 ms | 21.2: a miss | 11.5 |
+| 500 Mbit/s, no jitter, 0.2 ms | 6.9: a miss | 5.7 |
+| Three times the rate, on a pausing host | 141, 157, 161: a miss | 100 |
+
+## The tuning and held-out workloads
+
+Database reads on loopback, in one run each, six workloads at a time on 5 CPUs each. The first two columns alternated. The others ran later, while the VM's
+host was busy. No get failed. Single runs of `large_values`, `batch_and_sale` and `three_loops` differ by 4% to 11% from 813c450, and were not repeated.
+
+| Workload | 813c450 | b50b179 | 4cd345b | Static | Optimum |
+| --- | --- | --- | --- | --- | --- |
+| `batch_and_sale` | 194,717 | 202,586 | 201,243 | 722,725 | 139,961 |
+| `carts` | 387,636 | 387,494 | 387,599 | 800,514 | 379,625 |
+| `cliff` | 194,268 | 193,559 | 193,990 | 1,094,527 | 126,099 |
+| `compulsory_misses` | 155,825 | 155,831 | 155,768 | 155,834 | 155,994 |
+| `concentrated_idle` | 172,581 | 172,566 | 172,596 | 473,490 | 172,566 |
+| `correlated_spike` | 256,108 | 255,966 | 256,129 | 408,852 | 254,526 |
+| `donor_surge` | 275,436 | 274,984 | 269,360 | 664,612 | 246,950 |
+| `drifting_feeds` | 160,020 | 160,246 | 160,397 | 465,726 | 155,155 |
+| `drifting_hot_set` | 302,126 | 302,243 | 301,813 | 1,014,299 | 284,843 |
+| `flat_curves` | 614,834 | 614,915 | 622,236 | 639,765 | 627,052 |
+| `large_values` | 2,237 | 2,474 | 2,390 | 25,616 | 2,100 |
+| `mass_spike` | 450,359 | 447,773 | 449,450 | 967,872 | 444,672 |
+| `mixed_fleet` | 329,378 | 329,228 | 330,735 | 716,500 | 323,022 |
+| `near_fit` | 73,750 | 73,075 | 74,668 | 98,826 | 61,249 |
+| `no_idle_memory` | 248,611 | 248,672 | 248,825 | 284,683 | 232,472 |
+| `one_sale` | 114,250 | 114,250 | 114,338 | 553,110 | 114,250 |
+| `remote_tier` | 287,173 | 287,308 | 289,053 | 722,121 | 308,773 |
+| `remote_tier_reference` | 284,809 | 286,589 | 295,339 | 313,546 | 308,773 |
+| `rolling_peaks` | 167,484 | 172,648 | 169,167 | 376,613 | 165,640 |
+| `scan` | 534,796 | 534,812 | 535,021 | 965,044 | 534,788 |
+| `small_values` | 678,524 | 678,524 | 678,640 | 2,645,209 | 678,524 |
+| `successive_surges` | 237,068 | 236,607 | 236,255 | 594,004 | 218,453 |
+| `three_loops` | 424,188 | 430,070 | 472,249 | 1,147,488 | 435,464 |
+| `ticket_release` | 187,628 | 187,870 | 187,473 | 384,476 | 187,469 |
+| `uneven_shortage` | 288,884 | 290,075 | 291,255 | 309,993 | 271,867 |
+| `write_mostly` | 15,817 | 15,681 | 15,636 | 15,963 | 14,191 |
