@@ -54,3 +54,10 @@ from the rules, and the server cannot tell the two kinds of writes apart.
 | `test_demanding_clients.py`, `test_small_tenants.py`, `injections.py` | Stricter |
 | `AnUpdateWhoseSourceIsFlushedAfterItsLookupFindsNoItem` | Unchanged. It was the last user of `AccessClient`, and now has a hook of its own. Racing threads detected its mutation in none of 60 runs. |
 | `HistoryRun` | Its reply timeout is three times as long under a sanitizer. The release build keeps 30 s. |
+
+A second reader checked two later replacements:
+
+| Test | Verdict |
+| --- | --- |
+| `BackToBackBatchesAreAFullLink`, replaced by `OverloadTest` | Stricter. An expected failure of the read gate became tests of the outcome, and the case that remains open is still an expected failure. |
+| `ABorrowerEvictsOldUnreadItemsBeforeNewUnreadOnes` | Looser for its first seed: a mean of 8 seeds under 250 replaces one seed under 100. The means are 167 at 813c450 and 193 now, so it would miss a loss of under 30%. |

@@ -172,3 +172,9 @@ host was busy. No get failed. Single runs of `large_values`, `batch_and_sale` an
 | `ticket_release` | 187,628 | 187,870 | 187,473 | 384,476 | 187,469 |
 | `uneven_shortage` | 288,884 | 290,075 | 291,255 | 309,993 | 271,867 |
 | `write_mostly` | 15,817 | 15,681 | 15,636 | 15,963 | 14,191 |
+
+## The search for losses
+
+Three of 197 fresh seeds exceed the first bound, and all three borrow. The worst, 3000080, is a regression (simulated): its misses are 1.157 of LRU's, against 1.007 at 813c450.
+It stores sessions of up to 6 MB after a miss, in 17 MiB with 211 MiB borrowed. The likely cause is the third wait rule: such a fill exceeds the free local slots, and evicts
+instead of waiting for an upload. That was not confirmed, and the other two seeds were not compared. Write-behind would make those slots free without the network.

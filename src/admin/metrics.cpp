@@ -183,6 +183,8 @@ void add_cache_metrics(MetricSet& metrics, const std::string& tenant, const Cach
                     static_cast<double>(cache.connections.open_connections), labels);
   metrics.add_gauge("tenant_pending_writes", "Delayed writes that later writes of their keys wait for.",
                     static_cast<double>(cache.connections.pending_writes), labels);
+  metrics.add_counter("tenant_shed_gets", "Gets of remote items that missed on an overloaded connection.",
+                      cache.connections.shed_gets, labels);
   metrics.add_counter("tenant_connection_moves", "Moves of a connection to another worker thread.",
                       cache.connections.moved_connections, labels);
   metrics.add_counter("tenant_authentication_failures",
