@@ -1,7 +1,7 @@
 # The main job after the collapse of 813c450
 
-On 100 machines, 6124d3b reads 0.64 of what trading off reads, where 813c450 read 0.96 on 400, and the limit is 0.53. No value was wrong, and the audit was exact.
-The aim of no failed get is **missed**: 2.3 million timed out, all in `triple_load`. [The last section](#100-machines-6124d3b) has its table.
+On 100 machines, 17f0424 reads 0.64 of what trading off reads, where 813c450 read 0.96 on 400, and the limit is 0.53. No value was wrong, and the audit was exact.
+The aim of no failed get is **missed**: 2.3 million timed out, all in `triple_load`. [The last section](#100-machines-17f0424) has its table.
 
 ## The questions
 
@@ -16,7 +16,7 @@ The instruments are `memtide-bench main-job`, `machine` and `report`; [docs/scal
 The workload has the fingerprint of the one that 813c450 ran, which a test pins. All figures are measured on real processes, and each run
 was made once, on freshly started virtual machines. Their tunnels use the machines' own cores, and their processors differ by up to a factor of 2.
 
-## 4 machines, c63923c
+## 4 machines, 9da4b12
 
 It has the wait rules, the cutoff of each tier and the new pacer. The collapse is gone: no get of a running server failed, no value was
 wrong, and the audit was exact. There was no control run. The reads, 2.62 million, are 0.61 of a hundredth of those of 400 machines without
@@ -39,7 +39,7 @@ A remote read took as long as a bare round trip. In a profile of `triple_load`, 
 Wrong guess: that 4 machines would show every failure of 100, as they did for 813c450. With 3 lenders and 6% of steal, a round of remote
 reads is short. With 75 lenders and 12% of steal, it is not.
 
-## 100 machines, 9977665
+## 100 machines, 1b62471
 
 The reads met their bound, but gets failed on 12 of the 25 surging machines in `triple_load`. All 20 connections of each were busy all the
 time, two thirds of it in remote reads, while 17% of the CPU time was idle. A connection has one round of remote reads in flight, which
@@ -135,7 +135,7 @@ Failed gets of running servers: 2205571. Wrong values: 0 in 479276440 gets. Audi
 | Half of its peak of remote memory, s into the surge | 41.5 / 51.8 / 72.0 |
 | Peak RSS of the server, MiB | 936 / 1089 / 1095 |
 
-## 100 machines, 90b8c03
+## 100 machines, b0799b6
 
 After a remote read, a connection now reads up to 1 MiB, and local items no longer count against a round. In `triple_load`, p50 fell from 145
 to 63 ms, but gets still failed on 10 of the 25 machines. These are other machines than before, so the two runs do not isolate that change.
@@ -218,7 +218,7 @@ Failed gets of running servers: 3112255. Wrong values: 0 in 479276440 gets. Audi
 | % of misses: unavailable | 0.26 | 3.65 | 16.0 | 18.6 | 0.43 | 0.51 | 0.88 |
 | % of misses: unknown | 99.7 | 96.1 | 69.2 | 49.6 | 95.0 | 72.2 | 43.4 |
 
-## 100 machines, 6124d3b
+## 100 machines, 17f0424
 
 It adds the [shedding of a growing backlog](overloaded-connections.md), and several changes of the cleaner. These hosts stole much less than those of the
 two runs before, 4% to 9% against 11% to 23%, so the better figures cannot be credited to the code. The reads met their bound of 0.80, and the aim of 0.65.

@@ -10,78 +10,78 @@ memtide-bench matrix --build old=OLD/build/bin --build new=build/bin --repeats 3
 Latencies are in ms, CPU in seconds, and RSS and peer bytes in MiB. `off` is the new build without trading. `static` is memcached 1.6.18, whose RSS is low because it never
 touches the memory of the nearly empty lenders.
 
-## All rows, at c5591d3
+## All rows, at 29adb33
 
 The VM's host was busy during `roomy`, `one_connection`, `pool`, `pausing_host` and `overload`, as memcached's latencies show.
 
 | Row | System | Reads | p99 | p99.9 | Donor p99 | Failed gets | Failed writes | CPU | RSS | Peer bytes |
 | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
 | `roomy` | 813c450 | 102,296 | 3.51 | 10.6 | 0.71 | 0 | 0 | 14.3 | 911 | 567 |
-|  | c5591d3 | 102,296 | 2.02 | 6.1 | 0.66 | 0 | 0 | 12.6 | 914 | 590 |
+|  | 29adb33 | 102,296 | 2.02 | 6.1 | 0.66 | 0 | 0 | 12.6 | 914 | 590 |
 |  | off | 233,493 | 0.61 | 1.0 | 0.97 | 0 | 0 | 8.0 | 899 | 0 |
 |  | static | 258,655 | 1.52 | 3.7 | 0.88 | 0 | 0 | 7.2 | 104 | - |
 | `full` | 813c450 | 133,100 | 3.11 | 6.9 | 0.71 | 0 | 0 | 20.3 | 387 | 1,359 |
-|  | c5591d3 | 137,880 | 2.65 | 3.8 | 0.55 | 0 | 0 | 16.2 | 392 | 1,503 |
+|  | 29adb33 | 137,880 | 2.65 | 3.8 | 0.55 | 0 | 0 | 16.2 | 392 | 1,503 |
 |  | off | 226,170 | 0.55 | 2.7 | 0.79 | 0 | 0 | 8.3 | 370 | 0 |
 |  | static | 254,793 | 0.55 | 1.7 | 0.68 | 0 | 0 | 7.5 | 96 | - |
 | `one_connection` | 813c450 | 39,215 | 2.59 | 7.1 | 0.66 | 0 | 0 | 9.3 | 384 | 419 |
-|  | c5591d3 | 39,749 | 3.51 | 8.1 | 0.66 | 0 | 0 | 8.2 | 389 | 542 |
+|  | 29adb33 | 39,749 | 3.51 | 8.1 | 0.66 | 0 | 0 | 8.2 | 389 | 542 |
 |  | off | 78,937 | 0.45 | 3.5 | 0.45 | 0 | 0 | 6.3 | 370 | 0 |
 |  | static | 84,991 | 2.20 | 10.9 | 0.73 | 0 | 0 | 6.3 | 95 | - |
 | `pool` | 813c450 | 38,817 | 1.36 | 2.3 | 0.73 | 0 | 0 | 16.8 | 383 | 481 |
-|  | c5591d3 | 39,039 | 1.33 | 2.1 | 0.60 | 0 | 0 | 14.9 | 387 | 489 |
+|  | 29adb33 | 39,039 | 1.33 | 2.1 | 0.60 | 0 | 0 | 14.9 | 387 | 489 |
 |  | off | 78,662 | 0.71 | 2.3 | 0.47 | 0 | 0 | 10.1 | 370 | 0 |
 |  | static | 84,994 | 3.64 | 8.2 | 1.43 | 0 | 0 | 9.0 | 95 | - |
 | `values_200b` | 813c450 | 287,010 | 2.46 | 10.6 | 0.71 | 0 | 0 | 18.5 | 383 | 450 |
-|  | c5591d3 | 286,381 | 2.05 | 5.0 | 0.60 | 0 | 0 | 15.3 | 388 | 394 |
+|  | 29adb33 | 286,381 | 2.05 | 5.0 | 0.60 | 0 | 0 | 15.3 | 388 | 394 |
 |  | off | 581,938 | 0.61 | 2.8 | 0.93 | 0 | 0 | 9.5 | 370 | 0 |
 |  | static | 627,618 | 0.58 | 1.9 | 0.94 | 0 | 0 | 11.2 | 96 | - |
 | `values_200kb` | 813c450 | 2,744 | 10.88 | 31.7 | 1.16 | 0 | 0 | 15.1 | 387 | 2,759 |
-|  | c5591d3 | 2,743 | 3.83 | 11.4 | 1.02 | 0 | 0 | 10.7 | 393 | 3,269 |
+|  | 29adb33 | 2,743 | 3.83 | 11.4 | 1.02 | 0 | 0 | 10.7 | 393 | 3,269 |
 |  | off | 5,092 | 0.70 | 1.9 | 0.38 | 0 | 0 | 4.1 | 370 | 0 |
 |  | static | 5,792 | 0.55 | 0.9 | 0.36 | 0 | 0 | 1.7 | 96 | - |
 | `json_2kb` | 813c450 | 66,188 | 3.18 | 6.6 | 1.75 | 0 | 0 | 25.8 | 254 | 137 |
-|  | c5591d3 | 66,215 | 2.59 | 5.4 | 1.29 | 0 | 0 | 23.9 | 260 | 144 |
+|  | 29adb33 | 66,215 | 2.59 | 5.4 | 1.29 | 0 | 0 | 23.9 | 260 | 144 |
 |  | off | 106,250 | 1.13 | 1.7 | 1.98 | 0 | 0 | 21.4 | 246 | 0 |
 |  | static | 151,708 | 0.76 | 1.4 | 0.41 | 0 | 0 | 4.8 | 65 | - |
 | `json_100kb` | 813c450 | 2,138 | 4.16 | 16.4 | 1.23 | 0 | 0 | 8.9 | 233 | 477 |
-|  | c5591d3 | 2,141 | 3.24 | 7.5 | 1.01 | 0 | 0 | 7.7 | 239 | 486 |
+|  | 29adb33 | 2,141 | 3.24 | 7.5 | 1.01 | 0 | 0 | 7.7 | 239 | 486 |
 |  | off | 3,118 | 2.52 | 6.5 | 0.99 | 0 | 0 | 7.5 | 220 | 0 |
 |  | static | 4,772 | 0.33 | 0.5 | 0.24 | 0 | 0 | 1.4 | 64 | - |
 | `carts_100` | 813c450 | 233,289 | 19.14 | 28.6 | 0.93 | 0 | 0 | 26.7 | 586 | 2,081 |
-|  | c5591d3 | 247,524 | 10.09 | 29.1 | 0.73 | 0 | 0 | 20.8 | 592 | 1,835 |
+|  | 29adb33 | 247,524 | 10.09 | 29.1 | 0.73 | 0 | 0 | 20.8 | 592 | 1,835 |
 |  | off | 335,210 | 0.83 | 2.1 | 0.68 | 0 | 0 | 12.2 | 563 | 0 |
 |  | static | 366,180 | 0.61 | 1.7 | 0.65 | 0 | 0 | 9.5 | 101 | - |
 | `carts_300` | 813c450 | 306,685 | 2516.58 | 2650.8 | 1.10 | 169,335 | 168,505 | 33.5 | 599 | 4,553 |
-|  | c5591d3 | 253,208 | 356.52 | 381.7 | 1.13 | 0 | 0 | 25.2 | 624 | 3,608 |
+|  | 29adb33 | 253,208 | 356.52 | 381.7 | 1.13 | 0 | 0 | 25.2 | 624 | 3,608 |
 |  | off | 298,870 | 8.78 | 70.3 | 1.06 | 0 | 0 | 14.1 | 571 | 0 |
 |  | static | 322,609 | 0.78 | 3.0 | 0.93 | 0 | 0 | 9.1 | 105 | - |
 | `link_jitter` | 813c450 | 438,117 | 3187.67 | 3590.3 | 0.78 | 280,414 | 2,850 | 15.0 | 787 | 393 |
-|  | c5591d3 | 289,889 | 21.23 | 27.5 | 0.94 | 0 | 0 | 15.4 | 787 | 886 |
+|  | 29adb33 | 289,889 | 21.23 | 27.5 | 0.94 | 0 | 0 | 15.4 | 787 | 886 |
 |  | off | 340,942 | 0.88 | 1.9 | 0.78 | 0 | 0 | 9.6 | 760 | 0 |
 |  | static | 348,124 | 0.89 | 1.6 | 0.63 | 0 | 0 | 9.3 | 221 | - |
 | `link_jitter_single` | 813c450 | 436,819 | 2315.26 | 2583.7 | 0.68 | 278,565 | 2,863 | 12.7 | 785 | 375 |
-|  | c5591d3 | 289,696 | 22.28 | 30.1 | 1.04 | 0 | 0 | 11.1 | 788 | 877 |
+|  | 29adb33 | 289,696 | 22.28 | 30.1 | 1.04 | 0 | 0 | 11.1 | 788 | 877 |
 |  | off | 340,701 | 0.47 | 1.3 | 0.45 | 0 | 0 | 5.2 | 759 | 0 |
 |  | static | 348,192 | 0.48 | 1.6 | 0.44 | 0 | 0 | 5.1 | 220 | - |
 | `link_500mbit` | 813c450 | 311,660 | 2315.26 | 2583.7 | 0.81 | 25,340 | 260 | 19.5 | 789 | 594 |
-|  | c5591d3 | 302,794 | 5.57 | 12.2 | 0.83 | 0 | 0 | 20.5 | 786 | 618 |
+|  | 29adb33 | 302,794 | 5.57 | 12.2 | 0.83 | 0 | 0 | 20.5 | 786 | 618 |
 |  | off | 340,855 | 0.89 | 2.3 | 0.78 | 0 | 0 | 9.9 | 760 | 0 |
 |  | static | 348,166 | 0.88 | 1.8 | 0.63 | 0 | 0 | 9.1 | 221 | - |
 | `link_100mbit` | 813c450 | 133,776 | 4898.95 | 5167.4 | 0.57 | 119,149 | 0 | 7.8 | 342 | 78 |
-|  | c5591d3 | 60,483 | 2315.26 | 2449.5 | 0.70 | 0 | 0 | 8.2 | 350 | 169 |
+|  | 29adb33 | 60,483 | 2315.26 | 2449.5 | 0.70 | 0 | 0 | 8.2 | 350 | 169 |
 |  | off | 101,676 | 0.47 | 1.3 | 0.42 | 0 | 0 | 8.9 | 321 | 0 |
 |  | static | 98,471 | 0.41 | 0.6 | 0.36 | 0 | 0 | 6.7 | 44 | - |
 | `pausing_host` | 813c450 | 1,737,875 | 3321.89 | 4060.1 | 1.33 | 1,606,892 | 16,004 | 14.0 | 788 | 380 |
-|  | c5591d3 | 750,384 | 186.65 | 228.6 | 2.72 | 0 | 0 | 23.8 | 803 | 1,715 |
+|  | 29adb33 | 750,384 | 186.65 | 228.6 | 2.72 | 0 | 0 | 23.8 | 803 | 1,715 |
 |  | off | 955,639 | 17.04 | 32.8 | 2.08 | 0 | 0 | 18.7 | 762 | 0 |
 |  | static | 985,144 | 14.02 | 23.3 | 2.05 | 0 | 0 | 24.0 | 225 | - |
 | `neighbor` | 813c450 | 99,413 | 232.78 | 323.0 | 1.13 | 0 | 0 | 19.2 | 417 | 1,757 |
-|  | c5591d3 | 91,541 | 6.23 | 9.0 | 0.76 | 0 | 0 | 16.4 | 419 | 3,609 |
+|  | 29adb33 | 91,541 | 6.23 | 9.0 | 0.76 | 0 | 0 | 16.4 | 419 | 3,609 |
 |  | off | 144,198 | 2.05 | 3.6 | 0.78 | 0 | 0 | 7.1 | 390 | 0 |
 |  | static | 160,708 | 1.88 | 2.9 | 0.55 | 0 | 0 | 4.3 | 118 | - |
 | `overload` | 813c450 | 151,675 | 2382.36 | 2852.1 | 2.46 | 52,365 | 1,059 | 39.1 | 399 | 4,642 |
-|  | c5591d3 | 147,762 | 186.65 | 249.6 | 1.88 | 0 | 0 | 32.4 | 416 | 5,194 |
+|  | 29adb33 | 147,762 | 186.65 | 249.6 | 1.88 | 0 | 0 | 32.4 | 416 | 5,194 |
 |  | off | 314,666 | 2.20 | 7.5 | 1.10 | 0 | 0 | 25.2 | 375 | 0 |
 |  | static | 307,916 | 2.13 | 5.6 | 2.79 | 0 | 0 | 21.1 | 106 | - |
 
@@ -92,15 +92,15 @@ The host was busy during all of these.
 | Row | System | Reads | p99 | p99.9 | Donor p99 | Failed gets | Failed writes | CPU | RSS | Peer bytes |
 | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
 | `carts_100` | 813c450 | 234,240 | 499.12 | 545.3 | 2.20 | 0 | 0 | 26.2 | 588 | 2,033 |
-|  | c3b3cfd | 234,872 | 23.33 | 44.6 | 1.65 | 0 | 0 | 21.7 | 593 | 2,277 |
+|  | 22132dc | 234,872 | 23.33 | 44.6 | 1.65 | 0 | 0 | 21.7 | 593 | 2,277 |
 | `carts_300` | 813c450 | 323,464 | 2650.80 | 2919.2 | 1.98 | 207,394 | 207,166 | 31.7 | 599 | 3,843 |
-|  | c3b3cfd | 265,306 | 253.76 | 297.8 | 1.88 | 0 | 0 | 26.1 | 617 | 2,714 |
+|  | 22132dc | 265,306 | 253.76 | 297.8 | 1.88 | 0 | 0 | 26.1 | 617 | 2,714 |
 | `link_100mbit` | 813c450 | 134,855 | 5167.38 | 5704.3 | 1.69 | 121,066 | 0 | 8.2 | 342 | 79 |
-|  | c3b3cfd | 75,208 | 128.97 | 178.3 | 0.94 | 0 | 0 | 11.1 | 343 | 146 |
+|  | 22132dc | 75,208 | 128.97 | 178.3 | 0.94 | 0 | 0 | 11.1 | 343 | 146 |
 | `pausing_host` | 813c450 | 1,751,760 | 3791.65 | 4898.9 | 1.62 | 1,619,360 | 16,240 | 14.4 | 787 | 330 |
-|  | c3b3cfd | 751,786 | 153.09 | 199.2 | 2.92 | 0 | 0 | 24.5 | 803 | 1,644 |
+|  | 22132dc | 751,786 | 153.09 | 199.2 | 2.92 | 0 | 0 | 24.5 | 803 | 1,644 |
 | `overload` | 813c450 | 202,158 | 2650.80 | 2919.2 | 3.44 | 130,571 | 2,699 | 38.0 | 397 | 4,208 |
-|  | c3b3cfd | 174,798 | 373.29 | 440.4 | 7.41 | 0 | 0 | 33.6 | 441 | 4,606 |
+|  | 22132dc | 174,798 | 373.29 | 440.4 | 7.41 | 0 | 0 | 33.6 | 441 | 4,606 |
 
 ## What got worse
 
@@ -108,27 +108,27 @@ These are the figures in which every run was worse than every run of 813c450, by
 
 | Row | Figure | New | 813c450 | Reason |
 | --- | --- | --- | --- | --- |
-| `carts_100` | Reads, at c5591d3 | 242,581 to 249,458 | 233,120 to 233,294 | Probably writes that evict where they used to wait: two runs on a loaded machine evicted 3% and 6% of the stored carts, and one on a quiet machine none. The rise was 3% at 4cd345b and 0.3% at c3b3cfd. |
-| `overload` | RSS, at c3b3cfd | 406 to 442 | 396 to 399 | Not examined. A connection now reads up to 1 MiB for a remote round trip. |
+| `carts_100` | Reads, at 29adb33 | 242,581 to 249,458 | 233,120 to 233,294 | Probably writes that evict where they used to wait: two runs on a loaded machine evicted 3% and 6% of the stored carts, and one on a quiet machine none. The rise was 3% at d68d1a3 and 0.3% at 22132dc. |
+| `overload` | RSS, at 22132dc | 406 to 442 | 396 to 399 | Not examined. A connection now reads up to 1 MiB for a remote round trip. |
 | `link_jitter`, `link_jitter_single` | Peer bytes | 863 to 894 | 340 to 408 | The pacer now uses a link that has jitter, and 280,000 more gets are served |
 | `pausing_host` | Peer bytes; CPU | 1,643 to 1,721; 23.6 to 24.8 | 128 to 414; 11.5 to 14.8 | The same: 813c450 failed 1.6 million gets |
-| `link_100mbit` | Peer bytes; CPU at c3b3cfd | 127 to 171; 10.3 to 12.5 | 59 to 87; 7.5 to 8.4 | 120,000 more gets are served, and remote hits fill the link |
+| `link_100mbit` | Peer bytes; CPU at 22132dc | 127 to 171; 10.3 to 12.5 | 59 to 87; 7.5 to 8.4 | 120,000 more gets are served, and remote hits fill the link |
 | `neighbor` | Peer bytes | 3,591 to 3,675 | 1,646 to 2,148 | Probably uploads that now keep up with the fills: 8% fewer reads, at a p99 of 6 ms instead of 233. Not broken down. |
 
-The reads of `full` rose by 2% at 4cd345b and 4% at c5591d3, within the range of the runs.
+The reads of `full` rose by 2% at d68d1a3 and 4% at 29adb33, within the range of the runs.
 
 ## What still misses its target
 
-The waits are from `memtide_tenant_request_state_seconds_total`, in single runs at 8acb56b or 3ef746a.
+The waits are from `memtide_tenant_request_state_seconds_total`, in single runs at ff9b65f or e5a3ce7.
 
 | Row | Result | Where the time goes |
 | --- | --- | --- |
-| `carts_100`, `carts_300` | No failed get, but a p99 of 10 and 357 ms at c5591d3. The target, twice that of `off` plus 1 ms, is 2.7 and 19 ms. | 83% and 74% of the connections' busy time is `remote_read`, and 0% and 4% is `free_slot`. On loopback the p99 was 2.2 and 16 ms. |
+| `carts_100`, `carts_300` | No failed get, but a p99 of 10 and 357 ms at 29adb33. The target, twice that of `off` plus 1 ms, is 2.7 and 19 ms. | 83% and 74% of the connections' busy time is `remote_read`, and 0% and 4% is `free_slot`. On loopback the p99 was 2.2 and 16 ms. |
 | `pausing_host` | No failed get, but a p99 of 153 to 187 ms, against 17 without trading | Not measured |
-| `link_100mbit` | A p99 of 129 ms with shedding | Remote hits fill the link, and the backlog is in the clients' sockets. At 4cd345b, 15,594 gets failed. |
-| `overload` | A p99 of 187 to 373 ms | `remote_read` and `remote_window`. At 4cd345b, 29,949 gets failed. |
+| `link_100mbit` | A p99 of 129 ms with shedding | Remote hits fill the link, and the backlog is in the clients' sockets. At d68d1a3, 15,594 gets failed. |
+| `overload` | A p99 of 187 to 373 ms | `remote_read` and `remote_window`. At d68d1a3, 29,949 gets failed. |
 
-The script that first reproduced the collapse limits p99 to three times the sum of that without trading and that of a bare round trip. At c5591d3 no get
+The script that first reproduced the collapse limits p99 to three times the sum of that without trading and that of a bare round trip. At 29adb33 no get
 failed in any of its settings. These are its second wave, in one run each and three of the last:
 
 | Setting | p99, ms | Limit |
@@ -144,7 +144,7 @@ failed in any of its settings. These are its second wave, in one run each and th
 Database reads on loopback, in one run each, six workloads at a time on 5 CPUs each. The first two columns alternated. The others ran later, while the VM's
 host was busy. No get failed. Single runs of `large_values`, `batch_and_sale` and `three_loops` differ by 4% to 11% from 813c450, and were not repeated.
 
-| Workload | 813c450 | b50b179 | 4cd345b | Static | Optimum |
+| Workload | 813c450 | 963337b | d68d1a3 | Static | Optimum |
 | --- | --- | --- | --- | --- | --- |
 | `batch_and_sale` | 194,717 | 202,586 | 201,243 | 722,725 | 139,961 |
 | `carts` | 387,636 | 387,494 | 387,599 | 800,514 | 379,625 |

@@ -37,7 +37,7 @@ One TCP connection of a Python script between two namespaces: 300 round trips, a
 | 2 ms and 2 ms of jitter, 1,200 Mbit/s | 2.6 / 4.6 / 9.1 | 1,147 |
 
 So thread wake-ups add about 0.35 ms to a round trip, and one connection does not reach 10 Gbit/s. The fast link of most rows is therefore
-slower than loopback: at 3ef746a the p99 of `carts_100` and `carts_300` was 2.2 and 16 ms on loopback, and 7.7 and 72 ms over that link.
+slower than loopback: at e5a3ce7 the p99 of `carts_100` and `carts_300` was 2.2 and 16 ms on loopback, and 7.7 and 72 ms over that link.
 
 ## The rows
 
