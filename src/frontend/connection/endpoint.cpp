@@ -76,8 +76,9 @@ Endpoint::Endpoint(EndpointResources& resources, const TenantConfig& config, std
 
 Endpoint::~Endpoint() {
   const ConnectionMover::Pause pause = mover_.pause_moves();
-  // Tasks run in order, so the last round has reached each worker before its connections are closed.
-  closes_.stop_rounds();
+  // Tasks run in order, so the last round has reached each worker before its connections are closed. But a
+  // task that the acceptor posts to itself is queued only when its handler returns, hence the two calls.
+  run_and_wait(resources_.acceptor_context, [this] { closes_.stop_rounds(); });
   run_and_wait(resources_.acceptor_context, [this] { acceptors_.clear(); });
   for (size_t index = 0; index < groups_.size(); ++index) {
     Worker& worker = *resources_.workers[index];
