@@ -47,3 +47,13 @@ Each was compared with its version at 813c450. The verdicts are model-labelled.
 | `test_memory_budget.py` | The same test without its expected failure. |
 | The history checker | Stricter: it accepts a subset of the refusals, and has tests of both new conditions. |
 | `test_nonce_reuse.py`, for the script that intercepted OpenSSL | The same check, with chained values, flushes and abandoned writes, but 3 pauses instead of about 14. Without the sequence in the nonce it fails, with 101,690 reuses. It does not intercept the OpenSSL fallback, which gets the same nonces. Its minimum count includes page headers. |
+
+## Two races that a whole CI run found
+
+| Symptom | Cause | Fix |
+| --- | --- | --- |
+| `test_abandoned_writes_never_overwrite_their_retries[borrower]` read an old value in 20 of 140 runs, with 14 at a time | After a pause, a delayed connection's timer registered its writes after the acceptor had started the round, but before the round reached its worker. They had a later sequence than the round's, in which their retries were registered. | A round's rank replaces later ones: 0 of 168 runs fail |
+| UBSan saw a round start in a destroyed `Endpoint`, once | asio queues a task that a single thread posts to itself only when its handler returns, so the destructor's task could overtake it | The rounds are stopped on the acceptor's thread |
+
+Rejected for the first: waiting with the registration until no round is active, since rounds can follow each other without a gap; and ranking such writes
+before the round, since they can be the retries of its closed connections.

@@ -32,6 +32,28 @@ TEST(PendingWritesTest, WritesThatArriveTogetherOnOpenConnectionsDoNotWait) {
   EXPECT_EQ(second.admit_write(7, 0, kStartTime), Admission::kWait);
 }
 
+// After a pause, a delayed connection's timer can fire between the start of a round and its arrival at the
+// worker.
+TEST(PendingWritesTest, WritesRegisteredAfterTheStartOfTheirRoundPrecedeTheirRetries) {
+  PendingWrites table;
+  PendingWrites::Client abandoned(table, [] {});
+  PendingWrites::Client retry(table, [] {});
+  abandoned.add_writes({{{6, 0}}}, {.rank = {table.take_sequence()}});
+  const uint64_t round_sequence = table.take_sequence();
+  abandoned.add_writes({{{7, 1}, {7, 2}}}, {.rank = {table.take_sequence()}});
+  abandoned.add_writes({{{7, 3}, {8, 4}}}, {.rank = {table.take_sequence()}});
+  retry.add_writes({{{7, 0}}}, {.rank = {round_sequence, /*is_open=*/true}});
+  abandoned.add_writes({}, {.rank = {round_sequence}, .has_peer_closed = true});
+
+  abandoned.remove_writes(3);
+  EXPECT_EQ(abandoned.admit_write(7, 3, kStartTime), Admission::kExecute);
+  EXPECT_EQ(retry.admit_write(7, 0, kStartTime), Admission::kWait);
+  abandoned.remove_writes(4);
+  retry.end_wait();
+  EXPECT_EQ(retry.admit_write(7, 0, kStartTime), Admission::kExecute);
+  EXPECT_EQ(table.size(), 2);
+}
+
 // A search through all writes of the key would take quadratic time, and new writers would refill the queue.
 TEST(PendingWritesTest, WritersOfAHotKeyAdvanceInAWindowAndWakeOnce) {
   constexpr size_t kClientCount = 1000;

@@ -23,6 +23,39 @@ void PendingWrites::add_entry(const Batch& batch, const Write& write) {
   }
 }
 
+void PendingWrites::append_writes(Queue& queue, std::span<const Write> writes,
+                                  const Registration& registration) {
+  if (writes.empty()) return;
+  std::deque<Batch>& batches = queue.batches;
+  if (batches.empty() || batches.back().registration.rank < registration.rank)
+    batches.push_back({&queue, registration});
+  batches.back().last_request_index = writes.back().request_index;
+  for (const Write& write : writes) {
+    add_entry(batches.back(), write);
+    queue.writes.emplace_back(write.hash, write.request_index);
+  }
+}
+
+std::vector<PendingWrites::Write> PendingWrites::take_writes_after(Queue& queue, uint64_t sequence) {
+  std::vector<Write> writes;
+  for (; !queue.batches.empty() && queue.get_last_sequence() > sequence; queue.batches.pop_back()) {
+    const uint64_t first_request_index =
+        queue.batches.size() > 1 ? queue.batches[queue.batches.size() - 2].last_request_index + 1 : 0;
+    for (; !queue.writes.empty() && queue.writes.back().second >= first_request_index;
+         queue.writes.pop_back()) {
+      Write& write = writes.emplace_back(Write{queue.writes.back().first, queue.writes.back().second});
+      auto& entries = entries_[write.hash];
+      // A batch has one entry for all of its writes of a key.
+      const auto* entry = std::ranges::find(entries, &queue.batches.back(), &Entry::batch);
+      if (entry == entries.end()) continue;
+      write.is_replacement = entry->has_replacement;
+      entries.erase(entry);
+    }
+  }
+  std::ranges::reverse(writes);
+  return writes;
+}
+
 void PendingWrites::remove_first_write(Queue& queue) {
   const auto [hash, request_index] = queue.writes.front();
   const auto position = entries_.find(hash);
@@ -40,28 +73,24 @@ PendingWrites::Client::~Client() {
 }
 
 void PendingWrites::Client::add_writes(std::span<const Write> writes, Registration registration) {
-  if (writes.empty() && !(has_writes() && registration.has_peer_closed)) return;
+  const bool lowers_rank = has_writes() && registration.rank.sequence < queue_->get_last_sequence();
+  if (writes.empty() && !lowers_rank && !(has_writes() && registration.has_peer_closed)) return;
   const std::scoped_lock lock(table_.mutex_);
+  // The request that waits gets a new rank, which may precede the awaited one.
+  if ((!has_writes() || lowers_rank) && awaited_queue_ != nullptr) {
+    remove_waiter();
+    on_wake_();
+  }
   if (!has_writes()) {
     queue_ = std::make_unique<Queue>();
     queue_->client = this;
     table_.queues_.insert(queue_.get());
-    if (awaited_queue_ !=
-        nullptr) {  // The request that waits gets a rank, which may precede the awaited one.
-      remove_waiter();
-      on_wake_();
-    }
   }
   queue_->has_peer_closed = registration.has_peer_closed;
-  if (writes.empty()) return;
-  std::deque<Batch>& batches = queue_->batches;
-  if (batches.empty() || batches.back().registration.rank < registration.rank)
-    batches.push_back({queue_.get(), registration});
-  batches.back().last_request_index = writes.back().request_index;
-  for (const Write& write : writes) {
-    table_.add_entry(batches.back(), write);
-    queue_->writes.emplace_back(write.hash, write.request_index);
-  }
+  if (lowers_rank)
+    table_.append_writes(*queue_, table_.take_writes_after(*queue_, registration.rank.sequence),
+                         registration);
+  table_.append_writes(*queue_, writes, registration);
   table_.write_count_ += writes.size();
 }
 

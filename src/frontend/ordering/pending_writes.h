@@ -22,6 +22,7 @@
 #include <mutex>
 #include <span>
 #include <utility>
+#include <vector>
 
 #include "base/clock.h"
 #include "base/types.h"
@@ -96,6 +97,8 @@ class PendingWrites {
 
   // The writes of one connection.
   struct Queue {
+    uint64_t get_last_sequence() const { return batches.back().registration.rank.sequence; }
+
     Client* client = nullptr;
     bool has_peer_closed = false;
     std::deque<Batch> batches;
@@ -105,6 +108,9 @@ class PendingWrites {
 
   // These require the mutex.
   void add_entry(const Batch& batch, const Write& write);
+  void append_writes(Queue& queue, std::span<const Write> writes, const Registration& registration);
+  // Removes and returns the writes whose rank has a greater sequence. The caller appends them again.
+  std::vector<Write> take_writes_after(Queue& queue, uint64_t sequence);
   void remove_first_write(Queue& queue);
 
   alignas(kCacheLineBytes) std::atomic<size_t> write_count_{0};
@@ -126,7 +132,8 @@ class PendingWrites::Client {
   bool has_writes() const { return queue_ != nullptr; }
   size_t get_write_count() const { return has_writes() ? queue_->writes.size() : 0; }
   // `writes` follow the connection's registered ones, and no unexecuted write lies between. Without any, the
-  // call still records a close.
+  // call still records a close. A round's rank replaces those that the connection has taken since the round
+  // started, which would follow the retries of its writes in that round.
   void add_writes(std::span<const Write> writes, Registration registration);
   // Removes those before `end_request_index`, and wakes their waiters.
   void remove_writes(uint64_t end_request_index);
