@@ -97,3 +97,13 @@ Writes no longer wait for slots in the surges. What remains is the connections' 
 | `ABorrowerEvictsOldUnreadItemsBeforeNewUnreadOnes` | 1% of 32,000 keys, not 100 | Without early demotion, 16 seeds give 71 to 370, and with it 65 to 264 |
 | `StaleValueTest::store_remote` | Writes more filler if the key is still local | Its segment can stay open |
 | `ModelTest` | An `add` of over 4 KiB may be refused for an absent key | Its first chunks can be evicted, as documented |
+
+## A livelock between demotions and evictions
+
+`test_rolling_maintenance_keeps_values_and_hits` got no reply for 30 s, in about one run of 30 under load. With 40 starting fleets at a time, 8 of 444 had every
+writer in `free_slot` for over 4 s. The first guess, a deadlock of pending writes, was wrong: the request states showed that at once.
+
+While fills bypass the network, every fifth cleaning demoted a segment to use the idle link. All local items had just been read, so four evictions freed nothing. The
+demotion then reset the stall count, before it let the cleaner evict early, and the next eviction copied the overflow segment back before its upload.
+
+Those demotions now stop once a writer has waited 50 ms for a slot. The same probe then ran for 55 s without a stall of 1.5 s. No test in virtual time reproduces it yet.

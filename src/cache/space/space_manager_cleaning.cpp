@@ -277,8 +277,10 @@ MaintenanceStatus SpaceManager::free_local_slot(const SpaceStatus& status) {
     const bool needs_scan = segment->expiry_scan_time <= status.unix_now;
     return start_cleaning(*segment, {needs_scan ? CleaningGoal::kExpire : CleaningGoal::kCompact});
   }
-  if (demotes ||
-      (eviction_run_count_ >= kEvictionsPerDemotion && status.remote_surplus > 0 && has_idle_link(status))) {
+  // A demotion between evictions frees no slot at once, and resets the stall that makes them free one.
+  const bool uses_idle_link = eviction_run_count_ >= kEvictionsPerDemotion && status.remote_surplus > 0 &&
+                              has_idle_link(status) && status.wait.slot_wait < kMaxCopyWait;
+  if (demotes || uses_idle_link) {
     eviction_run_count_ = 0;
     if (status.staged_count >= status.max_staged_count) return wait_for_network(status);
     if (Segment* segment = find_demotion_victim()) {
