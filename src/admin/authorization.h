@@ -9,9 +9,9 @@
 #include <string>
 #include <string_view>
 
-#include "base/address.h"
 #include "base/clock.h"
 #include "base/result.h"
+#include "base/system/address.h"
 #include "http/message.h"
 
 namespace memtide {

@@ -8,10 +8,10 @@
 #include <string>
 #include <vector>
 
-#include "base/cache_statistics.h"
-#include "base/connection_counters.h"
-#include "base/latency_histogram.h"
 #include "base/result.h"
+#include "base/statistics/cache_statistics.h"
+#include "base/statistics/connection_counters.h"
+#include "base/statistics/latency_histogram.h"
 #include "cluster/core/snapshots.h"
 #include "config/config.h"
 

@@ -7,8 +7,8 @@
 #include <string>
 #include <vector>
 
-#include "base/address.h"
 #include "base/result.h"
+#include "base/system/address.h"
 #include "cluster/core/snapshots.h"
 #include "http/client.h"
 

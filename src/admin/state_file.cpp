@@ -5,8 +5,8 @@
 
 #include "admin/json_parser.h"
 #include "admin/reports.h"
-#include "base/file.h"
 #include "base/log.h"
+#include "base/system/file.h"
 
 namespace memtide {
 namespace {

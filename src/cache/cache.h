@@ -11,8 +11,8 @@
 #include <span>
 #include <string_view>
 
-#include "base/cache_statistics.h"
 #include "base/clock.h"
+#include "base/statistics/cache_statistics.h"
 #include "base/types.h"
 #include "base/waiter_list.h"
 #include "cache/copy_lock.h"

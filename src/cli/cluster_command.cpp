@@ -5,7 +5,7 @@
 #include <nlohmann/json.hpp>
 
 #include "admin/reports.h"
-#include "base/signals.h"
+#include "base/system/signals.h"
 #include "base/text_table.h"
 #include "cli/commands.h"
 #include "cli/output.h"

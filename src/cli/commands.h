@@ -7,8 +7,8 @@
 #include <string>
 #include <vector>
 
-#include "base/address.h"
 #include "base/clock.h"
+#include "base/system/address.h"
 #include "base/trading_mode.h"
 #include "base/types.h"
 #include "config/config.h"

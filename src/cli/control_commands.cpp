@@ -6,7 +6,7 @@
 #include <thread>
 
 #include "admin/reports.h"
-#include "base/file.h"
+#include "base/system/file.h"
 #include "base/text.h"
 #include "base/units.h"
 #include "cli/borrower_losses.h"

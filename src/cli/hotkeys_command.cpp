@@ -12,8 +12,8 @@
 
 #include "admin/fleet_client.h"
 #include "admin/reports.h"
-#include "base/listening_socket.h"
-#include "base/parallel.h"
+#include "base/system/listening_socket.h"
+#include "base/system/parallel.h"
 #include "base/text_table.h"
 #include "base/units.h"
 #include "cli/commands.h"

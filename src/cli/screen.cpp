@@ -9,7 +9,7 @@
 #include <array>
 #include <csignal>
 
-#include "base/signals.h"
+#include "base/system/signals.h"
 #include "cli/output.h"
 
 namespace memtide {

@@ -12,9 +12,9 @@
 #include <string_view>
 #include <vector>
 
-#include "base/address.h"
 #include "base/clock.h"
 #include "base/result.h"
+#include "base/system/address.h"
 #include "base/trading_mode.h"
 #include "base/types.h"
 

@@ -8,7 +8,7 @@
 #include <climits>
 #include <map>
 
-#include "base/file.h"
+#include "base/system/file.h"
 #include "base/units.h"
 #include "config/config.h"
 #include "config/resource_limits.h"

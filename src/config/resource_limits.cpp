@@ -10,7 +10,7 @@
 #include <thread>
 
 #include "base/arithmetic.h"
-#include "base/file.h"
+#include "base/system/file.h"
 #include "base/units.h"
 
 namespace memtide {

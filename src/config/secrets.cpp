@@ -5,7 +5,7 @@
 #include <absl/strings/str_split.h>
 #include <absl/strings/strip.h>
 
-#include "base/file.h"
+#include "base/system/file.h"
 
 namespace memtide {
 namespace {

@@ -6,9 +6,9 @@
 #include <stop_token>
 #include <vector>
 
-#include "base/address.h"
 #include "base/clock.h"
 #include "base/result.h"
+#include "base/system/address.h"
 #include "base/types.h"
 #include "http/message.h"
 

@@ -16,7 +16,7 @@
 #include <optional>
 #include <thread>
 
-#include "base/listening_socket.h"
+#include "base/system/listening_socket.h"
 #include "base/types.h"
 
 namespace memtide {

@@ -4,9 +4,9 @@
 #include <functional>
 #include <memory>
 
-#include "base/address.h"
 #include "base/clock.h"
 #include "base/result.h"
+#include "base/system/address.h"
 #include "http/message.h"
 
 namespace memtide {

@@ -7,7 +7,7 @@
 #include <thread>
 
 #include "base/arithmetic.h"
-#include "base/file.h"
+#include "base/system/file.h"
 #include "base/units.h"
 #include "http/client.h"
 

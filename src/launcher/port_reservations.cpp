@@ -4,7 +4,7 @@
 #include <sys/socket.h>
 #include <unistd.h>
 
-#include "base/descriptor_limit.h"
+#include "base/system/descriptor_limit.h"
 
 namespace memtide {
 namespace {

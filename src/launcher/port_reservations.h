@@ -6,8 +6,8 @@
 
 #include <vector>
 
-#include "base/address.h"
 #include "base/result.h"
+#include "base/system/address.h"
 
 namespace memtide {
 

@@ -4,7 +4,7 @@
 
 #include <cstdint>
 
-#include "base/mapped_region.h"
+#include "base/system/mapped_region.h"
 #include "base/types.h"
 
 namespace memtide {

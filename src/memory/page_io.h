@@ -10,7 +10,7 @@
 #include <utility>
 
 #include "base/clock.h"
-#include "base/latency_histogram.h"
+#include "base/statistics/latency_histogram.h"
 #include "base/types.h"
 #include "memory/outage_wait.h"
 

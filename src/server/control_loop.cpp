@@ -3,9 +3,9 @@
 #include <algorithm>
 #include <boost/asio/use_future.hpp>
 
-#include "base/descriptor_limit.h"
 #include "base/log.h"
 #include "base/random.h"
+#include "base/system/descriptor_limit.h"
 #include "config/resource_limits.h"
 #include "market/auction/market_policy.h"
 

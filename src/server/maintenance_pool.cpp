@@ -3,9 +3,9 @@
 #include <algorithm>
 #include <utility>
 
-#include "base/cpu_time.h"
-#include "base/cpu_yielder.h"
 #include "base/log.h"
+#include "base/system/cpu_time.h"
+#include "base/system/cpu_yielder.h"
 
 namespace memtide {
 namespace {

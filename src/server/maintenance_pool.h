@@ -14,7 +14,7 @@
 #include <vector>
 
 #include "base/clock.h"
-#include "base/single_writer_counter.h"
+#include "base/statistics/single_writer_counter.h"
 
 namespace memtide {
 

@@ -7,9 +7,9 @@
 #include <csignal>
 #include <cstring>
 
-#include "base/descriptor_limit.h"
 #include "base/log.h"
-#include "base/signals.h"
+#include "base/system/descriptor_limit.h"
+#include "base/system/signals.h"
 #include "base/units.h"
 #include "config/resource_limits.h"
 #include "server/server.h"

@@ -3,9 +3,9 @@
 #include <boost/asio/packaged_task.hpp>
 #include <boost/asio/post.hpp>
 #include <boost/asio/thread_pool.hpp>
-#include "base/cpu_time.h"
 #include "base/log.h"
-#include "base/stoppable_call.h"
+#include "base/system/cpu_time.h"
+#include "base/system/stoppable_call.h"
 #include "config/resource_limits.h"
 #include "server/control_loop.h"
 #include "server/state_store.h"

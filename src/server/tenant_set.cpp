@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <boost/asio/post.hpp>
 
-#include "base/mapped_region.h"
+#include "base/system/mapped_region.h"
 #include "base/units.h"
 #include "config/resource_limits.h"
 

@@ -6,7 +6,7 @@
 #include <string>
 
 #include "admin/backend.h"
-#include "base/listening_socket.h"
+#include "base/system/listening_socket.h"
 #include "config/config.h"
 
 namespace memtide {

@@ -12,9 +12,9 @@
 #include <string_view>
 #include <vector>
 
-#include "base/address.h"
-#include "base/lender_event.h"
 #include "base/result.h"
+#include "base/statistics/lender_event.h"
+#include "base/system/address.h"
 #include "memory/page_arena.h"
 #include "memory/page_io.h"
 #include "transport/flow_control/page_io_settings.h"

@@ -3,7 +3,7 @@
 #include <boost/asio/read.hpp>
 #include <boost/asio/write.hpp>
 
-#include "base/listening_socket.h"
+#include "base/system/listening_socket.h"
 #include "base/types.h"
 #include "http/server.h"
 #include "tests/support/wait_until.h"

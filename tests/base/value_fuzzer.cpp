@@ -1,7 +1,7 @@
 // The parsers of sizes, durations, rates, addresses and networks. Whatever parses survives a round trip.
 #include <cstdlib>
 
-#include "base/address.h"
+#include "base/system/address.h"
 #include "base/units.h"
 
 namespace memtide {

@@ -1,7 +1,7 @@
 #include <gmock/gmock.h>
 #include <unistd.h>
 
-#include "base/file.h"
+#include "base/system/file.h"
 #include "tests/bench/sample_workloads.h"
 #include "tools/bench/report/plot.h"
 #include "tools/bench/report/summary.h"

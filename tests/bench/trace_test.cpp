@@ -6,7 +6,7 @@
 
 #include <sstream>
 
-#include "base/file.h"
+#include "base/system/file.h"
 
 namespace memtide::bench {
 namespace {

@@ -4,7 +4,7 @@
 
 #include <sstream>
 
-#include "base/file.h"
+#include "base/system/file.h"
 #include "tests/bench/sample_workloads.h"
 #include "tools/workload/item_format.h"
 

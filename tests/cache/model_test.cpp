@@ -9,7 +9,7 @@
 #include <random>
 #include <thread>
 
-#include "base/parallel.h"
+#include "base/system/parallel.h"
 #include "tests/codec/sample_values.h"
 #include "tools/sim/cache/cache_harness.h"
 

@@ -5,7 +5,7 @@
 #include <fstream>
 #include <vector>
 
-#include "base/mapped_region.h"
+#include "base/system/mapped_region.h"
 #include "cache/codec/dictionary_trainer.h"
 #include "cache/codec/sample_set.h"
 #include "tests/codec/sample_values.h"

@@ -1,7 +1,7 @@
 // memtide-bench exits with 0, with 1 after a wrong value or a failed audit, or with 2 if it cannot run.
 #include <fmt/core.h>
 
-#include "base/descriptor_limit.h"
+#include "base/system/descriptor_limit.h"
 #include "tools/bench/commands.h"
 
 int main(int argc, char** argv) {

@@ -4,7 +4,7 @@
 #include <algorithm>
 #include <memory>
 
-#include "base/file.h"
+#include "base/system/file.h"
 #include "launcher/local_fleet.h"
 #include "tools/bench/commands.h"
 #include "tools/bench/matrix/matrix_runner.h"

@@ -2,8 +2,8 @@
 #include <algorithm>
 #include <memory>
 
-#include "base/file.h"
 #include "base/parsed_option.h"
+#include "base/system/file.h"
 #include "config/value_parsers.h"
 #include "tools/bench/commands.h"
 #include "tools/bench/throughput/canned_server.h"

@@ -3,8 +3,8 @@
 #include <memory>
 #include <thread>
 
-#include "base/file.h"
 #include "base/parsed_option.h"
+#include "base/system/file.h"
 #include "config/value_parsers.h"
 #include "tools/bench/commands.h"
 #include "tools/bench/fleet/fleet_report.h"

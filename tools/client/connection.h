@@ -8,9 +8,9 @@
 #include <string_view>
 #include <vector>
 
-#include "base/address.h"
 #include "base/clock.h"
 #include "base/result.h"
+#include "base/system/address.h"
 
 namespace memtide::bench {
 

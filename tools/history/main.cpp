@@ -6,7 +6,7 @@
 #include <thread>
 
 #include "base/parsed_option.h"
-#include "base/signals.h"
+#include "base/system/signals.h"
 #include "base/units.h"
 #include "tools/history/client.h"
 #include "tools/history/stats_poller.h"

@@ -6,8 +6,8 @@
 #include <string>
 #include <vector>
 
-#include "base/address.h"
 #include "base/clock.h"
+#include "base/system/address.h"
 
 namespace memtide::history {
 

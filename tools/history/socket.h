@@ -5,9 +5,9 @@
 #include <string_view>
 #include <utility>
 
-#include "base/address.h"
 #include "base/clock.h"
 #include "base/result.h"
+#include "base/system/address.h"
 
 namespace memtide {
 

@@ -3,7 +3,7 @@
 
 #include <stop_token>
 
-#include "base/address.h"
+#include "base/system/address.h"
 #include "tools/history/report.h"
 
 namespace memtide::history {

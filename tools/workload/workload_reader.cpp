@@ -4,8 +4,8 @@
 #include <algorithm>
 #include <set>
 
-#include "base/file.h"
 #include "base/hash.h"
+#include "base/system/file.h"
 #include "config/config.h"
 #include "config/table_reader.h"
 #include "config/value_parsers.h"

@@ -6,7 +6,7 @@
 #include <mutex>
 #include <vector>
 
-#include "base/mapped_region.h"
+#include "base/system/mapped_region.h"
 #include "cache/codec/value_frame.h"
 
 namespace memtide {

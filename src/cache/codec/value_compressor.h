@@ -11,7 +11,7 @@
 #include <string_view>
 #include <vector>
 
-#include "base/single_writer_counter.h"
+#include "base/statistics/single_writer_counter.h"
 #include "cache/codec/dictionary_table.h"
 
 namespace memtide {

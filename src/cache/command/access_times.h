@@ -14,7 +14,7 @@
 #include <vector>
 
 #include "base/clock.h"
-#include "base/mapped_region.h"
+#include "base/system/mapped_region.h"
 #include "base/types.h"
 
 namespace memtide {

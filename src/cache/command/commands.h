@@ -6,7 +6,7 @@
 #include <optional>
 #include <string_view>
 
-#include "base/cache_statistics.h"
+#include "base/statistics/cache_statistics.h"
 #include "cache/command/operation.h"
 
 namespace memtide {

@@ -17,7 +17,7 @@
 #include <span>
 #include <vector>
 
-#include "base/mapped_region.h"
+#include "base/system/mapped_region.h"
 #include "cache/log/reclamation_epochs.h"
 #include "cache/log/segment.h"
 #include "cache/log/slot_allocator.h"

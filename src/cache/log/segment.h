@@ -17,8 +17,8 @@
 #include <memory>
 #include <vector>
 
-#include "base/cause.h"
 #include "base/clock.h"
+#include "base/statistics/cause.h"
 #include "cache/codec/record_sealer.h"
 #include "cache/codec/value_frame.h"
 #include "cache/eviction/access_event.h"

@@ -6,7 +6,7 @@
 #include <atomic>
 #include <cstdint>
 
-#include "base/mapped_region.h"
+#include "base/system/mapped_region.h"
 
 namespace memtide {
 

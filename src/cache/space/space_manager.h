@@ -10,7 +10,7 @@
 #include <memory>
 #include <optional>
 
-#include "base/cache_statistics.h"
+#include "base/statistics/cache_statistics.h"
 #include "base/waiter_list.h"
 #include "cache/remote/remote_tier.h"
 #include "cache/space/dictionary_maintainer.h"

@@ -8,7 +8,7 @@
 #include <bit>
 #include <cstdint>
 
-#include "base/cause.h"
+#include "base/statistics/cause.h"
 
 namespace memtide {
 

@@ -6,8 +6,8 @@
 #include <cstdint>
 #include <vector>
 
-#include "base/cache_statistics.h"
-#include "base/single_writer_counter.h"
+#include "base/statistics/cache_statistics.h"
+#include "base/statistics/single_writer_counter.h"
 #include "base/types.h"
 #include "cache/codec/record_sealer.h"
 #include "cache/eviction/access_event.h"

@@ -7,7 +7,7 @@
 #include <variant>
 #include <vector>
 
-#include "base/cause.h"
+#include "base/statistics/cause.h"
 #include "cluster/core/tracker_types.h"
 
 namespace memtide {

@@ -13,8 +13,8 @@
 #include <string_view>
 #include <vector>
 
-#include "base/lender_event.h"
 #include "base/result.h"
+#include "base/statistics/lender_event.h"
 #include "cluster/core/effects.h"
 #include "cluster/core/snapshots.h"
 #include "cluster/core/tracker_types.h"

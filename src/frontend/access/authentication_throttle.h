@@ -15,8 +15,8 @@
 #include <utility>
 #include <vector>
 
-#include "base/address.h"
 #include "base/clock.h"
+#include "base/system/address.h"
 #include "frontend/access/access_policy.h"
 
 namespace memtide {

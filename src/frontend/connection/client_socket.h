@@ -12,8 +12,8 @@
 #include <string_view>
 #include <utility>
 
-#include "base/address.h"
 #include "base/clock.h"
+#include "base/system/address.h"
 #include "base/types.h"
 #include "frontend/session/connection_list.h"
 

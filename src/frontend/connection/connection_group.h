@@ -18,7 +18,7 @@
 #include <memory>
 #include <span>
 
-#include "base/listening_socket.h"
+#include "base/system/listening_socket.h"
 #include "frontend/connection/connection.h"
 #include "frontend/connection/connection_mover.h"
 #include "frontend/scheduling/counting_page_reader.h"

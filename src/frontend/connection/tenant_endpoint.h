@@ -4,9 +4,9 @@
 #include <functional>
 #include <memory>
 
-#include "base/connection_counters.h"
-#include "base/latency_histogram.h"
-#include "base/listening_socket.h"
+#include "base/statistics/connection_counters.h"
+#include "base/statistics/latency_histogram.h"
+#include "base/system/listening_socket.h"
 #include "config/config.h"
 #include "memory/page_io.h"
 

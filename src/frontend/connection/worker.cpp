@@ -11,7 +11,7 @@
 #include <system_error>
 #include <utility>
 
-#include "base/cpu_time.h"
+#include "base/system/cpu_time.h"
 
 namespace memtide {
 namespace {

@@ -9,7 +9,7 @@
 #include <cstdint>
 
 #include "base/clock.h"
-#include "base/mapped_region.h"
+#include "base/system/mapped_region.h"
 
 namespace memtide {
 

@@ -4,7 +4,7 @@
 #include <cstdint>
 #include <utility>
 
-#include "base/single_writer_counter.h"
+#include "base/statistics/single_writer_counter.h"
 #include "memory/page_io.h"
 
 namespace memtide {

@@ -8,7 +8,7 @@
 #include <mutex>
 
 #include "base/clock.h"
-#include "base/request_state.h"
+#include "base/statistics/request_state.h"
 
 namespace memtide {
 

@@ -8,7 +8,7 @@
 #include <boost/intrusive/list.hpp>
 
 #include "base/clock.h"
-#include "base/single_writer_counter.h"
+#include "base/statistics/single_writer_counter.h"
 #include "frontend/scheduling/turn_queue.h"
 
 namespace memtide {

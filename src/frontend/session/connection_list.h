@@ -7,8 +7,8 @@
 #include <set>
 #include <vector>
 
-#include "base/address.h"
 #include "base/clock.h"
+#include "base/system/address.h"
 
 namespace memtide {
 

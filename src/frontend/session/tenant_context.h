@@ -9,9 +9,9 @@
 #include <vector>
 
 #include "base/clock.h"
-#include "base/connection_counters.h"
-#include "base/latency_histogram.h"
-#include "base/single_writer_counter.h"
+#include "base/statistics/connection_counters.h"
+#include "base/statistics/latency_histogram.h"
+#include "base/statistics/single_writer_counter.h"
 #include "cache/cache.h"
 #include "frontend/access/authentication_throttle.h"
 #include "frontend/ordering/pending_writes.h"

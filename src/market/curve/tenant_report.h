@@ -3,8 +3,8 @@
 
 #include <memory>
 
-#include "base/cache_statistics.h"
 #include "base/clock.h"
+#include "base/statistics/cache_statistics.h"
 #include "market/curve/curve_estimator.h"
 #include "market/curve/miss_curve.h"
 

@@ -14,7 +14,7 @@
 #include <mutex>
 #include <optional>
 
-#include "base/lender_event.h"
+#include "base/statistics/lender_event.h"
 #include "memory/page_io.h"
 #include "transport/flow_control/page_io_settings.h"
 #include "transport/flow_control/read_gate.h"

@@ -12,7 +12,7 @@
 #include <utility>
 #include <vector>
 
-#include "base/mapped_region.h"
+#include "base/system/mapped_region.h"
 #include "base/types.h"
 
 namespace memtide {

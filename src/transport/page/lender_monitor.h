@@ -11,7 +11,7 @@
 #include <string_view>
 #include <vector>
 
-#include "base/lender_event.h"
+#include "base/statistics/lender_event.h"
 #include "memory/page_io.h"
 #include "transport/flow_control/link_controller.h"
 #include "transport/flow_control/page_io_settings.h"

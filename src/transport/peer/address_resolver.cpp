@@ -8,9 +8,9 @@
 #include <thread>
 #include <unordered_map>
 
-#include "base/address.h"
 #include "base/log.h"
 #include "base/random.h"
+#include "base/system/address.h"
 
 namespace memtide {
 namespace {

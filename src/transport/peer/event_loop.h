@@ -8,7 +8,7 @@
 #include <string>
 #include <thread>
 
-#include "base/cpu_yielder.h"
+#include "base/system/cpu_yielder.h"
 
 namespace memtide {
 

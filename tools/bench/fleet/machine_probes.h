@@ -5,7 +5,7 @@
 
 #include <string_view>
 
-#include "base/address.h"
+#include "base/system/address.h"
 #include "tools/bench/fleet/machine_result.h"
 
 namespace memtide::bench {

@@ -4,7 +4,7 @@
 #include <condition_variable>
 #include <csignal>
 
-#include "base/file.h"
+#include "base/system/file.h"
 #include "http/client.h"
 #include "tools/bench/fleet/machine_probes.h"
 #include "tools/bench/fleet/main_job.h"

@@ -10,7 +10,7 @@
 #include <thread>
 #include <vector>
 
-#include "base/address.h"
+#include "base/system/address.h"
 #include "tools/bench/fleet/machine_result.h"
 
 namespace memtide::bench {

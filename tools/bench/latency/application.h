@@ -4,9 +4,9 @@
 
 #include <cstdint>
 
-#include "base/address.h"
 #include "base/clock.h"
 #include "base/result.h"
+#include "base/system/address.h"
 #include "tools/workload/workload.h"
 
 namespace memtide::bench {

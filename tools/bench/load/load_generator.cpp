@@ -6,7 +6,7 @@
 #include <random>
 
 #include "base/hash.h"
-#include "base/parallel.h"
+#include "base/system/parallel.h"
 #include "tools/bench/load/tenant_driver.h"
 
 namespace memtide::bench {

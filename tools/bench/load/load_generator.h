@@ -5,9 +5,9 @@
 #include <memory>
 #include <vector>
 
-#include "base/address.h"
 #include "base/clock.h"
 #include "base/result.h"
+#include "base/system/address.h"
 #include "tools/bench/report/results.h"
 #include "tools/workload/workload.h"
 

@@ -5,7 +5,7 @@
 #include <algorithm>
 #include <atomic>
 
-#include "base/parallel.h"
+#include "base/system/parallel.h"
 #include "tools/bench/systems/comparison.h"
 
 namespace memtide::bench {

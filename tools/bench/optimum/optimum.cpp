@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <numeric>
 
-#include "base/parallel.h"
+#include "base/system/parallel.h"
 #include "tools/bench/optimum/allocation.h"
 #include "tools/workload/lru_cache.h"
 #include "tools/workload/request_stream.h"

@@ -5,7 +5,7 @@
 #include <future>
 #include <random>
 
-#include "base/file.h"
+#include "base/system/file.h"
 #include "tools/bench/systems/server_group.h"
 
 namespace memtide::bench {

@@ -9,8 +9,8 @@
 #include <string>
 #include <vector>
 
-#include "base/address.h"
 #include "base/result.h"
+#include "base/system/address.h"
 
 namespace memtide::bench {
 

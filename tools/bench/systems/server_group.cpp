@@ -2,7 +2,7 @@
 
 #include <absl/strings/ascii.h>
 
-#include "base/file.h"
+#include "base/system/file.h"
 #include "base/units.h"
 #include "tools/bench/report/results.h"
 #include "tools/bench/systems/probes.h"

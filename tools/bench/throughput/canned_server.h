@@ -7,8 +7,8 @@
 #include <string>
 #include <string_view>
 
-#include "base/address.h"
 #include "base/result.h"
+#include "base/system/address.h"
 
 namespace memtide::bench {
 

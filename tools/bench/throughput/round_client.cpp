@@ -4,7 +4,7 @@
 #include <boost/asio/steady_timer.hpp>
 #include <list>
 
-#include "base/parallel.h"
+#include "base/system/parallel.h"
 #include "tools/client/connection.h"
 
 namespace memtide::bench {

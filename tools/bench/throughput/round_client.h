@@ -4,9 +4,9 @@
 #include <memory>
 #include <vector>
 
-#include "base/address.h"
 #include "base/clock.h"
 #include "base/result.h"
+#include "base/system/address.h"
 #include "tools/bench/report/latency_histogram.h"
 #include "tools/bench/throughput/round_session.h"
 

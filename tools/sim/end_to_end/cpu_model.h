@@ -2,8 +2,8 @@
 // rounded from measurements of real processes: see journal/end-to-end-simulator.md.
 #pragma once
 
-#include "base/cache_statistics.h"
 #include "base/clock.h"
+#include "base/statistics/cache_statistics.h"
 
 namespace memtide::sim {
 

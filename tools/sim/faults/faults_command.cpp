@@ -5,7 +5,7 @@
 #include <nlohmann/json.hpp>
 #include <thread>
 
-#include "base/parallel.h"
+#include "base/system/parallel.h"
 #include "tools/sim/commands.h"
 #include "tools/sim/faults/fault_scenario.h"
 

@@ -3,8 +3,8 @@
 #include <CLI/CLI.hpp>
 #include <memory>
 
-#include "base/file.h"
-#include "base/parallel.h"
+#include "base/system/file.h"
+#include "base/system/parallel.h"
 #include "base/text_table.h"
 #include "tools/sim/commands.h"
 #include "tools/sim/fleet_search/fleet_comparison.h"

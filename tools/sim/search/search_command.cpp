@@ -6,9 +6,9 @@
 #include <mutex>
 #include <thread>
 
-#include "base/file.h"
-#include "base/parallel.h"
 #include "base/parsed_option.h"
+#include "base/system/file.h"
+#include "base/system/parallel.h"
 #include "base/units.h"
 #include "config/value_parsers.h"
 #include "tools/sim/commands.h"

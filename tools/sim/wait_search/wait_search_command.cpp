@@ -6,9 +6,9 @@
 #include <memory>
 #include <set>
 
-#include "base/file.h"
 #include "base/log.h"
-#include "base/parallel.h"
+#include "base/system/file.h"
+#include "base/system/parallel.h"
 #include "config/resource_limits.h"
 #include "tools/sim/commands.h"
 #include "tools/sim/wait_search/scenario_check.h"

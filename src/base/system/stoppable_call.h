@@ -7,7 +7,7 @@
 #include <thread>
 #include <type_traits>
 
-#include "base/signals.h"
+#include "base/system/signals.h"
 
 namespace memtide {
 

@@ -1,4 +1,4 @@
-#include "base/mapped_region.h"
+#include "base/system/mapped_region.h"
 
 #include <fmt/core.h>
 #include <sys/mman.h>

@@ -1,4 +1,4 @@
-#include "base/address.h"
+#include "base/system/address.h"
 
 #include <absl/strings/ascii.h>
 #include <absl/strings/numbers.h>

@@ -5,7 +5,7 @@
 #include <cstddef>
 #include <cstdint>
 
-#include "base/cause.h"
+#include "base/statistics/cause.h"
 
 namespace memtide {
 

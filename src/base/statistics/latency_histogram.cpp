@@ -1,4 +1,4 @@
-#include "base/latency_histogram.h"
+#include "base/statistics/latency_histogram.h"
 
 #include <cmath>
 #include <functional>

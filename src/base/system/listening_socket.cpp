@@ -1,4 +1,4 @@
-#include "base/listening_socket.h"
+#include "base/system/listening_socket.h"
 
 #include <sys/socket.h>
 #include <unistd.h>
@@ -9,7 +9,7 @@
 
 #include "base/clock.h"
 #include "base/log.h"
-#include "base/stoppable_call.h"
+#include "base/system/stoppable_call.h"
 
 namespace memtide {
 namespace {

@@ -4,7 +4,7 @@
 #include <cstdint>
 
 #include "base/clock.h"
-#include "base/request_state.h"
+#include "base/statistics/request_state.h"
 
 namespace memtide {
 
