@@ -4,8 +4,8 @@
 #include "admin/reports.h"
 #include "base/text_table.h"
 #include "base/units.h"
-#include "cli/commands.h"
-#include "cli/output.h"
+#include "cli/common/commands.h"
+#include "cli/common/output.h"
 #include "config/resource_limits.h"
 
 namespace memtide {

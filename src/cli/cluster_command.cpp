@@ -7,8 +7,8 @@
 #include "admin/reports.h"
 #include "base/system/signals.h"
 #include "base/text_table.h"
-#include "cli/commands.h"
-#include "cli/output.h"
+#include "cli/common/commands.h"
+#include "cli/common/output.h"
 #include "config/resource_limits.h"
 #include "launcher/local_fleet.h"
 

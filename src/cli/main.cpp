@@ -4,9 +4,9 @@
 
 #include "base/parsed_option.h"
 #include "base/units.h"
-#include "cli/commands.h"
-#include "cli/fleet_view.h"
-#include "cli/output.h"
+#include "cli/common/commands.h"
+#include "cli/common/output.h"
+#include "cli/inspection/fleet_view.h"
 #include "config/secrets.h"
 #include "config/value_parsers.h"
 #include "server/run_server.h"

@@ -1,8 +1,8 @@
 // What `drain` and `reserve` conclude from the servers' statuses.
 #include <gtest/gtest.h>
 
-#include "cli/borrower_losses.h"
-#include "cli/reservation_plan.h"
+#include "cli/control/borrower_losses.h"
+#include "cli/control/reservation_plan.h"
 
 namespace memtide {
 namespace {

@@ -1,4 +1,4 @@
-#include "cli/ledger_audit.h"
+#include "cli/inspection/ledger_audit.h"
 
 #include <gmock/gmock.h>
 

@@ -1,5 +1,5 @@
 // From a tenant's intervals to the advice, in simulated time.
-#include "cli/sizing_report.h"
+#include "cli/inspection/sizing_report.h"
 
 #include <gmock/gmock.h>
 

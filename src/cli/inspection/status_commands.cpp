@@ -2,10 +2,10 @@
 #include <thread>
 
 #include "admin/fleet_summary.h"
-#include "cli/commands.h"
-#include "cli/fleet_view.h"
-#include "cli/output.h"
-#include "cli/screen.h"
+#include "cli/common/commands.h"
+#include "cli/common/output.h"
+#include "cli/inspection/fleet_view.h"
+#include "cli/inspection/screen.h"
 
 namespace memtide {
 namespace {

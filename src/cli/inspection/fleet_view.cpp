@@ -1,4 +1,4 @@
-#include "cli/fleet_view.h"
+#include "cli/inspection/fleet_view.h"
 
 #include <algorithm>
 #include <nlohmann/json.hpp>
@@ -7,7 +7,7 @@
 #include "admin/fleet_summary.h"
 #include "base/text_table.h"
 #include "base/units.h"
-#include "cli/output.h"
+#include "cli/common/output.h"
 
 namespace memtide {
 namespace {

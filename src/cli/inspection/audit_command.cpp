@@ -5,9 +5,9 @@
 #include "admin/fleet_summary.h"
 #include "admin/reports.h"
 #include "base/text.h"
-#include "cli/commands.h"
-#include "cli/ledger_audit.h"
-#include "cli/output.h"
+#include "cli/common/commands.h"
+#include "cli/common/output.h"
+#include "cli/inspection/ledger_audit.h"
 
 namespace memtide {
 namespace {

@@ -9,10 +9,10 @@
 #include "base/system/file.h"
 #include "base/text.h"
 #include "base/units.h"
-#include "cli/borrower_losses.h"
-#include "cli/commands.h"
-#include "cli/output.h"
-#include "cli/server_requests.h"
+#include "cli/common/commands.h"
+#include "cli/common/output.h"
+#include "cli/common/server_requests.h"
+#include "cli/control/borrower_losses.h"
 
 namespace memtide {
 namespace {

@@ -1,4 +1,4 @@
-#include "cli/sizing_report.h"
+#include "cli/inspection/sizing_report.h"
 
 #include <algorithm>
 #include <map>

@@ -16,8 +16,8 @@
 #include "base/system/parallel.h"
 #include "base/text_table.h"
 #include "base/units.h"
-#include "cli/commands.h"
-#include "cli/output.h"
+#include "cli/common/commands.h"
+#include "cli/common/output.h"
 
 namespace memtide {
 namespace {

@@ -4,7 +4,7 @@
 #include <nlohmann/json.hpp>
 #include <string>
 
-#include "cli/commands.h"
+#include "cli/common/commands.h"
 #include "cluster/core/tracker_types.h"
 
 namespace memtide {

@@ -8,9 +8,9 @@
 #include "base/arithmetic.h"
 #include "base/text_table.h"
 #include "base/units.h"
-#include "cli/commands.h"
-#include "cli/output.h"
-#include "cli/sizing_report.h"
+#include "cli/common/commands.h"
+#include "cli/common/output.h"
+#include "cli/inspection/sizing_report.h"
 
 namespace memtide {
 namespace {

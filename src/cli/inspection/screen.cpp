@@ -1,4 +1,4 @@
-#include "cli/screen.h"
+#include "cli/inspection/screen.h"
 
 #include <absl/strings/str_replace.h>
 #include <poll.h>
@@ -10,7 +10,7 @@
 #include <csignal>
 
 #include "base/system/signals.h"
-#include "cli/output.h"
+#include "cli/common/output.h"
 
 namespace memtide {
 namespace {

@@ -1,4 +1,4 @@
-#include "cli/borrower_losses.h"
+#include "cli/control/borrower_losses.h"
 
 #include <algorithm>
 #include <map>

@@ -7,9 +7,9 @@
 #include "admin/reports.h"
 #include "base/text.h"
 #include "base/units.h"
-#include "cli/output.h"
-#include "cli/reservation_plan.h"
-#include "cli/server_requests.h"
+#include "cli/common/output.h"
+#include "cli/common/server_requests.h"
+#include "cli/control/reservation_plan.h"
 #include "cluster/core/wire.h"
 
 namespace memtide {

@@ -1,10 +1,10 @@
-#include "cli/server_requests.h"
+#include "cli/common/server_requests.h"
 
 #include "admin/authorization.h"
 #include "admin/json_parser.h"
 #include "admin/reports.h"
 #include "base/text.h"
-#include "cli/output.h"
+#include "cli/common/output.h"
 
 namespace memtide {
 namespace {

@@ -5,7 +5,7 @@
 #include <string>
 
 #include "admin/fleet_client.h"
-#include "cli/commands.h"
+#include "cli/common/commands.h"
 
 namespace memtide {
 

@@ -1,4 +1,4 @@
-#include "cli/reservation_plan.h"
+#include "cli/control/reservation_plan.h"
 
 #include <algorithm>
 #include <cmath>

@@ -1,0 +1,4 @@
+memtide_add_library(cli_inspection
+  SOURCES audit_command.cpp fleet_view.cpp hotkeys_command.cpp ledger_audit.cpp report_command.cpp screen.cpp
+          sizing_report.cpp status_commands.cpp
+  DEPENDS memtide_cli_common)
