@@ -60,7 +60,7 @@ SpaceManager::SpaceManager(ItemStore& store, PageTransfer& transfer, WaiterList&
                    store.options.callbacks.request_maintenance, store.options.callbacks.return_remote_pages),
       releaser_(store),
       index_maintainer_(store),
-      dictionary_maintainer_(store, order_) {}
+      dictionary_maintainer_(store) {}
 
 MaintenanceStatus SpaceManager::run_step(TimePoint now, UnixSeconds unix_now) {
   store_.apply_due_flush(unix_now);
@@ -74,8 +74,17 @@ MaintenanceStatus SpaceManager::run_step(TimePoint now, UnixSeconds unix_now) {
   if (status.remote.releasing_slot_count == 0) order_.reset_remote_cursor();
   update_pressure(status);
   status.wait = wait_decision_;
-  MaintenanceStatus result =
-      index_maintainer_.run_step(status, /*is_evicting=*/now < eviction_time_ + kTurnoverDuration);
+  const MaintenanceConditions conditions{
+      .now = now,
+      .unix_now = unix_now,
+      .local_count = status.local_count,
+      .capacity_count = status.capacity_count,
+      .free_count = static_cast<uint32_t>(std::max<int64_t>(
+          0, status.local_surplus + status.remote_surplus - status.remote.releasing_slot_count)),
+      .margin_count = status.wait.margin_count,
+      .is_releasing = status.release_count + status.remote.releasing_slot_count > 0,
+      .is_evicting = now < eviction_time_ + kTurnoverDuration};
+  MaintenanceStatus result = index_maintainer_.run_step(conditions, store_.get_maintenance_state());
   result = std::max(
       result, releaser_.run_step(status, cleaner_ ? std::optional(cleaner_->get_handle().id) : std::nullopt));
   if (result == MaintenanceStatus::kWorking) status = get_status(now, unix_now);
@@ -100,7 +109,7 @@ MaintenanceStatus SpaceManager::run_step(TimePoint now, UnixSeconds unix_now) {
   status.time = store_.clock.get_time();
   const MaintenanceStatus cleaning_status = run_cleaning(status);
   was_busy_ = cleaning_status == MaintenanceStatus::kWorking || has_started_upload;
-  result = std::max({result, cleaning_status, dictionary_maintainer_.run_step(status),
+  result = std::max({result, cleaning_status, dictionary_maintainer_.run_step(conditions),
                      recency_maintainer_.run_step(status, eviction_time_)});
   const bool has_deferred_work =
       result == MaintenanceStatus::kIdle && store_.log.get_status().has_deferred_work;

@@ -12,10 +12,10 @@
 
 #include "base/statistics/cache_statistics.h"
 #include "base/waiter_list.h"
+#include "cache/maintainer/dictionary_maintainer.h"
+#include "cache/maintainer/index_maintainer.h"
 #include "cache/remote/remote_tier.h"
-#include "cache/space/dictionary_maintainer.h"
 #include "cache/space/flushed_segments.h"
-#include "cache/space/index_maintainer.h"
 #include "cache/space/page_releaser.h"
 #include "cache/space/recency_maintainer.h"
 #include "cache/space/segment_cleaner.h"

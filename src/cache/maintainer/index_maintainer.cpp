@@ -1,4 +1,4 @@
-#include "cache/space/index_maintainer.h"
+#include "cache/maintainer/index_maintainer.h"
 
 #include <algorithm>
 #include <utility>
@@ -19,6 +19,7 @@ constexpr double kShrinkFactor = 1.15;
 constexpr double kReleaseShrinkFactor = 1.06;  // While pages are being given up.
 // Free pages alone do not make it grow: the entries must have grown by this factor too.
 constexpr double kMinEntryGrowth = 1.01;
+constexpr Duration kMaxGrowthWait = std::chrono::milliseconds(200);
 
 }  // namespace
 
@@ -33,28 +34,28 @@ void IndexMaintainer::add_dropped_segment(Segment& segment) {
   has_flushed_entries_ |= segment.drop_cause == Cause::kFlushed;
 }
 
-MaintenanceStatus IndexMaintainer::run_step(const SpaceStatus& status, bool is_evicting) {
+MaintenanceStatus IndexMaintainer::run_step(const MaintenanceConditions& conditions, ThreadState& state) {
   Index& index = store_.index;
   const IndexGeometry& geometry = index.get_geometry();
   max_block_count_ = std::max(
       geometry.get_min_block_count(),
-      geometry.count_blocks(geometry.count_buckets_per_shard(status.local_count / kSlotsPerIndexBlock)));
-  if (!is_growth_requested_ || !is_evicting) request_time_ = status.now;
+      geometry.count_blocks(geometry.count_buckets_per_shard(conditions.local_count / kSlotsPerIndexBlock)));
+  if (!is_growth_requested_ || !conditions.is_evicting) request_time_ = conditions.now;
   // Only a tenant that evicts in any case gives up an entry to shorten a writer's wait.
   can_grow_ = (index.is_resizing() || block_count_ < max_block_count_) &&
-              !(is_evicting && status.now - request_time_ > kMaxWriterWait);
+              !(conditions.is_evicting && conditions.now - request_time_ > kMaxGrowthWait);
   is_idle_ = false;
-  if (index.is_resizing()) return run_resize_step(status);
+  if (index.is_resizing()) return run_resize_step(conditions, state);
   if (!store_.epochs.has_elapsed(grace_period_)) return MaintenanceStatus::kPolling;
   if (!swept_segments_.empty()) {
-    run_sweep_step();
+    run_sweep_step(state);
   } else if (!dropped_segments_.empty()) {
     // A worker may still be publishing an entry for one of them.
     swept_segments_.swap(dropped_segments_);
     grace_period_ = store_.epochs.start_grace_period();
   } else {
     has_flushed_entries_ = false;
-    const uint32_t block_count = choose_block_count(status);
+    const uint32_t block_count = choose_block_count(conditions);
     is_idle_ = block_count == std::exchange(block_count_, block_count);
     if (is_idle_) return MaintenanceStatus::kIdle;
     index.start_resize(block_count);
@@ -71,15 +72,14 @@ uint32_t IndexMaintainer::count_pending_blocks() const {
                              index.get_geometry().get_required_block_count(entry_count * kShrinkFactor));
 }
 
-uint32_t IndexMaintainer::choose_block_count(const SpaceStatus& status) {
+uint32_t IndexMaintainer::choose_block_count(const MaintenanceConditions& conditions) {
   const auto entry_count = static_cast<double>(store_.get_entry_count());
   const auto get_required_count = [&](double factor) {
     return store_.index.get_geometry().get_required_block_count(entry_count * factor);
   };
   // How many times the present items the tenant's pages hold once its free ones have filled.
-  const auto free_count = static_cast<double>(std::max<int64_t>(
-      0, status.local_surplus + status.remote_surplus - status.remote.releasing_slot_count));
-  const double growth = status.capacity_count / std::max(1.0, status.capacity_count - free_count);
+  const double free_count = conditions.free_count;
+  const double growth = conditions.capacity_count / std::max(1.0, conditions.capacity_count - free_count);
 
   const bool has_failed_insertion = is_growth_requested_.exchange(false);
   if (has_failed_insertion) failed_insertion_ = {block_count_, entry_count};
@@ -87,21 +87,23 @@ uint32_t IndexMaintainer::choose_block_count(const SpaceStatus& status) {
   base_entry_count_ = lacks_lookahead ? std::min(base_entry_count_, entry_count) : entry_count;
   if (!has_failed_insertion && get_required_count(1) <= block_count_ &&
       !(lacks_lookahead && entry_count > base_entry_count_ * kMinEntryGrowth)) {
-    return std::min(choose_smaller_count(status, entry_count, growth), max_block_count_);
+    return std::min(choose_smaller_count(conditions, entry_count, growth), max_block_count_);
   }
-  const bool follows_growth = status.time.epoch - std::exchange(growth_epoch_, status.time.epoch) <= 1;
+  const bool follows_growth =
+      store_.clock.get_time().epoch - std::exchange(growth_epoch_, store_.clock.get_time().epoch) <= 1;
   headroom_ = follows_growth && growth < kMaxLookahead ? std::min(1.0, 2 * headroom_) : kMinHeadroom;
   return std::min(std::max(increment_block_count(block_count_),
                            get_required_count(std::min(2.0, growth * (1 + headroom_)))),
                   max_block_count_);
 }
 
-uint32_t IndexMaintainer::choose_smaller_count(const SpaceStatus& status, double entry_count,
+uint32_t IndexMaintainer::choose_smaller_count(const MaintenanceConditions& conditions, double entry_count,
                                                double growth) const {
   const IndexGeometry& geometry = store_.index.get_geometry();
   const double expected_count = entry_count * std::min(growth, 4.0);
-  double shrink_factor = kShrinkFactor * (status.time.epoch - growth_epoch_ > 2 ? 1 : 1 + headroom_);
-  if (status.release_count + status.remote.releasing_slot_count > 0) shrink_factor = kReleaseShrinkFactor;
+  double shrink_factor =
+      kShrinkFactor * (store_.clock.get_time().epoch - growth_epoch_ > 2 ? 1 : 1 + headroom_);
+  if (conditions.is_releasing) shrink_factor = kReleaseShrinkFactor;
   if (geometry.get_required_block_count(expected_count * shrink_factor) >= block_count_) return block_count_;
   const uint32_t target = geometry.get_required_block_count(expected_count * (1 + kMinHeadroom));
   // A size that has overflowed with about these entries would overflow again.
@@ -114,11 +116,12 @@ uint32_t IndexMaintainer::increment_block_count(uint32_t block_count) const {
   return geometry.count_blocks(geometry.count_buckets_per_shard(block_count) + 1);
 }
 
-MaintenanceStatus IndexMaintainer::run_resize_step(const SpaceStatus& status) {
+MaintenanceStatus IndexMaintainer::run_resize_step(const MaintenanceConditions& conditions,
+                                                   ThreadState& state) {
   Index& index = store_.index;
-  ThreadState& state = store_.get_maintenance_state();
+  const EvictionTime time = store_.clock.get_time();
   const auto get_rank = [&](IndexEntry entry) {
-    return store_.is_lost(entry) ? INT64_MIN : (2 * status.time.get_last_access(entry)) + entry.is_referenced;
+    return store_.is_lost(entry) ? INT64_MIN : (2 * time.get_last_access(entry)) + entry.is_referenced;
   };
   const auto drop_entry = [&](IndexEntry entry) {
     store_.count_eviction(entry, /*key_id=*/0, state);
@@ -126,8 +129,7 @@ MaintenanceStatus IndexMaintainer::run_resize_step(const SpaceStatus& status) {
   };
   // A shrinking table returns the spare slot that it takes.
   uint32_t retained_count = Log::kSpareSlotCount - 1;
-  if (count_pending_blocks() == 0)
-    retained_count += 1 + (is_growth_requested_ ? 0 : status.wait.margin_count);
+  if (count_pending_blocks() == 0) retained_count += 1 + (is_growth_requested_ ? 0 : conditions.margin_count);
   MaintenanceStatus result = MaintenanceStatus::kIdle;
   for (uint32_t count = index.get_shards_per_step(); count > 0 && index.is_resizing(); --count) {
     while (index.needs_block()) {
@@ -150,7 +152,7 @@ MaintenanceStatus IndexMaintainer::run_resize_step(const SpaceStatus& status) {
   return MaintenanceStatus::kWorking;
 }
 
-void IndexMaintainer::run_sweep_step() {
+void IndexMaintainer::run_sweep_step(ThreadState& state) {
   const uint32_t shard_count = store_.index.get_geometry().shard_count;
   for (uint32_t count = store_.index.get_shards_per_step(); count > 0 && next_swept_shard_ < shard_count;
        --count) {
@@ -159,9 +161,8 @@ void IndexMaintainer::run_sweep_step() {
       const IndexEntry entry = slot.load_entry();
       const Cause cause = store_.find_loss_cause(entry);
       if (cause == Cause::kUnknown) return false;
-      store_.count_removal(entry, cause, store_.index.get_key_id(shard, slot),
-                           store_.get_maintenance_state());
-      store_.account_removal(entry, store_.get_maintenance_state());
+      store_.count_removal(entry, cause, store_.index.get_key_id(shard, slot), state);
+      store_.account_removal(entry, state);
       return true;
     });
   }

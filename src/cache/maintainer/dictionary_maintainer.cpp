@@ -1,4 +1,4 @@
-#include "cache/space/dictionary_maintainer.h"
+#include "cache/maintainer/dictionary_maintainer.h"
 
 #include <algorithm>
 #include <mutex>
@@ -13,21 +13,21 @@ constexpr uint32_t kSlotsPerDictionarySlot = 8;
 
 }  // namespace
 
-DictionaryMaintainer::DictionaryMaintainer(ItemStore& store, const SegmentOrder& order)
+DictionaryMaintainer::DictionaryMaintainer(ItemStore& store)
     : store_(store),
-      order_(order),
       manager_(store.compressor,
                {.client_thread_count = store.options.worker_count,
                 .size_bytes = uint64_t{store.options.size_pages} * store.geometry.page_bytes,
                 .trains_inline = store.options.runs_in_virtual_time,
                 .on_training_finished = store.options.callbacks.request_maintenance}) {}
 
-MaintenanceStatus DictionaryMaintainer::run_step(const SpaceStatus& status) {
+MaintenanceStatus DictionaryMaintainer::run_step(const MaintenanceConditions& conditions) {
   release_dictionaries();
-  manager_.update_training(uint64_t{status.capacity_count} * store_.geometry.segment_bytes);
+  manager_.update_training(uint64_t{conditions.capacity_count} * store_.geometry.segment_bytes);
   SampleSet* samples = manager_.get_sample_set();
   if (samples != nullptr && !collect_samples(*samples)) return MaintenanceStatus::kWorking;
-  cursor_ = {};
+  sampled_segments_ = std::vector<SegmentHandle>();
+  sample_offset_ = 0;
   if (samples == nullptr) return MaintenanceStatus::kIdle;
   manager_.start_training();
   return MaintenanceStatus::kWorking;
@@ -52,27 +52,35 @@ void DictionaryMaintainer::release_dictionaries() {
   retired_mask_ &= dictionaries.get_retired_mask();  // A freed id can be reused before the next step.
 }
 
+void DictionaryMaintainer::list_sampled_segments() {
+  for (SegmentId id = kFirstSegmentId; id < store_.log.get_end_id(); ++id) {
+    if (store_.log.get_address(id) != nullptr)
+      sampled_segments_.push_back(make_handle(store_.log.get_segment(id)));
+  }
+  std::ranges::sort(sampled_segments_, {}, &SegmentHandle::sequence);
+}
+
 bool DictionaryMaintainer::collect_samples(SampleSet& samples) {
+  if (sampled_segments_.empty()) list_sampled_segments();
   for (size_t byte_count = 0; byte_count < kSampledBytesPerStep && !samples.is_full();) {
-    const Segment* segment = order_.find_newest(cursor_.end_position);
-    if (segment == nullptr) return true;
-    const uint64_t position = segment->maintenance.queue_position;
-    if (position + 1 != cursor_.end_position) cursor_ = {position + 1, 0};
-    if (store_.log.is_live(*segment) && store_.log.is_complete(*segment) &&
-        cursor_.offset < segment->get_used_bytes()) {
-      byte_count += sample_record(*segment, samples);
+    if (sampled_segments_.empty()) return true;
+    const Segment* segment = store_.log.find_live_segment(sampled_segments_.back());
+    const char* address = segment != nullptr ? store_.log.get_address(segment->id) : nullptr;
+    if (address != nullptr && store_.log.is_complete(*segment) &&
+        sample_offset_ < segment->get_used_bytes()) {
+      byte_count += sample_record(*segment, Record(address + sample_offset_), samples);
     } else {
-      cursor_ = {position, 0};
+      sampled_segments_.pop_back();
+      sample_offset_ = 0;
     }
     byte_count += kCacheLineBytes;
   }
-  return samples.is_full();
+  return samples.is_full() || sampled_segments_.empty();
 }
 
-size_t DictionaryMaintainer::sample_record(const Segment& segment, SampleSet& samples) {
-  const Record record(store_.log.get_slot_address(segment.slot) + cursor_.offset);
+size_t DictionaryMaintainer::sample_record(const Segment& segment, Record record, SampleSet& samples) {
   const uint32_t offset =
-      std::exchange(cursor_.offset, cursor_.offset + record.get_size() + segment.get_tag_bytes());
+      std::exchange(sample_offset_, sample_offset_ + record.get_size() + segment.get_tag_bytes());
   if (record.is_chunk()) {
     return record.get_value_offset() == 0 ? sample_chain(store_.chains.get_chain(record.get_chain()), samples)
                                           : 0;

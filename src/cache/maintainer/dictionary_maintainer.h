@@ -3,19 +3,19 @@
 #pragma once
 
 #include <string>
+#include <vector>
 
 #include "cache/codec/dictionary_manager.h"
-#include "cache/space/segment_order.h"
-#include "cache/space/space_status.h"
+#include "cache/maintainer/maintenance_conditions.h"
 #include "cache/store/item_store.h"
 
 namespace memtide {
 
 class DictionaryMaintainer {
  public:
-  DictionaryMaintainer(ItemStore& store, const SegmentOrder& order);
+  explicit DictionaryMaintainer(ItemStore& store);
 
-  MaintenanceStatus run_step(const SpaceStatus& status);
+  MaintenanceStatus run_step(const MaintenanceConditions& conditions);
 
   // Dictionaries are on the heap, so the tenant leaves as many of its `local_count` slots unused.
   // Thread-safe.
@@ -23,25 +23,22 @@ class DictionaryMaintainer {
 
  private:
   void release_dictionaries();
+  void list_sampled_segments();
   // Adds a bounded number of bytes. Returns true if there are no more to add.
   bool collect_samples(SampleSet& samples);
   // Returns the bytes that it has handled.
-  size_t sample_record(const Segment& segment, SampleSet& samples);
+  size_t sample_record(const Segment& segment, Record record, SampleSet& samples);
   size_t sample_chain(Chain& chain, SampleSet& samples);
   size_t add_sample(uint64_t hash, std::string_view stored, bool is_compressed, SampleSet& samples) const;
 
   ItemStore& store_;
-  const SegmentOrder& order_;
   DictionaryManager manager_;
 
   DictionaryMask retired_mask_ = 0;  // At the start of `grace_period_`.
   uint64_t grace_period_ = 0;
 
-  // The next record to sample is in the newest segment below `end_position`.
-  struct Cursor {
-    uint64_t end_position = UINT64_MAX;
-    uint32_t offset = 0;
-  } cursor_;
+  std::vector<SegmentHandle> sampled_segments_;  // While sampling. The next and newest one is last.
+  uint32_t sample_offset_ = 0;                   // In that one.
 };
 
 }  // namespace memtide

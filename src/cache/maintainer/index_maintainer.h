@@ -1,11 +1,11 @@
 // Decides the index's size, and sweeps out the entries of dropped segments, a few shards per step.
-// Only the maintenance thread calls it, except where noted.
+// One thread at a time calls it, except where noted.
 #pragma once
 
 #include <atomic>
 #include <vector>
 
-#include "cache/space/space_status.h"
+#include "cache/maintainer/maintenance_conditions.h"
 #include "cache/store/item_store.h"
 
 namespace memtide {
@@ -19,7 +19,7 @@ class IndexMaintainer {
 
   // The segment's id is freed after the next sweep.
   void add_dropped_segment(Segment& segment);
-  MaintenanceStatus run_step(const SpaceStatus& status, bool is_evicting);
+  MaintenanceStatus run_step(const MaintenanceConditions& conditions, ThreadState& state);
   // The most slots that its work in progress will free.
   uint32_t count_pending_blocks() const;
 
@@ -33,12 +33,13 @@ class IndexMaintainer {
     double entry_count = 0;
   };
 
-  uint32_t choose_block_count(const SpaceStatus& status);
-  uint32_t choose_smaller_count(const SpaceStatus& status, double entry_count, double growth) const;
+  uint32_t choose_block_count(const MaintenanceConditions& conditions);
+  uint32_t choose_smaller_count(const MaintenanceConditions& conditions, double entry_count,
+                                double growth) const;
   // The next larger size.
   uint32_t increment_block_count(uint32_t block_count) const;
-  MaintenanceStatus run_resize_step(const SpaceStatus& status);
-  void run_sweep_step();
+  MaintenanceStatus run_resize_step(const MaintenanceConditions& conditions, ThreadState& state);
+  void run_sweep_step(ThreadState& state);
 
   ItemStore& store_;
   uint32_t block_count_;  // As chosen, so without the enlarged shards.
