@@ -37,9 +37,9 @@ void BorrowedMetadata::record_page_count(uint32_t remote_page_count) {
 }
 
 uint32_t BorrowedMetadata::get_max_page_count() const {
-  const uint64_t page_bytes = store_.geometry.page_bytes;
+  const uint64_t page_bytes = store_.get_geometry().page_bytes;
   const uint64_t chain_bytes_per_page =
-      store_.chains.get_byte_count() / (1 + (store_.get_live_bytes() / page_bytes));
+      store_.get_chains().get_byte_count() / (1 + (store_.get_live_bytes() / page_bytes));
   const std::scoped_lock lock(mutex_);
   const uint64_t max_bytes = get_max_bytes();
   // Half is left for chains and for other tenants.
@@ -51,7 +51,7 @@ uint32_t BorrowedMetadata::get_max_page_count() const {
 }
 
 bool BorrowedMetadata::evict_excess_chains() {
-  const uint64_t all_bytes = store_.chains.get_byte_count();
+  const uint64_t all_bytes = store_.get_chains().get_byte_count();
   checked_bytes_ = std::min(checked_bytes_, all_bytes);
   if (checked_bytes_ == all_bytes) return false;
   const uint64_t needed_bytes = estimate_chain_bytes();
@@ -69,14 +69,14 @@ bool BorrowedMetadata::evict_excess_chains() {
 }
 
 uint64_t BorrowedMetadata::get_bytes_per_page() const {
-  return kBytesPerPage + (store_.geometry.slots_per_page * kBytesPerSlot);
+  return kBytesPerPage + (store_.get_geometry().slots_per_page * kBytesPerSlot);
 }
 
 uint64_t BorrowedMetadata::estimate_chain_bytes() const {
   const uint64_t own_bytes =
-      uint64_t{std::max(store_.options.size_pages, store_.log.get_status().page_count)} *
-      store_.geometry.page_bytes;
-  const uint64_t all_bytes = store_.chains.get_byte_count();
+      uint64_t{std::max(store_.get_options().size_pages, store_.get_log().get_status().page_count)} *
+      store_.get_geometry().page_bytes;
+  const uint64_t all_bytes = store_.get_chains().get_byte_count();
   const double own_share =
       static_cast<double>(own_bytes) / static_cast<double>(std::max(store_.get_live_bytes(), own_bytes));
   const uint64_t max_uncharged_bytes = std::max(kMinUnchargedBytes, own_bytes / kOwnBytesPerUnchargedByte);
@@ -87,13 +87,13 @@ uint64_t BorrowedMetadata::estimate_chain_bytes() const {
 
 // A chain's fields are local, so this needs no read of its segments, which become garbage.
 bool BorrowedMetadata::evict_sampled_chain() {
-  const EvictionTime time = store_.clock.get_time();
+  const EvictionTime time = store_.get_clock().get_time();
   const Chain* victim = nullptr;
   EvictionEpoch min_deadline = INT64_MAX;
   for (uint32_t count = 0; count < kSamplesPerEviction; ++count) {
-    const Chain& chain = store_.chains.get_chain(engine_() % store_.chains.get_end_id());
+    const Chain& chain = store_.get_chains().get_chain(engine_() % store_.get_chains().get_end_id());
     if (chain.reference_count != 1) continue;  // It is free, or a client uses it.
-    const std::scoped_lock lock(store_.index.get_lock(chain.hash));
+    const std::scoped_lock lock(store_.get_index().get_lock(chain.hash));
     const IndexSlot* slot = store_.find_chain_slot(chain);
     if (slot == nullptr) continue;
     const EvictionEpoch deadline =
@@ -101,14 +101,10 @@ bool BorrowedMetadata::evict_sampled_chain() {
     if (deadline < min_deadline) std::tie(victim, min_deadline) = std::pair(&chain, deadline);
   }
   if (victim == nullptr) return false;
-  const std::scoped_lock lock(store_.index.get_lock(victim->hash));
+  const std::scoped_lock lock(store_.get_index().get_lock(victim->hash));
   IndexSlot* slot = store_.find_chain_slot(*victim);
   if (slot == nullptr) return false;
-  const IndexEntry entry = slot->load_entry();
-  ThreadState& state = store_.get_maintenance_state();
-  store_.count_eviction(entry, store_.index.get_key_id(victim->hash), state);
-  slot->clear();
-  store_.account_removal(entry, state);
+  store_.evict_entry(*slot, victim->hash, store_.get_maintenance_state());
   return true;
 }
 

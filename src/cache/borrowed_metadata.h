@@ -15,7 +15,8 @@ namespace memtide {
 
 class BorrowedMetadata {
  public:
-  explicit BorrowedMetadata(ItemStore& store) : store_(store), budget_(*store.options.metadata_budget) {}
+  explicit BorrowedMetadata(ItemStore& store)
+      : store_(store), budget_(*store.get_options().metadata_budget) {}
   ~BorrowedMetadata() { budget_.used_bytes -= shared_bytes_; }
   BorrowedMetadata(const BorrowedMetadata&) = delete;
   BorrowedMetadata& operator=(const BorrowedMetadata&) = delete;
@@ -42,7 +43,7 @@ class BorrowedMetadata {
 
   // Maintenance only.
   uint64_t checked_bytes_ = 0;  // Of all chains, when they last fitted.
-  RandomEngine engine_{store_.options.secret};
+  RandomEngine engine_{store_.get_options().secret};
 
   mutable std::mutex mutex_;
   uint64_t allowance_bytes_ = 0;

@@ -19,18 +19,18 @@ Cache::Cache(const CacheOptions& options, std::span<const PageIndex> local_pages
 Cache::~Cache() = default;
 
 void Cache::add_local_pages(std::span<const PageIndex> pages) {
-  store_->log.add_pages(pages);
-  store_->options.callbacks.request_maintenance();
+  store_->get_log().add_pages(pages);
+  store_->get_options().callbacks.request_maintenance();
 }
 
 void Cache::release_local_pages(uint32_t page_count) {
   space_->release_local_pages(page_count);
-  store_->options.callbacks.request_maintenance();
+  store_->get_options().callbacks.request_maintenance();
 }
 
 void Cache::expedite_local_release(uint32_t page_count) {
   space_->expedite_local_release(page_count);
-  store_->options.callbacks.request_maintenance();
+  store_->get_options().callbacks.request_maintenance();
 }
 
 void Cache::set_awaits_lent_pages(bool is_enabled) {
@@ -40,17 +40,17 @@ void Cache::set_awaits_lent_pages(bool is_enabled) {
 void Cache::add_remote_pages(std::span<const RemotePage> pages) {
   space_->get_remote_tier().add_remote_pages(pages);
   borrowed_metadata_->record_page_count(space_->get_remote_tier().get_status(TimePoint::min()).page_count);
-  store_->options.callbacks.request_maintenance();
+  store_->get_options().callbacks.request_maintenance();
 }
 
 void Cache::release_remote_pages(Incarnation lender, uint32_t page_count) {
   space_->get_remote_tier().release_remote_pages(lender, page_count);
-  store_->options.callbacks.request_maintenance();
+  store_->get_options().callbacks.request_maintenance();
 }
 
 void Cache::cancel_remote_release(Incarnation lender, uint32_t page_count) {
   space_->get_remote_tier().cancel_remote_release(lender, page_count);
-  store_->options.callbacks.request_maintenance();
+  store_->get_options().callbacks.request_maintenance();
 }
 
 std::vector<RemotePage> Cache::list_empty_remote_pages(uint32_t max_count_per_lender) const {
@@ -59,7 +59,7 @@ std::vector<RemotePage> Cache::list_empty_remote_pages(uint32_t max_count_per_le
 
 void Cache::drop_remote_pages(Incarnation lender, std::span<const PageIndex> pages, Cause cause) {
   space_->get_remote_tier().drop_remote_pages(lender, pages, cause);
-  store_->options.callbacks.request_maintenance();
+  store_->get_options().callbacks.request_maintenance();
 }
 
 MaintenanceStatus Cache::run_maintenance(TimePoint now, UnixSeconds unix_now) {
@@ -78,23 +78,25 @@ bool Cache::has_stalled_writer() const { return space_->get_wait_queue().has_par
 
 uint32_t Cache::get_page_limit() const { return space_->get_page_limit(); }
 
-uint32_t Cache::get_min_page_count() const { return get_min_tenant_pages(store_->options.size_pages); }
+uint32_t Cache::get_min_page_count() const { return get_min_tenant_pages(store_->get_options().size_pages); }
 
-uint32_t Cache::get_max_value_bytes() const { return store_->max_value_bytes; }
+uint32_t Cache::get_max_value_bytes() const { return store_->get_max_value_bytes(); }
 
-void Cache::set_max_value_bytes(uint32_t byte_count) { store_->max_value_bytes = byte_count; }
+void Cache::set_max_value_bytes(uint32_t byte_count) { store_->set_max_value_bytes(byte_count); }
 
-uint32_t Cache::get_max_record_bytes() const { return store_->geometry.max_record_bytes; }
+uint32_t Cache::get_max_record_bytes() const { return store_->get_geometry().max_record_bytes; }
 
-void Cache::set_compression_enabled(bool is_enabled) { store_->compressor.set_enabled(is_enabled); }
+void Cache::set_compression_enabled(bool is_enabled) { store_->get_compressor().set_enabled(is_enabled); }
 
 void Cache::set_max_training_bytes(uint64_t byte_count) {
-  store_->compressor.set_max_training_bytes(byte_count);
+  store_->get_compressor().set_max_training_bytes(byte_count);
 }
 
-void Cache::set_lru_order(bool is_enabled) { store_->policy.set_lru_order(is_enabled); }
+void Cache::set_lru_order(bool is_enabled) { store_->get_policy().set_lru_order(is_enabled); }
 
-void Cache::set_keeps_unread_writes(bool is_enabled) { store_->policy.set_keeps_unread_writes(is_enabled); }
+void Cache::set_keeps_unread_writes(bool is_enabled) {
+  store_->get_policy().set_keeps_unread_writes(is_enabled);
+}
 
 void Cache::set_metadata_allowance_bytes(uint64_t byte_count) {
   borrowed_metadata_->set_allowance_bytes(byte_count);
@@ -113,7 +115,7 @@ CacheCounters Cache::get_counters() const {
   for (size_t index = 0; index < counters.values.size(); ++index) {
     counters.values[index] = store_->get_counter(static_cast<Counter>(index));
   }
-  const uint32_t slots_per_page = store_->geometry.slots_per_page;
+  const uint32_t slots_per_page = store_->get_geometry().slots_per_page;
   counters[Counter::kLostRemotePages] =
       (space_->get_remote_tier().get_status(TimePoint::min()).lost_segment_count + slots_per_page - 1) /
       slots_per_page;

@@ -50,7 +50,6 @@ bool was_read(IndexEntry entry) { return entry.item_class >= eviction::kReadAtOn
 
 }  // namespace
 
-// NOLINTNEXTLINE(*-member-init): replaced_count_ bounds the use of replaced_entries_.
 CacheAccess::CacheAccess(Cache& cache, uint32_t worker_index, AccessState& state, TimePoint now,
                          UnixSeconds unix_now)
     : cache_(cache),
@@ -61,19 +60,19 @@ CacheAccess::CacheAccess(Cache& cache, uint32_t worker_index, AccessState& state
       worker_index_(worker_index),
       now_(now),
       unix_now_(unix_now),
-      time_(store_.clock.get_time()) {
+      time_(store_.get_clock().get_time()) {
   store_.apply_due_flush(unix_now);
   remote_items_.finish_round(thread_.sealer, now);
-  store_.epochs.enter_section(worker_index);
-  layout_version_ = store_.index.get_layout_version();
+  store_.get_epochs().enter_section(worker_index);
+  layout_version_ = store_.get_index().get_layout_version();
 }
 
 CacheAccess::~CacheAccess() {
-  if (replaced_count_ > 0) account_replaced_entries();
-  store_.epochs.leave_section(worker_index_);
+  if (!thread_.replaced_entries.empty()) store_.account_replaced_entries(thread_);
+  store_.get_epochs().leave_section(worker_index_);
   thread_.chains.clear();
-  if (!thread_.key_events.empty()) store_.estimator.record_events(thread_.key_events, unix_now_);
-  if (!thread_.access_events.empty()) store_.policy.record_events(thread_.access_events, unix_now_);
+  if (!thread_.key_events.empty()) store_.get_estimator().record_events(thread_.key_events, unix_now_);
+  if (!thread_.access_events.empty()) store_.get_policy().record_events(thread_.access_events, unix_now_);
   thread_.key_events.clear();
   thread_.access_events.clear();
 }
@@ -116,11 +115,12 @@ void CacheAccess::flush_items(ClientExpiry delay) {
 // operation's key. Otherwise returns an empty entry.
 [[gnu::always_inline]] inline IndexEntry CacheAccess::find_likely_item(const Operation& operation,
                                                                        Item& item) const {
-  if (operation.likely_slot == nullptr || store_.index.get_layout_version() != layout_version_) return {};
+  if (operation.likely_slot == nullptr || store_.get_index().get_layout_version() != layout_version_)
+    return {};
   const IndexEntry entry = operation.likely_slot->load_entry();
-  const char* segment = store_.log.get_address(entry.segment);  // Null also for an empty entry.
+  const char* segment = store_.get_log().get_address(entry.segment);  // Null also for an empty entry.
   if (segment == nullptr) return {};
-  const Record record(segment + store_.geometry.get_offset(entry));
+  const Record record(segment + store_.get_geometry().get_offset(entry));
   if (!are_keys_equal(record.get_key(), operation.key)) return {};
   record.decode_item(item);
   return entry;
@@ -137,10 +137,10 @@ void CacheAccess::flush_items(ClientExpiry delay) {
 
 CacheAccess::Lookup CacheAccess::search_buckets(const Operation& operation, bool is_locked, Item& item) {
   Lookup result;
-  for (Candidates candidates = store_.index.find_candidates(operation.hash); candidates.find_next();) {
+  for (Candidates candidates = store_.get_index().find_candidates(operation.hash); candidates.find_next();) {
     Lookup lookup{.slot = &candidates.get_slot(), .entry = candidates.get_entry()};
-    if (const char* segment = store_.log.get_address(lookup.entry.segment)) {
-      const Record record(segment + store_.geometry.get_offset(lookup.entry));
+    if (const char* segment = store_.get_log().get_address(lookup.entry.segment)) {
+      const Record record(segment + store_.get_geometry().get_offset(lookup.entry));
       if (record.get_key() != operation.key) continue;
       record.decode_item(item);
       lookup.state = Lookup::State::kFound;
@@ -164,9 +164,9 @@ CacheAccess::Lookup CacheAccess::search_buckets(const Operation& operation, bool
 
 // True if no entry has the key's tag, and no writer can have moved one past the search.
 bool CacheAccess::is_certain_miss(const Operation& operation) const {
-  const ShardLock& lock = store_.index.get_lock(operation.hash);
+  const ShardLock& lock = store_.get_index().get_lock(operation.hash);
   const uint32_t version = lock.get_version();
-  return version % 2 == 0 && !store_.index.find_candidates(operation.hash).find_next() &&
+  return version % 2 == 0 && !store_.get_index().find_candidates(operation.hash).find_next() &&
          lock.get_version() == version;
 }
 
@@ -176,7 +176,7 @@ inline CacheAccess::Lookup CacheAccess::find_item_unlocked(const Operation& oper
                                              : lookup.state != Lookup::State::kNeedsLock) {
     return lookup;
   }
-  const std::scoped_lock guard(store_.index.get_lock(operation.hash));
+  const std::scoped_lock guard(store_.get_index().get_lock(operation.hash));
   return find_item(operation, /*is_locked=*/true, item);
 }
 
@@ -186,8 +186,8 @@ inline CacheAccess::Lookup CacheAccess::find_item_unlocked(const Operation& oper
                                                              const Item* item, IndexEntry entry,
                                                              bool is_overwrite) {
   const bool is_curve_sample =
-      store_.estimator.is_sampled(operation.hash) ||
-      (item != nullptr && store_.estimator.is_sampled_by_size(operation.hash, item->get_value_bytes()));
+      store_.get_estimator().is_sampled(operation.hash) ||
+      (item != nullptr && store_.get_estimator().is_sampled_by_size(operation.hash, item->get_value_bytes()));
   const bool concerns_policy = item == nullptr || !entry.is_empty();
   if (!is_curve_sample && !concerns_policy) return;
   const uint32_t item_bytes =
@@ -195,7 +195,7 @@ inline CacheAccess::Lookup CacheAccess::find_item_unlocked(const Operation& oper
   const UnixSeconds expiry = item != nullptr ? item->expiry : 0;
   if (is_curve_sample) {
     const bool follows_miss =
-        kind == KeyEvent::Kind::kStore && !is_overwrite && store_.recent_misses.has_key(operation.hash);
+        kind == KeyEvent::Kind::kStore && !is_overwrite && store_.get_recent_misses().has_key(operation.hash);
     thread_.key_events.push_back({.hash = operation.hash,
                                   .item_bytes = item_bytes,
                                   .expiry = expiry,
@@ -208,7 +208,7 @@ inline CacheAccess::Lookup CacheAccess::find_item_unlocked(const Operation& oper
                                     .expiry = expiry,
                                     .kind = static_cast<eviction::AccessEvent::Kind>(kind),
                                     .item_class = static_cast<eviction::ItemClass>(entry.item_class)};
-  if (concerns_policy && store_.policy.is_sampled(event)) thread_.access_events.push_back(event);
+  if (concerns_policy && store_.get_policy().is_sampled(event)) thread_.access_events.push_back(event);
 }
 
 // Only the first hit in an epoch writes to the index.
@@ -218,11 +218,11 @@ inline CacheAccess::Lookup CacheAccess::find_item_unlocked(const Operation& oper
   const bool has_changed = entry != lookup.entry;
   if (has_changed) lookup.slot->try_update_entry(lookup.entry, entry);
   record_event(operation, KeyEvent::Kind::kHit, &item, has_changed ? entry : IndexEntry{});
-  store_.access_times.record_read(operation.hash, unix_now_);
+  store_.get_access_times().record_read(operation.hash, unix_now_);
 }
 
 inline void CacheAccess::record_miss(const Operation& operation) {
-  store_.recent_misses.add_key(operation.hash);
+  store_.get_recent_misses().add_key(operation.hash);
   record_event(operation, KeyEvent::Kind::kMiss, nullptr, {});
 }
 
@@ -230,7 +230,7 @@ inline void CacheAccess::record_miss(const Operation& operation) {
 void CacheAccess::record_update(const Operation& operation, const Lookup& lookup, const Decision& decision) {
   if (!lookup.is_found()) {
     const bool repeats_miss =
-        operation.opcode == Opcode::kAdd && store_.recent_misses.has_key(operation.hash);
+        operation.opcode == Opcode::kAdd && store_.get_recent_misses().has_key(operation.hash);
     if (!repeats_miss) record_event(operation, KeyEvent::Kind::kMiss, nullptr, {});
   } else if (decision.action != Decision::Action::kWrite) {
     const IndexEntry entry = apply_update(lookup.entry);
@@ -263,9 +263,9 @@ void CacheAccess::record_write(const Operation& operation, const Lookup& lookup,
 [[gnu::always_inline]] inline void CacheAccess::count_miss_cause(const Operation& operation,
                                                                  Cause known_cause) {
   if (known_cause != Cause::kUnknown) return thread_.add_count(get_miss_counter(known_cause));
-  const RemovalSample& removals = store_.removals;
+  const RemovalSample& removals = store_.get_removals();
   if (removals.is_sampled(operation.hash)) [[unlikely]] {
-    thread_.miss_attributor.add_sample(removals.find_cause(store_.index.get_key_id(operation.hash)),
+    thread_.miss_attributor.add_sample(removals.find_cause(store_.get_index().get_key_id(operation.hash)),
                                        removals.get_weight());
   }
   thread_.add_count(get_miss_counter(thread_.miss_attributor.attribute_miss()));
@@ -299,8 +299,8 @@ void CacheAccess::record_write(const Operation& operation, const Lookup& lookup,
 inline void CacheAccess::decide_command(const Operation& operation, const Lookup& lookup,
                                         Decision& decision) {
   if (lookup.state == Lookup::State::kUnavailable) return decide_without_item(operation, decision);
-  decide_action(operation, lookup.is_found(), unix_now_,
-                store_.max_value_bytes.load(std::memory_order_relaxed), number_buffer_, decision);
+  decide_action(operation, lookup.is_found(), unix_now_, store_.get_max_value_bytes(), number_buffer_,
+                decision);
 }
 
 bool CacheAccess::would_miss(const Operation& operation) {
@@ -317,7 +317,7 @@ TimePoint CacheAccess::find_write_time(const Operation& operation) {
   const Lookup lookup =
       find_item_unlocked({.opcode = Opcode::kGet, .key = operation.key, .hash = operation.hash}, item);
   if (!lookup.is_found()) return TimePoint::min();
-  return store_.access_times.get_write_time(item.cas, now_).value_or(TimePoint::min());
+  return store_.get_access_times().get_write_time(item.cas, now_).value_or(TimePoint::min());
 }
 
 [[gnu::noinline]] void CacheAccess::execute_command(const Operation& operation, OperationResult& result) {
@@ -334,7 +334,7 @@ TimePoint CacheAccess::find_write_time(const Operation& operation) {
   }
   for (bool may_evict_entry = false;;) {
     result.status = Status::kNeedsRemoteRead;
-    std::unique_lock guard(store_.index.get_lock(operation.hash));
+    std::unique_lock guard(store_.get_index().get_lock(operation.hash));
     Lookup lookup = find_item(operation, /*is_locked=*/true, result.item);
     if (needs_copy_lock(operation, lookup)) {  // Before any remote read, which a waiter could not use.
       guard.unlock();
@@ -372,7 +372,8 @@ TimePoint CacheAccess::find_write_time(const Operation& operation) {
       remove_entries(operation, lookup, Cause::kLenderLost);
     }
     guard.unlock();
-    if (replaced_count_ == replaced_entries_.size()) account_replaced_entries();
+    if (thread_.replaced_entries.size() == thread_.replaced_entries.capacity())
+      store_.account_replaced_entries(thread_);
     if (write_status == WriteStatus::kDone) return finish_command(operation, lookup, decision);
     if (const Status status = prepare_retry(write, write_status); status != Status::kOk) {
       result = {.status = status};
@@ -400,10 +401,10 @@ void CacheAccess::finish_command(const Operation& operation, const Lookup& looku
   const OperationOptions* options = operation.options;
   if (options != nullptr && options->reports_idle_time && lookup.is_found()) {
     result.idle_seconds =
-        store_.access_times.get_idle_seconds(operation.hash, result.item.cas, now_, unix_now_);
+        store_.get_access_times().get_idle_seconds(operation.hash, result.item.cas, now_, unix_now_);
   }
   if (options != nullptr && options->new_cas && is_write)
-    store_.access_times.record_write(operation.hash, now_, unix_now_);
+    store_.get_access_times().record_write(operation.hash, now_, unix_now_);
 
   if ((opcode == Opcode::kGet || opcode == Opcode::kTouch) &&
       (options == nullptr || !options->skips_access_update)) {

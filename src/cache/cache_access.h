@@ -262,8 +262,6 @@ class CacheAccess {
   Status prepare_retry(Write& write, WriteStatus status);
   // Removes the key, and returns kOutOfMemory.
   Status fail_write(const Operation& operation);
-  // Must precede the end of the read section.
-  void account_replaced_entries();
 
   Cache& cache_;
   ItemStore& store_;
@@ -282,10 +280,6 @@ class CacheAccess {
   LargeFrame large_frame_;
   uint64_t first_live_sequence_ = 0;  // Of the log, before the current operation's value was compressed.
   IndexEntry written_entry_{};        // By the current operation.
-  // Overwritten entries whose records are not yet counted as garbage. That takes a cache line from the worker
-  // that wrote the record, which a hot key's lock should not wait for.
-  std::array<IndexEntry, 32> replaced_entries_;
-  size_t replaced_count_ = 0;
 };
 
 }  // namespace memtide

@@ -48,7 +48,7 @@ void CacheAccess::examine_chain(const Operation& operation, Lookup& lookup, Item
   const bool is_streamed = streams_chain(operation, chain);
   const Chunk* next_chunk = is_streamed ? chain.find_chunk(state_.count_copied_source_bytes(chain)) : nullptr;
   for (const Chunk& chunk : chain.chunks) {
-    const Segment* segment = store_.log.find_live_segment(chunk.get_segment());
+    const Segment* segment = store_.get_log().find_live_segment(chunk.get_segment());
     if (segment != nullptr && segment->state != SegmentState::kRemote) continue;
     if (segment == nullptr || !segment->remote_page.lender->holds_pages(now_)) {
       lookup.state = Lookup::State::kUnreadable;
@@ -79,7 +79,7 @@ std::string_view CacheAccess::find_piece(const Chain& chain, const Chunk& chunk,
 
 CacheAccess::ValuePieces CacheAccess::read_value(Chain& chain, uint32_t offset,
                                                  std::span<std::string_view> pieces) {
-  std::unique_lock guard(store_.index.get_lock(chain.hash));
+  std::unique_lock guard(store_.get_index().get_lock(chain.hash));
   chain.read_time = unix_now_;
   size_t count = 0;
   Lookup lookup{.state = Lookup::State::kUnreadable};
@@ -87,7 +87,7 @@ CacheAccess::ValuePieces CacheAccess::read_value(Chain& chain, uint32_t offset,
     if (count == pieces.size()) break;
     const std::string_view piece = find_piece(chain, chunk, offset);
     if (piece.empty()) {
-      const Segment* segment = store_.log.find_remote_segment(chunk.get_segment());
+      const Segment* segment = store_.get_log().find_remote_segment(chunk.get_segment());
       if (count == 0 && segment != nullptr) {
         examine_unread_part(*segment, remote_items_.find_chunk(chain, chunk), /*is_required=*/true, lookup);
       }
@@ -106,18 +106,17 @@ CacheAccess::ValuePieces CacheAccess::read_value(Chain& chain, uint32_t offset,
 }
 
 bool CacheAccess::start_partial_value(PartialValue& partial_value, const Operation& operation) {
-  partial_value.chain_ = store_.chains.create_chain(operation.key, operation.hash);
+  partial_value.chain_ = store_.create_chain(operation.key, operation.hash);
   if (!partial_value.chain_) return false;
-  store_.unindexed_chain_ids.add_id(partial_value.chain_->id);
-  const std::scoped_lock guard(store_.index.get_lock(operation.hash));
+  const std::scoped_lock guard(store_.get_index().get_lock(operation.hash));
   partial_value.chain_->update_bytes =
       is_concatenation(operation) || operation.opcode == Opcode::kReplace ? partial_value.total_bytes_ : 0;
-  Candidates candidates = store_.index.find_candidates(operation.hash);
+  Candidates candidates = store_.get_index().find_candidates(operation.hash);
   const IndexEntry entry =
       classify_write(operation, candidates.find_next() ? candidates.get_entry() : IndexEntry{});
   // With an early deadline, the cleaner would meet the first chunks of such a value before its last is
   // written.
-  const uint64_t tenant_bytes = uint64_t{store_.options.size_pages} * store_.geometry.page_bytes;
+  const uint64_t tenant_bytes = uint64_t{store_.get_options().size_pages} * store_.get_geometry().page_bytes;
   if (partial_value.total_bytes_ > tenant_bytes / eviction::kEpochsPerTurnover) return true;
   partial_value.lifetime_offset_ = static_cast<int>(
       store_.get_deadline(time_, entry, kRecordKeyOffset + operation.key.size() + partial_value.total_bytes_,
@@ -143,9 +142,9 @@ std::optional<size_t> CacheAccess::append_value(PartialValue& partial_value, con
   size_t written_bytes = 0;
   while (written_bytes < byte_count) {
     const uint32_t max_bytes =
-        std::min<size_t>(kChunkHeaderBytes + byte_count - written_bytes, store_.geometry.segment_bytes);
-    const uint32_t min_bytes = std::min(max_bytes, store_.geometry.min_chunk_bytes);
-    const Reservation space = store_.log.try_reserve(placement, min_bytes, max_bytes);
+        std::min<size_t>(kChunkHeaderBytes + byte_count - written_bytes, store_.get_geometry().segment_bytes);
+    const uint32_t min_bytes = std::min(max_bytes, store_.get_geometry().min_chunk_bytes);
+    const Reservation space = store_.get_log().try_reserve(placement, min_bytes, max_bytes);
     if (!space) {
       const WriterKind kind = classify_writer(operation);
       if (wait_queue.try_open_segment(placement, min_bytes, kind, start)) continue;
@@ -161,7 +160,7 @@ std::optional<size_t> CacheAccess::append_value(PartialValue& partial_value, con
     const bool is_filled =
         fill({Record::encode_chunk(space.address, chain.id, chunk.value_offset, chunk.value_bytes),
               chunk.value_bytes});
-    const std::scoped_lock guard(store_.index.get_lock(chain.hash));
+    const std::scoped_lock guard(store_.get_index().get_lock(chain.hash));
     if (is_filled && !chain.is_evicted) {
       chain.chunks.push_back(chunk);
     } else {
@@ -226,14 +225,15 @@ CacheAccess::WriteStatus CacheAccess::write_chain(Write& write, IndexSlot& slot,
   chain.is_stale = item.is_stale;
   chain.has_recache_winner = item.has_recache_winner;
   intrusive_ptr_add_ref(&chain);  // The entry's.
-  commit_entry(write, slot, entry.move_to(store_.geometry.make_chain_entry(chain.id)));
+  commit_entry(write, slot, entry.move_to(store_.get_geometry().make_chain_entry(chain.id)));
   return WriteStatus::kDone;
 }
 
 void CacheAccess::set_expiry(Chain& chain, UnixSeconds expiry) const {
   chain.expiry = expiry;
   if (expiry == 0) return;
-  for (const Chunk& chunk : chain.chunks) store_.log.get_segment(chunk.segment).schedule_expiry_scan(expiry);
+  for (const Chunk& chunk : chain.chunks)
+    store_.get_log().get_segment(chunk.segment).schedule_expiry_scan(expiry);
 }
 
 // The lookup has examined the item's part.
@@ -250,7 +250,7 @@ CacheAccess::WriteStatus CacheAccess::examine_copy(Write& write) {
   const Chunk& chunk = *partial_value->find_chunk(offset);
   if (!find_piece(*partial_value, chunk, offset).empty()) return WriteStatus::kNeedsCopy;
   Lookup lookup;
-  const Segment* segment = store_.log.find_remote_segment(chunk.get_segment());
+  const Segment* segment = store_.get_log().find_remote_segment(chunk.get_segment());
   if (segment != nullptr)
     examine_unread_part(*segment, remote_items_.find_chunk(*partial_value, chunk), /*is_required=*/true,
                         lookup);
@@ -264,7 +264,7 @@ CacheAccess::WriteStatus CacheAccess::finish_lost_partial_value(Write& write) {
   Decision& decision = write.decision;
   const Chain* partial_value = operation.get_value().chain;
   const auto is_flushed = [&](const Chunk& chunk) {
-    return chunk.sequence < store_.log.get_first_live_sequence();
+    return chunk.sequence < store_.get_log().get_first_live_sequence();
   };
   if (!needs_current_item(operation) && partial_value != nullptr &&
       std::ranges::any_of(partial_value->chunks, is_flushed)) {
@@ -328,7 +328,7 @@ Status CacheAccess::copy_part(const Operation& operation, const ValueView& part,
     const uint32_t offset = partial_value.get_written_bytes() - part_offset;
     std::string_view piece = part.chain == nullptr ? part.bytes.substr(offset) : std::string_view();
     if (part.chain != nullptr) {
-      const std::scoped_lock guard(store_.index.get_lock(operation.hash));
+      const std::scoped_lock guard(store_.get_index().get_lock(operation.hash));
       if (!part.chain->is_evicted) piece = find_piece(*part.chain, *part.chain->find_chunk(offset), offset);
       if (piece.empty()) return Status::kNotFound;
     }

@@ -18,15 +18,14 @@ char* CacheAccess::allocate_buffer(size_t byte_count) {
 // can be freed meanwhile.
 void CacheAccess::execute_store(const Operation& operation, OperationResult& result) {
   const ValueView value = operation.get_value();
-  ValueCompressor& compressor = store_.compressor;
-  first_live_sequence_ = store_.log.get_first_live_sequence();
-  if (value.size() > store_.max_value_bytes.load(std::memory_order_relaxed) ||
-      !compressor.start_attempt(worker_index_, value.size())) {
+  ValueCompressor& compressor = store_.get_compressor();
+  first_live_sequence_ = store_.get_log().get_first_live_sequence();
+  if (value.size() > store_.get_max_value_bytes() || !compressor.start_attempt(worker_index_, value.size())) {
     return execute_command(operation, result);
   }
   const char* plain_bytes = value.bytes.data();
   if (value.chain != nullptr) {
-    const std::scoped_lock guard(store_.index.get_lock(operation.hash));
+    const std::scoped_lock guard(store_.get_index().get_lock(operation.hash));
     plain_bytes = copy_chain(*value.chain);
   }
   const std::optional<std::string_view> stored =
@@ -44,7 +43,8 @@ void CacheAccess::execute_store(const Operation& operation, OperationResult& res
 }
 
 bool CacheAccess::has_flushed_dictionary(const Operation& operation) const {
-  return operation.get_value().is_compressed && store_.log.get_first_live_sequence() != first_live_sequence_;
+  return operation.get_value().is_compressed &&
+         store_.get_log().get_first_live_sequence() != first_live_sequence_;
 }
 
 const char* CacheAccess::copy_chain(const Chain& chain) {
@@ -66,7 +66,7 @@ bool CacheAccess::decompress_item(const char* chain_copy, Item& item) {
   const ValueView stored = item.get_value();
   item.set_value({});
   char* value = frame ? allocate_buffer(frame->plain_bytes) : nullptr;
-  if (value == nullptr || !store_.compressor.decompress_value(*frame, value)) {
+  if (value == nullptr || !store_.get_compressor().decompress_value(*frame, value)) {
     thread_.add_count(Counter::kChecksumFailures);
     return false;
   }

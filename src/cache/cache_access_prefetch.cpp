@@ -24,7 +24,7 @@ void CacheAccess::prepare_operations(std::span<Operation> operations) {
 // TLB holds up retirement, so records are prefetched from a short loop without branches. A longer burst than
 // kRecordsPerBurst is slower. See journal/data-path-tuning.md.
 [[gnu::flatten]] void CacheAccess::prefetch_group(std::span<Operation> operations) {
-  Index& index = store_.index;
+  Index& index = store_.get_index();
   // NOLINTBEGIN(*-member-init): set before use.
   std::array<BucketPair, kPrefetchGroupSize> buckets;
   std::array<RecordRange, kRecordsPerBurst> records;
@@ -67,7 +67,7 @@ void CacheAccess::prepare_operations(std::span<Operation> operations) {
 [[gnu::always_inline]] inline CacheAccess::RecordRange CacheAccess::locate_record(Operation& operation,
                                                                                   Candidates candidates) {
   if (!candidates.find_next()) {
-    __builtin_prefetch(&store_.index.get_lock(operation.hash));  // Its version confirms the miss.
+    __builtin_prefetch(&store_.get_index().get_lock(operation.hash));  // Its version confirms the miss.
     return {};
   }
   const IndexEntry entry = candidates.get_entry();
@@ -77,14 +77,15 @@ void CacheAccess::prepare_operations(std::span<Operation> operations) {
     return {};
   }
   const bool is_get = operation.opcode == Opcode::kGet;
-  const char* segment = store_.log.get_address(entry.segment);
+  const char* segment = store_.get_log().get_address(entry.segment);
   const uint32_t size_bound =
       is_get || segment == nullptr || needs_current_item(operation) ? entry.get_size_bound() : 0;
   operation.read_size_bound = size_bound;
-  if (segment == nullptr || !is_get) __builtin_prefetch(&store_.log.get_segment(entry.segment));
+  if (segment == nullptr || !is_get) __builtin_prefetch(&store_.get_log().get_segment(entry.segment));
   if (segment == nullptr) return {};
   operation.likely_slot = &candidates.get_slot();
-  return {segment + store_.geometry.get_offset(entry), std::max<uint32_t>(size_bound, kCacheLineBytes) - 1};
+  return {segment + store_.get_geometry().get_offset(entry),
+          std::max<uint32_t>(size_bound, kCacheLineBytes) - 1};
 }
 
 }  // namespace memtide

@@ -35,16 +35,19 @@ void CacheAccess::start_remote_reads(std::span<const Operation> operations, size
     if (!reads_remote_record(operation)) continue;
     const bool is_required = waits_for_unavailable_item(operation);
     remote_items_.set_required(is_required);
-    for (Candidates candidates = store_.index.find_candidates(operation.hash); candidates.find_next();) {
+    for (Candidates candidates = store_.get_index().find_candidates(operation.hash);
+         candidates.find_next();) {
       const IndexEntry entry = candidates.get_entry();
       if (!entry.is_chain()) {
-        if (store_.log.get_address(entry.segment) != nullptr) continue;
-        const Segment& segment = store_.log.get_segment(entry.segment);
-        if (can_read(&segment, is_required)) remote_items_.add_record_read(store_.geometry, segment, entry);
+        if (store_.get_log().get_address(entry.segment) != nullptr) continue;
+        const Segment& segment = store_.get_log().get_segment(entry.segment);
+        if (can_read(&segment, is_required))
+          remote_items_.add_record_read(store_.get_geometry(), segment, entry);
       } else if (needs_current_value(operation)) {
-        const std::scoped_lock guard(store_.index.get_lock(operation.hash));
+        const std::scoped_lock guard(store_.get_index().get_lock(operation.hash));
         Chain& chain = store_.get_chain(entry);
-        if (store_.index.find_slot(operation.hash, entry) == nullptr || chain.key != operation.key) continue;
+        if (store_.get_index().find_slot(operation.hash, entry) == nullptr || chain.key != operation.key)
+          continue;
         const bool is_streamed = streams_chain(operation, chain);
         add_chunk_reads(
             chain, is_streamed && is_first ? state_.count_copied_source_bytes(chain) : 0,
@@ -60,7 +63,7 @@ void CacheAccess::start_remote_reads(std::span<const Operation> operations, size
 void CacheAccess::add_partial_value_reads(const Operation& operation) {
   Chain* partial_value = operation.get_value().chain;
   if (partial_value == nullptr) return;
-  const std::scoped_lock guard(store_.index.get_lock(operation.hash));
+  const std::scoped_lock guard(store_.get_index().get_lock(operation.hash));
   if (!is_concatenation(operation) && !store_.is_lost(*partial_value)) return;
   remote_items_.set_required(true);
   add_chunk_reads(*partial_value, state_.count_copied_operand_bytes(),
@@ -72,7 +75,7 @@ void CacheAccess::start_value_read(Chain& chain, uint32_t offset, size_t max_byt
   remote_items_.start_round(nullptr, now_);
   remote_items_.set_required(true);  // The reply has begun.
   {
-    const std::scoped_lock guard(store_.index.get_lock(chain.hash));
+    const std::scoped_lock guard(store_.get_index().get_lock(chain.hash));
     add_chunk_reads(chain, offset, max_bytes, /*is_required=*/true);
   }
   reader.start_reads(remote_items_.allocate_destinations(), std::move(on_complete));
@@ -90,17 +93,17 @@ bool CacheAccess::can_read(const Segment* segment, bool is_required) const {
 void CacheAccess::add_chunk_reads(Chain& chain, uint32_t offset, size_t max_bytes, bool is_required) {
   const bool has_kept_chunks = remote_items_.has_kept_chunks();
   for (const Chunk& chunk : std::span(chain.find_chunk(offset), chain.chunks.end())) {
-    const Segment* segment = store_.log.find_remote_segment(chunk.get_segment());
+    const Segment* segment = store_.get_log().find_remote_segment(chunk.get_segment());
     if (!can_read(segment, is_required)) continue;
     if (has_kept_chunks && !remote_items_.find_value(chain, chunk.value_offset).empty()) continue;
-    remote_items_.add_chunk_read(store_.geometry, *segment, chain, chunk);
+    remote_items_.add_chunk_read(store_.get_geometry(), *segment, chain, chunk);
     if (remote_items_.get_round_bytes() >= max_bytes) break;
   }
 }
 
 void CacheAccess::examine_remote_record(const Operation& operation, Lookup& lookup, Item& item) {
-  const Segment& segment = store_.log.get_segment(lookup.entry.segment);
-  if (segment.state != SegmentState::kRemote || !store_.log.is_live(segment)) {
+  const Segment& segment = store_.get_log().get_segment(lookup.entry.segment);
+  if (segment.state != SegmentState::kRemote || !store_.get_log().is_live(segment)) {
     lookup.loss_cause = store_.find_loss_cause(lookup.entry);
     return;
   }
@@ -108,11 +111,12 @@ void CacheAccess::examine_remote_record(const Operation& operation, Lookup& look
   lookup.state = Lookup::State::kUnreadable;
   if (!reads_remote_record(operation)) return;
   Record record;
-  const uint32_t offset = store_.geometry.get_offset(lookup.entry);
+  const uint32_t offset = store_.get_geometry().get_offset(lookup.entry);
   const Outcome outcome = remote_items_.find_record(thread_.sealer, segment, offset, record);
   const std::optional<DeferredUpdate> update =
-      store_.deferred_updates.find_update(segment, offset, operation.key);
-  if (!store_.log.is_live(segment)) {  // The record has just moved, and its update may have been discarded.
+      store_.get_deferred_updates().find_update(segment, offset, operation.key);
+  if (!store_.get_log().is_live(
+          segment)) {  // The record has just moved, and its update may have been discarded.
     lookup.state = Lookup::State::kNeedsRead;
   } else if (outcome == Outcome::kVerified) {
     lookup.state = record.get_key() == operation.key ? Lookup::State::kFound : Lookup::State::kAbsent;
@@ -175,11 +179,12 @@ bool CacheAccess::try_defer_update(const Operation& operation, const Lookup& loo
   }
   if (update->cas == 0) update->cas = take_cas_token(operation.hash);
   // Any of the unread records may be the key's.
-  for (Candidates candidates = store_.index.find_candidates(operation.hash); candidates.find_next();) {
+  for (Candidates candidates = store_.get_index().find_candidates(operation.hash); candidates.find_next();) {
     const IndexEntry entry = candidates.get_entry();
-    if (entry.is_chain() || store_.log.get_address(entry.segment) != nullptr) continue;
-    if (!store_.deferred_updates.try_add_update(store_.log.get_segment(entry.segment),
-                                                store_.geometry.get_offset(entry), operation.key, *update))
+    if (entry.is_chain() || store_.get_log().get_address(entry.segment) != nullptr) continue;
+    if (!store_.get_deferred_updates().try_add_update(store_.get_log().get_segment(entry.segment),
+                                                      store_.get_geometry().get_offset(entry), operation.key,
+                                                      *update))
       return false;
   }
   return true;
@@ -190,7 +195,7 @@ void CacheAccess::promote_item(const Operation& operation, const Lookup& lookup,
   if (item_count_ == 0) item_count_ = store_.get_entry_count();
   if (!thread_.promotion_filter.record_hit(operation.hash, item_count_)) return;
   for (WriteStatus status = WriteStatus::kRepeat; status != WriteStatus::kDone;) {
-    std::unique_lock guard(store_.index.get_lock(operation.hash));
+    std::unique_lock guard(store_.get_index().get_lock(operation.hash));
     OperationResult result;
     const Lookup locked = search_buckets(operation, /*is_locked=*/true, result.item);
     if (!locked.is_found() || !locked.entry.has_address_of(lookup.entry) || result.item.chain != item.chain)
@@ -199,7 +204,7 @@ void CacheAccess::promote_item(const Operation& operation, const Lookup& lookup,
     Write write{.operation = operation, .lookup = locked, .decision = decision, .is_promotion = true};
     status = write_item(write);
     guard.unlock();
-    account_replaced_entries();
+    store_.account_replaced_entries(thread_);
     if (prepare_retry(write, status) != Status::kOk) return;
   }
   thread_.add_count(Counter::kPromotedItems);

@@ -26,7 +26,8 @@ CacheAccess::WriteStatus CacheAccess::write_item(Write& write) {
   const Item& item = write.decision.result.item;
   const ValueView& suffix = write.decision.value_suffix;
   const size_t record_bytes = Record::get_encoded_size(item, item.get_value_bytes() + suffix.size());
-  if (record_bytes > store_.geometry.max_record_bytes || item.chain != nullptr || suffix.chain != nullptr) {
+  if (record_bytes > store_.get_geometry().max_record_bytes || item.chain != nullptr ||
+      suffix.chain != nullptr) {
     return write_chain(write, *slot, entry);
   }
   write.record_bytes = record_bytes;
@@ -36,9 +37,9 @@ CacheAccess::WriteStatus CacheAccess::write_item(Write& write) {
 // Returns a slot for a key that has none. If it is not empty, commit_entry replaces another key's entry.
 IndexSlot* CacheAccess::find_slot(const Write& write) {
   const uint64_t hash = write.operation.hash;
-  if (IndexSlot* slot = store_.index.find_empty_slot(hash)) return slot;
+  if (IndexSlot* slot = store_.get_index().find_empty_slot(hash)) return slot;
   // A sweep takes time in proportion to the index, so the write does not wait for it.
-  IndexSlot& slot = store_.index.find_lowest_slot(hash, [&](IndexEntry entry) {
+  IndexSlot& slot = store_.get_index().find_lowest_slot(hash, [&](IndexEntry entry) {
     return entry.has_address_of(write.lookup.entry) || store_.is_lost(entry) ? INT64_MIN
                                                                              : time_.get_last_access(entry);
   });
@@ -50,8 +51,8 @@ IndexSlot* CacheAccess::find_slot(const Write& write) {
 IndexEntry CacheAccess::classify_write(const Operation& operation, IndexEntry replaced_entry) const {
   eviction::WriteHistory history;
   if (replaced_entry.is_empty()) {
-    history.was_evicted = store_.index.has_ghost(operation.hash);
-    history.follows_miss = store_.recent_misses.has_key(operation.hash);
+    history.was_evicted = store_.get_index().has_ghost(operation.hash);
+    history.follows_miss = store_.get_recent_misses().has_key(operation.hash);
   } else {
     history.replaced_class = static_cast<eviction::ItemClass>(replaced_entry.item_class);
   }
@@ -69,7 +70,7 @@ CacheAccess::WriteStatus CacheAccess::write_record(Write& write, IndexSlot& slot
   const uint32_t record_bytes = write.record_bytes;
   write.placement =
       time_.place_write(store_.get_deadline(time_, entry, record_bytes, operation.hash), worker_index_);
-  const Reservation space = store_.log.try_reserve(write.placement, record_bytes, record_bytes);
+  const Reservation space = store_.get_log().try_reserve(write.placement, record_bytes, record_bytes);
   if (!space) return WriteStatus::kNeedsSegment;
   assign_cas_token(write);
   Item& item = write.decision.result.item;
@@ -93,7 +94,7 @@ CacheAccess::WriteStatus CacheAccess::write_record(Write& write, IndexSlot& slot
       ItemStore::account_garbage(*space.segment, record_bytes, thread_);
       return WriteStatus::kNeedsWait;
     }
-    store_.log.add_compressed_value(*space.segment, summarize_frame(item.value));
+    store_.get_log().add_compressed_value(*space.segment, summarize_frame(item.value));
   }
   commit_entry(write, slot,
                entry.move_to(IndexEntry::make_for_record(space.segment->id, space.offset, record_bytes)));
@@ -101,7 +102,8 @@ CacheAccess::WriteStatus CacheAccess::write_record(Write& write, IndexSlot& slot
 }
 
 uint64_t CacheAccess::take_cas_token(uint64_t hash) {
-  return store_.index.get_lock(hash).take_cas_token(store_.access_times.make_cas_token(worker_index_, now_));
+  return store_.get_index().get_lock(hash).take_cas_token(
+      store_.get_access_times().make_cas_token(worker_index_, now_));
 }
 
 void CacheAccess::assign_cas_token(const Write& write) {
@@ -110,19 +112,15 @@ void CacheAccess::assign_cas_token(const Write& write) {
 
 void CacheAccess::commit_entry(const Write& write, IndexSlot& slot, IndexEntry entry) {
   if (write.lookup.slot == nullptr) remove_entries(write.operation, write.lookup, Cause::kReplaced);
-  if (const IndexEntry replaced = slot.load_entry(); !replaced.is_empty()) {
-    const uint64_t hash = write.operation.hash;
-    if (&slot != write.lookup.slot) {
-      store_.count_eviction(replaced, store_.index.get_key_id(store_.index.get_shard(hash), slot), thread_);
-    } else if (!write.is_promotion && !write.decision.is_in_place) {
-      const Cause cause = write.lookup.get_cause();
-      store_.count_removal(replaced, cause == Cause::kUnknown ? Cause::kReplaced : cause,
-                           store_.index.get_key_id(hash), thread_);
-    }
-    replaced_entries_[replaced_count_++] = replaced;
+  const uint64_t hash = write.operation.hash;
+  if (&slot != write.lookup.slot) {
+    store_.insert_entry(slot, hash, entry, thread_);
+  } else if (write.is_promotion || write.decision.is_in_place) {
+    store_.replace_entry(slot, hash, entry, std::nullopt, thread_);
+  } else {
+    const Cause cause = write.lookup.get_cause();
+    store_.replace_entry(slot, hash, entry, cause == Cause::kUnknown ? Cause::kReplaced : cause, thread_);
   }
-  slot.store_entry(store_.index.get_tag(write.operation.hash), entry);
-  thread_.entry_count.add(1);
   written_entry_ = entry;
 }
 
@@ -131,29 +129,26 @@ void CacheAccess::commit_entry(const Write& write, IndexSlot& slot, IndexEntry e
 void CacheAccess::remove_entries(const Operation& operation, const Lookup& lookup, Cause cause) {
   if (lookup.get_cause() != Cause::kUnknown) cause = lookup.get_cause();
   const auto remove_entry = [&](IndexSlot& slot) {
-    const IndexEntry entry = slot.load_entry();
-    const Cause loss_cause = store_.find_loss_cause(entry);
-    store_.count_removal(entry, loss_cause == Cause::kUnknown ? cause : loss_cause,
-                         store_.index.get_key_id(operation.hash), thread_);
-    slot.clear();
-    store_.account_removal(entry, thread_);
+    const Cause loss_cause = store_.find_loss_cause(slot.load_entry());
+    store_.remove_entry(slot, operation.hash, loss_cause == Cause::kUnknown ? cause : loss_cause, thread_);
   };
   if (lookup.slot != nullptr) {
     remove_entry(*lookup.slot);
   } else if (lookup.state != Lookup::State::kAbsent) {
-    for (Candidates candidates = store_.index.find_candidates(operation.hash); candidates.find_next();) {
+    for (Candidates candidates = store_.get_index().find_candidates(operation.hash);
+         candidates.find_next();) {
       const IndexEntry entry = candidates.get_entry();
-      if (!entry.is_chain() && store_.log.get_address(entry.segment) == nullptr)
+      if (!entry.is_chain() && store_.get_log().get_address(entry.segment) == nullptr)
         remove_entry(candidates.get_slot());
     }
   }
 }
 
 WriterKind CacheAccess::classify_writer(const Operation& operation) const {
-  if (operation.opcode <= Opcode::kAdd && store_.recent_misses.has_key(operation.hash))
+  if (operation.opcode <= Opcode::kAdd && store_.get_recent_misses().has_key(operation.hash))
     return WriterKind::kFill;
-  return state_.write_run_.is_load(store_.geometry.segment_bytes, now_) ? WriterKind::kLoader
-                                                                        : WriterKind::kOther;
+  return state_.write_run_.is_load(store_.get_geometry().segment_bytes, now_) ? WriterKind::kLoader
+                                                                              : WriterKind::kOther;
 }
 
 Status CacheAccess::prepare_retry(Write& write, WriteStatus status) {
@@ -191,20 +186,12 @@ Status CacheAccess::prepare_retry(Write& write, WriteStatus status) {
 }
 
 Status CacheAccess::fail_write(const Operation& operation) {
-  const std::scoped_lock guard(store_.index.get_lock(operation.hash));
+  const std::scoped_lock guard(store_.get_index().get_lock(operation.hash));
   Item item;
   remove_entries(operation, search_buckets(operation, /*is_locked=*/true, item), Cause::kDeleted);
   thread_.add_count(Counter::kStoreFailures);
   thread_.add_count(Counter::kOutOfMemoryStores);
   return Status::kOutOfMemory;
-}
-
-void CacheAccess::account_replaced_entries() {
-  const std::span entries(replaced_entries_.data(), std::exchange(replaced_count_, 0));
-  for (const IndexEntry entry : entries) {
-    if (!entry.is_chain()) prefetch_for_write(&store_.log.get_segment(entry.segment).dead_bytes);
-  }
-  for (const IndexEntry entry : entries) store_.account_removal(entry, thread_);
 }
 
 }  // namespace memtide

@@ -39,7 +39,7 @@ MUTATIONS = [
              ["cache_codec_test", "test_nonce_reuse.py"]),
     Mutation("compare-and-swap", "src/cache/space/segment_cleaner.cpp",
              "  // The source is checked after the copy has its space",
-             "  if (auto found = store_.index.find_candidates(pending.hash); !slot && found.find_next())"
+             "  if (auto found = store_.get_index().find_candidates(pending.hash); !slot && found.find_next())"
              " slot = &found.get_slot();  //",
              ["cache_test"]),
     Mutation("position check of a moved chunk", "src/cache/space/segment_cleaner.cpp",

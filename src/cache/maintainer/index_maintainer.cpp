@@ -35,7 +35,7 @@ void IndexMaintainer::add_dropped_segment(Segment& segment) {
 }
 
 MaintenanceStatus IndexMaintainer::run_step(const MaintenanceConditions& conditions, ThreadState& state) {
-  Index& index = store_.index;
+  Index& index = store_.get_index();
   const IndexGeometry& geometry = index.get_geometry();
   max_block_count_ = std::max(
       geometry.get_min_block_count(),
@@ -46,13 +46,13 @@ MaintenanceStatus IndexMaintainer::run_step(const MaintenanceConditions& conditi
               !(conditions.is_evicting && conditions.now - request_time_ > kMaxGrowthWait);
   is_idle_ = false;
   if (index.is_resizing()) return run_resize_step(conditions, state);
-  if (!store_.epochs.has_elapsed(grace_period_)) return MaintenanceStatus::kPolling;
+  if (!store_.get_epochs().has_elapsed(grace_period_)) return MaintenanceStatus::kPolling;
   if (!swept_segments_.empty()) {
     run_sweep_step(state);
   } else if (!dropped_segments_.empty()) {
     // A worker may still be publishing an entry for one of them.
     swept_segments_.swap(dropped_segments_);
-    grace_period_ = store_.epochs.start_grace_period();
+    grace_period_ = store_.get_epochs().start_grace_period();
   } else {
     has_flushed_entries_ = false;
     const uint32_t block_count = choose_block_count(conditions);
@@ -64,7 +64,7 @@ MaintenanceStatus IndexMaintainer::run_step(const MaintenanceConditions& conditi
 }
 
 uint32_t IndexMaintainer::count_pending_blocks() const {
-  const Index& index = store_.index;
+  const Index& index = store_.get_index();
   if (is_idle_) return 0;
   if (index.is_resizing()) return subtract_saturating(index.get_held_block_count(), index.get_block_count());
   const double entry_count = has_flushed_entries_ ? 0 : static_cast<double>(store_.get_entry_count());
@@ -75,7 +75,7 @@ uint32_t IndexMaintainer::count_pending_blocks() const {
 uint32_t IndexMaintainer::choose_block_count(const MaintenanceConditions& conditions) {
   const auto entry_count = static_cast<double>(store_.get_entry_count());
   const auto get_required_count = [&](double factor) {
-    return store_.index.get_geometry().get_required_block_count(entry_count * factor);
+    return store_.get_index().get_geometry().get_required_block_count(entry_count * factor);
   };
   // How many times the present items the tenant's pages hold once its free ones have filled.
   const double free_count = conditions.free_count;
@@ -89,8 +89,9 @@ uint32_t IndexMaintainer::choose_block_count(const MaintenanceConditions& condit
       !(lacks_lookahead && entry_count > base_entry_count_ * kMinEntryGrowth)) {
     return std::min(choose_smaller_count(conditions, entry_count, growth), max_block_count_);
   }
-  const bool follows_growth =
-      store_.clock.get_time().epoch - std::exchange(growth_epoch_, store_.clock.get_time().epoch) <= 1;
+  const bool follows_growth = store_.get_clock().get_time().epoch -
+                                  std::exchange(growth_epoch_, store_.get_clock().get_time().epoch) <=
+                              1;
   headroom_ = follows_growth && growth < kMaxLookahead ? std::min(1.0, 2 * headroom_) : kMinHeadroom;
   return std::min(std::max(increment_block_count(block_count_),
                            get_required_count(std::min(2.0, growth * (1 + headroom_)))),
@@ -99,10 +100,10 @@ uint32_t IndexMaintainer::choose_block_count(const MaintenanceConditions& condit
 
 uint32_t IndexMaintainer::choose_smaller_count(const MaintenanceConditions& conditions, double entry_count,
                                                double growth) const {
-  const IndexGeometry& geometry = store_.index.get_geometry();
+  const IndexGeometry& geometry = store_.get_index().get_geometry();
   const double expected_count = entry_count * std::min(growth, 4.0);
   double shrink_factor =
-      kShrinkFactor * (store_.clock.get_time().epoch - growth_epoch_ > 2 ? 1 : 1 + headroom_);
+      kShrinkFactor * (store_.get_clock().get_time().epoch - growth_epoch_ > 2 ? 1 : 1 + headroom_);
   if (conditions.is_releasing) shrink_factor = kReleaseShrinkFactor;
   if (geometry.get_required_block_count(expected_count * shrink_factor) >= block_count_) return block_count_;
   const uint32_t target = geometry.get_required_block_count(expected_count * (1 + kMinHeadroom));
@@ -112,63 +113,52 @@ uint32_t IndexMaintainer::choose_smaller_count(const MaintenanceConditions& cond
 }
 
 uint32_t IndexMaintainer::increment_block_count(uint32_t block_count) const {
-  const IndexGeometry& geometry = store_.index.get_geometry();
+  const IndexGeometry& geometry = store_.get_index().get_geometry();
   return geometry.count_blocks(geometry.count_buckets_per_shard(block_count) + 1);
 }
 
 MaintenanceStatus IndexMaintainer::run_resize_step(const MaintenanceConditions& conditions,
                                                    ThreadState& state) {
-  Index& index = store_.index;
-  const EvictionTime time = store_.clock.get_time();
+  Index& index = store_.get_index();
+  const EvictionTime time = store_.get_clock().get_time();
   const auto get_rank = [&](IndexEntry entry) {
     return store_.is_lost(entry) ? INT64_MIN : (2 * time.get_last_access(entry)) + entry.is_referenced;
   };
-  const auto drop_entry = [&](IndexEntry entry) {
-    store_.count_eviction(entry, /*key_id=*/0, state);
-    store_.account_removal(entry, state);
-  };
+  const auto drop_entry = [&](IndexEntry entry) { store_.account_dropped_entry(entry, state); };
   // A shrinking table returns the spare slot that it takes.
   uint32_t retained_count = Log::kSpareSlotCount - 1;
   if (count_pending_blocks() == 0) retained_count += 1 + (is_growth_requested_ ? 0 : conditions.margin_count);
   MaintenanceStatus result = MaintenanceStatus::kIdle;
   for (uint32_t count = index.get_shards_per_step(); count > 0 && index.is_resizing(); --count) {
     while (index.needs_block()) {
-      const std::optional<SlotIndex> block = store_.log.allocate_index_block(retained_count);
+      const std::optional<SlotIndex> block = store_.get_log().allocate_index_block(retained_count);
       if (!block) {
-        is_idle_ = store_.log.get_status().reclaiming_slot_count == 0;
+        is_idle_ = store_.get_log().get_status().reclaiming_slot_count == 0;
         return result;  // The cleaner restores the reserve.
       }
       index.add_block(*block);
       result = MaintenanceStatus::kWorking;
     }
     for (const SlotIndex block : index.migrate_shard(max_block_count_, get_rank, drop_entry)) {
-      store_.log.free_index_block(block);
+      store_.get_log().free_index_block(block);
     }
   }
   if (!index.is_resizing()) {
-    grace_period_ = store_.epochs.start_grace_period();
+    grace_period_ = store_.get_epochs().start_grace_period();
     is_growth_requested_ = false;  // Requests so far were about the old table.
   }
   return MaintenanceStatus::kWorking;
 }
 
 void IndexMaintainer::run_sweep_step(ThreadState& state) {
-  const uint32_t shard_count = store_.index.get_geometry().shard_count;
-  for (uint32_t count = store_.index.get_shards_per_step(); count > 0 && next_swept_shard_ < shard_count;
-       --count) {
-    const uint32_t shard = next_swept_shard_++;
-    store_.index.sweep_shard(shard, [&](IndexSlot& slot) {
-      const IndexEntry entry = slot.load_entry();
-      const Cause cause = store_.find_loss_cause(entry);
-      if (cause == Cause::kUnknown) return false;
-      store_.count_removal(entry, cause, store_.index.get_key_id(shard, slot), state);
-      store_.account_removal(entry, state);
-      return true;
-    });
+  const uint32_t shard_count = store_.get_index().get_geometry().shard_count;
+  for (uint32_t count = store_.get_index().get_shards_per_step();
+       count > 0 && next_swept_shard_ < shard_count; --count) {
+    store_.remove_lost_entries(next_swept_shard_++, state);
   }
   if (next_swept_shard_ < shard_count) return;
   next_swept_shard_ = 0;
-  for (Segment* segment : std::exchange(swept_segments_, {})) store_.log.free_segment(*segment);
+  for (Segment* segment : std::exchange(swept_segments_, {})) store_.get_log().free_segment(*segment);
 }
 
 }  // namespace memtide

@@ -15,7 +15,8 @@ class IndexMaintainer {
   // The index gets at most this share of the local slots.
   static constexpr uint32_t kSlotsPerIndexBlock = 2;
 
-  explicit IndexMaintainer(ItemStore& store) : store_(store), block_count_(store.index.get_block_count()) {}
+  explicit IndexMaintainer(ItemStore& store)
+      : store_(store), block_count_(store.get_index().get_block_count()) {}
 
   // The segment's id is freed after the next sweep.
   void add_dropped_segment(Segment& segment);

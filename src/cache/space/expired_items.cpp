@@ -5,10 +5,7 @@
 namespace memtide {
 
 void remove_lost_entry(ItemStore& store, IndexSlot& slot, uint64_t hash, Cause cause) {
-  const IndexEntry entry = slot.load_entry();
-  slot.clear();
-  store.count_removal(entry, cause, store.index.get_key_id(hash), store.get_maintenance_state());
-  store.account_removal(entry, store.get_maintenance_state());
+  store.remove_entry(slot, hash, cause, store.get_maintenance_state());
 }
 
 void remove_expired_entry(ItemStore& store, IndexSlot& slot, uint64_t hash) {
@@ -20,9 +17,11 @@ bool remove_expired_records(ItemStore& store, Segment& segment, UnixSeconds now)
   const size_t initial_count = records.size();
   for (; !records.empty() && has_expired(records.back().expiry, now); records.pop_back()) {
     const uint32_t offset = records.back().offset;
-    const uint64_t hash = store.hash_key(Record(store.log.get_slot_address(segment.slot) + offset).get_key());
-    const std::scoped_lock lock(store.index.get_lock(hash));
-    if (IndexSlot* slot = store.index.find_slot(hash, {.tagged_offset = offset, .segment = segment.id})) {
+    const uint64_t hash =
+        store.hash_key(Record(store.get_log().get_slot_address(segment.slot) + offset).get_key());
+    const std::scoped_lock lock(store.get_index().get_lock(hash));
+    if (IndexSlot* slot =
+            store.get_index().find_slot(hash, {.tagged_offset = offset, .segment = segment.id})) {
       remove_expired_entry(store, *slot, hash);
     }
   }
@@ -34,9 +33,9 @@ bool remove_expired_chains(ItemStore& store, Segment& segment, UnixSeconds now) 
   if (segment.expiry_scan_time > now) return false;
   segment.expiry_scan_time = kNeverExpires;
   for (const ChainId id : segment.chain_ids) {
-    Chain& chain = store.chains.get_chain(id);
+    Chain& chain = store.get_chains().get_chain(id);
     if (chain.reference_count == 0) continue;
-    const std::scoped_lock lock(store.index.get_lock(chain.hash));
+    const std::scoped_lock lock(store.get_index().get_lock(chain.hash));
     IndexSlot* slot = store.find_chain_slot(chain);
     if (slot == nullptr || chain.expiry == 0) continue;
     if (has_expired(chain.expiry, now)) {

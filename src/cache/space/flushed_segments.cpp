@@ -25,7 +25,7 @@ bool FlushedSegments::check_space(const SpaceStatus& status) {
       has_remote_space && status.can_await_uploads() ? PinnedChains::kActiveChainFactor : 1;
   if (local_surplus < 0) local_.max_count = local_factor * get_share(status.local_count);
   if (local_surplus <= int64_t{status.log.head_limit} && !has_remote_space)
-    remote_.max_count = get_share(status.remote.page_count * store_.geometry.slots_per_page);
+    remote_.max_count = get_share(status.remote.page_count * store_.get_geometry().slots_per_page);
   if (local_.retained_count > local_.max_count || remote_.retained_count > remote_.max_count) return true;
   local_.max_count = remote_.max_count = kNoLimit;
   return false;
@@ -54,7 +54,7 @@ FlushedSegments::Usage FlushedSegments::find_usage(const Segment& segment, UnixS
     for (const ChainId id : segment.chain_ids) usage = std::max(usage, find_usage(segment, id, now));
     return usage;
   }
-  const char* bytes = store_.log.get_slot_address(segment.slot);
+  const char* bytes = store_.get_log().get_slot_address(segment.slot);
   for (uint32_t offset = 0; offset < segment.get_used_bytes();) {
     const Record record(bytes + offset);
     offset += record.get_size();
@@ -66,9 +66,9 @@ FlushedSegments::Usage FlushedSegments::find_usage(const Segment& segment, UnixS
 // The chunk may have moved, and the chain's id may have been reused.
 FlushedSegments::Usage FlushedSegments::find_usage(const Segment& segment, ChainId id,
                                                    UnixSeconds now) const {
-  const Chain& chain = store_.chains.get_chain(id);
+  const Chain& chain = store_.get_chains().get_chain(id);
   if (chain.reference_count == 0) return Usage::kNone;
-  const std::scoped_lock lock(store_.index.get_lock(chain.hash));
+  const std::scoped_lock lock(store_.get_index().get_lock(chain.hash));
   const bool is_indexed = store_.find_chain_slot(chain) != nullptr;
   if (chain.reference_count <= (is_indexed ? 1 : 0) ||
       std::ranges::find(chain.chunks, segment.sequence.load(), &Chunk::sequence) == chain.chunks.end()) {

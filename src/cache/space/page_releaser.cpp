@@ -10,7 +10,7 @@ namespace memtide {
 uint32_t PageReleaser::get_page_count(uint32_t local_page_count) const {
   return std::min<uint32_t>(
       requested_count_,
-      subtract_saturating(local_page_count, get_min_tenant_pages(store_.options.size_pages)));
+      subtract_saturating(local_page_count, get_min_tenant_pages(store_.get_options().size_pages)));
 }
 
 std::optional<Duration> PageReleaser::update_owner_wait(const SpaceStatus& status) {
@@ -24,31 +24,31 @@ std::optional<Duration> PageReleaser::update_owner_wait(const SpaceStatus& statu
 }
 
 MaintenanceStatus PageReleaser::run_step(const SpaceStatus& status, std::optional<SegmentId> cleaned_id) {
-  const uint32_t slots_per_page = store_.geometry.slots_per_page;
+  const uint32_t slots_per_page = store_.get_geometry().slots_per_page;
   // A resize of the index must be able to finish, beside a head of each kind.
-  const uint32_t needed_slot_count = store_.index.get_peak_block_count() + Log::kSpareSlotCount + 3;
+  const uint32_t needed_slot_count = store_.get_index().get_peak_block_count() + Log::kSpareSlotCount + 3;
   const uint32_t max_page_count =
       std::min(status.release_count,
                subtract_saturating(status.log.page_count * slots_per_page, needed_slot_count)) /
       slots_per_page;
   if (const bool is_active = max_page_count > 0; is_active != std::exchange(is_active_, is_active)) {
-    store_.log.withhold_slots(is_active ? slots_per_page : 0, slots_per_page);
+    store_.get_log().withhold_slots(is_active ? slots_per_page : 0, slots_per_page);
     return MaintenanceStatus::kWorking;
   }
   if (!is_active_) return MaintenanceStatus::kIdle;
   const bool is_writers_turn = status.log.has_failed_allocation && status.log.client_credit > 0;
   const uint32_t retained_slot_count = Log::kSpareSlotCount + (is_writers_turn ? 1 : 0);
-  if (std::vector<PageIndex> pages = store_.log.take_empty_pages(max_page_count, retained_slot_count);
+  if (std::vector<PageIndex> pages = store_.get_log().take_empty_pages(max_page_count, retained_slot_count);
       !pages.empty()) {
     requested_count_ -= pages.size();
     awaited_count_ =
         subtract_saturating<uint32_t>(awaited_count_, pages.size());  // A lost update is repeated.
-    store_.log.withhold_slots(slots_per_page, slots_per_page);
-    store_.options.callbacks.return_local_pages(std::move(pages));
+    store_.get_log().withhold_slots(slots_per_page, slots_per_page);
+    store_.get_options().callbacks.return_local_pages(std::move(pages));
     return MaintenanceStatus::kWorking;
   }
   MaintenanceStatus result = MaintenanceStatus::kIdle;
-  for (const auto& [slot, owner] : store_.log.drain_page(retained_slot_count)) {
+  for (const auto& [slot, owner] : store_.get_log().drain_page(retained_slot_count)) {
     result = std::max(result, vacate_slot(slot, owner, retained_slot_count,
                                           /*moves_upload=*/awaited_count_ > 0 && owner != cleaned_id));
   }
@@ -57,11 +57,11 @@ MaintenanceStatus PageReleaser::run_step(const SpaceStatus& status, std::optiona
 
 MaintenanceStatus PageReleaser::vacate_slot(SlotIndex slot, SlotOwner owner, uint32_t retained_slot_count,
                                             bool moves_upload) {
-  Log& log = store_.log;
+  Log& log = store_.get_log();
   if (owner == kIndexSlot) {
     const std::optional<SlotIndex> target = log.allocate_index_block(retained_slot_count);
     if (!target) return MaintenanceStatus::kIdle;
-    store_.index.move_block(slot, *target);
+    store_.get_index().move_block(slot, *target);
     log.free_index_block(slot);
     return MaintenanceStatus::kWorking;
   }

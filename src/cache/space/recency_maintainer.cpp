@@ -23,16 +23,16 @@ MaintenanceStatus RecencyMaintainer::run_step(const SpaceStatus& status, TimePoi
   if (phase_ == Phase::kIdle) {
     if (!is_epoch_due(status, eviction_time)) return MaintenanceStatus::kIdle;
     if (status.time.get_horizon() < kMaxHorizon) {
-      store_.clock.advance_epoch();
+      store_.get_clock().advance_epoch();
       return MaintenanceStatus::kWorking;
     }
     phase_ = Phase::kCounting;
     groups_ = {};
   }
-  const uint32_t shard_count = store_.index.get_geometry().shard_count;
-  const uint32_t end_shard = std::min(next_shard_ + store_.index.get_shards_per_step(), shard_count);
+  const uint32_t shard_count = store_.get_index().get_geometry().shard_count;
+  const uint32_t end_shard = std::min(next_shard_ + store_.get_index().get_shards_per_step(), shard_count);
   for (; next_shard_ < end_shard; ++next_shard_) {
-    store_.index.sweep_shard(next_shard_, [&](IndexSlot& slot) {
+    store_.get_index().sweep_shard(next_shard_, [&](IndexSlot& slot) {
       visit_entry(slot, status.time);
       return false;
     });
@@ -65,7 +65,7 @@ bool RecencyMaintainer::is_epoch_due(const SpaceStatus& status, TimePoint evicti
   if (elapsed < kEpochInterval || status.now < eviction_time + kMinEvictionGap) return false;
   const uint64_t entry_count = store_.get_entry_count();
   const uint64_t used_bytes = (count_uses() - use_count_) * (store_.get_live_bytes() / (entry_count + 1));
-  const uint64_t capacity_bytes = uint64_t{status.capacity_count} * store_.geometry.segment_bytes;
+  const uint64_t capacity_bytes = uint64_t{status.capacity_count} * store_.get_geometry().segment_bytes;
   return used_bytes > capacity_bytes / eviction::kEpochsPerTurnover &&
          std::cmp_greater(elapsed / kEpochInterval, entry_count / kEntriesPerInterval);
 }

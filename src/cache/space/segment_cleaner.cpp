@@ -46,11 +46,11 @@ SegmentCleaner::SegmentCleaner(ItemStore& store, PinnedChains& pinned_chains, Se
       pinned_chains_(pinned_chains),
       segment_(segment),
       handle_(make_handle(segment)),
-      is_flushed_(image && !store.log.is_live(segment)),
+      is_flushed_(image && !store.get_log().is_live(segment)),
       plan_(is_flushed_ ? CleaningPlan{} : plan),
       image_(std::move(image)),
       bytes_(image_ ? std::span<const char>(image_->bytes.get(), image_->byte_count)
-                    : std::span<const char>(store.log.get_slot_address(segment.slot),
+                    : std::span<const char>(store.get_log().get_slot_address(segment.slot),
                                             segment.get_used_bytes())) {
   if (plan.goal == CleaningGoal::kExpire) segment.expiry_scan_time = kNeverExpires;
 }
@@ -59,7 +59,7 @@ SegmentCleaner::Progress SegmentCleaner::run_step(const CleaningConditions& cond
   if (!has_segment()) return Progress::kAbandoned;
   conditions_ = conditions;
   recompressed_bytes_ = 0;
-  time_ = store_.clock.get_time();
+  time_ = store_.get_clock().get_time();
   if (offset_ == 0) start_time_ = conditions.now;
   for (size_t batch = 0; batch < kBatchesPerStep && offset_ < bytes_.size(); ++batch) {
     std::array<PendingRecord, kPrefetchRecordCount> records;
@@ -75,7 +75,7 @@ SegmentCleaner::Progress SegmentCleaner::run_step(const CleaningConditions& cond
         records[count++] = {record, offset};
       } else if (needs_lookup(record)) {
         records[count] = {record, offset, store_.hash_key(record.get_key())};
-        store_.index.prefetch_for_update(records[count++].hash);
+        store_.get_index().prefetch_for_update(records[count++].hash);
       } else if (record.get_expiry() > conditions.now) {
         expiring_records_.push_back({record.get_expiry(), offset});
       }
@@ -101,8 +101,8 @@ SegmentCleaner::Progress SegmentCleaner::run_step(const CleaningConditions& cond
 }
 
 bool SegmentCleaner::has_segment() const {
-  return (is_flushed_ ? store_.log.find_stored_segment(handle_) : store_.log.find_live_segment(handle_)) !=
-         nullptr;
+  return (is_flushed_ ? store_.get_log().find_stored_segment(handle_)
+                      : store_.get_log().find_live_segment(handle_)) != nullptr;
 }
 
 bool SegmentCleaner::needs_lookup(const Record& record) const {
@@ -114,7 +114,7 @@ bool SegmentCleaner::needs_lookup(const Record& record) const {
 void SegmentCleaner::schedule_next_scan() {
   segment_.maintenance.scanned_time = start_time_;
   std::ranges::sort(expiring_records_, {}, &ExpiringRecord::expiry);
-  const uint32_t segment_bytes = store_.geometry.segment_bytes;
+  const uint32_t segment_bytes = store_.get_geometry().segment_bytes;
   auto end = expiring_records_.begin();
   for (double expired_bytes = 0; end != expiring_records_.end(); ++end) {
     const Record record(bytes_.data() + end->offset);
@@ -129,10 +129,10 @@ void SegmentCleaner::schedule_next_scan() {
 }
 
 bool SegmentCleaner::clean_record(const PendingRecord& pending) {
-  const uint32_t update_version = store_.deferred_updates.get_version(segment_);
+  const uint32_t update_version = store_.get_deferred_updates().get_version(segment_);
   std::string updated_bytes;
   const Record updated =
-      store_.deferred_updates.apply_update(segment_, pending.offset, pending.record, updated_bytes);
+      store_.get_deferred_updates().apply_update(segment_, pending.offset, pending.record, updated_bytes);
   const std::optional<Destination> destination = examine_record({updated, pending.offset, pending.hash});
   if (!destination) return true;
   const Record record = recompress_record(updated);
@@ -151,31 +151,31 @@ bool SegmentCleaner::clean_record(const PendingRecord& pending) {
       segment.size_bound_sum += target.get_size_bound();
     }
   }
-  std::unique_lock lock(store_.index.get_lock(pending.hash));
+  std::unique_lock lock(store_.get_index().get_lock(pending.hash));
   IndexSlot* slot =
-      store_.index.find_slot(pending.hash, {.tagged_offset = pending.offset, .segment = segment_.id});
+      store_.get_index().find_slot(pending.hash, {.tagged_offset = pending.offset, .segment = segment_.id});
   // The source is checked after the copy has its space: see Log::flush_segments.
-  if (slot == nullptr || !store_.log.is_live(segment_)) {
+  if (slot == nullptr || !store_.get_log().is_live(segment_)) {
     if (space) discard_space(space);
-  } else if (is_remote() && store_.deferred_updates.get_version(segment_) != update_version) {
+  } else if (is_remote() && store_.get_deferred_updates().get_version(segment_) != update_version) {
     if (space) discard_space(space);
     lock.unlock();
     return clean_record(pending);  // The copy may lack an update.
   } else if (space) {
     if (record.is_compressed())
-      store_.log.add_compressed_value(*space.segment, summarize_frame(record.get_value()));
+      store_.get_log().add_compressed_value(*space.segment, summarize_frame(record.get_value()));
     IndexEntry entry = slot->load_entry().move_to(target);
     if (plan_.goal >= CleaningGoal::kDemote) entry.is_referenced = 0;
-    slot->store_entry(store_.index.get_tag(pending.hash), entry);
+    store_.update_entry(*slot, pending.hash, entry);
   } else {
-    evict_entry(*slot, pending.hash);
+    store_.evict_entry(*slot, pending.hash, state_);
   }
   return true;
 }
 
 // This frees old dictionaries, and reaches values that were appended to, or stored while CPU was short.
 Record SegmentCleaner::recompress_record(Record record) {
-  ValueCompressor& compressor = store_.compressor;
+  ValueCompressor& compressor = store_.get_compressor();
   if (conditions_.is_writer_waiting || !compressor.is_enabled()) return record;
   std::string_view value = record.get_value();
   if (record.is_compressed()) {
@@ -187,7 +187,7 @@ Record SegmentCleaner::recompress_record(Record record) {
     recompressed_bytes_ += value.size();
   }
   const std::optional<std::string_view> stored =
-      compressor.compress_value(store_.options.worker_count, value);
+      compressor.compress_value(store_.get_options().worker_count, value);
   if (!stored) return record;
   if (!record.is_compressed()) recompressed_bytes_ += value.size();
   // An old dictionary may suit an old value better, and is worth keeping while ids are plentiful.
@@ -195,7 +195,7 @@ Record SegmentCleaner::recompress_record(Record record) {
   Item item;
   record.decode_item(item);
   const size_t record_bytes = Record::get_encoded_size(item, stored->size());
-  if (record_bytes > store_.geometry.max_record_bytes ||
+  if (record_bytes > store_.get_geometry().max_record_bytes ||
       (has_spare_ids && record_bytes > record.get_size() + (record.get_size() / 8))) {
     return record;
   }
@@ -206,9 +206,9 @@ Record SegmentCleaner::recompress_record(Record record) {
 }
 
 std::optional<SegmentCleaner::Destination> SegmentCleaner::examine_record(const PendingRecord& pending) {
-  const std::scoped_lock lock(store_.index.get_lock(pending.hash));
+  const std::scoped_lock lock(store_.get_index().get_lock(pending.hash));
   IndexSlot* slot =
-      store_.index.find_slot(pending.hash, {.tagged_offset = pending.offset, .segment = segment_.id});
+      store_.get_index().find_slot(pending.hash, {.tagged_offset = pending.offset, .segment = segment_.id});
   if (slot == nullptr) return std::nullopt;  // Overwritten or deleted.
   const IndexEntry entry = slot->load_entry();
   const UnixSeconds expiry = pending.record.get_expiry();
@@ -218,26 +218,13 @@ std::optional<SegmentCleaner::Destination> SegmentCleaner::examine_record(const 
   }
   const EvictionEpoch deadline = review_entry(*slot, pending.record.get_size(), pending.hash);
   if (!is_due(deadline)) return Destination{choose_placement(deadline, entry.is_referenced != 0), expiry};
-  evict_entry(*slot, pending.hash);
+  store_.evict_entry(*slot, pending.hash, state_);
   return std::nullopt;
-}
-
-// A record's bytes count as live until its segment is freed, which saves an atomic operation.
-void SegmentCleaner::evict_entry(IndexSlot& slot, uint64_t hash) {
-  const IndexEntry entry = slot.load_entry();
-  store_.count_eviction(entry, store_.index.get_key_id(hash), state_);
-  slot.clear();
-  store_.index.add_ghost(hash);
-  if (entry.is_chain()) {
-    store_.account_removal(entry, state_);
-  } else {
-    state_.entry_count.add(-1);
-  }
 }
 
 // A chunk is split if that fills the tail of a segment.
 bool SegmentCleaner::clean_chunk(const PendingRecord& pending) {
-  Chain& chain = store_.chains.get_chain(pending.record.get_chain());
+  Chain& chain = store_.get_chains().get_chain(pending.record.get_chain());
   if (chain.reference_count == 0) return true;
   const std::optional<Destination> destination = examine_chunk(pending, chain);
   if (!destination) return true;
@@ -247,7 +234,7 @@ bool SegmentCleaner::clean_chunk(const PendingRecord& pending) {
   for (uint32_t value_offset = pending.record.get_value_offset(); !value.empty();) {
     const uint32_t max_bytes = kChunkHeaderBytes + value.size();
     const Reservation space =
-        reserve_space(*destination, std::min(max_bytes, store_.geometry.min_chunk_bytes), max_bytes);
+        reserve_space(*destination, std::min(max_bytes, store_.get_geometry().min_chunk_bytes), max_bytes);
     if (!space) break;
     const uint32_t byte_count = space.byte_count - kChunkHeaderBytes;
     value.copy(Record::encode_chunk(space.address, chain.id, value_offset, byte_count), byte_count);
@@ -259,7 +246,7 @@ bool SegmentCleaner::clean_chunk(const PendingRecord& pending) {
     value_offset += byte_count;
   }
   const bool is_waiting = !value.empty() && should_wait();
-  const std::scoped_lock lock(store_.index.get_lock(chain.hash));
+  const std::scoped_lock lock(store_.get_index().get_lock(chain.hash));
   const bool is_current = holds_chunk(chain, pending) && has_segment();
   if (is_current && value.empty()) {
     const auto* next = chain.chunks.erase(chain.find_chunk(pending.record.get_value_offset()));
@@ -281,7 +268,7 @@ bool SegmentCleaner::holds_chunk(Chain& chain, const PendingRecord& pending) con
 
 std::optional<SegmentCleaner::Destination> SegmentCleaner::examine_chunk(const PendingRecord& pending,
                                                                          Chain& chain) {
-  const std::scoped_lock lock(store_.index.get_lock(chain.hash));
+  const std::scoped_lock lock(store_.get_index().get_lock(chain.hash));
   if (!holds_chunk(chain, pending)) return std::nullopt;
   IndexSlot* slot = store_.find_chain_slot(chain);
   if (is_flushed_) {
@@ -316,14 +303,14 @@ std::optional<SegmentCleaner::Destination> SegmentCleaner::examine_chunk(const P
   if (slot != nullptr && plan_.goal >= CleaningGoal::kDemote &&
       chain.chunks.back().sequence == handle_.sequence && chain.chunks.back().offset == pending.offset) {
     entry.is_referenced = 0;
-    slot->store_entry(store_.index.get_tag(chain.hash), entry);
+    store_.update_entry(*slot, chain.hash, entry);
   }
   return destination;
 }
 
 void SegmentCleaner::evict_chain(Chain& chain) {
   if (IndexSlot* slot = store_.find_chain_slot(chain)) {
-    evict_entry(*slot, chain.hash);
+    store_.evict_entry(*slot, chain.hash, state_);
   } else {  // The eviction clock must advance also while uploads fill the cache.
     state_.add_count(Counter::kEvictedBytes, chain.value_bytes);
   }
@@ -357,12 +344,12 @@ EvictionEpoch SegmentCleaner::review_entry(IndexSlot& slot, size_t record_bytes,
   // The policy cannot tell ages within an epoch apart, so it counts on an item outliving that of its last
   // access. The first chunks of a long value can be in the earliest segments already when it is stored, and
   // that epoch can end at once.
-  const int64_t max_protected_age = record_bytes > store_.geometry.segment_bytes ? 1 : 0;
+  const int64_t max_protected_age = record_bytes > store_.get_geometry().segment_bytes ? 1 : 0;
   if (age <= max_protected_age) return std::min(plan_.max_evicted_deadline + 1, time_.epoch);
-  if (!store_.policy.should_renew(entry.item_class, record_bytes + kIndexBytesPerEntry, hash)) {
+  if (!store_.get_policy().should_renew(entry.item_class, record_bytes + kIndexBytesPerEntry, hash)) {
     // Renewals and a change of the lifetimes can shorten the horizon below LRU's lifetime. The minimum holds
     // only at the cutoff: a stall, a release or a lagging lender evicts beyond it, and has to free a slot.
-    const int64_t min_lifetime = std::min<int64_t>(store_.policy.get_min_lifetime(entry.item_class),
+    const int64_t min_lifetime = std::min<int64_t>(store_.get_policy().get_min_lifetime(entry.item_class),
                                                    kMaxLifetimeInHorizons * time_.get_horizon());
     if (age >= min_lifetime || plan_.max_evicted_deadline > time_.cutoff + 1) return early_deadline;
     return std::min(plan_.max_evicted_deadline + min_lifetime - age, time_.epoch);
@@ -370,7 +357,7 @@ EvictionEpoch SegmentCleaner::review_entry(IndexSlot& slot, size_t record_bytes,
   // A renewed item stays older than one that has just been stored or read.
   const int64_t renewal = std::min<int64_t>(age - 1, eviction::EvictionPolicy::kRenewalEpochs);
   entry.access_epoch += renewal;
-  slot.store_entry(store_.index.get_tag(hash), entry);
+  store_.update_entry(slot, hash, entry);
   return deadline + renewal;
 }
 
@@ -395,7 +382,7 @@ Placement SegmentCleaner::choose_placement(EvictionEpoch deadline, bool is_refer
 // Without a free slot, a record goes to a head with another deadline, and then to one of the other tier.
 Reservation SegmentCleaner::reserve_space(const Destination& destination, uint32_t min_bytes,
                                           uint32_t max_bytes) {
-  Log& log = store_.log;
+  Log& log = store_.get_log();
   const Placement& placement = destination.placement;
   const uint32_t tag_bytes = get_tag_bytes(placement.kind);
   Reservation space;
@@ -417,7 +404,7 @@ Reservation SegmentCleaner::reserve_space(const Destination& destination, uint32
   if (is_demotion == is_remote()) retained_bytes_ += space.byte_count;
   if (destination.expiry != 0) {
     space.segment->schedule_expiry_scan(destination.expiry);
-    if (is_demotion) sample_expiry(space, store_.geometry.segment_bytes, destination.expiry);
+    if (is_demotion) sample_expiry(space, store_.get_geometry().segment_bytes, destination.expiry);
   }
   space.byte_count -= space.segment->get_tag_bytes();
   return space;

@@ -100,7 +100,6 @@ class SegmentCleaner {
   bool holds_chunk(Chain& chain, const PendingRecord& pending) const;
   // Returns the item's deadline.
   EvictionEpoch review_entry(IndexSlot& slot, size_t record_bytes, uint64_t hash) const;
-  void evict_entry(IndexSlot& slot, uint64_t hash);
   void evict_chain(Chain& chain);
 
   bool is_due(EvictionEpoch deadline) const;

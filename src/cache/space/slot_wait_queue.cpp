@@ -35,11 +35,11 @@ bool SlotWaitQueue::try_open_segment(const Placement& placement, uint32_t min_by
   const bool has_turn = start - kSchedulingDelay <= std::min(lane.parked_start, lane.woken_start);
   if (has_turn) lane.woken_start = kNoWait;
   const bool has_space =
-      has_turn && store_.log.open_segment(placement, min_bytes, count_retained_slots(lane));
+      has_turn && store_.get_log().open_segment(placement, min_bytes, count_retained_slots(lane));
   lane.has_opened_segment |= has_space;
   if (has_space && kind == WriterKind::kLoader) has_loader_credit_ = false;
   lock.unlock();
-  store_.options.callbacks.request_maintenance();
+  store_.get_options().callbacks.request_maintenance();
   return has_space;
 }
 
@@ -50,7 +50,7 @@ void SlotWaitQueue::add_writer(WriterKind kind, Duration start) {
   lane.parked_start = std::min(lane.parked_start, start);
   has_parked_writer_ = true;
   lock.unlock();
-  store_.options.callbacks.request_maintenance();
+  store_.get_options().callbacks.request_maintenance();
 }
 
 void SlotWaitQueue::end_turn(Duration start) {
@@ -60,7 +60,7 @@ void SlotWaitQueue::end_turn(Duration start) {
     if (lane.parked_start == start) lane.parked_start = get_clock();  // Others may be parked too.
   }
   lock.unlock();
-  store_.options.callbacks.request_maintenance();
+  store_.get_options().callbacks.request_maintenance();
 }
 
 uint32_t SlotWaitQueue::count_retained_slots(const Lane& lane) const {
@@ -131,7 +131,7 @@ WaitDecision SlotWaitQueue::decide_wait(const SpaceStatus& status, bool is_full)
   if (status.remote.page_count > 0 &&
       (network_wait >= kSlowUploadWait || (decision.bypasses_network && has_leased_space && !is_full))) {
     slow_upload_end_time_ = status.now + kTurnoverDuration;
-    store_.options.callbacks.report_memory_pressure();
+    store_.get_options().callbacks.report_memory_pressure();
   }
   return decision;
 }
@@ -208,7 +208,7 @@ bool SlotWaitQueue::try_await_lent_pages(const SpaceStatus& status) {
       std::max(page_wait_, status.wait.longest_wait) >= kMaxWriterWait)
     return false;
   awaited_page_ = true;
-  store_.options.callbacks.report_memory_pressure();
+  store_.get_options().callbacks.report_memory_pressure();
   return true;
 }
 

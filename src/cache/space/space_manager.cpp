@@ -56,8 +56,9 @@ void apply_index_limits(CacheUsage& usage) {
 SpaceManager::SpaceManager(ItemStore& store, PageTransfer& transfer, WaiterList& waiters)
     : store_(store),
       wait_queue_(store, waiters),
-      remote_tier_(store.geometry, store.options.size_pages, store.log, transfer,
-                   store.options.callbacks.request_maintenance, store.options.callbacks.return_remote_pages),
+      remote_tier_(store.get_geometry(), store.get_options().size_pages, store.get_log(), transfer,
+                   store.get_options().callbacks.request_maintenance,
+                   store.get_options().callbacks.return_remote_pages),
       releaser_(store),
       index_maintainer_(store),
       dictionary_maintainer_(store) {}
@@ -106,13 +107,13 @@ MaintenanceStatus SpaceManager::run_step(TimePoint now, UnixSeconds unix_now) {
   status.pending_block_count = index_maintainer_.count_pending_blocks();
 
   if (update_clock(status) || has_started_upload) result = MaintenanceStatus::kWorking;
-  status.time = store_.clock.get_time();
+  status.time = store_.get_clock().get_time();
   const MaintenanceStatus cleaning_status = run_cleaning(status);
   was_busy_ = cleaning_status == MaintenanceStatus::kWorking || has_started_upload;
   result = std::max({result, cleaning_status, dictionary_maintainer_.run_step(conditions),
                      recency_maintainer_.run_step(status, eviction_time_)});
   const bool has_deferred_work =
-      result == MaintenanceStatus::kIdle && store_.log.get_status().has_deferred_work;
+      result == MaintenanceStatus::kIdle && store_.get_log().get_status().has_deferred_work;
   return has_deferred_work ? MaintenanceStatus::kPolling : result;
 }
 
@@ -133,13 +134,13 @@ bool SpaceManager::is_full(const SpaceStatus& status) const {
 void SpaceManager::apply_changes(TimePoint now) {
   ThreadState& state = store_.get_maintenance_state();
   // Read first, so that the changes include every segment that this flush has reached.
-  if (const uint64_t sequence = store_.log.get_first_live_sequence();
+  if (const uint64_t sequence = store_.get_log().get_first_live_sequence();
       sequence != std::exchange(first_live_sequence_, sequence)) {
     remote_tier_.rotate_key();
     has_flushed_segments_ = true;
     next_inspected_id_ = kFirstSegmentId;
   }
-  const Log::Changes changes = store_.log.take_changes();
+  const Log::Changes changes = store_.get_log().take_changes();
   for (Segment* segment : changes.opened) {
     segment->maintenance = {};
     order_.add_segment(*segment);
@@ -149,18 +150,18 @@ void SpaceManager::apply_changes(TimePoint now) {
     index_maintainer_.add_dropped_segment(*segment);
   }
   for (Segment* segment : remote_tier_.finish_transfers(now)) order_.move_to_remote(*segment);
-  store_.chains.free_released_chains([&](Chain& chain) {
+  store_.get_chains().free_released_chains([&](Chain& chain) {
     store_.discard_chunks(chain, state);
     pinned_chains_.unpin_chain(chain);
   });
-  state.live_bytes.add(-store_.log.reclaim_slots());
+  state.live_bytes.add(-store_.get_log().reclaim_slots());
   staged_count_ = subtract_saturating<size_t>(order_.get_count(Group::kOverflow),
-                                              store_.log.get_status().overflow_head_count);
+                                              store_.get_log().get_status().overflow_head_count);
 }
 
 SpaceStatus SpaceManager::get_status(TimePoint now, UnixSeconds unix_now) const {
-  const uint32_t slots_per_page = store_.geometry.slots_per_page;
-  SpaceStatus status{now, unix_now, store_.clock.get_time(), store_.log.get_status(),
+  const uint32_t slots_per_page = store_.get_geometry().slots_per_page;
+  SpaceStatus status{now, unix_now, store_.get_clock().get_time(), store_.get_log().get_status(),
                      remote_tier_.get_status(now)};
   const LogStatus& log = status.log;
   const RemoteStatus& remote = status.remote;
@@ -168,7 +169,7 @@ SpaceStatus SpaceManager::get_status(TimePoint now, UnixSeconds unix_now) const 
   status.local_count = (log.page_count * slots_per_page) - status.release_count;
   const auto limit_pipeline = [&](double slot_count) {
     return std::min(static_cast<uint32_t>(slot_count),
-                    std::max(kMaxPipelineSlots, kMaxPipelineBytes / store_.geometry.segment_bytes));
+                    std::max(kMaxPipelineSlots, kMaxPipelineBytes / store_.get_geometry().segment_bytes));
   };
   const auto get_reserve = [&](uint32_t slot_count, double max_share, double pressure) {
     return 1 + limit_pipeline(slot_count * std::lerp(kMinReserveShare, max_share, pressure));
@@ -204,12 +205,12 @@ uint32_t SpaceManager::count_unused_slots(const SpaceStatus& status) const {
   const RemoteStatus& remote = status.remote;
   const uint32_t slot_count = status.local_count + remote.usable_slot_count;
   const auto live_count =
-      static_cast<uint32_t>(static_cast<double>(store_.get_live_bytes()) / store_.geometry.segment_bytes /
-                            (1 - CacheUsage::kMaxGarbageShare));
+      static_cast<uint32_t>(static_cast<double>(store_.get_live_bytes()) /
+                            store_.get_geometry().segment_bytes / (1 - CacheUsage::kMaxGarbageShare));
   return subtract_saturating(
       std::max(subtract_saturating(status.log.free_slot_count + remote.free_slot_count, status.release_count),
-               subtract_saturating(slot_count,
-                                   live_count + store_.index.get_block_count() + status.log.head_limit)),
+               subtract_saturating(
+                   slot_count, live_count + store_.get_index().get_block_count() + status.log.head_limit)),
       status.reserve_count + status.remote_reserve_count + remote.releasing_slot_count);
 }
 
@@ -221,7 +222,7 @@ bool SpaceManager::has_overflow_ended(const SpaceStatus& status) const {
 }
 
 void SpaceManager::update_pressure(const SpaceStatus& status) {
-  const uint32_t slots_per_page = store_.geometry.slots_per_page;
+  const uint32_t slots_per_page = store_.get_geometry().slots_per_page;
   const double elapsed_seconds = to_seconds(status.now - std::exchange(step_time_, status.now));
   utilization_ =
       std::lerp(was_busy_ ? 1 : 0, utilization_.load(), std::exp(-elapsed_seconds / kUtilizationSeconds));
@@ -234,7 +235,7 @@ void SpaceManager::update_pressure(const SpaceStatus& status) {
   const double decay = std::exp(-segment_count / kPressureSegmentCount);
   const uint64_t evicted_bytes = store_.get_counter(Counter::kEvictedBytes);
   const double share = static_cast<double>(evicted_bytes - std::exchange(evicted_bytes_, evicted_bytes)) /
-                       (segment_count * store_.geometry.segment_bytes);
+                       (segment_count * store_.get_geometry().segment_bytes);
   // Over one turnover of the local slots, since compactions and evictions alternate in long runs.
   eviction_share_ =
       std::min(1.0, std::lerp(share, eviction_share_.load(), std::exp(-segment_count / status.local_count)));
@@ -243,7 +244,7 @@ void SpaceManager::update_pressure(const SpaceStatus& status) {
   if (count >= reported_segment_count_ + slots_per_page &&
       status.local_surplus < int64_t{kPressureFreePages} * slots_per_page) {
     reported_segment_count_ = count;
-    store_.options.callbacks.report_memory_pressure();
+    store_.get_options().callbacks.report_memory_pressure();
   }
 }
 
@@ -265,19 +266,20 @@ double SpaceManager::get_min_yield(bool is_remote) const {
 
 // Returns true if an epoch has passed.
 bool SpaceManager::update_clock(const SpaceStatus& status) {
-  const uint64_t capacity_bytes = uint64_t{status.capacity_count} * store_.geometry.segment_bytes;
+  const uint64_t capacity_bytes = uint64_t{status.capacity_count} * store_.get_geometry().segment_bytes;
   const auto get_cutoff = [&](Group group) {
     const Segment* segment =
-        order_.find_earliest(group, [&](const Segment& other) { return store_.log.is_live(other); });
+        order_.find_earliest(group, [&](const Segment& other) { return store_.get_log().is_live(other); });
     return segment != nullptr ? std::min(status.time.epoch, segment->deadline.load()) : status.time.epoch;
   };
   const EvictionEpoch local_deadline = std::min(get_cutoff(Group::kClient), get_cutoff(Group::kSurvivor));
   const EvictionEpoch cutoff =
       std::min({local_deadline, get_cutoff(Group::kOverflow), get_cutoff(Group::kRemote)});
-  store_.clock.set_cutoffs(cutoff, std::clamp(evicted_local_deadline_, cutoff, local_deadline));
-  const uint64_t index_bytes = uint64_t{store_.index.get_block_count()} * store_.geometry.segment_bytes;
-  if (!store_.clock.record_progress(store_.get_counter(Counter::kEvictedBytes), store_.get_live_bytes(),
-                                    subtract_saturating(capacity_bytes, index_bytes))) {
+  store_.get_clock().set_cutoffs(cutoff, std::clamp(evicted_local_deadline_, cutoff, local_deadline));
+  const uint64_t index_bytes =
+      uint64_t{store_.get_index().get_block_count()} * store_.get_geometry().segment_bytes;
+  if (!store_.get_clock().record_progress(store_.get_counter(Counter::kEvictedBytes), store_.get_live_bytes(),
+                                          subtract_saturating(capacity_bytes, index_bytes))) {
     return false;
   }
   advance_epoch(status);
@@ -285,8 +287,8 @@ bool SpaceManager::update_clock(const SpaceStatus& status) {
 }
 
 void SpaceManager::advance_epoch(const SpaceStatus& status) {
-  store_.clock.advance_epoch();
-  const EvictionTime time = store_.clock.get_time();
+  store_.get_clock().advance_epoch();
+  const EvictionTime time = store_.get_clock().get_time();
   // The policy compares the cache with an LRU of equally many items, so garbage and tags do not count.
   const uint64_t entry_count = store_.get_entry_count();
   const uint64_t tag_count =
@@ -295,14 +297,14 @@ void SpaceManager::advance_epoch(const SpaceStatus& status) {
   const uint64_t capacity_bytes =
       subtract_saturating(store_.get_live_bytes() + (entry_count * kIndexBytesPerEntry),
                           tag_count * kSealTagBytes) +
-      (free_count * store_.geometry.segment_bytes);
-  store_.policy.advance_epoch({time.epoch, time.get_horizon(), capacity_bytes});
+      (free_count * store_.get_geometry().segment_bytes);
+  store_.get_policy().advance_epoch({time.epoch, time.get_horizon(), capacity_bytes});
 }
 
 void SpaceManager::drop_segment(Segment& segment) {
   order_.remove_segment(segment);
   if (segment.state == SegmentState::kLocal) {
-    store_.log.drop_segment(segment, Cause::kCorrupted);
+    store_.get_log().drop_segment(segment, Cause::kCorrupted);
   } else {
     remote_tier_.remove_segment(segment, /*is_clean=*/false);
   }
@@ -310,12 +312,12 @@ void SpaceManager::drop_segment(Segment& segment) {
 
 // Half of the ids are kept for segments that wait for a grace period or a sweep.
 uint32_t SpaceManager::get_page_limit() const {
-  return (1U << (kSegmentIdBits - 1)) / store_.geometry.slots_per_page;
+  return (1U << (kSegmentIdBits - 1)) / store_.get_geometry().slots_per_page;
 }
 
 CacheUsage SpaceManager::get_usage(TimePoint now) const {
   const SpaceStatus status = get_status(now, 0);
-  const Geometry& geometry = store_.geometry;
+  const Geometry& geometry = store_.get_geometry();
   const auto count_pages = [&](int64_t slot_count) {
     return static_cast<uint32_t>(std::max<int64_t>(slot_count, 0) / geometry.slots_per_page);
   };
@@ -326,7 +328,7 @@ CacheUsage SpaceManager::get_usage(TimePoint now) const {
   const uint32_t remote_reserve_count =
       std::min(status.remote_reserve_count,
                subtract_saturating(status.remote.usable_slot_count, status.remote.free_slot_count));
-  const uint32_t index_block_count = store_.index.get_block_count();
+  const uint32_t index_block_count = store_.get_index().get_block_count();
   CacheUsage usage{
       .local_pages = status.log.page_count,
       .remote_pages = status.remote.page_count,
@@ -334,7 +336,7 @@ CacheUsage SpaceManager::get_usage(TimePoint now) const {
       .free_local_pages = count_pages(status.local_surplus + status.release_count),
       .free_remote_pages = count_pages(status.remote_surplus + status.remote.backlogged_slot_count -
                                        remote_tier_.count_stalled_slots(now) - remote_reserve_count),
-      .min_local_pages = get_min_tenant_pages(store_.options.size_pages),
+      .min_local_pages = get_min_tenant_pages(store_.get_options().size_pages),
       .max_remote_pages = subtract_saturating(get_page_limit(), status.log.page_count),
       .local_overhead_pages = local_overhead / static_cast<float>(geometry.slots_per_page),
       .remote_overhead_pages = remote_overhead / static_cast<float>(geometry.slots_per_page),
@@ -344,8 +346,8 @@ CacheUsage SpaceManager::get_usage(TimePoint now) const {
   };
   usage.compression_saved_bytes =
       std::llround(static_cast<double>(usage.live_bytes) * saved_bytes_per_live_byte_);
-  usage.dictionary_bytes = store_.compressor.get_dictionaries().get_memory_bytes();
-  usage.dictionary_count = store_.compressor.get_dictionaries().get_dictionary_count();
+  usage.dictionary_bytes = store_.get_compressor().get_dictionaries().get_memory_bytes();
+  usage.dictionary_count = store_.get_compressor().get_dictionaries().get_dictionary_count();
   usage.has_waiting_writer = status.is_writer_waiting;
   usage.has_slow_uploads = wait_queue_.has_slow_uploads(now);
   apply_index_limits(usage);

@@ -82,7 +82,7 @@ MaintenanceStatus SpaceManager::run_cleaning(const SpaceStatus& status) {
       (Log::kSpareSlotCount * (defers_eviction(status) ? 2 : 1)) + status.wait.margin_count;
   if (!cleaner_ && status.log.free_slot_count >= required_count && !is_writers_turn) {
     if (std::optional<SegmentImage> image = remote_tier_.take_image()) {
-      Segment& segment = store_.log.get_segment(image->handle.id);
+      Segment& segment = store_.get_log().get_segment(image->handle.id);
       const CleaningPlan plan =
           image->evicts ? plan_eviction(status, segment, remote_stall_) : CleaningPlan{};
       cleaner_.emplace(store_, pinned_chains_, segment, plan, std::move(image));
@@ -103,10 +103,10 @@ MaintenanceStatus SpaceManager::run_cleaning(const SpaceStatus& status) {
 MaintenanceStatus SpaceManager::run_cleaner(const SpaceStatus& status) {
   // Pinned chains stay in the tier that is being cleaned, which has to free slots all the same.
   const uint32_t pinnable_count =
-      subtract_saturating(status.local_count, status.reserve_count + store_.index.get_block_count()) +
+      subtract_saturating(status.local_count, status.reserve_count + store_.get_index().get_block_count()) +
       (cleaner_->is_remote() ? status.remote.usable_slot_count : 0);
   pinned_chains_.max_byte_count =
-      static_cast<uint64_t>(PinnedChains::kMaxShare * pinnable_count) * store_.geometry.segment_bytes;
+      static_cast<uint64_t>(PinnedChains::kMaxShare * pinnable_count) * store_.get_geometry().segment_bytes;
   const bool is_uploading = status.can_await_uploads() && count_uploads(status) > 0;
   const SegmentCleaner::Progress progress = cleaner_->run_step({
       .now = status.unix_now,
@@ -123,9 +123,9 @@ MaintenanceStatus SpaceManager::run_cleaner(const SpaceStatus& status) {
   if (progress == SegmentCleaner::Progress::kWaiting) return wait_for_network(status);
 
   if (cleaner_->is_remote()) remote_tier_.finish_read_back();
-  if (Segment* segment = store_.log.find_stored_segment(cleaner_->get_handle())) {
+  if (Segment* segment = store_.get_log().find_stored_segment(cleaner_->get_handle())) {
     segment->maintenance.is_claimed = false;
-    const bool is_live = store_.log.is_live(*segment);
+    const bool is_live = store_.get_log().is_live(*segment);
     // Entries can still refer to a flushed segment. If the flush has interrupted the cleaning, the inspection
     // decides whether the segment stays for its readers.
     if (cleaner_->is_flushed() || (is_live && progress == SegmentCleaner::Progress::kAbandoned)) {
@@ -137,7 +137,7 @@ MaintenanceStatus SpaceManager::run_cleaner(const SpaceStatus& status) {
         remote_tier_.remove_segment(*segment, /*is_clean=*/true,
                                     status.remote_reserve_count + status.staged_count);
       } else {
-        store_.log.free_segment(*segment);
+        store_.get_log().free_segment(*segment);
       }
     }
   }
@@ -153,7 +153,7 @@ void SpaceManager::record_reclaimed_bytes(const SpaceStatus& status, const Segme
   if (cleaner_->get_goal() == CleaningGoal::kCompact) return;
   Stall& stall = cleaner_->is_remote() ? remote_stall_ : local_stall_;
   const double yield =
-      1 - (static_cast<double>(cleaner_->get_retained_bytes()) / store_.geometry.segment_bytes);
+      1 - (static_cast<double>(cleaner_->get_retained_bytes()) / store_.get_geometry().segment_bytes);
   if (const double min_yield = get_min_yield(cleaner_->is_remote());
       cleaner_->get_goal() == CleaningGoal::kEvict)
     stall.copy_debt =
@@ -196,9 +196,9 @@ MaintenanceStatus SpaceManager::inspect_segments(const SpaceStatus& status) {
   }
   if (next_inspected_id_ == kNoInspection) return MaintenanceStatus::kIdle;
   if (next_inspected_id_ == kFirstSegmentId) flushed_segments_.start_inspection();
-  const SegmentId end_id = store_.log.get_end_id();
+  const SegmentId end_id = store_.get_log().get_end_id();
   for (uint32_t count = 0; count < kInspectionsPerStep && next_inspected_id_ < end_id; ++count) {
-    Segment& segment = store_.log.get_segment(next_inspected_id_);
+    Segment& segment = store_.get_log().get_segment(next_inspected_id_);
     if (const auto result = inspect_segment(status, segment)) return *result;
     if (const uint32_t used_bytes = segment.get_used_bytes();
         segment.maintenance.is_listed && used_bytes > 0) {
@@ -219,10 +219,10 @@ MaintenanceStatus SpaceManager::inspect_segments(const SpaceStatus& status) {
 
 std::optional<MaintenanceStatus> SpaceManager::inspect_segment(const SpaceStatus& status, Segment& segment) {
   if (!segment.maintenance.is_listed) return std::nullopt;
-  if (!store_.log.is_live(segment)) {
+  if (!store_.get_log().is_live(segment)) {
     // A reply that began before the flush can finish.
     if (segment.state != SegmentState::kDropped && segment.has_chunk) {
-      if (!store_.log.is_complete(segment)) return MaintenanceStatus::kPolling;
+      if (!store_.get_log().is_complete(segment)) return MaintenanceStatus::kPolling;
       if (flushed_segments_.try_retain_segment(status, segment)) {
         order_.withdraw_segment(segment);
         return std::nullopt;
@@ -250,7 +250,7 @@ std::optional<MaintenanceStatus> SpaceManager::inspect_segment(const SpaceStatus
 // The inspection leaves these reads to later steps, so that it never waits for the network.
 bool SpaceManager::start_idle_read_back(const SpaceStatus& status) {
   Segment* updated =
-      store_.deferred_updates.find_segment_to_rewrite(status.unix_now, [&](const Segment& segment) {
+      store_.get_deferred_updates().find_segment_to_rewrite(status.unix_now, [&](const Segment& segment) {
         return segment.state == SegmentState::kRemote && is_readable(segment, status.now) &&
                !segment.remote_page.lender->is_congested(status.now);
       });
@@ -305,8 +305,8 @@ MaintenanceStatus SpaceManager::free_local_slot(const SpaceStatus& status) {
 }
 
 MaintenanceStatus SpaceManager::start_cleaning(Segment& segment, CleaningPlan plan) {
-  store_.log.close_segment(segment);
-  if (!store_.log.is_complete(segment)) return MaintenanceStatus::kPolling;
+  store_.get_log().close_segment(segment);
+  if (!store_.get_log().is_complete(segment)) return MaintenanceStatus::kPolling;
   segment.maintenance.is_claimed = true;
   cleaner_.emplace(store_, pinned_chains_, segment, plan);
   return MaintenanceStatus::kWorking;
@@ -378,7 +378,7 @@ bool SpaceManager::start_evacuation(const SpaceStatus& status) {
   }
   const int64_t space_count = std::max<int64_t>(status.local_surplus, 0) + status.remote_surplus;
   // A flushed segment that an inspection has left has readers. Its chains take only free space.
-  if (!store_.log.is_live(*segment)) {
+  if (!store_.get_log().is_live(*segment)) {
     return next_inspected_id_ == kNoInspection && space_count > remote.read_back_count &&
            remote_tier_.start_read_back(*segment, /*evicts=*/false, status.now);
   }
@@ -405,7 +405,7 @@ bool SpaceManager::start_evacuation(const SpaceStatus& status) {
 
 // The tail that the next record did not fit in is no garbage, since a copy would leave one too.
 double SpaceManager::get_garbage_share(const Segment& segment, UnixSeconds now) const {
-  const uint32_t segment_bytes = store_.geometry.segment_bytes;
+  const uint32_t segment_bytes = store_.get_geometry().segment_bytes;
   const uint32_t used_bytes = segment.get_used_bytes();
   double live_bytes = subtract_saturating(used_bytes, segment.dead_bytes.load(std::memory_order_relaxed));
   if (segment.state == SegmentState::kRemote) {
@@ -414,7 +414,7 @@ double SpaceManager::get_garbage_share(const Segment& segment, UnixSeconds now) 
     live_bytes *= 1 - (static_cast<double>(expired_count) / Segment::kExpirySampleCount);
   }
   const uint32_t tail_bytes = segment_bytes - used_bytes;
-  const bool is_full = tail_bytes < store_.geometry.max_record_bytes + kSealTagBytes;
+  const bool is_full = tail_bytes < store_.get_geometry().max_record_bytes + kSealTagBytes;
   return 1 - (live_bytes / (is_full ? used_bytes : segment_bytes));
 }
 
@@ -426,7 +426,7 @@ Segment* SpaceManager::find_local_garbage(const SpaceStatus& status) {
   // Demotion loses no item. Without it, a cache of the local size would be evicting.
   const bool has_alternative =
       can_demote_now || (status.wait.bypasses_network &&
-                         store_.get_live_bytes() / store_.geometry.segment_bytes > status.local_count);
+                         store_.get_live_bytes() / store_.get_geometry().segment_bytes > status.local_count);
   const double pressure = can_demote_now && has_idle_link(status) &&
                                   status.log.client_slot_count <
                                       (status.early_demotion_count / 2) + (status.is_writer_waiting ? 1 : 0)
@@ -469,7 +469,7 @@ Segment* SpaceManager::find_local_victim(const Stall& stall) const {
   }
   // Pinned chains can move from one open segment to the next without an end.
   if (client != nullptr && client->deadline == victim->deadline && !victim->is_sealed()) return client;
-  const EvictionTime time = store_.clock.get_time();
+  const EvictionTime time = store_.get_clock().get_time();
   const bool skips_run = client != nullptr && client->is_sealed() &&
                          client->deadline < std::min({victim->deadline + get_stall_margin(time, stall.count),
                                                       stall.earliest_deadline, time.epoch});
@@ -502,12 +502,12 @@ Segment* SpaceManager::find_remote_victim(const SpaceStatus& status) {
 }
 
 bool SpaceManager::is_cleanable(const Segment& segment) const {
-  return !segment.maintenance.is_claimed && store_.log.is_live(segment);
+  return !segment.maintenance.is_claimed && store_.get_log().is_live(segment);
 }
 
 // A segment in a page that is being released is moved instead.
 bool SpaceManager::frees_slot(const Segment& segment) const {
-  return is_cleanable(segment) && !store_.log.is_draining(segment);
+  return is_cleanable(segment) && !store_.get_log().is_draining(segment);
 }
 
 // One lender's queue must not hold all of the tenant's transfers.

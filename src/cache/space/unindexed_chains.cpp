@@ -34,15 +34,16 @@ bool UnindexedChains::discard_excess(const SpaceStatus& status) {
   refresh_chains();
   const std::vector<ChainId> ids = list_discardable_chains();
   if (ids.empty()) return false;
-  double excess_bytes = -PinnedChains::kMaxShare * status.capacity_count * store_.geometry.segment_bytes;
+  double excess_bytes =
+      -PinnedChains::kMaxShare * status.capacity_count * store_.get_geometry().segment_bytes;
   for (const ChainId id : ids) excess_bytes += chains_.at(id).value_bytes;
   bool has_discarded = false;
   // The last one stays until it is due, since one value can exceed the share.
   for (const ChainId id : std::span(ids).first(ids.size() - 1)) {
     if (excess_bytes <= 0) break;
     excess_bytes -= chains_.extract(id).mapped().value_bytes;
-    Chain& chain = store_.chains.get_chain(id);
-    const std::scoped_lock lock(store_.index.get_lock(chain.hash));
+    Chain& chain = store_.get_chains().get_chain(id);
+    const std::scoped_lock lock(store_.get_index().get_lock(chain.hash));
     if (!is_unindexed(chain)) continue;
     store_.discard_chunks(chain, store_.get_maintenance_state());
     pinned_chains_.unpin_chain(chain);
@@ -52,11 +53,11 @@ bool UnindexedChains::discard_excess(const SpaceStatus& status) {
 }
 
 void UnindexedChains::refresh_chains() {
-  for (const ChainId id : store_.unindexed_chain_ids.take_ids()) chains_[id] = {.change_time = clock_};
+  for (const ChainId id : store_.take_unindexed_chain_ids()) chains_[id] = {.change_time = clock_};
   absl::erase_if(chains_, [&](auto& element) {
-    const Chain& chain = store_.chains.get_chain(element.first);
+    const Chain& chain = store_.get_chains().get_chain(element.first);
     if (chain.reference_count == 0) return true;
-    const std::scoped_lock lock(store_.index.get_lock(chain.hash));
+    const std::scoped_lock lock(store_.get_index().get_lock(chain.hash));
     if (!is_unindexed(chain)) return true;
     Progress& progress = element.second;
     const bool has_changed =

@@ -25,18 +25,19 @@ std::vector<SlotIndex> allocate_empty_index(const Geometry& geometry, Log& log) 
 
 ItemStore::ItemStore(CacheOptions cache_options, std::span<const PageIndex> local_pages,
                      const PageArena& arena, CurveEstimator& curve_estimator)
-    : options(std::move(cache_options)),
-      geometry(arena.get_page_bytes(), options.size_pages),
-      epochs(options.worker_count),
-      log(geometry, arena, epochs, local_pages, options.worker_count),
-      index(geometry.index, log.get_slot_address(0), allocate_empty_index(geometry, log)),
-      chains(geometry.get_chain_id_count()),
-      deferred_updates(log, uint64_t{options.size_pages} * geometry.page_bytes),
-      estimator(curve_estimator),
-      access_times(uint64_t{options.size_pages} * geometry.page_bytes, options.worker_count, options.secret),
-      removals(uint64_t{options.size_pages} * geometry.page_bytes),
-      compressor(options.worker_count + 1, !options.runs_in_virtual_time),
-      thread_states_(options.worker_count + 1) {}
+    : options_(std::move(cache_options)),
+      geometry_(arena.get_page_bytes(), options_.size_pages),
+      epochs_(options_.worker_count),
+      log_(geometry_, arena, epochs_, local_pages, options_.worker_count),
+      index_(geometry_.index, log_.get_slot_address(0), allocate_empty_index(geometry_, log_)),
+      chains_(geometry_.get_chain_id_count()),
+      deferred_updates_(log_, uint64_t{options_.size_pages} * geometry_.page_bytes),
+      estimator_(curve_estimator),
+      access_times_(uint64_t{options_.size_pages} * geometry_.page_bytes, options_.worker_count,
+                    options_.secret),
+      removals_(uint64_t{options_.size_pages} * geometry_.page_bytes),
+      compressor_(options_.worker_count + 1, !options_.runs_in_virtual_time),
+      thread_states_(options_.worker_count + 1) {}
 
 uint64_t ItemStore::get_counter(Counter counter) const {
   return sum_over_threads(thread_states_, [counter](const ThreadState& state) -> auto& {
@@ -54,47 +55,102 @@ uint64_t ItemStore::get_live_bytes() const {
 
 bool ItemStore::is_lost(IndexEntry entry) const {
   if (entry.is_chain()) return is_lost(get_chain(entry));
-  return log.get_address(entry.segment) == nullptr && !log.is_live(log.get_segment(entry.segment));
+  return log_.get_address(entry.segment) == nullptr && !log_.is_live(log_.get_segment(entry.segment));
 }
 
 bool ItemStore::is_lost(const Chain& chain) const {
   return chain.is_evicted || std::ranges::any_of(chain.chunks, [&](const Chunk& chunk) {
-           return log.find_live_segment(chunk.get_segment()) == nullptr;
+           return log_.find_live_segment(chunk.get_segment()) == nullptr;
          });
 }
 
 Cause ItemStore::find_loss_cause(IndexEntry entry) const {
   if (entry.is_chain()) return find_loss_cause(get_chain(entry));
-  return is_lost(entry) ? log.get_segment(entry.segment).get_loss_cause() : Cause::kUnknown;
+  return is_lost(entry) ? log_.get_segment(entry.segment).get_loss_cause() : Cause::kUnknown;
 }
 
 Cause ItemStore::find_loss_cause(const Chain& chain) const {
   for (const Chunk& chunk : chain.chunks) {
-    if (log.find_live_segment(chunk.get_segment()) == nullptr)
-      return log.get_segment(chunk.segment).get_loss_cause();
+    if (log_.find_live_segment(chunk.get_segment()) == nullptr)
+      return log_.get_segment(chunk.segment).get_loss_cause();
   }
   return chain.is_evicted ? Cause::kEvicted : Cause::kUnknown;
 }
 
 size_t ItemStore::get_record_bytes(IndexEntry entry) const {
   if (entry.is_chain()) return get_chain(entry).get_record_bytes();
-  if (const char* address = log.get_address(entry.segment))
-    return Record::decode_size(address + geometry.get_offset(entry));
-  const Segment& segment = log.get_segment(entry.segment);
+  if (const char* address = log_.get_address(entry.segment))
+    return Record::decode_size(address + geometry_.get_offset(entry));
+  const Segment& segment = log_.get_segment(entry.segment);
   if (segment.state != SegmentState::kRemote) return 0;
   const uint64_t stored_bytes =
       uint64_t{entry.get_size_bound()} * segment.stored_byte_sum / segment.size_bound_sum;
   return stored_bytes - kSealTagBytes;
 }
 
+ChainReference ItemStore::create_chain(std::string_view key, uint64_t hash) {
+  ChainReference chain = chains_.create_chain(key, hash);
+  if (chain) unindexed_chain_ids_.add_id(chain->id);
+  return chain;
+}
+
+void ItemStore::insert_entry(IndexSlot& slot, uint64_t hash, IndexEntry entry, ThreadState& state) {
+  if (const IndexEntry evicted = slot.load_entry(); !evicted.is_empty())
+    count_eviction(evicted, index_.get_key_id(index_.get_shard(hash), slot), state);
+  exchange_entry(slot, hash, entry, state);
+}
+
+void ItemStore::remove_entry(IndexSlot& slot, uint64_t hash, Cause cause, ThreadState& state) {
+  const IndexEntry entry = slot.load_entry();
+  slot.clear();
+  count_removal(entry, cause, index_.get_key_id(hash), state);
+  account_removal(entry, state);
+}
+
+void ItemStore::evict_entry(IndexSlot& slot, uint64_t hash, ThreadState& state) {
+  const IndexEntry entry = slot.load_entry();
+  count_eviction(entry, index_.get_key_id(hash), state);
+  slot.clear();
+  index_.add_ghost(hash);
+  if (entry.is_chain()) {
+    account_removal(entry, state);
+  } else {
+    state.entry_count.add(-1);
+  }
+}
+
+void ItemStore::account_replaced_entries(ThreadState& state) const {
+  for (const IndexEntry entry : state.replaced_entries) {
+    if (!entry.is_chain()) prefetch_for_write(&log_.get_segment(entry.segment).dead_bytes);
+  }
+  for (const IndexEntry entry : state.replaced_entries) account_removal(entry, state);
+  state.replaced_entries.clear();
+}
+
+void ItemStore::remove_lost_entries(uint32_t shard, ThreadState& state) {
+  index_.sweep_shard(shard, [&](IndexSlot& slot) {
+    const IndexEntry entry = slot.load_entry();
+    const Cause cause = find_loss_cause(entry);
+    if (cause == Cause::kUnknown) return false;
+    count_removal(entry, cause, index_.get_key_id(shard, slot), state);
+    account_removal(entry, state);
+    return true;
+  });
+}
+
+void ItemStore::account_dropped_entry(IndexEntry entry, ThreadState& state) {
+  count_eviction(entry, /*key_id=*/0, state);
+  account_removal(entry, state);
+}
+
 void ItemStore::account_removal(IndexEntry entry, ThreadState& state) const {
   state.entry_count.add(-1);
   if (entry.is_chain()) {
     Chain& chain = get_chain(entry);
-    if (chain.reference_count > 1) unindexed_chain_ids.add_id(chain.id);
+    if (chain.reference_count > 1) unindexed_chain_ids_.add_id(chain.id);
     return intrusive_ptr_release(&chain);
   }
-  Segment& segment = log.get_segment(entry.segment);
+  Segment& segment = log_.get_segment(entry.segment);
   account_garbage(segment, get_record_bytes(entry) + segment.get_tag_bytes(), state);
 }
 
@@ -112,7 +168,7 @@ void ItemStore::account_garbage(Segment& segment, uint32_t byte_count, ThreadSta
 
 void ItemStore::discard_chunks(Chain& chain, ThreadState& state) const {
   for (const Chunk& chunk : chain.chunks) {
-    if (Segment* segment = log.find_live_segment(chunk.get_segment())) {
+    if (Segment* segment = log_.find_live_segment(chunk.get_segment())) {
       account_garbage(*segment, kChunkHeaderBytes + chunk.value_bytes + segment->get_tag_bytes(), state);
     }
   }
@@ -121,9 +177,9 @@ void ItemStore::discard_chunks(Chain& chain, ThreadState& state) const {
 }
 
 std::string_view ItemStore::find_local_value(const Chunk& chunk) const {
-  const Segment& segment = log.get_segment(chunk.segment);
+  const Segment& segment = log_.get_segment(chunk.segment);
   if (segment.state != SegmentState::kLocal) return {};
-  const char* address = log.get_slot_address(segment.slot);
+  const char* address = log_.get_slot_address(segment.slot);
   // Read last: a reused id gets its sequence first.
   if (segment.sequence != chunk.sequence) return {};
   return {address + chunk.offset + kChunkHeaderBytes, chunk.value_bytes};
@@ -133,8 +189,8 @@ void ItemStore::add_compressed_chunks(const Chain& chain, std::span<const Chunk>
   for (const Chunk& chunk : chunks) {
     const uint32_t saved_bytes =
         uint64_t{chain.compression.saved_bytes} * chunk.value_bytes / chain.value_bytes;
-    log.add_compressed_value(log.get_segment(chunk.segment),
-                             {saved_bytes, chain.compression.dictionary_mask});
+    log_.add_compressed_value(log_.get_segment(chunk.segment),
+                              {saved_bytes, chain.compression.dictionary_mask});
   }
 }
 
@@ -157,13 +213,13 @@ void ItemStore::flush_if_due(UnixSeconds now) {
   if (flush_time_ > now) return;
   // Before, so that no later segment gets a value under an old dictionary. After, so that no training goes on
   // with samples of flushed values.
-  compressor.get_dictionaries().start_generation();
-  log.flush_segments();
-  compressor.get_dictionaries().start_generation();
+  compressor_.get_dictionaries().start_generation();
+  log_.flush_segments();
+  compressor_.get_dictionaries().start_generation();
   flush_time_ = kNoFlush;
-  estimator.clear();
-  policy.clear();
-  options.callbacks.request_maintenance();
+  estimator_.clear();
+  policy_.clear();
+  options_.callbacks.request_maintenance();
 }
 
 }  // namespace memtide

@@ -1,12 +1,17 @@
 // One tenant's items: the index, the log and the chains, and the accounting that ties them together. Workers
-// use it through CacheAccess, and the SpaceManager removes and moves items. It decides nothing about space.
+// use it through CacheAccess, and maintenance removes and moves items. It decides nothing about space.
 //
-// A key has at most one entry. An entry refers to a record or holds a reference to a chain, and a record that
-// no entry or chain refers to is counted in its segment's dead_bytes. Thread-safe as its members are.
+// Entries change only through this class, which keeps these invariants:
+// - An entry refers to a record, or holds a reference to a chain.
+// - A record that no entry or chain refers to is counted in its segment's dead_bytes.
+// - Each item that leaves the cache is counted once, under its cause.
+//
+// Thread-safe. `state` is always the calling thread's.
 #pragma once
 
 #include <atomic>
 #include <mutex>
+#include <optional>
 #include <span>
 #include <vector>
 
@@ -34,7 +39,30 @@ class ItemStore {
   ItemStore(CacheOptions cache_options, std::span<const PageIndex> local_pages, const PageArena& arena,
             CurveEstimator& curve_estimator);
 
-  uint64_t hash_key(std::string_view key) const { return hash_bytes(key, options.secret); }
+  const CacheOptions& get_options() const { return options_; }
+  const Geometry& get_geometry() const { return geometry_; }
+  // Each of these is thread-safe as its header states.
+  ReclamationEpochs& get_epochs() { return epochs_; }
+  Log& get_log() { return log_; }
+  const Log& get_log() const { return log_; }
+  Index& get_index() { return index_; }
+  const Index& get_index() const { return index_; }
+  ChainTable& get_chains() { return chains_; }
+  const ChainTable& get_chains() const { return chains_; }
+  DeferredUpdates& get_deferred_updates() { return deferred_updates_; }
+  eviction::EvictionPolicy& get_policy() { return policy_; }
+  EvictionClock& get_clock() { return clock_; }
+  const EvictionClock& get_clock() const { return clock_; }
+  CurveEstimator& get_estimator() { return estimator_; }
+  AccessTimes& get_access_times() { return access_times_; }
+  RecentMisses& get_recent_misses() { return recent_misses_; }
+  const RemovalSample& get_removals() const { return removals_; }
+  ValueCompressor& get_compressor() { return compressor_; }
+
+  uint32_t get_max_value_bytes() const { return max_value_bytes_.load(std::memory_order_relaxed); }
+  void set_max_value_bytes(uint32_t byte_count) { max_value_bytes_ = byte_count; }
+
+  uint64_t hash_key(std::string_view key) const { return hash_bytes(key, options_.secret); }
 
   ThreadState& get_worker_state(uint32_t worker_index) { return thread_states_[worker_index]; }
   ThreadState& get_maintenance_state() { return thread_states_.back(); }
@@ -42,19 +70,23 @@ class ItemStore {
   uint64_t get_entry_count() const;
   uint64_t get_live_bytes() const;
 
-  Chain& get_chain(IndexEntry entry) const { return chains.get_chain(geometry.get_chain(entry)); }
+  // Returns null if all chain ids are in use.
+  ChainReference create_chain(std::string_view key, uint64_t hash);
+  // The ids of new chains, and of those that clients held at their removal, since the last call.
+  std::vector<ChainId> take_unindexed_chain_ids() { return unindexed_chain_ids_.take_ids(); }
+  Chain& get_chain(IndexEntry entry) const { return chains_.get_chain(geometry_.get_chain(entry)); }
 
   // When the item of `entry` is due for eviction.
   EvictionEpoch get_deadline(EvictionTime time, IndexEntry entry, size_t record_bytes, uint64_t hash) const {
     return time.get_last_access(entry) +
-           policy.get_lifetime_offset(entry.item_class, record_bytes + kIndexBytesPerEntry, hash);
+           policy_.get_lifetime_offset(entry.item_class, record_bytes + kIndexBytesPerEntry, hash);
   }
 
   // These require a read section or the maintenance thread, and for a chain its key's lock.
 
   // Null unless `chain` is in the index.
   IndexSlot* find_chain_slot(const Chain& chain) const {
-    return index.find_slot(chain.hash, geometry.make_chain_entry(chain.id));
+    return index_.find_slot(chain.hash, geometry_.make_chain_entry(chain.id));
   }
   // True if a part of the item is in a segment that has been dropped or flushed.
   bool is_lost(IndexEntry entry) const;
@@ -64,19 +96,34 @@ class ItemStore {
   Cause find_loss_cause(const Chain& chain) const;
   // The size of the item's record, as if its value were not chained. An estimate for a remote one.
   size_t get_record_bytes(IndexEntry entry) const;
-  // Accounts for an entry that has left the index: its record becomes garbage. Needs no lock.
-  void account_removal(IndexEntry entry, ThreadState& state) const;
-  // Counts an item that leaves the cache. Each stored item is counted here once.
-  void count_removal(IndexEntry entry, Cause cause, uint64_t key_id, ThreadState& state) {
-    state.add_count(get_removal_counter(cause));
-    if (cause == Cause::kReplaced) return;
-    removals.record_removal(key_id, cause);
-    if (entry.item_class >= eviction::kReadAtOnce) return;
-    if (cause == Cause::kEvicted) state.add_count(Counter::kEvictedUnreadItems);
-    if (cause == Cause::kExpired) state.add_count(Counter::kExpiredUnreadItems);
+
+  // These require the lock of the key with `hash`. `slot` is in one of its buckets.
+
+  // For a key that has no entry. Evicts the slot's present entry, if any.
+  void insert_entry(IndexSlot& slot, uint64_t hash, IndexEntry entry, ThreadState& state);
+  // Gives the slot's key another record or chain. `cause` is absent if that holds the same item.
+  void replace_entry(IndexSlot& slot, uint64_t hash, IndexEntry entry, std::optional<Cause> cause,
+                     ThreadState& state) {
+    if (cause) count_removal(slot.load_entry(), *cause, index_.get_key_id(hash), state);
+    exchange_entry(slot, hash, entry, state);
   }
-  // As count_removal, for an entry that is evicted unless it is lost. `key_id` is 0 if it is not known.
-  void count_eviction(IndexEntry entry, uint64_t key_id, ThreadState& state);
+  // Changes the history of the slot's item, or its address if the caller frees the source segment.
+  void update_entry(IndexSlot& slot, uint64_t hash, IndexEntry entry) const {
+    slot.store_entry(index_.get_tag(hash), entry);
+  }
+  void remove_entry(IndexSlot& slot, uint64_t hash, Cause cause, ThreadState& state);
+  // For a chain, or a record whose segment the caller frees. That record counts as live until then, which
+  // saves an atomic operation.
+  void evict_entry(IndexSlot& slot, uint64_t hash, ThreadState& state);
+
+  // Makes garbage of the records that insert_entry and replace_entry have replaced. That takes a cache line
+  // from the thread that wrote each, which a hot key's lock should not wait for. Call it under no lock, when
+  // ThreadState::replaced_entries is full and before the read section ends.
+  void account_replaced_entries(ThreadState& state) const;
+  // Takes the shard's lock.
+  void remove_lost_entries(uint32_t shard, ThreadState& state);
+  // For an entry that a resize of the index has dropped.
+  void account_dropped_entry(IndexEntry entry, ThreadState& state);
   static void account_garbage(Segment& segment, uint32_t byte_count, ThreadState& state);
   // Makes the chunks of `chain` garbage, so that its holders can no longer read it.
   void discard_chunks(Chain& chain, ThreadState& state) const;
@@ -99,30 +146,46 @@ class ItemStore {
     flush_if_due(now);
   }
 
-  const CacheOptions options;
-  const Geometry geometry;
-  ReclamationEpochs epochs;
-  Log log;
-  Index index;
-  ChainTable chains;
-  mutable ChainIdQueue
-      unindexed_chain_ids;  // Of new chains, and of those that clients hold at their removal.
-  DeferredUpdates deferred_updates;
-  eviction::EvictionPolicy policy;
-  EvictionClock clock;
-  CurveEstimator& estimator;
-  AccessTimes access_times;
-  RecentMisses recent_misses;
-  RemovalSample removals;
-  ValueCompressor compressor;  // Its threads are the workers, and then maintenance.
-  std::atomic<uint32_t> max_value_bytes{0};
-
  private:
   static constexpr UnixSeconds kNoFlush = UINT32_MAX;
 
+  void exchange_entry(IndexSlot& slot, uint64_t hash, IndexEntry entry, ThreadState& state) const {
+    if (const IndexEntry replaced = slot.load_entry(); !replaced.is_empty())
+      state.replaced_entries.push_back(replaced);
+    slot.store_entry(index_.get_tag(hash), entry);
+    state.entry_count.add(1);
+  }
+  // Accounts for an entry that has left the index: its record becomes garbage. Needs no lock.
+  void account_removal(IndexEntry entry, ThreadState& state) const;
+  void count_removal(IndexEntry entry, Cause cause, uint64_t key_id, ThreadState& state) {
+    state.add_count(get_removal_counter(cause));
+    if (cause == Cause::kReplaced) return;
+    removals_.record_removal(key_id, cause);
+    if (entry.item_class >= eviction::kReadAtOnce) return;
+    if (cause == Cause::kEvicted) state.add_count(Counter::kEvictedUnreadItems);
+    if (cause == Cause::kExpired) state.add_count(Counter::kExpiredUnreadItems);
+  }
+  // As count_removal, for an entry that is evicted unless it is lost. `key_id` is 0 if it is not known.
+  void count_eviction(IndexEntry entry, uint64_t key_id, ThreadState& state);
   // Requires the flush mutex.
   void flush_if_due(UnixSeconds now);
 
+  const CacheOptions options_;
+  const Geometry geometry_;
+  ReclamationEpochs epochs_;
+  Log log_;
+  Index index_;
+  ChainTable chains_;
+  mutable ChainIdQueue unindexed_chain_ids_;
+  DeferredUpdates deferred_updates_;
+  eviction::EvictionPolicy policy_;
+  EvictionClock clock_;
+  CurveEstimator& estimator_;
+  AccessTimes access_times_;
+  RecentMisses recent_misses_;
+  RemovalSample removals_;
+  ValueCompressor compressor_;  // Its threads are the workers, and then maintenance.
+  std::atomic<uint32_t> max_value_bytes_{0};
   std::vector<ThreadState> thread_states_;  // The workers', then maintenance's.
   std::mutex flush_mutex_;
   std::atomic<UnixSeconds> flush_time_{kNoFlush};

@@ -3,6 +3,7 @@
 #pragma once
 
 #include <array>
+#include <boost/container/static_vector.hpp>
 #include <cstdint>
 #include <vector>
 
@@ -32,7 +33,8 @@ struct alignas(kCacheLineBytes) ThreadState {
   // Of the current batch.
   std::vector<KeyEvent> key_events;
   std::vector<eviction::AccessEvent> access_events;
-  std::vector<ChainReference> chains;  // Those that its results refer to.
+  std::vector<ChainReference> chains;                                // Those that its results refer to.
+  boost::container::static_vector<IndexEntry, 32> replaced_entries;  // See account_replaced_entries.
 };
 
 }  // namespace memtide
