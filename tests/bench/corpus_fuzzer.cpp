@@ -1,7 +1,7 @@
 // An accepted corpus has records, and no more bytes than its file.
 #include <sstream>
 
-#include "tools/workload/corpus.h"
+#include "tools/workload/data/corpus.h"
 
 extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
   std::stringbuf input(std::string(reinterpret_cast<const char*>(data), size));

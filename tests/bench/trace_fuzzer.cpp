@@ -1,7 +1,7 @@
 // Every trace that the reader accepts must have a size entry for each of its keys.
 #include <sstream>
 
-#include "tools/workload/trace.h"
+#include "tools/workload/data/trace.h"
 
 extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
   const std::string text(reinterpret_cast<const char*>(data), size);

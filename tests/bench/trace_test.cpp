@@ -1,4 +1,4 @@
-#include "tools/workload/trace.h"
+#include "tools/workload/data/trace.h"
 
 #include <gmock/gmock.h>
 #include <unistd.h>

@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <random>
 
-#include "tools/history/key_checker.h"
+#include "tools/history/checker/key_checker.h"
 #include "tools/history/value_codec.h"
 
 namespace memtide::history {

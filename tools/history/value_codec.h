@@ -6,7 +6,7 @@
 #include <string_view>
 
 #include "base/result.h"
-#include "tools/history/operation.h"
+#include "tools/history/checker/operation.h"
 
 namespace memtide::history {
 

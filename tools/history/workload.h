@@ -7,8 +7,8 @@
 #include <span>
 #include <vector>
 
+#include "tools/history/checker/tenant_history.h"
 #include "tools/history/options.h"
-#include "tools/history/tenant_history.h"
 
 namespace memtide::history {
 

@@ -4,7 +4,7 @@
 #include <boost/math/special_functions/erf.hpp>
 #include <numbers>
 
-#include "tools/workload/generated_text.h"
+#include "tools/workload/data/generated_text.h"
 #include "tools/workload/request_stream.h"
 #include "tools/workload/workload_parsers.h"
 

@@ -14,8 +14,8 @@
 #include "base/result.h"
 #include "base/trading_mode.h"
 #include "base/types.h"
-#include "tools/workload/corpus.h"
-#include "tools/workload/trace.h"
+#include "tools/workload/data/corpus.h"
+#include "tools/workload/data/trace.h"
 
 namespace memtide::bench {
 

@@ -1,4 +1,4 @@
-#include "tools/history/key_checker.h"
+#include "tools/history/checker/key_checker.h"
 
 #include <algorithm>
 #include <bit>

@@ -16,7 +16,7 @@
 #include <vector>
 
 #include "base/result.h"
-#include "tools/history/model.h"
+#include "tools/history/checker/model.h"
 
 namespace memtide::history {
 

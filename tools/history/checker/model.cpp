@@ -1,4 +1,4 @@
-#include "tools/history/model.h"
+#include "tools/history/checker/model.h"
 
 #include <algorithm>
 #include <optional>

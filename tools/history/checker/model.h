@@ -12,7 +12,7 @@
 #include <chrono>
 #include <compare>
 
-#include "tools/history/operation.h"
+#include "tools/history/checker/operation.h"
 
 namespace memtide::history {
 

@@ -1,4 +1,4 @@
-#include "tools/history/operation.h"
+#include "tools/history/checker/operation.h"
 
 #include <fmt/core.h>
 

@@ -6,7 +6,7 @@
 #include <mutex>
 #include <vector>
 
-#include "tools/history/key_checker.h"
+#include "tools/history/checker/key_checker.h"
 
 namespace memtide::history {
 

@@ -5,7 +5,7 @@
 #include <cstddef>
 #include <cstdint>
 
-#include "tools/workload/trace.h"
+#include "tools/workload/data/trace.h"
 
 namespace memtide::sim {
 

@@ -1,4 +1,4 @@
-#include "tools/workload/corpus.h"
+#include "tools/workload/data/corpus.h"
 
 #include <absl/container/flat_hash_set.h>
 
@@ -7,8 +7,8 @@
 
 #include "base/hash.h"
 #include "base/types.h"
+#include "tools/workload/data/zstd_buffer.h"
 #include "tools/workload/request.h"
-#include "tools/workload/zstd_buffer.h"
 
 namespace memtide::bench {
 namespace {

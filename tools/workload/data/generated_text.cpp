@@ -1,4 +1,4 @@
-#include "tools/workload/generated_text.h"
+#include "tools/workload/data/generated_text.h"
 
 #include <fmt/format.h>
 

@@ -1,4 +1,4 @@
-#include "tools/workload/trace.h"
+#include "tools/workload/data/trace.h"
 
 #include <absl/container/flat_hash_map.h>
 #include <absl/strings/ascii.h>
@@ -13,7 +13,7 @@
 #include <string>
 
 #include "base/text.h"
-#include "tools/workload/zstd_buffer.h"
+#include "tools/workload/data/zstd_buffer.h"
 
 namespace memtide::bench {
 namespace {
