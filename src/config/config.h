@@ -41,6 +41,8 @@ struct NodeConfig {
   std::filesystem::path secondary_cluster_key_file;
   // The secrets in those files: none, one or two. The first one signs, and each one is accepted.
   std::vector<std::string> cluster_keys;
+  std::filesystem::path operator_key_file;
+  std::string operator_key;  // Unless it is empty, it authorizes commands and the cluster keys do not.
   std::filesystem::path state_directory;  // Empty selects the default of get_state_path.
   uint32_t worker_threads = 1;            // load_config's default depends on the available CPUs.
   uint32_t page_bytes = kMiB;
@@ -69,9 +71,25 @@ struct Credential {
   bool operator==(const Credential&) const = default;
 };
 
+// The texts are the files' contents, in PEM.
+struct TlsConfig {
+  std::filesystem::path certificate_file;
+  std::filesystem::path key_file;
+  std::filesystem::path client_ca_file;
+  std::string certificate_chain;
+  std::string private_key;
+  std::string client_authorities;   // Empty requires no client certificate.
+  int64_t expiry_unix_seconds = 0;  // The earliest of the chain, or of the client authorities as a whole.
+
+  bool operator==(const TlsConfig&) const = default;
+};
+
 struct TenantConfig {
   std::string name;
   HostPort listen;
+  std::optional<TlsConfig> tls;  // For `listen`.
+  std::filesystem::path unix_socket;
+  uint32_t unix_socket_mode = 0660;
   uint64_t size_bytes = 0;   // At least kMinTenantPages pages.
   uint64_t floor_bytes = 0;  // May be less than kMinTenantPages pages, which the tenant keeps regardless.
   double weight = 1;
@@ -79,11 +97,15 @@ struct TenantConfig {
   std::vector<Network> allow;  // Empty admits every address.
   std::filesystem::path password_file;
   std::vector<Credential> credentials;  // From password_file. Empty requires no authentication.
-  uint64_t max_value_bytes = kMiB;      // At most half of size_bytes.
+  std::vector<std::string> read_only_users;
+  bool allows_flush = true;
+  uint64_t max_value_bytes = kMiB;  // At most half of size_bytes.
   Duration miss_wait{};
   bool compresses_values = true;
   uint64_t max_training_bytes = 64 * kMiB;  // No key: fit_to_memory lowers it.
   std::optional<Duration> idle_timeout;
+  std::optional<Duration> idle_age;              // Overrides TradingConfig::idle_age.
+  std::optional<uint64_t> max_client_bandwidth;  // Of replies, in bytes per second.
   uint32_t max_connections = 16384;
   uint64_t max_buffered_bytes = 64 * kMiB;  // Over all of the tenant's connections.
 

@@ -144,10 +144,10 @@ class ConfigReader {
   }
 
   void read_tenant(const toml::table& table) {
-    TableReader reader(
-        file_, table, "[[tenant]]",
-        {"name", "listen", "size", "floor", "weight", "max_remote", "allow", "password_file",
-         "max_connections", "max_buffered", "max_value_size", "idle_timeout", "miss_wait", "compression"});
+    TableReader reader(file_, table, "[[tenant]]",
+                       {"name", "listen", "size", "floor", "weight", "max_remote", "allow", "password_file",
+                        "max_connections", "max_buffered", "max_value_size", "idle_timeout", "miss_wait",
+                        "compression", "idle_age", "max_client_bandwidth"});
     reader.require_keys({"name", "listen", "size"});
     TenantConfig& tenant = config_.tenants.emplace_back();
     reader.read_value("name", tenant.name, parse_name);
@@ -163,6 +163,9 @@ class ConfigReader {
     reader.read_value("max_buffered", tenant.max_buffered_bytes, restrict_range(parse_size, "4MiB", "1TiB"));
     reader.read_value("miss_wait", tenant.miss_wait, restrict_range(parse_duration, "0", "10s"));
     reader.read_value("idle_timeout", tenant.idle_timeout, restrict_range(parse_duration, "1s", "30d"));
+    reader.read_value("idle_age", tenant.idle_age, restrict_range(parse_duration, "100ms", "365d"));
+    reader.read_value("max_client_bandwidth", tenant.max_client_bandwidth,
+                      restrict_range(parse_rate, "16KiB/s", "1TiB/s"));
     reader.read_value("compression", tenant.compresses_values, parse_compression);
     reader.read_list("allow", tenant.allow, parse_network);
     if (reader.has_key("allow") && tenant.allow.empty())

@@ -76,6 +76,9 @@ toml::table to_table(const TenantConfig& tenant) {
                     {"max_buffered", format_exact_size(tenant.max_buffered_bytes)}};
   if (tenant.max_remote_bytes) table.insert("max_remote", format_exact_size(*tenant.max_remote_bytes));
   if (tenant.idle_timeout) table.insert("idle_timeout", format_exact_duration(*tenant.idle_timeout));
+  if (tenant.idle_age) table.insert("idle_age", format_exact_duration(*tenant.idle_age));
+  if (tenant.max_client_bandwidth)
+    table.insert("max_client_bandwidth", format_exact_size(*tenant.max_client_bandwidth) + "/s");
   if (!tenant.allow.empty()) table.insert("allow", to_string_array(tenant.allow));
   insert_path(table, "password_file", tenant.password_file);
   return table;

@@ -27,9 +27,15 @@ constexpr Duration kMaxBacklogGap = std::chrono::milliseconds(20);
 
 }  // namespace
 
-Connection::Connection(std::unique_ptr<ClientSocket> socket, const ConnectionContext& context,
+Connection::Connection(std::unique_ptr<Stream> stream, const ConnectionContext& context,
                        std::function<void()> on_remote_complete, std::function<void()> on_runnable)
-    : socket_(std::move(socket)),
+    : pacing_waiter_(context.waits,
+                     [this] {
+                       if (is_closed()) return;
+                       record_events(EPOLLOUT, Clock::now());
+                       on_runnable_();
+                     }),
+      stream_(std::move(stream)),
       context_(&context.session),
       worker_(&context.worker),
       on_runnable_(std::move(on_runnable)),
@@ -47,7 +53,9 @@ Connection::Connection(std::unique_ptr<ClientSocket> socket, const ConnectionCon
                     on_runnable_();
                   }),
       remote_share_(context.remote_window, on_runnable_),
-      request_timer_(context_->get_counters().request_states) {}
+      request_timer_(context_->get_counters().request_states) {
+  stream_->set_writable_callback(pacing_waiter_.get_callback());
+}
 
 size_t Connection::get_buffer_budget(size_t limit_bytes, size_t connection_count) {
   return limit_bytes - std::min(connection_count * sizeof(Connection), limit_bytes / 2);
@@ -74,7 +82,7 @@ void Connection::disable_unsent_limit_if_blocked() {
   if (is_writable_ || !has_unsent_limit_ || count_readable_bytes(kMinBlockingBytes) < kMinBlockingBytes)
     return;
   has_unsent_limit_ = false;
-  socket_->set_unsent_limit(false);
+  get_socket().set_unsent_limit(false);
 }
 
 bool Connection::can_execute() const {
@@ -101,7 +109,7 @@ bool Connection::has_long_line() {
   const size_t missing_bytes = kSmallBufferBytes + 1 - input_.size();
   if (count_readable_bytes(missing_bytes) < missing_bytes) return false;
   std::array<char, kSmallBufferBytes> buffer{};
-  return socket_->peek_bytes({buffer.data(), missing_bytes}).find('\n') == std::string_view::npos;
+  return stream_->peek_bytes({buffer.data(), missing_bytes}).find('\n') == std::string_view::npos;
 }
 
 void Connection::run_turn(TimePoint now, size_t work_bytes, size_t free_bytes) {
@@ -109,7 +117,7 @@ void Connection::run_turn(TimePoint now, size_t work_bytes, size_t free_bytes) {
   const uint64_t initial_bytes = count_transferred_bytes();
   size_t done_bytes = kTurnWorkBytes;
   if (has_short_write_) send_replies(worker_->output, 0);
-  if (free_bytes == 0 && is_writable_) is_writable_ = socket_->is_writable();
+  if (free_bytes == 0 && is_writable_) is_writable_ = get_socket().is_writable();
   if (is_writable_ && !has_failed_ && state_ != Session::State::kClosed) {
     const bool is_scarce = free_bytes == 0;
     const bool is_new_batch = state_ == Session::State::kNeedsInput;
@@ -135,7 +143,7 @@ void Connection::run_turn(TimePoint now, size_t work_bytes, size_t free_bytes) {
                        !session_.has_partial_value() && !has_long_line();
   jobs_.add_work(done_bytes);
   if (is_idle) jobs_.finish_job();
-  if (is_idle && !std::exchange(has_unsent_limit_, true)) socket_->set_unsent_limit(true);
+  if (is_idle && !std::exchange(has_unsent_limit_, true)) get_socket().set_unsent_limit(true);
   disable_unsent_limit_if_blocked();
   if (!is_writable_) {  // Other clients' appends must not wait for this one to read.
     if (session_.awaits_copy_lock()) resume();
@@ -208,7 +216,7 @@ uint64_t Connection::count_transferred_bytes() const {
 
 bool Connection::is_movable() const {
   return state_ == Session::State::kNeedsInput && can_execute() && !has_short_write_ && !has_peer_closed() &&
-         !session_.has_partial_value() && !session_.has_registered_writes();
+         !session_.has_partial_value() && !session_.has_registered_writes() && !stream_->is_paced();
 }
 
 void Connection::set_context(const ConnectionContext& context, TimePoint now) {
@@ -216,14 +224,15 @@ void Connection::set_context(const ConnectionContext& context, TimePoint now) {
   worker_ = &context.worker;
   session_.set_context(context.session);
   waiter_.set_queue(context.waits);
+  pacing_waiter_.set_queue(context.waits);
   read_ahead_.set_queue(context.waits);
   remote_share_.set_window(context.remote_window);
   request_timer_.set_counters(context_->get_counters().request_states, now);
-  socket_->set_tenant_count(context_->get_counters().open_connections);
+  stream_->get_socket().set_tenant_count(context_->get_counters().open_connections);
 }
 
 void Connection::close() {
-  socket_.reset();
+  stream_.reset();
   session_.withdraw_writes();
   read_ahead_.stop();
   waiter_.cancel_deadline();
@@ -236,16 +245,15 @@ void Connection::close() {
 // events that the worker has not seen yet.
 bool Connection::is_inactive_for(Duration duration, TimePoint now) {
   if (now - last_activity_time_ < duration) return false;
-  const bool is_ready = is_writable_ ? socket_->count_readable_bytes() > 0 : socket_->is_writable();
-  const ClientSocket::Timing timing = is_ready ? ClientSocket::Timing() : socket_->get_timing();
+  const bool is_ready = is_writable_ ? get_socket().count_unread_bytes() > 0 : get_socket().is_writable();
+  const ClientSocket::Timing timing = is_ready ? ClientSocket::Timing() : get_socket().get_timing();
   last_activity_time_ =
       std::max(last_activity_time_, now - std::min(timing.time_since_receive, timing.time_since_send));
   return now - last_activity_time_ >= duration;
 }
 
 bool Connection::is_excluded() const {
-  return !is_closed() &&
-         (!context_->policy->allows_address(socket_->get_address()) || session_.has_revoked_credential());
+  return !is_closed() && (!stream_->is_admitted_by(*context_->policy) || session_.has_revoked_credential());
 }
 
 // A short leftover joins the new bytes in the worker's buffer. A long one stays, so that each of its bytes is
@@ -279,13 +287,13 @@ void Connection::retain_input(ByteBuffer& input) {
 
 size_t Connection::count_readable_bytes(size_t max_bytes) {
   if (!is_readable_) return 0;
-  if (readable_bytes_ < max_bytes) readable_bytes_ = socket_->count_readable_bytes();
+  if (readable_bytes_ < max_bytes) readable_bytes_ = stream_->count_readable_bytes(max_bytes);
   return std::min(readable_bytes_, max_bytes);
 }
 
 size_t Connection::receive_bytes(std::span<char> destination) {
   if (!is_readable_) return 0;
-  const auto [result, wall_time] = socket_->receive_bytes(destination);
+  const auto [result, wall_time] = stream_->read_bytes(destination);
   has_ended_ |= result == 0 || (result < 0 && errno != EAGAIN);
   const size_t received_bytes = std::max<ssize_t>(result, 0);
   const TimePoint now = Clock::now();
@@ -337,7 +345,7 @@ size_t Connection::extend_input() {
   const size_t received_bytes = receive_bytes({tail, max_bytes});
   if (received_bytes > 0) {
     input_.append({tail, received_bytes});
-    socket_->acknowledge_input();
+    get_socket().acknowledge_input();
   }
   if (state_ == Session::State::kNeedsInput && (received_bytes > 0 || has_ended_))
     state_ = Session::State::kYielded;
@@ -353,15 +361,15 @@ size_t Connection::send_replies(ReplyBuffer& replies, size_t repeatable_bytes) {
   };
   add_part(output_.get_bytes());
   replies.visit_parts(add_part);
-  if (parts.empty()) return 0;
+  if (parts.empty() && !stream_->has_unsent_bytes()) return 0;
   size_t sent_bytes = 0;
   if (is_writable_) {
-    const ssize_t result = socket_->send_parts(parts);
+    const ssize_t result = stream_->write_parts(parts);
     has_failed_ |= result < 0 && errno != EAGAIN;
     sent_bytes = std::max<ssize_t>(result, 0);
     context_->get_counters().bytes_written.add(sent_bytes);
   }
-  is_writable_ = sent_bytes == output_.size() + replies.size();
+  is_writable_ = sent_bytes == output_.size() + replies.size() && !stream_->has_unsent_bytes();
   const size_t sent_output_bytes = std::min(sent_bytes, output_.size());
   if (sent_output_bytes > 0) {
     output_.consume(sent_output_bytes);
@@ -370,7 +378,7 @@ size_t Connection::send_replies(ReplyBuffer& replies, size_t repeatable_bytes) {
   sent_bytes -= sent_output_bytes;
   const size_t dropped_bytes = std::min(repeatable_bytes, replies.size() - sent_bytes);
   retain_replies(replies, sent_bytes, replies.size() - dropped_bytes);
-  has_short_write_ = !output_.empty();
+  has_short_write_ = !output_.empty() || stream_->has_unsent_bytes();
   return dropped_bytes;
 }
 

@@ -16,13 +16,13 @@
 #include <optional>
 #include <vector>
 
-#include "frontend/connection/client_socket.h"
 #include "frontend/connection/read_ahead.h"
 #include "frontend/connection/waiter.h"
 #include "frontend/scheduling/arrival_tracker.h"
 #include "frontend/scheduling/remote_window.h"
 #include "frontend/scheduling/request_timer.h"
 #include "frontend/session/session.h"
+#include "frontend/stream/stream.h"
 
 namespace memtide {
 
@@ -52,7 +52,7 @@ class Connection final : private ClientChannel, private ReadAhead::Source {
 
   // After `on_remote_complete` the owner calls resume, or destroys the connection. `on_runnable` reports that
   // is_runnable has become true by itself.
-  Connection(std::unique_ptr<ClientSocket> socket, const ConnectionContext& context,
+  Connection(std::unique_ptr<Stream> stream, const ConnectionContext& context,
              std::function<void()> on_remote_complete, std::function<void()> on_runnable);
 
   // The part of `limit_bytes` that is left for buffers. The connections themselves take at most half, so that
@@ -98,14 +98,15 @@ class Connection final : private ClientChannel, private ReadAhead::Source {
 
   // Closes the socket. The object must live on while is_awaiting_remote().
   void close();
-  bool is_closed() const { return socket_ == nullptr; }
+  bool is_closed() const { return stream_ == nullptr; }
   // Requires an open connection.
-  int get_descriptor() const { return socket_->get_descriptor(); }
+  int get_descriptor() const { return get_socket().get_descriptor(); }
   // True if the context's policy no longer admits this client.
   bool is_excluded() const;
 
   size_t get_buffered_bytes() const {
-    return input_.capacity() + output_.capacity() + session_.get_frame_bytes() + session_.get_remote_bytes();
+    return input_.capacity() + output_.capacity() + session_.get_frame_bytes() + session_.get_remote_bytes() +
+           (is_closed() ? 0 : stream_->get_buffered_bytes());
   }
   // Those that the RemoteWindow does not bound.
   size_t get_budgeted_bytes() const {
@@ -117,7 +118,9 @@ class Connection final : private ClientChannel, private ReadAhead::Source {
   // True if the next turn would extend a long retrieval line, which cannot be executed in parts.
   bool has_long_line();
   // True if only the client can end the connection's wait.
-  bool is_waiting_for_client() const { return !is_runnable() && !is_delayed() && !read_ahead_.is_in_round(); }
+  bool is_waiting_for_client() const {
+    return !is_runnable() && !is_delayed() && !read_ahead_.is_in_round() && !stream_->is_paced();
+  }
   bool is_replying() const { return !is_writable_; }
   // Requires is_waiting_for_client(). True if the client has neither sent nor read for `duration`.
   bool is_inactive_for(Duration duration, TimePoint now);
@@ -145,18 +148,19 @@ class Connection final : private ClientChannel, private ReadAhead::Source {
   size_t receive_bytes(std::span<char> destination) override;
   bool awaits_round() override { return read_ahead_.awaits_round(waiter_); }
   Status get_status() const override;
-  const ClientSocket& get_socket() const override { return *socket_; }
+  const ClientSocket& get_socket() const override { return stream_->get_socket(); }
   size_t choose_read_ahead_bytes();
   size_t extend_input() override;
   std::string_view get_input() const override { return input_.get_bytes(); }
-  IpAddress get_peer_address() const override { return socket_->get_address(); }
+  IpAddress get_peer_address() const override { return get_socket().get_address(); }
   size_t send_replies(ReplyBuffer& replies, size_t repeatable_bytes) override;
   bool has_unsent_replies() const override { return has_short_write_; }
   void retain_replies(ReplyBuffer& replies, size_t first_offset, size_t end_offset);
   bool reserve_remote_bytes(size_t byte_count, bool repeats_request) override;
   void update_remote_share(size_t free_bytes);
 
-  std::unique_ptr<ClientSocket> socket_;
+  Waiter pacing_waiter_;  // Outlives the stream, which wakes it.
+  std::unique_ptr<Stream> stream_;
   const SessionContext* context_;
   WorkerState* worker_;
   const std::function<void()> on_runnable_;

@@ -30,10 +30,10 @@ constexpr size_t kMinTurnBytes = 32 * kKiB;
 
 }  // namespace
 
-ConnectionGroup::Entry::Entry(ConnectionGroup& owner, std::unique_ptr<ClientSocket> socket)
+ConnectionGroup::Entry::Entry(ConnectionGroup& owner, std::unique_ptr<Stream> stream)
     : group(&owner),
       connection(
-          std::move(socket), owner.get_connection_context(), [this] { group->resume_connection(*this); },
+          std::move(stream), owner.get_connection_context(), [this] { group->resume_connection(*this); },
           [this] { group->schedule_connection(*this); }),
       descriptor(connection.get_descriptor()),
       balancer_client(owner.worker_.get_balancer().make_client()) {}
@@ -55,9 +55,9 @@ ConnectionGroup::ConnectionGroup(Worker& worker, TenantContext& tenant, CloseMon
       mover_(mover),
       timer_(worker.get_io_context()) {}
 
-void ConnectionGroup::add_connection(std::unique_ptr<ClientSocket> socket) {
+void ConnectionGroup::add_connection(std::unique_ptr<Stream> stream) {
   std::list<Entry> added;
-  added.emplace_back(*this, std::move(socket));
+  added.emplace_back(*this, std::move(stream));
   attach_connection(added);
 }
 

@@ -37,7 +37,7 @@ class ConnectionGroup : public Scheduler::Task, public std::enable_shared_from_t
   // A connection with its scheduling state. The worker's epoll events point to it. The QueueHook is for
   // line_waiters_.
   struct Entry : TurnHook, QueueHook {
-    Entry(ConnectionGroup& owner, std::unique_ptr<ClientSocket> socket);
+    Entry(ConnectionGroup& owner, std::unique_ptr<Stream> stream);
 
     ConnectionGroup* group;
     Connection connection;
@@ -52,7 +52,7 @@ class ConnectionGroup : public Scheduler::Task, public std::enable_shared_from_t
   ConnectionGroup(Worker& worker, TenantContext& tenant, CloseMonitor& closes, ConnectionMover& mover,
                   std::shared_ptr<const AccessPolicy> policy);
 
-  void add_connection(std::unique_ptr<ClientSocket> socket);
+  void add_connection(std::unique_ptr<Stream> stream);
   void handle_events(Entry& entry, uint32_t events);
 
   // Runs connections for about WorkerState::slice_length, or twice that in a round, and advances `now`.

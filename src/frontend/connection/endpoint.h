@@ -1,34 +1,28 @@
-// The implementation of TenantEndpoint. It admits or refuses the tenant's connections, gives each to the
+// The implementation of TenantEndpoint. It gives each stream of the tenant's Listener to the
 // worker that the LoadBalancer selects, and starts the rounds of the CloseMonitor.
 #pragma once
 
-#include <atomic>
-#include <boost/asio/io_context.hpp>
-#include <functional>
-#include <list>
 #include <memory>
 #include <vector>
 
 #include "frontend/connection/tenant_endpoint.h"
 #include "frontend/connection/worker.h"
+#include "frontend/stream/listener.h"
 
 namespace memtide {
 
 // What the endpoints of a Frontend share.
-struct EndpointResources {
+struct EndpointResources : ListenerResources {
   explicit EndpointResources(uint32_t worker_count) : balancer(worker_count, Clock::now()) {}
 
   // Runs on the acceptor thread.
   void schedule_tick();
 
-  boost::asio::io_context acceptor_context{1};
   LoadBalancer balancer;
   std::vector<std::unique_ptr<Worker>> workers;
   boost::asio::steady_timer tick_timer{acceptor_context};
   PauseDetector pauses{[this] { boost::asio::post(acceptor_context, [this] { schedule_tick(); }); }};
   uint32_t page_bytes = 0;
-  std::atomic<uint32_t> descriptor_budget{0};  // For the client connections of all tenants.
-  std::atomic<uint32_t> open_connections{0};
 };
 
 class Endpoint final : public TenantEndpoint {
@@ -48,17 +42,15 @@ class Endpoint final : public TenantEndpoint {
   void set_memory_limits(const TenantConfig& config);
   // These run on the acceptor thread.
   void start_round();
-  boost::system::error_code accept_connection(int listening_descriptor);
-  void remove_acceptors_if(const std::function<bool(Acceptor&)>& predicate);
-  void admit_connection(int descriptor, const IpAddress& address);
+  void dispatch_round(const std::shared_ptr<const CloseMonitor::Round>& round);
+  void add_stream(uint32_t worker_index, std::unique_ptr<Stream> stream);
 
   EndpointResources& resources_;
   TenantContext tenant_;
   CloseMonitor closes_;
   std::vector<std::shared_ptr<ConnectionGroup>> groups_;  // One per worker, and used on its thread.
   ConnectionMover mover_{resources_.balancer, groups_};
-  std::shared_ptr<const AccessPolicy> policy_;
-  std::list<Acceptor> acceptors_;
+  Listener listener_;
 };
 
 }  // namespace memtide

@@ -15,10 +15,10 @@
 #include <memory>
 #include <optional>
 
-#include "frontend/connection/client_socket.h"
 #include "frontend/connection/waiter.h"
 #include "frontend/ordering/close_monitor.h"
 #include "frontend/session/session.h"
+#include "frontend/stream/client_socket.h"
 
 namespace memtide {
 

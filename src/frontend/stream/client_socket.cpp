@@ -1,4 +1,4 @@
-#include "frontend/connection/client_socket.h"
+#include "frontend/stream/client_socket.h"
 
 #include <linux/tcp.h>  // The C library's tcp_info lacks tcpi_min_rtt.
 #include <netinet/in.h>
@@ -61,7 +61,7 @@ std::string_view ClientSocket::peek_bytes(std::span<char> buffer) const {
   return {buffer.data(), static_cast<size_t>(std::max<ssize_t>(byte_count, 0))};
 }
 
-size_t ClientSocket::count_readable_bytes() const {
+size_t ClientSocket::count_unread_bytes() const {
   int byte_count = 0;
   return ioctl(descriptor_, FIONREAD, &byte_count) == 0 ? byte_count : 0;
 }

@@ -1,4 +1,4 @@
-// An accepted socket on its way from the acceptor to a worker, and then owned by a connection.
+// An accepted socket on its way from the acceptor to a worker, and then owned by a Stream.
 // One thread uses it at a time.
 #pragma once
 
@@ -72,7 +72,7 @@ class ClientSocket {
   Receipt receive_bytes(std::span<char> destination) const;
   // Copies unread bytes to `buffer` and returns them. They stay in the socket.
   std::string_view peek_bytes(std::span<char> buffer) const;
-  size_t count_readable_bytes() const;
+  size_t count_unread_bytes() const;
   // Sends a delayed acknowledgment now, which the client's kernel may be waiting for.
   void acknowledge_input() const;
 

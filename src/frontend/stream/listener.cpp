@@ -1,0 +1,130 @@
+#include "frontend/stream/listener.h"
+
+#include <netinet/tcp.h>
+#include <sys/socket.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <string_view>
+#include <utility>
+
+#include "base/arithmetic.h"
+#include "base/log.h"
+
+namespace memtide {
+namespace {
+
+// A tenant may hold this many descriptors for each one that is still free. One tenant can therefore take
+// four fifths of the free descriptors, and a flood always leaves some to the others.
+constexpr uint64_t kHeldPerFreeDescriptor = 4;
+
+// The line is informative only, so a failure to send it is ignored.
+void refuse_connection(int descriptor, std::string_view line) {
+  send(descriptor, line.data(), line.size(), MSG_DONTWAIT | MSG_NOSIGNAL);
+  close(descriptor);
+}
+
+// So that `stats` reports the real limit.
+void lower_max_connections(TenantConfig& config, uint64_t reachable_count, std::string_view action) {
+  if (reachable_count >= config.max_connections) return;
+  log_event(LogLevel::kInfo, "max_connections_lowered", "tenant={:?} max_connections={} action={:?}",
+            config.name, reachable_count, action);
+  config.max_connections = static_cast<uint32_t>(reachable_count);
+}
+
+}  // namespace
+
+Listener::Listener(ListenerResources& resources, TenantContext& tenant, CloseMonitor& closes,
+                   const TenantConfig& config, Callbacks callbacks)
+    : resources_(resources),
+      tenant_(tenant),
+      closes_(closes),
+      callbacks_(std::move(callbacks)),
+      pacer_(std::make_shared<ReplyPacer>(resources.acceptor_context)) {
+  update_config(config);
+}
+
+void Listener::update_config(const TenantConfig& config) {
+  TenantConfig lowered = config;
+  const uint32_t descriptor_count = resources_.descriptor_budget;
+  lower_max_connections(lowered, descriptor_count - (descriptor_count / (kHeldPerFreeDescriptor + 1)),
+                        "raise ulimit -n");
+  policy_ = std::make_shared<AccessPolicy>(std::move(lowered));
+  pacer_->set_rate(config.max_client_bandwidth.value_or(0));
+}
+
+void Listener::release_sockets(const ListeningSockets& next) {
+  remove_acceptors_if([&](Acceptor& acceptor) {
+    if (std::ranges::count(next, acceptor.get_socket()) > 0) return false;
+    if (overlaps_any(next, acceptor.get_socket()->get_address())) acceptor.accept_queued_connections();
+    return true;
+  });
+}
+
+void Listener::set_sockets(const ListeningSockets& sockets) {
+  remove_acceptors_if([](const Acceptor&) { return true; });
+  for (const auto& socket : sockets) {
+    const int descriptor = socket->get_descriptor();
+    ClientSocket::configure_listener(descriptor);
+    closes_.watch_listener(descriptor);
+    acceptors_.emplace_back(resources_.acceptor_context, socket,
+                            [this, descriptor] { return accept_connection(descriptor); });
+  }
+}
+
+void Listener::drain_backlog(std::function<void()> on_drained) {
+  for (Acceptor& acceptor : acceptors_) acceptor.accept_queued_connections();
+  on_drained();
+}
+
+void Listener::stop() { acceptors_.clear(); }
+
+void Listener::remove_acceptors_if(const std::function<bool(Acceptor&)>& predicate) {
+  acceptors_.remove_if([&](Acceptor& acceptor) {
+    if (!predicate(acceptor)) return false;
+    closes_.unwatch_socket(acceptor.get_socket()->get_descriptor());
+    return true;
+  });
+}
+
+boost::system::error_code Listener::accept_connection(int listening_descriptor) {
+  sockaddr_storage storage{};
+  auto* peer = reinterpret_cast<sockaddr*>(&storage);
+  socklen_t peer_bytes = sizeof(storage);
+  closes_.start_accept();
+  const int descriptor = accept4(listening_descriptor, peer, &peer_bytes, SOCK_CLOEXEC);
+  const int error = descriptor < 0 && errno != ECONNABORTED ? errno : 0;
+  if (descriptor >= 0) admit_connection(descriptor, get_ip_address(*peer));
+  closes_.finish_accept();
+  return {error, boost::system::system_category()};
+}
+
+void Listener::admit_connection(int descriptor, const IpAddress& address) {
+  if (!policy_->allows_address(address)) {
+    tenant_.denied_connections.add(1);
+    refuse_connection(descriptor, "CLIENT_ERROR address is not in the allow list\r\n");
+    return;
+  }
+  const uint64_t tenant_count = tenant_.count_open_connections();
+  const uint64_t free_count =
+      subtract_saturating<uint32_t>(resources_.descriptor_budget, resources_.open_connections);
+  const uint32_t worker_index = callbacks_.select_worker();
+  if (tenant_count >= policy_->get_config().max_connections ||
+      tenant_count >= kHeldPerFreeDescriptor * free_count ||
+      !closes_.watch_connection({worker_index, descriptor})) {
+    tenant_.rejected_connections.add(1);
+    refuse_connection(descriptor, "ERROR Too many open connections\r\n");
+    return;
+  }
+  // These fail only if the peer has reset the connection, which the worker then finds.
+  const int is_enabled = 1;
+  setsockopt(descriptor, IPPROTO_TCP, TCP_NODELAY, &is_enabled, sizeof(is_enabled));
+  setsockopt(descriptor, SOL_SOCKET, SO_KEEPALIVE, &is_enabled, sizeof(is_enabled));
+  tenant_.accepted_connections.add(1);
+  auto socket = std::make_unique<ClientSocket>(
+      descriptor, address, tenant_.accepted_connections.get_value(), tenant_.connections,
+      tenant_.worker_counters[worker_index].open_connections, resources_.open_connections);
+  callbacks_.add_stream(worker_index, std::make_unique<Stream>(std::move(socket), *pacer_));
+}
+
+}  // namespace memtide

@@ -1,0 +1,67 @@
+// Accepts one tenant's TCP and Unix connections, refuses those that its limits or its AccessPolicy exclude,
+// and passes the others on as streams.
+//
+// Constructed and destroyed on any thread, after `stop`. All methods run on the acceptor thread.
+#pragma once
+
+#include <atomic>
+#include <boost/asio/io_context.hpp>
+#include <functional>
+#include <list>
+#include <memory>
+
+#include "base/system/listening_socket.h"
+#include "frontend/ordering/close_monitor.h"
+#include "frontend/session/tenant_context.h"
+#include "frontend/stream/stream.h"
+
+namespace memtide {
+
+// What the listeners of all tenants share.
+struct ListenerResources {
+  boost::asio::io_context acceptor_context{1};
+  std::atomic<uint32_t> descriptor_budget{0};  // For the client connections of all tenants.
+  std::atomic<uint32_t> open_connections{0};
+};
+
+// Outlives its streams.
+class Listener {
+ public:
+  struct Callbacks {
+    std::function<uint32_t()> select_worker;
+    // The CloseMonitor watches the stream's socket under `worker_index`.
+    std::function<void(uint32_t worker_index, std::unique_ptr<Stream>)> add_stream;
+  };
+
+  Listener(ListenerResources& resources, TenantContext& tenant, CloseMonitor& closes,
+           const TenantConfig& config, Callbacks callbacks);
+
+  void update_config(const TenantConfig& config);
+  // Its max_connections is what the tenant can reach, which may be less than the configured one.
+  const std::shared_ptr<const AccessPolicy>& get_policy() const { return policy_; }
+
+  // See TenantEndpoint.
+  void release_sockets(const ListeningSockets& next);
+  void set_sockets(const ListeningSockets& sockets);
+
+  // Calls `on_drained` once add_stream has got every connection on which a client can have sent a request
+  // before this call. That may be later, but is on the acceptor thread, and before `stop` returns.
+  void drain_backlog(std::function<void()> on_drained);
+  // No callback follows.
+  void stop();
+
+ private:
+  void remove_acceptors_if(const std::function<bool(Acceptor&)>& predicate);
+  boost::system::error_code accept_connection(int listening_descriptor);
+  void admit_connection(int descriptor, const IpAddress& address);
+
+  ListenerResources& resources_;
+  TenantContext& tenant_;
+  CloseMonitor& closes_;
+  const Callbacks callbacks_;
+  const std::shared_ptr<ReplyPacer> pacer_;
+  std::shared_ptr<const AccessPolicy> policy_;
+  std::list<Acceptor> acceptors_;
+};
+
+}  // namespace memtide
