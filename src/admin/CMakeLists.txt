@@ -1,20 +1,20 @@
 memtide_add_library(admin
   SOURCES
     admin_server.cpp
-    authorization.cpp
-    commands.cpp
+    control/authorization.cpp
+    control/commands.cpp
     dashboard_assets.cpp
-    fleet_client.cpp
-    fleet_proxy.cpp
-    fleet_summary.cpp
-    history.cpp
+    fleet/fleet_client.cpp
+    fleet/fleet_proxy.cpp
+    fleet/fleet_summary.cpp
+    fleet/member_json.cpp
     json_parser.cpp
-    member_json.cpp
     metrics.cpp
     reports.cpp
     state_file.cpp
-    usage_history.cpp
-    usage_recorder.cpp
+    usage/history.cpp
+    usage/usage_history.cpp
+    usage/usage_recorder.cpp
   DEPENDS memtide_config memtide_http memtide_cluster_tracker nlohmann_json::nlohmann_json OpenSSL::Crypto
           prometheus-cpp::core)
 target_compile_definitions(memtide_admin PRIVATE MEMTIDE_VERSION="${PROJECT_VERSION}")

@@ -4,13 +4,13 @@
 #include <boost/asio/post.hpp>
 #include <boost/asio/thread_pool.hpp>
 
-#include "admin/authorization.h"
-#include "admin/commands.h"
+#include "admin/control/authorization.h"
+#include "admin/control/commands.h"
 #include "admin/dashboard_assets.h"
-#include "admin/fleet_proxy.h"
-#include "admin/history.h"
+#include "admin/fleet/fleet_proxy.h"
 #include "admin/metrics.h"
 #include "admin/reports.h"
+#include "admin/usage/history.h"
 #include "base/arithmetic.h"
 #include "base/log.h"
 #include "base/text.h"

@@ -4,7 +4,7 @@
 #include <memory>
 
 #include "admin/backend.h"
-#include "admin/usage_recorder.h"
+#include "admin/usage/usage_recorder.h"
 #include "base/result.h"
 
 namespace memtide {

@@ -4,7 +4,7 @@
 #include <string>
 
 #include "admin/backend.h"
-#include "admin/history.h"
+#include "admin/usage/history.h"
 
 namespace memtide {
 

@@ -4,7 +4,7 @@
 #include <cmath>
 #include <nlohmann/json.hpp>
 
-#include "admin/member_json.h"
+#include "admin/fleet/member_json.h"
 #include "base/arithmetic.h"
 
 namespace memtide {

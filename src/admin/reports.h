@@ -6,7 +6,7 @@
 #include <string>
 
 #include "admin/backend.h"
-#include "admin/history.h"
+#include "admin/usage/history.h"
 #include "base/result.h"
 
 namespace memtide {

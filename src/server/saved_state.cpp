@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <nlohmann/json.hpp>
 
-#include "admin/member_json.h"
+#include "admin/fleet/member_json.h"
 #include "base/arithmetic.h"
 #include "base/log.h"
 #include "transport/peer/cluster_keys.h"

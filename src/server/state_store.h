@@ -5,7 +5,7 @@
 #include <filesystem>
 #include <memory>
 
-#include "admin/usage_recorder.h"
+#include "admin/usage/usage_recorder.h"
 #include "base/background_writer.h"
 #include "config/config.h"
 #include "server/saved_state.h"

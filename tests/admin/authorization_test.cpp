@@ -1,4 +1,4 @@
-#include "admin/authorization.h"
+#include "admin/control/authorization.h"
 
 #include <gmock/gmock.h>
 

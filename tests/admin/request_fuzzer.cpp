@@ -1,8 +1,8 @@
 // The parts of an admin request that memtide interprets: the target, the Host header and a command's body.
 #include <cstdlib>
 
-#include "admin/authorization.h"
-#include "admin/commands.h"
+#include "admin/control/authorization.h"
+#include "admin/control/commands.h"
 #include "http/target.h"
 
 namespace memtide {

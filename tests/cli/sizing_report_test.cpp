@@ -5,7 +5,7 @@
 
 #include <nlohmann/json.hpp>
 
-#include "admin/usage_history.h"
+#include "admin/usage/usage_history.h"
 
 namespace memtide {
 namespace {

@@ -3,7 +3,7 @@
 #include <nlohmann/json.hpp>
 
 #include "admin/state_file.h"
-#include "admin/usage_history.h"
+#include "admin/usage/usage_history.h"
 #include "base/log.h"
 #include "market/auction/market_policy.h"
 #include "server/saved_state.h"

@@ -6,8 +6,8 @@
 #include <iostream>
 #include <system_error>
 
-#include "admin/fleet_summary.h"
-#include "admin/member_json.h"
+#include "admin/fleet/fleet_summary.h"
+#include "admin/fleet/member_json.h"
 #include "base/text.h"
 #include "base/units.h"
 

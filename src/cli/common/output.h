@@ -4,7 +4,7 @@
 #include <string>
 #include <string_view>
 
-#include "admin/fleet_client.h"
+#include "admin/fleet/fleet_client.h"
 
 namespace memtide {
 

@@ -1,6 +1,6 @@
 #include "cli/common/server_requests.h"
 
-#include "admin/authorization.h"
+#include "admin/control/authorization.h"
 #include "admin/json_parser.h"
 #include "admin/reports.h"
 #include "base/text.h"

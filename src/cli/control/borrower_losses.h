@@ -6,7 +6,7 @@
 #include <string>
 #include <vector>
 
-#include "admin/fleet_client.h"
+#include "admin/fleet/fleet_client.h"
 
 namespace memtide {
 

@@ -2,7 +2,7 @@
 #include <nlohmann/json.hpp>
 #include <thread>
 
-#include "admin/fleet_summary.h"
+#include "admin/fleet/fleet_summary.h"
 #include "admin/reports.h"
 #include "base/text.h"
 #include "cli/common/commands.h"

@@ -4,7 +4,7 @@
 #include <nlohmann/json.hpp>
 #include <set>
 
-#include "admin/fleet_summary.h"
+#include "admin/fleet/fleet_summary.h"
 #include "base/text_table.h"
 #include "base/units.h"
 #include "cli/common/output.h"

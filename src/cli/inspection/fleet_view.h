@@ -4,7 +4,7 @@
 #include <map>
 #include <string>
 
-#include "admin/fleet_client.h"
+#include "admin/fleet/fleet_client.h"
 #include "cli/common/commands.h"
 
 namespace memtide {

@@ -10,7 +10,7 @@
 #include <nlohmann/json.hpp>
 #include <thread>
 
-#include "admin/fleet_client.h"
+#include "admin/fleet/fleet_client.h"
 #include "admin/reports.h"
 #include "base/system/listening_socket.h"
 #include "base/system/parallel.h"

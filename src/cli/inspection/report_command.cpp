@@ -3,7 +3,7 @@
 
 #include <cmath>
 
-#include "admin/fleet_summary.h"
+#include "admin/fleet/fleet_summary.h"
 #include "admin/reports.h"
 #include "base/arithmetic.h"
 #include "base/text_table.h"

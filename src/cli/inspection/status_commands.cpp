@@ -1,7 +1,7 @@
 // `memtide status` and `memtide top`.
 #include <thread>
 
-#include "admin/fleet_summary.h"
+#include "admin/fleet/fleet_summary.h"
 #include "cli/common/commands.h"
 #include "cli/common/output.h"
 #include "cli/inspection/fleet_view.h"

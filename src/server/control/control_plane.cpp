@@ -42,7 +42,7 @@ TrackerSettings make_tracker_settings(const Config& config) {
                                                         ? config.to_pages(*tenant.max_remote_bytes)
                                                         : kUnlimitedPages,
                                 .weight = tenant.weight,
-                                .idle_age = config.trading.idle_age});
+                                .idle_age = tenant.idle_age.value_or(config.trading.idle_age)});
   }
   return settings;
 }

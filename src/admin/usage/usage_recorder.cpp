@@ -1,4 +1,4 @@
-#include "admin/usage_recorder.h"
+#include "admin/usage/usage_recorder.h"
 
 #include <algorithm>
 #include <nlohmann/json.hpp>

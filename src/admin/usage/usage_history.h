@@ -11,7 +11,7 @@
 #include <string>
 #include <vector>
 
-#include "admin/history.h"
+#include "admin/usage/history.h"
 
 namespace memtide {
 

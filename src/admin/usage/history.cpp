@@ -1,4 +1,4 @@
-#include "admin/history.h"
+#include "admin/usage/history.h"
 
 #include <algorithm>
 #include <cmath>

@@ -5,7 +5,7 @@
 #include <mutex>
 
 #include "admin/state_file.h"
-#include "admin/usage_history.h"
+#include "admin/usage/usage_history.h"
 
 namespace memtide {
 

@@ -1,4 +1,4 @@
-#include "admin/authorization.h"
+#include "admin/control/authorization.h"
 
 #include <fmt/format.h>
 #include <openssl/crypto.h>

@@ -1,9 +1,9 @@
-#include "admin/fleet_proxy.h"
+#include "admin/fleet/fleet_proxy.h"
 
 #include <boost/asio/post.hpp>
 #include <boost/asio/thread_pool.hpp>
 
-#include "admin/fleet_summary.h"
+#include "admin/fleet/fleet_summary.h"
 
 namespace memtide {
 namespace {

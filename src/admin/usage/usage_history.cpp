@@ -1,4 +1,4 @@
-#include "admin/usage_history.h"
+#include "admin/usage/usage_history.h"
 
 #include <algorithm>
 #include <cmath>

@@ -1,4 +1,4 @@
-#include "admin/fleet_client.h"
+#include "admin/fleet/fleet_client.h"
 
 #include <fmt/format.h>
 
@@ -6,9 +6,9 @@
 #include <functional>
 #include <set>
 
-#include "admin/authorization.h"
+#include "admin/control/authorization.h"
+#include "admin/fleet/member_json.h"
 #include "admin/json_parser.h"
-#include "admin/member_json.h"
 #include "base/text.h"
 
 namespace memtide {

@@ -8,7 +8,7 @@
 #include <stop_token>
 #include <string>
 
-#include "admin/fleet_client.h"
+#include "admin/fleet/fleet_client.h"
 #include "base/clock.h"
 
 namespace boost::asio {

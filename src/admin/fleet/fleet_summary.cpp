@@ -1,4 +1,4 @@
-#include "admin/fleet_summary.h"
+#include "admin/fleet/fleet_summary.h"
 
 #include <fmt/format.h>
 
@@ -7,7 +7,7 @@
 #include <map>
 #include <set>
 
-#include "admin/member_json.h"
+#include "admin/fleet/member_json.h"
 #include "admin/reports.h"
 
 namespace memtide {

@@ -1,4 +1,4 @@
-#include "admin/commands.h"
+#include "admin/control/commands.h"
 
 #include <algorithm>
 #include <array>

@@ -1,4 +1,4 @@
-#include "admin/member_json.h"
+#include "admin/fleet/member_json.h"
 
 #include <algorithm>
 #include <array>
