@@ -1,6 +1,7 @@
 add_subdirectory(admin)
 add_subdirectory(base)
 add_subdirectory(cache)
+add_subdirectory(cache/access)
 add_subdirectory(cache/codec)
 add_subdirectory(cache/command)
 add_subdirectory(cache/eviction)

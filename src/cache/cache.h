@@ -15,7 +15,7 @@
 #include "base/statistics/cache_statistics.h"
 #include "base/types.h"
 #include "base/waiter_list.h"
-#include "cache/copy_lock.h"
+#include "cache/access/copy_lock.h"
 #include "cache/store/cache_options.h"
 #include "memory/page_arena.h"
 #include "memory/page_io.h"

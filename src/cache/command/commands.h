@@ -58,6 +58,12 @@ inline bool is_conditional_update(const Operation& operation) {
   return operation.opcode > Opcode::kTouch && needs_current_item(operation);
 }
 
+// True if the operation is a use of its item, to the eviction policy and in `stats`.
+inline bool counts_as_read(const Operation& operation) {
+  return (operation.opcode == Opcode::kGet || operation.opcode == Opcode::kTouch) &&
+         (operation.options == nullptr || !operation.options->skips_access_update);
+}
+
 // True if the operation can change an existing item.
 inline bool is_mutation(const Operation& operation) {
   if (operation.opcode != Opcode::kGet && operation.opcode != Opcode::kTouch) return true;

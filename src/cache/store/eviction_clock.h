@@ -35,6 +35,13 @@ struct EvictionTime {
     return entry;
   }
 
+  // Returns `entry` after a conditional update has used its item. Unlike a hit, that is no read.
+  IndexEntry apply_update(IndexEntry entry) const {
+    IndexEntry updated = apply_hit(entry);
+    if (entry.item_class < eviction::kReadAtOnce) updated.item_class = eviction::kUpdated;
+    return updated;
+  }
+
   // A write outlives the segments that are being evicted. No deadline is later than `epoch`, so every item is
   // examined at least once in a horizon. Open segments waste space, so a deadline gets its own only if it
   // differs from theirs by half of its remaining time.

@@ -166,6 +166,12 @@ void ItemStore::account_garbage(Segment& segment, uint32_t byte_count, ThreadSta
   state.live_bytes.add(-int64_t{byte_count});
 }
 
+void ItemStore::set_chain_expiry(Chain& chain, UnixSeconds expiry) const {
+  chain.expiry = expiry;
+  if (expiry == 0) return;
+  for (const Chunk& chunk : chain.chunks) log_.get_segment(chunk.segment).schedule_expiry_scan(expiry);
+}
+
 void ItemStore::discard_chunks(Chain& chain, ThreadState& state) const {
   for (const Chunk& chunk : chain.chunks) {
     if (Segment* segment = log_.find_live_segment(chunk.get_segment())) {

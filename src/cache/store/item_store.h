@@ -125,6 +125,7 @@ class ItemStore {
   // For an entry that a resize of the index has dropped.
   void account_dropped_entry(IndexEntry entry, ThreadState& state);
   static void account_garbage(Segment& segment, uint32_t byte_count, ThreadState& state);
+  void set_chain_expiry(Chain& chain, UnixSeconds expiry) const;
   // Makes the chunks of `chain` garbage, so that its holders can no longer read it.
   void discard_chunks(Chain& chain, ThreadState& state) const;
 

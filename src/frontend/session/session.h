@@ -253,7 +253,7 @@ class Session final {
   // Makes a download of the output's last reply, if that has a CacheAccess::LargeFrame that may not be
   // copied.
   void start_compressed_download(Call& call, const CacheAccess& access);
-  CacheAccess::ValuePieces read_download(Call& call, CacheAccess& access, std::span<std::string_view> pieces);
+  ValuePieces read_download(Call& call, CacheAccess& access, std::span<std::string_view> pieces);
   // Adds as much of the download to the output as the call may. Returns true if that is the rest of it.
   bool queue_download(Call& call, CacheAccess& access);
   // Must precede the end of a CacheAccess, and its remote reads.

@@ -82,12 +82,11 @@ void Session::start_compressed_download(Call& call, const CacheAccess& access) {
   download_->offset = download_->queued_bytes = download_->get_total_bytes();
 }
 
-CacheAccess::ValuePieces Session::read_download(Call& call, CacheAccess& access,
-                                                std::span<std::string_view> pieces) {
+ValuePieces Session::read_download(Call& call, CacheAccess& access, std::span<std::string_view> pieces) {
   const Download& download = *download_;
   if (!download.is_compressed) return access.read_value(*download.chain, download.offset, pieces);
   call.progress.work_bytes += download.value_bytes;
-  const CacheAccess::ValuePieces result = access.read_large_frame(
+  const ValuePieces result = access.read_large_frame(
       {download.frame, download.chain.get(), download.chain ? download.chain->value_bytes.load() : 0},
       pieces.front());
   if (result.status == Status::kOk) pieces.front().remove_prefix(download.offset);

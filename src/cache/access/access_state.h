@@ -1,5 +1,5 @@
-// What a connection keeps between the attempts of an operation that has to wait. Neither class is
-// thread-safe, and neither may have contents when the cache is destroyed.
+// What a connection keeps between the attempts of an operation that has to wait. None of these
+// is thread-safe, and none may have contents when the cache is destroyed.
 #pragma once
 
 #include <cstdint>
@@ -9,8 +9,8 @@
 #include <utility>
 
 #include "base/arithmetic.h"
+#include "cache/access/copy_lock.h"
 #include "cache/command/operation.h"
-#include "cache/copy_lock.h"
 #include "cache/log/chain.h"
 #include "cache/remote/remote_items.h"
 #include "cache/store/writer_kind.h"
@@ -27,16 +27,15 @@ class PartialValue {
   PartialValue() = default;
   explicit PartialValue(uint32_t total_bytes) : total_bytes_(total_bytes) {}
 
+  uint32_t get_total_bytes() const { return total_bytes_; }
+  uint32_t get_written_bytes() const { return chain_ ? chain_->value_bytes.load() : 0; }
   uint32_t get_missing_bytes() const { return total_bytes_ - get_written_bytes(); }
   // For OperationOptions::streamed_value, once no byte is missing. After the operation has completed, the
   // partial value can only be destroyed or replaced.
   ValueView get_value() const { return {.chain = chain_.get(), .chain_bytes = total_bytes_}; }
 
  private:
-  friend class AccessState;
-  friend class CacheAccess;
-
-  uint32_t get_written_bytes() const { return chain_ ? chain_->value_bytes.load() : 0; }
+  friend class PartialValueWriter;
 
   ChainReference chain_;
   uint32_t total_bytes_ = 0;
@@ -44,11 +43,38 @@ class PartialValue {
   Duration space_wait_{};  // The sum of its waits for slots.
 };
 
+// The chain that an operation makes of its value and of the item's, as far as space has allowed.
+struct ValueCopy {
+  PartialValue partial_value;
+  ChainReference source_chain;  // The item's value that it was started from.
+  std::string source_bytes;
+  uint32_t source_offset = 0;   // In the copy, of the item's value.
+  uint32_t operand_offset = 0;  // Likewise, of the operation's.
+};
+
+struct WriteState {
+  // How much of the item's `chain` the copy has.
+  uint32_t count_copied_source_bytes(const Chain& chain) const {
+    if (!copy || copy->source_chain != &chain) return 0;
+    return subtract_saturating(copy->partial_value.get_written_bytes(), copy->source_offset);
+  }
+  uint32_t count_copied_operand_bytes() const {
+    return copy ? subtract_saturating(copy->partial_value.get_written_bytes(), copy->operand_offset) : 0;
+  }
+
+  std::optional<ValueCopy> copy;
+  CopyLock copy_lock;
+  uint32_t evicted_copy_count = 0;
+  std::optional<Duration> wait_start;  // By SlotWaitQueue::get_clock.
+  WriteRun write_run;
+};
+
 class AccessState {
  public:
   AccessState() : AccessState([] {}) {}
   // `on_copy_lock` is called on any thread. See awaits_copy_lock.
-  explicit AccessState(std::function<void()> on_copy_lock) : copy_lock_(std::move(on_copy_lock)) {}
+  explicit AccessState(std::function<void()> on_copy_lock)
+      : write_state_{.copy_lock = CopyLock(std::move(on_copy_lock))} {}
 
   // Call at the end of each batch. Cheap if the batch did not wait.
   void clear() {
@@ -58,17 +84,17 @@ class AccessState {
   // Forgets the attempts of the current operation.
   void finish_operation() {
     remote_items_.reset_round_count();
-    copy_.reset();
-    copy_lock_.release();
-    evicted_copy_count_ = 0;
-    wait_start_.reset();
+    write_state_.copy.reset();
+    write_state_.copy_lock.release();
+    write_state_.evicted_copy_count = 0;
+    write_state_.wait_start.reset();
   }
   // After Status::kWouldBlock: true if `on_copy_lock` ends the wait, and Cache::add_waiter does not.
-  bool awaits_copy_lock() const { return copy_lock_.is_waiting(); }
+  bool awaits_copy_lock() const { return write_state_.copy_lock.is_waiting(); }
   // After Status::kWouldBlock: true if the operation waits for space in the log or the index.
-  bool awaits_slot() const { return wait_start_.has_value() && !awaits_copy_lock(); }
+  bool awaits_slot() const { return write_state_.wait_start.has_value() && !awaits_copy_lock(); }
   // Lets other connections go first. The next attempt requests the lock again.
-  void release_copy_lock() { copy_lock_.release(); }
+  void release_copy_lock() { write_state_.copy_lock.release(); }
   // Frees the buffers of remote reads, which are then repeated if needed.
   void discard_remote_reads() { remote_items_.clear(); }
   // While set, only required reads start. Other operations find the remote items that they lack unavailable.
@@ -83,31 +109,9 @@ class AccessState {
  private:
   friend class CacheAccess;
 
-  // The chain that an operation makes of its value and of the item's, as far as space has allowed.
-  struct ValueCopy {
-    PartialValue partial_value;
-    ChainReference source_chain;  // The item's value that it was started from.
-    std::string source_bytes;
-    uint32_t source_offset = 0;   // In the copy, of the item's value.
-    uint32_t operand_offset = 0;  // Likewise, of the operation's.
-  };
-
-  // How much of the item's `chain` the copy has.
-  uint32_t count_copied_source_bytes(const Chain& chain) const {
-    if (!copy_ || copy_->source_chain != &chain) return 0;
-    return subtract_saturating(copy_->partial_value.get_written_bytes(), copy_->source_offset);
-  }
-  uint32_t count_copied_operand_bytes() const {
-    return copy_ ? subtract_saturating(copy_->partial_value.get_written_bytes(), copy_->operand_offset) : 0;
-  }
-
   RemoteItems remote_items_;
-  std::optional<ValueCopy> copy_;
-  CopyLock copy_lock_;
-  uint32_t evicted_copy_count_ = 0;
+  WriteState write_state_;
   bool is_shedding_ = false;
-  std::optional<Duration> wait_start_;  // By SlotWaitQueue::get_clock.
-  WriteRun write_run_;
 };
 
 }  // namespace memtide

@@ -1,0 +1,178 @@
+#include "cache/access/read/remote_reader.h"
+
+#include <mutex>
+#include <utility>
+
+#include "cache/access/read/chain_reader.h"
+#include "cache/command/unavailable_item.h"
+
+namespace memtide {
+namespace {
+
+using Outcome = RemoteItems::Outcome;
+
+// An item that keeps moving between remote pages, or whose reads keep failing, is unavailable after this many
+// round trips. Required reads are normally limited by their wait instead.
+constexpr uint32_t kMaxReadRounds = 3;
+constexpr uint32_t kMaxRequiredReadRounds = 32;
+// A longer value takes several round trips. One would outlast the read timeout, and delay all other reads.
+constexpr size_t kMaxChainRoundBytes = kMiB;
+// A copy that waits for space can lose what it has read ahead.
+constexpr size_t kMaxCopyRoundBytes = 512 * kKiB;
+
+}  // namespace
+
+void RemoteReader::start_remote_reads(std::span<const Operation> operations, size_t max_bytes,
+                                      PageReader& reader, std::function<void()> on_complete) {
+  // The first operation has just examined its chain, if it has one.
+  const Chain* kept_chain = context_.thread.chains.empty() ? nullptr : context_.thread.chains.back().get();
+  if (kept_chain != nullptr && streams_chain(operations.front(), *kept_chain)) kept_chain = nullptr;
+  context_.remote_items.start_round(kept_chain, context_.now);
+  add_partial_value_reads(operations.front());
+  for (const Operation& operation : operations) {
+    const bool is_first = &operation == operations.data();
+    if (!is_first && context_.remote_items.get_round_bytes() + operation.get_remote_size_bound() > max_bytes)
+      break;
+    if (!reads_remote_record(operation)) continue;
+    const bool is_required = waits_for_unavailable_item(operation);
+    context_.remote_items.set_required(is_required);
+    for (Candidates candidates = store_.get_index().find_candidates(operation.hash);
+         candidates.find_next();) {
+      const IndexEntry entry = candidates.get_entry();
+      if (!entry.is_chain()) {
+        if (store_.get_log().get_address(entry.segment) != nullptr) continue;
+        const Segment& segment = store_.get_log().get_segment(entry.segment);
+        if (can_read(&segment, is_required))
+          context_.remote_items.add_record_read(store_.get_geometry(), segment, entry);
+      } else if (needs_current_value(operation)) {
+        const std::scoped_lock guard(store_.get_index().get_lock(operation.hash));
+        Chain& chain = store_.get_chain(entry);
+        if (store_.get_index().find_slot(operation.hash, entry) == nullptr || chain.key != operation.key)
+          continue;
+        const bool is_streamed = streams_chain(operation, chain);
+        add_chunk_reads(chain,
+                        is_streamed && is_first ? context_.write_state.count_copied_source_bytes(chain) : 0,
+                        context_.remote_items.get_round_bytes() +
+                            (is_streamed ? kMaxCopyRoundBytes : kMaxChainRoundBytes),
+                        is_required);
+      }
+    }
+  }
+  reader.start_reads(context_.remote_items.allocate_destinations(), std::move(on_complete));
+}
+
+// Only a partial value that is copied is read.
+void RemoteReader::add_partial_value_reads(const Operation& operation) {
+  Chain* partial_value = operation.get_value().chain;
+  if (partial_value == nullptr) return;
+  const std::scoped_lock guard(store_.get_index().get_lock(operation.hash));
+  if (!is_concatenation(operation) && !store_.is_lost(*partial_value)) return;
+  context_.remote_items.set_required(true);
+  add_chunk_reads(*partial_value, context_.write_state.count_copied_operand_bytes(),
+                  context_.remote_items.get_round_bytes() + kMaxCopyRoundBytes, /*is_required=*/true);
+}
+
+void RemoteReader::start_value_read(Chain& chain, uint32_t offset, size_t max_bytes, PageReader& reader,
+                                    std::function<void()> on_complete) {
+  context_.remote_items.start_round(nullptr, context_.now);
+  context_.remote_items.set_required(true);  // The reply has begun.
+  {
+    const std::scoped_lock guard(store_.get_index().get_lock(chain.hash));
+    add_chunk_reads(chain, offset, max_bytes, /*is_required=*/true);
+  }
+  reader.start_reads(context_.remote_items.allocate_destinations(), std::move(on_complete));
+}
+
+bool RemoteReader::can_read(const Segment* segment, bool is_required) const {
+  if (segment == nullptr || segment->state != SegmentState::kRemote) return false;
+  if (!is_required && context_.is_shedding) return false;
+  const Lender& lender = *segment->remote_page.lender;
+  return lender.holds_pages(context_.now) &&
+         (!lender.is_suspect() || (is_required && !lender.is_silent() && context_.remote_items.can_wait()));
+}
+
+// Requires the shard's lock.
+void RemoteReader::add_chunk_reads(Chain& chain, uint32_t offset, size_t max_bytes, bool is_required) {
+  const bool has_kept_chunks = context_.remote_items.has_kept_chunks();
+  for (const Chunk& chunk : std::span(chain.find_chunk(offset), chain.chunks.end())) {
+    const Segment* segment = store_.get_log().find_remote_segment(chunk.get_segment());
+    if (!can_read(segment, is_required)) continue;
+    if (has_kept_chunks && !context_.remote_items.find_value(chain, chunk.value_offset).empty()) continue;
+    context_.remote_items.add_chunk_read(store_.get_geometry(), *segment, chain, chunk);
+    if (context_.remote_items.get_round_bytes() >= max_bytes) break;
+  }
+}
+
+void RemoteReader::examine_remote_record(const Operation& operation, Lookup& lookup, Item& item) {
+  const Segment& segment = store_.get_log().get_segment(lookup.entry.segment);
+  if (segment.state != SegmentState::kRemote || !store_.get_log().is_live(segment)) {
+    lookup.loss_cause = store_.find_loss_cause(lookup.entry);
+    return;
+  }
+  lookup.is_remote = true;
+  lookup.state = Lookup::State::kUnreadable;
+  if (!reads_remote_record(operation)) return;
+  Record record;
+  const uint32_t offset = store_.get_geometry().get_offset(lookup.entry);
+  const Outcome outcome = context_.remote_items.find_record(context_.thread.sealer, segment, offset, record);
+  const std::optional<DeferredUpdate> update =
+      store_.get_deferred_updates().find_update(segment, offset, operation.key);
+  if (!store_.get_log().is_live(
+          segment)) {  // The record has just moved, and its update may have been discarded.
+    lookup.state = Lookup::State::kNeedsRead;
+  } else if (outcome == Outcome::kVerified) {
+    lookup.state = record.get_key() == operation.key ? Lookup::State::kFound : Lookup::State::kAbsent;
+    record.decode_item(item);
+    if (update) update->apply_to_item(item);
+  } else {
+    const Lender& lender = *segment.remote_page.lender;
+    // While its lender answers, the record is read first, since it may be another key's.
+    const bool uses_expiries =
+        segment.record_expiries && (outcome == Outcome::kFailed || lender.is_suspect());
+    const auto [earliest, latest] =
+        uses_expiries ? segment.record_expiries->find_bounds(offset) : RecordExpiries::Bounds{};
+    if (update.value_or(DeferredUpdate{}).leaves_expired(latest, context_.unix_now)) {
+      lookup.loss_cause = Cause::kExpired;
+      return;
+    }
+    examine_unread_part(segment, outcome, waits_for_unavailable_item(operation), lookup);
+    if (lookup.state != Lookup::State::kUnavailable) return;
+    // Otherwise an expiry that did not fit its budget would block `add` for as long as the outage lasts.
+    const bool replaces_item = operation.opcode == Opcode::kAdd && lender.has_long_outage() &&
+                               update.value_or(DeferredUpdate{}).leaves_expired(earliest, context_.unix_now);
+    if (replaces_item) lookup.loss_cause = Cause::kLenderLost;
+    if (replaces_item || !needs_current_item(operation)) lookup.state = Lookup::State::kUnreadable;
+  }
+}
+
+void RemoteReader::examine_unread_part(const Segment& segment, Outcome outcome, bool is_required,
+                                       Lookup& lookup) {
+  lookup.lender = segment.remote_page.lender.get();
+  if (outcome == Outcome::kDamaged || outcome == Outcome::kFenced ||
+      !lookup.lender->holds_pages(context_.now)) {
+    lookup.state = Lookup::State::kUnreadable;
+    lookup.loss_cause = outcome == Outcome::kFenced ? Cause::kRecalled : Cause::kLenderLost;
+    if (outcome == Outcome::kDamaged) lookup.loss_cause = Cause::kCorrupted;
+  } else if ((outcome == Outcome::kNotRequested || is_required) && can_read(&segment, is_required) &&
+             context_.remote_items.get_round_count() <
+                 (is_required ? kMaxRequiredReadRounds : kMaxReadRounds)) {
+    lookup.state = Lookup::State::kNeedsRead;
+    return;
+  } else {
+    lookup.state = Lookup::State::kUnavailable;
+  }
+  context_.thread.add_count(outcome == Outcome::kDamaged ? Counter::kChecksumFailures
+                                                         : Counter::kRemoteReadFailures);
+}
+
+Status RemoteReader::wait_for_lender(Lender& lender) {
+  if (!lender.get_outage_wait().try_subscribe(context_.waiters)) {
+    return context_.remote_items.get_round_count() < kMaxRequiredReadRounds ? Status::kNeedsRemoteRead
+                                                                            : Status::kNotFound;
+  }
+  context_.remote_items.reset_round_count();
+  context_.has_lender_waiter = true;
+  return Status::kWouldBlock;
+}
+
+}  // namespace memtide

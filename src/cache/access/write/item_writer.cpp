@@ -1,0 +1,285 @@
+#include "cache/access/write/item_writer.h"
+
+#include <algorithm>
+#include <mutex>
+#include <utility>
+
+#include "cache/access/write/write_classification.h"
+#include "cache/command/unavailable_item.h"
+#include "cache/space/space_manager.h"
+
+namespace memtide {
+namespace {
+
+// A value whose copies keep being evicted before they are complete does not fit.
+constexpr uint32_t kMaxEvictedCopyCount = 3;
+
+}  // namespace
+
+WriteStatus ItemWriter::write_item(Write& write) {
+  const Operation& operation = write.operation;
+  const Lookup& lookup = write.lookup;
+  IndexSlot* slot = lookup.slot != nullptr ? lookup.slot : find_slot(write);
+  if (slot == nullptr) return WriteStatus::kNeedsIndexSlot;
+  // A write in place keeps the item's history.
+  IndexEntry entry = write.decision.is_in_place || write.is_promotion
+                         ? lookup.entry
+                         : classify_write(context_, operation, lookup.entry);
+  if (operation.opcode <= Opcode::kTouch) {
+    if (operation.options == nullptr || !operation.options->skips_access_update)
+      entry = context_.time.apply_hit(entry);
+  } else if (lookup.is_found() && is_conditional_update(operation)) {
+    entry = context_.time.apply_update(entry);
+  }
+  const Item& item = write.decision.result.item;
+  const ValueView& suffix = write.decision.value_suffix;
+  const size_t record_bytes = Record::get_encoded_size(item, item.get_value_bytes() + suffix.size());
+  if (record_bytes > store_.get_geometry().max_record_bytes || item.chain != nullptr ||
+      suffix.chain != nullptr) {
+    return write_chain(write, *slot, entry);
+  }
+  write.record_bytes = record_bytes;
+  return write_record(write, *slot, entry);
+}
+
+// Returns a slot for a key that has none. If it is not empty, commit_entry replaces another key's entry.
+IndexSlot* ItemWriter::find_slot(const Write& write) {
+  const uint64_t hash = write.operation.hash;
+  if (IndexSlot* slot = store_.get_index().find_empty_slot(hash)) return slot;
+  // A sweep takes time in proportion to the index, so the write does not wait for it.
+  IndexSlot& slot = store_.get_index().find_lowest_slot(hash, [&](IndexEntry entry) {
+    return entry.has_address_of(write.lookup.entry) || store_.is_lost(entry)
+               ? INT64_MIN
+               : context_.time.get_last_access(entry);
+  });
+  const IndexEntry entry = slot.load_entry();
+  return write.may_evict_entry || entry.has_address_of(write.lookup.entry) || store_.is_lost(entry) ? &slot
+                                                                                                    : nullptr;
+}
+
+WriteStatus ItemWriter::write_record(Write& write, IndexSlot& slot, IndexEntry entry) {
+  const Operation& operation = write.operation;
+  const uint32_t record_bytes = write.record_bytes;
+  write.placement = context_.time.place_write(
+      store_.get_deadline(context_.time, entry, record_bytes, operation.hash), context_.worker_index);
+  const Reservation space = store_.get_log().try_reserve(write.placement, record_bytes, record_bytes);
+  if (!space) return WriteStatus::kNeedsSegment;
+  assign_cas_token(write);
+  Item& item = write.decision.result.item;
+  const std::string_view suffix = write.decision.value_suffix.bytes;
+  Record::encode_item(space.address, item, suffix);
+  if (item.expiry != 0) space.segment->schedule_expiry_scan(item.expiry);
+  // Decoding the record instead would wait for the stores to it.
+  const size_t value_bytes = item.value.size() + suffix.size();
+  item.key = {space.address + kRecordKeyOffset, item.key.size()};
+  item.value = {space.address + record_bytes - value_bytes, value_bytes};
+  thread_.live_bytes.add(record_bytes);
+
+  if (reservation_hook_ != nullptr) (*reservation_hook_)();
+  // The source is checked after the reservation: see Log::flush_segments.
+  if (write.lookup.is_found() && needs_current_item(operation) && store_.is_lost(write.lookup.entry)) {
+    ItemStore::account_garbage(*space.segment, record_bytes, thread_);
+    return WriteStatus::kRepeat;
+  }
+  if (item.is_compressed) {
+    if (converter_.has_flushed_dictionary(operation)) {
+      ItemStore::account_garbage(*space.segment, record_bytes, thread_);
+      return WriteStatus::kNeedsWait;
+    }
+    store_.get_log().add_compressed_value(*space.segment, summarize_frame(item.value));
+  }
+  commit_entry(write, slot,
+               entry.move_to(IndexEntry::make_for_record(space.segment->id, space.offset, record_bytes)));
+  return WriteStatus::kDone;
+}
+
+// The value is the item's own chain, the client's partial value, or a copy that copy_value has completed.
+WriteStatus ItemWriter::write_chain(Write& write, IndexSlot& slot, IndexEntry entry) {
+  Item& item = write.decision.result.item;
+  const ValueView source = item.get_value();
+  CompressionSummary compression;
+  if (item.is_compressed)
+    compression = source.chain != nullptr ? source.chain->compression : summarize_frame(item.value);
+  const Chain* partial_value = write.operation.get_value().chain;
+  // The chunks of a partial value stay readable after a flush, so that a copy can store it.
+  const bool is_copy = item.chain == nullptr || write.decision.value_suffix.size() > 0 ||
+                       write.is_promotion || (item.chain == partial_value && store_.is_lost(*partial_value));
+  if (is_copy) {
+    if (!copier_.has_copy_of(write.operation, write.decision)) context_.write_state.copy.reset();
+    if (!context_.write_state.copy || context_.write_state.copy->partial_value.get_missing_bytes() > 0)
+      return examine_copy(write);
+    item.set_value(context_.write_state.copy->partial_value.get_value());
+    item.is_compressed = compression.is_compressed();
+  }
+  assign_cas_token(write);
+  Chain& chain = *item.chain;
+  // The reply is decompressed from the lookup's bytes, which for a record are not a copy of a chain.
+  if (source.is_compressed && source.chain == nullptr) item.set_value(source);
+  thread_.chains.emplace_back(&chain);
+  if (converter_.has_flushed_dictionary(write.operation)) return WriteStatus::kNeedsWait;
+  if (store_.is_lost(chain)) {
+    if (write.is_promotion) return WriteStatus::kNeedsWait;  // It then gives up.
+    context_.write_state.copy.reset();
+    return is_copy && chain.is_evicted && ++context_.write_state.evicted_copy_count == kMaxEvictedCopyCount
+               ? finish_lost_partial_value(write)
+               : WriteStatus::kRepeat;
+  }
+  if (!std::exchange(chain.was_indexed, true)) chain.read_time = 0;
+  if (item.is_compressed && &chain != source.chain) {
+    chain.compression = compression;
+    store_.add_compressed_chunks(chain, chain.chunks);
+  }
+  chain.cas = item.cas;
+  chain.client_flags = item.client_flags;
+  store_.set_chain_expiry(chain, item.expiry);
+  chain.is_stale = item.is_stale;
+  chain.has_recache_winner = item.has_recache_winner;
+  intrusive_ptr_add_ref(&chain);  // The entry's.
+  commit_entry(write, slot, entry.move_to(store_.get_geometry().make_chain_entry(chain.id)));
+  return WriteStatus::kDone;
+}
+
+// The lookup has examined the item's part.
+WriteStatus ItemWriter::examine_copy(Write& write) {
+  // The item is in use from now on, or the space for its copy could be taken from itself.
+  if (const Lookup& lookup = write.lookup; lookup.is_found() && is_concatenation(write.operation)) {
+    lookup.slot->try_update_entry(lookup.entry, context_.time.apply_update(lookup.entry));
+  }
+  const Lookup::State state = copier_.examine_operand(write.operation);
+  if (state == Lookup::State::kFound) return WriteStatus::kNeedsCopy;
+  return state == Lookup::State::kNeedsRead ? WriteStatus::kNeedsRead : finish_lost_partial_value(write);
+}
+
+// The reply is an ordinary refusal, since an error would make clients fail over.
+WriteStatus ItemWriter::finish_lost_partial_value(Write& write) {
+  const Operation& operation = write.operation;
+  Decision& decision = write.decision;
+  const Chain* partial_value = operation.get_value().chain;
+  const auto is_flushed = [&](const Chunk& chunk) {
+    return chunk.sequence < store_.get_log().get_first_live_sequence();
+  };
+  if (!needs_current_item(operation) && partial_value != nullptr &&
+      std::ranges::any_of(partial_value->chunks, is_flushed)) {
+    // The set began before the flush, so it takes effect before it, and leaves a later value in place.
+    assign_cas_token(write);
+    decision.action = Decision::Action::kKeep;
+    return WriteStatus::kDone;
+  }
+  const bool keeps_item = operation.opcode == Opcode::kAdd || compares_cas_token(operation);
+  // The outdated value must not survive.
+  if (!keeps_item) remove_entries(operation, write.lookup, Cause::kEvicted);
+  thread_.add_count(Counter::kOutOfMemoryStores);
+  decision.action = Decision::Action::kKeep;
+  decision.counter = Counter::kStoreFailures;
+  decision.result = {.status = compares_cas_token(operation) ? Status::kCasMismatch : Status::kNotStored};
+  return WriteStatus::kDone;
+}
+
+uint64_t ItemWriter::take_cas_token(uint64_t hash) {
+  return store_.get_index().get_lock(hash).take_cas_token(
+      store_.get_access_times().make_cas_token(context_.worker_index, context_.now));
+}
+
+void ItemWriter::assign_cas_token(const Write& write) {
+  if (write.decision.needs_new_cas) write.decision.result.item.cas = take_cas_token(write.operation.hash);
+}
+
+void ItemWriter::commit_entry(Write& write, IndexSlot& slot, IndexEntry entry) {
+  if (write.lookup.slot == nullptr) remove_entries(write.operation, write.lookup, Cause::kReplaced);
+  const uint64_t hash = write.operation.hash;
+  if (&slot != write.lookup.slot) {
+    store_.insert_entry(slot, hash, entry, thread_);
+  } else if (write.is_promotion || write.decision.is_in_place) {
+    store_.replace_entry(slot, hash, entry, std::nullopt, thread_);
+  } else {
+    const Cause cause = write.lookup.get_cause();
+    store_.replace_entry(slot, hash, entry, cause == Cause::kUnknown ? Cause::kReplaced : cause, thread_);
+  }
+  write.entry = entry;
+}
+
+// Removes the key's entry. If that has not been found, it removes every remote record with the key's tag,
+// unread: any of them may be the key's. A key therefore never has two entries.
+void ItemWriter::remove_entries(const Operation& operation, const Lookup& lookup, Cause cause) {
+  if (lookup.get_cause() != Cause::kUnknown) cause = lookup.get_cause();
+  const auto remove_entry = [&](IndexSlot& slot) {
+    const Cause loss_cause = store_.find_loss_cause(slot.load_entry());
+    store_.remove_entry(slot, operation.hash, loss_cause == Cause::kUnknown ? cause : loss_cause, thread_);
+  };
+  if (lookup.slot != nullptr) {
+    remove_entry(*lookup.slot);
+  } else if (lookup.state != Lookup::State::kAbsent) {
+    for (Candidates candidates = store_.get_index().find_candidates(operation.hash);
+         candidates.find_next();) {
+      const IndexEntry entry = candidates.get_entry();
+      if (!entry.is_chain() && store_.get_log().get_address(entry.segment) == nullptr)
+        remove_entry(candidates.get_slot());
+    }
+  }
+}
+
+bool ItemWriter::try_defer_update(const Operation& operation, const Lookup& lookup) {
+  std::optional<DeferredUpdate> update = make_deferred_update(operation, context_.unix_now);
+  if (!update) return true;
+  if (lookup.slot != nullptr) {  // Only a retrieval needs more of a chain than its fields.
+    store_.set_chain_expiry(store_.get_chain(lookup.entry), update->expiry.value());
+    return true;
+  }
+  if (update->cas == 0) update->cas = take_cas_token(operation.hash);
+  // Any of the unread records may be the key's.
+  for (Candidates candidates = store_.get_index().find_candidates(operation.hash); candidates.find_next();) {
+    const IndexEntry entry = candidates.get_entry();
+    if (entry.is_chain() || store_.get_log().get_address(entry.segment) != nullptr) continue;
+    if (!store_.get_deferred_updates().try_add_update(store_.get_log().get_segment(entry.segment),
+                                                      store_.get_geometry().get_offset(entry), operation.key,
+                                                      *update))
+      return false;
+  }
+  return true;
+}
+
+Status ItemWriter::prepare_retry(Write& write, WriteStatus status) {
+  SlotWaitQueue& wait_queue = context_.space.get_wait_queue();
+  // A promotion is optional, so it leaves the loaders' margin too.
+  const WriterKind kind =
+      write.is_promotion ? WriterKind::kLoader : classify_writer(context_, write.operation);
+  const Duration start = context_.write_state.wait_start.value_or(wait_queue.get_clock());
+  switch (status) {
+    case WriteStatus::kNeedsSegment:
+      if (wait_queue.try_open_segment(write.placement, write.record_bytes, kind, start)) return Status::kOk;
+      break;
+    case WriteStatus::kNeedsIndexSlot:
+      write.may_evict_entry = !context_.space.request_index_growth();
+      if (write.may_evict_entry) return Status::kOk;
+      break;
+    case WriteStatus::kNeedsCopy:
+      if (const Status copy_status = copier_.copy_value(write.operation, write.decision);
+          copy_status == Status::kWouldBlock || (copy_status != Status::kOk && write.is_promotion)) {
+        return copy_status;
+      } else if (copy_status == Status::kOutOfMemory) {
+        return fail_write(write.operation);
+      }
+      return Status::kOk;
+    case WriteStatus::kNeedsRead:
+      return Status::kNeedsRemoteRead;
+    case WriteStatus::kNeedsWait:
+      break;
+    default:
+      return Status::kOk;
+  }
+  if (write.is_promotion) return Status::kWouldBlock;  // It gives up instead of waiting.
+  context_.write_state.wait_start = start;
+  wait_queue.add_writer(kind, start);
+  return Status::kWouldBlock;
+}
+
+Status ItemWriter::fail_write(const Operation& operation) {
+  const std::scoped_lock guard(store_.get_index().get_lock(operation.hash));
+  Item item;
+  remove_entries(operation, finder_.search_buckets(operation, /*is_locked=*/true, item), Cause::kDeleted);
+  thread_.add_count(Counter::kStoreFailures);
+  thread_.add_count(Counter::kOutOfMemoryStores);
+  return Status::kOutOfMemory;
+}
+
+}  // namespace memtide

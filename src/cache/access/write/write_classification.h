@@ -1,0 +1,29 @@
+// Classifies a write for the eviction policy and for the SlotWaitQueue.
+#pragma once
+
+#include "cache/access/access_context.h"
+
+namespace memtide {
+
+// The history with which a new item starts. `replaced_entry` is empty for a new key.
+inline IndexEntry classify_write(const AccessContext& context, const Operation& operation,
+                                 IndexEntry replaced_entry) {
+  eviction::WriteHistory history;
+  if (replaced_entry.is_empty()) {
+    history.was_evicted = context.store.get_index().has_ghost(operation.hash);
+    history.follows_miss = context.store.get_recent_misses().has_key(operation.hash);
+  } else {
+    history.replaced_class = static_cast<eviction::ItemClass>(replaced_entry.item_class);
+  }
+  return {.item_class = eviction::classify_write(history), .access_epoch = context.time.get_access_epoch()};
+}
+
+inline WriterKind classify_writer(const AccessContext& context, const Operation& operation) {
+  if (operation.opcode <= Opcode::kAdd && context.store.get_recent_misses().has_key(operation.hash))
+    return WriterKind::kFill;
+  return context.write_state.write_run.is_load(context.store.get_geometry().segment_bytes, context.now)
+             ? WriterKind::kLoader
+             : WriterKind::kOther;
+}
+
+}  // namespace memtide

@@ -1,0 +1,146 @@
+#include "cache/command_executor.h"
+
+#include <absl/cleanup/cleanup.h>
+
+#include <mutex>
+
+#include "cache/command/unavailable_item.h"
+
+namespace memtide {
+namespace {
+
+// Such a command stores its result uncompressed, so a value that grows by appends is not compressed each
+// time.
+bool modifies_value(const Operation& operation) {
+  return operation.opcode >= Opcode::kAppend && operation.opcode <= Opcode::kDecrement;
+}
+
+}  // namespace
+
+// Compresses before any lock is taken. An operation that has to wait compresses again, since its dictionary
+// can be freed meanwhile.
+void CommandExecutor::execute_store(const Operation& operation, OperationResult& result) {
+  const std::optional<std::string_view> stored = converter_.compress_operand(operation);
+  if (!stored) return execute_command(operation, result);
+  const absl::Cleanup release_frame = [] { release_encoded_frame(); };
+  OperationOptions options = operation.options != nullptr ? *operation.options : OperationOptions{};
+  options.streamed_value = {.bytes = *stored, .is_compressed = true};
+  Operation compressed = operation;
+  compressed.options = &options;
+  execute_command(compressed, result);
+  if (result.item.is_compressed) result.item.set_value(operation.get_value());
+}
+
+inline void CommandExecutor::decide_command(const Operation& operation, const Lookup& lookup,
+                                            Decision& decision) {
+  if (lookup.state == Lookup::State::kUnavailable) return decide_without_item(operation, decision);
+  decide_action(operation, lookup.is_found(), context_.unix_now, store_.get_max_value_bytes(), number_buffer_,
+                decision);
+}
+
+void CommandExecutor::execute_command(const Operation& operation, OperationResult& result) {
+  result.status = Status::kNeedsRemoteRead;
+  if (!is_mutation(operation)) {  // Most gets with options change nothing, and so need no lock.
+    Lookup lookup = finder_.find_item_unlocked(operation, result.item);
+    if (lookup.state == Lookup::State::kNeedsRead) return;
+    if (lookup.state == Lookup::State::kUnavailable && invalidates_unavailable_item(operation)) {
+      lookup.state = Lookup::State::kUnreadable;
+    }
+    Decision decision{result};
+    decide_command(operation, lookup, decision);
+    if (decision.action == Decision::Action::kKeep) return finish_command(operation, lookup, decision);
+  }
+  for (bool may_evict_entry = false;;) {
+    result.status = Status::kNeedsRemoteRead;
+    std::unique_lock guard(store_.get_index().get_lock(operation.hash));
+    Lookup lookup = finder_.find_item(operation, /*is_locked=*/true, result.item);
+    if (copier_.needs_copy_lock(operation,
+                                lookup)) {  // Before any remote read, which a waiter could not use.
+      guard.unlock();
+      if (copier_.try_acquire_copy_lock(operation)) continue;
+      result = {.status = Status::kWouldBlock};
+      return;
+    }
+    if (lookup.state == Lookup::State::kNeedsRead) return;
+    if (modifies_value(operation) && lookup.is_found() && result.item.is_compressed &&
+        !converter_.decompress_item(lookup.chain_copy, result.item)) {
+      lookup.state = Lookup::State::kUnreadable;
+    }
+    if (lookup.state == Lookup::State::kUnavailable &&
+        (invalidates_unavailable_item(operation) || !writer_.try_defer_update(operation, lookup))) {
+      lookup.state = Lookup::State::kUnreadable;
+      lookup.loss_cause = Cause::kLenderLost;
+    }
+    const bool is_unavailable = lookup.state == Lookup::State::kUnavailable;
+    Decision decision{result};
+    decide_command(operation, lookup, decision);
+    if (decision.action != Decision::Action::kWrite) {
+      // A value that this operation has reported as absent must not return later.
+      if (decision.action == Decision::Action::kRemove || (!lookup.is_found() && !is_unavailable)) {
+        writer_.remove_entries(operation, lookup, Cause::kDeleted);
+      }
+      guard.unlock();
+      return finish_command(operation, lookup, decision);
+    }
+    Write write{operation, lookup, decision, may_evict_entry};
+    const WriteStatus write_status = writer_.write_item(write);
+    // A concatenation examines only the chunk that its copy needs next. The copy of the operand has replaced
+    // that copy, so the next attempt would find the chain again at its first chunk.
+    if (write_status != WriteStatus::kDone && is_concatenation(operation) &&
+        lookup.state == Lookup::State::kUnreadable && lookup.slot != nullptr) {
+      writer_.remove_entries(operation, lookup, Cause::kLenderLost);
+    }
+    guard.unlock();
+    if (context_.thread.replaced_entries.size() == context_.thread.replaced_entries.capacity())
+      store_.account_replaced_entries(context_.thread);
+    if (write_status == WriteStatus::kDone) return finish_command(operation, lookup, decision, write.entry);
+    if (const Status status = writer_.prepare_retry(write, write_status); status != Status::kOk) {
+      result = {.status = status};
+      return;
+    }
+    may_evict_entry = write.may_evict_entry;
+  }
+}
+
+void CommandExecutor::finish_command(const Operation& operation, const Lookup& lookup,
+                                     const Decision& decision, IndexEntry written_entry) {
+  OperationResult& result = decision.result;
+  result.was_accessed = lookup.is_found() && was_read(lookup.entry);
+  if (operation.options != nullptr && operation.options->reports_idle_time && lookup.is_found()) {
+    result.idle_seconds = store_.get_access_times().get_idle_seconds(operation.hash, result.item.cas,
+                                                                     context_.now, context_.unix_now);
+  }
+  recorder_.record_command(operation, lookup, decision, written_entry);
+  if (lookup.is_remote && lookup.is_found() && counts_as_read(operation) &&
+      decision.action == Decision::Action::kKeep) {
+    promote_item(operation, lookup, result.item);
+  }
+  if (result.has_won_recache) result.item.has_recache_winner = false;
+  // Last, since the events and a promotion concern the stored bytes.
+  if (result.item.is_compressed && !operation.get_value().is_compressed && result.status == Status::kOk &&
+      !converter_.decompress_item(lookup.chain_copy, result.item)) {
+    result.status = Status::kNotFound;
+  }
+}
+
+// The get has its result, so the promotion gives up wherever a write would wait.
+void CommandExecutor::promote_item(const Operation& operation, const Lookup& lookup, const Item& item) {
+  if (item_count_ == 0) item_count_ = store_.get_entry_count();
+  if (!context_.thread.promotion_filter.record_hit(operation.hash, item_count_)) return;
+  for (WriteStatus status = WriteStatus::kRepeat; status != WriteStatus::kDone;) {
+    std::unique_lock guard(store_.get_index().get_lock(operation.hash));
+    OperationResult result;
+    const Lookup locked = finder_.search_buckets(operation, /*is_locked=*/true, result.item);
+    if (!locked.is_found() || !locked.entry.has_address_of(lookup.entry) || result.item.chain != item.chain)
+      return;
+    Decision decision{.result = result, .action = Decision::Action::kWrite};
+    Write write{.operation = operation, .lookup = locked, .decision = decision, .is_promotion = true};
+    status = writer_.write_item(write);
+    guard.unlock();
+    store_.account_replaced_entries(context_.thread);
+    if (writer_.prepare_retry(write, status) != Status::kOk) return;
+  }
+  context_.thread.add_count(Counter::kPromotedItems);
+}
+
+}  // namespace memtide
