@@ -19,17 +19,21 @@ Cache::Cache(const CacheOptions& options, std::span<const PageIndex> local_pages
 Cache::~Cache() = default;
 
 void Cache::add_local_pages(std::span<const PageIndex> pages) {
+  // The target is first, so that the new pages are not given up.
+  space_->get_releaser().set_target_count(get_target_page_count() + pages.size());
   store_->get_log().add_pages(pages);
   store_->get_options().callbacks.request_maintenance();
 }
 
-void Cache::release_local_pages(uint32_t page_count) {
-  space_->release_local_pages(page_count);
+uint32_t Cache::get_target_page_count() const { return space_->get_releaser().get_target_count(); }
+
+void Cache::set_target_page_count(uint32_t page_count) {
+  space_->get_releaser().set_target_count(page_count);
   store_->get_options().callbacks.request_maintenance();
 }
 
 void Cache::expedite_local_release(uint32_t page_count) {
-  space_->expedite_local_release(page_count);
+  space_->get_releaser().expedite_release(page_count);
   store_->get_options().callbacks.request_maintenance();
 }
 

@@ -38,11 +38,15 @@ class Cache {
   Cache(const Cache&) = delete;
   Cache& operator=(const Cache&) = delete;
 
+  // Raises the target by their count. One thread at a time calls this and set_target_page_count.
   void add_local_pages(std::span<const PageIndex> pages);
-  // Gives up `page_count` more pages, whose space comes from garbage first and then from the items that are
-  // due soonest. It keeps get_min_page_count.
-  void release_local_pages(uint32_t page_count);
-  // For the next `page_count` of those pages, it evicts instead of waiting for a lender or for max_bandwidth.
+  // Gives up the local pages beyond `page_count`, or beyond get_min_page_count if that is more. Their space
+  // comes from clean copies and garbage first, and then from the items that are due soonest. A higher target
+  // cancels the rest of a release.
+  void set_target_page_count(uint32_t page_count);
+  uint32_t get_target_page_count() const;
+  // For the next `page_count` pages that it gives up, it evicts instead of waiting for a lender or for
+  // max_bandwidth.
   void expedite_local_release(uint32_t page_count);
   // While enabled, a writer waits for further local pages instead of evicting. That ends after kMaxWriterWait
   // without a page, until the next one arrives.

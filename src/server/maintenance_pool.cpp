@@ -28,20 +28,25 @@ void MaintenancePool::request_run(const std::shared_ptr<Job>& job) {
   {
     const std::scoped_lock lock(mutex_);
     // A running job is queued again by its thread, which may have done so already.
-    if (job->is_running_ || job->is_canceled_ || std::ranges::find(queue_, job) != queue_.end()) return;
-    queue_.push_back(job);
+    if (job->thread_count_ > 0 || job->is_queued_ || job->is_canceled_) return;
+    queue_job(job);
   }
   job_queued_.notify_one();
+}
+
+void MaintenancePool::queue_job(const std::shared_ptr<Job>& job) {
+  job->is_requested_ = true;
+  if (!std::exchange(job->is_queued_, true)) queue_.push_back(job);
 }
 
 void MaintenancePool::cancel_job(Job& job) {
   std::unique_lock lock(mutex_);
   job.is_canceled_ = true;
   std::erase_if(queue_, [&](const auto& queued) { return queued.get() == &job; });
-  slice_finished_.wait(lock, [&] { return !job.is_running_; });
+  slice_finished_.wait(lock, [&] { return job.thread_count_ == 0; });
 }
 
-// Requires the mutex. After a refusal the present threads do all the work.
+// After a refusal the present threads do all the work.
 void MaintenancePool::try_add_thread() {
   if (is_stopping_ || threads_.size() == max_thread_count_) return;
   try {
@@ -72,8 +77,13 @@ void MaintenancePool::run_jobs() {
     if (is_stopping_) return;
     const std::shared_ptr<Job> job = std::move(queue_.front());
     queue_.pop_front();
-    job->is_running_ = true;
+    job->is_queued_ = false;
     ++running_count_;
+    if (++job->thread_count_ < job->get_thread_demand_()) {
+      queue_job(job);
+      job_queued_.notify_one();
+      if (running_count_ == threads_.size()) try_add_thread();
+    }
     lock.unlock();
 
     job->is_requested_.exchange(false);  // Acquires what the requester wrote.
@@ -84,17 +94,18 @@ void MaintenancePool::run_jobs() {
       has_more_work = job->run_step_();
     }
     const Duration cpu_time = get_cpu_time(CLOCK_THREAD_CPUTIME_ID);
-    job->cpu_nanoseconds_.add((cpu_time - std::exchange(charged_cpu_time, cpu_time)).count());
+    job->cpu_nanoseconds_ += (cpu_time - std::exchange(charged_cpu_time, cpu_time)).count();
 
     lock.lock();
     if (has_more_work && !queue_.empty() && running_count_ == threads_.size()) try_add_thread();
     --running_count_;
-    job->is_running_ = false;
+    --job->thread_count_;
     if (job->is_canceled_) {
       slice_finished_.notify_all();
+    } else if (job->thread_count_ >= job->get_thread_demand_()) {
+      if (has_more_work) job->is_requested_ = true;  // Another of its threads takes over.
     } else if (has_more_work || job->is_requested_) {
-      job->is_requested_ = true;
-      queue_.push_back(job);
+      queue_job(job);
     }
   }
 }

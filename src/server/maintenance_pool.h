@@ -14,31 +14,35 @@
 #include <vector>
 
 #include "base/clock.h"
-#include "base/statistics/single_writer_counter.h"
 
 namespace memtide {
 
 class MaintenancePool {
  public:
-  // Runs on at most one thread at a time.
   class Job {
    public:
     // `run_step` returns true if more work is ready. The thread yields its CPU between steps, unless
-    // `is_urgent` says that requests are waiting for them.
+    // `is_urgent` says that requests are waiting for them. Further threads join while `get_thread_demand`
+    // exceeds those that run the job, and leave when it falls.
     explicit Job(
-        std::function<bool()> run_step, std::function<bool()> is_urgent = [] { return false; })
-        : run_step_(std::move(run_step)), is_urgent_(std::move(is_urgent)) {}
+        std::function<bool()> run_step, std::function<bool()> is_urgent = [] { return false; },
+        std::function<uint32_t()> get_thread_demand = [] { return 1; })
+        : run_step_(std::move(run_step)),
+          is_urgent_(std::move(is_urgent)),
+          get_thread_demand_(std::move(get_thread_demand)) {}
 
-    Duration get_cpu_time() const { return Duration(cpu_nanoseconds_.get_value()); }
+    Duration get_cpu_time() const { return Duration(cpu_nanoseconds_); }
 
    private:
     friend class MaintenancePool;
 
     const std::function<bool()> run_step_;
     const std::function<bool()> is_urgent_;
-    SingleWriterCounter<Duration::rep> cpu_nanoseconds_;
+    const std::function<uint32_t()> get_thread_demand_;
+    std::atomic<Duration::rep> cpu_nanoseconds_{0};
     std::atomic<bool> is_requested_{false};  // A slice that has not started yet is due.
-    bool is_running_ = false;                // These two are under the pool's mutex.
+    uint32_t thread_count_ = 0;              // These three are under the pool's mutex.
+    bool is_queued_ = false;
     bool is_canceled_ = false;
   };
 
@@ -50,12 +54,14 @@ class MaintenancePool {
 
   // Ensures that a step of `job` starts after this call. Takes no lock if one is already due.
   void request_run(const std::shared_ptr<Job>& job);
-  // Waits for the current slice. The job never runs again.
+  // Waits for the current slices. The job never runs again.
   void cancel_job(Job& job);
 
  private:
-  void start_thread();
+  // These two require the mutex.
+  void queue_job(const std::shared_ptr<Job>& job);
   void try_add_thread();
+  void start_thread();
   void run_jobs();
 
   size_t max_thread_count_;

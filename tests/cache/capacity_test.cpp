@@ -74,7 +74,7 @@ TEST(CapacityTest, ASmallTenantLeavesLessThanAPageUnused) {
   EXPECT_LT(get_unused_pages(harness, 256 * kKiB), 1);
   // Each released page is assembled from slots all over the log.
   for (uint32_t page_count = 31; page_count >= 8; --page_count) {
-    harness.get_cache().release_local_pages(1);
+    harness.release_local_pages(1);
     harness.finish_maintenance();
     ASSERT_EQ(harness.get_usage().local_pages, page_count);
     store_range(client, page_count * 1000, 1000, 360);
@@ -88,7 +88,7 @@ TEST(CapacityTest, ASmallIndexTakesSlotsAndLetsEveryPageBeReleased) {
   store_range(client, 0, 20'000, 1000);
   EXPECT_LT(harness.get_usage().index_bytes, 256 * kKiB * 3 / 4);
   EXPECT_EQ(count_hits(client, 0, 20'000, 1000), harness.get_usage().item_count);
-  harness.get_cache().release_local_pages(32 - kMinTenantPages);
+  harness.release_local_pages(32 - kMinTenantPages);
   harness.finish_maintenance();
   EXPECT_EQ(harness.get_released_local_count(), 32 - kMinTenantPages);
   harness.restore_local_pages();
@@ -177,7 +177,7 @@ TEST(CapacityTest, AnIndexThatGrewForFreePagesShrinksWhenTheyLeave) {
     harness.finish_maintenance();
     EXPECT_EQ(harness.get_usage().index_bytes, index_bytes);
     store_range(client, 60'000, added_count, 10);
-    harness.get_cache().release_local_pages(512);
+    harness.release_local_pages(512);
     harness.finish_maintenance();
     EXPECT_EQ(harness.get_usage().local_pages, 256);
     EXPECT_EQ(count_hits(client, 0, 60'000 + added_count, 10), 60'000 + added_count);
@@ -188,7 +188,7 @@ TEST(CapacityTest, AShrinkingTenantOfSmallItemsKeepsItsNewestOnes) {
   CacheHarness harness({.local_pages = 512});
   TestClient client(harness);
   store_range(client, 0, 120'000, 10);
-  harness.get_cache().release_local_pages(512 - 64);
+  harness.release_local_pages(512 - 64);
   harness.finish_maintenance();
   EXPECT_EQ(count_hits(client, 118'000, 2000, 10), 2000);
 }
@@ -196,7 +196,7 @@ TEST(CapacityTest, AShrinkingTenantOfSmallItemsKeepsItsNewestOnes) {
 TEST(CapacityTest, ATenantThatHasShrunkKeepsNoOpenSegmentForEachWorker) {
   constexpr uint32_t kWorkerCount = 8;
   CacheHarness harness({.local_pages = 2048, .worker_count = kWorkerCount});
-  harness.get_cache().release_local_pages(2048 - 24);
+  harness.release_local_pages(2048 - 24);
   harness.finish_maintenance();
   TestClient reader(harness);
   for (uint32_t index = 0; index < 280; ++index) {
@@ -285,7 +285,7 @@ TEST(CapacityTest, FindsGarbageAfterManySegmentIdsHaveBeenUsed) {
   harness.restore_local_pages();
   store_range(client, 0, 30'000, 900);
   client.flush_items();
-  harness.get_cache().release_local_pages(2000);
+  harness.release_local_pages(2000);
   harness.finish_maintenance();
   store_range(client, 0, 1900, 900);
   for (int round = 0; round < 500; ++round) store_range(client, 1900, 20, 900);
@@ -364,11 +364,25 @@ TEST(CapacityTest, ReleasesLocalPagesDownToTheMinimum) {
   CacheHarness harness({.local_pages = 128});
   TestClient client(harness);
   store_range(client, 0, 50'000, 10);
-  harness.get_cache().release_local_pages(128);
+  harness.release_local_pages(128);
   harness.finish_maintenance();
   EXPECT_EQ(harness.get_released_local_count(), 128 - get_min_tenant_pages(128));
   store_range(client, 0, 10, 10);
   EXPECT_EQ(count_hits(client, 0, 10, 10), 10);
+}
+
+TEST(CapacityTest, AHigherTargetCancelsARelease) {
+  CacheHarness harness({.page_bytes = 64 * kKiB, .local_pages = 64});
+  TestClient client(harness);
+  store_range(client, 0, 4000, 900);
+  harness.get_cache().set_target_page_count(16);
+  while (harness.get_released_local_count() < 8) harness.run_maintenance_step();
+  harness.run_maintenance_step();
+  const uint32_t page_count = harness.get_usage().local_pages;
+  harness.get_cache().set_target_page_count(page_count);
+  harness.finish_maintenance();
+  EXPECT_EQ(harness.get_usage().local_pages, page_count);
+  EXPECT_GT(count_hits(client, 0, 4000, 900), 3400);
 }
 
 TEST(CapacityTest, AReleaseAndASaturatingWriterBothMakeProgress) {
@@ -376,7 +390,7 @@ TEST(CapacityTest, AReleaseAndASaturatingWriterBothMakeProgress) {
     CacheHarness harness({.local_pages = page_count});
     TestClient client(harness);
     store_range(client, 0, 40'000, 216);  // 64 items a page.
-    harness.get_cache().release_local_pages(100);
+    harness.release_local_pages(100);
     // Maintenance runs only while the writer is blocked.
     for (uint32_t index = 0; index < 30 * 64; ++index) {
       const std::string value = make_value(index, 216);
@@ -398,7 +412,7 @@ TEST(CapacityTest, AShrinkingTenantEvictsOldUnreadItemsBeforeLargerNewOnes) {
       store_range(client, first + 5, 5, 500);
     }
     store_range(client, 0, 3000, 500);  // 100 pages.
-    harness.get_cache().release_local_pages(400 - 120 + remote_pages);
+    harness.release_local_pages(400 - 120 + remote_pages);
     harness.finish_maintenance();
     EXPECT_GT(count_hits(client, 0, 3000, 500), 2970) << remote_pages;
   }
@@ -443,7 +457,7 @@ TEST(CapacityTest, ReleasesLocalPagesAtAnyStepOfAnIndexResize) {
     }
     for (uint32_t step = 0; step < step_count; ++step) harness.run_maintenance_step();
     client.flush_items();
-    harness.get_cache().release_local_pages(kLocalPages - get_min_tenant_pages(kLocalPages));
+    harness.release_local_pages(kLocalPages - get_min_tenant_pages(kLocalPages));
     harness.finish_maintenance();
     ASSERT_EQ(harness.get_released_local_count(), kLocalPages - get_min_tenant_pages(kLocalPages))
         << step_count;

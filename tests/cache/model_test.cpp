@@ -200,7 +200,7 @@ class RandomTrader {
   void trade_local_pages() {
     if (requested_count_ == 0) {
       requested_count_ = 1 + (random_() % (kLocalPages - kMinTenantPages));
-      harness_.get_cache().release_local_pages(requested_count_);
+      harness_.release_local_pages(requested_count_);
     } else if (harness_.get_released_local_count() == requested_count_) {
       harness_.restore_local_pages();
       requested_count_ = 0;
@@ -233,7 +233,7 @@ void expect_no_leak(CacheHarness& harness, const RandomTrader& trader) {
   for (const Cause cause : kRemovalCauses) removal_count += harness.get_counter(get_removal_counter(cause));
   EXPECT_EQ(removal_count, harness.get_counter(Counter::kStoredItems));
   EXPECT_EQ(harness.get_usage().dictionary_count, 0);
-  harness.get_cache().release_local_pages(kLocalPages - kMinTenantPages);
+  harness.release_local_pages(kLocalPages - kMinTenantPages);
   harness.finish_maintenance();
   EXPECT_EQ(harness.get_released_local_count(), kLocalPages - kMinTenantPages);
   // What is left is the index, the reserve, and no segment.

@@ -18,7 +18,7 @@ class OwnerWaitTest : public testing::Test {
     TestClient client(harness_);
     store_range(client, 0, kItemCount, 900);
     harness_.finish_maintenance();
-    harness_.get_cache().release_local_pages(24);
+    harness_.release_local_pages(24);
   }
 
   // The network ends one transfer in each `interval`.

@@ -127,7 +127,7 @@ TEST(RemoteTierTest, BackloggedLenderGetsNoFurtherTransfer) {
 TEST(RemoteTierTest, MovesRemoteItemsHomeWhenLocalPagesAreFree) {
   CacheHarness harness({.local_pages = 160, .remote_pages = 100});
   TestClient client(harness);
-  harness.get_cache().release_local_pages(128);
+  harness.release_local_pages(128);
   harness.finish_maintenance();
   store_range(client, 0, 7000, 200);
   harness.restore_local_pages();

@@ -348,7 +348,7 @@ TEST_F(StaleValueTest, APageIsNotReleasedDuringAReadSection) {
     AccessState state;
     CacheAccess access(harness_.get_cache(), 0, state, harness_.get_time(), harness_.get_unix_time());
     access.flush_items(0);
-    harness_.get_cache().release_local_pages(kReleasedPages);
+    harness_.release_local_pages(kReleasedPages);
     for (int step = 0; step < 100; ++step) harness_.run_maintenance_step();
     EXPECT_GT(harness_.get_usage().local_pages, kOptions.local_pages - kReleasedPages);
   }

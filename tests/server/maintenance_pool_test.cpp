@@ -40,6 +40,20 @@ TEST(MaintenancePoolTest, NoRequestIsLostAndStepsNeverOverlap) {
   }
 }
 
+TEST(MaintenancePoolTest, AJobGetsAsManyThreadsAsItDemands) {
+  std::latch have_started(3);
+  std::atomic<int> step_count = 0;
+  MaintenancePool pool(4);
+  const auto run_step = [&] {
+    if (++step_count <= 3) have_started.arrive_and_wait();
+    return false;
+  };
+  pool.request_run(
+      std::make_shared<Job>(run_step, [] { return false; }, [&] { return step_count < 3 ? 3 : 1; }));
+  have_started.wait();
+  EXPECT_GE(step_count, 3);
+}
+
 TEST(MaintenancePoolTest, CanceledJobNeverRunsAgain) {
   std::atomic<int> step_count = 0;
   std::latch marker_has_run(1);

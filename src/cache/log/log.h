@@ -153,6 +153,7 @@ class Log {
   std::vector<PageIndex> take_empty_pages(uint32_t max_count, uint32_t retained_slot_count);
   // Starts to drain the emptiest page unless one is draining. Returns the occupied slots of that page.
   std::vector<std::pair<SlotIndex, SlotOwner>> drain_page(uint32_t retained_slot_count);
+  void cancel_drain();
   // Copies a complete segment to another slot. Returns false if none is free.
   bool move_segment(Segment& segment, uint32_t retained_slot_count);
   bool is_draining(const Segment& segment) const;

@@ -140,6 +140,12 @@ std::vector<std::pair<SlotIndex, SlotOwner>> Log::drain_page(uint32_t retained_s
   return slots;
 }
 
+void Log::cancel_drain() {
+  const std::scoped_lock lock(mutex_);
+  while (!allocator_.get_draining_pages().empty())
+    allocator_.set_draining(*allocator_.get_draining_pages().begin(), false);
+}
+
 bool Log::move_segment(Segment& segment, uint32_t retained_slot_count) {
   std::unique_lock lock(mutex_);
   if (allocator_.get_free_count() <= retained_slot_count) return false;

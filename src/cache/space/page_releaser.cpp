@@ -8,9 +8,9 @@
 namespace memtide {
 
 uint32_t PageReleaser::get_page_count(uint32_t local_page_count) const {
-  return std::min<uint32_t>(
-      requested_count_,
-      subtract_saturating(local_page_count, get_min_tenant_pages(store_.get_options().size_pages)));
+  return subtract_saturating(
+      local_page_count,
+      std::max(target_count_.load(), get_min_tenant_pages(store_.get_options().size_pages)));
 }
 
 std::optional<Duration> PageReleaser::update_owner_wait(const SpaceStatus& status) {
@@ -33,6 +33,7 @@ MaintenanceStatus PageReleaser::run_step(const SpaceStatus& status, std::optiona
       slots_per_page;
   if (const bool is_active = max_page_count > 0; is_active != std::exchange(is_active_, is_active)) {
     store_.get_log().withhold_slots(is_active ? slots_per_page : 0, slots_per_page);
+    if (!is_active) store_.get_log().cancel_drain();
     return MaintenanceStatus::kWorking;
   }
   if (!is_active_) return MaintenanceStatus::kIdle;
@@ -40,7 +41,6 @@ MaintenanceStatus PageReleaser::run_step(const SpaceStatus& status, std::optiona
   const uint32_t retained_slot_count = Log::kSpareSlotCount + (is_writers_turn ? 1 : 0);
   if (std::vector<PageIndex> pages = store_.get_log().take_empty_pages(max_page_count, retained_slot_count);
       !pages.empty()) {
-    requested_count_ -= pages.size();
     awaited_count_ =
         subtract_saturating<uint32_t>(awaited_count_, pages.size());  // A lost update is repeated.
     store_.get_log().withhold_slots(slots_per_page, slots_per_page);

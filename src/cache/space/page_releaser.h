@@ -2,8 +2,7 @@
 // by moving its segments and index blocks to the free slots of others. While a writer waits, the two take
 // turns.
 //
-// request_release, expedite_release and get_page_count are thread-safe. Only the maintenance thread calls the
-// others.
+// The methods up to get_page_count are thread-safe. Only the maintenance thread calls the others.
 #pragma once
 
 #include <atomic>
@@ -17,10 +16,12 @@ namespace memtide {
 
 class PageReleaser {
  public:
-  explicit PageReleaser(ItemStore& store) : store_(store) {}
+  explicit PageReleaser(ItemStore& store)
+      : store_(store), target_count_(store.get_log().get_status().page_count) {}
 
-  void request_release(uint32_t page_count) { requested_count_ += page_count; }
-  // Another tenant is waiting for the next `page_count` of those pages.
+  uint32_t get_target_count() const { return target_count_; }
+  void set_target_count(uint32_t page_count) { target_count_ = page_count; }
+  // Another tenant is waiting for the next `page_count` pages that are given up.
   void expedite_release(uint32_t page_count) { awaited_count_ = page_count; }
   // How many of `local_page_count` pages are still to be given up.
   uint32_t get_page_count(uint32_t local_page_count) const;
@@ -35,7 +36,7 @@ class PageReleaser {
                                 bool moves_upload);
 
   ItemStore& store_;
-  std::atomic<uint32_t> requested_count_{0};
+  std::atomic<uint32_t> target_count_;
   std::atomic<uint32_t> awaited_count_{0};
   std::optional<TimePoint> wait_start_time_;
   bool is_active_ = false;  // The log withholds slots from clients.

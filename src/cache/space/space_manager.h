@@ -34,8 +34,7 @@ class SpaceManager {
   MaintenanceStatus run_step(TimePoint now, UnixSeconds unix_now);
 
   RemoteTier& get_remote_tier() { return remote_tier_; }
-  void release_local_pages(uint32_t page_count) { releaser_.request_release(page_count); }
-  void expedite_local_release(uint32_t page_count) { releaser_.expedite_release(page_count); }
+  PageReleaser& get_releaser() { return releaser_; }
   SlotWaitQueue& get_wait_queue() { return wait_queue_; }
   // For a writer whose shard is full. Returns false if it should evict an entry.
   bool request_index_growth() { return index_maintainer_.request_growth(); }

@@ -19,7 +19,7 @@ struct CacheCallbacks {
   std::function<void()> request_maintenance = [] {};
   // The cache is being written to, and is close to evicting. At most one call for each page written.
   std::function<void()> report_memory_pressure = [] {};
-  // Pages given up after release_local_pages. No thread accesses them any more.
+  // Pages given up after set_target_page_count. No thread accesses them any more.
   std::function<void(std::vector<PageIndex>)> return_local_pages = [](const auto&) {};
   // Pages given up after release_remote_pages.
   std::function<void(std::vector<RemotePage>)> return_remote_pages = [](const auto&) {};
@@ -32,9 +32,10 @@ struct MetadataBudget {
 };
 
 struct CacheOptions {
-  uint32_t size_pages = 0;    // The tenant's configured size. It fixes the Geometry.
-  uint32_t worker_count = 1;  // Upper bound of CacheAccess's worker_index.
-  uint64_t secret = 0;        // Random. Seeds key hashes and CAS tokens.
+  uint32_t size_pages = 0;                // The tenant's configured size. It fixes the Geometry.
+  uint32_t worker_count = 1;              // Upper bound of CacheAccess's worker_index.
+  uint32_t maintenance_thread_count = 1;  // The most threads that call run_maintenance at once.
+  uint64_t secret = 0;                    // Random. Seeds key hashes and CAS tokens.
   // Dictionaries are then trained within a maintenance step, and compression ignores the machine's load.
   bool runs_in_virtual_time = false;
   CacheCallbacks callbacks;

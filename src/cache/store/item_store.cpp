@@ -15,6 +15,13 @@ uint64_t sum_over_threads(const std::vector<ThreadState>& states, auto get_threa
   return std::max<int64_t>(sum, 0);  // The threads' values are not read at one instant.
 }
 
+// The workers, and the threads that run maintenance jobs. Each job needs a spare slot.
+uint32_t count_threads(const CacheOptions& options, const Geometry& geometry) {
+  constexpr uint32_t kSlotsPerJobThread = 256;
+  return options.worker_count + std::clamp(options.size_pages * geometry.slots_per_page / kSlotsPerJobThread,
+                                           1U, options.maintenance_thread_count);
+}
+
 std::vector<SlotIndex> allocate_empty_index(const Geometry& geometry, Log& log) {
   std::vector<SlotIndex> blocks(geometry.index.get_min_block_count());
   for (SlotIndex& block : blocks) block = log.allocate_index_block(0).value();
@@ -27,7 +34,7 @@ ItemStore::ItemStore(CacheOptions cache_options, std::span<const PageIndex> loca
                      const PageArena& arena, CurveEstimator& curve_estimator)
     : options_(std::move(cache_options)),
       geometry_(arena.get_page_bytes(), options_.size_pages),
-      epochs_(options_.worker_count),
+      epochs_(count_threads(options_, geometry_)),
       log_(geometry_, arena, epochs_, local_pages, options_.worker_count),
       index_(geometry_.index, log_.get_slot_address(0), allocate_empty_index(geometry_, log_)),
       chains_(geometry_.get_chain_id_count()),
@@ -37,7 +44,7 @@ ItemStore::ItemStore(CacheOptions cache_options, std::span<const PageIndex> loca
                     options_.secret),
       removals_(uint64_t{options_.size_pages} * geometry_.page_bytes),
       compressor_(options_.worker_count + 1, !options_.runs_in_virtual_time),
-      thread_states_(options_.worker_count + 1) {}
+      thread_states_(count_threads(options_, geometry_) + 1) {}
 
 uint64_t ItemStore::get_counter(Counter counter) const {
   return sum_over_threads(thread_states_, [counter](const ThreadState& state) -> auto& {

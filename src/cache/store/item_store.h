@@ -65,6 +65,8 @@ class ItemStore {
   uint64_t hash_key(std::string_view key) const { return hash_bytes(key, options_.secret); }
 
   ThreadState& get_worker_state(uint32_t worker_index) { return thread_states_[worker_index]; }
+  // Maintenance jobs run as workers do. Their indexes follow the workers', also in the ReclamationEpochs.
+  uint32_t get_job_thread_count() const { return thread_states_.size() - options_.worker_count - 1; }
   ThreadState& get_maintenance_state() { return thread_states_.back(); }
   uint64_t get_counter(Counter counter) const;
   uint64_t get_entry_count() const;
@@ -187,7 +189,7 @@ class ItemStore {
   RemovalSample removals_;
   ValueCompressor compressor_;  // Its threads are the workers, and then maintenance.
   std::atomic<uint32_t> max_value_bytes_{0};
-  std::vector<ThreadState> thread_states_;  // The workers', then maintenance's.
+  std::vector<ThreadState> thread_states_;  // The workers', the jobs', and then maintenance's.
   std::mutex flush_mutex_;
   std::atomic<UnixSeconds> flush_time_{kNoFlush};
 };

@@ -144,7 +144,8 @@ void ControlPlane::apply_effect(const effect::AddLocalPages& effect) {
 }
 
 void ControlPlane::apply_effect(const effect::ReleaseLocalPages& effect) {
-  get_changing_cache(effect.tenant).release_local_pages(effect.page_count);
+  Cache& cache = get_changing_cache(effect.tenant);
+  cache.set_target_page_count(cache.get_target_page_count() - effect.page_count);
 }
 
 void ControlPlane::apply_effect(const effect::ExpediteLocalPages& effect) {

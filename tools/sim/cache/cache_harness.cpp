@@ -4,6 +4,8 @@
 #include <numeric>
 #include <utility>
 
+#include "base/arithmetic.h"
+
 namespace memtide {
 
 CacheHarness::CacheHarness(const HarnessOptions& options, std::shared_ptr<MetadataBudget> metadata_budget)
@@ -65,7 +67,13 @@ void CacheHarness::recall_pages(Incarnation lender, uint32_t page_count, Cause c
   cache_->drop_remote_pages(lender, pages, cause);
 }
 
+void CacheHarness::release_local_pages(uint32_t page_count) {
+  const std::scoped_lock tracker_lock(tracker_mutex_);
+  cache_->set_target_page_count(subtract_saturating(cache_->get_target_page_count(), page_count));
+}
+
 void CacheHarness::restore_local_pages() {
+  const std::scoped_lock tracker_lock(tracker_mutex_);
   std::unique_lock lock(mutex_);
   const std::vector<PageIndex> pages = std::exchange(released_local_pages_, {});
   lock.unlock();

@@ -49,6 +49,7 @@ class CacheHarness {
   // Leases the lowest unleased pages, so that page numbers are reused.
   void lease_pages(Incarnation lender, uint32_t page_count);
   void recall_pages(Incarnation lender, uint32_t page_count, Cause cause = Cause::kRecalled);
+  void release_local_pages(uint32_t page_count);
   // Released local pages are overwritten at once, as their next owner would. This adds them back.
   void restore_local_pages();
   size_t get_released_local_count() const;
