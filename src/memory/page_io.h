@@ -3,11 +3,13 @@
 #pragma once
 
 #include <atomic>
+#include <cstring>
 #include <functional>
 #include <memory>
 #include <span>
 #include <string>
 #include <utility>
+#include <vector>
 
 #include "base/clock.h"
 #include "base/statistics/latency_histogram.h"
@@ -20,6 +22,21 @@ namespace memtide {
 // clients fail over after little more, and then read old values.
 inline constexpr Duration kMaxOutageWait = std::chrono::milliseconds(200);
 
+enum class LenderState : uint8_t {
+  kAvailable,
+  kUnavailable,  // It does not answer now, but may still hold its pages.
+  kLost,         // Its lease has ended, or its process has.
+};
+
+// The transport's record of one lender's unfinished transfers.
+struct TransferBacklog {
+  std::atomic<uint32_t> transfer_count{0};
+  std::atomic<uint64_t> byte_count{0};
+  std::atomic<uint64_t> max_bytes{kMinPageBytes};  // What its link needs to stay busy. 0 if it is congested.
+  std::atomic<bool> is_stalled{false};
+  std::atomic<uint32_t> ordinal{0};  // Selects its transfer loop. 0 before the first transfer.
+};
+
 // One incarnation of a lending server. Owned by shared_ptr. Thread-safe.
 class Lender : public std::enable_shared_from_this<Lender> {
  public:
@@ -29,7 +46,12 @@ class Lender : public std::enable_shared_from_this<Lender> {
   Incarnation get_incarnation() const { return incarnation_; }
   const std::string& get_address() const { return address_; }
 
-  // Checked before each use of a page at this lender.
+  // For transfers. A stalled one already makes the lender unavailable, although items may still be read.
+  LenderState get_state(TimePoint now) const {
+    if (!holds_pages(now)) return LenderState::kLost;
+    return is_suspect() || transfer_backlog_.is_stalled ? LenderState::kUnavailable : LenderState::kAvailable;
+  }
+  // Checked before each read of an item.
   bool is_usable(TimePoint now) const { return !is_suspect() && has_lease(now); }
   bool has_lease(TimePoint now) const { return now < lease_deadline_.load(std::memory_order_relaxed); }
   bool is_suspect() const { return is_suspect_.load(std::memory_order_relaxed); }
@@ -58,8 +80,8 @@ class Lender : public std::enable_shared_from_this<Lender> {
   }
   // Start no transfer that can wait: item reads fill the link, or it is congested and has a transfer already.
   bool should_defer_transfers(TimePoint now) const {
-    return now < full_end_time_.load(std::memory_order_relaxed) ||
-           (transfer_count_.load(std::memory_order_relaxed) > 0 && is_congested(now));
+    return now < full_end_time_.load(std::memory_order_relaxed) || transfer_backlog_.is_stalled ||
+           (transfer_backlog_.transfer_count > 0 && is_congested(now));
   }
   // The session has ended. A later one has a new Lender.
   bool is_removed() const { return lease_deadline_.load(std::memory_order_relaxed) == TimePoint::min(); }
@@ -92,7 +114,9 @@ class Lender : public std::enable_shared_from_this<Lender> {
     bandwidth_delay_bytes_.store(byte_count, std::memory_order_relaxed);
   }
   void set_full_until(TimePoint time) { full_end_time_.store(time, std::memory_order_relaxed); }
-  void add_transfers(int count) { transfer_count_.fetch_add(count, std::memory_order_relaxed); }
+  void add_transfers(int count) { transfer_backlog_.transfer_count += count; }
+  TransferBacklog& get_transfer_backlog() { return transfer_backlog_; }
+  const TransferBacklog& get_transfer_backlog() const { return transfer_backlog_; }
 
  private:
   const Incarnation incarnation_;
@@ -103,7 +127,7 @@ class Lender : public std::enable_shared_from_this<Lender> {
   std::atomic<TimePoint> throttle_end_time_{TimePoint::min()};
   std::atomic<TimePoint> full_end_time_{TimePoint::min()};
   std::atomic<uint64_t> bandwidth_delay_bytes_{0};
-  std::atomic<int> transfer_count_{0};  // Submitted and not finished.
+  TransferBacklog transfer_backlog_;
   std::atomic<bool> is_suspect_{false};
   std::atomic<bool> is_silent_{false};
   std::atomic<bool> has_crashed_{false};
@@ -151,23 +175,66 @@ class PageReader {
   virtual Duration get_read_timeout() const { return Duration::max(); }
 };
 
+// Part of the server's bounded memory for transfers, to which it returns with its last owner.
+using TransferBuffer = std::shared_ptr<char[]>;  // NOLINT(modernize-avoid-c-arrays)
+
 using PageImage = std::shared_ptr<const char[]>;  // NOLINT(modernize-avoid-c-arrays)
 
-// Transfers byte ranges of pages in the background. Thread-safe. A `try_` call returns false, and never
-// calls back, if the bounded transfer buffers are full. Otherwise it calls back exactly once, on another
-// thread, within a bounded time. Writes take effect in the order of their calls, or fail. A write leaves the
-// bytes outside its range readable and unchanged. `offset` plus the length is at most the page size.
+// `offset` plus `length` is at most the page size.
+struct PageExtent {
+  RemotePage page;
+  uint32_t offset = 0;
+  uint32_t length = 0;
+};
+
+// Moves bytes between transfer buffers and leased pages in the background. Thread-safe.
+//
+// Each start_ call leads to exactly one callback, on another thread, after it has released the buffer. If a
+// lender stops answering, its transfers fail within about `read_timeout`, and it is kUnavailable until it
+// answers. The caller can then send the same buffer to another lender.
 class PageTransfer {
  public:
+  using Callback = std::function<void(bool has_succeeded)>;
+
   virtual ~PageTransfer() = default;
 
-  // Copies `image` before it returns.
-  virtual bool try_write(const RemotePage& page, uint32_t offset, std::span<const char> image,
-                         std::function<void(bool has_succeeded)> on_complete) = 0;
+  // `byte_count` is at most the page size. Returns null if the memory is exhausted.
+  virtual TransferBuffer try_reserve_buffer(uint32_t byte_count) = 0;
+  // True if `lender` is kAvailable and its link's window has space for a further transfer. A caller that
+  // starts transfers only then gives each lender work at the rate of its link. It is advice, and no start_
+  // call is refused.
+  virtual bool has_capacity(const Lender& lender, TimePoint now) = 0;
+  // Calls `on_change` once, on any thread, when the result of either method above may have changed. Test
+  // again after this call.
+  virtual void wait_for_capacity(std::function<void()> on_change) = 0;
 
-  // `image` is null after a failure, and counts against the transfer buffers until it is destroyed.
-  virtual bool try_read(const RemotePage& page, uint32_t offset, uint32_t length,
-                        std::function<void(PageImage image)> on_complete) = 0;
+  // Sends the start of `buffer`, which must not change meanwhile and may be in several writes. Writes to a
+  // page take effect in the order of their calls, or never. So the range of a failed write, whose bytes are
+  // undefined, can be reused at once. Bytes outside the range stay readable.
+  virtual void start_write(PageExtent extent, TransferBuffer buffer, Callback on_complete) = 0;
+  // Stores the extents consecutively in `buffer`. There is at least one, and they can be in any pages of any
+  // lenders. Succeeds only if all were read.
+  virtual void start_read(std::vector<PageExtent> extents, TransferBuffer buffer, Callback on_complete) = 0;
+
+  // For callers that have no buffer yet. Each returns false, and never calls back, if it gets none.
+  bool try_write(const RemotePage& page, uint32_t offset, std::span<const char> image, Callback on_complete) {
+    const auto length = static_cast<uint32_t>(image.size());
+    TransferBuffer buffer = try_reserve_buffer(length);
+    if (!buffer) return false;
+    std::memcpy(buffer.get(), image.data(), length);
+    start_write({page, offset, length}, std::move(buffer), std::move(on_complete));
+    return true;
+  }
+  bool try_read(const RemotePage& page, uint32_t offset, uint32_t length,
+                std::function<void(PageImage image)> on_complete) {
+    TransferBuffer buffer = try_reserve_buffer(length);
+    if (!buffer) return false;
+    start_read({{page, offset, length}}, buffer,
+               [buffer, report = std::move(on_complete)](bool has_succeeded) {
+                 report(has_succeeded ? buffer : nullptr);
+               });
+    return true;
+  }
 };
 
 }  // namespace memtide

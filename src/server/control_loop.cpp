@@ -114,7 +114,7 @@ Result<> ControlLoop::open_components(const SavedState& state) {
       {.listen = node.peer_listen,
        .incarnation = incarnation_,
        .cluster_keys = node.cluster_keys,
-       .page_server_threads = get_background_thread_count(*config_),
+       .thread_count = get_background_thread_count(*config_),
        .on_message =
            [this](Incarnation, std::string_view bytes) {
              finish_peer_message(tracker_.on_control_message(bytes, Clock::now()));

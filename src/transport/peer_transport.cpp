@@ -46,9 +46,14 @@ struct PeerTransport::Parts {
         resolver(sockets.datagram.local_endpoint().protocol()),
         connector({.incarnation = options.incarnation, .page_bytes = arena.get_page_bytes()}, keys, resolver),
         exit_detector(context, resolver, keys),
-        monitor(context, connector, exit_detector, settings, options.on_lender_event),
-        page_server(fence, keys, options.page_server_threads, transfer_loop),
-        page_transfer(transfer_loop, monitor, settings, arena.get_page_bytes()),
+        monitor(context, connector, exit_detector, settings,
+                [this, on_event = options.on_lender_event](Incarnation lender, LenderEvent event) {
+                  if (event == LenderEvent::kReachable) page_transfer.notify_waiters();
+                  on_event(lender, event);
+                }),
+        transfer_loops(options.thread_count, "page-transfers", EventLoop::Priority::kBackground),
+        page_server(fence, keys, options.thread_count, transfer_loops),
+        page_transfer(transfer_loops, monitor, settings, arena.get_page_bytes()),
         control(context, connector, keys, exit_detector, options.on_message),
         datagrams(std::move(sockets.datagram), resolver, keys, options.on_datagram),
         listener(std::move(sockets.stream), connector, [this](TcpSocket socket, PeerSession session) {
@@ -74,7 +79,7 @@ struct PeerTransport::Parts {
   PeerConnector connector;
   ExitDetector exit_detector;
   LenderMonitor monitor;
-  EventLoop transfer_loop{"page-transfers", EventLoop::Priority::kBackground};
+  EventLoopGroup transfer_loops;
   PageServer page_server;
   TcpPageTransfer page_transfer;
   ControlChannel control;
@@ -97,7 +102,7 @@ Result<std::unique_ptr<PeerTransport>> PeerTransport::open(asio::io_context& con
 
 PeerTransport::PeerTransport(std::unique_ptr<Parts> parts) : parts_(std::move(parts)) {}
 
-PeerTransport::~PeerTransport() { parts_->transfer_loop.stop(); }
+PeerTransport::~PeerTransport() { parts_->transfer_loops.stop(); }
 
 void PeerTransport::send_message(const std::string& address, std::string message) {
   parts_->control.send_message(address, std::move(message));

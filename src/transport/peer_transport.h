@@ -32,7 +32,8 @@ struct TransportOptions {
   HostPort listen;  // Port 0 selects a free port.
   Incarnation incarnation = 0;
   std::vector<std::string> cluster_keys;  // None, one or two.
-  uint32_t page_server_threads = 1;
+  uint32_t thread_count =
+      1;  // For the item reads of borrowers, and as many for transfers in both directions.
   // `sender` is authenticated.
   std::function<void(Incarnation sender, std::string_view message)> on_message = [](auto, auto) {};
   std::function<void(std::string_view payload)> on_datagram = [](auto) {};

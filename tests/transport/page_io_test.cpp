@@ -276,20 +276,81 @@ TEST_F(PageIoTest, PausedBorrowerDoesNotBlameTheLender) {
   EXPECT_FALSE(lender_.handle->is_suspect());
 }
 
-TEST_F(PageIoTest, SilentLenderLeavesBuffersForOthersAndItsTransfersFail) {
-  const LoopPause pause(lender_.peer->get_control_loop());
-  const auto failure_count = std::make_shared<std::atomic<int>>();
-  const std::string segment(64 * kKiB, 'x');
-  int accepted_count = 0;
-  while (borrower_.get_transport().get_page_transfer().try_write(
-      page_, 0, segment, [failure_count](bool has_succeeded) { *failure_count += has_succeeded ? 0 : 1; })) {
-    ++accepted_count;
+TEST_F(PageIoTest, OneReadGathersExtentsOfSeveralPagesAndLenders) {
+  const RemotePage other_page = other_lender_.grant_page(0);
+  const std::vector<RemotePage> pages{page_, other_page, lender_.grant_page(7)};
+  for (size_t index = 0; index < pages.size(); ++index)
+    ASSERT_TRUE(borrower_.write_page(pages[index], make_image(index)));
+  std::vector<PageExtent> extents;
+  std::string expected;
+  for (uint32_t index = 0; index < 1000; ++index) {
+    const PageExtent& extent =
+        extents.emplace_back(PageExtent{pages[index % 3], index * 97, index == 500 ? 100'000 : index % 700});
+    expected += make_image(index % 3).substr(extent.offset, extent.length);
   }
-  EXPECT_EQ(accepted_count * segment.size(), 4 * kMiB);
-  EXPECT_TRUE(borrower_.get_transport().get_page_transfer().try_write(other_lender_.grant_page(0), 0, "bytes",
-                                                                      [](bool) {}));
-  EXPECT_TRUE(wait_until([&] { return *failure_count == accepted_count; }));
-  EXPECT_TRUE(lender_.handle->is_suspect());
+  EXPECT_TRUE(borrower_.read_extents(extents) == expected);
+  other_lender_.peer->get_transport().get_fence().revoke_page(other_page.page);
+  EXPECT_EQ(borrower_.read_extents(extents), std::nullopt);
+}
+
+TEST_F(PageIoTest, OneBufferGoesToTwoLenders) {
+  const std::array pages{page_, other_lender_.grant_page(0)};
+  const std::string image = make_image(1);
+  const TransferBuffer buffer = borrower_.make_buffer(image);
+  const auto success_count = std::make_shared<std::atomic<int>>();
+  for (const RemotePage& page : pages) {
+    borrower_.get_page_transfer().start_write(
+        {page, 0, static_cast<uint32_t>(image.size())}, buffer,
+        [success_count](bool has_succeeded) { *success_count += has_succeeded ? 1 : 0; });
+  }
+  ASSERT_TRUE(wait_until([&] { return *success_count == 2; }));
+  EXPECT_EQ(buffer.use_count(), 1);
+  for (const RemotePage& page : pages) EXPECT_TRUE(borrower_.read_page(page, image.size()) == image);
+}
+
+TEST_F(PageIoTest, ALenderThatAnswersNoHandshakeFailsItsTransfersUntilItAnswers) {
+  get_settings().read_timeout = milliseconds(50);
+  PageTransfer& transfer = borrower_.get_page_transfer();
+  {
+    const LoopPause pause(lender_.peer->get_control_loop());
+    EXPECT_FALSE(borrower_.write_page(page_, make_image(1)));
+    EXPECT_EQ(lender_.handle->get_state(Clock::now()), LenderState::kUnavailable);
+    EXPECT_FALSE(transfer.has_capacity(*lender_.handle, Clock::now()));
+    get_settings().read_timeout = std::chrono::seconds(20);
+    EXPECT_TRUE(borrower_.write_page(other_lender_.grant_page(0), "bytes"));
+  }
+  ASSERT_TRUE(wait_until([&] { return transfer.has_capacity(*lender_.handle, Clock::now()); }));
+  EXPECT_TRUE(borrower_.write_page(page_, "bytes"));
+}
+
+// The fence's lock stops the lender's transfer loop, as a pause of its process would.
+TEST_F(PageIoTest, AStalledLenderReleasesItsBuffersAndALateWriteOverwritesNoLaterOne) {
+  const std::string image = make_image(1);
+  const auto length = static_cast<uint32_t>(image.size());
+  for (int count = 0; count < 50; ++count) ASSERT_TRUE(borrower_.write_page(page_, image));
+  get_settings().read_timeout = milliseconds(50);
+  PageTransfer& transfer = borrower_.get_page_transfer();
+  const TransferBuffer buffer = borrower_.make_buffer(image);
+  PageFence& fence = lender_.peer->get_transport().get_fence();
+  const RemotePage locked_page = lender_.grant_page(7);
+  const PageCapability capability{kBorrower, locked_page.page, locked_page.generation};
+  ASSERT_TRUE(fence.receive_bytes(capability, 0, 0, 0, [&](std::span<char>) {
+    const auto failure_count = std::make_shared<std::atomic<int>>();
+    const auto count_failure = [failure_count](bool has_succeeded) {
+      *failure_count += has_succeeded ? 0 : 1;
+    };
+    transfer.start_read({{locked_page, 0, 100}}, buffer, count_failure);
+    for (int count = 0; count < 20; ++count) transfer.start_write({page_, 0, length}, buffer, count_failure);
+    EXPECT_TRUE(wait_until([&] { return *failure_count == 21; }));
+    EXPECT_EQ(buffer.use_count(), 1);
+    std::fill_n(buffer.get(), length, '!');
+    return 0;
+  }));
+  get_settings().read_timeout = std::chrono::seconds(20);
+  ASSERT_TRUE(wait_until([&] { return transfer.has_capacity(*lender_.handle, Clock::now()); }));
+  ASSERT_TRUE(borrower_.write_page(page_, make_image(2)));
+  EXPECT_TRUE(borrower_.read_page(page_, length) == make_image(2));
+  EXPECT_EQ(std::string_view(buffer.get(), length).find_first_not_of('!'), std::string_view::npos);
 }
 
 TEST_F(PageIoTest, InjectedLatencyDelaysOperationsWithoutTimingThemOut) {
@@ -309,14 +370,6 @@ TEST_F(PageIoTest, MaxBandwidthPacesTransfers) {
   EXPECT_GE(Clock::now() - start, milliseconds(290));
 }
 
-TEST_F(PageIoTest, AWaitForMaxBandwidthMarksTheLenderAsThrottled) {
-  get_settings().max_bandwidth = kMiB;
-  const TimePoint start = Clock::now();
-  ASSERT_TRUE(borrower_.write_page(page_, make_image(4)));
-  // The last wait ends after about 1 s, and not with the window's first chunks.
-  EXPECT_TRUE(lender_.handle->is_throttled(start + milliseconds(500)));
-}
-
 TEST_F(PageIoTest, HigherMaxBandwidthEndsTheWaitUnderALowOne) {
   const std::string image = make_image(4);
   const auto get_written_bytes = [&] {
@@ -325,12 +378,11 @@ TEST_F(PageIoTest, HigherMaxBandwidthEndsTheWaitUnderALowOne) {
   for (const uint64_t max_bandwidth : {uint64_t{0}, uint64_t{1024} * kMiB}) {
     get_settings().max_bandwidth = 1;
     const uint64_t old_bytes = get_written_bytes();
-    const auto has_finished = std::make_shared<std::atomic<bool>>();
-    ASSERT_TRUE(borrower_.get_transport().get_page_transfer().try_write(
-        page_, 0, image, [has_finished](bool has_succeeded) { *has_finished = has_succeeded; }));
+    std::future<bool> outcome = borrower_.start_write(page_, image);
     ASSERT_TRUE(wait_until([&] { return get_written_bytes() > old_bytes; }));
     get_settings().max_bandwidth = max_bandwidth;
-    ASSERT_TRUE(wait_until([&] { return has_finished->load(); }));
+    ASSERT_EQ(outcome.wait_for(std::chrono::seconds(30)), std::future_status::ready);
+    EXPECT_TRUE(outcome.get());
   }
 }
 

@@ -8,6 +8,7 @@ TestPeer::TestPeer(const TestPeerOptions& options) : arena_(options.page_bytes, 
   const TransportOptions transport_options{.listen = {"127.0.0.1", options.port},
                                            .incarnation = options.incarnation,
                                            .cluster_keys = options.keys,
+                                           .thread_count = options.thread_count,
                                            .on_message =
                                                [this](Incarnation sender, std::string_view message) {
                                                  const std::scoped_lock lock(mutex_);
@@ -79,21 +80,37 @@ std::optional<std::string> TestPeer::read_item(const RemotePage& page, uint32_t 
   return read.has_succeeded ? std::optional(bytes) : std::nullopt;
 }
 
-bool TestPeer::write_page(const RemotePage& page, std::string_view image, uint32_t offset) {
+TransferBuffer TestPeer::make_buffer(std::string_view bytes) {
+  TransferBuffer buffer;
+  if (!wait_until([&] { return (buffer = get_page_transfer().try_reserve_buffer(bytes.size())) != nullptr; }))
+    throw std::runtime_error("no transfer buffer is free");
+  bytes.copy(buffer.get(), bytes.size());
+  return buffer;
+}
+
+std::future<bool> TestPeer::start_write(const RemotePage& page, std::string_view image, uint32_t offset) {
   const auto outcome = std::make_shared<std::promise<bool>>();
-  const auto report = [outcome](bool has_succeeded) { outcome->set_value(has_succeeded); };
-  return wait_until([&] { return transport_->get_page_transfer().try_write(page, offset, image, report); }) &&
-         outcome->get_future().get();
+  get_page_transfer().start_write({page, offset, static_cast<uint32_t>(image.size())}, make_buffer(image),
+                                  [outcome](bool has_succeeded) { outcome->set_value(has_succeeded); });
+  return outcome->get_future();
+}
+
+bool TestPeer::write_page(const RemotePage& page, std::string_view image, uint32_t offset) {
+  return start_write(page, image, offset).get();
+}
+
+std::optional<std::string> TestPeer::read_extents(const std::vector<PageExtent>& extents) {
+  size_t byte_count = 0;
+  for (const PageExtent& extent : extents) byte_count += extent.length;
+  const TransferBuffer buffer = make_buffer(std::string(byte_count, '?'));
+  const auto outcome = std::make_shared<std::promise<bool>>();
+  get_page_transfer().start_read(extents, buffer,
+                                 [outcome](bool has_succeeded) { outcome->set_value(has_succeeded); });
+  return outcome->get_future().get() ? std::optional(std::string(buffer.get(), byte_count)) : std::nullopt;
 }
 
 std::optional<std::string> TestPeer::read_page(const RemotePage& page, uint32_t length, uint32_t offset) {
-  const auto outcome = std::make_shared<std::promise<std::optional<std::string>>>();
-  const auto report = [outcome, length](const PageImage& image) {
-    outcome->set_value(image ? std::optional(std::string(image.get(), length)) : std::nullopt);
-  };
-  if (!wait_until([&] { return transport_->get_page_transfer().try_read(page, offset, length, report); }))
-    return std::nullopt;
-  return outcome->get_future().get();
+  return read_extents({{page, offset, length}});
 }
 
 }  // namespace memtide

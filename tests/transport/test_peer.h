@@ -19,6 +19,7 @@ struct TestPeerOptions {
   std::vector<std::string> keys;
   uint32_t page_bytes = kMinPageBytes;
   uint16_t port = 0;
+  uint32_t thread_count = 2;
 };
 
 class TestPeer {
@@ -44,10 +45,16 @@ class TestPeer {
   std::vector<std::string> get_datagrams() const;
   std::vector<LenderEvent> get_lender_events() const;
 
+  PageTransfer& get_page_transfer() { return transport_->get_page_transfer(); }
+  // Returns a transfer buffer with a copy of `bytes`.
+  TransferBuffer make_buffer(std::string_view bytes);
+  std::future<bool> start_write(const RemotePage& page, std::string_view image, uint32_t offset = 0);
+
   // These wait for the outcome.
   void read_items(std::span<PageRead> reads);
   std::optional<std::string> read_item(const RemotePage& page, uint32_t offset, uint32_t length);
   bool write_page(const RemotePage& page, std::string_view image, uint32_t offset = 0);
+  std::optional<std::string> read_extents(const std::vector<PageExtent>& extents);
   std::optional<std::string> read_page(const RemotePage& page, uint32_t length, uint32_t offset = 0);
 
  private:

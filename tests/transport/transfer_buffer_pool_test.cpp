@@ -2,37 +2,49 @@
 
 #include <gtest/gtest.h>
 
+#include <set>
+
 namespace memtide {
 namespace {
 
-using enum TransferBufferPool::Direction;
-
 class TransferBufferPoolTest : public testing::Test {
  protected:
-  // Takes and keeps every buffer that the pool gives, and returns their bytes.
-  size_t acquire_all(Incarnation lender, TransferBufferPool::Direction direction, size_t buffer_bytes) {
-    size_t byte_count = 0;
-    for (; TransferBuffer buffer = pool_->try_acquire(lender, direction, buffer_bytes);
-         byte_count += buffer_bytes)
+  void reserve_all(size_t buffer_bytes) {
+    while (TransferBuffer buffer = pool_->try_reserve_buffer(buffer_bytes))
       buffers_.push_back(std::move(buffer));
-    return byte_count;
   }
 
-  std::shared_ptr<TransferBufferPool> pool_ = std::make_shared<TransferBufferPool>(kMiB);
+  std::shared_ptr<TransferBufferPool> pool_ = std::make_shared<TransferBufferPool>(8 * kMiB);
   std::vector<TransferBuffer> buffers_;
 };
 
-TEST_F(TransferBufferPoolTest, ImagesThatAwaitTheCleanerLeaveBuffersForUploads) {
-  for (Incarnation lender = 1; lender <= 32; ++lender) acquire_all(lender, kRead, 64 * kKiB);
-  ASSERT_FALSE(buffers_.empty());
-  EXPECT_GE(acquire_all(1, kWrite, kMiB), 2 * kMiB);
+TEST_F(TransferBufferPoolTest, BuffersAreDisjointAndReusable) {
+  reserve_all(kMiB - 1);
+  std::set<char*> addresses;
+  for (const TransferBuffer& buffer : buffers_) addresses.insert(buffer.get());
+  ASSERT_EQ(addresses.size(), 8);
+  EXPECT_EQ(*addresses.rbegin() - *addresses.begin(), 7 * kMiB);
+  buffers_.clear();
+  reserve_all(64 * kKiB);
+  EXPECT_EQ(buffers_.size(), 128);
 }
 
-TEST_F(TransferBufferPoolTest, ASilentLenderLeavesBuffersForAnother) {
-  acquire_all(1, kWrite, 128 * kKiB);
-  acquire_all(1, kRead, 128 * kKiB);
-  EXPECT_GE(acquire_all(2, kRead, 128 * kKiB), kMiB);
-  EXPECT_GT(acquire_all(2, kWrite, 128 * kKiB), 0);
+TEST_F(TransferBufferPoolTest, ARefusedCallerIsWokenOnceWhenHalfOfTheMemoryIsFree) {
+  reserve_all(kMiB);
+  int call_count = 0;
+  pool_->add_waiter([&] { ++call_count; });
+  buffers_.resize(5);
+  EXPECT_EQ(call_count, 0);
+  buffers_.resize(4);
+  EXPECT_EQ(call_count, 1);
+  reserve_all(kMiB);
+  buffers_.clear();
+  EXPECT_EQ(call_count, 1);
+}
+
+TEST_F(TransferBufferPoolTest, AReleaseWithoutARefusalWakesNobody) {
+  pool_->add_waiter([] { ADD_FAILURE(); });
+  EXPECT_NE(pool_->try_reserve_buffer(kMiB), nullptr);
 }
 
 }  // namespace

@@ -179,7 +179,7 @@ RemoteStatus RemoteTier::get_status(TimePoint now) const {
   for (const auto& [incarnation, lender] : lenders_) {
     status.page_count += lender.generations.size();
     status.upload_count += lender.upload_count;
-    if (!lender.lender->is_usable(now)) {
+    if (lender.lender->get_state(now) != LenderState::kAvailable) {
       status.suspect_upload_count += lender.upload_count;
       status.suspect_slot_count += lender.slots.get_free_count();
       continue;

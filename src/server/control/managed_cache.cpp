@@ -24,10 +24,7 @@ ManagedCache::ManagedCache(const effect::StartTenant& start, CacheOptions option
       estimator_(uint64_t{start.settings.size_pages} * page_bytes_),
       on_maintenance_request_(std::move(options.callbacks.request_maintenance)),
       on_pressure_(std::move(options.callbacks.report_memory_pressure)),
-      transfer_(transfer, [this] {
-        needs_transfer_retry_ = true;
-        report_pressure();
-      }) {
+      transfer_(transfer, [this] { request_maintenance(); }) {
   options.size_pages = start.settings.size_pages;
   options.callbacks.request_maintenance = [this] {
     request_maintenance();
@@ -55,7 +52,6 @@ void ManagedCache::expedite_report() {
 
 TenantReport ManagedCache::make_report(Duration idle_age, TimePoint now) {
   has_reported_pressure_ = false;
-  if (needs_transfer_retry_.exchange(false)) request_maintenance();
   TenantReport report = make_tenant_report(estimator_, cache_->get_counters(), cache_->get_usage(now),
                                            cache_->get_page_limit(), idle_age, now);
   if (report.usage.remote_pages > 0 && report.usage.remote_pages >= cache_->get_metadata_page_limit() &&

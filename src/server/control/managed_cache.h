@@ -51,7 +51,6 @@ class ManagedCache {
   const std::function<void()> on_pressure_;
   std::atomic<bool> has_reported_pressure_{false};
   BurstDetector burst_detector_;
-  std::atomic<bool> needs_transfer_retry_{false};  // The retry comes with the next report.
   ObservedPageTransfer transfer_;
   std::shared_ptr<Cache> cache_;
 

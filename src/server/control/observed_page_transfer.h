@@ -1,10 +1,11 @@
-// One tenant's view of the shared page transfers. A cache that is refused a buffer gets no callback when
-// another tenant frees one, so its owner is notified and schedules a retry. Also counts the tenant's bytes.
-// Thread-safe.
+// One tenant's view of the shared page transfers. After a refusal of a buffer or of a lender's capacity, it
+// calls `on_capacity` when a retry may succeed. Also counts the tenant's bytes. Thread-safe.
 #pragma once
 
 #include <atomic>
 #include <functional>
+#include <memory>
+#include <mutex>
 #include <utility>
 
 #include "memory/page_io.h"
@@ -13,19 +14,41 @@ namespace memtide {
 
 class ObservedPageTransfer final : public PageTransfer {
  public:
-  ObservedPageTransfer(PageTransfer& transfer, std::function<void()> on_refusal)
-      : transfer_(transfer), on_refusal_(std::move(on_refusal)) {}
+  // `on_capacity` is called on any thread, and not after this object's destruction.
+  ObservedPageTransfer(PageTransfer& transfer, std::function<void()> on_capacity) : transfer_(transfer) {
+    waiter_->on_capacity = std::move(on_capacity);
+  }
+  ~ObservedPageTransfer() override {
+    const std::scoped_lock lock(waiter_->mutex);
+    waiter_->on_capacity = [] {};
+  }
+  ObservedPageTransfer(const ObservedPageTransfer&) = delete;
+  ObservedPageTransfer& operator=(const ObservedPageTransfer&) = delete;
 
-  bool try_write(const RemotePage& page, uint32_t offset, std::span<const char> image,
-                 std::function<void(bool)> on_complete) override {
-    return observe_outcome(transfer_.try_write(page, offset, image, std::move(on_complete)), written_bytes_,
-                           image.size());
+  TransferBuffer try_reserve_buffer(uint32_t byte_count) override {
+    if (TransferBuffer buffer = transfer_.try_reserve_buffer(byte_count)) return buffer;
+    register_waiter();
+    return transfer_.try_reserve_buffer(byte_count);
   }
 
-  bool try_read(const RemotePage& page, uint32_t offset, uint32_t length,
-                std::function<void(PageImage)> on_complete) override {
-    return observe_outcome(transfer_.try_read(page, offset, length, std::move(on_complete)), read_bytes_,
-                           length);
+  bool has_capacity(const Lender& lender, TimePoint now) override {
+    if (transfer_.has_capacity(lender, now)) return true;
+    register_waiter();
+    return transfer_.has_capacity(lender, now);
+  }
+
+  void wait_for_capacity(std::function<void()> on_change) override {
+    transfer_.wait_for_capacity(std::move(on_change));
+  }
+
+  void start_write(PageExtent extent, TransferBuffer buffer, Callback on_complete) override {
+    written_bytes_ += extent.length;
+    transfer_.start_write(std::move(extent), std::move(buffer), std::move(on_complete));
+  }
+
+  void start_read(std::vector<PageExtent> extents, TransferBuffer buffer, Callback on_complete) override {
+    for (const PageExtent& extent : extents) read_bytes_ += extent.length;
+    transfer_.start_read(std::move(extents), std::move(buffer), std::move(on_complete));
   }
 
   // Of the transfers that have started.
@@ -33,17 +56,23 @@ class ObservedPageTransfer final : public PageTransfer {
   uint64_t get_read_bytes() const { return read_bytes_; }
 
  private:
-  bool observe_outcome(bool has_started, std::atomic<uint64_t>& total_bytes, size_t byte_count) const {
-    if (has_started) {
-      total_bytes += byte_count;
-    } else {
-      on_refusal_();
-    }
-    return has_started;
+  struct Waiter {
+    std::atomic<bool> is_registered{false};
+    std::mutex mutex;
+    std::function<void()> on_capacity;
+  };
+
+  void register_waiter() {
+    if (waiter_->is_registered.exchange(true)) return;
+    transfer_.wait_for_capacity([waiter = waiter_] {
+      waiter->is_registered = false;
+      const std::scoped_lock lock(waiter->mutex);
+      waiter->on_capacity();
+    });
   }
 
   PageTransfer& transfer_;
-  const std::function<void()> on_refusal_;
+  const std::shared_ptr<Waiter> waiter_ = std::make_shared<Waiter>();
   std::atomic<uint64_t> written_bytes_{0};
   std::atomic<uint64_t> read_bytes_{0};
 };

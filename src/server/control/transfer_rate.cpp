@@ -29,15 +29,16 @@ void measure_transfer_rate(PageTransfer& transfer, const RemotePage& page, uint3
   measurement->start_time = get_time();
   measurement->get_time = std::move(get_time);
   measurement->on_complete = std::move(on_complete);
-  const auto finish_read = [measurement, lender = page.lender](const PageImage& image) {
-    if (!image && lender->is_suspect()) measurement->has_outage = true;
+  const auto finish_read = [measurement, lender = page.lender](bool has_succeeded) {
+    if (!has_succeeded && lender->get_state(measurement->get_time()) != LenderState::kAvailable)
+      measurement->has_outage = true;
     measurement->finish_transfer();
   };
   for (; measurement->byte_count < byte_count; measurement->byte_count += kMinPageBytes) {
+    TransferBuffer buffer = transfer.try_reserve_buffer(kMinPageBytes);
+    if (!buffer) break;
     ++measurement->unfinished_count;
-    if (transfer.try_read(page, 0, kMinPageBytes, finish_read)) continue;
-    --measurement->unfinished_count;
-    break;
+    transfer.start_read({{page, 0, kMinPageBytes}}, std::move(buffer), finish_read);
   }
   measurement->finish_transfer();
 }

@@ -145,6 +145,16 @@ Duration LinkController::get_base_round_trip() const {
   return base_round_trip_.get_value() + settings_.injected_latency.load();
 }
 
+size_t LinkController::get_max_backlog_bytes() const {
+  const std::scoped_lock lock(mutex_);
+  return pacer_.is_congested() ? 0 : 2 * pacer_.get_window_bytes();
+}
+
+Duration LinkController::get_stall_timeout() const {
+  const std::scoped_lock lock(mutex_);
+  return get_time_scale() + (2 * (base_round_trip_.get_value() + jitter_.get_value()));
+}
+
 LinkController::TransferAllowance LinkController::get_transfer_allowance(size_t unanswered_bytes) const {
   const std::scoped_lock lock(mutex_);
   return {.chunk_bytes = pacer_.get_chunk_bytes(unanswered_bytes), .gap = pacer_.get_chunk_gap()};

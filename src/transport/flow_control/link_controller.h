@@ -67,6 +67,10 @@ class LinkController {
   // Without a queue, and with the injected latency.
   Duration get_base_round_trip() const;
   TransferAllowance get_transfer_allowance(size_t unanswered_bytes) const;
+  // See TransferBacklog::max_bytes.
+  size_t get_max_backlog_bytes() const;
+  // Transfers that make no progress for this long are better repeated at another lender.
+  Duration get_stall_timeout() const;
 
  private:
   Duration get_time_scale() const;

@@ -1,41 +1,44 @@
-// The bounded memory for page images in transit. A lender gets another buffer only while it holds fewer
-// bytes than are free, so one that stops answering ties up about half of the memory.
-//
-// A finished read keeps its buffer until the cache has a free slot, which may need an upload. So reads use
-// only the second half of the memory, and do not count against their lender's writes.
+// The bounded memory for bytes in transit, and the callers that wait for it or for a link.
 //
 // Thread-safe. Owned by shared_ptr, since a buffer may outlive the transport.
 #pragma once
 
+#include <functional>
 #include <memory>
 #include <mutex>
-#include <utility>
+#include <span>
 #include <vector>
 
 #include "base/system/mapped_region.h"
-#include "base/types.h"
+#include "memory/page_io.h"
 
 namespace memtide {
 
-using TransferBuffer = std::shared_ptr<char[]>;  // NOLINT(modernize-avoid-c-arrays)
-
 class TransferBufferPool : public std::enable_shared_from_this<TransferBufferPool> {
  public:
-  enum class Direction : uint8_t { kWrite, kRead };
+  // The memory becomes resident when it is first used.
+  explicit TransferBufferPool(size_t byte_count);
 
-  // Has 8 MiB, and at least two pages. They become resident when they are first used.
-  explicit TransferBufferPool(uint32_t page_bytes);
+  size_t get_byte_count() const { return memory_.size(); }
+  // Returns null if no run of `byte_count` is free.
+  TransferBuffer try_reserve_buffer(size_t byte_count);
 
-  // Returns a buffer of `byte_count`, which is at most a page, or null. It returns to the pool when it is
-  // destroyed.
-  TransferBuffer try_acquire(Incarnation lender, Direction direction, size_t byte_count);
+  // Calls `on_change` once: from notify_waiters, or when half of the memory is free after a refusal. A caller
+  // that gets one of the two buffers that it needs is thus not woken by releasing it.
+  void add_waiter(std::function<void()> on_change);
+  void notify_waiters();
 
  private:
-  using Holder = std::pair<Incarnation, Direction>;
+  enum class Block : uint8_t { kFree, kReserved };
 
-  std::mutex mutex_;
-  std::vector<Holder> holders_;  // By block index. A free block has the default.
+  void release_blocks(std::span<Block> blocks);
+
   const MappedRegion memory_;
+  std::mutex mutex_;
+  std::vector<Block> blocks_;
+  size_t reserved_count_ = 0;
+  bool has_refused_ = false;
+  std::vector<std::function<void()>> waiters_;
 };
 
 }  // namespace memtide

@@ -24,6 +24,7 @@ class TransferPacer {
 
   // The size of the next chunk, or 0 if the window is full.
   size_t get_chunk_bytes(size_t unanswered_bytes) const;
+  size_t get_window_bytes() const { return static_cast<size_t>(window_bytes_); }
   // The least time between two chunks.
   Duration get_chunk_gap() const;
   // The window has grown so far that it can fill a queue alone.

@@ -238,6 +238,11 @@ Result<> PageConnection::begin_reply(const PageReply& reply, TimePoint arrival_t
   return {};
 }
 
+void PageConnection::detach_requests() {
+  for (Request& request : requests_) request.destination = nullptr;
+  for (Output& output : output_) output.headers += std::exchange(output.payload, {});
+}
+
 void PageConnection::close(std::string_view cause) {
   if (std::exchange(state_, State::kClosed) == State::kClosed) return;
   if (!cause.empty()) monitor_.report_failure(lender_, cause);

@@ -29,6 +29,8 @@ class PageConnection : public std::enable_shared_from_this<PageConnection> {
   void flush_requests(std::string_view payload = {});
 
  protected:
+  static constexpr Duration kIdleTimeout = std::chrono::seconds(30);
+
   struct Request {
     PageOperation operation;
     char* destination = nullptr;  // Of a read. Null discards the bytes.
@@ -41,6 +43,8 @@ class PageConnection : public std::enable_shared_from_this<PageConnection> {
   void add_request(const PageOperation& operation, char* destination, uint64_t tag);
   // Receives without waiting. Returns true if bytes have arrived and the connection is still open.
   bool receive_replies();
+  // The unanswered requests no longer use their payloads and destinations, and still finish in order.
+  void detach_requests();
   // Fails all requests. An empty `cause` means that the lender is not at fault.
   void close(std::string_view cause);
 

@@ -26,24 +26,19 @@ std::optional<ReceivedBytes> receive_requests(TcpSocket& socket, PageRequestProc
 }  // namespace
 
 PageServer::PageServer(PageFence& fence, const ClusterKeys& keys, uint32_t read_thread_count,
-                       EventLoop& transfer_loop)
-    : fence_(fence), keys_(keys), transfer_loop_(transfer_loop) {
-  for (uint32_t index = 0; index < read_thread_count; ++index) {
-    read_loops_.push_back(std::make_unique<EventLoop>("page-reads"));
-  }
-}
-
-// Joins the threads first, since they use the counters.
-PageServer::~PageServer() { read_loops_.clear(); }
+                       EventLoopGroup& transfer_loops)
+    : fence_(fence),
+      keys_(keys),
+      transfer_loops_(transfer_loops),
+      read_loops_(read_thread_count, "page-reads", EventLoop::Priority::kNormal) {}
 
 void PageServer::add_connection(TcpSocket socket, const PeerSession& session) {
-  EventLoop& loop = session.channel == Channel::kPageTransfers
-                        ? transfer_loop_
-                        : *read_loops_[read_connection_count_++ % read_loops_.size()];
   ErrorCode error;
   const asio::ip::tcp protocol = socket.local_endpoint(error).protocol();
   if (error) return;
-  asio::io_context& context = loop.get_context();
+  asio::io_context& context = session.channel == Channel::kPageTransfers
+                                  ? transfer_loops_.get_context(transfer_connection_count_++)
+                                  : read_loops_.get_context(read_connection_count_++);
   spawn_task(
       context.get_executor(),
       serve_until_key_removal(std::make_shared<TcpSocket>(context, protocol, socket.release()), session));

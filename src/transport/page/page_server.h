@@ -4,7 +4,6 @@
 
 #include <memory>
 #include <mutex>
-#include <vector>
 
 #include "transport/page/page_request_processor.h"
 #include "transport/peer/event_loop.h"
@@ -15,10 +14,8 @@ namespace memtide {
 class PageServer {
  public:
   // A connection is closed as soon as its key is removed from `keys`.
-  PageServer(PageFence& fence, const ClusterKeys& keys, uint32_t read_thread_count, EventLoop& transfer_loop);
-  ~PageServer();
-  PageServer(const PageServer&) = delete;
-  PageServer& operator=(const PageServer&) = delete;
+  PageServer(PageFence& fence, const ClusterKeys& keys, uint32_t read_thread_count,
+             EventLoopGroup& transfer_loops);
 
   // Moves an authenticated connection to its thread. Called on one thread only.
   void add_connection(TcpSocket socket, const PeerSession& session);
@@ -33,11 +30,12 @@ class PageServer {
 
   PageFence& fence_;
   const ClusterKeys& keys_;
-  EventLoop& transfer_loop_;
-  std::vector<std::unique_ptr<EventLoop>> read_loops_;
+  EventLoopGroup& transfer_loops_;
+  size_t transfer_connection_count_ = 0;
   size_t read_connection_count_ = 0;
   mutable std::mutex counters_mutex_;
   PageServerCounters counters_;
+  EventLoopGroup read_loops_;  // Last, since its threads use the other members.
 };
 
 }  // namespace memtide

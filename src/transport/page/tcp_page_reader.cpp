@@ -7,7 +7,6 @@
 namespace memtide {
 namespace {
 
-constexpr Duration kIdleTimeout = std::chrono::seconds(30);
 constexpr int kChecksPerTimeout = 25;
 // Bounds a read whose bytes trickle in.
 constexpr int kMaxTimeoutsPerRead = 20;

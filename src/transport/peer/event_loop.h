@@ -5,6 +5,7 @@
 #include <boost/asio/executor_work_guard.hpp>
 #include <boost/asio/io_context.hpp>
 #include <boost/asio/steady_timer.hpp>
+#include <deque>
 #include <string>
 #include <thread>
 
@@ -52,6 +53,25 @@ class EventLoop {
 
   boost::asio::io_context context_{1};
   std::thread thread_;
+};
+
+// Loops with one purpose, over which connections are spread. Thread-safe.
+class EventLoopGroup {
+ public:
+  EventLoopGroup(size_t count, const std::string& thread_name, EventLoop::Priority priority) {
+    while (loops_.size() < count) loops_.emplace_back(thread_name, priority);
+  }
+
+  size_t get_count() const { return loops_.size(); }
+  // `index` wraps around.
+  boost::asio::io_context& get_context(size_t index) { return loops_[index % loops_.size()].get_context(); }
+
+  void stop() {
+    for (EventLoop& loop : loops_) loop.stop();
+  }
+
+ private:
+  std::deque<EventLoop> loops_;
 };
 
 }  // namespace memtide

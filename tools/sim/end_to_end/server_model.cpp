@@ -39,7 +39,7 @@ ServerModel::ServerModel(Environment environment, Config config, uint64_t seed)
                 .worker_count = config_.node.worker_threads},
                make_market_policy(random_.draw_bits()), start_time_),
       control_plane_(tracker_, *this, start_time_),
-      transfer_(std::bind_front(&ServerModel::get_link, this), config_.node.page_bytes),
+      transfer_(std::bind_front(&ServerModel::get_link, this), page_io_settings_, config_.node.page_bytes),
       reader_(machine_, std::bind_front(&ServerModel::get_link, this), page_io_settings_),
       maintenance_threads_(machine_, get_background_thread_count(config_)) {
   page_io_settings_.read_timeout = config_.trading.read_timeout;
@@ -110,6 +110,7 @@ PageLink& ServerModel::get_link(Lender& lender) {
       PageEndpoint{incarnation_, machine_, fence_},
       PageEndpoint{peer.incarnation_, peer.machine_, peer.fence_}, lender.shared_from_this(),
       page_io_settings_, [this, incarnation = peer.incarnation_](LenderEvent event) {
+        if (event == LenderEvent::kReachable) transfer_.notify_waiters();
         post_task([this, incarnation, event] { tracker_.on_lender_event(incarnation, event, get_time()); });
       });
   return *link;

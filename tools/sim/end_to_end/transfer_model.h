@@ -1,34 +1,27 @@
-// PageTransfer over simulated links. As in TcpPageTransfer, a transfer takes a buffer of the production pool
-// and moves in chunks, at the pace that the LinkController sets. It has no `max_bandwidth`. Not thread-safe.
+// PageTransfer over simulated links, with the production TransferScheduler and TransferQueue. Not
+// thread-safe.
 #pragma once
 
 #include <map>
 #include <memory>
 
 #include "tools/sim/end_to_end/page_link.h"
-#include "transport/flow_control/transfer_buffer_pool.h"
+#include "transport/flow_control/transfer_scheduler.h"
 
 namespace memtide::sim {
 
-class TransferModel final : public PageTransfer {
+class TransferModel final : public TransferScheduler {
  public:
-  TransferModel(PageLinkFinder find_link, uint32_t page_bytes);
+  TransferModel(PageLinkFinder find_link, const PageIoSettings& settings, uint32_t page_bytes);
   ~TransferModel() override;
 
-  bool try_write(const RemotePage& page, uint32_t offset, std::span<const char> image,
-                 std::function<void(bool has_succeeded)> on_complete) override;
-  bool try_read(const RemotePage& page, uint32_t offset, uint32_t length,
-                std::function<void(PageImage image)> on_complete) override;
-
  private:
-  struct Transfer;
-  class Queue;
+  class Connection;
 
-  void submit_transfer(Transfer transfer);
+  void submit_transfer(Transfer transfer) override;
 
   const PageLinkFinder find_link_;
-  const std::shared_ptr<TransferBufferPool> buffers_;
-  std::map<const Lender*, std::unique_ptr<Queue>> queues_;
+  std::map<const Lender*, std::unique_ptr<Connection>> connections_;
 };
 
 }  // namespace memtide::sim
