@@ -5,6 +5,7 @@
 
 #include <map>
 #include <memory>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -82,7 +83,8 @@ class AdminBackend {
   // Takes back every page that is leased to another server. Returns their count.
   virtual uint32_t recall_pages() = 0;
   // Stops lending. Borrowers have `notice` to move their items; what remains then is recalled.
-  virtual void start_drain(Duration notice) = 0;
+  // Without a `notice`, the drain lasts while pages keep returning.
+  virtual void start_drain(std::optional<Duration> notice) = 0;
   virtual void stop_drain() = 0;
   // Lets `tenant` hold `page_count` pages in total, from idle memory, for `duration`. 0 pages cancel it.
   virtual Result<> reserve_pages(const std::string& tenant, uint32_t page_count, Duration duration) = 0;

@@ -186,7 +186,7 @@ class CommandLine {
         add_control_command("drain", "Stop a server's lending, and let its borrowers move their data",
                             [this] { return run_drain(client_, drain_); });
     add_parsed_option(drain, "--notice", "DURATION", drain_.notice, parse_duration,
-                      "Recall what is still lent after this (default: 1m)");
+                      "Recall what is still lent after this (default: wait while pages keep returning)");
     drain.add_flag("--no-wait", drain_.skips_wait, "Return without following the progress");
     drain.add_flag("--force", drain_.is_forced, "Drain even if the borrowers would lose items");
     drain.add_flag("--undo", drain_.is_undo, "Let the server lend again")->excludes("--notice");

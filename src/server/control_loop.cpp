@@ -186,7 +186,7 @@ void ControlLoop::finish_step() {
   timer_.async_wait([this](const boost::system::error_code& error) {
     if (error) return;
     wake_time_ = TimePoint::max();
-    control_plane_.run_due_work(config_->trading.idle_age, Clock::now());
+    control_plane_.run_due_work(Clock::now());
     finish_step();
   });
 }

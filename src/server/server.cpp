@@ -276,9 +276,13 @@ uint32_t Server::recall_pages() {
   return page_count;
 }
 
-void Server::start_drain(Duration notice) {
-  control_->run_task([&](const Context& context) { context.tracker.start_drain(notice, context.now); });
-  log_event(LogLevel::kInfo, "drain_started", "notice_seconds={}", to_seconds(notice));
+void Server::start_drain(std::optional<Duration> notice) {
+  control_->run_task([&](const Context& context) {
+    notice ? context.tracker.start_drain(*notice, context.now)
+           : context.tracker.start_open_ended_drain(context.now);
+  });
+  log_event(LogLevel::kInfo, "drain_started", "notice_seconds={}",
+            notice ? fmt::to_string(to_seconds(*notice)) : "none");
 }
 
 void Server::prepare_shutdown(Duration timeout) {

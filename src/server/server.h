@@ -48,7 +48,7 @@ class Server final : public AdminBackend {
   std::vector<CurveSample> get_curve(const std::string& tenant) override;
   std::vector<Trade> get_recent_trades() override;
   uint32_t recall_pages() override;
-  void start_drain(Duration notice) override;
+  void start_drain(std::optional<Duration> notice) override;
   void stop_drain() override;
   Result<> reserve_pages(const std::string& tenant, uint32_t page_count, Duration duration) override;
   Result<> forget_server(const std::string& name) override;

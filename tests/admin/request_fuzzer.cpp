@@ -22,7 +22,9 @@ class CheckingBackend final : public AdminBackend {
   Result<> forget_server(const std::string& /*name*/) override { return {}; }
   Result<> save_state() override { return {}; }
   Result<ReloadReport> reload_config(ReloadMode /*mode*/, bool /*is_forced*/) override { return {}; }
-  void start_drain(Duration notice) override { check_duration(notice); }
+  void start_drain(std::optional<Duration> notice) override {
+    check_duration(notice.value_or(Duration::zero()));
+  }
   Result<> reserve_pages(const std::string& /*tenant*/, uint32_t /*page_count*/, Duration duration) override {
     check_duration(duration);
     return {};

@@ -37,8 +37,7 @@ KeySource make_scan_keys() {
   return [key = get_first_key(3, 0)]() mutable { return key++; };
 }
 
-TestTenant::TestTenant(size_t server_index, Duration idle_age, bool is_full)
-    : server_index_(server_index), idle_age_(idle_age) {
+TestTenant::TestTenant(size_t server_index, bool is_full) : server_index_(server_index) {
   for (uint64_t key = 0; is_full && key < (kTestTenantPages - kOverheadPages) * kItemsPerPage; ++key)
     request_key(key);
   reset_statistics();
@@ -56,7 +55,7 @@ void TestTenant::start_writes(uint32_t page_count, Duration duration) {
 }
 
 TenantReport TestTenant::serve_requests(const sim::ServerProcess::Tenant& tenant, Duration duration,
-                                        TimePoint now) {
+                                        Duration idle_age, TimePoint now) {
   const sim::ModelCache& pages = tenant.cache;
   if (pages.get_local_page_count() + pages.get_remote_page_count() > get_pages()) write_wait_ = {};
   usage_.local_pages = pages.get_local_page_count();
@@ -89,7 +88,7 @@ TenantReport TestTenant::serve_requests(const sim::ServerProcess::Tenant& tenant
   usage_.local_overhead_pages = usage_.remote_overhead_pages = kOverheadPages;
   usage_.item_count = items_.size();
   usage_.live_bytes = items_.size() * kItemBytes;
-  return make_tenant_report(estimator_, counters_, usage_, kPageLimit, idle_age_, now);
+  return make_tenant_report(estimator_, counters_, usage_, kPageLimit, idle_age, now);
 }
 
 double TestTenant::get_miss_ratio() const {
@@ -143,12 +142,12 @@ TestTenant& TestFleet::add_tenant(size_t server_index, double weight, uint32_t m
   servers_.resize(std::max(servers_.size(), server_index + 1), {mode_, {sim::get_server_address(0)}});
   servers_[server_index].tenants.push_back({std::to_string(tenants_.size()), kTestTenantPages,
                                             kTestFloorPages, max_remote_pages, weight, idle_age_});
-  return *tenants_.emplace_back(std::make_unique<TestTenant>(server_index, idle_age_, true));
+  return *tenants_.emplace_back(std::make_unique<TestTenant>(server_index, true));
 }
 
 TestTenant& TestFleet::add_empty_tenant(size_t server_index) {
   add_tenant(server_index);
-  tenants_.back() = std::make_unique<TestTenant>(server_index, idle_age_, false);
+  tenants_.back() = std::make_unique<TestTenant>(server_index, false);
   return *tenants_.back();
 }
 
@@ -170,8 +169,10 @@ void TestFleet::run_for(Duration duration) {
       // A paused process runs the step after this call has returned.
       process->run_step([this, process](Tracker& tracker, TimePoint now) {
         for (const auto& [id, tenant] : process->get_tenants()) {
-          tracker.on_tenant_report(
-              id, tenants_[std::stoul(tenant.name)]->serve_requests(tenant, kReportInterval, now), now);
+          tracker.on_tenant_report(id,
+                                   tenants_[std::stoul(tenant.name)]->serve_requests(
+                                       tenant, kReportInterval, tracker.get_idle_age(id), now),
+                                   now);
         }
       });
     }

@@ -28,7 +28,7 @@ KeySource make_scan_keys();
 
 class TestTenant {
  public:
-  TestTenant(size_t server_index, Duration idle_age, bool is_full);
+  TestTenant(size_t server_index, bool is_full);
 
   void set_traffic(uint32_t gets_per_second, KeySource keys);
   // Stores `page_count` pages of new keys, which no miss precedes, within `duration`.
@@ -40,7 +40,8 @@ class TestTenant {
   void set_write_timeout(Duration timeout) { write_timeout_ = timeout; }
   Duration get_total_write_wait() const { return total_write_wait_; }
   // Serves the gets of `duration` with the pages of `tenant`, and reports.
-  TenantReport serve_requests(const sim::ServerProcess::Tenant& tenant, Duration duration, TimePoint now);
+  TenantReport serve_requests(const sim::ServerProcess::Tenant& tenant, Duration duration, Duration idle_age,
+                              TimePoint now);
   // Starts a new period for get_miss_ratio and get_evicted_share.
   void reset_statistics() { baseline_ = counters_; }
 
@@ -68,7 +69,6 @@ class TestTenant {
   void evict_items(size_t max_item_count);
 
   size_t server_index_;
-  Duration idle_age_;
   CurveEstimator estimator_{kTestTenantPages * kMiB};
   std::list<uint64_t> items_;  // Most recently used first.
   absl::flat_hash_map<uint64_t, std::list<uint64_t>::iterator> positions_;

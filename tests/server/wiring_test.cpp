@@ -43,7 +43,7 @@ class WiringTest : public testing::Test, private ControlPlane::Host {
   void advance_time(milliseconds duration) {
     now_ += duration;
     for (const auto& [id, tenant] : tenants_) run_maintenance(id);
-    control_plane_.run_due_work(kDefaultIdleAge, now_);
+    control_plane_.run_due_work(now_);
     control_plane_.execute_effects();
   }
 

@@ -52,6 +52,10 @@ Result<json> recall_pages(AdminBackend& backend, const json& /*arguments*/) {
 }
 
 Result<json> start_drain(AdminBackend& backend, const json& arguments) {
+  if (!arguments.contains("notice")) {
+    backend.start_drain(std::nullopt);
+    return json{{"draining", true}};
+  }
   return get_duration_argument(arguments, "notice").map([&](Duration notice) {
     backend.start_drain(notice);
     return json{{"draining", true}};

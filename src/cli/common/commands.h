@@ -53,7 +53,7 @@ struct TopOptions {
 };
 
 struct DrainOptions {
-  Duration notice = std::chrono::minutes(1);
+  std::optional<Duration> notice;  // Without it, the drain lasts while pages keep returning.
   bool is_undo = false;
   bool skips_wait = false;
   bool is_forced = false;

@@ -185,8 +185,9 @@ int run_drain(const ClientOptions& client, const DrainOptions& options) {
     return exit_code;
   BorrowerLosses losses =
       watch_borrowers(client, *target, options.skips_wait || options.notice == Duration::zero());
-  const Result<json> response = send_command(client, server, "/v1/drain",
-                                             {{"notice", fmt::format("{:f}s", to_seconds(options.notice))}});
+  json arguments = json::object();
+  if (options.notice) arguments["notice"] = fmt::format("{:f}s", to_seconds(*options.notice));
+  const Result<json> response = send_command(client, server, "/v1/drain", arguments);
   if (!response || options.skips_wait)
     return print_result(client, server, response, [](const json&) { return "draining"; });
   if (const int exit_code = wait_until_drained(client, server, losses); exit_code != kExitSuccess)

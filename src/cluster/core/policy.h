@@ -8,6 +8,7 @@
 
 #include <chrono>
 #include <compare>
+#include <span>
 #include <string>
 #include <vector>
 
@@ -171,6 +172,9 @@ class MarketPolicy {
 
   virtual void on_tenant_report(TenantId tenant, const TenantReport& report, TimePoint now) = 0;
   virtual void on_request_outcome(const RequestOutcome& outcome, TimePoint now) = 0;
+  // Replaces all leases of `borrower`. It precedes each call that takes a view, and follows each recall, so a
+  // policy can keep its own index of the leases.
+  virtual void on_leases_changed(Incarnation borrower, std::span<const LentLease> leases) = 0;
 
   // Acts, and returns the latest time of the next call. It is also called on the tick after a report, an
   // outcome, a notice, a loss of remote pages, a reload or an operator's command, in every mode.

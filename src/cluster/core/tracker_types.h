@@ -15,6 +15,9 @@ namespace memtide {
 
 inline constexpr uint32_t kUnlimitedPages = std::numeric_limits<uint32_t>::max();
 
+// A drain without a deadline recalls a lease once its borrower has returned no page for this long.
+inline constexpr Duration kDrainStallTimeout = std::chrono::minutes(1);
+
 // Upper bounds of what the tracker sends and accepts.
 inline constexpr size_t kMaxControlMessageBytes = 8 * kMiB;
 inline constexpr size_t kMaxGossipBytes = 1350;   // 1,500 less IPv6, UDP and 100 bytes of authentication.

@@ -53,11 +53,11 @@ TimePoint LenderSession::Lease::get_notice_expiry() const {
   return notices.empty() ? TimePoint::max() : std::ranges::min(notices, {}, &Notice::expiry).expiry;
 }
 
-LenderSession::LenderSession(TrackerContext& context, LocalPool& pool,
-                             std::vector<Incarnation>& changed_borrowers, const wire::Control& message)
+LenderSession::LenderSession(TrackerContext& context, LocalPool& pool, SessionChanges& session_changes,
+                             const wire::Control& message)
     : context_(context),
       pool_(pool),
-      changed_borrowers_(changed_borrowers),
+      session_changes_(session_changes),
       borrower_(message.borrower()),
       id_(message.session()),
       borrower_address_(message.sender_address()),
@@ -165,7 +165,9 @@ void LenderSession::accept_returns(TenantId tenant, std::vector<LeasedPage> page
   }
   for (Notice& notice : lease.notices) {
     notice.expiry = std::max(notice.expiry, context_.now + notice.progress_timeout);
+    if (notice.destination == PageDestination{}) notice.deadline = notice.expiry;
   }
+  std::ranges::stable_sort(lease.notices, {}, &Notice::deadline);
   std::ranges::move(remove_pages(tenant, lease, pages), std::back_inserter(batches));
 }
 
@@ -406,6 +408,9 @@ std::vector<PageBatch> LenderSession::enforce_notices() {
       announce_notices(tenant, lease);
     }
     while (lease.get_notice_expiry() <= context_.now) {
+      // Removed pages count towards the first notice, which may last longer than this one.
+      const auto expired = std::ranges::min_element(lease.notices, {}, &Notice::expiry);
+      std::rotate(lease.notices.begin(), expired, std::next(expired));
       const Notice notice = lease.notices.front();
       batches.push_back(
           {.pages = recall_pages(tenant, notice.page_count), .destination = notice.destination});
@@ -427,8 +432,9 @@ std::vector<PageBatch> LenderSession::end_session() {
 }
 
 void LenderSession::schedule_renewal() {
+  session_changes_.changed_leases.insert(borrower_);
   if (!std::exchange(is_renewal_due_, true)) {
-    changed_borrowers_.push_back(borrower_);
+    session_changes_.due_renewals.push_back(borrower_);
   }
 }
 
@@ -476,6 +482,10 @@ void LenderSession::send_close() {
 uint32_t LenderSession::get_page_count() const {
   return std::accumulate(leases_.begin(), leases_.end(), 0U,
                          [](uint32_t sum, const auto& entry) { return sum + entry.second.pages.size(); });
+}
+
+bool LenderSession::has_notices() const {
+  return std::ranges::any_of(leases_, [](const auto& entry) { return !entry.second.notices.empty(); });
 }
 
 TimePoint LenderSession::get_next_deadline() const {

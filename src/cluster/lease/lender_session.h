@@ -16,13 +16,21 @@
 
 namespace memtide {
 
+// What the sessions of one lender have changed, so that no step has to visit the others.
+struct SessionChanges {
+  std::vector<Incarnation>
+      due_renewals;  // Includes every change that makes a session's next deadline earlier.
+  absl::btree_set<Incarnation> changed_leases;  // Since the policy was last told.
+};
+
 class LenderSession {
  public:
   struct Notice {
     bool is_for_owner() const { return destination.tenant != kNoTenant && !is_optional; }
 
     uint32_t page_count = 0;
-    TimePoint deadline;  // As announced to the borrower.
+    // As announced to the borrower. That of a drain or a reload follows `expiry`, so others can replace it.
+    TimePoint deadline;
     PageDestination destination;
     TimePoint expiry;             // When the remaining pages are fenced. Not before `deadline`.
     Duration progress_timeout{};  // Each returned page moves `expiry` at least this far ahead.
@@ -45,9 +53,8 @@ class LenderSession {
     std::string bid;
   };
 
-  // `message` is the session's first heartbeat. The session adds its borrower to `changed_borrowers` when
-  // a renewal becomes due, which includes every change that makes get_next_deadline() earlier.
-  LenderSession(TrackerContext& context, LocalPool& pool, std::vector<Incarnation>& changed_borrowers,
+  // `message` is the session's first heartbeat.
+  LenderSession(TrackerContext& context, LocalPool& pool, SessionChanges& session_changes,
                 const wire::Control& message);
 
   // False for a stale or repeated heartbeat, which must then be ignored.
@@ -86,6 +93,7 @@ class LenderSession {
   const std::string& get_borrower_name() const { return borrower_name_; }
   const std::map<TenantId, Lease>& get_leases() const { return leases_; }
   uint32_t get_page_count() const;
+  bool has_notices() const;
   // True from the cancellation of an unacknowledged or overdue notice until the next heartbeat.
   bool is_silent() const { return is_silent_; }
   // True from get_overdue_time() until the next heartbeat.
@@ -123,7 +131,7 @@ class LenderSession {
 
   TrackerContext& context_;
   LocalPool& pool_;
-  std::vector<Incarnation>& changed_borrowers_;
+  SessionChanges& session_changes_;
   Incarnation borrower_;
   uint64_t id_;
   std::string borrower_address_;

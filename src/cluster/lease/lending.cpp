@@ -42,7 +42,7 @@ LenderSession* Lending::find_or_open_session(const wire::Control& message) {
       message.heartbeat().applied_sequence() != 0 || message.heartbeat().sequence() == 0) {
     return nullptr;
   }
-  return &sessions_.try_emplace(borrower, context_, pool_, changed_borrowers_, message).first->second;
+  return &sessions_.try_emplace(borrower, context_, pool_, session_changes_, message).first->second;
 }
 
 void Lending::on_heartbeat(const wire::Control& message) {
@@ -98,6 +98,9 @@ void Lending::end_session(Incarnation borrower) {
     return order.second.borrower == borrower;
   });
   route_pages(entry.mapped().end_session());
+  session_changes_.changed_leases.insert(borrower);
+  noticed_borrowers_.erase(borrower);
+  admitted_connection_count_ -= entry.mapped().get_connection_count();
   std::erase_if(ended_sessions_,
                 [&](const auto& ended) { return context_.now - ended.second.time > kEndedSessionRetention; });
   ended_sessions_[borrower] = {.id = entry.mapped().get_id(), .time = context_.now};
@@ -107,14 +110,12 @@ bool Lending::try_admit_borrower(LenderSession& session, const wire::Request& re
   if (session.get_connection_count() > 0) {
     return true;
   }
-  uint64_t admitted_count = 0;
-  for (const auto& [borrower, other] : sessions_) {
-    admitted_count += other.get_connection_count();
-  }
+  const uint64_t admitted_count = admitted_connection_count_;
   const uint64_t count =
       kExtraConnectionCount + (request.worker_count() == 0 ? kDefaultWorkerCount : request.worker_count());
   const bool is_admitted = admitted_count == 0 || admitted_count + count <= context_.max_borrower_connections;
   session.set_connection_count(is_admitted ? count : 0);
+  admitted_connection_count_ += session.get_connection_count();
   if (!is_admitted && context_.now >= next_refusal_warning_time_) {
     next_refusal_warning_time_ = context_.now + kRefusalWarningInterval;
     context_.log_warning(fmt::format(
@@ -218,7 +219,8 @@ uint32_t Lending::recall_pages(LeaseId lease, uint32_t page_count, PageDestinati
   }
   LenderSession& session = entry->second;
   if (notice > Duration::zero()) {
-    const Duration timeout = get_progress_timeout(notice);
+    const Duration timeout = get_progress_timeout(notice, destination);
+    noticed_borrowers_.insert(lease.borrower);
     const LocalTenant* receiver = pool_.find_tenant(destination.tenant);
     const bool is_purchase = destination.order != 0 ||
                              (receiver != nullptr && pool_.get_retained_page_count(*receiver) + page_count >
@@ -245,11 +247,11 @@ uint32_t Lending::recall_pages(LeaseId lease, uint32_t page_count, PageDestinati
   return page_count;
 }
 
-// The borrowers share this server's link, so each may need that many times longer for one page. A drain ends
-// when the operator said.
-Duration Lending::get_progress_timeout(Duration notice) const {
-  return is_draining_ || is_stopping_ ? Duration::zero()
-                                      : std::min<Duration>(notice * sessions_.size(), context_.lease_term);
+Duration Lending::get_progress_timeout(Duration notice, PageDestination destination) const {
+  if (is_stopping_ || (is_draining_ && !is_drain_open_ended_)) return Duration::zero();
+  if (is_draining_ && destination == PageDestination{}) return notice;
+  // The borrowers share this server's link, so each may need that many times longer for one page.
+  return std::min<Duration>(notice * sessions_.size(), context_.lease_term);
 }
 
 uint32_t Lending::recall_any_pages(uint32_t page_count, Duration notice, const TradeReason& reason) {
@@ -268,8 +270,8 @@ uint32_t Lending::recall_any_pages(uint32_t page_count, Duration notice, const T
 
 uint32_t Lending::cancel_overdue_recalls(TenantId receiver) {
   uint32_t page_count = 0;
-  for (auto& [borrower, session] : sessions_) {
-    page_count += session.cancel_overdue_notices(receiver);
+  for (const Incarnation borrower : noticed_borrowers_) {
+    page_count += sessions_.at(borrower).cancel_overdue_notices(receiver);
   }
   return page_count;
 }
@@ -316,24 +318,27 @@ TimePoint Lending::get_next_deadline() const {
 }
 
 void Lending::flush_renewals() {
-  for (const Incarnation borrower : changed_borrowers_) {
+  for (const Incarnation borrower : session_changes_.due_renewals) {
     if (const auto entry = sessions_.find(borrower); entry != sessions_.end()) {
       entry->second.flush_renewal(sessions_.size());
       session_deadline_ = std::min(session_deadline_, entry->second.get_next_deadline());
+      if (!entry->second.has_notices()) noticed_borrowers_.erase(borrower);
     }
   }
-  changed_borrowers_.clear();
+  session_changes_.due_renewals.clear();
 }
 
-void Lending::start_drain(Duration notice) {
+void Lending::start_drain(std::optional<Duration> notice) {
   if (is_draining_) {
     stop_drain();  // The new notice replaces the old one.
   } else {
     drain_initial_page_count_ = get_lent_page_count();
   }
   is_draining_ = true;
-  drain_deadline_ = context_.now + notice;
-  recall_any_pages(notice > Duration::zero() ? kUnlimitedPages : kDrainStepPages, notice, {.text = "drain"});
+  is_drain_open_ended_ = !notice;
+  drain_deadline_ = notice ? context_.now + *notice : TimePoint::max();
+  recall_any_pages(notice == Duration::zero() ? kDrainStepPages : kUnlimitedPages,
+                   notice.value_or(kDrainStallTimeout), {.text = "drain"});
 }
 
 void Lending::start_final_drain(Duration notice) {
@@ -346,12 +351,17 @@ void Lending::start_final_drain(Duration notice) {
 }
 
 void Lending::restore_drain_notices() {
-  const TimePoint deadline = std::min(drain_deadline_, stop_deadline_);
+  const TimePoint deadline = is_drain_open_ended_ && !is_stopping_
+                                 ? context_.now + kDrainStallTimeout
+                                 : std::min(drain_deadline_, stop_deadline_);
   if (deadline == TimePoint::max() || deadline <= context_.now) {
     return;
   }
-  for (const auto& [borrower, session] : sessions_) {
-    for (const auto& [tenant, lease] : session.get_leases()) {
+  // A canceled notice is announced, so its session is among these. A further notice adds none.
+  for (const Incarnation borrower : session_changes_.due_renewals) {
+    const auto entry = sessions_.find(borrower);
+    if (entry == sessions_.end()) continue;
+    for (const auto& [tenant, lease] : entry->second.get_leases()) {
       if (const uint32_t page_count = lease.get_unrecalled_page_count(); page_count > 0) {
         recall_pages({.borrower = borrower, .tenant = tenant}, page_count, {}, deadline - context_.now,
                      {.text = is_stopping_ ? "shutdown" : "drain"});
@@ -361,7 +371,7 @@ void Lending::restore_drain_notices() {
 }
 
 void Lending::stop_drain() {
-  is_draining_ = false;
+  is_draining_ = is_drain_open_ended_ = false;
   drain_deadline_ = TimePoint::max();
   cancel_reload_notices();
 }
@@ -390,8 +400,8 @@ bool Lending::can_lend() const {
 
 uint32_t Lending::get_pending_recall_page_count(TimePoint deadline) const {
   uint32_t page_count = 0;
-  for (const auto& [borrower, session] : sessions_) {
-    for (const auto& [tenant, lease] : session.get_leases()) {
+  for (const Incarnation borrower : noticed_borrowers_) {
+    for (const auto& [tenant, lease] : sessions_.at(borrower).get_leases()) {
       for (const LenderSession::Notice& notice : lease.notices) {
         page_count += notice.deadline <= deadline ? notice.page_count : 0;
       }

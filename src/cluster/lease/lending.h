@@ -4,6 +4,7 @@
 
 #include <functional>
 #include <map>
+#include <optional>
 #include <vector>
 
 #include "cluster/core/policy.h"
@@ -33,7 +34,8 @@ class Lending {
   // Recalls up to `page_count` pages from any leases.
   uint32_t recall_any_pages(uint32_t page_count, Duration notice, const TradeReason& reason);
   uint32_t cancel_overdue_recalls(TenantId receiver);
-  void start_drain(Duration notice);
+  // Without a `notice`, each lease lasts until its borrower has returned no page for kDrainStallTimeout.
+  void start_drain(std::optional<Duration> notice);
   void stop_drain();
   // A drain that cannot be undone, and that does not count as the operator's.
   void start_final_drain(Duration notice);
@@ -50,6 +52,12 @@ class Lending {
   // Of the notices that end by `deadline`.
   uint32_t get_pending_recall_page_count(TimePoint deadline) const;
   const std::map<Incarnation, LenderSession>& get_sessions() const { return sessions_; }
+  // Includes the borrower of each session that has a notice.
+  const absl::btree_set<Incarnation>& get_noticed_borrowers() const { return noticed_borrowers_; }
+  // The borrowers whose leases have changed or ended since the last call.
+  absl::btree_set<Incarnation> take_changed_borrowers() {
+    return std::exchange(session_changes_.changed_leases, {});
+  }
 
  private:
   // A request whose pages are being vacated or recalled.
@@ -71,7 +79,7 @@ class Lending {
   void end_session(Incarnation borrower);
   void record_slow_report(Incarnation borrower);
   // How long a borrower under `notice` may return no page before the rest is fenced.
-  Duration get_progress_timeout(Duration notice) const;
+  Duration get_progress_timeout(Duration notice, PageDestination destination) const;
   // False if the borrower's connections would exceed max_borrower_connections.
   bool try_admit_borrower(LenderSession& session, const wire::Request& request);
   void open_order(Incarnation borrower, const wire::Request& request);
@@ -83,14 +91,17 @@ class Lending {
   RequestHandler answer_request_;
   std::map<Incarnation, LenderSession> sessions_;
   std::map<Incarnation, EndedSession> ended_sessions_;  // So that a delayed heartbeat cannot reopen one.
-  // These two let a heartbeat cost nothing for each other session.
-  std::vector<Incarnation> changed_borrowers_;
+  // These four let a heartbeat cost nothing for each other session.
+  SessionChanges session_changes_;
+  absl::btree_set<Incarnation> noticed_borrowers_;
+  uint64_t admitted_connection_count_ = 0;
   TimePoint session_deadline_ = TimePoint::max();  // No session has an earlier deadline.
   std::map<uint64_t, Order> orders_;
   uint64_t last_order_ = 0;
   std::map<Incarnation, TimePoint> slow_report_times_;  // By borrower.
   TimePoint suspension_end_time_;  // Until then this server counts as slow, and grants nothing.
   bool is_draining_ = false;
+  bool is_drain_open_ended_ = false;
   TimePoint drain_deadline_ = TimePoint::max();  // All pages that are still lent then are recalled.
   bool is_stopping_ = false;                     // The final drain has started.
   TimePoint stop_deadline_ = TimePoint::max();   // The end of the final drain's notice.

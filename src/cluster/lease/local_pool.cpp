@@ -355,6 +355,7 @@ void LocalPool::publish_settings() {
   for (auto& [id, tenant] : tenants_) {
     TenantSettings& published = tenant.published_settings;
     published.weight = tenant.settings.weight;
+    published.idle_age = tenant.settings.idle_age;
     published.max_remote_pages = tenant.settings.max_remote_pages;
     if (tenant.settings.size_pages > published.size_pages || get_surplus_page_count() == 0) {
       published.size_pages = tenant.settings.size_pages;

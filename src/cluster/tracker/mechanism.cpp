@@ -1,6 +1,22 @@
 #include "cluster/tracker/mechanism.h"
 
 namespace memtide {
+namespace {
+
+void append_lent_leases(Incarnation borrower, const LenderSession& session, std::vector<LentLease>& leases) {
+  for (const auto& [tenant, lease] : session.get_leases()) {
+    if (!lease.pages.empty()) {
+      leases.push_back({.id = {.borrower = borrower, .tenant = tenant},
+                        .page_count = lease.get_unrecalled_page_count(),
+                        .pending_recall_pages = lease.get_pending_recall_page_count(),
+                        .last_grant_time = lease.last_grant_time,
+                        .bid = lease.bid,
+                        .is_silent = session.is_silent()});
+    }
+  }
+}
+
+}  // namespace
 
 Mechanism::Mechanism(const TrackerOptions& options, std::unique_ptr<MarketPolicy> market_policy,
                      TimePoint now)
@@ -24,6 +40,17 @@ Mechanism::Mechanism(const TrackerOptions& options, std::unique_ptr<MarketPolicy
                [this](const RequestOutcome& outcome) { policy->on_request_outcome(outcome, context.now); }}),
       gossip(context) {}
 
+void Mechanism::publish_lease_changes() {
+  std::vector<LentLease> leases;
+  for (const Incarnation borrower : lending.take_changed_borrowers()) {
+    leases.clear();
+    if (const auto session = lending.get_sessions().find(borrower); session != lending.get_sessions().end()) {
+      append_lent_leases(borrower, session->second, leases);
+    }
+    policy->on_leases_changed(borrower, leases);
+  }
+}
+
 RequestAnswer Mechanism::answer_request(const PageRequest& request) {
   // A delayed request of a dead server would leave its pages unused for a whole term. A borrower that
   // renews a lease is alive, whatever gossip says.
@@ -34,6 +61,7 @@ RequestAnswer Mechanism::answer_request(const PageRequest& request) {
     return {};
   }
   is_supply_stale = true;
+  publish_lease_changes();
   return policy->answer_request(request, *this);
 }
 
@@ -69,6 +97,7 @@ void Mechanism::reclaim_required_pages() {
   if (shortfall == 0) {
     return;
   }
+  publish_lease_changes();
   const RequestAnswer idle = policy->find_idle_pages(shortfall, *this);
   for (const auto& [donor, page_count] : idle.donations) {
     shortfall -= pool.release_pages(donor, std::min(shortfall, page_count), {});
@@ -121,7 +150,8 @@ std::vector<TenantState> Mechanism::get_tenants() const {
       add_pages(notice.destination.tenant, &TenantState::incoming_pages, notice.page_count);
     }
   }
-  for (const auto& [borrower, session] : lending.get_sessions()) {
+  for (const Incarnation borrower : lending.get_noticed_borrowers()) {
+    const LenderSession& session = lending.get_sessions().at(borrower);
     for (const auto& [tenant, lease] : session.get_leases()) {
       for (const LenderSession::Notice& notice : lease.notices) {
         add_pages(notice.destination.tenant, &TenantState::incoming_pages, notice.page_count);
@@ -159,18 +189,8 @@ std::vector<TenantState> Mechanism::get_tenants() const {
 
 std::vector<LentLease> Mechanism::get_lent_leases() const {
   std::vector<LentLease> leases;
-  for (const auto& [borrower, session] : lending.get_sessions()) {
-    for (const auto& [tenant, lease] : session.get_leases()) {
-      if (!lease.pages.empty()) {
-        leases.push_back({.id = {.borrower = borrower, .tenant = tenant},
-                          .page_count = lease.get_unrecalled_page_count(),
-                          .pending_recall_pages = lease.get_pending_recall_page_count(),
-                          .last_grant_time = lease.last_grant_time,
-                          .bid = lease.bid,
-                          .is_silent = session.is_silent()});
-      }
-    }
-  }
+  for (const auto& [borrower, session] : lending.get_sessions())
+    append_lent_leases(borrower, session, leases);
   return leases;
 }
 
@@ -254,7 +274,15 @@ uint32_t Mechanism::recall_pages(LeaseId lease, uint32_t page_count, TenantId re
   if (notice > Duration::zero()) {
     page_count = limit_local_gain(receiver, page_count);
   }
-  return lending.recall_pages(lease, page_count, {.tenant = receiver}, notice, reason);
+  page_count = lending.recall_pages(lease, page_count, {.tenant = receiver}, notice, reason);
+  publish_lease_changes();
+  return page_count;
+}
+
+uint32_t Mechanism::cancel_overdue_recalls(TenantId receiver) {
+  const uint32_t page_count = lending.cancel_overdue_recalls(receiver);
+  publish_lease_changes();
+  return page_count;
 }
 
 uint32_t Mechanism::return_pages(TenantId tenant, Incarnation lender, uint32_t page_count,

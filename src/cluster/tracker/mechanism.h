@@ -40,12 +40,12 @@ struct Mechanism : Market {
                          const TradeReason& reason) override;
   uint32_t recall_pages(LeaseId lease, uint32_t page_count, TenantId receiver, Duration notice,
                         const TradeReason& reason) override;
-  uint32_t cancel_overdue_recalls(TenantId receiver) override {
-    return lending.cancel_overdue_recalls(receiver);
-  }
+  uint32_t cancel_overdue_recalls(TenantId receiver) override;
   uint32_t return_pages(TenantId tenant, Incarnation lender, uint32_t page_count,
                         const TradeReason& reason) override;
 
+  // Calls MarketPolicy::on_leases_changed.
+  void publish_lease_changes();
   RequestAnswer answer_request(const PageRequest& request);
   // Takes the pages that floors, a shrinking pool and the mode need: idle ones first, and others with notice.
   void reclaim_required_pages();

@@ -39,6 +39,7 @@ struct Tracker::Parts : Mechanism {
     if (!can_lend()) {
       context.supply = {};
     } else if (std::exchange(is_supply_stale, false)) {
+      publish_lease_changes();
       context.supply = policy->get_supply(*this);
     }
     lending.flush_renewals();
@@ -123,6 +124,7 @@ void Tracker::run_tick(TimePoint now) {
   }
   parts.begin_step(now);
   if (std::exchange(parts.context.is_plan_due, false) || now >= parts.next_plan) {
+    parts.publish_lease_changes();
     parts.next_plan = parts.policy->plan_trades(parts);
     parts.is_supply_stale = true;
   }
@@ -196,6 +198,11 @@ void Tracker::on_transfer_rate(Incarnation lender, double bytes_per_second, Time
   parts_->end_step();
 }
 
+Duration Tracker::get_idle_age(TenantId tenant) const {
+  const LocalTenant* record = parts_->pool.find_tenant(tenant);
+  return record != nullptr ? record->settings.idle_age : kDefaultIdleAge;
+}
+
 void Tracker::on_tenant_report(TenantId tenant, const TenantReport& report, TimePoint now) {
   Parts& parts = *parts_;
   if (parts.pool.find_tenant(tenant) != nullptr) {
@@ -239,6 +246,12 @@ uint32_t Tracker::recall_lent_pages(uint32_t max_page_count, TimePoint now) {
 void Tracker::start_drain(Duration notice, TimePoint now) {
   parts_->begin_step(now);
   parts_->lending.start_drain(notice);
+  parts_->end_step_and_plan();
+}
+
+void Tracker::start_open_ended_drain(TimePoint now) {
+  parts_->begin_step(now);
+  parts_->lending.start_drain(std::nullopt);
   parts_->end_step_and_plan();
 }
 

@@ -63,6 +63,9 @@ class Tracker {
   // The result of effect::MeasureTransferRate.
   void on_transfer_rate(Incarnation lender, double bytes_per_second, TimePoint now);
 
+  // The current setting of a running tenant, with which its reports are made.
+  Duration get_idle_age(TenantId tenant) const;
+
   // Events of a tenant's cache. Those of a tenant that has stopped are ignored.
   void on_tenant_report(TenantId tenant, const TenantReport& report, TimePoint now);
   // Replaces the list of the tenant's remote pages that hold no items. Their lenders fence those first.
@@ -76,6 +79,8 @@ class Tracker {
   uint32_t recall_lent_pages(uint32_t max_page_count, TimePoint now);
   // Stops lending. Borrowers have `notice` to move their items; what remains then is recalled.
   void start_drain(Duration notice, TimePoint now);
+  // Likewise, but a lease is recalled only once its borrower has returned no page for kDrainStallTimeout.
+  void start_open_ended_drain(TimePoint now);
   void stop_drain(TimePoint now);
   // Lets the tenant hold `page_count` pages in all, if they are idle, for `duration`. 0 pages cancels.
   Result<> reserve_pages(std::string_view tenant_name, uint32_t page_count, Duration duration, TimePoint now);

@@ -57,22 +57,30 @@ uint32_t run_auction(const Order& order, std::span<Seller> sellers) {
   return bought_pages;
 }
 
-Supply compute_supply(std::vector<Seller> sellers, uint32_t lot_pages, double demand_seconds) {
-  Supply supply;
+Supply count_supply(const Seller& seller) {
+  const auto count_pages_up_to = [&](const Price& price) {
+    return std::min(
+        seller.sellable_pages - seller.sold_pages,
+        subtract_saturating(seller.held_pages - seller.sold_pages, seller.asks->count_pages_above(price)));
+  };
+  return {.idle_pages = count_pages_up_to(kColdPrice),
+          .lendable_pages = count_pages_up_to(make_live_price(std::numeric_limits<float>::infinity()))};
+}
+
+Supply compute_supply(std::vector<Seller> sellers, uint32_t lot_pages, double demand_seconds,
+                      const Supply& unlisted) {
+  Supply supply = unlisted;
   for (const Seller& seller : sellers) {
-    const auto count_pages_up_to = [&](const Price& price) {
-      return std::min(
-          seller.sellable_pages - seller.sold_pages,
-          subtract_saturating(seller.held_pages - seller.sold_pages, seller.asks->count_pages_above(price)));
-    };
-    supply.idle_pages += count_pages_up_to(kColdPrice);
-    supply.lendable_pages += count_pages_up_to(make_live_price(std::numeric_limits<float>::infinity()));
+    const Supply share = count_supply(seller);
+    supply.idle_pages += share.idle_pages;
+    supply.lendable_pages += share.lendable_pages;
   }
   if (supply.idle_pages >= lot_pages) return supply;
   supply.idle_pages = 0;
   for (uint32_t page_count = 0; page_count < std::min(lot_pages, supply.lendable_pages);) {
     Seller& seller = find_cheapest_seller(sellers, demand_seconds);
     const Lot lot = get_next_lot(seller, demand_seconds);
+    if (lot.page_count == 0) break;
     supply.price = lot.ask.hits_per_second;
     supply.refill_misses = lot.ask.refill_misses;
     seller.sold_pages += lot.page_count;

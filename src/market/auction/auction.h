@@ -38,10 +38,14 @@ struct Order {
 // from local tenants before leases, and from the seller with the most pages at that price. Returns the count.
 uint32_t run_auction(const Order& order, std::span<Seller> sellers);
 
-// What the sellers have left. The price is that of the last of `lot_pages` pages, in the order in which a
+// The page counts that `seller` has left.
+Supply count_supply(const Seller& seller);
+// What the sellers have left, with the page counts of the `unlisted` ones, which are not cheaper.
+// The price is that of the last of `lot_pages` pages, in the order in which a
 // buyer with `demand_seconds` would take them. Fewer idle pages than that count as none, so that a small
 // remainder attracts no requests.
-Supply compute_supply(std::vector<Seller> sellers, uint32_t lot_pages, double demand_seconds);
+Supply compute_supply(std::vector<Seller> sellers, uint32_t lot_pages, double demand_seconds,
+                      const Supply& unlisted = {});
 
 Price get_supply_price(const Supply& supply);
 

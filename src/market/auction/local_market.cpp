@@ -69,7 +69,8 @@ uint32_t LocalMarket::recall_own_pages(Market& market, const TenantAccount& buye
   const TenantState& state = buyer.get_state();
   page_count = std::min(page_count, count_lent_pages(state));
   if (page_count == 0) return 0;
-  std::vector<Seller> sellers = list_sellers(market, state.id);
+  std::vector<Seller> sellers = list_tenants(state.id);
+  lease_book_.append_all_sellers(sellers);
   for (Seller& seller : sellers) {
     bool can_move = true;
     if (seller.lease) {
@@ -114,7 +115,7 @@ uint32_t LocalMarket::recall_own_pages(Market& market, const TenantAccount& buye
 
 uint32_t LocalMarket::shorten_notices(Market& market, const TenantAccount& owner, uint32_t page_count) {
   uint32_t moved_pages = 0;
-  for (const LentLease& lease : market.get_lent_leases()) {
+  for (const LentLease& lease : lease_book_.list_noticed_leases()) {
     // While a lease has pages without a notice, a recall would take those.
     if (lease.page_count > 0 || moved_pages == page_count) continue;
     moved_pages += market.recall_pages(lease.id, page_count - moved_pages, owner.get_state().id,
@@ -143,7 +144,7 @@ void LocalMarket::end_notices(Market& market, TenantId tenant, uint32_t page_cou
   for (const auto& [id, holder] : accounts_) {
     if (id != tenant) page_count -= market.release_pending_recall_pages(id, page_count, tenant);
   }
-  for (const LentLease& lease : market.get_lent_leases()) {
+  for (const LentLease& lease : lease_book_.list_noticed_leases()) {
     if (const uint32_t count = std::min(page_count, lease.pending_recall_pages); count > 0) {
       page_count -= market.recall_pages(lease.id, count, tenant, Duration::zero(),
                                         {"owner cannot wait for the notice"});
@@ -156,7 +157,7 @@ uint32_t LocalMarket::buy_pages(Market& market, const TenantAccount& buyer, uint
                                 const Alternatives& alternatives) {
   if (page_count == 0) return 0;
   const TenantId tenant = buyer.get_state().id;
-  std::vector<Seller> sellers = list_sellers(market, tenant);
+  std::vector<Seller> sellers = list_sellers(tenant, page_count);
   const Order order{&buyer.get_valuation().bids, buyer.get_position(), page_count, buyer.get_demand_seconds(),
                     find_price_limit(buyer, alternatives, options_.margin)};
   if (run_auction(order, sellers) == 0) return 0;
@@ -164,10 +165,10 @@ uint32_t LocalMarket::buy_pages(Market& market, const TenantAccount& buyer, uint
                       explain_purchase(buyer.get_bid(), find_highest_sold_price(sellers)));
 }
 
-bool LocalMarket::can_buy_live_pages(const MarketView& view, const TenantAccount& buyer) {
-  std::vector<Seller> sellers = list_sellers(view, buyer.get_state().id);
-  run_auction({&buyer.get_valuation().bids, buyer.get_position(),
-               buyer.get_demand_pages(buyer.get_state().pending_recall_pages), buyer.get_demand_seconds()},
+bool LocalMarket::can_buy_live_pages(const TenantAccount& buyer) const {
+  const uint32_t page_count = buyer.get_demand_pages(buyer.get_state().pending_recall_pages);
+  std::vector<Seller> sellers = list_sellers(buyer.get_state().id, page_count);
+  run_auction({&buyer.get_valuation().bids, buyer.get_position(), page_count, buyer.get_demand_seconds()},
               sellers);
   return !find_highest_sold_price(sellers).is_idle();
 }
@@ -177,8 +178,7 @@ void LocalMarket::buy_replacement_pages(Market& market, const TenantAccount& buy
   const uint32_t position = state.local_pages + state.incoming_pages;
   page_count = std::min(page_count, subtract_saturating(buyer.get_valued_pages(), position));
   if (page_count == 0) return;
-  std::vector<Seller> sellers = list_sellers(market, state.id);
-  std::erase_if(sellers, [](const Seller& seller) { return seller.lease.has_value(); });
+  std::vector<Seller> sellers = list_tenants(state.id);
   const Order order{&buyer.get_valuation().bids, position, page_count, buyer.get_demand_seconds(),
                     kColdPrice};
   if (run_auction(order, sellers) > 0)
@@ -201,12 +201,13 @@ void LocalMarket::return_local_pages(Market& market, const TenantAccount& holder
 RequestAnswer LocalMarket::answer_request(const PageRequest& request, const MarketView& view) {
   update_accounts(view);
   const LeaseBid bid = decode_bid(request.bid);
-  std::vector<Seller> sellers = list_sellers(view, kNoTenant);
-  std::erase_if(sellers, [&](const Seller& seller) { return seller.lease == request.lease; });
+  std::vector<Seller> sellers = list_tenants(kNoTenant);
+  const Supply unlisted =
+      lease_book_.append_cheapest_sellers(request.page_count + get_lot_pages(), request.lease, sellers);
   run_auction({&bid.bids, 0, request.page_count, bid.demand_seconds, bid.price_limit}, sellers);
 
   if (options_.sheds_requests) load_.record_request(request.lease, request.page_count, view.get_time());
-  const Supply supply = compute_offer(sellers, bid.demand_seconds, view);
+  const Supply supply = compute_offer(sellers, unlisted, bid.demand_seconds, view);
   RequestAnswer answer = list_sales(sellers);
   answer.quote = encode_quote(get_supply_price(supply).amortize_cost(bid.demand_seconds));
   supply_end_time_ = {};
@@ -216,7 +217,7 @@ RequestAnswer LocalMarket::answer_request(const PageRequest& request, const Mark
 
 RequestAnswer LocalMarket::find_idle_pages(uint32_t page_count, const MarketView& view) {
   update_accounts(view);
-  std::vector<Seller> sellers = list_sellers(view, kNoTenant);
+  std::vector<Seller> sellers = list_sellers(kNoTenant, page_count);
   PriceSchedule bids;
   bids.append_step(page_count, kCreditPrice);
   run_auction({&bids, 0, page_count, to_seconds(kLeadTime)}, sellers);
@@ -227,30 +228,39 @@ RequestAnswer LocalMarket::find_idle_pages(uint32_t page_count, const MarketView
 Supply LocalMarket::get_supply(const MarketView& view) {
   if (view.get_time() >= supply_end_time_) {
     update_accounts(view);
-    const Duration idle_age =
-        accounts_.empty() ? kDefaultIdleAge : accounts_.begin()->second.get_state().settings.idle_age;
-    supply_ = compute_offer(list_sellers(view, kNoTenant), to_seconds(idle_age), view);
+    // The offer is for a buyer whose demand has lasted long, by the measure of any tenant here.
+    Duration idle_age = Duration::max();
+    for (const auto& [id, account] : accounts_)
+      idle_age = std::min(idle_age, account.get_state().settings.idle_age);
+    std::vector<Seller> sellers = list_tenants(kNoTenant);
+    const Supply unlisted = lease_book_.append_cheapest_sellers(get_lot_pages(), std::nullopt, sellers);
+    supply_ = compute_offer(std::move(sellers), unlisted, to_seconds(idle_age), view);
     supply_end_time_ = view.get_time() + (kLeadTime / 2);
   }
   return supply_;
 }
 
-Supply LocalMarket::compute_offer(std::vector<Seller> sellers, double demand_seconds,
-                                  const MarketView& view) const {
+uint32_t LocalMarket::get_lot_pages() const {
   uint32_t pool_pages = 0;
   for (const auto& [id, account] : accounts_) pool_pages += account.get_state().settings.size_pages;
-  if (accounts_.empty()) return {};
-  // The price is that of a batch of a mean tenant, about the size of a request.
-  const auto lot_pages =
-      static_cast<uint32_t>(pool_pages * kBatchSizeShare / static_cast<double>(accounts_.size()));
-  const Supply supply = compute_supply(std::move(sellers), std::max(1U, lot_pages), demand_seconds);
+  const double mean_pages = pool_pages / std::max(1.0, static_cast<double>(accounts_.size()));
+  return std::max(1U, static_cast<uint32_t>(mean_pages * kBatchSizeShare));
+}
+
+Supply LocalMarket::compute_offer(std::vector<Seller> sellers, const Supply& unlisted, double demand_seconds,
+                                  const MarketView& view) const {
+  const Supply supply = compute_supply(std::move(sellers), get_lot_pages(), demand_seconds, unlisted);
   return load_.is_overloaded(supply.idle_pages, view.get_member_count(), view.get_time()) ? Supply{} : supply;
 }
 
-std::vector<Seller> LocalMarket::list_sellers(const MarketView& view, TenantId buyer) {
-  std::vector<LentLease> leases = view.get_lent_leases();
+std::vector<Seller> LocalMarket::list_sellers(TenantId buyer, uint32_t page_count) const {
+  std::vector<Seller> sellers = list_tenants(buyer);
+  lease_book_.append_cheapest_sellers(page_count, std::nullopt, sellers);
+  return sellers;
+}
+
+std::vector<Seller> LocalMarket::list_tenants(TenantId buyer) const {
   std::vector<Seller> sellers;
-  sellers.reserve(accounts_.size() + leases.size());
   for (const auto& [id, account] : accounts_) {
     const TenantState& state = account.get_state();
     if (id == buyer) continue;
@@ -261,18 +271,6 @@ std::vector<Seller> LocalMarket::list_sellers(const MarketView& view, TenantId b
                        .asks = &account.get_valuation().asks,
                        .held_pages = held_pages,
                        .sellable_pages = account.get_sellable_local_pages()});
-  }
-  if (lease_bids_.size() > 2 * leases.size()) lease_bids_.clear();  // Drops the entries of ended leases.
-  for (LentLease& lease : leases) {
-    ParsedBid& parsed = lease_bids_[lease.id];
-    if (parsed.bytes != lease.bid) {
-      parsed.asks = decode_bid(lease.bid).asks;
-      parsed.bytes = std::move(lease.bid);
-    }
-    sellers.push_back({.lease = lease.id,
-                       .asks = &parsed.asks,
-                       .held_pages = lease.page_count,
-                       .sellable_pages = lease.is_silent ? 0 : lease.page_count});
   }
   return sellers;
 }

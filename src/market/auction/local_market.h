@@ -5,12 +5,12 @@
 #include <cstdint>
 #include <map>
 #include <span>
-#include <string>
 #include <vector>
 
 #include "cluster/core/policy.h"
 #include "market/auction/auction.h"
 #include "market/auction/herding_limits.h"
+#include "market/auction/lease_book.h"
 #include "market/auction/lender_selector.h"
 #include "market/valuation/market_options.h"
 #include "market/valuation/tenant_account.h"
@@ -34,6 +34,7 @@ class LocalMarket {
   }
   // Brings the accounts up to date with the mechanism. References to those of current tenants stay valid.
   void update_accounts(const MarketView& view);
+  LeaseBook& get_lease_book() { return lease_book_; }
   const std::map<TenantId, TenantAccount>& get_accounts() const { return accounts_; }
 
   // Takes back up to `page_count` pages of the buyer's size. Returns the count.
@@ -47,7 +48,7 @@ class LocalMarket {
   uint32_t buy_pages(Market& market, const TenantAccount& buyer, uint32_t page_count,
                      const Alternatives& alternatives);
   // Whether the buyer's bid exceeds the price of a page of this server that is not idle.
-  bool can_buy_live_pages(const MarketView& view, const TenantAccount& buyer);
+  bool can_buy_live_pages(const TenantAccount& buyer) const;
   // Buys up to `page_count` idle pages to replace remote pages that hold valued items.
   void buy_replacement_pages(Market& market, const TenantAccount& buyer, uint32_t page_count);
   // Gives up to `page_count` of the pages that `holder` has beyond its size to tenants below theirs.
@@ -58,19 +59,19 @@ class LocalMarket {
   Supply get_supply(const MarketView& view);
 
  private:
-  struct ParsedBid {
-    std::string bytes;
-    PriceSchedule asks;
-  };
-
   // Recalls up to `page_count` pages that a drain would take only later. Returns the count.
   uint32_t shorten_notices(Market& market, const TenantAccount& owner, uint32_t page_count);
   // Takes up to `page_count` pages under notice for `tenant` at once.
   void end_notices(Market& market, TenantId tenant, uint32_t page_count);
   // The supply to state in gossip and quotes.
-  Supply compute_offer(std::vector<Seller> sellers, double demand_seconds, const MarketView& view) const;
-  // The holders of this server's pages other than `buyer`. The result points into this object.
-  std::vector<Seller> list_sellers(const MarketView& view, TenantId buyer);
+  Supply compute_offer(std::vector<Seller> sellers, const Supply& unlisted, double demand_seconds,
+                       const MarketView& view) const;
+  // An offer's price is that of this many pages: a batch of a mean tenant, about the size of a request.
+  uint32_t get_lot_pages() const;
+  // This server's tenants other than `buyer`. The result points into this object.
+  std::vector<Seller> list_tenants(TenantId buyer) const;
+  // Those, and the leases that an auction for `page_count` pages can reach.
+  std::vector<Seller> list_sellers(TenantId buyer, uint32_t page_count) const;
   // Moves the pages that `sellers` sold. A lease has `notice`, and so has a local tenant's live data if it
   // `can_move` to another server. Returns the count.
   uint32_t settle_sales(Market& market, std::span<const Seller> sellers, TenantId buyer, Duration notice,
@@ -78,7 +79,7 @@ class LocalMarket {
 
   const MarketOptions options_;
   std::map<TenantId, TenantAccount> accounts_;
-  std::map<LeaseId, ParsedBid> lease_bids_;
+  LeaseBook lease_book_;
   Supply supply_;
   TimePoint supply_end_time_;  // A trade ends it early.
   LenderLoad load_;

@@ -15,8 +15,6 @@
 namespace memtide {
 namespace {
 
-// Limits the traffic of returning remote pages and of exchanging them for local ones, in each kLeadTime.
-constexpr uint32_t kMaxReturnPages = 128;
 // For this long, a refusal shows that other buyers compete for the idle pages on offer.
 constexpr Duration kCompetitionDuration = std::chrono::seconds(4);
 
@@ -61,6 +59,9 @@ class UtilityMarketPolicy final : public MarketPolicy {
     refusals_.record_outcome(outcome, now);
     buyer.has_failed = outcome.granted_pages == 0;
     buyer.refusal_time = buyer.has_failed ? std::optional(now) : std::nullopt;
+  }
+  void on_leases_changed(Incarnation borrower, std::span<const LentLease> leases) override {
+    local_market_.get_lease_book().replace_leases(borrower, leases);
   }
   RequestAnswer answer_request(const PageRequest& request, const MarketView& view) override {
     return local_market_.answer_request(request, view);
@@ -187,8 +188,7 @@ void UtilityMarketPolicy::acquire_pages(Market& market, const TenantAccount& acc
   const std::vector<Offer> offers = list_offers(market);
   const uint32_t fleet_idle_pages = count_offered_idle_pages(offers);
   const uint32_t old_position = account.get_position();
-  if (state.local_pages < state.settings.size_pages &&
-      std::ranges::any_of(market.get_lent_leases(), &LentLease::is_silent) &&
+  if (state.local_pages < state.settings.size_pages && local_market_.get_lease_book().has_silent_lease() &&
       can_buy_idle_pages(market, account)) {
     demand_pages = cover_demand(market, account, demand_pages,
                                 {.lenders = list_lenders(market, account, leases, offers),
@@ -279,7 +279,7 @@ std::vector<LenderCandidate> UtilityMarketPolicy::list_lenders(const MarketView&
     thin_candidates(candidates, offers, [&] {
       const bool has_competitors = refusal_time && view.get_time() < *refusal_time + kCompetitionDuration;
       return !has_competitors || (state.pending_recall_pages > 0 && !limits_requests) ||
-             local_market_.can_buy_live_pages(view, account);
+             local_market_.can_buy_live_pages(account);
     });
   }
   return candidates;
@@ -332,9 +332,8 @@ void UtilityMarketPolicy::return_borrowed_pages(Market& market, const TenantAcco
   const TenantId tenant = account.get_state().id;
   // The replaced pages become a surplus only once the local ones have arrived, so no item is evicted for
   // them.
-  local_market_.buy_replacement_pages(market, account,
-                                      std::min(account.get_state().remote_pages, kMaxReturnPages));
-  uint32_t page_count = std::min(account.get_surplus_pages(market.get_time()), kMaxReturnPages);
+  local_market_.buy_replacement_pages(market, account, account.get_state().remote_pages);
+  uint32_t page_count = account.get_surplus_pages(market.get_time());
   const TradeReason reason{"pages are idle"};
   if (page_count == 0) return;
 

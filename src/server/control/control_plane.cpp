@@ -47,7 +47,7 @@ TrackerSettings make_tracker_settings(const Config& config) {
   return settings;
 }
 
-void ControlPlane::run_due_work(Duration idle_age, TimePoint now) {
+void ControlPlane::run_due_work(TimePoint now) {
   if (now >= next_maintenance_time_) {
     next_maintenance_time_ =
         now + kMaintenanceInterval - ((now - next_maintenance_time_) % kMaintenanceInterval);
@@ -55,7 +55,7 @@ void ControlPlane::run_due_work(Duration idle_age, TimePoint now) {
   }
   for (const auto& [id, tenant] : tenants_) {
     if (now < tenant->get_next_report_time()) continue;
-    tracker_.on_tenant_report(id, tenant->make_report(idle_age, now), now);
+    tracker_.on_tenant_report(id, tenant->make_report(tracker_.get_idle_age(id), now), now);
     tracker_.set_empty_remote_pages(
         id, group_by_lender(tenant->get_cache()->list_empty_remote_pages(kMaxReportedEmptyPages)));
   }

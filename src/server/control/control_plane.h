@@ -51,7 +51,7 @@ class ControlPlane {
       : tracker_(tracker), host_(host), next_maintenance_time_(start_time) {}
 
   // Requests periodic maintenance, and gives the tracker the reports and the tick that are due.
-  void run_due_work(Duration idle_age, TimePoint now);
+  void run_due_work(TimePoint now);
   // When run_due_work is next due. It may be in the past.
   TimePoint get_wake_time() const;
   void execute_effects();

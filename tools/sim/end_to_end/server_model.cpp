@@ -85,7 +85,7 @@ void ServerModel::finish_step() {
   machine_.schedule_after(wake_time - get_time(), [this, wake_time] {
     if (wake_time != wake_time_) return;
     wake_time_ = TimePoint::max();
-    control_plane_.run_due_work(config_.trading.idle_age, get_time());
+    control_plane_.run_due_work(get_time());
     finish_step();
   });
 }

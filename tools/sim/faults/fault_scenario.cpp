@@ -33,6 +33,9 @@ class SwitchedPolicy : public MarketPolicy {
   void on_request_outcome(const RequestOutcome& outcome, TimePoint now) override {
     policy_->on_request_outcome(outcome, now);
   }
+  void on_leases_changed(Incarnation borrower, std::span<const LentLease> leases) override {
+    policy_->on_leases_changed(borrower, leases);
+  }
   TimePoint plan_trades(Market& market) override {
     return is_trading_ ? policy_->plan_trades(market) : TimePoint::max();
   }

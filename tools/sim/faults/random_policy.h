@@ -15,6 +15,7 @@ class InactivePolicy : public MarketPolicy {
  public:
   void on_tenant_report(TenantId, const TenantReport&, TimePoint) override {}
   void on_request_outcome(const RequestOutcome&, TimePoint) override {}
+  void on_leases_changed(Incarnation, std::span<const LentLease>) override {}
   TimePoint plan_trades(Market&) override { return TimePoint::max(); }
   RequestAnswer answer_request(const PageRequest&, const MarketView&) override { return {}; }
   RequestAnswer find_idle_pages(uint32_t, const MarketView&) override { return {}; }
