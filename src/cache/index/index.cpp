@@ -14,7 +14,7 @@ namespace memtide {
 namespace {
 
 constexpr uint32_t kMaxLockCount = 4096;
-constexpr uint32_t kBucketsPerStep = 1024;
+constexpr uint32_t kBucketsPerStep = 2048;
 constexpr int kMaxMovesPerInsertion = 3;
 constexpr double kMaxLoadFactor = 0.97;
 constexpr double kEnlargedLoadFactor = 0.85;
@@ -71,6 +71,7 @@ IndexSlot* Index::find_empty_slot(const Table& table, uint32_t shard, Tag tag) {
   const size_t emptier = std::popcount(masks[1]) > std::popcount(masks[0]) ? 1 : 0;
   if (mask != 0) return &buckets[emptier]->slots[std::countr_zero(masks[emptier])];
   for (int move_count = 1; move_count <= kMaxMovesPerInsertion; ++move_count) {
+    if (move_count == kMaxMovesPerInsertion) has_crowded_shard_.store(true, std::memory_order_relaxed);
     for (Bucket* bucket : buckets) {
       if (IndexSlot* slot = vacate_slot(table, shard, *bucket, move_count)) return slot;
     }
@@ -224,6 +225,37 @@ bool Index::needs_block() const {
                                                                               << block_shift_;
 }
 
+// It counts the used slots apart from the buckets, since a search of a bucket would wait for the last store
+// to it.
+std::vector<IndexSlot*> Index::distribute_entries() {
+  const uint32_t shard = table_->migrated_shard_count;
+  const BucketRange source = table_->get_range(shard);
+  const BucketRange target = next_table_->get_range(shard);
+  std::vector<uint16_t> used_counts(target.count);
+  std::vector<IndexSlot*> remaining_slots;
+  for (uint64_t position = source.first; position < source.get_end(); ++position) {
+    Bucket& bucket = get_bucket(*table_, position);
+    for (uint32_t mask = ~match_short_tag({&bucket, &bucket}, 0) % (1U << Bucket::kSlotCount); mask != 0;
+         mask &= mask - 1) {
+      IndexSlot& slot = bucket.slots[std::countr_zero(mask)];
+      const Tag tag = slot.get_tag(offset_mask_);
+      const auto [first, second] = get_positions(tag, target.count);
+      // The emptier bucket, without a branch that would be mispredicted half of the time.
+      const uint64_t choice = std::min((uint64_t{used_counts[first]} << 32) | first,
+                                       (uint64_t{used_counts[second]} << 32) | second);
+      const uint64_t used_count = choice >> 32;
+      const auto chosen = static_cast<uint32_t>(choice);
+      if (used_count == Bucket::kSlotCount) [[unlikely]] {
+        remaining_slots.push_back(&slot);
+        continue;
+      }
+      ++used_counts[chosen];
+      get_bucket(*next_table_, target.first + chosen).slots[used_count].store_entry(tag, slot.load_entry());
+    }
+  }
+  return remaining_slots;
+}
+
 size_t Index::copy_entries(std::span<IndexSlot* const> slots) {
   const auto first_failure = std::ranges::find_if(slots, [&](IndexSlot* source) {
     const Tag tag = source->get_tag(offset_mask_);
@@ -258,9 +290,10 @@ std::vector<uint32_t> Index::migrate_shard(uint32_t max_block_count,
   const bool is_last = shard + 1 == geometry_.shard_count;
   {
     const std::scoped_lock lock(get_shard_lock(shard));
-    std::vector<IndexSlot*> slots;
-    visit_slots(*table_, shard, [&](IndexSlot& slot) { slots.push_back(&slot); });
-    if (copy_entries(slots) < slots.size()) {
+    if (const std::vector<IndexSlot*> displacing = distribute_entries();
+        copy_entries(displacing) < displacing.size()) {
+      std::vector<IndexSlot*> slots;
+      visit_slots(*table_, shard, [&](IndexSlot& slot) { slots.push_back(&slot); });
       visit_slots(*next_table_, shard, [](IndexSlot& slot) { slot.clear(); });
       if (block_count_ < max_block_count && enlarge_shard(slots.size())) return {};
       // Hits change ranks without the lock, so each is read once.
@@ -282,6 +315,7 @@ std::vector<uint32_t> Index::migrate_shard(uint32_t max_block_count,
   const std::span blocks = std::span(table_->blocks).first(end).subspan(table_->released_block_count);
   table_->released_block_count = end;
   if (is_last) {
+    has_crowded_shard_ = false;
     published_table_ = next_table_.get();
     previous_table_ = std::exchange(table_, std::move(next_table_));
   }

@@ -110,6 +110,9 @@ class Index {
   // Copies a block of the table to `target`, which takes its place.
   void move_block(uint32_t block, uint32_t target);
 
+  // True if an insertion since the last call or resize has needed the longest path of moves. Its shard is
+  // then about 1% short of failed insertions.
+  bool take_crowded_flag() { return has_crowded_shard_ && has_crowded_shard_.exchange(false); }
   // Requires that a grace period has elapsed since the previous resize ended.
   void start_resize(uint32_t block_count);
   bool is_resizing() const { return next_table_ != nullptr; }
@@ -168,19 +171,25 @@ class Index {
     return table.block_addresses[position >> block_shift_].load()[position & block_mask_];
   }
 
-  // Returns two different buckets.
+  // Returns two different positions below `bucket_count`.
+  [[gnu::always_inline]] static std::array<uint64_t, 2> get_positions(Tag tag, uint64_t bucket_count) {
+    const uint64_t first = (((tag * 0xD6E8FEB86659FD93) >> 32) * bucket_count) >> 32;
+    const uint64_t mixed_tag = (tag * 0x9E3779B97F4A7C15) >> 32;
+    const uint64_t second = first + 1 + ((mixed_tag * (bucket_count - 1)) >> 32);
+    return {first, second - (second >= bucket_count ? bucket_count : 0)};
+  }
+
   [[gnu::always_inline]] BucketPair get_buckets(const Table& table, uint32_t shard, Tag tag) const {
     const auto [start, count] = table.get_range(shard);
-    const uint64_t first = (((tag * 0xD6E8FEB86659FD93) >> 32) * count) >> 32;
-    const uint64_t mixed_tag = (tag * 0x9E3779B97F4A7C15) >> 32;
-    uint64_t second = first + 1 + ((mixed_tag * (count - 1)) >> 32);
-    second -= second >= count ? count : 0;
+    const auto [first, second] = get_positions(tag, count);
     return {&get_bucket(table, start + first), &get_bucket(table, start + second)};
   }
 
   char* get_block_address(uint32_t block) const { return base_ + (uint64_t{block} * geometry_.block_bytes); }
   std::unique_ptr<Table> make_table(uint32_t block_count, uint32_t max_block_count) const;
   void visit_slots(const Table& table, uint32_t shard, absl::FunctionRef<void(IndexSlot&)> visit) const;
+  // Copies the entries of the next shard to the new table, and returns those whose two buckets were full.
+  std::vector<IndexSlot*> distribute_entries();
   // Inserts `slots` in the next shard of the new table until one does not fit. Returns how many did.
   size_t copy_entries(std::span<IndexSlot* const> slots);
   // Returns false if that shard is large enough for any likely set of tags.
@@ -199,6 +208,7 @@ class Index {
   std::atomic<const Table*> published_table_;
   std::atomic<uint64_t> layout_version_{0};
   std::atomic<uint32_t> block_count_;
+  std::atomic<bool> has_crowded_shard_{false};
   std::unique_ptr<Table> table_;
   std::unique_ptr<Table> next_table_;
   std::unique_ptr<Table> previous_table_;  // Readers may still hold it.

@@ -1,11 +1,11 @@
-// Decides the index's size, and sweeps out the entries of dropped segments, a few shards per step.
+// Resizes the index, and otherwise sweeps out the entries of dropped segments, a few shards per step.
 // One thread at a time calls it, except where noted.
 #pragma once
 
 #include <atomic>
 #include <vector>
 
-#include "cache/maintainer/maintenance_conditions.h"
+#include "cache/maintainer/index_sizer.h"
 #include "cache/store/item_store.h"
 
 namespace memtide {
@@ -15,8 +15,7 @@ class IndexMaintainer {
   // The index gets at most this share of the local slots.
   static constexpr uint32_t kSlotsPerIndexBlock = 2;
 
-  explicit IndexMaintainer(ItemStore& store)
-      : store_(store), block_count_(store.get_index().get_block_count()) {}
+  explicit IndexMaintainer(ItemStore& store);
 
   // The segment's id is freed after the next sweep.
   void add_dropped_segment(Segment& segment);
@@ -28,33 +27,20 @@ class IndexMaintainer {
   bool request_growth();
 
  private:
-  // The index at the latest failed insertion.
-  struct FailedInsertion {
-    uint32_t block_count = 0;
-    double entry_count = 0;
-  };
-
-  uint32_t choose_block_count(const MaintenanceConditions& conditions);
-  uint32_t choose_smaller_count(const MaintenanceConditions& conditions, double entry_count,
-                                double growth) const;
-  // The next larger size.
-  uint32_t increment_block_count(uint32_t block_count) const;
+  MaintenanceStatus start_due_resize(const MaintenanceConditions& conditions);
   MaintenanceStatus run_resize_step(const MaintenanceConditions& conditions, ThreadState& state);
-  void run_sweep_step(ThreadState& state);
+  MaintenanceStatus run_sweep_step(ThreadState& state);
 
   ItemStore& store_;
-  uint32_t block_count_;  // As chosen, so without the enlarged shards.
+  IndexSizer sizer_;
   uint32_t max_block_count_ = 0;
-  double base_entry_count_ = 0;       // The fewest entries since the index last had enough space ahead.
-  bool is_idle_ = true;               // It has nothing to do, or waits for a slot.
-  bool has_flushed_entries_ = false;  // From a flush until the next choice of a size.
+  bool is_idle_ = true;               // No resize is to come, or it waits for a slot.
+  bool has_flushed_entries_ = false;  // From a flush until the end of its sweep.
   std::atomic<bool> is_growth_requested_{false};
   std::atomic<bool> can_grow_{true};
-  TimePoint request_time_;  // Of the last step without a request or without evictions.
-  FailedInsertion failed_insertion_;
-  EvictionEpoch growth_epoch_ = 0;  // Of the latest resize that made it larger.
-  double headroom_ = 0;             // Of that resize.
-  uint64_t grace_period_ = 0;       // Follows the last resize, or precedes the current sweep.
+  TimePoint request_time_;            // Of the last step without a request or without evictions.
+  uint64_t resize_grace_period_ = 0;  // Follows the last resize.
+  uint64_t sweep_grace_period_ = 0;   // Precedes the current sweep.
   std::vector<Segment*> dropped_segments_;
   std::vector<Segment*> swept_segments_;
   uint32_t next_swept_shard_ = 0;
