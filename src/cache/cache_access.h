@@ -76,8 +76,8 @@ class CacheAccess {
                           std::function<void()> on_complete);
 
   // Fills `pieces` with consecutive parts of a chain's value, starting at `offset`, which is below its size.
-  // They are valid as long as a large value is. Works also after the item has been replaced, until it is
-  // evicted.
+  // They can include later appends, and are valid as long as a large value is. Works also after the item has
+  // been replaced, until it is evicted.
   ValuePieces read_value(Chain& chain, uint32_t offset, std::span<std::string_view> pieces);
   // The one that this object has decompressed last, if any. It is valid as long as a large value is.
   const LargeFrame& get_large_frame() const { return converter_.get_large_frame(); }

@@ -126,7 +126,11 @@ void CommandExecutor::finish_command(const Operation& operation, const Lookup& l
 // The get has its result, so the promotion gives up wherever a write would wait.
 void CommandExecutor::promote_item(const Operation& operation, const Lookup& lookup, const Item& item) {
   if (item_count_ == 0) item_count_ = store_.get_entry_count();
-  if (!context_.thread.promotion_filter.record_hit(operation.hash, item_count_)) return;
+  if (!context_.thread.promotion_filter.record_hit(operation.hash, item_count_) &&
+      !store_.get_promotion_budget().try_spend_bytes(
+          Record::get_encoded_size(item, item.get_value_bytes()))) {
+    return;
+  }
   for (WriteStatus status = WriteStatus::kRepeat; status != WriteStatus::kDone;) {
     std::unique_lock guard(store_.get_index().get_lock(operation.hash));
     OperationResult result;

@@ -162,19 +162,19 @@ TEST(LargeValueTest, AppendAndPrependGrowARecordIntoAChainInEitherTier) {
   EXPECT_TRUE(client.get("key") == expected);
 }
 
-TEST(LargeValueTest, AnAppendThatWaitsForSpaceBuildsOnANewerValueOfTheSameSize) {
+TEST(LargeValueTest, APrependThatWaitsForSpaceBuildsOnANewerValueOfTheSameSize) {
   CacheHarness harness(kOptions);
   TestClient writer(harness);
   store_range(writer, 0, 3000, 1000);
   writer.set("key", make_value(1, kValueBytes));
-  TestClient appender(harness);
-  Operation append{.opcode = Opcode::kAppend, .key = "key", .value = "end"};
-  appender.start_batch({&append, 1});
-  ASSERT_FALSE(appender.resume_batch());
+  TestClient prepender(harness);
+  Operation prepend{.opcode = Opcode::kPrepend, .key = "key", .value = "start"};
+  prepender.start_batch({&prepend, 1});
+  ASSERT_FALSE(prepender.resume_batch());
   writer.set("key", make_value(2, kValueBytes));
-  while (!appender.resume_batch()) {
+  while (!prepender.resume_batch()) {
   }
-  EXPECT_TRUE(writer.get("key") == make_value(2, kValueBytes) + "end");
+  EXPECT_TRUE(writer.get("key") == "start" + make_value(2, kValueBytes));
 }
 
 TEST(LargeValueTest, AnUploadThatHasBeenDemotedIsAppendedOrPrepended) {
@@ -196,7 +196,7 @@ TEST(LargeValueTest, AnUploadThatHasBeenDemotedIsAppendedOrPrepended) {
   }
 }
 
-TEST(LargeValueTest, AnAppendThatLosesItsReadsAtEachWaitKeepsItsProgress) {
+TEST(LargeValueTest, APrependThatLosesItsReadsAtEachWaitKeepsItsProgress) {
   constexpr size_t kBytes = 6 * kMiB;
   CacheHarness harness({.page_bytes = kMiB, .local_pages = 16, .remote_pages = 64});
   TestClient client(harness);
@@ -205,7 +205,7 @@ TEST(LargeValueTest, AnAppendThatLosesItsReadsAtEachWaitKeepsItsProgress) {
   store_range(client, 1, 10'000, 3000);
   FakeReader reader(harness.get_network());
   AccessState state;
-  Operation append{.opcode = Opcode::kAppend, .key = "key", .value = "end"};
+  Operation prepend{.opcode = Opcode::kPrepend, .key = "key", .value = "start"};
   Status status = Status::kNeedsRemoteRead;
   while (status == Status::kNeedsRemoteRead || status == Status::kWouldBlock) {
     if (status == Status::kWouldBlock) {
@@ -214,68 +214,68 @@ TEST(LargeValueTest, AnAppendThatLosesItsReadsAtEachWaitKeepsItsProgress) {
     }
     reader.deliver_reads();
     CacheAccess access(harness.get_cache(), 0, state, harness.get_time(), harness.get_unix_time());
-    access.prepare_operations({&append, 1});
-    status = access.execute_operation(append).status;
-    if (status == Status::kNeedsRemoteRead) access.start_remote_reads({&append, 1}, kMiB, reader, [] {});
+    access.prepare_operations({&prepend, 1});
+    status = access.execute_operation(prepend).status;
+    if (status == Status::kNeedsRemoteRead) access.start_remote_reads({&prepend, 1}, kMiB, reader, [] {});
   }
   EXPECT_GT(reader.get_read_bytes(), kBytes);
   EXPECT_LT(reader.get_read_bytes(), 4 * kBytes);
-  EXPECT_TRUE(client.get("key") == value + "end");
+  EXPECT_TRUE(client.get("key") == "start" + value);
 }
 
-TEST(LargeValueTest, ConcurrentAppendsToOneValueEvictNothing) {
+TEST(LargeValueTest, ConcurrentPrependsToOneValueEvictNothing) {
   constexpr size_t kClientCount = 100;
   CacheHarness harness({.page_bytes = 64 * kKiB, .local_pages = 64});
   TestClient client(harness);
   store_range(client, 1, 2500, 1000);
   client.set("key", make_value(0, kValueBytes));
-  std::vector<Operation> appends(kClientCount, {.opcode = Opcode::kAppend, .key = "key", .value = "x"});
-  std::list<TestClient> appenders;
-  for (Operation& append : appends) appenders.emplace_back(harness).start_batch({&append, 1});
-  while (!appenders.empty())
-    std::erase_if(appenders, [](TestClient& appender) { return appender.resume_batch(); });
-  EXPECT_TRUE(client.get("key") == make_value(0, kValueBytes) + std::string(kClientCount, 'x'));
+  std::vector<Operation> prepends(kClientCount, {.opcode = Opcode::kPrepend, .key = "key", .value = "x"});
+  std::list<TestClient> prependers;
+  for (Operation& prepend : prepends) prependers.emplace_back(harness).start_batch({&prepend, 1});
+  while (!prependers.empty())
+    std::erase_if(prependers, [](TestClient& prepender) { return prepender.resume_batch(); });
+  EXPECT_TRUE(client.get("key") == std::string(kClientCount, 'x') + make_value(0, kValueBytes));
   EXPECT_EQ(count_hits(client, 1, 2500, 1000), 2500);
   EXPECT_LT(harness.get_counter(Counter::kRelocatedBytes), kClientCount * kValueBytes / 4);
 }
 
-TEST(LargeValueTest, ConcurrentAppendsToABorrowedValueFinishInOrderHoweverSlowTheirReadsAre) {
+TEST(LargeValueTest, ConcurrentPrependsToABorrowedValueFinishInOrderHoweverSlowTheirReadsAre) {
   CacheHarness harness({.page_bytes = kMiB, .local_pages = 16, .remote_pages = 64});
   TestClient client(harness);
-  std::string expected = make_value(0, 2 * kMiB);
+  const std::string expected = make_value(0, 2 * kMiB);
   client.set("key", expected);
   store_range(client, 1, 10'000, 3000);
   const std::string_view letters = "abcdefghij";
-  std::vector<Operation> appends;
+  std::vector<Operation> prepends;
   for (const char& letter : letters)
-    appends.push_back({.opcode = Opcode::kAppend, .key = "key", .value = {&letter, 1}});
-  std::list<TestClient> appenders;
-  for (Operation& append : appends) appenders.emplace_back(harness).start_batch({&append, 1});
-  for (int round = 0; round < 10'000 && !appenders.empty(); ++round) {
-    std::erase_if(appenders, [&](TestClient& appender) {
+    prepends.push_back({.opcode = Opcode::kPrepend, .key = "key", .value = {&letter, 1}});
+  std::list<TestClient> prependers;
+  for (Operation& prepend : prepends) prependers.emplace_back(harness).start_batch({&prepend, 1});
+  for (int round = 0; round < 10'000 && !prependers.empty(); ++round) {
+    std::erase_if(prependers, [&](TestClient& prepender) {
       if (round < 100) harness.advance_time(std::chrono::seconds(1));
-      return appender.resume_batch();
+      return prepender.resume_batch();
     });
   }
-  EXPECT_TRUE(client.get("key") == expected.append(letters));
+  EXPECT_TRUE(client.get("key") == "jihgfedcba" + expected);
 }
 
-TEST(LargeValueTest, AnAppendThatWaitsForAnotherReadsNothingAndIsWokenInItsTurn) {
+TEST(LargeValueTest, APrependThatWaitsForAnotherReadsNothingAndIsWokenInItsTurn) {
   CacheHarness harness({.page_bytes = 64 * kKiB, .local_pages = 32, .remote_pages = 128});
   TestClient client(harness);
   client.set("key", make_value(0, kValueBytes));
   store_range(client, 1, 12'000, 500);
-  const auto try_append = [&](AccessState& state) {
-    Operation append{.opcode = Opcode::kAppend, .key = "key", .value = "end"};
+  const auto try_prepend = [&](AccessState& state) {
+    Operation prepend{.opcode = Opcode::kPrepend, .key = "key", .value = "start"};
     CacheAccess access(harness.get_cache(), 0, state, harness.get_time(), harness.get_unix_time());
-    access.prepare_operations({&append, 1});
-    return access.execute_operation(append).status;
+    access.prepare_operations({&prepend, 1});
+    return access.execute_operation(prepend).status;
   };
   std::vector<int> woken_indexes;
   std::deque<AccessState> states;
   for (int index = 0; index < 4; ++index) {
     AccessState& state = states.emplace_back([&, index] { woken_indexes.push_back(index); });
-    EXPECT_EQ(try_append(state), index == 0 ? Status::kNeedsRemoteRead : Status::kWouldBlock);
+    EXPECT_EQ(try_prepend(state), index == 0 ? Status::kNeedsRemoteRead : Status::kWouldBlock);
     EXPECT_EQ(state.awaits_copy_lock(), index > 0);
   }
   states[1].release_copy_lock();
@@ -283,7 +283,7 @@ TEST(LargeValueTest, AnAppendThatWaitsForAnotherReadsNothingAndIsWokenInItsTurn)
   states.pop_front();
   EXPECT_EQ(woken_indexes, std::vector{2});
   client.execute_operation({.opcode = Opcode::kDelete, .key = "key"});
-  EXPECT_EQ(try_append(states[1]), Status::kNotStored);
+  EXPECT_EQ(try_prepend(states[1]), Status::kNotStored);
   EXPECT_EQ(woken_indexes, (std::vector{2, 3}));
 }
 

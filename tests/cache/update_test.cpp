@@ -89,10 +89,47 @@ TEST(UpdateTest, ChangesInPlaceStoreNoNewItem) {
   EXPECT_EQ(harness.get_counter(get_removal_counter(Cause::kReplaced)), 1);
 }
 
+Status append_bytes(TestClient& client, std::string_view key, std::string_view bytes) {
+  return client.execute_operation({.opcode = Opcode::kAppend, .key = key, .value = bytes}).status;
+}
+
+// No maintenance runs, so the copies of the value would also exceed the tenant.
+TEST(UpdateTest, AppendsToALargeValueWriteAboutWhatTheyAdd) {
+  constexpr uint32_t kAppendCount = 2000;
+  CacheHarness harness({.page_bytes = 256 * kKiB, .local_pages = 32});
+  TestClient client(harness);
+  std::string expected = make_value(0, 100'000);
+  client.set("key", expected);
+  const uint64_t initial_bytes = harness.get_counter(Counter::kStoredBytes);
+  for (uint32_t index = 1; index <= kAppendCount; ++index) {
+    const std::string entry = make_value(index, 14);
+    ASSERT_EQ(append_bytes(client, "key", entry), Status::kOk);
+    expected += entry;
+    ASSERT_TRUE(index % 100 != 0 || client.get("key") == expected) << "index " << index;
+  }
+  EXPECT_LT(harness.get_counter(Counter::kStoredBytes) - initial_bytes, kAppendCount * 14 * 20);
+  EXPECT_LT(harness.get_usage().live_bytes, expected.size() + 2000);  // Few chunk headers.
+}
+
+TEST(UpdateTest, AnAppendToALargeRemoteValueReadsNothing) {
+  CacheHarness harness({.local_pages = 32, .remote_pages = 128});
+  TestClient client(harness);
+  client.set("key", make_value(0, 20'000));
+  store_range(client, 0, 4000, 200);
+  const uint64_t cas = client.execute_operation({.opcode = Opcode::kAppend, .key = "key", .value = "a"}).cas;
+  const Reply reply = client.execute_operation({.opcode = Opcode::kAppend, .key = "key", .value = "b"});
+  EXPECT_EQ(client.get_remote_read_bytes(), 0);
+  EXPECT_NE(reply.cas, cas);
+  EXPECT_TRUE(client.get("key") == make_value(0, 20'000) + "ab");
+  EXPECT_GE(client.get_remote_read_bytes(), 20'000);
+}
+
 TEST(UpdateTest, AnUpdateWhoseSourceIsFlushedAfterItsLookupFindsNoItem) {
-  for (const Opcode opcode : {Opcode::kAppend, Opcode::kIncrement, Opcode::kReplace}) {
+  for (const auto& [opcode, value_bytes] :
+       {std::pair(Opcode::kAppend, 1), std::pair(Opcode::kAppend, 5000), std::pair(Opcode::kIncrement, 1),
+        std::pair(Opcode::kReplace, 1)}) {
     CacheHarness harness({});
-    TestClient(harness).set("key", "1");
+    TestClient(harness).set("key", std::string(value_bytes, '1'));
     int call_count = 0;
     {
       AccessState state;

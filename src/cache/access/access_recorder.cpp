@@ -3,8 +3,14 @@
 namespace memtide {
 
 void AccessRecorder::flush_events() {
-  if (!thread_.key_events.empty())
+  if (!thread_.key_events.empty()) {
     store_.get_estimator().record_events(thread_.key_events, context_.unix_now);
+    store_.get_promotion_budget().record_events(thread_.key_events, [this] {
+      return PromotionBudget::Conditions{store_.get_local_data_bytes(),
+                                         store_.get_live_bytes() / (store_.get_entry_count() + 1),
+                                         store_.get_estimator().get_threshold()};
+    });
+  }
   if (!thread_.access_events.empty())
     store_.get_policy().record_events(thread_.access_events, context_.unix_now);
   thread_.key_events.clear();
@@ -35,8 +41,10 @@ void AccessRecorder::record_command(const Operation& operation, const Lookup& lo
     if (!lookup.is_found()) {
       record_miss(operation);
     } else if (decision.result.status == Status::kOk) {
+      const size_t event_count = thread_.key_events.size();
       record_hit(operation, lookup, decision.result.item);
       if (lookup.is_remote) thread_.add_count(Counter::kRemoteHits);
+      if (thread_.key_events.size() > event_count) thread_.key_events.back().is_remote = lookup.is_remote;
     }
   }
   if (is_conditional_update(operation)) record_update(operation, lookup, decision);
@@ -73,7 +81,8 @@ void AccessRecorder::record_write(const Operation& operation, const Lookup& look
   if (operation.options != nullptr && operation.options->new_cas)
     store_.get_access_times().record_write(operation.hash, context_.now, context_.unix_now);
   if (!decision.is_in_place) thread_.add_count(Counter::kStoredItems);
-  const size_t record_bytes = Record::get_encoded_size(item, item.get_value_bytes());
+  const size_t record_bytes =
+      Record::get_encoded_size(item, item.get_value_bytes() - decision.retained_bytes);
   thread_.add_count(Counter::kStoredBytes, record_bytes);
   context_.write_state.write_run.byte_count += record_bytes;
   // As with hits, the policy needs one of a hot key's equal writes in an epoch.

@@ -24,6 +24,7 @@ struct Decision {
   ValueView found_value;   // Of the current item, since a result without an item has none.
   bool needs_new_cas = false;
   bool is_in_place = false;  // To clients and in `stats`, the write changes the item and stores no new one.
+  uint32_t retained_bytes = 0;  // Of the value, set by a write that has not copied them.
   std::optional<Counter> counter;
 };
 

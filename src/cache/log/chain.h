@@ -52,6 +52,9 @@ struct Chain {
   // If false, the chain's readers have stalled.
   bool has_recent_read(UnixSeconds now) const { return now < read_time + kRecentReadSeconds; }
 
+  // Such a chain is left uncompressed, since the next append would have to copy it.
+  bool has_recent_append(UnixSeconds now) const { return now < append_time + kRecentReadSeconds; }
+
   // The chunk that holds `value_offset`, or the end.
   Chunks::iterator find_chunk(uint32_t value_offset) {
     return std::ranges::upper_bound(
@@ -65,7 +68,7 @@ struct Chain {
   uint64_t hash = 0;
   std::string key;
 
-  // Written under the lock of the key's shard, and constant once the chain is in the index.
+  // Written under the lock of the key's shard. Once the chain is in the index, only an append raises it.
   std::atomic<uint32_t> value_bytes{0};
 
   // Guarded by that lock.
@@ -74,7 +77,8 @@ struct Chain {
   uint64_t cas = 0;
   uint32_t update_bytes = 0;  // The final size for an append, a prepend or a replace, and otherwise 0.
   UnixSeconds expiry = 0;
-  UnixSeconds read_time = 0;       // Of the latest read of any part of the value, or write of an upload.
+  UnixSeconds read_time = 0;  // Of the latest read of any part of the value, or write of an upload.
+  UnixSeconds append_time = 0;
   CompressionSummary compression;  // Set when the chain enters the index.
   EvictionEpoch write_epoch = 0;
   bool is_stale = false;

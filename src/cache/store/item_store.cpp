@@ -4,6 +4,7 @@
 #include <functional>
 #include <utility>
 
+#include "base/arithmetic.h"
 #include "market/curve/curve_estimator.h"
 
 namespace memtide {
@@ -58,6 +59,11 @@ uint64_t ItemStore::get_entry_count() const {
 
 uint64_t ItemStore::get_live_bytes() const {
   return sum_over_threads(thread_states_, &ThreadState::live_bytes);
+}
+
+uint64_t ItemStore::get_local_data_bytes() const {
+  const uint32_t slot_count = log_.get_status().page_count * geometry_.slots_per_page;
+  return uint64_t{subtract_saturating(slot_count, index_.get_block_count())} * geometry_.segment_bytes;
 }
 
 bool ItemStore::is_lost(IndexEntry entry) const {
@@ -179,13 +185,25 @@ void ItemStore::set_chain_expiry(Chain& chain, UnixSeconds expiry) const {
   for (const Chunk& chunk : chain.chunks) log_.get_segment(chunk.segment).schedule_expiry_scan(expiry);
 }
 
-void ItemStore::discard_chunks(Chain& chain, ThreadState& state) const {
-  for (const Chunk& chunk : chain.chunks) {
+void ItemStore::erase_chunks(Chain& chain, uint32_t value_offset, ThreadState& state) const {
+  const auto* first = chain.find_chunk(value_offset);
+  for (const Chunk& chunk : std::span(first, chain.chunks.cend())) {
     if (Segment* segment = log_.find_live_segment(chunk.get_segment())) {
       account_garbage(*segment, kChunkHeaderBytes + chunk.value_bytes + segment->get_tag_bytes(), state);
     }
   }
-  chain.chunks.clear();
+  chain.chunks.erase(first, chain.chunks.end());
+}
+
+void ItemStore::replace_last_chunks(Chain& chain, const Chunk& chunk, ThreadState& state) const {
+  erase_chunks(chain, chunk.value_offset, state);
+  chain.chunks.push_back(chunk);
+  chain.value_bytes = chunk.value_offset + chunk.value_bytes;
+}
+
+void ItemStore::discard_chunks(Chain& chain, ThreadState& state) const {
+  erase_chunks(chain, 0, state);
+  chain.chunks.clear();  // Frees their memory.
   chain.is_evicted = true;
 }
 

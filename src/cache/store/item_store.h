@@ -27,6 +27,7 @@
 #include "cache/store/cache_options.h"
 #include "cache/store/chain_id_queue.h"
 #include "cache/store/eviction_clock.h"
+#include "cache/store/promotion_budget.h"
 #include "cache/store/recent_misses.h"
 #include "cache/store/thread_state.h"
 
@@ -56,6 +57,7 @@ class ItemStore {
   CurveEstimator& get_estimator() { return estimator_; }
   AccessTimes& get_access_times() { return access_times_; }
   RecentMisses& get_recent_misses() { return recent_misses_; }
+  PromotionBudget& get_promotion_budget() { return promotion_budget_; }
   const RemovalSample& get_removals() const { return removals_; }
   ValueCompressor& get_compressor() { return compressor_; }
 
@@ -71,6 +73,8 @@ class ItemStore {
   uint64_t get_counter(Counter counter) const;
   uint64_t get_entry_count() const;
   uint64_t get_live_bytes() const;
+  // The size of the local slots that hold no metadata.
+  uint64_t get_local_data_bytes() const;
 
   // Returns null if all chain ids are in use.
   ChainReference create_chain(std::string_view key, uint64_t hash);
@@ -128,6 +132,9 @@ class ItemStore {
   void account_dropped_entry(IndexEntry entry, ThreadState& state);
   static void account_garbage(Segment& segment, uint32_t byte_count, ThreadState& state);
   void set_chain_expiry(Chain& chain, UnixSeconds expiry) const;
+  // Ends the value with `chunk`, which has the bytes of the chunks from its value_offset on, and further
+  // ones.
+  void replace_last_chunks(Chain& chain, const Chunk& chunk, ThreadState& state) const;
   // Makes the chunks of `chain` garbage, so that its holders can no longer read it.
   void discard_chunks(Chain& chain, ThreadState& state) const;
 
@@ -158,6 +165,8 @@ class ItemStore {
     slot.store_entry(index_.get_tag(hash), entry);
     state.entry_count.add(1);
   }
+  // Makes garbage of the chunks from `value_offset` on.
+  void erase_chunks(Chain& chain, uint32_t value_offset, ThreadState& state) const;
   // Accounts for an entry that has left the index: its record becomes garbage. Needs no lock.
   void account_removal(IndexEntry entry, ThreadState& state) const;
   void count_removal(IndexEntry entry, Cause cause, uint64_t key_id, ThreadState& state) {
@@ -186,6 +195,7 @@ class ItemStore {
   CurveEstimator& estimator_;
   AccessTimes access_times_;
   RecentMisses recent_misses_;
+  PromotionBudget promotion_budget_;
   RemovalSample removals_;
   ValueCompressor compressor_;  // Its threads are the workers, and then maintenance.
   std::atomic<uint32_t> max_value_bytes_{0};

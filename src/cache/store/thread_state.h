@@ -13,7 +13,7 @@
 #include "cache/codec/record_sealer.h"
 #include "cache/eviction/access_event.h"
 #include "cache/log/chain.h"
-#include "cache/remote/promotion_filter.h"
+#include "cache/store/promotion_filter.h"
 #include "cache/store/removal_sample.h"
 #include "market/curve/key_event.h"
 

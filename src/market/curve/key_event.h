@@ -19,6 +19,7 @@ struct KeyEvent {
   bool is_update = false;
   // With kStore: the key was absent, and a get of it has missed recently.
   bool follows_miss = false;
+  bool is_remote = false;  // With kHit: the value was read from a lender.
 };
 
 // Keys are sampled by the low 24 bits of their hash, which the cache's index does not use.

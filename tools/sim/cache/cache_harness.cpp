@@ -133,7 +133,7 @@ Status TestClient::execute_batch() {
       for (std::string_view piece;
            reply.value.size() < item.chain_bytes &&
            access.read_value(*item.chain, reply.value.size(), {&piece, 1}).status == Status::kOk;) {
-        reply.value += piece;
+        reply.value += piece.substr(0, item.chain_bytes - reply.value.size());
       }
     }
     reply.is_truncated = reply.value.size() < item.get_value_bytes();

@@ -27,7 +27,8 @@ void ChainReader::examine_chain(const Operation& operation, Lookup& lookup, Item
   decode_chain(chain, item);
   lookup.state = Lookup::State::kFound;
   if (item.is_expired(context_.unix_now)) return;
-  const bool needs_value = needs_current_value(operation);
+  const bool needs_value =
+      needs_current_value(operation) && !extends_chain(operation, chain, store_.get_geometry());
   const bool is_streamed = streams_chain(operation, chain);
   const Chunk* next_chunk =
       is_streamed ? chain.find_chunk(context_.write_state.count_copied_source_bytes(chain)) : nullptr;
@@ -56,9 +57,11 @@ void ChainReader::examine_chain(const Operation& operation, Lookup& lookup, Item
 std::string_view ChainReader::find_piece(const Chain& chain, const Chunk& chunk, uint32_t offset) {
   const uint32_t skipped_bytes = offset - chunk.value_offset;
   const std::string_view local_value = store_.find_local_value(chunk);
-  return !local_value.empty()
-             ? local_value.substr(skipped_bytes)
-             : context_.remote_items.find_value(chain, offset).substr(0, chunk.value_bytes - skipped_bytes);
+  if (!local_value.empty()) return local_value.substr(skipped_bytes);
+  // What has been read can end early, if an append has merged chunks since.
+  const uint32_t byte_count = chunk.value_bytes - skipped_bytes;
+  const std::string_view remote_value = context_.remote_items.find_value(chain, offset);
+  return remote_value.size() >= byte_count ? remote_value.substr(0, byte_count) : std::string_view();
 }
 
 Lookup ChainReader::examine_missing_chunk(const Chain& chain, const Chunk& chunk) {

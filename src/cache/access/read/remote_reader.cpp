@@ -49,6 +49,7 @@ void RemoteReader::start_remote_reads(std::span<const Operation> operations, siz
         Chain& chain = store_.get_chain(entry);
         if (store_.get_index().find_slot(operation.hash, entry) == nullptr || chain.key != operation.key)
           continue;
+        if (extends_chain(operation, chain, store_.get_geometry())) continue;
         const bool is_streamed = streams_chain(operation, chain);
         add_chunk_reads(chain,
                         is_streamed && is_first ? context_.write_state.count_copied_source_bytes(chain) : 0,

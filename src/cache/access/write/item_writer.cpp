@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <mutex>
+#include <ranges>
 #include <utility>
 
 #include "cache/access/write/write_classification.h"
@@ -33,6 +34,9 @@ WriteStatus ItemWriter::write_item(Write& write) {
   }
   const Item& item = write.decision.result.item;
   const ValueView& suffix = write.decision.value_suffix;
+  if (item.chain != nullptr && suffix.size() > 0 &&
+      extends_chain(operation, *item.chain, store_.get_geometry()))
+    return extend_chain(write, *slot, entry);
   const size_t record_bytes = Record::get_encoded_size(item, item.get_value_bytes() + suffix.size());
   if (record_bytes > store_.get_geometry().max_record_bytes || item.chain != nullptr ||
       suffix.chain != nullptr) {
@@ -129,6 +133,7 @@ WriteStatus ItemWriter::write_chain(Write& write, IndexSlot& slot, IndexEntry en
     chain.compression = compression;
     store_.add_compressed_chunks(chain, chain.chunks);
   }
+  if (write.operation.opcode == Opcode::kAppend) chain.append_time = context_.unix_now;
   chain.cas = item.cas;
   chain.client_flags = item.client_flags;
   store_.set_chain_expiry(chain, item.expiry);
@@ -136,6 +141,56 @@ WriteStatus ItemWriter::write_chain(Write& write, IndexSlot& slot, IndexEntry en
   chain.has_recache_winner = item.has_recache_winner;
   intrusive_ptr_add_ref(&chain);  // The entry's.
   commit_entry(write, slot, entry.move_to(store_.get_geometry().make_chain_entry(chain.id)));
+  return WriteStatus::kDone;
+}
+
+// The new chunk absorbs each last one that is local and at most twice as long. So a value has few short
+// chunks, and a byte is copied a logarithmic number of times.
+WriteStatus ItemWriter::extend_chain(Write& write, IndexSlot& slot, IndexEntry entry) {
+  Item& item = write.decision.result.item;
+  Chain& chain = *item.chain;
+  const std::string_view suffix = write.decision.value_suffix.bytes;
+  const uint64_t hash = write.operation.hash;
+  absl::InlinedVector<std::string_view, 16> pieces{suffix};  // The last one first.
+  uint32_t byte_count = suffix.size();
+  for (const Chunk& chunk : std::ranges::reverse_view(chain.chunks)) {
+    const std::string_view piece = store_.find_local_value(chunk);
+    if (piece.empty() || piece.size() > 2 * size_t{byte_count} ||
+        byte_count + piece.size() > store_.get_geometry().max_record_bytes) {
+      break;
+    }
+    pieces.push_back(piece);
+    byte_count += piece.size();
+  }
+  write.record_bytes = kChunkHeaderBytes + byte_count;
+  write.placement = context_.time.place_write(
+      store_.get_deadline(context_.time, entry, chain.get_record_bytes(), hash), context_.worker_index);
+  const Reservation space =
+      store_.get_log().try_reserve(write.placement, write.record_bytes, write.record_bytes);
+  if (!space) return WriteStatus::kNeedsSegment;
+  const Chunk chunk{space.segment->sequence, space.segment->id, space.offset,
+                    static_cast<uint32_t>(chain.value_bytes + suffix.size() - byte_count), byte_count};
+  char* destination = Record::encode_chunk(space.address, chain.id, chunk.value_offset, byte_count);
+  for (const std::string_view piece : std::ranges::reverse_view(pieces))
+    destination += piece.copy(destination, piece.size());
+  thread_.live_bytes.add(write.record_bytes);
+  space.segment->has_chunk = true;
+  if (chain.expiry != 0) space.segment->schedule_expiry_scan(chain.expiry);
+
+  if (reservation_hook_ != nullptr) (*reservation_hook_)();
+  if (store_.is_lost(chain)) {  // As in write_record.
+    ItemStore::account_garbage(*space.segment, write.record_bytes, thread_);
+    return WriteStatus::kRepeat;
+  }
+  store_.replace_last_chunks(chain, chunk, thread_);
+  assign_cas_token(write);
+  item.chain_bytes = chain.value_bytes;
+  write.decision.retained_bytes = chunk.value_offset;
+  chain.cas = item.cas;
+  chain.is_stale = chain.has_recache_winner = false;
+  chain.append_time = context_.unix_now;
+  intrusive_ptr_add_ref(&chain);  // The new entry's.
+  commit_entry(write, slot, entry.move_to(write.lookup.entry));
   return WriteStatus::kDone;
 }
 

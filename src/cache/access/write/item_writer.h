@@ -59,6 +59,7 @@ class ItemWriter {
  private:
   WriteStatus write_record(Write& write, IndexSlot& slot, IndexEntry entry);
   WriteStatus write_chain(Write& write, IndexSlot& slot, IndexEntry entry);
+  WriteStatus extend_chain(Write& write, IndexSlot& slot, IndexEntry entry);
   // What the write's copy needs next, if it is incomplete.
   WriteStatus examine_copy(Write& write);
   // Ends a write whose streamed value is no longer readable, and changes its decision.

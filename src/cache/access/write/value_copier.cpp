@@ -78,6 +78,7 @@ Status ValueCopier::copy_part(const Operation& operation, const ValueView& part,
       if (!part.chain->is_evicted)
         piece = chain_reader_.find_piece(*part.chain, *part.chain->find_chunk(offset), offset);
       if (piece.empty()) return Status::kNotFound;
+      piece = piece.substr(0, part.size() - offset);  // The chain can have grown.
     }
     context_.remote_items.reset_round_count();
     const std::optional<size_t> byte_count = writer_.append_value(partial_value, operation, piece);
