@@ -373,11 +373,24 @@ TEST(SlowLinkTest, TransfersContinueAfterTheirOwnWindowHasCausedADeepQueue) {
   }
 }
 
-// Known issue: the queue of a small window passes for a full link, which stops the transfers.
 TEST(SlowLinkTest, TransfersContinueAfterTheirFirstWindow) {
-  SharedLink link(1, 2e6);
-  link.run_traffic({.read_load = 0.1}, 5s);
-  const double transfer_load = link.run_traffic({.read_load = 0.05, .has_transfers = true}, 1s).transfer_load;
+  for (const double bytes_per_second : {2e6, 2.5e6, 4e6}) {
+    for (const double burst_bytes : {0, 4000, 32'768}) {
+      SharedLink link(1, bytes_per_second, burst_bytes);
+      link.run_traffic({.read_load = 0.1}, 5s);
+      EXPECT_GT(link.run_traffic({.read_load = 0.05, .has_transfers = true}, 1s).transfer_load, 0.6)
+          << bytes_per_second << " B/s, burst " << burst_bytes;
+    }
+  }
+}
+
+// Known issue: the time to send one chunk exceeds the delay target, until the base round trip has expired.
+TEST(SlowLinkTest, TransfersContinueAfterTheRateHasFallenTo16Megabits) {
+  SharedLink link(1);
+  const Traffic traffic{.read_load = 0.05, .has_transfers = true};
+  link.run_traffic(traffic, 1s);
+  link.set_rate(2e6);
+  const double transfer_load = link.run_traffic(traffic, 5s).transfer_load;
   EXPECT_NONFATAL_FAILURE(EXPECT_GT(transfer_load, 0.6), "transfer_load");
 }
 

@@ -65,7 +65,7 @@ void LinkController::apply_sample(const DelaySample& sample) {
   if (decision.stops_transfers && has_transfers && pacer_.has_large_window()) {
     pacer_.drain_queue(sample);  // It can be this window's own queue.
   } else if (decision.stops_transfers) {
-    pacer_.stop_transfers(now);
+    pacer_.stop_transfers(now, has_transfers ? &sample : nullptr);
     lender_.set_full_until(pacer_.get_resume_time());
   } else if (const auto& change = decision.path_change) {
     base_round_trip_.set_value(base_round_trip_.get_value() + change->added_delay, now);

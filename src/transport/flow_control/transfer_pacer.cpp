@@ -7,6 +7,8 @@ constexpr double kMaxWindowBytes = 4 * kMiB;
 constexpr double kChunksPerWindow = 8;
 // A smaller chunk costs more CPU, so it is used only if the window is smaller too.
 constexpr double kEfficientChunkBytes = 8 * kKiB;
+// A smaller share of a link means that many borrowers have caused its queue, and would again if all resumed.
+constexpr double kMinResumedWindowBytes = 800;
 // The window changes at most once in a round trip.
 constexpr double kIncreaseFactor = 1.0625;
 constexpr double kDecreaseFactor = 0.6;
@@ -23,6 +25,10 @@ constexpr Duration kStopDuration = std::chrono::milliseconds(200);
 void TransferPacer::record_sample(const DelaySample& sample, size_t unanswered_bytes) {
   target_round_trip_ = sample.base_round_trip + sample.delay_target;
   if (sample.send_time < change_time_) return;
+  if (resumed_window_bytes_ > 0 && sample.queueing_delay <= sample.delay_target) {
+    resume_time_ = sample.arrival_time;
+    return set_window(std::exchange(resumed_window_bytes_, 0), sample.arrival_time);
+  }
   const Duration round_trip = sample.arrival_time - sample.send_time;
   if (detector_.record_sample(sample, sample.delay_target, kStandingInterval * round_trip)) {
     set_window(window_bytes_ * kDecreaseFactor, sample.arrival_time);
@@ -36,14 +42,19 @@ void TransferPacer::record_sample(const DelaySample& sample, size_t unanswered_b
   }
 }
 
-void TransferPacer::drain_queue(const DelaySample& sample) {
-  resume_time_ = sample.arrival_time + kStopDuration;
-  set_window(window_bytes_ * to_seconds(target_round_trip_) /
-                 to_seconds(std::max(target_round_trip_, sample.base_round_trip + sample.queueing_delay)),
-             sample.arrival_time);
+double TransferPacer::get_drained_window_bytes(const DelaySample& sample) const {
+  return window_bytes_ * to_seconds(target_round_trip_) /
+         to_seconds(std::max(target_round_trip_, sample.base_round_trip + sample.queueing_delay));
 }
 
-void TransferPacer::stop_transfers(TimePoint now) {
+void TransferPacer::drain_queue(const DelaySample& sample) {
+  resume_time_ = sample.arrival_time + kStopDuration;
+  set_window(get_drained_window_bytes(sample), sample.arrival_time);
+}
+
+void TransferPacer::stop_transfers(TimePoint now, const DelaySample* own_queue) {
+  const double drained_bytes = own_queue != nullptr ? get_drained_window_bytes(*own_queue) : 0;
+  resumed_window_bytes_ = drained_bytes >= kMinResumedWindowBytes ? drained_bytes : 0;
   resume_time_ = now + kStopDuration;
   window_bytes_ = get_min_window_bytes();
 }

@@ -19,7 +19,8 @@ class TransferPacer {
   // does not grow until get_resume_time().
   void drain_queue(const DelaySample& sample);
   // For a moment from `now` on, leaves only a trickle, which lets transfers finish in a bounded time.
-  void stop_transfers(TimePoint now);
+  // If `own_queue` may show only these transfers, as on a slow link, the first timely reply ends the stop.
+  void stop_transfers(TimePoint now, const DelaySample* own_queue = nullptr);
   TimePoint get_resume_time() const { return resume_time_; }
 
   // The size of the next chunk, or 0 if the window is full.
@@ -39,6 +40,7 @@ class TransferPacer {
   // Takes 1 ms on a link of 16 Mbit/s.
   static constexpr double kMinChunkBytes = 2 * kKiB;
 
+  double get_drained_window_bytes(const DelaySample& sample) const;
   double get_min_window_bytes() const;
   void set_window(double byte_count, TimePoint now);
 
@@ -46,6 +48,7 @@ class TransferPacer {
   Duration target_round_trip_ = std::chrono::milliseconds(1);  // The base plus the delay target.
   TimePoint change_time_;  // Only requests that left later show the effect of the latest change.
   TimePoint resume_time_;
+  double resumed_window_bytes_ = 0;  // Unless 0, the next timely reply ends the stop with this window.
   StandingQueueDetector detector_;
 };
 
