@@ -43,6 +43,12 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} rejected its configuration file and runs with the previous one."
 
+      - alert: MemtideCertificateExpiring
+        expr: memtide_tenant_certificate_expiry_seconds - time() < 14 * 86400
+        labels: {severity: warning}
+        annotations:
+          summary: "A certificate of {{ $labels.tenant }} on {{ $labels.instance }} expires in {{ $value | humanizeDuration }}."
+
       - alert: MemtideTenantShortOfMemory
         expr: >-
           rate(memtide_tenant_misses_total[5m])

@@ -42,6 +42,20 @@ FleetProxy::Callback make_proxy_callback(HttpResponder respond) {
   };
 }
 
+void log_command(std::string_view path, const IpAddress& caller, std::string_view arguments,
+                 const HttpResponse& response) {
+  constexpr size_t kMaxFieldBytes = 1024;
+  const bool is_ok = response.status == kHttpOk;
+  const std::string_view text = response.body;
+  write_audit_line(
+      "operator_command",
+      fmt::format("path={} caller={} arguments={:?} result={}{}", path, format_ip_address(caller),
+                  arguments.substr(0, kMaxFieldBytes), is_ok ? "ok" : "failed",
+                  is_ok ? ""
+                        : fmt::format(" error={:?}", text.substr(0, std::min(text.find_last_not_of('\n') + 1,
+                                                                             kMaxFieldBytes)))));
+}
+
 // Routes requests. Apart from start, the destructor and the commands, everything runs on the HTTP server's
 // thread.
 class AdminRouter final : public AdminServer {
@@ -119,21 +133,28 @@ class AdminRouter final : public AdminServer {
 
   void handle_command(const HttpRequest& request, const IpAddress& caller, const std::string& path,
                       const HttpResponder& respond) {
-    const Result<> authorized = authorizer_.authorize_command(
-        request, caller, backend_.get_config()->node.cluster_keys, Clock::now());
+    const std::shared_ptr<const Config> config = backend_.get_config();
+    const Result<> authorized = authorizer_.authorize_command(request, caller, config->node.cluster_keys,
+                                                              config->node.operator_key, Clock::now());
     if (!authorized) {
-      log_event(LogLevel::kWarning, "operator_command_refused", "path={} error={:?}", path,
-                authorized.error());
+      log_event(LogLevel::kWarning, "operator_command_refused", "path={} caller={} error={:?}", path,
+                format_ip_address(caller), authorized.error());
       return respond(make_text_response(kHttpForbidden, authorized.error()));
     }
     boost::asio::post(is_reload_path(path) ? reload_thread_ : command_thread_,
-                      [this, path, body = request.body, respond] {
-                        try {
-                          respond(make_json_response(execute_command(backend_, path, body), kHttpBadRequest));
-                        } catch (const std::exception& exception) {
-                          respond(make_text_response(kHttpInternalError, exception.what()));
-                        }
+                      [this, path, caller, body = request.body, respond] {
+                        HttpResponse response = run_command(path, body);
+                        log_command(path, caller, body, response);
+                        respond(std::move(response));
                       });
+  }
+
+  HttpResponse run_command(const std::string& path, const std::string& body) {
+    try {
+      return make_json_response(execute_command(backend_, path, body), kHttpBadRequest);
+    } catch (const std::exception& exception) {
+      return make_text_response(kHttpInternalError, exception.what());
+    }
   }
 
   // Contacts only addresses from the member list, and only for the dashboard's two documents.

@@ -190,6 +190,12 @@ void add_cache_metrics(MetricSet& metrics, const std::string& tenant, const Cach
   metrics.add_counter("tenant_authentication_failures",
                       "Authentications with an unknown user or a wrong password.",
                       cache.connections.authentication_failures, labels);
+  metrics.add_counter("tenant_tls_handshakes", "Finished TLS handshakes, with resumptions.",
+                      cache.connections.tls_handshakes, labels);
+  metrics.add_counter("tenant_tls_resumptions", "TLS handshakes that resumed a session.",
+                      cache.connections.tls_resumptions, labels);
+  metrics.add_counter("tenant_tls_handshake_failures", "TLS handshakes that were refused or timed out.",
+                      cache.connections.tls_handshake_failures, labels);
   metrics.add_counter("tenant_hits", "Gets that found their key, gat and mg included.",
                       cache.counters.count_hits(), labels);
   metrics.add_counter("tenant_misses", "Gets that did not find their key, gat and mg included.",
@@ -224,8 +230,9 @@ void add_resource_metrics(MetricSet& metrics, const std::string& tenant, const C
         connections.state_seconds[state],
         {{"tenant", tenant}, {"state", std::string(kRequestStateNames[state])}});
   }
-  for (const auto& [thread, cpu_time] :
-       {std::pair("worker", connections.worker_cpu_time), {"maintenance", cache.maintenance_cpu_time}}) {
+  for (const auto& [thread, cpu_time] : {std::pair("worker", connections.worker_cpu_time),
+                                         {"maintenance", cache.maintenance_cpu_time},
+                                         {"handshake", connections.handshake_cpu_time}}) {
     metrics.add_counter("tenant_cpu_seconds", "CPU time, in user and kernel mode.", to_seconds(cpu_time),
                         {{"tenant", tenant}, {"thread", thread}});
   }
@@ -250,6 +257,13 @@ std::string format_metrics(const ServerSnapshot& snapshot, const Config& config,
   for (const TenantSnapshot& tenant : snapshot.tracker.tenants) {
     add_tenant_metrics(metrics, tenant, snapshot.tracker.node.page_bytes,
                        history.get_latest_sample(tenant.settings.name));
+  }
+  for (const TenantConfig& tenant : config.tenants) {
+    if (!tenant.tls) continue;
+    metrics.add_gauge(
+        "tenant_certificate_expiry_seconds",
+        "The Unix time at which the first of the tenant's certificates and client authorities expires.",
+        static_cast<double>(tenant.tls->expiry_unix_seconds), {{"tenant", tenant.name}});
   }
   for (const auto& [tenant, cache] : snapshot.caches) {
     add_cache_metrics(metrics, tenant, cache);

@@ -133,4 +133,10 @@ void write_log_line(LogLevel level, std::string_view event, std::string_view fie
   get_log().sink->wait_for_lines(kWriteTimeout);
 }
 
+void write_audit_line(std::string_view event, std::string_view fields) {
+  spdlog::logger& logger = get_log().logger;
+  logger.log(std::max(logger.level(), spdlog::level::info), "event={} {}", event, fields);
+  get_log().sink->wait_for_lines(kWriteTimeout);
+}
+
 }  // namespace memtide

@@ -31,6 +31,9 @@ void flush_log();
 // that is written reports the number of suppressed ones.
 void write_log_line(LogLevel level, std::string_view event, std::string_view fields);
 
+// For an audit trail: neither the log level nor a rate limit applies.
+void write_audit_line(std::string_view event, std::string_view fields);
+
 template <typename... Args>
 void log_event(LogLevel level, std::string_view event, fmt::format_string<Args...> fields, Args&&... args) {
   if (is_log_level_enabled(level))

@@ -62,6 +62,12 @@ class CommandLine {
     });
   }
 
+  // A server that has not loaded the operator key yet takes the cluster key.
+  void select_keys(const NodeConfig& node) {
+    if (!node.cluster_keys.empty()) client_.key = node.cluster_keys.front();
+    if (!node.operator_key.empty()) client_.fallback_key = std::exchange(client_.key, node.operator_key);
+  }
+
   // A command that reaches the fleet through the admin interface.
   CLI::App& add_client_command(const std::string& name, const std::string& description,
                                Duration default_timeout, const std::function<int()>& action) {
@@ -69,8 +75,7 @@ class CommandLine {
       if (config_) {
         client_.admin_address = config_->node.admin_listen;
         if (is_wildcard(client_.admin_address.host)) client_.admin_address.host = "localhost";
-        if (client_.cluster_key.empty() && !config_->node.cluster_keys.empty())
-          client_.cluster_key = config_->node.cluster_keys.front();
+        if (client_.key.empty()) select_keys(config_->node);
       }
       if (config_ && !admin_address_ && client_.node.empty()) {
         client_.config_path = config_path_;
@@ -82,10 +87,9 @@ class CommandLine {
     });
     add_parsed_option(command, "--admin", "HOST:PORT", admin_address_, parse_admin_address,
                       "The admin address of any server (default: 127.0.0.1:7401)");
-    // The server judges the rest of a file to reload, so that it records a rejection.
-    add_parsed_option(command, "-c,--config", "FILE", config_,
-                      name == "reload" ? load_node_config : load_config,
-                      "Take the admin address and the cluster key from a server's configuration")
+    // An error in a tenant, such as an expired certificate, must not prevent a command.
+    add_parsed_option(command, "-c,--config", "FILE", config_, load_node_config,
+                      "Take the admin address and the key from a server's configuration")
         ->each([this](const std::string& path) { config_path_ = path; });
     add_parsed_option(command, "--timeout", "DURATION", timeout_, parse_interval,
                       fmt::format("For each request (default: {})", format_duration(default_timeout)));
@@ -93,12 +97,12 @@ class CommandLine {
     return command;
   }
 
-  // A command that needs the cluster key.
+  // A command that needs a key.
   CLI::App& add_signed_command(const std::string& name, const std::string& description,
                                const std::function<int()>& action) {
     CLI::App& command = add_client_command(name, description, seconds(10), action);
-    add_parsed_option(command, "--key-file,--cluster-key-file", "FILE", client_.cluster_key, load_cluster_key,
-                      "The cluster key, if the fleet has one")
+    add_parsed_option(command, "--key-file,--cluster-key-file", "FILE", client_.key, load_cluster_key,
+                      "The operator key, or else the cluster key, if the server has one")
         ->envname("MEMTIDE_KEY_FILE");
     return command;
   }

@@ -79,7 +79,7 @@ struct TlsConfig {
   std::string certificate_chain;
   std::string private_key;
   std::string client_authorities;   // Empty requires no client certificate.
-  int64_t expiry_unix_seconds = 0;  // The earliest of the chain, or of the client authorities as a whole.
+  int64_t expiry_unix_seconds = 0;  // The next among the chain and the client authorities.
 
   bool operator==(const TlsConfig&) const = default;
 };
@@ -140,7 +140,7 @@ Result<Config> parse_config(std::string_view text, const std::filesystem::path& 
 std::string format_config(const Config& config);
 
 // Fails, naming the key, if `next` changes a setting that only a restart can change: a [node] key other
-// than seeds, the cluster keys and log_level, or lease_term.
+// than seeds, the keys and log_level, or lease_term.
 Result<> check_reloadable(const Config& current, const Config& next);
 
 // One line for each difference, such as `tenant "carts": size changes from "8MiB" to "16MiB"`. Shows no

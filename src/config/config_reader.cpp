@@ -1,10 +1,12 @@
 // Reads and validates a configuration file.
 #include <absl/strings/ascii.h>
 #include <fmt/format.h>
+#include <sys/un.h>
 #include <unistd.h>
 
 #include <algorithm>
 #include <array>
+#include <charconv>
 #include <climits>
 #include <map>
 
@@ -14,6 +16,7 @@
 #include "config/resource_limits.h"
 #include "config/secrets.h"
 #include "config/table_reader.h"
+#include "config/tls_reader.h"
 #include "config/value_parsers.h"
 
 namespace memtide {
@@ -23,6 +26,8 @@ constexpr uint64_t kMaxConfigBytes = 16 * kMiB;
 constexpr uint64_t kMaxPoolPages = uint64_t{1} << 24;
 constexpr uint32_t kMaxDefaultWorkerThreads = 8;
 constexpr uint16_t kDefaultPeerPort = 7400;
+// The default with TLS, whose state counts in max_buffered.
+constexpr uint64_t kTlsBufferedBytes = 256 * kMiB;
 
 Result<std::string> parse_name(const std::string& text) {
   if (text.empty() || text.size() > kMaxNameBytes) {
@@ -35,6 +40,15 @@ Result<std::string> parse_log_level(const std::string& text) {
   std::string level = absl::AsciiStrToLower(text);
   if (level == "debug" || level == "info" || level == "warning" || level == "error") return level;
   return make_error(R"(invalid level "{}": expected "debug", "info", "warning" or "error")", text);
+}
+
+Result<uint32_t> parse_file_mode(const std::string& text) {
+  uint32_t mode = 0;
+  const auto [end, error] = std::from_chars(text.data(), text.data() + text.size(), mode, 8);
+  // The server's own user always has access, which also tells "660" from TOML's 0o660.
+  if (error != std::errc() || end != text.data() + text.size() || mode < 0600 || mode > 0777)
+    return make_error(R"(expected octal digits in quotes, from "0600" to "0777", but found "{}")", text);
+  return mode;
 }
 
 Result<HostPort> parse_connect_address(const std::string& text) {
@@ -84,7 +98,7 @@ class ConfigReader {
     TableReader reader(file_, table, "[node]",
                        {"name", "peer_listen", "admin_listen", "seeds", "peer_advertise", "admin_advertise",
                         "cluster_key_file", "secondary_cluster_key_file", "worker_threads", "page_size",
-                        "zone", "log_level", "state_directory", "shutdown_timeout"});
+                        "zone", "log_level", "state_directory", "shutdown_timeout", "operator_key_file"});
     NodeConfig& node = config_.node;
     node.name = get_host_name();
     node.peer_listen = {"127.0.0.1", kDefaultPeerPort};
@@ -117,6 +131,13 @@ class ConfigReader {
 
     read_cluster_key(reader, "cluster_key_file", node.cluster_key_file);
     read_cluster_key(reader, "secondary_cluster_key_file", node.secondary_cluster_key_file);
+    reader.read_value("operator_key_file", node.operator_key, [&](const std::string& text) {
+      node.operator_key_file = directory_ / text;
+      return load_cluster_key(node.operator_key_file);
+    });
+    if (std::ranges::count(node.cluster_keys, node.operator_key) > 0)
+      reader.report_error("operator_key_file",
+                          "the operator key equals a cluster key, which every server has");
     if (reader.has_key("cluster_key_file")) return;
     if (reader.has_key("secondary_cluster_key_file")) {
       reader.report_error("secondary_cluster_key_file",
@@ -145,9 +166,29 @@ class ConfigReader {
 
   void read_tenant(const toml::table& table) {
     TableReader reader(file_, table, "[[tenant]]",
-                       {"name", "listen", "size", "floor", "weight", "max_remote", "allow", "password_file",
-                        "max_connections", "max_buffered", "max_value_size", "idle_timeout", "miss_wait",
-                        "compression", "idle_age", "max_client_bandwidth"});
+                       {"name",
+                        "listen",
+                        "size",
+                        "floor",
+                        "weight",
+                        "max_remote",
+                        "allow",
+                        "password_file",
+                        "max_connections",
+                        "max_buffered",
+                        "max_value_size",
+                        "idle_timeout",
+                        "miss_wait",
+                        "compression",
+                        "idle_age",
+                        "max_client_bandwidth",
+                        "tls_certificate_file",
+                        "tls_key_file",
+                        "tls_client_ca_file",
+                        "unix_socket",
+                        "unix_socket_mode",
+                        "read_only_users",
+                        "allow_flush"});
     reader.require_keys({"name", "listen", "size"});
     TenantConfig& tenant = config_.tenants.emplace_back();
     reader.read_value("name", tenant.name, parse_name);
@@ -160,6 +201,8 @@ class ConfigReader {
     reader.read_value("weight", tenant.weight, restrict_range(parse_number<double>, "0.000001", "1000000"));
     reader.read_value("max_connections", tenant.max_connections,
                       restrict_range(parse_number<uint32_t>, "1", "1000000"));
+    tenant.tls = read_tls_config(reader, directory_);
+    if (tenant.tls) tenant.max_buffered_bytes = kTlsBufferedBytes;
     reader.read_value("max_buffered", tenant.max_buffered_bytes, restrict_range(parse_size, "4MiB", "1TiB"));
     reader.read_value("miss_wait", tenant.miss_wait, restrict_range(parse_duration, "0", "10s"));
     reader.read_value("idle_timeout", tenant.idle_timeout, restrict_range(parse_duration, "1s", "30d"));
@@ -167,6 +210,28 @@ class ConfigReader {
     reader.read_value("max_client_bandwidth", tenant.max_client_bandwidth,
                       restrict_range(parse_rate, "16KiB/s", "1TiB/s"));
     reader.read_value("compression", tenant.compresses_values, parse_compression);
+    read_unix_socket(reader, tenant);
+    read_tenant_access(reader, tenant);
+  }
+
+  void read_unix_socket(TableReader& reader, TenantConfig& tenant) {
+    reader.read_value(
+        "unix_socket", tenant.unix_socket, [&](const std::string& text) -> Result<std::filesystem::path> {
+          if (text.empty()) return make_error("the path is empty");
+          const std::filesystem::path path = std::filesystem::absolute(directory_ / text).lexically_normal();
+          const size_t path_bytes = path.native().size();
+          if (path_bytes >= sizeof(sockaddr_un::sun_path))
+            return make_error("the absolute path has {} bytes, above the limit of {}", path_bytes,
+                              sizeof(sockaddr_un::sun_path) - 1);
+          const auto [first, is_new] = unix_socket_lines_.emplace(path, reader.get_line("unix_socket"));
+          if (!is_new) return make_error("line {} already has {}", first->second, first->first.string());
+          return first->first;
+        });
+    reader.read_value("unix_socket_mode", tenant.unix_socket_mode, parse_file_mode);
+    if (reader.has_key("unix_socket_mode")) reader.require_keys({"unix_socket"});
+  }
+
+  void read_tenant_access(TableReader& reader, TenantConfig& tenant) {
     reader.read_list("allow", tenant.allow, parse_network);
     if (reader.has_key("allow") && tenant.allow.empty())
       reader.report_error("allow", "allow is empty: list at least one network");
@@ -174,10 +239,19 @@ class ConfigReader {
       tenant.password_file = directory_ / text;
       return load_credentials(tenant.password_file);
     });
-    if (!is_loopback(tenant.listen.host) && tenant.allow.empty() && tenant.credentials.empty()) {
+    reader.read_boolean("allow_flush", tenant.allows_flush);
+    // A misspelled name would leave its user free to write.
+    reader.read_list("read_only_users", tenant.read_only_users,
+                     [&](const std::string& user) -> Result<std::string> {
+                       if (std::ranges::count(tenant.credentials, user, &Credential::username) > 0)
+                         return user;
+                       return make_error(R"(user "{}" is not in the tenant's password_file)", user);
+                     });
+    if (!is_loopback(tenant.listen.host) && tenant.allow.empty() && tenant.credentials.empty() &&
+        !reader.has_key("tls_client_ca_file")) {
       reader.report_error(
           "listen",
-          R"(tenant "{}" listens on {}, which is not a loopback address, so allow or password_file is required)",
+          R"(tenant "{}" listens on {}, which is not a loopback address, so allow or password_file is required, or tls_client_ca_file)",
           tenant.name, to_string(tenant.listen));
     }
   }
@@ -249,6 +323,7 @@ class ConfigReader {
   Config config_;
   uint64_t pool_pages_ = 0;
   std::map<std::string, uint32_t> tenant_lines_;
+  std::map<std::filesystem::path, uint32_t> unix_socket_lines_;
   std::map<uint16_t, std::vector<Listener>> listeners_by_port_;
 };
 

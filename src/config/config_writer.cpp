@@ -23,6 +23,8 @@ std::string format_exact_duration(Duration duration) {
                                       : fmt::format("{}ns", nanoseconds);
 }
 
+const std::string& to_string(const std::string& text) { return text; }
+
 template <typename T>
 toml::array to_string_array(const std::vector<T>& values) {
   toml::array array;
@@ -48,6 +50,7 @@ toml::table to_table(const NodeConfig& node) {
   if (node.admin_advertise.port != 0) table.insert("admin_advertise", to_string(node.admin_advertise));
   insert_path(table, "state_directory", node.state_directory);
   insert_path(table, "cluster_key_file", node.cluster_key_file);
+  insert_path(table, "operator_key_file", node.operator_key_file);
   insert_path(table, "secondary_cluster_key_file", node.secondary_cluster_key_file);
   return table;
 }
@@ -81,6 +84,17 @@ toml::table to_table(const TenantConfig& tenant) {
     table.insert("max_client_bandwidth", format_exact_size(*tenant.max_client_bandwidth) + "/s");
   if (!tenant.allow.empty()) table.insert("allow", to_string_array(tenant.allow));
   insert_path(table, "password_file", tenant.password_file);
+  if (!tenant.allows_flush) table.insert("allow_flush", false);
+  if (!tenant.read_only_users.empty())
+    table.insert("read_only_users", to_string_array(tenant.read_only_users));
+  insert_path(table, "unix_socket", tenant.unix_socket);
+  if (!tenant.unix_socket.empty())
+    table.insert("unix_socket_mode", fmt::format("{:04o}", tenant.unix_socket_mode));
+  if (tenant.tls) {
+    insert_path(table, "tls_certificate_file", tenant.tls->certificate_file);
+    insert_path(table, "tls_key_file", tenant.tls->key_file);
+    insert_path(table, "tls_client_ca_file", tenant.tls->client_ca_file);
+  }
   return table;
 }
 
@@ -89,8 +103,10 @@ template <typename Section>
 toml::table to_table_without_defaults(const Section& section) {
   toml::table table = to_table(section);
   for (const auto& [key, default_value] : to_table(Section{})) {
-    // The default floor depends on the size.
-    if (key != "floor" && table[key] == toml::node_view(default_value)) table.erase(key);
+    // The default floor depends on the size, and the default max_buffered on TLS.
+    if (key != "floor" && (key != "max_buffered" || !table.contains("tls_key_file")) &&
+        table[key] == toml::node_view(default_value))
+      table.erase(key);
   }
   return table;
 }
@@ -123,6 +139,8 @@ std::vector<std::string> describe_changes(const Config& current, const Config& n
   describe_table_changes("[node]", to_table(current.node), to_table(next.node), changes);
   if (current.node.cluster_keys != next.node.cluster_keys)
     changes.emplace_back("[node]: the cluster keys change");
+  if (current.node.operator_key != next.node.operator_key)
+    changes.emplace_back("[node]: the operator key changes");
   describe_table_changes("[trading]", to_table(current.trading), to_table(next.trading), changes);
   std::map<std::string, std::pair<const TenantConfig*, const TenantConfig*>> tenants;
   for (const TenantConfig& tenant : current.tenants) tenants[tenant.name].first = &tenant;
@@ -139,6 +157,8 @@ std::vector<std::string> describe_changes(const Config& current, const Config& n
       describe_table_changes(subject, to_table(*old_tenant), to_table(*new_tenant), changes);
       if (old_tenant->credentials != new_tenant->credentials)
         changes.push_back(subject + ": the passwords change");
+      if (old_tenant->tls && new_tenant->tls && old_tenant->tls != new_tenant->tls)
+        changes.push_back(subject + ": the certificates change");
     }
   }
   return changes;

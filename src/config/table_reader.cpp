@@ -1,6 +1,7 @@
 #include "config/table_reader.h"
 
 #include <absl/strings/ascii.h>
+#include <absl/strings/numbers.h>
 #include <absl/strings/str_split.h>
 #include <fmt/format.h>
 
@@ -117,6 +118,17 @@ void TableReader::require_keys(std::initializer_list<std::string_view> keys) {
   for (const std::string_view key : keys) {
     if (!has_key(key)) report_error(key, R"({} lacks the required key "{}")", title_, key);
   }
+}
+
+void TableReader::read_boolean(std::string_view key, bool& target) {
+  if (const toml::node* node = find_node(key); node != nullptr && node->is_boolean()) {
+    target = node->as_boolean()->get();
+    return;
+  }
+  read_value(key, target, [](const std::string& text) -> Result<bool> {
+    if (bool value = false; absl::SimpleAtob(text, &value)) return value;
+    return make_error(R"(expected true or false, but found "{}")", text);
+  });
 }
 
 uint32_t TableReader::get_line(std::string_view key) const {

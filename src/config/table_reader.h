@@ -55,6 +55,9 @@ class TableReader {
     }
   }
 
+  // Also accepts strings such as "false" and "no".
+  void read_boolean(std::string_view key, bool& target);
+
   // Appends each element of the array at `key`. A single value counts as an array of one.
   template <typename T, typename Parser>
   void read_list(std::string_view key, std::vector<T>& target, const Parser& parse) {

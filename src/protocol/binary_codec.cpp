@@ -271,6 +271,12 @@ bool decode_binary_request(DecodeContext& context) {
       !has_valid_lengths(traits.command, header.extras_bytes, key_bytes, value_bytes)) {
     return close_with_error(context, request, kBinaryInvalidArguments);
   }
+  if (context.is_store_forbidden() && value_bytes > 0 && !is_sasl) [[unlikely]] {
+    context.input.remove_prefix(sizeof(header));
+    state.discard_bytes = header.body_bytes;
+    state.deferred_reply = make_write_refusal(request);
+    return true;
+  }
   const bool is_oversized = value_bytes > state.max_value_bytes;
   if (!context.require_bytes(sizeof(header) + value_offset)) {
     return false;

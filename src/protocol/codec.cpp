@@ -39,6 +39,7 @@ size_t decode_requests(DecoderState& state, std::string_view input, RequestBatch
   state.missing_bytes = 0;
   state.value_bytes = 0;
   DecodeContext context{state, input, batch};
+  const size_t first_index = batch.size();
   bool has_progressed = true;
   while (has_progressed && !context.input.empty() && batch.size() < max_batch_size && !state.is_closed) {
     if (state.discard_bytes > 0) [[unlikely]] {
@@ -49,6 +50,8 @@ size_t decode_requests(DecoderState& state, std::string_view input, RequestBatch
       has_progressed = decode_text_requests(context, max_batch_size);
     }
   }
+  if (!state.permissions.may_write || !state.permissions.may_flush) [[unlikely]]
+    enforce_permissions(state.permissions, batch, first_index);
   return input.size() - context.input.size();
 }
 

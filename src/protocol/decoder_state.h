@@ -5,6 +5,7 @@
 #include <optional>
 #include <string_view>
 
+#include "protocol/permissions.h"
 #include "protocol/request.h"
 
 namespace memtide {
@@ -24,6 +25,7 @@ struct DecoderState {
   uint32_t max_value_bytes = 0;
   bool requires_authentication = false;  // Only requests that authenticate are decoded.
   bool offers_authentication = false;    // SASL commands exist.
+  Permissions permissions;
   // The first bytes of the first request's value, which the caller has removed from the input. That request
   // is decoded, with an empty value, only when this is the whole value. The decoder then resets it.
   uint32_t streamed_bytes = 0;
@@ -73,6 +75,10 @@ struct DecodeContext {
     state.deferred_reply = reply;
     batch.add_request({.is_quiet = true}, make_oversized_store_operation(store));
   }
+
+  // True if a storage command must be refused before its value, which the caller might otherwise stream into
+  // the cache.
+  bool is_store_forbidden() const { return !state.permissions.may_write && state.streamed_bytes == 0; }
 
   // Call for a staged storage command whose value starts at `value_offset` in `input`. Returns the part of
   // the value that is in `input`, or nothing if the command cannot be decoded yet.

@@ -82,6 +82,7 @@ class RequestBatch {
     }
     return {*std::construct_at(&requests_[size_]), *std::construct_at(&operations_[size_])};
   }
+  Slot get_slot(size_t index) { return {requests_[index], operations_[index]}; }
   const Request& get_staged_request() const { return requests_[size_]; }
   Operation& get_staged_operation() { return operations_[size_]; }
   void commit_request() { ++size_; }

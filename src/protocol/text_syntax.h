@@ -144,6 +144,12 @@ inline bool has_numeric_token(std::string_view text) {
 [[gnu::always_inline]] inline bool add_storage_request(DecodeContext& context, const CommandLine& line,
                                                        uint32_t value_bytes, RequestBatch::Slot slot) {
   const auto [request, operation] = slot;
+  if (context.is_store_forbidden()) [[unlikely]] {
+    context.input.remove_prefix(line.total_bytes);
+    context.state.discard_bytes = value_bytes + kLineEnd.size();
+    context.state.deferred_reply = make_write_refusal(request);
+    return true;
+  }
   if (value_bytes > context.state.max_value_bytes) {
     const bool hides_errors = request.is_quiet && request.type == RequestType::kTextStore;
     context.input.remove_prefix(line.total_bytes);

@@ -94,6 +94,7 @@ void TenantSet::configure_endpoints(const Config& config, const TenantSockets& s
     running.apply_endpoint_config(tenant);
     running.set_sockets(sockets.at(tenant.name));
   }
+  set_unix_socket_modes(config);
 }
 
 }  // namespace memtide

@@ -1,9 +1,12 @@
 #include "server/tenant_sockets.h"
 
 #include <fmt/format.h>
+#include <sys/stat.h>
 
 #include <algorithm>
 #include <thread>
+
+#include "base/log.h"
 
 namespace memtide {
 namespace {
@@ -20,6 +23,19 @@ ListeningSockets list_sockets(const TenantSockets& sockets_by_tenant) {
 
 tl::unexpected<std::string> make_listen_error(const TenantConfig& tenant, const std::string& cause) {
   return make_error("tenant {:?} cannot listen on {}: {}", tenant.name, to_string(tenant.listen), cause);
+}
+
+// A dry run creates no file.
+Result<> add_unix_socket(const std::filesystem::path& path, const ListeningSockets& open_sockets,
+                         ReloadMode mode, ListeningSockets& sockets) {
+  const auto open = std::ranges::find(open_sockets, path, &ListeningSocket::get_path);
+  if (open != open_sockets.end() && (*open)->owns_file()) {
+    sockets.push_back(*open);
+    return {};
+  }
+  if (mode == ReloadMode::kDryRun) return check_unix_socket_path(path);
+  return bind_unix_socket(path).and_then(
+      [&](const auto& socket) { return sockets.emplace_back(socket)->start_listening(); });
 }
 
 // Adds to `sockets`, also if it fails.
@@ -40,6 +56,11 @@ Result<> add_tenant_sockets(const Config& config, const ListeningSockets& open_s
       }
       users_by_port.emplace(tenant.listen.port, std::pair(socket.get(), &tenant));
     }
+    if (tenant.unix_socket.empty()) continue;
+    if (const Result<> added = add_unix_socket(tenant.unix_socket, open_sockets, mode, sockets[tenant.name]);
+        !added)
+      return make_error("tenant {:?} cannot listen on {}: {}", tenant.name, tenant.unix_socket.string(),
+                        added.error());
   }
   if (mode == ReloadMode::kDryRun) return {};
   for (const auto& [port, user] : users_by_port) {
@@ -73,6 +94,14 @@ void divert_replaced_sockets(const TenantSockets& current, const TenantSockets& 
     has_diverted = true;
   }
   if (has_diverted) std::this_thread::sleep_for(kHandshakeTimeout);
+}
+
+void set_unix_socket_modes(const Config& config) {
+  for (const TenantConfig& tenant : config.tenants) {
+    if (!tenant.unix_socket.empty() && chmod(tenant.unix_socket.c_str(), tenant.unix_socket_mode) != 0)
+      log_event(LogLevel::kError, "unix_socket_mode_failed", "tenant={:?} error={:?}", tenant.name,
+                describe_errno());
+  }
 }
 
 void make_ports_exclusive(const TenantSockets& sockets) {

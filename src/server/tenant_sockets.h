@@ -27,6 +27,9 @@ int count_descriptors(const TenantSockets& sockets);
 // for the handshakes in progress.
 void divert_replaced_sockets(const TenantSockets& current, const TenantSockets& next);
 
+// Requires that the sockets of `config` are open. Until then a new one admits only the server's own user.
+void set_unix_socket_modes(const Config& config);
+
 // Lets no other socket bind the ports that open_tenant_sockets has shared with a socket that is closed now.
 void make_ports_exclusive(const TenantSockets& sockets);
 

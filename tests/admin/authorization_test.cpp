@@ -20,8 +20,8 @@ class AuthorizationTest : public testing::Test {
   // Returns the error, or "accepted".
   std::string submit_command(const HttpRequest& request, const std::vector<std::string>& keys,
                              std::string_view caller = "127.0.0.1") {
-    const Result<> result =
-        authorizer_.authorize_command(request, parse_ip_address(caller).value(), keys, now_);
+    const Result<> result = authorizer_.authorize_command(request, parse_ip_address(caller).value(), keys,
+                                                          /*operator_key=*/"", now_);
     return result ? "accepted" : result.error();
   }
 

@@ -131,6 +131,11 @@ class Server:
         self.write_config()
         self.send_signal(signal.SIGHUP)
 
+    def apply_config(self) -> None:
+        """Writes `config`, and returns once the server has applied it."""
+        self.write_config()
+        self.run_command("reload")
+
     def assert_no_crash(self) -> None:
         if self.process is None:
             return

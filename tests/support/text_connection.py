@@ -1,6 +1,7 @@
 """A client of the text protocol that leaves pipelining, reading and closing to the test."""
 
 import socket
+import ssl
 
 from support.fleet import TIMEOUT_SECONDS
 
@@ -10,12 +11,17 @@ def format_store(key: bytes, value: bytes, suffix: bytes = b"", command: bytes =
 
 
 class TextConnection:
-    def __init__(self, endpoint: tuple[str, int], max_segment_bytes: int = 0) -> None:
-        self.socket = socket.socket()
+    def __init__(self, endpoint: tuple[str, int] | str, max_segment_bytes: int = 0,
+                 tls: ssl.SSLContext | None = None, tls_session: ssl.SSLSession | None = None) -> None:
+        """A string is the path of a Unix socket."""
+        self.socket = socket.socket(socket.AF_UNIX if isinstance(endpoint, str) else socket.AF_INET)
         self.socket.settimeout(TIMEOUT_SECONDS)
-        self.socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_MAXSEG, max_segment_bytes)
+        if self.socket.family == socket.AF_INET:
+            self.socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_MAXSEG, max_segment_bytes)
+            self.socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
         self.socket.connect(endpoint)
-        self.socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+        if tls is not None:
+            self.socket = tls.wrap_socket(self.socket, server_hostname=endpoint[0], session=tls_session)
         self._reader = self.socket.makefile("rb")
 
     def close(self) -> None:
@@ -28,6 +34,16 @@ class TextConnection:
     def read_line(self) -> bytes:
         """Returns the next line without its end, or b"" at the end of the stream."""
         return self._reader.readline().removesuffix(b"\r\n")
+
+    def read_bytes(self, byte_count: int) -> bytes:
+        return self._reader.read(byte_count)
+
+    def is_closed(self) -> bool:
+        """Sends a request, and returns whether the connection ends instead of a reply."""
+        try:
+            return self.send_request(b"version\r\n") == b""
+        except (ConnectionError, ssl.SSLError):
+            return True
 
     def read_value(self, byte_count: int) -> bytes:
         value = self._reader.read(byte_count)

@@ -32,17 +32,18 @@ std::string compute_signature(const HttpRequest& request, std::string_view key) 
   return fmt::format("{:02x}", fmt::join(digest, ""));
 }
 
-Result<> check_signature(const HttpRequest& request, std::span<const std::string> keys) {
+Result<> check_signature(const HttpRequest& request, std::span<const std::string> keys,
+                         std::string_view kind) {
   const std::string_view signature = request.get_header(kSignatureHeader);
   if (signature.empty())
-    return make_error("this server requires the cluster key: pass --key-file or --config");
+    return make_error("this server requires the {} key: pass --key-file or --config", kind);
   for (const std::string& key : keys) {
     const std::string expected = compute_signature(request, key);
     if (signature.size() == expected.size() &&
         CRYPTO_memcmp(signature.data(), expected.data(), expected.size()) == 0)
       return {};
   }
-  return make_error("the command is signed with a different cluster key");
+  return make_error("the command is signed with a different {} key", kind);
 }
 
 bool has_any_header(const HttpRequest& request, std::initializer_list<std::string_view> names) {
@@ -62,9 +63,9 @@ Result<> check_local_caller(const HttpRequest& request, const IpAddress& caller)
 
 }  // namespace
 
-void sign_command(HttpRequest& request, const std::string& nonce, std::string_view cluster_key) {
+void sign_command(HttpRequest& request, const std::string& nonce, std::string_view key) {
   request.headers[kNonceHeader] = nonce;
-  if (!cluster_key.empty()) request.headers[kSignatureHeader] = compute_signature(request, cluster_key);
+  if (!key.empty()) request.headers[kSignatureHeader] = compute_signature(request, key);
 }
 
 bool has_loopback_host(const HttpRequest& request) {
@@ -84,10 +85,16 @@ std::string CommandAuthorizer::issue_nonce(TimePoint now) {
 }
 
 Result<> CommandAuthorizer::authorize_command(const HttpRequest& request, const IpAddress& caller,
-                                              std::span<const std::string> cluster_keys, TimePoint now) {
+                                              std::span<const std::string> cluster_keys,
+                                              const std::string& operator_key, TimePoint now) {
   const bool is_nonce_valid = consume_nonce(request.get_header(kNonceHeader), now);
-  Result<> result =
-      cluster_keys.empty() ? check_local_caller(request, caller) : check_signature(request, cluster_keys);
+  Result<> result;
+  if (!operator_key.empty()) {
+    result = check_signature(request, {&operator_key, 1}, "operator");
+  } else {
+    result = cluster_keys.empty() ? check_local_caller(request, caller)
+                                  : check_signature(request, cluster_keys, "cluster");
+  }
   if (result && !is_nonce_valid) return make_error("the command's nonce is missing, expired or already used");
   return result;
 }

@@ -1,6 +1,6 @@
 // Decides who may change a server's state through the admin interface.
 //
-// A caller first fetches a nonce, which is valid for one command. With a cluster key, it then sends an HMAC
+// A caller first fetches a nonce, which is valid for one command. With a key, it then sends an HMAC
 // of the nonce and the command. Without one, it must connect from loopback, directly and not from a browser.
 #pragma once
 
@@ -19,8 +19,8 @@ namespace memtide {
 // Names the server that a request is meant for. Any other server refuses the request.
 inline constexpr const char* kNodeHeader = "memtide-node";
 
-// Adds the headers that authorize `request`. `cluster_key` is empty for a server without a key.
-void sign_command(HttpRequest& request, const std::string& nonce, std::string_view cluster_key);
+// Adds the headers that authorize `request`. `key` is empty for a server without a key.
+void sign_command(HttpRequest& request, const std::string& nonce, std::string_view key);
 
 // False for a Host header that names another machine, as it does after DNS rebinding.
 bool has_loopback_host(const HttpRequest& request);
@@ -29,9 +29,11 @@ bool has_loopback_host(const HttpRequest& request);
 class CommandAuthorizer {
  public:
   std::string issue_nonce(TimePoint now);
-  // Consumes the request's nonce, whatever the result.
+  // Consumes the request's nonce, whatever the result. Unless `operator_key` is empty, `cluster_keys` do not
+  // count.
   Result<> authorize_command(const HttpRequest& request, const IpAddress& caller,
-                             std::span<const std::string> cluster_keys, TimePoint now);
+                             std::span<const std::string> cluster_keys, const std::string& operator_key,
+                             TimePoint now);
 
  private:
   struct Nonce {

@@ -167,7 +167,8 @@ std::string format_usage(const UsageHistory& history, const Config& config, Unix
       evidence_seconds += period.counts_unread_items ? period.seconds : 0;
     }
     const bool has_enough_history =
-        evidence_seconds > 0 && evidence_seconds >= to_seconds(config.trading.idle_age);
+        evidence_seconds > 0 &&
+        evidence_seconds >= to_seconds(tenant.idle_age.value_or(config.trading.idle_age));
     const uint64_t min_bytes = has_enough_history ? get_min_size_bytes(config, tenant) : tenant.size_bytes;
     total.needed_bytes = total.useful_bytes = min_bytes;
     for (const UsagePeriod& period : periods) {

@@ -29,6 +29,10 @@ struct ConnectionCounters {
   uint64_t bytes_read = 0;
   uint64_t bytes_written = 0;
   uint64_t remote_read_bytes = 0;  // Requested from lenders.
+  uint64_t tls_handshakes = 0;     // Finished ones, with the resumptions.
+  uint64_t tls_resumptions = 0;
+  uint64_t tls_handshake_failures = 0;
+  Duration handshake_cpu_time{};
   Duration worker_cpu_time{};
   RequestStateSeconds state_seconds{};
 };

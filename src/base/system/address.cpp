@@ -6,12 +6,14 @@
 #include <netinet/in.h>
 
 #include <algorithm>
+#include <boost/endian/conversion.hpp>
 #include <cstring>
 
 namespace memtide {
 namespace {
 
 constexpr IpAddress kIpv4Prefix = {0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0xff, 0xff};
+constexpr IpAddress kUserPrefix = {0xff};  // As long as that of IPv4.
 constexpr uint8_t kIpv4PrefixBytes = 12;
 constexpr uint8_t kIpv4PrefixBits = kIpv4PrefixBytes * 8;
 constexpr size_t kMaxHostNameBytes = 253;
@@ -71,7 +73,19 @@ std::optional<IpAddress> parse_ip_address(std::string_view text) {
   return std::nullopt;
 }
 
+IpAddress make_user_address(uint32_t user_id) {
+  IpAddress address = kUserPrefix;
+  boost::endian::store_big_u32(&address[kIpv4PrefixBytes], user_id);
+  return address;
+}
+
+bool is_user_address(const IpAddress& address) {
+  return std::equal(address.begin(), address.begin() + kIpv4PrefixBytes, kUserPrefix.begin());
+}
+
 std::string format_ip_address(const IpAddress& address) {
+  if (is_user_address(address))
+    return fmt::format("uid:{}", boost::endian::load_big_u32(&address[kIpv4PrefixBytes]));
   std::array<char, INET6_ADDRSTRLEN> text{};
   return is_ipv4(address) ? inet_ntop(AF_INET, &address[kIpv4PrefixBytes], text.data(), text.size())
                           : inet_ntop(AF_INET6, address.data(), text.data(), text.size());
@@ -104,7 +118,7 @@ bool is_wildcard(std::string_view host) {
 }
 
 bool Network::contains(const IpAddress& candidate) const {
-  if (is_ipv4(candidate) && prefix_length < kIpv4PrefixBits) return false;
+  if ((is_ipv4(candidate) || is_user_address(candidate)) && prefix_length < kIpv4PrefixBits) return false;
   const size_t byte_count = prefix_length / 8;
   const int bit_count = prefix_length % 8;
   return std::equal(address.begin(), address.begin() + byte_count, candidate.begin()) &&
@@ -112,6 +126,11 @@ bool Network::contains(const IpAddress& candidate) const {
 }
 
 Result<Network> parse_network(std::string_view text) {
+  if (const std::string user = absl::AsciiStrToLower(strip_spaces(text)); user.starts_with("uid:")) {
+    if (uint32_t user_id = 0; absl::SimpleAtoi(user.substr(user.find(':') + 1), &user_id))
+      return Network{make_user_address(user_id)};
+    return make_error(R"(invalid user "{}": expected a number, such as "uid:1000")", text);
+  }
   const size_t slash = text.find('/');
   const std::string host = strip_spaces(text.substr(0, slash));
   const std::optional<IpAddress> address = parse_ip_address(host);
@@ -128,6 +147,8 @@ Result<Network> parse_network(std::string_view text) {
 }
 
 std::string to_string(const Network& network) {
+  if (is_user_address(network.address) && network.prefix_length == 128)
+    return format_ip_address(network.address);
   if (is_ipv4(network.address) && network.prefix_length >= kIpv4PrefixBits) {
     return fmt::format("{}/{}", format_ip_address(network.address), network.prefix_length - kIpv4PrefixBits);
   }

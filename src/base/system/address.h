@@ -34,6 +34,11 @@ std::string format_ip_address(const IpAddress& address);
 // `address` has the family AF_INET or AF_INET6, as Asio's endpoint.data() has.
 IpAddress get_ip_address(const sockaddr& address);
 
+// Stands for the user at the other end of a Unix socket, and is formatted as "uid:1000". It is a multicast
+// address, from which no connection can come.
+IpAddress make_user_address(uint32_t user_id);
+bool is_user_address(const IpAddress& address);
+
 bool is_loopback(const IpAddress& address);
 // True for "localhost", 127.0.0.0/8 and ::1.
 bool is_loopback(std::string_view host);
@@ -50,7 +55,7 @@ struct Network {
   bool operator==(const Network&) const = default;
 };
 
-// Accepts "10.0.0.0/8", "fd00::/8" and single addresses.
+// Accepts "10.0.0.0/8", "fd00::/8", single addresses, and "uid:1000".
 Result<Network> parse_network(std::string_view text);
 std::string to_string(const Network& network);
 

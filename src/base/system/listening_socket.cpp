@@ -1,9 +1,12 @@
 #include "base/system/listening_socket.h"
 
 #include <sys/socket.h>
+#include <sys/stat.h>
+#include <sys/un.h>
 #include <unistd.h>
 
 #include <algorithm>
+#include <boost/asio/local/stream_protocol.hpp>
 #include <climits>
 #include <set>
 
@@ -17,6 +20,7 @@ namespace {
 namespace asio = boost::asio;
 using ErrorCode = boost::system::error_code;
 using Tcp = asio::ip::tcp;
+using UnixAddress = asio::local::stream_protocol::endpoint;
 
 // After a failed accept, such as with EMFILE. The connection stays in the kernel's backlog meanwhile.
 constexpr Duration kAcceptBackoff = std::chrono::milliseconds(20);
@@ -72,9 +76,22 @@ std::shared_ptr<const ListeningSocket> bind_socket(asio::io_context& context, co
   return std::make_shared<ListeningSocket>(acceptor.release(), bound_address);
 }
 
+ino_t read_inode(const std::filesystem::path& path) {
+  struct stat status{};
+  return lstat(path.c_str(), &status) == 0 ? status.st_ino : 0;
+}
+
 }  // namespace
 
-ListeningSocket::~ListeningSocket() { close(descriptor_); }
+ListeningSocket::ListeningSocket(int descriptor, std::filesystem::path path)
+    : descriptor_(descriptor), path_(std::move(path)), inode_(read_inode(path_)) {}
+
+ListeningSocket::~ListeningSocket() {
+  if (owns_file()) unlink(path_.c_str());
+  close(descriptor_);
+}
+
+bool ListeningSocket::owns_file() const { return inode_ != 0 && read_inode(path_) == inode_; }
 
 Result<> ListeningSocket::start_listening() const {
   if (listen(descriptor_, SOMAXCONN) != 0) return tl::unexpected(describe_errno());
@@ -117,7 +134,7 @@ bool ListeningSocket::overlaps(const Address& other) const {
   const auto covers = [](const Address& left, const Address& right) {
     return left.address().is_unspecified() && (left.address().is_v6() || right.address().is_v4());
   };
-  return address_.port() == other.port() &&
+  return path_.empty() && address_.port() == other.port() &&
          (get_ip_address(*address_.data()) == get_ip_address(*other.data()) || covers(address_, other) ||
           covers(other, address_));
 }
@@ -130,6 +147,12 @@ bool serves_local_address(const ListeningSockets& sockets, int descriptor) {
   Tcp::endpoint address;
   socklen_t address_bytes = address.capacity();
   if (getsockname(descriptor, address.data(), &address_bytes) != 0) return false;
+  if (address.data()->sa_family == AF_UNIX) {
+    sockaddr_un local{};
+    address_bytes = sizeof(local);
+    return getsockname(descriptor, reinterpret_cast<sockaddr*>(&local), &address_bytes) == 0 &&
+           std::ranges::count(sockets, std::filesystem::path(local.sun_path), &ListeningSocket::get_path) > 0;
+  }
   // A socket of the IPv6 wildcard reports an IPv4 connection in the mapped form.
   if (const asio::ip::address_v6 ip(get_ip_address(*address.data())); ip.is_v4_mapped())
     address.address(asio::ip::make_address_v4(asio::ip::v4_mapped, ip));
@@ -154,6 +177,35 @@ Result<ListeningSockets> bind_sockets(const HostPort& listen, const ListeningSoc
   }
   if (sockets.empty()) return tl::unexpected(error.message());
   return sockets;
+}
+
+Result<> check_unix_socket_path(const std::filesystem::path& path) {
+  if (access(path.parent_path().c_str(), W_OK | X_OK) != 0)
+    return make_error("{}: {}", path.parent_path().string(), describe_errno());
+  struct stat status{};
+  if (lstat(path.c_str(), &status) != 0) return {};
+  if (!S_ISSOCK(status.st_mode)) return make_error("the file exists, and is not a socket");
+  const UnixAddress address(path.string());
+  const int descriptor = socket(AF_UNIX, SOCK_STREAM | SOCK_CLOEXEC | SOCK_NONBLOCK, 0);
+  const bool is_live = connect(descriptor, address.data(), address.size()) == 0 || errno == EAGAIN;
+  const bool is_stale = !is_live && errno == ECONNREFUSED;
+  const std::string cause = is_live ? "another process listens on it" : describe_errno();
+  close(descriptor);
+  return is_stale ? Result<>() : tl::unexpected(cause);
+}
+
+Result<std::shared_ptr<const ListeningSocket>> bind_unix_socket(const std::filesystem::path& path) {
+  if (const Result<> usable = check_unix_socket_path(path); !usable) return tl::unexpected(usable.error());
+  unlink(path.c_str());
+  const UnixAddress address(path.string());
+  const int descriptor = socket(AF_UNIX, SOCK_STREAM | SOCK_CLOEXEC, 0);
+  // Linux creates the file with the socket's mode.
+  if (descriptor >= 0 && fchmod(descriptor, S_IRUSR | S_IWUSR) == 0 &&
+      bind(descriptor, address.data(), address.size()) == 0)
+    return std::make_shared<const ListeningSocket>(descriptor, path);
+  const std::string cause = describe_errno();
+  close(descriptor);
+  return tl::unexpected(cause);
 }
 
 Result<ListeningSockets> open_listening_sockets(const HostPort& listen) {

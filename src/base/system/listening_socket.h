@@ -1,10 +1,12 @@
-// Listening TCP sockets. Binding, listening and accepting are separate steps, so that a caller can bind all
-// the addresses that it needs before it changes anything, and can pass a socket from one acceptor to another.
+// Listening TCP and Unix sockets. Binding, listening and accepting are separate steps, so that a caller can
+// bind all the addresses that it needs before it changes anything, and can pass a socket from one acceptor to
+// another.
 #pragma once
 
 #include <boost/asio/io_context.hpp>
 #include <boost/asio/ip/tcp.hpp>
 #include <boost/asio/steady_timer.hpp>
+#include <filesystem>
 #include <functional>
 #include <memory>
 #include <vector>
@@ -20,6 +22,8 @@ class ListeningSocket {
   using Address = boost::asio::ip::tcp::endpoint;
 
   ListeningSocket(int descriptor, Address address) : descriptor_(descriptor), address_(std::move(address)) {}
+  // A Unix socket that is bound to `path`. Its address overlaps no other. The destructor removes the file.
+  ListeningSocket(int descriptor, std::filesystem::path path);
   ~ListeningSocket();
   ListeningSocket(const ListeningSocket&) = delete;
   ListeningSocket& operator=(const ListeningSocket&) = delete;
@@ -39,10 +43,16 @@ class ListeningSocket {
 
   int get_descriptor() const { return descriptor_; }
   const Address& get_address() const { return address_; }
+  // Empty for a TCP socket.
+  const std::filesystem::path& get_path() const { return path_; }
+  // False once the file of a Unix socket has been removed or replaced.
+  bool owns_file() const;
 
  private:
   const int descriptor_;
   const Address address_;
+  const std::filesystem::path path_;
+  const ino_t inode_ = 0;
 };
 
 using ListeningSockets = std::vector<std::shared_ptr<const ListeningSocket>>;
@@ -56,6 +66,12 @@ bool serves_local_address(const ListeningSockets& sockets, int descriptor);
 // is reused. A new socket that overlaps one of them is returned with its port shared, and so is that one.
 // Errors do not name `listen`.
 Result<ListeningSockets> bind_sockets(const HostPort& listen, const ListeningSockets& open_sockets = {});
+
+// Fails if bind_unix_socket cannot work: the path has a live socket or another kind of file, or its directory
+// is not writable.
+Result<> check_unix_socket_path(const std::filesystem::path& path);
+// Replaces the file of a socket on which nobody listens. The new one is for its owner only.
+Result<std::shared_ptr<const ListeningSocket>> bind_unix_socket(const std::filesystem::path& path);
 
 // bind_sockets, and then start_listening on each.
 Result<ListeningSockets> open_listening_sockets(const HostPort& listen);

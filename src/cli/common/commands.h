@@ -20,8 +20,9 @@ namespace memtide {
 struct ClientOptions {
   HostPort admin_address{"127.0.0.1", kDefaultAdminPort};
   HttpClientOptions http;
-  std::string cluster_key;
-  std::string node;  // The server to act on. Empty for the one at admin_address.
+  std::string key;           // Signs commands. Empty for a server without one.
+  std::string fallback_key;  // For a server that refuses `key`.
+  std::string node;          // The server to act on. Empty for the one at admin_address.
   // The file of --config and its server's name, if that file alone selects the server. Otherwise empty.
   std::filesystem::path config_path;
   std::string config_node;

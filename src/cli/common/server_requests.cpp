@@ -46,15 +46,20 @@ Result<json> fetch_status(const ClientOptions& client, const NodeIdentity& serve
 
 Result<json> send_command(const ClientOptions& client, const NodeIdentity& server, const std::string& path,
                           const json& arguments) {
-  Result<json> result =
-      fetch_json(client, server, make_member_call(server, "/v1/nonce")).and_then([&](const json& challenge) {
-        HttpCall call = make_member_call(server, path);
-        call.request.method = "POST";
-        call.request.headers["content-type"] = "application/json";
-        call.request.body = serialize_json(arguments);
-        sign_command(call.request, challenge.at("nonce"), client.cluster_key);
-        return fetch_json(client, server, call);
-      });
+  const auto send_signed_request = [&](const std::string& key) {
+    return fetch_json(client, server, make_member_call(server, "/v1/nonce"))
+        .and_then([&](const json& challenge) {
+          HttpCall call = make_member_call(server, path);
+          call.request.method = "POST";
+          call.request.headers["content-type"] = "application/json";
+          call.request.body = serialize_json(arguments);
+          sign_command(call.request, challenge.at("nonce"), key);
+          return fetch_json(client, server, call);
+        });
+  };
+  Result<json> result = send_signed_request(client.key);
+  if (!result && !client.fallback_key.empty() && result.error().ends_with("different cluster key (HTTP 403)"))
+    result = send_signed_request(client.fallback_key);
   if (!result && result.error().ends_with("(HTTP 405)")) {
     return make_error("{}; the running release lacks this command, so restart the server with this one{}",
                       result.error(), path == "/v1/reload" ? ", or reload it with SIGHUP" : "");

@@ -5,6 +5,7 @@
 #include <openssl/sha.h>
 
 #include <algorithm>
+#include <stdexcept>
 #include <string>
 #include <utility>
 
@@ -17,16 +18,34 @@ CredentialDigest compute_credential_digest(std::string_view username, std::strin
   return digest;
 }
 
-AccessPolicy::AccessPolicy(TenantConfig config) : config_(std::move(config)) {
+AccessPolicy::AccessPolicy(TenantConfig config, const AccessPolicy* previous) : config_(std::move(config)) {
   for (const Credential& credential : config_.credentials) {
     digests_.push_back(compute_credential_digest(credential.username, credential.password));
+    if (std::ranges::count(config_.read_only_users, credential.username) > 0)
+      read_only_digests_.push_back(digests_.back());
+  }
+  if (previous != nullptr && previous->config_.tls == config_.tls) {
+    tls_context_ = previous->tls_context_;
+  } else if (const std::optional<TlsConfig>& tls = config_.tls) {
+    auto context =
+        TlsServerContext::create(tls->certificate_chain, tls->private_key, tls->client_authorities);
+    if (!context) throw std::runtime_error(context.error());
+    tls_context_ = std::move(*context);
   }
 }
 
+// Unless the list names a user, only its file's mode restricts a Unix socket.
 bool AccessPolicy::allows_address(const IpAddress& address) const {
-  return config_.allow.empty() || std::ranges::any_of(config_.allow, [&](const Network& network) {
-           return network.contains(address);
-         });
+  const bool is_restricted = is_user_address(address)
+                                 ? std::ranges::any_of(config_.allow, is_user_address, &Network::address)
+                                 : !config_.allow.empty();
+  return !is_restricted || std::ranges::any_of(config_.allow, [&](const Network& network) {
+    return network.contains(address);
+  });
+}
+
+bool AccessPolicy::is_read_only(const CredentialDigest& digest) const {
+  return std::ranges::count(read_only_digests_, digest) > 0;
 }
 
 bool AccessPolicy::accepts_credential(const CredentialDigest& digest) const {

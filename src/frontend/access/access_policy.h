@@ -3,10 +3,14 @@
 
 #include <array>
 #include <cstdint>
+#include <memory>
+#include <optional>
 #include <string_view>
 #include <vector>
 
 #include "config/config.h"
+#include "crypto/tls_server_context.h"
+#include "protocol/permissions.h"
 
 namespace memtide {
 
@@ -17,16 +21,30 @@ CredentialDigest compute_credential_digest(std::string_view username, std::strin
 
 class AccessPolicy {
  public:
-  explicit AccessPolicy(TenantConfig config);
+  // Takes the TLS context of `previous` if its certificates are the same, so that sessions still resume.
+  // Throws std::runtime_error if `config.tls` is invalid, which it is not after load_config.
+  explicit AccessPolicy(TenantConfig config, const AccessPolicy* previous = nullptr);
 
   const TenantConfig& get_config() const { return config_; }
+  // The address of a Unix socket's client is its user.
   bool allows_address(const IpAddress& address) const;
+  bool requires_tls(const IpAddress& address) const { return tls_context_ && !is_user_address(address); }
+  // Null without TLS.
+  const std::shared_ptr<const TlsServerContext>& get_tls_context() const { return tls_context_; }
   bool requires_authentication() const { return !digests_.empty(); }
   bool accepts_credential(const CredentialDigest& digest) const;
+  Permissions get_permissions(const std::optional<CredentialDigest>& digest) const {
+    return {.may_write = read_only_digests_.empty() || !digest || !is_read_only(*digest),
+            .may_flush = config_.allows_flush};
+  }
 
  private:
+  bool is_read_only(const CredentialDigest& digest) const;
+
   TenantConfig config_;
   std::vector<CredentialDigest> digests_;
+  std::vector<CredentialDigest> read_only_digests_;
+  std::shared_ptr<const TlsServerContext> tls_context_;
 };
 
 }  // namespace memtide

@@ -293,13 +293,13 @@ size_t Connection::count_readable_bytes(size_t max_bytes) {
 
 size_t Connection::receive_bytes(std::span<char> destination) {
   if (!is_readable_) return 0;
-  const auto [result, wall_time] = stream_->read_bytes(destination);
+  const auto [result, wall_time, is_truncated] = stream_->read_bytes(destination);
   has_ended_ |= result == 0 || (result < 0 && errno != EAGAIN);
   const size_t received_bytes = std::max<ssize_t>(result, 0);
   const TimePoint now = Clock::now();
   const TimePoint kernel_time =
       wall_time ? std::min(TimePoint(*wall_time - worker_->wall_clock_offset), now) : now;
-  arrivals_.record_read(received_bytes, kernel_time, received_bytes < destination.size());
+  arrivals_.record_read(received_bytes, kernel_time, received_bytes < destination.size() && !is_truncated);
   if (received_bytes > 0) {
     read_ahead_.record_read(received_bytes, kernel_time, now);
     session_.record_read(kernel_time);
@@ -307,8 +307,8 @@ size_t Connection::receive_bytes(std::span<char> destination) {
     session_.record_input(arrivals_.get_oldest_time());
   }
   // The end of the stream follows the readable bytes without another event.
-  is_readable_ =
-      received_bytes == destination.size() || ((has_close_event_ || has_urgent_data_) && received_bytes > 0);
+  is_readable_ = received_bytes == destination.size() || is_truncated ||
+                 ((has_close_event_ || has_urgent_data_) && received_bytes > 0);
   readable_bytes_ = subtract_saturating(readable_bytes_, received_bytes);
   context_->get_counters().bytes_read.add(received_bytes);
   return received_bytes;

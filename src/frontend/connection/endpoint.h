@@ -13,7 +13,8 @@ namespace memtide {
 
 // What the endpoints of a Frontend share.
 struct EndpointResources : ListenerResources {
-  explicit EndpointResources(uint32_t worker_count) : balancer(worker_count, Clock::now()) {}
+  explicit EndpointResources(uint32_t worker_count)
+      : ListenerResources(worker_count), balancer(worker_count, Clock::now()) {}
 
   // Runs on the acceptor thread.
   void schedule_tick();

@@ -15,10 +15,10 @@ std::optional<ConnectionDetails> describe_socket(int descriptor) {
   socklen_t peer_bytes = peer.capacity();
   tcp_info info{};
   socklen_t info_bytes = sizeof(info);
-  if (getpeername(descriptor, peer.data(), &peer_bytes) != 0 ||
-      getsockopt(descriptor, IPPROTO_TCP, TCP_INFO, &info, &info_bytes) != 0)
-    return std::nullopt;
+  if (getpeername(descriptor, peer.data(), &peer_bytes) != 0) return std::nullopt;
   ioctl(descriptor, SIOCINQ, &details.unread_bytes);
+  if (peer.data()->sa_family == AF_UNIX) return details;
+  getsockopt(descriptor, IPPROTO_TCP, TCP_INFO, &info, &info_bytes);
   ioctl(descriptor, SIOCOUTQNSD, &details.unsent_bytes);
   details.peer_address = {format_ip_address(get_ip_address(*peer.data())), peer.port()};
   details.idle_time = std::chrono::milliseconds(info.tcpi_last_data_recv);

@@ -14,9 +14,9 @@ namespace memtide {
 
 struct ConnectionDetails {
   int descriptor = 0;
-  HostPort peer_address;
-  Duration idle_time{};  // Since the client last sent data.
-  int unread_bytes = 0;  // Both are in the kernel's buffers.
+  HostPort peer_address;  // Empty for a Unix socket, which also has no idle time.
+  Duration idle_time{};   // Since the client last sent data.
+  int unread_bytes = 0;   // Both are in the kernel's buffers.
   int unsent_bytes = 0;
 };
 

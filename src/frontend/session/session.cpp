@@ -112,6 +112,7 @@ CacheAccess Session::access_cache(const Call& call) {
 
 // The command of a partial value is decoded repeatedly, and a reload must not change it.
 void Session::configure_decoder(DecoderState& decoder) const {
+  decoder.permissions = context_->policy->get_permissions(credential_);
   if (has_partial_value()) return;
   decoder.max_value_bytes = context_->tenant.cache->get_max_value_bytes();
   decoder.offers_authentication = context_->policy->requires_authentication();
@@ -203,7 +204,9 @@ size_t Session::execute_operations(Call& call, std::string_view undecoded_input)
   CacheAccess access = access_cache(call);
   access.prepare_operations(operations);
   State& state = call.progress.state;
-  const bool has_miss_wait = context_->policy->get_config().miss_wait > Duration::zero();
+  // A read-only client fills no key, so nobody may wait for it.
+  const bool has_miss_wait =
+      context_->policy->get_config().miss_wait > Duration::zero() && decoder_.permissions.may_write;
   size_t index = 0;
   while ((!download_ || queue_download(call, access)) && index < operations.size() && call.has_budget()) {
     download_.reset();

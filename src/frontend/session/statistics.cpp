@@ -77,9 +77,15 @@ class StatisticsCollector {
     add_statistic("item_size_max", tenant_.cache->get_max_value_bytes());
     add_statistic("idle_timeout",
                   std::chrono::ceil<std::chrono::seconds>(config_.idle_timeout.value_or(Duration())).count());
-    add_statistic("flush_enabled", "yes");
+    add_statistic("flush_enabled", config_.allows_flush ? "yes" : "no");
     add_statistic("lru_crawler", "no");
-    add_statistic("ssl_enabled", "no");
+    add_statistic("ssl_enabled", config_.tls ? "yes" : "no");
+    if (config_.tls) {
+      // OpenSSL's flags for a required certificate.
+      add_statistic("ssl_verify_mode", config_.tls->client_authorities.empty() ? 0 : 3);
+      add_statistic("ssl_min_version", "tlsv1.2");
+    }
+    add_statistic("domain_socket", config_.unix_socket.empty() ? "NULL" : config_.unix_socket.string());
     add_statistic("memtide_floor_bytes", config_.floor_bytes);
     add_statistic("memtide_max_buffered_bytes", config_.max_buffered_bytes);
   }
@@ -119,7 +125,10 @@ class StatisticsCollector {
       const std::string prefix = fmt::format("{}:", connection.descriptor);
       const bool is_ipv6 = connection.peer_address.host.find(':') != std::string::npos;
       const char* input_state = connection.unread_bytes > 0 ? "conn_read" : "conn_waiting";
-      add_statistic(prefix + "addr", (is_ipv6 ? "tcp6:" : "tcp:") + to_string(connection.peer_address));
+      const char* protocol = is_ipv6 ? "tcp6:" : "tcp:";
+      add_statistic(prefix + "addr", connection.peer_address.host.empty()
+                                         ? "unix:" + config_.unix_socket.string()
+                                         : protocol + to_string(connection.peer_address));
       add_statistic(prefix + "state", connection.unsent_bytes > 0 ? "conn_mwrite" : input_state);
       add_statistic(prefix + "secs_since_last_cmd", connection.idle_time / std::chrono::seconds(1));
     }
@@ -160,6 +169,11 @@ class StatisticsCollector {
     add_statistic("conn_yields", connections.yields);
     add_statistic("auth_cmds", connections.authentication_commands);
     add_statistic("auth_errors", connections.authentication_failures);
+    if (config_.tls) {
+      add_statistic("ssl_new_sessions", connections.tls_handshakes - std::min(connections.tls_resumptions,
+                                                                              connections.tls_handshakes));
+      add_statistic("ssl_handshake_errors", connections.tls_handshake_failures);
+    }
     add_statistic("bytes_read", connections.bytes_read);
     add_statistic("bytes_written", connections.bytes_written);
   }

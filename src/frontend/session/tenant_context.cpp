@@ -10,7 +10,7 @@ TenantContext::TenantContext(std::shared_ptr<Cache> tenant_cache, uint32_t worke
     : cache(std::move(tenant_cache)), page_bytes(bytes_per_page), worker_counters(worker_count) {}
 
 uint64_t TenantContext::get_buffered_bytes() const {
-  uint64_t total_bytes = pending_writes.get_byte_count();
+  uint64_t total_bytes = pending_writes.get_byte_count() + tls_state_bytes.load(std::memory_order_relaxed);
   for (const WorkerCounters& counters : worker_counters) {
     total_bytes += counters.buffered_bytes.get_value();
   }
@@ -30,7 +30,11 @@ ConnectionCounters TenantContext::get_connection_counters() const {
                            .pending_writes = pending_writes.size(),
                            .accepted_connections = accepted_connections.get_value(),
                            .rejected_connections = rejected_connections.get_value(),
-                           .denied_connections = denied_connections.get_value()};
+                           .denied_connections = denied_connections.get_value(),
+                           .tls_handshakes = tls_handshakes.get_value(),
+                           .tls_resumptions = tls_resumptions.get_value(),
+                           .tls_handshake_failures = tls_handshake_failures.get_value(),
+                           .handshake_cpu_time = Duration(handshake_cpu_nanoseconds.get_value())};
   for (const WorkerCounters& counters : worker_counters) {
     total.evicted_connections += counters.evicted_connections.get_value();
     total.idle_connections += counters.idle_connections.get_value();
@@ -79,7 +83,8 @@ TenantCounters TenantContext::get_client_counters() const {
         &ConnectionCounters::shed_gets, &ConnectionCounters::abandoned_writes,
         &ConnectionCounters::authentication_commands, &ConnectionCounters::authentication_failures,
         &ConnectionCounters::bytes_read, &ConnectionCounters::bytes_written, &ConnectionCounters::yields,
-        &ConnectionCounters::oversized_stores}) {
+        &ConnectionCounters::oversized_stores, &ConnectionCounters::tls_handshakes,
+        &ConnectionCounters::tls_resumptions, &ConnectionCounters::tls_handshake_failures}) {
     counters.connections.*member -= baseline_.connections.*member;
   }
   return counters;

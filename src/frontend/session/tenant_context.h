@@ -81,6 +81,11 @@ class TenantContext {
   SingleWriterCounter<uint64_t> accepted_connections;
   SingleWriterCounter<uint64_t> rejected_connections;
   SingleWriterCounter<uint64_t> denied_connections;
+  SingleWriterCounter<uint64_t> tls_handshakes;
+  SingleWriterCounter<uint64_t> tls_resumptions;
+  SingleWriterCounter<uint64_t> tls_handshake_failures;
+  SingleWriterCounter<Duration::rep> handshake_cpu_nanoseconds;
+  std::atomic<uint64_t> tls_state_bytes{0};  // Part of get_buffered_bytes().
 
  private:
   mutable std::mutex baseline_mutex_;

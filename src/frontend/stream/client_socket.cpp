@@ -66,6 +66,11 @@ size_t ClientSocket::count_unread_bytes() const {
   return ioctl(descriptor_, FIONREAD, &byte_count) == 0 ? byte_count : 0;
 }
 
+bool ClientSocket::has_input() const {
+  pollfd request{.fd = descriptor_, .events = POLLIN};
+  return poll(&request, 1, 0) > 0;
+}
+
 void ClientSocket::acknowledge_input() const {
   const int is_enabled = 1;
   setsockopt(descriptor_, IPPROTO_TCP, TCP_QUICKACK, &is_enabled, sizeof(is_enabled));
@@ -74,7 +79,8 @@ void ClientSocket::acknowledge_input() const {
 ClientSocket::Timing ClientSocket::get_timing() const {
   tcp_info info{};
   socklen_t info_bytes = sizeof(info);
-  getsockopt(descriptor_, IPPROTO_TCP, TCP_INFO, &info, &info_bytes);
+  if (getsockopt(descriptor_, IPPROTO_TCP, TCP_INFO, &info, &info_bytes) != 0)
+    info.tcpi_last_data_recv = info.tcpi_last_data_sent = UINT32_MAX;
   return {.time_since_receive = std::chrono::milliseconds(info.tcpi_last_data_recv),
           .time_since_send = std::chrono::milliseconds(info.tcpi_last_data_sent),
           .min_round_trip_time = std::chrono::microseconds(info.tcpi_min_rtt)};

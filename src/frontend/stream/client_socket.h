@@ -67,12 +67,15 @@ class ClientSocket {
     // When the last of the bytes arrived. The kernel merges packets that wait in the
     // socket, so this can be the time of a later one. It is missing under kernel memory pressure.
     std::optional<Duration> wall_time;
+    bool is_truncated = false;  // A Stream has stopped short although it may have more.
   };
 
   Receipt receive_bytes(std::span<char> destination) const;
   // Copies unread bytes to `buffer` and returns them. They stay in the socket.
   std::string_view peek_bytes(std::span<char> buffer) const;
   size_t count_unread_bytes() const;
+  // True if a read would return bytes, the end of the stream or an error.
+  bool has_input() const;
   // Sends a delayed acknowledgment now, which the client's kernel may be waiting for.
   void acknowledge_input() const;
 
@@ -82,6 +85,7 @@ class ClientSocket {
     Duration min_round_trip_time{};
   };
 
+  // A Unix socket has no times, and reports the longest ones.
   Timing get_timing() const;
 
   // Returns what sendmsg does.

@@ -18,6 +18,13 @@ namespace {
 // four fifths of the free descriptors, and a flood always leaves some to the others.
 constexpr uint64_t kHeldPerFreeDescriptor = 4;
 
+IpAddress get_peer_user(int descriptor) {
+  ucred credentials{.uid = static_cast<uid_t>(-1)};
+  socklen_t credentials_bytes = sizeof(credentials);
+  getsockopt(descriptor, SOL_SOCKET, SO_PEERCRED, &credentials, &credentials_bytes);
+  return make_user_address(credentials.uid);
+}
+
 // The line is informative only, so a failure to send it is ignored.
 void refuse_connection(int descriptor, std::string_view line) {
   send(descriptor, line.data(), line.size(), MSG_DONTWAIT | MSG_NOSIGNAL);
@@ -40,7 +47,8 @@ Listener::Listener(ListenerResources& resources, TenantContext& tenant, CloseMon
       tenant_(tenant),
       closes_(closes),
       callbacks_(std::move(callbacks)),
-      pacer_(std::make_shared<ReplyPacer>(resources.acceptor_context)) {
+      pacer_(std::make_shared<ReplyPacer>(resources.acceptor_context)),
+      handshaker_(resources.acceptor_context, resources.handshake_pool, tenant) {
   update_config(config);
 }
 
@@ -49,7 +57,11 @@ void Listener::update_config(const TenantConfig& config) {
   const uint32_t descriptor_count = resources_.descriptor_budget;
   lower_max_connections(lowered, descriptor_count - (descriptor_count / (kHeldPerFreeDescriptor + 1)),
                         "raise ulimit -n");
-  policy_ = std::make_shared<AccessPolicy>(std::move(lowered));
+  if (config.tls)
+    lower_max_connections(lowered, config.max_buffered_bytes / 2 / TlsClientStream::kStateBytes,
+                          "raise max_buffered");
+  policy_ = std::make_shared<AccessPolicy>(std::move(lowered), policy_.get());
+  handshaker_.set_policy(*policy_);
   pacer_->set_rate(config.max_client_bandwidth.value_or(0));
 }
 
@@ -59,9 +71,11 @@ void Listener::release_sockets(const ListeningSockets& next) {
     if (overlaps_any(next, acceptor.get_socket()->get_address())) acceptor.accept_queued_connections();
     return true;
   });
+  sockets_ = next;
 }
 
 void Listener::set_sockets(const ListeningSockets& sockets) {
+  sockets_ = sockets;
   remove_acceptors_if([](const Acceptor&) { return true; });
   for (const auto& socket : sockets) {
     const int descriptor = socket->get_descriptor();
@@ -74,10 +88,13 @@ void Listener::set_sockets(const ListeningSockets& sockets) {
 
 void Listener::drain_backlog(std::function<void()> on_drained) {
   for (Acceptor& acceptor : acceptors_) acceptor.accept_queued_connections();
-  on_drained();
+  handshaker_.process_arrived_input(std::move(on_drained));
 }
 
-void Listener::stop() { acceptors_.clear(); }
+void Listener::stop() {
+  acceptors_.clear();
+  handshaker_.stop();
+}
 
 void Listener::remove_acceptors_if(const std::function<bool(Acceptor&)>& predicate) {
   acceptors_.remove_if([&](Acceptor& acceptor) {
@@ -94,7 +111,9 @@ boost::system::error_code Listener::accept_connection(int listening_descriptor) 
   closes_.start_accept();
   const int descriptor = accept4(listening_descriptor, peer, &peer_bytes, SOCK_CLOEXEC);
   const int error = descriptor < 0 && errno != ECONNABORTED ? errno : 0;
-  if (descriptor >= 0) admit_connection(descriptor, get_ip_address(*peer));
+  if (descriptor >= 0)
+    admit_connection(descriptor,
+                     peer->sa_family == AF_UNIX ? get_peer_user(descriptor) : get_ip_address(*peer));
   closes_.finish_accept();
   return {error, boost::system::system_category()};
 }
@@ -116,7 +135,7 @@ void Listener::admit_connection(int descriptor, const IpAddress& address) {
     refuse_connection(descriptor, "ERROR Too many open connections\r\n");
     return;
   }
-  // These fail only if the peer has reset the connection, which the worker then finds.
+  // These fail on a Unix socket, or after a reset, which the worker then finds.
   const int is_enabled = 1;
   setsockopt(descriptor, IPPROTO_TCP, TCP_NODELAY, &is_enabled, sizeof(is_enabled));
   setsockopt(descriptor, SOL_SOCKET, SO_KEEPALIVE, &is_enabled, sizeof(is_enabled));
@@ -124,7 +143,18 @@ void Listener::admit_connection(int descriptor, const IpAddress& address) {
   auto socket = std::make_unique<ClientSocket>(
       descriptor, address, tenant_.accepted_connections.get_value(), tenant_.connections,
       tenant_.worker_counters[worker_index].open_connections, resources_.open_connections);
-  callbacks_.add_stream(worker_index, std::make_unique<Stream>(std::move(socket), *pacer_));
+  if (!policy_->requires_tls(address))
+    return callbacks_.add_stream(worker_index, std::make_unique<Stream>(std::move(socket), *pacer_));
+  handshaker_.add_stream(
+      std::make_unique<TlsClientStream>(std::move(socket), *pacer_, tenant_.tls_state_bytes),
+      std::bind_front(&Listener::add_secured_stream, this, worker_index));
+}
+
+// A reload may have excluded the client during its handshake.
+void Listener::add_secured_stream(uint32_t worker_index, std::unique_ptr<Stream> stream) {
+  if (stream->is_admitted_by(*policy_) &&
+      serves_local_address(sockets_, stream->get_socket().get_descriptor()))
+    callbacks_.add_stream(worker_index, std::move(stream));
 }
 
 }  // namespace memtide

@@ -13,13 +13,16 @@
 #include "base/system/listening_socket.h"
 #include "frontend/ordering/close_monitor.h"
 #include "frontend/session/tenant_context.h"
-#include "frontend/stream/stream.h"
+#include "frontend/stream/handshaker.h"
 
 namespace memtide {
 
 // What the listeners of all tenants share.
 struct ListenerResources {
+  explicit ListenerResources(uint32_t worker_count) : handshake_pool((worker_count + 1) / 2) {}
+
   boost::asio::io_context acceptor_context{1};
+  HandshakePool handshake_pool;
   std::atomic<uint32_t> descriptor_budget{0};  // For the client connections of all tenants.
   std::atomic<uint32_t> open_connections{0};
 };
@@ -54,6 +57,7 @@ class Listener {
   void remove_acceptors_if(const std::function<bool(Acceptor&)>& predicate);
   boost::system::error_code accept_connection(int listening_descriptor);
   void admit_connection(int descriptor, const IpAddress& address);
+  void add_secured_stream(uint32_t worker_index, std::unique_ptr<Stream> stream);
 
   ListenerResources& resources_;
   TenantContext& tenant_;
@@ -62,6 +66,8 @@ class Listener {
   const std::shared_ptr<ReplyPacer> pacer_;
   std::shared_ptr<const AccessPolicy> policy_;
   std::list<Acceptor> acceptors_;
+  ListeningSockets sockets_;
+  Handshaker handshaker_;
 };
 
 }  // namespace memtide

@@ -6,7 +6,8 @@
 namespace memtide {
 
 bool Stream::is_admitted_by(const AccessPolicy& policy) const {
-  return policy.allows_address(socket_->get_address());
+  const IpAddress& address = socket_->get_address();
+  return policy.allows_address(address) && !policy.requires_tls(address);
 }
 
 ssize_t Stream::write_paced_parts(std::span<iovec> parts) {

@@ -1,6 +1,6 @@
 // The requests and replies of one client, as plaintext. This class passes them to the socket as they are, and
-// TlsStream encrypts them. No call blocks. Readiness is edge-triggered: after a short read or write, an epoll
-// event of the socket or the writable callback follows.
+// TlsClientStream encrypts them. No call blocks. Readiness is edge-triggered: after a short read or write, an
+// epoll event of the socket or the writable callback follows.
 //
 // One thread uses it at a time.
 #pragma once
@@ -36,7 +36,7 @@ class Stream {
   // it can consume the socket's readiness, so the caller must go on until a short read.
   virtual size_t count_readable_bytes(size_t /*max_bytes*/) { return socket_->count_unread_bytes(); }
 
-  // Returns what sendmsg does, and may shorten `parts`. Without parts, it only sends the unsent bytes.
+  // Returns what sendmsg does, and may change `parts`. Without parts, it only sends the unsent bytes.
   ssize_t write_parts(std::span<iovec> parts) {
     return pacing_.is_active() ? write_paced_parts(parts) : send_parts(parts);
   }

@@ -5,14 +5,13 @@
 // connection holds none. Each is valid until the thread's next call of the same method on any stream.
 #pragma once
 
-#include <openssl/types.h>
-
+#include <optional>
 #include <string>
 #include <string_view>
-#include <utility>
 
 #include "base/result.h"
 #include "crypto/aes_gcm.h"
+#include "crypto/tls_engine.h"
 #include "transport/peer/cluster_keys.h"
 
 namespace memtide {
@@ -23,7 +22,7 @@ class TlsStream {
   explicit TlsStream(const ClusterKeys& keys) : accepted_keys_(&keys) {}
   // The connecting side. A handshake offers one key, so `has_next_key` tells the server of another attempt.
   TlsStream(std::string key, bool has_next_key);
-  ~TlsStream();
+  ~TlsStream() = default;
   TlsStream(const TlsStream&) = delete;
   TlsStream& operator=(const TlsStream&) = delete;
 
@@ -32,7 +31,7 @@ class TlsStream {
   // closed.
   Result<std::string_view> decrypt(std::string_view ciphertext);
   // What the handshake, or an alert, needs sent after a call of decrypt.
-  std::string take_handshake_output() { return std::exchange(handshake_output_, {}); }
+  std::string take_handshake_output() { return engine_ ? engine_->take_output() : std::string(); }
   // These require is_established(). After an error the connection must be closed.
   Result<std::string_view> encrypt(std::string_view plaintext);
   // For a protocol that leaves TLS after the handshake. The peer's receiving key is this side's sending key.
@@ -52,17 +51,12 @@ class TlsStream {
   AesGcm::Key export_key(bool is_from_server) const;
   Result<std::string_view> receive_client_hello(std::string_view ciphertext);
 
-  SSL* connection_ = nullptr;  // On the accepting side, null until the first record is complete.
+  std::optional<TlsEngine> engine_;  // On the accepting side, empty until the first record is complete.
   std::string first_record_;
   const ClusterKeys* accepted_keys_ = nullptr;
   std::string key_;
   bool has_next_key_ = false;
   bool has_unknown_key_ = false;
-  uint64_t record_count_ = 0;  // Sent under the current traffic key.
-  std::string handshake_output_;
-  // What OpenSSL reads and writes during a call.
-  std::string_view input_;
-  std::string* output_ = &handshake_output_;
 };
 
 }  // namespace memtide

@@ -1,0 +1,219 @@
+#include "crypto/tls_server_context.h"
+
+#include <fmt/chrono.h>
+#include <openssl/err.h>
+#include <openssl/pem.h>
+#include <openssl/ssl.h>
+
+#include <algorithm>
+#include <cstring>
+#include <ctime>
+#include <vector>
+
+#include "crypto/tls_engine.h"
+
+namespace memtide {
+namespace {
+
+using Certificate = std::unique_ptr<X509, decltype(&X509_free)>;
+using PrivateKey = std::unique_ptr<EVP_PKEY, decltype(&EVP_PKEY_free)>;
+
+// Keys of 2,048 bits with RSA and 224 with elliptic curves, and no SHA-1.
+constexpr int kMinSecurityLevel = 2;
+constexpr long kMaxClientChainBytes = 16384;
+constexpr long kTicketLifetimeSeconds = 7200;
+// A certificate that was issued a moment ago can seem to be from the future.
+constexpr int64_t kMaxClockSkewSeconds = 300;
+
+std::unique_ptr<BIO, decltype(&BIO_free)> open_text(std::string_view text) {
+  return {BIO_new_mem_buf(text.data(), static_cast<int>(text.size())), BIO_free};
+}
+
+// OpenSSL would otherwise prompt on the terminal.
+int refuse_passphrase(char* /*buffer*/, int /*buffer_bytes*/, int /*is_writing*/, void* /*argument*/) {
+  return -1;
+}
+
+Result<std::vector<Certificate>> parse_certificates(std::string_view text) {
+  const auto source = open_text(text);
+  std::vector<Certificate> certificates;
+  ERR_clear_error();
+  while (X509* certificate = PEM_read_bio_X509(source.get(), nullptr, refuse_passphrase, nullptr))
+    certificates.emplace_back(certificate, X509_free);
+  const bool has_ended = text.empty() || ERR_GET_REASON(ERR_peek_error()) == PEM_R_NO_START_LINE;
+  const std::string cause = TlsEngine::take_error("unknown cause");
+  if (!has_ended) return make_error("certificate {} is malformed: {}", certificates.size() + 1, cause);
+  if (certificates.empty())
+    return make_error("no certificate found: expected PEM, with -----BEGIN CERTIFICATE-----");
+  return certificates;
+}
+
+Result<PrivateKey> parse_private_key(std::string_view text) {
+  PrivateKey key(PEM_read_bio_PrivateKey(open_text(text).get(), nullptr, refuse_passphrase, nullptr),
+                 EVP_PKEY_free);
+  ERR_clear_error();
+  if (key) return key;
+  if (text.find("ENCRYPTED") != std::string_view::npos)
+    return make_error("the private key has a passphrase: remove it with `openssl pkey`");
+  return make_error("no valid private key found: expected PEM, with -----BEGIN PRIVATE KEY-----");
+}
+
+int64_t to_unix_seconds(const ASN1_TIME* time) {
+  std::tm fields{};
+  return ASN1_TIME_to_tm(time, &fields) == 1 ? timegm(&fields) : 0;
+}
+
+// Returns the expiry.
+Result<int64_t> check_validity(const X509* certificate, int64_t now) {
+  const int64_t start = to_unix_seconds(X509_get0_notBefore(certificate));
+  const int64_t expiry = to_unix_seconds(X509_get0_notAfter(certificate));
+  if (now <= expiry && start <= now + kMaxClockSkewSeconds) return expiry;
+  std::array<char, 256> subject{};
+  X509_NAME_oneline(X509_get_subject_name(certificate), subject.data(), subject.size());
+  return make_error(R"(the certificate "{}" {} {:%F %T} UTC)", subject.data(),
+                    now > expiry ? "expired on" : "is not valid before",
+                    fmt::gmtime(now > expiry ? expiry : start));
+}
+
+TlsServerContext::AuthorityDigest compute_authority_digest(const X509* certificate) {
+  TlsServerContext::AuthorityDigest digest{};
+  X509_pubkey_digest(certificate, EVP_sha256(), digest.data(), nullptr);
+  return digest;
+}
+
+// A ticket lacks the client's chain, so the session records where that has led.
+int verify_client(X509_STORE_CTX* store, void* /*argument*/) {
+  if (X509_verify_cert(store) != 1) return 0;
+  const STACK_OF(X509)* chain = X509_STORE_CTX_get0_chain(store);
+  const auto digest = compute_authority_digest(sk_X509_value(chain, sk_X509_num(chain) - 1));
+  const auto* connection =
+      static_cast<SSL*>(X509_STORE_CTX_get_ex_data(store, SSL_get_ex_data_X509_STORE_CTX_idx()));
+  return SSL_SESSION_set1_ticket_appdata(SSL_get_session(connection), digest.data(), digest.size());
+}
+
+// Each resumption yields a new ticket, with which a client would otherwise outlast its certificate.
+SSL_TICKET_RETURN check_ticket(SSL* /*connection*/, SSL_SESSION* session, const unsigned char* /*key_name*/,
+                               size_t /*key_name_bytes*/, SSL_TICKET_STATUS status, void* /*argument*/) {
+  if (status != SSL_TICKET_SUCCESS && status != SSL_TICKET_SUCCESS_RENEW)
+    return SSL_TICKET_RETURN_IGNORE_RENEW;
+  const X509* certificate = SSL_SESSION_get0_peer(session);
+  if (certificate != nullptr && !check_validity(certificate, std::time(nullptr)))
+    return SSL_TICKET_RETURN_IGNORE_RENEW;
+  return status == SSL_TICKET_SUCCESS ? SSL_TICKET_RETURN_USE : SSL_TICKET_RETURN_USE_RENEW;
+}
+
+bool configure_protocol(SSL_CTX* context) {
+  SSL_CTX_set_security_level(context, std::max(SSL_CTX_get_security_level(context), kMinSecurityLevel));
+  SSL_CTX_set_options(context, SSL_OP_NO_RENEGOTIATION | SSL_OP_NO_COMPRESSION |
+                                   SSL_OP_CIPHER_SERVER_PREFERENCE | SSL_OP_PRIORITIZE_CHACHA);
+  SSL_CTX_set_mode(context, SSL_MODE_NO_AUTO_CHAIN);
+  SSL_CTX_set_session_cache_mode(context, SSL_SESS_CACHE_OFF);
+  SSL_CTX_set_timeout(context, kTicketLifetimeSeconds);
+  SSL_CTX_set_max_cert_list(context, kMaxClientChainBytes);
+  // OpenSSL resumes no session of a verified client without one. The ticket key already separates contexts.
+  constexpr std::array<unsigned char, 1> kSessionScope{};
+  return SSL_CTX_set_min_proto_version(context, TLS1_2_VERSION) == 1 &&
+         SSL_CTX_set_ciphersuites(
+             context, "TLS_AES_128_GCM_SHA256:TLS_AES_256_GCM_SHA384:TLS_CHACHA20_POLY1305_SHA256") == 1 &&
+         SSL_CTX_set_cipher_list(context, "ECDHE+AES128+AESGCM:ECDHE+AESGCM:ECDHE+CHACHA20") == 1 &&
+         SSL_CTX_set_num_tickets(context, 1) == 1 &&
+         SSL_CTX_set_session_id_context(context, kSessionScope.data(), kSessionScope.size()) == 1 &&
+         SSL_CTX_set_session_ticket_cb(context, nullptr, check_ticket, nullptr) == 1;
+}
+
+tl::unexpected<std::string> make_refusal(std::string_view subject) {
+  return make_error("OpenSSL refuses {}: {}", subject, TlsEngine::take_error("unknown cause"));
+}
+
+}  // namespace
+
+Result<int64_t> check_certificate_chain(std::string_view chain, int64_t now) {
+  return parse_certificates(chain).and_then(
+      [&](const std::vector<Certificate>& certificates) -> Result<int64_t> {
+        int64_t first_expiry = INT64_MAX;
+        for (const Certificate& certificate : certificates) {
+          Result<int64_t> expiry = check_validity(certificate.get(), now);
+          if (!expiry) return expiry;
+          first_expiry = std::min(first_expiry, *expiry);
+        }
+        return first_expiry;
+      });
+}
+
+Result<int64_t> check_authorities(std::string_view authorities, int64_t now) {
+  return parse_certificates(authorities).and_then([&](const std::vector<Certificate>& certificates) {
+    Result<int64_t> first_expiry = check_validity(certificates.front().get(), now);
+    for (const Certificate& certificate : certificates) {
+      if (const Result<int64_t> expiry = check_validity(certificate.get(), now))
+        first_expiry = std::min(first_expiry.value_or(INT64_MAX), *expiry);
+    }
+    return first_expiry;
+  });
+}
+
+Result<> check_private_key(std::string_view key, std::string_view chain) {
+  const Result<PrivateKey> parsed_key = parse_private_key(key);
+  if (!parsed_key) return tl::unexpected(parsed_key.error());
+  return parse_certificates(chain).and_then([&](const std::vector<Certificate>& certificates) -> Result<> {
+    const bool is_matching = X509_check_private_key(certificates.front().get(), parsed_key->get()) == 1;
+    ERR_clear_error();
+    if (!is_matching) return make_error("the private key does not match the first certificate of the chain");
+    return {};
+  });
+}
+
+Result<std::shared_ptr<const TlsServerContext>> TlsServerContext::create(
+    std::string_view chain, std::string_view key, std::string_view client_authorities) {
+  auto server = std::make_shared<TlsServerContext>();
+  server->context_.reset(SSL_CTX_new(TLS_server_method()), SSL_CTX_free);
+  if (!server->context_ || !configure_protocol(server->context_.get()))
+    return make_refusal("the TLS settings");
+  return server->use_certificate(chain, key)
+      .and_then([&] {
+        return client_authorities.empty() ? Result<>()
+                                          : server->require_client_certificates(client_authorities);
+      })
+      .map([&]() -> std::shared_ptr<const TlsServerContext> { return server; });
+}
+
+Result<> TlsServerContext::use_certificate(std::string_view chain, std::string_view key) {
+  const Result<std::vector<Certificate>> certificates = parse_certificates(chain);
+  if (!certificates) return tl::unexpected(certificates.error());
+  const Result<PrivateKey> parsed_key = parse_private_key(key);
+  if (!parsed_key) return tl::unexpected(parsed_key.error());
+  if (SSL_CTX_use_cert_and_key(context_.get(), certificates->front().get(), parsed_key->get(), nullptr, 0) !=
+      1)
+    return make_refusal("the certificate");
+  for (size_t index = 1; index < certificates->size(); ++index) {
+    if (SSL_CTX_add1_chain_cert(context_.get(), (*certificates)[index].get()) != 1)
+      return make_refusal(fmt::format("certificate {} of the chain", index + 1));
+  }
+  return {};
+}
+
+Result<> TlsServerContext::require_client_certificates(std::string_view authorities) {
+  const Result<std::vector<Certificate>> certificates = parse_certificates(authorities);
+  if (!certificates) return tl::unexpected(certificates.error());
+  X509_STORE* const store = SSL_CTX_get_cert_store(context_.get());
+  for (const Certificate& certificate : *certificates) {
+    if (X509_STORE_add_cert(store, certificate.get()) != 1) return make_refusal("a client authority");
+    authorities_.insert(compute_authority_digest(certificate.get()));
+  }
+  // An intermediate authority can be trusted without its root, and so without the root's other clients.
+  X509_STORE_set_flags(store, X509_V_FLAG_PARTIAL_CHAIN);
+  SSL_CTX_set_verify(context_.get(), SSL_VERIFY_PEER | SSL_VERIFY_FAIL_IF_NO_PEER_CERT, nullptr);
+  SSL_CTX_set_cert_verify_callback(context_.get(), verify_client, nullptr);
+  return {};
+}
+
+std::optional<TlsServerContext::AuthorityDigest> TlsServerContext::get_authority(const SSL* connection) {
+  void* bytes = nullptr;
+  size_t byte_count = 0;
+  SSL_SESSION_get0_ticket_appdata(SSL_get_session(connection), &bytes, &byte_count);
+  AuthorityDigest digest{};
+  if (byte_count != digest.size()) return std::nullopt;
+  std::memcpy(digest.data(), bytes, digest.size());
+  return digest;
+}
+
+}  // namespace memtide
