@@ -1,10 +1,12 @@
 #include "cache/borrowed_metadata.h"
 
 #include <algorithm>
+#include <cmath>
 #include <tuple>
 #include <utility>
 
 #include "base/arithmetic.h"
+#include "cache/maintainer/index_maintainer.h"
 
 namespace memtide {
 namespace {
@@ -18,6 +20,10 @@ constexpr uint64_t kBytesPerSlot = sizeof(Segment) + 160;
 // grown.
 constexpr uint64_t kMinUnchargedBytes = 8 * kMiB;
 constexpr uint64_t kOwnBytesPerUnchargedByte = 100;
+
+// The index entry, and the directory's with its dead bit and its share of the free space.
+constexpr double kHomeBytesPerRemoteItem = kIndexBytesPerEntry + RecordDirectories::kBytesPerRecord + 1;
+constexpr double kMinRemotePagesPerLocalPage = 0.5;
 
 constexpr uint64_t kMaxEvictionsPerStep = 256;
 constexpr uint32_t kSamplesPerEviction = 16;
@@ -48,6 +54,26 @@ uint32_t BorrowedMetadata::get_max_page_count() const {
   const uint64_t page_count =
       std::min(table_bytes / get_bytes_per_page(), max_bytes / (get_bytes_per_page() + chain_bytes_per_page));
   return std::min<uint64_t>(page_count, UINT32_MAX);
+}
+
+void BorrowedMetadata::apply_limits(CacheUsage& usage) const {
+  usage.max_remote_pages = std::min(usage.max_remote_pages, get_max_page_count());
+  if (usage.item_count == 0 || usage.live_bytes == 0) return;
+  const double item_bytes = static_cast<double>(usage.live_bytes) / static_cast<double>(usage.item_count);
+  // The rest of the local pages holds items, which need entries too.
+  const auto get_max_ratio = [&](double local_share, double bytes_per_remote_item) {
+    return ((local_share * item_bytes) - ((1 - local_share) * kIndexBytesPerEntry)) / bytes_per_remote_item;
+  };
+  const double remote_pages_per_local_page =
+      std::max(kMinRemotePagesPerLocalPage,
+               std::min(get_max_ratio(1.0 / IndexMaintainer::kSlotsPerIndexBlock, kIndexBytesPerEntry),
+                        get_max_ratio(Log::kMaxMetadataShare, kHomeBytesPerRemoteItem)));
+  // Local items are evicted along with their entries, so only the remote ones set a lower bound.
+  usage.min_local_pages =
+      std::max(usage.min_local_pages,
+               static_cast<uint32_t>(std::ceil(usage.remote_pages / remote_pages_per_local_page)));
+  usage.max_remote_pages = static_cast<uint32_t>(
+      std::min<double>(usage.local_pages * remote_pages_per_local_page, usage.max_remote_pages));
 }
 
 bool BorrowedMetadata::evict_excess_chains() {

@@ -25,6 +25,9 @@ class BorrowedMetadata {
   void record_page_count(uint32_t remote_page_count);
   // The most remote pages that can be described, with items like the present ones.
   uint32_t get_max_page_count() const;
+  // Lowers `max_remote_pages` to that, and to what the index and the directories can cover in the local
+  // pages. Raises `min_local_pages` to what they need for the present remote pages.
+  void apply_limits(CacheUsage& usage) const;
   // Pages can fill with more chains than was expected when they were borrowed. Returns true if it has work
   // left.
   bool evict_excess_chains();

@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "cache/borrowed_metadata.h"
+#include "cache/maintainer/directory_scan.h"
 #include "cache/space/space_manager.h"
 
 namespace memtide {
@@ -61,9 +62,17 @@ std::vector<RemotePage> Cache::list_empty_remote_pages(uint32_t max_count_per_le
   return space_->get_remote_tier().list_empty_pages(max_count_per_lender);
 }
 
-void Cache::drop_remote_pages(Incarnation lender, std::span<const PageIndex> pages, Cause cause) {
-  space_->get_remote_tier().drop_remote_pages(lender, pages, cause);
+std::vector<RemotePage> Cache::list_cold_remote_pages(uint32_t max_count_per_lender) const {
+  return space_->get_remote_tier().list_cold_pages(max_count_per_lender);
+}
+
+uint64_t Cache::drop_remote_pages(Incarnation lender, std::span<const PageIndex> pages, Cause cause) {
+  uint64_t item_count = 0;
+  space_->get_remote_tier().drop_remote_pages(lender, pages, cause, [&](const Segment& segment) {
+    item_count += count_lost_items(*store_, segment);
+  });
   store_->get_options().callbacks.request_maintenance();
+  return item_count;
 }
 
 MaintenanceStatus Cache::run_maintenance(TimePoint now, UnixSeconds unix_now) {
@@ -110,7 +119,7 @@ uint32_t Cache::get_metadata_page_limit() const { return borrowed_metadata_->get
 
 CacheUsage Cache::get_usage(TimePoint now) const {
   CacheUsage usage = space_->get_usage(now);
-  usage.max_remote_pages = std::min(usage.max_remote_pages, get_metadata_page_limit());
+  borrowed_metadata_->apply_limits(usage);
   return usage;
 }
 

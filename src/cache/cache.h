@@ -60,9 +60,12 @@ class Cache {
   void cancel_remote_release(Incarnation lender, uint32_t page_count);
   // Stops using `pages` of `lender` before it returns, without reading them. Ignores unknown pages. Each
   // dropped page also counts towards a pending release at that lender. Their items are counted under `cause`.
-  void drop_remote_pages(Incarnation lender, std::span<const PageIndex> pages, Cause cause);
+  // Returns their number.
+  uint64_t drop_remote_pages(Incarnation lender, std::span<const PageIndex> pages, Cause cause);
   // The leased pages that hold no segment, preferring those that would be filled last.
   std::vector<RemotePage> list_empty_remote_pages(uint32_t max_count_per_lender) const;
+  // The others, the cheapest to lose first: those whose segments have another copy, and then by deadline.
+  std::vector<RemotePage> list_cold_remote_pages(uint32_t max_count_per_lender) const;
 
   // Does one bounded step of eviction, demotion, page release or index maintenance. One thread at a time
   // calls it: after request_maintenance, until it returns kIdle, and at least once a second.

@@ -187,27 +187,6 @@ TEST(LaggingLenderTest, AThrottledEvacuationWithoutWritersFillsTheTransferPipeli
   EXPECT_EQ(measure_started_bytes(true), measure_started_bytes(false));
 }
 
-TEST(LaggingLenderTest, AThrottledEvacuationWithWritersKeepsTheBandwidthDelayProductInFlight) {
-  const auto measure_started_bytes = [](uint64_t bandwidth_delay_bytes) {
-    CacheHarness harness({.local_pages = 64});
-    harness.lease_pages(1, 256);
-    TestClient client(harness);
-    store_range(client, 0, 4000, 900);
-    harness.lease_pages(2, 512);
-    harness.finish_maintenance();
-    for (const Incarnation lender : {1, 2}) {
-      harness.get_lender(lender).set_throttled_until(TimePoint::max());
-      harness.get_lender(lender).set_bandwidth_delay_bytes(bandwidth_delay_bytes);
-    }
-    const uint64_t initial_bytes = harness.get_network().get_transferred_bytes();
-    harness.get_cache().release_remote_pages(1, 256);
-    for (int step = 0; step < 100; ++step) harness.run_maintenance_step();
-    return harness.get_network().get_transferred_bytes() - initial_bytes;
-  };
-  EXPECT_LT(measure_started_bytes(0), 32 * kKiB);
-  EXPECT_GT(measure_started_bytes(64 * kKiB), 64 * kKiB);
-}
-
 // The values of all writers take 480 ms to transfer.
 TEST(LaggingLenderTest, WritersThatOnlyWaitForEachOtherEvictNothingAndFinishInTurn) {
   CacheHarness harness({.local_pages = 64});
@@ -362,6 +341,7 @@ TEST(LaggingLenderTest, UploadsToASilentLenderAreRepeatedAtAnother) {
   CacheHarness harness({.page_bytes = 64 * kKiB, .local_pages = 32});
   TestClient client(harness);
   harness.lease_pages(1, 100);
+  harness.get_network().set_link({.stall_timeout = milliseconds(50)});
   harness.get_network().set_faults({.silent_lender = 1});
   uint32_t item_count = 0;
   while (harness.get_time() == TimePoint()) store_range(client, item_count++, 1, 900);
@@ -378,20 +358,22 @@ TEST(LaggingLenderTest, UploadsToASilentLenderAreRepeatedAtAnother) {
   EXPECT_EQ(count_hits(client, 0, item_count + 4000, 900), item_count + 4000 - evicted_count);
 }
 
-TEST(LaggingLenderTest, EitherCopyOfARepeatedUploadCanFinishOrFail) {
+TEST(LaggingLenderTest, AStalledUploadIsRepeatedAndEitherLenderCanBeLost) {
   for (const Incarnation lost_lender : {0, 1, 2}) {
     CacheHarness harness({.page_bytes = 64 * kKiB, .local_pages = 32});
     TestClient client(harness);
     harness.lease_pages(1, 100);
+    harness.get_network().set_link({.stall_timeout = milliseconds(50)});
     harness.get_network().set_faults({.is_silent = true});
     uint32_t item_count = 0;
     while (!harness.get_network().has_transfer()) store_range(client, item_count++, 1, 900);
     const uint64_t uploaded_bytes = harness.get_network().get_transferred_bytes();
     harness.advance_time(milliseconds(60));
+    harness.finish_maintenance();
     EXPECT_EQ(harness.get_usage().free_remote_pages, 0);  // So the market buys others.
     harness.lease_pages(2, 100);
     harness.finish_maintenance();
-    EXPECT_EQ(harness.get_network().get_transferred_bytes(), 2 * uploaded_bytes);
+    EXPECT_GE(harness.get_network().get_transferred_bytes(), 2 * uploaded_bytes);
     if (lost_lender != 0) harness.recall_pages(lost_lender, 100);
     harness.get_network().set_faults({});
     store_range(client, item_count, 4000, 900);

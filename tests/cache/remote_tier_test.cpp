@@ -103,11 +103,12 @@ TEST(RemoteTierTest, CanceledReleaseKeepsItsPagesAndTheirItems) {
   EXPECT_EQ(harness.get_usage().remote_pages, page_count - 20);
 }
 
-TEST(RemoteTierTest, UploadsPreferALenderThatIsNotCongested) {
-  CacheHarness harness({.local_pages = 32, .remote_pages = 200});
+TEST(RemoteTierTest, ALenderWithASlowLinkTakesFewSegments) {
+  CacheHarness harness({.local_pages = 32, .remote_pages = 256});
   TestClient client(harness);
-  harness.get_lender(1).set_congested_until(TimePoint::max());
+  harness.get_network().set_lender_link(1, {.bytes_per_second = 100});
   store_range(client, 0, 7000, 200);
+  EXPECT_EQ(harness.get_time(), TimePoint());
   harness.get_lender(1).set_suspect(true);
   EXPECT_EQ(count_hits(client, 0, 7000, 200), 7000);
 }
@@ -204,13 +205,14 @@ TEST(RemoteTierTest, DemotesAfterAWriterHasWaitedForAReadSection) {
 TEST(RemoteTierTest, ATenantBorrowsSixteenTimesItsSize) {
   CacheHarness harness({.page_bytes = 64 * kKiB, .local_pages = 32, .remote_pages = 512});
   TestClient client(harness);
-  store_range(client, 0, 55'000, 560);
+  store_range(client, 0, 44'000, 688);
   EXPECT_GE(harness.get_usage().max_remote_pages, 512);
-  EXPECT_EQ(count_hits(client, 0, 55'000, 560), 55'000);
+  EXPECT_EQ(count_hits(client, 0, 44'000, 688), 44'000);
 }
 
 TEST(RemoteTierTest, ItemsThatAreBeingReadStayLocal) {
-  CacheHarness harness({.page_bytes = 64 * kKiB, .local_pages = 32, .remote_pages = 512});
+  // 10 of the local pages hold the directories.
+  CacheHarness harness({.page_bytes = 64 * kKiB, .local_pages = 42, .remote_pages = 512});
   TestClient client(harness);
   store_range(client, 0, 1000, 500);
   for (uint32_t first = 1000; first < 40'000; first += 1000) {
@@ -245,7 +247,8 @@ TEST(RemoteTierTest, ASaturatingWriterLosesNothingThatFits) {
 }
 
 TEST(RemoteTierTest, AFullTenantReleasesItsOldestPagesWithoutMovingTheirItems) {
-  CacheHarness harness({.page_bytes = 64 * kKiB, .local_pages = 32, .remote_pages = 200});
+  // 3 of the local pages hold the directories.
+  CacheHarness harness({.page_bytes = 64 * kKiB, .local_pages = 35, .remote_pages = 200});
   TestClient client(harness);
   store_range(client, 0, 14'500, 960);
   const uint64_t demoted_bytes = harness.get_counter(Counter::kDemotedBytes);
@@ -297,7 +300,8 @@ TEST(RemoteTierTest, AVivifyingConcatenationReplacesAValueThatBecomesUnavailable
   }
 }
 
-TEST(RemoteTierTest, ADamagedReadBackIsRepeated) {
+// A move copies the ciphertext unverified, so a flipped bit costs the one record that holds it.
+TEST(RemoteTierTest, DamageDuringAMoveLosesOnlyTheDamagedRecords) {
   CacheHarness harness({.local_pages = 32});
   TestClient client(harness);
   harness.lease_pages(1, 100);
@@ -308,7 +312,9 @@ TEST(RemoteTierTest, ADamagedReadBackIsRepeated) {
   harness.finish_maintenance();
   harness.get_network().set_faults({});
   EXPECT_EQ(harness.get_usage().remote_pages, 100);
-  EXPECT_EQ(count_hits(client, 0, 6000, 200), 6000);
+  const uint32_t miss_count = 6000 - count_hits(client, 0, 6000, 200);
+  EXPECT_EQ(miss_count, harness.get_counter(Counter::kChecksumFailures));
+  EXPECT_LE(miss_count, 25);  // Twice the expected number of the 400 reads.
 }
 
 }  // namespace

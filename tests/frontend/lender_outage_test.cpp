@@ -229,8 +229,8 @@ void store_remote_items(CacheHarness& harness, int key_count, int key_bytes,
   ASSERT_EQ(harness.get_counter(Counter::kEvictedItems), 0);
 }
 
-TEST(RecordExpiriesTest, BeyondTheMemoryBoundAddStoresAfterALongOutage) {
-  constexpr int kKeyCount = 40'000;  // The bound has space for 32,768 expiries.
+TEST(RemoteExpiryTest, AddKnowsEveryExpiryDuringAnOutage) {
+  constexpr int kKeyCount = 40'000;
   CacheHarness harness({.page_bytes = 64 * kKiB, .local_pages = 48, .remote_pages = 256});
   store_remote_items(harness, kKeyCount, 10, [](int index) { return index % 2 == 0 ? 10 : 0; });
   set_outage(harness, true);
@@ -246,16 +246,13 @@ TEST(RecordExpiriesTest, BeyondTheMemoryBoundAddStoresAfterALongOutage) {
     return stored_count;
   };
   EXPECT_EQ(count_stored_adds(1), 0);
-  const int known_count = count_stored_adds(0);
-  EXPECT_THAT(known_count, testing::AllOf(testing::Gt(15'000), testing::Lt(kKeyCount / 2)));
-  for (const Incarnation lender : {1, 2}) harness.get_lender(lender).set_long_outage();
-  EXPECT_EQ(known_count + count_stored_adds(0), kKeyCount / 2);
+  EXPECT_EQ(count_stored_adds(0), kKeyCount / 2);
 }
 
 TEST(DeferredUpdateTest, EachOutageHasTheWholeTable) {
   constexpr int kKeyCount = 24'000;
   constexpr int kOutageCount = 3;  // The bound has space for 10,230 keys.
-  CacheHarness harness({.page_bytes = 64 * kKiB, .local_pages = 16, .remote_pages = 240});
+  CacheHarness harness({.page_bytes = 64 * kKiB, .local_pages = 24, .remote_pages = 240});
   store_remote_items(harness, kKeyCount, 250, [](int) { return 0; });
   SessionClient client(harness);
   for (int outage = 0; outage < kOutageCount; ++outage) {

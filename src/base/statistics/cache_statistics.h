@@ -96,7 +96,7 @@ struct CacheUsage {
   // Pages that a full cache spends on open segments and its working reserve, without and with remote pages.
   float local_overhead_pages = 0;
   float remote_overhead_pages = 0;
-  uint64_t index_bytes = 0;  // In local pages.
+  uint64_t index_bytes = 0;  // In local pages. With the directories of the remote segments.
   uint64_t item_count = 0;
   uint64_t live_bytes = 0;               // Log bytes of indexed items in both tiers.
   uint64_t compression_saved_bytes = 0;  // What they would take more without compression. An estimate.

@@ -28,10 +28,18 @@ ChainReference ChainTable::create_chain(std::string_view key, uint64_t hash) {
   byte_count_ += count_heap_bytes(*chain);
   chain->value_bytes = 0;
   chain->expiry = chain->read_time = 0;
-  chain->is_evicted = chain->was_indexed = false;
+  chain->is_evicted = chain->is_lost = chain->was_indexed = false;
   chain->compression = {};
   chain->reference_count = 1;  // Publishes the other fields to the cleaner.
   return {chain, /*add_ref=*/false};
+}
+
+ChainReference ChainTable::try_reference_chain(ChainId id) const {
+  Chain& chain = chains_[id];
+  for (uint32_t count = chain.reference_count; count > 0;) {
+    if (chain.reference_count.compare_exchange_weak(count, count + 1)) return {&chain, /*add_ref=*/false};
+  }
+  return nullptr;
 }
 
 void ChainTable::release_chain(Chain& chain) {

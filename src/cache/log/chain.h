@@ -84,6 +84,7 @@ struct Chain {
   bool is_stale = false;
   bool has_recache_winner = false;
   bool is_evicted = false;
+  bool is_lost = false;      // It has been counted as such.
   bool was_indexed = false;  // Otherwise it is an upload, which can have no reader.
 
   Pin pin;  // Maintenance only.
@@ -109,6 +110,8 @@ class ChainTable {
 
   // Returns null if all ids are in use.
   ChainReference create_chain(std::string_view key, uint64_t hash);
+  // Returns null if the chain has no reference.
+  ChainReference try_reference_chain(ChainId id) const;
   // For a chain whose last reference has been released.
   void release_chain(Chain& chain);
   // Maintenance. Calls `on_free` for each released chain, and then frees it.

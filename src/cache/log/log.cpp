@@ -53,8 +53,13 @@ void Log::update_head_limit() {
   }
 }
 
-uint32_t Log::get_client_slot_count() const {
+uint32_t Log::get_free_count() const {
   return subtract_saturating(allocator_.get_free_count(),
+                             has_directory_reserve_ && !directories_.has_spare_space() ? 1U : 0U);
+}
+
+uint32_t Log::get_client_slot_count() const {
+  return subtract_saturating(get_free_count(),
                              kSpareSlotCount + (client_credit_ > 0 ? 0 : withheld_slot_count_));
 }
 
@@ -122,8 +127,7 @@ bool Log::open_segment(const Placement& placement, uint32_t min_bytes, uint32_t 
   Segment* head = find_head(placement);
   if (head != nullptr && head->write_offset <= geometry_.segment_bytes - min_bytes) return true;
   const bool is_client = placement.kind == SegmentKind::kClient;
-  const bool has_slot =
-      (is_client ? get_client_slot_count() : allocator_.get_free_count()) > retained_slot_count;
+  const bool has_slot = (is_client ? get_client_slot_count() : get_free_count()) > retained_slot_count;
   Segment* segment = has_slot ? allocate_segment() : nullptr;
   if (is_client) has_failed_allocation_ = segment == nullptr;
   HeadSet& set = get_head_set(placement);
@@ -132,18 +136,8 @@ bool Log::open_segment(const Placement& placement, uint32_t min_bytes, uint32_t 
     close_head(set, *head);
   if (segment == nullptr) return false;
 
-  segment->sequence = next_sequence_++;
-  segment->deadline = placement.deadline;
-  segment->kind = placement.kind;
+  initialize_segment(*segment, placement.kind, placement.deadline);
   segment->slot = allocator_.allocate_slot(segment->id).value();
-  segment->max_stored_bytes = segment->stored_byte_sum = segment->size_bound_sum = 0;
-  segment->write_offset = 0;
-  segment->expiry_scan_time = kNeverExpires;
-  segment->seal_grace_period = 0;
-  segment->has_chunk = false;
-  segment->dead_bytes = 0;
-  segment->expiry_samples = {};
-  segment->chain_ids.clear();
   get_slot_number(segment->id) = segment->slot + 1;
   segment->state = SegmentState::kLocal;
   set.heads[set.head_count] = segment;
@@ -154,6 +148,40 @@ bool Log::open_segment(const Placement& placement, uint32_t min_bytes, uint32_t 
     client_credit_ = subtract_saturating(client_credit_, 1U);
   }
   return true;
+}
+
+Segment* Log::create_remote_segment(EvictionEpoch deadline) {
+  const std::scoped_lock lock(mutex_);
+  Segment* segment = allocate_segment();
+  if (segment == nullptr) return nullptr;
+  initialize_segment(*segment, SegmentKind::kOverflow, deadline);
+  segment->seal_grace_period = epochs_.start_grace_period();
+  return segment;
+}
+
+void Log::publish_remote_segment(Segment& segment) {
+  const std::scoped_lock lock(mutex_);
+  segment.state = SegmentState::kRemote;
+  changes_.opened.push_back(&segment);
+}
+
+RemoteLocation Log::get_remote_location(const Segment& segment) const {
+  const std::scoped_lock lock(segment.mutex);
+  const RemoteCopy copy = segment.remote_copies.front();
+  return {&get_lender(copy), geometry_.get_page(copy.slot), copy.generation,
+          geometry_.get_page_offset(copy.slot), segment.copy_version};
+}
+
+void Log::initialize_segment(Segment& segment, SegmentKind kind, EvictionEpoch deadline) {
+  segment.sequence = next_sequence_++;
+  segment.deadline = deadline;
+  segment.kind = kind;
+  segment.is_being_written = segment.is_retired = false;
+  segment.write_offset = 0;
+  segment.expiry_scan_time = kNeverExpires;
+  segment.seal_grace_period = 0;
+  segment.has_chunk = false;
+  segment.dead_bytes = segment.entry_count = 0;
 }
 
 Segment* Log::allocate_segment() {
@@ -202,7 +230,7 @@ void Log::flush_segments() {
 LogStatus Log::get_status() const {
   const std::scoped_lock lock(mutex_);
   return {.page_count = allocator_.get_page_count(),
-          .free_slot_count = allocator_.get_free_count(),
+          .free_slot_count = get_free_count(),
           .client_slot_count = get_client_slot_count(),
           .draining_slot_count = allocator_.get_draining_count(),
           .reclaiming_slot_count = reclaiming_slot_count_,

@@ -3,7 +3,7 @@
 //
 // Writers append to open segments, called heads, each of which takes items of about one deadline. A full
 // segment is sealed, and is complete once the last writer has left its read section. Each local slot is free,
-// in a segment, in the index, or waiting for a grace period.
+// in a segment, in the index, in use for directories, or waiting for a grace period.
 //
 // Thread-safe, except that only the maintenance thread calls the methods so marked. Only they reclaim memory,
 // so that thread can read segments outside a read section. No method waits for more than the mutex.
@@ -19,10 +19,13 @@
 
 #include "base/system/mapped_region.h"
 #include "cache/log/reclamation_epochs.h"
+#include "cache/log/record_directory.h"
 #include "cache/log/segment.h"
+#include "cache/log/shared_table.h"
 #include "cache/log/slot_allocator.h"
 #include "cache/log/stable_table.h"
 #include "memory/page_arena.h"
+#include "memory/page_io.h"
 
 namespace memtide {
 
@@ -42,6 +45,15 @@ struct Reservation {
   uint32_t offset = 0;
   uint32_t byte_count = 0;
   char* address = nullptr;
+};
+
+// Where a segment can be read. The lender is valid in the present read section.
+struct RemoteLocation {
+  Lender* lender = nullptr;
+  PageIndex page = 0;
+  LeaseGeneration generation = 0;
+  uint32_t offset = 0;        // In the page.
+  uint32_t copy_version = 0;  // See Segment.
 };
 
 struct LogStatus {
@@ -65,10 +77,16 @@ class Log {
   static constexpr uint32_t kMaxHeadCount = 10;  // Of one kind.
   static constexpr uint32_t kMaxSegmentCount = (1U << kSegmentIdBits) - kFirstSegmentId;
 
+  // The index and the directories together get at most this share of the local slots.
+  static constexpr double kMaxMetadataShare = 3.0 / 4;
+  // Directories leave at least these to the reserves, the open segments and the chunks of one value.
+  static constexpr uint32_t kMinDataSlotCount = 12;
+
   // The segments that the maintenance thread has not yet been told about.
   struct Changes {
     std::vector<Segment*> opened;
     std::vector<Segment*> dropped;
+    std::vector<SegmentHandle> uncleaned;  // Local, and a recall has taken their last remote copy.
   };
 
   Log(const Geometry& geometry, const PageArena& arena, ReclamationEpochs& epochs,
@@ -109,6 +127,14 @@ class Log {
   uint64_t get_first_live_sequence() const { return first_live_sequence_; }
   bool is_complete(const Segment& segment) const;
 
+  RecordDirectories& get_directories() { return directories_; }
+  const RecordDirectories& get_directories() const { return directories_; }
+  // These two require that the segment has been seen in kRemote in this read section.
+  RemoteLocation get_remote_location(const Segment& segment) const;
+  const std::shared_ptr<SealingKey>& get_sealing_key(const Segment& segment) const {
+    return keys_.get_object(segment.key);
+  }
+
   // Reserves between `min_bytes` and `max_bytes`, if the head has space. Takes no lock.
   Reservation try_reserve(const Placement& placement, uint32_t min_bytes, uint32_t max_bytes);
   // The same in any head of `kind` that is not a client's, preferring those close to `deadline`.
@@ -136,15 +162,33 @@ class Log {
 
   // Maintenance.
   Changes take_changes();
-  // Frees the local slot of an uploaded segment.
-  void convert_to_remote(Segment& segment);
   // Frees a sealed segment to which no index entry refers. The caller has freed its remote slot.
   void free_segment(Segment& segment);
-  // Frees what has passed its grace period. Returns the bytes that freed segments still counted as live.
+  // Frees what has passed its grace period, and surplus directory slots. Returns the bytes that freed
+  // segments still counted as live.
   int64_t reclaim_slots();
   // Leaves `retained_slot_count` free.
   std::optional<SlotIndex> allocate_index_block(uint32_t retained_slot_count);
   void free_index_block(SlotIndex slot);
+
+  // For the RemoteTier, which adds and removes the copies.
+  SharedTable<Lender>& get_lenders() { return lenders_; }
+  SharedTable<SealingKey>& get_keys() { return keys_; }
+  Lender& get_lender(RemoteCopy copy) const { return *lenders_.get_object(copy.lender); }
+  // While enabled, one free slot is hidden from all counts and all other allocations, unless the directories
+  // have spare space.
+  void set_directory_reserve(bool is_enabled);
+  // Takes any free slot if it needs one, and the reserve last. A directory is smaller than the slot that its
+  // upload frees, and a freed slot restores the reserve first. So this fails only until an earlier upload's
+  // local copy has been dropped, or an output's sources have been freed.
+  bool try_allocate_directory(Segment& segment, uint32_t max_record_count);
+  // See RemoteStatus::directory_surplus.
+  int64_t get_directory_surplus(uint32_t released_slot_count) const;
+  // Returns an id and a sequence without a slot, or null. The segment is kFree until it is published.
+  Segment* create_remote_segment(EvictionEpoch deadline);
+  void publish_remote_segment(Segment& segment);
+  void drop_local_copy(Segment& segment);
+  void report_uncleaned_segment(const Segment& segment);
 
   // Maintenance, to release pages. Clients leave `slot_count` more slots free, after they have taken
   // `credit`.
@@ -156,6 +200,8 @@ class Log {
   void cancel_drain();
   // Copies a complete segment to another slot. Returns false if none is free.
   bool move_segment(Segment& segment, uint32_t retained_slot_count);
+  // Likewise for a slot of kDirectorySlot.
+  bool move_directory_slot(SlotIndex slot, uint32_t retained_slot_count);
   bool is_draining(const Segment& segment) const;
 
  private:
@@ -182,7 +228,9 @@ class Log {
   // These require the mutex.
   void update_head_limit();
   uint32_t get_client_slot_count() const;
+  uint32_t get_free_count() const;  // Without the directory reserve.
   Segment* allocate_segment();
+  void initialize_segment(Segment& segment, SegmentKind kind, EvictionEpoch deadline);
   void close_head(HeadSet& set, Segment& segment);
   void close_head(Segment& segment);
   void defer_reclamation(std::optional<SlotIndex> slot, Segment* segment);
@@ -193,6 +241,9 @@ class Log {
   ReclamationEpochs& epochs_;
   StableTable<Segment> segments_{kMaxSegmentCount};
   MappedRegion slot_numbers_{sizeof(uint32_t) << kSegmentIdBits};
+  RecordDirectories directories_{base_, geometry_.segment_bytes};
+  SharedTable<Lender> lenders_{epochs_, kMaxSegmentCount};
+  SharedTable<SealingKey> keys_{epochs_, kMaxSegmentCount};
   std::vector<HeadSet> head_sets_;  // For survivors, for overflow, and then the clients'.
   std::atomic<uint32_t> head_limit_{1};
   std::atomic<uint32_t> client_set_count_{1};  // Those in use.
@@ -204,8 +255,10 @@ class Log {
   uint64_t next_sequence_ = 1;
   uint64_t client_segment_count_ = 0;
   uint32_t reclaiming_slot_count_ = 0;
+  uint32_t index_slot_count_ = 0;
   uint32_t withheld_slot_count_ = 0;
   uint32_t client_credit_ = 0;
+  bool has_directory_reserve_ = false;
   bool has_failed_allocation_ = false;
   std::vector<Segment*> free_segments_;
   std::deque<Deferred> deferred_;

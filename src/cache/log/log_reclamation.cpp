@@ -1,4 +1,5 @@
 // The part of Log that frees segments and slots after their grace periods, and gives up pages.
+#include <algorithm>
 #include <bit>
 #include <cstring>
 #include <utility>
@@ -12,11 +13,16 @@ Log::Changes Log::take_changes() {
   return std::exchange(changes_, {});
 }
 
-void Log::convert_to_remote(Segment& segment) {
+void Log::drop_local_copy(Segment& segment) {
   const std::scoped_lock lock(mutex_);
   segment.state = SegmentState::kRemote;
   get_slot_number(segment.id) = 0;
   defer_reclamation(segment.slot.load(), nullptr);
+}
+
+void Log::report_uncleaned_segment(const Segment& segment) {
+  const std::scoped_lock lock(mutex_);
+  changes_.uncleaned.push_back(make_handle(segment));
 }
 
 void Log::drop_segment(Segment& segment, Cause cause) {
@@ -61,15 +67,16 @@ DictionaryMask Log::get_referenced_dictionaries() const {
 }
 
 int64_t Log::reclaim_slots() {
+  const std::optional<SlotIndex> directory_slot = directories_.take_surplus_slot();
   const std::scoped_lock lock(mutex_);
+  if (directory_slot) allocator_.set_owner(*directory_slot, kFreeSlot);
   int64_t live_bytes = 0;
   for (; !deferred_.empty() && epochs_.has_elapsed(deferred_.front().grace_period); deferred_.pop_front()) {
     if (Segment* segment = deferred_.front().segment) {
       live_bytes += int64_t{segment->get_used_bytes()} - segment->dead_bytes;
       segment->state = SegmentState::kFree;
-      segment->remote_page = {};
-      segment->sealing_key.reset();
-      segment->record_expiries.reset();
+      if (segment->key != kNoSharedId) keys_.release_reference(std::exchange(segment->key, kNoSharedId));
+      if (segment->kind == SegmentKind::kOverflow) directories_.free_directory(*segment);
       segment->saved_bytes = 0;
       for (uint32_t mask = segment->dictionary_mask.exchange(0); mask != 0; mask &= mask - 1) {
         --segment_counts_by_dictionary_[std::countr_zero(mask)];
@@ -82,17 +89,48 @@ int64_t Log::reclaim_slots() {
       --reclaiming_slot_count_;
     }
   }
+  lenders_.reclaim_objects();
+  keys_.reclaim_objects();
   return live_bytes;
+}
+
+void Log::set_directory_reserve(bool is_enabled) {
+  const std::scoped_lock lock(mutex_);
+  has_directory_reserve_ = is_enabled;
+}
+
+bool Log::try_allocate_directory(Segment& segment, uint32_t max_record_count) {
+  while (!directories_.try_allocate_directory(segment, max_record_count)) {
+    const std::scoped_lock lock(mutex_);
+    const std::optional<SlotIndex> slot = allocator_.allocate_slot(kDirectorySlot);
+    if (!slot) return false;
+    directories_.add_slot(*slot);
+  }
+  return true;
+}
+
+int64_t Log::get_directory_surplus(uint32_t released_slot_count) const {
+  std::unique_lock lock(mutex_);
+  const int64_t slot_count =
+      (int64_t{allocator_.get_page_count()} * geometry_.slots_per_page) - released_slot_count;
+  const int64_t max_count =
+      std::min(static_cast<int64_t>(kMaxMetadataShare * static_cast<double>(slot_count)),
+               slot_count - kMinDataSlotCount) -
+      index_slot_count_;
+  lock.unlock();
+  return directories_.count_further_directories(std::max<int64_t>(max_count, 0));
 }
 
 std::optional<SlotIndex> Log::allocate_index_block(uint32_t retained_slot_count) {
   const std::scoped_lock lock(mutex_);
-  if (allocator_.get_free_count() <= retained_slot_count) return std::nullopt;
+  if (get_free_count() <= retained_slot_count) return std::nullopt;
+  ++index_slot_count_;
   return allocator_.allocate_slot(kIndexSlot);
 }
 
 void Log::free_index_block(SlotIndex slot) {
   const std::scoped_lock lock(mutex_);
+  --index_slot_count_;
   defer_reclamation(slot, nullptr);
 }
 
@@ -111,7 +149,7 @@ std::vector<PageIndex> Log::take_empty_pages(uint32_t max_count, uint32_t retain
     if (!draining_pages.empty() && allocator_.is_empty(*draining_pages.begin())) {
       page = *draining_pages.begin();
     } else if (!page || !allocator_.is_empty(*page) ||
-               allocator_.get_free_count() < retained_slot_count + geometry_.slots_per_page ||
+               get_free_count() < retained_slot_count + geometry_.slots_per_page ||
                pages.size() + draining_pages.size() == max_count) {
       break;
     }
@@ -126,8 +164,7 @@ std::vector<std::pair<SlotIndex, SlotOwner>> Log::drain_page(uint32_t retained_s
   const std::scoped_lock lock(mutex_);
   if (allocator_.get_draining_pages().empty()) {
     const std::optional<PageIndex> page = allocator_.find_emptiest_page();
-    if (!page || allocator_.get_free_count() < retained_slot_count + allocator_.get_free_count(*page))
-      return {};
+    if (!page || get_free_count() < retained_slot_count + allocator_.get_free_count(*page)) return {};
     allocator_.set_draining(*page, true);
   }
   const PageIndex page = *allocator_.get_draining_pages().begin();
@@ -148,7 +185,7 @@ void Log::cancel_drain() {
 
 bool Log::move_segment(Segment& segment, uint32_t retained_slot_count) {
   std::unique_lock lock(mutex_);
-  if (allocator_.get_free_count() <= retained_slot_count) return false;
+  if (get_free_count() <= retained_slot_count) return false;
   const SlotIndex target = allocator_.allocate_slot(segment.id).value();
   lock.unlock();
   std::memcpy(get_slot_address(target), get_slot_address(segment.slot), segment.get_used_bytes());
@@ -156,6 +193,17 @@ bool Log::move_segment(Segment& segment, uint32_t retained_slot_count) {
   if (is_live(segment)) get_slot_number(segment.id) = target + 1;
   defer_reclamation(segment.slot.exchange(target), nullptr);
   return true;
+}
+
+bool Log::move_directory_slot(SlotIndex slot, uint32_t retained_slot_count) {
+  std::unique_lock lock(mutex_);
+  if (get_free_count() <= retained_slot_count) return false;
+  const SlotIndex target = allocator_.allocate_slot(kDirectorySlot).value();
+  lock.unlock();
+  const bool has_moved = directories_.replace_slot(slot, target);
+  lock.lock();
+  allocator_.set_owner(has_moved ? slot : target, kFreeSlot);
+  return has_moved;
 }
 
 bool Log::is_draining(const Segment& segment) const {

@@ -12,6 +12,7 @@
 #include <bit>
 #include <cstdint>
 #include <cstring>
+#include <string>
 #include <string_view>
 
 #include "cache/command/operation.h"
@@ -118,6 +119,17 @@ class Record {
     item.value = {input, get_value_bytes()};
     item.chain = nullptr;
     item.is_compressed = is_compressed();
+  }
+
+  // Returns this record, or its copy with `expiry` in `buffer`, which can be 4 bytes longer.
+  Record replace_expiry(UnixSeconds expiry, std::string& buffer) const {
+    if (expiry == get_expiry()) return *this;
+    Item item;
+    decode_item(item);
+    item.expiry = expiry;
+    buffer.resize(get_encoded_size(item, item.value.size()));
+    encode_item(buffer.data(), item, {});
+    return Record(buffer.data());
   }
 
  private:

@@ -1,20 +1,21 @@
-// A segment is one slot of records. The index addresses items by segment id, so a segment can move to another
-// slot or to a leased page without an index update.
+// A segment is one slot of records. The index addresses items by segment id and offset. A closed segment is
+// immutable and has a set of copies with equal offsets: at most one local, and kMaxRemoteCopyCount in leased
+// pages. Adding, moving or dropping a copy changes no index entry.
 //
-// A segment goes from kFree to kLocal, perhaps to kRemote, and back in one of two ways:
+// A segment goes from kFree to kLocal, to kRemote, or to both in that order, and back in one of two ways:
 //
 //   cleaned, so that no entry refers to it -> grace period -> kFree
-//   kDropped -> grace period -> index sweep -> grace period -> kFree
+//   kDropped -> grace period -> removal of its entries -> grace period -> kFree
 //
 // An id is therefore never reused while an index entry or a reader refers to it. Each group of fields states
-// which threads use it.
+// which threads use it. The copies, the key and the directory are named by numbers, not by pointers.
 #pragma once
 
 #include <algorithm>
 #include <array>
 #include <atomic>
 #include <cstdint>
-#include <memory>
+#include <mutex>
 #include <vector>
 
 #include "base/clock.h"
@@ -23,14 +24,18 @@
 #include "cache/codec/value_frame.h"
 #include "cache/eviction/access_event.h"
 #include "cache/log/geometry.h"
-#include "cache/log/record_expiries.h"
-#include "memory/page_io.h"
+#include "cache/log/shared_table.h"
 
 namespace memtide {
 
 using eviction::EvictionEpoch;
 
-enum class SegmentState : uint8_t { kFree, kLocal, kRemote, kDropped };
+enum class SegmentState : uint8_t {
+  kFree,
+  kLocal,   // It has a local copy. With a remote copy too, it is clean.
+  kRemote,  // It has only remote copies, and a directory.
+  kDropped,
+};
 
 enum class SegmentKind : uint8_t {
   kClient,    // Written by clients.
@@ -47,13 +52,32 @@ struct ExpiringRecord {
   uint32_t offset = 0;
 };
 
+inline constexpr uint32_t kMaxRemoteCopyCount = 2;
+
+// A slot in a leased page.
+struct RemoteCopy {
+  bool operator==(const RemoteCopy&) const = default;
+
+  SharedId lender = kNoSharedId;
+  SlotIndex slot = 0;
+  LeaseGeneration generation = 0;
+};
+
+// A range of a metadata slot. See RecordDirectories.
+struct DirectoryLocation {
+  SlotIndex slot = 0;
+  uint32_t offset = 0;
+  uint32_t max_record_count = 0;  // 0 if the segment has no directory.
+  uint32_t record_count = 0;
+};
+
 struct alignas(kCacheLineBytes) Segment {
   static constexpr uint32_t kSealedFlag = 1U << 31;
-  static constexpr uint32_t kExpirySampleCount = 8;
 
   uint32_t get_used_bytes() const { return write_offset & ~kSealedFlag; }
   bool is_sealed() const { return (write_offset & kSealedFlag) != 0; }
   uint32_t get_tag_bytes() const { return memtide::get_tag_bytes(kind); }
+  bool is_clean() const { return state == SegmentState::kLocal && remote_copy_count > 0; }
 
   // Requires that the segment has been dropped or flushed.
   Cause get_loss_cause() const {
@@ -77,28 +101,31 @@ struct alignas(kCacheLineBytes) Segment {
   SegmentKind kind = SegmentKind::kClient;
   std::atomic<Cause> drop_cause{Cause::kUnknown};  // While kDropped.
 
-  // Of an overflow segment. Workers read them once it is kRemote.
-  RemotePage remote_page;
-  SlotIndex remote_slot = 0;
-  uint32_t max_stored_bytes = 0;  // Of the records that the index refers to directly, with their tags.
-  uint32_t stored_byte_sum = 0;   // Likewise.
-  uint32_t size_bound_sum = 0;    // Likewise. Scales the size of an entry that is removed unread.
-  std::shared_ptr<const SealingKey> sealing_key;
-  std::unique_ptr<const RecordExpiries> record_expiries;  // Null if no record expires.
-  std::vector<ChainId> chain_ids;                         // Of its chunks. Maintenance only.
+  // Of an overflow segment. Only the RemoteTier writes them, under its mutex.
+  SharedId key = kNoSharedId;  // Set once, before the first encryption. No byte changes from then on.
+  std::atomic<uint8_t> remote_copy_count{0};
+  std::atomic<bool> is_being_written{false};  // To a leased slot, by an upload or a move.
+  bool is_retired = false;                    // Freed or dropped, so it gets no further copy.
+  // Increases before the slot of a copy is reused. A read that failed under an earlier version is repeated.
+  std::atomic<uint32_t> copy_version{0};
+
+  // Guards the next two fields and the directory's bytes. No other lock is taken under it.
+  alignas(kCacheLineBytes) mutable std::mutex mutex;
+  DirectoryLocation directory;
+  // The first remote_copy_count. The last copy of a freed or dropped segment stays, for readers in progress.
+  std::array<RemoteCopy, kMaxRemoteCopyCount> remote_copies;
 
   // Written by workers.
-  alignas(kCacheLineBytes) std::atomic<uint32_t> write_offset{0};  // With kSealedFlag.
-  std::atomic<uint32_t> saved_bytes{0};                            // By compression, garbage included.
+  std::atomic<uint32_t> write_offset{0};           // With kSealedFlag.
+  std::atomic<uint32_t> saved_bytes{0};            // By compression, garbage included.
   std::atomic<DictionaryMask> dictionary_mask{0};  // Of the values that have been stored in it.
   std::atomic<UnixSeconds> expiry_scan_time{kNeverExpires};
   std::atomic<bool> has_chunk{false};
   std::atomic<uint64_t> seal_grace_period{0};  // 0 while the segment is open.
-  // Maintenance only, of an overflow segment: at evenly spaced offsets. Fills this cache line.
-  std::array<UnixSeconds, kExpirySampleCount> expiry_samples{};
 
   // Apart from write_offset: any worker adds to it, also while another appends.
   alignas(kCacheLineBytes) std::atomic<uint32_t> dead_bytes{0};
+  std::atomic<uint32_t> entry_count{0};  // Of an overflow segment: the index entries that refer to it.
 
   // Used by the maintenance thread only, and reset when it takes the segment from Log::take_changes.
   struct MaintenanceState {

@@ -22,6 +22,7 @@ using SlotOwner = uint32_t;
 inline constexpr SlotOwner kFreeSlot = 0;
 inline constexpr SlotOwner kIndexSlot = 1;
 inline constexpr SlotOwner kPendingSlot = 2;  // Waits for an upload or a grace period.
+inline constexpr SlotOwner kDirectorySlot = 3;
 
 class SlotAllocator {
  public:

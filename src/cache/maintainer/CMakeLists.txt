@@ -1,3 +1,3 @@
 memtide_add_library(cache_maintainer
-  SOURCES dictionary_maintainer.cpp index_maintainer.cpp index_sizer.cpp
+  SOURCES dictionary_maintainer.cpp directory_scan.cpp index_maintainer.cpp index_sizer.cpp
   DEPENDS memtide_cache_store)

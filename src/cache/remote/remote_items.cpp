@@ -36,30 +36,32 @@ void RemoteItems::start_round(const Chain* kept_chain, TimePoint now) {
   round_start_time_ = now;
 }
 
-void RemoteItems::add_read(const Geometry& geometry, const Segment& segment, uint32_t offset,
-                           uint32_t byte_count) {
-  reads_.push_back({.sequence = segment.sequence, .offset = offset, .byte_count = byte_count});
-  page_reads_.push_back({.lender = segment.remote_page.lender.get(),
-                         .page = segment.remote_page.page,
-                         .generation = segment.remote_page.generation,
-                         .offset = geometry.get_page_offset(segment.remote_slot) + offset,
+void RemoteItems::add_read(const Log& log, const Segment& segment, uint32_t offset, uint32_t byte_count) {
+  const RemoteLocation location = log.get_remote_location(segment);
+  reads_.push_back({.sequence = segment.sequence,
+                    .offset = offset,
+                    .byte_count = byte_count,
+                    .segment = &segment,
+                    .copy_version = location.copy_version});
+  page_reads_.push_back({.lender = location.lender,
+                         .page = location.page,
+                         .generation = location.generation,
+                         .offset = location.offset + offset,
                          .length = byte_count,
                          .is_required = is_required_,
                          .max_wait = kMaxOutageWait - wait_time_});
   total_bytes_ += byte_count;
 }
 
-void RemoteItems::add_record_read(const Geometry& geometry, const Segment& segment, IndexEntry entry) {
-  const uint32_t offset = geometry.get_offset(entry);
-  add_read(geometry, segment, offset,
-           std::min({entry.get_size_bound(), segment.max_stored_bytes, segment.get_used_bytes() - offset}));
+void RemoteItems::add_record_read(const Log& log, const Segment& segment, uint32_t offset) {
+  if (const std::optional<DirectoryRecord> record = log.get_directories().find_record(segment, offset))
+    add_read(log, segment, offset, record->stored_bytes);
 }
 
-void RemoteItems::add_chunk_read(const Geometry& geometry, const Segment& segment, Chain& chain,
-                                 const Chunk& chunk) {
-  add_read(geometry, segment, chunk.offset, kChunkHeaderBytes + chunk.value_bytes + kSealTagBytes);
+void RemoteItems::add_chunk_read(const Log& log, const Segment& segment, Chain& chain, const Chunk& chunk) {
+  add_read(log, segment, chunk.offset, kChunkHeaderBytes + chunk.value_bytes + kSealTagBytes);
   reads_.back().chain = &chain;
-  reads_.back().key = segment.sealing_key;
+  reads_.back().key = log.get_sealing_key(segment);
 }
 
 std::span<PageRead> RemoteItems::allocate_destinations() {
@@ -89,22 +91,24 @@ RemoteItems::Outcome RemoteItems::open_read(const RecordSealer& sealer, const Se
   Read& read = reads_[index];
   if (read.outcome) return *read.outcome;
   const PageRead& page_read = page_reads_[index - (reads_.size() - page_reads_.size())];
-  if (!page_read.has_succeeded)
-    return read.outcome.emplace(page_read.was_fenced ? Outcome::kFenced : Outcome::kFailed);
-  const bool is_verified = sealer
-                               .decrypt_record(key, read.sequence, read.offset, {read.bytes, read.byte_count},
-                                               {kRecordHeaderBytes, Record::decode_size}, read.bytes)
-                               .has_value();
-  return read.outcome.emplace(is_verified ? Outcome::kVerified : Outcome::kDamaged);
+  if (page_read.has_succeeded &&
+      sealer.decrypt_record(key, read.sequence, read.offset, {read.bytes, read.byte_count},
+                            {kRecordHeaderBytes, Record::decode_size}, read.bytes)) {
+    return read.outcome.emplace(Outcome::kVerified);
+  }
+  // The segment has moved, and its earlier slot may have been reused or returned.
+  if (read.segment->copy_version != read.copy_version) return read.outcome.emplace(Outcome::kNotRequested);
+  if (page_read.has_succeeded) return read.outcome.emplace(Outcome::kDamaged);
+  return read.outcome.emplace(page_read.was_fenced ? Outcome::kFenced : Outcome::kFailed);
 }
 
-RemoteItems::Outcome RemoteItems::find_record(const RecordSealer& sealer, const Segment& segment,
-                                              uint32_t offset, Record& record) {
+RemoteItems::Outcome RemoteItems::find_record(const Log& log, const RecordSealer& sealer,
+                                              const Segment& segment, uint32_t offset, Record& record) {
   const uint64_t sequence = segment.sequence;
   const auto index =
       find_read([&](const Read& read) { return read.sequence == sequence && read.offset == offset; });
   if (!index) return Outcome::kNotRequested;
-  const Outcome outcome = open_read(sealer, *segment.sealing_key, *index);
+  const Outcome outcome = open_read(sealer, *log.get_sealing_key(segment), *index);
   if (outcome == Outcome::kVerified) record = Record(reads_[*index].bytes);
   return outcome;
 }

@@ -12,6 +12,7 @@
 #include <vector>
 
 #include "cache/log/chain.h"
+#include "cache/log/log.h"
 #include "cache/log/record.h"
 #include "memory/page_io.h"
 
@@ -50,15 +51,16 @@ class RemoteItems {
   bool has_kept_chunks() const { return reads_.size() > page_reads_.size(); }
   size_t get_round_bytes() const { return total_bytes_; }
   // Each requires a remote segment, and a read section that lasts until the reads have started.
-  void add_record_read(const Geometry& geometry, const Segment& segment, IndexEntry entry);
-  void add_chunk_read(const Geometry& geometry, const Segment& segment, Chain& chain, const Chunk& chunk);
+  void add_record_read(const Log& log, const Segment& segment, uint32_t offset);
+  void add_chunk_read(const Log& log, const Segment& segment, Chain& chain, const Chunk& chunk);
   // Sets PageRead::is_required of the reads that are added from now on.
   void set_required(bool is_required) { is_required_ = is_required; }
   // Gives each read of this round its destination.
   std::span<PageRead> allocate_destinations();
 
   // Sets `record` with kVerified.
-  Outcome find_record(const RecordSealer& sealer, const Segment& segment, uint32_t offset, Record& record);
+  Outcome find_record(const Log& log, const RecordSealer& sealer, const Segment& segment, uint32_t offset,
+                      Record& record);
   // Accounts for the last round's wait, and verifies its chunks. The next two methods require it.
   void finish_round(const RecordSealer& sealer, TimePoint now) {
     if (round_start_time_ || has_waited()) process_round(sealer, now);
@@ -72,6 +74,8 @@ class RemoteItems {
     uint64_t sequence = 0;
     uint32_t offset = 0;
     uint32_t byte_count = 0;
+    const Segment* segment = nullptr;
+    uint32_t copy_version = 0;
     std::optional<Outcome> outcome;  // Once it has been opened, in place.
     char* bytes = nullptr;
     // For a chunk, which can outlast its round and its segment.
@@ -80,7 +84,7 @@ class RemoteItems {
     std::unique_ptr<char[]> buffer;
   };
 
-  void add_read(const Geometry& geometry, const Segment& segment, uint32_t offset, uint32_t byte_count);
+  void add_read(const Log& log, const Segment& segment, uint32_t offset, uint32_t byte_count);
   // Returns the index of the first read that `predicate` accepts, searching from the previous result.
   std::optional<size_t> find_read(absl::FunctionRef<bool(const Read&)> predicate);
   Outcome open_read(const RecordSealer& sealer, const SealingKey& key, size_t index);

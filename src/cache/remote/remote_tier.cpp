@@ -1,21 +1,65 @@
-// The part of RemoteTier that accounts for leased pages.
 #include "cache/remote/remote_tier.h"
 
 #include <algorithm>
-#include <tuple>
-#include <utility>
+#include <stdexcept>
+
+#include "base/arithmetic.h"
+#include "base/hash.h"
 
 namespace memtide {
+namespace {
 
-RemoteTier::RemoteTier(const Geometry& geometry, uint32_t size_pages, Log& log, PageTransfer& transfer,
-                       std::function<void()> on_completion,
-                       std::function<void(std::vector<RemotePage>)> return_pages)
+// A write is tried at this many slots before its buffer is given up.
+constexpr uint32_t kMaxWriteCount = 3;
+
+// Requires the tier's mutex, under which the copies do not change.
+std::span<const RemoteCopy> get_copies(const Segment& segment) {
+  return std::span(segment.remote_copies).first(segment.remote_copy_count);
+}
+
+}  // namespace
+
+RemoteOutput::RemoteOutput(Log& log, Segment& segment, std::unique_ptr<UploadTicket> ticket,
+                           uint32_t max_byte_count, uint32_t max_record_count)
+    : log_(log),
+      segment_(segment),
+      ticket_(std::move(ticket)),
+      max_byte_count_(max_byte_count),
+      max_record_count_(max_record_count) {}
+
+RemoteOutput::~RemoteOutput() {
+  if (ticket_) log_.free_segment(segment_);
+}
+
+uint32_t RemoteOutput::append_record(const RecordSealer& sealer, Record record,
+                                     const DirectoryRecord& source) {
+  const uint32_t stored_bytes = record.get_size() + kSealTagBytes;
+  if (records_.size() == max_record_count_ || stored_bytes > max_byte_count_ - byte_count_)
+    throw std::length_error("RemoteOutput: the record exceeds max_record_count or the segment's size");
+  const uint32_t offset = std::exchange(byte_count_, byte_count_ + stored_bytes);
+  sealer.encrypt_record(*log_.get_sealing_key(segment_), segment_.sequence, offset,
+                        {record.data(), record.get_size()}, ticket_->get_buffer().get() + offset);
+  records_.push_back({record.is_chunk() ? KeyDigest::make_for_chunk(record) : source.digest, offset,
+                      stored_bytes, source.expiry});
+  if (record.is_chunk()) segment_.has_chunk = true;
+  if (source.expiry != 0) segment_.schedule_expiry_scan(source.expiry);
+  return offset;
+}
+
+void RemoteTier::CompletionQueue::add_transfer(Transfer transfer) {
+  const std::scoped_lock lock(mutex);
+  transfers.push_back(std::move(transfer));
+  notify();
+}
+
+RemoteTier::RemoteTier(const Geometry& geometry, const CacheOptions& options, Log& log,
+                       PageTransfer& transfer)
     : geometry_(geometry),
+      hash_seed_(options.secret),
       log_(log),
       transfer_(transfer),
-      return_pages_(std::move(return_pages)),
-      expiry_budget_(RecordExpiries::make_budget(uint64_t{size_pages} * geometry.page_bytes)) {
-  completions_->notify = std::move(on_completion);
+      pages_(geometry, log, options.callbacks.return_remote_pages) {
+  completions_->notify = options.callbacks.request_maintenance;
 }
 
 RemoteTier::~RemoteTier() {
@@ -25,182 +69,421 @@ RemoteTier::~RemoteTier() {
 
 void RemoteTier::add_remote_pages(std::span<const RemotePage> pages) {
   const std::scoped_lock lock(mutex_);
-  for (const RemotePage& page : pages) {
-    LenderPages& lender = lenders_
-                              .try_emplace(page.lender->get_incarnation(),
-                                           LenderPages{.slots = SlotAllocator(geometry_.slots_per_page)})
-                              .first->second;
-    lender.lender = page.lender;
-    drop_page(lender, page.page, Cause::kRecalled);  // From an earlier lease.
-    lender.generations[page.page] = page.generation;
-    lender.slots.add_page(page.page);
-    update_release(lender);
-  }
+  pages_.add_pages(pages, [&](Segment& segment, RemoteCopy copy) {
+    lose_copy(segment, copy, Cause::kRecalled, [](const Segment&) {});
+  });
+  log_.set_directory_reserve(pages_.has_pages());
 }
 
 void RemoteTier::release_remote_pages(Incarnation lender, uint32_t page_count) {
   const std::scoped_lock lock(mutex_);
-  const auto found = lenders_.find(lender);
-  if (found == lenders_.end()) return;
-  LenderPages& pages = found->second;
-  pages.release_count =
-      std::min<uint64_t>(uint64_t{pages.release_count} + page_count, pages.generations.size());
-  update_release(pages);
+  pages_.change_release(lender, page_count);
 }
 
 void RemoteTier::cancel_remote_release(Incarnation lender, uint32_t page_count) {
   const std::scoped_lock lock(mutex_);
-  const auto found = lenders_.find(lender);
-  if (found == lenders_.end()) return;
-  LenderPages& pages = found->second;
-  pages.release_count -= std::min(pages.release_count, page_count);
-  update_release(pages);
+  pages_.change_release(lender, -int64_t{page_count});
 }
 
-void RemoteTier::drop_remote_pages(Incarnation lender, std::span<const PageIndex> pages, Cause cause) {
+void RemoteTier::drop_remote_pages(Incarnation lender, std::span<const PageIndex> pages, Cause cause,
+                                   absl::FunctionRef<void(const Segment&)> on_loss) {
   const std::scoped_lock lock(mutex_);
-  const auto found = lenders_.find(lender);
-  if (found == lenders_.end()) return;
-  LenderPages& held = found->second;
-  for (const PageIndex page : pages) {
-    if (drop_page(held, page, cause) && held.release_count > 0) --held.release_count;
-  }
-  update_release(held);
-}
-
-// A segment that is still being uploaded stays local, and is uploaded again.
-bool RemoteTier::drop_page(LenderPages& lender, PageIndex page, Cause cause) {
-  if (lender.generations.erase(page) == 0) return false;
-  for (const SlotOwner owner : lender.slots.get_owners(page)) {
-    if (owner < kFirstSegmentId) continue;
-    log_.drop_segment(log_.get_segment(owner), cause);
-    ++counts_.lost_segment_count;
-  }
-  lender.slots.remove_page(page);
-  return true;
-}
-
-void RemoteTier::remove_segment(Segment& segment, bool is_clean, uint32_t reserve_count) {
-  const std::scoped_lock lock(mutex_);
-  if (segment.state != SegmentState::kRemote) return;
-  set_slot_free(lenders_.at(segment.remote_page.lender->get_incarnation()), segment.remote_slot,
-                reserve_count);
-  if (is_clean) {
-    log_.free_segment(segment);
-  } else {
-    counts_.lost_segment_count += log_.is_live(segment) ? 1 : 0;
-    log_.drop_segment(segment, Cause::kCorrupted);
-  }
-}
-
-void RemoteTier::set_slot_free(LenderPages& lender, SlotIndex slot, uint32_t reserve_count) {
-  lender.slots.set_owner(slot, kFreeSlot);
-  const PageIndex page = geometry_.get_page(slot);
-  if (lender.release_count == 0 || !lender.slots.is_empty(page)) return;
-  // The free slots of a draining page are not counted, so the reserve never retains it.
-  reserve_count = std::min(reserve_count, lender.slots.get_free_count());
-  lender.slots.set_draining(page, false);  // update_release looks for empty pages among the others.
-  update_release(lender, reserve_count);
-}
-
-void RemoteTier::update_release(LenderPages& lender, uint32_t reserve_count) {
-  std::vector<RemotePage> pages;
-  for (; lender.release_count > 0; --lender.release_count) {
-    const std::optional<PageIndex> page = lender.slots.find_emptiest_page();
-    if (!page || !lender.slots.is_empty(*page) ||
-        lender.slots.get_free_count() < reserve_count + geometry_.slots_per_page)
-      break;
-    lender.slots.remove_page(*page);
-    pages.push_back({lender.lender, *page, lender.generations.extract(*page).mapped()});
-  }
-  const auto& draining_pages = lender.slots.get_draining_pages();
-  while (draining_pages.size() > lender.release_count)
-    lender.slots.set_draining(*draining_pages.rbegin(), false);
-  if (draining_pages.size() < lender.release_count)
-    drain_pages(lender, lender.release_count - draining_pages.size());
-  if (!pages.empty()) return_pages_(std::move(pages));
-}
-
-// Chooses the pages with the fewest segments, and of those the ones that are evicted soonest.
-void RemoteTier::drain_pages(LenderPages& lender, uint32_t page_count) const {
-  std::vector<std::tuple<int64_t, EvictionEpoch, PageIndex>> ranks;
-  for (const auto& [page, generation] : lender.generations) {
-    if (lender.slots.get_draining_pages().contains(page)) continue;
-    EvictionEpoch deadline_sum = 0;
-    for (const SlotOwner owner : lender.slots.get_owners(page)) {
-      deadline_sum += owner >= kFirstSegmentId ? log_.get_segment(owner).deadline.load() : 0;
-    }
-    ranks.emplace_back(-int64_t{lender.slots.get_free_count(page)}, deadline_sum, page);
-  }
-  std::ranges::nth_element(ranks, ranks.begin() + page_count);
-  for (const auto& rank : std::span(ranks).first(page_count))
-    lender.slots.set_draining(std::get<2>(rank), true);
-}
-
-Segment* RemoteTier::find_segment_to_release(TimePoint now) const {
-  const std::scoped_lock lock(mutex_);
-  Segment* flushed_segment = nullptr;
-  for (const auto& [incarnation, lender] : lenders_) {
-    if (!lender.is_usable(now)) continue;
-    for (const PageIndex page : lender.slots.get_draining_pages()) {
-      for (const SlotOwner owner : lender.slots.get_owners(page)) {
-        if (owner < kFirstSegmentId) continue;
-        Segment& segment = log_.get_segment(owner);
-        if (segment.maintenance.is_claimed) continue;
-        if (log_.is_live(segment)) return &segment;
-        if (flushed_segment == nullptr) flushed_segment = &segment;
-      }
-    }
-  }
-  return flushed_segment;
-}
-
-bool RemoteTier::is_draining(const Segment& segment) const {
-  const std::scoped_lock lock(mutex_);
-  return segment.state == SegmentState::kRemote && lenders_.at(segment.remote_page.lender->get_incarnation())
-                                                       .slots.get_draining_pages()
-                                                       .contains(segment.remote_page.page);
+  pages_.drop_pages(lender, pages,
+                    [&](Segment& segment, RemoteCopy copy) { lose_copy(segment, copy, cause, on_loss); });
 }
 
 std::vector<RemotePage> RemoteTier::list_empty_pages(uint32_t max_count_per_lender) const {
   const std::scoped_lock lock(mutex_);
-  std::vector<RemotePage> pages;
-  for (const auto& [incarnation, lender] : lenders_) {
-    for (const PageIndex page : lender.slots.list_empty_pages(max_count_per_lender))
-      pages.push_back({lender.lender, page, lender.generations.at(page)});
-  }
-  return pages;
+  return pages_.list_empty_pages(max_count_per_lender);
 }
 
-RemoteStatus RemoteTier::get_status(TimePoint now) const {
+std::vector<RemotePage> RemoteTier::list_cold_pages(uint32_t max_count_per_lender) const {
+  const std::scoped_lock lock(mutex_);
+  return pages_.list_cold_pages(max_count_per_lender);
+}
+
+RemoteStatus RemoteTier::get_status(TimePoint now, uint32_t released_slot_count) const {
   const std::scoped_lock lock(mutex_);
   RemoteStatus status = counts_;
-  bool has_prompt_slot = false;
-  for (const auto& [incarnation, lender] : lenders_) {
-    status.page_count += lender.generations.size();
-    status.upload_count += lender.upload_count;
-    if (lender.lender->get_state(now) != LenderState::kAvailable) {
-      status.suspect_upload_count += lender.upload_count;
-      status.suspect_slot_count += lender.slots.get_free_count();
-      continue;
-    }
-    const bool is_link_limited = lender.lender->is_link_limited(now);
-    status.is_link_limited |= is_link_limited;
-    if (lender.lender->is_throttled(now)) {
-      status.is_throttled = true;
-      status.bandwidth_delay_count = std::max<uint64_t>(
-          status.bandwidth_delay_count, lender.lender->get_bandwidth_delay_bytes() / geometry_.segment_bytes);
-    }
-    has_prompt_slot |= !is_link_limited && lender.slots.get_free_count() > 0;
-    status.usable_slot_count += (lender.generations.size() - lender.release_count) * geometry_.slots_per_page;
-    status.releasing_slot_count +=
-        (lender.release_count * geometry_.slots_per_page) - lender.slots.get_draining_count();
-    status.free_slot_count += lender.slots.get_free_count();
-    if (lender.lender->should_defer_transfers(now))
-      status.backlogged_slot_count += lender.slots.get_free_count();
-  }
-  status.is_link_limited &= !has_prompt_slot;
+  static_cast<LeasedSlotCounts&>(status) = pages_.count_slots(now);
+  const uint32_t ticket_count = ticket_count_;
+  status.upload_count += ticket_count;
+  status.directory_surplus = log_.get_directory_surplus(released_slot_count);
+  status.free_slot_count = subtract_saturating(status.free_slot_count, ticket_count + move_read_count_);
+  // A move needs no further directory.
+  const int64_t max_count = std::max<int64_t>(status.directory_surplus, 0) +
+                            subtract_saturating(status.releasing_slot_count, status.move_count);
+  status.free_slot_count = std::min<int64_t>(status.free_slot_count, max_count);
+  status.backlogged_slot_count = std::min(status.backlogged_slot_count, status.free_slot_count);
   return status;
+}
+
+std::unique_ptr<UploadTicket> RemoteTier::try_reserve_upload(TimePoint now) {
+  const std::scoped_lock lock(mutex_);
+  TransferBuffer buffer = try_reserve_write_buffer(/*is_move=*/false, now);
+  return buffer ? std::make_unique<UploadTicket>(std::move(buffer), ticket_count_) : nullptr;
+}
+
+// A repeated upload encrypts the same bytes at the same positions, so it uses no nonce for other plaintext.
+bool RemoteTier::try_start_upload(std::unique_ptr<UploadTicket> ticket, Segment& segment,
+                                  const RecordSealer& sealer, TimePoint now) {
+  std::unique_lock lock(mutex_);
+  if (segment.is_retired || !log_.is_live(segment) || segment.remote_copy_count > 0 ||
+      segment.is_being_written.exchange(true)) {
+    return false;
+  }
+  const bool has_directory = segment.key != kNoSharedId;
+  lock.unlock();
+  const std::span<const char> bytes(log_.get_slot_address(segment.slot), segment.get_used_bytes());
+  if (!has_directory) {
+    if (!try_build_directory(segment, bytes)) {
+      segment.is_being_written = false;
+      return false;
+    }
+    lock.lock();
+    assign_key(segment);
+    lock.unlock();
+  }
+  sealer.encrypt_image(*log_.get_sealing_key(segment), segment.sequence, bytes,
+                       {kRecordHeaderBytes, Record::decode_size}, ticket->get_buffer().get());
+  lock.lock();
+  Transfer upload{
+      .kind = TransferKind::kUpload, .buffer = ticket->get_buffer(), .segment = make_handle(segment)};
+  ticket.reset();
+  const bool has_started = try_start_write(upload, segment, now);
+  segment.is_being_written = has_started;
+  counts_.upload_count += has_started ? 1 : 0;
+  return has_started;
+}
+
+bool RemoteTier::try_drop_local_copy(Segment& segment, TimePoint now) {
+  const std::scoped_lock lock(mutex_);
+  const auto is_held = [&](RemoteCopy copy) { return log_.get_lender(copy).holds_pages(now); };
+  if (!segment.is_clean() || std::ranges::none_of(get_copies(segment), is_held)) return false;
+  --counts_.clean_count;
+  log_.drop_local_copy(segment);
+  return true;
+}
+
+bool RemoteTier::try_drop_remote_copies(Segment& segment) {
+  const std::scoped_lock lock(mutex_);
+  if (!segment.is_clean()) return false;
+  remove_copies(segment);
+  return true;
+}
+
+std::optional<ReadId> RemoteTier::try_start_read(std::span<const SegmentExtent> extents, TimePoint now) {
+  const std::scoped_lock lock(mutex_);
+  Transfer read{.kind = TransferKind::kRead};
+  std::vector<PageExtent> page_extents;
+  uint32_t byte_count = 0;
+  std::optional<RemoteCopy> copy;
+  for (const SegmentExtent& extent : extents) {
+    if (!copy || read.read_versions.back().first.sequence != extent.segment.sequence) {
+      const Segment* segment = find_segment(extent.segment);
+      copy = segment != nullptr ? find_readable_copy(*segment, now) : std::nullopt;
+      if (!copy) return std::nullopt;
+      read.read_versions.emplace_back(extent.segment, segment->copy_version);
+      read.lenders.push_back(log_.get_lenders().get_object(copy->lender));
+    }
+    page_extents.push_back(make_extent(*copy, extent.offset, extent.byte_count));
+    byte_count += extent.byte_count;
+  }
+  read.buffer = transfer_.try_reserve_buffer(byte_count);
+  if (!read.buffer) return std::nullopt;
+  read.read_id = ++last_read_id_;
+  ++counts_.read_count;
+  transfer_.start_read(std::move(page_extents), read.buffer, make_callback(read));
+  return read.read_id;
+}
+
+bool RemoteTier::can_read(const Segment& segment, TimePoint now) const {
+  const std::scoped_lock lock(mutex_);
+  return find_readable_copy(segment, now).has_value();
+}
+
+std::optional<Record> RemoteTier::decrypt_record(const RecordSealer& sealer, const Segment& segment,
+                                                 uint32_t offset, std::span<char> bytes) const {
+  const auto plaintext =
+      sealer.decrypt_record(*log_.get_sealing_key(segment), segment.sequence, offset, bytes,
+                            {kRecordHeaderBytes, Record::decode_size}, bytes.data());
+  return plaintext ? std::optional(Record(plaintext->data())) : std::nullopt;
+}
+
+std::unique_ptr<RemoteOutput> RemoteTier::try_reserve_output(std::unique_ptr<UploadTicket> ticket,
+                                                             EvictionEpoch deadline,
+                                                             uint32_t max_record_count) {
+  Segment* segment = log_.create_remote_segment(deadline);
+  if (segment == nullptr) return nullptr;
+  auto output = std::make_unique<RemoteOutput>(log_, *segment, std::move(ticket), geometry_.segment_bytes,
+                                               max_record_count);
+  if (!log_.try_allocate_directory(*segment, max_record_count)) return nullptr;
+  const std::scoped_lock lock(mutex_);
+  assign_key(*segment);
+  return output;
+}
+
+void RemoteTier::start_upload(std::unique_ptr<RemoteOutput> output, TimePoint now) {
+  Segment& segment = output->segment_;
+  segment.write_offset = output->byte_count_ | Segment::kSealedFlag;
+  segment.dead_bytes = output->byte_count_;
+  log_.get_directories().store_records(segment, output->records_);
+  const std::scoped_lock lock(mutex_);
+  Transfer upload{.kind = TransferKind::kOutput,
+                  .buffer = output->ticket_->get_buffer(),
+                  .segment = make_handle(segment)};
+  output->ticket_.reset();
+  ++counts_.upload_count;
+  if (!output->records_.empty() && try_start_write(upload, segment, now)) return;
+  upload.write_count = kMaxWriteCount;
+  completions_->add_transfer(std::move(upload));
+}
+
+bool RemoteTier::try_start_move(TimePoint now) {
+  const std::scoped_lock lock(mutex_);
+  // A flushed segment stays only for the readers of its chunks.
+  const auto [segment, copy] = pages_.find_draining_copy(
+      now, [&](const Lender& lender) { return has_capacity(lender, now); },
+      [&](const Segment& candidate) {
+        return !candidate.is_being_written && (log_.is_live(candidate) || candidate.has_chunk);
+      });
+  if (segment == nullptr) return false;
+  if (segment->is_clean()) {
+    lose_copy(*segment, copy, Cause::kRecalled, [](const Segment&) {});
+    return true;
+  }
+  const Transfer move{.kind = TransferKind::kMoveRead,
+                      .buffer = try_reserve_write_buffer(/*is_move=*/true, now),
+                      .lenders = {log_.get_lenders().get_object(copy.lender)},
+                      .read_versions = {{make_handle(*segment), segment->copy_version}},
+                      .segment = make_handle(*segment),
+                      .source = copy};
+  if (!move.buffer) return false;
+  segment->is_being_written = true;
+  ++counts_.move_count;
+  ++move_read_count_;
+  transfer_.start_read({make_extent(copy, 0, segment->get_used_bytes())}, move.buffer, make_callback(move));
+  return true;
+}
+
+Segment* RemoteTier::find_segment_to_release(TimePoint now,
+                                             absl::FunctionRef<bool(const Segment&)> is_eligible) const {
+  const std::scoped_lock lock(mutex_);
+  const auto is_candidate = [&](const Segment& segment) {
+    return segment.state == SegmentState::kRemote && !segment.is_being_written && is_eligible(segment);
+  };
+  return pages_.find_draining_copy(now, [](const Lender&) { return true; }, is_candidate).segment;
+}
+
+bool RemoteTier::is_draining(const Segment& segment) const {
+  const std::scoped_lock lock(mutex_);
+  return std::ranges::any_of(get_copies(segment), [&](RemoteCopy copy) { return pages_.is_draining(copy); });
+}
+
+FinishedTransfers RemoteTier::finish_transfers(TimePoint now) {
+  std::vector<Transfer> transfers;
+  {
+    const std::scoped_lock lock(completions_->mutex);
+    transfers.swap(completions_->transfers);
+  }
+  FinishedTransfers finished;
+  const std::scoped_lock lock(mutex_);
+  discard_flushed_key();
+  log_.set_directory_reserve(pages_.has_pages());
+  for (Transfer& transfer : transfers) {
+    for (const auto& lender : transfer.lenders) pages_.record_outcome(*lender, transfer.has_succeeded, now);
+    counts_.transfer_count += transfer.has_succeeded ? 1 : 0;
+    transfer.has_succeeded &= is_read_current(transfer);
+    if (transfer.kind == TransferKind::kRead) {
+      --counts_.read_count;
+      finished.reads.push_back({transfer.read_id, transfer.has_succeeded ? transfer.buffer : nullptr});
+    } else if (finish_copy(transfer, now)) {
+      const bool is_move = transfer.kind >= TransferKind::kMoveRead;
+      --(is_move ? counts_.move_count : counts_.upload_count);
+      (is_move ? counts_.moved_count : counts_.uploaded_count) += transfer.has_succeeded ? 1 : 0;
+      if (!is_move) finished.uploads.push_back({transfer.segment, transfer.has_succeeded});
+    }
+  }
+  return finished;
+}
+
+void RemoteTier::free_segment(Segment& segment, uint32_t reserve_count) {
+  const std::scoped_lock lock(mutex_);
+  if (std::exchange(segment.is_retired, true)) return;
+  remove_copies(segment, reserve_count);
+  log_.free_segment(segment);
+}
+
+void RemoteTier::drop_segment(Segment& segment, Cause cause) {
+  const std::scoped_lock lock(mutex_);
+  if (std::exchange(segment.is_retired, true)) return;
+  counts_.lost_segment_count += segment.state == SegmentState::kRemote && log_.is_live(segment) ? 1 : 0;
+  counts_.clean_count -= segment.is_clean() ? 1 : 0;
+  log_.drop_segment(segment, cause);  // First, so that no reader that starts later looks for a lender.
+  remove_copies(segment);
+}
+
+bool RemoteTier::try_build_directory(Segment& segment, std::span<const char> bytes) {
+  std::vector<DirectoryRecord> records;
+  for (uint32_t offset = 0; offset < bytes.size(); offset += records.back().stored_bytes) {
+    const Record record(bytes.data() + offset);
+    const std::string_view key = record.get_key();
+    records.push_back({record.is_chunk()
+                           ? KeyDigest::make_for_chunk(record)
+                           : KeyDigest::make_for_key(key, hash_bytes(key, hash_seed_), hash_seed_),
+                       offset, record.get_size() + kSealTagBytes, record.get_expiry()});
+  }
+  if (!log_.try_allocate_directory(segment, std::max<uint32_t>(records.size(), 1))) return false;
+  log_.get_directories().store_records(segment, records);
+  // A scan of the local copy may have left its earliest expiries to a list, which a directory scan lacks.
+  UnixSeconds earliest_expiry = kNeverExpires;
+  for (const DirectoryRecord& record : records) {
+    if (record.expiry != 0) earliest_expiry = std::min(earliest_expiry, record.expiry);
+  }
+  segment.schedule_expiry_scan(earliest_expiry);
+  return true;
+}
+
+bool RemoteTier::has_capacity(const Lender& lender, TimePoint now) const {
+  return !lender.should_defer_transfers(now) && transfer_.has_capacity(lender, now);
+}
+
+// Uploads and moves share the windows. Whichever has fewer in flight may exceed them, so neither starves.
+TransferBuffer RemoteTier::try_reserve_write_buffer(bool is_move, TimePoint now) {
+  const uint32_t upload_count = counts_.upload_count + ticket_count_;
+  const bool is_behind = is_move ? counts_.move_count < upload_count : upload_count < counts_.move_count;
+  const bool has_slot = pages_.count_slots(now).free_slot_count > ticket_count_ + move_read_count_ &&
+                        pages_.has_writable_slot(now, [&](const Lender& lender) {
+                          return is_behind || has_capacity(lender, now);
+                        });
+  return has_slot ? transfer_.try_reserve_buffer(geometry_.segment_bytes) : nullptr;
+}
+
+Segment* RemoteTier::find_segment(SegmentHandle handle) const {
+  Segment* segment = log_.find_stored_segment(handle);
+  return segment != nullptr && !segment->is_retired ? segment : nullptr;
+}
+
+std::optional<RemoteCopy> RemoteTier::find_readable_copy(const Segment& segment, TimePoint now) const {
+  if (segment.state != SegmentState::kRemote) return std::nullopt;
+  for (const RemoteCopy copy : get_copies(segment)) {
+    if (pages_.is_available(copy, now) && has_capacity(log_.get_lender(copy), now)) return copy;
+  }
+  return std::nullopt;
+}
+
+// The key is destroyed with the last flushed segment, so that nobody can decrypt what the lenders still hold.
+void RemoteTier::discard_flushed_key() {
+  const uint64_t sequence = log_.get_first_live_sequence();
+  if (std::exchange(key_flush_sequence_, sequence) != sequence && key_ != kNoSharedId)
+    log_.get_keys().release_reference(std::exchange(key_, kNoSharedId));
+}
+
+void RemoteTier::assign_key(Segment& segment) {
+  discard_flushed_key();
+  if (key_ == kNoSharedId) key_ = log_.get_keys().add_object(std::make_shared<SealingKey>());
+  log_.get_keys().add_reference(key_);
+  segment.key = key_;
+}
+
+PageExtent RemoteTier::make_extent(RemoteCopy copy, uint32_t offset, uint32_t byte_count) const {
+  return {{log_.get_lenders().get_object(copy.lender), geometry_.get_page(copy.slot), copy.generation},
+          geometry_.get_page_offset(copy.slot) + offset,
+          byte_count};
+}
+
+PageTransfer::Callback RemoteTier::make_callback(const Transfer& transfer) const {
+  return [completions = completions_, finished = transfer](bool has_succeeded) mutable {
+    finished.has_succeeded = has_succeeded;
+    completions->add_transfer(std::move(finished));
+  };
+}
+
+bool RemoteTier::try_start_write(Transfer& transfer, const Segment& segment, TimePoint now) {
+  if (segment.is_retired || transfer.write_count == kMaxWriteCount) return false;
+  const std::optional<RemoteCopy> target =
+      pages_.allocate_slot(segment, now, [&](const Lender& lender) { return has_capacity(lender, now); });
+  if (!target) return false;
+  ++transfer.write_count;
+  transfer.target = *target;
+  transfer.lenders = {log_.get_lenders().get_object(target->lender)};
+  transfer_.start_write(make_extent(*target, 0, segment.get_used_bytes()), transfer.buffer,
+                        make_callback(transfer));
+  return true;
+}
+
+// Otherwise the slot may have been written again before it was read.
+bool RemoteTier::is_read_current(const Transfer& transfer) const {
+  return std::ranges::all_of(transfer.read_versions, [&](const auto& read) {
+    const Segment* segment = find_segment(read.first);
+    return segment != nullptr && segment->copy_version == read.second;
+  });
+}
+
+bool RemoteTier::finish_copy(Transfer& transfer, TimePoint now) {
+  const bool is_output = transfer.kind == TransferKind::kOutput;
+  Segment* segment = is_output ? &log_.get_segment(transfer.segment.id) : find_segment(transfer.segment);
+  const bool is_flushed = transfer.segment.sequence < log_.get_first_live_sequence();
+  bool needs_copy = segment != nullptr && (!is_flushed || transfer.kind >= TransferKind::kMoveRead);
+  if (transfer.kind == TransferKind::kMoveRead) {
+    --move_read_count_;
+    transfer.kind = TransferKind::kMoveWrite;
+    transfer.read_versions.clear();
+    needs_copy &= std::exchange(transfer.has_succeeded, false);
+  } else if (transfer.target.lender != kNoSharedId) {
+    transfer.has_succeeded =
+        pages_.finish_write(transfer.target, needs_copy && transfer.has_succeeded ? segment : nullptr);
+  }
+  if (transfer.has_succeeded) {
+    add_copy(transfer, *segment);
+  } else if (needs_copy && try_start_write(transfer, *segment, now)) {
+    return false;
+  }
+  if (segment != nullptr) segment->is_being_written = false;
+  if (is_output && !transfer.has_succeeded) log_.free_segment(*segment);
+  return true;
+}
+
+void RemoteTier::add_copy(const Transfer& transfer, Segment& segment) {
+  const std::span copies = get_copies(segment);
+  const size_t index = transfer.kind == TransferKind::kMoveWrite
+                           ? std::ranges::find(copies, transfer.source) - copies.begin()
+                           : copies.size();
+  const bool replaces_source = index < copies.size();
+  {
+    const std::scoped_lock lock(segment.mutex);
+    segment.remote_copies.at(index) = transfer.target;
+    if (replaces_source) ++segment.copy_version;
+  }
+  if (replaces_source) return pages_.free_slot(transfer.source);
+  if (++segment.remote_copy_count == 1 && segment.is_clean()) ++counts_.clean_count;
+  if (transfer.kind == TransferKind::kOutput) log_.publish_remote_segment(segment);
+}
+
+void RemoteTier::remove_copy(Segment& segment, RemoteCopy copy, uint32_t reserve_count) {
+  if (segment.remote_copy_count == 1 && segment.is_clean()) --counts_.clean_count;
+  {
+    const std::scoped_lock lock(segment.mutex);
+    *std::ranges::find(segment.remote_copies, copy) = segment.remote_copies[--segment.remote_copy_count];
+    ++segment.copy_version;
+  }
+  pages_.free_slot(copy, reserve_count);
+}
+
+void RemoteTier::remove_copies(Segment& segment, uint32_t reserve_count) {
+  while (segment.remote_copy_count > 0) remove_copy(segment, get_copies(segment).back(), reserve_count);
+}
+
+void RemoteTier::lose_copy(Segment& segment, RemoteCopy copy, Cause cause,
+                           absl::FunctionRef<void(const Segment&)> on_loss) {
+  if (segment.state == SegmentState::kRemote && segment.remote_copy_count == 1) {
+    if (log_.is_live(segment)) on_loss(segment);
+    ++counts_.lost_segment_count;
+    segment.is_retired = true;
+    log_.drop_segment(segment, cause);
+  }
+  remove_copy(segment, copy);
+  if (segment.state == SegmentState::kLocal && !segment.is_clean()) log_.report_uncleaned_segment(segment);
 }
 
 }  // namespace memtide

@@ -1,59 +1,123 @@
-// The tenant's leased pages: seals and uploads overflow segments, reads segments back for the cleaner, and
-// gives pages up. It never reads or changes the index, and decides nothing about eviction.
+// The remote copies of a tenant's segments: uploads, reads and moves them, and drops those of lost pages. It
+// never reads or changes the index, and decides nothing about eviction.
 //
-// Thread-safe, except that only the maintenance thread calls the methods so marked. Its mutex is taken before
-// the Log's.
+// A transfer starts only at a lender whose link has space in its window, so each lender takes work at its own
+// rate. A failed write is repeated at another lender from the same buffer. Transfers need no claim on their
+// segments: one whose segment has been freed or dropped meanwhile fails.
+//
+// Thread-safe. The methods for jobs require a read section, and request maintenance when their transfer has
+// ended. No method holds the mutex while it encrypts. The mutex is taken before the Log's.
 #pragma once
 
-#include <absl/container/flat_hash_map.h>
-
-#include <deque>
+#include <atomic>
 #include <functional>
-#include <map>
 #include <memory>
 #include <mutex>
 #include <optional>
 #include <span>
+#include <utility>
 #include <vector>
 
 #include "cache/codec/record_sealer.h"
 #include "cache/log/log.h"
+#include "cache/remote/leased_pages.h"
+#include "cache/store/cache_options.h"
 
 namespace memtide {
 
-// The verified records of a remote segment.
-struct SegmentImage {
-  SegmentHandle handle;
-  std::unique_ptr<char[]> bytes;
-  uint32_t byte_count = 0;  // Less than the segment's if a record is damaged.
-  bool evicts = false;      // As passed to start_read_back.
+// Consecutive records of a segment, with their tags.
+struct SegmentExtent {
+  SegmentHandle segment;
+  uint32_t offset = 0;
+  uint32_t byte_count = 0;
 };
 
-// Slot counts are of usable lenders, without the pages that are to be released.
-struct RemoteStatus {
-  uint32_t page_count = 0;
-  uint32_t usable_slot_count = 0;
-  uint32_t free_slot_count = 0;
-  uint32_t backlogged_slot_count = 0;  // Free, at a lender that takes no further upload now.
-  uint32_t releasing_slot_count = 0;   // Occupied, in the pages that are to be released.
-  uint32_t upload_count = 0;           // In flight.
-  uint32_t read_back_count = 0;        // In flight, waiting for the cleaner, or being cleaned.
-  uint64_t lost_segment_count = 0;     // Cumulative.
-  uint64_t transfer_count = 0;         // Cumulative, of those that have succeeded.
-  uint32_t suspect_upload_count = 0;   // Of upload_count, those at a lender that is not usable.
-  uint32_t suspect_slot_count = 0;     // Free, at such a lender.
-  // The segments that a throttled lender needs in flight to use `max_bandwidth`. The most of any lender.
-  uint32_t bandwidth_delay_count = 0;
-  // A lender lags, and no other has a free slot.
-  bool is_link_limited = false;
-  bool is_throttled = false;  // See Lender::is_throttled. The limit is shared by all lenders.
+using ReadId = uint64_t;
+
+struct FinishedRead {
+  ReadId id = 0;
+  TransferBuffer bytes;  // The extents in order, not yet verified. Null after a failure.
+};
+
+struct FinishedUpload {
+  SegmentHandle segment;
+  bool has_succeeded = false;
+};
+
+struct FinishedTransfers {
+  std::vector<FinishedUpload> uploads;
+  std::vector<FinishedRead> reads;
+};
+
+struct RemoteStatus : LeasedSlotCounts {
+  uint32_t upload_count = 0;  // In flight, or tickets. free_slot_count excludes their slots.
+  uint32_t move_count = 0;    // Likewise. Their sources are in releasing_slot_count.
+  uint32_t read_count = 0;    // In flight.
+  uint32_t clean_count = 0;   // Segments with both a local and a remote copy.
+  // How many more directories of the mean size fit the limit of metadata. It bounds free_slot_count. If it
+  // is negative, that many remote segments must be evicted.
+  int64_t directory_surplus = 0;
+  uint64_t lost_segment_count = 0;  // Cumulative.
+  uint64_t transfer_count = 0;      // Cumulative, of those that have succeeded.
+  uint64_t uploaded_count = 0;      // Of those, the uploads.
+  uint64_t moved_count = 0;         // Likewise.
+};
+
+class RemoteTier;
+
+// A transfer buffer and the claim on one free leased slot, both freed unless a write takes them. The slot's
+// lender is chosen when the write starts. It must not outlive its RemoteTier.
+class UploadTicket {
+ public:
+  UploadTicket(TransferBuffer buffer, std::atomic<uint32_t>& ticket_count)
+      : buffer_(std::move(buffer)), ticket_count_(ticket_count) {
+    ++ticket_count_;
+  }
+  ~UploadTicket() { --ticket_count_; }
+  UploadTicket(const UploadTicket&) = delete;
+  UploadTicket& operator=(const UploadTicket&) = delete;
+
+  const TransferBuffer& get_buffer() const { return buffer_; }
+
+ private:
+  const TransferBuffer buffer_;
+  std::atomic<uint32_t>& ticket_count_;
+};
+
+// A new segment that is encrypted straight into a transfer buffer, and never has a local copy. It holds its
+// ticket, segment id and directory from the start, and frees them unless it is uploaded. Not
+// thread-safe. It can outlast a read section, but not its RemoteTier.
+class RemoteOutput {
+ public:
+  RemoteOutput(Log& log, Segment& segment, std::unique_ptr<UploadTicket> ticket, uint32_t max_byte_count,
+               uint32_t max_record_count);
+  ~RemoteOutput();
+  RemoteOutput(const RemoteOutput&) = delete;
+  RemoteOutput& operator=(const RemoteOutput&) = delete;
+
+  // kFree until its upload has succeeded. It is then kRemote, and appears in Log::Changes::opened. All of its
+  // bytes start as dead_bytes: the job subtracts those of each record that it commits.
+  Segment& get_segment() const { return segment_; }
+  // Returns the record's offset. `source` gives the digest and the expiry. Throws std::length_error beyond
+  // the segment's size or max_record_count.
+  uint32_t append_record(const RecordSealer& sealer, Record record, const DirectoryRecord& source);
+
+ private:
+  friend class RemoteTier;
+
+  Log& log_;
+  Segment& segment_;
+  std::unique_ptr<UploadTicket> ticket_;  // Null once the upload has started.
+  const uint32_t max_byte_count_;
+  const uint32_t max_record_count_;
+  std::vector<DirectoryRecord> records_;
+  uint32_t byte_count_ = 0;
 };
 
 class RemoteTier {
  public:
-  // Both callbacks can be called on any thread, under the mutex.
-  RemoteTier(const Geometry& geometry, uint32_t size_pages, Log& log, PageTransfer& transfer,
-             std::function<void()> on_completion, std::function<void(std::vector<RemotePage>)> return_pages);
+  // The callbacks of `options` can be called on any thread, under the mutex.
+  RemoteTier(const Geometry& geometry, const CacheOptions& options, Log& log, PageTransfer& transfer);
   ~RemoteTier();
   RemoteTier(const RemoteTier&) = delete;
   RemoteTier& operator=(const RemoteTier&) = delete;
@@ -62,74 +126,83 @@ class RemoteTier {
   void add_remote_pages(std::span<const RemotePage> pages);
   void release_remote_pages(Incarnation lender, uint32_t page_count);
   void cancel_remote_release(Incarnation lender, uint32_t page_count);
-  void drop_remote_pages(Incarnation lender, std::span<const PageIndex> pages, Cause cause);
-
-  RemoteStatus get_status(TimePoint now) const;
+  // A clean segment stays local. One without another copy is passed to `on_loss`, under the mutex, and then
+  // dropped.
+  void drop_remote_pages(Incarnation lender, std::span<const PageIndex> pages, Cause cause,
+                         absl::FunctionRef<void(const Segment&)> on_loss);
   std::vector<RemotePage> list_empty_pages(uint32_t max_count_per_lender) const;
-  // Of free_slot_count, those at a lender whose uploads make no progress.
-  uint32_t count_stalled_slots(TimePoint now) const;
+  std::vector<RemotePage> list_cold_pages(uint32_t max_count_per_lender) const;
 
-  // Maintenance, as are all further methods. Later uploads use a new key.
-  void rotate_key();
+  // `released_slot_count` local slots are about to be released, and cannot hold directories.
+  RemoteStatus get_status(TimePoint now, uint32_t released_slot_count = 0) const;
 
-  // Claims and uploads a sealed overflow segment. Returns false if no lender can take it now.
-  bool start_upload(Segment& segment, TimePoint now);
-  // Applies the transfers that have ended, and repeats stalled uploads at another lender. Returns the
-  // segments that have become remote.
-  std::vector<Segment*> finish_transfers(TimePoint now);
+  // The remaining methods are for jobs. A `try_` method that fails has changed nothing that matters.
 
-  // Returns an unclaimed segment in a page that is to be released, at a lender that can be read. A flushed
-  // one comes last.
-  Segment* find_segment_to_release(TimePoint now) const;
-  // True if `segment` is remote, in a page that is to be released.
+  // Returns null without a buffer, or without a free slot at a lender that has space in its window.
+  std::unique_ptr<UploadTicket> try_reserve_upload(TimePoint now);
+  // Builds the directory of a complete overflow segment, encrypts it into the ticket's buffer and sends that.
+  // The local copy stays. Fails if the segment is clean, flushed or being written, if the ticket's slot has
+  // been lost, or as Log::try_allocate_directory does.
+  bool try_start_upload(std::unique_ptr<UploadTicket> ticket, Segment& segment, const RecordSealer& sealer,
+                        TimePoint now);
+  // Makes a clean segment kRemote, in constant time. Its local slot is free after a grace period. Fails if it
+  // is no longer clean.
+  bool try_drop_local_copy(Segment& segment, TimePoint now);
+  // Frees the leased slots of a clean segment, which can be uploaded again. Fails if it is not clean.
+  bool try_drop_remote_copies(Segment& segment);
+
+  // Reads extents of kRemote segments, of at most a page in all, into one buffer. Fails unless there is a
+  // buffer, and can_read holds for each segment.
+  std::optional<ReadId> try_start_read(std::span<const SegmentExtent> extents, TimePoint now);
+  // True if the segment is kRemote, at an available lender with space in its window.
+  bool can_read(const Segment& segment, TimePoint now) const;
+  // Verifies and decrypts in place the record at the start of `bytes`, which were read at `offset`.
+  std::optional<Record> decrypt_record(const RecordSealer& sealer, const Segment& segment, uint32_t offset,
+                                       std::span<char> bytes) const;
+
+  // Returns null without a segment id or space for the directory. `max_record_count` is positive.
+  std::unique_ptr<RemoteOutput> try_reserve_output(std::unique_ptr<UploadTicket> ticket,
+                                                   EvictionEpoch deadline, uint32_t max_record_count);
+  // finish_transfers reports the outcome. An output that has failed, or has no record, is freed.
+  void start_upload(std::unique_ptr<RemoteOutput> output, TimePoint now);
+
+  // Starts to copy the ciphertext of a segment in a page that is being released to a free leased slot, from
+  // the page with the latest deadlines first. It takes almost no CPU: call it until it fails.
+  bool try_start_move(TimePoint now);
+  // For a release without free leased slots. Returns a kRemote segment that `is_eligible`, is not being moved
+  // and is in a page that is being released, at an available lender. `is_eligible` runs under the mutex.
+  Segment* find_segment_to_release(TimePoint now, absl::FunctionRef<bool(const Segment&)> is_eligible) const;
+  // True if a copy of `segment` is in a page that is being released.
   bool is_draining(const Segment& segment) const;
-  // Claims and reads a segment. Returns false if that cannot start now. A failed read ends the claim, and
-  // leaves the segment in place.
-  bool start_read_back(Segment& segment, bool evicts, TimePoint now);
-  // The caller then calls finish_read_back.
-  std::optional<SegmentImage> take_image();
-  void finish_read_back();
 
-  // Frees a remote segment and its slot, unless it has been dropped with its page. Index entries may remain
-  // only if `is_clean` is false. A page that is empty then replaces a draining one, unless fewer than
-  // `reserve_count` slots of its lender would stay free.
-  void remove_segment(Segment& segment, bool is_clean, uint32_t reserve_count = 0);
+  // Applies the transfers that have ended, and continues moves and failed writes. Each upload and read is
+  // reported once, to one caller.
+  FinishedTransfers finish_transfers(TimePoint now);
+
+  // Use these two instead of the Log's, for a segment in any state. They free its leased slots at once. A
+  // page that is empty then replaces a draining one, unless fewer than `reserve_count` slots of its lender
+  // would stay free.
+  void free_segment(Segment& segment, uint32_t reserve_count = 0);
+  void drop_segment(Segment& segment, Cause cause);
 
  private:
-  struct LenderPages {
-    bool is_usable(TimePoint now) const { return now >= retry_time && lender->is_usable(now); }
-    uint32_t get_pending_count() const { return upload_count + superseded_count; }
-    bool is_stalled(TimePoint now) const;
-
-    std::shared_ptr<Lender> lender;
-    SlotAllocator slots;
-    absl::flat_hash_map<PageIndex, LeaseGeneration> generations;
-    uint32_t release_count = 0;  // This many pages are draining.
-    uint32_t upload_count = 0;
-    uint32_t superseded_count = 0;  // Further uploads in flight; see PendingUpload.
-    TimePoint progress_time;       // Since then, pending uploads have waited without the end of any transfer.
-    Duration transfer_duration{};  // The latest such wait that has ended.
-    uint32_t failure_count = 0;    // Of consecutive transfers.
-    TimePoint retry_time;
-  };
+  enum class TransferKind : uint8_t { kRead, kUpload, kOutput, kMoveRead, kMoveWrite };
 
   struct Transfer {
-    SegmentHandle handle;
-    RemotePage page;
-    SlotIndex slot = 0;
-    uint64_t upload_id = 0;
-    bool is_upload = false;
-    bool evicts = false;
+    TransferKind kind = TransferKind::kRead;
+    TransferBuffer buffer;
+    std::vector<std::shared_ptr<Lender>> lenders;
     bool has_succeeded = false;
-    PageImage image;
-  };
 
-  // A segment can have several. The first that succeeds makes it remote, and it is claimed until then, or
-  // until all have failed.
-  struct PendingUpload {
-    SegmentHandle handle;
-    Incarnation lender = 0;
-    bool is_superseded = false;  // Another upload of the segment is expected to succeed, or has.
+    // Of a read: each segment, with its copy_version.
+    ReadId read_id = 0;
+    std::vector<std::pair<SegmentHandle, uint32_t>> read_versions;
+
+    // Of the others.
+    SegmentHandle segment;
+    RemoteCopy source;  // Of a move.
+    RemoteCopy target;
+    uint32_t write_count = 0;  // The attempts so far.
   };
 
   // Shared with transfer callbacks, which can outlive this object.
@@ -141,47 +214,44 @@ class RemoteTier {
     std::vector<Transfer> transfers;
   };
 
-  // A segment's ciphertext, kept while the transfer buffers are full.
-  struct SealedImage {
-    uint64_t sequence = 0;
-    std::unique_ptr<char[]> bytes;
-  };
-
-  std::span<const char> encrypt_segment(Segment& segment);
-  void repeat_stalled_uploads(TimePoint now);
+  bool try_build_directory(Segment& segment, std::span<const char> bytes);
 
   // These require the mutex.
-  LenderPages* find_upload_target(const Segment& segment, TimePoint now);
-  void set_superseded(PendingUpload& upload, bool is_superseded);
-  void record_outcome(const Transfer& transfer, TimePoint now);
-  // Returns the segment if it has become remote.
-  Segment* finish_upload(const Transfer& upload);
-  void set_slot_free(LenderPages& lender, SlotIndex slot, uint32_t reserve_count = 0);
-  bool drop_page(LenderPages& lender, PageIndex page, Cause cause);
-  // Returns the empty pages beyond `reserve_count` free slots, and makes release_count of the others drain.
-  void update_release(LenderPages& lender, uint32_t reserve_count = 0);
-  void drain_pages(LenderPages& lender, uint32_t page_count) const;
+  bool has_capacity(const Lender& lender, TimePoint now) const;
+  // Null also if the write would find no slot.
+  TransferBuffer try_reserve_write_buffer(bool is_move, TimePoint now);
+  // Null if the segment has been freed or dropped.
+  Segment* find_segment(SegmentHandle handle) const;
+  std::optional<RemoteCopy> find_readable_copy(const Segment& segment, TimePoint now) const;
+  void discard_flushed_key();
+  void assign_key(Segment& segment);
+  PageExtent make_extent(RemoteCopy copy, uint32_t offset, uint32_t byte_count) const;
+  PageTransfer::Callback make_callback(const Transfer& transfer) const;
+  // Returns false if no lender has a free slot.
+  bool try_start_write(Transfer& transfer, const Segment& segment, TimePoint now);
+  bool is_read_current(const Transfer& transfer) const;
+  // Returns false if the transfer continues with a write. Otherwise has_succeeded is its final outcome.
+  bool finish_copy(Transfer& transfer, TimePoint now);
+  void add_copy(const Transfer& transfer, Segment& segment);
+  void remove_copy(Segment& segment, RemoteCopy copy, uint32_t reserve_count = 0);
+  void remove_copies(Segment& segment, uint32_t reserve_count = 0);
+  void lose_copy(Segment& segment, RemoteCopy copy, Cause cause,
+                 absl::FunctionRef<void(const Segment&)> on_loss);
 
   const Geometry geometry_;
+  const uint64_t hash_seed_;
   Log& log_;
   PageTransfer& transfer_;
-  const std::function<void(std::vector<RemotePage>)> return_pages_;
   const std::shared_ptr<CompletionQueue> completions_ = std::make_shared<CompletionQueue>();
-
-  // Maintenance only.
-  RecordSealer sealer_;
-  std::shared_ptr<const SealingKey> key_;  // Created by the first upload that needs it.
-  const RecordExpiries::Budget expiry_budget_;
-  SealedImage sealed_image_;
-  std::deque<Transfer> read_backs_;
-  std::map<uint64_t, PendingUpload> uploads_;  // By id.
-  uint64_t last_upload_id_ = 0;
-  Incarnation chunk_lender_ = 0;  // Of the latest segment with chunks.
-  uint32_t chunk_run_count_ = 0;  // Such segments in a row that went there.
+  std::atomic<uint32_t> ticket_count_{0};
 
   mutable std::mutex mutex_;
-  std::map<Incarnation, LenderPages> lenders_;
-  RemoteStatus counts_;  // The counts that are not sums over the lenders.
+  LeasedPages pages_;
+  RemoteStatus counts_;              // Those that are not sums over the lenders, without the tickets.
+  uint32_t move_read_count_ = 0;     // The moves that have yet to take their slots.
+  SharedId key_ = kNoSharedId;       // Created by the first upload after a flush.
+  uint64_t key_flush_sequence_ = 0;  // Log::get_first_live_sequence when it was created.
+  ReadId last_read_id_ = 0;
 };
 
 }  // namespace memtide

@@ -28,23 +28,4 @@ bool remove_expired_records(ItemStore& store, Segment& segment, UnixSeconds now)
   return records.size() < initial_count;
 }
 
-// If a chain's id has been reused, its present item is examined without harm.
-bool remove_expired_chains(ItemStore& store, Segment& segment, UnixSeconds now) {
-  if (segment.expiry_scan_time > now) return false;
-  segment.expiry_scan_time = kNeverExpires;
-  for (const ChainId id : segment.chain_ids) {
-    Chain& chain = store.get_chains().get_chain(id);
-    if (chain.reference_count == 0) continue;
-    const std::scoped_lock lock(store.get_index().get_lock(chain.hash));
-    IndexSlot* slot = store.find_chain_slot(chain);
-    if (slot == nullptr || chain.expiry == 0) continue;
-    if (has_expired(chain.expiry, now)) {
-      remove_expired_entry(store, *slot, chain.hash);
-    } else {
-      segment.schedule_expiry_scan(chain.expiry);
-    }
-  }
-  return true;
-}
-
 }  // namespace memtide

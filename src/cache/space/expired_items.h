@@ -12,8 +12,4 @@ void remove_expired_entry(ItemStore& store, IndexSlot& slot, uint64_t hash);
 // Of a local segment: the records that expire before its next scan. Returns true if any was due.
 bool remove_expired_records(ItemStore& store, Segment& segment, UnixSeconds now);
 
-// Of a remote segment. A chain's expiry is at home, and can have changed since the upload. Returns true if
-// the segment was due.
-bool remove_expired_chains(ItemStore& store, Segment& segment, UnixSeconds now);
-
 }  // namespace memtide

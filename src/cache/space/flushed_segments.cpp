@@ -50,14 +50,16 @@ bool FlushedSegments::finish_inspection() {
 
 FlushedSegments::Usage FlushedSegments::find_usage(const Segment& segment, UnixSeconds now) const {
   Usage usage = Usage::kNone;
-  if (segment.kind == SegmentKind::kOverflow) {
-    for (const ChainId id : segment.chain_ids) usage = std::max(usage, find_usage(segment, id, now));
+  if (segment.state == SegmentState::kRemote) {
+    for (const DirectoryRecord& record : store_.get_log().get_directories().list_records(segment)) {
+      if (record.is_chunk()) usage = std::max(usage, find_usage(segment, record.get_chain(), now));
+    }
     return usage;
   }
   const char* bytes = store_.get_log().get_slot_address(segment.slot);
   for (uint32_t offset = 0; offset < segment.get_used_bytes();) {
     const Record record(bytes + offset);
-    offset += record.get_size();
+    offset += record.get_size() + segment.get_tag_bytes();
     if (record.is_chunk()) usage = std::max(usage, find_usage(segment, record.get_chain(), now));
   }
   return usage;

@@ -26,7 +26,10 @@ std::optional<Duration> PageReleaser::update_owner_wait(const SpaceStatus& statu
 MaintenanceStatus PageReleaser::run_step(const SpaceStatus& status, std::optional<SegmentId> cleaned_id) {
   const uint32_t slots_per_page = store_.get_geometry().slots_per_page;
   // A resize of the index must be able to finish, beside a head of each kind.
-  const uint32_t needed_slot_count = store_.get_index().get_peak_block_count() + Log::kSpareSlotCount + 3;
+  const uint32_t directory_count = store_.get_log().get_directories().get_slot_count();
+  const uint32_t needed_slot_count =
+      std::max(store_.get_index().get_peak_block_count() + directory_count + Log::kSpareSlotCount + 3,
+               directory_count > 0 ? store_.count_metadata_slots() + Log::kMinDataSlotCount : 0);
   const uint32_t max_page_count =
       std::min(status.release_count,
                subtract_saturating(status.log.page_count * slots_per_page, needed_slot_count)) /
@@ -64,6 +67,10 @@ MaintenanceStatus PageReleaser::vacate_slot(SlotIndex slot, SlotOwner owner, uin
     store_.get_index().move_block(slot, *target);
     log.free_index_block(slot);
     return MaintenanceStatus::kWorking;
+  }
+  if (owner == kDirectorySlot) {
+    return log.move_directory_slot(slot, retained_slot_count) ? MaintenanceStatus::kWorking
+                                                              : MaintenanceStatus::kIdle;
   }
   Segment& segment = log.get_segment(owner);
   if (!segment.maintenance.is_listed) return MaintenanceStatus::kPolling;

@@ -28,15 +28,6 @@ constexpr int64_t kMaxActiveUploadAge = 2;
 // Limits the policy's minimum lifetime, so that its sampling error cannot take the space of all other items.
 constexpr int64_t kMaxLifetimeInHorizons = 2;
 
-// Lets the SpaceManager estimate how much of a remote segment has expired.
-void sample_expiry(const Reservation& space, uint32_t segment_bytes, UnixSeconds expiry) {
-  const uint32_t stride = segment_bytes / Segment::kExpirySampleCount;
-  for (uint32_t index = (space.offset + stride - 1) / stride;
-       index * stride < space.offset + space.byte_count; ++index) {
-    space.segment->expiry_samples[index] = expiry;
-  }
-}
-
 }  // namespace
 
 SegmentCleaner::SegmentCleaner(ItemStore& store, PinnedChains& pinned_chains, Segment& segment,
@@ -130,9 +121,17 @@ void SegmentCleaner::schedule_next_scan() {
 
 bool SegmentCleaner::clean_record(const PendingRecord& pending) {
   const uint32_t update_version = store_.get_deferred_updates().get_version(segment_);
+  const auto get_current_expiry = [&] {
+    return is_remote()
+               ? store_.get_log().get_directories().find_record(segment_, pending.offset).value().expiry
+               : pending.record.get_expiry();
+  };
+  const UnixSeconds expiry = get_current_expiry();
+  std::string touched_bytes;
+  const Record touched = pending.record.replace_expiry(expiry, touched_bytes);
   std::string updated_bytes;
   const Record updated =
-      store_.get_deferred_updates().apply_update(segment_, pending.offset, pending.record, updated_bytes);
+      store_.get_deferred_updates().apply_update(segment_, pending.offset, touched, updated_bytes);
   const std::optional<Destination> destination = examine_record({updated, pending.offset, pending.hash});
   if (!destination) return true;
   const Record record = recompress_record(updated);
@@ -145,11 +144,6 @@ bool SegmentCleaner::clean_record(const PendingRecord& pending) {
     Segment& segment = *space.segment;
     const uint32_t stored_bytes = record_bytes + segment.get_tag_bytes();
     target = IndexEntry::make_for_record(segment.id, space.offset, stored_bytes);
-    if (segment.kind == SegmentKind::kOverflow) {
-      segment.max_stored_bytes = std::max(segment.max_stored_bytes, stored_bytes);
-      segment.stored_byte_sum += stored_bytes;
-      segment.size_bound_sum += target.get_size_bound();
-    }
   }
   std::unique_lock lock(store_.get_index().get_lock(pending.hash));
   IndexSlot* slot =
@@ -157,7 +151,8 @@ bool SegmentCleaner::clean_record(const PendingRecord& pending) {
   // The source is checked after the copy has its space: see Log::flush_segments.
   if (slot == nullptr || !store_.get_log().is_live(segment_)) {
     if (space) discard_space(space);
-  } else if (is_remote() && store_.get_deferred_updates().get_version(segment_) != update_version) {
+  } else if (is_remote() && (store_.get_deferred_updates().get_version(segment_) != update_version ||
+                             get_current_expiry() != expiry)) {
     if (space) discard_space(space);
     lock.unlock();
     return clean_record(pending);  // The copy may lack an update.
@@ -239,7 +234,6 @@ bool SegmentCleaner::clean_chunk(const PendingRecord& pending) {
     const uint32_t byte_count = space.byte_count - kChunkHeaderBytes;
     value.copy(Record::encode_chunk(space.address, chain.id, value_offset, byte_count), byte_count);
     space.segment->has_chunk = true;
-    if (space.segment->kind == SegmentKind::kOverflow) space.segment->chain_ids.push_back(chain.id);
     spaces.push_back(space);
     copies.push_back({space.segment->sequence, space.segment->id, space.offset, value_offset, byte_count});
     value.remove_prefix(byte_count);
@@ -404,7 +398,6 @@ Reservation SegmentCleaner::reserve_space(const Destination& destination, uint32
   if (is_demotion == is_remote()) retained_bytes_ += space.byte_count;
   if (destination.expiry != 0) {
     space.segment->schedule_expiry_scan(destination.expiry);
-    if (is_demotion) sample_expiry(space, store_.get_geometry().segment_bytes, destination.expiry);
   }
   space.byte_count -= space.segment->get_tag_bytes();
   return space;

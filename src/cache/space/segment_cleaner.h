@@ -12,8 +12,8 @@
 #include <utility>
 #include <vector>
 
-#include "cache/remote/remote_tier.h"
 #include "cache/space/pinned_chains.h"
+#include "cache/space/read_back_queue.h"
 #include "cache/store/item_store.h"
 
 namespace memtide {

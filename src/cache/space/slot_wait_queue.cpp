@@ -21,7 +21,7 @@ constexpr Duration kSlowUploadWait = kMaxWriterWait * 3 / 4;
 // are being released use all of `max_bandwidth`, however little is written.
 bool is_link_limit(const SpaceStatus& status) {
   const RemoteStatus& remote = status.remote;
-  return remote.is_link_limited || remote.suspect_slot_count > 0 ||
+  return remote.is_link_limited || remote.unavailable_slot_count > 0 ||
          (remote.is_throttled && remote.releasing_slot_count + status.release_count == 0);
 }
 
@@ -178,7 +178,7 @@ void SlotWaitQueue::record_progress(const SpaceStatus& status, uint64_t segment_
   if (get_wait(get_lane(WriterKind::kLoader)) >= kMaxWriterWait / 2)
     margin_count_ = std::clamp(status.log.client_slot_count - 1.0, 0.0, margin_count_);
   const bool uses_network =
-      remote.upload_count + remote.read_back_count + status.get_delayed_slot_count() + status.staged_count >
+      remote.upload_count + status.read_back_count + status.get_delayed_slot_count() + status.staged_count >
       0;
   if (remote.transfer_count != std::exchange(transfer_count_, remote.transfer_count) || !uses_network) {
     has_timed_out_ = false;

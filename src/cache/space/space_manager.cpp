@@ -36,29 +36,12 @@ constexpr uint32_t kPressureFreePages = 8;
 constexpr Duration kMaxOwnerWait = kMaxWriterWait / 2;
 constexpr Duration kMaxThrottledOwnerWait = std::chrono::milliseconds(10);
 
-// The index is local and covers both tiers. That sets `min_local_pages`, and can lower `max_remote_pages`.
-void apply_index_limits(CacheUsage& usage) {
-  if (usage.item_count == 0 || usage.live_bytes == 0) return;
-  // Local items are evicted along with their entries, so only the remote ones set a lower bound.
-  const double pages_per_index_page =
-      static_cast<double>(usage.live_bytes) / static_cast<double>(usage.item_count) / kIndexBytesPerEntry;
-  const double remote_pages_per_local_page =
-      std::max(1.0, pages_per_index_page - 1) / IndexMaintainer::kSlotsPerIndexBlock;
-  usage.min_local_pages =
-      std::max(usage.min_local_pages,
-               static_cast<uint32_t>(std::ceil(usage.remote_pages / remote_pages_per_local_page)));
-  usage.max_remote_pages = static_cast<uint32_t>(
-      std::min<double>(usage.local_pages * remote_pages_per_local_page, usage.max_remote_pages));
-}
-
 }  // namespace
 
 SpaceManager::SpaceManager(ItemStore& store, PageTransfer& transfer, WaiterList& waiters)
     : store_(store),
       wait_queue_(store, waiters),
-      remote_tier_(store.get_geometry(), store.get_options().size_pages, store.get_log(), transfer,
-                   store.get_options().callbacks.request_maintenance,
-                   store.get_options().callbacks.return_remote_pages),
+      remote_tier_(store.get_geometry(), store.get_options(), store.get_log(), transfer),
       releaser_(store),
       index_maintainer_(store),
       dictionary_maintainer_(store) {}
@@ -90,11 +73,12 @@ MaintenanceStatus SpaceManager::run_step(TimePoint now, UnixSeconds unix_now) {
       result, releaser_.run_step(status, cleaner_ ? std::optional(cleaner_->get_handle().id) : std::nullopt));
   if (result == MaintenanceStatus::kWorking) status = get_status(now, unix_now);
   wait_decision_ = wait_queue_.decide_wait(status, is_full(status));
-  result = std::max(result, wait_queue_.wake_writers(status));
+  result = std::max(
+      {result, wait_queue_.wake_writers(status), lost_segments_.run_step(store_.get_maintenance_state())});
 
   Segment* staged = order_.find_earliest(
       Group::kOverflow, [&](const Segment& segment) { return segment.is_sealed() && is_cleanable(segment); });
-  const bool has_started_upload = staged != nullptr && remote_tier_.start_upload(*staged, now);
+  const bool has_started_upload = staged != nullptr && try_start_upload(*staged, now);
   if (has_started_upload) status = get_status(now, unix_now);
   status.wait = wait_decision_;
   status.is_writer_waiting = wait_queue_.has_blocked_writer(status.log);
@@ -121,8 +105,7 @@ MaintenanceStatus SpaceManager::run_step(TimePoint now, UnixSeconds unix_now) {
 bool SpaceManager::is_release_overdue(const SpaceStatus& status, Duration wait) const {
   const RemoteStatus& remote = status.remote;
   return remote.is_link_limited || wait >= (remote.is_throttled ? kMaxThrottledOwnerWait : kMaxOwnerWait) ||
-         (remote.free_slot_count > 0 &&
-          remote_tier_.count_stalled_slots(status.now) >= remote.free_slot_count);
+         status.now - upload_progress_time_ >= kMaxOwnerWait / 2;
 }
 
 // More free slots than its own read-backs can have made are new pages.
@@ -136,7 +119,6 @@ void SpaceManager::apply_changes(TimePoint now) {
   // Read first, so that the changes include every segment that this flush has reached.
   if (const uint64_t sequence = store_.get_log().get_first_live_sequence();
       sequence != std::exchange(first_live_sequence_, sequence)) {
-    remote_tier_.rotate_key();
     has_flushed_segments_ = true;
     next_inspected_id_ = kFirstSegmentId;
   }
@@ -147,9 +129,22 @@ void SpaceManager::apply_changes(TimePoint now) {
   }
   for (Segment* segment : changes.dropped) {
     order_.remove_segment(*segment);
-    index_maintainer_.add_dropped_segment(*segment);
+    if (!lost_segments_.try_add_segment(*segment)) index_maintainer_.add_dropped_segment(*segment);
   }
-  for (Segment* segment : remote_tier_.finish_transfers(now)) order_.move_to_remote(*segment);
+  FinishedTransfers transfers = remote_tier_.finish_transfers(now);
+  if (!transfers.uploads.empty() || remote_tier_.get_status(now).upload_count == 0)
+    upload_progress_time_ = now;
+  for (const FinishedUpload& upload : transfers.uploads) {
+    Segment* segment = store_.get_log().find_stored_segment(upload.segment);
+    if (segment == nullptr) continue;
+    segment->maintenance.is_claimed = false;
+    if (remote_tier_.try_drop_local_copy(*segment, now)) {
+      order_.move_to_remote(*segment);
+    } else {
+      remote_tier_.try_drop_remote_copies(*segment);
+    }
+  }
+  for (FinishedRead& read : transfers.reads) read_backs_.add_read(std::move(read));
   store_.get_chains().free_released_chains([&](Chain& chain) {
     store_.discard_chunks(chain, state);
     pinned_chains_.unpin_chain(chain);
@@ -159,13 +154,26 @@ void SpaceManager::apply_changes(TimePoint now) {
                                               store_.get_log().get_status().overflow_head_count);
 }
 
+bool SpaceManager::try_start_upload(Segment& segment, TimePoint now) {
+  std::unique_ptr<UploadTicket> ticket = remote_tier_.try_reserve_upload(now);
+  segment.maintenance.is_claimed =
+      ticket &&
+      remote_tier_.try_start_upload(std::move(ticket), segment, store_.get_maintenance_state().sealer, now);
+  return segment.maintenance.is_claimed;
+}
+
 SpaceStatus SpaceManager::get_status(TimePoint now, UnixSeconds unix_now) const {
   const uint32_t slots_per_page = store_.get_geometry().slots_per_page;
-  SpaceStatus status{now, unix_now, store_.get_clock().get_time(), store_.get_log().get_status(),
-                     remote_tier_.get_status(now)};
+  SpaceStatus status{now,
+                     unix_now,
+                     store_.get_clock().get_time(),
+                     store_.get_log().get_status(),
+                     {},
+                     read_backs_.get_count()};
   const LogStatus& log = status.log;
   const RemoteStatus& remote = status.remote;
   status.release_count = releaser_.get_page_count(log.page_count) * slots_per_page;
+  status.remote = remote_tier_.get_status(now, status.release_count);
   status.local_count = (log.page_count * slots_per_page) - status.release_count;
   const auto limit_pipeline = [&](double slot_count) {
     return std::min(static_cast<uint32_t>(slot_count),
@@ -195,7 +203,8 @@ SpaceStatus SpaceManager::get_status(TimePoint now, UnixSeconds unix_now) const 
       int64_t{log.free_slot_count} + log.draining_slot_count - status.reserve_count - status.release_count;
   status.staged_count = staged_count_;
   status.remote_surplus = int64_t{remote.free_slot_count} - remote.backlogged_slot_count -
-                          subtract_saturating(status.staged_count, remote.upload_count);
+                          subtract_saturating(status.staged_count, remote.upload_count) +
+                          std::min<int64_t>(remote.directory_surplus, 0);
   status.is_writer_waiting = wait_queue_.has_blocked_writer(log);
   return status;
 }
@@ -209,8 +218,8 @@ uint32_t SpaceManager::count_unused_slots(const SpaceStatus& status) const {
                             store_.get_geometry().segment_bytes / (1 - CacheUsage::kMaxGarbageShare));
   return subtract_saturating(
       std::max(subtract_saturating(status.log.free_slot_count + remote.free_slot_count, status.release_count),
-               subtract_saturating(
-                   slot_count, live_count + store_.get_index().get_block_count() + status.log.head_limit)),
+               subtract_saturating(slot_count,
+                                   live_count + store_.count_metadata_slots() + status.log.head_limit)),
       status.reserve_count + status.remote_reserve_count + remote.releasing_slot_count);
 }
 
@@ -276,8 +285,7 @@ bool SpaceManager::update_clock(const SpaceStatus& status) {
   const EvictionEpoch cutoff =
       std::min({local_deadline, get_cutoff(Group::kOverflow), get_cutoff(Group::kRemote)});
   store_.get_clock().set_cutoffs(cutoff, std::clamp(evicted_local_deadline_, cutoff, local_deadline));
-  const uint64_t index_bytes =
-      uint64_t{store_.get_index().get_block_count()} * store_.get_geometry().segment_bytes;
+  const uint64_t index_bytes = uint64_t{store_.count_metadata_slots()} * store_.get_geometry().segment_bytes;
   if (!store_.get_clock().record_progress(store_.get_counter(Counter::kEvictedBytes), store_.get_live_bytes(),
                                           subtract_saturating(capacity_bytes, index_bytes))) {
     return false;
@@ -303,11 +311,7 @@ void SpaceManager::advance_epoch(const SpaceStatus& status) {
 
 void SpaceManager::drop_segment(Segment& segment) {
   order_.remove_segment(segment);
-  if (segment.state == SegmentState::kLocal) {
-    store_.get_log().drop_segment(segment, Cause::kCorrupted);
-  } else {
-    remote_tier_.remove_segment(segment, /*is_clean=*/false);
-  }
+  remote_tier_.drop_segment(segment, Cause::kCorrupted);
 }
 
 // Half of the ids are kept for segments that wait for a grace period or a sweep.
@@ -328,14 +332,14 @@ CacheUsage SpaceManager::get_usage(TimePoint now) const {
   const uint32_t remote_reserve_count =
       std::min(status.remote_reserve_count,
                subtract_saturating(status.remote.usable_slot_count, status.remote.free_slot_count));
-  const uint32_t index_block_count = store_.get_index().get_block_count();
+  const uint32_t index_block_count = store_.count_metadata_slots();
   CacheUsage usage{
       .local_pages = status.log.page_count,
       .remote_pages = status.remote.page_count,
       .index_pages = count_pages(index_block_count + geometry.slots_per_page - 1),
       .free_local_pages = count_pages(status.local_surplus + status.release_count),
-      .free_remote_pages = count_pages(status.remote_surplus + status.remote.backlogged_slot_count -
-                                       remote_tier_.count_stalled_slots(now) - remote_reserve_count),
+      .free_remote_pages =
+          count_pages(status.remote_surplus + status.remote.backlogged_slot_count - remote_reserve_count),
       .min_local_pages = get_min_tenant_pages(store_.get_options().size_pages),
       .max_remote_pages = subtract_saturating(get_page_limit(), status.log.page_count),
       .local_overhead_pages = local_overhead / static_cast<float>(geometry.slots_per_page),
@@ -350,7 +354,6 @@ CacheUsage SpaceManager::get_usage(TimePoint now) const {
   usage.dictionary_count = store_.get_compressor().get_dictionaries().get_dictionary_count();
   usage.has_waiting_writer = status.is_writer_waiting;
   usage.has_slow_uploads = wait_queue_.has_slow_uploads(now);
-  apply_index_limits(usage);
   return usage;
 }
 

@@ -13,6 +13,7 @@
 #include "base/statistics/cache_statistics.h"
 #include "base/waiter_list.h"
 #include "cache/maintainer/dictionary_maintainer.h"
+#include "cache/maintainer/directory_scan.h"
 #include "cache/maintainer/index_maintainer.h"
 #include "cache/remote/remote_tier.h"
 #include "cache/space/flushed_segments.h"
@@ -63,6 +64,7 @@ class SpaceManager {
   bool is_full(const SpaceStatus& status) const;
   uint32_t count_unused_slots(const SpaceStatus& status) const;
   void apply_changes(TimePoint now);
+  bool try_start_upload(Segment& segment, TimePoint now);
   bool update_clock(const SpaceStatus& status);
   void advance_epoch(const SpaceStatus& status);
   bool has_overflow_ended(const SpaceStatus& status) const;
@@ -89,7 +91,7 @@ class SpaceManager {
   bool discard_unindexed_chains(const SpaceStatus& status);
   bool start_evacuation(const SpaceStatus& status);
   static CleaningPlan plan_eviction(const SpaceStatus& status, const Segment& segment, const Stall& stall);
-  double get_garbage_share(const Segment& segment, UnixSeconds now) const;
+  double get_garbage_share(const Segment& segment) const;
   Segment* find_local_garbage(const SpaceStatus& status);
   Segment* find_remote_garbage(const SpaceStatus& status);
   Segment* find_local_victim(const Stall& stall) const;
@@ -103,6 +105,8 @@ class SpaceManager {
   SlotWaitQueue wait_queue_;
   WaitDecision wait_decision_;  // Of the latest step.
   RemoteTier remote_tier_;
+  ReadBackQueue read_backs_{store_.get_log(), remote_tier_, store_.get_maintenance_state().sealer};
+  LostSegments lost_segments_{store_};
   PageReleaser releaser_;
   IndexMaintainer index_maintainer_;
   SegmentOrder order_;
@@ -123,6 +127,7 @@ class SpaceManager {
   std::atomic<double> utilization_{0};
   bool was_busy_ = false;  // In the previous step.
   TimePoint step_time_;
+  TimePoint upload_progress_time_;  // When an upload last ended, or none was in flight.
   // From 0 to 1: the recently evicted bytes for each byte of client segments.
   std::atomic<double> eviction_share_{0};
   uint64_t evicted_bytes_ = 0;                        // At the last update of eviction_share_.

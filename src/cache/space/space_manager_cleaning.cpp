@@ -48,7 +48,7 @@ int64_t count_uploads(const SpaceStatus& status) {
 
 // The read-backs in progress, and the staged segments if any of them can be uploaded.
 uint32_t count_pending_moves(const SpaceStatus& status) {
-  return status.remote.read_back_count + (status.remote.free_slot_count > 0 ? status.staged_count : 0);
+  return status.read_back_count + (status.remote.free_slot_count > 0 ? status.staged_count : 0);
 }
 
 bool has_idle_link(const SpaceStatus& status) { return status.staged_count < status.max_staged_count / 4; }
@@ -68,6 +68,10 @@ int64_t get_stall_margin(EvictionTime time, double stall) {
 }  // namespace
 
 MaintenanceStatus SpaceManager::run_cleaning(const SpaceStatus& status) {
+  if (status.remote.releasing_slot_count > 0 && status.remote_surplus > 0 &&
+      remote_tier_.try_start_move(status.now)) {
+    return MaintenanceStatus::kWorking;
+  }
   const bool has_started_read =
       can_read_back(status) && (free_remote_slot(status) || start_evacuation(status) ||
                                 (!status.is_writer_waiting && start_idle_read_back(status)));
@@ -81,12 +85,12 @@ MaintenanceStatus SpaceManager::run_cleaning(const SpaceStatus& status) {
   const uint32_t required_count =
       (Log::kSpareSlotCount * (defers_eviction(status) ? 2 : 1)) + status.wait.margin_count;
   if (!cleaner_ && status.log.free_slot_count >= required_count && !is_writers_turn) {
-    if (std::optional<SegmentImage> image = remote_tier_.take_image()) {
+    if (std::optional<SegmentImage> image = read_backs_.take_image()) {
       Segment& segment = store_.get_log().get_segment(image->handle.id);
       const CleaningPlan plan =
           image->evicts ? plan_eviction(status, segment, remote_stall_) : CleaningPlan{};
       cleaner_.emplace(store_, pinned_chains_, segment, plan, std::move(image));
-    } else if (remote_tier_.get_status(status.now).read_back_count != status.remote.read_back_count) {
+    } else if (read_backs_.get_count() != status.read_back_count) {
       return MaintenanceStatus::kWorking;  // A read has failed, and can be repeated.
     }
   }
@@ -103,7 +107,7 @@ MaintenanceStatus SpaceManager::run_cleaning(const SpaceStatus& status) {
 MaintenanceStatus SpaceManager::run_cleaner(const SpaceStatus& status) {
   // Pinned chains stay in the tier that is being cleaned, which has to free slots all the same.
   const uint32_t pinnable_count =
-      subtract_saturating(status.local_count, status.reserve_count + store_.get_index().get_block_count()) +
+      subtract_saturating(status.local_count, status.reserve_count + store_.count_metadata_slots()) +
       (cleaner_->is_remote() ? status.remote.usable_slot_count : 0);
   pinned_chains_.max_byte_count =
       static_cast<uint64_t>(PinnedChains::kMaxShare * pinnable_count) * store_.get_geometry().segment_bytes;
@@ -122,7 +126,7 @@ MaintenanceStatus SpaceManager::run_cleaner(const SpaceStatus& status) {
   if (progress == SegmentCleaner::Progress::kAdvanced) return MaintenanceStatus::kWorking;
   if (progress == SegmentCleaner::Progress::kWaiting) return wait_for_network(status);
 
-  if (cleaner_->is_remote()) remote_tier_.finish_read_back();
+  if (cleaner_->is_remote()) read_backs_.finish_read_back();
   if (Segment* segment = store_.get_log().find_stored_segment(cleaner_->get_handle())) {
     segment->maintenance.is_claimed = false;
     const bool is_live = store_.get_log().is_live(*segment);
@@ -133,12 +137,7 @@ MaintenanceStatus SpaceManager::run_cleaner(const SpaceStatus& status) {
     } else if (is_live && cleaner_->get_goal() != CleaningGoal::kExpire) {
       record_reclaimed_bytes(status, *segment);
       order_.remove_segment(*segment);
-      if (cleaner_->is_remote()) {
-        remote_tier_.remove_segment(*segment, /*is_clean=*/true,
-                                    status.remote_reserve_count + status.staged_count);
-      } else {
-        store_.get_log().free_segment(*segment);
-      }
+      remote_tier_.free_segment(*segment, status.remote_reserve_count + status.staged_count);
     }
   }
   cleaner_.reset();
@@ -232,12 +231,12 @@ std::optional<MaintenanceStatus> SpaceManager::inspect_segment(const SpaceStatus
     return std::nullopt;
   }
   if (segment.maintenance.is_claimed) return std::nullopt;
-  if (segment.state == SegmentState::kLocal ? remove_expired_records(store_, segment, status.unix_now)
-                                            : remove_expired_chains(store_, segment, status.unix_now)) {
+  if (segment.state == SegmentState::kLocal
+          ? remove_expired_records(store_, segment, status.unix_now)
+          : remove_expired_entries(store_, store_.get_maintenance_state(), segment, status.unix_now)) {
     return MaintenanceStatus::kWorking;
   }
-  const bool is_garbage =
-      segment.is_sealed() && get_garbage_share(segment, status.unix_now) >= kIdleGarbageShare;
+  const bool is_garbage = segment.is_sealed() && get_garbage_share(segment) >= kIdleGarbageShare;
   if (segment.state == SegmentState::kLocal) {
     if (segment.expiry_scan_time <= status.unix_now) return start_cleaning(segment, {CleaningGoal::kExpire});
     if (is_garbage && status.log.free_slot_count >= Log::kSpareSlotCount) return start_cleaning(segment, {});
@@ -249,16 +248,17 @@ std::optional<MaintenanceStatus> SpaceManager::inspect_segment(const SpaceStatus
 
 // The inspection leaves these reads to later steps, so that it never waits for the network.
 bool SpaceManager::start_idle_read_back(const SpaceStatus& status) {
+  if (status.remote.read_count + status.remote.upload_count > 0) return false;  // A window may be full.
   Segment* updated =
       store_.get_deferred_updates().find_segment_to_rewrite(status.unix_now, [&](const Segment& segment) {
         return segment.state == SegmentState::kRemote && is_readable(segment, status.now) &&
-               !segment.remote_page.lender->is_congested(status.now);
+               !store_.get_log().get_remote_location(segment).lender->is_congested(status.now);
       });
-  if (updated != nullptr) return remote_tier_.start_read_back(*updated, /*evicts=*/false, status.now);
+  if (updated != nullptr) return read_backs_.start_read_back(*updated, /*evicts=*/false, status.now);
   if (!has_idle_garbage_) return false;
   Segment* segment = find_remote_garbage(status);
-  has_idle_garbage_ = segment != nullptr && get_garbage_share(*segment, status.unix_now) >= kIdleGarbageShare;
-  return has_idle_garbage_ && remote_tier_.start_read_back(*segment, /*evicts=*/false, status.now);
+  has_idle_garbage_ = segment != nullptr && get_garbage_share(*segment) >= kIdleGarbageShare;
+  return has_idle_garbage_ && read_backs_.start_read_back(*segment, /*evicts=*/false, status.now);
 }
 
 MaintenanceStatus SpaceManager::free_local_slot(const SpaceStatus& status) {
@@ -289,7 +289,7 @@ MaintenanceStatus SpaceManager::free_local_slot(const SpaceStatus& status) {
     }
   } else if (status.can_await_uploads() &&
              (remote.upload_count > 0 || (remote.backlogged_slot_count > 0 && status.release_count == 0) ||
-              (remote.read_back_count > 0 && status.log.free_slot_count >= Log::kSpareSlotCount))) {
+              (status.read_back_count > 0 && status.log.free_slot_count >= Log::kSpareSlotCount))) {
     return wait_for_network(status);  // Free slots, garbage and older items in leased pages go first.
   }
   if (missing_count <= status.optional_reserve_count) return MaintenanceStatus::kIdle;
@@ -322,16 +322,16 @@ bool SpaceManager::free_remote_slot(const SpaceStatus& status) {
   const RemoteStatus& remote = status.remote;
   const auto is_short = [&](int64_t extra_count) {
     return status.local_surplus <= status.log.head_limit + extra_count &&
-           status.remote_surplus + remote.read_back_count < status.remote_reserve_count + extra_count;
+           status.remote_surplus + status.read_back_count < status.remote_reserve_count + extra_count;
   };
   if (remote.usable_slot_count == 0 || !is_short(status.early_demotion_count)) return false;
   if (Segment* segment = find_remote_garbage(status)) {
-    return remote_tier_.start_read_back(*segment, /*evicts=*/false, status.now);
+    return read_backs_.start_read_back(*segment, /*evicts=*/false, status.now);
   }
   if (!is_short(0)) return false;
   // A writer waits for the free slots behind a busy link.
   if (status.can_await_uploads() &&
-      status.remote_surplus + remote.read_back_count + remote.backlogged_slot_count >=
+      status.remote_surplus + status.read_back_count + remote.backlogged_slot_count >=
           status.remote_reserve_count) {
     return false;
   }
@@ -343,7 +343,7 @@ bool SpaceManager::free_remote_slot(const SpaceStatus& status) {
   }
   if (discard_unindexed_chains(status)) return true;
   eviction_time_ = remote_eviction_time_ = status.now;
-  return remote_tier_.start_read_back(*segment, /*evicts=*/true, status.now);
+  return read_backs_.start_read_back(*segment, /*evicts=*/true, status.now);
 }
 
 bool SpaceManager::defers_eviction(const SpaceStatus& status) {
@@ -365,9 +365,16 @@ bool SpaceManager::discard_unindexed_chains(const SpaceStatus& status) {
 }
 
 bool SpaceManager::start_evacuation(const SpaceStatus& status) {
-  Segment* segment = remote_tier_.find_segment_to_release(status.now);
-  if (segment == nullptr) return false;
   const RemoteStatus& remote = status.remote;
+  if (remote.releasing_slot_count == 0) return false;
+  Segment* segment = remote_tier_.find_segment_to_release(
+      status.now, [&](const Segment& candidate) { return is_cleanable(candidate); });
+  if (segment != nullptr && status.remote_surplus > 0) return false;
+  if (segment == nullptr) {
+    segment = remote_tier_.find_segment_to_release(
+        status.now, [](const Segment& candidate) { return !candidate.maintenance.is_claimed; });
+  }
+  if (segment == nullptr) return false;
   // Under max_bandwidth, survivors must not take the writers' local slots. One read-back for each client
   // segment keeps writers from starving the evacuation.
   if (remote.is_throttled && status.now < client_segment_time_ + kWriterActivityDuration &&
@@ -379,19 +386,19 @@ bool SpaceManager::start_evacuation(const SpaceStatus& status) {
   const int64_t space_count = std::max<int64_t>(status.local_surplus, 0) + status.remote_surplus;
   // A flushed segment that an inspection has left has readers. Its chains take only free space.
   if (!store_.get_log().is_live(*segment)) {
-    return next_inspected_id_ == kNoInspection && space_count > remote.read_back_count &&
-           remote_tier_.start_read_back(*segment, /*evicts=*/false, status.now);
+    return next_inspected_id_ == kNoInspection && space_count > status.read_back_count &&
+           read_backs_.start_read_back(*segment, /*evicts=*/false, status.now);
   }
   // Items that the release will push out in any case are not moved first.
   const uint32_t pending_count =
-      remote.read_back_count + status.get_delayed_slot_count() + status.pending_block_count;
-  const bool evicts =
-      order_.is_among_earliest(*segment, remote.releasing_slot_count - space_count - pending_count) &&
-      find_remote_garbage(status) == nullptr && find_local_garbage(status) == nullptr;
+      status.read_back_count + status.get_delayed_slot_count() + status.pending_block_count;
+  const bool evicts = order_.is_among_earliest(*segment, remote.releasing_slot_count - space_count -
+                                                             pending_count - remote.move_count) &&
+                      find_remote_garbage(status) == nullptr && find_local_garbage(status) == nullptr;
   // Others wait for delayed slots, and for the space that read-backs in progress are making. So do the
   // survivors of an eviction if leased slots remain: they would take the last local slots, and force out
   // newer local items.
-  if ((!evicts || remote.usable_slot_count > 0) && space_count <= remote.read_back_count && pending_count > 0)
+  if ((!evicts || remote.usable_slot_count > 0) && space_count <= status.read_back_count && pending_count > 0)
     return false;
   // With one spare slot left no image is cleaned, so a local segment of any age would be evicted. The cleaner
   // first restores a free slot, in the order of deadlines. A waiting writer would take each such slot.
@@ -400,19 +407,15 @@ bool SpaceManager::start_evacuation(const SpaceStatus& status) {
       status.release_count == 0)
     return false;
   evacuation_client_segment_count_ = status.log.client_segment_count;
-  return remote_tier_.start_read_back(*segment, evicts, status.now);
+  return read_backs_.start_read_back(*segment, evicts, status.now);
 }
 
 // The tail that the next record did not fit in is no garbage, since a copy would leave one too.
-double SpaceManager::get_garbage_share(const Segment& segment, UnixSeconds now) const {
+double SpaceManager::get_garbage_share(const Segment& segment) const {
   const uint32_t segment_bytes = store_.get_geometry().segment_bytes;
   const uint32_t used_bytes = segment.get_used_bytes();
-  double live_bytes = subtract_saturating(used_bytes, segment.dead_bytes.load(std::memory_order_relaxed));
-  if (segment.state == SegmentState::kRemote) {
-    const auto expired_count = std::ranges::count_if(
-        segment.expiry_samples, [now](UnixSeconds expiry) { return has_expired(expiry, now); });
-    live_bytes *= 1 - (static_cast<double>(expired_count) / Segment::kExpirySampleCount);
-  }
+  const double live_bytes =
+      subtract_saturating(used_bytes, segment.dead_bytes.load(std::memory_order_relaxed));
   const uint32_t tail_bytes = segment_bytes - used_bytes;
   const bool is_full = tail_bytes < store_.get_geometry().max_record_bytes + kSealTagBytes;
   return 1 - (live_bytes / (is_full ? used_bytes : segment_bytes));
@@ -438,7 +441,7 @@ Segment* SpaceManager::find_local_garbage(const SpaceStatus& status) {
   return local_search_.find_segment([&](const Segment& segment) {
     if (!segment.maintenance.is_listed || segment.state != SegmentState::kLocal || !segment.is_sealed())
       return 0.0;
-    const double share = get_garbage_share(segment, status.unix_now);
+    const double share = get_garbage_share(segment);
     const bool needs_scan =
         segment.expiry_scan_time <= status.unix_now && status.wait.slot_wait < kMaxWriterWait;
     return (share >= min_share || needs_scan) && frees_slot(segment) ? std::max(share, min_share) : 0;
@@ -450,9 +453,9 @@ Segment* SpaceManager::find_remote_garbage(const SpaceStatus& status) {
       std::max(kMinRemoteGarbageShare * (1 + write_pressure_), get_min_yield(/*is_remote=*/true));
   return remote_search_.find_segment([&](const Segment& segment) {
     if (!segment.maintenance.is_listed || segment.state != SegmentState::kRemote) return 0.0;
-    const double share = get_garbage_share(segment, status.unix_now);
+    const double share = get_garbage_share(segment);
     return share >= min_share && is_readable(segment, status.now) &&
-                   !segment.remote_page.lender->is_congested(status.now)
+                   !store_.get_log().get_remote_location(segment).lender->is_congested(status.now)
                ? share
                : 0;
   });
@@ -512,8 +515,9 @@ bool SpaceManager::frees_slot(const Segment& segment) const {
 
 // One lender's queue must not hold all of the tenant's transfers.
 bool SpaceManager::is_readable(const Segment& segment, TimePoint now) const {
-  const Lender& lender = *segment.remote_page.lender;
-  return is_cleanable(segment) && lender.is_usable(now) && !lender.should_defer_transfers(now);
+  if (!is_cleanable(segment)) return false;
+  const Lender& lender = *store_.get_log().get_remote_location(segment).lender;
+  return lender.is_usable(now) && !lender.should_defer_transfers(now);
 }
 
 }  // namespace memtide

@@ -26,7 +26,9 @@ struct WaitDecision {
 
 struct SpaceStatus {
   // Free leased slots that cannot be written now, because their lender is silent or its link is busy.
-  uint32_t get_delayed_slot_count() const { return remote.suspect_slot_count + remote.backlogged_slot_count; }
+  uint32_t get_delayed_slot_count() const {
+    return remote.unavailable_slot_count + remote.backlogged_slot_count;
+  }
   bool can_await_uploads() const { return can_demote && !wait.bypasses_network; }
 
   TimePoint now;
@@ -34,6 +36,7 @@ struct SpaceStatus {
   EvictionTime time;
   LogStatus log;
   RemoteStatus remote;
+  uint32_t read_back_count = 0;
 
   uint32_t local_count = 0;             // Without the pages that are to be released.
   uint32_t release_count = 0;           // In those pages.

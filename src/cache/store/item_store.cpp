@@ -63,7 +63,7 @@ uint64_t ItemStore::get_live_bytes() const {
 
 uint64_t ItemStore::get_local_data_bytes() const {
   const uint32_t slot_count = log_.get_status().page_count * geometry_.slots_per_page;
-  return uint64_t{subtract_saturating(slot_count, index_.get_block_count())} * geometry_.segment_bytes;
+  return uint64_t{subtract_saturating(slot_count, count_metadata_slots())} * geometry_.segment_bytes;
 }
 
 bool ItemStore::is_lost(IndexEntry entry) const {
@@ -94,11 +94,9 @@ size_t ItemStore::get_record_bytes(IndexEntry entry) const {
   if (entry.is_chain()) return get_chain(entry).get_record_bytes();
   if (const char* address = log_.get_address(entry.segment))
     return Record::decode_size(address + geometry_.get_offset(entry));
-  const Segment& segment = log_.get_segment(entry.segment);
-  if (segment.state != SegmentState::kRemote) return 0;
-  const uint64_t stored_bytes =
-      uint64_t{entry.get_size_bound()} * segment.stored_byte_sum / segment.size_bound_sum;
-  return stored_bytes - kSealTagBytes;
+  const std::optional<DirectoryRecord> record =
+      log_.get_directories().find_record(log_.get_segment(entry.segment), geometry_.get_offset(entry));
+  return record ? record->stored_bytes - kSealTagBytes : 0;
 }
 
 ChainReference ItemStore::create_chain(std::string_view key, uint64_t hash) {
@@ -129,6 +127,7 @@ void ItemStore::evict_entry(IndexSlot& slot, uint64_t hash, ThreadState& state) 
     account_removal(entry, state);
   } else {
     state.entry_count.add(-1);
+    change_entry_count(entry, -1);
   }
 }
 
@@ -164,7 +163,13 @@ void ItemStore::account_removal(IndexEntry entry, ThreadState& state) const {
     return intrusive_ptr_release(&chain);
   }
   Segment& segment = log_.get_segment(entry.segment);
-  account_garbage(segment, get_record_bytes(entry) + segment.get_tag_bytes(), state);
+  uint32_t stored_bytes = 0;
+  if (segment.kind == SegmentKind::kOverflow) {
+    change_entry_count(entry, -1);
+    stored_bytes = log_.get_directories().mark_dead(segment, geometry_.get_offset(entry));
+  }
+  if (stored_bytes == 0) stored_bytes = get_record_bytes(entry) + segment.get_tag_bytes();
+  account_garbage(segment, stored_bytes, state);
 }
 
 void ItemStore::count_eviction(IndexEntry entry, uint64_t key_id, ThreadState& state) {
@@ -189,6 +194,7 @@ void ItemStore::erase_chunks(Chain& chain, uint32_t value_offset, ThreadState& s
   const auto* first = chain.find_chunk(value_offset);
   for (const Chunk& chunk : std::span(first, chain.chunks.cend())) {
     if (Segment* segment = log_.find_live_segment(chunk.get_segment())) {
+      if (segment->kind == SegmentKind::kOverflow) log_.get_directories().mark_dead(*segment, chunk.offset);
       account_garbage(*segment, kChunkHeaderBytes + chunk.value_bytes + segment->get_tag_bytes(), state);
     }
   }

@@ -65,6 +65,9 @@ class ItemStore {
   void set_max_value_bytes(uint32_t byte_count) { max_value_bytes_ = byte_count; }
 
   uint64_t hash_key(std::string_view key) const { return hash_bytes(key, options_.secret); }
+  KeyDigest make_key_digest(std::string_view key, uint64_t hash) const {
+    return KeyDigest::make_for_key(key, hash, options_.secret);
+  }
 
   ThreadState& get_worker_state(uint32_t worker_index) { return thread_states_[worker_index]; }
   // Maintenance jobs run as workers do. Their indexes follow the workers', also in the ReclamationEpochs.
@@ -75,6 +78,10 @@ class ItemStore {
   uint64_t get_live_bytes() const;
   // The size of the local slots that hold no metadata.
   uint64_t get_local_data_bytes() const;
+  // Of the index and the directories.
+  uint32_t count_metadata_slots() const {
+    return index_.get_block_count() + log_.get_directories().get_slot_count();
+  }
 
   // Returns null if all chain ids are in use.
   ChainReference create_chain(std::string_view key, uint64_t hash);
@@ -100,7 +107,7 @@ class ItemStore {
   // kUnknown if the item is not lost.
   Cause find_loss_cause(IndexEntry entry) const;
   Cause find_loss_cause(const Chain& chain) const;
-  // The size of the item's record, as if its value were not chained. An estimate for a remote one.
+  // The size of the item's record, as if its value were not chained.
   size_t get_record_bytes(IndexEntry entry) const;
 
   // These require the lock of the key with `hash`. `slot` is in one of its buckets.
@@ -115,6 +122,10 @@ class ItemStore {
   }
   // Changes the history of the slot's item, or its address if the caller frees the source segment.
   void update_entry(IndexSlot& slot, uint64_t hash, IndexEntry entry) const {
+    if (const IndexEntry source = slot.load_entry(); source.segment != entry.segment) {
+      change_entry_count(source, -1);
+      change_entry_count(entry, 1);
+    }
     slot.store_entry(index_.get_tag(hash), entry);
   }
   void remove_entry(IndexSlot& slot, uint64_t hash, Cause cause, ThreadState& state);
@@ -167,6 +178,12 @@ class ItemStore {
   }
   // Makes garbage of the chunks from `value_offset` on.
   void erase_chunks(Chain& chain, uint32_t value_offset, ThreadState& state) const;
+  // Only update_entry may give an item a record in an overflow segment.
+  void change_entry_count(IndexEntry entry, int change) const {
+    Segment& segment = log_.get_segment(entry.segment);
+    if (segment.kind == SegmentKind::kOverflow)
+      segment.entry_count.fetch_add(change, std::memory_order_relaxed);
+  }
   // Accounts for an entry that has left the index: its record becomes garbage. Needs no lock.
   void account_removal(IndexEntry entry, ThreadState& state) const;
   void count_removal(IndexEntry entry, Cause cause, uint64_t key_id, ThreadState& state) {

@@ -43,7 +43,8 @@ void RemoteReader::start_remote_reads(std::span<const Operation> operations, siz
         if (store_.get_log().get_address(entry.segment) != nullptr) continue;
         const Segment& segment = store_.get_log().get_segment(entry.segment);
         if (can_read(&segment, is_required))
-          context_.remote_items.add_record_read(store_.get_geometry(), segment, entry);
+          context_.remote_items.add_record_read(store_.get_log(), segment,
+                                                store_.get_geometry().get_offset(entry));
       } else if (needs_current_value(operation)) {
         const std::scoped_lock guard(store_.get_index().get_lock(operation.hash));
         Chain& chain = store_.get_chain(entry);
@@ -87,7 +88,7 @@ void RemoteReader::start_value_read(Chain& chain, uint32_t offset, size_t max_by
 bool RemoteReader::can_read(const Segment* segment, bool is_required) const {
   if (segment == nullptr || segment->state != SegmentState::kRemote) return false;
   if (!is_required && context_.is_shedding) return false;
-  const Lender& lender = *segment->remote_page.lender;
+  const Lender& lender = *store_.get_log().get_remote_location(*segment).lender;
   return lender.holds_pages(context_.now) &&
          (!lender.is_suspect() || (is_required && !lender.is_silent() && context_.remote_items.can_wait()));
 }
@@ -99,7 +100,7 @@ void RemoteReader::add_chunk_reads(Chain& chain, uint32_t offset, size_t max_byt
     const Segment* segment = store_.get_log().find_remote_segment(chunk.get_segment());
     if (!can_read(segment, is_required)) continue;
     if (has_kept_chunks && !context_.remote_items.find_value(chain, chunk.value_offset).empty()) continue;
-    context_.remote_items.add_chunk_read(store_.get_geometry(), *segment, chain, chunk);
+    context_.remote_items.add_chunk_read(store_.get_log(), *segment, chain, chunk);
     if (context_.remote_items.get_round_bytes() >= max_bytes) break;
   }
 }
@@ -115,7 +116,8 @@ void RemoteReader::examine_remote_record(const Operation& operation, Lookup& loo
   if (!reads_remote_record(operation)) return;
   Record record;
   const uint32_t offset = store_.get_geometry().get_offset(lookup.entry);
-  const Outcome outcome = context_.remote_items.find_record(context_.thread.sealer, segment, offset, record);
+  const Outcome outcome =
+      context_.remote_items.find_record(store_.get_log(), context_.thread.sealer, segment, offset, record);
   const std::optional<DeferredUpdate> update =
       store_.get_deferred_updates().find_update(segment, offset, operation.key);
   if (!store_.get_log().is_live(
@@ -126,29 +128,24 @@ void RemoteReader::examine_remote_record(const Operation& operation, Lookup& loo
     record.decode_item(item);
     if (update) update->apply_to_item(item);
   } else {
-    const Lender& lender = *segment.remote_page.lender;
+    const Lender& lender = *store_.get_log().get_remote_location(segment).lender;
     // While its lender answers, the record is read first, since it may be another key's.
-    const bool uses_expiries =
-        segment.record_expiries && (outcome == Outcome::kFailed || lender.is_suspect());
-    const auto [earliest, latest] =
-        uses_expiries ? segment.record_expiries->find_bounds(offset) : RecordExpiries::Bounds{};
-    if (update.value_or(DeferredUpdate{}).leaves_expired(latest, context_.unix_now)) {
+    const bool uses_expiry = outcome == Outcome::kFailed || lender.is_suspect();
+    const UnixSeconds expiry =
+        uses_expiry ? store_.get_log().get_directories().find_record(segment, offset).value().expiry : 0;
+    if (update.value_or(DeferredUpdate{}).leaves_expired(expiry, context_.unix_now)) {
       lookup.loss_cause = Cause::kExpired;
       return;
     }
     examine_unread_part(segment, outcome, waits_for_unavailable_item(operation), lookup);
     if (lookup.state != Lookup::State::kUnavailable) return;
-    // Otherwise an expiry that did not fit its budget would block `add` for as long as the outage lasts.
-    const bool replaces_item = operation.opcode == Opcode::kAdd && lender.has_long_outage() &&
-                               update.value_or(DeferredUpdate{}).leaves_expired(earliest, context_.unix_now);
-    if (replaces_item) lookup.loss_cause = Cause::kLenderLost;
-    if (replaces_item || !needs_current_item(operation)) lookup.state = Lookup::State::kUnreadable;
+    if (!needs_current_item(operation)) lookup.state = Lookup::State::kUnreadable;
   }
 }
 
 void RemoteReader::examine_unread_part(const Segment& segment, Outcome outcome, bool is_required,
                                        Lookup& lookup) {
-  lookup.lender = segment.remote_page.lender.get();
+  lookup.lender = store_.get_log().get_remote_location(segment).lender;
   if (outcome == Outcome::kDamaged || outcome == Outcome::kFenced ||
       !lookup.lender->holds_pages(context_.now)) {
     lookup.state = Lookup::State::kUnreadable;

@@ -1,0 +1,137 @@
+// What stays at home of the records of a segment that has been encrypted: 76 bits of the key's hash, the
+// offset and the expiry, in 16 bytes, and a bit that marks the record dead. A directory finds each record's
+// index entry, and identifies an entry's key without a remote read.
+//
+// The index is the authority. A record that is marked dead has no entry, but one that is not may have none
+// either. Only Index::find_slot with the record's hash, segment and offset tells.
+//
+// Directories are packed into metadata slots, which the Log provides. Each access holds the segment's mutex
+// and returns values, so a directory can move at any time, and a slot is compacted in place.
+//
+// Thread-safe. A method that takes a segment requires a read section in which that was stored or dropped. It
+// can be called under a shard's lock.
+#pragma once
+
+#include <absl/container/btree_map.h>
+#include <absl/container/btree_set.h>
+
+#include <atomic>
+#include <cstdint>
+#include <mutex>
+#include <optional>
+#include <span>
+#include <string_view>
+#include <utility>
+#include <vector>
+
+#include "cache/log/record.h"
+#include "cache/log/segment.h"
+
+namespace memtide {
+
+// Two keys have the same digest with a probability of 2^-76.
+struct KeyDigest {
+  static constexpr int kExtensionBits = 12;
+
+  // `hash` is the index's hash of `key` under `seed`.
+  static KeyDigest make_for_key(std::string_view key, uint64_t hash, uint64_t seed);
+  static KeyDigest make_for_chunk(Record chunk) {
+    return {.hash = (uint64_t{chunk.get_value_offset()} << 32) | chunk.get_chain()};
+  }
+  bool operator==(const KeyDigest&) const = default;
+
+  uint64_t hash = 0;
+  uint32_t extension = 0;  // Of an independent hash. 0 only for a chunk.
+};
+
+struct DirectoryRecord {
+  bool is_chunk() const { return digest.extension == 0; }
+  // These two require a chunk.
+  ChainId get_chain() const { return static_cast<ChainId>(digest.hash); }
+  uint32_t get_value_offset() const { return digest.hash >> 32; }
+
+  KeyDigest digest;
+  uint32_t offset = 0;
+  uint32_t stored_bytes = 0;  // With the tag.
+  // 0 is never. It overrides the expiry in the record's bytes. A chunk has that of its chain instead.
+  UnixSeconds expiry = 0;
+};
+
+class RecordDirectories {
+ public:
+  static constexpr uint32_t kBytesPerRecord = 16;
+
+  // Slot n is at `base` + n * `slot_bytes`.
+  RecordDirectories(char* base, uint32_t slot_bytes) : base_(base), slot_bytes_(slot_bytes) {}
+
+  static bool has_directory(const Segment& segment) {
+    const std::scoped_lock lock(segment.mutex);
+    return segment.directory.record_count > 0;
+  }
+  // Also finds a dead record. Returns nothing only if the segment has no directory, or no record starts at
+  // `offset`. So it succeeds for each index entry of a segment that has been seen in kRemote.
+  std::optional<DirectoryRecord> find_record(const Segment& segment, uint32_t offset) const;
+  // The records that are not marked dead, by offset.
+  std::vector<DirectoryRecord> list_records(const Segment& segment) const;
+  // Requires the lock of the key's shard, and a kRemote segment: a local copy is read without its directory.
+  // Schedules the segment's expiry scan.
+  void set_expiry(Segment& segment, uint32_t offset, UnixSeconds expiry) const;
+  // For a record that no entry or chain will refer to again. Returns its stored_bytes, or 0 if find_record
+  // would fail.
+  uint32_t mark_dead(const Segment& segment, uint32_t offset) const;
+  // Fills the directory that Log::try_allocate_directory has allocated. `records` are all of the segment's,
+  // by offset.
+  void store_records(Segment& segment, std::span<const DirectoryRecord> records);
+
+  uint32_t get_slot_count() const { return slot_count_; }
+  // True if a directory of any size fits without a further slot.
+  bool has_spare_space() const { return has_spare_space_; }
+  // How many more directories of the mean size fit in `max_slot_count`. Negative if the present ones do not.
+  int64_t count_further_directories(uint32_t max_slot_count) const;
+
+  // The remaining methods are for the Log. A slot that one returns is free at once.
+
+  void add_slot(SlotIndex slot);
+  // Returns false if no slot has the space.
+  bool try_allocate_directory(Segment& segment, uint32_t max_record_count);
+  void free_directory(Segment& segment);
+  // Moves the directories of the emptiest slot to the others, if there is much free space. Returns the slot
+  // if it is empty then.
+  std::optional<SlotIndex> take_surplus_slot();
+  // Moves the directories of `slot` to the empty `target`, which takes its place. Returns false, and does not
+  // take `target`, if `slot` is no longer a metadata slot.
+  bool replace_slot(SlotIndex slot, SlotIndex target);
+
+ private:
+  struct Slot {
+    absl::btree_map<uint32_t, Segment*> segments;  // By the offset of their directories.
+    uint32_t used_bytes = 0;
+  };
+
+  char* get_address(const DirectoryLocation& location) const {
+    return base_ + (uint64_t{location.slot} * slot_bytes_) + location.offset;
+  }
+
+  // These require the mutex.
+  bool has_space(uint32_t max_record_count) const;
+  void update_spare_space();
+  void add_used_bytes(SlotIndex slot, int64_t byte_count);
+  // Returns the offset of a free range, and compacts the slot if it has none. Requires the free bytes.
+  uint32_t find_free_range(SlotIndex slot, uint32_t byte_count);
+  void move_directory(Segment& segment, SlotIndex slot, uint32_t offset);
+  void remove_slot(SlotIndex slot);
+
+  char* const base_;
+  const uint32_t slot_bytes_;
+  std::atomic<uint32_t> slot_count_{0};
+  std::atomic<uint32_t> directory_count_{0};
+  std::atomic<uint64_t> byte_count_{0};
+  std::atomic<bool> has_spare_space_{false};
+
+  std::mutex mutex_;  // Taken after the Log's, and before a segment's.
+  absl::btree_map<SlotIndex, Slot> slots_;
+  absl::btree_set<std::pair<uint32_t, SlotIndex>> slots_by_used_bytes_;
+  uint64_t moved_bytes_ = 0;  // Cumulative.
+};
+
+}  // namespace memtide
