@@ -1,5 +1,4 @@
 // Notices that are canceled or replaced while the borrower is vacating their pages.
-#include <gtest/gtest-spi.h>
 
 #include "tests/cluster/scripted_fleet.h"
 
@@ -114,8 +113,7 @@ TEST_F(CanceledReleaseTest, RevertedFloorLeavesTheRemainingLocalPagesOfANeighbor
   ASSERT_EQ(get_cache(2, kSecond).get_local_page_count(), kSizePages + 15);
   reload_server(2, [](auto& settings) { settings.tenants[0].floor_pages = kFloorPages; });
   run_for(2s);
-  const uint32_t local_page_count = get_cache(2, kSecond).get_local_page_count();
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(local_page_count, kSizePages + 15), "local_page_count");
+  EXPECT_EQ(get_cache(2, kSecond).get_local_page_count(), kSizePages + 15);
 }
 
 }  // namespace

@@ -1,4 +1,4 @@
-// Which pages a lender fences when the borrower has reported some as empty.
+// Which pages a lender fences when the borrower has reported some as empty or as its coldest.
 #include <algorithm>
 #include <vector>
 
@@ -72,6 +72,22 @@ TEST_F(EmptyPagesTest, MayBeRepeatedOrUnknown) {
   recall_at_once(4);
   EXPECT_EQ(count_held_old_pages(), 4);
   EXPECT_EQ(list_held_pages().size(), 11);
+}
+
+// The model cache reports its old pages as the coldest.
+TEST_F(EmptyPagesTest, ColdestPagesAreFencedAfterANotice) {
+  ASSERT_EQ(recall_pages(1, 4, 4s), 4);
+  run_for(10ms);
+  recall_at_once(4);
+  EXPECT_EQ(count_held_old_pages(), 1);
+}
+
+TEST_F(EmptyPagesTest, PrecedeTheColdest) {
+  ASSERT_EQ(recall_pages(1, 4, 8s), 4);
+  const std::vector<LeasedPage> pages = list_held_pages();
+  report_empty_pages({pages.end() - 3, pages.end()});
+  recall_at_once(4);
+  EXPECT_EQ(count_held_old_pages(), 4);
 }
 
 }  // namespace

@@ -62,5 +62,54 @@ TEST_F(RecallNoticeTest, DrainEndsOnTimeIfThePagesAreAlreadyUnderNotice) {
   EXPECT_EQ(get_status(0).lent_pages, 0);
 }
 
+// Server 0 has lent 20 pages to server 1, and drains without a notice.
+class OpenEndedDrainTest : public ScriptedFleetTest {
+ protected:
+  OpenEndedDrainTest() : ScriptedFleetTest({.max_remote_batch_pages = 0}) {
+    start_servers(2);
+    run_for(2s);
+    borrow_pages(1, 0, 20);
+    run_step(0, [](Tracker& tracker, TimePoint now) { tracker.start_open_ended_drain(now); });
+  }
+
+  // The borrower returns one page after each `interval`.
+  void return_pages(int page_count, Duration interval) {
+    for (; page_count > 0; --page_count) {
+      run_for(interval);
+      fleet.get_process(1)->vacate_remote_pages(kFirst, get_incarnation(0), 1);
+    }
+    run_for(10ms);
+  }
+};
+
+TEST_F(OpenEndedDrainTest, LastsWhilePagesKeepReturning) {
+  return_pages(20, 59s);
+  EXPECT_EQ(get_status(0).lent_pages, 0);
+  EXPECT_EQ(get_cache(1).get_dropped_page_count(), 0);
+}
+
+TEST_F(OpenEndedDrainTest, EndsWhenTheBorrowerStalls) {
+  return_pages(3, 59s);
+  run_for(kDrainStallTimeout - 1s);
+  EXPECT_EQ(get_status(0).lent_pages, 17);
+  run_for(2s);
+  EXPECT_EQ(get_status(0).lent_pages, 0);
+  expect_exact_ownership();
+}
+
+TEST_F(OpenEndedDrainTest, OwnersLaterNoticeTakesOnlyItsOwnPages) {
+  return_pages(3, 59s);
+  ASSERT_EQ(recall_pages(1, 2, 500ms), 2);
+  run_for(10s);
+  EXPECT_EQ(get_cache(1).get_dropped_page_count(), 2);
+}
+
+TEST_F(OpenEndedDrainTest, ShutdownEndsItOnTime) {
+  return_pages(3, 59s);
+  run_step(0, [](Tracker& tracker, TimePoint now) { tracker.prepare_shutdown(8s, now); });
+  return_pages(2, 4001ms);
+  EXPECT_EQ(get_status(0).lent_pages, 0);
+}
+
 }  // namespace
 }  // namespace memtide

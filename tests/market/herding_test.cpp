@@ -118,27 +118,26 @@ TEST(HerdingTest, ManyRefusalsHideOnlyTheOlderOffersOfASimilarSize) {
   record_answers(history, 3, 0);
   std::vector<Offer> offers{{.lender = 1, .supply = {kIdlePages, kIdlePages}, .time = kNow - 1s},
                             {.lender = 2, .supply = {kIdlePages, kIdlePages}, .time = kNow + 1ms},
-                            {.lender = 3, .supply = {3 * kIdlePages, 3 * kIdlePages}, .time = kNow - 1s},
+                            {.lender = 3, .supply = {5 * kIdlePages, 5 * kIdlePages}, .time = kNow - 1s},
                             {.lender = 4, .supply = {0, kIdlePages}, .time = kNow - 1s}};
   history.remove_stale_offers(offers);
   ASSERT_EQ(offers.size(), 3);
   EXPECT_EQ(offers.front().lender, 2);
 }
 
-TEST(HerdingTest, TheBackoffGrowsWithTheRefusalsAndSparesLargeAndLiveOffers) {
+TEST(HerdingTest, ThePauseGrowsWithTheRefusalsAndSparesExceptionalOffers) {
   RefusalHistory history;
-  const auto count_candidates = [&](Duration elapsed) {
-    std::vector<LenderCandidate> candidates{
-        {.idle_pages = kIdlePages, .lease_pages = 1}, {.idle_pages = 3 * kIdlePages}, {}};
-    history.apply_backoff(candidates, kNow + elapsed);
-    return candidates.size();
-  };
+  const LenderCandidate similar{.idle_pages = kIdlePages};
   record_answers(history, 3, 0);
-  EXPECT_EQ(count_candidates(400ms), 2);
-  EXPECT_EQ(count_candidates(500ms), 3);
+  EXPECT_FALSE(history.allows_request(similar, kNow + 400ms));
+  EXPECT_TRUE(history.allows_request(similar, kNow + 500ms));
   record_answers(history, 100, 0);
-  EXPECT_EQ(count_candidates(1900ms), 2);
-  EXPECT_EQ(count_candidates(2s), 3);
+  EXPECT_FALSE(history.allows_request(similar, kNow + 3900ms));
+  EXPECT_FALSE(history.allows_request({}, kNow + 3900ms));
+  EXPECT_TRUE(history.allows_request({.idle_pages = 5 * kIdlePages}, kNow));
+  EXPECT_TRUE(history.allows_request(similar, kNow + 4s));
+  history.record_request(1, similar);
+  EXPECT_FALSE(history.allows_request(similar, kNow + 4s));
 }
 
 TEST(HerdingTest, RefusalsCountOnlyInALargeFleetAndWhileTheyAreFrequentAndRecent) {
@@ -146,23 +145,24 @@ TEST(HerdingTest, RefusalsCountOnlyInALargeFleetAndWhileTheyAreFrequentAndRecent
   for (int round = 0; round < 10; ++round) {
     record_answers(history, 2, 0);
     EXPECT_FALSE(history.has_many_refusals(400, kNow));
-    record_answers(history, 1, 1);
+    record_answers(history, 8, 1);
   }
-  record_answers(history, 100, 0);
+  for (int round = 0; round < 20; ++round) {
+    record_answers(history, 1, 0);
+    record_answers(history, 3, 1);
+  }
   EXPECT_TRUE(history.has_many_refusals(400, kNow));
   EXPECT_FALSE(history.has_many_refusals(63, kNow));
   EXPECT_FALSE(history.has_many_refusals(400, kNow + 8s));
-  record_answers(history, 4, 1);
+  record_answers(history, 12, 1);
   EXPECT_FALSE(history.has_many_refusals(400, kNow));
 }
 
-TEST(HerdingTest, TimeoutsAndRequestsForLivePagesSayNothingAboutIdleOffers) {
+TEST(HerdingTest, TimeoutsAreNoRefusals) {
   RefusalHistory history;
   for (int index = 0; index < 10; ++index) {
     history.record_request(1, {.lender = 7, .idle_pages = kIdlePages});
     history.record_outcome({.tenant = 1, .lender = 7, .has_timed_out = true}, kNow);
-    history.record_request(1, {.lender = 8});
-    history.record_outcome({.tenant = 1, .lender = 8}, kNow);
   }
   EXPECT_FALSE(history.has_many_refusals(400, kNow));
 }

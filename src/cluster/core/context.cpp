@@ -6,6 +6,7 @@ namespace memtide {
 namespace {
 
 constexpr size_t kMaxRecentTrades = 256;
+constexpr size_t kMaxLossRecords = 256;
 
 }  // namespace
 
@@ -50,6 +51,14 @@ void TrackerContext::record_trade(Trade trade) {
     trades.pop_front();
   }
   trades.push_back(std::move(trade));
+}
+
+LossRecord& TrackerContext::open_loss_record(TenantId tenant, Incarnation lender) {
+  const auto found = std::ranges::find_if(
+      losses, [&](const LossRecord& record) { return record.tenant == tenant && record.lender == lender; });
+  if (found != losses.end()) return *std::rotate(found, std::next(found), losses.end());
+  if (losses.size() == kMaxLossRecords) losses.erase(losses.begin());
+  return losses.emplace_back(LossRecord{.tenant = tenant, .lender = lender});
 }
 
 Duration TrackerContext::add_jitter(Duration interval) {

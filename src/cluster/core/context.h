@@ -37,6 +37,8 @@ struct TrackerContext {
   void refuse_session(const wire::Control& received);
   // Sets the sequence number and the time. Ignores a trade of no pages.
   void record_trade(Trade trade);
+  // Finds or adds the record, and makes it the latest. The reference is valid until the next call.
+  LossRecord& open_loss_record(TenantId tenant, Incarnation lender);
   // Uniform in [0, bound).
   size_t draw_index(size_t bound) { return random() % bound; }
   // Uniform within a tenth of `interval`.
@@ -59,6 +61,7 @@ struct TrackerContext {
   std::vector<Effect> effects;
   TrackerCounters counters;
   std::map<TenantId, uint64_t> unreplaced_pages;  // Each tenant's part of that counter.
+  std::vector<LossRecord> losses;                 // The latest last.
   std::deque<Trade> trades;
 };
 

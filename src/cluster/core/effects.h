@@ -57,7 +57,7 @@ struct AddLocalPages {
   TenantId tenant = kNoTenant;
   std::vector<PageIndex> pages;
 };
-struct ReleaseLocalPages {
+struct SetTargetPageCount {
   TenantId tenant = kNoTenant;
   uint32_t page_count = 0;
 };
@@ -111,6 +111,11 @@ struct MeasureTransferRate {
   uint32_t byte_count = 0;
 };
 
+// Call Tracker::set_cold_remote_pages soon, since a lender may have to fence pages that hold items.
+struct ListColdPages {
+  TenantId tenant = kNoTenant;
+};
+
 // The page server accepts operations on `pages` from `borrower` with `generation`. They count as unwritten.
 struct ExposePages {
   Incarnation borrower = 0;
@@ -131,10 +136,10 @@ struct Log {
 
 using Effect =
     std::variant<effect::SendControl, effect::SendGossip, effect::PopulatePages, effect::DiscardPages,
-                 effect::StartTenant, effect::StopTenant, effect::AddLocalPages, effect::ReleaseLocalPages,
+                 effect::StartTenant, effect::StopTenant, effect::AddLocalPages, effect::SetTargetPageCount,
                  effect::ExpediteLocalPages, effect::SetAwaitsLentPages, effect::AddRemotePages,
                  effect::ReleaseRemotePages, effect::CancelRemoteRelease, effect::DropRemotePages,
                  effect::SetLeaseDeadline, effect::RemoveLender, effect::MeasureTransferRate,
-                 effect::ExposePages, effect::FencePages, effect::Log>;
+                 effect::ListColdPages, effect::ExposePages, effect::FencePages, effect::Log>;
 
 }  // namespace memtide

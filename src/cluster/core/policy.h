@@ -30,6 +30,7 @@ struct TenantState {
   uint32_t local_pages = 0;           // Without those that it is vacating or that are under notice.
   uint32_t incoming_pages = 0;        // Local pages on their way from a transfer or a recall with notice.
   uint32_t arriving_pages = 0;        // Those of `incoming_pages` that their donor is vacating already.
+  Duration recall_delay{};            // The age of the oldest notice for those, if its borrower answers.
   uint32_t overdue_pages = 0;         // Those of `incoming_pages` whose borrower is silent or late.
   uint32_t remote_pages = 0;          // Without those that it is vacating or that are under notice.
   uint32_t pending_recall_pages = 0;  // Remote and local pages under notice.

@@ -28,6 +28,15 @@ struct LeaseSnapshot {
   uint32_t page_count = 0;
 };
 
+// What one local tenant has lost at one lender. The counts are cumulative.
+struct LossRecord {
+  TenantId tenant = kNoTenant;
+  Incarnation lender = 0;
+  uint64_t recalled_items = 0;     // In pages that the lender has fenced.
+  uint64_t lender_lost_items = 0;  // In the pages of a lease that has ended.
+  uint64_t unreplaced_pages = 0;   // As in TrackerCounters.
+};
+
 // Cumulative counts.
 struct TrackerCounters {
   uint64_t transferred_pages = 0;  // Between local tenants.
@@ -66,13 +75,15 @@ struct StatusSnapshot {
   MembershipStatus membership;
   uint32_t total_pages = 0;
   uint32_t lent_pages = 0;
-  bool is_reloading = false;  // Pages are still moving to satisfy the latest settings.
-  bool is_draining = false;   // The drain is complete when `lent_pages` is 0.
+  uint32_t quarantined_pages = 0;  // Fenced, and their borrower has not confirmed that it has dropped them.
+  bool is_reloading = false;       // Pages are still moving to satisfy the latest settings.
+  bool is_draining = false;        // The drain is complete when `lent_pages` is 0.
   uint32_t drain_initial_pages = 0;
   Supply supply;
   std::vector<TenantSnapshot> tenants;
   std::vector<LeaseSnapshot> lent;
   std::vector<LeaseSnapshot> borrowed;
+  std::vector<LossRecord> losses;  // The few hundred that have changed last.
   TrackerCounters counters;
 };
 

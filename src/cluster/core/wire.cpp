@@ -47,6 +47,7 @@ bool is_heartbeat_valid(const wire::Heartbeat& heartbeat) {
   return std::ranges::all_of(heartbeat.returns(), is_valid) &&
          std::ranges::all_of(heartbeat.inventory(), is_valid) &&
          std::ranges::all_of(heartbeat.empty_pages(), is_valid) &&
+         std::ranges::all_of(heartbeat.cold_pages(), is_valid) &&
          std::ranges::all_of(heartbeat.bids(), is_bid_valid) &&
          std::ranges::all_of(heartbeat.requests(), is_bid_valid);
 }
@@ -113,6 +114,10 @@ void set_version(wire::Version& version) {
 
 wire::Extents encode_extents(TenantId tenant, std::vector<LeasedPage> pages) {
   std::ranges::sort(pages, {}, &LeasedPage::page);
+  return encode_ordered_extents(tenant, pages);
+}
+
+wire::Extents encode_ordered_extents(TenantId tenant, std::span<const LeasedPage> pages) {
   wire::Extents extents;
   extents.set_tenant(tenant);
   for (size_t first = 0, end = 0; first < pages.size(); first = end) {

@@ -34,6 +34,8 @@ uint32_t hash_tenant_name(std::string_view name);
 void set_version(wire::Version& version);
 
 wire::Extents encode_extents(TenantId tenant, std::vector<LeasedPage> pages);
+// Keeps the order of `pages`, and so may need more extents.
+wire::Extents encode_ordered_extents(TenantId tenant, std::span<const LeasedPage> pages);
 std::vector<LeasedPage> decode_extents(const wire::Extents& extents);
 
 wire::Supply encode_supply(const Supply& supply);

@@ -130,6 +130,7 @@ void BorrowerSession::apply_change(const wire::Change& change) {
     case wire::Change::kRecall:
       drop_pages(change.recall().tenant(), decode_extents(change.recall()), Cause::kRecalled, "recalled");
       heartbeat_time_ = context_.now;  // The acknowledgement ends the quarantine.
+      request_cold_pages(change.recall().tenant());
       break;
     case wire::Change::kNotice:
       apply_notice(change.notice());
@@ -192,10 +193,28 @@ void BorrowerSession::apply_notice(const wire::Notice& notice) {
     return;
   }
   holding->second.apply_notice(notice, context_.now);
+  if (notice.needs_acknowledgement()) request_cold_pages(notice.tenant());
   schedule_evacuations();
   measurement_time_ =
       std::min(measurement_time_, std::max(context_.now, last_measurement_time_ + kMinMeasurementInterval));
   context_.is_plan_due = true;
+}
+
+void BorrowerSession::request_cold_pages(TenantId tenant) {
+  const auto holding = holdings_.find(tenant);
+  if (holding != holdings_.end() && holding->second.final_keep_pages > 0 &&
+      !std::exchange(holding->second.awaits_cold_pages, true)) {
+    context_.emit_effect(effect::ListColdPages{.tenant = tenant});
+  }
+}
+
+void BorrowerSession::send_cold_pages(TenantId tenant, std::span<const LeasedPage> pages) {
+  const auto holding = holdings_.find(tenant);
+  if (holding != holdings_.end() && std::exchange(holding->second.awaits_cold_pages, false) &&
+      !pages.empty()) {
+    *heartbeat_.add_cold_pages() = encode_ordered_extents(tenant, pages);
+    heartbeat_time_ = context_.now;
+  }
 }
 
 void BorrowerSession::set_transfer_rate(double bytes_per_second) {
@@ -454,8 +473,8 @@ void BorrowerSession::enforce_deadlines() {
     const uint32_t page_count = release_pages(tenant, holding.expire_notice_steps(context_.now),
                                               {.text = "notice ended, and no replacement found"});
     holding.unreplaced_pages += page_count;
-    context_.counters.unreplaced_pages += page_count;
-    context_.unreplaced_pages[tenant] += page_count;
+    record_unreplaced_pages(tenant, page_count);
+    if (page_count > 0) request_cold_pages(tenant);
   }
   if (context_.now >= measurement_time_) {
     measure_transfer_rate();
@@ -507,10 +526,15 @@ uint32_t BorrowerSession::revoke_replacements(TenantId tenant, uint32_t page_cou
   page_count = std::min(page_count, holding.releasing_pages - holding.unreplaced_pages);
   holding.unreplaced_pages += page_count;
   // The next renewal cancels the release of the others.
-  const uint32_t recalled_pages = subtract_saturating(page_count, holding.get_cancelable_page_count());
-  context_.counters.unreplaced_pages += recalled_pages;
-  context_.unreplaced_pages[tenant] += recalled_pages;
+  record_unreplaced_pages(tenant, subtract_saturating(page_count, holding.get_cancelable_page_count()));
   return page_count;
+}
+
+void BorrowerSession::record_unreplaced_pages(TenantId tenant, uint32_t page_count) {
+  if (page_count == 0) return;
+  context_.counters.unreplaced_pages += page_count;
+  context_.unreplaced_pages[tenant] += page_count;
+  context_.open_loss_record(tenant, lender_.incarnation).unreplaced_pages += page_count;
 }
 
 TimePoint BorrowerSession::get_next_deadline() const {

@@ -67,8 +67,10 @@ class BorrowerSession {
   // count.
   uint32_t limit_pages(TenantId tenant, uint32_t excess_pages, TimePoint release_time);
   void on_pages_released(TenantId tenant, std::span<const LeasedPage> pages);
-  // Drops and returns all pages of `tenant`, and discards its request.
   void set_empty_pages(TenantId tenant, std::vector<LeasedPage> pages);
+  // Sends `pages` at once, if this lender's notice or recall has asked for them.
+  void send_cold_pages(TenantId tenant, std::span<const LeasedPage> pages);
+  // Drops and returns all pages of `tenant`, and discards its request.
   void remove_tenant(TenantId tenant);
   // While the lender is unreachable, all pages count as noticed.
   void set_reachable(bool is_reachable);
@@ -108,10 +110,13 @@ class BorrowerSession {
   void apply_change(const wire::Change& change);
   void apply_grant(const wire::Grant& grant);
   void apply_notice(const wire::Notice& notice);
+  // Does nothing if the lender takes all of the tenant's pages in any case.
+  void request_cold_pages(TenantId tenant);
   void schedule_evacuations();
   uint32_t count_due_pages() const;
   // Asks for a measurement if a notice has time left to use it.
   void measure_transfer_rate();
+  void record_unreplaced_pages(TenantId tenant, uint32_t page_count);
   void retransmit_requests(TimePoint answered_send_time);
   void update_holdings();
   // Removes those of `pages` that the tenant holds with the same generation, and returns them.

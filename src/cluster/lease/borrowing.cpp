@@ -212,6 +212,12 @@ void Borrowing::set_empty_pages(TenantId tenant, PagesByLender pages) {
   }
 }
 
+void Borrowing::send_cold_pages(TenantId tenant, PagesByLender pages) {
+  for (auto& [lender, session] : sessions_) {
+    session.send_cold_pages(tenant, pages[lender]);
+  }
+}
+
 void Borrowing::remove_tenant(TenantId tenant) {
   for (auto& [lender, session] : sessions_) {
     session.remove_tenant(tenant);

@@ -41,6 +41,7 @@ class Borrowing {
   // that it is already vacating without a replacement.
   void replace_pending_recall_pages(TenantId tenant, uint32_t page_count);
   void set_empty_pages(TenantId tenant, PagesByLender pages);
+  void send_cold_pages(TenantId tenant, PagesByLender pages);
   void remove_tenant(TenantId tenant);
   // Puts the pages that the current settings no longer allow under notice, and cancels the releases that
   // neither the settings nor a lender's notice still require.

@@ -50,8 +50,9 @@ struct Holding {
   uint32_t replaced_pages = 0;    // While the lender is unreachable. They keep their items.
   std::vector<NoticeStep> notice_steps;
   uint32_t final_keep_pages = kUnlimitedPages;  // Of the last notice step, also after it has expired.
-  NoticeStep limit_step;    // For the pages beyond a max_remote that a reload has lowered.
-  bool is_leaving = false;  // The lender is slow or unreachable.
+  NoticeStep limit_step;           // For the pages beyond a max_remote that a reload has lowered.
+  bool awaits_cold_pages = false;  // effect::ListColdPages has been emitted for this lender.
+  bool is_leaving = false;         // The lender is slow or unreachable.
   TimePoint last_grant_time;
 };
 

@@ -23,17 +23,23 @@ std::vector<PageIndex> join_batches(const std::vector<PageBatch>& batches) {
   return pages;
 }
 
-// The pages that the borrower has reported as empty, and then the newest. It fills empty pages in index
-// order.
-std::vector<LeasedPage> select_recalled_pages(const LenderSession::Lease& lease, uint32_t page_count) {
+// The pages that the borrower has reported as empty, then those that it has reported as its coldest, and then
+// the newest, which are the most likely to be empty too.
+std::vector<LeasedPage> select_recalled_pages(const LenderSession::Lease& lease, uint32_t page_count,
+                                              TimePoint now) {
   std::vector<LeasedPage> pages;
   absl::btree_set<PageIndex> selected;
-  const std::vector<LeasedPage> empty_pages = decode_extents(lease.empty_pages);
-  for (auto page = empty_pages.rbegin(); page != empty_pages.rend() && pages.size() < page_count; ++page) {
-    if (lease.pages.contains({page->generation, page->page}) && selected.insert(page->page).second) {
-      pages.push_back(*page);
+  const auto select_pages = [&](const auto& candidates) {
+    for (const LeasedPage& page : candidates) {
+      if (pages.size() == page_count) return;
+      if (lease.pages.contains({page.generation, page.page}) && selected.insert(page.page).second)
+        pages.push_back(page);
     }
-  }
+  };
+  std::vector<LeasedPage> empty_pages = decode_extents(lease.empty_pages);
+  std::ranges::reverse(empty_pages);  // The borrower fills them in index order.
+  select_pages(empty_pages);
+  if (now < lease.cold_page_expiry) select_pages(decode_extents(lease.cold_pages));
   for (auto entry = lease.pages.rbegin(); entry != lease.pages.rend() && pages.size() < page_count; ++entry) {
     if (!selected.contains(entry->second)) {
       pages.push_back({.page = entry->second, .generation = entry->first});
@@ -103,7 +109,7 @@ std::vector<PageBatch> LenderSession::apply_heartbeat(const wire::Heartbeat& hea
       lease->second.bid = bid.bid();
     }
   }
-  record_empty_pages(heartbeat);
+  record_page_hints(heartbeat);
   std::vector<PageBatch> batches;
   for (const wire::Extents& extents : heartbeat.returns()) {
     accept_returns(extents.tenant(), decode_extents(extents), batches);
@@ -121,7 +127,7 @@ std::vector<PageBatch> LenderSession::apply_heartbeat(const wire::Heartbeat& hea
   return batches;
 }
 
-void LenderSession::record_empty_pages(const wire::Heartbeat& heartbeat) {
+void LenderSession::record_page_hints(const wire::Heartbeat& heartbeat) {
   for (auto& [tenant, lease] : leases_) {
     lease.empty_pages.Clear();
   }
@@ -131,6 +137,12 @@ void LenderSession::record_empty_pages(const wire::Heartbeat& heartbeat) {
     if (lease != leases_.end() && !lease->second.pages.empty() &&
         lease->second.pages.rbegin()->first <= acknowledged_generation_) {
       lease->second.empty_pages = extents;
+    }
+  }
+  for (const wire::Extents& extents : heartbeat.cold_pages()) {
+    if (const auto lease = leases_.find(extents.tenant()); lease != leases_.end()) {
+      lease->second.cold_pages = extents;
+      lease->second.cold_page_expiry = context_.now + context_.lease_term;
     }
   }
 }
@@ -244,6 +256,7 @@ void LenderSession::grant_pages(const wire::Request& request, std::vector<PageIn
   }
   lease.bid = request.bid();
   lease.empty_pages.Clear();
+  lease.cold_pages.Clear();
   lease.last_grant_time = context_.now;
   const LeaseGeneration generation =
       pool_.get_ledger().transfer_pages(pages, pool_.get_escrow(), lease.owner).value();
@@ -288,7 +301,7 @@ std::vector<PageBatch> LenderSession::expire_leases() {
 }
 
 std::vector<PageBatch> LenderSession::quarantine_pages(TenantId tenant, Lease& lease, uint32_t page_count) {
-  std::vector<LeasedPage> pages = select_recalled_pages(lease, page_count);
+  std::vector<LeasedPage> pages = select_recalled_pages(lease, page_count, context_.now);
   if (pages.empty()) {
     return {};
   }
@@ -423,8 +436,9 @@ std::vector<PageBatch> LenderSession::end_session() {
   acknowledge_changes(last_sequence_);
   std::vector<PageBatch> batches;
   for (auto& [tenant, lease] : leases_) {
-    std::ranges::move(remove_pages(tenant, lease, select_recalled_pages(lease, kUnlimitedPages)),
-                      std::back_inserter(batches));
+    std::ranges::move(
+        remove_pages(tenant, lease, select_recalled_pages(lease, kUnlimitedPages, context_.now)),
+        std::back_inserter(batches));
     pool_.get_ledger().remove_owner(lease.owner);
   }
   leases_.clear();
@@ -482,6 +496,12 @@ void LenderSession::send_close() {
 uint32_t LenderSession::get_page_count() const {
   return std::accumulate(leases_.begin(), leases_.end(), 0U,
                          [](uint32_t sum, const auto& entry) { return sum + entry.second.pages.size(); });
+}
+
+uint32_t LenderSession::get_quarantined_page_count() const {
+  return std::accumulate(changes_.begin(), changes_.end(), 0U, [](uint32_t sum, const PendingChange& change) {
+    return sum + change.quarantined_pages.size();
+  });
 }
 
 bool LenderSession::has_notices() const {

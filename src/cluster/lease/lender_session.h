@@ -47,7 +47,9 @@ class LenderSession {
     std::string tenant_name;
     OwnerId owner = kNoOwner;
     absl::btree_set<std::pair<LeaseGeneration, PageIndex>> pages;
-    wire::Extents empty_pages;    // From the latest heartbeat, unless a later grant has outdated them.
+    wire::Extents empty_pages;  // From the latest heartbeat, unless a later grant has outdated them.
+    wire::Extents cold_pages;   // The latest list, likewise. It expires, since the borrower rewrites pages.
+    TimePoint cold_page_expiry;
     std::vector<Notice> notices;  // By deadline. They never add up to more than `pages`.
     TimePoint last_grant_time;
     std::string bid;
@@ -71,7 +73,7 @@ class LenderSession {
   void grant_pages(const wire::Request& request, std::vector<PageIndex> pages);
   void finish_request(uint64_t request_id, std::string quote);
 
-  // Takes back the pages that are the most likely to be empty, and quarantines them.
+  // Takes back the pages that cost the borrower the least, and quarantines them.
   std::vector<PageIndex> recall_pages(TenantId tenant, uint32_t page_count);
   // Returns the page count that the notice covers.
   uint32_t add_notice(TenantId tenant, Notice notice);
@@ -93,6 +95,8 @@ class LenderSession {
   const std::string& get_borrower_name() const { return borrower_name_; }
   const std::map<TenantId, Lease>& get_leases() const { return leases_; }
   uint32_t get_page_count() const;
+  // Fenced pages whose recall the borrower has not acknowledged.
+  uint32_t get_quarantined_page_count() const;
   bool has_notices() const;
   // True from the cancellation of an unacknowledged or overdue notice until the next heartbeat.
   bool is_silent() const { return is_silent_; }
@@ -119,7 +123,7 @@ class LenderSession {
   bool is_acknowledged(const Notice& notice) const;
   // When an owner's notice has been unacknowledged for kOverdueDelay, or is within that time of its expiry.
   TimePoint get_overdue_time() const;
-  void record_empty_pages(const wire::Heartbeat& heartbeat);
+  void record_page_hints(const wire::Heartbeat& heartbeat);
   void announce_notices(TenantId tenant, const Lease& lease);
   // Fences pages of `lease`, moves them to escrow, and assigns them to its notices in order.
   std::vector<PageBatch> remove_pages(TenantId tenant, Lease& lease, const std::vector<LeasedPage>& pages);

@@ -143,9 +143,14 @@ uint32_t LocalPool::release_pages(TenantId donor, uint32_t page_count, PageDesti
             : std::ranges::find(tenant.releases, PageDestination{}, &LocalTenant::Release::destination);
     tenant.releases.insert(position, {.page_count = page_count, .destination = destination});
     tenant.releasing_pages += page_count;
-    context_.emit_effect(effect::ReleaseLocalPages{.tenant = donor, .page_count = page_count});
+    publish_target(donor, tenant);
   }
   return page_count;
+}
+
+void LocalPool::publish_target(TenantId id, const LocalTenant& tenant) {
+  context_.emit_effect(effect::SetTargetPageCount{
+      .tenant = id, .page_count = ledger_.get_page_count(tenant.owner) - tenant.releasing_pages});
 }
 
 uint32_t LocalPool::add_notice(TenantId donor, uint32_t page_count, PageDestination destination,
@@ -222,6 +227,12 @@ void LocalPool::cancel_reload_notices() {
       tenant.pending_recall_pages -= is_canceled ? notice.page_count : 0;
       return is_canceled;
     });
+    const size_t canceled_count = std::erase_if(tenant.releases, [&](const LocalTenant::Release& release) {
+      const bool is_canceled = release.destination == PageDestination{};
+      tenant.releasing_pages -= is_canceled ? release.page_count : 0;
+      return is_canceled;
+    });
+    if (canceled_count > 0) publish_target(id, tenant);
   }
 }
 
@@ -249,7 +260,7 @@ std::vector<PageBatch> LocalPool::accept_released_pages(TenantId donor, std::spa
   LocalTenant& tenant = entry->second;
   std::vector<PageBatch> batches;
   while (!pages.empty()) {
-    if (tenant.releases.empty()) {  // The cache has vacated more than it was told to.
+    if (tenant.releases.empty()) {  // The release was canceled after the cache had vacated these.
       tenant.releases.push_back({.page_count = static_cast<uint32_t>(pages.size())});
       tenant.releasing_pages += pages.size();
     }

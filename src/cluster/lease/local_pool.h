@@ -71,10 +71,10 @@ class LocalPool {
   // Ends the notice of up to `page_count` pages of `donor`, earliest first. Returns the count.
   // The pages of a reload's notice go to `receiver`, unless that is kNoTenant.
   uint32_t release_pending_recall_pages(TenantId donor, uint32_t page_count, TenantId receiver);
-  // Cancels the notices that have no destination.
   // See Market::expedite_transfers.
   void expedite_releases(TenantId receiver, uint32_t page_count);
   void set_awaits_lent_pages(TenantId tenant, bool is_enabled);
+  // Cancels the notices and the releases that have no destination.
   void cancel_reload_notices();
   void enforce_notices();
   TimePoint get_next_deadline() const;
@@ -111,6 +111,8 @@ class LocalPool {
  private:
   void start_tenant(const TenantSettings& settings, uint32_t page_count);
   uint32_t get_spare_page_count(const LocalTenant& tenant) const;
+  // Tells the cache how many pages to keep.
+  void publish_target(TenantId id, const LocalTenant& tenant);
   void apply_floor(const LocalTenant& tenant);
   std::vector<PageIndex> grow_pool(uint32_t page_count, OwnerId owner);
   // These two consume the first `page_count` of `pages`, or all of them if there are fewer.

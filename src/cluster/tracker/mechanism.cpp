@@ -155,8 +155,12 @@ std::vector<TenantState> Mechanism::get_tenants() const {
     for (const auto& [tenant, lease] : session.get_leases()) {
       for (const LenderSession::Notice& notice : lease.notices) {
         add_pages(notice.destination.tenant, &TenantState::incoming_pages, notice.page_count);
-        if (session.is_overdue() && notice.is_for_owner()) {
-          add_pages(notice.destination.tenant, &TenantState::overdue_pages, notice.page_count);
+        const auto owner = std::ranges::find(states, notice.destination.tenant, &TenantState::id);
+        if (owner == states.end() || !notice.is_for_owner()) continue;
+        if (session.is_overdue()) {
+          owner->overdue_pages += notice.page_count;
+        } else {
+          owner->recall_delay = std::max(owner->recall_delay, context.now - notice.start_time);
         }
       }
     }

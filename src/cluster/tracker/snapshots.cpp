@@ -67,8 +67,10 @@ StatusSnapshot Mechanism::make_status_snapshot(TimePoint now) const {
       .is_draining = lending.is_draining(),
       .drain_initial_pages = lending.is_draining() ? lending.get_drain_initial_page_count() : 0,
       .supply = context.supply,
+      .losses = context.losses,
       .counters = context.counters};
   for (const auto& [borrower, session] : lending.get_sessions()) {
+    status.quarantined_pages += session.get_quarantined_page_count();
     for (const auto& [tenant, lease] : session.get_leases()) {
       if (!lease.pages.empty()) {
         status.lent.push_back({.peer_node = session.get_borrower_name(),

@@ -216,6 +216,18 @@ void Tracker::set_empty_remote_pages(TenantId tenant, PagesByLender pages) {
   parts_->borrowing.set_empty_pages(tenant, std::move(pages));
 }
 
+void Tracker::set_cold_remote_pages(TenantId tenant, PagesByLender pages, TimePoint now) {
+  parts_->begin_step(now);
+  parts_->borrowing.send_cold_pages(tenant, std::move(pages));
+  parts_->end_step();
+}
+
+void Tracker::record_dropped_items(const effect::DropRemotePages& drop, uint64_t item_count) {
+  if (item_count == 0 || drop.cause == Cause::kDeleted) return;
+  LossRecord& record = parts_->context.open_loss_record(drop.tenant, drop.lender);
+  (drop.cause == Cause::kRecalled ? record.recalled_items : record.lender_lost_items) += item_count;
+}
+
 void Tracker::on_local_pages_released(TenantId tenant, std::span<const PageIndex> pages, TimePoint now) {
   parts_->begin_step(now);
   parts_->lending.route_pages(parts_->pool.accept_released_pages(tenant, pages));

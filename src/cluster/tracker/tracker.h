@@ -70,6 +70,10 @@ class Tracker {
   void on_tenant_report(TenantId tenant, const TenantReport& report, TimePoint now);
   // Replaces the list of the tenant's remote pages that hold no items. Their lenders fence those first.
   void set_empty_remote_pages(TenantId tenant, PagesByLender pages);
+  // The result of effect::ListColdPages: the pages that hold items, the cheapest to lose first.
+  void set_cold_remote_pages(TenantId tenant, PagesByLender pages, TimePoint now);
+  // The result of effect::DropRemotePages, for the status. It causes no effects.
+  void record_dropped_items(const effect::DropRemotePages& drop, uint64_t item_count);
   void on_local_pages_released(TenantId tenant, std::span<const PageIndex> pages, TimePoint now);
   void on_remote_pages_released(TenantId tenant, Incarnation lender, std::span<const LeasedPage> pages,
                                 TimePoint now);

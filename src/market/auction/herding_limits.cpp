@@ -20,13 +20,17 @@ constexpr uint64_t kMinRequestRounds = 4;
 constexpr uint32_t kMinHerdingMemberCount = 64;
 // Idle pages are scarce if a server's offers together have fewer than this multiple of the buyer's size.
 constexpr uint64_t kScarceIdleSizes = 8;
-// A grant offsets this many refusals. Fewer in a row also occur while idle pages are plentiful.
-constexpr uint32_t kRefusalsPerGrant = 3;
-constexpr uint32_t kMaxRefusalScore = 4 * kRefusalsPerGrant;
-// By then most offers from before a refusal have been replaced.
+// A refusal offsets this many grants, so the score falls while under a fifth of the requests are refused.
+constexpr uint32_t kRefusalScore = 4;
+// Fewer refusals in a row also occur while idle pages are plentiful. Each further such score doubles the
+// pause.
+constexpr uint32_t kManyRefusalsScore = 3 * kRefusalScore;
+constexpr uint32_t kMaxRefusalScore = 4 * kManyRefusalsScore;
+// Twice the longest pause.
 constexpr Duration kRefusalLifetime = 16 * kLeadTime;
 // Refusals say nothing about an offer of more than this multiple of the refused ones.
-constexpr uint64_t kStaleSizeFactor = 2;
+constexpr double kExceptionalSizeFactor = 4;
+constexpr double kRefusedSizeWeight = 0.25;  // Of the latest one in their mean.
 
 }  // namespace
 
@@ -48,42 +52,45 @@ bool LenderLoad::is_overloaded(uint32_t idle_pages, uint32_t member_count, TimeP
 }
 
 void RefusalHistory::record_request(TenantId tenant, const LenderCandidate& candidate) {
-  if (candidate.idle_pages > 0) offered_pages_[{tenant, candidate.lender}] = candidate.idle_pages;
+  offered_pages_[{tenant, candidate.lender}] = candidate.idle_pages;
 }
 
 void RefusalHistory::record_outcome(const RequestOutcome& outcome, TimePoint now) {
   const auto request = offered_pages_.extract({outcome.tenant, outcome.lender});
   if (request.empty() || outcome.has_timed_out) return;
   if (outcome.granted_pages > 0) {
-    score_ = subtract_saturating(score_, kRefusalsPerGrant);
+    score_ = subtract_saturating(score_, 1U);
     return;
   }
-  if (score_ == 0 || now >= refusal_time_ + kRefusalLifetime) score_ = max_refused_pages_ = 0;
-  score_ = std::min(score_ + 1, kMaxRefusalScore);
-  max_refused_pages_ = std::max(max_refused_pages_, request.mapped());
+  if (now >= refusal_time_ + kRefusalLifetime) score_ = 0;
+  if (request.mapped() > 0 || score_ == 0) {
+    refused_page_log_ =
+        std::lerp(refused_page_log_, std::log2(1.0 + request.mapped()), score_ == 0 ? 1 : kRefusedSizeWeight);
+  }
+  score_ = std::min(score_ + kRefusalScore, kMaxRefusalScore);
   refusal_time_ = now;
+  pause_end_time_ =
+      now + to_duration(to_seconds(kLeadTime) * std::exp2((1.0 * score_ / kManyRefusalsScore) - 1));
 }
 
 bool RefusalHistory::has_many_refusals(uint32_t member_count, TimePoint now) const {
-  return member_count >= kMinHerdingMemberCount && score_ >= kRefusalsPerGrant &&
+  return member_count >= kMinHerdingMemberCount && score_ >= kManyRefusalsScore &&
          now < refusal_time_ + kRefusalLifetime;
 }
 
 void RefusalHistory::remove_stale_offers(std::vector<Offer>& offers) const {
   std::erase_if(offers, [&](const Offer& offer) {
-    return resembles_refused_offer(offer.supply.idle_pages) && offer.time <= refusal_time_;
+    return offer.supply.idle_pages > 0 && !is_exceptional(offer.supply.idle_pages) &&
+           offer.time <= refusal_time_;
   });
 }
 
-void RefusalHistory::apply_backoff(std::vector<LenderCandidate>& candidates, TimePoint now) const {
-  if (now >= refusal_time_ + (kLeadTime * score_ / kRefusalsPerGrant)) return;
-  std::erase_if(candidates, [&](const LenderCandidate& candidate) {
-    return resembles_refused_offer(candidate.idle_pages);
-  });
+bool RefusalHistory::allows_request(const LenderCandidate& candidate, TimePoint now) const {
+  return is_exceptional(candidate.idle_pages) || (now >= pause_end_time_ && offered_pages_.empty());
 }
 
-bool RefusalHistory::resembles_refused_offer(uint32_t idle_pages) const {
-  return idle_pages > 0 && idle_pages <= kStaleSizeFactor * max_refused_pages_;
+bool RefusalHistory::is_exceptional(uint32_t idle_pages) const {
+  return idle_pages > kExceptionalSizeFactor * std::exp2(refused_page_log_);
 }
 
 void sample_offers(std::vector<Offer>& offers, uint32_t member_count, const OfferBuyer& buyer,

@@ -30,29 +30,31 @@ class LenderLoad {
   std::map<LeaseId, Request> requests_;  // The last one of each recent requester.
 };
 
-// An offer of idle pages circulates for seconds after they are gone, and once idle memory has run out nearly
-// all offers are such. So while most of its requests for idle pages are refused, a server believes only the
-// offers that are newer than the last refusal, or much larger than the refused ones. A lender that still has
-// idle pages states them again in each round of gossip.
+// When memory is scarce, many servers pursue each offer, and all but one are refused. So they back off as the
+// stations of a shared medium do: a server that is refused in more than a fifth of its requests makes one at
+// a time, and pauses after each refusal, for longer the more often that happens.
 class RefusalHistory {
  public:
-  // Ignores a candidate without idle pages.
   void record_request(TenantId tenant, const LenderCandidate& candidate);
   void record_outcome(const RequestOutcome& outcome, TimePoint now);
   bool has_many_refusals(uint32_t member_count, TimePoint now) const;
   // These two require has_many_refusals.
+  // Erases the offers of idle pages from before the last refusal, unless they are exceptional. A lender that
+  // still has idle pages states them again in each round of gossip.
   void remove_stale_offers(std::vector<Offer>& offers) const;
-  // After a refusal, erases the idle candidates of a similar size for up to 2 s. Current lenders are
-  // included.
-  void apply_backoff(std::vector<LenderCandidate>& candidates, TimePoint now) const;
+  // False during a pause or an open request, unless `candidate` is exceptional.
+  bool allows_request(const LenderCandidate& candidate, TimePoint now) const;
 
  private:
-  bool resembles_refused_offer(uint32_t idle_pages) const;
+  // True for many more idle pages than the refused offers had, as at a server that has just joined.
+  bool is_exceptional(uint32_t idle_pages) const;
 
-  std::map<std::pair<TenantId, Incarnation>, uint32_t> offered_pages_;  // Of the open requests.
-  uint32_t score_ = 0;              // The refusals that later grants have not offset.
-  uint32_t max_refused_pages_ = 0;  // Since `score_` was 0.
+  std::map<std::pair<TenantId, Incarnation>, uint32_t>
+      offered_pages_;            // The idle ones, of the open requests.
+  uint32_t score_ = 0;           // Rises with each refusal, and falls with each grant.
+  double refused_page_log_ = 0;  // The moving mean of log2(1 + idle pages) of the refused offers.
   TimePoint refusal_time_;
+  TimePoint pause_end_time_;
 };
 
 struct OfferBuyer {

@@ -23,6 +23,7 @@ struct Alternatives {
   uint32_t idle_pages = 0;  // In all offers, to which the holder of a local page could move.
   bool allows_only_idle_pages = false;
   bool excludes_silent_leases = false;  // From an owner's recall.
+  bool excludes_recalls = false;
 };
 
 class LocalMarket {

@@ -93,11 +93,15 @@ class UtilityMarketPolicy final : public MarketPolicy {
   // Acquires idle pages for the items in the tenant's `unreplaced_pages`.
   void replace_releasing_pages(Market& market, const TenantAccount& account,
                                std::span<const BorrowedLease> leases);
+  // An owner whose recalled pages arrive too slowly buys idle ones, so that their holder can finish its move.
+  void bridge_late_recalls(Market& market, const TenantAccount& account,
+                           std::span<const BorrowedLease> leases);
   // Recalls, buys and requests up to `page_count` pages. Returns the count that it has not found.
   uint32_t cover_demand(Market& market, const TenantAccount& account, uint32_t page_count,
                         Alternatives alternatives);
   // Whether idle pages that the tenant can fill in time are for sale, at this server or in an offer.
   bool can_buy_idle_pages(const MarketView& view, const TenantAccount& account) const;
+  bool should_limit_requests(const MarketView& view, const TenantAccount& account) const;
   // The lenders whose price is below the tenant's remote bid.
   std::vector<LenderCandidate> list_lenders(const MarketView& view, const TenantAccount& account,
                                             std::span<const BorrowedLease> leases, std::vector<Offer> offers);
@@ -133,6 +137,7 @@ TimePoint UtilityMarketPolicy::plan_trades(Market& market) {
   for (const TenantAccount* account : accounts) {
     acquire_pages(market, *account, leases);
     replace_releasing_pages(market, *account, leases);
+    bridge_late_recalls(market, *account, leases);
     if (const uint32_t page_count = account->get_fallback_pages(); page_count > 0) {
       local_market_.recall_own_pages(market, *account, page_count,
                                      {.idle_pages = count_offered_idle_pages(list_offers(market))});
@@ -222,6 +227,16 @@ void UtilityMarketPolicy::replace_releasing_pages(Market& market, const TenantAc
                 .allows_only_idle_pages = true});
 }
 
+void UtilityMarketPolicy::bridge_late_recalls(Market& market, const TenantAccount& account,
+                                              std::span<const BorrowedLease> leases) {
+  const uint32_t page_count = account.get_bridging_pages();
+  if (page_count == 0 || !can_buy_idle_pages(market, account)) return;
+  cover_demand(market, account, page_count,
+               {.lenders = list_lenders(market, account, leases, list_offers(market)),
+                .allows_only_idle_pages = true,
+                .excludes_recalls = true});
+}
+
 uint32_t UtilityMarketPolicy::cover_demand(Market& market, const TenantAccount& account, uint32_t page_count,
                                            Alternatives alternatives) {
   std::vector<LenderCandidate> candidates;
@@ -230,7 +245,8 @@ uint32_t UtilityMarketPolicy::cover_demand(Market& market, const TenantAccount& 
                          return !alternatives.allows_only_idle_pages || candidate.price.is_idle();
                        });
   alternatives.lenders = candidates;
-  page_count -= local_market_.recall_own_pages(market, account, page_count, alternatives);
+  if (!alternatives.excludes_recalls)
+    page_count -= local_market_.recall_own_pages(market, account, page_count, alternatives);
   page_count -= local_market_.buy_pages(market, account, page_count, alternatives);
   const uint32_t old_requested_pages = account.get_state().requested_pages;
   request_remote_pages(market, account, std::min(page_count, account.get_remote_allowance_pages()),
@@ -252,16 +268,20 @@ bool UtilityMarketPolicy::can_buy_idle_pages(const MarketView& view, const Tenan
          account.get_remote_allowance_pages() > 0 && count_offered_idle_pages(list_offers(view)) > 0;
 }
 
+// Any chance of a page is worth a request for items that no database has, or for a reservation.
+bool UtilityMarketPolicy::should_limit_requests(const MarketView& view, const TenantAccount& account) const {
+  return options_.tracks_refusals && account.is_filled_after_misses() &&
+         account.get_state().reserved_pages == 0 &&
+         refusals_.has_many_refusals(view.get_member_count(), view.get_time());
+}
+
 std::vector<LenderCandidate> UtilityMarketPolicy::list_lenders(const MarketView& view,
                                                                const TenantAccount& account,
                                                                std::span<const BorrowedLease> leases,
                                                                std::vector<Offer> offers) {
   if (view.get_mode() != TradingMode::kFleet || account.get_remote_allowance_pages() == 0) return {};
   const TenantState& state = account.get_state();
-  // Any chance of a page is worth a request for items that no database has, or for a reservation.
-  const bool limits_requests = options_.tracks_refusals && account.is_filled_after_misses() &&
-                               state.reserved_pages == 0 &&
-                               refusals_.has_many_refusals(view.get_member_count(), view.get_time());
+  const bool limits_requests = should_limit_requests(view, account);
   if (limits_requests) refusals_.remove_stale_offers(offers);
   std::vector<LenderCandidate> candidates = buyers_[state.id].selector.list_candidates(
       state.id, leases, offers, account.get_demand_seconds(), view.get_time());
@@ -270,7 +290,11 @@ std::vector<LenderCandidate> UtilityMarketPolicy::list_lenders(const MarketView&
     return candidate.price >= bid ||
            (candidate.price.is_idle() && candidate.idle_pages <= account.get_opening_pages());
   });
-  if (limits_requests) refusals_.apply_backoff(candidates, view.get_time());
+  if (limits_requests) {
+    std::erase_if(candidates, [&](const LenderCandidate& candidate) {
+      return !refusals_.allows_request(candidate, view.get_time());
+    });
+  }
   if (options_.thins_offers) {
     const uint64_t seed = hash_integer(state.id, view.get_node().incarnation);
     const std::optional<TimePoint> refusal_time = buyers_[state.id].refusal_time;
@@ -295,7 +319,9 @@ void UtilityMarketPolicy::request_remote_pages(Market& market, const TenantAccou
     const Price bid = account.get_remote_bid();
     const std::optional<LenderCandidate> candidate =
         selector.choose_lender(candidates, std::min(price_limit, bid), account.get_state(), random_);
-    if (!candidate) return;
+    if (!candidate ||
+        (should_limit_requests(market, account) && !refusals_.allows_request(*candidate, market.get_time())))
+      return;
     const uint32_t opening_pages = account.get_opening_pages();
     page_count = std::min(page_count + opening_pages, account.get_remote_allowance_pages());
     const uint32_t count = std::min(

@@ -37,11 +37,12 @@ std::optional<double> UnreadWriteSample::measure_distance(TimePoint now, UnixSec
   bool has_untracked_write = false;
   for (auto& [hash, entry] : entries_) {
     entry.write_time = std::min(entry.write_time, now);
-    if (get_sample_bits(hash) < queue.get_threshold() && queue.is_unread_write(hash)) continue;
+    const bool is_in_queue = get_sample_bits(hash) < queue.get_threshold();
     if (entry.generation && queue.has_generation(*entry.generation)) {
+      if (is_in_queue) continue;  // Which covers it: any later event of the key has erased this entry.
       max_generation_age =
           std::max(max_generation_age.value_or(0), queue.get_head_generation() - *entry.generation);
-    } else {
+    } else if (!is_in_queue || !queue.is_unread_write(hash)) {
       has_untracked_write = true;
     }
   }

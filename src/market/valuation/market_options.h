@@ -17,7 +17,8 @@ struct MarketOptions {
   bool charges_refill = true;
   // Ignore some of the offers that many other servers know too.
   bool thins_offers = true;
-  // After many refusals, ignore the older offers of idle pages. See journal/scarce-idle-memory.md.
+  // After many refusals, make one request at a time, and pause after each refusal. See
+  // journal/scarce-idle-memory.md.
   bool tracks_refusals = true;
   // Withdraw the offer of a lender that many tenants are asking.
   bool sheds_requests = true;

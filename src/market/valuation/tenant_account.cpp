@@ -34,6 +34,7 @@ void TenantAccount::apply_report(const TenantReport& report, TimePoint now) {
     const double old_growth_bytes = fill_.get_total_growth_bytes();
     fill_.record_interval(previous, report, seconds, page_bytes_, get_used_pages());
     const double old_share = std::exp(-seconds / to_seconds(2 * kLeadTime));
+    recall_seconds_ *= std::exp(-seconds / (kMaxLeadTimes * to_seconds(kLeadTime)));
     recent_growth_bytes_ =
         (recent_growth_bytes_ * old_share) + fill_.get_total_growth_bytes() - old_growth_bytes;
     recent_evicted_bytes_ =
@@ -60,6 +61,7 @@ void TenantAccount::apply_state(const TenantState& state, uint32_t page_bytes, c
   }
   is_valuation_outdated_ |= !evaluated_curve_ || state.reserved_pages != state_.reserved_pages;
   if (state.pending_recall_pages > state_.pending_recall_pages) has_evicted_under_notice_ = false;
+  recall_seconds_ = std::max(recall_seconds_, to_seconds(state.recall_delay));
   state_ = state;
   page_bytes_ = page_bytes;
   if (!report_.curve || !std::exchange(is_valuation_outdated_, false)) return;
@@ -111,6 +113,12 @@ uint32_t TenantAccount::get_fallback_pages() const {
 
 uint32_t TenantAccount::get_urgent_pages() const {
   return subtract_saturating(get_required_local_pages(), state_.local_pages + state_.arriving_pages);
+}
+
+uint32_t TenantAccount::get_bridging_pages() const {
+  const uint32_t urgent_pages = get_urgent_pages();
+  if (urgent_pages == 0) return 0;
+  return std::min(state_.incoming_pages - state_.arriving_pages, urgent_pages + get_round_trip_pages());
 }
 
 uint32_t TenantAccount::get_awaited_pages() const {
@@ -242,9 +250,13 @@ uint32_t TenantAccount::compute_lead_pages(double lead_bytes) const {
     item_pages = std::max(item_pages, std::min(kMarginPages + (kChangeLogLikelihood * item_pages),
                                                state_.settings.size_pages / 4.0));
   }
+  // An owner recalls twice as far ahead as its latest recalls have taken.
+  const double lead_times = state_.local_pages < state_.settings.size_pages
+                                ? std::clamp(2 * recall_seconds_ / to_seconds(kLeadTime), 1.0, kMaxLeadTimes)
+                                : 1;
   return 1 + static_cast<uint32_t>(
-                 std::lround(item_pages + std::clamp(state_.settings.size_pages * kBatchSizeShare, pages,
-                                                     pages * kMaxLeadTimes)));
+                 std::lround(item_pages + std::clamp(state_.settings.size_pages * kBatchSizeShare,
+                                                     pages * lead_times, pages * kMaxLeadTimes)));
 }
 
 uint32_t TenantAccount::get_round_trip_pages() const {
@@ -325,6 +337,9 @@ void TenantAccount::update_valuation(const MarketOptions& options, TimePoint now
   valuation_.recall_bids.raise_prices(claims);
   for (PriceSchedule* bids : {&valuation_.bids, &valuation_.recall_bids})
     bids->raise_prices(std::max(valued_pages, reserved_pages), kCreditPrice);
+  // Idle pages may stand in for those under notice.
+  if (state_.local_pages < state_.settings.size_pages)
+    valuation_.bids.raise_prices(valued_pages + state_.incoming_pages - state_.arriving_pages, kCreditPrice);
   valuation_.asks.truncate_prices(valued_pages);
   valuation_.asks.raise_prices(claims);
   // A surge would recall the cold pages of its own size as soon as it has sold them.

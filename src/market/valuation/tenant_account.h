@@ -45,6 +45,8 @@ class TenantAccount {
   uint32_t get_fallback_pages() const;
   // The pages of its size that it needs now, so that their notice must end.
   uint32_t get_urgent_pages() const;
+  // The idle pages to buy instead of ending those notices.
+  uint32_t get_bridging_pages() const;
   // The arriving pages that its protected items need now.
   uint32_t get_awaited_pages() const;
   // True if it has no cold items to evict, and will get pages of its size without notice once it is full, or
@@ -100,6 +102,7 @@ class TenantAccount {
   // Both decay over twice kLeadTime.
   double recent_growth_bytes_ = 0;
   double recent_evicted_bytes_ = 0;
+  double recall_seconds_ = 0;  // The peak of `state_.recall_delay`. It decays over the longest lead.
   bool has_evicted_under_notice_ = false;  // Since `state_.pending_recall_pages` last rose.
 
   std::shared_ptr<const MissCurve> evaluated_curve_;

@@ -143,9 +143,8 @@ void ControlPlane::apply_effect(const effect::AddLocalPages& effect) {
   get_changing_cache(effect.tenant).add_local_pages(effect.pages);
 }
 
-void ControlPlane::apply_effect(const effect::ReleaseLocalPages& effect) {
-  Cache& cache = get_changing_cache(effect.tenant);
-  cache.set_target_page_count(cache.get_target_page_count() - effect.page_count);
+void ControlPlane::apply_effect(const effect::SetTargetPageCount& effect) {
+  get_changing_cache(effect.tenant).set_target_page_count(effect.page_count);
 }
 
 void ControlPlane::apply_effect(const effect::ExpediteLocalPages& effect) {
@@ -205,6 +204,10 @@ void ControlPlane::apply_effect(const effect::MeasureTransferRate& effect) {
           tracker_.on_transfer_rate(lender, bytes_per_second, host_.get_time());
         });
       });
+}
+
+void ControlPlane::apply_effect(const effect::ListColdPages& effect) {
+  tenants_.at(effect.tenant)->request_cold_pages();
 }
 
 void ControlPlane::apply_effect(const effect::ExposePages& effect) {

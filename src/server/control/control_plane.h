@@ -67,7 +67,7 @@ class ControlPlane {
   void apply_effect(const effect::StartTenant& effect);
   void apply_effect(const effect::StopTenant& effect);
   void apply_effect(const effect::AddLocalPages& effect);
-  void apply_effect(const effect::ReleaseLocalPages& effect);
+  void apply_effect(const effect::SetTargetPageCount& effect);
   void apply_effect(const effect::ExpediteLocalPages& effect);
   void apply_effect(const effect::SetAwaitsLentPages& effect);
   void apply_effect(const effect::AddRemotePages& effect);
@@ -77,6 +77,7 @@ class ControlPlane {
   void apply_effect(const effect::SetLeaseDeadline& effect);
   void apply_effect(const effect::RemoveLender& effect);
   void apply_effect(const effect::MeasureTransferRate& effect);
+  void apply_effect(const effect::ListColdPages& effect);
   void apply_effect(const effect::ExposePages& effect);
   void apply_effect(const effect::FencePages& effect);
   static void apply_effect(const effect::Log& effect);

@@ -13,6 +13,8 @@ namespace {
 constexpr Duration kMinReportInterval = std::chrono::milliseconds(5);
 constexpr Duration kActiveReportInterval = std::chrono::milliseconds(100);
 constexpr Duration kIdleReportInterval = std::chrono::seconds(1);
+// Listing the coldest pages visits all of a tenant's leased ones.
+constexpr Duration kMinColdPageInterval = std::chrono::milliseconds(500);
 
 }  // namespace
 
@@ -48,6 +50,17 @@ void ManagedCache::report_pressure() {
 
 void ManagedCache::expedite_report() {
   next_report_time_ = std::min(next_report_time_, last_report_time_ + kMinReportInterval);
+}
+
+void ManagedCache::request_cold_pages() {
+  has_cold_page_request_ = true;
+  expedite_report();
+}
+
+bool ManagedCache::take_cold_page_request(TimePoint now) {
+  if (now < next_cold_page_time_ || !std::exchange(has_cold_page_request_, false)) return false;
+  next_cold_page_time_ = now + kMinColdPageInterval;
+  return true;
 }
 
 TenantReport ManagedCache::make_report(Duration idle_age, TimePoint now) {

@@ -36,6 +36,9 @@ class ManagedCache {
   // Makes the next report due as soon as the minimum interval allows.
   void expedite_report();
   TenantReport make_report(Duration idle_age, TimePoint now);
+  // Expedites the next report, at which take_cold_page_request is true unless it has been so just before.
+  void request_cold_pages();
+  bool take_cold_page_request(TimePoint now);
   // As of the last report. Null before the first one.
   const MissCurve* get_curve() const { return curve_.get(); }
 
@@ -55,6 +58,8 @@ class ManagedCache {
   std::shared_ptr<Cache> cache_;
 
   bool has_logged_metadata_limit_ = false;
+  bool has_cold_page_request_ = false;
+  TimePoint next_cold_page_time_;
   TimePoint last_report_time_;
   TimePoint next_report_time_;
   CacheCounters reported_counters_;

@@ -27,10 +27,10 @@ void ModelCache::add_local_pages(std::span<const PageIndex> pages) {
   local_pages_.insert(local_pages_.end(), pages.begin(), pages.end());
 }
 
-void ModelCache::release_local_pages(uint32_t page_count) {
-  pending_release_ += page_count;
-  require_condition(pending_release_ + kMinTenantPages <= local_pages_.size(),
-                    "a cache of {} local pages is told to release {}", local_pages_.size(), pending_release_);
+void ModelCache::set_target_page_count(uint32_t page_count) {
+  require_condition(page_count >= kMinTenantPages,
+                    "a cache is told to keep {} pages, below the minimum of {}", page_count, kMinTenantPages);
+  pending_release_ = subtract_saturating(get_local_page_count(), page_count);
 }
 
 void ModelCache::add_remote_pages(Incarnation lender, std::span<const LeasedPage> pages) {

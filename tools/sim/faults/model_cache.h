@@ -18,7 +18,7 @@ class ModelCache {
   };
 
   void add_local_pages(std::span<const PageIndex> pages);
-  void release_local_pages(uint32_t page_count);
+  void set_target_page_count(uint32_t page_count);
   void add_remote_pages(Incarnation lender, std::span<const LeasedPage> pages);
   void release_remote_pages(Incarnation lender, uint32_t page_count);
   void cancel_remote_release(Incarnation lender, uint32_t page_count);

@@ -108,23 +108,29 @@ void ServerProcess::schedule_local_release(TenantId tenant) {
 }
 
 void ServerProcess::schedule_remote_release(TenantId tenant, Incarnation lender) {
-  schedule_action(draw_cache_delay(), [this, tenant, lender](ServerProcess&) {
-    ModelCache* cache = find_cache(tenant);
-    if (cache == nullptr) {
-      return;
-    }
-    const auto pages = cache->vacate_remote_pages(lender, environment_.cache_timing.max_remote_batch_pages,
-                                                  environment_.random);
-    if (pages.empty()) {
-      return;
-    }
-    schedule_action(draw_cache_delay(), [this, tenant, lender, pages](ServerProcess&) {
-      run_step([tenant, lender, pages](Tracker& tracker, TimePoint now) {
-        tracker.on_remote_pages_released(tenant, lender, pages, now);
-      });
-    });
-    schedule_remote_release(tenant, lender);
+  const Duration batch_time = environment_.cache_timing.remote_batch_time;
+  if (batch_time > Duration::zero() && !scheduled_releases_.emplace(tenant, lender).second) return;
+  schedule_action(draw_cache_delay() + batch_time, [this, tenant, lender](ServerProcess&) {
+    scheduled_releases_.erase({tenant, lender});
+    vacate_remote_pages(tenant, lender, environment_.cache_timing.max_remote_batch_pages);
   });
+}
+
+void ServerProcess::vacate_remote_pages(TenantId tenant, Incarnation lender, uint32_t max_page_count) {
+  ModelCache* cache = find_cache(tenant);
+  if (cache == nullptr) {
+    return;
+  }
+  const auto pages = cache->vacate_remote_pages(lender, max_page_count, environment_.random);
+  if (pages.empty()) {
+    return;
+  }
+  schedule_action(draw_cache_delay(), [this, tenant, lender, pages](ServerProcess&) {
+    run_step([tenant, lender, pages](Tracker& tracker, TimePoint now) {
+      tracker.on_remote_pages_released(tenant, lender, pages, now);
+    });
+  });
+  schedule_remote_release(tenant, lender);
 }
 
 ModelCache* ServerProcess::find_cache(TenantId tenant) {
@@ -198,9 +204,20 @@ void ServerProcess::apply_effect(const effect::AddLocalPages& effect) {
   get_cache(effect.tenant).add_local_pages(effect.pages);
 }
 
-void ServerProcess::apply_effect(const effect::ReleaseLocalPages& effect) {
-  get_cache(effect.tenant).release_local_pages(effect.page_count);
+void ServerProcess::apply_effect(const effect::SetTargetPageCount& effect) {
+  get_cache(effect.tenant).set_target_page_count(effect.page_count);
   schedule_local_release(effect.tenant);
+}
+
+// The model counts its first pages as the coldest.
+void ServerProcess::apply_effect(const effect::ListColdPages& effect) {
+  PagesByLender pages;
+  for (const auto& [lender, held] : get_cache(effect.tenant).get_remote_pages()) pages[lender] = held.pages;
+  schedule_action(draw_cache_delay(), [this, tenant = effect.tenant, pages](ServerProcess&) {
+    run_step([tenant, pages](Tracker& tracker, TimePoint now) {
+      tracker.set_cold_remote_pages(tenant, pages, now);
+    });
+  });
 }
 
 void ServerProcess::apply_effect(const effect::AddRemotePages& effect) {

@@ -6,6 +6,7 @@
 #include <functional>
 #include <map>
 #include <memory>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -22,6 +23,7 @@ struct CacheTiming {
   Duration max_delay = std::chrono::microseconds(100);
   uint32_t max_batch_pages = kUnlimitedPages;  // Vacated after each delay.
   uint32_t max_remote_batch_pages = max_batch_pages;
+  Duration remote_batch_time{};  // The least time from one such batch of a lease to its next.
 };
 
 class ServerProcess : public std::enable_shared_from_this<ServerProcess> {
@@ -67,6 +69,9 @@ class ServerProcess : public std::enable_shared_from_this<ServerProcess> {
   // True if the lease deadline lets the caches use their pages at `lender` now.
   bool can_use_lender(Incarnation lender) const;
 
+  // Carries out up to `max_page_count` pages of the tenant's pending release at `lender`.
+  void vacate_remote_pages(TenantId tenant, Incarnation lender, uint32_t max_page_count);
+
  private:
   // The action does not run if the process has ended.
   void schedule_action(Duration delay, std::function<void(ServerProcess&)> action);
@@ -85,7 +90,7 @@ class ServerProcess : public std::enable_shared_from_this<ServerProcess> {
   void apply_effect(const effect::StartTenant& effect);
   void apply_effect(const effect::StopTenant& effect);
   void apply_effect(const effect::AddLocalPages& effect);
-  void apply_effect(const effect::ReleaseLocalPages& effect);
+  void apply_effect(const effect::SetTargetPageCount& effect);
   void apply_effect(const effect::AddRemotePages& effect);
   void apply_effect(const effect::ReleaseRemotePages& effect);
   void apply_effect(const effect::CancelRemoteRelease& effect);
@@ -99,6 +104,7 @@ class ServerProcess : public std::enable_shared_from_this<ServerProcess> {
   }
   static void apply_effect(const effect::ExpediteLocalPages& /*effect*/) {}
   static void apply_effect(const effect::MeasureTransferRate& /*effect*/) {}
+  void apply_effect(const effect::ListColdPages& effect);
   static void apply_effect(const effect::Log& /*effect*/) {}
 
   Environment environment_;
@@ -114,6 +120,7 @@ class ServerProcess : public std::enable_shared_from_this<ServerProcess> {
   std::vector<Step> deferred_steps_;
   std::map<TenantId, Tenant> tenants_;
   std::map<Incarnation, TimePoint> lease_deadlines_;
+  std::set<std::pair<TenantId, Incarnation>> scheduled_releases_;  // Only with a remote_batch_time.
   std::vector<PageUse> page_uses_;
 };
 

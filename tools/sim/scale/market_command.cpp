@@ -88,7 +88,7 @@ void add_market_options(CLI::App& command, MarketOptions& market) {
   command.add_flag("!--no-idle-time", market.values_idle_time, "Ignore the idle time of live items");
   command.add_flag("!--no-refill-cost", market.charges_refill, "Ignore the one-off cost of taking a page");
   command.add_flag("!--no-thinning", market.thins_offers, "Pursue every offer");
-  command.add_flag("!--no-refusal-history", market.tracks_refusals, "Pursue old offers after many refusals");
+  command.add_flag("!--no-refusal-history", market.tracks_refusals, "Do not back off after many refusals");
   command.add_flag("!--no-shedding", market.sheds_requests, "Keep the offer of a lender with many requests");
   command.add_option("--margin", market.margin, "Least ratio of gain to loss")->check(CLI::Range(1.0, 100.0));
 }

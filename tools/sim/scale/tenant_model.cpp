@@ -6,6 +6,8 @@
 
 #include "base/arithmetic.h"
 
+#include "base/arithmetic.h"
+
 namespace memtide::sim::scale {
 namespace {
 
@@ -31,7 +33,8 @@ void TenantModel::add_local_pages(std::span<const PageIndex> pages) {
   apply_page_change(std::ssize(pages));
 }
 
-std::vector<PageIndex> TenantModel::release_local_pages(uint32_t page_count) {
+std::vector<PageIndex> TenantModel::set_target_page_count(uint32_t page_count) {
+  page_count = subtract_saturating<uint32_t>(local_pages_.size(), page_count);
   std::vector<PageIndex> pages = take_last(local_pages_, page_count);
   apply_page_change(-std::ssize(pages));
   return pages;

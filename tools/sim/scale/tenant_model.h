@@ -33,7 +33,8 @@ class TenantModel {
   virtual bool needs_report(double seconds) const = 0;
 
   void add_local_pages(std::span<const PageIndex> pages);
-  std::vector<PageIndex> release_local_pages(uint32_t page_count);
+  // Returns the local pages beyond `page_count`.
+  std::vector<PageIndex> set_target_page_count(uint32_t page_count);
   void add_remote_pages(Incarnation lender, std::span<const LeasedPage> pages);
   std::vector<LeasedPage> release_remote_pages(Incarnation lender, uint32_t page_count);
   void drop_remote_pages(Incarnation lender, std::span<const PageIndex> pages);

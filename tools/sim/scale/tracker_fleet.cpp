@@ -87,7 +87,7 @@ class ScaleServer {
   void apply_effect(effect::AddLocalPages& add) {
     get_advanced_tenant(add.tenant).add_local_pages(add.pages);
   }
-  void apply_effect(effect::ReleaseLocalPages& release);
+  void apply_effect(effect::SetTargetPageCount& target);
   void apply_effect(effect::AddRemotePages& add) {
     get_advanced_tenant(add.tenant).add_remote_pages(add.lender, add.pages);
   }
@@ -229,9 +229,9 @@ void ScaleServer::apply_effect(effect::StartTenant& start) {
   tenants_[start.tenant]->add_local_pages(start.pages);
 }
 
-void ScaleServer::apply_effect(effect::ReleaseLocalPages& release) {
-  const auto pages = get_advanced_tenant(release.tenant).release_local_pages(release.page_count);
-  run_timed([&] { tracker_->on_local_pages_released(release.tenant, pages, get_time()); });
+void ScaleServer::apply_effect(effect::SetTargetPageCount& target) {
+  const auto pages = get_advanced_tenant(target.tenant).set_target_page_count(target.page_count);
+  run_timed([&] { tracker_->on_local_pages_released(target.tenant, pages, get_time()); });
 }
 
 void ScaleServer::apply_effect(effect::ReleaseRemotePages& release) {

@@ -1,0 +1,65 @@
+// What an owner lends, and how it gets its pages back from a holder that moves its items slowly.
+#include <gtest/gtest.h>
+
+#include "tests/market/test_fleet.h"
+
+namespace memtide {
+namespace {
+
+using namespace std::chrono_literals;
+
+// The parameter is the time in which the holder vacates one page. The owner fills one in 50 ms.
+class SlowHolderTest : public testing::TestWithParam<std::chrono::milliseconds> {};
+
+TEST_P(SlowHolderTest, NeitherLosesItemsWhileMemoryIsIdle) {
+  TestFleet fleet(TradingMode::kFleet, 1h, {.max_remote_batch_pages = 1, .remote_batch_time = GetParam()});
+  TestTenant& holder = fleet.add_empty_tenant(0);
+  TestTenant& owner = fleet.add_empty_tenant(1);
+  owner.start_writes(kTestFloorPages - 4, 1s);
+  fleet.run_for(2s);
+  holder.start_writes(kTestTenantPages + 32, 4s);
+  fleet.run_for(8s);
+  ASSERT_LT(owner.get_local_pages(), kTestTenantPages / 2);
+  for (size_t server = 2; server < 5; ++server) fleet.add_empty_tenant(server);
+  fleet.run_for(3s);
+
+  owner.start_writes(44, 2200ms);
+  fleet.run_for(20s);
+  EXPECT_EQ(owner.get_evicted_pages(), 0);
+  EXPECT_EQ(holder.get_evicted_pages(), 0);
+  EXPECT_EQ(holder.get_dropped_page_count(), 0);
+}
+
+INSTANTIATE_TEST_SUITE_P(PageTimes, SlowHolderTest, testing::Values(10ms, 60ms, 150ms, 300ms));
+
+TEST(TenantIdleAgeTest, CartsLendTheirEmptyPagesAndKeepTheirIdleItems) {
+  TestFleet fleet(TradingMode::kFleet, 2s);
+  TestTenant& carts = fleet.add_empty_tenant(0);
+  TestTenant& neighbor = fleet.add_empty_tenant(0);
+  TestTenant& sale = fleet.add_tenant(1);
+  fleet.reload_tenant(carts, [](TenantSettings& settings) { settings.idle_age = 24h; });
+  for (TestTenant* tenant : {&carts, &neighbor}) tenant->start_writes(32, 2s);
+  fleet.run_for(10s);
+  sale.set_traffic(5000, make_uniform_keys(300));
+  fleet.run_for(20s);
+  EXPECT_EQ(carts.get_evicted_pages(), 0);
+  EXPECT_LT(carts.get_local_pages(), 48);
+  EXPECT_EQ(neighbor.get_local_pages(), kTestFloorPages);
+}
+
+TEST(ReturnedPagesTest, LargeLeaseReturnsWithinSecondsOnceItIsIdle) {
+  TestFleet fleet;
+  TestTenant& borrower = fleet.add_empty_tenant(0);
+  TestTenant& lender = fleet.add_empty_tenant(1);
+  fleet.reload_tenant(lender, [](TenantSettings& settings) { settings.size_pages = 2000; });
+  fleet.run_for(2s);
+  fleet.reserve_pages(borrower, 1000);
+  fleet.run_for(2s);
+  ASSERT_EQ(borrower.get_pages(), 1000);
+  fleet.reserve_pages(borrower, 0);
+  fleet.run_for(2s);
+  EXPECT_EQ(borrower.get_remote_pages(), 0);
+}
+
+}  // namespace
+}  // namespace memtide
