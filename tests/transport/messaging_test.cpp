@@ -2,6 +2,8 @@
 #include <gmock/gmock.h>
 #include <sys/resource.h>
 
+#include <boost/asio/use_future.hpp>
+
 #include "tests/transport/test_peer.h"
 #include "transport/peer/networking.h"
 #include "transport/peer/peer_listener.h"
@@ -21,6 +23,28 @@ TEST(MessagingTest, DeliversMessagesInOrderWithTheSendersIncarnation) {
   }
   ASSERT_TRUE(wait_until([&] { return receiver.get_messages().size() == 3; }));
   EXPECT_TRUE(receiver.get_messages() == std::vector<std::string>({"1:a", "1:" + large, "1:"}));
+}
+
+TEST(MessagingTest, DatagramsDoNotEachWaitForATurnOfABusyLoop) {
+  constexpr size_t kDatagramCount = 40;
+  TestPeer sender({.incarnation = 1});
+  TestPeer receiver({.incarnation = 2});
+  sender.send_datagram(receiver.get_address(), "asks for the token");
+  ASSERT_TRUE(wait_until([&] { return receiver.get_datagrams().size() == 1; }));
+  const auto count_turns = [&]() -> asio::awaitable<size_t> {
+    for (size_t count = 0; count < kDatagramCount; ++count)
+      sender.send_datagram(receiver.get_address(), "probe");
+    asio::post(sender.get_control_loop(), asio::use_future).get();
+    size_t turn_count = 0;  // Of those that have delivered any.
+    for (size_t count = 1; count <= kDatagramCount;) {
+      co_await asio::post(receiver.get_control_loop(), asio::use_awaitable);
+      const size_t previous_count = std::exchange(count, receiver.get_datagrams().size());
+      if (count > previous_count) ++turn_count;
+    }
+    co_return turn_count;
+  };
+  EXPECT_LT(asio::co_spawn(receiver.get_control_loop(), count_turns, asio::use_future).get(),
+            kDatagramCount / 2);
 }
 
 TEST(MessagingTest, ResolvesHostNames) {

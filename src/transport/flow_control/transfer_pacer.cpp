@@ -38,8 +38,16 @@ void TransferPacer::record_sample(const DelaySample& sample, size_t unanswered_b
     // A token bucket passes a burst with the base round trip, which must not inflate the window.
     const Duration interval = std::min(target_round_trip_, (2 * sample.base_round_trip) + kMaxIncreaseDelay);
     if (window_bytes_ < max_bytes && sample.arrival_time >= change_time_ + interval)
-      set_window(window_bytes_ * kIncreaseFactor, sample.arrival_time);
+      set_window(get_increased_window_bytes(), sample.arrival_time);
   }
+}
+
+// Links that share a queue measure different base round trips. With only proportional steps, the one with the
+// highest base would take all of the bandwidth, and the others would count as congested.
+double TransferPacer::get_increased_window_bytes() const {
+  const double min_step_bytes =
+      window_bytes_ < 1.5 * kMinChunkBytes ? 0 : std::min(kMinChunkBytes, window_bytes_ / 2);
+  return std::max(window_bytes_ * kIncreaseFactor, window_bytes_ + min_step_bytes);
 }
 
 double TransferPacer::get_drained_window_bytes(const DelaySample& sample) const {

@@ -40,6 +40,7 @@ class TransferPacer {
   // Takes 1 ms on a link of 16 Mbit/s.
   static constexpr double kMinChunkBytes = 2 * kKiB;
 
+  double get_increased_window_bytes() const;
   double get_drained_window_bytes(const DelaySample& sample) const;
   double get_min_window_bytes() const;
   void set_window(double byte_count, TimePoint now);

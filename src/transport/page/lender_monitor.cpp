@@ -13,9 +13,7 @@ namespace {
 
 constexpr Duration kMinProbeInterval = std::chrono::milliseconds(5);
 constexpr Duration kMaxProbeInterval = std::chrono::milliseconds(500);
-// TCP repeats a lost SYN after a second. So while none is answered, new probes start at these intervals: the
-// first while mutations wait, and then the second.
-constexpr Duration kEarlySynInterval = std::chrono::milliseconds(10);
+// While no SYN is answered, probes start every kSynInterval as long as mutations wait, and then this often.
 constexpr Duration kLateSynInterval = std::chrono::milliseconds(40);
 // The probes that may wait for an answer to their SYN. The oldest stays, for a network with long round trips.
 constexpr size_t kMaxProbeCount = 8;
@@ -144,7 +142,7 @@ Duration LenderMonitor::start_probe(const std::shared_ptr<Lender>& lender,
   }
   sockets.push_back(std::make_shared<TcpSocket>(context_));
   spawn_task(context_.get_executor(), run_probe(lender, probes, sockets.back()));
-  if (Clock::now() - probes->start_time < kMaxOutageWait) return kEarlySynInterval;
+  if (Clock::now() - probes->start_time < kMaxOutageWait) return kSynInterval;
   return has_unanswered_syn ? kLateSynInterval : kMaxProbeInterval;
 }
 

@@ -29,8 +29,6 @@ class PageConnection : public std::enable_shared_from_this<PageConnection> {
   void flush_requests(std::string_view payload = {});
 
  protected:
-  static constexpr Duration kIdleTimeout = std::chrono::seconds(30);
-
   struct Request {
     PageOperation operation;
     char* destination = nullptr;  // Of a read. Null discards the bytes.

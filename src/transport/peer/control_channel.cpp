@@ -10,9 +10,6 @@ namespace {
 
 // After a silent partition a connection is replaced this soon, instead of waiting out TCP's backoff.
 constexpr Duration kAcknowledgementTimeout = std::chrono::milliseconds(1500);
-constexpr Duration kIdleTimeout = std::chrono::seconds(20);
-// Limits the rate of connections to a peer that resets each one.
-constexpr Duration kReconnectDelay = std::chrono::milliseconds(10);
 // Bounds the thread's buffer in TlsStream.
 constexpr size_t kMaxEncryptBytes = 64 * kKiB;
 
@@ -56,7 +53,7 @@ bool ControlChannel::has_unsent_messages() const {
 asio::awaitable<void> ControlChannel::run_link(std::string address, std::shared_ptr<Link> link) {
   do {
     if (std::exchange(link->was_reset, false) && link->queue.empty())
-      co_await wait_for_timer(link->wake_timer, kReconnectDelay);
+      co_await wait_for_timer(link->wake_timer, kSynInterval);
     const bool has_messages = !link->queue.empty();
     link->socket = std::make_shared<TcpSocket>(context_);
     link->primary_key = keys_.get_primary_key();

@@ -57,10 +57,16 @@ void DatagramChannel::send_bytes(const Endpoint& destination, std::string_view b
 asio::awaitable<void> DatagramChannel::receive_datagrams() {
   std::string buffer(kDatagramOverheadBytes + kMaxDatagramPayloadBytes, '\0');
   Endpoint source;
+  socket_.non_blocking(true);
   while (true) {
-    const auto [error, byte_count] =
-        co_await socket_.async_receive_from(asio::buffer(buffer), source, kAwait);
-    if (!error) handle_datagram(source, std::string_view(buffer).substr(0, byte_count));
+    auto [error, byte_count] = co_await socket_.async_receive_from(asio::buffer(buffer), source, kAwait);
+    // With one datagram for each turn of the loop, slow handlers such as handshakes would make probes time
+    // out.
+    for (size_t count = 1; !error; ++count) {
+      handle_datagram(source, std::string_view(buffer).substr(0, byte_count));
+      if (count == kMaxRecentDatagrams) break;
+      byte_count = socket_.receive_from(asio::buffer(buffer), source, 0, error);
+    }
   }
 }
 

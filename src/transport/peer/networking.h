@@ -27,6 +27,9 @@ namespace asio = boost::asio;
 using ErrorCode = boost::system::error_code;
 using TcpSocket = asio::ip::tcp::socket;
 
+// The least time between two connection attempts for one purpose. TCP repeats a lost SYN only after a second.
+inline constexpr Duration kSynInterval = std::chrono::milliseconds(10);
+
 // Makes an operation awaitable with its error code as a value.
 inline constexpr auto kAwait = asio::as_tuple(asio::use_awaitable);
 

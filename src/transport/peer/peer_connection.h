@@ -13,6 +13,8 @@ namespace memtide {
 
 // Bounds connecting and the handshake. A new attempt then starts without TCP's backoff.
 inline constexpr Duration kConnectTimeout = std::chrono::seconds(2);
+// A connection that has been unused for this long is closed by the side that has opened it.
+inline constexpr Duration kIdleTimeout = std::chrono::seconds(20);
 // The most that one call takes from a socket into a buffer of the thread.
 inline constexpr size_t kMaxReceiveBytes = 128 * kKiB;
 

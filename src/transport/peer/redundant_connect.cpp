@@ -3,8 +3,6 @@
 namespace memtide {
 namespace {
 
-constexpr Duration kSynInterval = std::chrono::milliseconds(10);
-
 // The attempts beside that of `socket_`.
 class RedundantAttempts : public std::enable_shared_from_this<RedundantAttempts> {
  public:
