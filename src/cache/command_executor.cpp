@@ -33,7 +33,8 @@ void CommandExecutor::execute_store(const Operation& operation, OperationResult&
 
 inline void CommandExecutor::decide_command(const Operation& operation, const Lookup& lookup,
                                             Decision& decision) {
-  if (lookup.state == Lookup::State::kUnavailable) return decide_without_item(operation, decision);
+  if (lookup.state == Lookup::State::kUnavailable)
+    return decide_without_item(operation, context_.unix_now, decision);
   decide_action(operation, lookup.is_found(), context_.unix_now, store_.get_max_value_bytes(), number_buffer_,
                 decision);
 }
@@ -54,8 +55,8 @@ void CommandExecutor::execute_command(const Operation& operation, OperationResul
     result.status = Status::kNeedsRemoteRead;
     std::unique_lock guard(store_.get_index().get_lock(operation.hash));
     Lookup lookup = finder_.find_item(operation, /*is_locked=*/true, result.item);
-    if (copier_.needs_copy_lock(operation,
-                                lookup)) {  // Before any remote read, which a waiter could not use.
+    // Before any remote read, which a waiter could not use.
+    if (copier_.needs_copy_lock(operation, lookup)) {
       guard.unlock();
       if (copier_.try_acquire_copy_lock(operation)) continue;
       result = {.status = Status::kWouldBlock};
@@ -66,18 +67,20 @@ void CommandExecutor::execute_command(const Operation& operation, OperationResul
         !converter_.decompress_item(lookup.chain_copy, result.item)) {
       lookup.state = Lookup::State::kUnreadable;
     }
-    if (lookup.state == Lookup::State::kUnavailable &&
-        (invalidates_unavailable_item(operation) || !writer_.try_defer_update(operation, lookup))) {
+    if (lookup.state == Lookup::State::kUnavailable && invalidates_unavailable_item(operation)) {
       lookup.state = Lookup::State::kUnreadable;
       lookup.loss_cause = Cause::kLenderLost;
     }
     const bool is_unavailable = lookup.state == Lookup::State::kUnavailable;
     Decision decision{result};
     decide_command(operation, lookup, decision);
+    if (decision.action == Decision::Action::kSetExpiry &&
+        !store_.try_set_expiry(lookup.entry, result.item.expiry))
+      decision.action = Decision::Action::kWrite;
     if (decision.action != Decision::Action::kWrite) {
       // A value that this operation has reported as absent must not return later.
       if (decision.action == Decision::Action::kRemove || (!lookup.is_found() && !is_unavailable)) {
-        writer_.remove_entries(operation, lookup, Cause::kDeleted);
+        writer_.remove_entry(operation, lookup, Cause::kDeleted);
       }
       guard.unlock();
       return finish_command(operation, lookup, decision);
@@ -88,7 +91,7 @@ void CommandExecutor::execute_command(const Operation& operation, OperationResul
     // that copy, so the next attempt would find the chain again at its first chunk.
     if (write_status != WriteStatus::kDone && is_concatenation(operation) &&
         lookup.state == Lookup::State::kUnreadable && lookup.slot != nullptr) {
-      writer_.remove_entries(operation, lookup, Cause::kLenderLost);
+      writer_.remove_entry(operation, lookup, Cause::kLenderLost);
     }
     guard.unlock();
     if (context_.thread.replaced_entries.size() == context_.thread.replaced_entries.capacity())
@@ -111,8 +114,8 @@ void CommandExecutor::finish_command(const Operation& operation, const Lookup& l
                                                                      context_.now, context_.unix_now);
   }
   recorder_.record_command(operation, lookup, decision, written_entry);
-  if (lookup.is_remote && lookup.is_found() && counts_as_read(operation) &&
-      decision.action == Decision::Action::kKeep) {
+  if (lookup.is_remote && lookup.is_found() && counts_as_read(operation) && needs_current_value(operation) &&
+      decision.action != Decision::Action::kWrite) {
     promote_item(operation, lookup, result.item);
   }
   if (result.has_won_recache) result.item.has_recache_winner = false;

@@ -110,6 +110,7 @@ void decode_operation(const BinaryOpcodeTraits& traits, uint64_t cas, const Body
   operation.options = &options;
   if (traits.opcode == Opcode::kTouch) {
     options.is_touch_only = traits.command == BinaryCommand::kTouch;
+    if (options.is_touch_only) options.record_use = RecordUse::kFieldsIfReadable;
     options.new_expiry = load_integer<uint32_t>(body.extras, 0);
   } else if (cas != 0) {
     options.expected_cas = cas;

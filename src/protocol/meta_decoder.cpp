@@ -3,6 +3,7 @@
 
 #include <absl/strings/escaping.h>
 
+#include <algorithm>
 #include <bitset>
 #include <optional>
 
@@ -144,6 +145,11 @@ class MetaParser : public RequestBatch::Slot {
       if (const std::string_view error = parse_flag(token); !error.empty()) {
         return error;
       }
+    }
+    if (request.type == RequestType::kMetaGet && seen_flags['T'] &&
+        std::ranges::none_of(std::string_view("vcfslNR"),
+                             [&](uint8_t letter) { return seen_flags[letter]; })) {
+      options->record_use = RecordUse::kFieldsIfReadable;
     }
     return {};
   }

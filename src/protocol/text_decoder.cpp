@@ -191,6 +191,7 @@ bool decode_numeric_update(DecodeContext& context, const CommandLine& line, Opco
   OperationOptions& options = context.batch.add_options();
   if (opcode == Opcode::kTouch) {
     options.is_touch_only = true;
+    options.record_use = RecordUse::kNone;
     return parse_number(arguments.tokens[1], options.new_expiry.emplace())
                ? add_key_request(context, line, arguments, RequestType::kTextTouch, opcode, &options)
                : add_fixed_reply(context, line, kBadExpiry, arguments.has_noreply);

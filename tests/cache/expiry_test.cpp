@@ -97,7 +97,7 @@ TEST(ExpiryTest, ARemoteLargeValueExpiresAtTheTimeOfItsTouch) {
   CacheHarness harness({.page_bytes = 64 * kKiB, .local_pages = 32, .remote_pages = 128});
   TestClient client(harness);
   store_range(client, 0, 200, 30'000);
-  const OperationOptions options{.new_expiry = 2, .is_touch_only = true};
+  const OperationOptions options{.new_expiry = 2, .record_use = RecordUse::kNone, .is_touch_only = true};
   for (uint32_t index = 0; index < 100; ++index)
     client.execute_operation({.opcode = Opcode::kTouch, .key = make_key(index), .options = &options});
   pass_seconds(harness, 2);
@@ -110,7 +110,7 @@ TEST(ExpiryTest, ATouchMovesTheExpiryOfALargeValue) {
   CacheHarness harness({.local_pages = 64});
   TestClient client(harness);
   store_range(client, 0, 1, 100'000, 2);
-  const OperationOptions options{.new_expiry = 5, .is_touch_only = true};
+  const OperationOptions options{.new_expiry = 5, .record_use = RecordUse::kNone, .is_touch_only = true};
   client.execute_operation({.opcode = Opcode::kTouch, .key = make_key(0), .options = &options});
   pass_seconds(harness, 4);
   EXPECT_EQ(count_hits(client, 0, 1, 100'000), 1);

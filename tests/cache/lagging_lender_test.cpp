@@ -304,7 +304,7 @@ TEST(LaggingLenderTest, StalledReadersBlockNoWriterWhenLeasedPagesCannotBeUsed) 
       ASSERT_LE(store_over_slow_link(harness, connection, index, 50'000, 8e6), milliseconds(200));
       const std::string key = make_key(index);
       Operation operation{.opcode = Opcode::kTouch, .key = key};
-      const OperationOptions options{.new_expiry = 0, .is_touch_only = true};
+      const OperationOptions options{.new_expiry = 0, .record_use = RecordUse::kNone, .is_touch_only = true};
       operation.options = &options;
       AccessState state;
       CacheAccess access(harness.get_cache(), 0, state, harness.get_time(), harness.get_unix_time());

@@ -63,6 +63,10 @@ class Model {
 
  private:
   void check_success(const Operation& operation, const Reply& reply, Reply& item) {
+    if (get_record_use(operation) == RecordUse::kNone) {
+      item.expiry = reply.expiry;
+      return;
+    }
     std::string expected(operation.value);
     if (operation.opcode == Opcode::kAppend) expected = item.value + expected;
     if (operation.opcode == Opcode::kPrepend) expected += item.value;
@@ -141,8 +145,10 @@ class RandomClient {
           .value = strings_.emplace_back(std::to_string(random_() % 1'000'000'000) + make_padding(padding)),
           .expiry = random_() % 8 == 0 ? 2 : 0};
       if (operation.opcode == Opcode::kTouch) {
-        operation.options = &options_.emplace_back(
+        OperationOptions& options = options_.emplace_back(
             OperationOptions{.new_expiry = random_() % 4, .is_touch_only = random_() % 2 == 0});
+        if (options.is_touch_only) options.record_use = RecordUse::kNone;
+        operation.options = &options;
       } else if (operation.opcode == Opcode::kSet && random_() % 4 == 0) {
         operation.options = &options_.emplace_back(OperationOptions{.expected_cas = model_.get_cas(key)});
       }

@@ -133,14 +133,14 @@ TEST_F(StaleValueTest, ALateAppendBuildsOnTheNewerValue) {
   EXPECT_EQ(client_.get(kKey), "new+");
 }
 
-TEST_F(StaleValueTest, AGetDoesNotOvertakeAWaitingReplace) {
+TEST_F(StaleValueTest, AGetDoesNotOvertakeAWaitingAppend) {
   store_remote(kKey, "old");
-  std::array operations{Operation{.opcode = Opcode::kReplace, .key = kKey, .value = "new"},
+  std::array operations{Operation{.opcode = Opcode::kAppend, .key = kKey, .value = "+"},
                         Operation{.opcode = Opcode::kGet, .key = kKey}};
   client_.start_batch(operations);
   ASSERT_FALSE(client_.resume_batch());
   ASSERT_TRUE(client_.resume_batch());
-  EXPECT_EQ(client_.get_replies().at(1).value, "new");
+  EXPECT_EQ(client_.get_replies().at(1).value, "old+");
 }
 
 TEST_F(StaleValueTest, KeysThatShareATagKeepTheirOwnValues) {

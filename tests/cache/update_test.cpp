@@ -78,7 +78,7 @@ TEST(UpdateTest, ChangesInPlaceStoreNoNewItem) {
   CacheHarness harness({});
   TestClient client(harness);
   client.set("key", "8");
-  const OperationOptions touch{.new_expiry = 100, .is_touch_only = true};
+  const OperationOptions touch{.new_expiry = 100, .record_use = RecordUse::kNone, .is_touch_only = true};
   const OperationOptions invalidation{.invalidates = true};
   client.execute_operation({.opcode = Opcode::kTouch, .key = "key", .options = &touch});
   client.execute_operation({.opcode = Opcode::kDelete, .key = "key", .options = &invalidation});

@@ -101,7 +101,7 @@ TEST_F(AbandonedWriteTest, RetryFollowsAWriteBehindARemoteRead) {
   current_.send_request("ms borrowed 1\r\n1\r\n");
   demote_all_items(harness_);
   late_.delay_next_read(milliseconds(120), false);
-  EXPECT_EQ(run_retry("touch borrowed 0 noreply\r\nms k 1 q\r\n1\r\n", "ms k 1\r\n2\r\n", false),
+  EXPECT_EQ(run_retry("incr borrowed 1 noreply\r\nms k 1 q\r\n1\r\n", "ms k 1\r\n2\r\n", false),
             "HD\r\nVA 1\r\n2\r\n");
   EXPECT_EQ(late_.get_round_trip_count(), 1);
 }

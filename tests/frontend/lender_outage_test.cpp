@@ -64,7 +64,7 @@ class InvalidationTest : public LenderOutageTest,
                          public testing::WithParamInterface<std::pair<std::string, std::string>> {};
 
 INSTANTIATE_TEST_SUITE_P(, InvalidationTest,
-                         testing::Values(std::pair("replace k 0 0 1\r\nx\r\n", "NOT_STORED\r\n"),
+                         testing::Values(std::pair("md k I\r\n", "HD\r\n"),
                                          std::pair("append k 0 0 1\r\nx\r\n", "NOT_STORED\r\n"),
                                          std::pair("prepend k 0 0 1\r\nx\r\n", "NOT_STORED\r\n"),
                                          std::pair("incr k 1\r\n", "NOT_FOUND\r\n"),
@@ -126,26 +126,48 @@ TEST_F(LenderOutageTest, UpdatesCarryANewExpiryOverAndSetsClearIt) {
   EXPECT_EQ(client_.send_request("mg k v t\r\nmg short t\r\n"), "VA 1 t100\r\n2\r\nHD t-1\r\n");
 }
 
-TEST_F(LenderOutageTest, MetaInvalidationsApplyAfterTheOutage) {
-  EXPECT_EQ(client_.send_request("md k I T30\r\nmd short x\r\n"), "HD\r\nHD\r\n");
-  end_outage();
-  EXPECT_EQ(client_.send_request("ms k 1 C5\r\nx\r\n"), "EX\r\n");
-  evacuate_lender();
-  EXPECT_EQ(client_.send_request("mg k v f t\r\nmg short s t\r\n"), "VA 1 f7 t30 X W\r\n1\r\nHD s0 t-1\r\n");
-}
-
-TEST_F(LenderOutageTest, UpdatesApplyAlsoIfALenderThatIsNotSuspectMissesARead) {
+TEST_F(LenderOutageTest, ExpiryAppliesAlsoIfALenderThatIsNotSuspectMissesARead) {
   end_outage();
   harness_.get_network().set_faults({.failure_rate = 1});
-  EXPECT_EQ(client_.send_request("gat 0 short\r\nmd k I\r\n"), "END\r\nHD\r\n");
+  EXPECT_EQ(client_.send_request("gat 0 short\r\n"), "END\r\n");
   harness_.get_network().set_faults({});
-  EXPECT_EQ(client_.send_request("mg short t\r\nmg k\r\n"), "HD t-1\r\nHD X W\r\n");
+  EXPECT_EQ(client_.send_request("mg short t\r\n"), "HD t-1\r\n");
 }
 
-TEST_F(LenderOutageTest, DeleteOfAnExpiredItemAsksASuspectLender) {
+TEST_F(LenderOutageTest, CommandsThatNeedNoRecordAreExactAndReadNothing) {
+  for (const bool is_silent : {true, false}) {
+    if (!is_silent) end_outage();
+    EXPECT_EQ(client_.send_request("add k 0 0 1\r\nx\r\nms k 1 ME\r\nx\r\ntouch k 50\r\ntouch absent 50\r\n"),
+              "NOT_STORED\r\nNS\r\nTOUCHED\r\nNOT_FOUND\r\n");
+  }
+  start_outage();
   harness_.advance_time(seconds(11));
-  lender_.set_silent(false);
-  EXPECT_EQ(client_.send_request("delete short\r\n"), "NOT_FOUND\r\n");
+  EXPECT_EQ(
+      client_.send_request("mg k T70 t\r\nmg short T70\r\ndelete short\r\nreplace k 3 0 1\r\nx\r\nget k\r\n"),
+      "HD t70\r\nEN\r\nNOT_FOUND\r\nSTORED\r\nVALUE k 3 1\r\nx\r\nEND\r\n");
+  EXPECT_EQ(client_.get_round_trip_count(), 0);
+}
+
+TEST_F(LenderOutageTest, RemovalOfAValueNeedsNoRecord) {
+  EXPECT_EQ(client_.send_request("md k x\r\nmg k s\r\n"), "HD\r\nHD s0\r\n");
+}
+
+TEST_F(LenderOutageTest, BinaryTouchHasTheFlagsAndTheCasTokenOnlyIfTheLenderAnswers) {
+  SessionClient client(harness_);
+  const auto touch_item = [&] {
+    const Packet request{.opcode = 0x1c, .extras = encode_big_endian(9, 4), .key = "k"};
+    const Packet response = split_responses(client.send_request(request.encode_request())).at(0);
+    return std::tuple(int{response.status}, response.extras, response.cas);
+  };
+  EXPECT_EQ(touch_item(), std::tuple(0, encode_big_endian(0, 4), uint64_t{0}));
+  end_outage();
+  EXPECT_EQ(touch_item(), std::tuple(0, encode_big_endian(7, 4), uint64_t{5}));
+}
+
+TEST_F(LenderOutageTest, AddStoresAfterTheMissOfADamagedItem) {
+  end_outage();
+  harness_.get_network().set_faults({.corruption_rate = 1});
+  EXPECT_EQ(client_.send_request("get k\r\nadd k 0 0 1\r\nx\r\n"), "END\r\nSTORED\r\n");
 }
 
 TEST_F(LenderOutageTest, ItemsOfACrashedLenderAreAbsent) {
@@ -204,96 +226,6 @@ TEST_F(LenderOutageTest, ReplyThatHasBegunEndsAfterALongOutage) {
   lender_.set_long_outage();
   for (int turn = 0; turn < 100 && !client_.is_closed(); ++turn) client_.run_turn();
   EXPECT_TRUE(client_.is_closed());
-}
-
-void set_outage(CacheHarness& harness, bool is_active) {
-  for (const Incarnation lender : {1, 2}) {
-    harness.get_lender(lender).set_suspect(is_active);
-    harness.get_lender(lender).set_silent(is_active);
-  }
-}
-
-// Stores `key_count` items, each with the expiry that `get_expiry` returns, and moves them to the lenders.
-void store_remote_items(CacheHarness& harness, int key_count, int key_bytes,
-                        const std::function<ClientExpiry(int)>& get_expiry) {
-  TestClient client(harness);
-  for (int index = 0; index < key_count; ++index) {
-    client.execute_operation({.opcode = Opcode::kSet,
-                              .key = fmt::format("{:0{}}", index, key_bytes),
-                              .value = "1",
-                              .expiry = get_expiry(index)});
-  }
-  const std::string filler(3000, 'f');
-  for (int index = 0; index < 2000; ++index) client.set(fmt::format("filler:{}", index), filler);
-  harness.finish_maintenance();
-  ASSERT_EQ(harness.get_counter(Counter::kEvictedItems), 0);
-}
-
-TEST(RemoteExpiryTest, AddKnowsEveryExpiryDuringAnOutage) {
-  constexpr int kKeyCount = 40'000;
-  CacheHarness harness({.page_bytes = 64 * kKiB, .local_pages = 48, .remote_pages = 256});
-  store_remote_items(harness, kKeyCount, 10, [](int index) { return index % 2 == 0 ? 10 : 0; });
-  set_outage(harness, true);
-  harness.advance_time(seconds(11));
-  TestClient client(harness);
-  const auto count_stored_adds = [&](int first_index) {
-    int stored_count = 0;
-    for (int index = first_index; index < kKeyCount; index += 2) {
-      const std::string key = fmt::format("{:010}", index);
-      stored_count +=
-          client.execute_operation({.opcode = Opcode::kAdd, .key = key}).status == Status::kOk ? 1 : 0;
-    }
-    return stored_count;
-  };
-  EXPECT_EQ(count_stored_adds(1), 0);
-  EXPECT_EQ(count_stored_adds(0), kKeyCount / 2);
-}
-
-TEST(DeferredUpdateTest, EachOutageHasTheWholeTable) {
-  constexpr int kKeyCount = 24'000;
-  constexpr int kOutageCount = 3;  // The bound has space for 10,230 keys.
-  CacheHarness harness({.page_bytes = 64 * kKiB, .local_pages = 24, .remote_pages = 240});
-  store_remote_items(harness, kKeyCount, 250, [](int) { return 0; });
-  SessionClient client(harness);
-  for (int outage = 0; outage < kOutageCount; ++outage) {
-    set_outage(harness, true);
-    for (int index = outage; index < kKeyCount; index += kOutageCount)
-      ASSERT_EQ(client.send_request(fmt::format("touch {:0250} 100\r\n", index)), "TOUCHED\r\n") << outage;
-    set_outage(harness, false);
-    harness.advance_time(seconds(1));
-    harness.finish_maintenance();
-  }
-  EXPECT_EQ(harness.get_counter(Counter::kEvictedItems), 0);
-  for (int index = 0; index < kKeyCount; ++index) {
-    ASSERT_EQ(client.send_request(fmt::format("mg {:0250} t\r\n", index)),
-              fmt::format("HD t{}\r\n", 100 - kOutageCount + (index % kOutageCount)));
-  }
-}
-
-TEST(DeferredUpdateTest, KeysAreInvalidatedBeyondTheMemoryBound) {
-  constexpr int kKeyCount = 15'000;  // The bound has space for 10,230 of these.
-  CacheHarness harness({.page_bytes = 64 * kKiB, .local_pages = 16, .remote_pages = 160});
-  TestClient client(harness);
-  const auto make_key = [](int index) { return fmt::format("{:0250}", index); };
-  for (int index = 0; index < kKeyCount; ++index) client.set(make_key(index), "1");
-  set_outage(harness, true);
-  const OperationOptions touch{.new_expiry = 100, .is_touch_only = true};
-  std::vector<bool> is_touched;
-  for (int index = 0; index < kKeyCount; ++index) {
-    const std::string key = make_key(index);
-    is_touched.push_back(
-        client.execute_operation({.opcode = Opcode::kTouch, .key = key, .options = &touch}).status ==
-        Status::kOk);
-  }
-  EXPECT_THAT(std::ranges::count(is_touched, true),
-              testing::AllOf(testing::Gt(10'000), testing::Lt(kKeyCount)));
-  set_outage(harness, false);
-  for (int index = 0; index < kKeyCount; ++index) {
-    const std::string key = make_key(index);
-    const Reply reply = client.execute_operation({.opcode = Opcode::kGet, .key = key});
-    ASSERT_EQ(reply.status == Status::kOk, is_touched[index]) << index;
-    ASSERT_EQ(reply.expiry, is_touched[index] ? harness.get_unix_time() + 100 : 0) << index;
-  }
 }
 
 }  // namespace

@@ -180,9 +180,9 @@ TEST_P(TextProtocolTest, FlushIsABarrierAndMayBeDelayed) {
   EXPECT_EQ(send_request("get b\r\n"), "END\r\n");
 }
 
-TEST_P(TextProtocolTest, PipelinedGetFollowsAnEarlierReplace) {
+TEST_P(TextProtocolTest, PipelinedGetFollowsAnEarlierAppend) {
   send_request("set k 0 0 1\r\nx\r\n");
-  EXPECT_EQ(send_request("replace k 0 0 1 noreply\r\ny\r\nget k\r\n"), "VALUE k 0 1\r\ny\r\nEND\r\n");
+  EXPECT_EQ(send_request("append k 0 0 1 noreply\r\ny\r\nget k\r\n"), "VALUE k 0 2\r\nxy\r\nEND\r\n");
   EXPECT_EQ(client_.get_round_trip_count(), GetParam() == Delivery::kRemoteItems ? 1 : 0);
 }
 

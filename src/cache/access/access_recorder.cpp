@@ -21,7 +21,8 @@ inline void AccessRecorder::count_command(const Operation& operation, const Look
                                           const Decision& decision) {
   const Opcode opcode = operation.opcode;
   if (decision.counter && !operation.is_invalidation) thread_.add_count(*decision.counter);
-  const bool is_get_and_touch = opcode == Opcode::kTouch && needs_current_value(operation);
+  const bool is_get_and_touch =
+      opcode == Opcode::kTouch && (operation.options == nullptr || !operation.options->is_touch_only);
   if (is_get_and_touch)
     thread_.add_count(lookup.is_found() ? Counter::kGetAndTouchHits : Counter::kGetAndTouchMisses);
   if ((opcode == Opcode::kGet || is_get_and_touch) && !lookup.is_found()) {
@@ -50,6 +51,10 @@ void AccessRecorder::record_command(const Operation& operation, const Lookup& lo
   if (is_conditional_update(operation)) record_update(operation, lookup, decision);
   if (decision.action == Decision::Action::kWrite) {
     record_write(operation, lookup, decision, written_entry);
+  } else if (decision.action == Decision::Action::kSetExpiry && lookup.is_found()) {
+    // Only a store tells the models of a new expiry.
+    record_event(operation, KeyEvent::Kind::kStore, &decision.result.item,
+                 context_.time.apply_hit(lookup.entry), lookup.unread_bytes, /*is_overwrite=*/true);
   } else if (decision.action == Decision::Action::kRemove ||
              (operation.opcode == Opcode::kDelete && !lookup.is_found() &&
               lookup.state != Lookup::State::kUnavailable)) {
@@ -71,7 +76,8 @@ void AccessRecorder::record_update(const Operation& operation, const Lookup& loo
       lookup.slot->try_update_entry(lookup.entry, entry);
     Item item = decision.result.item;
     item.set_value(decision.found_value);
-    record_event(operation, KeyEvent::Kind::kHit, &item, has_changed ? entry : IndexEntry{});
+    record_event(operation, KeyEvent::Kind::kHit, &item, has_changed ? entry : IndexEntry{},
+                 lookup.unread_bytes);
   }
 }
 
@@ -93,7 +99,8 @@ void AccessRecorder::record_write(const Operation& operation, const Lookup& look
   const IndexEntry entry = is_repeated ? IndexEntry{} : written_entry;
   if (lookup.is_found() && is_conditional_update(operation))
     record_event(operation, KeyEvent::Kind::kHit, &item, entry);
-  record_event(operation, KeyEvent::Kind::kStore, &item, entry, /*is_overwrite=*/lookup.is_found());
+  record_event(operation, KeyEvent::Kind::kStore, &item, entry, /*unread_bytes=*/0,
+               /*is_overwrite=*/lookup.is_found());
 }
 
 }  // namespace memtide

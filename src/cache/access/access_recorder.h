@@ -34,7 +34,7 @@ class AccessRecorder {
   void record_write(const Operation& operation, const Lookup& lookup, const Decision& decision,
                     IndexEntry written_entry);
   void record_event(const Operation& operation, KeyEvent::Kind kind, const Item* item, IndexEntry entry,
-                    bool is_overwrite = false);
+                    uint32_t unread_bytes = 0, bool is_overwrite = false);
 
   const AccessContext& context_;
   ItemStore& store_;
@@ -45,14 +45,18 @@ class AccessRecorder {
 // epoch.
 [[gnu::always_inline]] inline void AccessRecorder::record_event(const Operation& operation,
                                                                 KeyEvent::Kind kind, const Item* item,
-                                                                IndexEntry entry, bool is_overwrite) {
+                                                                IndexEntry entry, uint32_t unread_bytes,
+                                                                bool is_overwrite) {
   const bool is_curve_sample =
       store_.get_estimator().is_sampled(operation.hash) ||
-      (item != nullptr && store_.get_estimator().is_sampled_by_size(operation.hash, item->get_value_bytes()));
+      (item != nullptr &&
+       store_.get_estimator().is_sampled_by_size(operation.hash, item->get_value_bytes() + unread_bytes));
   const bool concerns_policy = item == nullptr || !entry.is_empty();
   if (!is_curve_sample && !concerns_policy) return;
   const uint32_t item_bytes =
-      item != nullptr ? Record::get_encoded_size(*item, item->get_value_bytes()) + kIndexBytesPerEntry : 0;
+      item != nullptr
+          ? Record::get_encoded_size(*item, item->get_value_bytes() + unread_bytes) + kIndexBytesPerEntry
+          : 0;
   const UnixSeconds expiry = item != nullptr ? item->expiry : 0;
   if (is_curve_sample) {
     const bool follows_miss =
@@ -78,7 +82,8 @@ class AccessRecorder {
   const IndexEntry entry = context_.time.apply_hit(lookup.entry);
   const bool has_changed = entry != lookup.entry;
   if (has_changed) lookup.slot->try_update_entry(lookup.entry, entry);
-  record_event(operation, KeyEvent::Kind::kHit, &item, has_changed ? entry : IndexEntry{});
+  record_event(operation, KeyEvent::Kind::kHit, &item, has_changed ? entry : IndexEntry{},
+               lookup.unread_bytes);
   store_.get_access_times().record_read(operation.hash, context_.unix_now);
 }
 

@@ -10,8 +10,7 @@
 namespace memtide {
 
 struct Lookup {
-  // In increasing precedence, where several candidates have the key's tag.
-  // A kUnreadable item is lost, or need not be read. A kUnavailable one may be readable later.
+  // A kUnreadable item is lost. A kUnavailable one may be readable later.
   enum class State : uint8_t { kAbsent, kUnreadable, kUnavailable, kNeedsRead, kNeedsLock, kExpired, kFound };
 
   bool is_found() const { return state == State::kFound; }
@@ -21,9 +20,11 @@ struct Lookup {
 
   State state = State::kAbsent;
   Cause loss_cause = Cause::kUnknown;  // With kAbsent or kUnreadable.
-  bool is_remote = false;
-  IndexSlot* slot = nullptr;         // Once the key has been compared.
-  IndexEntry entry{};                // Unless kAbsent.
+  bool is_remote = false;              // A part of the value has been read from a lender.
+  // Of an item that only its directory has described: the record's bytes that the Item lacks.
+  uint32_t unread_bytes = 0;
+  IndexSlot* slot = nullptr;         // The key's, unless kAbsent or kNeedsLock.
+  IndexEntry entry{};                // Likewise.
   Lender* lender = nullptr;          // With kUnavailable.
   const char* chain_copy = nullptr;  // The bytes of a compressed chain whose value is needed.
 };

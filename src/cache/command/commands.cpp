@@ -91,7 +91,8 @@ void decide_get(const Context& context) {
   if (options.competes_for_recache && !item.has_recache_winner && (item.is_stale || expires_soon)) {
     item.has_recache_winner = decision.result.has_won_recache = true;
   }
-  if (decision.result.has_won_recache || item.expiry != old_expiry) decision.action = Action::kWrite;
+  if (item.expiry != old_expiry) decision.action = Action::kSetExpiry;
+  if (decision.result.has_won_recache) decision.action = Action::kWrite;
   decision.is_in_place = true;
 }
 

@@ -15,7 +15,12 @@ namespace memtide {
 using NumberBuffer = std::array<char, 20>;
 
 struct Decision {
-  enum class Action : uint8_t { kKeep, kWrite, kRemove };
+  enum class Action : uint8_t {
+    kKeep,
+    kSetExpiry,  // As kWrite, but nothing else changes.
+    kWrite,
+    kRemove,
+  };
 
   // With kWrite, `result.item` is the item to store.
   OperationResult& result;
@@ -38,9 +43,32 @@ inline bool needs_current_item(const Operation& operation) {
   return operation.opcode != Opcode::kNone;
 }
 
-// Even a set reads a remote record that has its key's tag, since it may be another key's and must then stay.
+inline RecordUse get_record_use(const Operation& operation) {
+  return operation.options != nullptr ? operation.options->record_use : RecordUse::kValue;
+}
+
+// True if the operation can be answered with EXISTS.
+inline bool compares_cas_token(const Operation& operation) {
+  return operation.opcode > Opcode::kTouch && operation.opcode != Opcode::kAdd &&
+         operation.options != nullptr && operation.options->expected_cas;
+}
+
+// False if the operation needs only an item's existence and expiry, which its RecordDirectory has.
 inline bool reads_remote_record(const Operation& operation) {
-  return operation.opcode != Opcode::kNone && !operation.is_invalidation;
+  const OperationOptions* options = operation.options;
+  switch (operation.opcode) {
+    case Opcode::kNone:
+      return false;
+    case Opcode::kSet:
+    case Opcode::kAdd:
+    case Opcode::kReplace:
+      return compares_cas_token(operation);
+    case Opcode::kDelete:
+      return options != nullptr &&
+             (options->expected_cas || (options->invalidates && !options->removes_value_only));
+    default:
+      return get_record_use(operation) != RecordUse::kNone;
+  }
 }
 
 inline bool is_concatenation(const Operation& operation) {
@@ -51,7 +79,7 @@ inline bool is_concatenation(const Operation& operation) {
 inline bool needs_current_value(const Operation& operation) {
   if (is_concatenation(operation)) return true;
   return (operation.opcode == Opcode::kGet || operation.opcode == Opcode::kTouch) &&
-         (operation.options == nullptr || !operation.options->is_touch_only);
+         get_record_use(operation) == RecordUse::kValue;
 }
 
 // True if the operation is no get or touch, and still uses its item: a miss would change its result.

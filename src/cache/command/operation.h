@@ -46,6 +46,14 @@ enum class Opcode : uint8_t {
   kDelete,
 };
 
+// What a kTouch needs of a remote item besides its expiry, which is at home.
+enum class RecordUse : uint8_t {
+  kValue,
+  kFieldsIfReadable,  // The reply has no value, and can do without the flags, the CAS token and the stale
+                      // mark.
+  kNone,
+};
+
 // Parameters that plain gets and sets do not have. The letters are the meta protocol's flags.
 struct OperationOptions {
   std::optional<uint64_t> expected_cas;           // C, and the `cas` command
@@ -61,8 +69,9 @@ struct OperationOptions {
   bool competes_for_recache = false;              // Set by mg: the caller can be told that it won.
   bool recache_follows_touch = false;             // T precedes R, so R compares the new expiry.
   bool reports_idle_time = false;                 // l, and the `me` command
-  bool is_touch_only = false;                     // The touch command, which is no retrieval.
-  bool skips_access_update = false;               // u, and the `me` command
+  RecordUse record_use = RecordUse::kValue;
+  bool is_touch_only = false;        // The touch command, which is no retrieval.
+  bool skips_access_update = false;  // u, and the `me` command
 };
 
 struct Operation {

@@ -145,6 +145,10 @@ class Log {
   bool open_segment(const Placement& placement, uint32_t min_bytes, uint32_t retained_slot_count = 0);
   void close_segment(Segment& segment);
 
+  // Changes the expiry of a local record in place. Requires its key's lock. Fails for an overflow segment,
+  // whose bytes are encrypted under their position, and as Record::try_update_expiry does.
+  bool try_update_expiry(Segment& segment, uint32_t offset, UnixSeconds expiry) const;
+
   // Keeps the value's dictionary referenced until `segment` is reclaimed. Call it before the index refers to
   // the value there, in the read section in which the dictionary was active or the value's source was live.
   void add_compressed_value(Segment& segment, CompressionSummary summary);

@@ -183,15 +183,29 @@ void Log::cancel_drain() {
     allocator_.set_draining(*allocator_.get_draining_pages().begin(), false);
 }
 
+bool Log::try_update_expiry(Segment& segment, uint32_t offset, UnixSeconds expiry) const {
+  const std::scoped_lock lock(segment.mutex);
+  if (segment.kind == SegmentKind::kOverflow || segment.is_moving) return false;
+  if (!Record::try_update_expiry(get_slot_address(segment.slot) + offset, expiry)) return false;
+  segment.schedule_expiry_scan(expiry);
+  return true;
+}
+
 bool Log::move_segment(Segment& segment, uint32_t retained_slot_count) {
   std::unique_lock lock(mutex_);
   if (get_free_count() <= retained_slot_count) return false;
   const SlotIndex target = allocator_.allocate_slot(segment.id).value();
   lock.unlock();
+  const auto set_moving = [&segment](bool is_moving) {
+    const std::scoped_lock segment_lock(segment.mutex);
+    segment.is_moving = is_moving;
+  };
+  set_moving(true);
   std::memcpy(get_slot_address(target), get_slot_address(segment.slot), segment.get_used_bytes());
   lock.lock();
   if (is_live(segment)) get_slot_number(segment.id) = target + 1;
   defer_reclamation(segment.slot.exchange(target), nullptr);
+  set_moving(false);
   return true;
 }
 

@@ -1,4 +1,4 @@
-// The byte format of an item in a segment. Records are unaligned, and immutable once indexed:
+// The byte format of an item in a segment. Records are unaligned, and once indexed only their expiry changes:
 //
 //   header (4) | CAS token (6) | key | [client flags (4)] | [expiry (4)] | [extension (3)] | value
 //
@@ -82,7 +82,7 @@ class Record {
   // 0 is never.
   UnixSeconds get_expiry() const {
     if ((header_ & kHasExpiry) == 0) return 0;
-    return load_field(kRecordKeyOffset + get_key_bytes() + ((header_ & kHasFlags) != 0 ? 4 : 0));
+    return load_field(get_expiry_offset());
   }
 
   bool is_compressed() const { return (header_ & kIsCompressed) != 0; }
@@ -132,7 +132,35 @@ class Record {
     return Record(buffer.data());
   }
 
+  // For a record that has an expiry and is not yet indexed. `expiry` is not 0.
+  static void overwrite_expiry(char* data, UnixSeconds expiry) {
+    std::memcpy(data + Record(data).get_expiry_offset(), &expiry, sizeof(expiry));
+  }
+  // Likewise while other threads read the record, each of which gets the old or the new expiry. Returns false
+  // if the record would change its size, or the processor could split the store. That store races with plain
+  // loads, since no atomic type is unaligned.
+  [[gnu::noinline, gnu::no_sanitize("thread")]] static bool try_update_expiry(char* data,
+                                                                              UnixSeconds expiry) {
+    struct [[gnu::packed, gnu::may_alias]] Field {
+      UnixSeconds value;
+    };
+    const Record record(data);
+    char* field = data + record.get_expiry_offset();
+    if ((record.header_ & kHasExpiry) == 0 || expiry == 0 ||
+        (reinterpret_cast<uintptr_t>(field) % kAtomicAccessBytes) + sizeof(Field) > kAtomicAccessBytes) {
+      return false;
+    }
+    reinterpret_cast<volatile Field*>(field)->value = expiry;
+    return true;
+  }
+
  private:
+  // A load or a store within an aligned block of this size is atomic.
+#ifdef __x86_64__
+  static constexpr uintptr_t kAtomicAccessBytes = 64;
+#else
+  static constexpr uintptr_t kAtomicAccessBytes = sizeof(UnixSeconds);
+#endif
   static constexpr uint32_t kHasFlags = 1U << 28;
   static constexpr uint32_t kHasExpiry = 1U << 29;
   static constexpr uint32_t kHasExtension = 1U << 30;
@@ -151,6 +179,9 @@ class Record {
 
   uint32_t get_key_bytes() const { return header_ & 0xFF; }
   uint32_t get_value_bytes() const { return (header_ >> 8) % (1U << kMaxOffsetBits); }
+  uint32_t get_expiry_offset() const {
+    return kRecordKeyOffset + get_key_bytes() + ((header_ & kHasFlags) != 0 ? 4 : 0);
+  }
   uint32_t load_field(uint32_t offset) const {
     uint32_t field = 0;
     std::memcpy(&field, data_ + offset, sizeof(field));

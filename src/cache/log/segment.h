@@ -109,8 +109,9 @@ struct alignas(kCacheLineBytes) Segment {
   // Increases before the slot of a copy is reused. A read that failed under an earlier version is repeated.
   std::atomic<uint32_t> copy_version{0};
 
-  // Guards the next two fields and the directory's bytes. No other lock is taken under it.
+  // Guards the next three fields and the directory's bytes. No other lock is taken under it.
   alignas(kCacheLineBytes) mutable std::mutex mutex;
+  bool is_moving = false;  // To another local slot, so no expiry may change in place.
   DirectoryLocation directory;
   // The first remote_copy_count. The last copy of a freed or dropped segment stays, for readers in progress.
   std::array<RemoteCopy, kMaxRemoteCopyCount> remote_copies;
@@ -121,7 +122,8 @@ struct alignas(kCacheLineBytes) Segment {
   std::atomic<DictionaryMask> dictionary_mask{0};  // Of the values that have been stored in it.
   std::atomic<UnixSeconds> expiry_scan_time{kNeverExpires};
   std::atomic<bool> has_chunk{false};
-  std::atomic<uint64_t> seal_grace_period{0};  // 0 while the segment is open.
+  std::atomic<bool> has_unreadable_record{false};  // A read has found one damaged or fenced.
+  std::atomic<uint64_t> seal_grace_period{0};      // 0 while the segment is open.
 
   // Apart from write_offset: any worker adds to it, also while another appends.
   alignas(kCacheLineBytes) std::atomic<uint32_t> dead_bytes{0};

@@ -54,8 +54,7 @@ uint64_t count_lost_items(ItemStore& store, const Segment& segment) {
 }
 
 bool remove_expired_entries(ItemStore& store, ThreadState& state, Segment& segment, UnixSeconds now) {
-  // A deferred update can hold a later expiry.
-  if (segment.expiry_scan_time > now || store.get_deferred_updates().may_have_updates(segment)) return false;
+  if (segment.expiry_scan_time > now) return false;
   segment.expiry_scan_time = kNeverExpires;
   const RecordDirectories& directories = store.get_log().get_directories();
   std::vector<DirectoryRecord> records = directories.list_records(segment);

@@ -22,7 +22,9 @@ bool remove_expired_records(ItemStore& store, Segment& segment, UnixSeconds now)
     const std::scoped_lock lock(store.get_index().get_lock(hash));
     if (IndexSlot* slot =
             store.get_index().find_slot(hash, {.tagged_offset = offset, .segment = segment.id})) {
-      remove_expired_entry(store, *slot, hash);
+      // A touch can have changed it.
+      const UnixSeconds expiry = Record(store.get_log().get_slot_address(segment.slot) + offset).get_expiry();
+      if (has_expired(expiry, now)) remove_expired_entry(store, *slot, hash);
     }
   }
   return records.size() < initial_count;

@@ -120,18 +120,13 @@ void SegmentCleaner::schedule_next_scan() {
 }
 
 bool SegmentCleaner::clean_record(const PendingRecord& pending) {
-  const uint32_t update_version = store_.get_deferred_updates().get_version(segment_);
-  const auto get_current_expiry = [&] {
-    return is_remote()
-               ? store_.get_log().get_directories().find_record(segment_, pending.offset).value().expiry
-               : pending.record.get_expiry();
+  const auto get_listed_expiry = [&] {
+    return store_.get_log().get_directories().find_record(segment_, pending.offset).value().expiry;
   };
-  const UnixSeconds expiry = get_current_expiry();
-  std::string touched_bytes;
-  const Record touched = pending.record.replace_expiry(expiry, touched_bytes);
   std::string updated_bytes;
   const Record updated =
-      store_.get_deferred_updates().apply_update(segment_, pending.offset, touched, updated_bytes);
+      is_remote() ? pending.record.replace_expiry(get_listed_expiry(), updated_bytes) : pending.record;
+  const UnixSeconds expiry = updated.get_expiry();
   const std::optional<Destination> destination = examine_record({updated, pending.offset, pending.hash});
   if (!destination) return true;
   const Record record = recompress_record(updated);
@@ -151,8 +146,7 @@ bool SegmentCleaner::clean_record(const PendingRecord& pending) {
   // The source is checked after the copy has its space: see Log::flush_segments.
   if (slot == nullptr || !store_.get_log().is_live(segment_)) {
     if (space) discard_space(space);
-  } else if (is_remote() && (store_.get_deferred_updates().get_version(segment_) != update_version ||
-                             get_current_expiry() != expiry)) {
+  } else if (is_remote() && get_listed_expiry() != expiry) {
     if (space) discard_space(space);
     lock.unlock();
     return clean_record(pending);  // The copy may lack an update.

@@ -248,13 +248,6 @@ std::optional<MaintenanceStatus> SpaceManager::inspect_segment(const SpaceStatus
 
 // The inspection leaves these reads to later steps, so that it never waits for the network.
 bool SpaceManager::start_idle_read_back(const SpaceStatus& status) {
-  if (status.remote.read_count + status.remote.upload_count > 0) return false;  // A window may be full.
-  Segment* updated =
-      store_.get_deferred_updates().find_segment_to_rewrite(status.unix_now, [&](const Segment& segment) {
-        return segment.state == SegmentState::kRemote && is_readable(segment, status.now) &&
-               !store_.get_log().get_remote_location(segment).lender->is_congested(status.now);
-      });
-  if (updated != nullptr) return read_backs_.start_read_back(*updated, /*evicts=*/false, status.now);
   if (!has_idle_garbage_) return false;
   Segment* segment = find_remote_garbage(status);
   has_idle_garbage_ = segment != nullptr && get_garbage_share(*segment) >= kIdleGarbageShare;

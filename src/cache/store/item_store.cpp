@@ -39,7 +39,6 @@ ItemStore::ItemStore(CacheOptions cache_options, std::span<const PageIndex> loca
       log_(geometry_, arena, epochs_, local_pages, options_.worker_count),
       index_(geometry_.index, log_.get_slot_address(0), allocate_empty_index(geometry_, log_)),
       chains_(geometry_.get_chain_id_count()),
-      deferred_updates_(log_, uint64_t{options_.size_pages} * geometry_.page_bytes),
       estimator_(curve_estimator),
       access_times_(uint64_t{options_.size_pages} * geometry_.page_bytes, options_.worker_count,
                     options_.secret),
@@ -109,6 +108,38 @@ void ItemStore::insert_entry(IndexSlot& slot, uint64_t hash, IndexEntry entry, T
   if (const IndexEntry evicted = slot.load_entry(); !evicted.is_empty())
     count_eviction(evicted, index_.get_key_id(index_.get_shard(hash), slot), state);
   exchange_entry(slot, hash, entry, state);
+}
+
+void ItemStore::update_entry(IndexSlot& slot, uint64_t hash, IndexEntry entry) const {
+  const IndexEntry source = slot.load_entry();
+  if (source.segment != entry.segment) {
+    change_entry_count(source, -1);
+    change_entry_count(entry, 1);
+  }
+  const char* source_address = log_.get_address(source.segment);
+  if (source_address != nullptr && log_.get_address(entry.segment) != nullptr) {
+    Segment& target = log_.get_segment(entry.segment);
+    char* copy = log_.get_slot_address(target.slot) + geometry_.get_offset(entry);
+    const UnixSeconds expiry = Record(source_address + geometry_.get_offset(source)).get_expiry();
+    if (expiry != Record(copy).get_expiry()) {
+      Record::overwrite_expiry(copy, expiry);
+      target.schedule_expiry_scan(expiry);
+    }
+  }
+  slot.store_entry(index_.get_tag(hash), entry);
+}
+
+bool ItemStore::try_set_expiry(IndexEntry entry, UnixSeconds expiry) {
+  if (entry.is_chain()) {
+    set_chain_expiry(get_chain(entry), expiry);
+    return true;
+  }
+  Segment& segment = log_.get_segment(entry.segment);
+  const uint32_t offset = geometry_.get_offset(entry);
+  const SegmentState state = segment.state;
+  if (state == SegmentState::kLocal) return log_.try_update_expiry(segment, offset, expiry);
+  if (state == SegmentState::kRemote) log_.get_directories().set_expiry(segment, offset, expiry);
+  return true;  // A dropped item needs none.
 }
 
 void ItemStore::remove_entry(IndexSlot& slot, uint64_t hash, Cause cause, ThreadState& state) {

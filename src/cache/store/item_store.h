@@ -23,7 +23,6 @@
 #include "cache/log/chain.h"
 #include "cache/log/log.h"
 #include "cache/log/record.h"
-#include "cache/remote/deferred_updates.h"
 #include "cache/store/cache_options.h"
 #include "cache/store/chain_id_queue.h"
 #include "cache/store/eviction_clock.h"
@@ -50,7 +49,6 @@ class ItemStore {
   const Index& get_index() const { return index_; }
   ChainTable& get_chains() { return chains_; }
   const ChainTable& get_chains() const { return chains_; }
-  DeferredUpdates& get_deferred_updates() { return deferred_updates_; }
   eviction::EvictionPolicy& get_policy() { return policy_; }
   EvictionClock& get_clock() { return clock_; }
   const EvictionClock& get_clock() const { return clock_; }
@@ -120,14 +118,11 @@ class ItemStore {
     if (cause) count_removal(slot.load_entry(), *cause, index_.get_key_id(hash), state);
     exchange_entry(slot, hash, entry, state);
   }
-  // Changes the history of the slot's item, or its address if the caller frees the source segment.
-  void update_entry(IndexSlot& slot, uint64_t hash, IndexEntry entry) const {
-    if (const IndexEntry source = slot.load_entry(); source.segment != entry.segment) {
-      change_entry_count(source, -1);
-      change_entry_count(entry, 1);
-    }
-    slot.store_entry(index_.get_tag(hash), entry);
-  }
+  // Changes the history of the slot's item, or its address if the caller frees the source segment. A local
+  // copy of a local record gets the expiry that the record has now.
+  void update_entry(IndexSlot& slot, uint64_t hash, IndexEntry entry) const;
+  // Returns false if the item needs a new record instead, which only a local one can.
+  bool try_set_expiry(IndexEntry entry, UnixSeconds expiry);
   void remove_entry(IndexSlot& slot, uint64_t hash, Cause cause, ThreadState& state);
   // For a chain, or a record whose segment the caller frees. That record counts as live until then, which
   // saves an atomic operation.
@@ -206,7 +201,6 @@ class ItemStore {
   Index index_;
   ChainTable chains_;
   mutable ChainIdQueue unindexed_chain_ids_;
-  DeferredUpdates deferred_updates_;
   eviction::EvictionPolicy policy_;
   EvictionClock clock_;
   CurveEstimator& estimator_;

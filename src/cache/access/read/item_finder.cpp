@@ -15,7 +15,10 @@ Lookup ItemFinder::search_buckets(const Operation& operation, bool is_locked, It
       lookup.state = Lookup::State::kFound;
     } else if (!lookup.entry.is_chain()) {
       remote_reader_.examine_remote_record(operation, lookup, item);
-      if (!lookup.is_found()) lookup.slot = nullptr;
+      if (lookup.state == Lookup::State::kAbsent) {
+        if (lookup.loss_cause != Cause::kUnknown) result.loss_cause = lookup.loss_cause;
+        continue;
+      }
     } else if (!is_locked) {
       return {.state = Lookup::State::kNeedsLock};
     } else if (store_.get_chain(lookup.entry).key == operation.key) {
@@ -24,9 +27,7 @@ Lookup ItemFinder::search_buckets(const Operation& operation, bool is_locked, It
       continue;
     }
     if (lookup.is_found() && item.is_expired(context_.unix_now)) lookup.state = Lookup::State::kExpired;
-    if (lookup.slot != nullptr) return lookup;
-    if (lookup.state > result.state) result = lookup;
-    if (result.state == Lookup::State::kAbsent) result.loss_cause = lookup.loss_cause;
+    return lookup;
   }
   return result;
 }

@@ -34,7 +34,9 @@ struct RecordRange {
   const bool is_get = operation.opcode == Opcode::kGet;
   const char* segment = store.get_log().get_address(entry.segment);
   const uint32_t size_bound =
-      is_get || segment == nullptr || needs_current_item(operation) ? entry.get_size_bound() : 0;
+      is_get || (segment == nullptr ? reads_remote_record(operation) : needs_current_item(operation))
+          ? entry.get_size_bound()
+          : 0;
   operation.read_size_bound = size_bound;
   if (segment == nullptr || !is_get) __builtin_prefetch(&store.get_log().get_segment(entry.segment));
   if (segment == nullptr) return {};

@@ -20,6 +20,12 @@ constexpr size_t kMaxChainRoundBytes = kMiB;
 // A copy that waits for space can lose what it has read ahead.
 constexpr size_t kMaxCopyRoundBytes = 512 * kKiB;
 
+// The directory alone would refuse the add that refills an unreadable item, for as long as it lists that.
+bool reads_record(const Operation& operation, const Segment& segment) {
+  return reads_remote_record(operation) ||
+         (operation.opcode == Opcode::kAdd && segment.has_unreadable_record);
+}
+
 }  // namespace
 
 void RemoteReader::start_remote_reads(std::span<const Operation> operations, size_t max_bytes,
@@ -33,7 +39,7 @@ void RemoteReader::start_remote_reads(std::span<const Operation> operations, siz
     const bool is_first = &operation == operations.data();
     if (!is_first && context_.remote_items.get_round_bytes() + operation.get_remote_size_bound() > max_bytes)
       break;
-    if (!reads_remote_record(operation)) continue;
+    if (!reads_remote_record(operation) && operation.opcode != Opcode::kAdd) continue;
     const bool is_required = waits_for_unavailable_item(operation);
     context_.remote_items.set_required(is_required);
     for (Candidates candidates = store_.get_index().find_candidates(operation.hash);
@@ -42,7 +48,7 @@ void RemoteReader::start_remote_reads(std::span<const Operation> operations, siz
       if (!entry.is_chain()) {
         if (store_.get_log().get_address(entry.segment) != nullptr) continue;
         const Segment& segment = store_.get_log().get_segment(entry.segment);
-        if (can_read(&segment, is_required))
+        if (reads_record(operation, segment) && can_read(&segment, is_required))
           context_.remote_items.add_record_read(store_.get_log(), segment,
                                                 store_.get_geometry().get_offset(entry));
       } else if (needs_current_value(operation)) {
@@ -106,41 +112,41 @@ void RemoteReader::add_chunk_reads(Chain& chain, uint32_t offset, size_t max_byt
 }
 
 void RemoteReader::examine_remote_record(const Operation& operation, Lookup& lookup, Item& item) {
-  const Segment& segment = store_.get_log().get_segment(lookup.entry.segment);
-  if (segment.state != SegmentState::kRemote || !store_.get_log().is_live(segment)) {
+  Segment& segment = store_.get_log().get_segment(lookup.entry.segment);
+  const Log& log = store_.get_log();
+  if (segment.state != SegmentState::kRemote || !log.is_live(segment)) {
     lookup.loss_cause = store_.find_loss_cause(lookup.entry);
     return;
   }
-  lookup.is_remote = true;
-  lookup.state = Lookup::State::kUnreadable;
-  if (!reads_remote_record(operation)) return;
-  Record record;
   const uint32_t offset = store_.get_geometry().get_offset(lookup.entry);
-  const Outcome outcome =
-      context_.remote_items.find_record(store_.get_log(), context_.thread.sealer, segment, offset, record);
-  const std::optional<DeferredUpdate> update =
-      store_.get_deferred_updates().find_update(segment, offset, operation.key);
-  if (!store_.get_log().is_live(
-          segment)) {  // The record has just moved, and its update may have been discarded.
-    lookup.state = Lookup::State::kNeedsRead;
-  } else if (outcome == Outcome::kVerified) {
-    lookup.state = record.get_key() == operation.key ? Lookup::State::kFound : Lookup::State::kAbsent;
-    record.decode_item(item);
-    if (update) update->apply_to_item(item);
-  } else {
-    const Lender& lender = *store_.get_log().get_remote_location(segment).lender;
-    // While its lender answers, the record is read first, since it may be another key's.
-    const bool uses_expiry = outcome == Outcome::kFailed || lender.is_suspect();
-    const UnixSeconds expiry =
-        uses_expiry ? store_.get_log().get_directories().find_record(segment, offset).value().expiry : 0;
-    if (update.value_or(DeferredUpdate{}).leaves_expired(expiry, context_.unix_now)) {
-      lookup.loss_cause = Cause::kExpired;
+  const DirectoryRecord listed = log.get_directories().find_record(segment, offset).value();
+  if (listed.digest != store_.make_key_digest(operation.key, operation.hash)) return;
+  lookup.state = Lookup::State::kFound;
+  if (reads_record(operation, segment) && !has_expired(listed.expiry, context_.unix_now)) {
+    Record record;
+    const Outcome outcome =
+        context_.remote_items.find_record(log, context_.thread.sealer, segment, offset, record);
+    if (outcome == Outcome::kVerified) {
+      // Another key with the same digest counts as this one to a write, and so must be a miss to a read.
+      if (record.get_key() != operation.key) lookup.state = Lookup::State::kUnreadable;
+      record.decode_item(item);
+      item.expiry = listed.expiry;
+      lookup.is_remote = true;
       return;
     }
     examine_unread_part(segment, outcome, waits_for_unavailable_item(operation), lookup);
-    if (lookup.state != Lookup::State::kUnavailable) return;
-    if (!needs_current_item(operation)) lookup.state = Lookup::State::kUnreadable;
+    if (lookup.state == Lookup::State::kUnreadable) segment.has_unreadable_record = true;
+    const bool needs_record =
+        reads_remote_record(operation) && get_record_use(operation) == RecordUse::kValue;
+    if (lookup.state != Lookup::State::kUnavailable || needs_record) return;
+    lookup.state = Lookup::State::kFound;
+  } else if (!log.get_remote_location(segment).lender->holds_pages(context_.now)) {
+    lookup.state = Lookup::State::kUnreadable;
+    lookup.loss_cause = Cause::kLenderLost;
   }
+  item = {.key = operation.key, .expiry = listed.expiry};
+  lookup.unread_bytes =
+      subtract_saturating<uint32_t>(listed.stored_bytes - kSealTagBytes, Record::get_encoded_size(item, 0));
 }
 
 void RemoteReader::examine_unread_part(const Segment& segment, Outcome outcome, bool is_required,

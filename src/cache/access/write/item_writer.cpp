@@ -6,7 +6,6 @@
 #include <utility>
 
 #include "cache/access/write/write_classification.h"
-#include "cache/command/unavailable_item.h"
 #include "cache/space/space_manager.h"
 
 namespace memtide {
@@ -52,13 +51,10 @@ IndexSlot* ItemWriter::find_slot(const Write& write) {
   if (IndexSlot* slot = store_.get_index().find_empty_slot(hash)) return slot;
   // A sweep takes time in proportion to the index, so the write does not wait for it.
   IndexSlot& slot = store_.get_index().find_lowest_slot(hash, [&](IndexEntry entry) {
-    return entry.has_address_of(write.lookup.entry) || store_.is_lost(entry)
-               ? INT64_MIN
-               : context_.time.get_last_access(entry);
+    return store_.is_lost(entry) ? INT64_MIN : context_.time.get_last_access(entry);
   });
   const IndexEntry entry = slot.load_entry();
-  return write.may_evict_entry || entry.has_address_of(write.lookup.entry) || store_.is_lost(entry) ? &slot
-                                                                                                    : nullptr;
+  return write.may_evict_entry || store_.is_lost(entry) ? &slot : nullptr;
 }
 
 WriteStatus ItemWriter::write_record(Write& write, IndexSlot& slot, IndexEntry entry) {
@@ -222,7 +218,7 @@ WriteStatus ItemWriter::finish_lost_partial_value(Write& write) {
   }
   const bool keeps_item = operation.opcode == Opcode::kAdd || compares_cas_token(operation);
   // The outdated value must not survive.
-  if (!keeps_item) remove_entries(operation, write.lookup, Cause::kEvicted);
+  if (!keeps_item) remove_entry(operation, write.lookup, Cause::kEvicted);
   thread_.add_count(Counter::kOutOfMemoryStores);
   decision.action = Decision::Action::kKeep;
   decision.counter = Counter::kStoreFailures;
@@ -230,17 +226,15 @@ WriteStatus ItemWriter::finish_lost_partial_value(Write& write) {
   return WriteStatus::kDone;
 }
 
-uint64_t ItemWriter::take_cas_token(uint64_t hash) {
-  return store_.get_index().get_lock(hash).take_cas_token(
-      store_.get_access_times().make_cas_token(context_.worker_index, context_.now));
-}
-
 void ItemWriter::assign_cas_token(const Write& write) {
-  if (write.decision.needs_new_cas) write.decision.result.item.cas = take_cas_token(write.operation.hash);
+  if (!write.decision.needs_new_cas) return;
+  write.decision.result.item.cas =
+      store_.get_index()
+          .get_lock(write.operation.hash)
+          .take_cas_token(store_.get_access_times().make_cas_token(context_.worker_index, context_.now));
 }
 
 void ItemWriter::commit_entry(Write& write, IndexSlot& slot, IndexEntry entry) {
-  if (write.lookup.slot == nullptr) remove_entries(write.operation, write.lookup, Cause::kReplaced);
   const uint64_t hash = write.operation.hash;
   if (&slot != write.lookup.slot) {
     store_.insert_entry(slot, hash, entry, thread_);
@@ -253,44 +247,12 @@ void ItemWriter::commit_entry(Write& write, IndexSlot& slot, IndexEntry entry) {
   write.entry = entry;
 }
 
-// Removes the key's entry. If that has not been found, it removes every remote record with the key's tag,
-// unread: any of them may be the key's. A key therefore never has two entries.
-void ItemWriter::remove_entries(const Operation& operation, const Lookup& lookup, Cause cause) {
+void ItemWriter::remove_entry(const Operation& operation, const Lookup& lookup, Cause cause) {
+  if (lookup.slot == nullptr) return;
   if (lookup.get_cause() != Cause::kUnknown) cause = lookup.get_cause();
-  const auto remove_entry = [&](IndexSlot& slot) {
-    const Cause loss_cause = store_.find_loss_cause(slot.load_entry());
-    store_.remove_entry(slot, operation.hash, loss_cause == Cause::kUnknown ? cause : loss_cause, thread_);
-  };
-  if (lookup.slot != nullptr) {
-    remove_entry(*lookup.slot);
-  } else if (lookup.state != Lookup::State::kAbsent) {
-    for (Candidates candidates = store_.get_index().find_candidates(operation.hash);
-         candidates.find_next();) {
-      const IndexEntry entry = candidates.get_entry();
-      if (!entry.is_chain() && store_.get_log().get_address(entry.segment) == nullptr)
-        remove_entry(candidates.get_slot());
-    }
-  }
-}
-
-bool ItemWriter::try_defer_update(const Operation& operation, const Lookup& lookup) {
-  std::optional<DeferredUpdate> update = make_deferred_update(operation, context_.unix_now);
-  if (!update) return true;
-  if (lookup.slot != nullptr) {  // Only a retrieval needs more of a chain than its fields.
-    store_.set_chain_expiry(store_.get_chain(lookup.entry), update->expiry.value());
-    return true;
-  }
-  if (update->cas == 0) update->cas = take_cas_token(operation.hash);
-  // Any of the unread records may be the key's.
-  for (Candidates candidates = store_.get_index().find_candidates(operation.hash); candidates.find_next();) {
-    const IndexEntry entry = candidates.get_entry();
-    if (entry.is_chain() || store_.get_log().get_address(entry.segment) != nullptr) continue;
-    if (!store_.get_deferred_updates().try_add_update(store_.get_log().get_segment(entry.segment),
-                                                      store_.get_geometry().get_offset(entry), operation.key,
-                                                      *update))
-      return false;
-  }
-  return true;
+  const Cause loss_cause = store_.find_loss_cause(lookup.entry);
+  store_.remove_entry(*lookup.slot, operation.hash, loss_cause == Cause::kUnknown ? cause : loss_cause,
+                      thread_);
 }
 
 Status ItemWriter::prepare_retry(Write& write, WriteStatus status) {
@@ -331,7 +293,7 @@ Status ItemWriter::prepare_retry(Write& write, WriteStatus status) {
 Status ItemWriter::fail_write(const Operation& operation) {
   const std::scoped_lock guard(store_.get_index().get_lock(operation.hash));
   Item item;
-  remove_entries(operation, finder_.search_buckets(operation, /*is_locked=*/true, item), Cause::kDeleted);
+  remove_entry(operation, finder_.search_buckets(operation, /*is_locked=*/true, item), Cause::kDeleted);
   thread_.add_count(Counter::kStoreFailures);
   thread_.add_count(Counter::kOutOfMemoryStores);
   return Status::kOutOfMemory;

@@ -47,11 +47,8 @@ class ItemWriter {
 
   // These require the key's lock.
   WriteStatus write_item(Write& write);
-  // `cause` applies unless the item has expired or is lost.
-  void remove_entries(const Operation& operation, const Lookup& lookup, Cause cause);
-  // Keeps the effect of an operation whose item is unavailable, and which stores nothing. Returns false if
-  // the key must be invalidated instead.
-  bool try_defer_update(const Operation& operation, const Lookup& lookup);
+  // Removes the key's entry, if it has one. `cause` applies unless the item has expired or is lost.
+  void remove_entry(const Operation& operation, const Lookup& lookup, Cause cause);
 
   // Gets what a write lacks, under no lock. Returns kOk if the operation can be repeated at once.
   Status prepare_retry(Write& write, WriteStatus status);
@@ -65,7 +62,6 @@ class ItemWriter {
   // Ends a write whose streamed value is no longer readable, and changes its decision.
   WriteStatus finish_lost_partial_value(Write& write);
   IndexSlot* find_slot(const Write& write);
-  uint64_t take_cas_token(uint64_t hash);
   void assign_cas_token(const Write& write);
   void commit_entry(Write& write, IndexSlot& slot, IndexEntry entry);
   // Takes the key's lock, removes the key, and returns kOutOfMemory.
