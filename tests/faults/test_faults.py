@@ -126,13 +126,11 @@ def test_outage_within_the_term_loses_only_evicted_items(tmp_path, inject, secon
         statistics = borrower.connect("carts").stats()
         assert borrower.get_metric("lost_pages_total") == 0
     counts = history.get_window().counts
-    # During the outage a write removes each remote entry with its key's tag, which is rarely another key's.
-    collision_limit = counts["operations"] // 1000
-    assert counts["lost_items"] <= statistics[b"evictions"] + collision_limit
-    assert counts["phantom_items"] <= collision_limit
-    # A replace, append, prepend, incr or decr invalidates its key after its wait.
+    assert counts["lost_items"] <= statistics[b"evictions"]
+    assert counts["phantom_items"] == 0
+    # An append, prepend, incr or decr invalidates its key after its wait.
     assert (counts["lost_items"] + counts["invalidated_items"]
-            <= statistics[b"evictions"] + statistics[b"memtide_removed_lender_lost"] + collision_limit)
+            <= statistics[b"evictions"] + statistics[b"memtide_removed_lender_lost"])
 
 
 def test_pause_fails_no_waiting_write(tmp_path):

@@ -319,17 +319,17 @@ TEST(KeyChecker, RetriedIncrementCountsOnceOrTwiceButNotAfterASet) {
   EXPECT_FALSE(History(history).add_next(make_write(kSet, {7})).add_next(make_hit({8})).is_linearizable());
 }
 
-TEST(KeyChecker, OnlyAnOutageExplainsARefusalOrATouchWithoutAnItem) {
+TEST(KeyChecker, AnOutageExplainsOnlyARefusedCasWithoutAnItem) {
   for (const bool allows_outage : {false, true}) {
     for (const auto& [command, reply] :
-         {std::pair(kAdd, kExists), std::pair(kCas, kExists), std::pair(kTouch, kOk)}) {
+         {std::pair(kAdd, kExists), std::pair(kCas, kExists), std::pair(kTouch, kOk), std::pair(kDelete, kOk)}) {
       const History history =
           start_with(kFirst)
               .add_next({kDelete, kOk})
               .add_next(
                   {.command = command, .reply = reply, .allows_outage = allows_outage, .argument = kSecond});
       EXPECT_EQ(history.count_anomalies(),
-                allows_outage ? std::optional(AnomalyCounts{.phantom_items = 1}) : std::nullopt)
+                allows_outage && command == kCas ? std::optional(AnomalyCounts{.phantom_items = 1}) : std::nullopt)
           << to_string(command);
       EXPECT_FALSE(History(history).add_next(make_hit(kFirst)).is_linearizable()) << to_string(command);
       EXPECT_FALSE(History(history).add_next(make_hit(kSecond)).is_linearizable()) << to_string(command);
@@ -361,7 +361,7 @@ TEST(KeyChecker, CountsTheItemsThatMustHaveBeenLost) {
 
 TEST(KeyChecker, AnOutageExplainsOnlyTheLossesThatAnInvalidatingCommandFinds) {
   for (const Command command : {kReplace, kAppend, kIncrement, kCas, kTouch, kDelete}) {
-    const bool invalidates = command == kReplace || command == kAppend || command == kIncrement;
+    const bool invalidates = command == kAppend || command == kIncrement;
     EXPECT_EQ(start_with(kFirst)
                   .add_next({.command = command, .reply = kAbsent, .allows_outage = true})
                   .count_anomalies(),

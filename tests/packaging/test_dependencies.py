@@ -2,6 +2,7 @@
 
 import graphlib
 import re
+from pathlib import Path
 
 from support.processes import SOURCE_DIRECTORY
 
@@ -19,6 +20,11 @@ def test_includes_follow_the_acyclic_targets():
     assert "base" in links["memory"]
     for name in graphlib.TopologicalSorter(links).static_order():
         links[name] = links[name].union(*(links[dependency] for dependency in links[name]))
-        for path in [*(SOURCE_ROOT / name).glob("*.h"), *(SOURCE_ROOT / name).glob("*.cpp")]:
-            included = set(re.findall(r'^#include "([\w/]+)/[\w.]+"', path.read_text(), re.MULTILINE))
-            assert included <= links[name] | {name}, f"{path} includes a directory that its target does not link"
+
+    def find_target_directory(header):
+        return next((str(parent) for parent in Path(header).parents if str(parent) in links), None)
+
+    for path in [*SOURCE_ROOT.glob("*/**/*.h"), *SOURCE_ROOT.glob("*/**/*.cpp")]:
+        name = find_target_directory(path.relative_to(SOURCE_ROOT))
+        included = set(map(find_target_directory, re.findall(r'^#include "(.+/.+)"', path.read_text(), re.MULTILINE)))
+        assert included <= links[name] | {name}, f"{path} includes a directory that its target does not link"

@@ -107,9 +107,7 @@ std::optional<ItemState> apply_success(const ItemState& state, const Operation& 
   const Command command = operation.command;
   const ItemState stored = apply_ttl({.value = operation.argument}, operation);
   if (command == Command::kSet || command == Command::kAdd) return stored;
-  // A delete does not read the item of a suspect lender, and reports success.
-  if (command == Command::kFlushAll || (command == Command::kDelete && operation.allows_outage))
-    return ItemState{};
+  if (command == Command::kFlushAll) return ItemState{};
   if (!is_visible(state, operation)) return std::nullopt;
   if (is_retrieval(command) || command == Command::kTouch) return apply_retrieval(state, operation);
   if (is_arithmetic(command)) return apply_arithmetic(state, operation);
@@ -142,7 +140,7 @@ bool can_report_existence(const ItemState& state, const Operation& operation) {
 // True if the operation removes an item whose lender is silent, and then acts as after an eviction.
 bool may_invalidate_item(const Operation& operation) {
   const Command command = operation.command;
-  return operation.allows_outage && (command == Command::kReplace || is_concatenation(command) ||
+  return operation.allows_outage && (is_concatenation(command) ||
                                      is_arithmetic(command) || command == Command::kVivifyingGet);
 }
 
@@ -167,13 +165,10 @@ ItemState apply_miss(ItemState state, const Operation& operation) {
   return state;
 }
 
-// Without the record of a suspect lender, add and cas are refused, and touch and `md I` succeed even if it
-// has expired.
-bool can_have_no_effect(const ItemState& state, const Operation& operation) {
-  if (!operation.allows_outage) return false;
-  if (operation.command == Command::kTouch || operation.command == Command::kInvalidate)
-    return operation.reply == Reply::kOk && !is_visible(state, operation);
-  return (operation.command == Command::kAdd || operation.command == Command::kCas) &&
+// Without the record of a suspect lender, cas is refused. So is an add whose own first chunks are there.
+bool can_have_no_effect(const Operation& operation) {
+  const bool is_large_add = operation.command == Command::kAdd && operation.is_large;
+  return operation.allows_outage && (is_large_add || operation.command == Command::kCas) &&
          (operation.reply == Reply::kExists ||
           (operation.reply == Reply::kSuppressed && operation.hides_errors));
 }
@@ -197,7 +192,7 @@ Transitions apply_reply(const ItemState& state, const Operation& operation) {
   if (reply == Reply::kAbsent) return {apply_absence(state, operation)};
   if (reply == Reply::kServerError) return {{command == Command::kSet ? ItemState{} : state}};
   Transitions transitions;
-  if (can_have_no_effect(state, operation)) {
+  if (can_have_no_effect(operation)) {
     const bool is_phantom = state.visible_until == TimePoint::min() && reply != Reply::kSuppressed;
     transitions.push_back({.state = state, .anomalies = {.phantom_items = is_phantom ? 1U : 0U}});
   }
@@ -208,6 +203,9 @@ Transitions apply_reply(const ItemState& state, const Operation& operation) {
     transitions.push_back(command == Command::kAdd ? apply_absence(state, operation, *next)
                                                    : Transition{*next, is_write});
   }
+  // Without that record, `md I` removes the item.
+  if (command == Command::kInvalidate && operation.allows_outage && is_visible(state, operation))
+    transitions.push_back({.is_write = true, .anomalies = {.invalidated_items = 1}});
   if (const std::optional<ItemState> next = apply_vivification(operation)) {
     transitions.push_back(apply_absence(state, operation, *next));
     transitions.back().is_write = operation.vivifies;
