@@ -25,6 +25,7 @@ from support.text_connection import TextConnection, format_store
 TRIAL_COUNT = 60
 SIOCOUTQNSD = 0x894B  # The ioctl that counts a socket's unsent bytes.
 CLIENT_TIMEOUT_SECONDS = 0.02
+SILENT_READ_REQUEST = b"cas %s 0 0 1 1 noreply\r\nx\r\n"  # Reads its item, and has no effect and no reply.
 
 
 @pytest.fixture
@@ -95,14 +96,14 @@ def start_borrower(fleet: Fleet) -> tuple[RemoteTenant, Iterator[bytes]]:
 
 @contextmanager
 def delay_nagle_client(tenant: RemoteTenant, borrowed_keys: Iterator[bytes]) -> Iterator[TextConnection]:
-    """Yields a connection that uses Nagle's algorithm, and whose unacknowledged touch waits for a paused lender."""
+    """Yields a connection that uses Nagle's algorithm, and whose unacknowledged cas waits for a paused lender."""
     with closing(TextConnection(tenant.endpoint)) as connection:
         wait_until(lambda: connection.get_value(next(borrowed_keys)) is not None, "a hit")
         connection.socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 0)
         for _ in range(20):  # The server's kernel then delays its acknowledgements.
             assert connection.send_request(b"mn\r\n") == b"MN"
         tenant.lender.pause()
-        connection.send_bytes(b"touch %s 0 noreply\r\n" % next(borrowed_keys))
+        connection.send_bytes(SILENT_READ_REQUEST % next(borrowed_keys))
         yield connection
         tenant.lender.send_signal(signal.SIGCONT)
 
@@ -123,7 +124,7 @@ def test_writes_that_nagle_holds_back_do_not_overwrite_their_retries(fleet):
                 waiting.send_bytes(format_store(key, b"old"))
             are_pending = False
             while not are_pending and not select.select([waiting.socket], [], [], 0.001)[0]:
-                are_pending = current.get_statistic("memtide_pending_writes") == len(keys)
+                are_pending = current.get_statistic("memtide_pending_writes") == 1 + len(keys)
             if are_pending:
                 for key in reversed(keys):
                     assert current.send_request(format_store(key, b"new")) == b"STORED"
@@ -136,7 +137,7 @@ def test_writes_that_nagle_holds_back_do_not_overwrite_their_retries(fleet):
 
 
 def test_delayed_connection_gets_the_write_that_nagle_holds_back(fleet):
-    """The kernel alone acknowledges the touch after at least 40 ms. Load only adds time, so one fast trial suffices."""
+    """The kernel alone acknowledges the cas after at least 40 ms. Load only adds time, so one fast trial suffices."""
     tenant, borrowed_keys = start_borrower(fleet)
 
     def is_write_released_early() -> bool:
@@ -160,7 +161,7 @@ def test_write_that_joins_requests_behind_a_lender_wait_keeps_its_value(fleet):
         wait_until(lambda: current.get_value(next(borrowed_keys)) is not None, "a hit")
         waiting = TextConnection(tenant.endpoint)
         tenant.lender.pause()
-        waiting.send_bytes(b"touch %s 0 noreply\r\n" % next(borrowed_keys))
+        waiting.send_bytes(SILENT_READ_REQUEST % next(borrowed_keys))
         time.sleep(0.1)
         waiting.send_bytes(b"mn\r\n")
         assert current.send_request(format_store(b"key", b"first")) == b"STORED"

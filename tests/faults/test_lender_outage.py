@@ -60,16 +60,16 @@ def test_commands_during_a_long_pause(tenant):
     kept, invalidated, stored = KEYS[:-60], KEYS[-60:-10], KEYS[-10:]
     start = time.monotonic()
     for request, reply in [(b"add %s 0 0 1\r\nx\r\n", b"NOT_STORED"), (b"cas %s 0 0 1 1\r\nx\r\n", b"EXISTS"),
-                           (b"md %s C1\r\n", b"EX"), (b"gat 1000 %s\r\n", b"END"), (b"mg %s T2000\r\n", b"EN"),
-                           (b"touch %s 100000\r\n", b"TOUCHED")]:
+                           (b"md %s C1\r\n", b"EX"), (b"gat 1000 %s\r\n", b"END"), (b"mg %s v T2000\r\n", b"EN"),
+                           (b"mg %s T3000\r\n", b"HD"), (b"touch %s 100000\r\n", b"TOUCHED")]:
         assert send_requests(client, request, kept) == {reply}
     assert time.monotonic() - start >= 0.2
-    requests = [(format_store(b"%s", b"x", command=command), b"NOT_STORED")
-                for command in (b"replace", b"append", b"prepend")]
-    for index, (request, reply) in enumerate([*requests, (b"incr %s 1\r\n", b"NOT_FOUND"),
+    requests = [(format_store(b"%s", b"x", command=command), b"NOT_STORED") for command in (b"append", b"prepend")]
+    for index, (request, reply) in enumerate([*requests, (b"incr %s 1\r\n", b"NOT_FOUND"), (b"md %s I\r\n", b"HD"),
                                               (b"delete %s\r\n", b"DELETED")]):
         assert send_requests(client, request, invalidated[index::5]) == {reply}
-    assert send_requests(client, format_store(b"%s", b"new"), stored) == {b"STORED"}
+    for index, command in enumerate((b"set", b"replace")):
+        assert send_requests(client, format_store(b"%s", b"new", command=command), stored[index::2]) == {b"STORED"}
     tenant.lender.send_signal(signal.SIGCONT)
 
     wait_for_items(client, kept)
@@ -94,7 +94,7 @@ def test_firewall_that_rejects_a_live_lender_is_no_crash(tenant, protocols, verd
     with drop_packets(*(f"{protocol} dport {port}" for protocol in protocols), verdict=verdict):
         for key in KEYS[::10]:
             assert client.send_request(format_store(key, b"x", command=b"add")) == b"NOT_STORED"
-            assert client.send_request(b"touch %s 1000\r\n" % key) == b"TOUCHED"
+            assert client.send_request(b"md %s C1\r\n" % key) == b"EX"
             time.sleep(0.01)
     wait_for_items(client, KEYS)
 
@@ -119,7 +119,7 @@ def test_keys_are_free_after_a_crash_that_follows_a_reset(tenant):
 def test_server_stops_while_a_mutation_waits(tenant):
     tenant.lender.pause()
     with socket.create_connection(tenant.endpoint) as connection:
-        connection.sendall(b"".join(format_store(key, b"x", command=b"add") for key in KEYS))
+        connection.sendall(b"".join(format_store(key, b"x", command=b"append") for key in KEYS))
         wait_until(lambda: "lender_suspect" in tenant.server.read_log(), "the suspicion")
         tenant.server.send_signal(signal.SIGTERM)
         wait_until(lambda: not tenant.server.is_running(), "the server's exit")

@@ -43,7 +43,7 @@ def test_pipeline_waits_once_for_many_silent_lenders(fleet):
           ThreadPoolExecutor(1) as sender):
         for lender in lenders:
             lender.pause()
-        sender.submit(client.send_bytes, b"".join(b"touch %s 3600\r\n" % key.encode() for key in keys))
+        sender.submit(client.send_bytes, b"".join(b"md %s C1\r\n" % key.encode() for key in keys))
         replies = b""
         while replies.count(b"\n") < len(keys):
             assert clock.seconds < 0.3, "the wait is 200 ms"
@@ -52,7 +52,7 @@ def test_pipeline_waits_once_for_many_silent_lenders(fleet):
             else:
                 clock.wait_for_tick()
     assert clock.unresponsive_seconds < 0.3
-    assert set(replies.split()) <= {b"TOUCHED", b"NOT_FOUND"}
+    assert set(replies.split()) <= {b"EX", b"NF"}
     assert home.get_metric("lender_suspicions_total") > 0
 
 
