@@ -18,6 +18,7 @@ inline constexpr const char* kDefaultOutputDirectory = "bench-results";
 void add_workload_commands(CLI::App& app, CommandTable& commands);
 void add_fleet_commands(CLI::App& app, CommandTable& commands);
 void add_density_command(CLI::App& app, CommandTable& commands);
+void add_isolation_command(CLI::App& app, CommandTable& commands);
 void add_matrix_command(CLI::App& app, CommandTable& commands);
 void add_latency_command(CLI::App& app, CommandTable& commands);
 void add_throughput_commands(CLI::App& app, CommandTable& commands);

@@ -15,6 +15,7 @@ int main(int argc, char** argv) {
   memtide::bench::add_throughput_commands(app, commands);
   memtide::bench::add_density_command(app, commands);
   memtide::bench::add_latency_command(app, commands);
+  memtide::bench::add_isolation_command(app, commands);
   try {
     app.parse(argc, argv);
   } catch (const CLI::ParseError& error) {

@@ -1,9 +1,10 @@
-// A full-duplex TCP client connection that buffers both directions. It reads only while replies are
+// A full-duplex TCP or TLS client connection that buffers both directions. It reads only while replies are
 // outstanding, so its io_context runs out of work when the load ends. Belongs to one thread.
 #pragma once
 
 #include <boost/asio/io_context.hpp>
 #include <boost/asio/ip/tcp.hpp>
+#include <optional>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -11,6 +12,7 @@
 #include "base/clock.h"
 #include "base/result.h"
 #include "base/system/address.h"
+#include "crypto/tls_engine.h"
 
 namespace memtide::bench {
 
@@ -18,11 +20,15 @@ using Endpoints = boost::asio::ip::tcp::resolver::results_type;
 
 Result<Endpoints> resolve_address(const HostPort& address);
 
+// Runs the client's side of a handshake on a connected, blocking socket.
+Result<> run_tls_handshake(TlsEngine& engine, boost::asio::ip::tcp::socket& socket);
+
 class Connection {
  public:
   enum class State : uint8_t { kClosed, kConnecting, kOpen };
 
-  Connection(boost::asio::io_context& io_context, Endpoints endpoints);
+  // With `tls_context` it uses TLS, whose handshake blocks the thread.
+  Connection(boost::asio::io_context& io_context, Endpoints endpoints, SSL_CTX* tls_context = nullptr);
   virtual ~Connection() = default;
   Connection(const Connection&) = delete;
   Connection& operator=(const Connection&) = delete;
@@ -50,6 +56,7 @@ class Connection {
   void start_write();
   void start_read();
   void handle_read(size_t byte_count);
+  void handle_ciphertext(size_t byte_count);
   void fail_connection(const std::string& cause);
   // Wraps `handler` so that it runs only on success and only if the socket has not been closed since.
   template <typename Handler>
@@ -64,6 +71,9 @@ class Connection {
   std::string write_buffer_;  // Not empty while a write is in progress.
   std::vector<char> read_buffer_;
   size_t unparsed_bytes_ = 0;
+  SSL_CTX* const tls_context_;
+  std::optional<TlsEngine> tls_;
+  std::vector<char> ciphertext_;
 };
 
 }  // namespace memtide::bench

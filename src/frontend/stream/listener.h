@@ -19,7 +19,7 @@ namespace memtide {
 
 // What the listeners of all tenants share.
 struct ListenerResources {
-  explicit ListenerResources(uint32_t worker_count) : handshake_pool((worker_count + 1) / 2) {}
+  explicit ListenerResources(uint32_t worker_count) : handshake_pool(worker_count) {}
 
   boost::asio::io_context acceptor_context{1};
   HandshakePool handshake_pool;

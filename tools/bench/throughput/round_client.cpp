@@ -22,13 +22,14 @@ struct ThreadState {
   TimePoint end;  // No sequence of steps starts after this.
   RoundResult result;
   std::string error;
+  SSL_CTX* tls_context = nullptr;
 };
 
 class RoundConnection final : public Connection {
  public:
   RoundConnection(ThreadState& state, const Endpoints& endpoints, const Dataset& dataset,
                   const LoadShape& shape, uint32_t index)
-      : Connection(state.io_context, endpoints),
+      : Connection(state.io_context, endpoints, state.tls_context),
         state_(state),
         shape_(shape),
         session_(dataset, shape, index, state.engine, state.result.counters),
@@ -88,7 +89,9 @@ class RoundConnection final : public Connection {
 
 class RoundClient::Worker {
  public:
-  explicit Worker(bool is_polling) : is_polling_(is_polling) {}
+  explicit Worker(const ClientOptions& options) : is_polling_(options.is_polling) {
+    state_.tls_context = options.tls_context;
+  }
 
   void open_connection(const Endpoints& endpoints, const Dataset& dataset, const LoadShape& shape,
                        uint32_t index) {
@@ -148,7 +151,7 @@ Result<std::unique_ptr<RoundClient>> RoundClient::open_connections(const HostPor
   const unsigned thread_count = std::min(options.thread_count, shape.connection_count);
   client->workers_.resize(thread_count);
   run_in_parallel(thread_count, thread_count, [&](size_t worker_index) {
-    Worker& worker = *(client->workers_[worker_index] = std::make_unique<Worker>(options.is_polling));
+    Worker& worker = *(client->workers_[worker_index] = std::make_unique<Worker>(options));
     for (auto index = static_cast<uint32_t>(worker_index); index < shape.connection_count;
          index += thread_count) {
       worker.open_connection(*endpoints, client->dataset_, client->shape_, index);

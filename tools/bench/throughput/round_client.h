@@ -1,6 +1,8 @@
 // Applies one LoadShape to one server, over many connections and threads. Not thread-safe.
 #pragma once
 
+#include <openssl/types.h>
+
 #include <memory>
 #include <vector>
 
@@ -22,6 +24,7 @@ struct ClientOptions {
   unsigned thread_count = 1;
   // The threads never sleep. On loopback a server pays for waking a client, which it does not over a network.
   bool is_polling = false;
+  SSL_CTX* tls_context = nullptr;  // Null for no TLS. It outlives the client.
 };
 
 class RoundClient {
