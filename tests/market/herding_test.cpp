@@ -113,7 +113,7 @@ void record_answers(RefusalHistory& history, int count, uint32_t granted_pages) 
   }
 }
 
-TEST(HerdingTest, ManyRefusalsHideOnlyTheOlderOffersOfASimilarSize) {
+TEST(HerdingTest, ManyRefusalsHideOnlyTheIdleOffersOfASimilarSize) {
   RefusalHistory history;
   record_answers(history, 3, 0);
   std::vector<Offer> offers{{.lender = 1, .supply = {kIdlePages, kIdlePages}, .time = kNow - 1s},
@@ -121,8 +121,8 @@ TEST(HerdingTest, ManyRefusalsHideOnlyTheOlderOffersOfASimilarSize) {
                             {.lender = 3, .supply = {5 * kIdlePages, 5 * kIdlePages}, .time = kNow - 1s},
                             {.lender = 4, .supply = {0, kIdlePages}, .time = kNow - 1s}};
   history.remove_stale_offers(offers);
-  ASSERT_EQ(offers.size(), 3);
-  EXPECT_EQ(offers.front().lender, 2);
+  ASSERT_EQ(offers.size(), 2);
+  EXPECT_EQ(offers.front().lender, 3);
 }
 
 TEST(HerdingTest, ThePauseGrowsWithTheRefusalsAndSparesExceptionalOffers) {

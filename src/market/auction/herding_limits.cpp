@@ -80,12 +80,12 @@ bool RefusalHistory::has_many_refusals(uint32_t member_count, TimePoint now) con
 
 void RefusalHistory::remove_stale_offers(std::vector<Offer>& offers) const {
   std::erase_if(offers, [&](const Offer& offer) {
-    return offer.supply.idle_pages > 0 && !is_exceptional(offer.supply.idle_pages) &&
-           offer.time <= refusal_time_;
+    return offer.supply.idle_pages > 0 && !is_exceptional(offer.supply.idle_pages);
   });
 }
 
 bool RefusalHistory::allows_request(const LenderCandidate& candidate, TimePoint now) const {
+  if (candidate.idle_pages > 0 && candidate.idle_pages <= kMarginPages) return false;
   return is_exceptional(candidate.idle_pages) || (now >= pause_end_time_ && offered_pages_.empty());
 }
 

@@ -39,10 +39,11 @@ class RefusalHistory {
   void record_outcome(const RequestOutcome& outcome, TimePoint now);
   bool has_many_refusals(uint32_t member_count, TimePoint now) const;
   // These two require has_many_refusals.
-  // Erases the offers of idle pages from before the last refusal, unless they are exceptional. A lender that
-  // still has idle pages states them again in each round of gossip.
+  // Erases the gossiped offers of idle pages, unless they are exceptional. The lender's own tenants and
+  // borrowers learn of such pages first, and take them.
   void remove_stale_offers(std::vector<Offer>& offers) const;
-  // False during a pause or an open request, unless `candidate` is exceptional.
+  // False during a pause or an open request, unless `candidate` is exceptional. Also false for the few idle
+  // pages by which a cache's use varies.
   bool allows_request(const LenderCandidate& candidate, TimePoint now) const;
 
  private:
