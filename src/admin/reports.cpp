@@ -168,6 +168,14 @@ std::string format_status(const ServerSnapshot& snapshot, const Config& config, 
       description["listen"] = to_string(found->listen);
     return description;
   };
+  const auto describe_loss = [&](const LossRecord& loss) -> json {
+    const auto tenant = std::ranges::find(status.tenants, loss.tenant, &TenantSnapshot::id);
+    return {{"tenant", tenant != status.tenants.end() ? tenant->settings.name : ""},
+            {"lender_incarnation", format_incarnation(loss.lender)},
+            {"recalled_items", loss.recalled_items},
+            {"lender_lost_items", loss.lender_lost_items},
+            {"unreplaced_pages", loss.unreplaced_pages}};
+  };
   const auto describe_borrowed = [&](const LeaseSnapshot& lease) {
     json description = describe_lease(lease);
     description["read_p99_seconds"] = describe_p99(history.get_recent_read_latency(lease.peer_node));
@@ -190,12 +198,14 @@ std::string format_status(const ServerSnapshot& snapshot, const Config& config, 
       {"idle_pages", status.supply.idle_pages},
       {"draining", status.is_draining},
       {"drain_initial_pages", status.drain_initial_pages},
+      {"quarantined_pages", status.quarantined_pages},
       {"unreplaced_pages", status.counters.unreplaced_pages},
       {"reloading", status.is_reloading},
       {"last_reload_failed", snapshot.last_reload_failed},
       {"tenants", to_array(status.tenants, describe_shard)},
       {"lent", to_array(status.lent, describe_lease)},
       {"borrowed", to_array(status.borrowed, describe_borrowed)},
+      {"losses", to_array(status.losses, describe_loss)},
   });
 }
 

@@ -3,13 +3,10 @@
 import json
 from concurrent.futures import ThreadPoolExecutor
 
-import pytest
-
 from support.fleet import make_tenant
 from support.processes import wait_until
 
 
-@pytest.mark.xfail(reason="N184: a drain does not count the items lost at a crashed replacement", raises=AssertionError)
 def test_drain_counts_the_items_lost_at_a_crashed_replacement(fleet, remote_tenant):
     home, lender = remote_tenant.server, remote_tenant.lender
     remote_tenant.store_remote_items()
@@ -34,3 +31,24 @@ def test_drain_counts_the_items_lost_at_a_crashed_replacement(fleet, remote_tena
             lender.run_command("drain", "--undo")
         result = command.result()
     assert json.loads(result.stdout)["lost_items"] >= count_removed_items() - initial_count
+
+
+def test_recall_counts_exactly_the_items_that_are_gone(remote_tenant):
+    remote_tenant.store_remote_items()
+    remote_tenant.demote_items()
+    client = remote_tenant.server.connect(remote_tenant.name)
+    result = json.loads(remote_tenant.lender.run_command("recall", "--json").stdout)
+    assert result["lost_items"] > 0 and "is_loss_count_incomplete" not in result
+    assert result["lost_items_by_cause"] == {"recalled": result["lost_items"], "evicted": 0, "lender_lost": 0}
+    wait_until(lambda: client.stats()[b"memtide_removed_recalled"] == result["lost_items"], "the removal of the entries")
+
+
+def test_drain_without_a_notice_moves_every_item(fleet, remote_tenant):
+    remote_tenant.store_remote_items()
+    remote_tenant.demote_items()
+    fleet.add_server("spare", make_tenant("archive", "256MiB"))
+    fleet.start()
+    client = remote_tenant.server.connect(remote_tenant.name)
+    item_count = client.stats()[b"curr_items"]
+    assert json.loads(remote_tenant.lender.run_command("drain", "--json").stdout)["lost_items"] == 0
+    assert client.stats()[b"curr_items"] == item_count

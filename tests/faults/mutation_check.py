@@ -142,8 +142,12 @@ MUTATIONS = [
              "!lookup.lender->is_usable(context_.now)",
              ["end_to_end_test"]),
     Mutation("notice of a drain", "src/cluster/lease/lending.cpp",
-             "kDrainStepPages, notice, {.text", "kDrainStepPages, {}, {.text",
+             "notice.value_or(kDrainStallTimeout), {.text", "{}, {.text",
              ["end_to_end_test"]),
+    Mutation("extension of a notice by returned pages", "src/cluster/lease/lender_session.cpp",
+             "context_.now + notice.progress_timeout", "context_.now", ["tracker_test"]),
+    Mutation("idle pages for a late recall", "src/market/auction/market_policy.cpp",
+             "account.get_bridging_pages()", "0 * account.get_bridging_pages()", ["market_test"]),
 ]
 
 

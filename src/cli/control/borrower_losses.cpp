@@ -1,5 +1,7 @@
 #include "cli/control/borrower_losses.h"
 
+#include <fmt/format.h>
+
 #include <algorithm>
 #include <map>
 #include <numeric>
@@ -15,8 +17,8 @@ namespace {
 
 using nlohmann::json;
 
-constexpr Duration kPollInterval = std::chrono::milliseconds(250);
-constexpr int kMaxPollCount = 8;
+constexpr Duration kPollInterval = std::chrono::milliseconds(50);
+constexpr Duration kConfirmationTimeout = std::chrono::seconds(3);
 
 const json* find_tenant(const json& status, const json& name) {
   if (!status.is_object()) return nullptr;
@@ -76,21 +78,49 @@ uint64_t count_reachable_pages(std::map<std::string, uint64_t> idle_pages, const
   return page_count + estimate_sampled_pages(offers, subtract_saturating(kMaxLendersPerTenant, lender_count));
 }
 
-// A tenant evicts for other reasons too, so evictions count only if its server found no replacement.
-uint64_t count_removed_items(const json& before, const json& after, const json& tenant_name) {
-  const json* old_tenant = find_tenant(before, tenant_name);
-  const json* new_tenant = find_tenant(after, tenant_name);
-  if (old_tenant == nullptr || new_tenant == nullptr) return 0;
-  const auto get_increase = [](const json& old_object, const json& new_object, const char* key) {
-    return subtract_saturating(new_object.value(key, uint64_t{0}), old_object.value(key, uint64_t{0}));
-  };
-  return get_increase(*old_tenant, *new_tenant, "recalled_items") +
-         (get_increase(before, after, "unreplaced_pages") > 0
-              ? get_increase(*old_tenant, *new_tenant, "evicted_items")
-              : 0);
+// Sums `key` over the tenant's loss records at the lenders for which `includes_lender` is true.
+template <typename Predicate>
+uint64_t sum_losses(const json& status, const json& tenant_name, const char* key, Predicate includes_lender) {
+  uint64_t sum = 0;
+  for (const json& loss : status.at("losses")) {
+    if (loss.at("tenant") == tenant_name && includes_lender(loss.at("lender_incarnation")))
+      sum += loss.at(key).get<uint64_t>();
+  }
+  return sum;
 }
 
 }  // namespace
+
+std::string LostItems::describe_causes() const {
+  std::vector<std::string> causes;
+  for (const auto& [count, cause] :
+       {std::pair(recalled_count, "in pages that were taken back before their items had moved"),
+        std::pair(evicted_count, "evicted because no other memory was found"),
+        std::pair(lender_lost_count, "at a lender that failed")}) {
+    if (count > 0) causes.push_back(fmt::format("{} {}", count, cause));
+  }
+  return fmt::format("{} items ({})", get_total(), fmt::join(causes, ", "));
+}
+
+LostItems count_tenant_losses(const json& before, const json& after, const json& tenant_name,
+                              const json& lender_incarnation) {
+  const json* old_tenant = find_tenant(before, tenant_name);
+  const json* new_tenant = find_tenant(after, tenant_name);
+  if (old_tenant == nullptr || new_tenant == nullptr) return {};
+  const auto get_increase = [&](const char* key, bool includes_all_lenders) {
+    const auto includes_lender = [&](const json& lender) {
+      return includes_all_lenders || lender == lender_incarnation;
+    };
+    return subtract_saturating(sum_losses(after, tenant_name, key, includes_lender),
+                               sum_losses(before, tenant_name, key, includes_lender));
+  };
+  // A tenant evicts for other reasons too, so evictions count only if it has found no replacement.
+  const uint64_t evicted_count =
+      subtract_saturating<uint64_t>(new_tenant->at("evicted_items"), old_tenant->at("evicted_items"));
+  return {.recalled_count = get_increase("recalled_items", false),
+          .evicted_count = get_increase("unreplaced_pages", false) > 0 ? evicted_count : 0,
+          .lender_lost_count = get_increase("lender_lost_items", true)};
+}
 
 DrainForecast forecast_drain(const FleetStatus& fleet, const json& lender) {
   const uint64_t page_bytes = lender.at("page_bytes");
@@ -130,41 +160,54 @@ DrainForecast forecast_drain(const FleetStatus& fleet, const json& lender) {
   return forecast;
 }
 
-BorrowerLosses::BorrowerLosses(const std::vector<MemberSnapshot>& members, const json& lender,
-                               Duration timeout)
-    : leases_(lender.at("lent")), timeout_(timeout) {
+BorrowerLosses::BorrowerLosses(const std::vector<MemberSnapshot>& members, NodeIdentity lender,
+                               const json& status, Duration timeout)
+    : lender_(std::move(lender)),
+      lender_incarnation_(status.at("incarnation")),
+      leases_(status.at("lent")),
+      timeout_(timeout) {
   for (const MemberSnapshot& member : members) {
     if (std::ranges::any_of(leases_, [&](const json& lease) { return lease.at("node") == member.node.name; }))
       borrowers_.push_back(member.node);
   }
-  initial_statuses_ = fetch_statuses();
+  initial_statuses_ = fetch_statuses(borrowers_);
 }
 
-uint64_t BorrowerLosses::count_lost_items() {
-  uint64_t item_count = 0;
-  for (int poll_index = 0; poll_index < kMaxPollCount && !borrowers_.empty(); ++poll_index) {
-    std::this_thread::sleep_for(kPollInterval);
-    const std::vector<json> statuses = fetch_statuses();
-    const uint64_t previous_count = std::exchange(item_count, 0);
-    for (size_t index = 0; index < borrowers_.size(); ++index) {
-      for (const json& lease : leases_) {
-        if (lease.at("node") == borrowers_[index].name)
-          item_count += count_removed_items(initial_statuses_[index], statuses[index], lease.at("tenant"));
-      }
-    }
-    if (poll_index > 0 && (item_count == previous_count || !is_complete_)) break;
+// A borrower counts the items of recalled pages as it drops them, and confirms the recall after that.
+LostItems BorrowerLosses::count_lost_items() {
+  if (borrowers_.empty()) return {};
+  for (const TimePoint deadline = Clock::now() + kConfirmationTimeout;;
+       std::this_thread::sleep_for(kPollInterval)) {
+    const json status = fetch_statuses({lender_}).front();
+    if (!status.is_object() || status.at("quarantined_pages") == 0) break;
+    if (Clock::now() < deadline) continue;
+    is_complete_ = false;
+    break;
   }
-  return item_count;
+  const std::vector<json> statuses = fetch_statuses(borrowers_);
+  LostItems total;
+  for (size_t index = 0; index < borrowers_.size(); ++index) {
+    for (const json& lease : leases_) {
+      if (lease.at("node") != borrowers_[index].name) continue;
+      const LostItems items = count_tenant_losses(initial_statuses_[index], statuses[index],
+                                                  lease.at("tenant"), lender_incarnation_);
+      total.recalled_count += items.recalled_count;
+      total.evicted_count += items.evicted_count;
+      total.lender_lost_count += items.lender_lost_count;
+    }
+  }
+  return total;
 }
 
-std::vector<json> BorrowerLosses::fetch_statuses() {
+std::vector<json> BorrowerLosses::fetch_statuses(const std::vector<NodeIdentity>& servers) {
   std::vector<HttpCall> calls;
-  calls.reserve(borrowers_.size());
-  for (const NodeIdentity& borrower : borrowers_) calls.push_back(make_member_call(borrower, "/v1/status"));
+  calls.reserve(servers.size());
+  for (const NodeIdentity& server : servers) calls.push_back(make_member_call(server, "/v1/status"));
   std::vector<json> statuses;
   for (const Result<std::string>& body : fetch_all(calls, {.timeout = timeout_})) {
-    statuses.push_back(json::parse(body.value_or(""), nullptr, /*allow_exceptions=*/false));
-    is_complete_ &= statuses.back().contains("unreplaced_pages");
+    json status = json::parse(body.value_or(""), nullptr, /*allow_exceptions=*/false);
+    is_complete_ &= status.contains("losses");
+    statuses.push_back(status.contains("losses") ? std::move(status) : json());
   }
   return statuses;
 }

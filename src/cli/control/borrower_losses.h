@@ -19,21 +19,40 @@ struct DrainForecast {
 // own.
 DrainForecast forecast_drain(const FleetStatus& fleet, const nlohmann::json& lender);
 
+// Lost items by their cause.
+struct LostItems {
+  uint64_t get_total() const { return recalled_count + evicted_count + lender_lost_count; }
+  // Such as "120 items (100 were in pages taken back before they could move, 20 were ...)".
+  std::string describe_causes() const;
+
+  uint64_t recalled_count = 0;     // In pages that the lender has fenced.
+  uint64_t evicted_count = 0;      // By the tenants that have vacated pages without a replacement.
+  uint64_t lender_lost_count = 0;  // With a lease that has ended, at any lender.
+};
+
+// The items that `tenant_name` has lost between two /v1/status of its server, with a recall by the server
+// that has `lender_incarnation`. Other lenders' recalls do not count.
+LostItems count_tenant_losses(const nlohmann::json& before, const nlohmann::json& after,
+                              const nlohmann::json& tenant_name, const nlohmann::json& lender_incarnation);
+
 // Counts the items that the borrowers of one server lose from its construction on.
 class BorrowerLosses {
  public:
-  // `lender` is that server's /v1/status. `timeout` applies to each request.
-  BorrowerLosses(const std::vector<MemberSnapshot>& members, const nlohmann::json& lender, Duration timeout);
+  // `status` is that of `lender`. `timeout` applies to each request.
+  BorrowerLosses(const std::vector<MemberSnapshot>& members, NodeIdentity lender,
+                 const nlohmann::json& status, Duration timeout);
 
-  // Waits briefly for the borrowers to drop the recalled pages.
-  uint64_t count_lost_items();
-  // False if a borrower has not answered, or does not report its losses.
+  // First waits briefly for the borrowers to confirm that they have dropped the recalled pages.
+  LostItems count_lost_items();
+  // False if a borrower has not answered or confirmed.
   bool is_complete() const { return is_complete_; }
 
  private:
-  // One for each of borrowers_. A borrower that does not answer has no object.
-  std::vector<nlohmann::json> fetch_statuses();
+  // A server that does not answer has no object.
+  std::vector<nlohmann::json> fetch_statuses(const std::vector<NodeIdentity>& servers);
 
+  NodeIdentity lender_;
+  nlohmann::json lender_incarnation_;
   nlohmann::json leases_;
   Duration timeout_;
   std::vector<NodeIdentity> borrowers_;

@@ -91,18 +91,23 @@ Result<Target> wait_for_selected_server(const ClientOptions& client) {
 
 BorrowerLosses watch_borrowers(const ClientOptions& client, const Target& target, bool is_immediate) {
   return {fetch_members(client.admin_address, client.http).value_or(std::vector<MemberSnapshot>()),
-          target.status,
+          target.server, target.status,
           is_immediate ? std::min(client.http.timeout, kImmediateStatusTimeout) : client.http.timeout};
 }
 
-// Adds the count of lost items to `result`. Returns a clause about them, which is empty if none was lost.
+// Adds the counts of lost items to `result`. Returns a clause about them, which is empty if none was lost.
 std::string record_losses(BorrowerLosses& losses, json& result) {
-  const uint64_t item_count = losses.count_lost_items();
-  result["lost_items"] = item_count;
-  if (!losses.is_complete()) result["is_loss_count_incomplete"] = true;
-  if (losses.is_complete())
-    return item_count == 0 ? "" : fmt::format(", and its borrowers lost {} items", item_count);
-  return fmt::format(", and the borrowers that report their losses lost {} items", item_count);
+  const LostItems items = losses.count_lost_items();
+  result["lost_items"] = items.get_total();
+  if (items.get_total() > 0) {
+    result["lost_items_by_cause"] = {{"recalled", items.recalled_count},
+                                     {"evicted", items.evicted_count},
+                                     {"lender_lost", items.lender_lost_count}};
+  }
+  const std::string amount = items.get_total() > 0 ? items.describe_causes() : "0 items";
+  if (losses.is_complete()) return items.get_total() == 0 ? "" : ", and its borrowers lost " + amount;
+  result["is_loss_count_incomplete"] = true;
+  return ", and the borrowers that report their losses lost " + amount;
 }
 
 // Returns the exit code of a drain that must not start, or kExitSuccess.
@@ -199,9 +204,7 @@ int run_drain(const ClientOptions& client, const DrainOptions& options) {
                        loss_clause);
   });
   if (accepts_losses || result.at("lost_items") == 0) return kExitSuccess;
-  return report_error(kExitFailure,
-                      fmt::format("the drain lost {} items, which found no other memory within --notice",
-                                  result.at("lost_items").get<uint64_t>()));
+  return report_error(kExitFailure, "the drain is complete" + loss_clause);
 }
 
 int run_forget(const ClientOptions& client, const std::string& node) {

@@ -32,6 +32,8 @@ constexpr Duration kRefusalLifetime = 16 * kLeadTime;
 constexpr double kExceptionalSizeFactor = 4;
 constexpr double kRefusedSizeWeight = 0.25;  // Of the latest one in their mean.
 
+bool is_transient(uint32_t idle_pages) { return idle_pages > 0 && idle_pages <= kMarginPages; }
+
 }  // namespace
 
 void LenderLoad::record_request(LeaseId lease, uint32_t page_count, TimePoint now) {
@@ -85,12 +87,17 @@ void RefusalHistory::remove_stale_offers(std::vector<Offer>& offers) const {
 }
 
 bool RefusalHistory::allows_request(const LenderCandidate& candidate, TimePoint now) const {
-  if (candidate.idle_pages > 0 && candidate.idle_pages <= kMarginPages) return false;
+  if (is_transient(candidate.idle_pages)) return false;
   return is_exceptional(candidate.idle_pages) || (now >= pause_end_time_ && offered_pages_.empty());
 }
 
 bool RefusalHistory::is_exceptional(uint32_t idle_pages) const {
   return idle_pages > kExceptionalSizeFactor * std::exp2(refused_page_log_);
+}
+
+void remove_transient_offers(std::vector<Offer>& offers, uint32_t member_count) {
+  if (member_count < kMinHerdingMemberCount) return;
+  std::erase_if(offers, [](const Offer& offer) { return is_transient(offer.supply.idle_pages); });
 }
 
 void sample_offers(std::vector<Offer>& offers, uint32_t member_count, const OfferBuyer& buyer,

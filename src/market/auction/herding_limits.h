@@ -58,6 +58,10 @@ class RefusalHistory {
   TimePoint pause_end_time_;
 };
 
+// In a large fleet, erases the offers of the few idle pages by which a cache's use varies. They are gone
+// before gossip has spread them.
+void remove_transient_offers(std::vector<Offer>& offers, uint32_t member_count);
+
 struct OfferBuyer {
   uint64_t seed = 0;  // Differs between all tenants of the fleet.
   uint32_t size_pages = 0;

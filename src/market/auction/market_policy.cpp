@@ -41,6 +41,11 @@ uint32_t count_offered_idle_pages(std::span<const Offer> offers) {
   return page_count;
 }
 
+// Any chance of a page is worth a request for items that no database has, or for a reservation.
+bool can_forgo_pages(const TenantAccount& account) {
+  return account.is_filled_after_misses() && account.get_state().reserved_pages == 0;
+}
+
 std::vector<Offer> list_offers(const MarketView& view) {
   return view.get_mode() == TradingMode::kFleet ? view.get_offers() : std::vector<Offer>();
 }
@@ -268,10 +273,8 @@ bool UtilityMarketPolicy::can_buy_idle_pages(const MarketView& view, const Tenan
          account.get_remote_allowance_pages() > 0 && count_offered_idle_pages(list_offers(view)) > 0;
 }
 
-// Any chance of a page is worth a request for items that no database has, or for a reservation.
 bool UtilityMarketPolicy::should_limit_requests(const MarketView& view, const TenantAccount& account) const {
-  return options_.tracks_refusals && account.is_filled_after_misses() &&
-         account.get_state().reserved_pages == 0 &&
+  return options_.tracks_refusals && can_forgo_pages(account) &&
          refusals_.has_many_refusals(view.get_member_count(), view.get_time());
 }
 
@@ -282,6 +285,8 @@ std::vector<LenderCandidate> UtilityMarketPolicy::list_lenders(const MarketView&
   if (view.get_mode() != TradingMode::kFleet || account.get_remote_allowance_pages() == 0) return {};
   const TenantState& state = account.get_state();
   const bool limits_requests = should_limit_requests(view, account);
+  if (options_.thins_offers && can_forgo_pages(account))
+    remove_transient_offers(offers, view.get_member_count());
   if (limits_requests) refusals_.remove_stale_offers(offers);
   std::vector<LenderCandidate> candidates = buyers_[state.id].selector.list_candidates(
       state.id, leases, offers, account.get_demand_seconds(), view.get_time());

@@ -9,8 +9,9 @@ namespace {
 
 // Of Cache::run_maintenance.
 constexpr Duration kMaintenanceInterval = std::chrono::seconds(1);
-// For each lease. It bounds the size of a heartbeat.
+// For each lease. They bound the size of a heartbeat.
 constexpr uint32_t kMaxReportedEmptyPages = 1024;
+constexpr uint32_t kMaxReportedColdPages = 4096;
 
 PagesByLender group_by_lender(std::span<const RemotePage> pages) {
   PagesByLender pages_by_lender;
@@ -58,6 +59,10 @@ void ControlPlane::run_due_work(TimePoint now) {
     tracker_.on_tenant_report(id, tenant->make_report(tracker_.get_idle_age(id), now), now);
     tracker_.set_empty_remote_pages(
         id, group_by_lender(tenant->get_cache()->list_empty_remote_pages(kMaxReportedEmptyPages)));
+    if (tenant->take_cold_page_request(now)) {
+      tracker_.set_cold_remote_pages(
+          id, group_by_lender(tenant->get_cache()->list_cold_remote_pages(kMaxReportedColdPages)), now);
+    }
   }
   if (now >= tracker_.get_next_tick()) tracker_.run_tick(now);
 }
@@ -181,7 +186,8 @@ void ControlPlane::apply_effect(const effect::CancelRemoteRelease& effect) {
 }
 
 void ControlPlane::apply_effect(const effect::DropRemotePages& effect) {
-  get_changing_cache(effect.tenant).drop_remote_pages(effect.lender, effect.pages, effect.cause);
+  Cache& cache = get_changing_cache(effect.tenant);
+  tracker_.record_dropped_items(effect, cache.drop_remote_pages(effect.lender, effect.pages, effect.cause));
 }
 
 void ControlPlane::apply_effect(const effect::SetLeaseDeadline& effect) {
