@@ -91,7 +91,7 @@ MUTATIONS = [
              "context.input.front() != kLineEnd[terminator_bytes - state.discard_bytes]", "false",
              ["frontend_test"]),
     Mutation("order of abandoned writes", "src/frontend/ordering/pending_writes.cpp",
-             "if (batch.queue == queue_.get()) continue;", "if (batch.queue != nullptr) continue;",
+             "return batch.queue != queue_.get() &&", "return batch.queue == nullptr &&",
              ["frontend_test", "test_faults.py::test_abandoned_writes_never_overwrite_their_retries[lender]",
               "test_faults.py::test_abandoned_writes_never_overwrite_their_retries[borrower]"]),
     Mutation("invalidation by a failed append", "src/cache/command_executor.cpp",

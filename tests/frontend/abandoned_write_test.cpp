@@ -35,14 +35,14 @@ class AbandonedWriteTest : public testing::Test {
     return replies;
   }
 
-  // Expects that `retry` waits for `abandoned`. Returns its replies, and then that of a get of "k".
+  // Runs `retry` as far as it can before `abandoned`. Returns its replies, and then that of a get of "k".
   std::string run_retry(const std::string& abandoned, const std::string& retry, bool has_peer_closed = true) {
     delay_requests(late_, abandoned, has_peer_closed);
     std::string replies = current_.send_request(retry);
-    EXPECT_TRUE(current_.is_awaiting_write()) << abandoned << retry;
+    const bool has_waited = current_.is_awaiting_write();
     EXPECT_FALSE(current_.is_woken());
     finish_requests(late_);
-    EXPECT_TRUE(current_.is_woken());
+    EXPECT_EQ(current_.is_woken(), has_waited);
     replies += finish_requests(current_);
     EXPECT_EQ(current_.get_tenant().get_buffered_bytes(), 0);
     return replies + current_.send_request("mg k v\r\n");
@@ -112,13 +112,49 @@ TEST_F(AbandonedWriteTest, RetryFollowsTheLastWriteOfALongPipeline) {
   EXPECT_EQ(run_retry(requests, "ms k 1\r\n2\r\n"), "HD\r\nVA 1\r\n2\r\n");
 }
 
-// Expected to fail: the wait has no limit while the server delays the loader.
-TEST_F(AbandonedWriteTest, SetWaitsAtMostASecondForTheBacklogOfAnOpenLoader) {
+TEST_F(AbandonedWriteTest, SetSupersedesThePlainSetsInALoadersBacklog) {
+  delay_requests(late_, "ms other 1\r\n1\r\nms k 1\r\n1\r\nset k 0 0 1\r\n1\r\nmg k v\r\n", false);
+  EXPECT_EQ(current_.send_request("ms k 1\r\n2\r\nma k\r\n"), "HD\r\nHD\r\n");
+  EXPECT_EQ(finish_requests(late_), "HD\r\nHD\r\nSTORED\r\nVA 1\r\n3\r\n");
+  EXPECT_EQ(current_.send_request("mg other v\r\n"), "VA 1\r\n1\r\n");
+}
+
+TEST_F(AbandonedWriteTest, SetThatArrivesAfterASupersededOneIsStored) {
+  delay_requests(late_, "ms k 1\r\n1\r\n", false);
+  EXPECT_EQ(current_.send_request("ms k 1\r\n2\r\n"), "HD\r\n");
+  delay_requests(late_, "ms k 1\r\n3\r\n", false);
+  EXPECT_EQ(finish_requests(late_), "HD\r\nHD\r\n");
+  EXPECT_EQ(current_.send_request("mg k v\r\n"), "VA 1\r\n3\r\n");
+}
+
+TEST_F(AbandonedWriteTest, SetWaitsForASetThatAnotherRequestCanObserve) {
+  for (const std::string requests : {"mg k v\r\nms k 1\r\n1\r\n", "flush_all\r\nms k 1\r\n1\r\n",
+                                     "ms k 1 c\r\n1\r\n", "ms k 1\r\n1\r\nma k\r\n"}) {
+    delay_requests(late_, requests);
+    EXPECT_EQ(current_.send_request("ms k 1\r\n2\r\n"), "") << requests;
+    finish_requests(late_);
+    EXPECT_EQ(current_.send_request("mg k v\r\n"), "HD\r\nVA 1\r\n2\r\n");
+  }
+}
+
+// Expected to fail: a delete's reply depends on the earlier write.
+TEST_F(AbandonedWriteTest, DeleteWaitsAtMostASecondForTheBacklogOfAnOpenLoader) {
   delay_requests(late_, "ms other 1 q\r\n1\r\nms k 1 q\r\n1\r\n", false);
-  std::string replies = current_.send_request("ms k 1\r\n2\r\n");
+  std::string replies = current_.send_request("md k\r\n");
   harness_.advance_time(std::chrono::seconds(1));
   replies += finish_requests(current_);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(replies, "HD\r\n"), "replies");
+  EXPECT_NONFATAL_FAILURE(EXPECT_NE(replies, ""), "replies");
+}
+
+// Expected to fail: writes of open connections that arrive within 5 ms of each other do not wait.
+TEST_F(AbandonedWriteTest, RetryWithinAMillisecondFollowsADelayedWrite) {
+  late_.append_input("ms k 1\r\n1\r\n");
+  late_.register_writes({{.arrival_time = harness_.get_time()}});
+  harness_.advance_time(milliseconds(1));
+  current_.send_request("ms k 1\r\n2\r\n");
+  finish_requests(late_);
+  finish_requests(current_);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(current_.send_request("mg k v\r\n"), "VA 1\r\n2\r\n"), "mg k v");
 }
 
 TEST_F(AbandonedWriteTest, RetryFollowsAValueThatArrivesInParts) {
@@ -149,12 +185,12 @@ TEST_F(AbandonedWriteTest, ScanContinuesAfterPartOfTheInputHasBeenExecuted) {
 TEST_F(AbandonedWriteTest, RetryOfARetryIsLast) {
   SessionClient last(&current_);
   delay_requests(late_, "ms k 1\r\n1\r\n");
-  delay_requests(current_, "ms k 1\r\n2\r\n");
-  EXPECT_EQ(last.send_request("ms k 1\r\n3\r\n") + finish_requests(current_), "");
+  delay_requests(current_, "ms k 1 MR\r\n2\r\n");
+  EXPECT_EQ(last.send_request("ms k 1 MA\r\n3\r\n") + finish_requests(current_), "");
   EXPECT_EQ(finish_requests(late_), "HD\r\n");
   EXPECT_FALSE(last.is_woken());
   EXPECT_EQ(finish_requests(current_), "HD\r\n");
-  EXPECT_EQ(last.send_request("mg k v\r\n"), "HD\r\nVA 1\r\n3\r\n");
+  EXPECT_EQ(last.send_request("mg k v\r\n"), "HD\r\nVA 2\r\n23\r\n");
 }
 
 TEST_F(AbandonedWriteTest, LockHasOneOwnerAfterAHandoverAndARenewal) {
@@ -171,7 +207,7 @@ TEST_F(AbandonedWriteTest, RacingUpdatesAllApply) {
 }
 
 TEST_F(AbandonedWriteTest, WithdrawalWakesTheRetryAndLosesNoWrite) {
-  delay_requests(late_, "ms k 1\r\n1\r\n");
+  delay_requests(late_, "mg j\r\nms k 1\r\n1\r\n");
   EXPECT_EQ(current_.send_request("ms k 1\r\n2\r\n"), "");
   late_.withdraw_writes();
   EXPECT_TRUE(current_.is_woken());
@@ -218,9 +254,21 @@ TEST_F(AbandonedWriteTest, BacklogsLeaveSpaceInTheTableForOtherClients) {
     delay_requests(loaders.back(), requests);
   }
   delay_requests(late_, "ms k 1\r\n1\r\n");
-  EXPECT_EQ(current_.send_request("ms k 1\r\n2\r\n"), "");
+  current_.send_request("ms k 1\r\n2\r\n");
   EXPECT_EQ(finish_requests(late_), "HD\r\n");
-  EXPECT_EQ(current_.send_request("mg k v\r\n"), "HD\r\nVA 1\r\n2\r\n");
+  EXPECT_EQ(current_.send_request("mg k v\r\n"), "VA 1\r\n2\r\n");
+}
+
+TEST_F(AbandonedWriteTest, WritesStayOrderedAfterAReloadLowersMaxBuffered) {
+  std::string requests;
+  for (int index = 0; index < 20'000; ++index) requests += "ms " + std::to_string(index) + " 0 q\r\n\r\n";
+  SessionClient loader(&current_);
+  delay_requests(loader, requests);
+  late_.update_config({.max_buffered_bytes = 4 * kMiB});
+  delay_requests(late_, "ms k 1\r\n1\r\n");
+  current_.send_request("ms k 1\r\n2\r\n");
+  finish_requests(late_);
+  EXPECT_EQ(current_.send_request("mg k v\r\n"), "VA 1\r\n2\r\n");
 }
 
 // Two closed connections that a round registers together. `current_` has been accepted first.
@@ -242,9 +290,9 @@ class ClosedConnectionsTest : public AbandonedWriteTest {
     registration.rank.accept_index = 1;
     first.append_input(first_requests);
     first.register_writes(registration);
-    EXPECT_EQ(finish_requests(second), "");
+    std::string replies = finish_requests(second);
     finish_requests(first);
-    const std::string replies = finish_requests(second);
+    replies += finish_requests(second);
     return replies + current_.send_request("mg k v\r\n");
   }
 };

@@ -76,25 +76,52 @@ TEST(PendingWritesTest, WritersOfAHotKeyAdvanceInAWindowAndWakeOnce) {
   EXPECT_TRUE(table.empty());
 }
 
-// Expected to fail: each client writes again after its reply, waits 20 ms for the others, and so is
-// registered.
-TEST(PendingWritesTest, QueueOfAHotKeyDrainsWhileItsClientsKeepWriting) {
+// Each of 1,000 clients writes one key again after its reply, and is registered if it has to wait. Returns
+// true if the table empties.
+bool drains_hot_key(bool is_set) {
   constexpr size_t kClientCount = 1000;
+  const PendingWrites::Write write{.hash = 7, .is_supersedable = is_set};
   PendingWrites table;
   std::deque<PendingWrites::Client> clients;
   for (size_t index = 0; index < kClientCount; ++index) {
     clients.emplace_back(table, [] {})
-        .add_writes({{{.hash = 7}}}, {.rank = {table.take_sequence()}, .arrival_time = kStartTime});
+        .add_writes({&write, 1}, {.rank = {table.take_sequence()}, .arrival_time = kStartTime});
   }
   TimePoint now = kStartTime + milliseconds(20);
   for (size_t count = 0; count < 5 * kClientCount; ++count, now += std::chrono::microseconds(20)) {
     PendingWrites::Client& client = clients[count % kClientCount];
     client.end_wait();
     client.remove_writes(1);
-    if (client.admit_write(7, 0, now) == Admission::kWait)
-      client.add_writes({{{.hash = 7}}}, {.rank = {table.take_sequence()}, .arrival_time = now});
+    const Admission admission = client.admit_write(7, 0, now, is_set);
+    if (admission == Admission::kSupersede) client.finish_superseding_write(7, 0, now, /*has_stored=*/true);
+    if (admission == Admission::kWait)
+      client.add_writes({&write, 1}, {.rank = {table.take_sequence()}, .arrival_time = now});
   }
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(table.empty()), "empty");
+  return table.empty();
+}
+
+TEST(PendingWritesTest, QueueOfAHotKeyDrainsWhileItsClientsKeepWriting) {
+  EXPECT_TRUE(drains_hot_key(/*is_set=*/true));
+}
+
+// Expected to fail: each waits 20 ms for the others, and so is registered.
+TEST(PendingWritesTest, QueueOfAHotCounterDrainsWhileItsClientsKeepWriting) {
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(drains_hot_key(/*is_set=*/false)), "drains_hot_key");
+}
+
+TEST(PendingWritesTest, OnlyAStoredSetSupersedesAndOnlyAWriteThatHasNotBeenAdmitted) {
+  PendingWrites table;
+  PendingWrites::Client first(table, [] {});
+  PendingWrites::Client second(table, [] {});
+  first.add_writes({{{7, 0, true, true}, {8, 1, true, true}}},
+                   {.rank = {table.take_sequence()}, .has_peer_closed = true});
+  for (const uint64_t hash : {7, 8}) {
+    ASSERT_EQ(second.admit_write(hash, 0, kStartTime, /*is_set=*/true), Admission::kSupersede);
+    second.finish_superseding_write(hash, 0, kStartTime, /*has_stored=*/hash == 8);
+  }
+  EXPECT_EQ(first.admit_write(7, 0, kStartTime, /*is_set=*/true), Admission::kExecute);
+  EXPECT_EQ(second.admit_write(7, 0, kStartTime, /*is_set=*/true), Admission::kWait);
+  EXPECT_EQ(first.admit_write(8, 1, kStartTime, /*is_set=*/true), Admission::kSkip);
 }
 
 // A connection of the next test. Hash 0 stands for a flush.

@@ -10,7 +10,9 @@ void PendingWrites::add_entry(const Batch& batch, const Write& write) {
   const Registration& registration = batch.registration;
   auto& entries = entries_[write.hash];
   auto* entry = std::ranges::lower_bound(entries, registration.rank, {}, &Entry::get_rank);
-  if (entry == entries.end() || entry->batch != &batch) entry = entries.insert(entry, Entry{.batch = &batch});
+  if (entry == entries.end() || entry->batch != &batch)
+    entry = entries.insert(entry, Entry{.batch = &batch, .is_supersedable = true});
+  entry->is_supersedable &= write.is_supersedable;
   entry->last_request_index = write.request_index;
   entry->has_replacement |= write.is_replacement;
   if (!registration.is_unordered) return;
@@ -58,13 +60,24 @@ std::vector<PendingWrites::Write> PendingWrites::take_writes_after(Queue& queue,
 
 void PendingWrites::remove_first_write(Queue& queue) {
   const auto [hash, request_index] = queue.writes.front();
-  const auto position = entries_.find(hash);
-  auto& entries = position->second;
-  const auto* entry = std::ranges::find(entries, &queue.batches.front(), &Entry::batch);
-  if (entry->last_request_index == request_index) entries.erase(entry);
-  if (entries.empty()) entries_.erase(position);
+  // A superseded write has no entry.
+  if (const auto position = entries_.find(hash); position != entries_.end()) {
+    auto& entries = position->second;
+    const auto* entry = std::ranges::find(entries, &queue.batches.front(), &Entry::batch);
+    if (entry != entries.end() && entry->last_request_index == request_index) entries.erase(entry);
+    if (entries.empty()) entries_.erase(position);
+  }
+  if (const auto position = queue.superseded_indices.find(hash);
+      position != queue.superseded_indices.end() && position->second == request_index)
+    queue.superseded_indices.erase(position);
   if (queue.batches.front().last_request_index == request_index) queue.batches.pop_front();
   queue.writes.pop_front();
+}
+
+void PendingWrites::record_resize(const Queue& queue, size_t previous_write_count) {
+  write_count_ += queue.writes.size() - previous_write_count;
+  reserved_count_ += std::min(queue.writes.size(), kReservedWriteCount) -
+                     std::min(previous_write_count, kReservedWriteCount);
 }
 
 PendingWrites::Client::~Client() {
@@ -91,7 +104,7 @@ void PendingWrites::Client::add_writes(std::span<const Write> writes, Registrati
     table_.append_writes(*queue_, table_.take_writes_after(*queue_, registration.rank.sequence),
                          registration);
   table_.append_writes(*queue_, writes, registration);
-  table_.write_count_ += writes.size();
+  table_.record_resize(*queue_, queue_->writes.size() - writes.size());
 }
 
 void PendingWrites::Client::remove_writes(uint64_t end_request_index) {
@@ -102,7 +115,7 @@ void PendingWrites::Client::remove_writes(uint64_t end_request_index) {
   const std::scoped_lock lock(table_.mutex_);
   const size_t initial_count = queue_->writes.size();
   while (has_removable_write()) table_.remove_first_write(*queue_);
-  table_.write_count_ -= initial_count - queue_->writes.size();
+  table_.record_resize(*queue_, initial_count);
   while (!queue_->waiters.empty() && queue_->waiters.begin()->first < end_request_index) {
     Client& waiter = *queue_->waiters.begin()->second;
     waiter.remove_waiter();
@@ -114,26 +127,59 @@ void PendingWrites::Client::remove_writes(uint64_t end_request_index) {
   if (table_.empty()) table_.entries_.rehash(0);  // Frees the memory.
 }
 
+bool PendingWrites::Client::must_follow(const Entry& entry, TimePoint arrival_time) const {
+  const Batch& batch = *entry.batch;
+  return batch.queue != queue_.get() &&
+         (batch.queue->has_peer_closed || arrival_time >= batch.registration.arrival_time + kMinRetryDelay);
+}
+
 PendingWrites::Admission PendingWrites::Client::admit_write(uint64_t hash, uint64_t request_index,
-                                                            TimePoint arrival_time) {
-  const std::scoped_lock lock(table_.mutex_);
+                                                            TimePoint arrival_time, bool is_set) {
+  std::unique_lock lock(table_.mutex_);
+  if (has_writes()) {
+    queue_->admitted_hash.reset();
+    const auto superseded = queue_->superseded_indices.find(hash);
+    if (superseded != queue_->superseded_indices.end() && request_index <= superseded->second)
+      return Admission::kSkip;
+  }
   const auto position = table_.entries_.find(hash);
   if (position == table_.entries_.end()) return Admission::kExecute;
   const std::span<const Entry> entries = position->second;
   const size_t own_index = find_own_entry(entries, request_index);
+  const bool has_conflict = own_index < entries.size() && entries[own_index].has_conflict;
   // The last blocker, so that a queue of waiters is woken one at a time.
   size_t parallel_count = 0;
+  bool supersedes_writes = false;
   for (const Entry& entry : entries.first(own_index) | std::views::reverse) {
-    const Batch& batch = *entry.batch;
-    if (batch.queue == queue_.get()) continue;
-    if (batch.queue->has_peer_closed || arrival_time >= batch.registration.arrival_time + kMinRetryDelay ||
-        ++parallel_count == kMaxParallelWrites) {
-      wait_for_write(*batch.queue, entry.last_request_index);
+    Queue& queue = *entry.batch->queue;
+    const bool is_blocker = must_follow(entry, arrival_time);
+    if (is_blocker && is_set && !has_conflict && entry.is_supersedable && queue.admitted_hash != hash) {
+      supersedes_writes = true;
+    } else if (is_blocker || (&queue != queue_.get() && ++parallel_count == kMaxParallelWrites)) {
+      wait_for_write(queue, entry.last_request_index);
       return Admission::kWait;
     }
   }
-  return own_index < entries.size() && entries[own_index].has_conflict ? Admission::kConflict
-                                                                       : Admission::kExecute;
+  if (has_writes()) queue_->admitted_hash = hash;
+  if (!supersedes_writes) return has_conflict ? Admission::kConflict : Admission::kExecute;
+  // Those writes must neither run after this one, nor be skipped if it fails.
+  static_cast<void>(lock.release());
+  return Admission::kSupersede;
+}
+
+void PendingWrites::Client::finish_superseding_write(uint64_t hash, uint64_t request_index,
+                                                     TimePoint arrival_time, bool has_stored) {
+  const std::scoped_lock lock(std::adopt_lock, table_.mutex_);
+  if (!has_stored) return;
+  auto& entries = table_.entries_.at(hash);
+  auto* const end = entries.begin() + find_own_entry(entries, request_index);
+  entries.erase(std::remove_if(entries.begin(), end,
+                               [&](const Entry& entry) {
+                                 if (!must_follow(entry, arrival_time)) return false;
+                                 entry.batch->queue->superseded_indices[hash] = entry.last_request_index;
+                                 return true;
+                               }),
+                end);
 }
 
 size_t PendingWrites::Client::find_own_entry(std::span<const Entry> entries, uint64_t request_index) const {

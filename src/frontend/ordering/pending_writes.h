@@ -5,6 +5,9 @@
 // Writes are ordered by their Rank, which never decreases within a connection. So the first one can always
 // run, and waits cannot deadlock.
 //
+// A set need not wait for a plain set. It supersedes it: the earlier one counts as stored just before, and
+// its connection only replies.
+//
 // Thread-safe.
 #pragma once
 
@@ -20,6 +23,7 @@
 #include <map>
 #include <memory>
 #include <mutex>
+#include <optional>
 #include <span>
 #include <utility>
 #include <vector>
@@ -36,6 +40,8 @@ class PendingWrites {
   static constexpr Duration kMinRetryDelay = std::chrono::milliseconds(5);
   // Of one key's registered writes. It bounds the search for a blocker, which holds the mutex.
   static constexpr size_t kMaxParallelWrites = 256;
+  // Of each connection. They have a limit of their own, so that no backlog leaves other clients unordered.
+  static constexpr size_t kReservedWriteCount = 64;
   // An upper estimate of the memory of a write whose key has no other.
   static constexpr size_t kBytesPerWrite = 96;
 
@@ -43,6 +49,9 @@ class PendingWrites {
     uint64_t hash = 0;
     uint64_t request_index = 0;   // Counts the requests of its connection.
     bool is_replacement = false;  // Its result does not depend on the key's value.
+    // A plain set, which only such sets precede on its connection. Nothing else can observe that it is
+    // skipped.
+    bool is_supersedable = false;
   };
 
   struct Rank {
@@ -63,8 +72,10 @@ class PendingWrites {
 
   enum class Admission : uint8_t {
     kExecute,
-    kWait,      // Until `on_wake`.
-    kConflict,  // An unordered write of the key has preceded this one, and either is a replacement.
+    kWait,       // Until `on_wake`.
+    kConflict,   // An unordered write of the key has preceded this one, and either is a replacement.
+    kSupersede,  // Execute it, and then call finish_superseding_write. The table is locked until then.
+    kSkip,       // It has been superseded.
   };
 
   class Client;
@@ -72,6 +83,7 @@ class PendingWrites {
   bool empty() const { return write_count_ == 0; }
   size_t size() const { return write_count_; }
   size_t get_byte_count() const { return write_count_ * kBytesPerWrite; }
+  size_t get_reserved_byte_count() const { return reserved_count_ * kBytesPerWrite; }
   uint64_t take_sequence() { return next_sequence_++; }
 
  private:
@@ -90,7 +102,8 @@ class PendingWrites {
     const Rank& get_rank() const { return batch->registration.rank; }
 
     const Batch* batch;
-    uint64_t last_request_index : 62;
+    uint64_t last_request_index : 61;
+    bool is_supersedable : 1;
     bool has_replacement : 1;
     bool has_conflict : 1;
   };
@@ -104,6 +117,8 @@ class PendingWrites {
     std::deque<Batch> batches;
     std::deque<std::pair<uint64_t, uint64_t>> writes;  // Hashes and request indices.
     Waiters waiters;
+    absl::flat_hash_map<uint64_t, uint64_t> superseded_indices;  // By hash, of its last superseded write.
+    std::optional<uint64_t> admitted_hash;                       // Of the write that may be executing.
   };
 
   // These require the mutex.
@@ -112,8 +127,10 @@ class PendingWrites {
   // Removes and returns the writes whose rank has a greater sequence. The caller appends them again.
   std::vector<Write> take_writes_after(Queue& queue, uint64_t sequence);
   void remove_first_write(Queue& queue);
+  void record_resize(const Queue& queue, size_t previous_write_count);
 
   alignas(kCacheLineBytes) std::atomic<size_t> write_count_{0};
+  std::atomic<size_t> reserved_count_{0};
   alignas(kCacheLineBytes) std::mutex mutex_;
   std::atomic<uint64_t> next_sequence_{1};
   absl::flat_hash_map<uint64_t, absl::InlinedVector<Entry, 1>> entries_;  // Each key's are sorted by rank.
@@ -138,8 +155,12 @@ class PendingWrites::Client {
   // Removes those before `end_request_index`, and wakes their waiters.
   void remove_writes(uint64_t end_request_index);
 
-  // For the connection's next request. `arrival_time` is that of its newest input.
-  Admission admit_write(uint64_t hash, uint64_t request_index, TimePoint arrival_time);
+  // For the connection's next request. `arrival_time` is that of its newest input. `is_set` is true if
+  // it stores its value unconditionally.
+  Admission admit_write(uint64_t hash, uint64_t request_index, TimePoint arrival_time, bool is_set = false);
+  // Takes the arguments of admit_write. Without `has_stored`, it supersedes nothing.
+  void finish_superseding_write(uint64_t hash, uint64_t request_index, TimePoint arrival_time,
+                                bool has_stored);
   // A flush follows all writes that were registered before its first call. After false, wait for `on_wake`.
   bool admit_flush();
   // For a get that waits for a fill. Returns false if another connection waits for this one. Otherwise the
@@ -152,6 +173,8 @@ class PendingWrites::Client {
   // These require the table's mutex.
   // Returns the number of a key's `entries` that precede the write: all, unless it is registered.
   size_t find_own_entry(std::span<const Entry> entries, uint64_t request_index) const;
+  // True if a write of this connection that arrived at `arrival_time` may be the retry of `entry`.
+  bool must_follow(const Entry& entry, TimePoint arrival_time) const;
   void wait_for_write(Queue& queue, uint64_t request_index);
   void remove_waiter();
 

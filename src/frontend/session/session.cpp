@@ -229,8 +229,9 @@ size_t Session::execute_operations(Call& call, std::string_view undecoded_input)
       release_copy_lock();  // The awaited write may need it.
       break;
     }
-    const OperationResult result = decision == WriteDecision::kExecute ? execute_request(call, access, index)
-                                                                       : refuse_write(access, operation);
+    const OperationResult result = decision == WriteDecision::kExecute
+                                       ? execute_request(call, access, index)
+                                       : resolve_write(access, index, decision);
     if (result.status == Status::kNeedsRemoteRead || result.status == Status::kWouldBlock) {
       state = result.status == Status::kWouldBlock ? State::kBlocked : State::kAwaitsRemote;
       if (access_state_.awaits_copy_lock()) state = State::kAwaitsFill;
@@ -290,10 +291,17 @@ OperationResult Session::execute_request(Call& call, CacheAccess& access, size_t
   return {.status = Status::kOk};
 }
 
-// An add that is refused cannot replace a newer value, and so leaves the key as it is.
-OperationResult Session::refuse_write(CacheAccess& access, const Operation& operation) {
-  context_->get_counters().abandoned_writes.add(1);
+OperationResult Session::resolve_write(CacheAccess& access, size_t index, WriteDecision decision) {
+  const Operation& operation = context_->batch.get_operations()[index];
+  if (decision == WriteDecision::kSupersede) {
+    const OperationResult result = access.execute_operation(operation);
+    sequencer_.finish_superseding_write(operation, index, result.status == Status::kOk);
+    return result;
+  }
   access_state_.finish_operation();
+  if (decision == WriteDecision::kSkip) return {.status = Status::kOk};
+  context_->get_counters().abandoned_writes.add(1);
+  // An add that is refused cannot replace a newer value, and so leaves the key as it is.
   if (operation.opcode != Opcode::kAdd) {
     Operation removal{
         .opcode = Opcode::kDelete, .is_result_ignored = true, .is_invalidation = true, .key = operation.key};

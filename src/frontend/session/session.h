@@ -222,7 +222,8 @@ class Session final {
   // For the request at `index`. With `is_last`, the input has no later one.
   WriteSequencer::WriteDecision admit_request(CacheAccess& access, size_t index, bool is_last);
   OperationResult execute_request(Call& call, CacheAccess& access, size_t index);
-  OperationResult refuse_write(CacheAccess& access, const Operation& operation);
+  // For a write whose `decision` is neither kExecute nor kWait.
+  OperationResult resolve_write(CacheAccess& access, size_t index, WriteSequencer::WriteDecision decision);
   // Tells PendingFills of a store.
   void record_result(const Operation& operation, Status status, bool has_miss_wait);
   // Returns true if the get has to wait for another client's fill.

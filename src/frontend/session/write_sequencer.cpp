@@ -8,9 +8,12 @@ namespace {
 
 // Bounds the time of one register_writes, and of the table's lock, to about 100 microseconds.
 constexpr size_t kScanRequestCount = 512;
-// The last quarter of the table is for connections with fewer writes in it, which scan this many requests in
-// a call. Otherwise one backlog would leave the writes of all other clients unordered.
-constexpr size_t kReservedWriteCount = 64;
+
+// Its reply shows nothing of the item.
+bool is_plain_set(const Request& request, const Operation& operation) {
+  return operation.opcode == Opcode::kSet && operation.options == nullptr && !request.returns_flags &&
+         (!request.is_binary || request.is_quiet);
+}
 
 bool is_replacement(const Operation& operation) {
   return operation.opcode == Opcode::kSet || operation.opcode == Opcode::kReplace ||
@@ -48,29 +51,35 @@ void WriteSequencer::finish_call(size_t consumed_bytes, bool is_idle) {
 
 bool WriteSequencer::register_writes(std::string_view input, const DecoderState& decoder, RequestBatch& batch,
                                      const Registration& registration, size_t max_table_bytes) {
-  const size_t table_bytes = tenant_.pending_writes.get_byte_count();
-  const bool uses_reserve = table_bytes >= max_table_bytes / 4 * 3;
-  if (table_bytes >= max_table_bytes || (uses_reserve && client_.get_write_count() >= kReservedWriteCount)) {
+  // The last quarter of the table is for each connection's reserved writes, whatever the others take.
+  constexpr size_t kReservedWriteCount = PendingWrites::kReservedWriteCount;
+  const bool uses_reserve = tenant_.pending_writes.get_byte_count() >= max_table_bytes / 4 * 3;
+  if (uses_reserve && (client_.get_write_count() >= kReservedWriteCount ||
+                       tenant_.pending_writes.get_reserved_byte_count() >= max_table_bytes / 4)) {
     client_.add_writes({}, registration);
     return false;
   }
   if (scan_ == nullptr) scan_ = std::make_unique<Scan>(Scan{decoder, 0, executed_count_});
   Scan& scan = *scan_;
   std::vector<PendingWrites::Write> writes;
-  const auto add_request = [&](const Request& request, const Operation& operation) {
+  const auto add_request = [&](const Request& request, const Operation& operation, bool is_complete) {
     if (!request.is_quiet) reply_end_ = scan.request_index + 1;
+    if (request.type == RequestType::kFlush ||
+        (operation.opcode != Opcode::kNone && !is_plain_set(request, operation)))
+      barrier_end_ = std::max(barrier_end_, scan.request_index + 1);
     if (!is_ordered_write(operation) || scan.request_index < registered_end_) return;
-    writes.push_back({tenant_.cache->hash_key(operation.key), scan.request_index, is_replacement(operation)});
+    writes.push_back({tenant_.cache->hash_key(operation.key), scan.request_index, is_replacement(operation),
+                      is_complete && barrier_end_ <= executed_count_});
     registered_end_ = scan.request_index + 1;
   };
   batch.clear();
   const size_t request_count = uses_reserve ? kReservedWriteCount : kScanRequestCount;
   scan.offset += decode_requests(scan.decoder, input.substr(scan.offset), batch, request_count);
   for (size_t index = 0; index < batch.size(); ++index, ++scan.request_index)
-    add_request(batch.get_requests()[index], batch.get_operations()[index]);
+    add_request(batch.get_requests()[index], batch.get_operations()[index], /*is_complete=*/true);
   bool has_more = batch.size() == request_count;
   if (!has_more && scan.decoder.value_bytes > 0 && scan.offset < input.size()) {
-    add_request(batch.get_staged_request(), batch.get_staged_operation());
+    add_request(batch.get_staged_request(), batch.get_staged_operation(), /*is_complete=*/false);
     // The decoder does not pass a value that is partly in the log, so the scan discards the rest of it.
     has_more = scan.decoder.streamed_bytes > 0;
     if (has_more) {
@@ -94,8 +103,12 @@ void WriteSequencer::withdraw_writes() {
 
 WriteSequencer::WriteDecision WriteSequencer::admit_among_writes(const Operation& operation, size_t offset) {
   using Admission = PendingWrites::Admission;
-  const Admission admission = client_.admit_write(operation.hash, executed_count_ + offset, arrival_time_);
+  const Admission admission =
+      client_.admit_write(operation.hash, executed_count_ + offset, arrival_time_,
+                          operation.opcode == Opcode::kSet && may_restore_value(operation));
   if (admission == Admission::kWait) return WriteDecision::kWait;
+  if (admission == Admission::kSupersede) return WriteDecision::kSupersede;
+  if (admission == Admission::kSkip) return WriteDecision::kSkip;
   return admission == Admission::kConflict && may_be_abandoned_ && may_restore_value(operation)
              ? WriteDecision::kInvalidate
              : WriteDecision::kExecute;

@@ -34,7 +34,7 @@ class WriteSequencer {
   // A write that has been delayed for less is never invalidated.
   static constexpr Duration kMinAbandonedDelay = std::chrono::milliseconds(50);
 
-  enum class WriteDecision : uint8_t { kExecute, kWait, kInvalidate };
+  enum class WriteDecision : uint8_t { kExecute, kWait, kInvalidate, kSupersede, kSkip };
 
   struct Registration : PendingWrites::Registration {
     bool is_overdue = false;  // The writes have waited for kMinAbandonedDelay.
@@ -66,6 +66,10 @@ class WriteSequencer {
   WriteDecision admit_write(const Operation& operation, size_t offset) {
     return tenant_.pending_writes.empty() ? WriteDecision::kExecute : admit_among_writes(operation, offset);
   }
+  // Must follow the execution of that write at once after WriteDecision::kSupersede.
+  void finish_superseding_write(const Operation& operation, size_t offset, bool has_stored) {
+    client_.finish_superseding_write(operation.hash, executed_count_ + offset, arrival_time_, has_stored);
+  }
   // True if the next request has arrived with the close on an idle connection.
   bool has_late_request() const { return has_late_request_; }
   // Requires has_late_request(), and that the prepared `operation` is the connection's last request.
@@ -91,6 +95,7 @@ class WriteSequencer {
   uint64_t executed_count_ = 0;
   uint64_t registered_end_ = 0;  // The request index after that of the last registered write.
   uint64_t reply_end_ = 0;       // Likewise, of the last scanned request that asks for a reply.
+  uint64_t barrier_end_ = 0;     // Likewise, of the last one that uses the cache and is no plain set.
   bool may_be_abandoned_ = false;
   TimePoint arrival_time_;
   TimePoint last_request_time_;
